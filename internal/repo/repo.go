@@ -1,0 +1,100 @@
+// Package repo is the border between the replication core and what is built on it: SQL, the Dolt remote, the change feed.
+package repo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+// Node is a running node of any role.
+type Node interface {
+	// Read opens a view once the node can prove that it meets need; otherwise it fails with ErrStale.
+	// On a follower that is current it takes no round trip and almost no time. On a primary every read is Latest.
+	Read(ctx context.Context, need Need) (View, error)
+	// NewStage starts a write. A follower returns a *ReadOnlyError.
+	NewStage() (Stage, error)
+	// Submit returns the position of the entry that p became, once that is durable on a majority and readable here.
+	// The targets must be whole, in stage (which may be nil, and stays open) or on the node; else: *chunk.MissingError.
+	// The errors of ledger.Next come back as they are. Only after ErrUnknownOutcome may a failed write have happened.
+	Submit(ctx context.Context, p *ledger.Proposal, stage Stage) (ledger.Position, error)
+}
+
+// Need is how current a view must be, beyond the node's bound on staleness.
+type Need struct {
+	MinPosition ledger.Position
+	// Latest asks for every change that was confirmed before the read began.
+	Latest bool
+}
+
+// View is the refs at one position. Every chunk that was present when it was opened stays readable until Release.
+// It is safe for concurrent use.
+type View interface {
+	Chunks
+	ledger.Refs
+	Head() ledger.Head
+	// Databases lists the databases that have refs, in byte order, without reading all refs.
+	Databases() ([]string, error)
+	// OldestEvent is the lowest position that Events can start after.
+	OldestEvent() ledger.Position
+	// Events yields the log from after up to the view's position, or a *ledger.PrunedError.
+	Events(after ledger.Position) iter.Seq2[ledger.Event, error]
+	// Unproven reports that an operator told the node to serve without proof, and that this view needed it.
+	Unproven() bool
+	Release()
+}
+
+// Chunks reads a node's chunks.
+type Chunks interface {
+	chunk.Getter
+	GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, error)
+	// Has reports whether the chunk, and so everything under it, is present.
+	Has(addr chunk.Addr) (bool, error)
+}
+
+// Stage holds the chunks of a write that is not yet submitted, in bounded memory. It is safe for concurrent use.
+// Get looks in the stage and then on the node. Chunks that the targets do not reach may be dropped.
+type Stage interface {
+	chunk.ReadWriter
+	// PutPacked is Put for a chunk that the caller has verified and has in both forms. It keeps neither slice.
+	PutPacked(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error
+	// Holds reports whether the stage itself has the chunk. That says nothing of its children.
+	Holds(addr chunk.Addr) (bool, error)
+	Close()
+}
+
+// Mirrors is the primary group's record of the databases that an outside source owns.
+type Mirrors interface {
+	// SetMirror gives a database to a source, or takes it back if source is empty.
+	SetMirror(ctx context.Context, database, source string) error
+	// Mirrors maps databases to their sources.
+	Mirrors() map[string]string
+	// Leading reports whether this node leads the group now, and so should do the copying.
+	Leading() bool
+}
+
+// Errors that callers act on. Each comes wrapped, with the cause.
+var (
+	// ErrStale refuses a read. Trying again, or on another node, is safe.
+	ErrStale = errors.New("this node cannot prove that it is current")
+	// ErrUnavailable refuses a write that did not happen. Trying again is safe.
+	ErrUnavailable = errors.New("the primary group cannot take writes now")
+	// ErrUnknownOutcome ends a write that may or may not have happened.
+	ErrUnknownOutcome = errors.New("the outcome of the write is unknown")
+	// ErrMirrored refuses a write to a database that a mirror's source owns.
+	ErrMirrored = errors.New("the database is a mirror")
+)
+
+// ReadOnlyError refuses a write on a follower.
+type ReadOnlyError struct {
+	// Primary says where writes go: the names and SQL addresses that the node knows.
+	Primary string
+}
+
+func (e *ReadOnlyError) Error() string {
+	return fmt.Sprintf("this node is read-only; send writes to the primary: %s", e.Primary)
+}
