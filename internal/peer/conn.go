@@ -1,0 +1,182 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Limits on one frame: length(4, little-endian) kind(1) body.
+const (
+	// MaxFrame has room for the largest entry. A server's connections start at MaxRequest instead.
+	MaxFrame   = 256 << 20
+	MaxRequest = 4 << 20
+
+	headerSize = 5
+	bufferSize = 32 << 10
+	// growthStep bounds the memory that a declared length can claim before its bytes arrive.
+	growthStep = 1 << 20
+
+	handshakeTimeout = 10 * time.Second
+	defaultPatience  = 30 * time.Second
+)
+
+// Kind tells a service's frames apart. Zero is kept for errors.
+type Kind byte
+
+const kindError Kind = 0
+
+// Conn is one connection to one service. One goroutine may receive while any number send.
+type Conn struct {
+	Peer Identity
+	// Limit bounds the frames that Receive takes.
+	Limit int
+	// Patience bounds the silence that Receive, and the stall that a send, will bear. Set both before sharing the Conn.
+	Patience time.Duration
+
+	tls     *tls.Conn
+	reader  *bufio.Reader
+	header  [headerSize]byte
+	unwatch func() bool
+
+	sending sync.Mutex
+	writer  *bufio.Writer
+}
+
+// newConn wraps a connection whose handshake is done, and closes it when ctx ends.
+func newConn(ctx context.Context, conn *tls.Conn, limit int) *Conn {
+	c := &Conn{Peer: identityOf(conn.ConnectionState().PeerCertificates[0]), Limit: limit, Patience: defaultPatience, tls: conn}
+	c.reader = bufio.NewReaderSize(patient{c}, 4<<10)
+	c.writer = bufio.NewWriterSize(patient{c}, bufferSize)
+	c.unwatch = context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	return c
+}
+
+// Close ends the connection at once, and with it any send or receive.
+func (c *Conn) Close() {
+	c.unwatch()
+	_ = c.tls.NetConn().Close() // TLS's own goodbye could block, and frames make it needless
+}
+
+// Queue adds a frame, whose body is parts joined, to those that Flush will send.
+func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if size > MaxFrame {
+		return fmt.Errorf("a message of %d bytes is over the limit of %d", size, MaxFrame)
+	}
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	header := binary.LittleEndian.AppendUint32(c.writer.AvailableBuffer(), uint32(size))
+	_, err := c.writer.Write(append(header, byte(kind)))
+	for _, part := range parts {
+		_, err = c.writer.Write(part) // a bufio.Writer repeats its first error
+	}
+	return err
+}
+
+// Flush sends the queued frames.
+func (c *Conn) Flush() error {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	return c.writer.Flush()
+}
+
+// Send is Queue and Flush.
+func (c *Conn) Send(kind Kind, parts ...[]byte) error {
+	if err := c.Queue(kind, parts...); err != nil {
+		return err
+	}
+	return c.Flush()
+}
+
+// Receive returns the next frame in memory of its own. The error that a peer's handler ended with is a *RemoteError.
+func (c *Conn) Receive() (Kind, []byte, error) { return c.ReceiveInto(nil) }
+
+// ReceiveInto is Receive, using buf if the body fits.
+func (c *Conn) ReceiveInto(buf []byte) (Kind, []byte, error) {
+	if _, err := io.ReadFull(c.reader, c.header[:]); err != nil {
+		return 0, nil, err
+	}
+	size, kind := int(binary.LittleEndian.Uint32(c.header[:])), Kind(c.header[4])
+	if size > c.Limit {
+		return 0, nil, fmt.Errorf("%s sent a message of %d bytes, over the limit of %d", c.Peer.Name, size, c.Limit)
+	}
+	body := buf[:0]
+	for len(body) < size {
+		step := min(size-len(body), max(growthStep, len(body)))
+		body = slices.Grow(body, step)[:len(body)+step]
+		if _, err := io.ReadFull(c.reader, body[len(body)-step:]); err != nil {
+			return 0, nil, err
+		}
+	}
+	if kind == kindError {
+		return 0, nil, &RemoteError{Node: c.Peer.Name, Message: string(body)}
+	}
+	return kind, body, nil
+}
+
+// SendValue sends v as CBOR.
+func SendValue[T any](c *Conn, kind Kind, v T) error {
+	body, err := cbor.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return c.Send(kind, body)
+}
+
+// ReceiveValue receives what SendValue sent, and refuses a frame of another kind.
+func ReceiveValue[T any](c *Conn, kind Kind) (v T, err error) {
+	got, body, err := c.Receive()
+	if err != nil {
+		return v, err
+	}
+	if got != kind {
+		return v, c.Unexpected(got)
+	}
+	return Decode[T](body)
+}
+
+// Decode reads the body of a frame that SendValue made, within the CBOR library's limits on depth and length.
+func Decode[T any](body []byte) (v T, err error) {
+	err = cbor.Unmarshal(body, &v)
+	return v, err
+}
+
+// Unexpected is the error for a frame that has no place in the conversation.
+func (c *Conn) Unexpected(kind Kind) error {
+	return fmt.Errorf("%s sent an unexpected message of kind %d", c.Peer.Name, kind)
+}
+
+// patient renews the deadline for every step, so that a big frame may take long while it keeps moving.
+type patient struct{ *Conn }
+
+func (p patient) Read(b []byte) (int, error) {
+	if err := p.tls.SetReadDeadline(time.Now().Add(p.Patience)); err != nil {
+		return 0, err
+	}
+	return p.tls.Read(b)
+}
+
+func (p patient) Write(b []byte) (written int, err error) {
+	for step := range slices.Chunk(b, 256<<10) {
+		if err := p.tls.SetWriteDeadline(time.Now().Add(p.Patience)); err != nil {
+			return written, err
+		}
+		n, err := p.tls.Write(step)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}

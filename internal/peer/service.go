@@ -1,0 +1,86 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// Service is one kind of conversation, and who may take each side of it.
+type Service struct {
+	// Name carries the version of its messages, as in "relaychain.follow.1".
+	Name             string
+	Servers, Callers []status.Role
+}
+
+// Sets of roles for a Service.
+var (
+	Voters   = []status.Role{status.Primary}
+	Feeders  = []status.Role{status.Primary, status.Relay}
+	Everyone = []status.Role{status.Primary, status.Relay, status.Replica}
+)
+
+// RemoteError is the error with which a peer's handler ended.
+type RemoteError struct {
+	Node, Message string
+}
+
+func (e *RemoteError) Error() string { return e.Node + ": " + e.Message }
+
+// Is lets errors.Is find a sentinel that the peer wrapped, by its text.
+func (e *RemoteError) Is(target error) bool { return strings.Contains(e.Message, target.Error()) }
+
+// Dial connects to a service. The connection closes when ctx ends.
+func (c *Credentials) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: c.tlsConfig(service.Name)}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s for %s: %w", address, service.Name, err)
+	}
+	conn := newConn(ctx, raw.(*tls.Conn), MaxFrame)
+	if !slices.Contains(service.Servers, conn.Peer.Role) {
+		conn.Close()
+		return nil, fmt.Errorf("%s at %s is a %s, which may not serve %s", conn.Peer.Name, address, conn.Peer.Role, service.Name)
+	}
+	return conn, nil
+}
+
+// Method is a service of one request and one reply, on a connection of its own. It is for rare calls.
+type Method[Request, Reply any] Service
+
+const kindValue Kind = 1
+
+// Call asks the node at address.
+func (m Method[Request, Reply]) Call(ctx context.Context, c *Credentials, address string, request Request) (reply Reply, err error) {
+	conn, err := c.Dial(ctx, address, Service(m))
+	if err != nil {
+		return reply, err
+	}
+	defer conn.Close()
+	if err := SendValue(conn, kindValue, request); err != nil {
+		return reply, err
+	}
+	return ReceiveValue[Reply](conn, kindValue)
+}
+
+// Handle answers the method on s.
+func (m Method[Request, Reply]) Handle(s *Server, answer func(ctx context.Context, caller Identity, request Request) (Reply, error)) {
+	s.Handle(Service(m), func(ctx context.Context, conn *Conn) error {
+		request, err := ReceiveValue[Request](conn, kindValue)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, defaultPatience)
+		defer cancel()
+		reply, err := answer(ctx, conn.Peer, request)
+		if err != nil {
+			return err
+		}
+		return SendValue(conn, kindValue, reply)
+	})
+}

@@ -1,0 +1,92 @@
+// Package protocol holds the decisions of replication: whom to follow, what to apply, when a node is current.
+// It has no I/O, goroutines or clock, so a simulator drives the same code as production.
+// Times are readings of the calling node's own clock, and never cross a link.
+package protocol
+
+import (
+	"errors"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// ReportInterval is the longest that a running follower goes without making a Report.
+const ReportInterval = time.Second
+
+// Route is what flows down from the primary besides entries. Each relay adds its name to Path and passes it on.
+type Route struct {
+	// Path runs from a primary down to the sender. It is empty while the sender has no way to a leader.
+	Path []string
+	// Writers says where SQL writes go, for error messages.
+	Writers string
+	Rules   Rules
+	// Superseded lists processes that still report although a later start has taken their name.
+	Superseded []Process
+	// Staging lists big commits that wait for their position, oldest first.
+	Staging []Staging
+}
+
+// Rules are committed by the primary group. Those with the highest (Epoch, Version) hold.
+type Rules struct {
+	Epoch, Version uint64
+	// Floor is the position up to which the log may be pruned. Within an epoch it only rises.
+	Floor ledger.Position
+	// Forgotten names the nodes that are shut out, in order.
+	Forgotten []string
+}
+
+// Newer reports whether r replaces old.
+func (r Rules) Newer(old Rules) bool {
+	return r.Epoch > old.Epoch || r.Epoch == old.Epoch && r.Version > old.Version
+}
+
+// Staging asks followers to copy what Roots reach ahead of the entry that will need it. IDs are random and not zero.
+type Staging struct {
+	ID    uint64
+	Roots []chunk.Addr
+}
+
+// Process is one run of a node.
+type Process struct {
+	Name  string
+	Start uint64
+}
+
+// Join asks the primary for a start number, and pins the floor for the node.
+type Join struct {
+	Name string
+	Role status.Role
+	// Instance is random for each process, so asking again gives the same number.
+	Instance uint64
+	// Place identifies the locked data directory on this boot of this machine. Two live processes cannot share one, so
+	// a restart in the same place need not wait for its predecessor to fall silent.
+	Place string
+	// Shown lets a primary that was restored from a backup find out before it answers.
+	Shown ledger.Mark
+}
+
+// Reasons for which a Join is refused.
+var (
+	// ErrDuplicate means that another process of that name has reported lately. The node may ask again.
+	ErrDuplicate = errors.New("another live process has this identity")
+	ErrForgotten = errors.New("this node was forgotten")
+)
+
+// Report flows up to the leader under its node's name. The highest (Start, Counter) wins.
+type Report struct {
+	Process
+	Counter uint64
+	// Durable is the node's progress; the log above it must be kept.
+	Durable ledger.Position
+	// Shown is the node's head. A leader of the same epoch that has no such entry is contradicted.
+	Shown ledger.Mark
+	// Copied counts the bytes of bulk copies in this start. A rise is progress, and restarts the hold.
+	Copied uint64
+	// Staged lists the IDs in Route.Staging whose chunks the node has.
+	Staged []uint64
+	// Leaving marks the last report of a process that is stopping, so that its successor need not wait.
+	Leaving bool
+	Status  status.Node
+}
