@@ -1,0 +1,143 @@
+// Package faultnet is a loopback TCP proxy that slows, silences, breaks and damages the link that runs through it.
+package faultnet
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+)
+
+// Direction is one way through a proxy.
+type Direction int
+
+// The directions. Followers dial upstream, so entries travel Down.
+const (
+	Up   Direction = iota // from the dialler to the target
+	Down                  // from the target to the dialler
+)
+
+// Conditions describe one direction of a link. The zero value is a healthy link.
+type Conditions struct {
+	// Delay is added to every byte, one way. A change also applies to the bytes that are on their way.
+	Delay time.Duration
+	// BytesPerSecond caps the link, all its connections together; zero means no cap.
+	BytesPerSecond int64
+	// Blackhole lets nothing arrive, not even a close. As with TCP over a dead route, connections that outlive it
+	// lose no bytes.
+	Blackhole bool
+}
+
+// Proxy forwards connections to one target. Its methods are safe for concurrent use.
+type Proxy struct {
+	listener net.Listener
+	ways     [2]way
+	running  sync.WaitGroup
+
+	mu     sync.Mutex
+	target string
+	isCut  bool
+	// open ends at the next cut, and takes the connections made since the last one with it.
+	open    context.Context
+	dropAll context.CancelFunc
+}
+
+// Listen starts a proxy for target on a free loopback port.
+func Listen(target string) (*Proxy, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, fmt.Errorf("proxy for %s: %w", target, err)
+	}
+	p := &Proxy{listener: listener, target: target}
+	p.open, p.dropAll = context.WithCancel(context.Background())
+	p.Set(Conditions{})
+	p.running.Go(p.accept)
+	return p, nil
+}
+
+// Addr is the host:port to dial in place of the target.
+func (p *Proxy) Addr() string { return p.listener.Addr().String() }
+
+// Set replaces the conditions of both directions.
+func (p *Proxy) Set(c Conditions) {
+	p.SetOneWay(Up, c)
+	p.SetOneWay(Down, c)
+}
+
+// SetOneWay replaces the conditions of one direction.
+func (p *Proxy) SetOneWay(d Direction, c Conditions) { p.ways[d].set(c) }
+
+// Cut closes every connection, and each new one at once, until Heal.
+func (p *Proxy) Cut() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.isCut = true
+	p.dropAll()
+}
+
+// Heal ends a cut and removes all conditions.
+func (p *Proxy) Heal() {
+	p.Set(Conditions{})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isCut {
+		p.isCut = false
+		p.open, p.dropAll = context.WithCancel(context.Background())
+	}
+}
+
+// Retarget sends new connections to another address.
+func (p *Proxy) Retarget(target string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.target = target
+}
+
+// FlipByte inverts one byte in the middle of the next segment that travels in direction d.
+func (p *Proxy) FlipByte(d Direction) { p.ways[d].flip.Store(true) }
+
+// Bytes counts what the proxy has delivered in direction d.
+func (p *Proxy) Bytes(d Direction) int64 { return p.ways[d].delivered.Load() }
+
+// Close stops the proxy and waits for its connections to end.
+func (p *Proxy) Close() error {
+	err := p.listener.Close()
+	p.Cut()
+	p.running.Wait()
+	return err
+}
+
+func (p *Proxy) accept() {
+	for {
+		dialler, err := p.listener.Accept()
+		if err != nil {
+			return
+		}
+		p.mu.Lock()
+		ctx, target := p.open, p.target
+		p.mu.Unlock()
+		p.running.Go(func() { p.forward(ctx, dialler, target) })
+	}
+}
+
+// forward carries one connection until either end closes it, or ctx ends.
+func (p *Proxy) forward(ctx context.Context, dialler net.Conn, address string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = dialler.Close() })
+	if !p.ways[Up].await(ctx, time.Time{}) {
+		return
+	}
+	target, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		p.ways[Down].await(ctx, time.Time{}) // a refusal does not cross a blackhole either
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = target.Close() })
+
+	var both sync.WaitGroup
+	both.Go(func() { p.ways[Up].carry(ctx, cancel, dialler, target) })
+	both.Go(func() { p.ways[Down].carry(ctx, cancel, target, dialler) })
+	both.Wait()
+}
