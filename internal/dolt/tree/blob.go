@@ -1,0 +1,96 @@
+package tree
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+)
+
+const (
+	// MaxBlobSize is MySQL's largest packet, and so the largest value that a client can send or read.
+	MaxBlobSize = 1 << 30
+
+	blobLeafSize = 4000
+	blobFanOut   = blobLeafSize / chunk.AddrSize
+)
+
+// ReadBlob returns the bytes, text or JSON document at addr. The zero address is the empty value.
+// Callers must not change the result.
+func ReadBlob(ctx context.Context, chunks chunk.Getter, addr chunk.Addr) ([]byte, error) {
+	if addr.IsZero() {
+		return []byte{}, nil
+	}
+	return appendBlob(ctx, nil, chunks, addr, math.MaxInt)
+}
+
+func appendBlob(ctx context.Context, dst []byte, chunks chunk.Getter, addr chunk.Addr, parentLevel int) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	data, err := chunks.Get(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	n, err := serial.DecodeNode(data)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("chunk %s: %w", addr, err)
+	case int(n.Level) >= parentLevel || len(n.Values) == 0 && parentLevel != math.MaxInt,
+		// The inner nodes of an indexed JSON document are keyed by position.
+		n.Kind != serial.KindBlob && (n.Kind != serial.KindAddressMap || n.Level == 0):
+		return nil, fmt.Errorf("%w: chunk %s is not part of a blob", serial.ErrMalformed, addr)
+	case n.Level == 0 && len(dst)+len(n.Values) > MaxBlobSize:
+		return nil, fmt.Errorf("%w: a value has over %d bytes", ErrTooLarge, MaxBlobSize)
+	case n.Level == 0 && dst == nil:
+		return n.Values, nil // it has no spare capacity, so appending copies it
+	case n.Level == 0:
+		return append(dst, n.Values...), nil
+	}
+	dst = slices.Grow(dst, min(len(n.Values)/chunk.AddrSize, blobFanOut)*blobLeafSize)
+	for child := range slices.Chunk(n.Values, chunk.AddrSize) {
+		if dst, err = appendBlob(ctx, dst, chunks, chunk.Addr(child), int(n.Level)); err != nil {
+			return nil, err
+		}
+	}
+	return dst, nil
+}
+
+// WriteBlob stores data, which it does not keep. The empty value has the zero address.
+func WriteBlob(ctx context.Context, out chunk.Putter, data []byte) (chunk.Addr, error) {
+	if len(data) == 0 {
+		return chunk.Addr{}, nil
+	}
+	if len(data) > MaxBlobSize {
+		return chunk.Addr{}, fmt.Errorf("%w: a value of %d bytes is over the limit of %d", ErrTooLarge, len(data), MaxBlobSize)
+	}
+	level, span := uint8(0), blobLeafSize
+	for len(data) > blobLeafSize && span <= len(data) {
+		level, span = level+1, span*blobFanOut
+	}
+	return writeBlob(ctx, out, data, level, span)
+}
+
+// writeBlob writes a node of a level at which one node holds up to span bytes.
+func writeBlob(ctx context.Context, out chunk.Putter, data []byte, level uint8, span int) (chunk.Addr, error) {
+	leaves := func(data []byte) int { return (len(data) + blobLeafSize - 1) / blobLeafSize }
+	n := serial.Node{Kind: serial.KindBlob, Level: level, Total: uint64(leaves(data))}
+	if level == 0 {
+		n.Values = data
+		return out.Put(ctx, n.Encode())
+	}
+	previous := 0
+	for part := range slices.Chunk(data, span/blobFanOut) {
+		addr, err := writeBlob(ctx, out, part, level-1, span/blobFanOut)
+		if err != nil {
+			return chunk.Addr{}, err
+		}
+		n.Values, n.Counts = append(n.Values, addr[:]...), binary.AppendVarint(n.Counts, int64(leaves(part)-previous))
+		previous = leaves(part)
+	}
+	return out.Put(ctx, n.Encode())
+}

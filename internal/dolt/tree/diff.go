@@ -1,0 +1,126 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"iter"
+)
+
+// Difference is a key whose entry is not the same in two trees. From.Key is nil if it was added, To.Key if it was removed.
+// Under a collation the two keys may differ in their bytes, and that alone is a difference.
+type Difference struct{ From, To Entry }
+
+// Key is the key in the newer tree that has it.
+func (d Difference) Key() []byte {
+	if d.To.Key != nil {
+		return d.To.Key
+	}
+	return d.From.Key
+}
+
+// Differ steps through the differences of two trees of one layout in key order, and skips the subtrees that they share.
+type Differ struct {
+	compare  Compare
+	from, to side
+}
+
+// side is the unvisited part of a tree: in each node of a path from the root, the entries from index on.
+type side struct {
+	source Source
+	path   []frame
+}
+
+// NewDiffer starts before the first difference.
+func NewDiffer(from, to Tree) *Differ {
+	return &Differ{
+		compare: to.Layout.compare,
+		from:    side{from.Source, []frame{{node: from.Root}}},
+		to:      side{to.Source, []frame{{node: to.Root}}},
+	}
+}
+
+// Next returns the next difference, or false after the last.
+func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
+	for {
+		from, fromLevel := d.from.head()
+		to, toLevel := d.to.head()
+		var err error
+		switch {
+		case fromLevel < 0 && toLevel < 0:
+			return Difference{}, false, nil
+		case fromLevel == toLevel && bytes.Equal(from.Value, to.Value) && bytes.Equal(from.Key, to.Key):
+			d.from.skip()
+			d.to.skip()
+		case fromLevel > 0 && fromLevel >= toLevel:
+			err = d.from.descend(ctx)
+		case toLevel > 0:
+			err = d.to.descend(ctx)
+		default:
+			difference, err := d.take(ctx, from, to)
+			return difference, err == nil, err
+		}
+		if err != nil {
+			return Difference{}, false, err
+		}
+	}
+}
+
+// take consumes the lesser of two unlike leaf entries, or both if their keys are equal. A side that has ended has no key.
+func (d *Differ) take(ctx context.Context, from, to Entry) (difference Difference, err error) {
+	var order int
+	switch {
+	case to.Key == nil:
+		order = -1
+	case from.Key == nil:
+		order = 1
+	default:
+		order, err = d.compare(ctx, from.Key, to.Key)
+	}
+	if order <= 0 {
+		difference.From = from
+		d.from.skip()
+	}
+	if order >= 0 {
+		difference.To = to
+		d.to.skip()
+	}
+	return difference, err
+}
+
+// head returns the next entry with the level of its node, or -1 at the end.
+func (s *side) head() (Entry, int) {
+	for ; len(s.path) > 0; s.path = s.path[:len(s.path)-1] {
+		if f := s.path[len(s.path)-1]; f.valid() {
+			entry := Entry{f.node.keys.at(f.index), f.node.values.at(f.index)}
+			if entry.Key == nil {
+				entry.Key = []byte{}
+			}
+			return entry, int(f.node.level)
+		}
+	}
+	return Entry{}, -1
+}
+
+func (s *side) skip() { s.path[len(s.path)-1].index++ }
+
+func (s *side) descend(ctx context.Context) error {
+	f := s.path[len(s.path)-1]
+	n, err := s.source.child(ctx, f.node, f.index)
+	if err == nil {
+		s.skip()
+		s.path = append(s.path, frame{node: n})
+	}
+	return err
+}
+
+// Diff yields what a Differ gives, or ends with an error.
+func Diff(ctx context.Context, from, to Tree) iter.Seq2[Difference, error] {
+	return func(yield func(Difference, error) bool) {
+		for d := NewDiffer(from, to); ; {
+			difference, ok, err := d.Next(ctx)
+			if !ok && err == nil || !yield(difference, err) || err != nil {
+				return
+			}
+		}
+	}
+}
