@@ -1,0 +1,70 @@
+// Package refname has Dolt's names for branches and tags, and its rules for them.
+package refname
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+// The two kinds of ref that are replicated.
+const (
+	BranchPrefix = "refs/heads/"
+	TagPrefix    = "refs/tags/"
+)
+
+// MaxLength bounds the name of a branch or a tag, without its prefix.
+const MaxLength = ledger.MaxRefName - len(BranchPrefix)
+
+// Branch returns the ref of a branch.
+func Branch(name string) string { return BranchPrefix + name }
+
+// Tag returns the ref of a tag.
+func Tag(name string) string { return TagPrefix + name }
+
+// IsBranch reports whether ref is a branch.
+func IsBranch(ref string) bool { return strings.HasPrefix(ref, BranchPrefix) }
+
+// IsTag reports whether ref is a tag.
+func IsTag(ref string) bool { return strings.HasPrefix(ref, TagPrefix) }
+
+// Short returns the name of a branch or a tag without its prefix, and false for any other ref.
+func Short(ref string) (string, bool) {
+	if name, ok := strings.CutPrefix(ref, BranchPrefix); ok {
+		return name, true
+	}
+	return strings.CutPrefix(ref, TagPrefix)
+}
+
+// Check says why name, without a prefix, cannot be given to a branch or a tag.
+func Check(name string) error {
+	if problem := problemWith(name); problem != "" {
+		return fmt.Errorf("%.80q is not a valid name for a branch or tag: %s", name, problem)
+	}
+	return nil
+}
+
+func problemWith(name string) string {
+	if len(name) > MaxLength {
+		return fmt.Sprintf("it has over %d bytes", MaxLength)
+	}
+	if _, err := chunk.ParseAddr(name); err == nil || name == "HEAD" || name == "head" || name == "-" || name == "@" {
+		return "it would be taken for a commit"
+	}
+	for _, r := range name {
+		if r <= ' ' || r > '~' || strings.ContainsRune(`:?[\^~*`, r) {
+			return fmt.Sprintf("it contains %q", r)
+		}
+	}
+	if strings.Contains(name, "..") || strings.Contains(name, "@{") || strings.HasSuffix(name, ".") {
+		return `it contains ".." or "@{", or ends with "."`
+	}
+	for part := range strings.SplitSeq(name, "/") {
+		if part == "" || part[0] == '.' || strings.HasSuffix(part, ".lock") {
+			return `a part between slashes is empty, starts with "." or ends with ".lock"`
+		}
+	}
+	return ""
+}
