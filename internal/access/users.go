@@ -1,0 +1,112 @@
+package access
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/crypto/bcrypt"
+)
+
+const (
+	// Guessing takes at most maxHashing cores. Logins with a password that was seen to be right do not queue behind it.
+	maxHashing  = 2
+	hashingWait = 5 * time.Second
+	// maxPassword is where bcrypt stops reading.
+	maxPassword = 72
+	// decoy is checked for unknown names, so that they take as long to refuse as wrong passwords.
+	decoy = "$2a$10$AAAAAAAAAAAAAAAAAAAAAOAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+)
+
+// Users checks logins against a users file. It is safe for concurrent use.
+type Users struct {
+	path     string
+	exposed  bool
+	accounts atomic.Pointer[map[string]*account]
+	hashing  chan struct{}
+}
+
+type account struct {
+	User
+	// known is the digest of the password, once a login has shown it.
+	known atomic.Pointer[[sha256.Size]byte]
+}
+
+// Open reads the users file at path. With an empty path the one user is Root, without a password.
+// exposed says that the node listens beyond loopback, where every user must have a password.
+func Open(path string, exposed bool) (*Users, error) {
+	u := &Users{path: path, exposed: exposed, hashing: make(chan struct{}, maxHashing)}
+	u.accounts.Store(&map[string]*account{})
+	return u, u.Reload()
+}
+
+// Reload reads the file again. If it fails, the users stay as they were.
+func (u *Users) Reload() error {
+	file, err := RootOnly("")
+	if u.path != "" {
+		file, err = ReadFile(u.path)
+	}
+	if err != nil {
+		return err
+	}
+	old, accounts := *u.accounts.Load(), map[string]*account{}
+	for name, user := range file.Users {
+		if u.exposed && user.Hash == "" {
+			return fmt.Errorf("%s: user %q has no password, and this node listens beyond loopback; set one with `relaychain user passwd`", u.path, name)
+		}
+		accounts[name] = &account{User: user}
+		if same := old[name]; same != nil && same.User == user {
+			accounts[name] = same
+		}
+	}
+	u.accounts.Store(&accounts)
+	return nil
+}
+
+// Login checks a password. rights gives the user's role at each later moment, and is cheap enough for every statement.
+func (u *Users) Login(name, password string) (rights func() Role, ok bool) {
+	found := (*u.accounts.Load())[name]
+	if found == nil {
+		u.matches(decoy, password)
+		return nil, false
+	}
+	if !u.accepts(found, password) {
+		return nil, false
+	}
+	return func() Role {
+		if now := (*u.accounts.Load())[name]; now != nil && now.Hash == found.Hash {
+			return now.Role
+		}
+		return None
+	}, true
+}
+
+func (u *Users) accepts(a *account, password string) bool {
+	if a.Hash == "" {
+		return password == ""
+	}
+	digest := sha256.Sum256([]byte(a.Hash + password))
+	if known := a.known.Load(); known != nil && subtle.ConstantTimeCompare(known[:], digest[:]) == 1 {
+		return true
+	}
+	if !u.matches(a.Hash, password) {
+		return false
+	}
+	a.known.Store(&digest)
+	return true
+}
+
+func (u *Users) matches(hash, password string) bool {
+	if password == "" || len(password) > maxPassword {
+		return false
+	}
+	select {
+	case u.hashing <- struct{}{}:
+		defer func() { <-u.hashing }()
+		return bcrypt.CompareHashAndPassword([]byte(hash), []byte(password)) == nil
+	case <-time.After(hashingWait):
+		return false
+	}
+}

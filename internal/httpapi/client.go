@@ -1,0 +1,220 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// Login is how a client gets in. The zero Login is root without a password, which suits `relaychain up`.
+type Login struct {
+	User, Password string
+	// Authority is the path of the certificate to trust, if that is not one of the system's.
+	Authority string
+}
+
+// Client calls one node. A refusal comes back as an *Error. It is safe for concurrent use.
+type Client struct {
+	base  string
+	login Login
+	http  *http.Client
+}
+
+// NewClient returns a client for "host:port". It uses TLS unless host is loopback and no authority is named.
+func NewClient(address string, login Login) (*Client, error) {
+	address = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(address, "http://"), "https://"), "/")
+	if err := config.CheckHostPort("node", address); err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 10 * time.Second, ResponseHeaderTimeout: maxWait + 15*time.Second, IdleConnTimeout: idleTimeout / 2,
+	}
+	c := &Client{base: "https://" + address, login: login, http: &http.Client{Transport: transport}}
+	if host, _, _ := net.SplitHostPort(address); login.Authority == "" && config.IsLoopback(host) {
+		c.base = "http://" + address
+	} else if login.Authority != "" {
+		pem, err := os.ReadFile(login.Authority)
+		if err != nil {
+			return nil, err
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS12}
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", login.Authority)
+		}
+	}
+	return c, nil
+}
+
+// Close drops idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Ready returns nil if the node answers reads.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := Get[readiness](ctx, c, "/readyz")
+	return err
+}
+
+// Node returns the node's account of itself, without asking the leader.
+func (c *Client) Node(ctx context.Context) (status.Node, error) {
+	return Get[status.Node](ctx, c, "/v1/node")
+}
+
+// Status returns the whole cluster.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return Get[Status](ctx, c, "/v1/status")
+}
+
+// Log returns one page of the change feed.
+func (c *Client) Log(ctx context.Context, q LogQuery) (LogPage, error) {
+	values := url.Values{
+		"after": {fmt.Sprint(q.After)}, "database": {q.Database}, "ref": {q.Ref}, "limit": {strconv.Itoa(q.Limit)}, "wait": {q.Wait.String()},
+	}
+	if q.Epoch != nil {
+		values.Set("epoch", fmt.Sprint(*q.Epoch))
+	}
+	return Get[LogPage](ctx, c, "/v1/log?"+values.Encode())
+}
+
+// Follow hands each event after q.After to handle, once and in order, until ctx ends or the node refuses for good.
+// While the node is away or stale it tries again, and tells retrying, which may be nil.
+func (c *Client) Follow(ctx context.Context, q LogQuery, handle func(Event) error, retrying func(error)) error {
+	q.Wait = maxWait / 2
+	for ctx.Err() == nil {
+		page, err := c.Log(ctx, q)
+		if err != nil {
+			if !Temporary(err) {
+				return err
+			}
+			if retrying != nil && ctx.Err() == nil {
+				retrying(err)
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(250 * time.Millisecond):
+			}
+			continue
+		}
+		for _, event := range page.Events {
+			if err := handle(event); err != nil {
+				return err
+			}
+		}
+		if page.Next <= page.Position { // a node that is still behind us says nothing of our epoch
+			q.After, q.Epoch = page.Next, &page.Epoch
+		}
+	}
+	return ctx.Err()
+}
+
+// Temporary reports whether the call that failed with err may succeed later, unchanged.
+func Temporary(err error) bool {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Status == http.StatusServiceUnavailable
+	}
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return !untrusted
+}
+
+// Collect runs a collection pass on the node.
+func (c *Client) Collect(ctx context.Context, request CollectRequest) (store.Collected, error) {
+	return Operate[store.Collected](ctx, c, "/v1/gc", request, nil)
+}
+
+// Verify checks the node's data, and repairs it from upstream. progress may be nil.
+func (c *Client) Verify(ctx context.Context, progress func(Progress)) (store.Verified, error) {
+	return Operate[store.Verified](ctx, c, "/v1/verify", struct{}{}, progress)
+}
+
+// Seed copies the node's data to a directory on its machine.
+func (c *Client) Seed(ctx context.Context, dir string) (Seeded, error) {
+	return Operate[Seeded](ctx, c, "/v1/seed", SeedRequest{Dir: dir}, nil)
+}
+
+// Forget shuts a follower out, or lets it in again. The node must be a primary.
+func (c *Client) Forget(ctx context.Context, request ForgetRequest) error {
+	_, err := Operate[ForgetRequest](ctx, c, "/v1/forget", request, nil)
+	return err
+}
+
+// ChangeVoters changes the primary group, and returns its members. The node must be a primary.
+func (c *Client) ChangeVoters(ctx context.Context, request VoterRequest) ([]primary.Voter, error) {
+	return Operate[[]primary.Voter](ctx, c, "/v1/voters", request, nil)
+}
+
+// Get fetches a JSON document.
+func Get[Reply any](ctx context.Context, c *Client, path string) (reply Reply, err error) {
+	body, err := c.send(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return reply, err
+	}
+	defer body.Close()
+	err = json.NewDecoder(body).Decode(&reply)
+	_, _ = io.Copy(io.Discard, body) // frees the connection for the next call
+	return reply, err
+}
+
+// Operate posts a request to what Operation serves, and waits for the result. progress may be nil.
+func Operate[Result, Request any](ctx context.Context, c *Client, path string, request Request, progress func(Progress)) (result Result, err error) {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return result, err
+	}
+	body, err := c.send(ctx, http.MethodPost, path, encoded)
+	if err != nil {
+		return result, err
+	}
+	defer body.Close()
+	for lines := json.NewDecoder(body); ; {
+		var s step[Result]
+		switch err := lines.Decode(&s); {
+		case err != nil:
+			return result, fmt.Errorf("the node's answer broke off, so the outcome is unknown: %w", err)
+		case s.Error != "":
+			return result, errors.New(s.Error)
+		case s.Result != nil:
+			return *s.Result, nil
+		case s.Progress != nil && progress != nil:
+			progress(*s.Progress)
+		}
+	}
+}
+
+func (c *Client) send(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.base+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if c.login.User != "" {
+		request.SetBasicAuth(c.login.User, c.login.Password)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	refusal := &Error{Status: response.StatusCode, Message: c.base + " answered " + response.Status}
+	_ = json.NewDecoder(io.LimitReader(response.Body, maxBody)).Decode(refusal) // what is not ours keeps the message above
+	return nil, refusal
+}

@@ -1,0 +1,132 @@
+// Package httpapi is a node's HTTP interface, for operators, their tools and the change feed, and a client for it.
+package httpapi
+
+import (
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// Status is the answer of /v1/status.
+type Status struct {
+	// Healthy means that no finding is a fault.
+	Healthy  bool      `json:"healthy"`
+	Findings []Finding `json:"findings"`
+	// Node is the node that answered.
+	Node status.Node `json:"node"`
+	// Cluster is nil if the node cannot reach the leader; a finding then says why.
+	Cluster *status.Cluster `json:"cluster"`
+}
+
+// Finding is a problem, and whose it is.
+type Finding struct {
+	// Node is empty for a problem of the whole cluster.
+	Node string `json:"node,omitempty"`
+	status.Problem
+	// Fault is false for what is worth knowing but needs no action.
+	Fault bool `json:"fault"`
+}
+
+// LogQuery selects a page of the change feed.
+type LogQuery struct {
+	After ledger.Position
+	// Epoch, if set, is that of the page that gave After. A position that a promotion has cut off is then refused.
+	Epoch *uint64
+	// Database and Ref, if set, leave out other changes. A Ref without "refs/" is a branch.
+	Database, Ref string
+	// Limit bounds the events; zero is the server's default.
+	Limit int
+	// Wait is how long to wait for a change, if there is none yet.
+	Wait time.Duration
+}
+
+// LogPage is the answer of /v1/log.
+type LogPage struct {
+	Events []Event `json:"events"`
+	// Next is the position to ask after next time.
+	Next  ledger.Position `json:"next"`
+	Epoch uint64          `json:"epoch"`
+	// Position is the node's head, and Oldest the lowest position that it can continue from.
+	Position ledger.Position `json:"position"`
+	Oldest   ledger.Position `json:"oldest"`
+	// Unproven says that the node is stale, and was told to serve anyway.
+	Unproven bool `json:"unproven,omitempty"`
+}
+
+// Event is one entry of the log, or a resync that skipped from After to Position.
+type Event struct {
+	After    ledger.Position `json:"after"`
+	Position ledger.Position `json:"position"`
+	Resync   bool            `json:"resync,omitempty"`
+	Time     time.Time       `json:"time"`
+	Changes  []Change        `json:"changes"`
+}
+
+// Change is ledger.Change as JSON. Kind is create, move, force or delete.
+type Change struct {
+	Database    string          `json:"database"`
+	Ref         string          `json:"ref"`
+	Incarnation ledger.Position `json:"incarnation"`
+	Kind        string          `json:"kind"`
+	Old         chunk.Addr      `json:"old_hash,omitzero"`
+	New         chunk.Addr      `json:"new_hash,omitzero"`
+}
+
+// Progress tells how far long work has come.
+type Progress struct {
+	Done  uint64 `json:"done"`
+	Total uint64 `json:"total"`
+}
+
+// CollectRequest is the body of /v1/gc.
+type CollectRequest struct {
+	Full   bool `json:"full"`
+	DryRun bool `json:"dry_run"`
+}
+
+// SeedRequest is the body of /v1/seed.
+type SeedRequest struct {
+	// Dir is an absolute path on the node's machine. It must be absent or empty.
+	Dir string `json:"dir"`
+}
+
+// Seeded is the result of /v1/seed.
+type Seeded struct {
+	Dir string `json:"dir"`
+	ledger.Mark
+}
+
+// ForgetRequest is the body of /v1/forget.
+type ForgetRequest struct {
+	Name string `json:"name"`
+	// Undo lets the name join again.
+	Undo bool `json:"undo"`
+}
+
+// VoterRequest is the body of /v1/voters. With both Add and Remove, the one replaces the other once it has caught up.
+type VoterRequest struct {
+	Add string `json:"add,omitempty"`
+	// Address is the peer address of Add.
+	Address string `json:"address,omitempty"`
+	Remove  string `json:"remove,omitempty"`
+}
+
+// Error is the body of every refusal.
+type Error struct {
+	// Status is the HTTP status code.
+	Status  int    `json:"status"`
+	Message string `json:"error"`
+	// Oldest accompanies 410 Gone: the lowest position that the node can continue from.
+	Oldest ledger.Position `json:"oldest,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// step is one line of the answer to an operation: any number with Progress, then one with Result or Error.
+type step[Result any] struct {
+	Progress *Progress `json:"progress,omitempty"`
+	Result   *Result   `json:"result,omitempty"`
+	Error    string    `json:"error,omitempty"`
+}
