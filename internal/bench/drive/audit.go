@@ -1,0 +1,99 @@
+package drive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/bench/workload"
+)
+
+// Audit examines a cluster after a plan was played from the given position on. The primary's log must have each change once.
+// Every replica must have the same log, and the right rows on each branch that changed. A full audit also compares
+// the whole log and the list of branches, and has some replica read each branch that did not change.
+func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, full bool) (Findings, error) {
+	var found findings
+	end, err := t.Position(ctx)
+	if err != nil {
+		return Findings{}, err
+	}
+	listings, err := t.listings(ctx, plan, from, full, &found)
+	if err != nil {
+		return Findings{}, err
+	}
+	touched := plan.Touched()
+	err = t.onReplicas(ctx, func(ctx context.Context, c *conn, replica int) error {
+		if err := c.reach(ctx, end); err != nil {
+			return err
+		}
+		for statement, want := range listings {
+			got, err := c.query(ctx, statement)
+			if err != nil {
+				return err
+			}
+			if !bytes.Equal(got, want) {
+				found.violations.add(fmt.Errorf("%s: %s: %s", c.server.Name, statement, difference(got, want)))
+			}
+		}
+		var share []workload.Branch
+		for b := replica; full && b < plan.Branches; b += len(t.Replicas) {
+			share = append(share, workload.Branch(b))
+		}
+		return c.review(ctx, plan, append(share, touched...), &found)
+	})
+	return found.sum(), err
+}
+
+// listings returns statements with the primary's answers, which every replica must give too.
+func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, full bool, found *findings) (map[string][]byte, error) {
+	const log = "SELECT position, ref, incarnation, kind, old_hash, new_hash, time FROM relaychain_log"
+	var statements []string
+	if full {
+		statements = append(statements, "SELECT name, hash FROM dolt_branches ORDER BY name")
+	}
+	recent := fmt.Sprintf("%s WHERE position > %d AND ref LIKE 'refs/heads/b%%'", log, from)
+	if !t.Dolt {
+		statements = append(statements, recent)
+		if full {
+			statements = append(statements, log)
+		}
+	}
+	c, listings := t.writer(), map[string][]byte{}
+	defer c.close()
+	for _, statement := range statements {
+		answer, err := c.query(ctx, statement)
+		if err != nil {
+			return nil, err
+		}
+		listings[statement] = bytes.Clone(answer)
+	}
+	if got := bytes.Count(listings[recent], []byte{'\n'}); !t.Dolt && got != plan.Steps() {
+		found.violations.add(fmt.Errorf("the primary logged %d changes to refs, and %d were made", got, plan.Steps()))
+	}
+	return listings, nil
+}
+
+func (c *conn) review(ctx context.Context, plan *workload.Plan, branches []workload.Branch, found *findings) error {
+	checker := workload.Checker{Plan: plan}
+	for _, b := range branches {
+		for _, q := range plan.Review(b) {
+			answer, err := c.read(ctx, plan.Catalog, q)
+			if err != nil {
+				return err
+			}
+			if err := checker.Check(q, answer, workload.Moment(len(plan.Changes))); err != nil {
+				found.violations.add(fmt.Errorf("%s, at the end: %w", c.server.Name, err))
+			}
+		}
+	}
+	return nil
+}
+
+func difference(got, want []byte) string {
+	gotRows, wantRows := bytes.Split(got, []byte{'\n'}), bytes.Split(want, []byte{'\n'})
+	row := 0
+	for row < min(len(gotRows), len(wantRows))-1 && bytes.Equal(gotRows[row], wantRows[row]) {
+		row++
+	}
+	return fmt.Sprintf("row %d is %q, and at the primary %q", row+1, gotRows[row], wantRows[row])
+}

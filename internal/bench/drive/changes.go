@@ -1,0 +1,123 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/bench/workload"
+)
+
+// write submits each change when it is due and those that it depends on are confirmed.
+func (r *Run) write(ctx context.Context) error {
+	return share(ctx, r.load.Writers, len(r.changes), r.target.writer, func(ctx context.Context, c *conn, i int) (err error) {
+		change, p := &r.plan.Changes[i], &r.changes[i]
+		_ = c.open(ctx) // ahead of time if possible; submit tries again
+		if !r.sleepUntil(ctx, change.At) {
+			return ctx.Err()
+		}
+		for _, earlier := range change.After {
+			if err := await(ctx, r.changes[earlier].done); err != nil {
+				return err
+			}
+		}
+		p.sentAt = r.now()
+		p.sent.Store(true)
+		if p.position, err = r.submit(ctx, c, change); err != nil {
+			return err
+		}
+		p.confirmedAt = r.now()
+		rank := r.confirmed.Add(1)
+		p.rank.Store(rank)
+		r.confirmations[rank-1].change = i
+		close(r.confirmations[rank-1].ready)
+		close(p.done)
+		return nil
+	})
+}
+
+// submit makes a change exactly once, and returns a position at or after it.
+// After a failure it looks whether the change happened before it tries again.
+func (r *Run) submit(ctx context.Context, c *conn, change *workload.Change) (position uint64, err error) {
+	happened := func() (bool, error) {
+		answer, err := c.read(ctx, r.plan.Catalog, change.Probe)
+		checker := workload.Checker{Plan: r.plan}
+		return err == nil && checker.Check(change.Probe, answer, workload.Moment(change.Index+1)) == nil, err
+	}
+	attempt := func(unsure bool) (err error) {
+		done, ask := false, "SELECT relaychain_position()"
+		if unsure {
+			if done, err = happened(); err != nil {
+				return err
+			}
+		}
+		if !done {
+			ask, err = "SELECT @@relaychain_last_write", c.exec(ctx, change.Statement)
+		}
+		if err == nil && !r.target.Dolt {
+			position, err = c.number(ctx, ask)
+		}
+		return err
+	}
+	unsure := false
+	err = persist(ctx, func() error {
+		err := attempt(unsure)
+		if unsure = err != nil; unsure {
+			r.findings.failures.add(err)
+			c.failOver()
+		}
+		return err
+	})
+	return position, err
+}
+
+func (c *conn) failOver() {
+	c.close()
+	primaries := c.target.Primaries
+	c.server = primaries[(slices.Index(primaries, c.server)+1)%len(primaries)]
+}
+
+// watch proves each confirmed change on one replica, by reading the row that it altered.
+func (r *Run) watch(ctx context.Context, c *conn, index int) error {
+	replica, checker := &r.replicas[index], workload.Checker{Plan: r.plan}
+	_ = c.open(ctx) // ahead of time if possible; prove tries again
+	for i := range r.confirmations {
+		if err := await(ctx, r.confirmations[i].ready); err != nil {
+			return err
+		}
+		change := &r.plan.Changes[r.confirmations[i].change]
+		shown := &window{r, int32(i + 1)}
+		if err := persist(ctx, func() error { return r.prove(ctx, c, &checker, change, shown) }); err != nil {
+			return fmt.Errorf("%s never reached %s: %w", change.Statement, c.server.Name, err)
+		}
+		now, p := r.now(), &r.changes[change.Index]
+		replica.proven.Store(shown.proven)
+		replica.tally.record(replicaLag, now-change.At)
+		p.mu.Lock()
+		p.provenAt = max(p.provenAt, now)
+		p.mu.Unlock()
+	}
+	return nil
+}
+
+// prove sends one read that waits at the replica for the change's position, so an old answer is a violation.
+// Dolt cannot be told to wait, but each read makes it pull, so it is asked until it shows the change.
+func (r *Run) prove(ctx context.Context, c *conn, checker *workload.Checker, change *workload.Change, shown *window) error {
+	if err := c.require(ctx, r.changes[change.Index].position); err != nil {
+		return err
+	}
+	for began := time.Now(); ; {
+		answer, err := c.read(ctx, r.plan.Catalog, change.Probe)
+		if err != nil {
+			return err
+		}
+		if err = checker.Check(change.Probe, answer, shown); err == nil {
+			return nil
+		}
+		if !r.target.Dolt || time.Since(began) > Patience {
+			r.findings.violations.add(fmt.Errorf("%s, after %s: %w", c.server.Name, change.Statement, err))
+			return nil
+		}
+	}
+}

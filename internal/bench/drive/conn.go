@@ -1,0 +1,217 @@
+// Package drive puts a workload on a cluster through SQL alone, checks every answer and times it.
+package drive
+
+import (
+	"context"
+	"crypto/tls"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+
+	"github.com/relaychain/relaychain/internal/bench/workload"
+)
+
+// Server is one node's SQL port.
+type Server struct{ Name, Address string }
+
+// Login is how to get in to every server.
+type Login struct {
+	User, Password string
+	TLS            *tls.Config
+}
+
+// Target is a cluster as its clients see it.
+type Target struct {
+	// Primaries has the leader first.
+	Primaries, Replicas []Server
+	Login
+	// Dolt says that the servers are Dolt's, which have no log positions.
+	Dolt bool
+}
+
+// Patience is how long a change may take to be confirmed, or to reach a replica, before the run fails.
+const Patience = 2 * time.Minute
+
+const retryPause = 20 * time.Millisecond
+
+// conn is one session, opened on demand and again after it breaks. It uses the driver without database/sql,
+// whose pool and goroutines would take cores from the cluster.
+type conn struct {
+	target Target
+	server Server
+	// database is empty until there is one to use.
+	database string
+	// setup starts each session.
+	setup []string
+
+	session session
+	// minPosition is the session's @@relaychain_min_position.
+	minPosition uint64
+	sql, answer []byte
+	values      []driver.Value
+}
+
+type session interface {
+	driver.Conn
+	driver.QueryerContext
+	driver.Validator
+}
+
+func (t Target) reader(server Server) *conn {
+	return &conn{target: t, server: server, database: workload.Database}
+}
+
+// writer returns a session whose reads are current, and each of whose writes is a commit.
+func (t Target) writer() *conn {
+	c := t.reader(t.Primaries[0])
+	c.setup = []string{"SET @@relaychain_consistency = 'latest'"}
+	if t.Dolt {
+		c.setup = []string{"SET @@dolt_transaction_commit = 1"}
+	}
+	return c
+}
+
+func (c *conn) open(ctx context.Context) error {
+	if c.session != nil {
+		return nil
+	}
+	config := mysql.NewConfig()
+	config.Addr, config.DBName, config.Timeout, config.Logger = c.server.Address, c.database, 10*time.Second, &mysql.NopLogger{}
+	config.User, config.Passwd, config.TLS = c.target.User, c.target.Password, c.target.TLS
+	connector, err := mysql.NewConnector(config)
+	if err != nil {
+		return err
+	}
+	opened, err := connector.Connect(ctx)
+	if err != nil {
+		return fmt.Errorf("connect to %s: %w", c.server.Name, err)
+	}
+	c.session, c.minPosition = opened.(session), 0
+	if err = c.exec(ctx, c.setup...); err != nil {
+		c.close()
+	}
+	return err
+}
+
+func (c *conn) close() {
+	if c.session != nil {
+		_ = c.session.Close() // nothing is pending
+		c.session = nil
+	}
+}
+
+// query returns the rows as lines of tab-separated text, valid until the next call.
+func (c *conn) query(ctx context.Context, statement string) ([]byte, error) {
+	if err := c.open(ctx); err != nil {
+		return nil, err
+	}
+	rows, err := c.session.QueryContext(ctx, statement, nil)
+	if err == nil {
+		err = errors.Join(c.collect(rows), rows.Close())
+	}
+	if err != nil {
+		if !c.session.IsValid() {
+			c.close()
+		}
+		return nil, fmt.Errorf("%s: %.120s: %w", c.server.Name, statement, err)
+	}
+	return c.answer, nil
+}
+
+func (c *conn) collect(rows driver.Rows) error {
+	c.answer, c.values = c.answer[:0], append(c.values[:0], make([]driver.Value, len(rows.Columns()))...)
+	for {
+		if err := rows.Next(c.values); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, value := range c.values {
+			switch value := value.(type) {
+			case []byte:
+				c.answer = append(c.answer, value...)
+			case int64:
+				c.answer = strconv.AppendInt(c.answer, value, 10)
+			default:
+				c.answer = fmt.Append(c.answer, value)
+			}
+			c.answer = append(c.answer, '\t')
+		}
+		c.answer[len(c.answer)-1] = '\n'
+	}
+}
+
+func (c *conn) exec(ctx context.Context, statements ...string) error {
+	for _, statement := range statements {
+		if _, err := c.query(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *conn) number(ctx context.Context, statement string) (uint64, error) {
+	answer, err := c.query(ctx, statement)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(strings.TrimSpace(string(answer)), 10, 64)
+}
+
+// read returns the answer to q in the form that a workload.Checker takes. Dolt is asked with AS OF, its faster way.
+func (c *conn) read(ctx context.Context, catalog workload.Catalog, q workload.Query) ([]byte, error) {
+	if err := c.open(ctx); err != nil {
+		return nil, err // which may be "unknown database", but says nothing of the branch
+	}
+	c.sql = catalog.AppendSQL(c.sql[:0], q, c.target.Dolt)
+	answer, err := c.query(ctx, string(c.sql))
+	if err != nil && isNoBranch(err) {
+		return []byte(workload.NoBranch), nil
+	}
+	return answer, err
+}
+
+func isNoBranch(err error) bool {
+	const unknownDatabase = 1049
+	refusal, ok := errors.AsType[*mysql.MySQLError](err)
+	return ok && (refusal.Number == unknownDatabase || strings.HasPrefix(refusal.Message, "branch not found"))
+}
+
+// require makes later reads wait until the node has reached a position.
+func (c *conn) require(ctx context.Context, position uint64) error {
+	if err := c.open(ctx); err != nil || c.target.Dolt || c.minPosition >= position {
+		return err
+	}
+	if err := c.exec(ctx, "SET @@relaychain_min_position = "+strconv.FormatUint(position, 10)); err != nil {
+		return err
+	}
+	c.minPosition = position
+	return nil
+}
+
+// persist calls try until it succeeds. It gives up when ctx ends or after Patience, with the last error.
+func persist(ctx context.Context, try func() error) error {
+	for deadline := time.Now().Add(Patience); ; {
+		err := try()
+		if err == nil || time.Now().After(deadline) || !Sleep(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+// Sleep waits for d, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,160 @@
+package drive
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Measures is what one run saw.
+type Measures struct {
+	// Lag runs from a change's scheduled time until a read proved it on the last replica.
+	Lag Percentiles `json:"lag,omitzero"`
+	// ReplicaLag has a sample for each change on each replica.
+	ReplicaLag Percentiles `json:"replica_lag,omitzero"`
+	// Confirm runs from a change's submission until the primary confirmed it.
+	Confirm Percentiles `json:"confirm,omitzero"`
+	// Query runs from a query's scheduled time until its last row.
+	Query Percentiles `json:"query,omitzero"`
+	// EventLag and EventQuery hold the samples that overlapped the event. Lag and Query do not.
+	EventLag   Percentiles `json:"event_lag,omitzero"`
+	EventQuery Percentiles `json:"event_query,omitzero"`
+	// ChangeDelay and QueryDelay are how late the generator itself sent things. Lag and Query include them.
+	ChangeDelay Percentiles `json:"change_delay,omitzero"`
+	QueryDelay  Percentiles `json:"query_delay,omitzero"`
+
+	QueriesPerSecond float64 `json:"queries_per_second"`
+	ChangesPerSecond float64 `json:"changes_per_second"`
+	Findings
+}
+
+// Percentiles sums up some durations, in milliseconds, to three digits.
+type Percentiles struct {
+	Samples int64   `json:"samples"`
+	P50     float64 `json:"p50_ms"`
+	P90     float64 `json:"p90_ms"`
+	P99     float64 `json:"p99_ms"`
+	P999    float64 `json:"p999_ms"`
+	Max     float64 `json:"max_ms"`
+}
+
+// Findings are the things that went wrong.
+type Findings struct {
+	// Violations counts wrong answers.
+	Violations int `json:"violations"`
+	// Failures counts statements that got an error, as they do while a node is down.
+	Failures int `json:"failures"`
+	// Examples are the first few of each.
+	Examples []string `json:"examples,omitempty"`
+}
+
+// Add adds other to f.
+func (f *Findings) Add(other Findings) {
+	f.Violations, f.Failures, f.Examples = f.Violations+other.Violations, f.Failures+other.Failures, append(f.Examples, other.Examples...)
+}
+
+type findings struct{ violations, failures errorList }
+
+func (f *findings) sum() Findings {
+	sum := Findings{Violations: f.violations.count, Failures: f.failures.count}
+	for _, err := range f.violations.first {
+		sum.Examples = append(sum.Examples, fmt.Sprint("violation: ", err))
+	}
+	for _, err := range f.failures.first {
+		sum.Examples = append(sum.Examples, fmt.Sprint("failure: ", err))
+	}
+	return sum
+}
+
+type errorList struct {
+	mu    sync.Mutex
+	count int
+	first []error
+}
+
+func (l *errorList) add(err error) {
+	const examples = 3
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.count++; l.count <= examples {
+		l.first = append(l.first, err)
+	}
+}
+
+type series int
+
+const (
+	quietLag series = iota
+	eventLag
+	replicaLag
+	confirm
+	quietQuery
+	eventQuery
+	changeDelay
+	queryDelay
+	seriesCount
+)
+
+// tally keeps a histogram of microseconds for each series. There is one for each replica, so its lock is hardly shared.
+type tally struct {
+	mu         sync.Mutex
+	histograms [seriesCount]*hdrhistogram.Histogram
+}
+
+const longest = time.Hour
+
+func (t *tally) of(s series) *hdrhistogram.Histogram {
+	if t.histograms[s] == nil {
+		t.histograms[s] = hdrhistogram.New(1, longest.Microseconds(), 3)
+	}
+	return t.histograms[s]
+}
+
+func (t *tally) record(s series, d time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_ = t.of(s).RecordValue(min(max(d, 0), longest).Microseconds()) // in range
+}
+
+func (t *tally) percentiles(s series) Percentiles {
+	h := t.of(s)
+	at := func(percentile float64) float64 { return float64(h.ValueAtPercentile(percentile)) / 1000 }
+	return Percentiles{h.TotalCount(), at(50), at(90), at(99), at(99.9), at(100)}
+}
+
+func (r *Run) measures() Measures {
+	var all tally
+	for i := range r.replicas {
+		for s, histogram := range r.replicas[i].tally.histograms {
+			if histogram != nil {
+				all.of(series(s)).Merge(histogram)
+			}
+		}
+	}
+	elapsed := r.load.Duration
+	for i, change := range r.plan.Changes {
+		p := &r.changes[i]
+		elapsed = max(elapsed, p.confirmedAt, p.provenAt)
+		all.record(confirm, p.confirmedAt-p.sentAt)
+		if r.plan.Over > 0 {
+			all.record(changeDelay, p.sentAt-change.At)
+		}
+		if change.At < r.event.to && p.provenAt > r.event.from {
+			all.record(eventLag, p.provenAt-change.At)
+		} else if len(r.replicas) > 0 {
+			all.record(quietLag, p.provenAt-change.At)
+		}
+	}
+	m := Measures{
+		Lag: all.percentiles(quietLag), EventLag: all.percentiles(eventLag), ReplicaLag: all.percentiles(replicaLag),
+		Query: all.percentiles(quietQuery), EventQuery: all.percentiles(eventQuery), Confirm: all.percentiles(confirm),
+		ChangeDelay: all.percentiles(changeDelay), QueryDelay: all.percentiles(queryDelay),
+		ChangesPerSecond: float64(len(r.changes)) / elapsed.Seconds(), Findings: r.findings.sum(),
+	}
+	if r.load.Duration > 0 {
+		m.QueriesPerSecond = float64(m.Query.Samples+m.EventQuery.Samples) / r.load.Duration.Seconds()
+	}
+	return m
+}

@@ -1,0 +1,152 @@
+package drive
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/go-sql-driver/mysql"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/bench/workload"
+	"github.com/relaychain/relaychain/internal/mapdata"
+)
+
+// LoadAtlas creates the database, fills its tables and tags the result as the base of all branches.
+func (t Target) LoadAtlas(ctx context.Context, atlas mapdata.Atlas) error {
+	c := t.writer()
+	defer c.close()
+	c.database = ""
+	if err := c.exec(ctx, "CREATE DATABASE "+workload.Database, "USE "+workload.Database); err != nil {
+		return err
+	}
+	for _, table := range mapdata.Tables() {
+		if err := c.load(ctx, atlas, table, table.String()); err != nil {
+			return err
+		}
+	}
+	return c.exec(ctx, mapdata.CreateIndex, "CALL dolt_tag('"+workload.BaseTag+"')")
+}
+
+func (c *conn) load(ctx context.Context, atlas mapdata.Atlas, table mapdata.Table, name string) error {
+	source := rand.Text()
+	mysql.RegisterReaderHandler(source, func() io.Reader { return atlas.Reader(table) })
+	defer mysql.DeregisterReaderHandler(source)
+	return c.exec(ctx, table.Create(name), fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' INTO TABLE %s", source, name))
+}
+
+// BuildBranches makes each of the branches what the catalog says, over several connections.
+func (t Target) BuildBranches(ctx context.Context, catalog workload.Catalog, branches []workload.Branch, writers int) error {
+	return share(ctx, writers, len(branches), t.writer, func(ctx context.Context, c *conn, i int) error {
+		return c.exec(ctx, catalog.Build(branches[i])...)
+	})
+}
+
+// share hands out the jobs from 0 to count, in order, to workers that have a connection each.
+func share(ctx context.Context, workers, count int, connect func() *conn, do func(context.Context, *conn, int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var taken atomic.Int64
+	for range min(workers, count) {
+		group.Go(func() error {
+			c := connect()
+			defer c.close()
+			for i := int(taken.Add(1)) - 1; i < count; i = int(taken.Add(1)) - 1 {
+				if err := do(ctx, c, i); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+const (
+	importBranch = "import"
+	importTable  = "survey"
+	resetImport  = "CALL dolt_branch('-f', '" + importBranch + "', '" + workload.BaseTag + "')"
+)
+
+// Import loads the roads of another atlas, in one commit on a branch of its own.
+func (t Target) Import(ctx context.Context, atlas mapdata.Atlas) error {
+	c := t.writer()
+	defer c.close()
+	if err := c.exec(ctx, resetImport, "USE `"+workload.Database+"/"+importBranch+"`"); err != nil {
+		return err
+	}
+	return c.load(ctx, atlas, mapdata.Roads, importTable)
+}
+
+// CheckImport waits until every replica gives the right last row of an import.
+func (t Target) CheckImport(ctx context.Context, atlas mapdata.Atlas) error {
+	last := atlas.Rows(mapdata.Roads) - 1
+	statement := fmt.Sprintf("SELECT * FROM %s AS OF '%s' WHERE id = %d", importTable, importBranch, last)
+	want := string(atlas.AppendRow(nil, mapdata.Roads, last, 0))
+	return t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
+		return persist(ctx, func() error {
+			got, err := c.query(ctx, statement)
+			if err == nil && string(got) != want {
+				return fmt.Errorf("%s: %s: got %q, want %q", c.server.Name, statement, got, want)
+			}
+			return err
+		})
+	})
+}
+
+// Position returns the position of the primary's log, or 0 for Dolt.
+func (t Target) Position(ctx context.Context) (position uint64, err error) {
+	if t.Dolt {
+		return 0, nil
+	}
+	c := t.writer()
+	defer c.close()
+	err = persist(ctx, func() error {
+		position, err = c.position(ctx)
+		return err
+	})
+	return position, err
+}
+
+// position asks for the current position, and after a failure turns to the next primary.
+func (c *conn) position(ctx context.Context) (uint64, error) {
+	position, err := c.number(ctx, "SELECT relaychain_position()")
+	if err != nil {
+		c.failOver()
+	}
+	return position, err
+}
+
+// CatchUp waits until every replica answers a read of a row at the primary's present position.
+func (t Target) CatchUp(ctx context.Context) error {
+	position, err := t.Position(ctx)
+	if err != nil {
+		return err
+	}
+	return t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
+		return c.reach(ctx, position)
+	})
+}
+
+func (c *conn) reach(ctx context.Context, position uint64) error {
+	return persist(ctx, func() error {
+		if err := c.require(ctx, position); err != nil {
+			return err
+		}
+		return c.exec(ctx, "SELECT * FROM places WHERE id = 0")
+	})
+}
+
+// onReplicas runs do for all replicas at once.
+func (t Target) onReplicas(ctx context.Context, do func(ctx context.Context, c *conn, replica int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i, server := range t.Replicas {
+		group.Go(func() error {
+			c := t.reader(server)
+			defer c.close()
+			return do(ctx, c, i)
+		})
+	}
+	return group.Wait()
+}
