@@ -159,14 +159,19 @@ func (e *Entry) Event() Event {
 }
 
 // Targets lists the chunks that the changes point refs at.
-func (e *Entry) Targets() []chunk.Addr {
-	targets := make([]chunk.Addr, 0, len(e.Changes))
+func (e *Entry) Targets() []chunk.Addr { return e.addrs(func(c Change) chunk.Addr { return c.New }) }
+
+// OldTargets lists the chunks that the changes take refs away from.
+func (e *Entry) OldTargets() []chunk.Addr { return e.addrs(func(c Change) chunk.Addr { return c.Old }) }
+
+func (e *Entry) addrs(pick func(Change) chunk.Addr) []chunk.Addr {
+	addrs := make([]chunk.Addr, 0, len(e.Changes))
 	for _, c := range e.Changes {
-		if !c.New.IsZero() {
-			targets = append(targets, c.New)
+		if addr := pick(c); !addr.IsZero() {
+			addrs = append(addrs, addr)
 		}
 	}
-	return targets
+	return addrs
 }
 
 // PrunedError says that a node's log does not hold the entry that follows After.

@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+const (
+	// HeartbeatInterval is the longest that an upstream goes without an Offer.
+	HeartbeatInterval = 500 * time.Millisecond
+	// OfferSpacing is the least time between the offers that tell an unsubscribed follower of new entries.
+	OfferSpacing = 50 * time.Millisecond
+)
+
+// Feed is the upstream end of one link. Its whole state is a cursor, so a slow follower costs no memory,
+// and an entry is only ever sent to a node that asked for what follows its own position: a cycle has nothing to carry.
+type Feed struct {
+	// Name and Role are the follower's, from its certificate.
+	Name string
+	Role status.Role
+
+	subscribed bool
+	sent       ledger.Position
+	offers     uint64
+}
+
+// Receive takes the follower's subscription from m. It refuses a replica that reports for another node.
+func (f *Feed) Receive(m Up) error {
+	for _, report := range m.Reports {
+		if err := MaySpeakFor(f.Name, f.Role, report.Name); err != nil {
+			return err
+		}
+	}
+	if m.Subscribe != nil {
+		f.subscribed, f.sent = true, *m.Subscribe
+	}
+	if m.Unsubscribe {
+		f.subscribed = false
+	}
+	return nil
+}
+
+// MaySpeakFor checks that a caller may report or join under a name. Only a relay has nodes below it.
+func MaySpeakFor(caller string, role status.Role, name string) error {
+	if role != status.Relay && name != caller {
+		return fmt.Errorf("%s is a %s, and may not speak for %q", caller, role, name)
+	}
+	return nil
+}
+
+// Cursor returns the position after which the follower wants entries, if it wants any.
+func (f *Feed) Cursor() (after ledger.Position, subscribed bool) { return f.sent, f.subscribed }
+
+// Sent moves the cursor past the entries in (after, last], unless the follower has moved it meanwhile.
+func (f *Feed) Sent(after, last ledger.Position) {
+	if f.sent == after {
+		f.sent = last
+	}
+}
+
+// Offer makes the next heartbeat.
+func (f *Feed) Offer(log Log, route Route) Offer {
+	f.offers++
+	return Offer{Sequence: f.offers, Oldest: log.Oldest(), Head: log.Head().Mark, Subscribed: f.subscribed, Route: route}
+}

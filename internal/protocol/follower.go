@@ -1,0 +1,249 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// TickInterval is how often a host calls Tick.
+const TickInterval = 100 * time.Millisecond
+
+// Host carries out a Follower's decisions. Its methods must neither block nor call the Follower.
+type Host interface {
+	Log
+	Send(address string, m Up)
+	// Start begins a job. The host calls Finished when it ends.
+	Start(job Job)
+	// Describe adds what only the host knows to the node's status.
+	Describe(node *status.Node)
+	// Copied counts the bytes of bulk copies.
+	Copied() uint64
+}
+
+// Config is what a Follower is told at its start.
+type Config struct {
+	Self status.Self
+	// Instance and Place are those of Join.
+	Instance uint64
+	Place    string
+	Settings Settings
+}
+
+// Settings are what an operator may change while a follower runs.
+type Settings struct {
+	// Upstreams are peer addresses, the preferred one first.
+	Upstreams    []string
+	MaxStaleness time.Duration
+	// ServeUnproven lets a stale node answer reads, with a warning.
+	ServeUnproven bool
+}
+
+// Follower is the mind of a relay or a replica. Links are named by their upstream's address.
+// It is not safe for concurrent use.
+type Follower struct {
+	config Config
+	host   Host
+	now    time.Duration
+
+	upstreams []*upstream // in order of preference
+	following following
+	rules     Rules
+	writers   string
+
+	// start is zero until the primary gives one. Without it the node copies and proves nothing.
+	start uint64
+	// refusal is why the primary gives no start number.
+	refusal *status.Problem
+	// outlived, once set, stops the node: it holds entries that a later epoch does not.
+	outlived *status.Problem
+	resync   *status.Problem
+	resyncAt time.Duration
+
+	jobs      [jobKinds]jobState
+	freshness freshness
+	reports   reports
+}
+
+// NewFollower returns a follower with no link up.
+func NewFollower(now time.Duration, config Config, host Host) *Follower {
+	f := &Follower{config: config, host: host}
+	f.Reconfigure(now, config.Settings)
+	return f
+}
+
+// Reconfigure changes the settings. Links that stay keep their state.
+func (f *Follower) Reconfigure(now time.Duration, settings Settings) {
+	defer f.step(now)()
+	upstreams := make([]*upstream, len(settings.Upstreams))
+	for i, address := range settings.Upstreams {
+		if upstreams[i] = f.upstream(address); upstreams[i] == nil {
+			upstreams[i] = &upstream{address: address, downAt: now}
+		}
+	}
+	if !slices.Contains(upstreams, f.following.upstream) {
+		f.following = following{}
+	}
+	f.config.Settings, f.upstreams = settings, upstreams
+}
+
+// Tick lets time pass.
+func (f *Follower) Tick(now time.Duration) {
+	defer f.step(now)()
+	f.following.tickPosition = f.position()
+	f.reports.flush = true
+}
+
+// Connected says that a link is up, to the node called name.
+func (f *Follower) Connected(now time.Duration, address, name string) {
+	if u := f.upstream(address); u != nil {
+		defer f.step(now)()
+		f.reset(u)
+		u.name, u.connected, u.heardAt = name, true, now
+	}
+}
+
+// Disconnected says that a link is down, or could not be made, and why.
+func (f *Follower) Disconnected(now time.Duration, address string, why status.Problem) {
+	if u := f.upstream(address); u != nil {
+		defer f.step(now)()
+		f.reset(u)
+		u.failure = why
+	}
+}
+
+// Offered takes an upstream's heartbeat.
+func (f *Follower) Offered(now time.Duration, address string, offer Offer) {
+	u := f.upstream(address)
+	if u == nil || !u.connected || offer.Sequence <= u.offer.Sequence {
+		return
+	}
+	defer f.step(now)()
+	u.hear(now, offer, f.config.Self.Name)
+	f.checkHistory(u, offer.Head)
+	if u.fork != "" {
+		return
+	}
+	u.compare(now, f.position(), f.following.tickPosition)
+	if offer.Subscribed && u != f.following.upstream {
+		f.host.Send(address, Up{Unsubscribe: true})
+	}
+	f.learn(offer.Route)
+}
+
+// Admit reports whether the host should apply an entry that arrived on a link. If so it calls Applied afterwards.
+func (f *Follower) Admit(now time.Duration, address string, e *ledger.Entry) bool {
+	u := f.upstream(address)
+	if u == nil || !u.connected {
+		return false
+	}
+	f.now, u.heardAt = now, now
+	head := f.host.Head()
+	f.checkHistory(u, e.Mark)
+	if e.Position == head.Position+1 && e.Prev != head.Hash {
+		f.forked(u, e.Epoch, head.Position)
+	}
+	if u.fork != "" {
+		f.decide()
+		return false
+	}
+	return e.Position == head.Position+1 && f.mayCopy() && !f.jobs[Snapshot].running
+}
+
+// Fetching says whether the host has stopped reading a link to fetch chunks for an entry, so that its silence means nothing.
+func (f *Follower) Fetching(now time.Duration, address string, fetching bool) {
+	if u := f.upstream(address); u != nil {
+		u.fetching, u.heardAt = fetching, now
+	}
+}
+
+// Applied says that the head moved. It reports whether the node's freshness changed with it.
+func (f *Follower) Applied(now time.Duration) bool {
+	f.now, f.following.progressAt = now, now
+	return f.settleProofs()
+}
+
+// Route is what this node passes down. Its path is empty unless the node could pass requests up.
+func (f *Follower) Route() Route {
+	route := Route{Writers: f.writers, Rules: f.rules}
+	if u := f.wayUp(); u != nil && f.mayCopy() {
+		route.Path = append(slices.Clip(u.offer.Route.Path), f.config.Self.Name)
+		route.Superseded = u.offer.Route.Superseded
+		for _, staging := range u.offer.Route.Staging {
+			if slices.Contains(f.reports.staged, staging.ID) {
+				route.Staging = append(route.Staging, staging)
+			}
+		}
+	}
+	return route
+}
+
+// WayUp returns the address of the upstream through which the leader is reached, and the big commits that it offers.
+func (f *Follower) WayUp() (address string, staging []Staging, ok bool) {
+	u := f.wayUp()
+	if u == nil || !f.mayCopy() {
+		return "", nil, false
+	}
+	return u.address, u.offer.Route.Staging, true
+}
+
+// step sets the clock, and returns what to do once the caller has recorded its event.
+func (f *Follower) step(now time.Duration) func() {
+	f.now = now
+	return f.decide
+}
+
+func (f *Follower) decide() {
+	f.choose()
+	f.startJobs()
+	f.subscribe()
+	f.ask()
+	f.report()
+}
+
+// learn takes what the primary says in a route.
+func (f *Follower) learn(route Route) {
+	if route.Rules.Newer(f.rules) {
+		f.rules = route.Rules
+	}
+	if route.Writers != "" {
+		f.writers = route.Writers
+	}
+	if f.start != 0 && slices.Contains(route.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
+		f.refuse(ErrDuplicate)
+	}
+	if f.forgotten(f.config.Self.Name) {
+		f.refuse(ErrForgotten)
+	}
+}
+
+func (f *Follower) forgotten(name string) bool {
+	_, found := slices.BinarySearch(f.rules.Forgotten, name)
+	return found
+}
+
+func (f *Follower) mayCopy() bool { return f.start != 0 && f.outlived == nil }
+
+func (f *Follower) position() ledger.Position { return f.host.Head().Position }
+
+func (f *Follower) upstream(address string) *upstream {
+	for _, u := range f.upstreams {
+		if u.address == address {
+			return u
+		}
+	}
+	return nil
+}
+
+// reset forgets what was learnt over a link's connection.
+func (f *Follower) reset(u *upstream) {
+	if u.heard() {
+		u.downAt = f.now
+	}
+	*u = upstream{address: u.address, name: u.name, downAt: u.downAt, failure: u.failure, shunnedUntil: u.shunnedUntil}
+	if f.following.upstream == u {
+		f.following = following{}
+	}
+}

@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// MaxReports bounds the reports in one message.
+	MaxReports = 1024
+	// maxWaitingReports bounds those that a relay holds for its next tick. Each is soon made again.
+	maxWaitingReports = 16 * MaxReports
+)
+
+type reports struct {
+	counter uint64
+	due     time.Duration
+	staged  []uint64
+	// waiting are from nodes below, and go up when flush is set. A relay passes each on once and keeps none,
+	// so no record can circle in a ring.
+	waiting []Report
+	flush   bool
+}
+
+// Relay takes reports from below.
+func (f *Follower) Relay(below []Report) {
+	room := maxWaitingReports - len(f.reports.waiting)
+	f.reports.waiting = append(f.reports.waiting, below[:min(len(below), room)]...)
+}
+
+// Staged says which big commits the node has copied ahead of their entries.
+func (f *Follower) Staged(now time.Duration, ids []uint64) {
+	defer f.step(now)()
+	f.reports.staged, f.reports.due = ids, now
+}
+
+// Leave sends the node's last report.
+func (f *Follower) Leave(now time.Duration) {
+	f.now = now
+	if u := f.wayUp(); u != nil && f.start != 0 {
+		last := f.ownReport()
+		last.Leaving = true
+		f.sendReports(u, append(f.reports.waiting, last))
+	}
+	f.reports.waiting, f.reports.due = nil, now+time.Hour
+}
+
+func (f *Follower) report() {
+	state := &f.reports
+	var batch []Report
+	if state.flush {
+		batch, state.waiting, state.flush = state.waiting, nil, false
+	}
+	u := f.wayUp()
+	if u == nil {
+		// If the fork is a primary's that was restored from a backup, this node's report is what stops it.
+		u, batch = f.forkedUpstream(), nil
+	}
+	if u == nil {
+		return
+	}
+	if f.start != 0 && f.now >= state.due {
+		batch, state.due = append(batch, f.ownReport()), f.now+ReportInterval-TickInterval
+	}
+	f.sendReports(u, batch)
+}
+
+func (f *Follower) sendReports(u *upstream, batch []Report) {
+	for part := range slices.Chunk(batch, MaxReports) {
+		f.host.Send(u.address, Up{Reports: part})
+	}
+}
+
+func (f *Follower) forkedUpstream() *upstream {
+	for _, u := range f.upstreams {
+		if u.fork != "" && u.routed(f.now) {
+			return u
+		}
+	}
+	return nil
+}
+
+func (f *Follower) ownReport() Report {
+	f.reports.counter++
+	return Report{
+		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: f.reports.counter,
+		Durable: f.host.Durable().Position, Shown: f.host.Head().Mark, Copied: f.host.Copied(),
+		Staged: f.reports.staged, Status: f.Status(f.now),
+	}
+}

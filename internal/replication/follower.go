@@ -1,0 +1,191 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/transfer"
+)
+
+// Settings are what an operator may change while a follower runs.
+type Settings = protocol.Settings
+
+// Options configure a Follower.
+type Options struct {
+	Settings
+	Self        status.Self
+	Credentials *peer.Credentials
+	Store       *store.Store
+	Format      chunk.Format
+	// Place is the result of PlaceOf for the data directory.
+	Place  string
+	Logger *slog.Logger
+}
+
+// Follower is a relay or a replica: it gives a protocol.Follower links, a store and a clock.
+// It implements repo.Node and Source. The floor to collect to is in Route().Rules.
+type Follower struct {
+	opts     Options
+	store    *store.Store
+	transfer *transfer.Client
+	received atomic.Uint64
+	// complaints keeps a failure that repeats from filling the log.
+	complaints rate.Sometimes
+	// currentUntil is the uptime until which reads need not ask the core.
+	currentUntil atomic.Int64
+
+	mu   sync.Mutex
+	core *protocol.Follower
+	// running is the context of Run, and nil outside it. Goroutines start only within it, and count in tasks.
+	running context.Context
+	fail    context.CancelCauseFunc
+	tasks   sync.WaitGroup
+
+	links        map[string]*link
+	stagings     map[uint64]*staging
+	route        protocol.Route
+	routeChanged signal
+	freshness    protocol.Freshness
+	proved       signal
+	logged       []status.Problem
+}
+
+// NewFollower returns a follower that does nothing until Run.
+func NewFollower(opts Options) *Follower {
+	f := &Follower{
+		opts: opts, store: opts.Store, links: map[string]*link{}, stagings: map[uint64]*staging{},
+		transfer:   transfer.NewClient(opts.Credentials, opts.Store, opts.Format, opts.Self.Role == status.Relay),
+		complaints: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
+	f.core = protocol.NewFollower(uptime(), config, host{opts.Store, f})
+	return f
+}
+
+// Run follows until ctx ends. It fails early only with store.ErrCorrupt: the directory must then be copied afresh.
+func (f *Follower) Run(ctx context.Context) error {
+	// Links outlive ctx by a moment, to carry the last report.
+	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
+	f.tell(func(time.Duration) {
+		f.running, f.fail = running, fail
+		f.dialUpstreams()
+	})
+	ticker := time.NewTicker(protocol.TickInterval)
+	defer ticker.Stop()
+	for ticks := 0; ctx.Err() == nil && running.Err() == nil; ticks++ {
+		select {
+		case <-ticker.C:
+			f.tell(f.core.Tick)
+		case <-ctx.Done():
+		}
+		if ticks%5 == 0 {
+			f.checkHealth()
+		}
+	}
+	f.leave()
+	fail(nil)
+	f.tasks.Wait()
+	if err := context.Cause(running); errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	return nil
+}
+
+// leave says goodbye, so that a successor elsewhere need not wait for this process to fall silent.
+func (f *Follower) leave() {
+	f.mu.Lock()
+	f.core.Leave(uptime())
+	f.running = nil
+	var links []*link
+	for _, l := range f.links {
+		links = append(links, l)
+	}
+	f.mu.Unlock()
+	deadline, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+	defer cancel()
+	for _, l := range links {
+		l.drain(deadline)
+	}
+}
+
+// Reconfigure takes effect at once.
+func (f *Follower) Reconfigure(settings Settings) {
+	f.tell(func(now time.Duration) {
+		f.opts.Settings = settings
+		f.core.Reconfigure(now, settings)
+		f.dialUpstreams()
+	})
+}
+
+// Status is the node's account of itself.
+func (f *Follower) Status() status.Node {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.core.Status(uptime())
+}
+
+// tell gives the core an event, and passes on whatever that changed.
+func (f *Follower) tell(event func(now time.Duration)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	event(uptime())
+	f.publishFreshness()
+	if route := f.core.Route(); !reflect.DeepEqual(route, f.route) {
+		f.route = route
+		f.routeChanged.raise()
+	}
+	f.followStagings()
+}
+
+func (f *Follower) publishFreshness() {
+	freshness := f.core.Freshness()
+	var until time.Duration
+	if freshness.Settled != 0 {
+		until = freshness.CurrentAt + f.opts.MaxStaleness
+	}
+	f.currentUntil.Store(int64(until))
+	if freshness != f.freshness {
+		f.freshness = freshness
+		f.proved.raise()
+	}
+}
+
+// spawn runs task within Run. The caller holds the lock.
+func (f *Follower) spawn(task func(ctx context.Context)) {
+	if ctx := f.running; ctx != nil {
+		f.tasks.Go(func() { task(ctx) })
+	}
+}
+
+// checkHealth ends Run if the store is damaged, and logs each problem once.
+func (f *Follower) checkHealth() {
+	if err := f.store.Stats().Damage; err != nil {
+		f.fail(errors.Join(store.ErrCorrupt, err))
+	}
+	f.mu.Lock()
+	was, problems := f.logged, f.core.Problems(uptime())
+	f.logged = problems
+	f.mu.Unlock()
+	for _, problem := range problems {
+		if !slices.Contains(was, problem) {
+			f.opts.Logger.Warn(problem.Detail, "problem", problem.Kind)
+		}
+	}
+	if len(was) > 0 && len(problems) == 0 {
+		f.opts.Logger.Info("replication has no problems any more")
+	}
+}

@@ -1,0 +1,68 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// host is the protocol.Host of a Follower. The core calls it with the follower's lock held.
+type host struct {
+	protocol.Log
+	f *Follower
+}
+
+func (h host) Send(address string, m protocol.Up) {
+	if l := h.f.links[address]; l != nil {
+		l.enqueue(m)
+	}
+}
+
+func (h host) Copied() uint64 { return h.f.transfer.Copied() }
+
+func (h host) Describe(node *status.Node) {
+	stats := h.f.store.Stats()
+	node.Refs, node.DiskBytes = stats.Refs, stats.DiskBytes
+	node.BytesReceived = h.f.received.Load() + h.f.transfer.Received()
+	if stats.Failure != nil {
+		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf("%s cannot write: %v", node.Name, stats.Failure)})
+	}
+}
+
+func (h host) Start(job protocol.Job) {
+	f := h.f
+	f.spawn(func(ctx context.Context) {
+		start, err := f.do(ctx, job)
+		if err != nil && ctx.Err() == nil && job.Kind != protocol.JoinCluster {
+			f.complaints.Do(func() {
+				f.opts.Logger.Warn("will try again", "job", job.Kind.String(), "upstream", job.Address, "error", err)
+			})
+		}
+		f.tell(func(now time.Duration) { f.core.Finished(now, job, start, err) })
+	})
+}
+
+// joinTimeout covers an election, but not an upstream that has fallen silent.
+const joinTimeout = 5 * time.Second
+
+func (f *Follower) do(ctx context.Context, job protocol.Job) (start uint64, err error) {
+	switch job.Kind {
+	case protocol.JoinCluster:
+		ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+		defer cancel()
+		return joinMethod.Call(ctx, f.opts.Credentials, job.Address, upward[protocol.Join]{Request: job.Join})
+	case protocol.Snapshot:
+		return 0, f.transfer.Snapshot(ctx, job.Address, nil, func(head ledger.Head) error {
+			f.opts.Logger.Info("copying a snapshot", "upstream", job.Address, "from", job.From, "to", head.Position)
+			return protocol.AcceptSnapshot(f.store, head)
+		})
+	case protocol.Backfill:
+		return 0, f.transfer.Backfill(ctx, job.Address, job.Floor)
+	}
+	return 0, errors.ErrUnsupported
+}

@@ -1,0 +1,83 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// This file makes a Follower a read-only repo.Node.
+var _ repo.Node = (*Follower)(nil)
+
+// maxReadWait bounds the wait for a minimum position or for a new proof.
+const maxReadWait = 10 * time.Second
+
+// Read opens a view if the node can prove that it meets need.
+func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if need.Latest || need.MinPosition > 0 && need.MinPosition > f.store.Head().Position {
+		if err := f.await(ctx, need); err != nil {
+			return nil, err
+		}
+	}
+	// The head only rises, so a view opened after the check is at least as current as the check found.
+	if uptime() <= time.Duration(f.currentUntil.Load()) {
+		return f.store.View(), nil
+	}
+	node := f.Status()
+	switch {
+	case node.State == status.Ready:
+		return f.store.View(), nil
+	case node.State == status.Unproven:
+		return unproven{f.store.View()}, nil
+	case node.State == status.Stopped:
+		return nil, fmt.Errorf("%w: %s", repo.ErrStale, node.Problems[0].Detail)
+	case node.Staleness < 0:
+		return nil, fmt.Errorf("%w: %s is %s, and has had no proof since it started", repo.ErrStale, node.Name, node.State)
+	}
+	return nil, fmt.Errorf("%w: %s is stale: it was last known to be current %s ago, which is over max_staleness",
+		repo.ErrStale, node.Name, node.Staleness.Round(100*time.Millisecond))
+}
+
+func (f *Follower) await(ctx context.Context, need repo.Need) error {
+	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
+	defer cancel()
+	if need.Latest {
+		if _, err := f.awaitProof(ctx, func(f protocol.Freshness) protocol.Ticket { return f.Settled }); err != nil {
+			return fmt.Errorf("%w: %s got no new proof from the primary: %w", repo.ErrStale, f.opts.Self.Name, err)
+		}
+	}
+	for {
+		changed := f.store.Changed()
+		position := f.store.Head().Position
+		if position >= need.MinPosition {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %s is at position %d, and the read needs %d: %w", repo.ErrStale, f.opts.Self.Name, position, need.MinPosition, ctx.Err())
+		}
+	}
+}
+
+type unproven struct{ repo.View }
+
+func (unproven) Unproven() bool { return true }
+
+// NewStage refuses: only the primary group makes entries.
+func (f *Follower) NewStage() (repo.Stage, error) { return nil, f.readOnly() }
+
+// Submit refuses likewise.
+func (f *Follower) Submit(context.Context, *ledger.Proposal, repo.Stage) (ledger.Position, error) {
+	return 0, f.readOnly()
+}
+
+func (f *Follower) readOnly() error {
+	route, _ := f.Route()
+	return &repo.ReadOnlyError{Primary: route.Writers}
+}

@@ -1,0 +1,24 @@
+// Package replication runs the protocol over real links: a Follower takes the log from upstream, a Feeder passes it on.
+package replication
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// Source is a feeding node's way to the leader: the primary group on a voter, the Follower on a relay.
+type Source interface {
+	// Route returns the present route, and a channel that is closed when it changes.
+	Route() (protocol.Route, <-chan struct{})
+	// Prove returns the head that the leader had at some moment after the call began. Concurrent calls share the work.
+	Prove(ctx context.Context) (ledger.Mark, error)
+	// Report passes reports on. It does not block, and may lose them.
+	Report(reports []protocol.Report)
+	// Join returns a start number, or an error that wraps protocol.ErrDuplicate or protocol.ErrForgotten, or another.
+	Join(ctx context.Context, join protocol.Join) (uint64, error)
+	// Cluster returns the leader's picture of the cluster.
+	Cluster(ctx context.Context) (status.Cluster, error)
+}

@@ -1,0 +1,126 @@
+package transfer
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/codec"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// A snapshot is a request and a header. Each further request is answered with all refs, in frames of data and an end.
+// The client reads them twice, for the targets to pull and then to install them, rather than keep them in memory.
+type snapshotRequest struct {
+	Notes []string
+}
+
+type snapshotHeader struct {
+	Head  ledger.Head
+	Notes map[string][]byte
+	Pin   pin
+}
+
+// maxSnapshotTime bounds how long a follower can pin a view. TCP's keep-alive ends that of a dead one sooner.
+const maxSnapshotTime = 7 * 24 * time.Hour
+
+func (s *server) serveSnapshot(_ context.Context, conn *peer.Conn) error {
+	request, err := peer.ReceiveValue[snapshotRequest](conn, kindRequest)
+	if err != nil {
+		return err
+	}
+	view := s.store.View()
+	defer view.Release()
+	id, drop := s.pins.hold(view)
+	defer drop()
+	header := snapshotHeader{Head: view.Head(), Notes: map[string][]byte{}, Pin: id}
+	for _, name := range request.Notes {
+		if note := view.Note(name); note != nil {
+			header.Notes[name] = note
+		}
+	}
+	conn.Patience = maxSnapshotTime
+	for err = peer.SendValue(conn, kindHeader, header); err == nil; err = sendRefs(conn, view) {
+		if _, _, err := conn.Receive(); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func sendRefs(conn *peer.Conn, view *store.View) error {
+	var frame []byte
+	for live, err := range view.All() {
+		if err != nil {
+			return err
+		}
+		if frame = live.Append(frame); len(frame) >= frameSize {
+			if err := conn.Send(kindData, frame); err != nil {
+				return err
+			}
+			frame = frame[:0]
+		}
+	}
+	return conn.Send(kindEnd, frame)
+}
+
+// Snapshot replaces the store's refs, and the named notes, with those of the node at address, durably.
+// It fetches only the chunks that are missing. accept sees the head first, and may refuse it.
+func (c *Client) Snapshot(ctx context.Context, address string, notes []string, accept func(ledger.Head) error) error {
+	conn, err := c.credentials.Dial(ctx, address, snapshotService)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := peer.SendValue(conn, kindRequest, snapshotRequest{Notes: notes}); err != nil {
+		return err
+	}
+	header, err := peer.ReceiveValue[snapshotHeader](conn, kindHeader)
+	if err != nil {
+		return err
+	}
+	if err := accept(header.Head); err != nil {
+		return err
+	}
+	var targets []chunk.Addr
+	for live, err := range c.receiveRefs(conn) {
+		if err != nil {
+			return err
+		}
+		if len(targets) == 0 || targets[len(targets)-1] != live.Target {
+			targets = append(targets, live.Target)
+		}
+	}
+	lease, err := (&pull{Client: c, address: address, pin: header.Pin, maxWorkers: pullWorkers}).run(ctx, targets, nil)
+	if err != nil {
+		return err
+	}
+	defer lease.Release()
+	return c.store.Replace(ctx, header.Head, c.receiveRefs(conn), header.Notes)
+}
+
+func (c *Client) receiveRefs(conn *peer.Conn) iter.Seq2[ledger.LiveRef, error] {
+	return func(yield func(ledger.LiveRef, error) bool) {
+		err := conn.Send(kindRequest)
+		var frame []byte
+		for kind := kindData; err == nil && kind == kindData; {
+			if kind, frame, err = conn.ReceiveInto(frame); err != nil {
+				break
+			}
+			c.received.Add(uint64(len(frame)))
+			r := codec.NewReader(frame)
+			for r.More() {
+				if !yield(ledger.ReadLiveRef(r), nil) {
+					return
+				}
+			}
+			err = r.Close()
+		}
+		if err != nil {
+			yield(ledger.LiveRef{}, err)
+		}
+	}
+}
