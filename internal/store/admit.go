@@ -1,0 +1,211 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// manyAddrs is more look-ups than should be done in one hold of Store.mu.
+const manyAddrs = 4096
+
+// Admit makes what roots reach present, in one step that does not hold up Apply, and keeps it from collection until the
+// lease is released. If anything is absent it fails with a *chunk.MissingError, and may be called again after more puts.
+// The stage keeps its chunks, so it can admit other roots later. Call Sync to be sure that they are durable.
+func (st *Stage) Admit(ctx context.Context, roots []chunk.Addr) (*Lease, error) {
+	roots = slices.Clone(roots)
+	chunks, onDisk, err := st.contents(ctx, roots)
+	if err != nil {
+		return nil, err
+	}
+	if onDisk == nil {
+		return st.store.admitSmall(ctx, chunks, roots)
+	}
+	defer onDisk.release()
+	return st.admitBig(ctx, onDisk, roots)
+}
+
+// contents returns what roots reach if the work is small, and otherwise a snapshot of the stage on disk.
+func (st *Stage) contents(ctx context.Context, roots []chunk.Addr) ([]chunk.Chunk, *spill, error) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.closed {
+		return nil, nil, ErrClosed
+	}
+	if st.spill == nil && len(roots) <= manyAddrs {
+		r := reach{stage: st, room: math.MaxInt}
+		err := r.visit(ctx, roots)
+		return r.chunks, nil, err
+	}
+	if st.spill == nil {
+		if err := st.moveToDisk(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	onDisk, err := st.spill.snapshot(ctx)
+	return nil, onDisk, err
+}
+
+func (s *Store) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []chunk.Addr) (*Lease, error) {
+	if len(chunks) > 0 {
+		if err := s.waitForRoom(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, err := s.writable()
+	if err != nil {
+		return nil, err
+	}
+	fresh, err := s.checkWhole(now, chunks, nil, roots)
+	if err != nil {
+		return nil, err
+	}
+	s.enqueue(now, &step{fresh: fresh})
+	return s.lease(roots), nil
+}
+
+func (st *Stage) admitBig(ctx context.Context, onDisk *spill, roots []chunk.Addr) (*Lease, error) {
+	s := st.store
+	defer s.holdOffSweeps()()
+	walk := s.newAdmission(onDisk)
+	defer walk.view.Release()
+	if err := walk.visit(ctx, roots); err != nil {
+		return nil, err
+	}
+	if err := walk.finish(); err != nil {
+		return nil, err
+	}
+	if len(walk.live) > 0 {
+		if err := st.seal(); err != nil {
+			return nil, err
+		}
+		if err := walk.link(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lease(roots), nil
+}
+
+func (st *Stage) seal() error {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.closed {
+		return ErrClosed
+	}
+	return st.spill.seal()
+}
+
+// admission is a walk from roots, through staged chunks, down to chunks that the store has.
+// It runs beside Apply, while sweeps are held off.
+type admission struct {
+	view   *View
+	staged *spill
+	marks  *index.Marks
+	// live is the bytes reached in each of the stage's packs.
+	live    map[uint32]int64
+	present []chunk.Addr
+	missing absentees
+}
+
+func (s *Store) newAdmission(staged *spill) *admission {
+	return &admission{view: s.View(), staged: staged, marks: index.NewMarks(staged.runs), live: map[uint32]int64{}}
+}
+
+func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
+	if a.view.released.Load() {
+		return ErrClosed
+	}
+	return walk(ctx, slices.Clone(roots), func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
+		if a.view.state.surelyHas(addr) {
+			a.buildOn(addr)
+			return stack, nil
+		}
+		entry, outcome, err := a.marks.Mark(addr)
+		if err != nil || outcome == index.MarkedBefore {
+			return stack, err
+		}
+		if outcome == index.Absent {
+			present, err := a.view.Has(addr)
+			if present {
+				a.buildOn(addr)
+			} else {
+				a.missing.add(addr)
+			}
+			return stack, err
+		}
+		if a.live[entry.Pack] += int64(entry.Length); entry.Leaf {
+			return stack, nil
+		}
+		data, err := a.staged.read(entry)
+		if err != nil {
+			return stack, fmt.Errorf("read the stage: %w", err)
+		}
+		return a.view.store.opts.Format.Children(stack, data)
+	})
+}
+
+// walk visits the addresses on a stack, depth first. visit pushes the children that it wants visited.
+func walk(ctx context.Context, stack []chunk.Addr, visit func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error)) (err error) {
+	for n := 1; len(stack) > 0 && err == nil; n++ {
+		if stack, err = visit(stack[len(stack)-1], stack[:len(stack)-1]); err == nil && n%manyAddrs == 0 {
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (a *admission) buildOn(addr chunk.Addr) {
+	if a.present = append(a.present, addr); len(a.present) >= manyAddrs {
+		a.spare()
+	}
+}
+
+func (a *admission) spare() {
+	s := a.view.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.guard.spare(a.present...)
+	a.present = a.present[:0]
+}
+
+// finish says whether all was there.
+func (a *admission) finish() error {
+	a.spare()
+	return a.missing.err()
+}
+
+// link makes the reached chunks the newest run of the index, and their packs, which are sealed, the store's.
+func (a *admission) link(ctx context.Context) error {
+	s, runs := a.view.store, a.staged.runs
+	run, err := index.Write(ctx, s.dir, a.marks.Count(runs...), a.marks.Entries(runs...))
+	if err != nil {
+		return err
+	}
+	defer run.File.Release()
+	if err := run.File.Sync(); err != nil {
+		return err
+	}
+	var packs []packFile
+	for id, live := range a.live {
+		p := packFile{File: a.staged.packs.find(id), Live: live}
+		if p.Size, err = p.File.Size(); err != nil {
+			return err
+		}
+		packs = append(packs, p)
+	}
+	return s.commit(ctx, func(next *catalog) {
+		run.After, run.Until = next.Head.Position, next.Head.Position
+		next.Index = append(next.Index, run)
+		for _, p := range packs {
+			next.addPack(p)
+		}
+	})
+}

@@ -1,0 +1,221 @@
+package store
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/files"
+	"github.com/relaychain/relaychain/internal/store/index"
+	"github.com/relaychain/relaychain/internal/store/refs"
+	"github.com/relaychain/relaychain/internal/store/segment"
+)
+
+// catalog says what is durable. The manifest is the catalog of the last checkpoint. Once published, it never changes.
+type catalog struct {
+	Cluster string
+	// History means that the chunks which the log reaches were kept.
+	History  bool
+	Head     ledger.Head
+	RefCount uint64
+	Notes    map[string][]byte
+
+	// Packs are in order of ID.
+	Packs []packFile
+	// Index is oldest first, and a chunk's children are in its own run or an older one.
+	Index []*index.Run
+	// Index[:Old] is the old generation. Index[:Shared] came from a seed, and is not merged, so it stays shared.
+	Old, Shared int
+	Refs        []*refs.Run
+
+	// Log is unbroken up to Head. If Appending, its last file may have steps beyond the manifest.
+	Log       []segment.Segment
+	Appending bool
+	// Resynced is the history up to and including the last resync, for the change feed. It ends within Log.
+	Resynced []segment.Segment
+
+	// Orphans counts the targets that were dropped, and that no log holds, since the last full pass.
+	Orphans uint64
+
+	// checkpointed is the position of the head in the manifest.
+	checkpointed ledger.Position
+	// openPack is the pack that flushes went on appending to after the last checkpoint, or 0.
+	openPack uint32
+}
+
+// packFile has Size bytes, of which Live belong to chunks that the index names.
+type packFile struct {
+	File       *files.File
+	Size, Live int64
+}
+
+func (p packFile) isMostlyGarbage() bool { return 2*p.Live < p.Size }
+
+func (c *catalog) clone() *catalog {
+	next := *c
+	next.Packs, next.Index, next.Refs = slices.Clone(c.Packs), slices.Clone(c.Index), slices.Clone(c.Refs)
+	next.Log, next.Resynced = slices.Clone(c.Log), slices.Clone(c.Resynced)
+	return &next
+}
+
+// files yields each file with its size.
+func (c *catalog) files() iter.Seq2[*files.File, int64] {
+	return func(yield func(*files.File, int64) bool) {
+		more := true
+		for _, p := range c.Packs {
+			more = more && yield(p.File, p.Size)
+		}
+		for _, run := range c.Index {
+			more = more && yield(run.File, run.Size())
+		}
+		for _, run := range c.Refs {
+			more = more && yield(run.File, run.Size)
+		}
+		for _, seg := range c.Log {
+			more = more && yield(seg.File, seg.Size)
+		}
+		for _, seg := range c.Resynced {
+			more = more && yield(seg.File, seg.Size)
+		}
+	}
+}
+
+// open opens the files of a catalog that was read from a manifest.
+func (c *catalog) open(dir *files.Dir, pinned *pins) error {
+	for f, size := range c.files() {
+		if err := dir.Open(f); err != nil {
+			return err
+		}
+		pinned.files = append(pinned.files, f)
+		if f.Kind == files.Index || f.Kind == files.Refs {
+			if err := f.Map(size); err != nil {
+				return err
+			}
+		}
+	}
+	for _, segments := range [][]segment.Segment{c.Log, c.Resynced} {
+		for i := range segments {
+			segments[i].Signs = &segment.Signs{}
+		}
+	}
+	c.checkpointed = c.Head.Position
+	return nil
+}
+
+func (c *catalog) searchPacks(id uint32) (int, bool) {
+	return slices.BinarySearchFunc(c.Packs, id, func(p packFile, id uint32) int { return cmp.Compare(p.File.ID, id) })
+}
+
+// pack returns nil if there is none with that ID.
+func (c *catalog) pack(id uint32) *packFile {
+	if i, found := c.searchPacks(id); found {
+		return &c.Packs[i]
+	}
+	return nil
+}
+
+// addPack adds a pack, or its live bytes if it is there already.
+func (c *catalog) addPack(p packFile) {
+	if i, found := c.searchPacks(p.File.ID); found {
+		c.Packs[i].Live += p.Live
+	} else {
+		c.Packs = slices.Insert(c.Packs, i, p)
+	}
+}
+
+func (c *catalog) young() []*index.Run { return c.Index[c.Old:] }
+
+// replaceRuns puts by in the place of neighbouring runs, which are all shared, all otherwise old, or all young.
+func (c *catalog) replaceRuns(runs []*index.Run, by ...*index.Run) {
+	start, growth := slices.Index(c.Index, runs[0]), len(by)-len(runs)
+	c.Index = slices.Replace(c.Index, start, start+len(runs), by...)
+	if start < c.Old {
+		c.Old += growth
+	}
+	if start < c.Shared {
+		c.Shared += growth
+	}
+}
+
+func (c *catalog) oldest() ledger.Position {
+	if len(c.Log) == 0 {
+		return c.Head.Position
+	}
+	return c.Log[0].After
+}
+
+func (c *catalog) oldestEvent() ledger.Position {
+	if len(c.Resynced) == 0 {
+		return c.oldest()
+	}
+	return min(c.oldest(), c.Resynced[0].After)
+}
+
+// prune drops the log up to floor.
+func (c *catalog) prune(floor ledger.Position) {
+	c.Log, c.Resynced = segmentsAfter(c.Log, floor), segmentsAfter(c.Resynced, floor)
+}
+
+// segmentsAfter cuts segments down, in place, to what follows a position. A resync stays whole.
+func segmentsAfter(segments []segment.Segment, after ledger.Position) []segment.Segment {
+	segments = slices.DeleteFunc(segments, func(seg segment.Segment) bool { return seg.Last <= after })
+	if len(segments) > 0 && !segments[0].Resync {
+		segments[0].After = max(segments[0].After, after)
+	}
+	return segments
+}
+
+// pins hold the files of one manifest for the states that read them.
+type pins struct {
+	holders atomic.Int64
+	files   []*files.File
+}
+
+// pin holds the catalog's files for one holder.
+func (c *catalog) pin() *pins {
+	p := &pins{}
+	p.holders.Store(1)
+	for f := range c.files() {
+		f.Hold()
+		p.files = append(p.files, f)
+	}
+	return p
+}
+
+// join fails if the last holder has left.
+func (p *pins) join() bool {
+	for {
+		holders := p.holders.Load()
+		if holders == 0 || p.holders.CompareAndSwap(holders, holders+1) {
+			return holders > 0
+		}
+	}
+}
+
+func (p *pins) release() {
+	if p.holders.Add(-1) == 0 {
+		for _, f := range p.files {
+			f.Release()
+		}
+	}
+}
+
+// scratch holds new files until the catalog has taken them, or the work has failed.
+type scratch []*files.File
+
+func (s *scratch) add(f *files.File) { *s = append(*s, f) }
+
+// find returns the file with an ID that is among them. They must have been added in order of ID.
+func (s *scratch) find(id uint32) *files.File {
+	i, _ := slices.BinarySearchFunc(*s, id, func(f *files.File, id uint32) int { return cmp.Compare(f.ID, id) })
+	return (*s)[i]
+}
+
+func (s *scratch) release() {
+	for _, f := range *s {
+		f.Release()
+	}
+	*s = nil
+}

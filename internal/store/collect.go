@@ -1,0 +1,165 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// CollectOptions choose a collection pass.
+type CollectOptions struct {
+	// Floor is the position up to which the log, and what only it reaches, may go.
+	Floor ledger.Position
+	// Full reads all data instead of the young generation.
+	Full   bool
+	DryRun bool
+}
+
+// Collected says what a pass removed, or would remove.
+type Collected struct {
+	Full           bool            `json:"full"`
+	DryRun         bool            `json:"dry_run"`
+	Floor          ledger.Position `json:"floor"`
+	EntriesPruned  uint64          `json:"entries_pruned"`
+	ChunksExamined uint64          `json:"chunks_examined"`
+	ChunksRemoved  uint64          `json:"chunks_removed"`
+	// BytesFreed is the size of the removed chunks. The disk gets it back when much of their pack is garbage.
+	BytesFreed int64         `json:"bytes_freed"`
+	Duration   time.Duration `json:"duration_ns"`
+}
+
+// passStamp is what the outcome of a pass depends on.
+type passStamp struct {
+	done   bool
+	events uint64
+	floor  ledger.Position
+}
+
+// Collect prunes the log and removes unreachable chunks while the store goes on applying and serving.
+func (s *Store) Collect(ctx context.Context, opts CollectOptions) (Collected, error) {
+	started := time.Now()
+	ctx, cancel := s.untilClosed(ctx)
+	defer cancel()
+	if err := s.collecting.Acquire(ctx, 1); err != nil {
+		return Collected{}, err
+	}
+	defer s.collecting.Release(1)
+	result, err := s.collect(ctx, opts)
+	result.Duration = time.Since(started)
+	return result, err
+}
+
+func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, error) {
+	result := Collected{Full: opts.Full, DryRun: opts.DryRun}
+	if s.life.Err() != nil {
+		return result, ErrClosed
+	}
+	if opts.Floor > s.Durable().Position {
+		if err := s.Sync(ctx); err != nil {
+			return result, err
+		}
+	}
+	result.Floor = min(opts.Floor, s.Durable().Position)
+	if err := s.pruneLog(ctx, &result); err != nil {
+		return result, err
+	}
+	s.mu.Lock()
+	stamp := passStamp{done: true, events: s.guard.events, floor: result.Floor}
+	s.mu.Unlock()
+	if !opts.Full && (stamp == s.lastPass || !s.isRoutinePassDue(result.Floor)) {
+		return result, nil
+	}
+	p := &pass{store: s, result: &result}
+	err := p.run(ctx)
+	s.tidy()
+	if err != nil || opts.DryRun {
+		return result, err
+	}
+	s.lastPass = stamp
+	if opts.Full {
+		s.lastFull.Store(new(time.Now()))
+		err = s.mergeAllRefs(ctx)
+	}
+	return result, err
+}
+
+func (s *Store) pruneLog(ctx context.Context, result *Collected) error {
+	s.logStart.Lock()
+	defer s.logStart.Unlock()
+	view := s.View()
+	defer view.Release()
+	saved, floor := view.state.saved, result.Floor
+	result.EntriesPruned = uint64(max(floor, saved.oldest()) - saved.oldest())
+	pruned := saved.clone()
+	if pruned.prune(floor); result.DryRun || result.EntriesPruned == 0 && pruned.oldestEvent() == saved.oldestEvent() {
+		return nil
+	}
+	var orphans uint64
+	if s.opts.KeepHistory {
+		for item, err := range whileOpen(view, view.state.entries(saved.oldest())) {
+			if err != nil {
+				return err
+			}
+			if item.Entry.Position > floor {
+				break
+			}
+			orphans += countOrphans(item.Entry.Changes)
+		}
+	}
+	return s.commit(ctx, func(next *catalog) {
+		next.prune(floor)
+		next.Orphans += orphans
+	})
+}
+
+// isRoutinePassDue is false while the log holds most of a big young generation. So each young chunk is marked only a
+// few times, however often passes are asked for.
+func (s *Store) isRoutinePassDue(floor ledger.Position) bool {
+	now := s.state.Load()
+	young := now.chunkCount() - index.Count(now.saved.Index[:now.saved.Old]...)
+	if !s.opts.KeepHistory || young <= s.limits.smallStore || floor >= now.head.Position {
+		return young > 0
+	}
+	passed := slices.DeleteFunc(slices.Clone(now.saved.young()), func(run *index.Run) bool { return run.Until > floor })
+	return 4*index.Count(passed...) >= young
+}
+
+// mergeAllRefs gets rid of every deletion that the refs still remember.
+func (s *Store) mergeAllRefs(ctx context.Context) error {
+	s.merging.Lock()
+	defer s.merging.Unlock()
+	view := s.View()
+	defer view.Release()
+	runs := view.state.saved.Refs
+	if len(runs) == 0 || len(runs) == 1 && runs[0].Count == view.state.saved.RefCount {
+		return nil
+	}
+	return s.noteDamage(s.mergeRefs(ctx, runs, true))
+}
+
+// FullPassDue reports whether enough has died in the old generation to make a full pass worth its cost.
+func (s *Store) FullPassDue() bool {
+	const (
+		// chunksPerOrphan is about what a dropped target leaves behind, and a pass should find a fifth of all chunks dead.
+		chunksPerOrphan = 4
+		// restPerChunk spaces passes that have little evidence, since one tombstone can orphan any amount.
+		// They then take about a thousandth of the time.
+		restPerChunk = 10 * time.Millisecond
+	)
+	now := s.state.Load()
+	var size, garbage int64
+	for _, p := range now.saved.Packs {
+		if size += p.Size; p.isMostlyGarbage() {
+			garbage += p.Size - p.Live
+		}
+	}
+	if garbage > smallPackBytes && 4*garbage > size {
+		return true
+	}
+	chunks, orphans := now.chunkCount(), now.saved.Orphans
+	rested := uint64(time.Since(*s.lastFull.Load())/restPerChunk) >= chunks
+	return orphans > 0 && (chunks <= s.limits.smallStore || 5*chunksPerOrphan*orphans >= chunks || rested)
+}

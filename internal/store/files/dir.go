@@ -1,0 +1,164 @@
+// Package files is a locked directory of numbered, append-only files that live as long as someone holds them.
+package files
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrCorrupt marks damage found on disk.
+var ErrCorrupt = errors.New("the data directory is damaged")
+
+// Version is the format of every file in a directory.
+const Version = 1
+
+const lockName = "LOCK"
+
+// Dir is safe for concurrent use.
+type Dir struct {
+	fs     vfs.FS
+	path   string
+	lock   io.Closer
+	self   vfs.File
+	lastID atomic.Uint32
+
+	// mu orders removals before Close: afterwards the names may belong to another process.
+	mu     sync.RWMutex
+	closed bool
+}
+
+// Lock creates the directory if need be, and locks it.
+func Lock(filesystem vfs.FS, path string) (*Dir, error) {
+	if err := makeDir(filesystem, path); err != nil {
+		return nil, fmt.Errorf("create %s: %w", path, err)
+	}
+	lock, err := filesystem.Lock(filesystem.PathJoin(path, lockName))
+	if cannotCreate := (*fs.PathError)(nil); errors.As(err, &cannotCreate) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%s is locked: another node is using it (%w)", path, err)
+	}
+	self, err := filesystem.OpenDir(path)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	d := &Dir{fs: filesystem, path: path, lock: lock, self: self}
+	found, err := d.List()
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	for _, name := range found {
+		d.lastID.Store(max(d.lastID.Load(), name.ID))
+	}
+	return d, nil
+}
+
+// makeDir is a durable MkdirAll.
+func makeDir(filesystem vfs.FS, path string) error {
+	parent := filesystem.PathDir(path)
+	if _, err := filesystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := makeDir(filesystem, parent); err != nil {
+		return err
+	}
+	if err := filesystem.MkdirAll(path, 0o750); err != nil {
+		return err
+	}
+	handle, err := filesystem.OpenDir(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// Close unlocks the directory. Files that are still held stay readable, and none is removed from now on.
+func (d *Dir) Close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed = true
+	return errors.Join(d.self.Close(), d.lock.Close())
+}
+
+// Sync makes the directory's names durable.
+func (d *Dir) Sync() error {
+	return d.whileOpen(d.self.Sync)
+}
+
+func (d *Dir) whileOpen(change func() error) error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.closed {
+		return fs.ErrClosed
+	}
+	return change()
+}
+
+// List returns the numbered files. Other names are not ours, and are left alone.
+func (d *Dir) List() ([]Name, error) {
+	texts, err := d.fs.List(d.path)
+	var names []Name
+	for _, text := range texts {
+		if name, ok := parseName(text); ok {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// Remove deletes a file, if it exists.
+func (d *Dir) Remove(name string) error {
+	err := d.whileOpen(func() error { return d.fs.Remove(d.join(name)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// ReadAll returns the content of a small file.
+func (d *Dir) ReadAll(name string) ([]byte, error) {
+	handle, err := d.fs.Open(d.join(name))
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(handle)
+	return content, errors.Join(err, handle.Close())
+}
+
+// Swap gives a small file new content in one step, which is durable only after all names made before it.
+// If it fails after it has swapped, either content may be the one that survives a crash.
+func (d *Dir) Swap(name string, content []byte) (swapped bool, err error) {
+	err = d.whileOpen(func() error {
+		draft := d.join(name + ".new")
+		handle, err := d.fs.Create(draft, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = handle.Write(content)
+		if err = errors.Join(err, handle.Sync(), handle.Close()); err != nil {
+			return err
+		}
+		if err := d.self.Sync(); err != nil {
+			return err
+		}
+		if err := d.fs.Rename(draft, d.join(name)); err != nil {
+			return err
+		}
+		swapped = true
+		return d.self.Sync()
+	})
+	return swapped, err
+}
+
+// Link gives the directory a sealed file of another one, by a hard link if the filesystem allows.
+func (d *Dir) Link(f *File) error {
+	return vfs.LinkOrCopy(d.fs, f.dir.join(f.String()), d.join(f.String()))
+}
+
+func (d *Dir) join(name string) string { return d.fs.PathJoin(d.path, name) }

@@ -1,0 +1,129 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Kind is what a file holds, and the extension of its name.
+type Kind string
+
+// The kinds of file.
+const (
+	Pack  Kind = "pack"
+	Index Kind = "index"
+	Refs  Kind = "refs"
+	Log   Kind = "log"
+)
+
+// Name identifies a file. No two files of a directory have the same ID.
+type Name struct {
+	ID   uint32
+	Kind Kind
+}
+
+func (n Name) String() string { return fmt.Sprintf("%08d.%s", n.ID, n.Kind) }
+
+// MarshalText gives the form of String.
+func (n Name) MarshalText() ([]byte, error) { return []byte(n.String()), nil }
+
+// UnmarshalText undoes MarshalText.
+func (n *Name) UnmarshalText(text []byte) error {
+	name, ok := parseName(string(text))
+	if !ok {
+		return fmt.Errorf("%q is not the name of a data file", text)
+	}
+	*n = name
+	return nil
+}
+
+func parseName(text string) (Name, bool) {
+	number, extension, _ := strings.Cut(text, ".")
+	id, err := strconv.ParseUint(number, 10, 32)
+	name := Name{ID: uint32(id), Kind: Kind(extension)}
+	known := name.Kind == Pack || name.Kind == Index || name.Kind == Refs || name.Kind == Log
+	return name, err == nil && known && name.String() == text
+}
+
+// File is an open file. When its last holder releases it, it is closed and removed.
+type File struct {
+	Name
+	dir    *Dir
+	handle vfs.File
+	mapped []byte
+	holds  atomic.Int32
+}
+
+// Open opens a sealed file of which only the Name is set, and gives the caller a hold on it.
+func (d *Dir) Open(f *File) error {
+	handle, err := d.fs.Open(d.join(f.String()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.Damaged("it is missing")
+	} else if err != nil {
+		return err
+	}
+	f.dir, f.handle = d, handle
+	f.Hold()
+	return nil
+}
+
+// Hold keeps the file until a matching Release. The caller must know that it is held already.
+func (f *File) Hold() { f.holds.Add(1) }
+
+// Release gives up one hold.
+func (f *File) Release() {
+	if f.holds.Add(-1) > 0 {
+		return
+	}
+	// Whatever fails here leaves a stray file at worst, which the next start removes.
+	f.unmap()
+	_ = f.handle.Close()
+	_ = f.dir.Remove(f.String())
+}
+
+// Sync makes the content durable. After a failure the unsynced part is lost for good, whatever a second call says.
+func (f *File) Sync() error { return f.handle.SyncData() }
+
+// ReadAt implements io.ReaderAt.
+func (f *File) ReadAt(p []byte, offset int64) (int, error) { return f.handle.ReadAt(p, offset) }
+
+// Fill reads bytes that must exist.
+func (f *File) Fill(p []byte, offset int64) error {
+	n, err := f.handle.ReadAt(p, offset)
+	switch {
+	case n == len(p):
+		return nil
+	case errors.Is(err, io.EOF):
+		return f.Damaged("it is cut short")
+	}
+	return fmt.Errorf("read %s: %w", f, err)
+}
+
+// Size is the present length of the file.
+func (f *File) Size() (int64, error) {
+	info, err := f.handle.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// Damaged returns an ErrCorrupt that names the file.
+func (f *File) Damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s: %s", ErrCorrupt, f, fmt.Sprintf(format, args...))
+}
+
+// Checksum is CRC-32C. The seed binds data to its place or identity, so that whole but misplaced bytes fail too.
+func Checksum(seed uint32, data []byte) uint32 {
+	return crc32.Update(seed, castagnoli, data)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -1,0 +1,55 @@
+package files
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// Map makes the first size bytes of a finished file available through Mapped.
+func (f *File) Map(size int64) error {
+	if actual, err := f.Size(); err != nil {
+		return err
+	} else if actual < size {
+		return f.Damaged("it has %d bytes of %d", actual, size)
+	}
+	if f.handle.Fd() == vfs.InvalidFd {
+		f.mapped = make([]byte, size)
+		return f.Fill(f.mapped, 0)
+	}
+	mapped, err := unix.Mmap(int(f.handle.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return fmt.Errorf("map %s: %w", f, err)
+	}
+	f.mapped = mapped
+	if f.Kind == Index {
+		return unix.Madvise(mapped, unix.MADV_RANDOM)
+	}
+	return nil
+}
+
+// Mapped returns the file's bytes. Touch them only under Guard.
+func (f *File) Mapped() []byte { return f.mapped }
+
+func (f *File) unmap() {
+	if f.mapped != nil && f.handle.Fd() != vfs.InvalidFd {
+		_ = unix.Munmap(f.mapped)
+	}
+}
+
+// Guard runs read, and turns a fault in mapped memory (a failing disk, a truncated file) into an error.
+func Guard(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = fmt.Errorf("%w: a mapped file is unreadable", ErrCorrupt)
+		default:
+			panic(cause)
+		}
+	}()
+	return read()
+}

@@ -1,0 +1,92 @@
+package files
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// HeaderSize is the length of the text that starts every file: its kind and format version, padded with zeros.
+const HeaderSize = 32
+
+const (
+	bufferSize = 256 << 10
+	// writebackStep starts the disk early on a big file, so that the final sync has little left to do.
+	writebackStep = 16 << 20
+)
+
+// Writer appends to a new file, on which it has one hold. Its first failure is final.
+type Writer struct {
+	*File
+	buffer  []byte
+	written int64
+	err     error
+}
+
+// Create starts a file.
+func (d *Dir) Create(kind Kind) (*Writer, error) {
+	f := &File{Name: Name{ID: d.lastID.Add(1), Kind: kind}, dir: d}
+	err := d.whileOpen(func() (err error) {
+		f.handle, err = d.fs.Create(d.join(f.String()), vfs.WriteCategoryUnspecified)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	f.Hold()
+	header := make([]byte, HeaderSize)
+	copy(header, fmt.Sprintf("relaychain %s %d\n", kind, Version))
+	return &Writer{File: f, buffer: header}, nil
+}
+
+// Offset is where the next byte goes.
+func (w *Writer) Offset() int64 { return w.written + int64(len(w.buffer)) }
+
+// Append adds the parts, which reach the file together. A failure shows in Err, Flush and Sync.
+func (w *Writer) Append(parts ...[]byte) {
+	for _, part := range parts {
+		w.buffer = append(w.buffer, part...)
+	}
+	if len(w.buffer) >= bufferSize {
+		_ = w.Flush()
+	}
+}
+
+// Err is the first failure so far.
+func (w *Writer) Err() error { return w.err }
+
+// Fill is File.Fill for what one call of Append added, flushed or not.
+func (w *Writer) Fill(p []byte, offset int64) error {
+	if w.err != nil {
+		return w.err
+	}
+	if offset < w.written {
+		return w.File.Fill(p, offset)
+	}
+	copy(p, w.buffer[offset-w.written:])
+	return nil
+}
+
+// Flush hands all that was appended to the operating system.
+func (w *Writer) Flush() error {
+	before := w.written
+	if w.err == nil && len(w.buffer) > 0 {
+		_, w.err = w.handle.Write(w.buffer)
+	}
+	w.written, w.buffer = w.Offset(), w.buffer[:0]
+	if cap(w.buffer) > 2*bufferSize {
+		w.buffer = nil
+	}
+	if w.err == nil && w.written/writebackStep > before/writebackStep {
+		_, w.err = w.handle.SyncTo(w.written)
+	}
+	return w.err
+}
+
+// Sync makes all that was appended durable.
+func (w *Writer) Sync() error {
+	if w.Flush() == nil {
+		w.err = w.File.Sync()
+	}
+	return w.err
+}

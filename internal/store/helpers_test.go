@@ -1,0 +1,223 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"log/slog"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+var smallTree = chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 200}
+
+// tinyLimits make a few dozen changes go through every path.
+func tinyLimits() limits {
+	return limits{
+		flushBytes: 8 << 10, waitingBytes: 32 << 10,
+		checkpointChunks: 40, checkpointRefs: 8, checkpointBytes: 4 << 10,
+		packBytes: 8 << 10, segmentBytes: 2 << 10,
+		stageBytes: 2 << 10, stageEntries: 4,
+		smallStore: 30,
+	}
+}
+
+func testOptions(fs vfs.FS) Options {
+	return Options{Dir: "/node", FS: fs, Cluster: "test", Format: chunktest.Format{}, Logger: slog.New(slog.DiscardHandler)}
+}
+
+// refMap is the plain model of a set of refs.
+type refMap map[ledger.Ref]ledger.State
+
+func (m refMap) Ref(ref ledger.Ref) (ledger.State, error) { return m[ref], nil }
+
+func (m refMap) Refs(string, string) iter.Seq2[ledger.LiveRef, error] { return m.all() }
+
+func (m refMap) sorted() (live []ledger.LiveRef) {
+	for _, ref := range slices.SortedFunc(maps.Keys(m), func(a, b ledger.Ref) int {
+		return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.Name, b.Name))
+	}) {
+		live = append(live, ledger.LiveRef{Ref: ref, State: m[ref]})
+	}
+	return live
+}
+
+func (m refMap) all() iter.Seq2[ledger.LiveRef, error] {
+	return func(yield func(ledger.LiveRef, error) bool) {
+		for _, ref := range m.sorted() {
+			if !yield(ref, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (m refMap) apply(changes []ledger.Change) {
+	for _, c := range changes {
+		if m[c.Ref] = c.After(); c.Kind == ledger.Delete {
+			delete(m, c.Ref)
+		}
+	}
+}
+
+func (m refMap) targets() (targets []chunk.Addr) {
+	for _, ref := range m.sorted() {
+		targets = append(targets, ref.Target)
+	}
+	return targets
+}
+
+// origin is a cluster's history, kept in the plainest way.
+type origin struct {
+	*chunktest.Graph
+	refs    refMap
+	heads   []ledger.Head
+	records []Record
+}
+
+func newOrigin(seed uint64) *origin {
+	return &origin{Graph: chunktest.NewGraph(seed), refs: refMap{}, heads: []ledger.Head{{}}}
+}
+
+func (o *origin) head() ledger.Head { return o.heads[len(o.heads)-1] }
+
+func branch(name string) ledger.Ref { return ledger.Ref{Database: "db", Name: name} }
+
+// set makes the entry that points a ref at target, or deletes it.
+func (o *origin) set(t testing.TB, ref ledger.Ref, target chunk.Addr) Record {
+	proposal := &ledger.Proposal{Database: ref.Database, Scope: ledger.AnyDatabase, Updates: []ledger.Update{
+		{Name: ref.Name, Expect: o.refs[ref], Target: target, Force: true},
+	}}
+	entry, err := ledger.Next(o.head(), o.refs, proposal, time.Unix(1e9, 0))
+	require.NoError(t, err)
+	head, err := o.head().Extend(entry, o.refs)
+	require.NoError(t, err)
+	o.refs.apply(entry.Changes)
+	record := Record{Entry: entry, Cargo: []byte("cargo of " + head.Hash.String())}
+	o.heads, o.records = append(o.heads, head), append(o.records, record)
+	return record
+}
+
+func (o *origin) refsAt(position ledger.Position) refMap {
+	refs := refMap{}
+	for _, r := range o.records[:position] {
+		refs.apply(r.Entry.Changes)
+	}
+	return refs
+}
+
+func (o *origin) closure(t testing.TB, roots ...chunk.Addr) []chunk.Chunk {
+	chunks, err := chunktest.Walk(t.Context(), o, roots...)
+	require.NoError(t, err)
+	return chunks
+}
+
+func (o *origin) repair(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+	data, err := o.Get(ctx, addr)
+	return chunk.Pack(data), err
+}
+
+// fixture is a store that follows an origin.
+type fixture struct {
+	*Store
+	t      testing.TB
+	origin *origin
+}
+
+func newFixture(t testing.TB, opts Options, limits limits) *fixture {
+	f := &fixture{t: t, origin: newOrigin(1)}
+	f.open(opts, limits)
+	t.Cleanup(func() { _ = f.Close() })
+	return f
+}
+
+func (f *fixture) open(opts Options, limits limits) {
+	s, err := open(opts, limits)
+	require.NoError(f.t, err)
+	f.Store = s
+}
+
+func (f *fixture) reopen() {
+	require.NoError(f.t, f.Close())
+	f.open(f.opts, f.limits)
+}
+
+// push points a branch at a commit, and returns its root.
+func (f *fixture) push(name string, commit chunktest.Commit) chunk.Addr {
+	batch := Batch{Record: f.origin.set(f.t, branch(name), commit.Root), Chunks: commit.Chunks}
+	require.NoError(f.t, f.Apply(f.t.Context(), batch))
+	return commit.Root
+}
+
+func (f *fixture) drop(name string) { f.push(name, chunktest.Commit{}) }
+
+func (f *fixture) mustCollect(opts CollectOptions) Collected {
+	result, err := f.Collect(f.t.Context(), opts)
+	require.NoError(f.t, err)
+	return result
+}
+
+func (f *fixture) has(addr chunk.Addr) bool {
+	view := f.View()
+	defer view.Release()
+	present, err := view.Has(addr)
+	require.NoError(f.t, err)
+	return present
+}
+
+// requireSound checks that the store shows a prefix of the origin's history, with all that belongs to it.
+func (f *fixture) requireSound() {
+	t, view := f.t, f.View()
+	defer view.Release()
+	requireShows(t, view, f.origin)
+	verified, err := f.Verify(t.Context(), nil)
+	require.NoError(t, err)
+	require.Empty(t, verified.Problems)
+	require.NoError(t, f.Stats().Damage)
+}
+
+func requireShows(t testing.TB, view *View, o *origin) {
+	position := view.Head().Position
+	require.Equal(t, o.heads[position], view.Head())
+	want := o.refsAt(position)
+	require.Equal(t, want.sorted(), gather(t, view.All()))
+	for ref, state := range want {
+		found, err := view.Ref(ref)
+		require.NoError(t, err)
+		require.Equal(t, state, found)
+	}
+	_, err := chunktest.Walk(t.Context(), view, want.targets()...)
+	require.NoError(t, err)
+}
+
+func gather[T any](t testing.TB, sequence iter.Seq2[T, error]) (items []T) {
+	for item, err := range sequence {
+		require.NoError(t, err)
+		items = append(items, item)
+	}
+	return items
+}
+
+func stageOf(t testing.TB, s *Store, chunks []chunk.Chunk) *Stage {
+	stage := s.NewStage()
+	t.Cleanup(stage.Close)
+	for _, c := range chunks {
+		require.NoError(t, stage.PutPacked(t.Context(), c, chunk.Pack(c.Data)))
+	}
+	return stage
+}
+
+func requireMissing(t testing.TB, err error, addrs ...chunk.Addr) {
+	var missing *chunk.MissingError
+	require.ErrorAs(t, err, &missing)
+	require.ElementsMatch(t, addrs, missing.Addrs)
+}

@@ -1,0 +1,180 @@
+package index
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/files"
+)
+
+// A run is a hash table that is also sorted: an entry's home bucket is its address scaled to the number of homes,
+// and it lies there or in the first later bucket with room. So a look-up reads one page, and a merge streams.
+//
+//	bucket: checksum(4) count(1) spills(1) tag(1)x15 unused(11) entry(32)x15
+//
+// A tag is the last byte of an address, which lets most misses stop at one cache line. Each group of 512 buckets is
+// followed by 8 of parity, the XOR of every eighth bucket, from which any damaged 4 kB is worked out again.
+const (
+	bucketSize  = 512
+	bucketSlots = 15
+	meanLoad    = 12
+	countAt     = 4
+	spillsAt    = 5
+	tagsAt      = 6
+	entriesAt   = 32
+
+	groupBuckets = 512
+	stripes      = 8
+)
+
+// Run is an immutable set of entries.
+type Run struct {
+	File                  *files.File
+	Count, Homes, Buckets uint64
+	// The chunks were stored while the head of the log was from After to Until.
+	After, Until ledger.Position
+
+	scarred atomic.Bool
+}
+
+// Size is the length of the run's file.
+func (r *Run) Size() int64 { return offsetOf(r.Buckets-1) + (1+stripes)*bucketSize }
+
+// Scarred reports that a bucket had to be worked out from parity, so the run should be written afresh.
+func (r *Run) Scarred() bool { return r.scarred.Load() }
+
+func offsetOf(bucket uint64) int64 {
+	return int64(1+bucket+bucket/groupBuckets*stripes) * bucketSize
+}
+
+func homeOf(addr *chunk.Addr, homes uint64) uint64 {
+	home, _ := bits.Mul64(binary.BigEndian.Uint64(addr[:]), homes)
+	return home
+}
+
+// find returns the encoded entry of addr, or nil, and its slot in the run. It must be called under files.Guard.
+func (r *Run) find(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err error) {
+	for n := homeOf(addr, r.Homes); n < r.Buckets; n++ {
+		bucket := r.File.Mapped()[offsetOf(n):][:bucketSize]
+		if trust == Checked {
+			if bucket, err = r.check(n, bucket); err != nil {
+				return nil, 0, err
+			}
+		}
+		for i, tag := range bucket[tagsAt:][:min(bucket[countAt], bucketSlots)] {
+			if entry := bucket[entriesAt+i*EntrySize:]; tag == addr[chunk.AddrSize-1] && bytes.HasPrefix(entry, addr[:]) {
+				return entry, uint(n)*bucketSlots + uint(i), nil
+			}
+		}
+		if bucket[spillsAt] == 0 {
+			break
+		}
+	}
+	return nil, 0, nil
+}
+
+func isWhole(n uint64, bucket []byte) bool {
+	return binary.LittleEndian.Uint32(bucket) == files.Checksum(uint32(n), bucket[countAt:])
+}
+
+// check returns bucket n as it was written.
+func (r *Run) check(n uint64, bucket []byte) ([]byte, error) {
+	if isWhole(n, bucket) {
+		return bucket, nil
+	}
+	group, buckets, err := r.readGroup(n/groupBuckets, nil)
+	if err != nil {
+		return nil, err
+	}
+	stripe := n % stripes
+	rebuilt := group[(buckets+stripe)*bucketSize:][:bucketSize]
+	for i := stripe; i < buckets; i += stripes {
+		if i != n%groupBuckets {
+			subtle.XORBytes(rebuilt, rebuilt, group[i*bucketSize:][:bucketSize])
+		}
+	}
+	if !isWhole(n, rebuilt) {
+		return nil, r.File.Damaged("bucket %d fails its checksum, and parity cannot restore it", n)
+	}
+	r.scarred.Store(true)
+	return rebuilt, nil
+}
+
+// readGroup reads a group with its parity, into buf if that is not nil, and counts its buckets.
+func (r *Run) readGroup(group uint64, buf []byte) (content []byte, buckets uint64, err error) {
+	buckets = min(groupBuckets, r.Buckets-group*groupBuckets)
+	if buf == nil {
+		buf = make([]byte, (buckets+stripes)*bucketSize)
+	}
+	content = buf[:(buckets+stripes)*bucketSize]
+	return content, buckets, r.File.Fill(content, offsetOf(group*groupBuckets))
+}
+
+// All yields the entries in order of address.
+func (r *Run) All() iter.Seq2[Entry, error] { return r.scan(func(uint) bool { return true }) }
+
+func (r *Run) scan(wanted func(slot uint) bool) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		var group, bucket []byte
+		var err error
+		for n := range r.Buckets {
+			if n%groupBuckets == 0 {
+				group, _, err = r.readGroup(n/groupBuckets, group)
+			}
+			if err == nil {
+				bucket, err = r.check(n, group[n%groupBuckets*bucketSize:][:bucketSize])
+			}
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for i := range uint(bucket[countAt]) {
+				if wanted(uint(n)*bucketSlots+i) && !yield(DecodeEntry(bucket[entriesAt+i*EntrySize:]), nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Trust says whether a look-up verifies the buckets that it reads.
+type Trust bool
+
+const (
+	// Quick never finds an absent chunk, but damage can make it miss one, or give a wrong location or flags.
+	Quick Trust = false
+	// Checked is right, or fails.
+	Checked Trust = true
+)
+
+// Find returns the entry of addr from the newest run that has it. It passes over those that sweep, if not nil, leaves unmarked.
+func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry, found bool, err error) {
+	err = files.Guard(func() error {
+		for i := len(runs) - 1; i >= 0; i-- {
+			encoded, slot, err := runs[i].find(&addr, trust)
+			if err != nil {
+				return err
+			}
+			if encoded != nil && !sweep.omits(runs[i], slot) {
+				entry, found = DecodeEntry(encoded), true
+				break
+			}
+		}
+		return nil
+	})
+	return entry, found, err
+}
+
+// Count is the number of entries in runs.
+func Count(runs ...*Run) (count uint64) {
+	for _, r := range runs {
+		count += r.Count
+	}
+	return count
+}

@@ -1,0 +1,123 @@
+package index
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/store/files"
+	"github.com/relaychain/relaychain/internal/store/sorted"
+)
+
+// Write makes a run of about count entries, which come in order of address. The caller holds its file, and must sync it.
+func Write(ctx context.Context, dir *files.Dir, count uint64, entries iter.Seq2[Entry, error]) (*Run, error) {
+	out, err := dir.Create(files.Index)
+	if err != nil {
+		return nil, err
+	}
+	w := runWriter{out: out, run: &Run{File: out.File, Homes: count/meanLoad + 1}}
+	if err := w.write(ctx, entries); err != nil {
+		out.Release()
+		return nil, err
+	}
+	return w.run, nil
+}
+
+// WriteMap is Write for the entries of a map.
+func WriteMap(ctx context.Context, dir *files.Dir, m *Map[Entry]) (*Run, error) {
+	entries := slices.AppendSeq(make([]Entry, 0, m.Len()), m.Values())
+	slices.SortFunc(entries, func(a, b Entry) int { return compareEntries(&a, &b) })
+	return Write(ctx, dir, uint64(len(entries)), func(yield func(Entry, error) bool) {
+		for _, entry := range entries {
+			if latest, _ := m.Get(entry.Addr); latest == entry && !yield(entry, nil) {
+				return
+			}
+		}
+	})
+}
+
+// Merge is Write for the entries of neighbouring runs. Of two copies of a chunk it keeps the newer.
+func Merge(ctx context.Context, dir *files.Dir, runs []*Run) (*Run, error) {
+	merged, err := Write(ctx, dir, Count(runs...), union(runs, (*Run).All))
+	if err == nil {
+		merged.After, merged.Until = runs[0].After, runs[len(runs)-1].Until
+	}
+	return merged, err
+}
+
+func union(runs []*Run, entriesOf func(*Run) iter.Seq2[Entry, error]) iter.Seq2[Entry, error] {
+	sequences := make([]iter.Seq2[Entry, error], len(runs))
+	for i, run := range runs {
+		sequences[i] = entriesOf(run)
+	}
+	return sorted.Merge(compareEntries, sequences...)
+}
+
+type runWriter struct {
+	out    *files.Writer
+	run    *Run
+	bucket [bucketSize]byte
+	parity [stripes * bucketSize]byte
+}
+
+func (w *runWriter) write(ctx context.Context, entries iter.Seq2[Entry, error]) error {
+	w.out.Append(w.bucket[files.HeaderSize:])
+	for entry, err := range entries {
+		if err != nil {
+			return err
+		}
+		w.add(entry)
+		if w.run.Count%(groupBuckets*meanLoad) == 0 {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := w.out.Err(); err != nil {
+				return err
+			}
+		}
+	}
+	w.endBucket()
+	for w.run.Buckets < w.run.Homes {
+		w.endBucket()
+	}
+	if w.run.Buckets%groupBuckets != 0 {
+		w.endGroup()
+	}
+	if err := w.out.Flush(); err != nil {
+		return err
+	}
+	return w.out.Map(w.run.Size())
+}
+
+func (w *runWriter) add(entry Entry) {
+	for home := homeOf(&entry.Addr, w.run.Homes); w.run.Buckets < home; {
+		w.endBucket()
+	}
+	if w.bucket[countAt] == bucketSlots {
+		w.bucket[spillsAt] = 1
+		w.endBucket()
+	}
+	slot := int(w.bucket[countAt])
+	w.bucket[tagsAt+slot] = entry.Addr[len(entry.Addr)-1]
+	entry.Append(w.bucket[:entriesAt+slot*EntrySize])
+	w.bucket[countAt]++
+	w.run.Count++
+}
+
+func (w *runWriter) endBucket() {
+	binary.LittleEndian.PutUint32(w.bucket[:], files.Checksum(uint32(w.run.Buckets), w.bucket[countAt:]))
+	w.out.Append(w.bucket[:])
+	parity := w.parity[w.run.Buckets%stripes*bucketSize:][:bucketSize]
+	subtle.XORBytes(parity, parity, w.bucket[:])
+	clear(w.bucket[:])
+	if w.run.Buckets++; w.run.Buckets%groupBuckets == 0 {
+		w.endGroup()
+	}
+}
+
+func (w *runWriter) endGroup() {
+	w.out.Append(w.parity[:])
+	clear(w.parity[:])
+}

@@ -1,0 +1,238 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/segment"
+)
+
+// Record is an entry as the log keeps it.
+type Record struct {
+	Entry *ledger.Entry
+	// Cargo is the encoded chunks that travel with the entry. The store gives it no meaning.
+	Cargo []byte
+}
+
+// weight is roughly the memory that the record holds.
+func (r Record) weight() int {
+	if r.Entry == nil {
+		return 0
+	}
+	const entryOverhead, changeOverhead = 256, 192
+	return entryOverhead + len(r.Entry.Bytes()) + changeOverhead*len(r.Entry.Changes) + len(r.Cargo)
+}
+
+// latestRecords returns a copy of those flushed records that stay in memory, for followers that are a moment behind.
+func latestRecords(records []Record) []Record {
+	start := len(records)
+	for room := 512 << 10; start > 0; start-- {
+		if room -= records[start-1].weight(); room < 0 {
+			break
+		}
+	}
+	return slices.Clone(records[start:])
+}
+
+// Oldest is the position after which the log is unbroken up to the head.
+func (s *Store) Oldest() ledger.Position { return s.state.Load().saved.oldest() }
+
+// Records returns the records that follow after: none at the head, else at least one and about maxBytes at most.
+// Recent ones come from memory. Below Oldest it fails with a *ledger.PrunedError.
+func (s *Store) Records(after ledger.Position, maxBytes int) ([]Record, error) {
+	view := s.View()
+	defer view.Release()
+	var records []Record
+	for item, err := range whileOpen(view, view.state.entries(after)) {
+		if err != nil {
+			return nil, err
+		}
+		if maxBytes -= len(item.Entry.Bytes()) + len(item.Cargo); maxBytes < 0 && len(records) > 0 {
+			break
+		}
+		if records = append(records, Record{item.Entry, item.Cargo}); maxBytes <= 0 {
+			break
+		}
+	}
+	return records, nil
+}
+
+// HashAt returns the hash of the entry at a position from Oldest to the head, inclusive.
+func (s *Store) HashAt(position ledger.Position) (ledger.Hash, bool) {
+	if head := s.Head(); position == head.Position {
+		return head.Hash, true
+	} else if position > head.Position {
+		return ledger.Hash{}, false
+	}
+	next, err := s.Records(position, 0)
+	if err != nil {
+		return ledger.Hash{}, false
+	}
+	return next[0].Entry.Prev, true
+}
+
+// OldestEvent implements repo.View.
+func (v *View) OldestEvent() ledger.Position { return v.state.saved.oldestEvent() }
+
+// Events implements repo.View. A position that a resync skipped counts as pruned, until Prepend fills it in.
+func (v *View) Events(after ledger.Position) iter.Seq2[ledger.Event, error] {
+	return func(yield func(ledger.Event, error) bool) {
+		for item, err := range whileOpen(v, v.state.history(after)) {
+			var event ledger.Event
+			if err == nil {
+				event = item.Event()
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+// entries yields the unbroken log after a position.
+func (st *state) entries(after ledger.Position) iter.Seq2[segment.Item, error] {
+	return func(yield func(segment.Item, error) bool) {
+		if oldest := st.saved.oldest(); after < oldest {
+			yield(segment.Item{}, &ledger.PrunedError{After: after, Oldest: oldest})
+			return
+		}
+		inMemory := st.head.Position - ledger.Position(len(st.recent))
+		if after < inMemory && !yieldSegments(st.saved.Log, after, inMemory, yield) {
+			return
+		}
+		for _, r := range st.recent[min(max(after, inMemory), st.head.Position)-inMemory:] {
+			if !yield(segment.Item{Entry: r.Entry, Cargo: r.Cargo}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// history is entries, reaching further back across resyncs.
+func (st *state) history(after ledger.Position) iter.Seq2[segment.Item, error] {
+	resynced := st.saved.Resynced
+	if after >= st.saved.oldest() || len(resynced) == 0 {
+		return st.entries(after)
+	}
+	return func(yield func(segment.Item, error) bool) {
+		first, end := resynced[segmentAt(resynced, after)], resynced[len(resynced)-1].Last
+		switch {
+		case after < first.After:
+			yield(segment.Item{}, &ledger.PrunedError{After: after, Oldest: st.saved.oldestEvent()})
+		case first.Resync && after > first.After:
+			yield(segment.Item{}, &ledger.PrunedError{After: after, Oldest: min(first.Last, st.saved.oldest())})
+		case yieldSegments(resynced, after, end, yield):
+			st.entries(end)(yield)
+		}
+	}
+}
+
+// segmentAt finds the first segment that goes beyond a position.
+func segmentAt(segments []segment.Segment, after ledger.Position) int {
+	return sort.Search(len(segments), func(i int) bool { return segments[i].Last > after })
+}
+
+// yieldSegments yields the items from after up to last, and reports whether it got there.
+func yieldSegments(segments []segment.Segment, after, last ledger.Position, yield func(segment.Item, error) bool) bool {
+	for _, seg := range segments[segmentAt(segments, after):] {
+		seg.Last = min(seg.Last, last)
+		for item, err := range seg.Items(max(after, seg.After)) {
+			if !yield(item, err) || err != nil {
+				return false
+			}
+		}
+		if seg.Last == last {
+			break
+		}
+	}
+	return true
+}
+
+// Prepend extends the log backwards with records, in rising order, the last of which is at Oldest and has its hash.
+// With KeepHistory their old and new targets must be present, or it fails with a *chunk.MissingError.
+// Each call makes a file and a checkpoint, so give it megabytes at a time.
+func (s *Store) Prepend(ctx context.Context, records []Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	if s.opts.KeepHistory {
+		var targets []chunk.Addr
+		for _, r := range records {
+			targets = appendTargets(targets, r.Entry)
+		}
+		lease, err := s.NewStage().Admit(ctx, targets)
+		if err != nil {
+			return err
+		}
+		defer lease.Release()
+	}
+	s.logStart.Lock()
+	defer s.logStart.Unlock()
+	if err := s.checkLeadsToOldest(records); err != nil {
+		return err
+	}
+	earlier, err := s.writeSegment(func(w *segment.Writer) {
+		for _, r := range records {
+			logged := segment.Step{Entry: r.Entry}
+			if s.opts.KeepHistory {
+				logged.Cargo = r.Cargo
+			}
+			w.AppendStep(r.Entry.Position, logged)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer earlier.File.Release()
+	earlier.After, earlier.Last = records[0].Entry.Position-1, records[len(records)-1].Entry.Position
+	return s.commit(ctx, func(next *catalog) { next.Log = slices.Insert(next.Log, 0, earlier) })
+}
+
+func (s *Store) checkLeadsToOldest(records []Record) error {
+	position := s.Oldest()
+	hash, ok := s.HashAt(position)
+	if !ok {
+		return fmt.Errorf("prepend: the log after position %d cannot be read", position)
+	}
+	for _, r := range slices.Backward(records) {
+		if r.Entry.Position != position {
+			return fmt.Errorf("%w: entry %d cannot be prepended where %d belongs", ledger.ErrNotNext, r.Entry.Position, position)
+		}
+		if r.Entry.Hash != hash {
+			return fmt.Errorf("%w: entry %d is %s, and this log follows %s", ledger.ErrFork, position, r.Entry.Hash, hash)
+		}
+		position, hash = position-1, r.Entry.Prev
+	}
+	return nil
+}
+
+// writeSegment makes a durable segment, whose file the caller holds and whose positions it must set.
+func (s *Store) writeSegment(fill func(*segment.Writer)) (segment.Segment, error) {
+	w, err := segment.Create(s.dir)
+	if err != nil {
+		return segment.Segment{}, err
+	}
+	fill(w)
+	if err := w.Sync(); err != nil {
+		w.Release()
+		return segment.Segment{}, err
+	}
+	return segment.Segment{File: w.File, Size: w.Offset(), Signs: &segment.Signs{}}, nil
+}
+
+// appendTargets adds the chunks that an entry holds while it is in the log: its old and new targets.
+func appendTargets(dst []chunk.Addr, entry *ledger.Entry) []chunk.Addr {
+	for _, c := range entry.Changes {
+		for _, target := range [...]chunk.Addr{c.Old, c.New} {
+			if !target.IsZero() {
+				dst = append(dst, target)
+			}
+		}
+	}
+	return dst
+}

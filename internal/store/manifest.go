@@ -1,0 +1,46 @@
+package store
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"github.com/relaychain/relaychain/internal/store/files"
+)
+
+// The manifest is three lines: a title with the format version, the catalog as JSON, and the checksum of that JSON.
+const (
+	manifestName  = "MANIFEST"
+	manifestTitle = "relaychain store "
+)
+
+// writeManifest returns what files.Dir.Swap does.
+func writeManifest(dir *files.Dir, c *catalog) (swapped bool, err error) {
+	body, err := json.Marshal(c)
+	if err != nil {
+		return false, err
+	}
+	return dir.Swap(manifestName, fmt.Appendf(nil, "%s%d\n%s\n%s\n", manifestTitle, files.Version, body, checksumLine(body)))
+}
+
+func readManifest(dir *files.Dir) (*catalog, error) {
+	content, err := dir.ReadAll(manifestName)
+	if err != nil {
+		return nil, err
+	}
+	lines := bytes.Split(content, []byte("\n"))
+	if text, titled := bytes.CutPrefix(lines[0], []byte(manifestTitle)); titled {
+		version, err := strconv.ParseUint(string(text), 10, 32)
+		if err == nil && version != files.Version {
+			return nil, fmt.Errorf("it has format version %d, and this release reads version %d", version, files.Version)
+		}
+		c := &catalog{}
+		if err == nil && len(lines) == 4 && string(lines[2]) == checksumLine(lines[1]) && json.Unmarshal(lines[1], c) == nil {
+			return c, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, manifestName)
+}
+
+func checksumLine(body []byte) string { return fmt.Sprintf("%08x", files.Checksum(0, body)) }

@@ -1,0 +1,218 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/index"
+	"github.com/relaychain/relaychain/internal/store/refs"
+)
+
+// pass is one collection of some runs of the index: all of them, or the young ones. It marks what the roots reach in
+// those runs, hides the rest from writers, and then replaces the runs.
+type pass struct {
+	store  *Store
+	result *Collected
+	// view was opened after a checkpoint, so its runs hold all that the durable refs need.
+	view   *View
+	runs   []*index.Run
+	marks  *index.Marks
+	marked int
+}
+
+func (p *pass) run(ctx context.Context) error {
+	defer p.end()
+	for _, phase := range p.phases() {
+		if err := phase(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// phases are the steps of a pass. Writers go on during and between them.
+func (p *pass) phases() []func(context.Context) error {
+	return []func(context.Context) error{p.begin, p.markRoots, p.markSparedAndHide, p.sweep}
+}
+
+func (p *pass) begin(ctx context.Context) error {
+	s := p.store
+	if err := s.lockWhenIdle(ctx); err != nil {
+		return err
+	}
+	s.guard.marking = true
+	for lease := range s.guard.leases {
+		s.guard.spare(lease.roots...)
+	}
+	s.mu.Unlock()
+
+	s.merging.Lock()
+	defer s.merging.Unlock()
+	var err error
+	if p.result.Full && !p.result.DryRun {
+		// A pack can be rewritten only once it is sealed.
+		err = s.commit(ctx, func(next *catalog) { next.Appending = false })
+	} else {
+		err = s.checkpoint(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	p.view = s.View()
+	if p.runs = p.view.state.saved.Index; len(p.runs) > 0 {
+		s.claimed = p.runs[len(p.runs)-1]
+	}
+	if !p.result.Full {
+		p.runs = p.view.state.saved.young()
+	}
+	p.marks = index.NewMarks(p.runs)
+	p.result.ChunksExamined = index.Count(p.runs...)
+	return nil
+}
+
+// end also shows the hidden chunks again, if their runs were not replaced. They are whole, taken together.
+func (p *pass) end() {
+	s := p.store
+	s.mu.Lock()
+	s.guard.marking, s.guard.spared = false, nil
+	s.setSweep(nil)
+	s.mu.Unlock()
+	s.merging.Lock()
+	s.claimed = nil
+	s.merging.Unlock()
+	if p.view != nil {
+		p.view.Release()
+	}
+}
+
+// setSweep must be called under mu.
+func (s *Store) setSweep(marks *index.Marks) {
+	next := *s.state.Load()
+	next.sweep = marks
+	s.publish(&next)
+}
+
+func (p *pass) markRoots(ctx context.Context) error {
+	if len(p.runs) == 0 {
+		return nil
+	}
+	if err := p.markRefs(ctx); err != nil {
+		return err
+	}
+	if p.store.opts.KeepHistory {
+		if err := p.markLog(ctx); err != nil {
+			return err
+		}
+	}
+	if p.result.Full {
+		return nil
+	}
+	// An old chunk may point at a mended one, which is the only way that it can point at a young one.
+	for _, run := range p.runs {
+		for entry, err := range whileOpen(p.view, run.All()) {
+			if err == nil && entry.Mended {
+				err = p.mark(ctx, entry.Addr)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// markRefs leaves out refs that were set before the first young chunk was stored, since they cannot reach one.
+func (p *pass) markRefs(ctx context.Context) error {
+	changed := p.view.state.saved.Refs
+	if !p.result.Full {
+		changed = slices.DeleteFunc(slices.Clone(changed), func(run *refs.Run) bool { return run.Until <= p.runs[0].After })
+	}
+	for ref, err := range whileOpen(p.view, refs.NewSet(changed...).From(ledger.Ref{})) {
+		if err == nil {
+			err = p.mark(ctx, ref.Target)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) markLog(ctx context.Context) error {
+	after := p.view.state.saved.oldest()
+	if p.result.DryRun {
+		after = max(after, p.result.Floor)
+	}
+	for item, err := range whileOpen(p.view, p.view.state.entries(after)) {
+		if err == nil {
+			err = p.mark(ctx, appendTargets(nil, item.Entry)...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markSparedAndHide catches up with the writers, and at a moment when it has, hides from them all that is unmarked.
+func (p *pass) markSparedAndHide(ctx context.Context) error {
+	s := p.store
+	for {
+		if err := s.lockWhenIdle(ctx); err != nil {
+			return err
+		}
+		spared := s.guard.spared
+		s.guard.spared = nil
+		// Busy writers always spare a little more, but seldom anything that is unmarked.
+		if len(spared) <= manyAddrs && !slices.ContainsFunc(spared, p.marks.Omits) {
+			if s.guard.marking = false; !p.result.DryRun {
+				s.setSweep(p.marks)
+			}
+			s.mu.Unlock()
+			return nil
+		}
+		s.mu.Unlock()
+		if err := p.mark(ctx, spared...); err != nil {
+			return err
+		}
+	}
+}
+
+// mark marks what roots reach. It stops at a chunk outside the runs without reading it: that is old, or newer than the pass.
+// If anything cannot be read the pass fails, as there is no telling what that points at.
+func (p *pass) mark(ctx context.Context, roots ...chunk.Addr) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return walk(ctx, roots, func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
+		entry, outcome, err := p.marks.Mark(addr)
+		if err != nil || outcome != index.Marked {
+			return stack, p.store.noteDamage(err)
+		}
+		if p.marked++; p.marked%markStride == 0 {
+			stack = append(stack, p.store.takeSpared()...)
+		}
+		if entry.Leaf {
+			return stack, nil
+		}
+		data, err := p.view.Get(ctx, addr)
+		if err != nil {
+			return stack, fmt.Errorf("mark: %w", err)
+		}
+		return p.store.opts.Format.Children(stack, data)
+	})
+}
+
+// markStride is how often a long pass takes what writers have spared, so that this does not pile up.
+const markStride = 1 << 16
+
+func (s *Store) takeSpared() []chunk.Addr {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	spared := s.guard.spared
+	s.guard.spared = nil
+	return spared
+}

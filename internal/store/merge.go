@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/index"
+	"github.com/relaychain/relaychain/internal/store/refs"
+	"github.com/relaychain/relaychain/internal/store/sorted"
+)
+
+// tidy merges runs until few are left, unless that is under way. What fails is tried again after the next checkpoint.
+func (s *Store) tidy() {
+	if !s.merging.TryLock() {
+		return
+	}
+	work := func() {
+		defer s.merging.Unlock()
+		if err := s.mergeWhileDue(s.life); err != nil {
+			s.opts.Logger.Debug("runs were not merged", "error", err)
+		}
+	}
+	if s.opts.SyncInterval == 0 {
+		work()
+	} else {
+		go work()
+	}
+}
+
+// mergeWhileDue must be called under merging, which keeps Close waiting.
+func (s *Store) mergeWhileDue(ctx context.Context) (err error) {
+	for merged := true; merged && err == nil && s.life.Err() == nil; {
+		merged, err = s.mergeOnce(ctx)
+	}
+	return s.noteDamage(err)
+}
+
+func (s *Store) mergeOnce(ctx context.Context) (merged bool, err error) {
+	view := s.View()
+	defer view.Release()
+	saved := view.state.saved
+	if runs := sorted.Crowded(saved.Refs, func(r *refs.Run) uint64 { return r.Count }); len(runs) > 0 {
+		return true, s.mergeRefs(ctx, runs, len(runs) == len(saved.Refs))
+	}
+	// A pass has claimed every run up to its last one. A generation is never merged with another.
+	free := slices.Index(saved.Index, s.claimed) + 1
+	for _, generation := range [][]*index.Run{saved.Index[max(saved.Old, free):], saved.Index[min(max(saved.Shared, free), saved.Old):saved.Old]} {
+		if runs := sorted.Crowded(generation, func(r *index.Run) uint64 { return r.Count }); len(runs) > 0 {
+			return true, s.mergeIndex(ctx, runs)
+		}
+	}
+	for _, run := range saved.Index[free:] {
+		if run.Scarred() {
+			return true, s.mergeIndex(ctx, []*index.Run{run})
+		}
+	}
+	return false, nil
+}
+
+func (s *Store) mergeIndex(ctx context.Context, runs []*index.Run) error {
+	merged, err := index.Merge(ctx, s.dir, runs)
+	if err != nil {
+		return err
+	}
+	defer merged.File.Release()
+	if err := merged.File.Sync(); err != nil {
+		return err
+	}
+	if err := s.commit(ctx, func(next *catalog) { next.replaceRuns(runs, merged) }); err != nil {
+		return err
+	}
+	s.countHealed(runs...)
+	return nil
+}
+
+// countHealed takes note of the damage in runs that have been replaced.
+func (s *Store) countHealed(runs ...*index.Run) {
+	for _, run := range runs {
+		if run.Scarred() {
+			s.repairs.Add(1)
+			s.opts.Logger.Warn("repaired a damaged index", "file", run.File.String())
+		}
+	}
+}
+
+// mergeRefs drops the deletions if runs start with the oldest, as there is nothing left for them to hide.
+func (s *Store) mergeRefs(ctx context.Context, runs []*refs.Run, oldest bool) error {
+	records := refs.NewSet(runs...).Records(ledger.Ref{})
+	if oldest {
+		records = sorted.Filter(records, ledger.LiveRef.Exists)
+	}
+	merged, err := refs.Write(ctx, s.dir, runs[len(runs)-1].Until, records)
+	if err != nil {
+		return err
+	}
+	defer merged.File.Release()
+	return s.commit(ctx, func(next *catalog) {
+		// A resync may have replaced them meanwhile.
+		if start := slices.Index(next.Refs, runs[0]); start >= 0 {
+			next.Refs = slices.Replace(next.Refs, start, start+len(runs), merged)
+		}
+	})
+}

@@ -1,0 +1,340 @@
+package store
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+var modelSeeds = flag.Uint64("seeds", 60, "how many seeds TestAgainstModel runs")
+
+// TestAgainstModel drives a store at random, on a disk that fails writes and loses power between any two operations.
+func TestAgainstModel(t *testing.T) {
+	for seed := range *modelSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			for range 250 {
+				m.step()
+			}
+			m.finish()
+		})
+	}
+}
+
+type model struct {
+	*fixture
+	random *rand.Rand
+	disk   *vfs.MemFS
+	// roots are all commits so far, so that dead ones come back.
+	roots  []chunk.Addr
+	leases map[*Lease]chunk.Addr
+	views  []*View
+
+	// In faultIn operations the disk fails for failFor of them, or, if that is 0, loses power.
+	faultIn, failFor int
+	crashed          *vfs.MemFS
+	promised         ledger.Position
+}
+
+func newModel(t *testing.T, seed uint64) *model {
+	m := &model{fixture: &fixture{t: t, origin: newOrigin(seed)}, random: rand.New(rand.NewPCG(seed, 1))}
+	m.roots = []chunk.Addr{m.origin.Tree(smallTree).Root}
+	m.start(vfs.NewCrashableMem(), seed%2 == 0)
+	return m
+}
+
+func (m *model) start(disk *vfs.MemFS, keepHistory bool) {
+	m.disk, m.crashed, m.faultIn, m.failFor, m.leases, m.views = disk, nil, 0, 0, map[*Lease]chunk.Addr{}, nil
+	opts := testOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(m.intercept)))
+	opts.KeepHistory = keepHistory
+	m.open(opts, tinyLimits())
+}
+
+func (m *model) intercept(op errorfs.Op) error {
+	if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
+		return nil
+	}
+	switch {
+	case m.faultIn > 1:
+		m.faultIn--
+	case m.faultIn == 1 && m.failFor > 0:
+		if m.failFor--; m.failFor == 0 {
+			m.faultIn = 0
+		}
+		return syscall.ENOSPC
+	case m.faultIn == 1:
+		m.losePower()
+	}
+	return nil
+}
+
+func (m *model) losePower() {
+	m.faultIn, m.promised = 0, m.Durable().Position
+	m.crashed = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 25 * m.random.IntN(5), RNG: m.random})
+}
+
+// tolerate accepts the failures that were injected.
+func (m *model) tolerate(err error) bool {
+	if !errors.Is(err, syscall.ENOSPC) {
+		require.NoError(m.t, err)
+	}
+	return err == nil
+}
+
+func (m *model) step() {
+	switch n := m.random.IntN(100); {
+	case n < 50:
+		m.applyNext()
+	case n < 58:
+		m.tolerate(m.Sync(m.t.Context()))
+	case n < 70:
+		m.collectAtRandom()
+	case n < 75:
+		m.toggleLease()
+	case n < 79:
+		m.toggleView()
+	case n < 81:
+		m.resync()
+	case n < 86:
+		m.backfill()
+	case n < 96 && m.faultIn == 0:
+		m.faultIn, m.failFor = 1+m.random.IntN(40), m.random.IntN(2)*(1+m.random.IntN(8))
+	default:
+		m.check()
+	}
+	if m.crashed != nil {
+		promised := m.promised
+		m.start(m.crashed, m.opts.KeepHistory)
+		require.GreaterOrEqual(m.t, m.Head().Position, promised)
+		require.Equal(m.t, m.Head(), m.Durable())
+		m.check()
+	}
+}
+
+func (m *model) someRoot() chunk.Addr {
+	root := m.roots[m.random.IntN(len(m.roots))]
+	switch m.random.IntN(8) {
+	case 0:
+		root = m.origin.Tree(smallTree).Root
+	case 1, 2:
+		root = m.origin.Edit(root).Root
+	case 3, 4, 5:
+		root = m.origin.Amend(root).Root
+	}
+	m.roots = append(m.roots, root)
+	return root
+}
+
+func (m *model) extendOrigin() {
+	ref := ledger.Ref{Database: "db" + strconv.Itoa(m.random.IntN(2)), Name: "b" + strconv.Itoa(m.random.IntN(8))}
+	target := m.someRoot()
+	if was := m.origin.refs[ref]; was.Exists() && (was.Target == target || m.random.IntN(3) == 0) {
+		target = chunk.Addr{}
+	}
+	m.origin.set(m.t, ref, target)
+}
+
+func positionNote(position ledger.Position) map[string][]byte {
+	return map[string][]byte{"position": fmt.Append(nil, position)}
+}
+
+// applyNext brings only the chunks that the store says it misses, as a follower does.
+func (m *model) applyNext() {
+	if m.Head() == m.origin.head() {
+		m.extendOrigin()
+	}
+	record := m.origin.records[m.Head().Position]
+	batch := Batch{Record: record, Notes: positionNote(record.Entry.Position)}
+	if m.random.IntN(4) == 0 {
+		defer m.admit(record.Entry.Targets()).Release()
+	}
+	for {
+		err := m.Apply(m.t.Context(), batch)
+		missing, ok := errors.AsType[*chunk.MissingError](err)
+		if !ok {
+			m.tolerate(err)
+			return
+		}
+		for _, addr := range missing.Addrs {
+			batch.Chunks, batch.Bases = append(batch.Chunks, m.chunk(addr)), append(batch.Bases, m.chunk(m.roots[m.random.IntN(len(m.roots))]))
+		}
+	}
+}
+
+func (m *model) chunk(addr chunk.Addr) chunk.Chunk {
+	data, err := m.origin.Get(m.t.Context(), addr)
+	require.NoError(m.t, err)
+	return chunk.Chunk{Addr: addr, Data: data}
+}
+
+// admit stages parents first. It returns nil if the disk failed.
+func (m *model) admit(roots []chunk.Addr) *Lease {
+	stage := m.NewStage()
+	defer stage.Close()
+	for {
+		lease, err := stage.Admit(m.t.Context(), roots)
+		missing, ok := errors.AsType[*chunk.MissingError](err)
+		if !ok {
+			m.tolerate(err)
+			return lease
+		}
+		for _, addr := range missing.Addrs {
+			if !m.tolerate(stage.PutChunk(m.t.Context(), m.chunk(addr))) {
+				return nil
+			}
+		}
+	}
+}
+
+func (m *model) toggleLease() {
+	if len(m.leases) > 2 {
+		for lease := range m.leases {
+			lease.Release()
+		}
+		clear(m.leases)
+		return
+	}
+	root := m.someRoot()
+	if lease := m.admit([]chunk.Addr{root}); lease != nil {
+		m.leases[lease] = root
+	}
+}
+
+func (m *model) toggleView() {
+	if m.views = append(m.views, m.View()); len(m.views) > 2 {
+		requireShows(m.t, m.views[0], m.origin)
+		m.views[0].Release()
+		m.views = m.views[1:]
+	}
+}
+
+// collectAtRandom either runs a pass whole, or takes its steps one by one with writers in between.
+func (m *model) collectAtRandom() {
+	ctx := m.t.Context()
+	head := int(m.Head().Position)
+	opts := CollectOptions{Floor: ledger.Position(max(0, head-m.random.IntN(12))), Full: m.random.IntN(4) == 0, DryRun: m.random.IntN(10) == 0}
+	if m.random.IntN(2) == 0 {
+		_, err := m.Collect(ctx, opts)
+		m.tolerate(err)
+		return
+	}
+	p := &pass{store: m.Store, result: &Collected{Full: opts.Full, Floor: opts.Floor}}
+	defer p.end()
+	for _, phase := range p.phases() {
+		if !m.tolerate(phase(ctx)) {
+			return
+		}
+		for range m.random.IntN(4) {
+			[]func(){m.applyNext, m.applyNext, m.toggleLease, m.backfill, m.toggleView}[m.random.IntN(5)]()
+		}
+	}
+}
+
+func (m *model) resync() {
+	for range 1 + m.random.IntN(10) {
+		m.extendOrigin()
+	}
+	if lease := m.admit(m.origin.refs.targets()); lease != nil {
+		defer lease.Release()
+		m.tolerate(m.Replace(m.t.Context(), m.origin.head(), m.origin.refs.all(), positionNote(m.origin.head().Position)))
+	}
+}
+
+func (m *model) backfill() {
+	oldest := int(m.Oldest())
+	records := m.origin.records[max(0, oldest-m.random.IntN(6)):oldest]
+	var targets []chunk.Addr
+	for _, r := range records {
+		targets = appendTargets(targets, r.Entry)
+	}
+	if lease := m.admit(targets); lease != nil {
+		defer lease.Release()
+		m.tolerate(m.Prepend(m.t.Context(), records))
+	}
+}
+
+func (m *model) check() {
+	m.faultIn, m.failFor = 0, 0
+	m.requireSound()
+	t, view := m.t, m.View()
+	defer view.Release()
+	head := view.Head().Position
+	if head > 0 {
+		require.Equal(t, positionNote(head)["position"], view.Note("position"))
+	}
+	require.Len(t, m.origin.refsAt(head), int(m.Stats().Refs))
+	_, err := chunktest.Walk(t.Context(), view, slices.Collect(maps.Values(m.leases))...)
+	require.NoError(t, err)
+
+	for after := m.Oldest(); after < head; {
+		hash, ok := m.HashAt(after)
+		require.True(t, ok)
+		require.Equal(t, m.origin.heads[after].Hash, hash)
+		records, err := m.Records(after, 1000)
+		require.NoError(t, err)
+		for _, r := range records {
+			want := m.origin.records[after]
+			if after++; !m.opts.KeepHistory {
+				want.Cargo = nil
+			}
+			require.Equal(t, want, r)
+		}
+	}
+
+	position := view.OldestEvent()
+	refs := m.origin.refsAt(position)
+	for _, event := range gather(t, view.Events(position)) {
+		require.Equal(t, position, event.After)
+		refs.apply(event.Changes)
+		position = event.Position
+	}
+	require.Equal(t, head, position)
+	require.Equal(t, m.origin.refsAt(head), refs)
+}
+
+// finish checks that a full pass leaves exactly what the refs reach, and no stray file.
+func (m *model) finish() {
+	m.check()
+	for lease := range m.leases {
+		lease.Release()
+	}
+	for _, view := range m.views {
+		requireShows(m.t, view, m.origin)
+		view.Release()
+	}
+	m.mustCollect(CollectOptions{Floor: m.Head().Position, Full: true})
+	m.leases = nil
+	m.reopen()
+	m.check()
+	view := m.View()
+	defer view.Release()
+	stored, live := map[chunk.Addr]bool{}, map[uint32]int64{}
+	for _, run := range view.state.saved.Index {
+		for _, entry := range gather(m.t, run.All()) {
+			stored[entry.Addr] = true
+			live[entry.Pack] += int64(entry.Length)
+		}
+	}
+	require.Len(m.t, stored, len(m.origin.closure(m.t, m.origin.refsAt(m.Head().Position).targets()...)))
+	for _, p := range view.state.saved.Packs {
+		require.GreaterOrEqual(m.t, p.Live, live[p.File.ID])
+	}
+	names, err := m.dir.List()
+	require.NoError(m.t, err)
+	require.Len(m.t, names, len(view.state.pins.files))
+}

@@ -1,0 +1,202 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/relaychain/relaychain/internal/store/files"
+	"github.com/relaychain/relaychain/internal/store/index"
+	"github.com/relaychain/relaychain/internal/store/segment"
+)
+
+// Open opens or creates a data directory, and locks it. Names in it that are not the store's are left alone.
+func Open(opts Options) (*Store, error) { return open(opts, defaultLimits()) }
+
+func open(opts Options, limits limits) (*Store, error) {
+	opts.FS, opts.Logger = cmp.Or(opts.FS, vfs.Default), cmp.Or(opts.Logger, slog.Default())
+	dir, err := files.Lock(opts.FS, opts.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		opts: opts, limits: limits, dir: dir,
+		collecting: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
+		guard: guard{leases: map[*Lease]struct{}{}},
+	}
+	s.life, s.end = context.WithCancel(context.Background())
+	s.lastFull.Store(new(time.Now()))
+	if err := s.recover(); err != nil {
+		err = errors.Join(err, s.release())
+		return nil, fmt.Errorf("open %s: %w", opts.Dir, err)
+	}
+	return s, nil
+}
+
+func (s *Store) recover() error {
+	saved, err := s.loadCatalog()
+	if err != nil {
+		return err
+	}
+	pinned := &pins{}
+	pinned.holders.Store(1)
+	now := stateOf(saved, pinned)
+	s.state.Store(now)
+	if err := saved.open(s.dir, pinned); err != nil {
+		return err
+	}
+	if err := s.removeStrays(pinned); err != nil {
+		return err
+	}
+	if saved.Appending {
+		if err := now.replay(); err != nil {
+			return err
+		}
+	}
+	if s.opts.KeepHistory && !saved.History {
+		// This log never kept its chunks, so followers cannot be served from it.
+		return s.commit(s.life, func(next *catalog) { next.prune(next.Head.Position) })
+	}
+	// The replayed bytes may exist only in the page cache, so they count as durable once they are written again.
+	// If that fails now, the store still serves reads, and keeps trying.
+	_ = s.Sync(s.life)
+	return nil
+}
+
+func (s *Store) loadCatalog() (*catalog, error) {
+	saved, err := readManifest(s.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		if found, err := s.dir.List(); err != nil {
+			return nil, err
+		} else if len(found) > 0 {
+			return nil, fmt.Errorf("%w: it has data files and no %s", ErrCorrupt, manifestName)
+		}
+		saved = &catalog{Cluster: s.opts.Cluster, History: s.opts.KeepHistory}
+		_, err := writeManifest(s.dir, saved)
+		return saved, err
+	} else if err != nil {
+		return nil, err
+	}
+	if saved.Cluster != s.opts.Cluster {
+		return nil, fmt.Errorf("it belongs to cluster %q, not %q", saved.Cluster, s.opts.Cluster)
+	}
+	// The last process may have ended before its manifest was durable.
+	return saved, s.dir.Sync()
+}
+
+func (s *Store) removeStrays(pinned *pins) error {
+	found, err := s.dir.List()
+	if err != nil {
+		return err
+	}
+	named := map[files.Name]bool{}
+	for _, f := range pinned.files {
+		named[f.Name] = true
+	}
+	for _, name := range found {
+		if !named[name] {
+			if err := s.dir.Remove(name.String()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// replay adds the steps that were flushed after the last checkpoint. Their chunks stay where they are.
+func (st *state) replay() error {
+	last := st.saved.Log[len(st.saved.Log)-1]
+	steps, err := last.Replay()
+	if err != nil {
+		return err
+	}
+	for _, logged := range steps {
+		if slices.ContainsFunc(logged.Chunks, func(e index.Entry) bool { return st.saved.pack(e.Pack) == nil }) {
+			// A flush that starts a pack is durable only with its manifest, and this one never got that far.
+			break
+		}
+		head := st.head
+		if logged.Entry != nil {
+			if head, err = head.Extend(logged.Entry, st.refs); err != nil {
+				return last.File.Damaged("replay: %v", err)
+			}
+		}
+		st.addStored(logged.Chunks)
+		st.add(&step{Step: segment.Step{Entry: logged.Entry, Cargo: logged.Cargo, Notes: cloneNotes(logged.Notes)}, head: head})
+	}
+	return nil
+}
+
+// Close makes everything durable and unlocks the directory. Views that are open stay readable.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	again := s.life.Err() != nil
+	s.end()
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	s.mu.Unlock()
+	if again {
+		return nil
+	}
+	ctx := context.Background()
+	_ = s.collecting.Acquire(ctx, 1)
+	defer s.collecting.Release(1)
+	s.merging.Lock()
+	defer s.merging.Unlock()
+	err := s.checkpoint(ctx)
+	_ = s.writing.Acquire(ctx, 1)
+	defer s.writing.Release(1)
+	return errors.Join(err, s.release())
+}
+
+// release closes the directory first, so that letting go of the files does not remove them.
+func (s *Store) release() error {
+	s.end()
+	err := s.dir.Close()
+	s.tail.releaseDoubtful()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := s.state.Load(); last != nil {
+		closed := *last
+		closed.pins = nil
+		s.state.Store(&closed)
+		last.pins.release()
+	}
+	return err
+}
+
+// Discard empties a data directory that is not open, so that the node can copy afresh. filesystem is nil for the real disk.
+// Names that are not the store's are left alone. If it is interrupted, Open says ErrCorrupt and it can be called again.
+func Discard(filesystem vfs.FS, path string) (err error) {
+	dir, err := files.Lock(cmp.Or(filesystem, vfs.Default), path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, dir.Close()) }()
+	return empty(dir)
+}
+
+func empty(dir *files.Dir) error {
+	found, err := dir.List()
+	if err != nil {
+		return err
+	}
+	if err := dir.Remove(manifestName); err != nil {
+		return err
+	}
+	for _, name := range found {
+		if err := dir.Remove(name.String()); err != nil {
+			return err
+		}
+	}
+	return dir.Sync()
+}

@@ -1,0 +1,173 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/store/index"
+	"github.com/relaychain/relaychain/internal/store/pack"
+)
+
+// Has reports whether the chunk, and so everything under it, is present.
+func (v *View) Has(addr chunk.Addr) (bool, error) {
+	if v.released.Load() {
+		return false, ErrClosed
+	}
+	present, err := v.state.has(addr)
+	return present, v.store.noteDamage(err)
+}
+
+// Get implements chunk.Getter. A damaged chunk is fetched with Options.Repair, and stored again.
+func (v *View) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if data, found := v.state.unflushed.Get(addr); found {
+		return data, nil
+	}
+	buf := v.store.buffers.get()
+	defer v.store.buffers.put(buf)
+	packed, err := v.read(addr, buf[:])
+	if isUnreadable(err) {
+		return v.repair(ctx, addr, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return packed.Unpack(nil)
+}
+
+// GetPacked is Get in the form that packs have.
+func (v *View) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+	packed, err := v.Peek(addr)
+	if !isUnreadable(err) {
+		return packed, err
+	}
+	data, err := v.repair(ctx, addr, err)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.Pack(data), nil
+}
+
+// Peek is GetPacked without Repair, for answering a peer.
+func (v *View) Peek(addr chunk.Addr) (chunk.Packed, error) {
+	if data, found := v.state.unflushed.Get(addr); found {
+		return chunk.Pack(data), nil
+	}
+	return v.read(addr, nil)
+}
+
+// read returns a chunk that has reached a pack. A record's checksum vouches for the look-up too, so that is checked
+// only when something is amiss.
+func (v *View) read(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
+	if v.released.Load() {
+		return nil, ErrClosed
+	}
+	if entry, found, _ := v.state.locate(addr, index.Quick); found {
+		if packed, err := v.readEntry(entry, buf); err == nil {
+			return packed, nil
+		}
+	}
+	entry, found, err := v.state.locate(addr, index.Checked)
+	if err != nil {
+		return nil, v.store.noteDamage(err)
+	}
+	if !found {
+		return nil, chunk.Missing(addr)
+	}
+	// If the index was at fault, it is now known to be scarred.
+	v.store.tidy()
+	return v.readEntry(entry, buf)
+}
+
+func (v *View) readEntry(entry index.Entry, buf []byte) (chunk.Packed, error) {
+	p := v.state.saved.pack(entry.Pack)
+	if p == nil {
+		return nil, fmt.Errorf("%w: chunk %s is in pack %d, which is unknown", ErrCorrupt, entry.Addr, entry.Pack)
+	}
+	return pack.Read(p.File, entry.Addr, entry.Location, buf)
+}
+
+// isUnreadable reports whether a read failed for a chunk that is, or may be, present.
+func isUnreadable(err error) bool {
+	if err == nil {
+		return false
+	}
+	_, missing := errors.AsType[*chunk.MissingError](err)
+	return !missing && !errors.Is(err, ErrClosed)
+}
+
+// repair returns the bytes of a chunk that the view cannot read.
+func (v *View) repair(ctx context.Context, addr chunk.Addr, cause error) ([]byte, error) {
+	s := v.store
+	if data, err := s.mendedCopy(addr); err == nil {
+		return data, nil
+	}
+	if s.opts.Repair == nil {
+		return nil, cause
+	}
+	return s.fetchAndMend(ctx, addr, cause)
+}
+
+func (s *Store) fetchAndMend(ctx context.Context, addr chunk.Addr, cause error) ([]byte, error) {
+	c, err := s.fetch(ctx, addr)
+	if err != nil {
+		// Not wrapped: that the upstream misses the chunk must not read as its being absent here.
+		return nil, fmt.Errorf("%w; repair failed: %s", cause, err.Error())
+	}
+	s.repairs.Add(1)
+	s.opts.Logger.Warn("repaired a damaged chunk", "chunk", addr, "cause", cause)
+	s.mend(c)
+	return c.Data, nil
+}
+
+// mendedCopy finds a repair that was made after a view was opened.
+func (s *Store) mendedCopy(addr chunk.Addr) ([]byte, error) {
+	now := s.View()
+	defer now.Release()
+	packed, err := now.Peek(addr)
+	if err != nil {
+		return nil, err
+	}
+	return packed.Unpack(nil)
+}
+
+func (s *Store) fetch(ctx context.Context, addr chunk.Addr) (chunk.Chunk, error) {
+	packed, err := s.opts.Repair(ctx, addr)
+	if err != nil {
+		return chunk.Chunk{}, err
+	}
+	data, err := packed.Unpack(nil)
+	if err != nil {
+		return chunk.Chunk{}, err
+	}
+	return chunk.Verify(s.opts.Format, addr, data)
+}
+
+// mend stores a new copy of a chunk, unless it has been collected or the disk is behind. It never waits.
+func (s *Store) mend(c chunk.Chunk) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, err := s.writable()
+	if err != nil || now.waitingBytes >= s.limits.waitingBytes {
+		return
+	}
+	if entry, found, _ := now.locate(c.Addr, index.Checked); found {
+		s.guard.spare(c.Addr)
+		s.enqueue(now, &step{fresh: []freshChunk{{Chunk: c, leaf: entry.Leaf, mended: true}}})
+	}
+}
+
+// bufferPool lends room for a packed chunk of ordinary size.
+type bufferPool struct{ pool sync.Pool }
+
+type readBuffer [32 << 10]byte
+
+func (p *bufferPool) get() *readBuffer {
+	if buf, ok := p.pool.Get().(*readBuffer); ok {
+		return buf
+	}
+	return new(readBuffer)
+}
+
+func (p *bufferPool) put(buf *readBuffer) { p.pool.Put(buf) }

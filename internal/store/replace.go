@@ -1,0 +1,131 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/refs"
+	"github.com/relaychain/relaychain/internal/store/segment"
+)
+
+// Replace swaps the whole ref set for live, which come in order and must match head's digest, in one durable step.
+// It never moves backwards: a head behind the store's is ledger.ErrNotNext. The targets must be present.
+// Unless the store was empty, Events shows the jump as a resync. Notes that it does not name stay as they are.
+func (s *Store) Replace(ctx context.Context, head ledger.Head, live iter.Seq2[ledger.LiveRef, error], notes map[string][]byte) error {
+	run, err := refs.Write(ctx, s.dir, head.Position, matchingDigest(live, head.Digest))
+	if err != nil {
+		return err
+	}
+	defer run.File.Release()
+	// A first copy becomes old at once, so that no routine pass reads it. Nothing else may be moving runs then.
+	firstCopy := s.Head().Position == 0
+	if firstCopy {
+		if err := s.collecting.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.collecting.Release(1)
+		s.merging.Lock()
+		defer s.merging.Unlock()
+	}
+	defer s.holdOffSweeps()()
+	if err := s.checkTargets(ctx, refs.NewSet(run)); err != nil {
+		return err
+	}
+	s.logStart.Lock()
+	defer s.logStart.Unlock()
+	s.logEnd.Lock()
+	defer s.logEnd.Unlock()
+	view := s.View()
+	defer view.Release()
+	before := view.Head()
+	if head.Position < before.Position {
+		return fmt.Errorf("%w: a snapshot at %d is behind position %d", ledger.ErrNotNext, head.Position, before.Position)
+	}
+	if head.Position == before.Position {
+		if head.Hash != before.Hash {
+			return fmt.Errorf("%w: a snapshot at %d has %s, and this node has %s", ledger.ErrFork, head.Position, head.Hash, before.Hash)
+		}
+		return s.commit(ctx, func(next *catalog) { next.Notes = withNotes(next.Notes, cloneNotes(notes)) })
+	}
+	var jump segment.Segment
+	if before.Position > 0 {
+		if jump, err = s.writeResync(view, head, refs.NewSet(run)); err != nil {
+			return err
+		}
+		defer jump.File.Release()
+	}
+	return s.commit(ctx, func(next *catalog) {
+		next.resync(jump)
+		next.Head, next.Refs, next.RefCount = head, []*refs.Run{run}, run.Count
+		next.Notes = withNotes(next.Notes, cloneNotes(notes))
+		if firstCopy {
+			next.Old = len(next.Index)
+		}
+	})
+}
+
+// resync moves the log, and then the jump if there is one, to the history that only the change feed reads.
+func (c *catalog) resync(jump segment.Segment) {
+	if jump.File != nil {
+		if n := len(c.Resynced); n > 0 {
+			c.Log = segmentsAfter(c.Log, c.Resynced[n-1].Last)
+		}
+		c.Resynced = append(append(c.Resynced, c.Log...), jump)
+		c.Orphans += uint64(jump.Last - c.oldest())
+	}
+	c.Log = nil
+}
+
+func (s *Store) writeResync(view *View, head ledger.Head, later refs.Set) (segment.Segment, error) {
+	if view.released.Load() {
+		return segment.Segment{}, ErrClosed
+	}
+	changes, err := view.state.refs.Diff(later)
+	if err != nil {
+		return segment.Segment{}, s.noteDamage(err)
+	}
+	event := ledger.Event{After: view.Head().Position, Position: head.Position, Resync: true, Time: time.Now(), Changes: changes}
+	jump, err := s.writeSegment(func(w *segment.Writer) { w.AppendResync(event) })
+	jump.After, jump.Last, jump.Resync = event.After, event.Position, true
+	return jump, err
+}
+
+// checkTargets must be called while sweeps are held off.
+func (s *Store) checkTargets(ctx context.Context, set refs.Set) error {
+	walk := s.newAdmission(&spill{})
+	defer walk.view.Release()
+	for ref, err := range set.From(ledger.Ref{}) {
+		if err != nil {
+			return err
+		}
+		if err := walk.visit(ctx, []chunk.Addr{ref.Target}); err != nil {
+			return err
+		}
+	}
+	return walk.finish()
+}
+
+// matchingDigest passes on refs, and fails if they are out of order or do not add up to want.
+func matchingDigest(live iter.Seq2[ledger.LiveRef, error], want ledger.Digest) iter.Seq2[ledger.LiveRef, error] {
+	return func(yield func(ledger.LiveRef, error) bool) {
+		var digest ledger.Digest
+		var previous ledger.LiveRef
+		for ref, err := range live {
+			if err == nil && (!ref.Exists() || refs.Compare(&previous, &ref) >= 0 || strings.ContainsRune(ref.Database, 0)) {
+				err = fmt.Errorf("ref %q is impossible, or out of order after %q", ref.Ref, previous.Ref)
+			}
+			if !yield(ref, err) || err != nil {
+				return
+			}
+			digest, previous = digest.Add(ref.Ref, ref.State), ref
+		}
+		if digest != want {
+			yield(ledger.LiveRef{}, fmt.Errorf("%w: they do not add up to the head's digest", ledger.ErrMismatch))
+		}
+	}
+}

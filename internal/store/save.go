@@ -1,0 +1,312 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/files"
+	"github.com/relaychain/relaychain/internal/store/index"
+	"github.com/relaychain/relaychain/internal/store/pack"
+	"github.com/relaychain/relaychain/internal/store/refs"
+	"github.com/relaychain/relaychain/internal/store/segment"
+)
+
+// retryInterval is the pause after a failed flush.
+const retryInterval = 200 * time.Millisecond
+
+// tail is the files that flushes append to. A failure abandons both, and the same steps then go to new files:
+// a failed write or sync is never tried again in place.
+type tail struct {
+	pack *files.Writer
+	log  *segment.Writer
+	// logged is the bytes of log since the last checkpoint.
+	logged int64
+	// doubtful hold the files of manifests that may or may not have reached the disk.
+	doubtful []*pins
+	packed   []byte
+}
+
+func (t *tail) releaseDoubtful() {
+	for _, pinned := range t.doubtful {
+		pinned.release()
+	}
+	t.doubtful = nil
+}
+
+// Sync makes all that was applied, admitted or noted so far durable.
+func (s *Store) Sync(ctx context.Context) error {
+	waiting := s.state.Load().waiting
+	if len(waiting) == 0 {
+		return nil
+	}
+	last := waiting[len(waiting)-1]
+	return s.save(ctx, nil, func(now *state) bool { return slices.Contains(now.waiting, last) })
+}
+
+// checkpoint puts all that was applied so far in runs.
+func (s *Store) checkpoint(ctx context.Context) error {
+	return s.save(ctx, func(*catalog) {}, func(now *state) bool { return !now.isCheckpointed() })
+}
+
+// commit makes a checkpoint, and with it an edit of the catalog, in one durable step. If it fails the edit is not shown,
+// although it may survive a crash. New files must be synced, and held until it returns.
+func (s *Store) commit(ctx context.Context, edit func(next *catalog)) error {
+	return s.save(ctx, edit, func(*state) bool { return true })
+}
+
+// flushAfter arranges a flush in the background. The caller holds mu.
+func (s *Store) flushAfter(delay time.Duration) {
+	switch {
+	case s.opts.SyncInterval == 0 || s.life.Err() != nil:
+	case s.timer == nil:
+		s.timer = time.AfterFunc(delay, s.flushInBackground)
+	default:
+		s.timer.Reset(delay)
+	}
+}
+
+// flushInBackground has nobody to tell of a failure: that shows in Stats, and arranges the next try.
+func (s *Store) flushInBackground() {
+	if s.failure.Load() != nil {
+		_ = s.commit(s.life, func(*catalog) {})
+	} else {
+		_ = s.Sync(s.life)
+	}
+}
+
+// save flushes, if that is still needed when its turn comes. With an edit, or if one is due, it makes a checkpoint too.
+func (s *Store) save(ctx context.Context, edit func(*catalog), needed func(*state) bool) error {
+	if err := s.writing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	cut := s.state.Load()
+	var err error
+	if cut.pins == nil {
+		err = ErrClosed
+	} else if needed(cut) {
+		err = s.saveCut(cut, edit)
+	}
+	s.writing.Release(1)
+	if err == nil && s.state.Load().pins != cut.pins {
+		s.tidy()
+	}
+	return err
+}
+
+func (s *Store) saveCut(cut *state, edit func(*catalog)) error {
+	started := time.Now()
+	var made scratch
+	defer made.release()
+	next, err := s.write(cut, edit, &made)
+	if err != nil {
+		s.tail.pack, s.tail.log = nil, nil
+		err = fmt.Errorf("write to %s: %w", s.opts.Dir, err)
+		if s.failure.Swap(&err) == nil {
+			s.opts.Logger.Error("the store cannot write, and will keep trying", "error", err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.flushAfter(retryInterval)
+		return err
+	}
+	if s.failure.Swap(nil) != nil {
+		s.opts.Logger.Info("the store can write again", "dir", s.opts.Dir)
+	}
+	s.adopt(next, cut, started)
+	if next.pins != cut.pins {
+		s.tail.releaseDoubtful()
+		cut.pins.release()
+	}
+	return nil
+}
+
+// write makes cut durable, and returns it as a state in which nothing waits.
+func (s *Store) write(cut *state, edit func(*catalog), made *scratch) (*state, error) {
+	saved := cut.saved.clone()
+	saved.History, saved.Head, saved.RefCount, saved.Notes = s.opts.KeepHistory, cut.head, cut.refCount, cut.notes
+	next := &state{head: cut.head, refs: cut.refs, refCount: cut.refCount, notes: cut.notes, flushed: cut.flushed, saved: saved, pins: cut.pins}
+	stored, err := s.appendChunks(cut, saved, made)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.appendSteps(cut, stored, saved, made); err != nil {
+		return nil, err
+	}
+	// A file counts only once a manifest names it.
+	if edit == nil && len(*made) == 0 && !s.isCheckpointDue(cut) {
+		next.addStored(stored)
+		return next, nil
+	}
+	// From here on a failure is possible, which must leave the published map as it was.
+	next.flushed = cut.flushed.Clone()
+	next.addStored(stored)
+	if err := s.writeRuns(next, made); err != nil {
+		return nil, err
+	}
+	return s.writeCatalog(saved, edit)
+}
+
+func (s *Store) isCheckpointDue(cut *state) bool {
+	return cut.flushed.Len()+cut.unflushed.Len() >= s.limits.checkpointChunks ||
+		cut.refs.Unsaved() >= s.limits.checkpointRefs || s.tail.logged >= s.limits.checkpointBytes
+}
+
+// appendChunks makes the waiting chunks durable in a pack.
+func (s *Store) appendChunks(cut *state, saved *catalog, made *scratch) (stored []index.Entry, err error) {
+	if cut.unflushed.Len() == 0 {
+		return nil, nil
+	}
+	t := &s.tail
+	stored = make([]index.Entry, 0, cut.unflushed.Len())
+	for _, p := range cut.waiting {
+		for _, c := range p.fresh {
+			if t.pack, err = s.packWithRoom(t.pack, func(f *files.File) { made.add(f); saved.addPack(packFile{File: f}) }); err != nil {
+				return nil, err
+			}
+			t.packed = pack.Compress(t.packed, c.Data)
+			stored = append(stored, index.Entry{Addr: c.Addr, Location: pack.Append(t.pack, c.Addr, t.packed), Leaf: c.leaf, Mended: c.mended})
+		}
+	}
+	if cap(t.packed) > s.limits.flushBytes {
+		t.packed = nil
+	}
+	return stored, t.pack.Sync()
+}
+
+// packWithRoom returns w, unless it is nil or full. Then it syncs w and starts a pack, whose hold it gives to started.
+func (s *Store) packWithRoom(w *files.Writer, started func(*files.File)) (*files.Writer, error) {
+	if w != nil {
+		if w.Offset() < s.limits.packBytes {
+			return w, w.Err()
+		}
+		if err := w.Sync(); err != nil {
+			return w, err
+		}
+	}
+	fresh, err := s.dir.Create(files.Pack)
+	if err != nil {
+		return w, err
+	}
+	started(fresh.File)
+	return fresh, nil
+}
+
+// appendSteps makes the waiting steps durable in the log. Their chunks are stored.
+func (s *Store) appendSteps(cut *state, stored []index.Entry, saved *catalog, made *scratch) (err error) {
+	if len(cut.waiting) == 0 {
+		return nil
+	}
+	t := &s.tail
+	if t.log == nil || t.log.Offset() >= s.limits.segmentBytes {
+		if t.log, err = segment.Create(s.dir); err != nil {
+			return err
+		}
+		made.add(t.log.File)
+		saved.Log = slices.DeleteFunc(saved.Log, func(seg segment.Segment) bool { return seg.After == seg.Last })
+		saved.Log = append(saved.Log, segment.Segment{File: t.log.File, After: cut.saved.Head.Position, Signs: &segment.Signs{}})
+	}
+	start := t.log.Offset()
+	t.log.BeginFlush()
+	position := cut.saved.Head.Position
+	for _, p := range cut.waiting {
+		logged := p.Step
+		logged.Chunks, stored = stored[:len(p.fresh)], stored[len(p.fresh):]
+		if p.Entry != nil {
+			if position++; !s.opts.KeepHistory {
+				saved.Orphans += countOrphans(p.Entry.Changes)
+			}
+		}
+		t.log.AppendStep(position, logged)
+	}
+	t.logged += t.log.Offset() - start
+	last := &saved.Log[len(saved.Log)-1]
+	last.Size, last.Last = t.log.Offset(), cut.head.Position
+	return t.log.Sync()
+}
+
+// writeRuns adds what changed since the last checkpoint to the catalog of next.
+func (s *Store) writeRuns(next *state, made *scratch) error {
+	ctx, saved := context.Background(), next.saved
+	if next.flushed.Len() > 0 {
+		run, err := index.WriteMap(ctx, s.dir, &next.flushed)
+		if err != nil {
+			return err
+		}
+		made.add(run.File)
+		if err := run.File.Sync(); err != nil {
+			return err
+		}
+		run.After, run.Until = saved.checkpointed, saved.Head.Position
+		saved.Index = append(saved.Index, run)
+	}
+	if next.refs.Unsaved() > 0 {
+		run, err := refs.Write(ctx, s.dir, saved.Head.Position, next.refs.Changes())
+		if err != nil {
+			return err
+		}
+		made.add(run.File)
+		saved.Refs = append(saved.Refs, run)
+	}
+	return nil
+}
+
+// writeCatalog edits saved and makes it the manifest. An edit seals the tail by clearing Appending.
+func (s *Store) writeCatalog(saved *catalog, edit func(*catalog)) (*state, error) {
+	t := &s.tail
+	saved.Appending = true
+	if edit != nil {
+		edit(saved)
+	}
+	if t.pack != nil && (!saved.Appending || saved.pack(t.pack.ID) == nil) {
+		t.pack = nil
+	}
+	if t.log != nil && (!saved.Appending || len(saved.Log) == 0 || saved.Log[len(saved.Log)-1].File != t.log.File) {
+		t.log = nil
+	}
+	saved.Appending, saved.checkpointed, t.logged = t.log != nil, saved.Head.Position, 0
+	if saved.openPack = 0; t.pack != nil {
+		saved.openPack = t.pack.ID
+	}
+	pinned := saved.pin()
+	if swapped, err := writeManifest(s.dir, saved); err != nil && swapped {
+		t.doubtful = append(t.doubtful, pinned)
+		return nil, err
+	} else if err != nil {
+		pinned.release()
+		return nil, err
+	}
+	return stateOf(saved, pinned), nil
+}
+
+// adopt publishes next, which is cut made durable, with the steps that were applied meanwhile.
+func (s *Store) adopt(next, cut *state, started time.Time) {
+	if next.head == cut.head {
+		next.recent = latestRecords(cut.recent)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.state.Load()
+	next.refs, next.sweep = next.refs.Fork(), now.sweep
+	for _, p := range now.waiting[len(cut.waiting):] {
+		next.add(p)
+	}
+	s.publish(next)
+	if next.waitingBytes >= s.limits.flushBytes {
+		s.flushAfter(0)
+	} else if len(next.waiting) > 0 {
+		s.flushAfter(s.opts.SyncInterval - time.Since(started))
+	}
+}
+
+// countOrphans counts the changes that may leave chunks unreachable.
+func countOrphans(changes []ledger.Change) (count uint64) {
+	for _, c := range changes {
+		if c.Kind == ledger.Delete || c.Kind == ledger.Force {
+			count++
+		}
+	}
+	return count
+}

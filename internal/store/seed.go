@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/files"
+)
+
+// Seed makes dir a data directory with the present state, notes included, hard-linking sealed files where the
+// filesystem allows. dir must hold no store yet.
+func (s *Store) Seed(ctx context.Context, dir string) (head ledger.Head, err error) {
+	target, err := files.Lock(s.opts.FS, dir)
+	if err != nil {
+		return head, err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	if err := checkUnused(target); err != nil {
+		return head, fmt.Errorf("seed %s: %w", dir, err)
+	}
+	sealed, pinned, err := s.seal(ctx)
+	if err != nil {
+		return head, err
+	}
+	defer pinned.release()
+	if err := copyInto(ctx, target, sealed); err != nil {
+		return head, errors.Join(fmt.Errorf("seed %s: %w", dir, err), empty(target))
+	}
+	return sealed.Head, nil
+}
+
+func checkUnused(dir *files.Dir) error {
+	found, err := dir.List()
+	if err != nil {
+		return err
+	}
+	if _, err := dir.ReadAll(manifestName); err == nil || len(found) > 0 {
+		return errors.New("it already has a node's data")
+	}
+	return nil
+}
+
+// seal makes a checkpoint after which no file of it grows, and returns its catalog with a hold on its files.
+func (s *Store) seal(ctx context.Context) (*catalog, *pins, error) {
+	var sealed *catalog
+	var pinned *pins
+	keep := func(c *catalog) { c.Appending = false; sealed, pinned = c, c.pin() }
+	err := s.save(ctx, keep, func(now *state) bool {
+		if now.isCheckpointed() && s.tail.pack == nil && s.tail.log == nil {
+			keep(now.saved.clone())
+		}
+		return sealed == nil
+	})
+	if err != nil && pinned != nil {
+		pinned.release()
+	}
+	return sealed, pinned, err
+}
+
+func copyInto(ctx context.Context, target *files.Dir, sealed *catalog) error {
+	for f := range sealed.files() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := target.Link(f); err != nil {
+			return err
+		}
+	}
+	// All of it is old there, so only a full pass reads it or stops sharing it.
+	seeded := sealed.clone()
+	seeded.Old, seeded.Shared, seeded.Orphans = len(seeded.Index), len(seeded.Index), 0
+	_, err := writeManifest(target, seeded)
+	return err
+}

@@ -1,0 +1,189 @@
+package segment
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/files"
+)
+
+// Segment is the part of a file that holds the log from After to Last. Bytes beyond Size are not its own.
+type Segment struct {
+	File        *files.File
+	Size        int64
+	After, Last ledger.Position
+	// Resync means that it holds one jump from After to Last, and no entries.
+	Resync bool `json:",omitempty"`
+	// Signs must not be nil. It is shared by all Segments of a file.
+	Signs *Signs `json:"-"`
+}
+
+// Signs are the places in a file where a read can start. Reads put them up as they pass.
+type Signs struct {
+	mu    sync.Mutex
+	posts []sign
+}
+
+// sign says that all which follows a position lies beyond an offset.
+type sign struct {
+	position ledger.Position
+	offset   int64
+}
+
+const signSpacing = 32 << 10
+
+func (s *Signs) start(after ledger.Position) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := sort.Search(len(s.posts), func(i int) bool { return s.posts[i].position > after }); i > 0 {
+		return s.posts[i-1].offset
+	}
+	return files.HeaderSize
+}
+
+func (s *Signs) add(post sign) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.posts) == 0 || s.posts[len(s.posts)-1].offset < post.offset {
+		s.posts = append(s.posts, post)
+	}
+}
+
+// Item is an entry with its cargo, or else a resync.
+type Item struct {
+	Entry  *ledger.Entry
+	Cargo  []byte
+	Resync *ledger.Event
+}
+
+// Event returns the item as the change feed shows it.
+func (i Item) Event() ledger.Event {
+	if i.Resync != nil {
+		return *i.Resync
+	}
+	return i.Entry.Event()
+}
+
+// Items yields what follows after, which must not be below s.After.
+func (s Segment) Items(after ledger.Position) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		frames := newScanner(s.File, s.Signs.start(after), s.Size)
+		for position := after; position < s.Last; {
+			start := frames.offset
+			f, err := frames.next()
+			if err != nil {
+				yield(Item{}, err)
+				return
+			}
+			if f[kindAt] != flushFrame && frames.offset/signSpacing > start/signSpacing {
+				s.Signs.add(sign{f.position(), frames.offset})
+			}
+			if f.position() <= position {
+				continue
+			}
+			item, err := slices.Clone(f).item()
+			if err != nil || item.Event().After != position {
+				yield(Item{}, s.File.Damaged("the frame at %d does not follow position %d", start, position))
+				return
+			}
+			if position = f.position(); !yield(item, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (f frame) item() (Item, error) {
+	if f[kindAt] == resyncFrame {
+		event, err := f.resync()
+		return Item{Resync: event}, err
+	}
+	step, err := f.step()
+	if err == nil && step.Entry == nil {
+		err = errors.New("no entry")
+	}
+	return Item{Entry: step.Entry, Cargo: step.Cargo}, err
+}
+
+// Replay returns the whole steps that the file has beyond Size. A torn end is no error; damage before a later flush is.
+func (s Segment) Replay() ([]Step, error) {
+	end, err := s.File.Size()
+	if err != nil {
+		return nil, err
+	}
+	if end < s.Size {
+		return nil, s.File.Damaged("it has %d bytes of %d", end, s.Size)
+	}
+	var steps []Step
+	for frames := newScanner(s.File, s.Size, end); frames.offset < end; {
+		f, err := frames.next()
+		if errors.Is(err, files.ErrCorrupt) {
+			return steps, s.checkTorn(frames.offset, end, err)
+		} else if err != nil {
+			return nil, err
+		}
+		if f[kindAt] == stepFrame {
+			step, err := slices.Clone(f).step()
+			if err != nil {
+				return nil, s.File.Damaged("the frame before %d: %v", frames.offset, err)
+			}
+			steps = append(steps, step)
+		}
+	}
+	return steps, nil
+}
+
+// checkTorn returns damage if a flush began after the bad frame at start.
+func (s Segment) checkTorn(start, end int64, damage error) error {
+	rest := make([]byte, end-start)
+	if err := s.File.Fill(rest, start); err != nil {
+		return err
+	}
+	for i := 1; i+bodyAt <= len(rest); i++ {
+		if f := frame(rest[i : i+bodyAt]); f[kindAt] == flushFrame && f.length() == bodyAt && f.isWholeAt(start+int64(i)) {
+			return damage
+		}
+	}
+	return nil
+}
+
+type scanner struct {
+	file        *files.File
+	in          *bufio.Reader
+	offset, end int64
+	buf         frame
+}
+
+func newScanner(file *files.File, offset, end int64) *scanner {
+	in := bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), int(min(end-offset, 2*signSpacing)))
+	return &scanner{file: file, in: in, offset: offset, end: end}
+}
+
+// next returns a verified frame, which is valid until the next call. After a failure, offset is that of the bad frame.
+func (s *scanner) next() (frame, error) {
+	header, err := s.in.Peek(bodyAt)
+	if err == nil {
+		length := frame(header).length()
+		if length > s.end-s.offset {
+			return nil, s.file.Damaged("the frame at %d is too long", s.offset)
+		}
+		s.buf = slices.Grow(s.buf[:0], int(length))[:length]
+		_, err = io.ReadFull(s.in, s.buf)
+	}
+	switch {
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, bufio.ErrBufferFull):
+		return nil, s.file.Damaged("it ends within the frame at %d", s.offset)
+	case err != nil:
+		return nil, err
+	case !s.buf.isWholeAt(s.offset):
+		return nil, s.file.Damaged("the frame at %d fails its checksum", s.offset)
+	}
+	s.offset += int64(len(s.buf))
+	return s.buf, nil
+}

@@ -1,0 +1,213 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// Stage implements repo.Stage. Its chunks are in memory while they are few, and then in packs of its own.
+type Stage struct {
+	store *Store
+
+	mu     sync.RWMutex
+	small  map[chunk.Addr][]byte
+	spill  *spill
+	size   int64
+	closed bool
+}
+
+var _ repo.Stage = (*Stage)(nil)
+
+// NewStage starts a set of chunks that do not count as present. A small one never touches the disk.
+func (s *Store) NewStage() *Stage { return &Stage{store: s} }
+
+// Size is the uncompressed bytes put so far.
+func (st *Stage) Size() int64 {
+	st.mu.RLock()
+	defer st.mu.RUnlock()
+	return st.size
+}
+
+// Put implements chunk.Putter.
+func (st *Stage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
+	c := chunk.Chunk{Addr: st.store.opts.Format.Hash(data), Data: data}
+	return c.Addr, st.put(ctx, c, nil, true)
+}
+
+// PutChunk is Put for a chunk that the caller has verified.
+func (st *Stage) PutChunk(ctx context.Context, c chunk.Chunk) error { return st.put(ctx, c, nil, true) }
+
+// PutPacked implements repo.Stage.
+func (st *Stage) PutPacked(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error {
+	return st.put(ctx, c, packed, false)
+}
+
+func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, owned bool) error {
+	if err := checkSize(c); err != nil {
+		return err
+	}
+	if done, err := st.putSmall(ctx, c, owned); done || err != nil {
+		return err
+	}
+	// Puts do the costly part side by side.
+	record, err := st.store.prepare(c, packed)
+	if err != nil {
+		return err
+	}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.closed {
+		return ErrClosed
+	}
+	added, err := st.spill.add(ctx, record)
+	if added {
+		st.size += int64(len(c.Data))
+	}
+	return err
+}
+
+// putSmall keeps c in memory if there is room, and otherwise sees to it that the stage has spilled.
+func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done bool, err error) {
+	const overhead = 64
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.closed {
+		return false, ErrClosed
+	}
+	if _, held := st.small[c.Addr]; held || st.spill != nil {
+		return held, nil
+	}
+	if int(st.size)+len(c.Data)+overhead*len(st.small) > st.store.limits.stageBytes {
+		return false, st.moveToDisk(ctx)
+	}
+	if !owned {
+		c.Data = bytes.Clone(c.Data)
+	}
+	if st.small == nil {
+		st.small = map[chunk.Addr][]byte{}
+	}
+	st.small[c.Addr] = c.Data
+	st.size += int64(len(c.Data))
+	return true, nil
+}
+
+func (st *Stage) moveToDisk(ctx context.Context) error {
+	onDisk := &spill{store: st.store}
+	for addr, data := range st.small {
+		record, err := st.store.prepare(chunk.Chunk{Addr: addr, Data: data}, nil)
+		if err == nil {
+			_, err = onDisk.add(ctx, record)
+		}
+		if err != nil {
+			onDisk.release()
+			return err
+		}
+	}
+	st.spill, st.small = onDisk, nil
+	return nil
+}
+
+// Holds implements repo.Stage.
+func (st *Stage) Holds(addr chunk.Addr) (bool, error) {
+	st.mu.RLock()
+	defer st.mu.RUnlock()
+	if st.closed {
+		return false, ErrClosed
+	}
+	if st.spill != nil {
+		_, held, err := st.spill.locate(addr)
+		return held, err
+	}
+	_, held := st.small[addr]
+	return held, nil
+}
+
+// Get looks in the stage, and then in the store as it is now.
+func (st *Stage) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if data, held, err := st.own(addr); held || err != nil {
+		return data, err
+	}
+	view := st.store.View()
+	defer view.Release()
+	return view.Get(ctx, addr)
+}
+
+func (st *Stage) own(addr chunk.Addr) (data []byte, held bool, err error) {
+	st.mu.RLock()
+	defer st.mu.RUnlock()
+	if st.closed {
+		return nil, false, ErrClosed
+	}
+	if st.spill != nil {
+		return st.spill.get(addr)
+	}
+	data, held = st.small[addr]
+	return data, held, nil
+}
+
+// Reached returns the staged chunks that roots reach through staged chunks, children first, or false if they exceed maxBytes.
+func (st *Stage) Reached(ctx context.Context, roots []chunk.Addr, maxBytes int) ([]chunk.Chunk, bool, error) {
+	st.mu.RLock()
+	defer st.mu.RUnlock()
+	if st.closed {
+		return nil, false, ErrClosed
+	}
+	r := reach{stage: st, room: maxBytes}
+	if err := r.visit(ctx, roots); err != nil || r.room < 0 {
+		return nil, false, err
+	}
+	return r.chunks, true, nil
+}
+
+// reach is a walk within a stage, under its lock.
+type reach struct {
+	stage  *Stage
+	room   int
+	seen   map[chunk.Addr]bool
+	chunks []chunk.Chunk
+}
+
+func (r *reach) visit(ctx context.Context, addrs []chunk.Addr) (err error) {
+	for _, addr := range addrs {
+		data, held := r.stage.small[addr]
+		if r.stage.spill != nil && !r.seen[addr] {
+			if data, held, err = r.stage.spill.get(addr); err != nil {
+				return err
+			}
+		}
+		if !held || r.seen[addr] {
+			continue
+		}
+		if r.room -= len(data); r.room < 0 {
+			return nil
+		}
+		if r.seen == nil {
+			r.seen = map[chunk.Addr]bool{}
+		}
+		r.seen[addr] = true
+		children, err := r.stage.store.opts.Format.Children(nil, data)
+		if err != nil {
+			return fmt.Errorf("chunk %s: %w", addr, err)
+		}
+		if err := r.visit(ctx, children); err != nil || r.room < 0 {
+			return err
+		}
+		r.chunks = append(r.chunks, chunk.Chunk{Addr: addr, Data: data})
+	}
+	return ctx.Err()
+}
+
+// Close drops what was not admitted. It may be called more than once.
+func (st *Stage) Close() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.spill != nil {
+		st.spill.release()
+	}
+	st.small, st.spill, st.closed = nil, nil, true
+}

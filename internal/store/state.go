@@ -1,0 +1,149 @@
+package store
+
+import (
+	"maps"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/index"
+	"github.com/relaychain/relaychain/internal/store/refs"
+	"github.com/relaychain/relaychain/internal/store/segment"
+)
+
+// state is all that the store shows at one moment. Once published it never changes: the next one is a copy, made under
+// Store.mu, that only appends to what they share.
+type state struct {
+	head     ledger.Head
+	refs     refs.Set
+	refCount uint64
+	notes    map[string][]byte
+
+	// A chunk is in unflushed, or in flushed if it reached a pack after the last checkpoint, or in saved.Index.
+	unflushed index.Map[[]byte]
+	flushed   index.Map[index.Entry]
+	// sweep, if not nil, hides the chunks that a pass is removing.
+	sweep *index.Marks
+
+	// waiting are the steps after saved.Head, and weigh waitingBytes.
+	waiting      []*step
+	waitingBytes int
+	// recent ends at the head, and covers at least the waiting steps.
+	recent []Record
+
+	saved *catalog
+	// pins is nil once the store is closed.
+	pins *pins
+}
+
+// step is a checked change on its way to the disk. Its Chunks are set only in the log.
+type step struct {
+	segment.Step
+	fresh []freshChunk
+	// head is the head after the entry, if there is one.
+	head ledger.Head
+}
+
+type freshChunk struct {
+	chunk.Chunk
+	leaf, mended bool
+}
+
+// weight is roughly the memory that the step holds.
+func (p *step) weight() int {
+	const stepOverhead, chunkOverhead = 384, 128
+	weight := stepOverhead + Record{p.Entry, p.Cargo}.weight()
+	for _, c := range p.fresh {
+		weight += chunkOverhead + len(c.Data)
+	}
+	for _, note := range p.Notes {
+		weight += len(note)
+	}
+	return weight
+}
+
+// stateOf returns the state that a manifest describes.
+func stateOf(saved *catalog, pinned *pins) *state {
+	return &state{
+		head: saved.Head, refs: refs.NewSet(saved.Refs...), refCount: saved.RefCount, notes: saved.Notes,
+		saved: saved, pins: pinned,
+	}
+}
+
+// add changes a state that is not yet published, and has refs of its own if the step has an entry.
+func (st *state) add(p *step) {
+	st.waiting, st.waitingBytes = append(st.waiting, p), st.waitingBytes+p.weight()
+	for _, c := range p.fresh {
+		st.unflushed.Add(c.Addr, c.Data)
+	}
+	st.notes = withNotes(st.notes, p.Notes)
+	if p.Entry == nil {
+		return
+	}
+	st.head, st.recent = p.head, append(st.recent, Record{p.Entry, p.Cargo})
+	for _, change := range p.Entry.Changes {
+		st.refs.Apply(change)
+		if change.Kind == ledger.Create {
+			st.refCount++
+		} else if change.Kind == ledger.Delete {
+			st.refCount--
+		}
+	}
+}
+
+// addStored records chunks that have reached a pack, in a state whose catalog is not yet published.
+func (st *state) addStored(entries []index.Entry) {
+	for _, e := range entries {
+		st.flushed.Add(e.Addr, e)
+		p := st.saved.pack(e.Pack)
+		p.Live, p.Size = p.Live+int64(e.Length), max(p.Size, int64(e.Offset)+int64(e.Length))
+	}
+}
+
+// withNotes returns notes with changes made, leaving both as they are. An empty value removes a note.
+func withNotes(notes, changes map[string][]byte) map[string][]byte {
+	if len(changes) == 0 {
+		return notes
+	}
+	merged := make(map[string][]byte, len(notes))
+	maps.Copy(merged, notes)
+	for name, value := range changes {
+		if merged[name] = value; len(value) == 0 {
+			delete(merged, name)
+		}
+	}
+	return merged
+}
+
+// locate finds a chunk that has reached a pack.
+func (st *state) locate(addr chunk.Addr, trust index.Trust) (index.Entry, bool, error) {
+	if entry, found := st.flushed.Get(addr); found {
+		return entry, true, nil
+	}
+	return index.Find(st.saved.Index, st.sweep, addr, trust)
+}
+
+// surelyHas is has for those who can afford to overlook a chunk.
+func (st *state) surelyHas(addr chunk.Addr) bool {
+	_, found := st.unflushed.Get(addr)
+	if !found {
+		_, found, _ = st.locate(addr, index.Quick)
+	}
+	return found
+}
+
+func (st *state) has(addr chunk.Addr) (bool, error) {
+	if st.surelyHas(addr) {
+		return true, nil
+	}
+	_, found, err := st.locate(addr, index.Checked)
+	return found, err
+}
+
+func (st *state) chunkCount() uint64 {
+	return uint64(st.unflushed.Len()+st.flushed.Len()) + index.Count(st.saved.Index...)
+}
+
+// isCheckpointed reports whether the runs hold all the chunks and refs, and nothing waits for a flush.
+func (st *state) isCheckpointed() bool {
+	return len(st.waiting) == 0 && st.flushed.Len() == 0 && st.head.Position == st.saved.checkpointed
+}

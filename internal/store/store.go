@@ -1,0 +1,183 @@
+// Package store is one node's data directory: chunks, refs and the log.
+//
+// Two invariants hold at every instant and through any crash: the refs are those of a whole prefix of the log,
+// and having a chunk means having everything under it.
+//
+// A change is a step, which is shown at once as a new immutable state. A flush later appends its chunks to a pack and
+// then the step to the log. A checkpoint writes what changed as runs of the index and the refs, and names all files in
+// a new manifest. A start reads the manifest and replays the log beyond it. No file is ever written twice.
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/files"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// Options configure Open.
+type Options struct {
+	Dir string
+	// FS is nil for the real disk.
+	FS vfs.FS
+	// Cluster is recorded in a new directory; a directory of another cluster is refused.
+	Cluster string
+	Format  chunk.Format
+	// KeepHistory keeps each entry's cargo, and the chunks that the retained log reaches. Primaries and relays set it.
+	KeepHistory bool
+	// SyncInterval is how long an applied entry may wait for the disk.
+	// Zero means until Sync is called or too much is waiting, and that the store does nothing in the background.
+	SyncInterval time.Duration
+	// Repair fetches a chunk that is damaged here. It may be nil.
+	Repair func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error)
+	Logger *slog.Logger
+}
+
+var (
+	// ErrCorrupt marks damage found on disk.
+	ErrCorrupt = files.ErrCorrupt
+	// ErrClosed means that the store, view or stage is no longer open.
+	ErrClosed = errors.New("the store is closed")
+)
+
+// limits are the sizes at which the store changes its ways. Tests lower them.
+type limits struct {
+	// flushBytes of steps start a flush early, and waitingBytes make Apply wait for one.
+	flushBytes, waitingBytes int
+	// A checkpoint is due after so many chunks, changed refs or bytes of log. They bound memory and the replay at a start.
+	checkpointChunks, checkpointRefs int
+	checkpointBytes                  int64
+	packBytes, segmentBytes          int64
+	// A stage moves to disk beyond stageBytes, and its index in runs of stageEntries.
+	stageBytes, stageEntries int
+	// smallStore is a number of chunks that a pass reads in next to no time.
+	smallStore uint64
+}
+
+func defaultLimits() limits {
+	return limits{
+		flushBytes: 3 << 20, waitingBytes: 10 << 20,
+		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
+		packBytes: 256 << 20, segmentBytes: 32 << 20,
+		stageBytes: 4 << 20, stageEntries: 128 << 10,
+		smallStore: 16 << 10,
+	}
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	opts   Options
+	limits limits
+	dir    *files.Dir
+	// life ends when Close begins.
+	life context.Context
+	end  context.CancelFunc
+
+	state   atomic.Pointer[state]
+	changed atomic.Pointer[chan struct{}]
+	repairs atomic.Uint64
+	failure atomic.Pointer[error]
+	damage  atomic.Pointer[error]
+
+	// The locks, in the order in which they are taken.
+	collecting *semaphore.Weighted // one pass at a time
+	merging    sync.Mutex          // held to replace runs, or to choose those that a pass will replace
+	logStart   sync.Mutex          // held to move the start of the log
+	logEnd     sync.Mutex          // held to move the head
+	writing    *semaphore.Weighted // guards tail, and every change of the catalog
+	mu         sync.Mutex          // held to publish a state, and guards guard and timer; never held over a write
+
+	tail     tail
+	guard    guard
+	children []chunk.Addr // scratch space, guarded by mu
+	claimed  *index.Run   // guarded by merging: a pass will replace the runs up to this one
+	buffers  bufferPool
+	timer    *time.Timer
+	lastPass passStamp // guarded by collecting
+	lastFull atomic.Pointer[time.Time]
+}
+
+// Head is the prefix that the store shows.
+func (s *Store) Head() ledger.Head { return s.state.Load().head }
+
+// Durable is the prefix that would survive a power loss.
+func (s *Store) Durable() ledger.Head { return s.state.Load().saved.Head }
+
+// Note returns the latest value of a note, or nil.
+func (s *Store) Note(name string) []byte { return s.state.Load().notes[name] }
+
+// Changed returns a channel that is closed when Head or Oldest next changes.
+func (s *Store) Changed() <-chan struct{} {
+	for {
+		if waiting := s.changed.Load(); waiting != nil {
+			return *waiting
+		}
+		fresh := make(chan struct{})
+		s.changed.CompareAndSwap(nil, &fresh)
+	}
+}
+
+// publish shows next. The caller holds mu.
+func (s *Store) publish(next *state) {
+	before := s.state.Swap(next)
+	if before.head == next.head && before.saved.oldest() == next.saved.oldest() {
+		return
+	}
+	if waiting := s.changed.Swap(nil); waiting != nil {
+		close(*waiting)
+	}
+}
+
+// Stats are cheap to take.
+type Stats struct {
+	Refs, Chunks, Repairs uint64
+	DiskBytes             int64
+	// Failure is why the store cannot write now, such as a full disk; it keeps trying.
+	Failure error
+	// Damage is set for good once refs, log or index are found damaged beyond repair: Discard the directory and copy afresh.
+	Damage error
+}
+
+// Stats returns the store's size and health.
+func (s *Store) Stats() Stats {
+	now := s.state.Load()
+	stats := Stats{Refs: now.refCount, Chunks: now.chunkCount(), Repairs: s.repairs.Load()}
+	for _, size := range now.saved.files() {
+		stats.DiskBytes += size
+	}
+	if failure := s.failure.Load(); failure != nil {
+		stats.Failure = *failure
+	}
+	if damage := s.damage.Load(); damage != nil {
+		stats.Damage = *damage
+	}
+	return stats
+}
+
+// noteDamage passes on an error from reading the refs, log or index, and remembers it if it is damage.
+func (s *Store) noteDamage(err error) error {
+	if err != nil && errors.Is(err, ErrCorrupt) {
+		damage := err
+		if s.damage.CompareAndSwap(nil, &damage) {
+			s.opts.Logger.Error("the data directory must be copied afresh", "dir", s.opts.Dir, "error", err)
+		}
+	}
+	return err
+}
+
+// untilClosed returns a context that also ends when Close begins.
+func (s *Store) untilClosed(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(s.life, cancel)
+	return ctx, func() { stop(); cancel() }
+}

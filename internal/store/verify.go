@@ -1,0 +1,205 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// Verified is the result of Verify.
+type Verified struct {
+	Position ledger.Position `json:"position"`
+	Refs     uint64          `json:"refs"`
+	Entries  uint64          `json:"entries"`
+	Chunks   uint64          `json:"chunks"`
+	Bytes    int64           `json:"bytes"`
+	Repaired uint64          `json:"repaired"`
+	// Problems are the first of those that remain.
+	Problems []string `json:"problems"`
+}
+
+const maxProblems = 100
+
+// Verify checks every hash, completeness, the log's chain and the ref digest, and repairs chunks if it can.
+// progress, which may be nil, is told the chunks done and the total.
+func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (Verified, error) {
+	ctx, cancel := s.untilClosed(ctx)
+	defer cancel()
+	repairs := s.repairs.Load()
+	view := s.View()
+	defer view.Release()
+	v := &verifier{view: view, progress: progress, result: Verified{Position: view.Head().Position, Problems: []string{}}}
+	if view.released.Load() {
+		return v.result, ErrClosed
+	}
+	v.checkRefs(ctx)
+	v.checkLog(ctx)
+	v.checkChunks(ctx)
+	if err := ctx.Err(); err != nil {
+		return v.result, err
+	}
+	s.merging.Lock()
+	v.report(s.mergeWhileDue(ctx))
+	s.merging.Unlock()
+	if v.result.Repaired = s.repairs.Load() - repairs; v.result.Repaired > 0 {
+		v.report(s.Sync(ctx))
+	}
+	return v.result, nil
+}
+
+type verifier struct {
+	view     *View
+	progress func(done, total uint64)
+	mu       sync.Mutex
+	result   Verified
+}
+
+func (v *verifier) report(problem error) {
+	if problem == nil {
+		return
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.result.Problems) < maxProblems {
+		v.result.Problems = append(v.result.Problems, problem.Error())
+	}
+}
+
+// absent returns an error for the first of addrs that is not present.
+func (v *verifier) absent(addrs ...chunk.Addr) error {
+	for _, addr := range addrs {
+		if present, err := v.view.Has(addr); err != nil {
+			return err
+		} else if !present {
+			return chunk.Missing(addr)
+		}
+	}
+	return nil
+}
+
+func (v *verifier) checkRefs(ctx context.Context) {
+	for ref, err := range matchingDigest(v.view.All(), v.view.Head().Digest) {
+		if errors.Is(err, ledger.ErrMismatch) {
+			err = v.view.store.noteDamage(fmt.Errorf("%w: %w", ErrCorrupt, err))
+		}
+		if v.report(err); err != nil || ctx.Err() != nil {
+			return
+		}
+		v.result.Refs++
+		if err := v.absent(ref.Target); err != nil {
+			v.report(fmt.Errorf("ref %s: %w", ref.Ref, err))
+		}
+	}
+}
+
+func (v *verifier) checkLog(ctx context.Context) {
+	now := v.view.state
+	for _, seg := range now.saved.Resynced {
+		for _, err := range whileOpen(v.view, seg.Items(seg.After)) {
+			v.report(err)
+		}
+	}
+	// The log is read from the disk even where memory has it.
+	onDisk := *now
+	onDisk.recent = now.recent[len(now.recent)-int(now.head.Position-now.saved.Head.Position):]
+	last := now.head.Hash
+	for item, err := range whileOpen(v.view, onDisk.entries(now.saved.oldest())) {
+		if v.report(err); err != nil || ctx.Err() != nil {
+			return
+		}
+		entry := item.Entry
+		if v.result.Entries++; v.result.Entries > 1 && entry.Prev != last {
+			v.report(fmt.Errorf("entry %d does not follow the one before it", entry.Position))
+		}
+		if last = entry.Hash; v.view.store.opts.KeepHistory {
+			if err := v.absent(appendTargets(nil, entry)...); err != nil {
+				v.report(fmt.Errorf("entry %d: %w", entry.Position, err))
+			}
+		}
+	}
+	if last != now.head.Hash {
+		v.report(errors.New("the log does not end at the head"))
+	}
+}
+
+func (v *verifier) checkChunks(ctx context.Context) {
+	batches := make(chan []chunk.Addr)
+	var workers sync.WaitGroup
+	// Half of the cores are left to queries.
+	for range max(1, min(runtime.GOMAXPROCS(0)/2, 8)) {
+		workers.Go(func() {
+			for batch := range batches {
+				v.checkBatch(ctx, batch)
+			}
+		})
+	}
+	var batch []chunk.Addr
+	add := func(addr chunk.Addr) {
+		if batch = append(batch, addr); len(batch) == 1024 {
+			batches <- batch
+			batch = nil
+		}
+	}
+	now := v.view.state
+	for _, p := range now.waiting {
+		for _, c := range p.fresh {
+			add(c.Addr)
+		}
+	}
+	for entry := range now.flushed.Values() {
+		add(entry.Addr)
+	}
+	for _, run := range now.saved.Index {
+		for entry, err := range whileOpen(v.view, index.Visible(run, now.sweep)) {
+			if v.report(err); err != nil || ctx.Err() != nil {
+				break
+			}
+			add(entry.Addr)
+		}
+	}
+	batches <- batch
+	close(batches)
+	workers.Wait()
+}
+
+func (v *verifier) checkBatch(ctx context.Context, batch []chunk.Addr) {
+	var size int64
+	for _, addr := range batch {
+		n, err := v.checkChunk(ctx, addr)
+		v.report(err)
+		size += int64(n)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.result.Chunks, v.result.Bytes = v.result.Chunks+uint64(len(batch)), v.result.Bytes+size
+	if v.progress != nil {
+		v.progress(v.result.Chunks, v.view.state.chunkCount())
+	}
+}
+
+func (v *verifier) checkChunk(ctx context.Context, addr chunk.Addr) (size int, err error) {
+	format := v.view.store.opts.Format
+	data, err := v.view.Get(ctx, addr)
+	if err == nil {
+		if _, err = chunk.Verify(format, addr, data); err != nil && v.view.store.opts.Repair != nil {
+			data, err = v.view.store.fetchAndMend(ctx, addr, err)
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	children, err := format.Children(nil, data)
+	if err == nil {
+		err = v.absent(children...)
+	}
+	if err != nil {
+		return len(data), fmt.Errorf("under chunk %s: %w", addr, err)
+	}
+	return len(data), nil
+}

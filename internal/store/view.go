@@ -1,0 +1,93 @@
+package store
+
+import (
+	"iter"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// View implements repo.View; its Unproven is false. It keeps the files that it reads, whatever is collected meanwhile.
+type View struct {
+	store    *Store
+	state    *state
+	released atomic.Bool
+}
+
+var _ repo.View = (*View)(nil)
+
+// View opens the present state. It costs no I/O and next to no time. On a closed store its reads fail with ErrClosed.
+func (s *Store) View() *View {
+	for {
+		v := &View{store: s, state: s.state.Load()}
+		if v.state.pins == nil {
+			v.released.Store(true)
+			return v
+		}
+		if v.state.pins.join() {
+			return v
+		}
+	}
+}
+
+// Release ends the view, once its reads have returned. It may be called more than once.
+func (v *View) Release() {
+	if !v.released.Swap(true) {
+		v.state.pins.release()
+	}
+}
+
+// Head is the prefix that the view shows.
+func (v *View) Head() ledger.Head { return v.state.head }
+
+// Unproven is false: freshness is not the store's concern.
+func (v *View) Unproven() bool { return false }
+
+// Note returns a note as it was when the view was opened.
+func (v *View) Note(name string) []byte { return v.state.notes[name] }
+
+// Ref implements ledger.Refs.
+func (v *View) Ref(ref ledger.Ref) (ledger.State, error) {
+	if v.released.Load() {
+		return ledger.State{}, ErrClosed
+	}
+	state, err := v.state.refs.Ref(ref)
+	return state, v.store.noteDamage(err)
+}
+
+// Refs implements ledger.Refs.
+func (v *View) Refs(database, prefix string) iter.Seq2[ledger.LiveRef, error] {
+	return whileOpen(v, v.state.refs.Refs(database, prefix))
+}
+
+// All yields every live ref, by database and then name.
+func (v *View) All() iter.Seq2[ledger.LiveRef, error] {
+	return whileOpen(v, v.state.refs.From(ledger.Ref{}))
+}
+
+// Databases implements repo.View.
+func (v *View) Databases() ([]string, error) {
+	if v.released.Load() {
+		return nil, ErrClosed
+	}
+	names, err := v.state.refs.Databases()
+	return names, v.store.noteDamage(err)
+}
+
+// whileOpen passes on a sequence that reads the view's refs, log or index. It ends at the first error.
+func whileOpen[T any](v *View, sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		if v.released.Load() || !v.state.pins.join() {
+			var none T
+			yield(none, ErrClosed)
+			return
+		}
+		defer v.state.pins.release()
+		for item, err := range sequence {
+			if !yield(item, v.store.noteDamage(err)) || err != nil {
+				return
+			}
+		}
+	}
+}
