@@ -56,7 +56,7 @@ func (p *pull) run(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk
 	p.stage, p.wake.L = p.store.NewStage(), &p.mu
 	defer p.stage.Close()
 	for _, c := range atHand {
-		if _, err := p.stage.Put(ctx, c.Data); err != nil {
+		if err := p.stage.PutChunk(ctx, c); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,210 @@
+package replication_test
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/peer/peertest"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/replication"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+var (
+	quiet = slog.New(slog.DiscardHandler)
+	small = chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 200}
+)
+
+func eventually(t testing.TB, condition func() bool, what string) {
+	t.Helper()
+	require.Eventually(t, condition, time.Minute, 2*time.Millisecond, what)
+}
+
+func openStore(t testing.TB, role status.Role) *store.Store {
+	st, err := store.Open(store.Options{
+		Dir: t.TempDir(), Cluster: "test", Format: chunktest.Format{}, KeepHistory: role != status.Replica,
+		SyncInterval: 20 * time.Millisecond, Logger: quiet,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, st.Close()) })
+	return st
+}
+
+// origin stands in for the primary group: a store that the test writes to, and a Source that the test steers.
+type origin struct {
+	t       testing.TB
+	cluster peertest.Cluster
+	graph   *chunktest.Graph
+	store   *store.Store
+	address string
+	stop    func()
+
+	mu      sync.Mutex
+	route   protocol.Route
+	changed chan struct{}
+	starts  uint64
+	reports map[string]protocol.Report
+}
+
+func newOrigin(t testing.TB) *origin { return newOriginIn(t, peertest.NewCluster(t), 1) }
+
+func newOriginIn(t testing.TB, cluster peertest.Cluster, seed uint64) *origin {
+	o := &origin{
+		t: t, cluster: cluster, graph: chunktest.NewGraph(seed), store: openStore(t, status.Primary),
+		route: protocol.Route{Path: []string{"origin"}, Writers: "origin:3306"}, changed: make(chan struct{}), reports: map[string]protocol.Report{},
+	}
+	server := peer.NewServer(cluster.Node(t, "origin", status.Primary), quiet)
+	replication.Feed(server, o.store, o)
+	o.address, o.stop = peertest.Serve(t, server)
+	return o
+}
+
+func (o *origin) Route() (protocol.Route, <-chan struct{}) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.route, o.changed
+}
+
+func (o *origin) Prove(context.Context) (ledger.Mark, error) { return o.store.Head().Mark, nil }
+
+func (o *origin) Cluster(context.Context) (status.Cluster, error) {
+	return status.Cluster{Leader: "origin"}, nil
+}
+
+func (o *origin) Join(context.Context, protocol.Join) (uint64, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.starts++
+	return o.starts, nil
+}
+
+func (o *origin) Report(reports []protocol.Report) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, report := range reports {
+		o.reports[report.Name] = report
+	}
+}
+
+func (o *origin) reportOf(name string) protocol.Report {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.reports[name]
+}
+
+func (o *origin) steer(edit func(*protocol.Route)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	edit(&o.route)
+	o.route.Rules.Version++
+	close(o.changed)
+	o.changed = make(chan struct{})
+}
+
+// set points a branch at target, or deletes it, and sends chunks with the entry.
+func (o *origin) set(name string, target chunk.Addr, chunks []chunk.Chunk) {
+	ctx, view := o.t.Context(), o.store.View()
+	defer view.Release()
+	state, err := view.Ref(ledger.Ref{Database: "db", Name: name})
+	require.NoError(o.t, err)
+	p := &ledger.Proposal{Database: "db", Scope: ledger.AnyDatabase, Updates: []ledger.Update{{Name: name, Expect: state, Target: target}}}
+	entry, err := ledger.Next(view.Head(), view, p, time.Now())
+	require.NoError(o.t, err)
+	packed, err := cargo.Pack(ctx, chunktest.Format{}, view, p, chunks)
+	require.NoError(o.t, err)
+	require.NoError(o.t, o.store.Apply(ctx, store.Batch{Record: store.Record{Entry: entry, Cargo: packed}, Chunks: chunks}))
+}
+
+// create makes a branch with a tree of its own and some commits.
+func (o *origin) create(name string, commits int) chunk.Addr {
+	commit := o.graph.Tree(small)
+	o.set(name, commit.Root, commit.Chunks)
+	for range commits - 1 {
+		commit = o.graph.Edit(commit.Root)
+		o.set(name, commit.Root, commit.Chunks)
+	}
+	return commit.Root
+}
+
+func collect(t testing.TB, st *store.Store, floor ledger.Position) {
+	require.NoError(t, st.Sync(t.Context()))
+	_, err := st.Collect(t.Context(), store.CollectOptions{Floor: floor, Full: true})
+	require.NoError(t, err)
+}
+
+// node is a follower with a store that outlives its runs.
+type node struct {
+	*replication.Follower
+	origin      *origin
+	credentials *peer.Credentials
+	store       *store.Store
+	address     string
+	stop        func()
+}
+
+func (o *origin) start(name string, role status.Role, upstreams ...string) *node {
+	n := &node{origin: o, credentials: o.cluster.Node(o.t, name, role), store: openStore(o.t, role)}
+	n.run(upstreams...)
+	return n
+}
+
+func settings(upstreams ...string) replication.Settings {
+	return replication.Settings{Upstreams: upstreams, MaxStaleness: time.Minute}
+}
+
+func (n *node) run(upstreams ...string) {
+	t := n.origin.t
+	follower := replication.NewFollower(replication.Options{
+		Settings: settings(upstreams...), Self: status.Self{Name: n.credentials.Name, Role: n.credentials.Role},
+		Credentials: n.credentials, Store: n.store, Format: chunktest.Format{}, Logger: quiet,
+	})
+	server := peer.NewServer(n.credentials, quiet)
+	replication.Feed(server, n.store, follower)
+	address, stopServer := peertest.Serve(t, server)
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- follower.Run(ctx) }()
+	n.Follower, n.address, n.stop = follower, address, sync.OnceFunc(func() {
+		stopServer()
+		cancel()
+		assert.NoError(t, <-done)
+	})
+	t.Cleanup(n.stop)
+}
+
+// requireCurrent waits until the node shows what the origin does, and reads all of it.
+func (n *node) requireCurrent() {
+	t := n.origin.t
+	t.Helper()
+	head := n.origin.store.Head()
+	eventually(t, func() bool { return n.store.Head() == head && n.Status().State == status.Ready }, n.credentials.Name+" catches up")
+	view, err := n.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	defer view.Release()
+	var digest ledger.Digest
+	for live, err := range view.Refs("db", "") {
+		require.NoError(t, err)
+		digest = digest.Add(live.Ref, live.State)
+		_, err = chunktest.Walk(t.Context(), view, live.Target)
+		require.NoError(t, err)
+	}
+	require.Equal(t, head.Digest, digest)
+}
+
+func (n *node) has(kind status.ProblemKind) bool {
+	return slices.ContainsFunc(n.Status().Problems, func(p status.Problem) bool { return p.Kind == kind })
+}
