@@ -28,6 +28,9 @@ func (j *judge) checkRead(e *Event) {
 	case r.Outcome == Broken:
 		j.check(WholeData, j.damaged[e.Node], e, "the node could not read what it shows")
 		return
+	case r.Outcome == OK && (r.Garbled != "" || len(r.Tokens) != r.Count):
+		j.check(WholeData, false, e, "rows are missing, surplus or garbled")
+		return
 	case r.Latest && r.Branch != "":
 		j.addLatestRead(e)
 	}
@@ -73,10 +76,6 @@ func (j *judge) checkBranch(e *Event) {
 	j.check(DeletedStaysDeleted, !revived, e, "this commit belongs to a deleted incarnation")
 	j.check(OneHistory, r.Hash == want || revived, e, "at this position the branch is at %q", want)
 	if r.Outcome != OK {
-		return
-	}
-	if r.Garbled != "" || len(r.Tokens) != r.Count {
-		j.check(WholeData, false, e, "rows are missing, surplus or garbled")
 		return
 	}
 	content := j.rows[r.Hash]

@@ -21,6 +21,7 @@ type Recorder struct {
 	file    *os.File
 	zipped  *gzip.Writer
 	encoder *json.Encoder
+	closed  bool
 	err     error
 }
 
@@ -44,7 +45,7 @@ func (r *Recorder) Now() Time { return time.Since(r.began) }
 func (r *Recorder) Add(e Event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.err == nil {
+	if r.err == nil && !r.closed {
 		e.Return = r.Now()
 		r.err = r.encoder.Encode(e)
 	}
@@ -54,9 +55,10 @@ func (r *Recorder) Add(e Event) {
 func (r *Recorder) Close() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	err := errors.Join(r.err, r.zipped.Close(), r.file.Close())
-	r.err = os.ErrClosed
-	return err
+	if !r.closed {
+		r.closed, r.err = true, errors.Join(r.err, r.zipped.Close(), r.file.Close())
+	}
+	return r.err
 }
 
 // JudgeFile judges the record at path. It reads the file twice, and keeps few of its reads in memory.

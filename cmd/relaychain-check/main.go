@@ -1,0 +1,108 @@
+// Command relaychain-check records what clients get from a running cluster, and judges that against the promises.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/relaychain/relaychain/internal/history"
+	"github.com/relaychain/relaychain/internal/history/workload"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/localcluster"
+)
+
+const description = `Checks a cluster's promises from outside, while you make its nodes fail.
+
+Example: relaychain-check run --cluster /tmp/atlas/cluster.json --duration 5m record.gz
+
+It exits with 0 only if the record has no violation.`
+
+type commands struct {
+	Run   runCommand   `cmd:"" help:"Write to a new database, read it from every node, and judge the record."`
+	Judge judgeCommand `cmd:"" help:"Judge a record again."`
+}
+
+type output struct {
+	JSON bool `help:"Print the report as JSON."`
+}
+
+type runCommand struct {
+	Record       string        `arg:"" help:"The file to make: gzipped lines of JSON."`
+	Cluster      string        `required:"" type:"existingfile" help:"A cluster.json. Each node needs name, role, sql and http."`
+	User         string        `default:"root" help:"A user who may write."`
+	Password     string        `env:"RELAYCHAIN_PASSWORD"`
+	CA           string        `name:"ca" type:"existingfile" help:"The certificate to trust. It turns TLS on."`
+	MaxStaleness time.Duration `default:"30s" help:"The highest max_staleness of any node."`
+	Duration     time.Duration `default:"1m" help:"How long the churn lasts. An interrupt ends it early."`
+	Settle       time.Duration `default:"3m" help:"How long the nodes then have to recover. Undo all faults before it ends."`
+	Gone         []string      `help:"Nodes that will be destroyed, and need not recover."`
+	Branches     int           `default:"1000" help:"Branches to make first."`
+	Writes       int           `default:"50" help:"Writes a second."`
+	Reads        int           `default:"1000" help:"Reads a second, over all nodes."`
+	Consumers    int           `default:"4" help:"Feed consumers that move between nodes."`
+	Seed         uint64        `default:"1"`
+	output
+}
+
+func (c *runCommand) Run() error {
+	manifest, err := localcluster.ReadManifest(c.Cluster)
+	if err != nil {
+		return err
+	}
+	churning, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	run, err := workload.Start(churning, workload.Options{
+		Nodes: manifest.Nodes, Login: httpapi.Login{User: c.User, Password: c.Password, Authority: c.CA},
+		Record: c.Record, MaxStaleness: c.MaxStaleness, Branches: c.Branches,
+		WritesPerSecond: c.Writes, ReadsPerSecond: c.Reads, Consumers: c.Consumers, Seed: c.Seed,
+	})
+	if err != nil {
+		return err
+	}
+	slog.Info("recording; faults may start", "database", run.Database(), "nodes", len(manifest.Nodes), "for", c.Duration)
+	select {
+	case <-time.After(c.Duration):
+	case <-churning.Done():
+	}
+	stop()
+
+	slog.Info("waiting for every node to serve the last write", "position", run.Confirmed(), "at_most", c.Settle)
+	settling, cancel := context.WithTimeout(context.Background(), c.Settle)
+	defer cancel()
+	return c.print(run.Finish(settling, c.Gone...))
+}
+
+type judgeCommand struct {
+	Record string `arg:"" type:"existingfile"`
+	output
+}
+
+func (c *judgeCommand) Run() error { return c.print(history.JudgeFile(c.Record)) }
+
+func (o output) print(report *history.Report, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case o.JSON:
+		err = json.NewEncoder(os.Stdout).Encode(report)
+	default:
+		_, err = fmt.Print(report)
+	}
+	if report.Violations() > 0 {
+		return fmt.Errorf("%d violations", report.Violations())
+	}
+	return err
+}
+
+func main() {
+	parsed := kong.Parse(&commands{}, kong.Name("relaychain-check"), kong.Description(description))
+	parsed.FatalIfErrorf(parsed.Run())
+}

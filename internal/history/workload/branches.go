@@ -1,0 +1,147 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/history"
+)
+
+const (
+	// minNames is the least number of names that the churn moves through.
+	minNames = 64
+	// The churn fights over hotNames names, and moves on by one name after every writesPerName writes. That makes races
+	// common, and keeps each name's share of the record short enough for Porcupine.
+	hotNames      = 6
+	writesPerName = 24
+	oldCommits    = 4096
+	auditSample   = 100
+	namePrefix    = "edit-"
+)
+
+func branchName(i int) string { return fmt.Sprint(namePrefix, i) }
+
+// branches is the clients' rough idea of the database. It only steers what they try; the judge never sees it.
+type branches struct {
+	root  string
+	names int
+
+	mu      sync.Mutex
+	seen    history.Position
+	planned int
+	// heads has each name's last commit, even after a delete.
+	heads map[string]head
+	// old has commits that were once a head. Some are orphans by now, and some of those are pruned.
+	old []string
+}
+
+type head struct {
+	hash string
+	live bool
+}
+
+func newBranches(header history.Header, names int) *branches {
+	return &branches{root: header.Root, names: names, heads: map[string]head{}, old: []string{header.Root}}
+}
+
+func (b *branches) follow(d *history.Delivery) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if d.Position <= b.seen || d.Resync {
+		return
+	}
+	b.seen = d.Position
+	for _, c := range d.Changes {
+		switch {
+		case !strings.HasPrefix(c.Branch, namePrefix):
+		case c.Kind == history.Deleted:
+			b.heads[c.Branch] = head{hash: c.Old}
+		default:
+			b.heads[c.Branch] = head{c.New, true}
+			if len(b.old) < oldCommits {
+				b.old = append(b.old, c.New)
+			}
+			b.old[int(d.Position)%len(b.old)] = c.New
+		}
+	}
+}
+
+func (b *branches) position() history.Position {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.seen
+}
+
+// name returns the name that is offset places into the hot ones.
+func (b *branches) name(offset int) string {
+	return branchName((b.planned/writesPerName + offset + b.names) % b.names)
+}
+
+// toRead picks a name, mostly a hot one or one that just was.
+func (b *branches) toRead(random *rand.Rand) string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if random.IntN(4) == 0 {
+		return branchName(random.IntN(b.names))
+	}
+	return b.name(hotNames - 1 - random.IntN(2*hotNames))
+}
+
+// sample lists the names that changed last.
+func (b *branches) sample() []string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	names := make([]string, min(auditSample, b.names))
+	for i := range names {
+		names[i] = b.name(hotNames - i)
+	}
+	return names
+}
+
+// plan picks one client's next writes. Most are meant to succeed, and some to fail.
+func (b *branches) plan(random *rand.Rand) []history.Write {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.planned++
+	name := b.name(random.IntN(hotNames))
+	write := func(op history.Op) history.Write { return history.Write{Op: op, Branch: name} }
+	to := func(op history.Op) history.Write {
+		w := write(op)
+		w.Target = b.target(random, name)
+		return w
+	}
+	switch roll := random.IntN(100); {
+	case roll < 5 || roll < 85 && !b.heads[name].live:
+		return []history.Write{to(history.Create)}
+	case roll < 55 || roll >= 95:
+		return []history.Write{{Op: history.Commit, Branch: name, Cell: random.IntN(1 + random.IntN(history.Cells))}}
+	case roll < 62:
+		return []history.Write{to(history.Force)}
+	case roll < 69:
+		return []history.Write{to(history.Reset)}
+	case roll < 82:
+		return []history.Write{write(history.Delete), to(history.Create)}
+	case roll < 89:
+		return []history.Write{write(history.Delete)}
+	default:
+		return []history.Write{{Op: history.Rename, Branch: name, NewName: b.otherName(random, name)}}
+	}
+}
+
+func (b *branches) otherName(random *rand.Rand, name string) string {
+	if other := b.name(random.IntN(hotNames)); other != name {
+		return other
+	}
+	return b.name(hotNames)
+}
+
+// target picks the name's own last commit, a neighbour's, an old one or the root.
+func (b *branches) target(random *rand.Rand, name string) string {
+	choices := []string{b.heads[name].hash, b.heads[b.otherName(random, name)].hash, b.old[random.IntN(len(b.old))], ""}
+	if hash := choices[random.IntN(len(choices))]; hash != "" {
+		return hash
+	}
+	return b.root
+}

@@ -1,0 +1,249 @@
+// Package workload drives a running cluster with real SQL clients and feed consumers, and records all that they send and get.
+// It injects no faults and expects any.
+package workload
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/history"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// Options describe a run.
+type Options struct {
+	// Nodes need a name, a role and their SQL and HTTP addresses. Login must be allowed to write.
+	Nodes []localcluster.Listing
+	Login httpapi.Login
+	// Record is the path of the file to make.
+	Record string
+	// MaxStaleness is the cluster's setting.
+	MaxStaleness time.Duration
+	// Branches is how many branches to make before the churn starts.
+	Branches int
+	// WritesPerSecond and ReadsPerSecond are offered whether or not earlier ones have returned.
+	WritesPerSecond, ReadsPerSecond int
+	// Consumers follow the feed from node to node. Each voter has one more, which stays there.
+	Consumers int
+	Seed      uint64
+}
+
+// Run is a workload in progress. It is safe for concurrent use.
+type Run struct {
+	opts     Options
+	header   history.Header
+	recorder *history.Recorder
+	branches *branches
+
+	nodes   atomic.Pointer[[]*node]
+	watched atomic.Pointer[[]string]
+	token   atomic.Uint32
+	// confirmed is the highest position of any confirmed write.
+	confirmed highWater
+
+	traffic, feeds crew
+}
+
+// Start makes a new database and its branches, and starts the clients. A majority of the voters must be up.
+func Start(ctx context.Context, opts Options) (_ *Run, err error) {
+	r := &Run{opts: opts, traffic: newCrew(ctx), feeds: newCrew(ctx)}
+	r.header = history.Header{Database: "check_" + strings.ToLower(rand.Text()[:8]), MaxStaleness: opts.MaxStaleness}
+	r.nodes.Store(new([]*node))
+	r.Watch()
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, r.Close())
+		}
+	}()
+	for _, listing := range opts.Nodes {
+		if _, err := r.connect(listing); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.createDatabase(ctx); err != nil {
+		return nil, err
+	}
+	if r.recorder, err = history.NewRecorder(opts.Record, r.header); err != nil {
+		return nil, err
+	}
+	r.branches = newBranches(r.header, max(opts.Branches, minNames))
+	for _, voter := range r.voters() {
+		r.witness(voter)
+	}
+	if err := r.createBranches(ctx); err != nil {
+		return nil, err
+	}
+	for i := range opts.Consumers {
+		r.feeds.start(func(ctx context.Context) { r.roam(ctx, r.random(i)) })
+	}
+	r.traffic.start(func(ctx context.Context) { r.offerWrites(ctx, r.random(-1)) })
+	r.traffic.start(func(ctx context.Context) { r.offerReads(ctx, r.random(-2)) })
+	return r, nil
+}
+
+// Database is the name of the run's database.
+func (r *Run) Database() string { return r.header.Database }
+
+// Root is the first commit with all rows, which is never pruned.
+func (r *Run) Root() string { return r.header.Root }
+
+// Confirmed is the highest position of any confirmed write.
+func (r *Run) Confirmed() history.Position { return r.confirmed.get() }
+
+// Watch sends half of all reads to these nodes.
+func (r *Run) Watch(names ...string) { r.watched.Store(&names) }
+
+// Fault notes what was done to a node.
+func (r *Run) Fault(node string, fault history.Fault) {
+	r.recorder.Add(history.Event{Node: node, Call: r.recorder.Now(), Fault: &fault})
+}
+
+// Add lets the clients use one more node.
+func (r *Run) Add(listing localcluster.Listing) error {
+	n, err := r.connect(listing)
+	if err == nil && n.Role == status.Primary {
+		r.witness(n)
+	}
+	return err
+}
+
+// Finish stops the churn and judges the record. Each node but those that are gone must reach the end of the log, and serve
+// it, before ctx ends.
+func (r *Run) Finish(ctx context.Context, gone ...string) (*history.Report, error) {
+	r.traffic.stop()
+	last, err := r.mark(ctx)
+	if err != nil {
+		r.recorder.Add(history.Event{Node: "the primary group", Final: &history.Final{Error: err.Error()}})
+	}
+	var audits errgroup.Group
+	audits.SetLimit(16)
+	for _, n := range *r.nodes.Load() {
+		if !slices.Contains(gone, n.Name) {
+			audits.Go(func() error { r.audit(ctx, n, last); return nil })
+		}
+	}
+	_ = audits.Wait()
+	// An unanswered write, or another program's, may have landed meanwhile, and the record must cover all that was read.
+	ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
+	_, _ = r.mark(ending)
+	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	return history.JudgeFile(r.opts.Record)
+}
+
+// Close stops all clients and completes the record. It may be called again.
+func (r *Run) Close() error {
+	r.traffic.stop()
+	r.feeds.stop()
+	for _, n := range *r.nodes.Load() {
+		n.close()
+	}
+	if r.recorder == nil {
+		return nil
+	}
+	return r.recorder.Close()
+}
+
+// mark makes one more entry, and waits until a feed has shown it.
+func (r *Run) mark(ctx context.Context) (last history.Position, err error) {
+	err = retry(ctx, func(attempt int) error {
+		w := r.writeAnywhere(ctx, attempt, history.Write{Op: history.Create, Branch: fmt.Sprint("end-", r.token.Add(1)), Target: r.Root()})
+		if last = w.Position; last == 0 {
+			return fmt.Errorf("no write is confirmed: %s", w.Error)
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return last, retry(ctx, func(int) error {
+		if seen := r.branches.position(); seen < last {
+			return fmt.Errorf("the voters' feeds stop at %d of %d", seen, last)
+		}
+		return nil
+	})
+}
+
+// audit reads the list of branches, a sample of them in full, and the log from one node.
+func (r *Run) audit(ctx context.Context, n *node, last history.Position) {
+	var final history.Final
+	reads := []history.Read{{MinPosition: last}}
+	for _, branch := range r.branches.sample() {
+		reads = append(reads, history.Read{Branch: branch, Count: history.Cells, MinPosition: last})
+	}
+	for _, read := range reads {
+		err := retry(ctx, func(int) error {
+			// A node that comes to its turn late still gets one whole attempt.
+			if got := r.read(context.WithoutCancel(ctx), n, read, byName); got.Outcome != history.OK && got.Outcome != history.Missing {
+				return fmt.Errorf("at position %d: %s", last, got.Error)
+			}
+			return nil
+		})
+		if err != nil {
+			final.Error = err.Error()
+			break
+		}
+	}
+	r.readLogTable(ctx, n, 1000)
+	r.recorder.Add(history.Event{Node: n.Name, Call: r.recorder.Now(), Final: &final})
+}
+
+// retry calls try until it succeeds. If ctx ends first, it returns the last error that was not due to that.
+func retry(ctx context.Context, try func(attempt int) error) error {
+	err := try(0)
+	for attempt := 1; err != nil && sleep(ctx, 50*time.Millisecond); attempt++ {
+		if again := try(attempt); again == nil || ctx.Err() == nil {
+			err = again
+		}
+	}
+	return err
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// crew is a group of goroutines that stop together.
+type crew struct {
+	start func(func(context.Context))
+	stop  func()
+}
+
+func newCrew(ctx context.Context) crew {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var running sync.WaitGroup
+	return crew{
+		start: func(work func(context.Context)) { running.Go(func() { work(ctx) }) },
+		stop:  func() { cancel(); running.Wait() },
+	}
+}
+
+// highWater is a position that only rises.
+type highWater struct{ value atomic.Uint64 }
+
+func (h *highWater) get() history.Position { return history.Position(h.value.Load()) }
+
+func (h *highWater) raise(p history.Position) {
+	for old := h.value.Load(); old < uint64(p) && !h.value.CompareAndSwap(old, uint64(p)); {
+		old = h.value.Load()
+	}
+}

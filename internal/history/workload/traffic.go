@@ -1,0 +1,113 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/history"
+)
+
+// random gives each client a stream of its own.
+func (r *Run) random(client int) *rand.Rand {
+	return rand.New(rand.NewPCG(r.opts.Seed, uint64(client)))
+}
+
+func (r *Run) pickNode(random *rand.Rand) *node {
+	if watched := *r.watched.Load(); len(watched) > 0 && random.IntN(2) == 0 {
+		return r.node(watched[random.IntN(len(watched))])
+	}
+	nodes := *r.nodes.Load()
+	return nodes[random.IntN(len(nodes))]
+}
+
+// pace calls offer perSecond times a second on average, in clumps, so that calls overlap even at a low rate.
+func pace(ctx context.Context, random *rand.Rand, perSecond int, offer func()) {
+	if perSecond <= 0 {
+		return
+	}
+	for due := time.Now(); sleep(ctx, time.Until(due)); {
+		clump := 1 + random.IntN(4+perSecond/500)
+		for range clump {
+			offer()
+		}
+		due = due.Add(time.Duration(clump) * time.Second / time.Duration(perSecond))
+		if time.Since(due) > time.Second {
+			due = time.Now()
+		}
+	}
+}
+
+// offer starts a call, unless too many wait for that node already. So a frozen node holds up no one else.
+func (r *Run) offer(waiting chan struct{}, call func(context.Context)) {
+	select {
+	case waiting <- struct{}{}:
+		r.traffic.start(func(ctx context.Context) {
+			call(ctx)
+			<-waiting
+		})
+	default:
+	}
+}
+
+func (r *Run) offerWrites(ctx context.Context, random *rand.Rand) {
+	pace(ctx, random, r.opts.WritesPerSecond, func() {
+		voters, writes := r.voters(), r.branches.plan(random)
+		voter, reader := voters[random.IntN(len(voters))], r.pickNode(random)
+		var think func()
+		if pause := time.Duration(random.IntN(200)) * time.Millisecond; writes[0].Op == history.Commit && random.IntN(3) == 0 {
+			think = func() { sleep(ctx, pause) }
+		}
+		latest := random.IntN(2) == 0
+		r.offer(voter.writing, func(ctx context.Context) {
+			for _, w := range writes {
+				if w = r.write(ctx, voter, w, think); w.Position == 0 {
+					continue
+				}
+				// Asking another node for a write at once is the sharpest test of freshness.
+				q := history.Read{Branch: w.Branch, First: w.Cell, Count: 1, Latest: latest}
+				if !latest {
+					q.MinPosition = w.Position
+				}
+				r.offer(reader.reading, func(ctx context.Context) { r.read(ctx, reader, q, byName) })
+			}
+		})
+	})
+}
+
+func (r *Run) offerReads(ctx context.Context, random *rand.Rand) {
+	// Lists get rarer as they get longer, so that they cost about as much as the other reads.
+	readsPerList := max(30, r.opts.Branches/10)
+	pace(ctx, random, r.opts.ReadsPerSecond, func() {
+		n, q, how := r.pickNode(random), r.planRead(random), style(random.IntN(int(styles)))
+		switch roll := random.IntN(100); {
+		case random.IntN(readsPerList) == 0:
+			q.Branch, q.First, q.Count = "", 0, 0
+		case roll < 1:
+			r.offer(n.reading, func(ctx context.Context) { r.readLogTable(ctx, n, 20) })
+			return
+		case roll < 5:
+			reads, pause := []history.Read{q, r.planRead(random), r.planRead(random), q}, time.Duration(random.IntN(50))*time.Millisecond
+			r.offer(n.reading, func(ctx context.Context) { r.readTogether(ctx, n, reads, pause) })
+			return
+		}
+		r.offer(n.reading, func(ctx context.Context) { r.read(ctx, n, q, how) })
+	})
+}
+
+func (r *Run) planRead(random *rand.Rand) history.Read {
+	q := history.Read{Branch: r.branches.toRead(random), First: random.IntN(history.Cells), Count: 1}
+	switch random.IntN(8) {
+	case 0:
+		q.First, q.Count = 0, history.Cells
+	case 1:
+		q.Count = 1 + random.IntN(history.Cells-q.First)
+	}
+	switch random.IntN(20) {
+	case 0:
+		q.Latest = true
+	case 1:
+		q.MinPosition = r.Confirmed()
+	}
+	return q
+}
