@@ -1,0 +1,274 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sqldb/table"
+	"github.com/relaychain/relaychain/internal/sqldb/vcs"
+)
+
+// provider finds databases in the transaction of the session that asks.
+type provider struct{}
+
+var _ interface {
+	sql.CollatedDatabaseProvider
+	sql.FunctionProvider
+	sql.ExternalStoredProcedureProvider
+} = provider{}
+
+func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
+	s := sessionOf(ctx)
+	name = s.spelling(name)
+	// Most statements ask for the current database. They must work without it, or a session could not leave a deleted branch.
+	if name != s.GetCurrentDatabase() || name == "" {
+		if _, err := s.open(ctx, name); err != nil {
+			return nil, err
+		}
+	}
+	return database{name}, nil
+}
+
+func (provider) HasDatabase(ctx *sql.Context, name string) bool {
+	s := sessionOf(ctx)
+	var err error
+	if strings.Contains(name, "/") {
+		_, err = s.tx.Open(ctx, s.locate(s.spelling(name)))
+	} else {
+		_, err = s.tx.Database(ctx, name)
+	}
+	if !vcs.IsNotFound(err) {
+		s.failLater(err)
+	}
+	return err == nil
+}
+
+// AllDatabases lists no revision but the current one.
+func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
+	s := sessionOf(ctx)
+	view, err := s.tx.View(ctx)
+	if err != nil {
+		s.failLater(err)
+		return nil
+	}
+	names, err := view.Databases()
+	s.failLater(err)
+	var all []sql.Database
+	for _, name := range names {
+		all = append(all, database{name})
+	}
+	if current := s.GetCurrentDatabase(); strings.Contains(current, "/") && p.HasDatabase(ctx, current) {
+		all = append(all, database{current})
+	}
+	return all
+}
+
+func (p provider) CreateDatabase(ctx *sql.Context, name string) error {
+	return p.CreateCollatedDatabase(ctx, name, sql.Collation_Default)
+}
+
+func (provider) CreateCollatedDatabase(ctx *sql.Context, name string, collation sql.CollationID) error {
+	s := sessionOf(ctx)
+	if err := s.commitEarlierWork(ctx); err != nil {
+		return err
+	}
+	err := s.tx.CreateDatabase(ctx, name, uint16(collation), s.meta("Initialize data repository"))
+	if errors.Is(err, vcs.ErrExists) {
+		return sql.ErrDatabaseExists.New(name)
+	}
+	return err
+}
+
+func (provider) DropDatabase(ctx *sql.Context, name string) error {
+	if strings.Contains(name, "/") {
+		return fmt.Errorf("%s is a revision, not a database; dolt_branch('-D', ...) deletes a branch", name)
+	}
+	s := sessionOf(ctx)
+	if err := s.commitEarlierWork(ctx); err != nil {
+		return err
+	}
+	err := s.tx.DropDatabase(ctx, name)
+	if vcs.IsNotFound(err) {
+		return sql.ErrDatabaseNotFound.New(name)
+	}
+	if err == nil {
+		delete(s.branches, strings.ToLower(name))
+	}
+	return err
+}
+
+// database is a name such as `atlas` or `atlas/branch`, which the session's transaction resolves at each use.
+type database struct{ name string }
+
+var _ interface {
+	sql.VersionedDatabase
+	sql.TableCreator
+	sql.IndexedTableCreator
+	sql.TableDropper
+	sql.TableRenamer
+	sql.ViewDatabase
+	sql.CollatedDatabase
+} = database{}
+
+func (d database) Name() string { return d.name }
+
+func (d database) open(ctx *sql.Context) (*vcs.Checkout, error) {
+	return sessionOf(ctx).open(ctx, d.name)
+}
+
+// openAsOf takes a revision, or a time, as a value or as text.
+func (d database) openAsOf(ctx *sql.Context, asOf any) (*vcs.Checkout, error) {
+	s := sessionOf(ctx)
+	at := s.locate(d.name)
+	when, isTime := asOf.(time.Time)
+	if spec, isText := asOf.(string); isText {
+		revision, err := s.tx.Resolve(ctx, at.Relative(spec))
+		if err == nil {
+			return s.tx.OpenCommit(ctx, revision.Database, revision.Commit)
+		}
+		if when, isTime = parseTime(spec); !isTime || !vcs.IsNotFound(err) {
+			return nil, err
+		}
+	}
+	if !isTime {
+		return nil, sql.ErrInvalidAsOfExpression.New(asOf)
+	}
+	head, err := d.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	then, err := s.tx.Before(ctx, head.Commit, when)
+	if err != nil {
+		return nil, err
+	}
+	return s.tx.OpenCommit(ctx, head.Database, then)
+}
+
+func parseTime(text string) (time.Time, bool) {
+	for _, layout := range []string{time.DateTime, time.DateOnly, time.RFC3339, "2006-01-02T15:04:05"} {
+		if when, err := time.Parse(layout, text); err == nil {
+			return when, true
+		}
+	}
+	return time.Time{}, false
+}
+
+func (d database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
+	checkout, err := d.open(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	return d.table(ctx, checkout, name)
+}
+
+func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf any) (sql.Table, bool, error) {
+	checkout, err := d.openAsOf(ctx, asOf)
+	if err != nil {
+		return nil, false, err
+	}
+	return d.table(ctx, checkout, name)
+}
+
+func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (sql.Table, bool, error) {
+	if system := findSystemTable(name); system != nil {
+		return system.bind(d.name, checkout), true, nil
+	}
+	t, found, err := checkout.Root.Table(ctx, d.name, name)
+	if !found {
+		return nil, false, err
+	}
+	return t, true, nil
+}
+
+func (d database) GetTableNames(ctx *sql.Context) (names []string, err error) {
+	err = d.withRoot(ctx, func(root *table.Root) (err error) {
+		names, err = root.TableNames(ctx)
+		return err
+	})
+	return names, err
+}
+
+func (d database) GetTableNamesAsOf(ctx *sql.Context, asOf any) ([]string, error) {
+	checkout, err := d.openAsOf(ctx, asOf)
+	if err != nil {
+		return nil, err
+	}
+	return checkout.Root.TableNames(ctx)
+}
+
+func (d database) withRoot(ctx *sql.Context, f func(*table.Root) error) error {
+	checkout, err := d.open(ctx)
+	if err != nil {
+		return err
+	}
+	return f(checkout.Root)
+}
+
+// creating is withRoot for making something with a new name.
+func (d database) creating(ctx *sql.Context, name string, f func(*table.Root) error) error {
+	if isSystemTable(name) {
+		return fmt.Errorf("%s is the name of a system table", name)
+	}
+	return d.withRoot(ctx, f)
+}
+
+func (d database) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, collation sql.CollationID, comment string) error {
+	return d.creating(ctx, name, func(root *table.Root) error { return root.CreateTable(ctx, name, schema, collation, comment) })
+}
+
+func (d database) CreateIndexedTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, key sql.IndexDef, collation sql.CollationID, comment string) error {
+	return d.creating(ctx, name, func(root *table.Root) error {
+		return root.CreateIndexedTable(ctx, name, schema, key, collation, comment)
+	})
+}
+
+func (d database) DropTable(ctx *sql.Context, name string) error {
+	return d.withRoot(ctx, func(root *table.Root) error { return root.DropTable(ctx, name) })
+}
+
+func (d database) RenameTable(ctx *sql.Context, oldName, newName string) error {
+	return d.creating(ctx, newName, func(root *table.Root) error { return root.RenameTable(ctx, oldName, newName) })
+}
+
+func (d database) CreateView(ctx *sql.Context, name, selectStatement, createStatement string) error {
+	return d.creating(ctx, name, func(root *table.Root) error { return root.CreateView(ctx, name, selectStatement, createStatement) })
+}
+
+func (d database) DropView(ctx *sql.Context, name string) error {
+	return d.withRoot(ctx, func(root *table.Root) error { return root.DropView(ctx, name) })
+}
+
+func (d database) GetViewDefinition(ctx *sql.Context, name string) (view sql.ViewDefinition, found bool, err error) {
+	err = d.withRoot(ctx, func(root *table.Root) (err error) {
+		view, found, err = root.GetViewDefinition(ctx, name)
+		return err
+	})
+	return view, found, err
+}
+
+func (d database) AllViews(ctx *sql.Context) (views []sql.ViewDefinition, err error) {
+	err = d.withRoot(ctx, func(root *table.Root) (err error) {
+		views, err = root.AllViews(ctx)
+		return err
+	})
+	return views, err
+}
+
+func (d database) GetCollation(ctx *sql.Context) sql.CollationID {
+	checkout, err := d.open(ctx)
+	if err != nil {
+		if !sql.ErrDatabaseNotFound.Is(err) {
+			sessionOf(ctx).failLater(err)
+		}
+		return sql.Collation_Default
+	}
+	return checkout.Root.GetCollation(ctx)
+}
+
+func (d database) SetCollation(ctx *sql.Context, collation sql.CollationID) error {
+	return d.withRoot(ctx, func(root *table.Root) error { return root.SetCollation(ctx, collation) })
+}

@@ -1,0 +1,114 @@
+// Package engine runs SQL statements on a node: go-mysql-server, over the transactions of package vcs.
+package engine
+
+import (
+	"io"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	gms "github.com/dolthub/go-mysql-server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/go-mysql-server/sql/variables"
+	"github.com/sirupsen/logrus"
+
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/sqldb/direct"
+	"github.com/relaychain/relaychain/internal/sqldb/vcs"
+)
+
+// Our session variables.
+const (
+	varMinPosition = direct.MinPositionVariable
+	varConsistency = "relaychain_consistency"
+	varLastWrite   = direct.LastWriteVariable
+)
+
+// Config configures an Engine.
+type Config struct {
+	Node                repo.Node
+	MaxTransactionBytes int64
+	MaxTransactionAge   time.Duration
+	Logger              *slog.Logger
+	// Variables are the first values of system variables in each session.
+	Variables map[string]any
+}
+
+// Engine serves any number of sessions.
+type Engine struct {
+	config Config
+	gms    *gms.Engine
+	repo   *vcs.Repo
+	shapes direct.Shapes
+
+	mu       sync.Mutex
+	sessions map[uint32]*Session
+}
+
+// New returns an engine without sessions.
+func New(config Config) *Engine {
+	configureProcess()
+	builder := analyzer.NewBuilder(provider{})
+	builder.AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: parser{sql.NewMysqlParser()}}})
+	a := builder.Build()
+	// The first lists every database for each table of each query; the second feeds a progress display that we lack.
+	removeRules(a, "assignRoutines", "trackProcess")
+	a.Catalog.StatsProvider = noStatistics{a.Catalog.StatsProvider}
+	a.ExecBuilder.PriorityBuilder = gatekeeper{}
+	return &Engine{
+		config:   config,
+		gms:      gms.New(a, nil),
+		repo:     vcs.New(config.Node, config.MaxTransactionBytes),
+		sessions: make(map[uint32]*Session),
+	}
+}
+
+// Library gives go-mysql-server's engine, for its own test suite. Statements must still go through a Session.
+func (e *Engine) Library() *gms.Engine { return e.gms }
+
+func removeRules(a *analyzer.Analyzer, names ...string) {
+	for _, batch := range a.Batches {
+		batch.Rules = slices.DeleteFunc(slices.Clone(batch.Rules), func(rule analyzer.Rule) bool {
+			return slices.Contains(names, rule.Id.String())
+		})
+	}
+}
+
+// configureProcess sets what go-mysql-server keeps in globals. It is the same for every engine.
+var configureProcess = sync.OnceFunc(func() {
+	logrus.SetOutput(io.Discard)
+	logrus.SetLevel(logrus.PanicLevel)
+	variables.InitStatusVariables()
+	DeclareVariables()
+})
+
+// DeclareVariables adds our system variables to go-mysql-server's. New does so; only a reset of those calls for it again.
+func DeclareVariables() {
+	session := sql.GetMysqlScope(sql.SystemVariableScope_Session)
+	position := func(name string) sql.Type { return types.NewSystemUintType(name, 0, math.MaxUint64) }
+	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
+		&sql.MysqlSystemVariable{Name: varMinPosition, Scope: session, Dynamic: true, Type: position(varMinPosition), Default: uint64(0)},
+		&sql.MysqlSystemVariable{Name: varLastWrite, Scope: session, Type: position(varLastWrite), Default: uint64(0)},
+		&sql.MysqlSystemVariable{
+			Name: varConsistency, Scope: session, Dynamic: true,
+			Type: types.NewSystemEnumType(varConsistency, "bounded", "latest"), Default: "bounded",
+		},
+	})
+	// No file lies under a device, which closes any way to the server's files that the gatekeeper does not know.
+	if err := sql.SystemVariables.AssignValues(map[string]any{"local_infile": 1, "secure_file_priv": "/dev/null/none"}); err != nil {
+		panic(err)
+	}
+}
+
+// noStatistics leaves the planner with the tables' own row counts. The default keeps histograms in a map without a lock.
+type noStatistics struct{ sql.StatsProvider }
+
+func (noStatistics) AnalyzeTable(*sql.Context, sql.Table, string) error               { return nil }
+func (noStatistics) SetStats(*sql.Context, sql.Statistic) error                       { return nil }
+func (noStatistics) DropStats(*sql.Context, sql.StatQualifier, []string) error        { return nil }
+func (noStatistics) DropDbStats(*sql.Context, string, string, bool) error             { return nil }
+func (noStatistics) RowCount(*sql.Context, string, string, sql.Table) (uint64, error) { return 0, nil }

@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sqldb/loaddata"
+)
+
+var errServerFiles = mysql.NewSQLError(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState,
+	"SQL has no access to the server's files; to load a file of the client's, use LOAD DATA LOCAL")
+
+func (s *Session) require(role Role, action string) error {
+	if s.current.role >= role {
+		return nil
+	}
+	needed := "read-write"
+	if role == Admin {
+		needed = "admin"
+	}
+	return mysql.NewSQLError(mysql.ERSpecifiedAccessDenied, "42000", "Access denied for user '%s': %s needs the %s role", s.client.User, action, needed)
+}
+
+// admit refuses a statement by its syntax, so that a write on a replica fails even if it would change no row.
+// What really guards the data is rules.MayWrite, which every stage passes.
+func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
+	switch ast := ast.(type) {
+	case *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Begin:
+		return nil
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *sqlparser.DBDDL:
+		if err := s.tx.StartWriting(); err != nil {
+			return err
+		}
+	case *sqlparser.DDL:
+		if err := s.admitDDL(ast); err != nil {
+			return err
+		}
+	case *sqlparser.AlterTable:
+		if err := s.admitDDL(ast.Statements...); err != nil {
+			return err
+		}
+	case *sqlparser.Set:
+		// SET must be able to lower the minimum again.
+		return nil
+	}
+	return s.checkPosition(ctx)
+}
+
+func (s *Session) admitDDL(statements ...*sqlparser.DDL) error {
+	for _, ddl := range statements {
+		// go-mysql-server would ignore the qualifier, and rename the table of the current database.
+		for _, names := range []sqlparser.TableNames{ddl.FromTables, ddl.ToTables} {
+			for _, name := range names {
+				if db := name.DbQualifier.String(); ddl.Action == sqlparser.RenameStr && db != "" && db != s.GetCurrentDatabase() {
+					return unsupported("a table can be renamed only within the current database; USE `%s` first", db)
+				}
+			}
+		}
+	}
+	s.current.chain = s.tx.explicit
+	return s.tx.StartWriting()
+}
+
+// gatekeeper sees each node of a plan before it runs, however the statement arrived. For most it returns no iterator,
+// which leaves the node to go-mysql-server.
+type gatekeeper struct{}
+
+func (gatekeeper) Build(ctx *sql.Context, node sql.Node, _ sql.Row) (sql.RowIter, error) {
+	s := sessionOf(ctx)
+	switch node := node.(type) {
+	case *plan.LoadData:
+		if !node.Local {
+			return nil, errServerFiles
+		}
+		rows, err := loaddata.Open(ctx, node)
+		if err != nil {
+			return nil, err
+		}
+		s.current.closeLater(rows)
+		return rows, nil
+	case *plan.Into:
+		if node.Outfile != "" || node.Dumpfile != "" {
+			return nil, errServerFiles
+		}
+	case *plan.Set:
+		return nil, s.checkSet(node)
+	case *plan.Kill:
+		return nil, s.checkKill(node.ConnID)
+	case *plan.DropDB, *plan.DropSchema:
+		return nil, s.require(Admin, "dropping a database")
+	case *plan.Call:
+		if db := node.Database(); db != nil {
+			s.current.callDatabase = db.Name()
+		}
+	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,
+		*plan.Grant, *plan.GrantRole, *plan.GrantProxy, *plan.Revoke, *plan.RevokeRole, *plan.RevokeProxy, *plan.FlushPrivileges:
+		return nil, unsupported("users are kept in the node's users file, not in SQL")
+	case *plan.CreateSpatialRefSys:
+		return nil, unsupported("spatial reference systems cannot be added")
+	}
+	return nil, nil
+}
+
+func (s *Session) checkSet(set *plan.Set) error {
+	for _, assignment := range set.Exprs {
+		field, ok := assignment.(*expression.SetField)
+		if !ok {
+			continue
+		}
+		if variable, ok := field.LeftChild.(*expression.SystemVar); ok && !variable.Scope.IsSessionOnly() {
+			if err := s.require(Admin, "setting @@global."+strings.ToLower(variable.Name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

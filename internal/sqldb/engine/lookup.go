@@ -1,0 +1,125 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/relaychain/relaychain/internal/sqldb/direct"
+	"github.com/relaychain/relaychain/internal/sqldb/table"
+)
+
+// Lookup answers the first statement of text as Run would, if package direct can. Otherwise it returns
+// direct.ErrDeclined, and keeps any view that it opened for Run; Rest must follow.
+func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error) (last *sqltypes.Result, rest string, err error) {
+	statement, matched := s.engine.shapes.Match(&s.scanner, text, params)
+	if !matched || !s.settings.ordinary {
+		return nil, "", direct.ErrDeclined
+	}
+	if text, rest = statement.Text(); rest != "" && !multi {
+		return nil, "", direct.ErrDeclined
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.enter(Statement{Text: text}); err != nil {
+		return nil, "", err
+	}
+	err = s.settle(s.Context(ctx), func(ctx *sql.Context) (err error) {
+		if s.checkPosition(ctx) != nil {
+			return direct.ErrDeclined
+		}
+		last, err = statement.Run(ctx, lookupSource{s, params}, send)
+		if !errors.Is(err, direct.ErrDeclined) {
+			sql.IncrementStatusVariable(ctx, "Questions", 1)
+		}
+		return err
+	})
+	return last, rest, err
+}
+
+// Rest releases what a declined Lookup left, if no statement has taken it over.
+func (s *Session) Rest() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tx != nil && !s.spansStatements() {
+		s.endTransaction()
+	} else if s.tx != nil {
+		s.keepTransaction()
+	}
+}
+
+// lookupSource is a session as package direct sees it.
+type lookupSource struct {
+	s      *Session
+	params Params
+}
+
+func (l lookupSource) LastWrite() uint64 { return uint64(l.s.lastWrite) }
+
+func (l lookupSource) Position(ctx *sql.Context) (uint64, error) {
+	position, err := l.s.position(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	return position.(uint64), nil
+}
+
+// HashOf declines on an error, as the engine raises it only if there is a row.
+func (l lookupSource) HashOf(ctx *sql.Context, revision string) (string, error) {
+	if _, err := l.s.tx.View(ctx); err != nil {
+		return "", err
+	}
+	hash, err := l.s.hashOf(ctx, []string{revision})
+	if err != nil {
+		return "", direct.ErrDeclined
+	}
+	return hash.(string), nil
+}
+
+func (l lookupSource) Table(ctx *sql.Context, name string, asOf any, tableName string) (*table.Table, error) {
+	if strings.EqualFold(name, sql.InformationSchemaDatabaseName) || isSystemTable(tableName) {
+		return nil, direct.ErrDeclined
+	}
+	checkout, err := l.s.open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if asOf != nil {
+		// The engine looks for a view at the head, even AS OF another commit.
+		if _, isView, err := checkout.Root.GetViewDefinition(ctx, tableName); isView || err != nil {
+			return nil, direct.ErrDeclined
+		}
+		if checkout, err = (database{name}).openAsOf(ctx, asOf); err != nil {
+			return nil, err
+		}
+	}
+	t, found, err := checkout.Root.Table(ctx, name, tableName)
+	if !found || err != nil {
+		return nil, direct.ErrDeclined
+	}
+	return t, nil
+}
+
+func (l lookupSource) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
+	s := l.s
+	warnings := len(s.Warnings())
+	bindings, err := bind(l.params)
+	if err != nil {
+		return nil, direct.ErrDeclined
+	}
+	builder := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil)
+	builder.SetBindings(bindings)
+	node, _, _, flags, err := builder.Parse(s.current.text, nil, false)
+	if err == nil {
+		node, err = s.engine.gms.Analyzer.Analyze(ctx, node, nil, flags)
+	}
+	if err != nil || len(s.Warnings()) != warnings {
+		return nil, direct.ErrDeclined
+	}
+	return s.fields(ctx, node.Schema(ctx)), nil
+}

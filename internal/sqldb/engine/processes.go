@@ -1,0 +1,97 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+// activity is what other sessions may see of one.
+type activity struct {
+	mu              sync.Mutex
+	query, database string
+	since           time.Time
+	// cancel is nil between statements.
+	cancel context.CancelFunc
+}
+
+func (a *activity) begin(query, database string, cancel context.CancelFunc) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.query, a.database, a.cancel, a.since = query, database, cancel, time.Now()
+}
+
+// processList is the connections as one session sees them: its user's, or all for an admin.
+type processList struct {
+	sql.EmptyProcessList
+	session *Session
+}
+
+func (p processList) Processes() []sql.Process {
+	e := p.session.engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	var processes []sql.Process
+	for _, other := range e.sessions {
+		if p.session.sees(other) {
+			processes = append(processes, other.process())
+		}
+	}
+	slices.SortFunc(processes, func(a, b sql.Process) int { return cmp.Compare(a.Connection, b.Connection) })
+	return processes
+}
+
+func (p processList) Kill(id uint32) {
+	if other := p.session.engine.session(id); other != nil {
+		if cancel := other.process().Kill; cancel != nil {
+			cancel()
+		}
+	}
+}
+
+func (s *Session) process() sql.Process {
+	a := &s.activity
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	process := sql.Process{
+		Connection: s.client.ID, User: s.client.User, Host: s.client.Address,
+		Command: sql.ProcessCommandSleep, Database: a.database, Query: a.query, StartedAt: a.since, Kill: a.cancel,
+	}
+	if a.cancel != nil {
+		process.Command = sql.ProcessCommandQuery
+	}
+	return process
+}
+
+func (s *Session) sees(other *Session) bool {
+	return s.current.role == Admin || other.client.User == s.client.User
+}
+
+func (s *Session) checkKill(id uint32) error {
+	other := s.engine.session(id)
+	if other == nil {
+		return mysql.NewSQLError(mysql.ERNoSuchThread, mysql.SSUnknownSQLState, "Unknown thread id: %d", id)
+	}
+	if !s.sees(other) {
+		return s.require(Admin, "ending another user's connection")
+	}
+	return nil
+}
+
+func (e *Engine) session(id uint32) *Session {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.sessions[id]
+}
+
+func (e *Engine) disconnect(id uint32) error {
+	if s := e.session(id); s != nil && s.client.Disconnect != nil {
+		s.client.Disconnect()
+	}
+	return nil
+}

@@ -1,0 +1,294 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/sqldb/direct"
+	"github.com/relaychain/relaychain/internal/sqldb/vcs"
+)
+
+// Role is what a user may do.
+type Role uint8
+
+// The roles, each with the rights of those before it.
+const (
+	NoAccess Role = iota
+	ReadOnly
+	ReadWrite
+	Admin
+)
+
+// Client is the connection that a session serves.
+type Client struct {
+	ID            uint32
+	User, Address string
+	// Rights is asked at each statement.
+	Rights func() Role
+	// FoundRows makes an UPDATE count the rows that it matched, not those that it changed.
+	FoundRows bool
+	// OpenFile reads one of the client's files, for LOAD DATA LOCAL.
+	OpenFile func(name string) (io.ReadCloser, error)
+	// Disconnect is called from another goroutine, by KILL.
+	Disconnect func()
+}
+
+// Session is the state of one connection. Its methods are for one goroutine at a time.
+type Session struct {
+	*sql.BaseSession
+	engine   *Engine
+	client   Client
+	activity activity
+
+	// mu is held during a statement, and by the timer that ends an old transaction. It guards all below.
+	mu       sync.Mutex
+	settings settings
+	// branches has the branch that dolt_checkout chose, by the lower-case name of its database.
+	branches  map[string]string
+	lastWrite ledger.Position
+	// tx is nil between transactions. expired tells the next statement that the timer ended one.
+	tx      *transaction
+	expired bool
+	current statementState
+	scanner direct.Scanner
+}
+
+// statementState lasts for one statement.
+type statementState struct {
+	role Role
+	text string
+	// commit is go-mysql-server's wish to end the transaction, which is granted if the statement succeeds.
+	commit bool
+	// callDatabase is the database named in CALL db.procedure().
+	callDatabase string
+	// chain keeps START TRANSACTION in force after the implicit commit of DDL, as in Dolt.
+	chain bool
+	// failure is an error that an interface of go-mysql-server had no way to return.
+	failure   error
+	iterators map[sql.RowIter]bool
+}
+
+// closeLater is for an iterator that must not outlive the statement: go-mysql-server does not close all of them after
+// an error. It may be closed twice.
+func (st *statementState) closeLater(rows sql.RowIter) {
+	if st.iterators == nil {
+		st.iterators = make(map[sql.RowIter]bool)
+	}
+	st.iterators[rows] = true
+}
+
+func (s *Session) failLater(err error) { s.current.failure = cmp.Or(s.current.failure, err) }
+
+// maxWarnings bounds what one statement keeps, such as a load that skips a million duplicates.
+const maxWarnings = 1024
+
+// Warn implements sql.Session.
+func (s *Session) Warn(warning *sql.Warning) {
+	if s.WarningCount() < maxWarnings {
+		s.BaseSession.Warn(warning)
+	}
+}
+
+// settings are the system variables that every statement needs, read again only when one is set.
+type settings struct {
+	autocommit  bool
+	minPosition ledger.Position
+	latest      bool
+	parser      sqlparser.ParserOptions
+	// ordinary means that nothing is set which would make the engine's answer differ from the direct path's.
+	ordinary bool
+}
+
+var _ sql.TransactionSession = (*Session)(nil)
+
+// NewSession starts a session, which must be closed.
+func (e *Engine) NewSession(client Client) *Session {
+	s := &Session{engine: e, client: client}
+	s.start()
+	s.activity.since = time.Now()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.sessions[client.ID] = s
+	return s
+}
+
+func (s *Session) start() {
+	identity := sql.Client{User: s.client.User, Address: hostOf(s.client.Address)}
+	if s.client.FoundRows {
+		identity.Capabilities = mysql.CapabilityClientFoundRows
+	}
+	s.BaseSession = sql.NewBaseSessionWithClientServer("", identity, s.client.ID)
+	ctx := s.Context(context.Background())
+	for name, value := range s.engine.config.Variables {
+		// This fails only if an admin has set the variable globally, and then that value stands.
+		_ = s.InitSessionVariable(ctx, name, value)
+	}
+	s.readSettings(ctx)
+}
+
+func hostOf(address string) string {
+	if i := strings.LastIndexByte(address, ':'); i >= 0 {
+		return address[:i]
+	}
+	return address
+}
+
+// Close rolls back the open transaction and frees the session's locks.
+func (s *Session) Close() {
+	s.engine.mu.Lock()
+	delete(s.engine.sessions, s.client.ID)
+	s.engine.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.release()
+}
+
+// Reset makes the session like a new one on the same database. It still reads its own earlier writes.
+func (s *Session) Reset() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.release()
+	database := s.GetCurrentDatabase()
+	s.start()
+	s.SetCurrentDatabase(database)
+	s.branches, s.expired = nil, false
+}
+
+func (s *Session) release() {
+	s.endTransaction()
+	_, _ = s.engine.gms.LS.ReleaseAll(s.Context(context.Background()))
+}
+
+// Context returns a context in which go-mysql-server finds this session.
+func (s *Session) Context(ctx context.Context) *sql.Context {
+	return sql.NewContext(ctx,
+		sql.WithSession(s),
+		sql.WithQuery(s.current.text),
+		sql.WithMemoryManager(s.engine.gms.MemoryManager),
+		sql.WithProcessList(processList{session: s}),
+		sql.WithServices(sql.Services{KillConnection: s.engine.disconnect, LoadInfile: s.client.OpenFile}))
+}
+
+func sessionOf(ctx *sql.Context) *Session { return ctx.Session.(*Session) }
+
+// Autocommit reports @@autocommit.
+func (s *Session) Autocommit() bool { return s.settings.autocommit }
+
+// ParserOptions follow @@sql_mode.
+func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.settings.parser }
+
+// SetSessionVariable implements sql.Session.
+func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) error {
+	if err := s.BaseSession.SetSessionVariable(ctx, name, value); err != nil {
+		return err
+	}
+	if name == varMinPosition { // some clients set it before every read
+		position, _ := s.GetSessionVariable(ctx, name)
+		s.settings.minPosition = ledger.Position(position.(uint64))
+	} else {
+		s.readSettings(ctx)
+	}
+	return nil
+}
+
+// GetSessionVariable implements sql.Session.
+func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
+	if strings.EqualFold(name, varLastWrite) {
+		return uint64(s.lastWrite), nil
+	}
+	return s.BaseSession.GetSessionVariable(ctx, name)
+}
+
+func (s *Session) readSettings(ctx *sql.Context) {
+	get := func(name string) any {
+		value, _ := s.GetSessionVariable(ctx, name)
+		return value
+	}
+	autocommit, _ := sql.ConvertToBool(ctx, get(sql.AutoCommitSessionVar))
+	minPosition, _ := get(varMinPosition).(uint64)
+	selectLimit, _ := get("sql_select_limit").(int64)
+	s.settings = settings{
+		autocommit:  autocommit,
+		minPosition: ledger.Position(minPosition),
+		latest:      get(varConsistency) == "latest",
+		parser:      sql.LoadSqlMode(ctx).ParserOptions(),
+		ordinary: selectLimit >= math.MaxInt32 &&
+			get("character_set_results") == "utf8mb4" && get("character_set_connection") == "utf8mb4",
+	}
+}
+
+// UseDatabase implements sql.Session.
+func (s *Session) UseDatabase(ctx *sql.Context, db sql.Database) error {
+	if db, ours := db.(database); ours {
+		_, err := s.open(ctx, db.name)
+		return err
+	}
+	return nil
+}
+
+// Use makes a database, or a revision of one, the current one.
+func (s *Session) Use(ctx context.Context, name string) error {
+	text := "USE `" + strings.ReplaceAll(name, "`", "``") + "`"
+	statement := Statement{Text: text, AST: &sqlparser.Use{DBName: sqlparser.NewTableIdent(name)}}
+	return s.Query(ctx, statement, nil, func(*sql.Context, sql.Schema, sql.RowIter) error { return nil })
+}
+
+// locate splits `database/revision`. Without a revision, the session's own branch stands in, if it chose one.
+func (s *Session) locate(name string) vcs.Name {
+	database, revision, qualified := strings.Cut(name, "/")
+	if !qualified {
+		revision = s.branches[strings.ToLower(database)]
+	} else if revision == "" {
+		return vcs.Name{}
+	}
+	return vcs.Name{Database: database, Revision: revision}
+}
+
+// open finds a database by the name that the engine uses for it.
+func (s *Session) open(ctx context.Context, name string) (*vcs.Checkout, error) {
+	checkout, err := s.tx.Open(ctx, s.locate(name))
+	if vcs.IsNotFound(err) {
+		return nil, sql.ErrDatabaseNotFound.New(name)
+	}
+	return checkout, err
+}
+
+// spelling restores the letter case of a branch's name. Branches are case-sensitive, and in places go-mysql-server
+// lowers the name of a database. Such a name has to be quoted, so it is in the statement, or else it is the current one.
+func (s *Session) spelling(name string) string {
+	slash := strings.IndexByte(name, '/')
+	if slash < 0 || strings.ToLower(name) != name {
+		return name
+	}
+	found := name
+	if current := s.GetCurrentDatabase(); strings.EqualFold(current, name) {
+		found = current
+	}
+	text := s.current.text
+	for at := 0; ; at++ {
+		next := strings.IndexByte(text[at:], '/')
+		if next < 0 {
+			return found
+		}
+		at += next
+		start, end := at-slash, at-slash+len(name)
+		if start < 1 || end >= len(text) || text[start-1] != text[end] || text[end] != '`' && (text[end] != '"' || !s.settings.parser.AnsiQuotes) {
+			continue
+		}
+		if written := text[start:end]; written == name {
+			return name
+		} else if strings.EqualFold(written, name) {
+			found = written
+		}
+	}
+}

@@ -1,0 +1,207 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sqldb/direct"
+	"github.com/relaychain/relaychain/internal/sqldb/table"
+	"github.com/relaychain/relaychain/internal/sqldb/vcs"
+)
+
+// Statement is one parsed statement.
+type Statement struct {
+	Text string
+	AST  sqlparser.Statement
+}
+
+// Bindings are the values of a prepared statement's parameters, named v1, v2 and so on.
+type Bindings = map[string]sqlparser.Expr
+
+// Consumer takes a statement's result. It need not read every row, and does not close rows.
+type Consumer func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) error
+
+// Parse reads one statement. If multi is set, others may follow it, and are returned.
+func (s *Session) Parse(text string, multi bool) (statement Statement, rest string, err error) {
+	defer s.contain(&err)
+	ast, first, rest, err := s.engine.gms.Parser.ParseWithOptions(context.Background(), text, ';', multi, s.settings.parser)
+	if errors.Is(err, sqlparser.ErrEmpty) {
+		// The engine answers a statement that is only a comment with a warning.
+		return Statement{Text: first}, rest, nil
+	}
+	if err != nil {
+		return Statement{}, "", mysql.NewSQLError(mysql.ERParseError, "42000", "%s", err.Error())
+	}
+	return Statement{Text: first, AST: ast}, rest, nil
+}
+
+// Query runs a statement. A statement that fails changes nothing. If it writes and so ends a transaction, its result
+// reaches consume only after the commit; other results are streamed.
+func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindings, consume Consumer) error {
+	return s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
+		for {
+			schema, rows, err := s.execute(ctx, statement, bindings, consume)
+			if err != nil || rows == nil {
+				return err
+			}
+			alone := !s.spansStatements() && isRepeatable(statement.AST)
+			err = s.commitIfDue(ctx)
+			var clash *table.ClashError
+			if alone && errors.As(err, &clash) && s.tx.Reopen(ctx) == nil {
+				continue
+			}
+			if err != nil {
+				return err
+			}
+			return consume(ctx, schema, sql.RowsToRowIter(*rows...))
+		}
+	})
+}
+
+// isRepeatable picks the statements that may be run again after a clash, when they are the whole transaction.
+// Nothing of the first run has reached the client or the log.
+func isRepeatable(ast sqlparser.Statement) bool {
+	switch ast.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.DDL, *sqlparser.AlterTable:
+		return true
+	}
+	return false
+}
+
+// execute returns the rows of a result that must wait for the commit, and nil for one that it has streamed.
+func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer) (_ sql.Schema, _ *[]sql.Row, err error) {
+	if err := s.admit(ctx, statement.AST); err != nil {
+		return nil, nil, err
+	}
+	if len(bindings) > 0 {
+		s.PrepareQuery(statement.Text, statement.AST)
+		defer s.UnprepareQuery(statement.Text)
+	}
+	schema, iter, _, err := s.engine.gms.QueryWithBindings(ctx, statement.Text, statement.AST, bindings, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() {
+		if closeErr := iter.Close(ctx); err == nil {
+			err = closeErr
+		}
+	}()
+	if hasRows(schema) && !isRepeatable(statement.AST) {
+		return nil, nil, consume(ctx, schema, iter)
+	}
+	var rows []sql.Row
+	for {
+		row, err := iter.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return schema, &rows, cmp.Or(s.current.failure, s.tx.CheckOneBranch())
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		rows = append(rows, row)
+	}
+}
+
+func hasRows(schema sql.Schema) bool { return len(schema) > 0 && !types.IsOkResultSchema(schema) }
+
+// inTransaction runs body as one statement, with a context that KILL and the transaction's age can end.
+func (s *Session) inTransaction(ctx context.Context, statement Statement, body func(*sql.Context) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.enter(statement); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(ctx, s.deadline())
+	defer cancel()
+	s.activity.begin(statement.Text, s.GetCurrentDatabase(), cancel)
+	defer func() { s.activity.begin("", s.GetCurrentDatabase(), nil) }()
+	return s.settle(s.Context(ctx), body)
+}
+
+// enter checks the user's rights, and makes sure that there is a transaction.
+func (s *Session) enter(statement Statement) error {
+	s.current = statementState{role: s.client.Rights(), text: statement.Text}
+	if s.current.role == NoAccess {
+		s.endTransaction()
+		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", s.client.User)
+	}
+	if s.expired {
+		s.expired = false
+		if _, rollback := statement.AST.(*sqlparser.Rollback); !rollback {
+			return s.tooOld()
+		}
+	}
+	if s.tx == nil {
+		s.begin()
+	}
+	return nil
+}
+
+// settle runs body, and then commits, undoes or keeps what it did.
+func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error {
+	tx, before := s.tx, s.tx.Savepoint()
+	err := func() (err error) {
+		defer s.contain(&err)
+		if err := body(ctx); err != nil || s.current.failure != nil {
+			return cmp.Or(s.current.failure, err)
+		}
+		return s.commitIfDue(ctx)
+	}()
+	if errors.Is(err, direct.ErrDeclined) {
+		return err
+	}
+	for rows := range s.current.iterators {
+		_ = rows.Close(ctx)
+	}
+	if s.tx.Unproven() {
+		ctx.Warn(erTemporary, "this node is serving without proof that it is current, so the answer may be of any age")
+	}
+	s.current.text = ""
+	switch {
+	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && !isUnknownOutcome(err):
+		s.endTransaction()
+		return s.tooOld()
+	case err == nil && s.current.chain && s.tx.Finished():
+		s.restart()
+		s.tx.explicit = true
+		s.keepTransaction()
+	case s.tx.Finished() || !s.spansStatements() || errors.Is(err, errPanic):
+		s.endTransaction()
+	default:
+		if err != nil && s.tx == tx {
+			tx.Rollback(before)
+		}
+		s.keepTransaction()
+	}
+	return err
+}
+
+// commitIfDue finishes the transaction if the statement ends it.
+func (s *Session) commitIfDue(ctx *sql.Context) error {
+	if s.tx.Finished() || s.spansStatements() && !s.current.commit {
+		return nil
+	}
+	if s.tx.Edited() == nil {
+		s.tx.Finish()
+		return nil
+	}
+	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(defaultMessage)})
+	return err
+}
+
+// contain turns a panic into the error of one statement.
+func (s *Session) contain(err *error) {
+	if cause := recover(); cause != nil {
+		s.engine.config.Logger.Error("a SQL statement panicked", "cause", cause, "user", s.client.User, "stack", string(debug.Stack()))
+		*err = fmt.Errorf("%w: %v", errPanic, cause)
+	}
+}

@@ -1,0 +1,220 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/sqldb/vcs"
+)
+
+// transaction is a vcs.Tx as SQL sees it. The session alone ends one: go-mysql-server would commit after a failed
+// statement, and forget a transaction without closing it.
+type transaction struct {
+	*vcs.Tx
+	began time.Time
+	// explicit marks one begun by START TRANSACTION.
+	explicit, readOnly bool
+	savepoints         []savepoint
+	// timer is set once the transaction outlives a statement.
+	timer *time.Timer
+}
+
+type savepoint struct {
+	name  string
+	state vcs.Savepoint
+}
+
+func (t *transaction) String() string   { return "transaction" }
+func (t *transaction) IsReadOnly() bool { return t.readOnly }
+
+func (s *Session) begin() {
+	s.tx = &transaction{Tx: s.engine.repo.Begin(rules{s}), began: time.Now()}
+}
+
+// rules is what a session demands of its transactions.
+type rules struct{ s *Session }
+
+func (r rules) Need() repo.Need {
+	return repo.Need{MinPosition: max(r.s.settings.minPosition, r.s.lastWrite), Latest: r.s.settings.latest}
+}
+
+func (r rules) MayWrite() error {
+	if r.s.tx.readOnly {
+		return sql.ErrReadOnlyTransaction.New()
+	}
+	return r.s.require(ReadWrite, "writing")
+}
+
+func (r rules) Wrote(position ledger.Position) { r.s.lastWrite = position }
+
+// InTransaction reports whether the next statement continues a transaction.
+func (s *Session) InTransaction() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tx != nil && (s.tx.explicit || s.tx.Started()) || s.expired
+}
+
+// spansStatements reports whether the transaction lasts until the client ends it.
+func (s *Session) spansStatements() bool { return s.tx.explicit || !s.settings.autocommit }
+
+// endTransaction drops whatever was not committed.
+func (s *Session) endTransaction() {
+	if s.tx == nil {
+		return
+	}
+	if s.tx.timer != nil {
+		s.tx.timer.Stop()
+	}
+	s.tx.Close()
+	s.tx = nil
+}
+
+// keepTransaction lets the transaction wait for the next statement, until its maximum age.
+func (s *Session) keepTransaction() {
+	tx := s.tx
+	if !tx.explicit && !tx.Started() && len(tx.savepoints) == 0 {
+		s.endTransaction()
+		return
+	}
+	if tx.timer != nil {
+		return
+	}
+	tx.timer = time.AfterFunc(time.Until(s.deadline()), func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.tx == tx {
+			s.endTransaction()
+			s.expired = true
+		}
+	})
+}
+
+func (s *Session) deadline() time.Time { return s.tx.began.Add(s.engine.config.MaxTransactionAge) }
+
+func (s *Session) tooOld() error {
+	return fmt.Errorf("%w of %s, and was rolled back", errTooOld, s.engine.config.MaxTransactionAge)
+}
+
+// commitEarlierWork commits what earlier statements did, so that the rest of this one is a transaction of its own.
+func (s *Session) commitEarlierWork(ctx *sql.Context) error {
+	if !s.spansStatements() {
+		return nil
+	}
+	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(defaultMessage)})
+	s.restart()
+	return err
+}
+
+// restart drops the transaction for a new one, which ends with the statement.
+func (s *Session) restart() {
+	s.endTransaction()
+	s.begin()
+	s.current.commit = true
+}
+
+// defaultMessage is for the commit of a transaction that gave none.
+const defaultMessage = "Transaction commit"
+
+// meta describes a commit by the session's user, now.
+func (s *Session) meta(message string) commit.Meta {
+	name := cmp.Or(s.client.User, "anonymous")
+	signer := serial.Signer{Name: name, Email: name + "@" + s.Client().Address, Time: time.Now()}
+	return commit.Meta{Author: signer, Committer: signer, Message: message}
+}
+
+// GetTransaction implements sql.Session.
+func (s *Session) GetTransaction() sql.Transaction {
+	if s.tx == nil {
+		return nil
+	}
+	return s.tx
+}
+
+// SetTransaction implements sql.Session, by doing nothing.
+func (s *Session) SetTransaction(sql.Transaction) {}
+
+// GetIgnoreAutoCommit implements sql.Session.
+func (s *Session) GetIgnoreAutoCommit() bool { return s.tx != nil && s.tx.explicit }
+
+// StartTransaction implements START TRANSACTION, which commits the one before and fixes the position at once.
+func (s *Session) StartTransaction(ctx *sql.Context, kind sql.TransactionCharacteristic) (sql.Transaction, error) {
+	if err := s.commitEarlierWork(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := s.tx.View(ctx); err != nil {
+		return nil, err
+	}
+	s.tx.explicit, s.tx.readOnly, s.current.commit = true, kind == sql.ReadOnly, false
+	return s.tx, nil
+}
+
+// CommitTransaction implements sql.TransactionSession.
+func (s *Session) CommitTransaction(*sql.Context, sql.Transaction) error {
+	s.current.commit = true
+	return nil
+}
+
+// Rollback implements sql.TransactionSession.
+func (s *Session) Rollback(*sql.Context, sql.Transaction) error {
+	s.restart()
+	return nil
+}
+
+// CreateSavepoint implements sql.TransactionSession.
+func (s *Session) CreateSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
+	if i := s.tx.findSavepoint(name); i >= 0 {
+		s.tx.savepoints = slices.Delete(s.tx.savepoints, i, i+1)
+	}
+	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.tx.Savepoint()})
+	return nil
+}
+
+// RollbackToSavepoint implements sql.TransactionSession.
+func (s *Session) RollbackToSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
+	i := s.tx.findSavepoint(name)
+	if i < 0 {
+		return sql.ErrSavepointDoesNotExist.New(name)
+	}
+	s.tx.Rollback(s.tx.savepoints[i].state)
+	s.tx.savepoints = s.tx.savepoints[:i+1]
+	return nil
+}
+
+// ReleaseSavepoint implements sql.TransactionSession.
+func (s *Session) ReleaseSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
+	i := s.tx.findSavepoint(name)
+	if i < 0 {
+		return sql.ErrSavepointDoesNotExist.New(name)
+	}
+	s.tx.savepoints = s.tx.savepoints[:i]
+	return nil
+}
+
+func (t *transaction) findSavepoint(name string) int {
+	return slices.IndexFunc(t.savepoints, func(p savepoint) bool { return strings.EqualFold(p.name, name) })
+}
+
+// checkPosition refuses to go on at a position below the one that the session has since asked for.
+func (s *Session) checkPosition(ctx context.Context) error {
+	if !s.tx.Started() {
+		return nil
+	}
+	view, err := s.tx.View(ctx)
+	if err != nil {
+		return err
+	}
+	if position := view.Head().Position; position < s.settings.minPosition {
+		return fmt.Errorf("%w: the open transaction reads position %d, below @@%s; end it first", repo.ErrStale, position, varMinPosition)
+	}
+	return nil
+}

@@ -1,0 +1,196 @@
+// Package sqldb serves a node's databases over the MySQL protocol.
+//
+// This package has the listener and the connections. Below it, engine runs statements, direct answers key lookups
+// without planning them, vcs keeps transactions and refs, and table reads and writes rows.
+package sqldb
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/sqldb/engine"
+)
+
+// Defaults for Limits.
+const (
+	DefaultMaxConnections      = 2000
+	DefaultMaxPacket           = 64 << 20
+	DefaultMaxTransactionBytes = 64 << 30
+	DefaultMaxTransactionAge   = 30 * time.Minute
+	DefaultHandshakeTimeout    = 10 * time.Second
+)
+
+// Limits bounds what clients may use. A zero field takes its default.
+type Limits struct {
+	MaxConnections int
+	// MaxPacket bounds one statement with its parameters, in bytes.
+	MaxPacket int
+	// MaxTransactionBytes bounds the uncompressed chunks that one transaction writes.
+	MaxTransactionBytes int64
+	MaxTransactionAge   time.Duration
+	HandshakeTimeout    time.Duration
+}
+
+// Options configures a Server.
+type Options struct {
+	Node     repo.Node
+	Listener net.Listener
+	// TLS is offered to clients if it is not nil. Passwords are accepted only inside it.
+	TLS        *tls.Config
+	RequireTLS bool
+	// Users may be nil, to let anyone in as an admin.
+	Users  Users
+	Limits Limits
+	Logger *slog.Logger
+	// Version is shown in @@version_comment.
+	Version string
+
+	// engineOnly turns the direct path off, for tests that compare the two.
+	engineOnly bool
+}
+
+// Stats counts a server's work since its start.
+type Stats struct {
+	// Connections is the number open now.
+	Connections int64
+	// Refused counts connections turned away for the limit or their credentials.
+	Refused uint64
+	// Queries counts all statements; Direct are those that needed no planning, and Errors those that failed.
+	Queries, Direct, Errors uint64
+}
+
+// Server is the MySQL listener of one node.
+type Server struct {
+	options  Options
+	engine   *engine.Engine
+	listener *mysql.Listener
+
+	// ctx ends when a shutdown runs out of time, and cancels the statements that still run.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	sockets map[*socket]struct{}
+	closing bool
+	open    sync.WaitGroup
+
+	refused, queries, direct, failed atomic.Uint64
+}
+
+// NewServer returns a server that has not yet accepted a connection. It owns options.Listener.
+func NewServer(options Options) (*Server, error) {
+	if options.RequireTLS && options.TLS == nil {
+		return nil, errors.New("the SQL server cannot require TLS without a certificate")
+	}
+	limits := &options.Limits
+	limits.MaxConnections = cmp.Or(limits.MaxConnections, DefaultMaxConnections)
+	limits.MaxPacket = cmp.Or(limits.MaxPacket, DefaultMaxPacket)
+	limits.MaxTransactionBytes = cmp.Or(limits.MaxTransactionBytes, DefaultMaxTransactionBytes)
+	limits.MaxTransactionAge = cmp.Or(limits.MaxTransactionAge, DefaultMaxTransactionAge)
+	limits.HandshakeTimeout = cmp.Or(limits.HandshakeTimeout, DefaultHandshakeTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+
+	s := &Server{options: options, sockets: make(map[*socket]struct{})}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.engine = engine.New(engine.Config{
+		Node:                options.Node,
+		MaxTransactionBytes: limits.MaxTransactionBytes,
+		MaxTransactionAge:   limits.MaxTransactionAge,
+		Logger:              options.Logger,
+		Variables: map[string]any{
+			"max_allowed_packet": limits.MaxPacket,
+			"version_comment":    "RelayChain " + options.Version,
+		},
+	})
+	var err error
+	s.listener, err = mysql.NewListenerWithConfig(mysql.ListenerConfig{
+		Listener:           gate{options.Listener, s},
+		AuthServer:         authenticator{s},
+		Handler:            handler{s},
+		ConnReadBufferSize: socketBuffer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.listener.TLSConfig = options.TLS
+	return s, nil
+}
+
+// Serve accepts connections until Shutdown, and then returns nil.
+func (s *Server) Serve() error {
+	s.listener.Accept()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closing {
+		return errors.New("the SQL listener was closed")
+	}
+	return nil
+}
+
+// Shutdown closes each connection once it has answered the command that it is running; open transactions roll back.
+// When ctx ends first, it cancels those commands and returns the context's error.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.cancel()
+	s.forEachSocket(func(socket *socket) { socket.drain() })
+	s.listener.Shutdown()
+	stop := context.AfterFunc(ctx, func() {
+		s.cancel()
+		s.forEachSocket(func(socket *socket) { _ = socket.Conn.Close() })
+	})
+	s.open.Wait()
+	if !stop() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// forEachSocket also stops new sockets from being admitted.
+func (s *Server) forEachSocket(f func(*socket)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closing = true
+	for socket := range s.sockets {
+		f(socket)
+	}
+}
+
+// Stats returns the counters.
+func (s *Server) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Stats{
+		Connections: int64(len(s.sockets)),
+		Refused:     s.refused.Load(),
+		Queries:     s.queries.Load(),
+		Direct:      s.direct.Load(),
+		Errors:      s.failed.Load(),
+	}
+}
+
+func (s *Server) admit(socket *socket) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closing || len(s.sockets) >= s.options.Limits.MaxConnections {
+		return false
+	}
+	s.sockets[socket] = struct{}{}
+	s.open.Add(1)
+	return true
+}
+
+func (s *Server) forget(socket *socket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.sockets, socket)
+	s.open.Done()
+}

@@ -1,0 +1,194 @@
+package vcs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/refname"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+// firstBranch is the branch of a new database.
+const firstBranch = "main"
+
+// Name is a revision as a user spells it. The letter case of Database does not matter.
+type Name struct {
+	Database string
+	// Revision is a branch, a tag or a hash, perhaps followed by ~N and ^N. Empty means the default branch.
+	Revision string
+}
+
+// Relative reads spec as seen from n, which HEAD stands for.
+func (n Name) Relative(spec string) Name {
+	base, steps := splitSteps(spec)
+	if strings.EqualFold(base, "HEAD") {
+		spec = n.Revision + steps
+	} else if base == "" {
+		spec = "?" + steps // no ref has this name, and an empty one would mean the default branch
+	}
+	return Name{Database: n.Database, Revision: spec}
+}
+
+func splitSteps(spec string) (base, steps string) {
+	if i := strings.IndexAny(spec, "~^"); i >= 0 {
+		return spec[:i], spec[i:]
+	}
+	return spec, ""
+}
+
+// Revision is a resolved Name.
+type Revision struct {
+	// Database is spelled as in the log.
+	Database string
+	// Branch is empty unless the name was just a branch.
+	Branch string
+	// Source is the ref that the name started from. It does not exist for a hash.
+	Source ledger.LiveRef
+	Commit *commit.Commit
+}
+
+// Resolve finds a commit, or fails with ErrNotFound. It reads only the refs that the name could mean.
+func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
+	if _, err := t.View(ctx); err != nil {
+		return Revision{}, err
+	}
+	base, steps := splitSteps(name.Revision)
+	source, err := t.findRef(name.Database, base)
+	if err != nil {
+		return Revision{}, err
+	}
+	revision := Revision{Database: source.Database, Source: source}
+	if !source.Exists() {
+		if revision.Database, err = t.Database(ctx, name.Database); err != nil {
+			return Revision{}, err
+		}
+		if revision.Database != name.Database {
+			return t.Resolve(ctx, Name{revision.Database, name.Revision})
+		}
+		revision.Commit, err = t.commitAt(ctx, base)
+	} else if branch, isBranch := strings.CutPrefix(source.Name, refname.BranchPrefix); isBranch {
+		if steps == "" {
+			revision.Branch = branch
+		}
+		revision.Commit, err = commit.Load(ctx, t.view, source.Target)
+	} else {
+		revision.Commit, err = commit.Peel(ctx, t.view, source.Target)
+	}
+	for err == nil && steps != "" {
+		revision.Commit, steps, err = t.step(ctx, revision.Commit, steps)
+	}
+	return revision, err
+}
+
+// findRef prefers a branch to a tag. The result does not exist if there is neither.
+func (t *Tx) findRef(database, name string) (ledger.LiveRef, error) {
+	switch {
+	case name == "":
+		return t.defaultBranch(database, nil)
+	case strings.HasPrefix(name, refname.BranchPrefix), strings.HasPrefix(name, refname.TagPrefix):
+		return t.ref(database, name)
+	}
+	if live, err := t.ref(database, refname.Branch(name)); err != nil || live.Exists() {
+		return live, err
+	}
+	return t.ref(database, refname.Tag(name))
+}
+
+func (t *Tx) ref(database, name string) (ledger.LiveRef, error) {
+	ref := ledger.Ref{Database: database, Name: name}
+	state, err := t.view.Ref(ref)
+	return ledger.LiveRef{Ref: ref, State: state}, err
+}
+
+// defaultBranch is main, else master, else the first by name, leaving out the refs in except.
+func (t *Tx) defaultBranch(database string, except map[string]bool) (ledger.LiveRef, error) {
+	for _, name := range []string{refname.BranchPrefix + firstBranch, refname.BranchPrefix + "master"} {
+		if live, err := t.ref(database, name); err != nil || live.Exists() && !except[name] {
+			return live, err
+		}
+	}
+	for live, err := range t.view.Refs(database, refname.BranchPrefix) {
+		if err != nil || !except[live.Name] {
+			return live, err
+		}
+	}
+	return ledger.LiveRef{}, nil
+}
+
+// Database returns the log's spelling of a database's name, or fails with ErrNotFound.
+func (t *Tx) Database(ctx context.Context, name string) (string, error) {
+	view, err := t.View(ctx)
+	if err != nil {
+		return "", err
+	}
+	names, err := view.Databases()
+	if err != nil {
+		return "", err
+	}
+	found := ""
+	for _, candidate := range names {
+		if candidate == name || found == "" && strings.EqualFold(candidate, name) {
+			found = candidate
+		}
+	}
+	if found == "" {
+		return "", fmt.Errorf("database %w: %s", ErrNotFound, name)
+	}
+	return found, nil
+}
+
+// commitAt finds any commit that the node has in full, also one that no ref reaches any more.
+func (t *Tx) commitAt(ctx context.Context, hash string) (*commit.Commit, error) {
+	if addr, err := chunk.ParseAddr(hash); err == nil {
+		present, err := t.view.Has(addr)
+		if err != nil {
+			return nil, err
+		}
+		if present {
+			if c, err := commit.Load(ctx, t.view, addr); !errors.Is(err, serial.ErrMalformed) {
+				return c, err
+			}
+		}
+	}
+	return nil, fmt.Errorf("branch, tag or commit %w: %s", ErrNotFound, cmp.Or(hash, firstBranch))
+}
+
+// step follows the first of steps: ~N goes back N first parents, and ^N to the Nth parent.
+func (t *Tx) step(ctx context.Context, from *commit.Commit, steps string) (_ *commit.Commit, rest string, err error) {
+	digits, rest := splitSteps(steps[1:])
+	n, err := strconv.ParseUint(cmp.Or(digits, "1"), 10, 31)
+	if err != nil {
+		return nil, "", fmt.Errorf("ancestor %w: %s", ErrNotFound, steps)
+	}
+	generations, parent := int(n), 0
+	if steps[0] == '^' && n > 0 {
+		generations, parent = 1, int(n-1)
+	}
+	for range generations {
+		if parent >= len(from.Parents) {
+			return nil, "", fmt.Errorf("ancestor %w: commit %s has no parent number %d", ErrNotFound, from.Addr, parent+1)
+		}
+		if from, err = commit.Load(ctx, t.view, from.Parents[parent]); err != nil {
+			return nil, "", err
+		}
+	}
+	return from, rest, nil
+}
+
+// Before returns the first commit in the log of head that was made at or before a time.
+func (t *Tx) Before(ctx context.Context, head *commit.Commit, when time.Time) (*commit.Commit, error) {
+	for c, err := range commit.Log(ctx, t.view, head) {
+		if err != nil || !c.Committer.Time.After(when) {
+			return c, err
+		}
+	}
+	return nil, fmt.Errorf("commit %w at or before %s", ErrNotFound, when.Format(time.DateTime))
+}
