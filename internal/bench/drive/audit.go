@@ -8,16 +8,32 @@ import (
 	"github.com/relaychain/relaychain/internal/bench/workload"
 )
 
-// Audit examines a cluster after a plan was played from the given position on. The primary's log must have each change once.
-// Every replica must have the same log, and the right rows on each branch that changed. A full audit also compares
-// the whole log and the list of branches, and has some replica read each branch that did not change.
-func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, full bool) (Findings, error) {
+// Depth is what an audit looks at, besides the rows of each branch that changed, on every replica.
+type Depth uint8
+
+// The depths, which combine.
+const (
+	RowsOnly Depth = 0
+	// RecentLog wants each change once in the primary's log, and the same entries on every replica.
+	RecentLog Depth = 1 << iota
+	// WholeLog compares the log from its start.
+	WholeLog
+	// Branches compares the list of branches, and has some replica read each.
+	Branches
+	Everything = RecentLog | WholeLog | Branches
+)
+
+// Audit examines a cluster after a plan was played from the given position on.
+func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, depth Depth) (Findings, error) {
+	if t.Dolt {
+		depth &^= RecentLog | WholeLog
+	}
 	var found findings
 	end, err := t.Position(ctx)
 	if err != nil {
 		return Findings{}, err
 	}
-	listings, err := t.listings(ctx, plan, from, full, &found)
+	listings, err := t.listings(ctx, plan, from, depth, &found)
 	if err != nil {
 		return Findings{}, err
 	}
@@ -36,7 +52,7 @@ func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, ful
 			}
 		}
 		var share []workload.Branch
-		for b := replica; full && b < plan.Branches; b += len(t.Replicas) {
+		for b := replica; depth&Branches != 0 && b < plan.Branches; b += len(t.Replicas) {
 			share = append(share, workload.Branch(b))
 		}
 		return c.review(ctx, plan, append(share, touched...), &found)
@@ -45,29 +61,22 @@ func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, ful
 }
 
 // listings returns statements with the primary's answers, which every replica must give too.
-func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, full bool, found *findings) (map[string][]byte, error) {
+func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, depth Depth, found *findings) (map[string][]byte, error) {
 	const log = "SELECT position, ref, incarnation, kind, old_hash, new_hash, time FROM relaychain_log"
-	var statements []string
-	if full {
-		statements = append(statements, "SELECT name, hash FROM dolt_branches ORDER BY name")
-	}
 	recent := fmt.Sprintf("%s WHERE position > %d AND ref LIKE 'refs/heads/b%%'", log, from)
-	if !t.Dolt {
-		statements = append(statements, recent)
-		if full {
-			statements = append(statements, log)
-		}
-	}
 	c, listings := t.writer(), map[string][]byte{}
 	defer c.close()
-	for _, statement := range statements {
+	for part, statement := range map[Depth]string{RecentLog: recent, WholeLog: log, Branches: "SELECT name, hash FROM dolt_branches ORDER BY name"} {
+		if depth&part == 0 {
+			continue
+		}
 		answer, err := c.query(ctx, statement)
 		if err != nil {
 			return nil, err
 		}
 		listings[statement] = bytes.Clone(answer)
 	}
-	if got := bytes.Count(listings[recent], []byte{'\n'}); !t.Dolt && got != plan.Steps() {
+	if got := bytes.Count(listings[recent], []byte{'\n'}); depth&RecentLog != 0 && got != plan.Steps() {
 		found.violations.add(fmt.Errorf("the primary logged %d changes to refs, and %d were made", got, plan.Steps()))
 	}
 	return listings, nil

@@ -53,7 +53,7 @@ func (r *Run) submit(ctx context.Context, c *conn, change *workload.Change) (pos
 			}
 		}
 		if !done {
-			ask, err = "SELECT @@relaychain_last_write", c.exec(ctx, change.Statement)
+			ask, err = "SELECT @@relaychain_last_write", c.write(ctx, change.Statement)
 		}
 		if err == nil && !r.target.Dolt {
 			position, err = c.number(ctx, ask)

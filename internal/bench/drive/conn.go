@@ -156,6 +156,21 @@ func (c *conn) exec(ctx context.Context, statements ...string) error {
 	return nil
 }
 
+// write makes the changes that a workload asks for. Dolt commits only on the branch that the session is using.
+func (c *conn) write(ctx context.Context, statements ...string) error {
+	for _, statement := range statements {
+		steps := []string{statement}
+		if rest, isUpdate := strings.CutPrefix(statement, "UPDATE "); isUpdate && c.target.Dolt {
+			branch, _, _ := strings.Cut(rest, ".")
+			steps = []string{"USE " + branch, statement, "USE " + c.database}
+		}
+		if err := c.exec(ctx, steps...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *conn) number(ctx context.Context, statement string) (uint64, error) {
 	answer, err := c.query(ctx, statement)
 	if err != nil {

@@ -14,13 +14,20 @@ import (
 	"github.com/relaychain/relaychain/internal/mapdata"
 )
 
+// Exec runs statements at the primary, in one session.
+func (t Target) Exec(ctx context.Context, statements ...string) error {
+	c := t.writer()
+	defer c.close()
+	return c.exec(ctx, statements...)
+}
+
 // LoadAtlas creates the database, fills its tables and tags the result as the base of all branches.
 func (t Target) LoadAtlas(ctx context.Context, atlas mapdata.Atlas) error {
 	c := t.writer()
 	defer c.close()
 	c.database = ""
 	if err := c.exec(ctx, "CREATE DATABASE "+workload.Database, "USE "+workload.Database); err != nil {
-		return err
+		return fmt.Errorf("%w; if an interrupted run left that database, drop it or use a new --dir", err)
 	}
 	for _, table := range mapdata.Tables() {
 		if err := c.load(ctx, atlas, table, table.String()); err != nil {
@@ -40,7 +47,7 @@ func (c *conn) load(ctx context.Context, atlas mapdata.Atlas, table mapdata.Tabl
 // BuildBranches makes each of the branches what the catalog says, over several connections.
 func (t Target) BuildBranches(ctx context.Context, catalog workload.Catalog, branches []workload.Branch, writers int) error {
 	return share(ctx, writers, len(branches), t.writer, func(ctx context.Context, c *conn, i int) error {
-		return c.exec(ctx, catalog.Build(branches[i])...)
+		return c.write(ctx, catalog.Build(branches[i])...)
 	})
 }
 

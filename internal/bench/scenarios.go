@@ -1,0 +1,306 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/bench/drive"
+	"github.com/relaychain/relaychain/internal/bench/testbed"
+	"github.com/relaychain/relaychain/internal/bench/workload"
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/mapdata"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+type scenario struct {
+	name, about string
+	// ownNodes says that it starts or stops nodes, and so needs a testbed.Local.
+	ownNodes bool
+	// shape overrides the flags that the scenario has no use for. It may be nil.
+	shape func(*trial)
+	// settle, which may be nil, runs while only the primaries do; run, once all nodes do.
+	settle, run func(*trial, context.Context) error
+}
+
+func scenarios() []scenario {
+	followers := func(relays, replicas int) func(*trial) {
+		return func(t *trial) { t.layout.Relays, t.layout.Replicas = relays, replicas }
+	}
+	allDiamonds := func(t *trial) { t.layout.Relays, t.layout.TwoUpstreams = max(t.Relays, 2), 1 }
+	return []scenario{
+		{name: "mixed", about: "lag to the last replica under queries", run: (*trial).steady},
+		{name: "import", about: "mixed, with one big commit", run: (*trial).bigCommit},
+		{name: "collection", about: "mixed, while all nodes collect garbage", ownNodes: true,
+			shape: (*trial).shapeCollection, settle: (*trial).collectPrepared, run: (*trial).collection},
+		{name: "restarts", about: "mixed, killing and restarting a relay and some replicas, with --audit", ownNodes: true, run: (*trial).restarts},
+		{name: "relay-killed", about: "mixed, killing a relay; all replicas have two", ownNodes: true, shape: allDiamonds, run: (*trial).relayKilled},
+		{name: "relay-silent", about: "the same, freezing it", ownNodes: true, shape: allDiamonds, run: (*trial).relaySilent},
+		{name: "writes", about: "changes a second at the primaries alone", shape: followers(0, 0), run: (*trial).writes},
+		{name: "load", about: "LOAD DATA at the primaries alone", shape: followers(0, 0), run: (*trial).bulkLoad},
+		{name: "reads", about: "point, range and index queries a second per core", shape: (*trial).shapeReads, run: (*trial).reads},
+		{name: "catch-up", about: "a replica returns after --backlog changes", ownNodes: true, shape: followers(1, 1), run: (*trial).catchUp},
+		{name: "new-replica", about: "an empty replica copies from a relay", ownNodes: true, shape: followers(1, 1), run: (*trial).newReplica},
+	}
+}
+
+// Scenarios lists the scenarios, one a line, for a help text.
+func Scenarios() string {
+	var list strings.Builder
+	for _, s := range scenarios() {
+		fmt.Fprintf(&list, "  %-13s %s\n", s.name, s.about)
+	}
+	return list.String()
+}
+
+func findScenario(name string) (scenario, error) {
+	all := scenarios()
+	if i := slices.IndexFunc(all, func(s scenario) bool { return strings.EqualFold(s.name, name) }); i >= 0 {
+		return all[i], nil
+	}
+	return scenario{}, fmt.Errorf("there is no scenario %q; these are the ones:\n%s", name, Scenarios())
+}
+
+func (t *trial) cluster() *localcluster.Cluster { return t.bed.(*testbed.Local).Cluster }
+
+func (t *trial) steady(ctx context.Context) error { return t.mixed(ctx, drive.RecentLog, nil) }
+
+// importAtlas has roads of the size to import, which no earlier run has loaded.
+func (t *trial) importAtlas() mapdata.Atlas {
+	return mapdata.Atlas{Seed: t.Seed + (t.record.Runs+1)<<32, Bytes: 2 * t.Import.Bytes}
+}
+
+func (t *trial) bigCommit(ctx context.Context) error {
+	return t.mixed(ctx, drive.RecentLog, func(ctx context.Context, run *drive.Run, target drive.Target) error {
+		took, err := run.During(func() error {
+			if err := target.Import(ctx, t.importAtlas()); err != nil {
+				return err
+			}
+			return target.CheckImport(ctx, t.importAtlas())
+		})
+		t.result.Figures["import_to_last_replica_seconds"] = took.Seconds()
+		return err
+	})
+}
+
+func (t *trial) bulkLoad(ctx context.Context) error {
+	target, err := t.bed.Target(ctx)
+	if err != nil {
+		return err
+	}
+	t.record.Runs++
+	if err := t.saveRecord(); err != nil {
+		return err
+	}
+	atlas, began, stopMeter := t.importAtlas(), time.Now(), testbed.Meter(t.bed)
+	if err := target.Import(ctx, atlas); err != nil {
+		return err
+	}
+	t.result.Seconds, t.result.Usage = time.Since(began).Seconds(), stopMeter()
+	t.result.Figures["load_rows_per_second"] = float64(atlas.Rows(mapdata.Roads)) / t.result.Seconds
+	t.result.Figures["load_mb_per_second"] = float64(t.Import.Bytes) / 1e6 / t.result.Seconds
+	target.Replicas = target.Primaries[:1]
+	return target.CheckImport(ctx, atlas)
+}
+
+// shortHistory lets the floor follow the head, as it does a day behind in real use.
+const shortHistory = time.Second
+
+func (t *trial) shapeCollection() {
+	t.layout.Settings = t.Set.Over(config.Overrides{"min_history": config.Value(shortHistory.String()), "gc_interval": "0s"})
+}
+
+// collectPrepared takes the prepared data through its first collection, so that the measured one is routine.
+func (t *trial) collectPrepared(ctx context.Context) error {
+	for t.logger.Info("waiting for the floor to reach the head"); ; {
+		node, err := t.cluster().Nodes()[0].Client.Node(ctx)
+		if err != nil {
+			return err
+		}
+		if node.Floor == node.Position || !drive.Sleep(ctx, shortHistory/10) {
+			return t.collect(ctx)
+		}
+	}
+}
+
+func (t *trial) collect(ctx context.Context) error {
+	return testbed.Each(ctx, t.cluster().Nodes(), func(ctx context.Context, n *localcluster.Node) error {
+		collected, err := n.Client.Collect(ctx, httpapi.CollectRequest{})
+		t.logger.Info("collected", "node", n.Name, "result", fmt.Sprintf("%+v", collected))
+		return err
+	})
+}
+
+func (t *trial) collection(ctx context.Context) error {
+	return t.mixed(ctx, drive.RowsOnly, func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+		took, err := run.During(func() error { return t.collect(ctx) })
+		t.result.Figures["collection_seconds"] = took.Seconds()
+		return err
+	})
+}
+
+// outage takes nodes away for a third of the run.
+func (t *trial) outage(ctx context.Context, depth drive.Depth, nodes []*localcluster.Node, down, up func(*localcluster.Node) error) error {
+	return t.mixed(ctx, depth, func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+		_, err := run.During(func() (err error) {
+			for _, n := range nodes {
+				err = errors.Join(err, down(n))
+			}
+			drive.Sleep(ctx, min(t.Duration/3, drive.Patience/4))
+			for _, n := range nodes {
+				err = errors.Join(err, up(n))
+			}
+			return errors.Join(err, t.cluster().Start(ctx, nodes...))
+		})
+		return err
+	})
+}
+
+func kill(n *localcluster.Node) error {
+	n.Kill()
+	return nil
+}
+
+// firstRelay feeds replicas and other relays.
+func (t *trial) firstRelay() []*localcluster.Node {
+	relays := t.cluster().Nodes(status.Relay)
+	return relays[:min(1, len(relays))]
+}
+
+func (t *trial) restarts(ctx context.Context) error {
+	const oneIn = 19 // a prime, so that they are under different relays
+	victims := t.firstRelay()
+	for replicas := range slices.Chunk(t.cluster().Nodes(status.Replica), oneIn) {
+		victims = append(victims, replicas[0])
+	}
+	t.result.Figures["nodes_restarted"] = float64(len(victims))
+	return t.outage(ctx, drive.Everything, victims, kill, (*localcluster.Node).Start)
+}
+
+func (t *trial) relayKilled(ctx context.Context) error {
+	return t.outage(ctx, drive.RecentLog, t.firstRelay(), kill, (*localcluster.Node).Start)
+}
+
+func (t *trial) relaySilent(ctx context.Context) error {
+	return t.outage(ctx, drive.RecentLog, t.firstRelay(), (*localcluster.Node).Pause, (*localcluster.Node).Resume)
+}
+
+// backlog makes changes as fast as the primaries take them, and returns the whole target.
+func (t *trial) backlog(ctx context.Context) (drive.Target, played, error) {
+	target, err := t.bed.Target(ctx)
+	if err != nil {
+		return target, played{}, err
+	}
+	primaries := target
+	primaries.Replicas = nil
+	p, err := t.play(ctx, primaries, workload.Churn{Count: t.Backlog}, drive.Load{Writers: t.Writers}, nil)
+	t.result.Seconds = float64(t.Backlog) / t.result.ChangesPerSecond
+	return target, p, err
+}
+
+func (t *trial) writes(ctx context.Context) error {
+	target, p, err := t.backlog(ctx)
+	if err != nil {
+		return err
+	}
+	target.Replicas = target.Primaries[len(target.Primaries)-1:]
+	return t.audit(ctx, target, p, drive.RecentLog)
+}
+
+// shapeReads has one server on a few cores, which the readers can keep busy. Dolt's is a plain one, its fastest.
+func (t *trial) shapeReads() {
+	t.layout.Relays, t.layout.Replicas, t.layout.ReaderCPUs = 0, 1, min(4, (runtime.NumCPU()+1)/2)
+	if t.system == dolt {
+		t.layout.Replicas = 0
+	}
+}
+
+func (t *trial) reads(ctx context.Context) error {
+	target, err := t.bed.Target(ctx)
+	if err != nil {
+		return err
+	}
+	role, load := status.Replica, t.load()
+	if len(target.Replicas) == 0 {
+		role, target.Replicas = status.Primary, target.Primaries[:1]
+	}
+	load.QueryRate, load.Readers, load.Duration = 0, t.Readers*t.layout.ReaderCPUs*2, t.Duration/3
+	for _, shape := range []workload.Shape{workload.Index, workload.Range, workload.Point} {
+		load.Ranges, load.Indexes = map[workload.Shape]float64{workload.Range: 1}[shape], map[workload.Shape]float64{workload.Index: 1}[shape]
+		if _, err := t.play(ctx, target, workload.Churn{}, load, nil); err != nil {
+			return err
+		}
+		name := string(shape) + "_queries_per_second"
+		t.result.Figures[name] = t.result.QueriesPerSecond
+		if cores := t.result.Usage[role].Cores; cores > 0 {
+			t.result.Figures[name+"_per_core"] = t.result.QueriesPerSecond / cores
+		}
+	}
+	return nil
+}
+
+func (t *trial) catchUp(ctx context.Context) error {
+	replica := t.cluster().Nodes(status.Replica)[0]
+	if err := replica.Stop(); err != nil {
+		return err
+	}
+	target, p, err := t.backlog(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := t.timeReturn(ctx, target, replica); err != nil {
+		return err
+	}
+	return t.audit(ctx, target, p, drive.RecentLog)
+}
+
+func (t *trial) newReplica(ctx context.Context) error {
+	replica := t.cluster().Nodes(status.Replica)[0]
+	target, err := t.bed.Target(ctx)
+	if err = errors.Join(err, replica.Wipe()); err != nil {
+		return err
+	}
+	copied, err := t.timeReturn(ctx, target, replica)
+	if err != nil {
+		return err
+	}
+	t.result.Figures["copy_seconds"] = copied.Seconds()
+	t.result.Figures["copy_mb_per_second"] = t.result.Figures["received_mb"] / copied.Seconds()
+	p, err := t.play(ctx, target, workload.Churn{}, drive.Load{}, nil)
+	if err != nil {
+		return err
+	}
+	return t.audit(ctx, target, p, drive.Branches)
+}
+
+// timeReturn starts a replica and times its first query at the primary's position.
+// It returns how long the replica took to report that position, which comes a little earlier.
+func (t *trial) timeReturn(ctx context.Context, target drive.Target, replica *localcluster.Node) (reached time.Duration, err error) {
+	head, err := target.Position(ctx)
+	if err != nil {
+		return 0, err
+	}
+	t.logger.Info("starting the replica")
+	began := time.Now()
+	if err := replica.Start(); err != nil {
+		return 0, err
+	}
+	for {
+		if node, err := replica.Client.Node(ctx); err == nil && uint64(node.Position) >= head {
+			reached, t.result.Figures["received_mb"] = time.Since(began), float64(node.BytesReceived)/1e6
+			break
+		}
+		if !drive.Sleep(ctx, 10*time.Millisecond) || replica.PID() == 0 {
+			return 0, replica.WaitReady(ctx) // which says why not
+		}
+	}
+	err = target.CatchUp(ctx)
+	t.result.Figures["first_query_seconds"] = time.Since(began).Seconds()
+	return reached, err
+}

@@ -1,0 +1,112 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/bench/drive"
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// Existing is a cluster that is known only by its cluster.json, and may be on other machines.
+type Existing struct {
+	manifest func() localcluster.Manifest
+	login    httpapi.Login
+}
+
+// OpenExisting reads a cluster.json. Of each node it needs the name, the role and both addresses.
+func OpenExisting(path string, login httpapi.Login) (*Existing, error) {
+	manifest, err := localcluster.ReadManifest(path)
+	if err != nil {
+		return nil, err
+	}
+	e := &Existing{manifest: func() localcluster.Manifest { return manifest }, login: login}
+	if len(e.nodes(status.Primary)) == 0 {
+		return nil, errors.New(path + " lists no primary")
+	}
+	return e, nil
+}
+
+func (e *Existing) nodes(role status.Role) []localcluster.Listing {
+	return slices.DeleteFunc(slices.Clone(e.manifest().Nodes), func(n localcluster.Listing) bool { return n.Role != role })
+}
+
+// Target implements Bed. SQL uses TLS whenever HTTP does.
+func (e *Existing) Target(ctx context.Context) (drive.Target, error) {
+	primaries := e.nodes(status.Primary)
+	client, err := httpapi.NewClient(primaries[0].HTTP, e.login)
+	if err != nil {
+		return drive.Target{}, err
+	}
+	defer client.Close()
+	cluster, err := leadersView(ctx, client)
+	if err != nil {
+		return drive.Target{}, err
+	}
+	target := drive.Target{Login: drive.Login{User: e.login.User, Password: e.login.Password}} // TLS
+	if target.User == "" {
+		target.User = "root"
+	}
+	for _, n := range primaries {
+		place := len(target.Primaries)
+		if n.Name == cluster.Leader {
+			place = 0
+		}
+		target.Primaries = slices.Insert(target.Primaries, place, drive.Server{Name: n.Name, Address: n.SQL})
+	}
+	for _, n := range e.nodes(status.Replica) {
+		target.Replicas = append(target.Replicas, drive.Server{Name: n.Name, Address: n.SQL})
+	}
+	return target, nil
+}
+
+// leadersView waits a while for there to be a leader.
+func leadersView(ctx context.Context, client *httpapi.Client) (*status.Cluster, error) {
+	for deadline := time.Now().Add(10 * time.Second); ; {
+		answer, err := client.Status(ctx)
+		if err != nil || answer.Cluster != nil {
+			return answer.Cluster, err
+		}
+		if time.Now().After(deadline) || !drive.Sleep(ctx, 100*time.Millisecond) {
+			return nil, fmt.Errorf("%s reaches no leader: %v", answer.Node.Name, answer.Findings)
+		}
+	}
+}
+
+// Populate implements Bed. The nodes got the data as it was written.
+func (*Existing) Populate(context.Context) error { return nil }
+
+// Processes implements Bed.
+func (e *Existing) Processes() (processes []Process) {
+	for _, n := range e.manifest().Nodes {
+		if host, _, _ := net.SplitHostPort(n.SQL); n.PID != 0 && config.IsLoopback(host) {
+			processes = append(processes, Process{n.Role, n.PID})
+		}
+	}
+	return processes
+}
+
+// Received implements Bed.
+func (e *Existing) Received(ctx context.Context) (int64, error) {
+	replicas := e.nodes(status.Replica)
+	if len(replicas) == 0 {
+		return 0, nil
+	}
+	client, err := httpapi.NewClient(replicas[len(replicas)-1].HTTP, e.login)
+	if err != nil {
+		return 0, err
+	}
+	defer client.Close()
+	node, err := client.Node(ctx)
+	return int64(node.BytesReceived), err
+}
+
+// Close implements Bed.
+func (*Existing) Close() {}

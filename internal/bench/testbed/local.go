@@ -1,0 +1,163 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/faultnet"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// Local is a cluster of processes on this machine. Its directory keeps only the primaries from one run to the next.
+type Local struct {
+	Existing
+	Cluster *localcluster.Cluster
+
+	layout    Layout
+	followers []config.Member
+	// regions maps each follower to the relay whose region it is in. The primaries' region is "".
+	regions  map[string]string
+	proxies  []*faultnet.Proxy
+	routeErr error
+}
+
+// OpenLocal starts the primaries in dir, which it creates if need be. An empty binary means this process's own.
+func OpenLocal(ctx context.Context, dir, binary string, layout Layout, logger *slog.Logger) (_ *Local, err error) {
+	l := &Local{layout: layout, regions: map[string]string{}}
+	l.planFollowers()
+	l.Cluster, err = localcluster.Open(ctx, localcluster.Options{
+		Dir: dir, Binary: binary, Topology: config.Standard(layout.Primaries, 0, 0), Route: l.route,
+		OnExit: func(n *localcluster.Node, err error) {
+			logger.Error("a node died", "node", n.Name, "error", err, "log", n.LogTail(20))
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.manifest = l.Cluster.Manifest
+	if err := l.startPrimaries(ctx); err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Local) planFollowers() {
+	l.followers = config.Standard(l.layout.Primaries, l.layout.Relays, l.layout.Replicas).Nodes[l.layout.Primaries:]
+	for i := range l.followers {
+		m := &l.followers[i]
+		m.Settings, l.regions[m.Name] = l.layout.Settings, m.Name
+		if m.Role != status.Replica {
+			continue
+		}
+		if l.layout.ReaderCPUs > 0 {
+			m.Settings = m.Settings.Over(config.Overrides{"cpus": config.Value(fmt.Sprint(l.layout.ReaderCPUs))})
+		}
+		l.regions[m.Name] = l.regions[m.Upstreams[0]]
+		// Multiples of the golden ratio spread evenly over [0, 1), and in step with no relay.
+		if _, place := math.Modf(float64(i) * math.Phi); l.layout.Relays > 0 && place >= l.layout.TwoUpstreams {
+			m.Upstreams = m.Upstreams[:1]
+		}
+	}
+}
+
+func (l *Local) route(from, to, address string) string {
+	if l.layout.RoundTrip == 0 || l.regions[from] == l.regions[to] {
+		return address
+	}
+	proxy, err := faultnet.Listen(address)
+	if err != nil {
+		l.routeErr = err
+		return address
+	}
+	proxy.Set(faultnet.Conditions{Delay: l.layout.RoundTrip / 2})
+	l.proxies = append(l.proxies, proxy)
+	return proxy.Addr()
+}
+
+// startPrimaries also undoes what earlier runs left: their settings, their followers, and the holds of those on the log.
+func (l *Local) startPrimaries(ctx context.Context) error {
+	primaries := l.Cluster.Nodes(status.Primary)
+	if len(primaries) != l.layout.Primaries {
+		return fmt.Errorf("%s was prepared with %d primaries, not %d", l.Cluster.Dir(), len(primaries), l.layout.Primaries)
+	}
+	err := l.removeFollowers()
+	for _, n := range primaries {
+		err = errors.Join(err, n.Edit(func(cfg *config.Node) error {
+			cfg.Settings = config.DefaultSettings()
+			return cfg.Apply(l.layout.Settings)
+		}))
+	}
+	if err != nil {
+		return err
+	}
+	if err := l.Cluster.Start(ctx); err != nil {
+		return err
+	}
+	cluster, err := leadersView(ctx, primaries[0].Client)
+	if err != nil {
+		return err
+	}
+	former := slices.DeleteFunc(cluster.Nodes, func(m status.Member) bool { return l.Cluster.Node(m.Name) != nil })
+	return Each(ctx, former, func(ctx context.Context, m status.Member) error {
+		if err := primaries[0].Client.Forget(ctx, httpapi.ForgetRequest{Name: m.Name}); err != nil {
+			return err
+		}
+		return primaries[0].Client.Forget(ctx, httpapi.ForgetRequest{Name: m.Name, Undo: true})
+	})
+}
+
+func (l *Local) removeFollowers() error {
+	return l.Cluster.Remove(l.Cluster.Nodes(status.Relay, status.Replica)...)
+}
+
+// Populate implements Bed. It seeds each follower by hard links.
+func (l *Local) Populate(ctx context.Context) error {
+	followers, err := l.Cluster.Add(l.followers...)
+	if err = errors.Join(err, l.routeErr); err != nil {
+		return err
+	}
+	source := l.Cluster.Nodes(status.Primary)[0]
+	if err := Each(ctx, followers, func(ctx context.Context, n *localcluster.Node) error { return n.SeedFrom(ctx, source) }); err != nil {
+		return err
+	}
+	// Replicas that started before their relays would settle on whichever came up first.
+	for _, relay := range l.Cluster.Nodes(status.Relay) {
+		if err := l.Cluster.Start(ctx, relay); err != nil {
+			return err
+		}
+	}
+	if err := l.Cluster.Start(ctx); err != nil {
+		return err
+	}
+	return l.Cluster.WriteManifest()
+}
+
+// Close implements Bed.
+func (l *Local) Close() {
+	_ = l.removeFollowers() // the next run tries again
+	l.Cluster.Close()
+	for _, proxy := range l.proxies {
+		_ = proxy.Close()
+	}
+}
+
+// Each calls do for all items, as many at once as there are cores, and stops at the first error.
+func Each[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.NumCPU())
+	for _, item := range items {
+		group.Go(func() error { return do(ctx, item) })
+	}
+	return group.Wait()
+}
