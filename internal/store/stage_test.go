@@ -1,0 +1,107 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+)
+
+func inMemoryAndOnDisk(t *testing.T, test func(t *testing.T, f *fixture)) {
+	for name, limits := range map[string]limits{"in memory": defaultLimits(), "on disk": tinyLimits()} {
+		t.Run(name, func(t *testing.T) { test(t, newFixture(t, testOptions(vfs.NewMem()), limits)) })
+	}
+}
+
+func TestStageIsNotPresentUntilAdmitted(t *testing.T) {
+	inMemoryAndOnDisk(t, func(t *testing.T, f *fixture) {
+		ctx, stored := t.Context(), f.push("a", f.origin.Tree(smallTree))
+		first, second := f.origin.Tree(smallTree), f.origin.Tree(smallTree)
+		stage := stageOf(t, f.Store, append(second.Chunks, first.Chunks[1:]...))
+		_, err := stage.Admit(ctx, []chunk.Addr{first.Root})
+		requireMissing(t, err, first.Chunks[0].Addr)
+		require.False(t, f.has(first.Root))
+
+		_, err = stage.Put(ctx, first.Chunks[0].Data)
+		require.NoError(t, err)
+		_, err = chunktest.Walk(ctx, stage, first.Root, stored)
+		require.NoError(t, err)
+		held, err := stage.Holds(stored)
+		require.NoError(t, err)
+		require.False(t, held)
+
+		lease, err := stage.Admit(ctx, []chunk.Addr{first.Root})
+		require.NoError(t, err)
+		require.False(t, f.has(second.Root))
+		f.mustCollect(CollectOptions{Full: true})
+		require.True(t, f.has(first.Root))
+		lease.Release()
+		f.mustCollect(CollectOptions{Full: true})
+		require.False(t, f.has(first.Root))
+
+		_, err = stage.Admit(ctx, []chunk.Addr{first.Root, second.Root})
+		require.NoError(t, err)
+		stage.Close()
+		f.push("a", chunktest.Commit{Root: second.Root})
+		f.reopen()
+		f.requireSound()
+	})
+}
+
+func TestReached(t *testing.T) {
+	inMemoryAndOnDisk(t, func(t *testing.T, f *fixture) {
+		wanted := f.origin.Tree(smallTree)
+		stage := stageOf(t, f.Store, wanted.Chunks)
+		size := int(stage.Size())
+		_, err := stage.Put(t.Context(), chunktest.New([]byte("unreached")).Data)
+		require.NoError(t, err)
+
+		chunks, ok, err := stage.Reached(t.Context(), []chunk.Addr{wanted.Root, wanted.Root}, size)
+		require.NoError(t, err)
+		require.True(t, ok)
+		require.Equal(t, wanted.Chunks, chunks)
+		_, ok, err = stage.Reached(t.Context(), []chunk.Addr{wanted.Root}, size-1)
+		require.NoError(t, err)
+		require.False(t, ok)
+	})
+}
+
+func TestAdmitNoticesWhatWasCollectedSinceThePuts(t *testing.T) {
+	inMemoryAndOnDisk(t, func(t *testing.T, f *fixture) {
+		gone, tree := f.push("a", f.origin.Tree(smallTree)), f.origin.Tree(smallTree)
+		top := chunktest.New(nil, gone, tree.Root)
+		stage := stageOf(t, f.Store, append(tree.Chunks, top))
+		f.drop("a")
+		f.mustCollect(CollectOptions{})
+		_, err := stage.Admit(t.Context(), []chunk.Addr{top.Addr})
+		requireMissing(t, err, gone)
+	})
+}
+
+func TestConcurrentPutsAndNoFilesLeft(t *testing.T) {
+	f := newFixture(t, diskOptions(t), tinyLimits())
+	commit := f.origin.Tree(chunktest.Shape{Depth: 2, Fanout: 12, LeafSize: 300})
+	stage := f.NewStage()
+	var putters errgroup.Group
+	for range 4 {
+		putters.Go(func() error {
+			for _, c := range commit.Chunks {
+				if err := stage.PutChunk(t.Context(), c); err != nil {
+					return err
+				}
+			}
+			_, err := chunktest.Walk(t.Context(), stage, commit.Root)
+			return err
+		})
+	}
+	require.NoError(t, putters.Wait())
+	require.Equal(t, stageOf(t, newFixture(t, diskOptions(t), defaultLimits()).Store, commit.Chunks).Size(), stage.Size())
+	stage.Close()
+	names, err := f.dir.List()
+	require.NoError(t, err)
+	require.Empty(t, names)
+}
