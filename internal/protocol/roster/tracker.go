@@ -1,0 +1,181 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// Silence is how long after its last report a process still counts as live.
+const Silence = 3 * protocol.ReportInterval
+
+// Tracker is what one leader has heard during one term. Times are readings of that leader's clock.
+type Tracker struct {
+	since time.Duration
+	// counted is the time up to which Progress commands account.
+	counted time.Duration
+	latest  map[string]heard
+	claims  map[string]claim
+	// superseded has the time of each process's last report.
+	superseded map[protocol.Process]time.Duration
+}
+
+type heard struct {
+	protocol.Report
+	at time.Duration
+}
+
+// claim is an admitted Join, which may not be in the roster yet.
+type claim struct {
+	instance uint64
+	place    string
+	at       time.Duration
+}
+
+// NewTracker starts a term.
+func NewTracker(now time.Duration) *Tracker {
+	return &Tracker{
+		since: now, counted: now,
+		latest: map[string]heard{}, claims: map[string]claim{}, superseded: map[protocol.Process]time.Duration{},
+	}
+}
+
+// Observe takes a follower's report. The caller has checked Contradiction, and passes a report that is not of this
+// history with its Durable set to zero.
+func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) {
+	member, _ := r.Member(report.Name)
+	last, known := t.latest[report.Name]
+	switch {
+	case r.Forgotten(report.Name) || !known && len(t.latest) >= MaxMembers:
+	case report.Start < max(member.Start, last.Start):
+		if report.Leaving {
+			delete(t.superseded, report.Process)
+		} else if _, listed := t.superseded[report.Process]; listed || len(t.superseded) < protocol.MaxReports {
+			t.superseded[report.Process] = now
+		}
+	case report.Start > last.Start || report.Counter > last.Counter:
+		t.latest[report.Name] = heard{Report: report, at: now}
+	}
+}
+
+// Admit decides whether a Join may be proposed. Its error wraps protocol.ErrForgotten or protocol.ErrDuplicate,
+// or says that this leader is too new to tell.
+func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error {
+	if r.Forgotten(join.Name) {
+		return fmt.Errorf("%s: %w", join.Name, protocol.ErrForgotten)
+	}
+	member, joined := r.Member(join.Name)
+	holder, claimed := t.claims[join.Name]
+	if !claimed {
+		holder = claim{instance: member.Instance, place: member.Place}
+	}
+	last, reported := t.latest[join.Name]
+	// A report from before the latest claim is from a process that has lost the name.
+	reported = reported && last.Start >= member.Start && (!claimed || last.at > holder.at)
+	switch {
+	case holder.instance == join.Instance || holder.place == join.Place && join.Place != "":
+	case reported && !last.Leaving && now-last.at < Silence, !reported && claimed && now-holder.at < Silence:
+		return fmt.Errorf("%s: %w", join.Name, protocol.ErrDuplicate)
+	case joined && !reported && now-t.since < Silence:
+		return fmt.Errorf("the leader is too new to know whether %s is still running elsewhere", join.Name)
+	}
+	if claimed || len(t.claims) < MaxMembers {
+		t.claims[join.Name] = claim{instance: join.Instance, place: join.Place, at: now}
+	}
+	return nil
+}
+
+// Progress returns the command to propose, or false if it would change nothing. Call it every limits.Interval().
+// It counts at most two intervals or two seconds, so a leader that was paused, or whose clock jumped, ends no hold.
+func (t *Tracker) Progress(r *Roster, limits Limits, head ledger.Position, now time.Duration) (Progress, bool) {
+	p := Progress{Limits: limits, Elapsed: min(max(now-t.counted, 0), 2*max(limits.Interval(), time.Second))}
+	t.counted = now
+	for _, name := range slices.Sorted(maps.Keys(t.latest)) {
+		last := t.latest[name]
+		member, _ := r.Member(name)
+		if r.Forgotten(name) {
+			delete(t.latest, name)
+			delete(t.claims, name)
+		} else if last.Start > member.Start || last.Start == member.Start && (last.Durable != member.Durable || last.Copied > member.Copied) {
+			p.Advances = append(p.Advances, Advance{
+				Name: name, Role: last.Status.Role, Start: last.Start, Durable: last.Durable, Copied: last.Copied,
+			})
+		}
+	}
+	return p, len(p.Advances) > 0 || !r.settled(limits, head)
+}
+
+// Resume leaves out the time since Progress. Call it once that command is applied, since what it samples is that late.
+func (t *Tracker) Resume(now time.Duration) { t.counted = now }
+
+// Superseded lists the processes that have reported lately although a later start has taken their name, in order.
+func (t *Tracker) Superseded(now time.Duration) []protocol.Process {
+	maps.DeleteFunc(t.superseded, func(_ protocol.Process, at time.Duration) bool { return now-at >= Silence })
+	return slices.SortedFunc(maps.Keys(t.superseded), func(a, b protocol.Process) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start))
+	})
+}
+
+// Staged counts the followers that are live and serving, and those of them that have copied a big commit.
+func (t *Tracker) Staged(id uint64, now time.Duration) (have, live int) {
+	for _, last := range t.latest {
+		if last.Leaving || now-last.at >= Silence || last.Status.State != status.Ready {
+			continue
+		}
+		if live++; slices.Contains(last.Staged, id) {
+			have++
+		}
+	}
+	return have, live
+}
+
+// Describe returns the members as the leader sees them, in order of name, and the problems that it has with them.
+func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members []status.Member, problems []status.Problem) {
+	for _, m := range r.Members {
+		member := status.Member{Age: -1, Held: m.Held}
+		silent := now - max(t.since, t.claims[m.Name].at)
+		if last, ok := t.latest[m.Name]; ok {
+			member.Node, member.Age = last.Status, now-last.at
+			silent = min(silent, member.Age)
+		} else {
+			member.Node = status.Node{State: status.Joining, Position: m.Durable, Durable: m.Durable, Staleness: -1}
+		}
+		member.Name, member.Role = m.Name, m.Role
+		members = append(members, member)
+		if limits.Expired(m) {
+			problems = append(problems, status.Problem{Kind: status.HoldExpired, Detail: fmt.Sprintf(
+				"%s has been behind without progress for over %s, and is resynced if the floor passes it", m.Name, limits.Hold)})
+		} else if silent >= Silence {
+			problems = append(problems, status.Problem{Kind: status.Silent, Detail: fmt.Sprintf(
+				"%s has not reported for %s; if it is gone for good, forget it", m.Name, silent.Round(time.Second))})
+		}
+	}
+	for _, process := range t.Superseded(now) {
+		problems = append(problems, status.Problem{Kind: status.Duplicate, Detail: fmt.Sprintf(
+			"two processes run as %s; the earlier one is refused", process.Name)})
+	}
+	return members, problems
+}
+
+// Contradiction says why a follower's head shows that the primary has lost entries, or returns "".
+// If the follower is ahead, that counts only with a log that was read after a barrier begun once shown had arrived.
+// A follower of an earlier epoch contradicts nothing: it is the one that was left behind.
+func Contradiction(log protocol.Log, name string, shown ledger.Mark) string {
+	head := log.Head()
+	switch {
+	case shown.Epoch.Number < head.Epoch.Number:
+	case shown.Epoch.Number > head.Epoch.Number:
+		return fmt.Sprintf("%s is in epoch %d, and this primary in epoch %d", name, shown.Epoch.Number, head.Epoch.Number)
+	case shown.Position > head.Position:
+		return fmt.Sprintf("%s has entries up to %d, and this primary only up to %d", name, shown.Position, head.Position)
+	case protocol.Diverged(log, shown):
+		return fmt.Sprintf("%s has another entry at position %d than this primary", name, shown.Position)
+	}
+	return ""
+}
