@@ -1,0 +1,136 @@
+package table
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/tree"
+	"github.com/relaychain/relaychain/internal/sqldb/table/edits"
+	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
+)
+
+// Cache holds decoded roots, tables and schemas by address. One serves a whole node; it is safe for concurrent use.
+// Nothing in it refers to a store, so it pins no view and no stage.
+type Cache struct {
+	nodes   *tree.Cache
+	roots   *otter.Cache[chunk.Addr, *rootValue]
+	tables  *otter.Cache[chunk.Addr, *contents]
+	layouts *otter.Cache[chunk.Addr, *layout.Layout]
+}
+
+// NewCache returns a cache of about maxBytes, tree nodes included, which it takes only as it fills.
+func NewCache(maxBytes int64) *Cache {
+	const overhead = 400
+	return &Cache{
+		nodes:   tree.NewCache(maxBytes * 11 / 16),
+		roots:   newWeighted(maxBytes/16, func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
+		tables:  newWeighted(maxBytes*3/16, func(c *contents) int { return 2*overhead + c.storedSize }),
+		layouts: newWeighted(maxBytes/16, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
+	}
+}
+
+func newWeighted[V any](maxBytes int64, weigh func(V) int) *otter.Cache[chunk.Addr, V] {
+	return otter.Must(&otter.Options[chunk.Addr, V]{
+		MaximumWeight: uint64(max(maxBytes, 1)),
+		Weigher:       func(_ chunk.Addr, v V) uint32 { return uint32(weigh(v)) },
+		Executor:      func(upkeep func()) { upkeep() },
+	})
+}
+
+// Nodes is the part that keeps tree nodes, for others that read trees.
+func (c *Cache) Nodes() *tree.Cache { return c.nodes }
+
+// cached does not share loads: another transaction's could fail for reasons of its own.
+func cached[V any](cache *otter.Cache[chunk.Addr, V], addr chunk.Addr, load func() (V, error)) (V, error) {
+	if v, ok := cache.GetIfPresent(addr); ok {
+		return v, nil
+	}
+	v, err := load()
+	if err == nil {
+		cache.Set(addr, v)
+	}
+	return v, err
+}
+
+// rootValue is a commit.Root without its store.
+type rootValue struct {
+	addr        chunk.Addr
+	tables      *tree.Node
+	foreignKeys chunk.Addr
+	collation   uint16
+}
+
+func (c *Cache) root(ctx context.Context, source tree.Source, addr chunk.Addr) (*rootValue, error) {
+	if addr.IsZero() {
+		return &rootValue{tables: source.Empty(tree.Addresses()).Root, collation: serial.DefaultCollation}, nil
+	}
+	return cached(c.roots, addr, func() (*rootValue, error) {
+		root, err := commit.LoadRoot(ctx, source, addr)
+		if err != nil {
+			return nil, err
+		}
+		return &rootValue{addr: addr, tables: root.Tables.Root, foreignKeys: root.ForeignKeys, collation: root.Collation}, nil
+	})
+}
+
+func (c *Cache) layout(ctx context.Context, source tree.Source, addr chunk.Addr) (*layout.Layout, error) {
+	return cached(c.layouts, addr, func() (*layout.Layout, error) {
+		data, err := source.Chunks.Get(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		return layout.Parse(ctx, data)
+	})
+}
+
+func (c *Cache) table(ctx context.Context, source tree.Source, name string, addr chunk.Addr) (*contents, error) {
+	table, err := cached(c.tables, addr, func() (*contents, error) { return c.loadTable(ctx, source, addr) })
+	if err != nil {
+		return nil, fmt.Errorf("cannot read table %s: %w", name, err)
+	}
+	return table, nil
+}
+
+func (c *Cache) loadTable(ctx context.Context, source tree.Source, addr chunk.Addr) (*contents, error) {
+	data, err := source.Chunks.Get(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	message, err := serial.DecodeTable(data)
+	if err != nil {
+		return nil, err
+	}
+	l, err := c.layout(ctx, source, message.Schema)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := source.Embedded(l.Primary.TreeLayout(nil), message.Rows)
+	if err != nil {
+		return nil, err
+	}
+	table := &contents{
+		addr: addr, storedSize: len(data), storedSchema: message.Schema, artifacts: message.Artifacts,
+		layout: l, count: rows.Count(), autoIncrement: max(message.AutoIncrement, 1),
+		maps: append(make([]edits.Map, 0, 1+len(l.Indexes)), edits.FromRoot(rows.Root)),
+	}
+	indexes, err := source.Embedded(tree.Addresses(), message.Indexes)
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range l.Indexes {
+		root, err := indexes.Addr(ctx, index.Name)
+		if err != nil {
+			return nil, err
+		}
+		if root.IsZero() && index.Searchable {
+			return nil, fmt.Errorf("%w: index %s has no data", serial.ErrMalformed, index.Name)
+		}
+		table.maps = append(table.maps, edits.FromAddr(root))
+	}
+	return table, nil
+}

@@ -1,0 +1,92 @@
+package table
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
+)
+
+// BuildExactUpdate runs an UPDATE or an upsert so that every change is stored. It is for the executor's priority
+// builder, and returns no iterator for a node that the executor gets right by itself.
+//
+// The engine decides whether a row has changed by comparing it under its columns' collations, so it would drop the
+// change from 'a' to 'A' in a case-insensitive column. Now that the statement is planned, and its filters have their
+// types, its target's schema can be swapped for one whose text compares by code point.
+func BuildExactUpdate(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	switch n := node.(type) {
+	case *plan.Update:
+	case *plan.InsertInto:
+		if !n.OnDupExprs.HasUpdates() {
+			return nil, nil
+		}
+	default:
+		return nil, nil
+	}
+	exact, same, err := transform.Node(ctx, node, makeExact)
+	if same == transform.SameTree || err != nil {
+		return nil, err
+	}
+	return executor.Build(ctx, exact, row)
+}
+
+func makeExact(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	switch n := node.(type) {
+	case *plan.ResolvedTable:
+		t, ok := n.UnderlyingTable().(*Table)
+		if !ok || t.exact || !slices.ContainsFunc(t.currentLayout().Columns, func(c layout.Column) bool { return isLenient(c.Codec.Type) }) {
+			break
+		}
+		exact := *t
+		exact.exact, exact.schemaOf = true, nil
+		swapped, err := n.WithTable(ctx, &exact)
+		return swapped, transform.NewTree, err
+	case *plan.IndexedTableAccess:
+		inner, same, err := makeExact(ctx, n.TableNode)
+		if same == transform.SameTree || err != nil {
+			return node, transform.SameTree, err
+		}
+		access := *n
+		access.TableNode = inner.(sql.TableNode)
+		return &access, transform.NewTree, nil
+	case *plan.InsertDestination:
+		if !slices.ContainsFunc(n.Sch, func(c *sql.Column) bool { return isLenient(c.Type) }) {
+			break
+		}
+		destination := *n
+		destination.Sch = n.Sch.Copy()
+		compareExactly(destination.Sch)
+		return &destination, transform.NewTree, nil
+	case *plan.UpdateJoin:
+		targets, allSame := maps.Clone(n.UpdateTargets), transform.SameTree
+		for name, target := range n.UpdateTargets {
+			exact, same, err := transform.Node(ctx, target, makeExact)
+			if err != nil {
+				return nil, transform.SameTree, err
+			}
+			targets[name], allSame = exact, allSame && same
+		}
+		return plan.NewUpdateJoin(targets, n.Child), allSame, nil
+	}
+	return node, transform.SameTree, nil
+}
+
+// isLenient reports whether different texts may be equal under the type.
+func isLenient(typ sql.Type) bool {
+	text, ok := typ.(sql.StringType)
+	return ok && types.IsTextOnly(typ) && !strings.HasSuffix(text.Collation().Name(), "_bin")
+}
+
+func compareExactly(schema sql.Schema) {
+	for _, column := range schema {
+		if text, ok := column.Type.(types.StringType); ok && isLenient(text) {
+			column.Type = types.MustCreateString(text.Type(), text.Length(), text.CharacterSet().BinaryCollation())
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package table
+
+import (
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
+)
+
+// LookupPartitions implements sql.IndexedTable. An empty lookup reads every row.
+func (t *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.PartitionIter, error) {
+	table, err := t.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	columns, err := t.columns(table.layout)
+	if err != nil {
+		return nil, err
+	}
+	read := &partition{rows: Rows{reverse: lookup.IsReverse}}
+	position := 0
+	if lookup.IsEmpty() {
+		read.rows.spans = []span{{}}
+	} else {
+		if position = table.indexNamed(lookup.Index.ID()); position < 0 {
+			return nil, sql.ErrIndexNotFound.New(lookup.Index.ID())
+		}
+		wanted := table.index(position)
+		ranges, ok := lookup.Ranges.(sql.MySQLRangeCollection)
+		if !ok {
+			return nil, fmt.Errorf("index %s cannot serve this lookup", wanted.Name)
+		}
+		read.rows.rechecked = wanted.Declared
+		if box, ok := boxOf(lookup, ranges); ok && wanted.Searchable {
+			read.rows.spans = []span{{box: &box}}
+		} else if !wanted.Searchable || wanted.Spatial {
+			position, read.rows.spans = 0, scanFor(lookup, ranges)
+		} else if read.rows.spans, err = spansOf(ctx, wanted, ranges); err != nil {
+			return nil, err
+		}
+	}
+	return read, t.start(ctx, &read.rows, table, position, columns)
+}
+
+// boxOf recognises a search for the shapes that may touch a box. The engine tests each of them itself.
+func boxOf(lookup sql.IndexLookup, ranges []sql.MySQLRange) (box tuple.Box, ok bool) {
+	if !lookup.IsSpatialLookup || len(ranges) != 1 {
+		return box, false
+	}
+	from, _ := ranges[0][0].LowerBound.(sql.Below)
+	to, _ := ranges[0][0].UpperBound.(sql.Above)
+	low, hasLow := from.Key.(types.Point)
+	high, hasHigh := to.Key.(types.Point)
+	return tuple.Box{MinX: low.X, MinY: low.Y, MaxX: high.X, MaxY: high.Y}, hasLow && hasHigh
+}
+
+// scanFor answers a lookup from the rows alone.
+func scanFor(lookup sql.IndexLookup, ranges []sql.MySQLRange) []span {
+	if lookup.IsSpatialLookup {
+		return []span{{}}
+	}
+	var all span
+	for _, r := range ranges {
+		if !isEmptyRange(r) {
+			all.recheck = append(all.recheck, r.Copy()) // the engine reuses its ranges
+		}
+	}
+	if all.recheck == nil {
+		return nil
+	}
+	return []span{all}
+}
+
+func isEmptyRange(r sql.MySQLRange) bool {
+	for _, column := range r {
+		from, hasKey := column.LowerBound.(sql.Below)
+		_, startsAtEnd := column.LowerBound.(sql.AboveAll)
+		_, endsAtStart := column.UpperBound.(sql.BelowNull)
+		if startsAtEnd || endsAtStart || hasKey && from.Key == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]span, error) {
+	spans := make([]span, 0, len(ranges))
+	for _, r := range ranges {
+		if isEmptyRange(r) {
+			continue
+		}
+		fields := make([]interval, len(r))
+		for i, column := range r {
+			low, err := edgeOf(ctx, index.Fields[i].Codec, column.LowerBound, true)
+			if err != nil {
+				return nil, err
+			}
+			high, err := edgeOf(ctx, index.Fields[i].Codec, column.UpperBound, false)
+			if err != nil {
+				return nil, err
+			}
+			fields[i] = interval{order: index.Order[i], low: low, high: high, runes: -1}
+			if index.Fields[i].Prefix > 0 {
+				fields[i].widenToPrefix(index.Fields[i])
+			}
+		}
+		s := newSpan(fields)
+		if index.HasPrefix {
+			s.recheck = []sql.MySQLRange{r.Copy()}
+		}
+		spans = append(spans, s)
+	}
+	return spans, nil
+}
+
+func edgeOf(ctx *sql.Context, codec layout.Codec, cut sql.MySQLRangeCut, isLow bool) (edge, error) {
+	switch cut := cut.(type) {
+	case sql.Below:
+		return edgeAt(ctx, codec, cut.Key, isLow)
+	case sql.Above:
+		return edgeAt(ctx, codec, cut.Key, !isLow)
+	case sql.AboveNull:
+		return edge{set: true, inclusive: !isLow}, nil
+	default:
+		return edge{}, nil
+	}
+}
+
+func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (edge, error) {
+	field, err := codec.Append(ctx, nil, nil, value)
+	return edge{field: field, set: true, inclusive: inclusive}, err
+}
+
+// widenToPrefix turns an interval of whole values into one that holds all their prefixes.
+//
+// A prefix is cut by bytes, but a collation weighs runes: under it, equal texts may keep different numbers of runes,
+// the last of them broken. So, unless equal means identical, only the runes that always survive the cut can be used.
+func (iv *interval) widenToPrefix(field layout.KeyField) {
+	byBytes := iv.order.Collation == nil || iv.isPoint() && !isLenient(field.Codec.Type)
+	if !byBytes {
+		iv.runes = field.Prefix / utf8.UTFMax
+	}
+	for _, e := range []*edge{&iv.low, &iv.high} {
+		switch {
+		case e.field == nil:
+		case byBytes:
+			e.field, e.inclusive = e.field[:min(len(e.field), field.Prefix+1)], true
+		default:
+			e.field, e.inclusive = leadingRunes(e.field, iv.runes), true
+		}
+	}
+}
+
+// rangeHolds reports whether the given columns of a row lie in r.
+func rangeHolds(ctx *sql.Context, r sql.MySQLRange, columns []int, row sql.Row) (bool, error) {
+	for i, column := range r {
+		value := sql.NullRangeColumnExpr(column.Typ)
+		if v := row[columns[i]]; v != nil {
+			value = sql.ClosedRangeColumnExpr(v, v, column.Typ)
+		}
+		if holds, err := value.IsSubsetOf(ctx, column); !holds || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,199 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/tree"
+)
+
+// MergeMode says what counts as a clash.
+type MergeMode int
+
+const (
+	// MergeBranches takes equal changes on both sides as one, and joins changes to different columns of a row.
+	MergeBranches MergeMode = iota
+	// Replay refuses any row that both sides changed, so that no update is lost.
+	Replay
+)
+
+// maxClashes is how many clashes a merge collects before it gives up.
+const maxClashes = 10
+
+// ClashError refuses a merge.
+type ClashError struct {
+	// Clashes describes the first few, each with its table.
+	Clashes []string
+}
+
+func (e *ClashError) Error() string {
+	text := strings.Join(e.Clashes, "; ")
+	if len(e.Clashes) >= maxClashes {
+		text += "; and perhaps more"
+	}
+	return text
+}
+
+// Merge applies to ours what theirs changed since base, and returns the new root value or a *ClashError.
+// It costs in proportion to the change from base to theirs: to replay, pass the transaction as theirs.
+func Merge(ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr) (chunk.Addr, error) {
+	root, err := Open(ctx, store, chunk.Addr{})
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	if err := root.makeWritable(); err != nil {
+		return chunk.Addr{}, err
+	}
+	m := &merger{root: root, mode: mode}
+	var errs [3]error
+	m.base, errs[0] = store.Cache.root(ctx, root.storage.Source, base)
+	m.ours, errs[1] = store.Cache.root(ctx, root.storage.Source, ours)
+	m.theirs, errs[2] = store.Cache.root(ctx, root.storage.Source, theirs)
+	if err := errors.Join(errs[:]...); err != nil {
+		return chunk.Addr{}, err
+	}
+	root.version = version{base: m.ours, dirty: true}
+	if err := m.merge(ctx); err != nil {
+		return chunk.Addr{}, err
+	}
+	if len(m.clashes) > 0 {
+		return chunk.Addr{}, &ClashError{Clashes: m.clashes}
+	}
+	return root.Flush(ctx)
+}
+
+type merger struct {
+	// root starts as ours, and becomes the result.
+	root               *Root
+	mode               MergeMode
+	base, ours, theirs *rootValue
+	clashes            []string
+}
+
+// clash records one. It returns an error only once there are enough.
+func (m *merger) clash(format string, args ...any) error {
+	if m.clashes = append(m.clashes, fmt.Sprintf(format, args...)); len(m.clashes) >= maxClashes {
+		return &ClashError{Clashes: m.clashes}
+	}
+	return nil
+}
+
+// threeWay merges a value that has no parts.
+func threeWay[T comparable](base, ours, theirs T) (merged T, ok bool) {
+	if ours == base {
+		return theirs, true
+	}
+	return ours, theirs == base || theirs == ours
+}
+
+func (m *merger) merge(ctx *sql.Context) error {
+	var collationOK, keysOK bool
+	m.root.collation, collationOK = threeWay(m.base.collation, m.ours.collation, m.theirs.collation)
+	m.root.foreignKeys, keysOK = threeWay(m.base.foreignKeys, m.ours.foreignKeys, m.theirs.foreignKeys)
+	if !collationOK {
+		return m.clash("both sides changed the database's collation")
+	} else if !keysOK {
+		return m.clash("both sides changed the foreign keys")
+	}
+	if err := m.refuseForeignKeys(ctx); err != nil {
+		return err
+	}
+	var added []string
+	for difference, err := range tree.Diff(ctx, m.root.tablesOf(m.base), m.root.tablesOf(m.theirs)) {
+		if err != nil {
+			return err
+		}
+		name := string(difference.Key())
+		if difference.From.Key == nil {
+			added = append(added, name)
+		}
+		if err := m.mergeTable(ctx, name); err != nil {
+			return err
+		}
+	}
+	return m.refuseNamesakes(ctx, added)
+}
+
+// refuseForeignKeys stops a merge whose result could break a foreign key that each side kept.
+func (m *merger) refuseForeignKeys(ctx *sql.Context) error {
+	keys, err := m.root.loadForeignKeys(ctx, m.root.foreignKeys)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	var touched [2][]string
+	for i, side := range []*rootValue{m.ours, m.theirs} {
+		for difference, err := range tree.Diff(ctx, m.root.tablesOf(m.base), m.root.tablesOf(side)) {
+			if err != nil {
+				return err
+			}
+			touched[i] = append(touched[i], string(difference.Key()))
+		}
+	}
+	touches := func(side *rootValue, tables []string, key serial.ForeignKey) bool {
+		return side.foreignKeys != m.base.foreignKeys || slices.ContainsFunc(tables, func(name string) bool { return involves(key, name) })
+	}
+	for _, key := range keys {
+		if touches(m.ours, touched[0], key) && touches(m.theirs, touched[1], key) {
+			return m.clash("both sides changed the tables of foreign key %s, which cannot be checked here", key.Name)
+		}
+	}
+	return nil
+}
+
+// refuseNamesakes catches tables that the two sides added under names that differ only in case.
+func (m *merger) refuseNamesakes(ctx *sql.Context, added []string) error {
+	if len(added) == 0 {
+		return nil
+	}
+	names, err := m.root.allNames(ctx)
+	for _, name := range added {
+		if slices.ContainsFunc(names, func(other string) bool { return other != name && strings.EqualFold(other, name) }) {
+			return m.clash("table %s: both sides created it, in different letter case", name)
+		}
+	}
+	return err
+}
+
+func (m *merger) mergeTable(ctx *sql.Context, name string) error {
+	var sides [3]*contents
+	for i, side := range []*rootValue{m.base, m.ours, m.theirs} {
+		var err error
+		if sides[i], err = m.root.getFrom(ctx, side, name); err != nil {
+			return err
+		}
+	}
+	base, ours, theirs := sides[0], sides[1], sides[2]
+	switch {
+	case sameContents(ours, base):
+		m.root.set(name, theirs)
+		return nil
+	case sameContents(ours, theirs) && (m.mode == MergeBranches || ours == nil):
+		return nil
+	case ours == nil || theirs == nil:
+		return m.clash("table %s: one side dropped it and the other changed it", name)
+	case base == nil && (m.mode == Replay || ours.layout.Addr != theirs.layout.Addr):
+		return m.clash("table %s: both sides created it", name)
+	case base == nil:
+		base = emptyContents(ours.layout)
+	}
+	// The side that changed the schema is the one to edit.
+	if ours.layout.Addr == base.layout.Addr && theirs.layout.Addr != base.layout.Addr {
+		ours, theirs = theirs, ours
+	}
+	if m.mode == Replay && ours.layout.Addr != base.layout.Addr {
+		return m.clash("table %s: one side changed its schema while the other changed the table", name)
+	} else if theirs.layout.Addr != base.layout.Addr && theirs.layout.Addr != ours.layout.Addr {
+		return m.clash("table %s: both sides changed its schema", name)
+	}
+	return m.mergeRows(ctx, name, base, ours, theirs)
+}
+
+func sameContents(a, b *contents) bool {
+	return a == b || a != nil && b != nil && a.addr == b.addr
+}

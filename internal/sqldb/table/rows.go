@@ -1,0 +1,259 @@
+package table
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/tree"
+	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/table/edits"
+	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
+)
+
+// Rows reads some spans of one index, in one version of a table.
+type Rows struct {
+	storage *edits.Storage
+	name    string
+	table   *contents
+	// position says which of the table's maps is read.
+	position int
+	index    *layout.Index
+	// spans are those not yet finished.
+	spans   []span
+	reverse bool
+	// rechecked are the columns that the spans' recheck ranges are about.
+	rechecked []int
+	coder     *layout.Coder
+
+	outputs []output
+	// covering reports that a secondary index has all the outputs, so that its entry stands in for the row.
+	covering bool
+
+	// cursor is on the entry last read, or nil before a span.
+	cursor *tree.Cursor
+	row    layout.Row
+	// repeats is how many more copies of a keyless row are due.
+	repeats uint64
+	rowKey  tuple.Tuple
+}
+
+type output struct {
+	codec layout.Codec
+	place layout.Place
+}
+
+// start completes rows, whose spans are set, for a read of the map at position.
+func (t *Table) start(ctx *sql.Context, rows *Rows, table *contents, position int, columns []int) error {
+	index := table.index(position)
+	// Only a lookup by primary key sees pending edits. Any other read has them put into its tree first.
+	if table.maps[position].Pending() > 0 && (position > 0 || slices.ContainsFunc(rows.spans, func(s span) bool {
+		return s.onlyKey(len(index.Fields)) == nil
+	})) {
+		settled, err := table.maps[position].Settle(ctx, &t.root.storage, index)
+		if err != nil {
+			return err
+		}
+		table = table.copy()
+		table.maps[position] = settled
+		t.root.set(t.name, table)
+	}
+	rows.storage, rows.name, rows.table, rows.position, rows.index = &t.root.storage, t.name, table, position, index
+	rows.covering = position > 0 && !table.layout.Keyless && !index.HasPrefix &&
+		!slices.ContainsFunc(columns, func(column int) bool { return index.FieldOf(column) < 0 })
+	rows.outputs = make([]output, len(columns))
+	for i, column := range columns {
+		rows.outputs[i] = output{table.layout.Columns[column].Codec, table.layout.Columns[column].Place}
+		if rows.covering {
+			rows.outputs[i].place = layout.Place{InKey: true, Field: index.FieldOf(column)}
+		}
+	}
+	return nil
+}
+
+// Advance moves to the next row, and reports whether there is one.
+func (r *Rows) Advance(ctx *sql.Context) (bool, error) {
+	if r.repeats > 0 {
+		r.repeats--
+		return true, nil
+	}
+	for len(r.spans) > 0 {
+		current := &r.spans[0]
+		entry, err := r.nextEntry(ctx, current)
+		if err != nil {
+			return false, err
+		}
+		if !entry.Exists() {
+			continue
+		}
+		if r.row, err = r.rowOf(ctx, entry); err != nil {
+			return false, err
+		}
+		if current.recheck != nil {
+			if holds, err := r.recheck(ctx, current.recheck); err != nil {
+				return false, err
+			} else if !holds {
+				continue
+			}
+		}
+		if r.table.layout.Keyless {
+			r.repeats = max(tuple.Copies(r.row.Value), 1) - 1
+		}
+		return true, nil
+	}
+	return false, nil
+}
+
+// nextEntry returns the next entry of the first span, or the zero Row. It drops the span once that is finished.
+func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error) {
+	if r.cursor != nil {
+		err = r.step(ctx)
+	} else if key := s.onlyKey(len(r.index.Fields)); key != nil && r.position == 0 {
+		r.spans = r.spans[1:]
+		return r.table.maps[0].Find(ctx, r.storage, r.index, key)
+	} else {
+		err = r.seek(ctx, s.locate)
+	}
+	if err == nil && s.box != nil {
+		err = r.skipToBox(ctx, *s.box)
+	}
+	for ; err == nil && r.cursor != nil && r.cursor.Valid(); err = r.step(ctx) {
+		key := r.cursor.Key()
+		if s.locate(key) != inside {
+			break
+		} else if s.admits(key) {
+			return layout.Row{Key: key, Value: r.cursor.Value()}, nil
+		}
+	}
+	r.spans, r.cursor = r.spans[1:], nil
+	return layout.Row{}, err
+}
+
+func (r *Rows) step(ctx *sql.Context) error {
+	if r.reverse {
+		return r.cursor.Prev(ctx)
+	}
+	return r.cursor.Next(ctx)
+}
+
+func (r *Rows) seek(ctx *sql.Context, locate func(tuple.Tuple) int) error {
+	t, err := r.table.maps[r.position].Tree(ctx, r.storage, r.index)
+	if err != nil {
+		return err
+	}
+	if r.reverse {
+		r.cursor, err = t.SeekBefore(ctx, func(key []byte) (bool, error) { return locate(key) == above, nil })
+	} else {
+		r.cursor, err = t.Seek(ctx, func(key []byte) (bool, error) { return locate(key) != below, nil })
+	}
+	return err
+}
+
+// skipToBox moves the cursor on until its cell touches box, jumping over the stretches of the curve that lie outside.
+func (r *Rows) skipToBox(ctx *sql.Context, box tuple.Box) error {
+	for r.cursor.Valid() {
+		field := tuple.Tuple(r.cursor.Key()).Field(0)
+		if len(field) != len(tuple.Cell{}) {
+			return fmt.Errorf("%w: index %s has an entry without a cell", tuple.ErrMalformed, r.index.Name)
+		}
+		next, ok := box.NextCell(tuple.Cell(field))
+		if !ok {
+			r.cursor = nil
+			return nil
+		} else if next == tuple.Cell(field) {
+			return nil
+		}
+		if err := r.seek(ctx, func(key tuple.Tuple) int { return r.index.Order[0].Compare(key.Field(0), next[:]) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Rows) rowOf(ctx *sql.Context, entry layout.Row) (layout.Row, error) {
+	if r.position == 0 {
+		return entry, entry.Check()
+	}
+	if err := entry.Key.Check(); err != nil || r.covering {
+		return entry, err
+	}
+	r.rowKey = r.index.AppendRowKey(r.rowKey[:0], entry.Key)
+	row, err := r.table.maps[0].Find(ctx, r.storage, r.table.layout.Primary, r.rowKey)
+	if err != nil {
+		return row, err
+	} else if !row.Exists() {
+		return row, errDanglingEntry(r.name, r.index)
+	}
+	return row, row.Check()
+}
+
+func errDanglingEntry(table string, index *layout.Index) error {
+	return fmt.Errorf("%w: index %s of %s has an entry for a row that is not there", tuple.ErrMalformed, index.Name, table)
+}
+
+func (r *Rows) recheck(ctx *sql.Context, ranges []sql.MySQLRange) (bool, error) {
+	if r.coder == nil {
+		r.coder = r.table.layout.NewCoder(r.name, r.storage)
+	}
+	values, err := r.coder.Decode(ctx, r.row)
+	if err != nil {
+		return false, err
+	}
+	for _, candidate := range ranges {
+		if holds, err := rangeHolds(ctx, candidate, r.rechecked, values); holds || err != nil {
+			return holds, err
+		}
+	}
+	return false, nil
+}
+
+// Value gives the i-th selected column of the current row, as the engine would see it.
+func (r *Rows) Value(ctx *sql.Context, i int) (any, error) {
+	return r.outputs[i].codec.Decode(ctx, r.storage, r.row.At(r.outputs[i].place))
+}
+
+// AppendText appends the i-th selected column as the text protocol sends it in utf8mb4, or reports NULL.
+func (r *Rows) AppendText(ctx *sql.Context, dst []byte, i int) (out []byte, null bool, err error) {
+	codec, field := &r.outputs[i].codec, r.row.At(r.outputs[i].place)
+	if field == nil {
+		return dst, true, nil
+	}
+	switch e := codec.Encoding; {
+	case e == tuple.Text, e == tuple.AdaptiveText, e == tuple.TextAddr:
+		content, err := codec.Content(ctx, r.storage, field)
+		return append(dst, content...), false, err
+	case len(field) != e.Width():
+	case e == tuple.Int8, e == tuple.Int16, e == tuple.Int32, e == tuple.Int64:
+		return strconv.AppendInt(dst, tuple.Int(field), 10), false, nil
+	case e == tuple.Uint8, e == tuple.Uint16, e == tuple.Uint32:
+		return strconv.AppendUint(dst, tuple.Uint(field), 10), false, nil
+	}
+	value, err := codec.Decode(ctx, r.storage, field)
+	if err != nil {
+		return dst, false, err
+	}
+	text, err := codec.Type.SQL(ctx, dst[len(dst):], value)
+	return append(dst, text.Raw()...), false, err
+}
+
+// Next implements sql.RowIter. It leaves virtual columns to the engine.
+func (r *Rows) Next(ctx *sql.Context) (row sql.Row, err error) {
+	if ok, err := r.Advance(ctx); err != nil {
+		return nil, err
+	} else if !ok {
+		return nil, io.EOF
+	}
+	row = make(sql.Row, len(r.outputs))
+	for i := range row {
+		if row[i], err = r.Value(ctx, i); err != nil {
+			return nil, err
+		}
+	}
+	return row, nil
+}
+
+// Close implements sql.RowIter.
+func (r *Rows) Close(*sql.Context) error { return nil }
