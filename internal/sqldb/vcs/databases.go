@@ -4,23 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/ledger"
 )
 
-const maxDatabaseName = 64
-
 // CreateDatabase finishes a transaction without edits by making a database with one empty commit.
 func (t *Tx) CreateDatabase(ctx context.Context, name string, collation uint16, meta commit.Meta) error {
 	t.finished = true
-	forbidden := func(r rune) bool { return r == '/' || r == utf8.RuneError || unicode.IsControl(r) }
-	if name == "" || utf8.RuneCountInString(name) > maxDatabaseName || strings.ContainsFunc(name, forbidden) || strings.HasSuffix(name, " ") {
-		return fmt.Errorf("%.80q is not a valid database name: it has 1 to %d characters, no slash and no space at the end", name, maxDatabaseName)
+	if err := refname.CheckDatabase(name); err != nil {
+		return err
 	}
 	if err := t.StartWriting(); err != nil {
 		return err

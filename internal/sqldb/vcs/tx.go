@@ -31,6 +31,9 @@ func IsNotFound(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ledger.ErrNoDatabase)
 }
 
+// cacheBytes is the memory for decoded tables and tree nodes.
+const cacheBytes = 32 << 20
+
 // Repo is what all transactions on a node share.
 type Repo struct {
 	node     repo.Node
@@ -43,7 +46,8 @@ type Repo struct {
 
 // New returns a Repo whose transactions may each write maxBytes of chunks.
 func New(node repo.Node, maxBytes int64) *Repo {
-	return &Repo{node: node, maxBytes: maxBytes, tables: table.NewCache()}
+	tables := table.NewCache(cacheBytes)
+	return &Repo{node: node, maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables}
 }
 
 func (r *Repo) countersOf(database string) *table.Counters {
