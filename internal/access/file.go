@@ -3,7 +3,9 @@ package access
 import (
 	"errors"
 	"fmt"
+	"os"
 	"regexp"
+	"syscall"
 
 	"golang.org/x/crypto/bcrypt"
 
@@ -63,6 +65,56 @@ func (f File) Write(path string) error {
 		return err
 	}
 	return tomlfile.Write(path, f, 0o600)
+}
+
+// Update changes the users file at path. Concurrent updates take turns.
+func Update(path string, change func(*File) error) error {
+	if _, err := os.Stat(path); err != nil {
+		return err
+	}
+	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	f, err := ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := change(&f); err != nil {
+		return err
+	}
+	return f.Write(path)
+}
+
+// Add adds a user whose name is not taken.
+func (f *File) Add(name string, role Role, password string) (err error) {
+	if _, taken := f.Users[name]; taken {
+		return fmt.Errorf("user %q exists already", name)
+	}
+	f.Users[name], err = NewUser(role, password)
+	return err
+}
+
+// SetPassword changes the password of a user who exists.
+func (f *File) SetPassword(name, password string) error {
+	role := f.Users[name].Role
+	if err := f.Remove(name); err != nil {
+		return err
+	}
+	return f.Add(name, role, password)
+}
+
+// Remove removes a user who exists.
+func (f *File) Remove(name string) error {
+	if _, found := f.Users[name]; !found {
+		return fmt.Errorf("there is no user %q", name)
+	}
+	delete(f.Users, name)
+	return nil
 }
 
 func (f File) check() error {

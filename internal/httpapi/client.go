@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
@@ -35,6 +37,7 @@ type Client struct {
 	base  string
 	login Login
 	http  *http.Client
+	tls   *tls.Config
 }
 
 // NewClient returns a client for "host:port". It uses TLS unless host is loopback and no authority is named.
@@ -50,18 +53,27 @@ func NewClient(address string, login Login) (*Client, error) {
 	c := &Client{base: "https://" + address, login: login, http: &http.Client{Transport: transport}}
 	if host, _, _ := net.SplitHostPort(address); login.Authority == "" && config.IsLoopback(host) {
 		c.base = "http://" + address
-	} else if login.Authority != "" {
+		return c, nil
+	}
+	c.tls = &tls.Config{MinVersion: tls.VersionTLS12}
+	if login.Authority != "" {
 		pem, err := os.ReadFile(login.Authority)
 		if err != nil {
 			return nil, err
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS12}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
+		if c.tls.RootCAs = x509.NewCertPool(); !c.tls.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", login.Authority)
 		}
 	}
+	transport.TLSClientConfig = c.TLS()
 	return c, nil
 }
+
+// TLS is how the client secures its connections, or nil if it does not.
+func (c *Client) TLS() *tls.Config { return c.tls.Clone() }
+
+// At returns a client for another node, with the same login.
+func (c *Client) At(address string) (*Client, error) { return NewClient(address, c.login) }
 
 // Close drops idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
@@ -93,6 +105,34 @@ func (c *Client) Log(ctx context.Context, q LogQuery) (LogPage, error) {
 	return Get[LogPage](ctx, c, "/v1/log?"+values.Encode())
 }
 
+// ReadLog hands each event after q.After to handle, up to the head that the node has when the call begins or a little more.
+func (c *Client) ReadLog(ctx context.Context, q LogQuery, handle func(Event) error) error {
+	for end := ledger.Position(math.MaxUint64); q.After < end; {
+		page, err := c.Log(ctx, q)
+		if err != nil {
+			return err
+		}
+		if err := q.consume(page, handle); err != nil {
+			return err
+		}
+		end = min(end, page.Position)
+	}
+	return nil
+}
+
+// consume moves q past page.
+func (q *LogQuery) consume(page LogPage, handle func(Event) error) error {
+	for _, event := range page.Events {
+		if err := handle(event); err != nil {
+			return err
+		}
+	}
+	if page.Next <= page.Position { // a node that is still behind us says nothing of our epoch
+		q.After, q.Epoch = page.Next, &page.Epoch
+	}
+	return nil
+}
+
 // Follow hands each event after q.After to handle, once and in order, until ctx ends or the node refuses for good.
 // While the node is away or stale it tries again, and tells retrying, which may be nil.
 func (c *Client) Follow(ctx context.Context, q LogQuery, handle func(Event) error, retrying func(error)) error {
@@ -112,13 +152,8 @@ func (c *Client) Follow(ctx context.Context, q LogQuery, handle func(Event) erro
 			}
 			continue
 		}
-		for _, event := range page.Events {
-			if err := handle(event); err != nil {
-				return err
-			}
-		}
-		if page.Next <= page.Position { // a node that is still behind us says nothing of our epoch
-			q.After, q.Epoch = page.Next, &page.Epoch
+		if err := q.consume(page, handle); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()

@@ -113,6 +113,12 @@ type VoterRequest struct {
 	Remove  string `json:"remove,omitempty"`
 }
 
+// PromoteRequest is the body of /v1/promote. The node answers, and then restarts itself as the only voter.
+type PromoteRequest struct {
+	// AboveEpoch is the highest epoch that any node has seen. It is required, so a repeated order is refused.
+	AboveEpoch *uint64 `json:"above_epoch"`
+}
+
 // Error is the body of every refusal.
 type Error struct {
 	// Status is the HTTP status code.

@@ -29,6 +29,9 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
+// ConfigName is the name of the configuration in a node's directory.
+const ConfigName = "relaychain.toml"
+
 // UsersFromNode is the users file as a node's configuration names it.
 const UsersFromNode = "../users.toml"
 
@@ -39,7 +42,7 @@ const parallelism = 32
 type Dir string
 
 // Config is the path of a node's configuration.
-func (d Dir) Config(name string) string { return filepath.Join(string(d), name, "relaychain.toml") }
+func (d Dir) Config(name string) string { return filepath.Join(string(d), name, ConfigName) }
 
 // Users is the path of the users file.
 func (d Dir) Users() string { return filepath.Join(string(d), "users.toml") }
@@ -51,6 +54,17 @@ func (d Dir) authorityKey() string { return filepath.Join(string(d), "ca-key.pem
 
 // Exists reports whether a cluster was created in d.
 func (d Dir) Exists() bool { return exists(d.AuthorityCert()) }
+
+// Names lists the nodes that have a directory in d.
+func (d Dir) Names() (names []string, err error) {
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		if entry.IsDir() && exists(d.Config(entry.Name())) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
 
 // Authority reads the cluster's authority.
 func (d Dir) Authority() (*peer.Authority, error) {
@@ -100,9 +114,9 @@ func (d Dir) Create(ctx context.Context, nodes []config.Node, users access.File)
 	return atomicfile.Write(d.AuthorityCert(), authority.Cert, 0o644) // last, as it marks the cluster as whole
 }
 
-// Add makes directories for those of nodes that have none, and returns their names.
+// Add makes directories for those of nodes that have none, and returns them.
 // It makes no voter: a new primary waits until the group adds it.
-func (d Dir) Add(nodes []config.Node) ([]string, error) {
+func (d Dir) Add(nodes []config.Node) ([]config.Node, error) {
 	authority, err := d.Authority()
 	if err != nil {
 		return nil, err
@@ -110,7 +124,7 @@ func (d Dir) Add(nodes []config.Node) ([]string, error) {
 	return d.add(authority, nodes)
 }
 
-func (d Dir) add(authority *peer.Authority, nodes []config.Node) (added []string, err error) {
+func (d Dir) add(authority *peer.Authority, nodes []config.Node) (added []config.Node, err error) {
 	var writers errgroup.Group
 	writers.SetLimit(parallelism)
 	for _, n := range nodes {
@@ -118,7 +132,7 @@ func (d Dir) add(authority *peer.Authority, nodes []config.Node) (added []string
 		if exists(path) {
 			continue
 		}
-		added = append(added, n.Name)
+		added = append(added, n)
 		writers.Go(func() error {
 			if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
 				return err

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/provision"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+type initCmd struct {
+	Topology string `required:"" placeholder:"FILE" help:"The nodes and their links."`
+	Dir      string `required:"" placeholder:"DIR" help:"Where to write. It holds the cluster's authority, so keep it safe."`
+	Password string `env:"RELAYCHAIN_PASSWORD" help:"The password of root. Beyond loopback, one is made up if none is given."`
+	output
+}
+
+func (*initCmd) Help() string {
+	return `The first run creates the cluster. To add nodes later, add them to the file and run it again: the nodes that DIR has are left as they are.
+
+A topology file:
+
+  [[node]]
+  name = "primary-1"
+  role = "primary"
+  host = "10.0.0.1"
+
+  [[node]]
+  name = "replica-1"
+  role = "replica"
+  host = "10.0.0.2"
+  upstreams = ["primary-1"]
+
+Example:
+
+  relaychain init --topology topology.toml --dir atlas`
+}
+
+type initialized struct {
+	Created bool     `json:"created"`
+	Configs []string `json:"configs"`
+	// RootPassword is set if it was made up.
+	RootPassword string `json:"root_password,omitempty"`
+}
+
+func (c *initCmd) Run(ctx context.Context) error {
+	topology, err := config.ReadTopology(c.Topology)
+	if err != nil {
+		return err
+	}
+	nodes, err := topology.Configs(provision.UsersFromNode)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Topology, err)
+	}
+	dir := provision.Dir(c.Dir)
+	result := initialized{Created: !dir.Exists(), Configs: []string{}}
+	if result.Created {
+		result.RootPassword, err = c.create(ctx, dir, nodes)
+	} else {
+		nodes, err = dir.Add(nodes)
+	}
+	if err != nil {
+		return err
+	}
+	for _, n := range nodes {
+		result.Configs = append(result.Configs, dir.Config(n.Name))
+	}
+	return report(c.output, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %d nodes to %s.\n", len(nodes), dir)
+		for _, n := range nodes {
+			fmt.Fprintf(w, "  on %s: relaychain serve --config %s\n", n.Host, dir.Config(n.Name))
+			if n.Role == status.Primary && !result.Created {
+				fmt.Fprintf(w, "    then: relaychain voter add %s %s\n", n.Name, n.Peer())
+			}
+		}
+		if result.RootPassword != "" {
+			fmt.Fprintf(w, "The password of root, shown only now: %s\n", result.RootPassword)
+		}
+	})
+}
+
+func (c *initCmd) create(ctx context.Context, dir provision.Dir, nodes []config.Node) (madeUp string, err error) {
+	if c.Password == "" && slices.ContainsFunc(nodes, config.Node.Exposed) {
+		madeUp = rand.Text()
+	}
+	users, err := access.RootOnly(c.Password + madeUp)
+	if err != nil {
+		return "", err
+	}
+	return madeUp, dir.Create(ctx, nodes, users)
+}

@@ -1,0 +1,63 @@
+// Command relaychain runs and operates the nodes of a RelayChain cluster.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// version is set by the Makefile.
+var version = "dev"
+
+type cli struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
+	Up    upCmd    `cmd:"" group:"Run" help:"Run a cluster on this machine."`
+	Init  initCmd  `cmd:"" group:"Run" help:"Write a configuration and a certificate for each node of a topology."`
+	Serve serveCmd `cmd:"" group:"Run" help:"Run one node."`
+
+	Status statusCmd `cmd:"" group:"Watch" help:"Show the whole cluster, problems first."`
+	Log    logCmd    `cmd:"" group:"Watch" help:"Print or follow the changes to branches and tags."`
+	Wait   waitCmd   `cmd:"" group:"Watch" help:"Wait until a position is on every node."`
+
+	Verify  verifyCmd  `cmd:"" group:"Operate" help:"Check a node's data, and repair it from upstream."`
+	Seed    seedCmd    `cmd:"" group:"Operate" help:"Copy a running node's data, for a new node or a backup."`
+	GC      gcCmd      `cmd:"" group:"Operate" name:"gc" help:"Prune a node's log and remove unreachable chunks now."`
+	Forget  forgetCmd  `cmd:"" group:"Operate" help:"Shut a relay or replica out, and stop keeping the log for it."`
+	Voter   voterCmd   `cmd:"" group:"Operate" help:"Change the primary group while it runs."`
+	Promote promoteCmd `cmd:"" group:"Operate" help:"Start a new epoch from a surviving node, after the primary group is lost."`
+	User    userCmd    `cmd:"" group:"Operate" help:"Change a users file."`
+}
+
+// errUnhealthy ends a command that worked, and has printed what is wrong with the cluster or its data.
+var errUnhealthy = errors.New("problems were found")
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	args := os.Args[1:]
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	parser := kong.Must(&cli{},
+		kong.Name("relaychain"),
+		kong.Description("RelayChain keeps copies of a versioned, branching SQL database in step through chains of relays.\n\nTo try it: relaychain up --dir cluster"),
+		kong.Vars{"version": "relaychain " + version},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command, err := parser.Parse(args)
+	parser.FatalIfErrorf(err)
+	if err := command.Run(); errors.Is(err, errUnhealthy) {
+		os.Exit(2)
+	} else if err != nil {
+		fmt.Fprintln(os.Stderr, "relaychain:", err)
+		os.Exit(1)
+	}
+}

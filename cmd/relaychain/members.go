@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/primary"
+)
+
+type forgetCmd struct {
+	remote
+	Name string `arg:"" help:"The node's name."`
+	Undo bool   `help:"Let a forgotten name join again."`
+	output
+}
+
+func (*forgetCmd) Help() string {
+	return `Use it for a node that is retired, or whose key was lost. The floor may then rise past it, and its certificate is refused.
+
+Example:
+
+  relaychain forget --node 127.0.0.1:7400 replica-17`
+}
+
+func (c *forgetCmd) Run(ctx context.Context) error {
+	client, err := c.voter(ctx)
+	if err != nil {
+		return err
+	}
+	request := httpapi.ForgetRequest{Name: c.Name, Undo: c.Undo}
+	if err := client.Forget(ctx, request); err != nil {
+		return err
+	}
+	return report(c.output, request, func(w io.Writer) {
+		if c.Undo {
+			fmt.Fprintf(w, "%s may join again.\n", c.Name)
+		} else {
+			fmt.Fprintf(w, "%s is forgotten.\n", c.Name)
+		}
+	})
+}
+
+type voterCmd struct {
+	Add     voterAddCmd     `cmd:"" help:"Add a primary, which votes once it has caught up."`
+	Replace voterReplaceCmd `cmd:"" help:"Give one primary's vote to another, once that has caught up."`
+	Remove  voterRemoveCmd  `cmd:"" help:"Take a primary out of the group."`
+}
+
+func (*voterCmd) Help() string {
+	return `A new primary first needs a configuration and a certificate from "relaychain init".
+
+Example:
+
+  relaychain voter replace --node 127.0.0.1:7400 primary-2 primary-4 10.0.0.4:7401`
+}
+
+// voterChange is what the voter commands share.
+type voterChange struct {
+	remote
+	output
+}
+
+func (c voterChange) change(ctx context.Context, request httpapi.VoterRequest) error {
+	client, err := c.voter(ctx)
+	if err != nil {
+		return err
+	}
+	voters, err := withBar("changing the group", func(func(httpapi.Progress)) ([]primary.Voter, error) { return client.ChangeVoters(ctx, request) })
+	if err != nil {
+		return err
+	}
+	return report(c.output, voters, func(w io.Writer) {
+		fmt.Fprintln(w, "The primary group is now:")
+		for _, voter := range voters {
+			fmt.Fprintf(w, "  %s at %s\n", voter.Name, voter.Address)
+		}
+	})
+}
+
+type newVoter struct {
+	Name    string `arg:"" help:"The new primary's name."`
+	Address string `arg:"" help:"Its peer address, HOST:PORT."`
+}
+
+type voterAddCmd struct {
+	voterChange
+	newVoter
+}
+
+func (*voterAddCmd) Help() string {
+	return "Example:\n\n  relaychain voter add primary-4 10.0.0.4:7401"
+}
+
+func (c *voterAddCmd) Run(ctx context.Context) error {
+	return c.change(ctx, httpapi.VoterRequest{Add: c.Name, Address: c.Address})
+}
+
+type voterReplaceCmd struct {
+	voterChange
+	Old string `arg:"" help:"The primary that leaves."`
+	newVoter
+}
+
+func (*voterReplaceCmd) Help() string {
+	return "Example:\n\n  relaychain voter replace primary-2 primary-4 10.0.0.4:7401"
+}
+
+func (c *voterReplaceCmd) Run(ctx context.Context) error {
+	return c.change(ctx, httpapi.VoterRequest{Add: c.Name, Address: c.Address, Remove: c.Old})
+}
+
+type voterRemoveCmd struct {
+	voterChange
+	Name string `arg:"" help:"The primary that leaves."`
+}
+
+func (*voterRemoveCmd) Help() string { return "Example:\n\n  relaychain voter remove primary-2" }
+
+func (c *voterRemoveCmd) Run(ctx context.Context) error {
+	return c.change(ctx, httpapi.VoterRequest{Remove: c.Name})
+}

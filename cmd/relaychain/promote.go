@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/relaychain/relaychain/internal/console"
+	"github.com/relaychain/relaychain/internal/operate"
+	"github.com/relaychain/relaychain/internal/provision"
+)
+
+type promoteCmd struct {
+	remote
+	Config   string   `placeholder:"FILE" help:"Promote the node of this configuration, which must be stopped and may have any role. Without it, --node must be a running primary."`
+	Dir      string   `placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
+	Survivor []string `placeholder:"HOST:PORT" help:"Another node to ask what it has. May be repeated."`
+	Yes      bool     `help:"Act. Without it, the plan is shown and nothing changes."`
+	Force    bool     `help:"Act even if the primary group still works, or another node has more of the log."`
+	output
+}
+
+func (*promoteCmd) Help() string {
+	return `The node becomes the only voter. Changes after its position are lost, even confirmed ones, so choose the node that has the most. First make sure that the lost primaries stay down.
+
+Example:
+
+  relaychain promote --config atlas/relay-1/relaychain.toml --dir atlas
+  relaychain promote --config atlas/relay-1/relaychain.toml --dir atlas --yes`
+}
+
+func (c *promoteCmd) Run(ctx context.Context) error {
+	candidate, err := c.candidate()
+	if err != nil {
+		return err
+	}
+	survivors, err := operate.Survey(ctx, provision.Dir(c.Dir), c.Survivor, c.login())
+	if err != nil {
+		return err
+	}
+	plan, err := operate.PlanPromotion(ctx, candidate, survivors)
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		console.Promotion(os.Stdout, plan)
+	}
+	if c.Yes {
+		if err = plan.Objection(); err == nil || c.Force {
+			err = candidate.Promote(ctx, plan.Epoch-1)
+		}
+		plan.Done = err == nil
+	}
+	return cmp.Or(err, report(c.output, plan, func(w io.Writer) {
+		if plan.Done {
+			fmt.Fprintf(w, "Done. Start %s if it is stopped, list it among the upstreams of its followers, and add voters: see docs/runbook.md.\n", plan.Name)
+		} else {
+			fmt.Fprintln(w, "Nothing has changed. To act, run again with --yes.")
+		}
+	}))
+}
+
+func (c *promoteCmd) candidate() (operate.Candidate, error) {
+	if c.Config == "" {
+		client, err := c.client()
+		return operate.Running{Client: client}, err
+	}
+	n, err := openStopped(c.Config)
+	return operate.Stopped{Node: n, Path: c.Config, Dir: provision.Dir(c.Dir)}, err
+}

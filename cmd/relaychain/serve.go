@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/node"
+)
+
+type serveCmd struct {
+	Config string `required:"" placeholder:"FILE" help:"The node's configuration."`
+	Check  bool   `help:"Check the configuration, certificates and users, and exit."`
+	JSON   bool   `name:"json" help:"Log as JSON."`
+}
+
+func (*serveCmd) Help() string {
+	return `Nodes may start in any order. One with an empty data directory copies the data from the others. Changes to the configuration and the users file are taken up within about a second, or on SIGHUP. SIGTERM drains the node.
+
+Example:
+
+  relaychain serve --config atlas/relay-1/relaychain.toml`
+}
+
+func (c *serveCmd) Run(ctx context.Context) error {
+	reload := make(chan os.Signal, 1)
+	signal.Notify(reload, syscall.SIGHUP)
+	level := new(slog.LevelVar)
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})
+	if c.JSON {
+		handler = slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})
+	}
+	n, err := node.Open(node.Options{
+		Config: c.Config, Version: version, Logger: slog.New(handler), Reload: reload,
+		Tune: func(settings config.Live) {
+			level.Set(settings.LogLevel)
+			tuneRuntime(settings)
+		},
+	})
+	if err != nil || c.Check {
+		return err
+	}
+	return n.Run(ctx)
+}
+
+func tuneRuntime(settings config.Live) {
+	if settings.CPUs > 0 {
+		runtime.GOMAXPROCS(settings.CPUs)
+	} else if os.Getenv("GOMAXPROCS") == "" {
+		runtime.SetDefaultGOMAXPROCS()
+	}
+	debug.SetGCPercent(settings.HeapGrowthPercent)
+	if settings.MemoryLimit.Bytes > 0 {
+		debug.SetMemoryLimit(settings.MemoryLimit.Bytes)
+	} else {
+		debug.SetMemoryLimit(math.MaxInt64)
+	}
+}

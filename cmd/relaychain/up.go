@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/console"
+	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/provision"
+)
+
+type upCmd struct {
+	Dir       string            `required:"" placeholder:"DIR" help:"Where the cluster keeps its files."`
+	Primaries uint              `default:"3" help:"Voters in the primary group."`
+	Relays    uint              `default:"2" help:"Relays. Half of them feed from other relays."`
+	Replicas  uint              `default:"4" help:"Read replicas."`
+	Topology  string            `placeholder:"FILE" help:"Take the nodes and links from a file instead."`
+	Set       map[string]string `placeholder:"KEY=VALUE" mapsep:"none" help:"A setting for every node. May be repeated."`
+	output
+}
+
+func (*upCmd) Help() string {
+	return `Each node is a process on loopback, where root needs no password. Once all are ready, DIR/cluster.json lists them. A node that dies is not restarted, so you can try failures. Interrupt to stop the cluster, and run again on the same directory to resume it.
+
+Example:
+
+  relaychain up --dir cluster --relays 6 --replicas 40 --set max_staleness=10s`
+}
+
+func (c *upCmd) topology() (t config.Topology, err error) {
+	if max(c.Primaries, c.Relays, c.Replicas) > config.MaxNodes || c.Primaries == 0 {
+		return t, fmt.Errorf("a cluster has at least one primary, and at most %d nodes", config.MaxNodes)
+	}
+	if t = config.Standard(int(c.Primaries), int(c.Relays), int(c.Replicas)); c.Topology != "" {
+		if t, err = config.ReadTopology(c.Topology); err != nil {
+			return t, err
+		}
+	}
+	set := config.Overrides{}
+	for key, value := range c.Set {
+		set[key] = config.Value(value)
+	}
+	if err := new(config.DefaultSettings()).Apply(set); err != nil {
+		return t, fmt.Errorf("--set %w", err)
+	}
+	if provision.Dir(c.Dir).Exists() {
+		fmt.Fprintf(os.Stderr, "Resuming the cluster in %s, with the nodes that it has.\n", c.Dir)
+		return config.Topology{Settings: set}, nil
+	}
+	t.Settings = set.Over(t.Settings)
+	return t, nil
+}
+
+func (c *upCmd) Run(ctx context.Context) error {
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP)
+	defer stop()
+	topology, err := c.topology()
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	cluster, err := localcluster.Open(ctx, localcluster.Options{Dir: c.Dir, Topology: topology, OnExit: func(n *localcluster.Node, err error) {
+		fmt.Fprintf(os.Stderr, "%s has ended (%v). To start it again: %s\n", n.Name, cmp.Or(err, errors.New("cleanly")), console.Command(n.Command()))
+	}})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+
+	bar := newBar(int64(len(cluster.Nodes())), "starting nodes")
+	slow := time.AfterFunc(time.Minute, func() {
+		fmt.Fprintf(os.Stderr, "\nSome nodes are not ready yet. To see why: relaychain status --node %s\n", cluster.Nodes()[0].HTTP)
+	})
+	err = cluster.StartWatched(ctx, func(*localcluster.Node) { _ = bar.Add(1) })
+	slow.Stop()
+	if _ = bar.Finish(); errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := cluster.WriteManifest(); err != nil {
+		return err
+	}
+	manifest := cluster.Manifest()
+	if err := report(c.output, manifest, func(w io.Writer) { console.Welcome(w, manifest, cluster.ManifestPath(), time.Since(began)) }); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/console"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/operate"
+)
+
+type waitCmd struct {
+	remote
+	Position *ledger.Position `arg:"" optional:"" help:"The default is the primary's position now."`
+	Timeout  time.Duration    `default:"5m" help:"How long to wait."`
+	output
+}
+
+func (*waitCmd) Help() string {
+	return `After a write, SELECT relaychain_position() gives the position to wait for. Every relay and replica that has joined, and was not forgotten, counts.
+
+Exit code: 0 once all have it, 2 if some still lack it at the timeout, 1 if the cluster could not be asked.
+
+Example:
+
+  relaychain wait --node 127.0.0.1:7400 1200 --timeout 30s`
+}
+
+func (c *waitCmd) Run(ctx context.Context) error {
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	spread, err := withBar("nodes that have it", func(progress func(httpapi.Progress)) (operate.Spread, error) {
+		return operate.Wait(ctx, client, c.Position, progress)
+	})
+	if err != nil {
+		return err
+	}
+	err = report(c.output, spread, func(w io.Writer) {
+		fmt.Fprintf(w, "Position %d is on %d of %d relays and replicas.\n", spread.Position, spread.Reached, spread.Reached+len(spread.Lacking))
+		if len(spread.Lacking) > 0 {
+			fmt.Fprintf(w, "Still without it: %s\n", console.Names(spread.Lacking))
+		}
+	})
+	if err == nil && !spread.Done {
+		return errUnhealthy
+	}
+	return err
+}

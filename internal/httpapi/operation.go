@@ -1,0 +1,69 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// progressInterval is how often an operation says that it still runs.
+const progressInterval = 250 * time.Millisecond
+
+// Operation serves work that may take long, as lines of JSON: its progress, and then its result or error.
+// The work is cancelled if the client goes. progress is cheap, and may be called from any goroutine.
+func Operation[Request, Result any](run func(ctx context.Context, request Request, progress func(Progress)) (Result, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		control := http.NewResponseController(w)
+		request, err := readRequest[Request](w, r)
+		if err != nil {
+			refuse(w, refusal(http.StatusBadRequest, "read the request: %v", err))
+			return
+		}
+		var latest atomic.Pointer[Progress]
+		latest.Store(&Progress{})
+		last := make(chan step[Result], 1)
+		go func() {
+			if result, err := run(r.Context(), request, func(p Progress) { latest.Store(&p) }); err != nil {
+				last <- step[Result]{Error: err.Error()}
+			} else {
+				last <- step[Result]{Result: &result}
+			}
+		}()
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		send := func(s step[Result]) { // a failure cancels the request's context
+			_ = control.SetWriteDeadline(time.Now().Add(idleTimeout))
+			_ = json.NewEncoder(w).Encode(s)
+			_ = control.Flush()
+		}
+		for ticks := time.Tick(progressInterval); ; {
+			select {
+			case <-ticks:
+				send(step[Result]{Progress: latest.Load()})
+			case s := <-last:
+				send(s)
+				return
+			}
+		}
+	})
+}
+
+// readRequest takes an empty body as the zero Request.
+func readRequest[Request any](w http.ResponseWriter, r *http.Request) (request Request, err error) {
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(patience))
+	body := http.MaxBytesReader(w, r.Body, maxBody)
+	decoder := json.NewDecoder(body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&request); err != nil && !errors.Is(err, io.EOF) {
+		return request, err
+	}
+	if _, err := io.Copy(io.Discard, body); err != nil { // net/http notices a client that has gone only after the body
+		return request, err
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	return request, nil
+}

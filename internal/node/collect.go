@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// collector counts collection passes, for the metrics.
+type collector struct{ passes, failures, bytesFreed atomic.Uint64 }
+
+var errNotCollecting = errors.New("a node collects only while it takes part in the cluster")
+
+// collectRegularly varies each wait, so that nodes that started together do not all collect together.
+func (i *instance) collectRegularly(ctx context.Context) {
+	for {
+		last, share := time.Now(), 0.8+0.4*rand.Float64()
+		for {
+			interval := i.Config().GCInterval.Duration // may change meanwhile
+			left := watchInterval
+			if interval > 0 {
+				left = time.Duration(share*float64(interval)) - time.Since(last)
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(min(left, watchInterval)):
+			}
+			if left <= 0 {
+				break
+			}
+		}
+		_, err := i.collect(ctx, httpapi.CollectRequest{Full: i.store.FullPassDue()}, nil)
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotCollecting) {
+			i.logger.Warn("collection failed, and will be tried again", "error", err)
+		}
+	}
+}
+
+func (i *instance) collect(ctx context.Context, request httpapi.CollectRequest, _ func(httpapi.Progress)) (store.Collected, error) {
+	// A node that has stopped at a fork may hold the only copy of its side of it.
+	if state := i.Status().State; state == status.Joining || state == status.Stopped {
+		return store.Collected{}, fmt.Errorf("%w, and this one is %s", errNotCollecting, state)
+	}
+	options := store.CollectOptions{Full: request.Full, DryRun: request.DryRun}
+	if route, _ := i.Route(); route.Rules.Epoch == i.store.Head().Epoch.Number { // another epoch's positions are not ours
+		options.Floor = route.Rules.Floor
+	}
+	collected, err := i.store.Collect(ctx, options)
+	switch {
+	case err != nil:
+		i.collector.failures.Add(1)
+	case !request.DryRun:
+		i.collector.passes.Add(1)
+		i.collector.bytesFreed.Add(uint64(max(0, collected.BytesFreed)))
+		i.logger.Debug("collected", "floor", collected.Floor, "full", collected.Full, "bytes", collected.BytesFreed, "took", collected.Duration)
+	}
+	return collected, err
+}

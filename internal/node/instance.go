@@ -1,0 +1,233 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/replication"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/sqldb"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// replicator is what a primary.Group and a replication.Follower have in common.
+type replicator interface {
+	repo.Node
+	replication.Source
+	Run(ctx context.Context) error
+	Status() status.Node
+}
+
+// instance is a node from the opening of its data directory to the closing.
+type instance struct {
+	*Node
+	replicator
+	store *store.Store
+	// group is nil on a follower.
+	group       *primary.Group
+	reconfigure func(config.Node)
+
+	peers *peer.Server
+	sql   *sqldb.Server
+	http  *httpapi.Server
+	// tasks run beside the servers until the drain is over.
+	tasks []func(context.Context)
+	// stop begins the drain. The first cause is what runInstance returns.
+	stop      context.CancelCauseFunc
+	collector collector
+}
+
+type listeners struct{ peer, sql, http net.Listener }
+
+func listen(a config.Address, role status.Role) (l listeners, err error) {
+	open := func(key string, port int) net.Listener {
+		listener, failure := net.Listen("tcp", a.Local(port))
+		if failure != nil && err == nil {
+			err = fmt.Errorf("%s: %w; is the node running already?", key, failure)
+		}
+		return listener
+	}
+	l.sql, l.http = open("sql_port", a.SQLPort), open("http_port", a.HTTPPort)
+	if role != status.Replica {
+		l.peer = open("peer_port", a.PeerPort)
+	}
+	return l, err
+}
+
+func (l listeners) close() {
+	for _, listener := range []net.Listener{l.peer, l.sql, l.http} {
+		if listener != nil {
+			_ = listener.Close()
+		}
+	}
+}
+
+func (n *Node) runInstance(ctx context.Context) error {
+	cfg := n.Config()
+	listeners, err := listen(cfg.Address, cfg.Role)
+	defer listeners.close()
+	if err != nil {
+		return fmt.Errorf("%s: %w", n.opts.Config, err)
+	}
+	st, err := store.Open(n.storeOptions())
+	if err != nil {
+		return fmt.Errorf("open %s: %w", cfg.Data, err)
+	}
+	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	defer context.AfterFunc(ctx, func() { stop(errStopped) })()
+	i := &instance{Node: n, store: st, peers: peer.NewServer(n.credentials, n.logger), stop: stop}
+	if err := i.assemble(cfg, listeners); err != nil {
+		return errors.Join(err, st.Close())
+	}
+	n.logger.Info("started", "role", cfg.Role, "version", n.opts.Version, "position", st.Head().Position, "sql", cfg.SQL(), "http", cfg.HTTP())
+	i.serve(running, listeners)
+
+	cause, closeErr := context.Cause(running), st.Close()
+	if promotion, ok := errors.AsType[*promotionOrder](cause); ok && closeErr == nil {
+		return promotion.carryOut(ctx, n)
+	}
+	if errors.Is(cause, errStopped) {
+		n.logger.Info("stopped")
+		return closeErr
+	}
+	return errors.Join(cause, closeErr)
+}
+
+// errStopped ends an instance for good, and errReopen so that another may follow.
+var (
+	errStopped = errors.New("the node was told to stop")
+	errReopen  = errors.New("the data directory must be opened again")
+)
+
+func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
+	if err := i.assembleReplicator(cfg); err != nil {
+		return err
+	}
+	if cfg.Role != status.Replica {
+		replication.Feed(i.peers, i.store, i.replicator)
+	}
+	i.sql, err = sqldb.NewServer(sqldb.Options{
+		Node: i.replicator, Listener: listeners.sql, TLS: i.clientTLS, RequireTLS: cfg.Exposed(), Users: sqlUsers{i.users},
+		Logger: i.logger, Version: i.opts.Version,
+		Limits: sqldb.Limits{
+			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
+			MaxTransactionBytes: cfg.MaxTransactionBytes.Bytes, MaxTransactionAge: cfg.MaxTransactionAge.Duration,
+		},
+	})
+	if err != nil {
+		return err
+	}
+	i.http = httpapi.NewServer(httpapi.Options{
+		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS, MaxConnections: cfg.MaxConnections, Logger: i.logger,
+	})
+	i.http.Handle("GET /metrics", access.ReadOnly, i.metrics())
+	i.handleOperations()
+	i.tasks = append(i.tasks, i.watch, i.collectRegularly)
+	return i.assembleDolt(cfg)
+}
+
+func (i *instance) assembleReplicator(cfg config.Node) (err error) {
+	self := status.Self{Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, SQL: cfg.SQL(), HTTP: cfg.HTTP()}
+	if cfg.Role == status.Primary {
+		i.group, err = primary.Open(primary.Options{
+			Settings: voterSettings(cfg), Self: self, Credentials: i.credentials,
+			Store: i.store, Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger,
+		}, i.peers)
+		i.replicator, i.reconfigure = i.group, func(cfg config.Node) { i.group.Reconfigure(voterSettings(cfg)) }
+		return err
+	}
+	place, err := replication.PlaceOf(cfg.Data)
+	if err != nil {
+		return err
+	}
+	follower := replication.NewFollower(replication.Options{
+		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials,
+		Store: i.store, Format: serial.Format{}, Place: place, Logger: i.logger,
+	})
+	i.replicator, i.reconfigure = follower, func(cfg config.Node) { follower.Reconfigure(followerSettings(cfg)) }
+	return nil
+}
+
+func voterSettings(cfg config.Node) primary.Settings {
+	return primary.Settings{
+		Peers: votersOf(cfg), Writers: cfg.Name + " at " + cfg.SQL(),
+		Hold: cfg.Hold.Duration, MinHistory: cfg.MinHistory.Duration, MaxLogBytes: cfg.MaxLogBytes.Bytes,
+	}
+}
+
+func votersOf(cfg config.Node) (voters []primary.Voter) {
+	for _, name := range slices.Sorted(maps.Keys(cfg.Voters)) {
+		voters = append(voters, primary.Voter{Name: name, Address: cfg.Voters[name]})
+	}
+	return voters
+}
+
+func followerSettings(cfg config.Node) replication.Settings {
+	return replication.Settings{Upstreams: cfg.Upstreams, MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof}
+}
+
+// serve runs until running ends or a part fails. Clients are drained first, while replication can still finish their writes.
+func (i *instance) serve(running context.Context, listeners listeners) {
+	background, endBackground := context.WithCancel(context.WithoutCancel(running))
+	var parts sync.WaitGroup
+	vital := func(name string, run func() error) {
+		parts.Go(func() { i.stop(fmt.Errorf("%s: %w", name, cmp.Or(run(), errors.New("it ended unasked")))) })
+	}
+	vital("replication", func() error { return i.replicator.Run(background) })
+	vital("SQL server", i.sql.Serve)
+	vital("HTTP server", func() error { return i.http.Serve(listeners.http) })
+	if listeners.peer != nil {
+		vital("peer server", func() error { return i.peers.Serve(background, listeners.peer) })
+	}
+	for _, task := range i.tasks {
+		parts.Go(func() { task(background) })
+	}
+	<-running.Done()
+
+	deadline, cancel := context.WithTimeout(background, i.Config().DrainTimeout.Duration)
+	defer cancel()
+	var draining sync.WaitGroup
+	draining.Go(func() { i.http.Shutdown(deadline) })
+	if err := i.sql.Shutdown(deadline); err != nil {
+		i.logger.Warn("cut off SQL statements that outlasted drain_timeout")
+	}
+	draining.Wait()
+	endBackground()
+	parts.Wait()
+}
+
+// Changed implements httpapi.Node.
+func (i *instance) Changed() <-chan struct{} { return i.store.Changed() }
+
+// Status adds what only this package knows to the replicator's account.
+func (i *instance) Status() status.Node {
+	s := i.replicator.Status()
+	if problem := i.misread.Load(); problem != nil {
+		s.Problems = append(slices.Clip(s.Problems), *problem)
+	}
+	return s
+}
+
+// sqlUsers gives the users the types of the SQL server.
+type sqlUsers struct{ *access.Users }
+
+var sqlRoles = [...]sqldb.Role{access.None: sqldb.NoAccess, access.ReadOnly: sqldb.ReadOnly, access.ReadWrite: sqldb.ReadWrite, access.Admin: sqldb.Admin}
+
+func (u sqlUsers) Login(name, password string) (func() sqldb.Role, bool) {
+	rights, ok := u.Users.Login(name, password)
+	return func() sqldb.Role { return sqlRoles[rights()] }, ok
+}

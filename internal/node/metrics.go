@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+func (i *instance) metrics() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scraper{i})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+}
+
+// scraper reads the node's figures when they are asked for, so that keeping them costs nothing meanwhile.
+type scraper struct{ *instance }
+
+// Describe sends nothing, which tells the registry that the set of metrics varies.
+func (scraper) Describe(chan<- *prometheus.Desc) {}
+
+func (s scraper) Collect(metrics chan<- prometheus.Metric) {
+	out, node, stored, sql := samples(metrics), s.Status(), s.store.Stats(), s.sql.Stats()
+	staleness := node.Staleness.Seconds()
+	if node.Staleness < 0 {
+		staleness = math.Inf(1)
+	}
+	out.gauge("info", "The node's identity and state.", 1,
+		"name", node.Name, "role", string(node.Role), "version", node.Version, "state", string(node.State))
+	out.gauge("ready", "1 if the node is current within max_staleness.", oneIf(node.State == status.Ready))
+	out.gauge("staleness_seconds", "Time since the node was last provably current with the primary.", staleness)
+	out.gauge("epoch", "The epoch of the node's head.", float64(node.Epoch))
+	out.gauge("position", "The last entry that the node shows.", float64(node.Position))
+	out.gauge("durable_position", "The last entry that is on the node's disk.", float64(node.Durable))
+	out.gauge("oldest_position", "The position after which the node has the log.", float64(node.Oldest))
+	out.gauge("floor_position", "The position up to which the log may be pruned.", float64(node.Floor))
+	out.gauge("refs", "Live branches and tags.", float64(stored.Refs))
+	out.gauge("chunks", "Stored chunks.", float64(stored.Chunks))
+	out.gauge("disk_bytes", "Size of the data directory.", float64(stored.DiskBytes))
+	out.counter("repairs_total", "Damaged chunks that were fetched again.", stored.Repairs)
+	out.counter("received_bytes_total", "Bytes received from upstreams.", node.BytesReceived)
+	out.counter("gc_passes_total", "Collection passes that finished.", s.collector.passes.Load())
+	out.counter("gc_failures_total", "Collection passes that failed.", s.collector.failures.Load())
+	out.counter("gc_freed_bytes_total", "Bytes that collection freed.", s.collector.bytesFreed.Load())
+	out.gauge("sql_connections", "Open SQL connections.", float64(sql.Connections))
+	out.counter("sql_refused_total", "SQL connections refused for the limit or their credentials.", sql.Refused)
+	out.counter("sql_queries_total", "SQL statements.", sql.Queries)
+	out.counter("sql_direct_queries_total", "SQL statements that needed no planning.", sql.Direct)
+	out.counter("sql_errors_total", "SQL statements that failed.", sql.Errors)
+	for _, upstream := range node.Upstreams {
+		out.gauge("upstream_connected", "1 if the link is up.", oneIf(upstream.Connected), "address", upstream.Address)
+	}
+	out.countByKind("problems", "The node's own problems.", node.Problems)
+	if s.group != nil && s.group.Leading() {
+		s.collectCluster(out, node)
+	}
+}
+
+// collectCluster lets one scrape of the primaries stand for the whole cluster.
+func (s scraper) collectCluster(out samples, self status.Node) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	cluster, err := s.Cluster(ctx)
+	if err != nil {
+		return
+	}
+	var held time.Duration
+	for _, member := range cluster.Nodes {
+		held = max(held, member.Held)
+	}
+	var faults []status.Problem
+	for _, finding := range httpapi.Diagnose(self, cluster, nil).Findings {
+		if finding.Fault {
+			faults = append(faults, finding.Problem)
+		}
+	}
+	out.gauge("cluster_nodes", "Members of the cluster. Only the leader has the cluster_ metrics.", float64(len(cluster.Nodes)))
+	out.gauge("cluster_hold_used_ratio", "The largest share of its hold that a member has used.", held.Seconds()/s.Config().Hold.Seconds())
+	out.countByKind("cluster_faults", "Faults of all members.", faults)
+}
+
+// samples takes labels as names and values in turn.
+type samples chan<- prometheus.Metric
+
+func (s samples) gauge(name, help string, value float64, labels ...string) {
+	named := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		named[labels[i]] = labels[i+1]
+	}
+	s.send(prometheus.NewDesc("relaychain_"+name, help, nil, named), prometheus.GaugeValue, value)
+}
+
+func (s samples) counter(name, help string, value uint64) {
+	s.send(prometheus.NewDesc("relaychain_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (s samples) countByKind(name, help string, problems []status.Problem) {
+	counts := map[status.ProblemKind]float64{}
+	for _, problem := range problems {
+		counts[problem.Kind]++
+	}
+	for kind, count := range counts {
+		s.gauge(name, help, count, "kind", string(kind))
+	}
+}
+
+func (s samples) send(desc *prometheus.Desc, kind prometheus.ValueType, value float64) {
+	metric, err := prometheus.NewConstMetric(desc, kind, value)
+	if err != nil {
+		metric = prometheus.NewInvalidMetric(desc, err)
+	}
+	s <- metric
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

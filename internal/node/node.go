@@ -1,0 +1,171 @@
+// Package node assembles one running node from its configuration.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/transfer"
+)
+
+// Options configure Open.
+type Options struct {
+	// Config is the path of the node's file.
+	Config  string
+	Version string
+	Logger  *slog.Logger
+	// Tune, if set, is given the live settings at the start and after each change, for what is process-wide.
+	Tune func(config.Live)
+	// Reload makes the node read its files again. It also does so by itself when they change.
+	Reload <-chan os.Signal
+}
+
+// Node is a configuration and an identity. They outlast any one opening of the data directory, which is an instance.
+type Node struct {
+	opts        Options
+	logger      *slog.Logger
+	credentials *peer.Credentials
+	clientTLS   *tls.Config
+	users       *access.Users
+
+	config atomic.Pointer[config.Node]
+	// misread is why the files on disk are not what the node runs with, or nil.
+	misread atomic.Pointer[status.Problem]
+	// read is the state of the files when they were last read. Only one goroutine at a time uses it.
+	read fileStamps
+}
+
+// Open reads and checks all that the configuration names, but for the data directory.
+func Open(opts Options) (*Node, error) {
+	configStamp := stamp(opts.Config)
+	cfg, err := config.Load(opts.Config)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{opts: opts, logger: opts.Logger.With("node", cfg.Name), read: fileStamps{configStamp, stamp(cfg.Users)}}
+	n.config.Store(&cfg)
+	if n.users, err = access.Open(cfg.Users, cfg.Exposed()); err != nil {
+		return nil, fmt.Errorf("%s: users: %w", opts.Config, err)
+	}
+	if err := n.readCertificates(cfg); err != nil {
+		return nil, fmt.Errorf("%s: %w", opts.Config, err)
+	}
+	n.tune()
+	return n, nil
+}
+
+func (n *Node) readCertificates(cfg config.Node) (err error) {
+	authority, authorityErr := os.ReadFile(cfg.Authority)
+	cert, certErr := os.ReadFile(cfg.Cert)
+	key, keyErr := os.ReadFile(cfg.Key)
+	if err := errors.Join(authorityErr, certErr, keyErr); err != nil {
+		return fmt.Errorf("authority, cert, key: these are the files that `relaychain init` made: %w", err)
+	}
+	if n.credentials, err = peer.NewCredentials(authority, cert, key); err != nil {
+		return err
+	}
+	if id := n.credentials.Identity; id.Name != cfg.Name || id.Role != cfg.Role {
+		return fmt.Errorf("name, role: the file says %s %s, but %s is for %s %s; correct the file, or add a new node with `relaychain init`",
+			cfg.Role, cfg.Name, cfg.Cert, id.Role, id.Name)
+	}
+	shown := n.credentials.Certificate
+	if cfg.ClientCert != "" {
+		if shown, err = tls.LoadX509KeyPair(cfg.ClientCert, cfg.ClientKey); err != nil {
+			return fmt.Errorf("client_facing_cert, client_facing_key: %w", err)
+		}
+	}
+	n.clientTLS = &tls.Config{Certificates: []tls.Certificate{shown}, MinVersion: tls.VersionTLS12}
+	return nil
+}
+
+// Config is the configuration that the node runs with.
+func (n *Node) Config() config.Node { return *n.config.Load() }
+
+// ClusterID is the one in the node's certificate.
+func (n *Node) ClusterID() string { return n.credentials.Cluster }
+
+func (n *Node) tune() {
+	if n.opts.Tune != nil {
+		n.opts.Tune(n.Config().Live)
+	}
+}
+
+// Run serves until ctx ends, and then drains. A data directory that turns out damaged is copied afresh.
+func (n *Node) Run(ctx context.Context) error {
+	for pause := time.Duration(0); ; {
+		switch err := n.runInstance(ctx); {
+		case errors.Is(err, errReopen):
+		case errors.Is(err, store.ErrCorrupt):
+			if err := n.discardData(err); err != nil {
+				return err
+			}
+			pause = min(2*pause+100*time.Millisecond, time.Minute) // a bad disk must not keep the upstreams busy
+		default:
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(pause):
+		}
+	}
+}
+
+// discardData takes the data directory away in one step. A voter's is kept, since the others may be damaged too.
+func (n *Node) discardData(damage error) error {
+	cfg := n.Config()
+	if cfg.Role == status.Primary && len(sourcesOf(cfg)) == 0 {
+		return fmt.Errorf("%w; this is the only primary, so promote a follower or restore a backup (docs/runbook.md)", damage)
+	}
+	dir, err := filepath.EvalSymlinks(cfg.Data)
+	if err != nil {
+		return errors.Join(damage, err)
+	}
+	aside := dir + ".damaged-" + time.Now().UTC().Format("20060102-150405.000")
+	if err := errors.Join(os.Rename(dir, aside), os.MkdirAll(dir, 0o750)); err != nil {
+		return fmt.Errorf("%w; empty %s and start again, as the node could not move it away: %w", damage, dir, err)
+	}
+	if cfg.Role == status.Primary {
+		n.logger.Error("copying the data afresh from the other voters; delete the old directory once that is done", "old", aside, "error", damage)
+		return nil
+	}
+	n.logger.Error("copying the data afresh from upstream", "error", damage)
+	return os.RemoveAll(aside)
+}
+
+// sourcesOf lists the peer addresses that the node can copy from.
+func sourcesOf(cfg config.Node) []string {
+	addresses := append([]string{}, cfg.Upstreams...)
+	for _, voter := range votersOf(cfg) {
+		if voter.Name != cfg.Name {
+			addresses = append(addresses, voter.Address)
+		}
+	}
+	return addresses
+}
+
+// storeOptions are those of the node's own data directory.
+func (n *Node) storeOptions() store.Options {
+	cfg := n.Config()
+	return store.Options{
+		Dir: cfg.Data, Cluster: n.credentials.Cluster, Format: serial.Format{}, Logger: n.logger,
+		KeepHistory: cfg.Role != status.Replica, SyncInterval: cfg.SyncInterval.Duration,
+		Repair: func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+			return transfer.Fetch(ctx, n.credentials, sourcesOf(n.Config()), addr)
+		},
+	}
+}

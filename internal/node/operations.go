@@ -1,0 +1,116 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+func (i *instance) handleOperations() {
+	i.http.Handle("POST /v1/gc", access.Admin, httpapi.Operation(i.collect))
+	i.http.Handle("POST /v1/verify", access.Admin, httpapi.Operation(i.verify))
+	i.http.Handle("POST /v1/seed", access.Admin, httpapi.Operation(i.seed))
+	i.http.Handle("POST /v1/forget", access.Admin, httpapi.Operation(i.forget))
+	i.http.Handle("POST /v1/voters", access.Admin, httpapi.Operation(i.changeVoters))
+	i.http.Handle("POST /v1/promote", access.Admin, httpapi.Operation(i.orderPromotion))
+	i.http.Handle("GET /v1/voters", access.ReadOnly, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
+		if err := i.needGroup(); err != nil {
+			return nil, &httpapi.Error{Status: http.StatusMisdirectedRequest, Message: err.Error()}
+		}
+		return i.group.Voters(), nil
+	}))
+}
+
+func (i *instance) needGroup() error {
+	if cfg := i.Config(); i.group == nil {
+		return fmt.Errorf("%s is a %s; send this to a primary (`relaychain status` lists their addresses)", cfg.Name, cfg.Role)
+	}
+	return nil
+}
+
+func (i *instance) verify(ctx context.Context, _ struct{}, progress func(httpapi.Progress)) (store.Verified, error) {
+	return verify(ctx, i.store, progress)
+}
+
+func verify(ctx context.Context, st *store.Store, progress func(httpapi.Progress)) (store.Verified, error) {
+	return st.Verify(ctx, func(done, total uint64) { progress(httpapi.Progress{Done: done, Total: total}) })
+}
+
+// VerifyStopped checks the data of a node that is not running, or a backup in dir, and repairs it from the node's upstreams.
+func (n *Node) VerifyStopped(ctx context.Context, dir string, progress func(httpapi.Progress)) (store.Verified, error) {
+	options := n.storeOptions()
+	options.Dir = cmp.Or(dir, options.Dir)
+	st, err := openExisting(options)
+	if err != nil {
+		return store.Verified{}, err
+	}
+	verified, err := verify(ctx, st, progress)
+	return verified, errors.Join(err, st.Close())
+}
+
+func openExisting(options store.Options) (*store.Store, error) {
+	if files, err := os.ReadDir(options.Dir); err != nil {
+		return nil, err
+	} else if len(files) == 0 {
+		return nil, fmt.Errorf("%s is empty", options.Dir)
+	}
+	st, err := store.Open(options)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", options.Dir, err)
+	}
+	return st, nil
+}
+
+func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest, _ func(httpapi.Progress)) (httpapi.Seeded, error) {
+	dir := filepath.Clean(request.Dir)
+	if inside, _ := filepath.Rel(i.Config().Data, dir); !filepath.IsAbs(dir) || filepath.IsLocal(inside) {
+		return httpapi.Seeded{}, fmt.Errorf("%q must be an absolute path outside the node's own data directory", request.Dir)
+	}
+	if files, _ := os.ReadDir(dir); len(files) > 0 {
+		return httpapi.Seeded{}, fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
+	}
+	head, err := i.store.Seed(ctx, dir)
+	return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err
+}
+
+func (i *instance) forget(ctx context.Context, request httpapi.ForgetRequest, _ func(httpapi.Progress)) (httpapi.ForgetRequest, error) {
+	if err := cmp.Or(i.needGroup(), config.CheckName("name", request.Name)); err != nil {
+		return request, err
+	}
+	if request.Undo {
+		return request, i.group.Readmit(ctx, request.Name)
+	}
+	return request, i.group.Forget(ctx, request.Name)
+}
+
+func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterRequest, _ func(httpapi.Progress)) ([]primary.Voter, error) {
+	err := i.needGroup()
+	if request.Add != "" {
+		err = cmp.Or(err, config.CheckName("add", request.Add), config.CheckHostPort("address", request.Address))
+	}
+	switch added := (primary.Voter{Name: request.Add, Address: request.Address}); {
+	case err != nil:
+	case request.Add != "" && request.Remove != "":
+		err = i.group.ReplaceVoter(ctx, request.Remove, added)
+	case request.Add != "":
+		err = i.group.AddVoter(ctx, added)
+	case request.Remove != "":
+		err = i.group.RemoveVoter(ctx, request.Remove)
+	default:
+		err = errors.New("name a voter to add or to remove")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return i.group.Voters(), nil
+}

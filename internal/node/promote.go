@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/primary"
+)
+
+// PlanPromotion says what Promote would do to a node that is not running.
+func (n *Node) PlanPromotion(aboveEpoch uint64) (primary.Promotion, error) {
+	options, err := n.openForPromotion(aboveEpoch, false)
+	if err != nil {
+		return primary.Promotion{}, err
+	}
+	plan, err := primary.PlanPromotion(options)
+	return plan, errors.Join(err, options.Store.Close())
+}
+
+// Promote makes a node that is not running the only voter of a new epoch. A follower then needs a primary's certificate.
+func (n *Node) Promote(ctx context.Context, aboveEpoch uint64) (ledger.Mark, error) {
+	options, err := n.openForPromotion(aboveEpoch, true)
+	if err != nil {
+		return ledger.Mark{}, err
+	}
+	mark, err := primary.Promote(ctx, options)
+	return mark, errors.Join(err, options.Store.Close())
+}
+
+func (n *Node) openForPromotion(aboveEpoch uint64, asPrimary bool) (primary.PromoteOptions, error) {
+	cfg, options := n.Config(), n.storeOptions()
+	options.KeepHistory = options.KeepHistory || asPrimary
+	st, err := openExisting(options)
+	return primary.PromoteOptions{
+		Store: st, Format: serial.Format{}, Dir: cfg.Data, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()}, AboveEpoch: aboveEpoch,
+	}, err
+}
+
+// promotionOrder ends a voter's instance, since a promotion needs the data directory to itself.
+type promotionOrder struct{ httpapi.PromoteRequest }
+
+func (*promotionOrder) Error() string { return "the node is being promoted" }
+
+func (i *instance) orderPromotion(_ context.Context, request httpapi.PromoteRequest, _ func(httpapi.Progress)) (httpapi.PromoteRequest, error) {
+	if i.group == nil {
+		return request, errors.New("a follower needs a primary's certificate: stop it, and promote it with --config")
+	}
+	if epoch := i.store.Head().Epoch.Number; request.AboveEpoch == nil || *request.AboveEpoch < epoch {
+		return request, fmt.Errorf("above_epoch must be at least the node's own epoch, %d", epoch)
+	}
+	i.stop(&promotionOrder{request})
+	return request, nil
+}
+
+func (o *promotionOrder) carryOut(ctx context.Context, n *Node) error {
+	mark, err := n.Promote(ctx, *o.AboveEpoch)
+	if err != nil {
+		return fmt.Errorf("promote: %w", err)
+	}
+	n.logger.Warn("promoted: this node is now the only voter", "epoch", mark.Epoch.Number, "position", mark.Position)
+	return errReopen
+}

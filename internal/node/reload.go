@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+const watchInterval = 500 * time.Millisecond
+
+// BadConfig is the problem of a node that runs with other settings than its files now give.
+const BadConfig status.ProblemKind = "config"
+
+// fileStamp tells versions of a file apart. It is zero for a file that is absent.
+type fileStamp struct{ modified, size int64 }
+
+type fileStamps struct{ config, users fileStamp }
+
+func stamp(path string) fileStamp {
+	info, err := os.Stat(path)
+	if err != nil {
+		return fileStamp{}
+	}
+	return fileStamp{info.ModTime().UnixNano(), info.Size()}
+}
+
+// watch takes up changes to the node's files, and ends the instance if its store is found damaged.
+func (i *instance) watch(ctx context.Context) {
+	stamps := func() fileStamps { return fileStamps{stamp(i.opts.Config), stamp(i.Config().Users)} }
+	for ticks, previous := time.Tick(watchInterval), i.read; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-i.opts.Reload:
+			i.reload(stamps())
+		case <-ticks:
+			if damage := i.store.Stats().Damage; damage != nil {
+				i.stop(damage)
+			}
+			now := stamps()
+			if now != i.read && now == previous { // a file that is still changing may be half written
+				i.reload(now)
+			}
+			previous = now
+		}
+	}
+}
+
+// reload takes up each file that is good, so that a mistake in one does not keep a removed user in.
+func (i *instance) reload(stamps fileStamps) {
+	i.read = stamps
+	if err := errors.Join(i.users.Reload(), i.reloadConfig()); err != nil {
+		i.misread.Store(&status.Problem{Kind: BadConfig, Detail: err.Error()})
+		i.logger.Error("a changed file was not taken up", "error", err)
+		return
+	}
+	i.misread.Store(nil)
+	i.logger.Info("reloaded the configuration and the users")
+}
+
+func (i *instance) reloadConfig() error {
+	wanted, err := config.Load(i.opts.Config)
+	if err != nil {
+		return err
+	}
+	cfg := i.Config()
+	if wanted.Name != cfg.Name || wanted.Role != cfg.Role {
+		return fmt.Errorf("%s: name, role: these are fixed by the node's certificate; change them back", i.opts.Config)
+	}
+	cfg.Upstreams, cfg.Voters, cfg.Live = wanted.Upstreams, wanted.Voters, wanted.Live
+	i.config.Store(&cfg)
+	i.tune()
+	i.reconfigure(cfg)
+	if wanted.Address != cfg.Address || wanted.Paths != cfg.Paths || wanted.Fixed != cfg.Fixed {
+		return fmt.Errorf("%s: an address, path or limit has changed; restart the node for that to take effect", i.opts.Config)
+	}
+	return nil
+}

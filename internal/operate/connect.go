@@ -1,0 +1,49 @@
+// Package operate holds the operator's procedures that take more than one call to one node.
+package operate
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/provision"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// Connect returns a client for target: an HTTP address, a node's configuration, or the directory that holds that.
+func Connect(target string, login httpapi.Login) (*httpapi.Client, error) {
+	info, err := os.Stat(target)
+	if err != nil {
+		return httpapi.NewClient(target, login)
+	}
+	if info.IsDir() {
+		target = filepath.Join(target, provision.ConfigName)
+	}
+	cfg, err := config.Load(target)
+	if err != nil {
+		return nil, err
+	}
+	if login.Authority == "" && cfg.ClientCert == "" && (cfg.Exposed() || !config.IsLoopback(cfg.Host)) {
+		login.Authority = cfg.Authority
+	}
+	return httpapi.NewClient(cfg.HTTP(), login)
+}
+
+// Voter returns client if its node is a primary, and otherwise a client for the leader.
+func Voter(ctx context.Context, client *httpapi.Client) (*httpapi.Client, error) {
+	s, err := client.Status(ctx)
+	if err != nil || s.Node.Role == status.Primary {
+		return client, err
+	}
+	if s.Cluster != nil {
+		for _, member := range s.Cluster.Nodes {
+			if member.Name == s.Cluster.Leader {
+				return client.At(member.HTTP)
+			}
+		}
+	}
+	return nil, fmt.Errorf("%s cannot reach the leader; name a primary with --node", s.Node.Name)
+}

@@ -1,0 +1,225 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/node"
+	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/provision"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+const (
+	surveyPatience    = 10 * time.Second
+	promotionPatience = 2 * time.Minute
+)
+
+// Survivor is what another node has, as far as it would say.
+type Survivor struct {
+	// Name is the address or path that was asked, if the node did not answer.
+	Name     string          `json:"name"`
+	Epoch    uint64          `json:"epoch"`
+	Position ledger.Position `json:"position"`
+	// Leader names the leader that the node still reaches.
+	Leader string `json:"leader,omitempty"`
+	Error  string `json:"error,omitempty"`
+}
+
+// Survey asks the nodes in dir, which may be empty, and those at addresses. The most advanced comes first.
+func Survey(ctx context.Context, dir provision.Dir, addresses []string, login httpapi.Login) ([]Survivor, error) {
+	survivors, targets := []Survivor{}, slices.Clone(addresses)
+	for _, address := range addresses {
+		survivors = append(survivors, Survivor{Name: address})
+	}
+	if dir != "" {
+		names, err := dir.Names()
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			survivors, targets = append(survivors, Survivor{Name: name}), append(targets, dir.Config(name))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i, target := range targets {
+		asking.Go(func() {
+			if err := survivors[i].ask(ctx, target, login); err != nil {
+				survivors[i].Error = err.Error()
+			}
+		})
+	}
+	asking.Wait()
+	slices.SortStableFunc(survivors, func(a, b Survivor) int { return b.compare(a) })
+	return survivors, nil
+}
+
+func (s Survivor) compare(other Survivor) int {
+	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Position, other.Position))
+}
+
+func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) error {
+	client, err := Connect(target, login)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	answer, err := client.Status(ctx)
+	if err == nil {
+		*s = survivorOf(answer)
+	}
+	return err
+}
+
+func survivorOf(answer httpapi.Status) Survivor {
+	s := Survivor{Name: answer.Node.Name, Epoch: answer.Node.Epoch, Position: answer.Node.Position}
+	broken := func(f httpapi.Finding) bool { return f.Kind == status.Contradicted || f.Kind == status.NoQuorum }
+	if answer.Cluster != nil && !slices.ContainsFunc(answer.Findings, broken) {
+		s.Leader = answer.Cluster.Leader
+	}
+	return s
+}
+
+// Candidate is a node that may be promoted.
+type Candidate interface {
+	// Describe says what the node has, and which voters would lose their place.
+	Describe(ctx context.Context) (self Survivor, dropped []string, err error)
+	Promote(ctx context.Context, aboveEpoch uint64) error
+}
+
+// Promotion says what promoting a node keeps and loses.
+type Promotion struct {
+	Name  string `json:"name"`
+	Epoch uint64 `json:"epoch"`
+	// Position is the last that is sure to be kept. A voter also keeps what only its Raft log has so far.
+	Position ledger.Position `json:"position"`
+	// Lost counts the entries after Position that a survivor has. Nodes that did not answer may have more.
+	Lost uint64 `json:"lost"`
+	// Ahead names the survivors that have such entries. They stop, until they are wiped.
+	Ahead   []string `json:"ahead"`
+	Dropped []string `json:"dropped"`
+	// Leader names a leader that still works.
+	Leader    string     `json:"leader,omitempty"`
+	Survivors []Survivor `json:"survivors"`
+	Done      bool       `json:"done"`
+}
+
+// PlanPromotion changes nothing.
+func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivor) (Promotion, error) {
+	self, dropped, err := candidate.Describe(ctx)
+	if err != nil {
+		return Promotion{}, err
+	}
+	plan := Promotion{Name: self.Name, Epoch: self.Epoch + 1, Position: self.Position, Ahead: []string{}, Dropped: dropped, Leader: self.Leader}
+	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
+	for _, s := range plan.Survivors {
+		plan.Epoch, plan.Leader = max(plan.Epoch, s.Epoch+1), cmp.Or(plan.Leader, s.Leader)
+		if s.compare(self) > 0 {
+			plan.Ahead, plan.Lost = append(plan.Ahead, s.Name), max(plan.Lost, uint64(s.Position-min(s.Position, self.Position)))
+		}
+	}
+	return plan, nil
+}
+
+// Objection says why the plan loses more than it must, or is nil.
+func (p Promotion) Objection() error {
+	switch {
+	case p.Leader != "":
+		return fmt.Errorf("the primary group still works, led by %s; stop it first, or use --force", p.Leader)
+	case len(p.Ahead) > 0:
+		return fmt.Errorf("%s has more of the log; promote it instead, or use --force", p.Ahead[0])
+	}
+	return nil
+}
+
+// Running is a primary that is up.
+type Running struct{ Client *httpapi.Client }
+
+// Describe implements Candidate.
+func (r Running) Describe(ctx context.Context) (self Survivor, dropped []string, err error) {
+	answer, err := r.Client.Status(ctx)
+	if err != nil {
+		return self, nil, err
+	}
+	if n := answer.Node; n.Role != status.Primary {
+		return self, nil, fmt.Errorf("%s is a %s at position %d, and needs a primary's certificate: stop it, and promote it with --config and --dir", n.Name, n.Role, n.Position)
+	}
+	voters, err := httpapi.Get[[]primary.Voter](ctx, r.Client, "/v1/voters")
+	for _, voter := range voters {
+		if voter.Name != answer.Node.Name {
+			dropped = append(dropped, voter.Name)
+		}
+	}
+	return survivorOf(answer), dropped, err
+}
+
+// Promote returns once the node serves in its new epoch.
+func (r Running) Promote(ctx context.Context, aboveEpoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, promotionPatience)
+	defer cancel()
+	if _, err := httpapi.Operate[httpapi.PromoteRequest](ctx, r.Client, "/v1/promote", httpapi.PromoteRequest{AboveEpoch: &aboveEpoch}, nil); err != nil {
+		return err
+	}
+	for ticks := time.Tick(pollInterval); ; {
+		if self, err := r.Client.Node(ctx); err == nil && self.Epoch > aboveEpoch && self.State == status.Ready {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the node took the order, but is not ready in a new epoch; see its log: %w", ctx.Err())
+		case <-ticks:
+		}
+	}
+}
+
+// Stopped is a node of any role that is not running.
+type Stopped struct {
+	Node *node.Node
+	// Path is that of its configuration.
+	Path string
+	// Dir has the authority, which only a follower needs.
+	Dir provision.Dir
+}
+
+// Describe implements Candidate.
+func (s Stopped) Describe(context.Context) (self Survivor, dropped []string, err error) {
+	plan, err := s.Node.PlanPromotion(0)
+	return Survivor{Name: s.Node.Config().Name, Epoch: plan.Epoch - 1, Position: plan.Head.Position}, plan.Dropped, err
+}
+
+// Promote also rewrites a follower's configuration and certificate.
+func (s Stopped) Promote(ctx context.Context, aboveEpoch uint64) error {
+	cfg, err := config.Read(s.Path)
+	if err != nil {
+		return err
+	}
+	if cfg.Role == status.Primary {
+		_, err := s.Node.Promote(ctx, aboveEpoch)
+		return err
+	}
+	if s.Dir == "" {
+		return errors.New("a follower needs a primary's certificate: name the directory with the cluster's authority in --dir")
+	}
+	authority, err := s.Dir.Authority()
+	if err != nil {
+		return err
+	}
+	if authority.Cluster != s.Node.ClusterID() {
+		return fmt.Errorf("%s holds the authority of cluster %s, but the node is of %s", s.Dir, authority.Cluster, s.Node.ClusterID())
+	}
+	if _, err := s.Node.Promote(ctx, aboveEpoch); err != nil {
+		return err
+	}
+	cfg.Role, cfg.Upstreams, cfg.Voters = status.Primary, nil, map[string]string{cfg.Name: cfg.Peer()}
+	return provision.Install(authority, cfg, s.Path)
+}

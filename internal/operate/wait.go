@@ -1,0 +1,69 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+const pollInterval = 200 * time.Millisecond
+
+// Spread is how far a position has come.
+type Spread struct {
+	Position ledger.Position `json:"position"`
+	Done     bool            `json:"done"`
+	// Reached counts the relays and replicas that have reported the position, and Lacking names the others.
+	Reached int      `json:"reached"`
+	Lacking []string `json:"lacking"`
+}
+
+// Wait returns once every follower has position, or when ctx ends. A nil position is the primary's at the first look.
+// It fails only if it never saw the cluster.
+func Wait(ctx context.Context, client *httpapi.Client, position *ledger.Position, progress func(httpapi.Progress)) (Spread, error) {
+	var spread Spread
+	unseen := errors.New("the node gave no answer in time")
+	for ticks := time.Tick(pollInterval); ; {
+		switch s, err := client.Status(ctx); {
+		case err != nil && !httpapi.Temporary(err):
+			return spread, err
+		case err == nil && s.Cluster != nil:
+			if position == nil {
+				position = &s.Cluster.Position
+			}
+			if spread, unseen = spreadOf(*position, s.Cluster), nil; spread.Done {
+				return spread, nil
+			}
+			progress(httpapi.Progress{Done: uint64(spread.Reached), Total: uint64(spread.Reached + len(spread.Lacking))})
+		case unseen == nil || ctx.Err() != nil:
+		case err == nil:
+			unseen = fmt.Errorf("%s cannot reach the leader", s.Node.Name)
+		default:
+			unseen = err
+		}
+		select {
+		case <-ctx.Done():
+			return spread, unseen
+		case <-ticks:
+		}
+	}
+}
+
+func spreadOf(position ledger.Position, cluster *status.Cluster) Spread {
+	spread := Spread{Position: position, Lacking: []string{}}
+	for _, member := range cluster.Nodes {
+		switch {
+		case member.Role == status.Primary: // a read there is always of the latest position
+		case member.Position >= position && member.Epoch == cluster.Epoch && member.State != status.Stopped:
+			spread.Reached++
+		default:
+			spread.Lacking = append(spread.Lacking, member.Name)
+		}
+	}
+	spread.Done = len(spread.Lacking) == 0 && cluster.Position >= position
+	return spread
+}
