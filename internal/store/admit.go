@@ -66,7 +66,7 @@ func (s *Store) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []ch
 	if err != nil {
 		return nil, err
 	}
-	s.enqueue(now, &step{fresh: fresh})
+	s.enqueue(now, &step{fresh: fresh, admitted: true})
 	return s.lease(roots), nil
 }
 

@@ -125,6 +125,14 @@ func (c *catalog) addPack(p packFile) {
 	}
 }
 
+// countStored accounts for chunks that were appended to the catalog's packs.
+func (c *catalog) countStored(stored []index.Entry) {
+	for _, e := range stored {
+		p := c.pack(e.Pack)
+		p.Live, p.Size = p.Live+int64(e.Length), max(p.Size, int64(e.Offset)+int64(e.Length))
+	}
+}
+
 func (c *catalog) young() []*index.Run { return c.Index[c.Old:] }
 
 // replaceRuns puts by in the place of neighbouring runs, which are all shared, all otherwise old, or all young.

@@ -129,7 +129,8 @@ func (st *state) replay() error {
 				return last.File.Damaged("replay: %v", err)
 			}
 		}
-		st.addStored(logged.Chunks)
+		st.saved.countStored(logged.Chunks)
+		st.addFlushed(logged.Chunks)
 		st.add(&step{Step: segment.Step{Entry: logged.Entry, Cargo: logged.Cargo, Notes: cloneNotes(logged.Notes)}, head: head})
 	}
 	return nil

@@ -42,8 +42,19 @@ func (s *Store) Sync(ctx context.Context) error {
 	if len(waiting) == 0 {
 		return nil
 	}
-	last := waiting[len(waiting)-1]
-	return s.save(ctx, nil, func(now *state) bool { return slices.Contains(now.waiting, last) })
+	return s.syncStep(ctx, waiting[len(waiting)-1])
+}
+
+// SyncAdmitted is Sync for the chunks that stages have admitted. If those are durable already it costs next to nothing.
+func (s *Store) SyncAdmitted(ctx context.Context) error {
+	return s.syncStep(ctx, s.state.Load().lastAdmitted)
+}
+
+func (s *Store) syncStep(ctx context.Context, p *step) error {
+	if p == nil {
+		return nil
+	}
+	return s.save(ctx, nil, func(now *state) bool { return slices.Contains(now.waiting, p) })
 }
 
 // checkpoint puts all that was applied so far in runs.
@@ -127,23 +138,22 @@ func (s *Store) saveCut(cut *state, edit func(*catalog)) error {
 func (s *Store) write(cut *state, edit func(*catalog), made *scratch) (*state, error) {
 	saved := cut.saved.clone()
 	saved.History, saved.Head, saved.RefCount, saved.Notes = s.opts.KeepHistory, cut.head, cut.refCount, cut.notes
-	next := &state{head: cut.head, refs: cut.refs, refCount: cut.refCount, notes: cut.notes, flushed: cut.flushed, saved: saved, pins: cut.pins}
 	stored, err := s.appendChunks(cut, saved, made)
 	if err != nil {
 		return nil, err
 	}
+	saved.countStored(stored)
 	if err := s.appendSteps(cut, stored, saved, made); err != nil {
 		return nil, err
 	}
 	// A file counts only once a manifest names it.
 	if edit == nil && len(*made) == 0 && !s.isCheckpointDue(cut) {
-		next.addStored(stored)
+		next := stateOf(saved, cut.pins)
+		next.refs, next.flushed = cut.refs, cut.flushed
+		next.addFlushed(stored)
 		return next, nil
 	}
-	// From here on a failure is possible, which must leave the published map as it was.
-	next.flushed = cut.flushed.Clone()
-	next.addStored(stored)
-	if err := s.writeRuns(next, made); err != nil {
+	if err := s.writeRuns(saved, append(cut.flushed.AppendValues(nil), stored...), cut.refs, made); err != nil {
 		return nil, err
 	}
 	return s.writeCatalog(saved, edit)
@@ -227,11 +237,11 @@ func (s *Store) appendSteps(cut *state, stored []index.Entry, saved *catalog, ma
 	return t.log.Sync()
 }
 
-// writeRuns adds what changed since the last checkpoint to the catalog of next.
-func (s *Store) writeRuns(next *state, made *scratch) error {
-	ctx, saved := context.Background(), next.saved
-	if next.flushed.Len() > 0 {
-		run, err := index.WriteMap(ctx, s.dir, &next.flushed)
+// writeRuns adds what changed since the last checkpoint to saved.
+func (s *Store) writeRuns(saved *catalog, stored []index.Entry, set refs.Set, made *scratch) error {
+	ctx := context.Background()
+	if len(stored) > 0 {
+		run, err := index.WriteUnsorted(ctx, s.dir, stored)
 		if err != nil {
 			return err
 		}
@@ -242,8 +252,8 @@ func (s *Store) writeRuns(next *state, made *scratch) error {
 		run.After, run.Until = saved.checkpointed, saved.Head.Position
 		saved.Index = append(saved.Index, run)
 	}
-	if next.refs.Unsaved() > 0 {
-		run, err := refs.Write(ctx, s.dir, saved.Head.Position, next.refs.Changes())
+	if set.Unsaved() > 0 {
+		run, err := refs.Write(ctx, s.dir, saved.Head.Position, set.Changes())
 		if err != nil {
 			return err
 		}

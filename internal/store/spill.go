@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/chunk"
@@ -30,9 +29,9 @@ type packRecord struct {
 }
 
 func (s *Store) prepare(c chunk.Chunk, packed chunk.Packed) (packRecord, error) {
-	children, err := s.opts.Format.Children(nil, c.Data)
+	children, err := s.appendChildren(nil, c)
 	if err != nil {
-		return packRecord{}, fmt.Errorf("chunk %s: %w", c.Addr, err)
+		return packRecord{}, err
 	}
 	// A sender can pad its encoding without limit.
 	if packed == nil || len(packed) > 2*len(c.Data) || len(packed) > chunk.MaxSize {
@@ -41,11 +40,9 @@ func (s *Store) prepare(c chunk.Chunk, packed chunk.Packed) (packRecord, error) 
 	return packRecord{addr: c.Addr, packed: packed, leaf: len(children) == 0}, nil
 }
 
+// add skips only recent repeats. One that is further apart wastes room, which is cheaper than a look-up in every run.
 func (sp *spill) add(ctx context.Context, r packRecord) (added bool, err error) {
 	if _, held := sp.latest.Get(r.addr); held {
-		return false, nil
-	}
-	if _, held, _ := index.Find(sp.runs, nil, r.addr, index.Quick); held {
 		return false, nil
 	}
 	if sp.latest.Len() >= sp.store.limits.stageEntries {
@@ -64,7 +61,7 @@ func (sp *spill) writeRun(ctx context.Context) error {
 	if sp.latest.Len() == 0 {
 		return nil
 	}
-	run, err := index.WriteMap(ctx, sp.store.dir, &sp.latest)
+	run, err := index.WriteUnsorted(ctx, sp.store.dir, sp.latest.AppendValues(nil))
 	if err != nil {
 		return err
 	}

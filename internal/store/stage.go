@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"sync"
 
 	"github.com/relaychain/relaychain/internal/chunk"
@@ -48,9 +47,6 @@ func (st *Stage) PutPacked(ctx context.Context, c chunk.Chunk, packed chunk.Pack
 }
 
 func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, owned bool) error {
-	if err := checkSize(c); err != nil {
-		return err
-	}
 	if done, err := st.putSmall(ctx, c, owned); done || err != nil {
 		return err
 	}
@@ -190,9 +186,9 @@ func (r *reach) visit(ctx context.Context, addrs []chunk.Addr) (err error) {
 			r.seen = map[chunk.Addr]bool{}
 		}
 		r.seen[addr] = true
-		children, err := r.stage.store.opts.Format.Children(nil, data)
+		children, err := r.stage.store.appendChildren(nil, chunk.Chunk{Addr: addr, Data: data})
 		if err != nil {
-			return fmt.Errorf("chunk %s: %w", addr, err)
+			return err
 		}
 		if err := r.visit(ctx, children); err != nil || r.room < 0 {
 			return err

@@ -99,9 +99,20 @@ func TestConcurrentPutsAndNoFilesLeft(t *testing.T) {
 		})
 	}
 	require.NoError(t, putters.Wait())
-	require.Equal(t, stageOf(t, newFixture(t, diskOptions(t), defaultLimits()).Store, commit.Chunks).Size(), stage.Size())
 	stage.Close()
 	names, err := f.dir.List()
 	require.NoError(t, err)
 	require.Empty(t, names)
+}
+
+func TestSyncAdmittedFlushesOnlyForAStage(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), defaultLimits())
+	edit := f.origin.Edit(f.push("a", f.origin.Tree(smallTree)))
+	require.NoError(t, f.SyncAdmitted(t.Context()))
+	require.Zero(t, f.Durable().Position)
+
+	_, err := stageOf(t, f.Store, edit.Chunks).Admit(t.Context(), []chunk.Addr{edit.Root})
+	require.NoError(t, err)
+	require.NoError(t, f.SyncAdmitted(t.Context()))
+	require.Empty(t, f.state.Load().waiting)
 }

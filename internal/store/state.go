@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -27,6 +28,8 @@ type state struct {
 	// waiting are the steps after saved.Head, and weigh waitingBytes.
 	waiting      []*step
 	waitingBytes int
+	// lastAdmitted is the last of them that came from a stage, or nil.
+	lastAdmitted *step
 	// recent ends at the head, and covers at least the waiting steps.
 	recent []Record
 
@@ -38,7 +41,8 @@ type state struct {
 // step is a checked change on its way to the disk. Its Chunks are set only in the log.
 type step struct {
 	segment.Step
-	fresh []freshChunk
+	fresh    []freshChunk
+	admitted bool
 	// head is the head after the entry, if there is one.
 	head ledger.Head
 }
@@ -72,6 +76,9 @@ func stateOf(saved *catalog, pinned *pins) *state {
 // add changes a state that is not yet published, and has refs of its own if the step has an entry.
 func (st *state) add(p *step) {
 	st.waiting, st.waitingBytes = append(st.waiting, p), st.waitingBytes+p.weight()
+	if p.admitted {
+		st.lastAdmitted = p
+	}
 	for _, c := range p.fresh {
 		st.unflushed.Add(c.Addr, c.Data)
 	}
@@ -90,12 +97,9 @@ func (st *state) add(p *step) {
 	}
 }
 
-// addStored records chunks that have reached a pack, in a state whose catalog is not yet published.
-func (st *state) addStored(entries []index.Entry) {
-	for _, e := range entries {
+func (st *state) addFlushed(stored []index.Entry) {
+	for _, e := range stored {
 		st.flushed.Add(e.Addr, e)
-		p := st.saved.pack(e.Pack)
-		p.Live, p.Size = p.Live+int64(e.Length), max(p.Size, int64(e.Offset)+int64(e.Length))
 	}
 }
 
@@ -129,6 +133,18 @@ func (st *state) surelyHas(addr chunk.Addr) bool {
 		_, found, _ = st.locate(addr, index.Quick)
 	}
 	return found
+}
+
+// unfound is surelyHas for many: it cuts addrs down, in place and in order, to those that it does not find.
+func (st *state) unfound(addrs []chunk.Addr) ([]chunk.Addr, error) {
+	addrs, err := index.Unfound(st.saved.Index, st.sweep, addrs)
+	return slices.DeleteFunc(addrs, func(addr chunk.Addr) bool {
+		_, found := st.unflushed.Get(addr)
+		if !found {
+			_, found = st.flushed.Get(addr)
+		}
+		return found
+	}), err
 }
 
 func (st *state) has(addr chunk.Addr) (bool, error) {

@@ -99,7 +99,7 @@ type Store struct {
 
 	tail     tail
 	guard    guard
-	children []chunk.Addr // scratch space, guarded by mu
+	addrs    []chunk.Addr // scratch space, guarded by mu
 	claimed  *index.Run   // guarded by merging: a pass will replace the runs up to this one
 	buffers  bufferPool
 	timer    *time.Timer

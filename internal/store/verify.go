@@ -152,7 +152,7 @@ func (v *verifier) checkChunks(ctx context.Context) {
 			add(c.Addr)
 		}
 	}
-	for entry := range now.flushed.Values() {
+	for _, entry := range now.flushed.AppendValues(nil) {
 		add(entry.Addr)
 	}
 	for _, run := range now.saved.Index {

@@ -11,8 +11,8 @@ const HeaderSize = 32
 
 const (
 	bufferSize = 256 << 10
-	// writebackStep starts the disk early on a big file, so that the final sync has little left to do.
-	writebackStep = 16 << 20
+	// writebackStep feeds a big file to the disk bit by bit, so that others' syncs do not queue behind all of it.
+	writebackStep = 4 << 20
 )
 
 // Writer appends to a new file, on which it has one hold. Its first failure is final.

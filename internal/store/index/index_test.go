@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,13 +31,13 @@ func TestRunsAgreeWithAMap(t *testing.T) {
 		want := map[chunk.Addr]Entry{}
 		var runs []*Run
 		for _, numbers := range rapid.SliceOfN(rapid.SliceOfN(rapid.IntRange(0, universe), 0, 200), 1, 4).Draw(t, "runs") {
-			var m Map[Entry]
+			var entries []Entry
 			for i, n := range numbers {
 				at := pack.Location{Pack: uint32(len(runs)), Offset: uint32(i), Length: lengthMask - uint32(n)}
 				want[crowdedAddr(n)] = Entry{Addr: crowdedAddr(n), Location: at, Leaf: i%2 == 0, Mended: i%3 == 0}
-				m.Add(crowdedAddr(n), want[crowdedAddr(n)])
+				entries = append(entries, want[crowdedAddr(n)])
 			}
-			run, err := WriteMap(t.Context(), dir, &m)
+			run, err := WriteUnsorted(t.Context(), dir, entries)
 			require.NoError(t, err)
 			runs = append(runs, run)
 		}
@@ -49,13 +50,20 @@ func TestRunsAgreeWithAMap(t *testing.T) {
 			require.Negative(t, bytes.Compare(previous, entry.Addr[:]))
 			previous = entry.Addr[:]
 		}
+		var asked, absent []chunk.Addr
 		for n := range universe {
+			if asked = append(asked, crowdedAddr(n)); want[crowdedAddr(n)] == (Entry{}) {
+				absent = append(absent, crowdedAddr(n))
+			}
 			for trust, searched := range map[Trust][]*Run{Quick: runs, Checked: {merged}} {
 				entry, _, err := Find(searched, nil, crowdedAddr(n), trust)
 				require.NoError(t, err)
 				require.Equal(t, want[crowdedAddr(n)], entry)
 			}
 		}
+		unfound, err := Unfound(runs, nil, asked)
+		require.NoError(t, err)
+		require.True(t, slices.Equal(absent, unfound))
 	})
 }
 

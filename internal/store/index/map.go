@@ -2,7 +2,7 @@ package index
 
 import (
 	"encoding/binary"
-	"iter"
+	"slices"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/chunk"
@@ -42,34 +42,24 @@ func (m *Map[V]) Get(addr chunk.Addr) (value V, found bool) {
 
 // Add sets the value of addr.
 func (m *Map[V]) Add(addr chunk.Addr, value V) {
-	m.items = append(m.items, mapItem[V]{addr, value})
-	if 3*len(m.items) <= len(m.slots) {
-		m.place(len(m.items) - 1)
-		return
-	}
-	m.slots = make([]atomic.Uint32, max(32, 2*len(m.slots)))
-	for i := range m.items {
-		m.place(i)
-	}
-}
-
-// Clone returns a copy that can be added to on its own.
-func (m *Map[V]) Clone() (clone Map[V]) {
-	for _, item := range m.items {
-		clone.Add(item.addr, item.value)
-	}
-	return clone
-}
-
-// Values yields the values in the order in which they were added.
-func (m *Map[V]) Values() iter.Seq[V] {
-	return func(yield func(V) bool) {
-		for _, item := range m.items {
-			if !yield(item.value) {
-				return
-			}
+	if len(m.items) == cap(m.items) {
+		room := max(16, 2*len(m.items))
+		m.items, m.slots = append(make([]mapItem[V], 0, room), m.items...), make([]atomic.Uint32, 2*room)
+		for i := range m.items {
+			m.place(i)
 		}
 	}
+	m.items = append(m.items, mapItem[V]{addr, value})
+	m.place(len(m.items) - 1)
+}
+
+// AppendValues appends the values in the order in which they were added.
+func (m *Map[V]) AppendValues(dst []V) []V {
+	dst = slices.Grow(dst, len(m.items))
+	for _, item := range m.items {
+		dst = append(dst, item.value)
+	}
+	return dst
 }
 
 func (m *Map[V]) place(i int) {

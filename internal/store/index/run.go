@@ -143,34 +143,6 @@ func (r *Run) scan(wanted func(slot uint) bool) iter.Seq2[Entry, error] {
 	}
 }
 
-// Trust says whether a look-up verifies the buckets that it reads.
-type Trust bool
-
-const (
-	// Quick never finds an absent chunk, but damage can make it miss one, or give a wrong location or flags.
-	Quick Trust = false
-	// Checked is right, or fails.
-	Checked Trust = true
-)
-
-// Find returns the entry of addr from the newest run that has it. It passes over those that sweep, if not nil, leaves unmarked.
-func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry, found bool, err error) {
-	err = files.Guard(func() error {
-		for i := len(runs) - 1; i >= 0; i-- {
-			encoded, slot, err := runs[i].find(&addr, trust)
-			if err != nil {
-				return err
-			}
-			if encoded != nil && !sweep.omits(runs[i], slot) {
-				entry, found = DecodeEntry(encoded), true
-				break
-			}
-		}
-		return nil
-	})
-	return entry, found, err
-}
-
 // Count is the number of entries in runs.
 func Count(runs ...*Run) (count uint64) {
 	for _, r := range runs {

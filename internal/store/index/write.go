@@ -25,17 +25,40 @@ func Write(ctx context.Context, dir *files.Dir, count uint64, entries iter.Seq2[
 	return w.run, nil
 }
 
-// WriteMap is Write for the entries of a map.
-func WriteMap(ctx context.Context, dir *files.Dir, m *Map[Entry]) (*Run, error) {
-	entries := slices.AppendSeq(make([]Entry, 0, m.Len()), m.Values())
-	slices.SortFunc(entries, func(a, b Entry) int { return compareEntries(&a, &b) })
+// WriteUnsorted is Write for entries in any order. Of two for one chunk it keeps the later.
+func WriteUnsorted(ctx context.Context, dir *files.Dir, entries []Entry) (*Run, error) {
+	entries = sortEntries(entries)
 	return Write(ctx, dir, uint64(len(entries)), func(yield func(Entry, error) bool) {
-		for _, entry := range entries {
-			if latest, _ := m.Get(entry.Addr); latest == entry && !yield(entry, nil) {
+		for i, entry := range entries {
+			if (i+1 == len(entries) || entries[i+1].Addr != entry.Addr) && !yield(entry, nil) {
 				return
 			}
 		}
 	})
+}
+
+// sortEntries returns a stably sorted copy. Addresses are spread evenly, so dealing them into piles does nearly all the work.
+func sortEntries(entries []Entry) []Entry {
+	piles := uint64(len(entries))
+	next := make([]uint32, piles+1)
+	for i := range entries {
+		next[homeOf(&entries[i].Addr, piles)+1]++
+	}
+	for pile := range piles {
+		next[pile+1] += next[pile]
+	}
+	dealt := make([]Entry, len(entries))
+	for i := range entries {
+		pile := homeOf(&entries[i].Addr, piles)
+		dealt[next[pile]] = entries[i]
+		next[pile]++
+	}
+	var start uint32
+	for _, end := range next[:piles] {
+		slices.SortStableFunc(dealt[start:end], func(a, b Entry) int { return compareEntries(&a, &b) })
+		start = end
+	}
+	return dealt
 }
 
 // Merge is Write for the entries of neighbouring runs. Of two copies of a chunk it keeps the newer.

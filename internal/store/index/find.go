@@ -1,0 +1,78 @@
+package index
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/store/files"
+)
+
+// Trust says whether a look-up verifies the buckets that it reads.
+type Trust bool
+
+const (
+	// Quick never finds an absent chunk, but damage can make it miss one, or give a wrong location or flags.
+	Quick Trust = false
+	// Checked is right, or fails.
+	Checked Trust = true
+)
+
+// Find returns the entry of addr from the newest run that has it. It passes over those that sweep, if not nil, leaves unmarked.
+func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry, found bool, err error) {
+	err = files.Guard(func() error {
+		for _, run := range slices.Backward(runs) {
+			encoded, slot, err := run.find(&addr, trust)
+			if err != nil {
+				return err
+			}
+			if encoded != nil && !sweep.omits(run, slot) {
+				entry, found = DecodeEntry(encoded), true
+				break
+			}
+		}
+		return nil
+	})
+	return entry, found, err
+}
+
+// Unfound is a Quick Find of many addresses. It cuts addrs down, in place, to those that it does not find.
+func Unfound(runs []*Run, sweep *Marks, addrs []chunk.Addr) ([]chunk.Addr, error) {
+	// So many look-ups at a time stay in the cache after their prefetch.
+	const stride = 128
+	err := files.Guard(func() error {
+		// The oldest runs are the biggest, and leave the least to look for in the others.
+		for _, run := range runs {
+			kept := 0
+			for i := range addrs {
+				if i%stride == 0 {
+					run.prefetch(addrs[i:min(i+stride, len(addrs))])
+				}
+				if encoded, slot, _ := run.find(&addrs[i], Quick); encoded == nil || sweep.omits(run, slot) {
+					addrs[kept] = addrs[i]
+					kept++
+				}
+			}
+			addrs = addrs[:kept]
+		}
+		return nil
+	})
+	return addrs, err
+}
+
+// prefetch touches the memory that look-ups of addrs will read. No load here waits for another, so the misses overlap.
+func (r *Run) prefetch(addrs []chunk.Addr) {
+	content := r.File.Mapped()
+	var touched byte
+	for i := range addrs {
+		touched += content[offsetOf(homeOf(&addrs[i], r.Homes))]
+	}
+	for i := range addrs {
+		bucket := content[offsetOf(homeOf(&addrs[i], r.Homes)):]
+		// With no such tag this is the header again.
+		slot := bytes.IndexByte(bucket[tagsAt:tagsAt+bucketSlots], addrs[i][chunk.AddrSize-1])
+		touched += bucket[entriesAt+slot*EntrySize]
+	}
+	runtime.KeepAlive(touched)
+}

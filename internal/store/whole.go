@@ -1,0 +1,128 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+)
+
+// checkWhole returns those of chunks that are new, if all their children and all roots would be present with them.
+// The caller holds mu. Look-ups are gathered in two rounds, as each costs a cache miss or two and those can overlap.
+func (s *Store) checkWhole(now *state, chunks, bases []chunk.Chunk, roots []chunk.Addr) ([]freshChunk, error) {
+	// unstored has the chunks and bases that the store lacks, and says whether each has been taken as fresh.
+	unstored := make(map[chunk.Addr]bool, len(chunks))
+	addrs := s.addrs[:0]
+	for i, c := range chunks {
+		if addrs = append(addrs, c.Addr); i < len(bases) && !bases[i].Addr.IsZero() {
+			addrs = append(addrs, bases[i].Addr)
+		}
+	}
+	addrs, err := s.unfound(now, addrs)
+	if err != nil {
+		return nil, err
+	}
+	for _, addr := range addrs {
+		unstored[addr] = false
+	}
+
+	fresh := make([]freshChunk, 0, len(chunks))
+	needed := append(addrs[:0], roots...)
+	for i, c := range chunks {
+		if taken, isNew := unstored[c.Addr]; taken || !isNew {
+			continue
+		}
+		unstored[c.Addr] = true
+		start := len(needed)
+		if needed, err = s.appendChildren(needed, c); err != nil {
+			return nil, err
+		}
+		end := len(needed)
+		fresh = append(fresh, freshChunk{Chunk: c, leaf: end == start})
+		if end == start || i >= len(bases) || bases[i].Addr.IsZero() {
+			continue
+		}
+		if _, absent := unstored[bases[i].Addr]; !absent {
+			if needed, err = s.appendChildren(needed, bases[i]); err != nil {
+				return nil, err
+			}
+			needed = append(needed[:start], unshared(needed[start:end], needed[end:])...)
+		}
+	}
+	if cap(needed) <= manyAddrs {
+		s.addrs = needed
+	}
+	needed = slices.DeleteFunc(needed, func(addr chunk.Addr) bool { return unstored[addr] })
+	return fresh, s.checkPresent(now, needed)
+}
+
+// unfound is state.unfound for a writer that builds on what is found.
+func (s *Store) unfound(now *state, addrs []chunk.Addr) ([]chunk.Addr, error) {
+	s.guard.spare(addrs...)
+	addrs, err := now.unfound(addrs)
+	return addrs, s.noteDamage(err)
+}
+
+// checkPresent fails with a *chunk.MissingError unless all of addrs, which it overwrites, are present.
+func (s *Store) checkPresent(now *state, addrs []chunk.Addr) error {
+	doubtful, err := s.unfound(now, addrs)
+	if err != nil {
+		return err
+	}
+	var missing absentees
+	for _, addr := range doubtful {
+		if present, err := now.has(addr); err != nil {
+			return s.noteDamage(err)
+		} else if !present {
+			missing.add(addr)
+		}
+	}
+	return missing.err()
+}
+
+// unshared returns children without those at its start and end that vouched has there too.
+func unshared(children, vouched []chunk.Addr) []chunk.Addr {
+	for len(children) > 0 && len(vouched) > 0 && children[0] == vouched[0] {
+		children, vouched = children[1:], vouched[1:]
+	}
+	for len(children) > 0 && len(vouched) > 0 && children[len(children)-1] == vouched[len(vouched)-1] {
+		children, vouched = children[:len(children)-1], vouched[:len(vouched)-1]
+	}
+	return children
+}
+
+// appendChildren refuses a chunk that the store could not keep whole.
+func (s *Store) appendChildren(dst []chunk.Addr, c chunk.Chunk) ([]chunk.Addr, error) {
+	if len(c.Data) > chunk.MaxSize {
+		return nil, fmt.Errorf("chunk %s has %d bytes; the limit is %d", c.Addr, len(c.Data), chunk.MaxSize)
+	}
+	dst, err := s.opts.Format.Children(dst, c.Data)
+	if err != nil {
+		return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
+	}
+	return dst, nil
+}
+
+// absentees collects the first chunks that were found missing, each once.
+type absentees struct {
+	addrs []chunk.Addr
+	seen  map[chunk.Addr]bool
+}
+
+const maxAbsentees = 1 << 16
+
+func (a *absentees) add(addr chunk.Addr) {
+	if a.seen == nil {
+		a.seen = map[chunk.Addr]bool{}
+	}
+	if !a.seen[addr] && len(a.addrs) < maxAbsentees {
+		a.seen[addr], a.addrs = true, append(a.addrs, addr)
+	}
+}
+
+func (a *absentees) err() error {
+	if len(a.addrs) == 0 {
+		return nil
+	}
+	return chunk.Missing(slices.Clip(a.addrs)...)
+}
