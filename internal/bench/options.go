@@ -27,7 +27,7 @@ type Options struct {
 	Replicas     int              `group:"Cluster" default:"240" help:"Each is a process."`
 	TwoUpstreams float64          `group:"Cluster" default:"0.25" help:"The share of replicas with a second relay."`
 	RoundTrip    time.Duration    `group:"Cluster" help:"Between regions. The primaries have one, and each relay with its replicas."`
-	Set          config.Overrides `group:"Cluster" placeholder:"KEY=VALUE" help:"A setting for every node."`
+	Set          config.Overrides `group:"Cluster" placeholder:"KEY=VALUE" mapsep:"none" help:"A setting for every node. May be repeated."`
 
 	Data           config.Size `group:"Data" default:"2GB" help:"The size of the rows, as text."`
 	Branches       int         `group:"Data" default:"40000" help:"Live branches."`

@@ -50,7 +50,7 @@ func (e *Existing) Target(ctx context.Context) (drive.Target, error) {
 	if err != nil {
 		return drive.Target{}, err
 	}
-	target := drive.Target{Login: drive.Login{User: e.login.User, Password: e.login.Password}} // TLS
+	target := drive.Target{Login: drive.Login{User: e.login.User, Password: e.login.Password, TLS: client.TLS()}}
 	if target.User == "" {
 		target.User = "root"
 	}
