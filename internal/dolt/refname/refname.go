@@ -4,6 +4,8 @@ package refname
 import (
 	"fmt"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -50,7 +52,7 @@ func problemWith(name string) string {
 	if len(name) > MaxLength {
 		return fmt.Sprintf("it has over %d bytes", MaxLength)
 	}
-	if _, err := chunk.ParseAddr(name); err == nil || name == "HEAD" || name == "head" || name == "-" || name == "@" {
+	if _, err := chunk.ParseAddr(name); err == nil || name == "HEAD" || name == "head" || name == "-" {
 		return "it would be taken for a commit"
 	}
 	for _, r := range name {
@@ -67,4 +69,14 @@ func problemWith(name string) string {
 		}
 	}
 	return ""
+}
+
+// CheckDatabase says why name cannot be given to a database.
+func CheckDatabase(name string) error {
+	const maxCharacters = ledger.MaxDatabaseName / utf8.UTFMax
+	forbidden := func(r rune) bool { return r == '/' || r == utf8.RuneError || unicode.IsControl(r) }
+	if name == "" || utf8.RuneCountInString(name) > maxCharacters || strings.ContainsFunc(name, forbidden) || strings.HasSuffix(name, " ") {
+		return fmt.Errorf("%.80q is not a valid database name: it has 1 to %d characters, no slash and no space at the end", name, maxCharacters)
+	}
+	return nil
 }

@@ -153,7 +153,7 @@ func (d *Dir) openFile(id string) error {
 func (d *Dir) Root() chunk.Addr { return d.root }
 
 // Record returns a chunk in both its forms, or a *chunk.MissingError.
-func (d *Dir) Record(addr chunk.Addr) (Record, error) {
+func (d *Dir) Record(_ context.Context, addr chunk.Addr) (Record, error) {
 	for id, file := range d.files {
 		if record, found, err := file.Find(addr); err != nil {
 			return Record{}, fmt.Errorf("file %s of the store: %w", id, err)
@@ -165,8 +165,8 @@ func (d *Dir) Record(addr chunk.Addr) (Record, error) {
 }
 
 // Get implements chunk.Getter.
-func (d *Dir) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
-	record, err := d.Record(addr)
+func (d *Dir) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	record, err := d.Record(ctx, addr)
 	return record.Data, err
 }
 

@@ -126,8 +126,23 @@ func (f *File) prefixes(first int, failure *error) iter.Seq2[int, []byte] {
 	}
 }
 
+// Has reports whether the index lists addr.
+func (f *File) Has(addr chunk.Addr) (bool, error) {
+	_, found, err := f.search(addr)
+	return found, err
+}
+
 // Find returns the chunk at addr, if the file has it.
-func (f *File) Find(addr chunk.Addr) (_ Record, found bool, err error) {
+func (f *File) Find(addr chunk.Addr) (Record, bool, error) {
+	at, found, err := f.search(addr)
+	if !found {
+		return Record{}, false, err
+	}
+	record, err := f.load(addr, at)
+	return record, err == nil, err
+}
+
+func (f *File) search(addr chunk.Addr) (_ location, found bool, err error) {
 	want := binary.BigEndian.Uint64(addr[:])
 	sample, _ := slices.BinarySearch(f.samples, want)
 	for i, prefix := range f.prefixes(max(sample-1, 0)*sampleEvery, &err) {
@@ -136,37 +151,41 @@ func (f *File) Find(addr chunk.Addr) (_ Record, found bool, err error) {
 		} else if got < want {
 			continue
 		}
-		at, err := f.index.locate(i)
-		if err != nil {
-			return Record{}, false, err
-		}
-		if bytes.Equal(at.suffix, addr[prefixSize:]) {
-			record, err := f.load(addr, at)
-			return record, err == nil, err
+		if at, err := f.index.locate(i); err != nil || bytes.Equal(at.suffix, addr[prefixSize:]) {
+			return at, err == nil, err
 		}
 	}
-	return Record{}, false, err
+	return location{}, false, err
 }
 
-// Range yields the chunks from first up to last, of Count in address order, or ends with an error.
-func (f *File) Range(first, last int) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
+// Item is a chunk that a file lists.
+type Item struct {
+	Addr chunk.Addr
+	file *File
+	at   location
+}
+
+// Load reads the chunk.
+func (it Item) Load() (Record, error) { return it.file.load(it.Addr, it.at) }
+
+// Items yields the chunks from first up to last, of Count in address order, or ends with an error.
+func (f *File) Items(first, last int) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
 		var failure error
 		for i, prefix := range f.prefixes(first, &failure) {
 			if i >= last {
+				return
+			}
+			var at location
+			if at, failure = f.index.locate(i); failure != nil {
 				break
 			}
-			var record Record
-			at, err := f.index.locate(i)
-			if err == nil {
-				record, err = f.load(chunk.Addr(slices.Concat(prefix, at.suffix)), at)
-			}
-			if !yield(record, err) || err != nil {
+			if !yield(Item{chunk.Addr(slices.Concat(prefix, at.suffix)), f, at}, nil) {
 				return
 			}
 		}
 		if failure != nil {
-			yield(Record{}, failure)
+			yield(Item{}, failure)
 		}
 	}
 }

@@ -91,8 +91,8 @@ func (w *Writer) Add(addr chunk.Addr, packed chunk.Packed) error {
 	return err
 }
 
-// Finish writes the index, and returns the id that Dolt would give the file.
-func (w *Writer) Finish() (chunk.Addr, error) {
+// Finish writes the index.
+func (w *Writer) Finish() error {
 	order := make([]uint32, len(w.addrs))
 	for i := range order {
 		order[i] = uint32(i)
@@ -104,13 +104,18 @@ func (w *Writer) Finish() (chunk.Addr, error) {
 	for _, record := range order {
 		tail = binary.BigEndian.AppendUint32(append(tail, w.addrs[record][:prefixSize]...), record)
 	}
-	tail = append(tail, w.lengths...)
-	suffixes := len(tail)
-	for _, addr := range w.addrs {
-		tail = append(tail, addr[prefixSize:]...)
-	}
-	id := serial.Format{}.Hash(tail[suffixes:])
+	tail = appendSuffixes(append(tail, w.lengths...), w.addrs)
 	tail = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(tail, uint32(len(order))), w.uncompressed)
 	_, err := w.out.Write(append(tail, tableMagic...))
-	return id, err
+	return err
+}
+
+// ID is the name that Dolt gives a table file of these chunks, in this order.
+func ID(addrs []chunk.Addr) chunk.Addr { return serial.Format{}.Hash(appendSuffixes(nil, addrs)) }
+
+func appendSuffixes(dst []byte, addrs []chunk.Addr) []byte {
+	for _, addr := range addrs {
+		dst = append(dst, addr[prefixSize:]...)
+	}
+	return dst
 }

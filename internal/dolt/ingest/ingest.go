@@ -1,0 +1,251 @@
+// Package ingest makes one log entry of ref changes that were decided outside the cluster, by a push or a mirror's source.
+//
+// Such changes know nothing of incarnations. What stands in for them is a position: the changes are accepted only if
+// none of their refs has changed since, so they cannot land on a namesake or revive a deleted branch.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/pull"
+	"github.com/relaychain/relaychain/internal/dolt/refname"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+	"github.com/relaychain/relaychain/internal/dolt/tree"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// maxTries bounds how often a write gives way to deletes of other refs.
+const maxTries = 100
+
+// Reasons for which a write is not made, after which the writer should look at the refs again.
+var (
+	ErrChanged = errors.New("a ref has changed meanwhile")
+	ErrUnseen  = errors.New("this node's log no longer shows what changed meanwhile")
+)
+
+// Move changes one ref. From is zero to create it, To to delete it.
+type Move struct {
+	Ref      string
+	From, To chunk.Addr
+}
+
+// Write is a set of moves that take effect together.
+type Write struct {
+	Database string
+	// Request names the write. If the log has it after Since, it is not made again.
+	Request ledger.RequestID
+	// Since is the position at which the writer saw the refs.
+	Since ledger.Position
+	// Moves are sorted by ref.
+	Moves []Move
+	// Source has the chunks that the node lacks.
+	Source pull.Source
+	// Mirror is as in ledger.Proposal.
+	Mirror string
+	// Progress is as in pull.Walk.
+	Progress func(done, known uint64)
+}
+
+// Entries yields the log after a position, or ends with ErrUnseen if the node does not have it entry by entry.
+func Entries(view repo.View, after ledger.Position) iter.Seq2[ledger.Event, error] {
+	return func(yield func(ledger.Event, error) bool) {
+		if after > view.Head().Position {
+			yield(ledger.Event{}, ErrUnseen)
+			return
+		}
+		for event, err := range view.Events(after) {
+			if _, pruned := errors.AsType[*ledger.PrunedError](err); pruned || event.Resync {
+				err = ErrUnseen
+			}
+			if !yield(event, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Check returns the position of w's entry if there is one. Otherwise it returns 0, with ErrChanged if w is too late.
+func (w *Write) Check(view repo.View) (ledger.Position, error) {
+	var changed error
+	for event, err := range Entries(view, w.Since) {
+		if err != nil {
+			return 0, err
+		}
+		if event.Request == w.Request {
+			return event.Position, nil
+		}
+		if changed == nil && slices.ContainsFunc(event.Changes, w.touches) {
+			changed = ErrChanged
+		}
+	}
+	return 0, changed
+}
+
+func (w *Write) touches(c ledger.Change) bool {
+	_, found := slices.BinarySearchFunc(w.Moves, c.Ref.Name, func(m Move, name string) int { return strings.Compare(m.Ref, name) })
+	return found && c.Ref.Database == w.Database
+}
+
+// Submit copies the chunks and makes the entry, starting from view, and returns the entry's position.
+// Besides its own errors, it has those of repo.Node's Submit.
+func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (ledger.Position, error) {
+	if position, err := w.Check(view); position != 0 || err != nil {
+		return position, err
+	}
+	stage, err := node.NewStage()
+	if err != nil {
+		return 0, err
+	}
+	defer stage.Close()
+	proposal, err := w.propose(ctx, view, stage)
+	if err != nil {
+		return 0, err
+	}
+	w.Since = view.Head().Position
+	for range maxTries {
+		// Zero would mean no guard, but nothing can be deleted before position 2.
+		proposal.NoTombstoneSince = max(w.Since, 1)
+		position, err := node.Submit(ctx, proposal, stage)
+		_, conflict := errors.AsType[*ledger.ConflictError](err)
+		if !conflict && !errors.Is(err, ledger.ErrTombstoneSince) {
+			return position, err
+		}
+		if position, err = w.catchUp(ctx, node); position != 0 || err != nil {
+			return position, err
+		}
+		if conflict {
+			return 0, ErrChanged
+		}
+	}
+	return 0, fmt.Errorf("%w: other refs are being deleted too fast", repo.ErrUnavailable)
+}
+
+// catchUp checks the log to its end, and moves Since there.
+func (w *Write) catchUp(ctx context.Context, node repo.Node) (ledger.Position, error) {
+	view, err := node.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return 0, err
+	}
+	defer view.Release()
+	position, err := w.Check(view)
+	w.Since = view.Head().Position
+	return position, err
+}
+
+// propose fills the stage.
+func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (*ledger.Proposal, error) {
+	if _, err := Exists(view, w.Database); err != nil {
+		return nil, err
+	}
+	p := &ledger.Proposal{Request: w.Request, Database: w.Database, Scope: ledger.AnyDatabase, Mirror: w.Mirror}
+	for _, move := range w.Moves {
+		state, err := view.Ref(ledger.Ref{Database: w.Database, Name: move.Ref})
+		if err != nil {
+			return nil, err
+		}
+		if state.Target != move.From {
+			return nil, ErrChanged
+		}
+		if name, _ := refname.Short(move.Ref); !state.Exists() {
+			if err := refname.Check(name); err != nil {
+				return nil, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
+			}
+		}
+		p.Updates = append(p.Updates, ledger.Update{Name: move.Ref, Expect: state, Target: move.To})
+	}
+	walk := pull.Walk{
+		Source: w.Source, Progress: w.Progress,
+		Skip: func(addr chunk.Addr) (bool, error) {
+			if present, err := view.Has(addr); present || err != nil {
+				return present, err
+			}
+			return stage.Holds(addr)
+		},
+		Keep: func(record tablefile.Record) error { return stage.PutPacked(ctx, record.Chunk, record.Packed) },
+	}
+	if err := walk.Run(ctx, p.Targets()); err != nil {
+		return nil, err
+	}
+	return p, pull.InParallel(ctx, len(p.Updates), func(ctx context.Context, first, last int) error {
+		for i := first; i < last; i++ {
+			if err := classify(ctx, view, stage, &p.Updates[i]); err != nil {
+				return fmt.Errorf("%s: %w", p.Updates[i].Name, err)
+			}
+		}
+		return nil
+	})
+}
+
+// classify checks that the target is of the ref's kind, and finds out what Dolt does not say: whether a move is forced.
+func classify(ctx context.Context, view repo.View, stage repo.Stage, u *ledger.Update) error {
+	if u.Target.IsZero() {
+		return nil
+	}
+	if refname.IsTag(u.Name) {
+		u.Force = true
+		tag, err := commit.LoadTag(ctx, stage, u.Target)
+		if err == nil {
+			_, err = commit.Load(ctx, stage, tag.Commit)
+		}
+		return err
+	}
+	head, err := commit.Load(ctx, stage, u.Target)
+	if err != nil || !u.Expect.Exists() || slices.Contains(head.Parents, u.Expect.Target) {
+		return err
+	}
+	old, err := commit.Load(ctx, view, u.Expect.Target)
+	if err != nil {
+		return err
+	}
+	forward, err := commit.IsAncestor(ctx, tree.Source{Chunks: stage}, old, head)
+	u.Force = !forward
+	return err
+}
+
+// Exists reports whether the database has refs. If it has none, it fails unless the name is fit for a new one.
+func Exists(view repo.View, database string) (bool, error) {
+	for _, err := range view.Refs(database, "") {
+		return err == nil, err
+	}
+	if err := refname.CheckDatabase(database); err != nil {
+		return false, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
+	}
+	others, err := view.Databases()
+	for _, other := range others {
+		if strings.EqualFold(other, database) {
+			return false, fmt.Errorf("%w: the database is spelled %q, not %q", ledger.ErrInvalid, other, database)
+		}
+	}
+	return false, err
+}
+
+// Moves returns what turns the branches and tags of one ref map into those of another.
+func Moves(ctx context.Context, from, to tree.Tree) (moves []Move, err error) {
+	for difference, err := range tree.Diff(ctx, from, to) {
+		if err != nil {
+			return nil, err
+		}
+		move := Move{Ref: string(difference.Key())}
+		copy(move.From[:], difference.From.Value)
+		copy(move.To[:], difference.To.Value)
+		if _, carried := refname.Short(move.Ref); !carried || move.From == move.To {
+			continue
+		}
+		if len(moves) > 0 && moves[len(moves)-1].Ref >= move.Ref {
+			return nil, fmt.Errorf("%w: the map of refs is out of order", serial.ErrMalformed)
+		}
+		if moves = append(moves, move); len(moves) > ledger.MaxChanges {
+			return nil, fmt.Errorf("%w: over %d refs change at once", ledger.ErrInvalid, ledger.MaxChanges)
+		}
+	}
+	return moves, nil
+}

@@ -1,0 +1,260 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+)
+
+const (
+	// A silent link shows only as a timeout. The first call for a root may have to wait for the source to make one.
+	callTimeout     = 30 * time.Second
+	downloadTimeout = 2 * time.Minute
+
+	addrsPerCall        = 2048
+	concurrentCalls     = 4
+	concurrentDownloads = 16
+	// Ranges of one file are fetched together if they are at most maxGap apart, up to maxDownload bytes.
+	maxGap      = 16 << 10
+	maxDownload = 2 << 20
+	// maxDictionaries bounds how many are held decoded.
+	maxDictionaries = 64
+)
+
+// client reads a store through Dolt's remote protocol.
+type client struct {
+	conn *grpc.ClientConn
+	rpc  remotesapi.ChunkStoreServiceClient
+	http *http.Client
+	path string
+	// authorization goes with gRPC calls only. Data URLs may lead to another host.
+	authorization string
+
+	token         string
+	formatChecked bool
+
+	mu           sync.Mutex
+	dictionaries map[string]*tablefile.Dictionary
+}
+
+func dial(u url.URL) (*client, error) {
+	transport, port := insecure.NewCredentials(), "80"
+	if u.Scheme == "https" {
+		transport, port = credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS12}), "443"
+	}
+	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)),
+		grpc.WithTransportCredentials(transport), grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32<<20)))
+	if err != nil {
+		return nil, err
+	}
+	c := &client{
+		conn: conn, rpc: remotesapi.NewChunkStoreServiceClient(conn), path: strings.Trim(u.Path, "/"),
+		http: &http.Client{
+			Transport:     &http.Transport{MaxIdleConnsPerHost: concurrentDownloads, ResponseHeaderTimeout: callTimeout, IdleConnTimeout: 30 * time.Second},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+			Timeout:       downloadTimeout,
+		},
+	}
+	if u.User != nil {
+		password, _ := u.User.Password()
+		c.authorization = "Basic " + base64.StdEncoding.EncodeToString([]byte(u.User.Username()+":"+password))
+	}
+	return c, nil
+}
+
+func (c *client) Close() error {
+	c.http.CloseIdleConnections()
+	return c.conn.Close()
+}
+
+func (c *client) callContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.authorization != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", c.authorization)
+	}
+	return context.WithTimeout(ctx, callTimeout)
+}
+
+func callFailed(err error) error {
+	refusal := status.Convert(err)
+	return fmt.Errorf("%s: %.500s", refusal.Code(), refusal.Message())
+}
+
+func (c *client) Root(ctx context.Context) (chunk.Addr, error) {
+	ctx, cancel := c.callContext(ctx)
+	defer cancel()
+	// The root comes first: asking for the metadata makes some servers create a database that is absent.
+	reply, err := c.rpc.Root(ctx, &remotesapi.RootRequest{Path: c.path})
+	if err != nil {
+		return chunk.Addr{}, callFailed(err)
+	}
+	if len(reply.Root) != chunk.AddrSize {
+		return chunk.Addr{}, fmt.Errorf("%w: the root's address has %d bytes", serial.ErrMalformed, len(reply.Root))
+	}
+	if !c.formatChecked {
+		format := &remotesapi.StorageFormat{Name: serial.FormatName, StoreVersion: serial.StoreVersion}
+		about, err := c.rpc.GetRepoMetadata(ctx, &remotesapi.MetadataRequest{Path: c.path, Format: format})
+		if err != nil {
+			return chunk.Addr{}, callFailed(err)
+		}
+		if err := serial.CheckFormat(about.FormatName, about.StoreVersion); err != nil {
+			return chunk.Addr{}, err
+		}
+	}
+	c.token, c.formatChecked = reply.Token, true
+	return chunk.Addr(reply.Root), nil
+}
+
+func (c *client) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
+	downloads, downloading := errgroup.WithContext(ctx)
+	downloads.SetLimit(concurrentDownloads)
+	calls, calling := errgroup.WithContext(downloading)
+	calls.SetLimit(concurrentCalls)
+	for part := range slices.Chunk(addrs, addrsPerCall) {
+		calls.Go(func() error {
+			reply, err := c.locate(calling, part)
+			for _, download := range reply.GetDownloads() {
+				for _, span := range coalesce(download.GetFile().GetRanges()) {
+					downloads.Go(func() error { return c.download(downloading, download.File.Url, span, visit) })
+				}
+			}
+			return err
+		})
+	}
+	err := calls.Wait()
+	return cmp.Or(downloads.Wait(), err)
+}
+
+func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (*remotesapi.LocateReply, error) {
+	ctx, cancel := c.callContext(ctx)
+	defer cancel()
+	request := &remotesapi.LocateRequest{Path: c.path, Token: c.token, Addrs: make([][]byte, len(addrs))}
+	for i := range addrs {
+		request.Addrs[i] = addrs[i][:]
+	}
+	stream, err := c.rpc.StreamDownloadLocations(ctx)
+	if err != nil {
+		return nil, callFailed(err)
+	}
+	_, _ = stream.Send(request), stream.CloseSend() // Recv reports why either failed
+	reply, err := stream.Recv()
+	if err != nil {
+		return nil, callFailed(err)
+	}
+	_, _ = stream.Recv() // lets the stream end in order, which servers do not log
+	return reply, nil
+}
+
+// span is ranges that one request covers.
+type span struct {
+	start, end uint64
+	ranges     []*remotesapi.Range
+}
+
+func coalesce(ranges []*remotesapi.Range) (spans []span) {
+	slices.SortFunc(ranges, func(a, b *remotesapi.Range) int { return cmp.Compare(a.Offset, b.Offset) })
+	for _, r := range ranges {
+		end := r.Offset + uint64(r.Length)
+		if last := len(spans) - 1; last < 0 || end < r.Offset || r.Offset > spans[last].end+maxGap || end-spans[last].start > maxDownload {
+			spans = append(spans, span{start: r.Offset})
+		}
+		s := &spans[len(spans)-1]
+		s.end, s.ranges = max(s.end, end), append(s.ranges, r)
+	}
+	return spans
+}
+
+func (c *client) download(ctx context.Context, url string, s span, visit func(tablefile.Record) error) error {
+	data, err := c.get(ctx, url, s.start, s.end)
+	if err != nil {
+		return err
+	}
+	for _, r := range s.ranges {
+		if len(r.Addr) != chunk.AddrSize {
+			return fmt.Errorf("%w: a chunk's address has %d bytes", serial.ErrMalformed, len(r.Addr))
+		}
+		decode := tablefile.DecodeRecord
+		if r.DictionaryLength > 0 {
+			dictionary, err := c.dictionary(ctx, url, r)
+			if err != nil {
+				return err
+			}
+			decode = dictionary.Decode
+		}
+		record, err := decode(chunk.Addr(r.Addr), data[r.Offset-s.start:][:r.Length])
+		if err == nil {
+			err = visit(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *client) dictionary(ctx context.Context, url string, r *remotesapi.Range) (*tablefile.Dictionary, error) {
+	file, _, _ := strings.Cut(url, "?")
+	key := fmt.Sprint(file, " ", r.DictionaryOffset)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if dictionary := c.dictionaries[key]; dictionary != nil {
+		return dictionary, nil
+	}
+	raw, err := c.get(ctx, url, r.DictionaryOffset, r.DictionaryOffset+uint64(r.DictionaryLength))
+	if err != nil {
+		return nil, err
+	}
+	if c.dictionaries == nil || len(c.dictionaries) == maxDictionaries {
+		c.dictionaries = make(map[string]*tablefile.Dictionary)
+	}
+	c.dictionaries[key], err = tablefile.NewDictionary(raw)
+	return c.dictionaries[key], err
+}
+
+// get reads a range. Its errors have neither the URL, which is a credential, nor anything that was answered.
+func (c *client) get(ctx context.Context, address string, start, end uint64) ([]byte, error) {
+	if end <= start || end-start > tablefile.MaxRecordSize {
+		return nil, fmt.Errorf("%w: a chunk is said to lie from byte %d to %d", serial.ErrMalformed, start, end)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, fmt.Errorf("%w: a download has no valid URL", serial.ErrMalformed)
+	}
+	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", start, end-1))
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("download from %s: %w", request.URL.Host, errors.Unwrap(err))
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusPartialContent && response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("download from %s: HTTP status %d", request.URL.Host, response.StatusCode)
+	}
+	data := make([]byte, end-start)
+	if _, err := io.ReadFull(response.Body, data); err != nil {
+		return nil, fmt.Errorf("download from %s: %w", request.URL.Host, err)
+	}
+	_, _ = response.Body.Read(make([]byte, 1)) // seeing the end frees the connection for the next request
+	return data, nil
+}

@@ -1,0 +1,144 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/dolt/refname"
+)
+
+// releaseTimeout bounds the giving back of a database after its copy was interrupted.
+const releaseTimeout = 10 * time.Second
+
+// Request asks for a copy.
+type Request struct {
+	Database string `json:"database"`
+	Source   string `json:"source,omitempty"`
+	// Follow keeps the database equal to the source after the first copy, until Stop.
+	Follow bool `json:"follow,omitempty"`
+}
+
+// Result is the outcome of a Request.
+type Result struct {
+	Database  string `json:"database"`
+	Source    string `json:"source"`
+	Following bool   `json:"following"`
+	Round
+	Duration time.Duration `json:"duration_ns"`
+}
+
+// Copy makes a database equal to a source, which owns it meanwhile. It runs on this voter, whether or not that leads.
+// If it fails, the database is as it was, and the same request takes up the download where it stopped.
+func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, known uint64)) (Result, error) {
+	source, err := ParseSource(request.Source)
+	if err = errors.Join(err, refname.CheckDatabase(request.Database)); err != nil {
+		return Result{}, err
+	}
+	database, started := request.Database, time.Now()
+	before := r.opts.Mirrors.Mirrors()[database]
+	owner, _ := parseClaim(before)
+	if before != "" && (owner.source.String() != source.String() || owner.follow && !request.Follow) {
+		return Result{}, fmt.Errorf("%s is a mirror of %s already: stop that first, with `relaychain mirror --stop %[1]s`", database, owner.source)
+	}
+	if err := r.refuseConfigured(database); err != nil {
+		return Result{}, err
+	}
+	once := claim{source: source}
+	running, j, err := r.takeOver(ctx, database, once)
+	if err != nil {
+		return Result{}, err
+	}
+	defer r.end(j)
+	report := j.progress
+	j.progress = func(done, known uint64) { report(done, known); progress(done, known) }
+
+	var round Round
+	if err = r.opts.Mirrors.SetMirror(running, database, once.record()); err == nil {
+		round, err = j.round(running)
+	}
+	after := ""
+	if err == nil && request.Follow {
+		after = claim{source, true}.record()
+	} else if owner.follow {
+		after = before
+	}
+	if err = errors.Join(err, r.release(ctx, database, once, after)); err != nil {
+		return Result{}, err
+	}
+	return Result{Database: database, Source: source.String(), Following: request.Follow, Round: round, Duration: time.Since(started)}, nil
+}
+
+// takeOver begins a job in place of one that follows.
+func (r *Runner) takeOver(ctx context.Context, database string, c claim) (context.Context, *job, error) {
+	for {
+		if running, j := r.begin(ctx, database, c); j != nil {
+			return running, j, nil
+		}
+		if other := r.job(database); other != nil && !other.claim.follow {
+			return nil, nil, fmt.Errorf("%s is being copied already", database)
+		} else if err := other.stop(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// release replaces a claim with another record, unless someone has stopped the mirror meanwhile.
+func (r *Runner) release(ctx context.Context, database string, held claim, record string) error {
+	if r.opts.Mirrors.Mirrors()[database] != held.record() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	if err := r.opts.Mirrors.SetMirror(ctx, database, record); err != nil {
+		return fmt.Errorf("%s still belongs to the copy, so run the command again, or with --stop: %w", database, err)
+	}
+	return nil
+}
+
+// Stop gives a database back to the cluster's own writers, as it is.
+func (r *Runner) Stop(ctx context.Context, database string) error {
+	if err := r.refuseConfigured(database); err != nil {
+		return err
+	}
+	_, statErr := os.Stat(r.spoolDir(database))
+	if r.opts.Mirrors.Mirrors()[database] == "" && statErr != nil {
+		return fmt.Errorf("%.80q is not a mirror", database)
+	}
+	if err := r.opts.Mirrors.SetMirror(ctx, database, ""); err != nil {
+		return err
+	}
+	if err := r.job(database).stop(ctx); err != nil {
+		return err
+	}
+	return os.RemoveAll(r.spoolDir(database))
+}
+
+func (r *Runner) refuseConfigured(database string) error {
+	if _, configured := r.opts.Configured()[database]; configured {
+		return fmt.Errorf("%s is in this node's mirrors setting: remove it there first, on every primary", database)
+	}
+	return nil
+}
+
+func (r *Runner) job(database string) *job {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.jobs[database]
+}
+
+// stop waits for a job, which may be nil, to end.
+func (j *job) stop(ctx context.Context) error {
+	if j == nil {
+		return nil
+	}
+	j.cancel()
+	select {
+	case <-j.ended:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

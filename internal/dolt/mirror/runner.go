@@ -1,0 +1,237 @@
+// Package mirror keeps databases equal to Dolt remotes. It runs in the primary group, which records the source that
+// owns each database, so whichever voter leads carries on.
+package mirror
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+const (
+	// pollInterval is how often a source is asked for its root, and so the lag that a mirror adds at most when idle.
+	pollInterval = 50 * time.Millisecond
+	// superviseInterval is how soon a new leader starts copying.
+	superviseInterval = 100 * time.Millisecond
+	maxRetryDelay     = 2 * time.Second
+)
+
+// Options configure NewRunner.
+type Options struct {
+	Node    repo.Node
+	Mirrors repo.Mirrors
+	// Dir holds the downloads of interrupted copies.
+	Dir string
+	// Configured returns the sources, by database, that the node's settings say to follow. It may be nil.
+	Configured func() map[string]string
+	Logger     *slog.Logger
+}
+
+// Runner is one voter's part in mirroring.
+type Runner struct {
+	opts Options
+
+	mu sync.Mutex
+	// jobs has the copying that this node does now, at most one for a database.
+	jobs map[string]*job
+}
+
+type job struct {
+	copier
+	cancel context.CancelFunc
+	ended  chan struct{}
+
+	mu     sync.Mutex
+	status Status
+}
+
+// State is what a mirror is doing, as one node sees it.
+type State string
+
+// The states of a mirror.
+const (
+	Copying   State = "copying"
+	Following State = "following"
+	Failing   State = "failing"
+	// OnLeader is the state of a continuous mirror on a voter that does not lead.
+	OnLeader State = "on the leader"
+	// Unfinished is a single copy that runs on another voter, or whose node died.
+	Unfinished State = "unfinished"
+)
+
+// Status describes a mirror. It has no credentials.
+type Status struct {
+	Database string `json:"database"`
+	Source   string `json:"source"`
+	State    State  `json:"state"`
+	// Position and Synced are those of the last round that succeeded.
+	Position ledger.Position `json:"position,omitempty"`
+	Synced   time.Time       `json:"synced,omitzero"`
+	// ChunksDone and ChunksKnown are the progress of the present round.
+	ChunksDone  uint64 `json:"chunks_done,omitempty"`
+	ChunksKnown uint64 `json:"chunks_known,omitempty"`
+	Error       string `json:"error,omitempty"`
+}
+
+// NewRunner returns a runner that copies on request, and follows sources while Run runs.
+func NewRunner(opts Options) *Runner {
+	if opts.Configured == nil {
+		opts.Configured = func() map[string]string { return nil }
+	}
+	return &Runner{opts: opts, jobs: make(map[string]*job)}
+}
+
+// Run follows the recorded sources whenever this node leads, until ctx ends.
+func (r *Runner) Run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	for ticks := time.Tick(superviseInterval); ctx.Err() == nil; wait(ctx, ticks) {
+		leading := r.opts.Mirrors.Leading()
+		if leading {
+			r.recordConfigured(ctx)
+		}
+		records := r.opts.Mirrors.Mirrors()
+		r.mu.Lock()
+		for database, j := range r.jobs {
+			if j.claim.follow && (!leading || records[database] != j.claim.record()) {
+				j.cancel()
+			}
+		}
+		r.mu.Unlock()
+		for database, record := range records {
+			if c, err := parseClaim(record); leading && err == nil && c.follow {
+				if running, j := r.begin(ctx, database, c); j != nil {
+					following.Go(func() { r.follow(running, j) })
+				}
+			}
+		}
+	}
+}
+
+func wait(ctx context.Context, until <-chan time.Time) {
+	select {
+	case <-ctx.Done():
+	case <-until:
+	}
+}
+
+func (r *Runner) recordConfigured(ctx context.Context) {
+	for database, text := range r.opts.Configured() {
+		source, err := ParseSource(text) // Statuses reports an error
+		if record := (claim{source, true}).record(); err == nil && r.opts.Mirrors.Mirrors()[database] != record {
+			if err := r.opts.Mirrors.SetMirror(ctx, database, record); err != nil {
+				r.opts.Logger.Debug("cannot record a mirror yet", "database", database, "error", err)
+			}
+		}
+	}
+}
+
+// begin returns nil if the database has a job already.
+func (r *Runner) begin(ctx context.Context, database string, c claim) (context.Context, *job) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.jobs[database] != nil {
+		return ctx, nil
+	}
+	j := &job{ended: make(chan struct{}), status: Status{Database: database, Source: c.source.String(), State: Copying}}
+	j.copier = copier{
+		node: r.opts.Node, database: database, claim: c, spoolDir: r.spoolDir(database), refMaps: make(refMaps),
+		progress: func(done, known uint64) { j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known }) },
+	}
+	ctx, j.cancel = context.WithCancel(ctx)
+	r.jobs[database] = j
+	return ctx, j
+}
+
+func (r *Runner) end(j *job) {
+	j.cancel()
+	j.close()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.jobs, j.database)
+	close(j.ended)
+}
+
+func (r *Runner) spoolDir(database string) string {
+	sum := sha256.Sum256([]byte(database))
+	return filepath.Join(r.opts.Dir, hex.EncodeToString(sum[:8]))
+}
+
+func (j *job) update(change func(*Status)) Status {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	change(&j.status)
+	return j.status
+}
+
+func (r *Runner) follow(ctx context.Context, j *job) {
+	defer r.end(j)
+	logger := r.opts.Logger.With("database", j.database)
+	ticks, retryDelay := time.Tick(pollInterval), time.Duration(0)
+	for {
+		round, err := j.round(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			if retryDelay == 0 {
+				logger.Warn("a mirror is failing, and will keep trying", "error", err)
+			}
+			j.update(func(s *Status) { s.State, s.Error = Failing, err.Error() })
+			retryDelay = min(2*retryDelay+pollInterval, maxRetryDelay)
+			wait(ctx, time.After(retryDelay))
+			continue
+		}
+		if retryDelay > 0 {
+			logger.Info("a mirror has caught up again", "position", round.Position)
+		}
+		retryDelay = 0
+		j.update(func(s *Status) {
+			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position, Synced: time.Now()}
+		})
+		wait(ctx, ticks)
+	}
+}
+
+// Statuses lists the mirrors by database.
+func (r *Runner) Statuses() []Status {
+	records, configured := r.opts.Mirrors.Mirrors(), r.opts.Configured()
+	statuses := make(map[string]Status)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for database, record := range records {
+		c, err := parseClaim(record)
+		status := Status{Database: database, Source: c.source.String(), State: Unfinished}
+		switch j := r.jobs[database]; {
+		case err != nil:
+			status.State, status.Error = Failing, err.Error()
+		case j != nil:
+			status = j.update(func(*Status) {})
+		case c.follow && r.opts.Mirrors.Leading():
+			status.State = Copying
+		case c.follow:
+			status.State = OnLeader
+		}
+		statuses[database] = status
+	}
+	for database, text := range configured {
+		if _, err := ParseSource(text); err != nil {
+			statuses[database] = Status{Database: database, State: Failing, Error: fmt.Sprintf("the mirrors setting: %v", err)}
+		}
+	}
+	list := make([]Status, 0, len(statuses))
+	for _, database := range slices.Sorted(maps.Keys(statuses)) {
+		list = append(list, statuses[database])
+	}
+	return list
+}

@@ -1,0 +1,107 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/pull"
+	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+)
+
+// Source is where a database is copied from. It prints without its password.
+type Source struct{ url url.URL }
+
+// ParseSource reads http(s)://[USER:PASSWORD@]HOST[:PORT]/DATABASE or file:///PATH. Its errors never repeat the text.
+func ParseSource(text string) (Source, error) {
+	const forms = "write http://[USER:PASSWORD@]HOST:PORT/DATABASE, the same with https, or file:///ABSOLUTE/PATH"
+	u, err := url.Parse(text)
+	switch {
+	case err != nil || u.RawQuery != "" || u.Fragment != "":
+		return Source{}, errors.New("the source is not a plain URL: " + forms + ", with %XX for special characters")
+	case u.Scheme == "file" && u.Host == "" && u.User == nil && path.IsAbs(u.Path):
+	case (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != "" && strings.Trim(u.Path, "/") != "" && !strings.Contains(u.Path, "@"):
+	default:
+		return Source{}, errors.New("the source is not a Dolt remote's URL: " + forms)
+	}
+	return Source{url.URL{Scheme: u.Scheme, User: u.User, Host: u.Host, Path: path.Clean(u.Path)}}, nil
+}
+
+// String is the URL without credentials.
+func (s Source) String() string {
+	s.url.User = nil
+	return s.url.String()
+}
+
+// store is an open source.
+type store interface {
+	pull.Source
+	// Root is the address of the store root now. It must not be called during a Fetch.
+	Root(ctx context.Context) (chunk.Addr, error)
+	Close() error
+}
+
+func (s Source) open() (store, error) {
+	if s.url.Scheme != "file" {
+		return dial(s.url)
+	}
+	dir, err := tablefile.OpenDir(s.url.Path)
+	if err != nil {
+		return nil, err
+	}
+	return fileStore{dir, dir.Record}, nil
+}
+
+type fileStore struct {
+	*tablefile.Dir
+	pull.Local
+}
+
+func (f fileStore) Root(context.Context) (chunk.Addr, error) {
+	err := f.Reload()
+	return f.Dir.Root(), err
+}
+
+// oneByOne reads single chunks of a source, at a round trip each.
+type oneByOne struct{ pull.Source }
+
+func (o oneByOne) Get(ctx context.Context, addr chunk.Addr) (data []byte, err error) {
+	err = pull.FetchAll(ctx, o.Source, []chunk.Addr{addr}, func(record tablefile.Record) error {
+		data = record.Data
+		return nil
+	})
+	return data, err
+}
+
+// claim is a source's hold on a database, as the primary group records it.
+type claim struct {
+	source Source
+	// follow is false while a command copies, and true once the leader is to go on by itself.
+	follow bool
+}
+
+const (
+	oncePrefix   = "once "
+	followPrefix = "follow "
+)
+
+// record includes the password, which a new leader needs.
+func (c claim) record() string {
+	if c.follow {
+		return followPrefix + c.source.url.String()
+	}
+	return oncePrefix + c.source.url.String()
+}
+
+func parseClaim(record string) (claim, error) {
+	text, follow := strings.CutPrefix(record, followPrefix)
+	source, err := ParseSource(strings.TrimPrefix(text, oncePrefix))
+	if err != nil {
+		err = fmt.Errorf("another release recorded this mirror: %w", err)
+	}
+	return claim{source, follow}, err
+}

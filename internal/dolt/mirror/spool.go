@@ -1,0 +1,156 @@
+package mirror
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/pull"
+	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+)
+
+const (
+	// spoolAfter is how much a round fetches before it is worth saving.
+	spoolAfter = 4 << 20
+	// A file grows as large as all before it, up to maxSpoolFile: a crash loses only the open one.
+	maxSpoolFile = 1 << 30
+)
+
+// spool saves a long download in table files, because a stage ends with its write. After an interruption,
+// even a crash, the next round takes from them what it can. A file that is cut short or damaged is simply not used.
+type spool struct {
+	dir    string
+	source pull.Source
+	// saved are the files of earlier rounds.
+	saved   []*tablefile.File
+	handles []*os.File
+
+	mu      sync.Mutex
+	fetched int64
+	open    *spoolFile
+}
+
+type spoolFile struct {
+	handle *os.File
+	buffer *bufio.Writer
+	writer *tablefile.Writer
+	// full is the value of spool.fetched at which the file ends.
+	full int64
+}
+
+func openSpool(dir string, source pull.Source) *spool {
+	s := &spool{dir: dir, source: source}
+	entries, _ := os.ReadDir(dir) // usually there is none
+	for _, entry := range entries {
+		if path := filepath.Join(dir, entry.Name()); s.reopen(path) != nil {
+			_ = os.Remove(path)
+		}
+	}
+	return s
+}
+
+func (s *spool) reopen(path string) error {
+	handle, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	s.handles = append(s.handles, handle)
+	info, err := handle.Stat()
+	if err != nil {
+		return err
+	}
+	file, err := tablefile.Open(handle, info.Size())
+	if err == nil {
+		s.saved = append(s.saved, file)
+	}
+	return err
+}
+
+// Fetch implements pull.Source.
+func (s *spool) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
+	if len(s.saved) > 0 {
+		var err error
+		if addrs, err = s.replay(ctx, addrs, visit); err != nil {
+			return err
+		}
+	}
+	return s.source.Fetch(ctx, addrs, func(record tablefile.Record) error {
+		if err := s.save(record); err != nil {
+			return fmt.Errorf("save the download in %s: %w", s.dir, err)
+		}
+		return visit(record)
+	})
+}
+
+// replay visits the chunks that were saved, and returns the others.
+func (s *spool) replay(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) (rest []chunk.Addr, err error) {
+	err = pull.InParallel(ctx, len(addrs), func(_ context.Context, first, last int) error {
+		for _, addr := range addrs[first:last] {
+			if record, found := s.find(addr); !found {
+				s.mu.Lock()
+				rest = append(rest, addr)
+				s.mu.Unlock()
+			} else if err := visit(record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return rest, err
+}
+
+func (s *spool) find(addr chunk.Addr) (tablefile.Record, bool) {
+	for _, file := range s.saved {
+		if record, found, _ := file.Find(addr); found {
+			return record, true
+		}
+	}
+	return tablefile.Record{}, false
+}
+
+func (s *spool) save(record tablefile.Record) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fetched += int64(len(record.Packed)); s.fetched < spoolAfter {
+		return nil
+	}
+	if s.open == nil {
+		if err := os.MkdirAll(s.dir, 0o700); err != nil {
+			return err
+		}
+		handle, err := os.CreateTemp(s.dir, "part-")
+		if err != nil {
+			return err
+		}
+		buffer := bufio.NewWriterSize(handle, 1<<20)
+		s.open = &spoolFile{handle, buffer, tablefile.NewWriter(buffer), s.fetched + min(s.fetched, maxSpoolFile)}
+	}
+	if err := s.open.writer.Add(record.Addr, record.Packed); err != nil || s.fetched < s.open.full {
+		return err
+	}
+	return s.finishFile()
+}
+
+func (s *spool) finishFile() error {
+	file := s.open
+	s.open = nil
+	return cmp.Or(file.writer.Finish(), file.buffer.Flush(), file.handle.Close())
+}
+
+// close keeps the files for the next round, or removes them. A failure costs at most a second download.
+func (s *spool) close(keep bool) {
+	if s.open != nil {
+		_ = s.finishFile()
+	}
+	for _, handle := range s.handles {
+		_ = handle.Close()
+	}
+	if !keep && (len(s.handles) > 0 || s.fetched >= spoolAfter) {
+		_ = os.RemoveAll(s.dir)
+	}
+}

@@ -1,0 +1,189 @@
+package remote
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/pull"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+)
+
+const (
+	// maxListedChunks bounds the chunks of all clones in progress, at 20 bytes of memory each, and 60 while they are
+	// being listed. A fetch needs no list, and has no such limit.
+	maxListedChunks = 16 << 20
+	// Dolt downloads three files at once, and copes badly with hundreds.
+	minChunksPerFile = 8192
+	maxFiles         = 64
+	// concurrentListings keeps walks of whole databases from crowding out queries.
+	concurrentListings = 2
+)
+
+// clones limits the listings of a server.
+type clones struct {
+	turns  chan struct{}
+	listed atomic.Int64
+}
+
+func newClones() *clones { return &clones{turns: make(chan struct{}, concurrentListings)} }
+
+// listing is all that a root reaches. A clone downloads whole files, and must be told their sizes in chunks first.
+type listing struct {
+	clones *clones
+	// root has no stamp, so the clone has no trace of the cluster.
+	root chunk.Addr
+	// refMap adds to the shelf the few nodes that differ for that reason. It is never saved.
+	refMap *batch
+	addrs  []chunk.Addr
+	// name tells this listing from another of the same root, which may be in another order.
+	name string
+}
+
+func (l *listing) release() {
+	if l != nil {
+		l.clones.listed.Add(-int64(len(l.addrs)))
+	}
+}
+
+func (l *listing) files() [][]chunk.Addr {
+	return slices.Collect(slices.Chunk(l.addrs, max(minChunksPerFile, (len(l.addrs)+maxFiles-1)/maxFiles)))
+}
+
+// ListTableFiles lists the files of the root that the client read its refs from, whatever has changed since.
+func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListRequest) (*remotesapi.ListReply, error) {
+	c, err := authorize(ctx, access.ReadOnly)
+	if err != nil {
+		return nil, err
+	}
+	session, done := s.sessions.use(request.Token, cloneIdle)
+	defer done()
+	if session == nil {
+		return nil, errCloneExpired()
+	}
+	l, err := s.listingOf(ctx, session)
+	if err != nil {
+		return nil, err
+	}
+	reply := &remotesapi.ListReply{Root: l.root[:]}
+	for i, file := range l.files() {
+		number := strconv.Itoa(i)
+		reply.Files = append(reply.Files, &remotesapi.WholeFile{
+			Id: tablefile.ID(file).String(), ChunkCount: uint32(len(file)),
+			// If it expires unused, Dolt lists the files again.
+			Url: s.signer.url(c, http.MethodGet, "files", time.Now().Add(urlLifetime), request.Token, l.name, number),
+		})
+	}
+	return reply, nil
+}
+
+func errCloneExpired() error {
+	return status.Error(codes.FailedPrecondition, "the clone paused for too long, or the node restarted: start it again")
+}
+
+func (s *Server) listingOf(ctx context.Context, session *session) (*listing, error) {
+	session.listingMu.Lock()
+	defer session.listingMu.Unlock()
+	if session.listing != nil {
+		return session.listing, nil
+	}
+	select {
+	case s.clones.turns <- struct{}{}:
+		defer func() { <-s.clones.turns }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	l := &listing{clones: s.clones, refMap: s.shelf.newBatch(), name: rand.Text()}
+	if err := l.fill(ctx, session); err != nil {
+		l.release()
+		return nil, err
+	}
+	session.listing = l
+	return l, nil
+}
+
+func (l *listing) fill(ctx context.Context, session *session) error {
+	refs, err := session.root.refs.SetAddrs(ctx, l.refMap, map[string]chunk.Addr{stampRef: {}})
+	if err != nil {
+		return err
+	}
+	if l.root, err = l.refMap.Put(ctx, serial.EncodeStoreRoot(refs.Root.Bytes())); err != nil {
+		return err
+	}
+	var mu sync.RWMutex
+	seen := make(map[chunk.Addr]bool)
+	return pull.Walk{
+		Source: pull.Local(func(ctx context.Context, addr chunk.Addr) (tablefile.Record, error) {
+			var data []byte
+			present, err := session.view.Has(addr)
+			if present {
+				data, err = session.view.Get(ctx, addr)
+			} else if err == nil {
+				data, err = l.refMap.Get(ctx, addr)
+			}
+			return tablefile.Record{Chunk: chunk.Chunk{Addr: addr, Data: data}}, err
+		}),
+		Skip: func(addr chunk.Addr) (bool, error) {
+			mu.RLock()
+			defer mu.RUnlock()
+			return seen[addr], nil
+		},
+		Keep: func(record tablefile.Record) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if seen[record.Addr], l.addrs = true, append(l.addrs, record.Addr); l.clones.listed.Add(1) > maxListedChunks {
+				return status.Errorf(codes.FailedPrecondition, "the clones in progress would have over %d chunks; "+
+					"try later, or use `dolt init`, `dolt remote add` and `dolt fetch`, which have no limit", maxListedChunks)
+			}
+			return nil
+		},
+	}.Run(ctx, []chunk.Addr{l.root})
+}
+
+func (s *Server) serveFile(t *transfer, r *http.Request) error {
+	session, done := s.sessions.use(pathPart(r, "token"), cloneIdle)
+	defer done()
+	if session == nil {
+		return errCloneExpired()
+	}
+	session.listingMu.Lock()
+	l := session.listing
+	session.listingMu.Unlock()
+	number, err := strconv.Atoi(pathPart(r, "number"))
+	if l == nil || err != nil || l.name != pathPart(r, "listing") {
+		return errCloneExpired()
+	}
+	out := bufio.NewWriterSize(t, 256<<10)
+	file := tablefile.NewWriter(out)
+	for _, addr := range l.files()[number] {
+		packed, err := packedIn(r.Context(), session.view, addr)
+		if isMissing(err) {
+			var data []byte
+			data, err = l.refMap.Get(r.Context(), addr)
+			packed = chunk.Pack(data)
+		}
+		if err == nil {
+			err = file.Add(addr, packed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := file.Finish(); err != nil {
+		return err
+	}
+	return out.Flush()
+}

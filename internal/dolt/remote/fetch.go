@@ -1,0 +1,151 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// A fetch downloads ranges of files. Here a file is the records of some chunks back to back, and its URL lists their
+// addresses, so the server remembers nothing between locating and sending them. These bound a URL, and a file.
+const (
+	maxChunksPerURL = 128
+	maxBytesPerURL  = 2 << 20
+)
+
+// finder looks for chunks on behalf of one request.
+type finder struct {
+	server   *Server
+	database string
+	session  *session
+	// current is opened only if the session does not do.
+	current repo.View
+}
+
+func (s *Server) newFinder(database, token string) (f *finder, done func()) {
+	session, leave := s.sessions.use(token, sessionIdle)
+	f = &finder{server: s, database: database, session: session}
+	return f, func() {
+		if leave(); f.current != nil {
+			f.current.Release()
+		}
+	}
+}
+
+func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+	if f.session != nil {
+		if packed, err := packedIn(ctx, f.session.view, addr); !isMissing(err) {
+			return packed, err
+		}
+	}
+	if data, err := f.server.shelf.Get(ctx, addr); !isMissing(err) {
+		return chunk.Pack(data), err
+	}
+	// An upload is dropped only after its chunks have reached the store, so look at them in that order.
+	if record, err := f.server.uploads.added(f.database).record(addr); !isMissing(err) {
+		return record.Packed, err
+	}
+	if f.current != nil {
+		if packed, err := packedIn(ctx, f.current, addr); !isMissing(err) {
+			return packed, err
+		}
+		f.current.Release()
+	}
+	var err error
+	if f.current, err = f.server.opts.Node.Read(ctx, repo.Need{}); err != nil {
+		f.current = nil
+		return nil, err
+	}
+	packed, err := packedIn(ctx, f.current, addr)
+	if isMissing(err) {
+		// The protocol can report a chunk as absent, but a Dolt server that is told so of its root's chunks crashes.
+		err = fmt.Errorf("%w: it was collected after this client last read the remote; "+
+			"run the command again, or restart the Dolt server", err)
+	}
+	return packed, err
+}
+
+// packedIn asks first, since reading a chunk that is absent would start a repair.
+func packedIn(ctx context.Context, view repo.View, addr chunk.Addr) (chunk.Packed, error) {
+	if present, err := view.Has(addr); err != nil {
+		return nil, err
+	} else if !present {
+		return nil, chunk.Missing(addr)
+	}
+	return view.GetPacked(ctx, addr)
+}
+
+// StreamDownloadLocations says where chunks can be downloaded.
+func (s *Server) StreamDownloadLocations(stream remotesapi.ChunkStoreService_StreamDownloadLocationsServer) error {
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		reply, err := s.locate(stream.Context(), request)
+		if err == nil {
+			err = stream.Send(reply)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) (*remotesapi.LocateReply, error) {
+	c, err := authorize(ctx, access.ReadOnly)
+	if err != nil {
+		return nil, err
+	}
+	addrs, err := parseAddrs(request.Addrs)
+	if err != nil {
+		return nil, err
+	}
+	finder, done := s.newFinder(request.Path, request.Token)
+	defer done()
+	reply := new(remotesapi.LocateReply)
+	for len(addrs) > 0 {
+		file := new(remotesapi.RangedFile)
+		var listed []byte
+		for size := 0; len(addrs) > 0 && len(file.Ranges) < maxChunksPerURL && size < maxBytesPerURL; addrs = addrs[1:] {
+			packed, err := finder.find(ctx, addrs[0])
+			if err != nil {
+				return nil, err
+			}
+			length := tablefile.RecordSize(packed)
+			file.Ranges = append(file.Ranges, &remotesapi.Range{Addr: addrs[0][:], Offset: uint64(size), Length: uint32(length)})
+			listed, size = append(listed, addrs[0][:]...), size+length
+		}
+		file.Url = s.signer.url(c, http.MethodGet, "chunks", time.Now().Add(urlLifetime), request.Path, request.Token, string(listed))
+		reply.Downloads = append(reply.Downloads, &remotesapi.Download{File: file})
+	}
+	return reply, nil
+}
+
+func (s *Server) serveChunks(t *transfer, r *http.Request) error {
+	finder, done := s.newFinder(pathPart(r, "database"), pathPart(r, "token"))
+	defer done()
+	var file []byte
+	for addr := range slices.Chunk([]byte(pathPart(r, "addrs")), chunk.AddrSize) {
+		packed, err := finder.find(r.Context(), chunk.Addr(addr))
+		if err != nil {
+			return err
+		}
+		file = tablefile.AppendRecord(file, packed)
+	}
+	http.ServeContent(t, r, "", time.Time{}, bytes.NewReader(file))
+	return nil
+}

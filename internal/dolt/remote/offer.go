@@ -1,0 +1,213 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/dolt/pull"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// HasChunks reports a chunk only if everything under it is there too, because Dolt sends nothing below such a chunk.
+func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) (*remotesapi.HasReply, error) {
+	if _, err := authorize(ctx, access.ReadOnly); err != nil {
+		return nil, err
+	}
+	addrs, err := parseAddrs(request.Addrs)
+	if err != nil {
+		return nil, err
+	}
+	files := s.uploads.added(request.Path)
+	view, err := s.opts.Node.Read(ctx, repo.Need{})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	present, collected := make([]bool, len(addrs)), make(map[chunk.Addr]bool)
+	for i, addr := range addrs {
+		if present[i], err = has(view, files, addr); err != nil {
+			return nil, err
+		} else if present[i] {
+			continue
+		}
+		if data, err := s.shelf.Get(ctx, addr); err == nil {
+			if kind := serial.KindOf(data); kind == serial.KindCommit || kind == serial.KindTag {
+				collected[addr] = false
+			} else {
+				present[i] = true
+			}
+		}
+	}
+	if err := s.markOwnHeads(ctx, request.Path, request.Token, collected); err != nil {
+		return nil, err
+	}
+	reply := new(remotesapi.HasReply)
+	for i, addr := range addrs {
+		if !present[i] && !collected[addr] {
+			reply.Absent = append(reply.Absent, int32(i))
+		}
+	}
+	return reply, nil
+}
+
+// markOwnHeads is the one exception: it marks those of the collected heads that the client's own, old root names.
+// Dolt will not edit a ref map with an absent head, and does not read a newer root until it has tried a Commit.
+func (s *Server) markOwnHeads(ctx context.Context, database, token string, collected map[chunk.Addr]bool) error {
+	addr, notRoot := chunk.ParseAddr(token)
+	if len(collected) == 0 || notRoot != nil {
+		return nil
+	}
+	refs, _, err := s.roots.recall(ctx, database, addr)
+	if errors.Is(err, ingest.ErrUnseen) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for entry, err := range refs.All(ctx) {
+		if err != nil {
+			return err
+		}
+		if _, asked := collected[chunk.Addr(entry.Value)]; asked {
+			collected[chunk.Addr(entry.Value)] = true
+		}
+	}
+	return nil
+}
+
+func has(view repo.View, files fileSet, addr chunk.Addr) (bool, error) {
+	if present, err := view.Has(addr); present || err != nil {
+		return present, err
+	}
+	file, err := files.holder(addr)
+	return file != nil, err
+}
+
+func (s *Server) authorizePush(ctx context.Context) (*caller, error) {
+	c, err := authorize(ctx, access.ReadWrite)
+	if err != nil {
+		return nil, err
+	}
+	return c, s.refusesWrites()
+}
+
+// GetUploadLocations hands out a URL for each file.
+func (s *Server) GetUploadLocations(ctx context.Context, request *remotesapi.UploadRequest) (*remotesapi.UploadReply, error) {
+	c, err := s.authorizePush(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(remotesapi.UploadReply)
+	for _, file := range request.Files {
+		if _, err := parseAddr(file.Id); err != nil {
+			return nil, err
+		}
+		if file.Size > maxUploadBytes || len(request.Files) > maxUploads {
+			return nil, status.Errorf(codes.FailedPrecondition, "a push may have %d files and %d GiB at most", maxUploads, maxUploadBytes>>30)
+		}
+		url := s.signer.url(c, http.MethodPut, "uploads", time.Now().Add(urlLifetime),
+			request.Path, c.user, string(file.Id), strconv.FormatUint(file.Size, 10))
+		reply.Uploads = append(reply.Uploads, &remotesapi.Upload{Id: file.Id, Target: &remotesapi.UploadTarget{Url: url}})
+	}
+	return reply, nil
+}
+
+func (s *Server) serveUpload(t *transfer, r *http.Request) error {
+	size, err := strconv.ParseInt(pathPart(r, "size"), 10, 64)
+	if err != nil {
+		return err
+	}
+	return s.uploads.receive(uploadKey{pathPart(r, "database"), pathPart(r, "user"), chunk.Addr([]byte(pathPart(r, "id")))}, size, t)
+}
+
+func (s *Server) namedFiles(c *caller, database string, named []*remotesapi.UploadedFile) (files fileSet, all bool, err error) {
+	raw := make([][]byte, len(named))
+	for i, file := range named {
+		raw[i] = file.Id
+	}
+	ids, err := parseAddrs(raw)
+	files, all = s.uploads.named(database, c.user, ids)
+	return files, all, err
+}
+
+// AddTableFiles checks the files of a push, whose chunks then count as present although no ref reaches them yet.
+func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddRequest) (*remotesapi.Outcome, error) {
+	c, err := s.authorizePush(ctx)
+	if err != nil {
+		return nil, err
+	}
+	files, all, err := s.namedFiles(c, request.Path, request.Files)
+	if err != nil {
+		return nil, err
+	}
+	if !all {
+		return nil, status.Error(codes.FailedPrecondition, "the node no longer has the uploaded files; it may have restarted: push again")
+	}
+	known := slices.Concat(files, s.uploads.added(request.Path))
+	view, err := s.opts.Node.Read(ctx, repo.Need{})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	for _, file := range files {
+		if err := checkWhole(ctx, view, known, file); err != nil {
+			if codeOf(err) == codes.FailedPrecondition {
+				s.uploads.drop(files...)
+			}
+			return nil, withCure(err)
+		}
+	}
+	s.uploads.add(files)
+	return &remotesapi.Outcome{Success: true}, nil
+}
+
+// checkWhole reads each chunk of a file, and looks for its children.
+func checkWhole(ctx context.Context, view repo.View, known fileSet, file *upload) error {
+	return pull.InParallel(ctx, file.Count(), func(_ context.Context, first, last int) error {
+		var children []chunk.Addr
+		for item, err := range file.Items(first, last) {
+			if err != nil {
+				return err
+			}
+			record, err := item.Load()
+			if err != nil {
+				return err
+			}
+			if children, err = (serial.Format{}).Children(children[:0], record.Data); err != nil {
+				return fmt.Errorf("chunk %s: %w", item.Addr, err)
+			}
+			for _, child := range children {
+				if present, err := has(view, known, child); err != nil {
+					return err
+				} else if !present {
+					return chunk.Missing(child)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// withCure adds what the person who pushed can do.
+func withCure(err error) error {
+	switch {
+	case isMissing(err):
+		return fmt.Errorf("the push is incomplete: %w. Dolt does not send a chunk that it once saw here, even if that has been "+
+			"collected since: push again, and if the push came from a Dolt server, restart that first", err)
+	case errors.Is(err, serial.ErrMalformed):
+		return fmt.Errorf("the push is damaged: %w. Check the database with `dolt fsck`, and push again", err)
+	}
+	return err
+}

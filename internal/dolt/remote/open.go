@@ -1,0 +1,109 @@
+package remote
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// maxAddrsPerCall is twice the most that Dolt names at once.
+const maxAddrsPerCall = 32768
+
+// GetRepoMetadata is a client's first call.
+func (s *Server) GetRepoMetadata(ctx context.Context, request *remotesapi.MetadataRequest) (*remotesapi.Metadata, error) {
+	c, err := authorize(ctx, access.ReadOnly)
+	if err != nil {
+		return nil, err
+	}
+	if err := serial.CheckFormat(request.GetFormat().GetName(), request.GetFormat().GetStoreVersion()); err != nil {
+		return nil, err
+	}
+	view, exists, err := s.openDatabase(ctx, c, request.Path)
+	if err != nil {
+		return nil, err
+	}
+	view.Release()
+	reply := &remotesapi.Metadata{
+		FormatName: serial.FormatName, StoreVersion: serial.StoreVersion, PushMode: remotesapi.PushMode_PUSH_MODE_IGNORE_WORKING_SETS,
+	}
+	if exists {
+		reply.Size = 1 // Dolt only compares it with 0, and the true size would take a walk of the database
+	}
+	return reply, nil
+}
+
+// openDatabase lets only those who could create a database by a push open one that does not exist.
+func (s *Server) openDatabase(ctx context.Context, c *caller, database string) (view repo.View, exists bool, err error) {
+	if view, err = s.opts.Node.Read(ctx, repo.Need{}); err != nil {
+		return nil, false, err
+	}
+	exists, err = ingest.Exists(view, database)
+	if err == nil && !exists && (c.rights() < access.ReadWrite || s.refusesWrites() != nil) {
+		err = status.Errorf(codes.NotFound, "there is no database %q; only a push to the primary, by a user who may write, creates one", database)
+	}
+	if err != nil {
+		view.Release()
+		return nil, false, err
+	}
+	return view, exists, nil
+}
+
+// refusesWrites returns a follower's error, which names the primary.
+func (s *Server) refusesWrites() error {
+	stage, err := s.opts.Node.NewStage()
+	if err == nil {
+		stage.Close()
+	}
+	if _, readOnly := errors.AsType[*repo.ReadOnlyError](err); readOnly {
+		return err
+	}
+	return nil
+}
+
+// Root returns the database as it is now.
+func (s *Server) Root(ctx context.Context, request *remotesapi.RootRequest) (*remotesapi.RootReply, error) {
+	c, err := authorize(ctx, access.ReadOnly)
+	if err != nil {
+		return nil, err
+	}
+	primary := s.refusesWrites() == nil
+	var writer *caller
+	if primary && c.rights() >= access.ReadWrite {
+		writer = c
+	}
+	served, view, err := s.roots.serve(ctx, request.Path, func() (repo.View, error) {
+		view, _, err := s.openDatabase(ctx, c, request.Path)
+		return view, err
+	}, primary, writer)
+	if err != nil {
+		return nil, err
+	}
+	return &remotesapi.RootReply{Root: served.addr[:], Token: s.sessions.begin(served, view)}, nil
+}
+
+func parseAddr(raw []byte) (chunk.Addr, error) {
+	if len(raw) != chunk.AddrSize {
+		return chunk.Addr{}, status.Errorf(codes.InvalidArgument, "an address has %d bytes, not %d", chunk.AddrSize, len(raw))
+	}
+	return chunk.Addr(raw), nil
+}
+
+func parseAddrs(raw [][]byte) (addrs []chunk.Addr, err error) {
+	if len(raw) > maxAddrsPerCall {
+		return nil, status.Errorf(codes.InvalidArgument, "%d addresses in one call are over the limit of %d", len(raw), maxAddrsPerCall)
+	}
+	addrs = make([]chunk.Addr, len(raw))
+	for i := 0; i < len(raw) && err == nil; i++ {
+		addrs[i], err = parseAddr(raw[i])
+	}
+	return addrs, err
+}

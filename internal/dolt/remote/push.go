@@ -1,0 +1,166 @@
+package remote
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/dolt/pull"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+	"github.com/relaychain/relaychain/internal/dolt/tree"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// push is one Commit: a swap of the root that the client read for one that it made.
+type push struct {
+	server           *Server
+	database         string
+	oldRoot, newRoot chunk.Addr
+	request          ledger.RequestID
+	// named are the files of the Commit itself, and known adds those that AddTableFiles accepted.
+	named, known fileSet
+
+	mu   sync.Mutex
+	used map[*upload]bool
+}
+
+// Commit applies the difference between two roots, unless one of its refs changed after the old one was served.
+// In that case it answers false, upon which Dolt reads the root again and redoes its edit, without limit: so
+// whatever would fail again must be an error.
+func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) (*remotesapi.Outcome, error) {
+	c, err := s.authorizePush(ctx)
+	if err != nil {
+		return nil, err
+	}
+	roots, err := parseAddrs([][]byte{request.OldRoot, request.NewRoot})
+	if err != nil {
+		return nil, err
+	}
+	named, allHere, err := s.namedFiles(c, request.Path, request.Files)
+	if err != nil {
+		return nil, err
+	}
+	// The old root has a position in it, so the same roots can only be the same Commit again.
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %s", request.Path, c.user, roots[0], roots[1]))
+	p := &push{
+		server: s, database: request.Path, oldRoot: roots[0], newRoot: roots[1], request: ledger.RequestID(sum[:]),
+		named: named, known: slices.Concat(named, s.uploads.added(request.Path)), used: make(map[*upload]bool),
+	}
+	firstTry := allHere && !slices.ContainsFunc(named, func(file *upload) bool { return file.tried.Load() })
+	err = p.apply(ctx)
+	switch {
+	case err == nil:
+		s.uploads.drop(named...)
+		p.dropStored(ctx)
+	case errors.Is(err, ingest.ErrUnseen) && !firstTry:
+		return nil, status.Error(codes.FailedPrecondition,
+			"this Commit was sent before, and the node can no longer tell whether it took effect: fetch, and push again if it did not")
+	case errors.Is(err, ingest.ErrUnseen), errors.Is(err, ingest.ErrChanged):
+		s.uploads.drop(named...)
+	case codeOf(err) == codes.FailedPrecondition:
+		// Files that turned out not to be whole must stop counting as present, or no later push would send the rest.
+		s.uploads.drop(slices.AppendSeq(named, maps.Keys(p.used))...)
+		return nil, withCure(err)
+	default:
+		return nil, err
+	}
+	return &remotesapi.Outcome{Success: err == nil}, nil
+}
+
+func (p *push) apply(ctx context.Context) error {
+	if p.newRoot == p.oldRoot {
+		return nil
+	}
+	old, stamp, err := p.server.roots.recall(ctx, p.database, p.oldRoot)
+	if err != nil {
+		return err
+	}
+	view, err := p.server.opts.Node.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	if stamp.Epoch != view.Head().Epoch {
+		return ingest.ErrUnseen // its position may belong to a history that was cut off
+	}
+	write := ingest.Write{Database: p.database, Request: p.request, Since: stamp.Position, Source: pull.Local(p.read)}
+	// Look for an earlier answer first: the files of a Commit that succeeded are gone.
+	if position, err := write.Check(view); position != 0 || err != nil {
+		return err
+	}
+	write.Moves, err = p.moves(ctx, old)
+	if isMissing(err) && stamp.Position < view.Head().Position {
+		// Connections of one Dolt server share a buffer, so this root may have gone with another's Commit.
+		return ingest.ErrChanged
+	}
+	if err != nil || len(write.Moves) == 0 {
+		return err
+	}
+	for _, file := range p.named {
+		file.tried.Store(true)
+	}
+	_, err = write.Submit(ctx, p.server.opts.Node, view)
+	return err
+}
+
+// moves are the differences in branches and tags. Working sets, remote refs and the like are not carried.
+func (p *push) moves(ctx context.Context, old tree.Tree) ([]ingest.Move, error) {
+	pushed, err := commit.LoadRefs(ctx, tree.Source{Chunks: pull.Local(p.readRefMap)}, p.newRoot)
+	if err != nil {
+		return nil, err
+	}
+	return ingest.Moves(ctx, old, pushed)
+}
+
+func (p *push) read(_ context.Context, addr chunk.Addr) (tablefile.Record, error) {
+	record, file, err := p.known.find(addr)
+	if file != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.used[file] = true
+	}
+	return record, err
+}
+
+func (p *push) readRefMap(ctx context.Context, addr chunk.Addr) (tablefile.Record, error) {
+	record, err := p.read(ctx, addr)
+	if isMissing(err) {
+		record.Data, err = p.server.shelf.Get(ctx, addr)
+	}
+	return record, err
+}
+
+// dropStored frees the files that the push drew on, except those with chunks that another push may still need.
+func (p *push) dropStored(ctx context.Context) {
+	view, err := p.server.opts.Node.Read(ctx, repo.Need{})
+	if err != nil {
+		return // they expire
+	}
+	defer view.Release()
+	for file := range p.used {
+		if isStored(view, file) {
+			p.server.uploads.drop(file)
+		}
+	}
+}
+
+func isStored(view repo.View, file *upload) bool {
+	for item, err := range file.Items(0, file.Count()) {
+		if present, _ := view.Has(item.Addr); err != nil || !present {
+			return false
+		}
+	}
+	return true
+}

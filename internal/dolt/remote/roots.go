@@ -1,0 +1,210 @@
+package remote
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/tree"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+const (
+	// stampRef is an extra ref in each served root. Dolt carries it along and never looks at it.
+	stampRef     = "refs/tuples/relaychain"
+	stampVersion = 1
+	// rootLifetime is how long a root stays readable for a client that has no claim on it.
+	rootLifetime = 15 * time.Minute
+)
+
+// stamp makes a root a version: without it, creating and deleting a branch would bring an earlier root back.
+type stamp struct {
+	Version  int    `json:"version"`
+	Database string `json:"database"`
+	ledger.Mark
+}
+
+// root is a database at one position, as Dolt sees it.
+type root struct {
+	addr chunk.Addr
+	// refs reads from the shelf.
+	refs tree.Tree
+	head ledger.Head
+}
+
+// roots makes each root from the one before and the log between them.
+type roots struct {
+	shelf *shelf
+
+	// mu keeps a sweep from seeing half a root.
+	mu     sync.Mutex
+	latest map[string]root
+	served map[chunk.Addr]time.Time
+	swept  time.Time
+}
+
+func newRoots(shelf *shelf) *roots {
+	return &roots{shelf: shelf, latest: make(map[string]root), served: make(map[chunk.Addr]time.Time)}
+}
+
+// serve returns the root at a view that open gives, with that view. A writer gets a claim on the root.
+func (r *roots) serve(ctx context.Context, database string, open func() (repo.View, error), primary bool, writer *caller) (root, repo.View, error) {
+	view, err := open()
+	if err != nil {
+		return root{}, nil, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	next, known := r.latest[database]
+	if view.Head().Position < next.head.Position { // another call overtook this one, and the log only leads forward
+		view.Release()
+		if view, err = open(); err != nil {
+			return root{}, nil, err
+		}
+	}
+	out, now := r.shelf.newBatch(), time.Now()
+	if !known || next.head != view.Head() {
+		next, err = r.build(ctx, database, view, primary, out)
+	}
+	var claims []claim
+	if writer != nil {
+		claims = slices.DeleteFunc([]claim{newClaim(database, writer, next.addr, now)}, r.shelf.claimed)
+	}
+	if err == nil {
+		err = out.save(claims...)
+	}
+	if err != nil {
+		delete(r.latest, database)
+		view.Release()
+		return root{}, nil, err
+	}
+	r.latest[database], r.served[next.addr] = next, now
+	return next, view, nil
+}
+
+func (r *roots) build(ctx context.Context, database string, view repo.View, keepHeads bool, out *batch) (root, error) {
+	base, changes, err := r.changes(database, view)
+	if err != nil {
+		return root{}, err
+	}
+	if keepHeads {
+		if err := copyHeads(ctx, view, changes, out); err != nil {
+			return root{}, err
+		}
+	}
+	text, err := json.Marshal(stamp{stampVersion, database, view.Head().Mark})
+	if err != nil {
+		return root{}, err
+	}
+	if changes[stampRef], err = out.Put(ctx, serial.EncodeTuple(text)); err != nil {
+		return root{}, err
+	}
+	next := root{head: view.Head()}
+	if next.refs, err = base.SetAddrs(ctx, out, changes); err != nil {
+		return root{}, fmt.Errorf("update the map of refs: %w", err)
+	}
+	next.refs.Source.Chunks = r.shelf
+	next.addr, err = out.Put(ctx, serial.EncodeStoreRoot(next.refs.Root.Bytes()))
+	return next, err
+}
+
+// changes returns a map of refs and what turns it into the view's: the latest map if the log leads on from it,
+// which the digest confirms, and otherwise the empty one.
+func (r *roots) changes(database string, view repo.View) (tree.Tree, map[string]chunk.Addr, error) {
+	changes := make(map[string]chunk.Addr)
+	if latest, known := r.latest[database]; known {
+		digest := latest.head.Digest
+		for event, err := range ingest.Entries(view, latest.head.Position) {
+			if err != nil && !errors.Is(err, ingest.ErrUnseen) {
+				return tree.Tree{}, nil, err
+			}
+			for _, change := range event.Changes {
+				if digest = digest.Apply(change); change.Ref.Database == database {
+					changes[change.Ref.Name] = change.New
+				}
+			}
+		}
+		if digest == view.Head().Digest {
+			return latest.refs, changes, nil
+		}
+		clear(changes)
+	}
+	for ref, err := range view.Refs(database, "") {
+		if err != nil {
+			return tree.Tree{}, nil, err
+		}
+		changes[ref.Name] = ref.Target
+	}
+	return tree.Source{Chunks: r.shelf}.Empty(tree.Addresses()), changes, nil
+}
+
+// copyHeads runs now because a client reads the head of a ref before it changes it, perhaps long after collection.
+func copyHeads(ctx context.Context, view repo.View, refs map[string]chunk.Addr, out *batch) error {
+	for _, addr := range sortAddrs(slices.Collect(maps.Values(refs))) {
+		if addr.IsZero() {
+			continue
+		}
+		data, err := view.Get(ctx, addr)
+		if err == nil {
+			_, err = out.Put(ctx, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recall opens a root that this node served for the database. For any other it returns ingest.ErrUnseen.
+func (r *roots) recall(ctx context.Context, database string, addr chunk.Addr) (refs tree.Tree, at stamp, err error) {
+	var stampAddr chunk.Addr
+	var data []byte
+	if refs, err = commit.LoadRefs(ctx, tree.Source{Chunks: r.shelf}, addr); err == nil {
+		stampAddr, err = refs.Addr(ctx, stampRef)
+	}
+	if err == nil {
+		data, err = r.shelf.Get(ctx, stampAddr)
+	}
+	if err == nil {
+		data, err = serial.DecodeTuple(data)
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &at)
+	}
+	if isMissing(err) || err == nil && (at.Version != stampVersion || at.Database != database) {
+		err = ingest.ErrUnseen
+	}
+	return refs, at, err
+}
+
+func isMissing(err error) bool {
+	_, missing := errors.AsType[*chunk.MissingError](err)
+	return missing
+}
+
+// sweep frees the shelf of old roots, if that is due. The first call starts the clock, so that roots served
+// before a restart get their time too.
+func (r *roots) sweep(ctx context.Context, now time.Time, inUse []chunk.Addr) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.swept.IsZero() {
+		r.swept = now
+	}
+	if now.Sub(r.swept) < rootLifetime || len(r.served) == 0 {
+		return nil
+	}
+	r.swept = now
+	maps.DeleteFunc(r.served, func(_ chunk.Addr, at time.Time) bool { return now.Sub(at) > rootLifetime })
+	maps.DeleteFunc(r.latest, func(_ string, latest root) bool { return r.served[latest.addr].IsZero() })
+	return r.shelf.sweep(ctx, slices.AppendSeq(inUse, maps.Keys(r.served)))
+}

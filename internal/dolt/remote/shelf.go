@@ -1,0 +1,240 @@
+package remote
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+)
+
+// The shelf has two buckets. Chunks maps an address to its bytes. Claims maps
+// "database NUL user NUL host NUL port" to root(20) unix-nanoseconds(8).
+const (
+	shelfName    = "roots.v1.db"
+	chunksBucket = "chunks"
+	claimsBucket = "claims"
+
+	maxClaimsPerClient = 1024
+	maxClaims          = 16384
+	// shelfBatch bounds the chunks in one transaction, all of which bbolt holds in memory.
+	shelfBatch = 4096
+)
+
+// shelf keeps, outside the store and its collection, the chunks that make up served roots: their ref maps and
+// stamps, and on a primary the commits and tags that they name, without anything under those.
+type shelf struct {
+	dir string
+	mu  sync.Mutex
+	db  *bolt.DB
+}
+
+// claim is the root that a writer's connection was given last. A Dolt server that pushes on write keeps that root
+// however long it idles, and reads more of it at its next push.
+type claim struct {
+	key  string
+	root chunk.Addr
+	time int64
+}
+
+func newClaim(database string, c *caller, root chunk.Addr, now time.Time) claim {
+	host, port, _ := net.SplitHostPort(c.address)
+	return claim{strings.Join([]string{database, c.user, host, port}, "\x00"), root, now.UnixNano()}
+}
+
+func newShelf(dir string) *shelf { return &shelf{dir: dir} }
+
+func (s *shelf) open() (*bolt.DB, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.db != nil {
+		return s.db, nil
+	}
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(s.dir, shelfName)
+	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType, NoFreelistSync: true})
+	if err != nil {
+		return nil, fmt.Errorf("open %s, which may be removed if it is damaged: %w", path, err)
+	}
+	err = db.Update(func(tx *bolt.Tx) error {
+		_, chunksErr := tx.CreateBucketIfNotExists([]byte(chunksBucket))
+		_, claimsErr := tx.CreateBucketIfNotExists([]byte(claimsBucket))
+		return cmp.Or(chunksErr, claimsErr)
+	})
+	if err != nil {
+		return nil, cmp.Or(err, db.Close())
+	}
+	s.db = db
+	return db, nil
+}
+
+func (s *shelf) close() error {
+	if s.db == nil {
+		return nil
+	}
+	return s.db.Close()
+}
+
+// with runs a transaction: begin is (*bolt.DB).View or (*bolt.DB).Update.
+func (s *shelf) with(begin func(*bolt.DB, func(*bolt.Tx) error) error, work func(chunks, claims *bolt.Bucket) error) error {
+	db, err := s.open()
+	if err != nil {
+		return err
+	}
+	return begin(db, func(tx *bolt.Tx) error { return work(tx.Bucket([]byte(chunksBucket)), tx.Bucket([]byte(claimsBucket))) })
+}
+
+// Get implements chunk.Getter. A damaged chunk counts as absent.
+func (s *shelf) Get(_ context.Context, addr chunk.Addr) (data []byte, err error) {
+	err = s.with((*bolt.DB).View, func(chunks, _ *bolt.Bucket) error {
+		if data = bytes.Clone(chunks.Get(addr[:])); data == nil || (serial.Format{}).Hash(data) != addr {
+			return chunk.Missing(addr)
+		}
+		return nil
+	})
+	return data, err
+}
+
+// batch is chunks on their way to the shelf, as a chunk.ReadWriter.
+type batch struct {
+	shelf  *shelf
+	chunks map[chunk.Addr][]byte
+}
+
+func (s *shelf) newBatch() *batch { return &batch{s, make(map[chunk.Addr][]byte)} }
+
+func (b *batch) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if data, found := b.chunks[addr]; found {
+		return data, nil
+	}
+	return b.shelf.Get(ctx, addr)
+}
+
+func (b *batch) Put(_ context.Context, data []byte) (chunk.Addr, error) {
+	addr := serial.Format{}.Hash(data)
+	if b.chunks[addr] = data; len(b.chunks) >= shelfBatch {
+		return addr, b.save()
+	}
+	return addr, nil
+}
+
+// save makes the chunks and the claims durable together.
+func (b *batch) save(made ...claim) error {
+	if len(b.chunks)+len(made) == 0 {
+		return nil
+	}
+	defer clear(b.chunks)
+	return b.shelf.with((*bolt.DB).Update, func(chunks, claims *bolt.Bucket) (err error) {
+		for _, addr := range sortAddrs(slices.Collect(maps.Keys(b.chunks))) {
+			if data := b.chunks[addr]; !bytes.Equal(chunks.Get(addr[:]), data) {
+				err = cmp.Or(err, chunks.Put(addr[:], data))
+			}
+		}
+		for _, c := range made {
+			err = cmp.Or(err, claims.Put([]byte(c.key), binary.BigEndian.AppendUint64(c.root[:], uint64(c.time))))
+		}
+		return err
+	})
+}
+
+func sortAddrs(addrs []chunk.Addr) []chunk.Addr {
+	slices.SortFunc(addrs, func(a, b chunk.Addr) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(addrs)
+}
+
+// claimed reports whether c is on record already.
+func (s *shelf) claimed(c claim) (found bool) {
+	_ = s.with((*bolt.DB).View, func(_, claims *bolt.Bucket) error { // a failure shows when the claim is saved
+		found = bytes.HasPrefix(claims.Get([]byte(c.key)), c.root[:])
+		return nil
+	})
+	return found
+}
+
+// sweep drops the oldest claims past the limits, and then all chunks that neither a claim nor one of roots reaches.
+// Nothing may be saved meanwhile.
+func (s *shelf) sweep(ctx context.Context, roots []chunk.Addr) error {
+	var garbage []chunk.Addr
+	err := s.with((*bolt.DB).Update, func(chunks, claims *bolt.Bucket) error {
+		claimed, err := trimClaims(claims)
+		if err != nil {
+			return err
+		}
+		live := reachable(chunks, append(claimed, roots...))
+		return chunks.ForEach(func(key, _ []byte) error {
+			if len(key) == chunk.AddrSize && !live[chunk.Addr(key)] {
+				garbage = append(garbage, chunk.Addr(key))
+			}
+			return nil
+		})
+	})
+	for part := range slices.Chunk(garbage, shelfBatch) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			break
+		}
+		err = s.with((*bolt.DB).Update, func(chunks, _ *bolt.Bucket) (err error) {
+			for _, addr := range part {
+				err = cmp.Or(err, chunks.Delete(addr[:]))
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// trimClaims counts by user and host, so that a busy client does not push out the one root of an idle server.
+func trimClaims(claims *bolt.Bucket) (roots []chunk.Addr, err error) {
+	var all []claim
+	err = claims.ForEach(func(key, value []byte) error {
+		if len(value) == chunk.AddrSize+8 {
+			all = append(all, claim{string(key), chunk.Addr(value), int64(binary.BigEndian.Uint64(value[chunk.AddrSize:]))})
+		}
+		return nil
+	})
+	slices.SortFunc(all, func(a, b claim) int { return cmp.Compare(b.time, a.time) })
+	perClient := make(map[string]int)
+	for _, c := range all {
+		client := c.key[:strings.LastIndexByte(c.key, 0)+1]
+		if perClient[client]++; perClient[client] <= maxClaimsPerClient && len(roots) < maxClaims {
+			roots = append(roots, c.root)
+		} else {
+			err = cmp.Or(err, claims.Delete([]byte(c.key)))
+		}
+	}
+	return roots, err
+}
+
+func reachable(chunks *bolt.Bucket, todo []chunk.Addr) map[chunk.Addr]bool {
+	live := make(map[chunk.Addr]bool)
+	for len(todo) > 0 {
+		addr := todo[len(todo)-1]
+		if todo = todo[:len(todo)-1]; live[addr] {
+			continue
+		}
+		live[addr] = true
+		if data := chunks.Get(addr[:]); isMapChunk(data) {
+			todo, _ = serial.Format{}.Children(todo, data) // nothing can be read through a damaged chunk
+		}
+	}
+	return live
+}
+
+func isMapChunk(data []byte) bool {
+	kind := serial.KindOf(data)
+	return kind == serial.KindStoreRoot || kind == serial.KindAddressMap
+}
