@@ -12,7 +12,7 @@ import (
 
 // guard keeps web pages out. On loopback there may be no password, so a page in the operator's browser could otherwise
 // call the node, or read it through a name of the page's own that resolves to 127.0.0.1.
-func (s *Server) guard(next http.Handler) http.Handler {
+func (s *Server) guard() http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -29,7 +29,7 @@ func (s *Server) guard(next http.Handler) http.Handler {
 			if r.ContentLength != 0 && r.ProtoMajor == 1 {
 				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(patience))
 			}
-			next.ServeHTTP(w, r)
+			s.routes.ServeHTTP(w, r)
 		}
 	})
 }

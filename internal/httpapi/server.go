@@ -55,7 +55,9 @@ type Options struct {
 type Server struct {
 	opts Options
 	mux  *http.ServeMux
-	http *http.Server
+	// routes is mux, behind whatever Divert has put in front.
+	routes http.Handler
+	http   *http.Server
 	// draining ends when Shutdown begins.
 	draining context.Context
 	drain    context.CancelFunc
@@ -64,9 +66,10 @@ type Server struct {
 // NewServer returns a server of the status, the change feed, the dashboard and the profiler.
 func NewServer(opts Options) *Server {
 	s := &Server{opts: opts, mux: http.NewServeMux()}
+	s.routes = s.mux
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.http = &http.Server{
-		Handler: s.guard(s.mux), Protocols: new(http.Protocols),
+		Handler: s.guard(), Protocols: new(http.Protocols),
 		MaxHeaderBytes: maxHeader, ReadHeaderTimeout: patience, IdleTimeout: idleTimeout,
 		HTTP2:    &http.HTTP2Config{WriteByteTimeout: idleTimeout, SendPingTimeout: idleTimeout},
 		ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelDebug),
@@ -88,10 +91,21 @@ func NewServer(opts Options) *Server {
 	return s
 }
 
-// Handle adds a route for users who have at least role. With access.None the handler checks credentials itself, if at all.
-// Patterns are those of http.ServeMux.
+// Handle adds a route for users who have at least role, or with access.None for anyone. Patterns are those of http.ServeMux.
 func (s *Server) Handle(pattern string, role access.Role, handler http.Handler) {
 	s.mux.Handle(pattern, s.require(role, handler))
+}
+
+// Divert sends the requests that match to another protocol's handler, which checks credentials itself.
+func (s *Server) Divert(match func(*http.Request) bool, handler http.Handler) {
+	others := s.routes
+	s.routes = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if match(r) {
+			handler.ServeHTTP(w, r)
+		} else {
+			others.ServeHTTP(w, r)
+		}
+	})
 }
 
 // Serve accepts connections until Shutdown, and then returns nil.

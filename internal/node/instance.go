@@ -45,6 +45,8 @@ type instance struct {
 	http  *httpapi.Server
 	// tasks run beside the servers until the drain is over.
 	tasks []func(context.Context)
+	// closers run after the drain, before the store closes.
+	closers []func() error
 	// stop begins the drain. The first cause is what runInstance returns.
 	stop      context.CancelCauseFunc
 	collector collector
@@ -84,19 +86,19 @@ func (n *Node) runInstance(ctx context.Context) error {
 	}
 	st, err := store.Open(n.storeOptions())
 	if err != nil {
-		return fmt.Errorf("open %s: %w", cfg.Data, err)
+		return err
 	}
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	defer context.AfterFunc(ctx, func() { stop(errStopped) })()
 	i := &instance{Node: n, store: st, peers: peer.NewServer(n.credentials, n.logger), stop: stop}
 	if err := i.assemble(cfg, listeners); err != nil {
-		return errors.Join(err, st.Close())
+		return errors.Join(err, i.close())
 	}
 	n.logger.Info("started", "role", cfg.Role, "version", n.opts.Version, "position", st.Head().Position, "sql", cfg.SQL(), "http", cfg.HTTP())
 	i.serve(running, listeners)
 
-	cause, closeErr := context.Cause(running), st.Close()
+	cause, closeErr := context.Cause(running), i.close()
 	if promotion, ok := errors.AsType[*promotionOrder](cause); ok && closeErr == nil {
 		return promotion.carryOut(ctx, n)
 	}
@@ -105,6 +107,13 @@ func (n *Node) runInstance(ctx context.Context) error {
 		return closeErr
 	}
 	return errors.Join(cause, closeErr)
+}
+
+func (i *instance) close() (err error) {
+	for _, closer := range i.closers {
+		err = errors.Join(err, closer())
+	}
+	return errors.Join(err, i.store.Close())
 }
 
 // errStopped ends an instance for good, and errReopen so that another may follow.

@@ -64,11 +64,7 @@ func openExisting(options store.Options) (*store.Store, error) {
 	} else if len(files) == 0 {
 		return nil, fmt.Errorf("%s is empty", options.Dir)
 	}
-	st, err := store.Open(options)
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", options.Dir, err)
-	}
-	return st, nil
+	return store.Open(options)
 }
 
 func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest, _ func(httpapi.Progress)) (httpapi.Seeded, error) {
