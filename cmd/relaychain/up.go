@@ -86,6 +86,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	cluster.Settle(ctx)
 	if err := cluster.WriteManifest(); err != nil {
 		return err
 	}

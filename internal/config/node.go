@@ -26,6 +26,8 @@ type Node struct {
 	Address
 	Upstreams []string          `toml:"upstreams,omitempty" comment:"Peer addresses to follow, the preferred one first."`
 	Voters    map[string]string `toml:"voters,inline,omitempty" comment:"Peer addresses of the primary group."`
+	// Mirrors maps databases to the URLs of the Dolt remotes that they are copied from.
+	Mirrors map[string]string `toml:"mirrors,inline,omitempty"`
 	Paths
 	Settings
 }
@@ -139,7 +141,7 @@ func (n Node) Write(path string) error {
 	if err := n.Check(); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return tomlfile.Write(path, n, 0o644)
+	return tomlfile.Write(path, n, 0o600) // a mirror's URL may hold a password
 }
 
 // Check returns everything that is wrong with n, each as "key: fault; fix".
@@ -156,6 +158,9 @@ func (n Node) Check() error {
 		errs = append(errs, errors.New(`voters: a primary needs its group; write voters = { NAME = "HOST:PORT", ... }`))
 	case n.Role != status.Primary && len(n.Voters) > 0:
 		errs = append(errs, errors.New("voters: only a primary has them; list the addresses as upstreams instead"))
+	}
+	if n.Role != status.Primary && len(n.Mirrors) > 0 {
+		errs = append(errs, errors.New("mirrors: only a primary copies from a source; move the key to the primaries' files"))
 	}
 	if n.Data == "" || n.Authority == "" || n.Cert == "" || n.Key == "" {
 		errs = append(errs, errors.New("data, authority, cert, key: none may be empty; remove the key to get its default"))

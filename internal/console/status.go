@@ -74,7 +74,7 @@ func findings(w io.Writer, s httpapi.Status, all bool) {
 				fmt.Fprintf(w, "%s [%s] and %d more; --all lists them\n", label, plain(string(kind)), len(alike[kind])-i)
 				break
 			}
-			fmt.Fprintf(w, "%s [%s] %s\n", label, plain(string(kind)), plain(strings.TrimPrefix(f.Node+": "+f.Detail, ": ")))
+			fmt.Fprintf(w, "%s [%s] %s\n", label, plain(string(kind)), plain(f.Detail))
 		}
 	}
 	if s.Healthy {
@@ -167,7 +167,7 @@ func (t tree) summary(replicas []status.Member, branch string) {
 
 // state does not repeat the last words of a node that has fallen silent.
 func state(m status.Member) string {
-	if m.Age < 0 || slices.ContainsFunc(m.Problems, func(p status.Problem) bool { return p.Kind == status.Silent }) {
+	if httpapi.Silent(m) {
 		return string(status.Silent)
 	}
 	return string(m.State)

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/protocol/roster"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
@@ -32,7 +34,7 @@ func (s *Server) status(r *http.Request) (Status, error) {
 func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Status {
 	s := Status{Node: self, Findings: []Finding{}}
 	if unreachable != nil {
-		s.find(self.Name, true, status.Problem{Kind: CutOff, Detail: fmt.Sprintf("cannot reach the leader, and shows only itself: %v", unreachable)})
+		s.find(self.Name, true, status.Problem{Kind: CutOff, Detail: fmt.Sprintf("%s cannot reach the leader, and shows only itself: %v", self.Name, unreachable)})
 	} else {
 		s.Cluster = &cluster
 		for _, problem := range cluster.Problems {
@@ -41,13 +43,20 @@ func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Statu
 	}
 	s.examine(self)
 	for _, member := range cluster.Nodes {
-		s.examine(member.Node)
+		if !Silent(member) {
+			s.examine(member.Node)
+		} else if !slices.ContainsFunc(cluster.Problems, func(p status.Problem) bool { return strings.HasPrefix(p.Detail, member.Name+" ") }) {
+			s.find(member.Name, true, status.Problem{Kind: status.Silent, Detail: member.Name + " has not reported to this leader lately"})
+		}
 	}
 	rank := map[bool]int{true: 0, false: 1}
 	slices.SortStableFunc(s.Findings, func(a, b Finding) int { return rank[a.Fault] - rank[b.Fault] })
 	s.Healthy = len(s.Findings) == 0 || !s.Findings[0].Fault
 	return s
 }
+
+// Silent reports whether a member's account of itself is too old to go by.
+func Silent(m status.Member) bool { return m.Age < 0 || m.Age >= roster.Silence }
 
 func (s *Status) examine(n status.Node) {
 	for _, problem := range n.Problems {
@@ -56,7 +65,7 @@ func (s *Status) examine(n status.Node) {
 		s.find(n.Name, !harmless, problem)
 	}
 	if detail, bad := stateDetails[n.State]; bad {
-		s.find(n.Name, true, status.Problem{Kind: NotReady, Detail: detail})
+		s.find(n.Name, true, status.Problem{Kind: NotReady, Detail: n.Name + " " + detail})
 	}
 }
 
@@ -70,7 +79,7 @@ var stateDetails = map[status.State]string{
 
 func (s *Status) find(node string, fault bool, problem status.Problem) {
 	finding := Finding{Node: node, Problem: problem, Fault: fault}
-	if node != s.Node.Name || !slices.Contains(s.Findings, finding) { // the node that answers is examined twice
+	if node != s.Node.Name || !slices.Contains(s.Findings, finding) { // the node that answers is also a member
 		s.Findings = append(s.Findings, finding)
 	}
 }

@@ -22,7 +22,7 @@ type Status struct {
 
 // Finding is a problem, and whose it is.
 type Finding struct {
-	// Node is empty for a problem of the whole cluster.
+	// Node is empty for a problem that the leader found.
 	Node string `json:"node,omitempty"`
 	status.Problem
 	// Fault is false for what is worth knowing but needs no action.

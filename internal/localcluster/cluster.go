@@ -13,11 +13,13 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/provision"
 	"github.com/relaychain/relaychain/internal/status"
 )
@@ -306,6 +308,20 @@ func (c *Cluster) StartWatched(ctx context.Context, ready func(*Node), nodes ...
 		})
 	}
 	return waiting.Wait()
+}
+
+// Settle gives the reports of nodes that have just become ready a few seconds to reach the leader, so that its status is calm.
+func (c *Cluster) Settle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 3*protocol.ReportInterval)
+	defer cancel()
+	client := c.Nodes(status.Primary)[0].Client
+	defer client.Close()
+	for ctx.Err() == nil {
+		if s, err := client.Status(ctx); err == nil && s.Healthy {
+			return
+		}
+		time.Sleep(5 * pollInterval)
+	}
 }
 
 // Close stops every node, from the leaves up so that their last reports arrive, and gives up the directory and ports.

@@ -240,7 +240,7 @@ func (n *Node) Edit(change func(*config.Node) error) error {
 		return err
 	}
 	after := before
-	after.Upstreams, after.Voters = slices.Clone(before.Upstreams), maps.Clone(before.Voters)
+	after.Upstreams, after.Voters, after.Mirrors = slices.Clone(before.Upstreams), maps.Clone(before.Voters), maps.Clone(before.Mirrors)
 	if err := change(&after); err != nil || reflect.DeepEqual(before, after) {
 		return err
 	}

@@ -55,7 +55,7 @@ func (i *instance) watch(ctx context.Context) {
 func (i *instance) reload(stamps fileStamps) {
 	i.read = stamps
 	if err := errors.Join(i.users.Reload(), i.reloadConfig()); err != nil {
-		i.misread.Store(&status.Problem{Kind: BadConfig, Detail: err.Error()})
+		i.misread.Store(&status.Problem{Kind: BadConfig, Detail: fmt.Sprintf("%s has not taken up a changed file: %v", i.Config().Name, err)})
 		i.logger.Error("a changed file was not taken up", "error", err)
 		return
 	}
@@ -72,7 +72,7 @@ func (i *instance) reloadConfig() error {
 	if wanted.Name != cfg.Name || wanted.Role != cfg.Role {
 		return fmt.Errorf("%s: name, role: these are fixed by the node's certificate; change them back", i.opts.Config)
 	}
-	cfg.Upstreams, cfg.Voters, cfg.Live = wanted.Upstreams, wanted.Voters, wanted.Live
+	cfg.Upstreams, cfg.Voters, cfg.Mirrors, cfg.Live = wanted.Upstreams, wanted.Voters, wanted.Mirrors, wanted.Live
 	i.config.Store(&cfg)
 	i.tune()
 	i.reconfigure(cfg)

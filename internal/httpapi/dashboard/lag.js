@@ -1,7 +1,7 @@
 // A node's lag is how long it had lacked a change when it last reported. Only this browser's clock is used:
 // it notes when each position first showed, and the leader says how old each report is.
 
-const SILENCE_MS = 5000;
+const SILENCE_MS = 3000;
 const KEPT_SIGHTINGS = 20000;
 
 export const GRADES = [

@@ -76,5 +76,6 @@ func Up(t testing.TB, topology config.Topology) *localcluster.Cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	require.NoError(t, c.Start(ctx))
+	c.Settle(ctx)
 	return c
 }
