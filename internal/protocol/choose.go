@@ -15,8 +15,10 @@ const (
 	outpacedAfter = 5 * time.Second
 	// unprovenAfter is how long an ask may go unanswered before another upstream is tried.
 	unprovenAfter = 2 * time.Second
-	// stalledAfter is how long offered entries may fail to arrive before they are asked for again.
-	stalledAfter = time.Second
+	// stalledAfter is how long offered entries may fail to arrive before they are asked for again. It doubles with each
+	// try, up to maxStallDoublings times, since on a slow link every try brings another copy.
+	stalledAfter      = time.Second
+	maxStallDoublings = 5
 	// A preferred upstream is returned to once it has kept up for steadyFor, but not within shunFor of letting the node down.
 	steadyFor = 2 * time.Second
 	shunFor   = time.Minute
@@ -31,6 +33,7 @@ type following struct {
 	since      time.Duration
 	subscribed bool
 	progressAt time.Duration
+	stalls     int
 	// tickPosition is the node's position at the last tick.
 	tickPosition ledger.Position
 }
@@ -173,7 +176,10 @@ func (f *Follower) subscribe() {
 		return
 	}
 	stalled := u.offer.Oldest <= position && position < u.offer.Head.Position &&
-		!u.fetching && f.now-max(state.progressAt, u.aheadAt) >= stalledAfter
+		!u.fetching && f.now-max(state.progressAt, u.aheadAt) >= stalledAfter<<state.stalls
+	if stalled {
+		state.stalls = min(state.stalls+1, maxStallDoublings)
+	}
 	if !state.subscribed || stalled {
 		f.host.Send(u.address, Up{Subscribe: &position})
 		state.subscribed, state.progressAt = true, f.now

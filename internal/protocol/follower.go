@@ -161,7 +161,7 @@ func (f *Follower) Fetching(now time.Duration, address string, fetching bool) {
 
 // Applied says that the head moved. It reports whether the node's freshness changed with it.
 func (f *Follower) Applied(now time.Duration) bool {
-	f.now, f.following.progressAt = now, now
+	f.now, f.following.progressAt, f.following.stalls = now, now, 0
 	return f.settleProofs()
 }
 

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/protocol"
+)
+
+// holdWatch is a second opinion on the roster. It works in true time, from the joins and reports that reached a leader.
+type holdWatch map[string]*watched
+
+type watched struct {
+	start   uint64
+	durable ledger.Position
+	// since is when durable was last raised.
+	since time.Duration
+	// heard is the leader's latest report, which takes effect with its next command.
+	heard protocol.Report
+}
+
+func (h holdWatch) joined(process protocol.Process, floor ledger.Position, now time.Duration) {
+	if old := h[process.Name]; old == nil || old.start != process.Start {
+		h[process.Name] = &watched{start: process.Start, durable: floor, since: now}
+	}
+}
+
+func (h holdWatch) heard(report protocol.Report) {
+	if m := h[report.Name]; m.start == report.Start && report.Counter > m.heard.Counter {
+		m.heard = report
+	}
+}
+
+func (h holdWatch) committed(now time.Duration) {
+	for _, m := range h {
+		if m.heard.Counter == 0 {
+			continue
+		}
+		if m.heard.Durable > m.durable {
+			m.since = now
+		}
+		m.durable = m.heard.Durable
+	}
+}
+
+// deposed forgets what only the leader knew.
+func (h holdWatch) deposed() {
+	for _, m := range h {
+		m.heard = protocol.Report{}
+	}
+}
+
+// checkFloor runs when the floor has moved: nothing needed is pruned.
+func (p *primary) checkFloor(before ledger.Position) {
+	w, floor := p.w, p.roster.Rules.Floor
+	if floor < before {
+		w.fail("the floor fell from %d to %d", before, floor)
+	}
+	// The roster counts time in steps, and a jump of the leader's clock makes one step count in full.
+	slack := 2*max(w.Limits.Interval(), time.Second)*time.Duration(w.result.Seen["leader's clock jump"]) + w.Limits.Interval()
+	if age := w.now - p.truth.prefixes[floor].at; age < w.Limits.MinHistory-slack {
+		w.fail("the floor is at entry %d, which is only %s old", floor, age)
+	}
+	for _, n := range w.nodes {
+		m := p.holds[n.name]
+		if m == nil || m.durable >= floor {
+			continue
+		}
+		if stuck := w.now - max(m.since, p.truth.prefixes[m.durable+1].at); stuck < w.Limits.Hold-slack {
+			w.fail("the floor rose to %d, past %s at %d, which has been stuck for only %s", floor, n.name, m.durable, stuck)
+		}
+		w.see("hold ran out")
+	}
+	w.see("floor rose")
+}
