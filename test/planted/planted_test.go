@@ -39,7 +39,7 @@ var bugs = []struct {
 		{"store/replace.go", "head, []*refs.Run{run}, run.Count", "head, append(next.Refs, run), run.Count"},
 	}, "TestFollowersPastTheirHoldAreResynced"},
 	{"skip the child check", []edit{
-		{"", "return fresh, missing.err()", "return fresh, nil"},
+		{"store/whole.go", "return fresh, s.checkPresent(now, needed)", "return fresh, nil"},
 	}, "TestPrunedChunksComeBack"},
 	{"apply a duplicate", []edit{
 		{"protocol/follower.go", "return e.Position == head.Position+1 &&", "return e.Position <= head.Position+1 &&"},
