@@ -150,7 +150,7 @@ func (c *client) checkSize(text string, params engine.Params) error {
 		size += len(param.GetValue())
 	}
 	if limit := c.server.options.Limits.MaxPacket; size > limit {
-		return mysql.NewSQLError(mysql.ERNetPacketTooLarge, mysql.SSUnknownComError,
+		return mysql.NewSQLError(mysql.ERNetPacketTooLarge, mysql.SSUnknownSQLState,
 			"a statement of %d bytes is bigger than max_allowed_packet, %d", size, limit)
 	}
 	return nil

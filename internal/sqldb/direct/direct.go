@@ -48,7 +48,7 @@ type Session interface {
 	Describe(ctx *sql.Context) ([]*querypb.Field, error)
 	Position(ctx *sql.Context) (uint64, error)
 	HashOf(ctx *sql.Context, revision string) (string, error)
-	LastWrite() uint64
+	LastWrite() int64
 }
 
 // Shapes holds the templates for a node. It is safe for concurrent use.
@@ -94,17 +94,22 @@ func (s Statement) Run(ctx *sql.Context, session Session, send func(*sqltypes.Re
 		if !ok {
 			return nil, ErrDeclined
 		}
-		ctx.GetLastQueryInfo().RowCount.Store(0)
-		return &sqltypes.Result{}, ctx.SetSessionVariable(ctx, MinPositionVariable, uint64(position))
+		noteRows(ctx, 1)
+		return &sqltypes.Result{}, ctx.SetSessionVariable(ctx, MinPositionVariable, position)
 	}
 	last, count, err := s.runSelect(ctx, session, send)
 	if err == nil {
 		ctx.ClearWarnings()
 		sql.IncrementStatusVariable(ctx, "Com_select", 1)
-		ctx.GetLastQueryInfo().RowCount.Store(-1)
-		ctx.GetLastQueryInfo().FoundRows.Store(count)
+		noteRows(ctx, count)
 	}
 	return last, err
+}
+
+// noteRows sets ROW_COUNT() and FOUND_ROWS(). To the engine, a SET is a query with one row.
+func noteRows(ctx *sql.Context, count int64) {
+	ctx.GetLastQueryInfo().RowCount.Store(-1)
+	ctx.GetLastQueryInfo().FoundRows.Store(count)
 }
 
 // count reads a literal that has to be between 0 and most.
@@ -220,7 +225,7 @@ func (s Statement) constants(ctx *sql.Context, session Session, p *plan) ([]sqlt
 	for i, output := range p.outputs {
 		switch output.kind {
 		case lastWriteItem:
-			row[i] = sqltypes.NewUint64(session.LastWrite())
+			row[i] = sqltypes.NewInt64(session.LastWrite())
 		case positionItem:
 			position, err := session.Position(ctx)
 			if err != nil {

@@ -64,10 +64,7 @@ func parse(shape string) *template {
 	t := &template{asOf: noSlot, limit: noSlot}
 	switch ast := ast.(type) {
 	case *sqlparser.Set:
-		if len(ast.Exprs) == 1 && ast.Exprs[0].Scope == sqlparser.SetScope_Session && slotOf(ast.Exprs[0].Expr) == 0 {
-			t.setMinPosition = ast.Exprs[0].Name.EqualString(MinPositionVariable)
-		}
-		if t.setMinPosition {
+		if t.setMinPosition = len(ast.Exprs) == 1 && setsMinPosition(ast.Exprs[0]); t.setMinPosition {
 			return t
 		}
 	case *sqlparser.Select:
@@ -76,6 +73,11 @@ func parse(shape string) *template {
 		}
 	}
 	return nil
+}
+
+func setsMinPosition(set *sqlparser.SetVarExpr) bool {
+	session := set.Scope == sqlparser.SetScope_Session || set.Scope == sqlparser.SetScope_None
+	return session && slotOf(set.Expr) == 0 && set.Name.EqualString(MinPositionVariable)
 }
 
 // only reports whether all fields of a node are empty but those named, so that a clause we do not know is never ignored.
@@ -92,6 +94,9 @@ func only[Node any](node *Node, fields string) bool {
 }
 
 func (t *template) readSelect(ast *sqlparser.Select) bool {
+	if ast.Lock != nil && only(ast.Lock, "") {
+		ast.Lock = nil
+	}
 	if !only(ast, "SelectExprs From Where OrderBy Limit") || !t.readFrom(ast.From) {
 		return false
 	}

@@ -25,7 +25,7 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 	s := sessionOf(ctx)
 	name = s.spelling(name)
 	// Most statements ask for the current database. They must work without it, or a session could not leave a deleted branch.
-	if name != s.GetCurrentDatabase() || name == "" {
+	if name != s.GetCurrentDatabase() {
 		if _, err := s.open(ctx, name); err != nil {
 			return nil, err
 		}
@@ -50,6 +50,10 @@ func (provider) HasDatabase(ctx *sql.Context, name string) bool {
 // AllDatabases lists no revision but the current one.
 func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	s := sessionOf(ctx)
+	// The planner asks for every table of every query, only to look for stored procedures, of which there are none.
+	if !s.current.planned {
+		return nil
+	}
 	view, err := s.tx.View(ctx)
 	if err != nil {
 		s.failLater(err)
@@ -184,12 +188,16 @@ func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (
 	return t, true, nil
 }
 
-func (d database) GetTableNames(ctx *sql.Context) (names []string, err error) {
-	err = d.withRoot(ctx, func(root *table.Root) (err error) {
-		names, err = root.TableNames(ctx)
-		return err
-	})
-	return names, err
+func (d database) GetTableNames(ctx *sql.Context) ([]string, error) {
+	// DELETE FROM other.t asks this of the current database, even if there is none.
+	if d.name == "" {
+		return nil, nil
+	}
+	checkout, err := d.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return checkout.Root.TableNames(ctx)
 }
 
 func (d database) GetTableNamesAsOf(ctx *sql.Context, asOf any) ([]string, error) {
@@ -261,7 +269,7 @@ func (d database) AllViews(ctx *sql.Context) (views []sql.ViewDefinition, err er
 func (d database) GetCollation(ctx *sql.Context) sql.CollationID {
 	checkout, err := d.open(ctx)
 	if err != nil {
-		if !sql.ErrDatabaseNotFound.Is(err) {
+		if d.name != "" && !sql.ErrDatabaseNotFound.Is(err) {
 			sessionOf(ctx).failLater(err)
 		}
 		return sql.Collation_Default

@@ -5,7 +5,6 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
+	"github.com/relaychain/relaychain/internal/sqldb/table"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
 )
 
@@ -53,10 +53,13 @@ type Engine struct {
 func New(config Config) *Engine {
 	configureProcess()
 	builder := analyzer.NewBuilder(provider{})
-	builder.AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: parser{sql.NewMysqlParser()}}})
+	builder.AddOverrides(sql.EngineOverrides{
+		Builder:                         sql.BuilderOverrides{Parser: parser{sql.NewMysqlParser()}},
+		CostedIndexScanExpressionFilter: table.RangeFilter{},
+	})
 	a := builder.Build()
-	// The first lists every database for each table of each query; the second feeds a progress display that we lack.
-	removeRules(a, "assignRoutines", "trackProcess")
+	// The default looks for a database "mysql" in every statement, which would fix the transaction's position.
+	a.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
 	a.Catalog.StatsProvider = noStatistics{a.Catalog.StatsProvider}
 	a.ExecBuilder.PriorityBuilder = gatekeeper{}
 	return &Engine{
@@ -70,14 +73,6 @@ func New(config Config) *Engine {
 // Library gives go-mysql-server's engine, for its own test suite. Statements must still go through a Session.
 func (e *Engine) Library() *gms.Engine { return e.gms }
 
-func removeRules(a *analyzer.Analyzer, names ...string) {
-	for _, batch := range a.Batches {
-		batch.Rules = slices.DeleteFunc(slices.Clone(batch.Rules), func(rule analyzer.Rule) bool {
-			return slices.Contains(names, rule.Id.String())
-		})
-	}
-}
-
 // configureProcess sets what go-mysql-server keeps in globals. It is the same for every engine.
 var configureProcess = sync.OnceFunc(func() {
 	logrus.SetOutput(io.Discard)
@@ -89,10 +84,11 @@ var configureProcess = sync.OnceFunc(func() {
 // DeclareVariables adds our system variables to go-mysql-server's. New does so; only a reset of those calls for it again.
 func DeclareVariables() {
 	session := sql.GetMysqlScope(sql.SystemVariableScope_Session)
-	position := func(name string) sql.Type { return types.NewSystemUintType(name, 0, math.MaxUint64) }
+	// An unsigned type would take -1 for a huge position.
+	position := func(name string) sql.Type { return types.NewSystemIntType(name, 0, math.MaxInt64, false) }
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
-		&sql.MysqlSystemVariable{Name: varMinPosition, Scope: session, Dynamic: true, Type: position(varMinPosition), Default: uint64(0)},
-		&sql.MysqlSystemVariable{Name: varLastWrite, Scope: session, Type: position(varLastWrite), Default: uint64(0)},
+		&sql.MysqlSystemVariable{Name: varMinPosition, Scope: session, Dynamic: true, Type: position(varMinPosition), Default: int64(0)},
+		&sql.MysqlSystemVariable{Name: varLastWrite, Scope: session, Type: position(varLastWrite), Default: int64(0)},
 		&sql.MysqlSystemVariable{
 			Name: varConsistency, Scope: session, Dynamic: true,
 			Type: types.NewSystemEnumType(varConsistency, "bounded", "latest"), Default: "bounded",

@@ -56,6 +56,10 @@ func MySQLError(err error) *mysql.SQLError {
 		return as(mysql.ERDbCreateExists, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, vcs.ErrTooLarge):
 		return as(erTransactionLarge, mysql.SSUnknownSQLState, "")
+	case sql.ErrColumnNotFound.Is(err), sql.ErrTableColumnNotFound.Is(err):
+		return as(mysql.ERBadFieldError, mysql.SSBadFieldError, "")
+	case sql.ErrTableAlreadyExists.Is(err):
+		return as(mysql.ERTableExists, "42S01", "")
 	case sql.ErrNoDatabaseSelected.Is(err):
 		return as(mysql.ERNoDb, "3D000", "")
 	case errors.Is(err, context.Canceled):

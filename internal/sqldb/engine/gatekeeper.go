@@ -10,10 +10,13 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sqldb/loaddata"
+	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
 var errServerFiles = mysql.NewSQLError(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState,
 	"SQL has no access to the server's files; to load a file of the client's, use LOAD DATA LOCAL")
+
+var errUsers = unsupported("users are kept in the node's users file, not in SQL")
 
 func (s *Session) require(role Role, action string) error {
 	if s.current.role >= role {
@@ -44,6 +47,10 @@ func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 		if err := s.admitDDL(ast.Statements...); err != nil {
 			return err
 		}
+	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
+		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
+		// go-mysql-server would only miss its database "mysql".
+		return errUsers
 	case *sqlparser.Set:
 		// SET must be able to lower the minimum again.
 		return nil
@@ -70,8 +77,9 @@ func (s *Session) admitDDL(statements ...*sqlparser.DDL) error {
 // which leaves the node to go-mysql-server.
 type gatekeeper struct{}
 
-func (gatekeeper) Build(ctx *sql.Context, node sql.Node, _ sql.Row) (sql.RowIter, error) {
+func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	s := sessionOf(ctx)
+	s.current.planned = true
 	switch node := node.(type) {
 	case *plan.LoadData:
 		if !node.Local {
@@ -83,6 +91,8 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, _ sql.Row) (sql.RowIter
 		}
 		s.current.closeLater(rows)
 		return rows, nil
+	case *plan.Update, *plan.InsertInto:
+		return table.BuildExactUpdate(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
 	case *plan.Into:
 		if node.Outfile != "" || node.Dumpfile != "" {
 			return nil, errServerFiles
@@ -99,7 +109,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, _ sql.Row) (sql.RowIter
 		}
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,
 		*plan.Grant, *plan.GrantRole, *plan.GrantProxy, *plan.Revoke, *plan.RevokeRole, *plan.RevokeProxy, *plan.FlushPrivileges:
-		return nil, unsupported("users are kept in the node's users file, not in SQL")
+		return nil, errUsers
 	case *plan.CreateSpatialRefSys:
 		return nil, unsupported("spatial reference systems cannot be added")
 	}

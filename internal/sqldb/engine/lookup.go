@@ -59,7 +59,7 @@ type lookupSource struct {
 	params Params
 }
 
-func (l lookupSource) LastWrite() uint64 { return uint64(l.s.lastWrite) }
+func (l lookupSource) LastWrite() int64 { return int64(l.s.lastWrite) }
 
 func (l lookupSource) Position(ctx *sql.Context) (uint64, error) {
 	position, err := l.s.position(ctx, nil)

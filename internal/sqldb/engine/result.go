@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"regexp"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -50,9 +51,12 @@ func bind(params Params) (Bindings, error) {
 	return bindings, nil
 }
 
+var asOfParameter = regexp.MustCompile(`(?i)\bAS\s+OF\s*\?`)
+
 // Describe checks a statement that is being prepared, and returns the columns of its result.
 func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*querypb.Field, err error) {
-	if statement.AST == nil {
+	// go-mysql-server cannot plan without the revision. Clients take the columns from each result anyway.
+	if statement.AST == nil || asOfParameter.MatchString(statement.Text) {
 		return nil, nil
 	}
 	err = s.inTransaction(ctx, statement, func(ctx *sql.Context) error {

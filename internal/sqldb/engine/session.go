@@ -67,6 +67,8 @@ type Session struct {
 type statementState struct {
 	role Role
 	text string
+	// planned is set once the statement runs.
+	planned bool
 	// commit is go-mysql-server's wish to end the transaction, which is granted if the statement succeeds.
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().
@@ -194,7 +196,7 @@ func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) e
 	}
 	if name == varMinPosition { // some clients set it before every read
 		position, _ := s.GetSessionVariable(ctx, name)
-		s.settings.minPosition = ledger.Position(position.(uint64))
+		s.settings.minPosition = ledger.Position(position.(int64))
 	} else {
 		s.readSettings(ctx)
 	}
@@ -204,7 +206,7 @@ func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) e
 // GetSessionVariable implements sql.Session.
 func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
 	if strings.EqualFold(name, varLastWrite) {
-		return uint64(s.lastWrite), nil
+		return int64(s.lastWrite), nil
 	}
 	return s.BaseSession.GetSessionVariable(ctx, name)
 }
@@ -215,7 +217,7 @@ func (s *Session) readSettings(ctx *sql.Context) {
 		return value
 	}
 	autocommit, _ := sql.ConvertToBool(ctx, get(sql.AutoCommitSessionVar))
-	minPosition, _ := get(varMinPosition).(uint64)
+	minPosition, _ := get(varMinPosition).(int64)
 	selectLimit, _ := get("sql_select_limit").(int64)
 	s.settings = settings{
 		autocommit:  autocommit,
@@ -256,6 +258,9 @@ func (s *Session) locate(name string) vcs.Name {
 
 // open finds a database by the name that the engine uses for it.
 func (s *Session) open(ctx context.Context, name string) (*vcs.Checkout, error) {
+	if name == "" {
+		return nil, sql.ErrNoDatabaseSelected.New()
+	}
 	checkout, err := s.tx.Open(ctx, s.locate(name))
 	if vcs.IsNotFound(err) {
 		return nil, sql.ErrDatabaseNotFound.New(name)

@@ -1,0 +1,145 @@
+package sqldb
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/repo/repotest"
+)
+
+// onSubmit runs f once, between the making of the next proposal and its judging.
+func onSubmit(node *repotest.Node, f func()) {
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error {
+		node.SetFaults(repotest.Faults{})
+		f()
+		return nil
+	}})
+}
+
+func TestReplicaRefusesWrites(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	node.SetFaults(repotest.Faults{ReadOnly: "primary-1:3306"})
+	for _, write := range []string{
+		"INSERT INTO t VALUES (3, 30)", "UPDATE t SET v = 1 WHERE FALSE", "CREATE TABLE u (id INT)", "CREATE DATABASE other", "DROP DATABASE db",
+		"CALL dolt_branch('x')", "CALL dolt_checkout('-b', 'x')", "CALL dolt_commit('-m', 'x')", "CALL dolt_merge('main')",
+		"CALL dolt_reset('--hard')", "CALL dolt_tag('v')", "LOAD DATA LOCAL INFILE 'x' INTO TABLE t",
+	} {
+		c.refused(write, 1290, "primary-1:3306")
+	}
+	c.must("CALL dolt_checkout('main')", "BEGIN", "SELECT * FROM t", "COMMIT")
+}
+
+func TestStaleNodeAnswersNothing(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	reads := []string{
+		"SELECT v FROM t WHERE id = 1", "SELECT COUNT(*) FROM t", "SHOW DATABASES", "SHOW TABLES", "SELECT relaychain_position()",
+		"SELECT hashof('main')", "SELECT * FROM information_schema.tables", "USE db", "SELECT * FROM dolt_branches",
+	}
+	c.must(reads...)
+	node.SetFaults(repotest.Faults{Stale: true})
+	for _, query := range append(reads, "BEGIN", "DROP DATABASE IF EXISTS db", "SELECT * FROM `db/none`.t") {
+		c.refused(query, 1297, "try again")
+	}
+	c.must("SELECT 1", "SET NAMES utf8mb4")
+
+	node.SetFaults(repotest.Faults{Unproven: true})
+	for _, query := range reads {
+		c.must(query)
+		assert.Regexp(t, "^Warning,1297,[^;]*without proof[^;]*$", c.ask("SHOW WARNINGS"), query)
+	}
+}
+
+func TestUnknownOutcomeIsNotRetried(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	node.SetFaults(repotest.Faults{AfterSubmit: repo.ErrUnknownOutcome})
+	c.refused("UPDATE t SET v = v + 1", 1180, "unknown")
+	c.refused("CALL dolt_branch('x')", 1180, "unknown")
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error { return repo.ErrUnavailable }})
+	c.refused("UPDATE t SET v = v + 1", 1297, "try again")
+	c.expect("SELECT v, relaychain_position() FROM t WHERE id = 1", "11,5")
+}
+
+func TestPanicEndsOneTransaction(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	onSubmit(node, func() { panic("on purpose") })
+	c.refused("DELETE FROM t", 1815, "on purpose")
+	c.must("INSERT INTO t VALUES (3, 30)")
+	c.expect("SELECT COUNT(*) FROM t", "3")
+}
+
+// TestRaces lets a writer on another voter in just before a proposal is judged.
+func TestRaces(t *testing.T) {
+	const recreate = "CALL dolt_branch('-D', 'x')|CALL dolt_branch('x')"
+	for _, race := range []struct{ ours, theirs, answer, check, want string }{
+		{"CALL dolt_branch('y', 'x')", "DELETE FROM `db/x`.t", "^0$", "SELECT COUNT(*) FROM `db/y`.t", "0"},
+		{"CALL dolt_branch('y', 'x')", "CALL dolt_branch('-D', 'x')", "1049", "SELECT name FROM dolt_branches", "main"},
+		{"CALL dolt_branch('y')", "CALL dolt_branch('y')", "1007", "SELECT relaychain_position()", "5"},
+		{"CALL dolt_branch('-d', 'x')", "DELETE FROM `db/x`.t", "not fully merged", "SELECT COUNT(*) FROM `db/x`.t", "0"},
+		{"CALL dolt_branch('-m', 'x', 'y')", "DELETE FROM `db/x`.t", "^0$", "SELECT COUNT(*) FROM `db/y`.t", "0"},
+		{"CALL dolt_branch('-D', 'x')", recreate, "1213", "SELECT COUNT(*) FROM `db/x`.t", "2"},
+		{"CALL dolt_branch('-D', 'x')", "CALL dolt_branch('-D', 'main')", "last branch", "SELECT name FROM dolt_branches", "x"},
+		{"DELETE FROM `db/x`.t", recreate, "1213", "SELECT COUNT(*) FROM `db/x`.t", "2"},
+		{"UPDATE t SET v = v + 1", "UPDATE t SET v = v * 2", "^$", "SELECT v FROM t", "21; 41"},
+		{"INSERT INTO t VALUES (3, 1)", "INSERT INTO t VALUES (3, 2)", "1062", "SELECT v FROM t WHERE id = 3", "2"},
+		{"CREATE DATABASE other", "CREATE DATABASE other", "1007", "SELECT relaychain_position()", "5"},
+	} {
+		t.Run(race.ours+" against "+race.theirs, func(t *testing.T) {
+			node := newNode(t)
+			ours, theirs := serve(t, Options{Node: node}).withTable(), serve(t, Options{Node: node}).connect("db")
+			ours.must("CALL dolt_branch('x')")
+			onSubmit(node, func() {
+				for query := range strings.SplitSeq(race.theirs, "|") {
+					assert.NotContains(t, theirs.ask(query), "error")
+				}
+			})
+			assert.Regexp(t, race.answer, ours.ask(race.ours))
+			ours.expect(race.check, race.want)
+		})
+	}
+}
+
+func TestConcurrentWritersAllSucceed(t *testing.T) {
+	const writers, rounds = 12, 15
+	node := newNode(t)
+	voters := []testServer{serve(t, Options{Node: node}), serve(t, Options{Node: node})}
+	c := voters[0].withTable()
+	c.must("CREATE TABLE events (id INT PRIMARY KEY AUTO_INCREMENT, writer INT)")
+	var group sync.WaitGroup
+	for w := range writers {
+		writer := voters[w%2].connect("db")
+		group.Go(func() {
+			for round := range rounds {
+				assert.Empty(t, writer.ask("UPDATE t SET v = v + 1 WHERE id = 1"))
+				assert.Empty(t, writer.ask("INSERT INTO events (writer) VALUES (?)", w))
+				assert.Equal(t, fmt.Sprint(round+1), writer.ask("SELECT COUNT(*) FROM events WHERE writer = ?", w))
+				assert.Equal(t, "0", writer.ask("CALL dolt_branch('-f', ?)", fmt.Sprint("w", w)))
+			}
+		})
+	}
+	group.Wait()
+	c.expect("SELECT v FROM t WHERE id = 1", fmt.Sprint(10+writers*rounds))
+	c.expect("SELECT COUNT(*) FROM dolt_log", fmt.Sprint(4+2*writers*rounds))
+	c.expect("SELECT COUNT(*) FROM (SELECT * FROM relaychain_log ORDER BY position DESC) l", fmt.Sprint(4+3*writers*rounds))
+}
+
+func TestLogShowsGaps(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must("CALL dolt_branch('x')", "CALL dolt_branch('y')")
+	node.Resync(2, 3)
+	c.expect("SELECT position, kind, ref FROM relaychain_log", "3,move,refs/heads/main; 5,resync,NULL; 5,create,refs/heads/x; 5,create,refs/heads/y")
+	assert.Contains(t, c.ask("SHOW WARNINGS"), "pruned")
+	c.expect("SELECT kind FROM relaychain_log WHERE position > 4 LIMIT 1", "resync")
+	c.expect("SELECT COUNT(*) FROM relaychain_log WHERE position > 2", "4")
+	c.refused("SELECT * FROM relaychain_log WHERE position > 1", 1105, "pruned")
+}
