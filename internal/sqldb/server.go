@@ -51,7 +51,9 @@ type Options struct {
 	// Users may be nil, to let anyone in as an admin.
 	Users  Users
 	Limits Limits
-	Logger *slog.Logger
+	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
+	CacheBytes int64
+	Logger     *slog.Logger
 	// Version is shown in @@version_comment.
 	Version string
 
@@ -106,6 +108,7 @@ func NewServer(options Options) (*Server, error) {
 		Node:                options.Node,
 		MaxTransactionBytes: limits.MaxTransactionBytes,
 		MaxTransactionAge:   limits.MaxTransactionAge,
+		CacheBytes:          options.CacheBytes,
 		Logger:              options.Logger,
 		Variables: map[string]any{
 			"max_allowed_packet": limits.MaxPacket,

@@ -51,7 +51,7 @@ func (provider) HasDatabase(ctx *sql.Context, name string) bool {
 func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	s := sessionOf(ctx)
 	// The planner asks for every table of every query, only to look for stored procedures, of which there are none.
-	if !s.current.planned {
+	if !s.current.mayList {
 		return nil
 	}
 	view, err := s.tx.View(ctx)
@@ -103,6 +103,14 @@ func (provider) DropDatabase(ctx *sql.Context, name string) error {
 		delete(s.branches, strings.ToLower(name))
 	}
 	return err
+}
+
+// informationSchema notes that a statement is about the databases themselves.
+type informationSchema struct{ sql.Database }
+
+func (i informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
+	sessionOf(ctx).current.mayList = true
+	return i.Database.GetTableInsensitive(ctx, name)
 }
 
 // database is a name such as `atlas` or `atlas/branch`, which the session's transaction resolves at each use.

@@ -2,6 +2,7 @@
 package engine
 
 import (
+	"cmp"
 	"io"
 	"log/slog"
 	"math"
@@ -28,12 +29,16 @@ const (
 	varLastWrite   = direct.LastWriteVariable
 )
 
+const defaultCacheBytes = 32 << 20
+
 // Config configures an Engine.
 type Config struct {
 	Node                repo.Node
 	MaxTransactionBytes int64
 	MaxTransactionAge   time.Duration
-	Logger              *slog.Logger
+	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
+	CacheBytes int64
+	Logger     *slog.Logger
 	// Variables are the first values of system variables in each session.
 	Variables map[string]any
 }
@@ -60,12 +65,13 @@ func New(config Config) *Engine {
 	a := builder.Build()
 	// The default looks for a database "mysql" in every statement, which would fix the transaction's position.
 	a.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
+	a.Catalog.InfoSchema = informationSchema{a.Catalog.InfoSchema}
 	a.Catalog.StatsProvider = noStatistics{a.Catalog.StatsProvider}
 	a.ExecBuilder.PriorityBuilder = gatekeeper{}
 	return &Engine{
 		config:   config,
 		gms:      gms.New(a, nil),
-		repo:     vcs.New(config.Node, config.MaxTransactionBytes),
+		repo:     vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes)),
 		sessions: make(map[uint32]*Session),
 	}
 }

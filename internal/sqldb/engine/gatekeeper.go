@@ -79,7 +79,6 @@ type gatekeeper struct{}
 
 func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	s := sessionOf(ctx)
-	s.current.planned = true
 	switch node := node.(type) {
 	case *plan.LoadData:
 		if !node.Local {
@@ -93,12 +92,16 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		return rows, nil
 	case *plan.Update, *plan.InsertInto:
 		return table.BuildExactUpdate(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
+	case *plan.Filter, *plan.Project, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
+		return table.BuildExactIn(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
 	case *plan.Into:
 		if node.Outfile != "" || node.Dumpfile != "" {
 			return nil, errServerFiles
 		}
 	case *plan.Set:
 		return nil, s.checkSet(node)
+	case *plan.ShowDatabases:
+		s.current.mayList = true
 	case *plan.Kill:
 		return nil, s.checkKill(node.ConnID)
 	case *plan.DropDB, *plan.DropSchema:

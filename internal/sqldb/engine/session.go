@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -67,8 +68,8 @@ type Session struct {
 type statementState struct {
 	role Role
 	text string
-	// planned is set once the statement runs.
-	planned bool
+	// mayList marks a statement that needs the list of databases.
+	mayList bool
 	// commit is go-mysql-server's wish to end the transaction, which is granted if the statement succeeds.
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().
@@ -201,6 +202,11 @@ func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) e
 		s.readSettings(ctx)
 	}
 	return nil
+}
+
+// GetPrivilegeSet implements sql.Session. information_schema shows what it allows, and every user may read everything.
+func (s *Session) GetPrivilegeSet() (sql.PrivilegeSet, uint64) {
+	return mysql_db.NewPrivilegeSetWithAllPrivileges(), 1
 }
 
 // GetSessionVariable implements sql.Session.

@@ -31,9 +31,6 @@ func IsNotFound(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ledger.ErrNoDatabase)
 }
 
-// cacheBytes is the memory for decoded tables and tree nodes.
-const cacheBytes = 32 << 20
-
 // Repo is what all transactions on a node share.
 type Repo struct {
 	node     repo.Node
@@ -44,8 +41,8 @@ type Repo struct {
 	counters sync.Map // database name to *table.Counters
 }
 
-// New returns a Repo whose transactions may each write maxBytes of chunks.
-func New(node repo.Node, maxBytes int64) *Repo {
+// New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
+func New(node repo.Node, maxBytes, cacheBytes int64) *Repo {
 	tables := table.NewCache(cacheBytes)
 	return &Repo{node: node, maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables}
 }
