@@ -18,6 +18,9 @@ const (
 	Down                  // from the target to the dialler
 )
 
+// Opposite is the other direction.
+func (d Direction) Opposite() Direction { return Up + Down - d }
+
 // Conditions describe one direction of a link. The zero value is a healthy link.
 type Conditions struct {
 	// Delay is added to every byte, one way. A change also applies to the bytes that are on their way.

@@ -23,14 +23,19 @@ type consumer struct {
 	next ledger.Position
 }
 
-func (r *Run) newConsumer() *consumer {
-	return &consumer{have: r.header.Start, next: ledger.Position(r.header.Start)}
+func newConsumer(after history.Position) *consumer {
+	return &consumer{have: after, next: ledger.Position(after)}
+}
+
+// Feed records and returns one page of a node's feed.
+func (r *Run) Feed(ctx context.Context, node string, after history.Position) ([]*history.Delivery, error) {
+	return r.page(ctx, r.node(node), newConsumer(after), 0)
 }
 
 // witness keeps a consumer on one voter. Between them the witnesses see each entry before it is pruned.
 func (r *Run) witness(voter *node) {
 	r.feeds.start(func(ctx context.Context) {
-		for c := r.newConsumer(); ctx.Err() == nil; {
+		for c := newConsumer(r.header.Start); ctx.Err() == nil; {
 			r.poll(ctx, voter, c, 0)
 		}
 	})
@@ -38,7 +43,7 @@ func (r *Run) witness(voter *node) {
 
 // roam keeps a consumer moving between nodes. Now and then it rests, and must resume from a position that has grown old.
 func (r *Run) roam(ctx context.Context, random *rand.Rand) {
-	for c := r.newConsumer(); ctx.Err() == nil; {
+	for c := newConsumer(r.header.Start); ctx.Err() == nil; {
 		n := r.pickNode(random)
 		for range 1 + random.IntN(5) {
 			if !r.poll(ctx, n, c, []int{0, 0, 7}[random.IntN(3)]) {
@@ -53,19 +58,26 @@ func (r *Run) roam(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// poll records one page of the feed, and reports whether it had any entries.
+// poll records one page of the feed, and reports whether the consumer got any further.
 func (r *Run) poll(ctx context.Context, n *node, c *consumer, limit int) bool {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	call := r.recorder.Now()
-	page, err := n.http.Log(ctx, httpapi.LogQuery{After: c.next, Limit: limit, Wait: 500 * time.Millisecond})
+	entries, err := r.page(ctx, n, c, limit)
 	if refusal, ok := errors.AsType[*httpapi.Error](err); ok && refusal.Status == http.StatusGone && refusal.Oldest > c.next {
-		c.have, c.next = history.Position(refusal.Oldest), refusal.Oldest // a gap, but one that the consumer was told of
+		*c = *newConsumer(history.Position(refusal.Oldest)) // a gap, but one that the consumer was told of
 		return true
 	}
 	if err != nil {
 		sleep(ctx, 20*time.Millisecond)
-		return false
+	}
+	return len(entries) > 0
+}
+
+func (r *Run) page(ctx context.Context, n *node, c *consumer, limit int) (entries []*history.Delivery, err error) {
+	call := r.recorder.Now()
+	page, err := n.http.Log(ctx, httpapi.LogQuery{After: c.next, Limit: limit, Wait: 500 * time.Millisecond})
+	if err != nil {
+		return nil, err
 	}
 	for _, event := range page.Events {
 		d := &history.Delivery{After: c.have, Position: history.Position(event.Position), Resync: event.Resync}
@@ -79,10 +91,10 @@ func (r *Run) poll(ctx context.Context, n *node, c *consumer, limit int) bool {
 		}
 		r.recorder.Add(history.Event{Node: n.Name, Call: call, Delivery: d})
 		r.branches.follow(d)
-		c.have = d.Position
+		c.have, entries = d.Position, append(entries, d)
 	}
 	c.next = page.Next
-	return len(page.Events) > 0
+	return entries, nil
 }
 
 func hashText(addr chunk.Addr) string {

@@ -151,19 +151,20 @@ func (s *session) listBranches(q *history.Read) (err error) {
 // readLogTable records the last entries of a node's relaychain_log, if it answers.
 func (r *Run) readLogTable(ctx context.Context, n *node, span history.Position) {
 	var entries []*history.Delivery
+	var resync history.Position
 	call, after := r.recorder.Now(), max(r.Confirmed(), r.header.Start+span)-span
 	err := n.session(ctx, func(s *session) error {
 		return s.query(func(rows *sql.Rows) error {
 			var position history.Position
 			var c history.Change
-			var before, now sql.NullString
-			var resync bool
-			if err := rows.Scan(&position, &c.Branch, &c.Incarnation, &c.Kind, &before, &now, &resync); err != nil {
+			var ref, before, now sql.NullString
+			var incarnation sql.Null[history.Position]
+			if err := rows.Scan(&position, &ref, &incarnation, &c.Kind, &before, &now); err != nil {
 				return err
 			}
-			c.Branch, c.Old, c.New = strings.TrimPrefix(c.Branch, branchPrefix), before.String, now.String
-			if resync { // the table does not say where a resync starts, so it is judged in the feed only
-				entries = nil
+			c.Branch, c.Incarnation, c.Old, c.New = strings.TrimPrefix(ref.String, branchPrefix), incarnation.V, before.String, now.String
+			if c.Kind == "resync" || position == resync { // the table does not say where a resync starts, so only the feed's are judged
+				entries, resync = nil, position
 				return nil
 			}
 			if len(entries) == 0 {
@@ -174,11 +175,10 @@ func (r *Run) readLogTable(ctx context.Context, n *node, span history.Position) 
 			entry := entries[len(entries)-1]
 			entry.Changes = append(entry.Changes, c)
 			return nil
-		}, "SELECT position, ref, incarnation, kind, old_hash, new_hash, resync FROM relaychain_log WHERE position > ? ORDER BY position", after)
+		}, "SELECT position, ref, incarnation, kind, old_hash, new_hash FROM relaychain_log WHERE position > ? ORDER BY position", after)
 	})
 	if err != nil {
-		r.recordRead(n, call, history.Read{}, err)
-		return
+		return // the range may well be pruned
 	}
 	for _, entry := range entries {
 		r.recorder.Add(history.Event{Node: n.Name, Call: call, Delivery: entry})

@@ -49,6 +49,7 @@ type Run struct {
 	nodes   atomic.Pointer[[]*node]
 	watched atomic.Pointer[[]string]
 	token   atomic.Uint32
+	idle    atomic.Bool
 	// confirmed is the highest position of any confirmed write.
 	confirmed highWater
 
@@ -103,6 +104,9 @@ func (r *Run) Confirmed() history.Position { return r.confirmed.get() }
 
 // Watch sends half of all reads to these nodes.
 func (r *Run) Watch(names ...string) { r.watched.Store(&names) }
+
+// Idle holds back new reads and writes, or lets them go on. The feed consumers stay.
+func (r *Run) Idle(idle bool) { r.idle.Store(idle) }
 
 // Fault notes what was done to a node.
 func (r *Run) Fault(node string, fault history.Fault) {

@@ -40,6 +40,9 @@ func pace(ctx context.Context, random *rand.Rand, perSecond int, offer func()) {
 
 // offer starts a call, unless too many wait for that node already. So a frozen node holds up no one else.
 func (r *Run) offer(waiting chan struct{}, call func(context.Context)) {
+	if r.idle.Load() {
+		return
+	}
 	select {
 	case waiting <- struct{}{}:
 		r.traffic.start(func(ctx context.Context) {

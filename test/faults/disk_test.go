@@ -1,0 +1,181 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/relaychain/relaychain/internal/localcluster"
+)
+
+func command(name string, args ...string) error {
+	if output, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %v: %w: %s", name, args, err, output)
+	}
+	return nil
+}
+
+// emptyDir keeps dir itself, which may be a mount point.
+func emptyDir(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// backUp copies the disk of a node that is not running, and returns what puts that copy back.
+func (r *rig) backUp(n *localcluster.Node) (restore func()) {
+	backup, err := os.MkdirTemp(r.dir, "backup-")
+	require.NoError(r.t, err)
+	require.NoError(r.t, os.CopyFS(backup, os.DirFS(n.Data)))
+	return func() {
+		r.note(n.Name, "old disk")
+		n.Kill()
+		require.NoError(r.t, errors.Join(emptyDir(n.Data), os.CopyFS(n.Data, os.DirFS(backup)), os.RemoveAll(backup)))
+	}
+}
+
+// flipByte inverts one written byte, at random, in the files under dir that pick accepts. It says which, if there was any.
+func flipByte(dir string, pick func(path string) bool, random *rand.Rand) (where string, err error) {
+	var paths []string
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() && pick(path) {
+			paths = append(paths, path)
+		}
+		return nil // a running node removes files under our feet
+	})
+	for _, i := range random.Perm(len(paths)) {
+		content, _ := os.ReadFile(paths[i])
+		for len(content) > 0 && content[len(content)-1] == 0 { // space that is reserved but not written
+			content = content[:len(content)-1]
+		}
+		file, err := os.OpenFile(paths[i], os.O_WRONLY, 0)
+		if err != nil {
+			continue
+		}
+		if len(content) > 0 {
+			offset := random.IntN(len(content))
+			where = fmt.Sprintf("byte %d of %d in %s", offset, len(content), paths[i])
+			_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
+		}
+		if err = errors.Join(err, file.Close()); err != nil || where != "" {
+			return where, err
+		}
+	}
+	return "", nil
+}
+
+// volume is a file system of a node's own, in an image file, which a test can fill or cut the power to. It needs root.
+type volume struct{ image, dir string }
+
+func newVolume(image, dir string) (*volume, error) {
+	v := &volume{image, dir}
+	err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(image, nil, 0o600), os.Truncate(image, 4<<30))
+	if err == nil {
+		err = command("mkfs.ext4", "-q", "-m", "0", "-J", "size=8", "-N", "20000", image)
+	}
+	if err == nil {
+		err = v.mount()
+	}
+	return v, err
+}
+
+// mount leaves it to the node to make anything durable: the file system does not commit of its own accord within a test.
+func (v *volume) mount() error {
+	return command("mount", "-o", "loop,commit=600,noauto_da_alloc,noinit_itable", v.image, v.dir)
+}
+
+func (v *volume) remove() error { return errors.Join(command("umount", v.dir), os.Remove(v.image)) }
+
+// open refuses a directory that is not the root of a loop device, so that no fault can reach the machine's own disk.
+func (v *volume) open() (*os.File, error) {
+	const loopMajor = 7
+	dir, err := os.Open(v.dir)
+	if err != nil {
+		return nil, err
+	}
+	var own, parent unix.Stat_t
+	err = errors.Join(unix.Fstat(int(dir.Fd()), &own), unix.Stat(filepath.Dir(v.dir), &parent))
+	if err != nil || own.Dev == parent.Dev || unix.Major(own.Dev) != loopMajor {
+		return nil, errors.Join(fmt.Errorf("%s is not mounted", v.dir), err, dir.Close())
+	}
+	return dir, nil
+}
+
+// losePower drops every write that was not synced.
+func (v *volume) losePower() error {
+	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH
+	dir, err := v.open()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlush), dir.Close()); err != nil {
+		return err
+	}
+	return errors.Join(command("umount", v.dir), v.mount())
+}
+
+// fill takes all free space, with a file that has no name. Closing it gives the space back.
+func (v *volume) fill() (*os.File, error) {
+	dir, err := v.open()
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	fd, err := unix.Openat(int(dir.Fd()), ".", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for size, step := int64(0), int64(1<<30); step >= 1024; {
+		if unix.Fallocate(fd, 0, size, step) == nil {
+			size += step
+		} else {
+			step /= 4
+		}
+	}
+	return os.NewFile(uintptr(fd), "filler"), nil
+}
+
+// volumesWork returns why this machine cannot give a node a volume, if it cannot.
+func (r *rig) volumesWork() error {
+	if os.Geteuid() != 0 {
+		return errors.New("mounting a file system needs root")
+	}
+	v, err := newVolume(filepath.Join(r.dir, "trial.img"), filepath.Join(r.dir, "trial"))
+	if err != nil {
+		return err
+	}
+	return v.remove()
+}
+
+// volume returns the node's volume. The first time, it stops the node and moves its data there.
+func (r *rig) volume(n *localcluster.Node) *volume {
+	r.mu.Lock()
+	v := r.volumes[n.Name]
+	r.mu.Unlock()
+	if v != nil {
+		return v
+	}
+	n.Kill()
+	aside := n.Data + ".aside"
+	require.NoError(r.t, os.Rename(n.Data, aside))
+	v, err := newVolume(filepath.Join(r.dir, n.Name+".img"), n.Data)
+	require.NoError(r.t, err)
+	r.mu.Lock()
+	r.volumes[n.Name] = v
+	r.mu.Unlock()
+	require.NoError(r.t, errors.Join(emptyDir(n.Data), os.CopyFS(n.Data, os.DirFS(aside)), os.RemoveAll(aside), command("sync", "-f", n.Data)))
+	require.NoError(r.t, n.Start())
+	return v
+}

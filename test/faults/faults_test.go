@@ -1,0 +1,129 @@
+package faults
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/faultnet"
+	"github.com/relaychain/relaychain/internal/history"
+	"github.com/relaychain/relaychain/internal/localcluster"
+)
+
+// fault is one thing that can be done to any node.
+type fault struct {
+	name string
+	// losesData faults may hit only a minority of the voters at a time.
+	losesData   bool
+	needsVolume bool
+	// strike injects the fault, calls during while it is in force, and undoes it. It may leave the node down.
+	strike func(r *rig, n *localcluster.Node, random *rand.Rand, during func())
+}
+
+var faults = []fault{
+	{name: "kill", strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+		r.kill(n)
+		during()
+	}},
+	{name: "kill while starting", strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+		r.kill(n)
+		during()
+		r.stumble(n, random)
+	}},
+	{name: "pause", strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+		r.note(n.Name, "pause")
+		_ = n.Pause() // a node with a bad disk may have exited
+		during()
+		_ = n.Resume()
+	}},
+	{name: "partition", strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+		defer r.isolate(n.Name)()
+		during()
+	}},
+	linkFault("one-way partition, out", func(p *faultnet.Proxy, out faultnet.Direction) {
+		p.SetOneWay(out, faultnet.Conditions{Blackhole: true})
+	}),
+	linkFault("one-way partition, in", func(p *faultnet.Proxy, out faultnet.Direction) {
+		p.SetOneWay(out.Opposite(), faultnet.Conditions{Blackhole: true})
+	}),
+	linkFault("broken links", func(p *faultnet.Proxy, _ faultnet.Direction) { p.Cut() }),
+	linkFault("slow links", func(p *faultnet.Proxy, _ faultnet.Direction) {
+		p.Set(faultnet.Conditions{Delay: 400 * time.Millisecond, BytesPerSecond: 100 << 10})
+	}),
+	linkFault("flipped message", func(p *faultnet.Proxy, out faultnet.Direction) { p.FlipByte(out.Opposite()) }),
+	{name: "wiped disk", losesData: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+		r.wipe(n)
+		during()
+		r.stumble(n, random)
+	}},
+	{name: "old disk", losesData: true, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+		n.Kill()
+		restore := r.backUp(n)
+		require.NoError(r.t, n.Start())
+		during()
+		restore()
+	}},
+	{name: "flipped disk", losesData: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+		r.damage(n, func(string) bool { return true }, random)
+		during()
+		n.Kill() // so that it reads its disk again
+	}},
+	{name: "power loss", needsVolume: true, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+		v := r.volume(n)
+		during()
+		r.note(n.Name, "power loss")
+		n.Kill()
+		require.NoError(r.t, v.losePower())
+	}},
+	{name: "full disk", needsVolume: true, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+		v := r.volume(n)
+		r.abuse(n)
+		r.note(n.Name, "full disk")
+		filler, err := v.fill()
+		require.NoError(r.t, err)
+		defer filler.Close()
+		during()
+	}},
+}
+
+// linkFault applies spoil to every link of a node.
+func linkFault(name string, spoil func(p *faultnet.Proxy, out faultnet.Direction)) fault {
+	return fault{name: name, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+		r.note(n.Name, name)
+		r.links(n.Name, nil, spoil)
+		during()
+		r.links(n.Name, nil, func(p *faultnet.Proxy, _ faultnet.Direction) { p.Heal() })
+	}}
+}
+
+// stumble kills a node a few times as it starts: while it recovers, joins, copies or catches up.
+func (r *rig) stumble(n *localcluster.Node, random *rand.Rand) {
+	for range 3 {
+		require.NoError(r.t, n.Start())
+		time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
+		r.kill(n)
+	}
+}
+
+func (r *rig) damage(n *localcluster.Node, pick func(path string) bool, random *rand.Rand) (where string) {
+	r.abuse(n)
+	r.run.Fault(n.Name, history.Fault{Kind: "flipped disk", DamagesDisk: true})
+	where, err := flipByte(n.Data, pick, random)
+	require.NoError(r.t, err)
+	r.t.Log("flipped", where)
+	return where
+}
+
+// revive starts a node, again if it exits as a supervisor would, until it shows all that is confirmed now.
+func (r *rig) revive(n *localcluster.Node) error {
+	at := r.run.Confirmed()
+	return r.eventually(func(ctx context.Context) error {
+		if err := n.Start(); err != nil {
+			return err
+		}
+		got := r.run.Read(ctx, n.Name, history.Read{Branch: history.RootBranch, Count: history.Cells, MinPosition: at})
+		return unless(got.Outcome == history.OK, "%s did not recover: %s\n%s", n.Name, got.Error, n.LogTail(10))
+	})
+}

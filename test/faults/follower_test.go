@@ -1,0 +1,104 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/localcluster"
+)
+
+// Each fault hits a relay and a replica in turn, at a random step, while they collect without a break.
+func TestAFollowerRecoversByItself(t *testing.T) {
+	for name, kinds := range map[string][]string{
+		"process":  {"kill", "kill while starting", "pause"},
+		"contents": {"wiped disk", "old disk"},
+		"device":   {"power loss", "full disk"},
+		"links":    {"one-way partition, out", "one-way partition, in", "broken links", "flipped message"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, shape(nil, voters("p1"), relay("hub", "p1"), relay("victim-relay", "hub"),
+				replica("victim-replica", "victim-relay"), replica("bystander", "hub")))
+			victims := []*localcluster.Node{r.Node("victim-relay"), r.Node("victim-replica")}
+			r.run.Watch("victim-relay", "victim-replica")
+			stop := r.keepCollecting(victims...)
+			random := rand.New(rand.NewPCG(*seed, 0))
+			for range sized(2, 20) {
+				for _, kind := range kinds {
+					for _, n := range victims {
+						r.strikeAndRecover(faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == kind })], n, random)
+					}
+				}
+			}
+			stop()
+			r.finish()
+		})
+	}
+}
+
+func (r *rig) strikeAndRecover(f fault, n *localcluster.Node, random *rand.Rand) {
+	if f.needsVolume {
+		if err := r.volumesWork(); err != nil {
+			r.t.Skip("no power losses or full disks here:", err)
+		}
+	}
+	var bystander time.Duration
+	f.strike(r, n, random, func() {
+		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+		bystander = r.reach(r.advance(1), r.Node("bystander"))
+	})
+	began := time.Now()
+	require.NoError(r.t, r.revive(n), f.name)
+	r.t.Logf("%s, %s: back in %v; the bystander lagged by %v", n.Name, f.name, time.Since(began).Round(time.Millisecond), bystander)
+}
+
+func isPack(path string) bool { return strings.Contains(filepath.Base(path), ".pack") }
+
+func TestFlippedBytesAreNeverServed(t *testing.T) {
+	for name, pick := range map[string]func(string) bool{
+		"packs": isPack,
+		"index": func(path string) bool { return !isPack(path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, chain(nil))
+			a, random := r.atlas(r.Node("p1")), rand.New(rand.NewPCG(*seed, 0))
+			p := places{"main-map", 1, 20_000} // most of the disk, and far more than the cache
+			a.requireRows(p, a.load(p), r.Nodes()...)
+			for round := range sized(8, 100) {
+				n, running := r.Node([]string{"lower", "leaf"}[round%2]), round%4 < 2
+				if !running {
+					r.kill(n)
+				}
+				require.NotEmpty(t, r.damage(n, pick, random))
+				a.requireRepair(p, n)
+				r.kill(n)
+				a.requireRepair(p, n)
+			}
+			// A damaged relay must not pass the damage on, or leave a new follower stuck.
+			r.damage(r.Node("lower"), pick, random)
+			r.wipe(r.Node("leaf"))
+			a.requireRepair(p, r.Node("leaf"))
+			r.finish()
+		})
+	}
+}
+
+// requireRepair reads a branch until the node gives all of it. The node may refuse for a while, but never be wrong.
+func (a *atlas) requireRepair(p places, n *localcluster.Node) {
+	a.t.Helper()
+	require.NoError(a.t, a.revive(n))
+	db := a.sql(n, "")
+	defer db.Close()
+	a.await(n.Name+" has repaired itself", func(ctx context.Context) error {
+		err := errors.Join(n.Start(), p.scan(ctx, db))
+		require.NotErrorIs(a.t, err, errWrongRows)
+		return err
+	})
+}

@@ -1,0 +1,32 @@
+// Package faults makes clusters of real processes fail under churn and pruning, and judges what their clients saw.
+// docs/promises.md says which test checks which promise, and how to run the full sizes.
+package faults
+
+import (
+	"flag"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/localcluster/localtest"
+)
+
+var (
+	full = flag.Bool("full", false, "run the scenarios at full size: 90 s of lag, 216,000 changes, two million tombstones")
+	keep = flag.String("keep", "", "a directory to hold each test's cluster and record, which are then not removed")
+	// patience tells a wedge from a slow machine. No test sets a speed limit; they log their times instead.
+	patience = flag.Duration("patience", 2*time.Minute, "how long to wait for anything that must happen")
+)
+
+// clusters bounds how many tests run at once.
+var clusters = make(chan struct{}, min(max(runtime.NumCPU()/4, 2), 6))
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+// sized picks the scaled size, or with -full the real one.
+func sized[T any](scaled, actual T) T {
+	if *full {
+		return actual
+	}
+	return scaled
+}

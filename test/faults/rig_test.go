@@ -1,0 +1,285 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/faultnet"
+	"github.com/relaychain/relaychain/internal/history"
+	"github.com/relaychain/relaychain/internal/history/workload"
+	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// pruning keeps every hop pruning throughout a test.
+var pruning = config.Overrides{
+	"max_staleness": "3s", "hold": "1h", "min_history": "4s", "gc_interval": "500ms", "cpus": "2", "cache_size": "1MiB",
+}
+
+var threeVoters = []string{"p1", "p2", "p3"}
+
+func voters(names ...string) (members []config.Member) {
+	for _, name := range names {
+		members = append(members, config.Member{Name: name, Role: status.Primary})
+	}
+	return members
+}
+
+func relay(name string, upstreams ...string) config.Member {
+	return config.Member{Name: name, Role: status.Relay, Upstreams: upstreams}
+}
+
+func replica(name string, upstreams ...string) config.Member {
+	return config.Member{Name: name, Role: status.Replica, Upstreams: upstreams}
+}
+
+func shape(settings config.Overrides, group []config.Member, followers ...config.Member) config.Topology {
+	return config.Topology{Settings: settings.Over(pruning), Nodes: slices.Concat(group, followers)}
+}
+
+// rig is a cluster with a proxy on every link, under a recorded workload.
+type rig struct {
+	*localcluster.Cluster
+	t        *testing.T
+	ctx      context.Context
+	dir      string
+	settings config.Settings
+	run      *workload.Run
+
+	mu      sync.Mutex
+	proxies map[link]*faultnet.Proxy
+	volumes map[string]*volume
+	// abused has the nodes whose disk was damaged or filled. They may exit, and are started again as a supervisor would.
+	abused map[string]bool
+	// gone has the nodes that are not expected back.
+	gone []string
+}
+
+// link runs from the node that dials.
+type link struct{ from, to string }
+
+// start returns a ready cluster under light churn.
+func start(t *testing.T, topology config.Topology) *rig {
+	r := open(t, topology)
+	r.churn(workload.Options{Branches: 48, WritesPerSecond: 40, ReadsPerSecond: 200, Consumers: 2, Seed: 1})
+	return r
+}
+
+// open returns a ready cluster, once it is the test's turn.
+func open(t *testing.T, topology config.Topology) *rig {
+	t.Parallel()
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
+
+	r := &rig{
+		t: t, ctx: t.Context(), dir: t.TempDir(), settings: config.DefaultSettings(),
+		proxies: map[link]*faultnet.Proxy{}, volumes: map[string]*volume{}, abused: map[string]bool{},
+	}
+	if *keep != "" {
+		var err error
+		r.dir, err = os.MkdirTemp(*keep, strings.ReplaceAll(t.Name(), "/", "-")+"-")
+		require.NoError(t, err)
+	}
+	require.NoError(t, r.settings.Apply(topology.Settings))
+	t.Cleanup(r.release)
+	r.Cluster = localtest.Open(t, localcluster.Options{
+		Dir: filepath.Join(r.dir, "cluster"), Topology: topology, Route: r.route, OnExit: r.exited,
+	})
+	r.up(r.Nodes()...)
+	return r
+}
+
+func (r *rig) churn(opts workload.Options) {
+	opts.Nodes, opts.MaxStaleness, opts.Record = r.Manifest().Nodes, r.settings.MaxStaleness.Duration, filepath.Join(r.dir, "record.gz")
+	ctx, cancel := context.WithTimeout(r.ctx, 5**patience)
+	defer cancel()
+	var err error
+	r.run, err = workload.Start(ctx, opts)
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { assert.NoError(r.t, r.run.Close()) })
+	r.reach(r.run.Confirmed(), r.Nodes()...)
+}
+
+// release runs after the nodes have ended.
+func (r *rig) release() {
+	for _, proxy := range r.proxies {
+		assert.NoError(r.t, proxy.Close())
+	}
+	for _, v := range r.volumes {
+		assert.NoError(r.t, v.remove())
+	}
+}
+
+func (r *rig) route(from, to, address string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.proxies[link{from, to}] == nil {
+		proxy, err := faultnet.Listen(address)
+		require.NoError(r.t, err)
+		r.proxies[link{from, to}] = proxy
+	}
+	return r.proxies[link{from, to}].Addr()
+}
+
+func (r *rig) link(from, to string) *faultnet.Proxy {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	require.Contains(r.t, r.proxies, link{from, to})
+	return r.proxies[link{from, to}]
+}
+
+// links calls use for each link between a node and the others (all, if none is named), with the direction that leaves the node.
+func (r *rig) links(name string, others []string, use func(proxy *faultnet.Proxy, out faultnet.Direction)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for l, proxy := range r.proxies {
+		if l.from == name && (len(others) == 0 || slices.Contains(others, l.to)) {
+			use(proxy, faultnet.Up)
+		} else if l.to == name && (len(others) == 0 || slices.Contains(others, l.from)) {
+			use(proxy, faultnet.Down)
+		}
+	}
+}
+
+// isolate silences the links between a node and the others (all, if none is named), and returns what heals them.
+func (r *rig) isolate(name string, others ...string) (heal func()) {
+	r.note(name, "partition")
+	r.links(name, others, func(proxy *faultnet.Proxy, _ faultnet.Direction) { proxy.Set(faultnet.Conditions{Blackhole: true}) })
+	return func() { r.links(name, others, func(proxy *faultnet.Proxy, _ faultnet.Direction) { proxy.Heal() }) }
+}
+
+func (r *rig) note(name, fault string) { r.run.Fault(name, history.Fault{Kind: fault}) }
+
+func (r *rig) kill(nodes ...*localcluster.Node) {
+	for _, n := range nodes {
+		r.note(n.Name, "kill")
+		n.Kill()
+	}
+}
+
+func (r *rig) wipe(n *localcluster.Node) {
+	r.note(n.Name, "wiped disk")
+	n.Kill()
+	require.NoError(r.t, emptyDir(n.Data))
+}
+
+// up starts nodes, and waits until they answer reads.
+func (r *rig) up(nodes ...*localcluster.Node) {
+	r.t.Helper()
+	for _, n := range nodes {
+		require.NoError(r.t, n.Start())
+	}
+	for _, n := range nodes {
+		r.await(n.Name+" is ready", func(ctx context.Context) error { return n.Client.Ready(ctx) })
+	}
+}
+
+// add gives the cluster and its clients a node that is not started yet.
+func (r *rig) add(member config.Member) *localcluster.Node {
+	added, err := r.Add(member)
+	require.NoError(r.t, err)
+	n := added[0]
+	require.NoError(r.t, r.run.Add(localcluster.Listing{Name: n.Name, Role: n.Role, SQL: n.SQL, HTTP: n.HTTP}))
+	return n
+}
+
+// destroy ends a node for good.
+func (r *rig) destroy(n *localcluster.Node) {
+	r.kill(n)
+	r.gone = append(r.gone, n.Name)
+}
+
+func (r *rig) abuse(n *localcluster.Node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.abused[n.Name] = true
+}
+
+func (r *rig) wasAbused(n *localcluster.Node) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.abused[n.Name]
+}
+
+func (r *rig) exited(n *localcluster.Node, err error) {
+	if log := n.LogTail(200); !r.wasAbused(n) || strings.Contains(log, "\ngoroutine ") {
+		r.t.Errorf("%s ended by itself: %v\n%s", n.Name, err, log)
+	} else if r.ctx.Err() == nil {
+		r.run.Fault(n.Name, history.Fault{Kind: "(exit on a bad disk)"})
+	}
+}
+
+// finish ends the churn, and checks the record and every node's disk.
+func (r *rig) finish() {
+	r.t.Helper()
+	ctx, cancel := context.WithTimeout(r.ctx, *patience)
+	defer cancel()
+	report, err := r.run.Finish(ctx, r.gone...)
+	require.NoError(r.t, err)
+	r.t.Log(report)
+	require.Zero(r.t, report.Violations(), "violations")
+	for _, n := range r.Nodes() {
+		if slices.Contains(r.gone, n.Name) {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, *patience)
+		verified, err := n.Client.Verify(ctx, nil)
+		cancel()
+		require.NoError(r.t, err, "verify %s", n.Name)
+		assert.Empty(r.t, verified.Problems, "verify %s", n.Name)
+		assert.True(r.t, verified.Repaired == 0 || r.wasAbused(n), "%s had to repair %d chunks on a sound disk", n.Name, verified.Repaired)
+	}
+}
+
+// await polls until try succeeds, and returns how long that took.
+func (r *rig) await(what string, try func(ctx context.Context) error) time.Duration {
+	r.t.Helper()
+	began := time.Now()
+	require.NoError(r.t, r.eventually(try), "waited in vain until %s", what)
+	return time.Since(began).Round(time.Millisecond)
+}
+
+func (r *rig) eventually(try func(ctx context.Context) error) error {
+	for deadline := time.Now().Add(*patience); ; time.Sleep(20 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(r.ctx, *patience/4)
+		err := try(ctx)
+		cancel()
+		if err == nil || time.Now().After(deadline) || r.ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// unless turns a condition into an error for await.
+func unless(holds bool, format string, args ...any) error {
+	if holds {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+// meanwhile calls work again and again, until stop is called or the test ends.
+func (r *rig) meanwhile(work func(ctx context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			work(ctx)
+		}
+	})
+	stop = func() { cancel(); running.Wait() }
+	r.t.Cleanup(stop)
+	return stop
+}
