@@ -132,7 +132,7 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 // Forget ends a member's hold and shuts it out. With force, the name need not be a member's.
 func (r *Roster) Forget(name string, force bool) error {
 	at, forgotten := slices.BinarySearch(r.Rules.Forgotten, name)
-	i, member := r.index(name)
+	_, member := r.index(name)
 	switch {
 	case forgotten:
 		return nil
@@ -140,12 +140,18 @@ func (r *Roster) Forget(name string, force bool) error {
 		return fmt.Errorf("%w: %q has never joined", ErrNotMember, name)
 	case len(r.Rules.Forgotten) >= MaxMembers:
 		return fmt.Errorf("%d names are forgotten, which is the limit", MaxMembers)
-	case member:
-		r.Members = slices.Delete(r.Members, i, i+1)
 	}
+	r.Drop(name)
 	r.Rules.Forgotten = slices.Insert(slices.Clone(r.Rules.Forgotten), at, name)
 	r.Rules.Version++
 	return nil
+}
+
+// Drop ends a member's hold without shutting it out. It is for a follower that becomes a voter.
+func (r *Roster) Drop(name string) {
+	if i, member := r.index(name); member {
+		r.Members = slices.Delete(r.Members, i, i+1)
+	}
 }
 
 // Readmit lets a forgotten name join again.

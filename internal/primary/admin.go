@@ -1,0 +1,119 @@
+package primary
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/protocol/roster"
+)
+
+// maxMirrorSource bounds a mirror's source in bytes.
+const maxMirrorSource = 4096
+
+// SetMirror gives a database to a source, or takes it back if source is empty.
+func (g *Group) SetMirror(ctx context.Context, database, source string) error {
+	if err := (&ledger.Proposal{Database: database}).Validate(); err != nil {
+		return err
+	}
+	if len(source) > maxMirrorSource {
+		return fmt.Errorf("a mirror's source has at most %d bytes", maxMirrorSource)
+	}
+	return g.order(ctx, order{Mirror: &mirrorOrder{Database: []byte(database), Source: []byte(source)}}).err
+}
+
+// Mirrors maps databases to their sources.
+func (g *Group) Mirrors() map[string]string { return maps.Clone(g.machine.state.Load().mirrors) }
+
+// Leading reports whether this node leads the group now.
+func (g *Group) Leading() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.core.Status().Leader == g.name && g.current()
+}
+
+func checkName(name string) error {
+	if name == "" || len(name) > roster.MaxName || !utf8.ValidString(name) {
+		return fmt.Errorf("a node's name has 1 to %d bytes of UTF-8, unlike %.80q", roster.MaxName, name)
+	}
+	return nil
+}
+
+// Forget shuts out a follower or a former voter, and ends its hold.
+func (g *Group) Forget(ctx context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	return g.order(ctx, order{Forget: name}).err
+}
+
+// Readmit lets a forgotten name join again.
+func (g *Group) Readmit(ctx context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	return g.order(ctx, order{Readmit: name}).err
+}
+
+// Voters lists the members that this node knows of, or before it knows any, the configured peers.
+func (g *Group) Voters() []Voter {
+	g.mu.Lock()
+	members, voters := g.core.Status().Members, slices.Clone(g.settings.Peers)
+	g.mu.Unlock()
+	if len(members) > 0 {
+		voters = voters[:0]
+	}
+	for _, member := range members {
+		voters = append(voters, Voter{Name: member.Name, Address: g.address(member.Name)})
+	}
+	slices.SortFunc(voters, func(a, b Voter) int { return cmp.Compare(a.Name, b.Name) })
+	return voters
+}
+
+func (v Voter) check() error {
+	if _, _, err := net.SplitHostPort(v.Address); err != nil || len(v.Address) > roster.MaxName || !utf8.ValidString(v.Address) {
+		return fmt.Errorf("the address of voter %.80q must be HOST:PORT, unlike %.80q", v.Name, v.Address)
+	}
+	return checkName(v.Name)
+}
+
+// AddVoter adds a member, which votes once it has caught up. For an existing member it records the address.
+func (g *Group) AddVoter(ctx context.Context, voter Voter) error {
+	return g.ReplaceVoter(ctx, "", voter)
+}
+
+// ReplaceVoter adds a member. Once that has caught up and votes, old is removed.
+func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error {
+	if err := voter.check(); err != nil {
+		return err
+	}
+	if g.machine.state.Load().roster.Forgotten(voter.Name) {
+		return fmt.Errorf("%s was forgotten: readmit it first", voter.Name)
+	}
+	if old != "" && checkName(old) != nil {
+		return checkName(old)
+	}
+	return g.change(ctx, consensus.Change{Name: voter.Name, Address: voter.Address, Remove: old})
+}
+
+// RemoveVoter takes a member out of the group, unless the rest that are in touch would be no majority.
+func (g *Group) RemoveVoter(ctx context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	if name == g.name { // it would never hear the outcome
+		return errors.New("a voter cannot remove itself: ask another")
+	}
+	return g.change(ctx, consensus.Change{Remove: name})
+}
+
+func (g *Group) change(ctx context.Context, change consensus.Change) error {
+	return g.execute(ctx, 0, func(consensus.ID) { g.core.SubmitChange(change) }).err
+}

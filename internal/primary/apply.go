@@ -1,0 +1,163 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// retryInterval is the pause after a failure of the disk or of a copy.
+const retryInterval = 200 * time.Millisecond
+
+// job is entries to apply, or else a voter to take a snapshot from.
+type job struct {
+	entries  []consensus.Committed
+	copyFrom string
+}
+
+// runMachine is the only goroutine that changes the store's refs and notes.
+func (g *Group) runMachine(ctx context.Context) {
+	for {
+		select {
+		case j := <-g.jobs:
+			if j.copyFrom == "" {
+				g.applyAll(ctx, j.entries)
+				continue
+			}
+			if err := g.takeSnapshot(ctx, j.copyFrom, 0); g.failed(troubleApply, status.Resynced, err) {
+				sleep(ctx, retryInterval)
+			}
+			g.tell(func() { g.core.Restored(g.machine.checkpoint) })
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
+	outcomes := make([]outcome, 0, len(entries))
+	finish := func(next func()) {
+		g.tell(func() {
+			for i, o := range outcomes {
+				g.settle(entries[i].ID, o)
+			}
+			next()
+			g.refresh()
+		})
+	}
+	for len(outcomes) < len(entries) {
+		o, resynced, err := g.applyEntry(ctx, entries[len(outcomes)])
+		switch {
+		case g.failed(troubleApply, status.Disk, err):
+			if !sleep(ctx, retryInterval) {
+				return
+			}
+		case resynced:
+			finish(func() { g.core.Restored(g.machine.checkpoint) })
+			return
+		default:
+			outcomes = append(outcomes, o)
+		}
+	}
+	finish(g.core.Applied)
+}
+
+// applyEntry applies e, fetching what it lacks; or if the others have pruned that too, takes a snapshot beyond it.
+func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcome, resynced bool, err error) {
+	o, err = g.machine.apply(ctx, e, g.tickets.find(e.ID))
+	if err == nil && e.Membership != nil {
+		// After a restart a voter waits for every member that its disk names. A failure shows in the store's own status.
+		_ = g.store.Sync(ctx)
+	}
+	if !isMissing(err) {
+		return o, false, err
+	}
+	sources := g.otherMembers()
+	for _, name := range sources {
+		var lease *store.Lease
+		if lease, err = g.fetch(ctx, name, e.Command); err == nil {
+			defer lease.Release()
+			o, err = g.machine.apply(ctx, e, nil)
+			return o, false, err
+		}
+	}
+	for _, name := range sources {
+		if err = g.takeSnapshot(ctx, name, g.store.Head().Position+1); err == nil {
+			return outcome{}, true, nil
+		}
+	}
+	return outcome{}, false, fmt.Errorf("no other voter could give the chunks of Raft entry %d: %w", e.Index, err)
+}
+
+func isMissing(err error) bool {
+	_, missing := errors.AsType[*chunk.MissingError](err)
+	return missing
+}
+
+// otherMembers lists the rest of the group, the leader first.
+func (g *Group) otherMembers() (names []string) {
+	s := g.consensusStatus()
+	if s.Leader != "" && s.Leader != g.name {
+		names = append(names, s.Leader)
+	}
+	for _, member := range s.Members {
+		if member.Name != g.name && member.Name != s.Leader {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// takeSnapshot replaces the store's refs and notes with another voter's, if those have reached a position.
+func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast ledger.Position) error {
+	before, epoch := g.store.Head().Position, g.consensusStatus().Group.Epoch
+	err := g.transfer.Snapshot(ctx, g.address(from), []string{noteApplied, noteGroup, noteRoster}, func(head ledger.Head) error {
+		switch {
+		case head.Epoch.Number != epoch || head.Position < atLeast:
+			return fmt.Errorf("it is at position %d of epoch %d", head.Position, head.Epoch.Number)
+		case protocol.Diverged(g.store, head.Mark) || head.Position < before:
+			return fmt.Errorf("this node has entries up to %d that are not in its history: stop this node, save what you need, "+
+				"empty its data directory and start it again", before)
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("copy from %s: %w", from, err)
+	}
+	if err := g.machine.reload(); err != nil || g.machine.checkpoint.Group.IsZero() {
+		return errors.Join(fmt.Errorf("%w: %s was copied when it had no Raft state", store.ErrCorrupt, from), err)
+	}
+	g.opts.Logger.Info("copied the state of another voter", "from", from, "was_at", before, "position", g.store.Head().Position)
+	return nil
+}
+
+// backfill extends the log back to the floor after a snapshot, so that followers can use this voter as well as any.
+func (g *Group) backfill(ctx context.Context) {
+	const shortest, longest = 250 * time.Millisecond, 30 * time.Second
+	var tried ledger.Position
+	var notBefore time.Time
+	for wait := shortest; sleep(ctx, shortest); {
+		route, _ := g.Route()
+		floor, oldest := route.Rules.Floor, g.store.Oldest()
+		if len(route.Path) == 0 || oldest <= floor || oldest == tried && time.Now().Before(notBefore) {
+			continue
+		}
+		for _, name := range g.otherMembers() {
+			if g.store.Oldest() > floor {
+				_ = g.transfer.Backfill(ctx, g.address(name), floor) // the next voter, or the next round, may do better
+			}
+		}
+		if wait = min(2*wait, longest); oldest != tried {
+			wait = shortest
+		}
+		tried, notBefore = g.store.Oldest(), time.Now().Add(wait)
+	}
+}

@@ -1,0 +1,121 @@
+package primary
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/relaychain/relaychain/internal/codec"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/protocol/roster"
+)
+
+// A command is a byte for its kind and version, and then:
+//
+//	write: unix-microseconds(8) staged request(16) database scope(1) no-tombstone-since mirror
+//	       count (name incarnation old(20) new(20) force(1))...  count (name incarnation)...  cargo
+//	order: CBOR
+//
+// Numbers are uvarints, and names and the cargo have their length in front.
+const (
+	commandWrite = iota + 1
+	commandOrder
+)
+
+// write asks for an entry of the log. Every voter makes the entry itself when it applies the command.
+type write struct {
+	*ledger.Proposal
+	time  time.Time
+	cargo []byte
+	// staged is the size of a big commit, whose chunks went ahead.
+	staged int64
+}
+
+// order is any other command. One field is set.
+type order struct {
+	Join     *joinOrder       `cbor:",omitempty"`
+	Progress *roster.Progress `cbor:",omitempty"`
+	Forget   string           `cbor:",omitempty"`
+	Readmit  string           `cbor:",omitempty"`
+	Mirror   *mirrorOrder     `cbor:",omitempty"`
+	// Halt is why the group must take no more writes.
+	Halt string `cbor:",omitempty"`
+}
+
+type joinOrder struct {
+	protocol.Join
+	AtLeast uint64
+}
+
+// Names are bytes here, since CBOR refuses a text that is not UTF-8.
+type mirrorOrder struct{ Database, Source []byte }
+
+func (o *order) encode() ([]byte, error) {
+	body, err := cbor.Marshal(o)
+	if err == nil {
+		err = cbor.Unmarshal(body, &order{}) // a command that cannot be read would stop every voter
+	}
+	return append([]byte{commandOrder}, body...), err
+}
+
+func (w *write) encode() []byte {
+	b := append(make([]byte, 0, 128+len(w.cargo)+96*len(w.Updates)), commandWrite)
+	b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, uint64(w.time.UnixMicro())), uint64(w.staged))
+	b = append(codec.AppendBytes(append(b, w.Request[:]...), w.Database), byte(w.Scope))
+	b = codec.AppendBytes(binary.AppendUvarint(b, uint64(w.NoTombstoneSince)), w.Mirror)
+	b = binary.AppendUvarint(b, uint64(len(w.Updates)))
+	for _, u := range w.Updates {
+		b = binary.AppendUvarint(codec.AppendBytes(b, u.Name), uint64(u.Expect.Incarnation))
+		if b = append(append(append(b, u.Expect.Target[:]...), u.Target[:]...), 0); u.Force {
+			b[len(b)-1] = 1
+		}
+	}
+	b = binary.AppendUvarint(b, uint64(len(w.Guards)))
+	for _, guard := range w.Guards {
+		b = binary.AppendUvarint(codec.AppendBytes(b, guard.Name), uint64(guard.Incarnation))
+	}
+	return codec.AppendBytes(b, w.cargo)
+}
+
+func isWrite(data []byte) bool { return len(data) > 0 && data[0] == commandWrite }
+
+// decodeWrite keeps data.
+func decodeWrite(data []byte) (*write, error) {
+	const minUpdateSize, minGuardSize = 43, 2
+	r := codec.NewReader(data[1:])
+	w := &write{Proposal: &ledger.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), staged: int64(r.Uvarint())}
+	r.Fill(w.Request[:])
+	w.Database, w.Scope = string(r.Bytes()), ledger.Scope(r.Byte())
+	w.NoTombstoneSince, w.Mirror = ledger.Position(r.Uvarint()), string(r.Bytes())
+	w.Updates = make([]ledger.Update, r.Count(minUpdateSize))
+	for i := range w.Updates {
+		u := &w.Updates[i]
+		u.Name, u.Expect.Incarnation = string(r.Bytes()), ledger.Position(r.Uvarint())
+		r.Fill(u.Expect.Target[:])
+		r.Fill(u.Target[:])
+		u.Force = r.Byte() != 0
+	}
+	w.Guards = make([]ledger.Guard, r.Count(minGuardSize))
+	for i := range w.Guards {
+		w.Guards[i] = ledger.Guard{Name: string(r.Bytes()), Incarnation: ledger.Position(r.Uvarint())}
+	}
+	w.cargo = r.Bytes()
+	if err := r.Close(); err != nil {
+		return nil, fmt.Errorf("decode a write: %w", err)
+	}
+	return w, nil
+}
+
+func decodeOrder(data []byte) (*order, error) {
+	if data[0] != commandOrder {
+		return nil, fmt.Errorf("a command of kind %d is from a later release", data[0])
+	}
+	o := &order{}
+	if err := cbor.Unmarshal(data[1:], o); err != nil {
+		return nil, fmt.Errorf("decode a command: %w", err)
+	}
+	return o, nil
+}

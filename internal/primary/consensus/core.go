@@ -1,0 +1,353 @@
+// Package consensus holds one voter's decisions: Raft, and what Raft leaves open when a disk may be old, a command
+// needs data from outside the log, or a client must ride through an election. Commands are opaque to it.
+// It has no I/O, goroutines or clock, so a simulation drives the same code as production.
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// TickInterval is how often the host calls Tick.
+const TickInterval = 50 * time.Millisecond
+
+// ticks counts calls of Tick, so a process that was paused sees no time pass.
+type ticks int64
+
+const (
+	heartbeatTicks = 2
+	// quorumTicks is how long a leader goes on without hearing a majority. Safety does not rest on it.
+	quorumTicks = 40
+
+	maxMessageBytes  = 1 << 20
+	maxInflight      = 1024
+	maxInflightBytes = 32 << 20
+	// maxBacklog bounds the bytes of entries that are not yet applied.
+	maxBacklog = 256 << 20
+)
+
+// Host does a Core's I/O. No method may block, or call back before it returns.
+type Host interface {
+	// Send may lose, repeat or reorder messages.
+	Send(to string, m Message)
+	// Write makes a record durable, and then calls Written. There is one at a time.
+	Write(r Record)
+	// Secure reports whether everything that the command needs, besides its own bytes, would be here after a power
+	// loss. If so, that stays true until release, which may be nil, is called.
+	Secure(c Command) (release func(), ok bool)
+	// Fetch tries to get from a voter what Secure lacked, and then calls Fetched.
+	Fetch(from string, c Command)
+	// Apply applies entries and then calls Applied; or it takes a snapshot beyond them and calls Restored.
+	Apply(entries []Committed)
+	// Copy tries to take a snapshot from a voter, and then calls Restored. It never overlaps an Apply.
+	Copy(from string)
+	// Fail ends a command that will not be seen in Apply, with a *RefusedError or ErrOutcomeLost.
+	Fail(id ID, err error)
+	// Confirm says that the state machine is current for all read rounds up to this one.
+	Confirm(round uint64)
+}
+
+// Config is what a voter starts from.
+type Config struct {
+	Name string
+	// Peers names the voters in the node's configuration, which unlike its disk cannot be old.
+	Peers []string
+	// Checkpoint describes the state machine, and is zero if that has none.
+	Checkpoint Checkpoint
+	// Log is all records on disk, merged.
+	Log    Record
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Core is one run of one voter. It is not safe for concurrent use.
+type Core struct {
+	name   string
+	id     uint64
+	host   Host
+	random *rand.Rand
+	logger *slog.Logger
+	// run is random for each start. It keeps answers meant for an earlier process from being believed.
+	run uint64
+	now ticks
+
+	checkpoint Checkpoint
+	state      State
+	log        entryLog
+	// node is nil until the voter knows how much its disk may have forgotten.
+	node *raft.RawNode
+	// leader is empty if none is known.
+	leader string
+	// names has every voter heard of, by Raft ID.
+	names map[uint64]string
+
+	recovery recovery
+	election election
+	disk     diskQueue
+	machine  machineQueue
+	gate     gate
+	pending  pendingCommands
+	reads    reads
+	// reign is nil unless this voter leads.
+	reign *reign
+}
+
+// New returns a voter that has secured what its log needs.
+func New(config Config, host Host) *Core {
+	c := &Core{
+		name: config.Name, id: idOf(config.Name), host: host, random: config.Random, logger: config.Logger,
+		run: config.Random.Uint64() | 1, names: map[uint64]string{}, state: config.Log.State,
+		gate: gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}},
+	}
+	c.disk.saved = c.state
+	c.learn(c.name)
+	c.SetPeers(config.Peers)
+	c.adopt(config.Checkpoint, config.Log.Entries)
+	for _, e := range c.log.after(c.checkpoint.Applied.Index) {
+		c.secureEntry(e)
+	}
+	c.doubt()
+	return c
+}
+
+// Tick advances time by TickInterval.
+func (c *Core) Tick() {
+	c.now++
+	c.tickRecovery()
+	switch {
+	case c.node == nil:
+		return
+	case c.reign != nil:
+		c.tickReign()
+	default:
+		c.tickElection()
+	}
+	c.drain()
+	c.retry()
+}
+
+// Receive takes a message from another voter.
+func (c *Core) Receive(from string, m Message) {
+	ours := c.checkpoint.Group
+	if from == c.name || m.Group != ours && !m.Group.IsZero() && !ours.IsZero() {
+		return
+	}
+	c.learn(from)
+	switch {
+	case m.Probe != 0:
+		c.answer(from, m.Probe)
+	case m.Answer != nil:
+		c.hear(from, m.Group, m.Answer)
+	case c.node == nil || m.Group != ours:
+	case m.Raft != nil && m.Raft.GetFrom() == idOf(from) && m.Raft.GetTo() == c.id:
+		if c.reign != nil {
+			c.reign.heard[from], c.reign.fit[from] = c.now, m.Fit
+		}
+		c.receiveRaft(from, m.Raft)
+	case m.Forgot:
+		c.resetProgress(from)
+	case m.Proposal != nil:
+		c.receiveProposal(from, m.Proposal)
+	case m.Refusal != nil:
+		c.receiveRefusal(m.Refusal)
+	}
+	c.drain()
+}
+
+func (c *Core) receiveRaft(from string, m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		c.receiveFromLeader(from, m)
+	case pb.MsgPreVote, pb.MsgVote:
+		if c.mayVoteFor(Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+			c.step(m)
+		}
+	case pb.MsgTimeoutNow:
+		if c.mayCampaign() {
+			c.step(m)
+		}
+	case pb.MsgReadIndex:
+		if c.reign != nil && c.mayRead() {
+			c.step(m)
+		}
+	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgReadIndexResp:
+		c.step(m)
+	default: // no voter sends the other types
+	}
+}
+
+// start makes a Raft node of the log, as a restart would if disks could be trusted.
+func (c *Core) start() {
+	applied := c.checkpoint.Applied.Index
+	c.state.Commit = min(max(c.state.Commit, applied), c.log.last().Index)
+	c.stop()
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: c.id, Storage: storage{c}, Applied: applied, Logger: raftLogger{c.logger},
+		ElectionTick: quorumTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflight, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxInflightBytes,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("start Raft: %v", err))
+	}
+	c.node = node
+	c.campaignSoon()
+	if voters := c.checkpoint.Voters(); len(voters) == 1 && c.mayCampaign() {
+		_ = c.node.Campaign()
+	}
+	c.drain()
+}
+
+// stop drops the Raft node with all that was meant for it. What it gave the disk is still written.
+func (c *Core) stop() {
+	c.node, c.reign, c.leader = nil, nil, ""
+	c.disk.waiting, c.disk.inFlight = nil, nil
+	c.machine.waiting = nil
+	c.gate.held, c.gate.acked = nil, Point{}
+}
+
+// step gives Raft a message. Raft's only errors are for messages that it has dropped, as a network may.
+func (c *Core) step(m *pb.Message) {
+	_ = c.node.Step(m)
+	c.drain()
+}
+
+// drain hands out all that Raft wants done. Afterwards c.log, c.state and c.leader are as Raft has them.
+func (c *Core) drain() {
+	for c.node != nil && c.node.HasReady() {
+		before, ready := c.state.Term, c.node.Ready()
+		if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
+			c.state.Term, c.state.Vote, c.state.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
+		}
+		for _, m := range ready.Messages {
+			c.route(m)
+		}
+		if ready.SoftState != nil || c.state.Term != before {
+			c.noteLeader()
+		}
+		c.flush()
+		c.dispatch()
+		c.noteReads(ready.ReadStates)
+	}
+}
+
+func (c *Core) route(m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgStorageAppend:
+		c.log.append(m.Entries)
+		c.disk.next.Merge(Record{Entries: m.Entries})
+		c.disk.waiting = append(c.disk.waiting, m.Responses...)
+	case pb.MsgStorageApply:
+		c.machine.waiting = append(c.machine.waiting, m)
+	case pb.MsgVote:
+		// Recovery counts on a candidate to remember every term that it asked votes for.
+		c.disk.waiting = append(c.disk.waiting, m)
+	case pb.MsgSnap:
+		// This only tells the follower to copy. Raft may say so again until the follower has.
+		c.deliver(m)
+		c.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	default:
+		c.deliver(m)
+	}
+}
+
+func (c *Core) deliver(m *pb.Message) {
+	if m.GetTo() == c.id {
+		_ = c.node.Step(m)
+		return
+	}
+	switch kind := m.GetType(); {
+	case m.GetReject():
+	case kind == pb.MsgAppResp:
+		c.gate.acked = later(c.gate.acked, Point{Term: m.GetTerm(), Index: m.GetIndex()})
+	case kind == pb.MsgVote || kind == pb.MsgVoteResp || kind == pb.MsgPreVoteResp:
+		c.postponeCampaign()
+	}
+	if name, ok := c.names[m.GetTo()]; ok {
+		c.send(name, Message{Raft: m})
+	}
+}
+
+func (c *Core) send(to string, m Message) {
+	m.Group, m.Fit = c.checkpoint.Group, c.fit()
+	c.host.Send(to, m)
+}
+
+func (c *Core) learn(name string) { c.names[idOf(name)] = name }
+
+func (c *Core) noteLeader() {
+	status := c.node.BasicStatus()
+	c.leader = c.names[status.Lead]
+	switch {
+	case status.RaftState != raft.StateLeader:
+		if c.reign != nil {
+			c.campaignAfterSilence()
+		}
+		c.reign = nil
+	case c.reign == nil || c.reign.term != c.state.Term:
+		c.reign = newReign(c.state.Term)
+	}
+	c.reads.inFlight = false
+}
+
+// retry takes up whatever waited for time, a leader, the state machine or a fetch.
+func (c *Core) retry() {
+	if c.node == nil {
+		return
+	}
+	c.openGate()
+	c.sendPending()
+	c.proposeParked()
+	c.askRead()
+	c.drain()
+}
+
+// Status is a voter's state.
+type Status struct {
+	Checkpoint
+	Term uint64
+	// Leader is empty if none is known.
+	Leader string
+	// Doubting is set until the voter has learnt how much its disk may have forgotten. It takes no part meanwhile.
+	Doubting bool
+	// Blank is set from a start without a Raft log until the voter has caught up.
+	Blank   bool
+	Copying bool
+	// Unheard names those whose answers a doubting voter waits for.
+	Unheard []string
+}
+
+// Status returns the voter's state. Callers must not change the slices.
+func (c *Core) Status() Status {
+	s := Status{
+		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader,
+		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
+	}
+	if s.Doubting {
+		s.Unheard = c.unheard()
+	}
+	return s
+}
+
+// raftLogger passes on only what Raft stops for: the rest is either routine or in the Status.
+type raftLogger struct{ logger *slog.Logger }
+
+func (raftLogger) Debug(...any)            {}
+func (raftLogger) Debugf(string, ...any)   {}
+func (raftLogger) Info(...any)             {}
+func (raftLogger) Infof(string, ...any)    {}
+func (raftLogger) Warning(...any)          {}
+func (raftLogger) Warningf(string, ...any) {}
+
+func (l raftLogger) Error(v ...any)                 { l.logger.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(format string, v ...any) { l.Error(fmt.Sprintf(format, v...)) }
+func (l raftLogger) Fatal(v ...any)                 { l.Panic(v...) }
+func (l raftLogger) Fatalf(format string, v ...any) { l.Panicf(format, v...) }
+func (raftLogger) Panic(v ...any)                   { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(format string, v ...any)   { panic(fmt.Sprintf(format, v...)) }

@@ -1,0 +1,146 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Followers keep their own election timer instead of Raft's, which draws from a source that cannot be seeded and
+// knows nothing of broken connections. Pre-vote makes an early campaign harmless: it fails while a majority still
+// hears the leader.
+type election struct {
+	// At forgetAt the voter stops defending its leader, and at campaignAt it stands.
+	forgetAt, campaignAt ticks
+	failures             int
+}
+
+const (
+	silenceTicks = 16
+	spreadTicks  = 6
+	// retryTicks doubles with each failure, up to maxDoublings times, so that slow disks and links get their time.
+	retryTicks   = 5
+	maxDoublings = 3
+)
+
+func (c *Core) campaignAfterSilence() {
+	forgetAt := c.now + silenceTicks
+	c.election = election{forgetAt: forgetAt, campaignAt: forgetAt + 1 + ticks(c.random.IntN(spreadTicks))}
+}
+
+func (c *Core) campaignSoon() {
+	c.election = election{forgetAt: c.now, campaignAt: c.now + 1 + ticks(c.random.IntN(spreadTicks))}
+}
+
+// Lost says that the connection from a voter broke, as it does at once when its process dies.
+func (c *Core) Lost(name string) {
+	if c.node != nil && c.reign == nil && name == c.leader {
+		c.campaignSoon()
+		c.tickElection()
+		c.drain()
+	}
+}
+
+func (c *Core) tickElection() {
+	e := &c.election
+	if c.now >= e.forgetAt && c.leader != "" {
+		_ = c.node.ForgetLeader()
+	}
+	if c.now >= e.campaignAt && c.mayCampaign() {
+		c.postponeCampaign()
+		e.failures++
+		_ = c.node.Campaign()
+	}
+}
+
+func (c *Core) postponeCampaign() {
+	wait := retryTicks << min(c.election.failures, maxDoublings)
+	c.election.campaignAt = c.now + ticks(wait+c.random.IntN(wait))
+}
+
+func (c *Core) mayCampaign() bool {
+	self, member := c.checkpoint.Find(c.name)
+	return member && !self.Learner && c.fit()
+}
+
+// fit reports whether the voter has caught up since its start, and has a disk and a state machine that keep going.
+func (c *Core) fit() bool {
+	return c.node != nil && c.mayVoteFor(c.log.last()) && !c.machine.copying && !c.stalled()
+}
+
+// reign is what a leader keeps for one term.
+type reign struct {
+	term  uint64
+	heard map[string]ticks
+	// fit has the members whose latest message said so.
+	fit      map[string]bool
+	vouchers map[string]voucher
+	sessions map[uint64]*session
+	parked   []parked
+	// lastChange is the index of the latest change of membership.
+	lastChange uint64
+}
+
+func newReign(term uint64) *reign {
+	return &reign{
+		term: term, heard: map[string]ticks{}, fit: map[string]bool{},
+		vouchers: map[string]voucher{}, sessions: map[uint64]*session{},
+	}
+}
+
+func (c *Core) tickReign() {
+	for _, s := range c.reign.sessions {
+		s.prune()
+	}
+	if c.stalled() {
+		c.Abdicate()
+	}
+	c.advanceMembership()
+	if c.reign != nil {
+		c.node.Tick()
+	}
+}
+
+func (c *Core) live(name string) bool {
+	heard, ok := c.reign.heard[name]
+	return name == c.name || ok && c.now-heard <= silenceTicks
+}
+
+func (c *Core) matches() map[uint64]uint64 {
+	matches := map[uint64]uint64{}
+	c.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { matches[id] = p.Match })
+	return matches
+}
+
+// Abdicate asks the most advanced live voter to take over, and reports whether this one leads and has found any.
+func (c *Core) Abdicate() bool {
+	if c.reign == nil {
+		return false
+	}
+	matches, heir := c.matches(), raft.None
+	for _, name := range c.checkpoint.Voters() {
+		if id := idOf(name); id != c.id && c.live(name) && c.reign.fit[name] && matches[id] > matches[heir] {
+			heir = id
+		}
+	}
+	if heir != raft.None {
+		c.node.TransferLeader(heir)
+		c.drain()
+	}
+	return heir != raft.None
+}
+
+// resetProgress makes Raft find out afresh what a follower has. Raft never lowers that figure for a member, so the
+// follower is taken out and put back, in memory only. A stand-in that never answers holds its seat meanwhile, or a
+// smaller quorum could commit.
+func (c *Core) resetProgress(name string) {
+	member, ok := c.checkpoint.Find(name)
+	if c.reign == nil || !ok {
+		return
+	}
+	const standIn = 1 // idOf gives no such ID
+	c.node.ApplyConfChange(confChange(pb.ConfChangeAddNode, standIn))
+	c.node.ApplyConfChange(confChange(pb.ConfChangeRemoveNode, idOf(name)))
+	c.node.ApplyConfChange(member.addition())
+	c.node.ApplyConfChange(confChange(pb.ConfChangeRemoveNode, standIn))
+}

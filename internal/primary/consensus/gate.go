@@ -1,0 +1,171 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// gate keeps an entry from a follower's Raft log until the host has secured it, so that no acknowledgement can help
+// to commit an entry whose data is not here. Heartbeats and votes pass it by. So do entries that are already
+// committed: a majority has their data, and the host fetches what it lacks when it applies them.
+type gate struct {
+	held []*pb.Message
+	// committed is the highest commit index that a leader has named, in the latest term heard.
+	committed Point
+	// acked is the highest index that this Raft node has acknowledged, in the latest term that it did.
+	acked Point
+	// leases are kept by index until that is applied, even if another term's entry takes the place.
+	leases   map[uint64][]lease
+	fetching map[ID]bool
+}
+
+type lease struct {
+	term    uint64
+	release func()
+}
+
+const maxHeld = 4 * maxInflight
+
+func (c *Core) receiveFromLeader(from string, m *pb.Message) {
+	if m.GetTerm() < c.state.Term {
+		c.step(m) // the reply deposes the sender
+		return
+	}
+	c.campaignAfterSilence()
+	known := c.leader == from && m.GetTerm() == c.state.Term
+	c.gate.committed = later(c.gate.committed, Point{Term: m.GetTerm(), Index: m.GetCommit()})
+	switch {
+	case m.GetType() == pb.MsgHeartbeat:
+		c.receiveHeartbeat(from, m)
+	case c.machine.copying || c.diskStalled():
+	case m.GetType() == pb.MsgApp:
+		c.hold(m)
+	case m.GetSnapshot().GetMetadata().GetIndex() > c.state.Commit:
+		c.copyFrom(from)
+	default:
+		c.step(m) // Raft answers with how far it is
+	}
+	if !known {
+		c.retry()
+	}
+}
+
+// receiveHeartbeat trusts a commit index only as far as this run has acknowledged. A leader that names more is going
+// by what an earlier run said, of a log that may have been rolled back since.
+func (c *Core) receiveHeartbeat(from string, m *pb.Message) {
+	var acked uint64
+	if c.gate.acked.Term == m.GetTerm() {
+		acked = c.gate.acked.Index
+	}
+	if m.GetCommit() > acked {
+		c.send(from, Message{Forgot: true})
+	}
+	c.step(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Context: m.Context, Commit: new(min(m.GetCommit(), acked))})
+}
+
+func (c *Core) hold(m *pb.Message) {
+	g := &c.gate
+	g.held = slices.DeleteFunc(g.held, func(old *pb.Message) bool {
+		return old.GetTerm() < m.GetTerm() || old.GetIndex() >= m.GetIndex() && (len(m.Entries) > 0 || len(old.Entries) == 0)
+	})
+	if len(g.held) < maxHeld {
+		g.held = append(g.held, m)
+	}
+	c.openGate()
+}
+
+func (c *Core) openGate() {
+	g := &c.gate
+	for len(g.held) > 0 {
+		m := g.held[0]
+		commit := m.GetCommit()
+		if g.committed.Term == m.GetTerm() {
+			commit = g.committed.Index
+		}
+		n := c.appendable(m, commit)
+		if n == len(m.Entries) {
+			g.held = slices.Delete(g.held, 0, 1)
+			c.step(part(m, 0, n, commit))
+			continue
+		}
+		rest := part(m, n, len(m.Entries), commit)
+		g.held[0] = rest
+		known := min(commit, rest.GetIndex())
+		if n > 0 || known > c.state.Commit {
+			c.step(part(m, 0, n, commit))
+		}
+		// Most often the data is in an earlier entry that is about to be applied.
+		if c.checkpoint.Applied.Index >= known && !c.backlogged() {
+			c.fetch(c.names[m.GetFrom()], Decode(rest.Entries[0]).Command)
+		}
+		return
+	}
+}
+
+// appendable counts the leading entries of m that Raft may see.
+func (c *Core) appendable(m *pb.Message, commit uint64) int {
+	if m.GetTerm() < c.state.Term || m.GetIndex() < c.state.Commit || !c.log.has(Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+		return len(m.Entries) // Raft will take none of them
+	}
+	if c.backlogged() && c.checkpoint.Applied.Index < c.state.Commit {
+		return 0
+	}
+	for i, e := range m.Entries {
+		if e.GetIndex() > commit && !c.secureEntry(e) {
+			return i
+		}
+	}
+	return len(m.Entries)
+}
+
+// part is the append message for m.Entries[from:to].
+func part(m *pb.Message, from, to int, commit uint64) *pb.Message {
+	prev := Point{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	if from > 0 {
+		prev = pointOf(m.Entries[from-1])
+	}
+	return &pb.Message{
+		Type: m.Type, From: m.From, To: m.To, Term: m.Term,
+		LogTerm: &prev.Term, Index: &prev.Index, Entries: m.Entries[from:to:to], Commit: &commit,
+	}
+}
+
+func (c *Core) secureEntry(e *pb.Entry) bool {
+	at := pointOf(e)
+	if slices.ContainsFunc(c.gate.leases[at.Index], func(l lease) bool { return l.term == at.Term }) {
+		return true
+	}
+	return c.secure(at, Decode(e).Command)
+}
+
+func (c *Core) secure(at Point, command Command) bool {
+	if len(command.Data) == 0 {
+		return true
+	}
+	release, ok := c.host.Secure(command)
+	if ok && release != nil {
+		c.gate.leases[at.Index] = append(c.gate.leases[at.Index], lease{term: at.Term, release: release})
+	}
+	return ok
+}
+
+func (c *Core) release(index uint64) {
+	for _, l := range c.gate.leases[index] {
+		l.release()
+	}
+	delete(c.gate.leases, index)
+}
+
+func (c *Core) fetch(from string, command Command) {
+	if len(command.Data) > 0 && !c.gate.fetching[command.ID] {
+		c.gate.fetching[command.ID] = true
+		c.host.Fetch(from, command)
+	}
+}
+
+// Fetched ends a Host.Fetch, whether or not it succeeded. If the data is still wanted, it is secured before this returns.
+func (c *Core) Fetched(id ID) {
+	delete(c.gate.fetching, id)
+	c.retry()
+}

@@ -1,0 +1,220 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// MaxMembers bounds voters and learners together.
+const MaxMembers = 9
+
+// maxFormer bounds Membership.Former.
+const maxFormer = 64
+
+// Group tells one Raft log from any other in the cluster's life. Voters of different groups ignore each other.
+type Group struct{ Epoch, ID uint64 }
+
+// IsZero reports whether g names no group.
+func (g Group) IsZero() bool { return g == Group{} }
+
+// Member is a voter, or a learner that will become one when it has caught up.
+type Member struct {
+	Name, Address string
+	Learner       bool
+	// Replaces names a member that is removed once this one votes.
+	Replaces string
+}
+
+// Membership is never changed in place.
+type Membership struct {
+	Members []Member
+	// Former names voters that were removed, and that a configuration may still list.
+	Former []string
+}
+
+// Checkpoint is what a state machine must keep, atomically with its state, to serve as a Raft snapshot.
+type Checkpoint struct {
+	Group   Group
+	Applied Point
+	Membership
+}
+
+// Advance moves c past an entry.
+func (c *Checkpoint) Advance(e Committed) {
+	if c.Applied = e.Point; e.Membership != nil {
+		c.Membership = *e.Membership
+	}
+}
+
+// Found returns the state machine's checkpoint and the log's first record for each founder of a group.
+// The group's ID covers the founders' names and the hash of their data, so those that disagree cannot form one.
+// The log starts after index 1, so whoever joins later needs a snapshot, and gets that data with it.
+func Found(epoch uint64, dataHash []byte, membership Membership) (Checkpoint, Record) {
+	group := Group{Epoch: epoch, ID: xxh3.HashString(fmt.Sprintf("%x %q", dataHash, membership.Voters())) | 1}
+	return Checkpoint{Group: group, Applied: Point{Term: 1, Index: 1}, Membership: membership},
+		Record{State: State{Group: group.ID, Term: 1, Commit: 1, Sound: true}, Reset: true}
+}
+
+// Find returns a member by name.
+func (m Membership) Find(name string) (Member, bool) {
+	for _, member := range m.Members {
+		if member.Name == name {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+// Voters names the members that vote.
+func (m Membership) Voters() []string {
+	var names []string
+	for _, member := range m.Members {
+		if !member.Learner {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+func (m Membership) with(member Member) Membership {
+	m = m.without(member.Name)
+	m.Members, m.Former = append(m.Members, member), m.Former[:len(m.Former)-1]
+	return m
+}
+
+func (m Membership) without(name string) Membership {
+	former := slices.DeleteFunc(slices.Clone(m.Former), func(old string) bool { return old == name })
+	next := Membership{Former: append(former[max(0, len(former)-maxFormer):], name)}
+	for _, member := range m.Members {
+		if member.Name != name {
+			next.Members = append(next.Members, member)
+		}
+	}
+	return next
+}
+
+func (m Membership) confState() *pb.ConfState {
+	state := &pb.ConfState{AutoLeave: new(false)}
+	for _, member := range m.Members {
+		if member.Learner {
+			state.Learners = append(state.Learners, idOf(member.Name))
+		} else {
+			state.Voters = append(state.Voters, idOf(member.Name))
+		}
+	}
+	return state
+}
+
+// idOf gives a name its Raft ID, clear of the values that Raft reserves. A wiped voter can keep its ID, since
+// every voter is treated as one that may have forgotten.
+func idOf(name string) uint64 { return xxh3.HashString(name)>>2 | 1<<62 }
+
+func confChange(kind pb.ConfChangeType, id uint64) *pb.ConfChange {
+	return &pb.ConfChange{Type: &kind, NodeId: &id}
+}
+
+func (m Member) addition() *pb.ConfChange {
+	if m.Learner {
+		return confChange(pb.ConfChangeAddLearnerNode, idOf(m.Name))
+	}
+	return confChange(pb.ConfChangeAddNode, idOf(m.Name))
+}
+
+// Change is an operator's request. With a Name it adds a learner or records a member's address; Remove then takes
+// effect once that member votes. Without one, Remove takes effect at once.
+type Change struct {
+	Name, Address string
+	Remove        string
+}
+
+// mayChange keeps to one change at a time, and to none before an entry of this term is applied.
+func (c *Core) mayChange() bool {
+	applied := c.checkpoint.Applied
+	return applied.Term == c.reign.term && applied.Index >= c.reign.lastChange
+}
+
+// proposeChange reports whether the leader has dealt with change, and the reason if that was by refusing.
+func (c *Core) proposeChange(id ID, change Change) (done bool, refusal string) {
+	if !c.mayChange() {
+		return false, ""
+	}
+	if _, ok := c.checkpoint.Find(change.Remove); !ok && (change.Remove != "" || change.Name == "") {
+		return true, fmt.Sprintf("%q is not a member of the primary group", change.Remove)
+	}
+	if change.Name == "" {
+		if refusal := c.checkRemoval(change.Remove); refusal != "" {
+			return true, refusal
+		}
+		return c.proposeRemoval(id, change.Remove), ""
+	}
+	member, exists := c.checkpoint.Find(change.Name)
+	if !exists && len(c.checkpoint.Members) >= MaxMembers {
+		return true, fmt.Sprintf("the primary group has %d members, which is the limit", MaxMembers)
+	}
+	member = Member{Name: change.Name, Address: change.Address, Learner: member.Learner || !exists}
+	if change.Remove != change.Name {
+		member.Replaces = change.Remove
+	}
+	return c.proposeMembership(id, member.addition(), c.checkpoint.with(member)), ""
+}
+
+func (c *Core) checkRemoval(name string) (refusal string) {
+	voters, live := c.checkpoint.without(name).Voters(), 0
+	for _, voter := range voters {
+		if c.live(voter) {
+			live++
+		}
+	}
+	if live <= len(voters)/2 {
+		return fmt.Sprintf("without %s, only %d of %d voters would be in touch, which is no majority", name, live, len(voters))
+	}
+	return ""
+}
+
+func (c *Core) proposeRemoval(id ID, name string) bool {
+	if name == c.name {
+		c.Abdicate() // the next leader does it, and writes need not wait for a timeout
+		return false
+	}
+	next := c.checkpoint.without(name)
+	for i := range next.Members {
+		if next.Members[i].Replaces == name {
+			next.Members[i].Replaces = ""
+		}
+	}
+	return c.proposeMembership(id, confChange(pb.ConfChangeRemoveNode, idOf(name)), next)
+}
+
+func (c *Core) proposeMembership(id ID, change *pb.ConfChange, next Membership) bool {
+	data, err := cbor.Marshal(next)
+	change.Context = Command{ID: id, Data: data}.encode()
+	if err != nil || c.node.ProposeConfChange(change) != nil {
+		return false
+	}
+	c.reign.lastChange = c.log.last().Index + 1
+	c.drain()
+	return true
+}
+
+// advanceMembership takes the steps that need no operator: a vote for a learner that has caught up, and then the
+// removal of the member that it replaces.
+func (c *Core) advanceMembership() {
+	if c.reign == nil || !c.mayChange() {
+		return
+	}
+	for _, member := range c.checkpoint.Members {
+		switch {
+		case member.Learner && c.live(member.Name) && c.reign.fit[member.Name]:
+			member.Learner = false
+			c.proposeMembership(ID{}, member.addition(), c.checkpoint.with(member))
+			return
+		case !member.Learner && member.Replaces != "" && c.checkRemoval(member.Replaces) == "":
+			c.proposeRemoval(ID{}, member.Replaces)
+			return
+		}
+	}
+}

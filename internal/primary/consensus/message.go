@@ -1,0 +1,179 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/relaychain/relaychain/internal/codec"
+)
+
+// Message passes between voters. It has one field set besides Group, and nobody may change it.
+type Message struct {
+	// Group is zero from a voter that has none yet.
+	Group Group
+	// Fit is set by a voter that could lead: it has caught up since its start, and is not stalled.
+	Fit  bool
+	Raft *pb.Message `cbor:"-"`
+	// Probe asks for an Answer, and names the run that asks.
+	Probe  uint64  `cbor:",omitempty"`
+	Answer *Answer `cbor:",omitempty"`
+	// Forgot tells a leader that the sender may not have what it once acknowledged.
+	Forgot   bool      `cbor:",omitempty"`
+	Proposal *Proposal `cbor:",omitempty"`
+	Refusal  *Refusal  `cbor:",omitempty"`
+}
+
+// Answer tells a voter that has just started what it may have been part of.
+type Answer struct {
+	Run  uint64
+	Term uint64
+	Last Point
+	// Voters are those at the index Applied. Coming has the voters of every membership later in the log.
+	Applied        uint64
+	Voters, Coming []string
+	// Vouch, from a leader, is a committed entry that was made after Run began.
+	Vouch Point
+}
+
+// Proposal asks the leader of Term for an entry.
+type Proposal struct {
+	Command
+	Change *Change `cbor:",omitempty"`
+	Term   uint64
+	// Oldest is the lowest Seq that the origin still waits for.
+	Oldest uint64
+}
+
+// Refusal says that the leader of Term will never take a Proposal.
+type Refusal struct {
+	ID     ID
+	Term   uint64
+	Reason string
+}
+
+// Bulky reports whether m is of a kind that can be large. Those should not delay the others.
+func (m Message) Bulky() bool { return m.Proposal != nil || m.Raft.GetType() == pb.MsgApp }
+
+// Uncommitted returns the commands in m that the core is likely to secure. A host may prepare them beforehand.
+func (m Message) Uncommitted() (commands []Command) {
+	if m.Proposal != nil && len(m.Proposal.Data) > 0 {
+		commands = append(commands, m.Proposal.Command)
+	}
+	for _, e := range m.Raft.GetEntries() {
+		if m.Raft.GetType() == pb.MsgApp && e.GetIndex() > m.Raft.GetCommit() {
+			if command := Decode(e).Command; len(command.Data) > 0 {
+				commands = append(commands, command)
+			}
+		}
+	}
+	return commands
+}
+
+// A message is a kind byte and then CBOR, or for Raft's own: fit(1) epoch(8) group(8) protobuf.
+const (
+	wireRaft = iota + 1
+	wireOther
+)
+
+// Append encodes m.
+func (m Message) Append(dst []byte) ([]byte, error) {
+	if m.Raft == nil {
+		body, err := cbor.Marshal(m)
+		return append(append(dst, wireOther), body...), err
+	}
+	dst = append(dst, wireRaft, 0)
+	if m.Fit {
+		dst[len(dst)-1] = 1
+	}
+	dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, m.Group.Epoch), m.Group.ID)
+	return proto.MarshalOptions{}.MarshalAppend(dst, m.Raft)
+}
+
+// ParseMessage undoes Message.Append. It does not keep data.
+func ParseMessage(data []byte) (m Message, err error) {
+	const header = 2 + 8 + 8
+	switch {
+	case len(data) > 0 && data[0] == wireOther:
+		err = cbor.Unmarshal(data[1:], &m)
+	case len(data) >= header && data[0] == wireRaft:
+		m.Fit, m.Raft = data[1] == 1, &pb.Message{}
+		m.Group = Group{Epoch: binary.LittleEndian.Uint64(data[2:]), ID: binary.LittleEndian.Uint64(data[10:])}
+		err = errors.Join(proto.Unmarshal(data[header:], m.Raft), checkRaft(m.Raft))
+	default:
+		err = codec.ErrMalformed
+	}
+	if err != nil {
+		return Message{}, fmt.Errorf("decode a voter's message: %w", err)
+	}
+	return m, nil
+}
+
+// checkRaft refuses shapes that Raft takes for granted.
+func checkRaft(m *pb.Message) error {
+	for i, e := range m.Entries {
+		if m.GetType() == pb.MsgApp && (e.GetIndex() != m.GetIndex()+uint64(i)+1 || e.GetTerm() > m.GetTerm()) {
+			return codec.ErrMalformed
+		}
+	}
+	if m.GetType() == pb.MsgHeartbeatResp && len(m.Context) != 0 && len(m.Context) != 8 ||
+		m.GetType() == pb.MsgReadIndex && len(m.Entries) != 1 {
+		return codec.ErrMalformed
+	}
+	return nil
+}
+
+// ID names a command for ever.
+type ID struct{ Run, Seq uint64 }
+
+// Command is what a state machine applies.
+type Command struct {
+	ID   ID
+	Data []byte
+}
+
+// Committed is an entry as the state machine sees it. Raft's own entries, and changes of membership, have no Data.
+type Committed struct {
+	Point
+	Command
+	// Membership, if not nil, holds from this entry on.
+	Membership *Membership
+
+	change *pb.ConfChange
+}
+
+// An entry's data is run(8) seq(8) and the command's data. For a change of membership that is the context of Raft's
+// ConfChange, and the command's data is the new Membership in CBOR.
+const idSize = 16
+
+func (c Command) encode() []byte {
+	dst := binary.LittleEndian.AppendUint64(make([]byte, 0, idSize+len(c.Data)), c.ID.Run)
+	return append(binary.LittleEndian.AppendUint64(dst, c.ID.Seq), c.Data...)
+}
+
+func decodeCommand(data []byte) Command {
+	if len(data) < idSize {
+		return Command{}
+	}
+	return Command{ID: ID{Run: binary.LittleEndian.Uint64(data), Seq: binary.LittleEndian.Uint64(data[8:])}, Data: data[idSize:]}
+}
+
+// Decode reads an entry. One that makes no sense does nothing, alike on every voter.
+func Decode(e *pb.Entry) Committed {
+	committed := Committed{Point: pointOf(e)}
+	if e.GetType() == pb.EntryNormal {
+		committed.Command = decodeCommand(e.Data)
+		return committed
+	}
+	change, membership := &pb.ConfChange{}, &Membership{}
+	if proto.Unmarshal(e.Data, change) == nil {
+		if command := decodeCommand(change.Context); cbor.Unmarshal(command.Data, membership) == nil {
+			committed.ID, committed.Membership, committed.change = command.ID, membership, change
+		}
+	}
+	return committed
+}

@@ -1,0 +1,186 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A disk cannot tell that it is old, so after every start a voter may have forgotten votes and acknowledgements.
+// It says nothing to Raft until it has bounds on both: a term, through which it will not vote again and below which
+// it follows nobody; and a log, behind which it helps nobody to lead. Either of these gives them:
+//
+//   - Every other voter has answered since the start. Each majority that this voter was part of has a member that
+//     kept its disk, and so does each candidate or leader that is still counting on its word.
+//   - A leader has committed, without this voter, an entry made since the start. That entry follows all that was
+//     committed before, and dooms every older candidacy.
+//
+// Answers from a mere majority are not enough: a candidate or leader outside it could still complete a quorum
+// with a forgotten promise. A voter that knows that it lost its log takes only the second way, so that a group
+// which has lost most of its disks stops instead of going on from a survivor that may be behind.
+type recovery struct {
+	peers   []string
+	answers map[string]*Answer
+	since   ticks
+	// bound is the log that a candidate must have. It is zero once the voter's own log has got there.
+	bound Point
+}
+
+const (
+	probeTicks = 2
+	// formerTicks is how long a lone voter waits for former members, in case they have become members again.
+	formerTicks = 20
+)
+
+// SetPeers replaces Config.Peers.
+func (c *Core) SetPeers(names []string) {
+	c.recovery.peers = names
+	for _, name := range names {
+		c.learn(name)
+	}
+}
+
+func (c *Core) doubt() {
+	c.stop()
+	c.recovery = recovery{peers: c.recovery.peers, answers: map[string]*Answer{}, since: c.now}
+	c.tickRecovery()
+}
+
+func (c *Core) tickRecovery() {
+	c.noteCaughtUp()
+	// A bound from answers may name an entry that is later lost, so the voter asks until it has passed it.
+	if c.recovery.answers == nil || (c.now-c.recovery.since)%probeTicks != 0 {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Values(c.names)) {
+		if name != c.name {
+			c.send(name, Message{Probe: c.run})
+		}
+	}
+	c.weighAnswers()
+}
+
+func (c *Core) answer(to string, run uint64) {
+	a := c.ownAnswer()
+	a.Run, a.Vouch = run, c.vouch(to, run)
+	c.send(to, Message{Answer: a})
+}
+
+func (c *Core) ownAnswer() *Answer {
+	a := &Answer{Term: c.state.Term, Last: c.log.last(), Applied: c.checkpoint.Applied.Index, Voters: c.checkpoint.Voters()}
+	for _, e := range c.log.after(a.Applied) {
+		if e.GetType() != pb.EntryConfChange {
+			continue
+		}
+		if membership := Decode(e).Membership; membership != nil {
+			a.Coming = append(a.Coming, membership.Voters()...)
+		}
+	}
+	return a
+}
+
+// vouch returns an entry that this leader made after it first heard of a voter's run, once that is committed.
+func (c *Core) vouch(name string, run uint64) Point {
+	if _, member := c.checkpoint.Find(name); c.reign == nil || !member {
+		return Point{}
+	}
+	v := c.reign.vouchers[name]
+	if v.run != run {
+		if c.node.Propose(nil) == nil {
+			c.reign.vouchers[name] = voucher{run: run, index: c.log.last().Index + 1}
+		}
+		return Point{}
+	}
+	if v.index > c.state.Commit {
+		return Point{}
+	}
+	return Point{Term: c.reign.term, Index: v.index}
+}
+
+type voucher struct{ run, index uint64 }
+
+func (c *Core) hear(from string, group Group, a *Answer) {
+	if c.recovery.answers == nil || a.Run != c.run {
+		return
+	}
+	if a.Vouch == (Point{}) {
+		c.recovery.answers[from] = a
+		for _, name := range slices.Concat(a.Voters, a.Coming) {
+			c.learn(name)
+		}
+		c.weighAnswers()
+		return
+	}
+	c.checkpoint.Group, c.state.Group = group, group.ID
+	c.recovery.answers = nil
+	c.trust(a.Vouch.Term, a.Vouch)
+}
+
+func (c *Core) weighAnswers() {
+	if !c.state.Sound || len(c.unheard()) > 0 {
+		return
+	}
+	term, bound := c.state.Term, Point{}
+	for _, a := range c.recovery.answers {
+		term, bound = max(term, a.Term), later(bound, a.Last)
+	}
+	if c.node == nil || bound.Before(c.recovery.bound) {
+		c.trust(term, bound)
+	}
+}
+
+func (c *Core) trust(term uint64, bound Point) {
+	c.recovery.bound = bound
+	if c.node == nil {
+		c.abstainThrough(max(term, c.state.Term))
+		c.start()
+	}
+	c.noteCaughtUp()
+}
+
+// abstainThrough spends the voter's vote for a term on itself. It cannot stand in that term any more.
+func (c *Core) abstainThrough(term uint64) { c.state.Term, c.state.Vote = term, c.id }
+
+// unheard lists who must still answer: the voters of the latest membership that anyone has applied, and of any
+// change that may have been committed after it.
+func (c *Core) unheard() []string {
+	latest := c.ownAnswer()
+	needed := latest.Coming
+	for _, name := range slices.Sorted(maps.Keys(c.recovery.answers)) {
+		a := c.recovery.answers[name]
+		if needed = append(needed, a.Coming...); a.Applied > latest.Applied {
+			latest = a
+		}
+	}
+	needed = append(needed, latest.Voters...)
+	if len(latest.Voters) <= 1 {
+		// Nobody else could say that the group has grown since this disk was copied.
+		for _, name := range c.recovery.peers {
+			if c.now-c.recovery.since < formerTicks || !slices.Contains(c.checkpoint.Former, name) {
+				needed = append(needed, name)
+			}
+		}
+	}
+	slices.Sort(needed)
+	return slices.DeleteFunc(slices.Compact(needed), func(name string) bool {
+		return name == c.name || c.recovery.answers[name] != nil
+	})
+}
+
+func (c *Core) noteCaughtUp() {
+	r := &c.recovery
+	switch {
+	case c.node == nil:
+	case c.state.Sound && !c.log.last().Before(r.bound):
+		r.answers, r.bound = nil, Point{}
+	case !c.state.Sound && c.checkpoint.Applied.Index >= r.bound.Index:
+		c.state.Sound = true
+		c.flush()
+		c.drain()
+	}
+}
+
+func (c *Core) mayVoteFor(candidate Point) bool {
+	return c.state.Sound && !candidate.Before(c.recovery.bound)
+}

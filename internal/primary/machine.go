@@ -1,0 +1,229 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/protocol/roster"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// machine applies committed commands to a store. The same commands give the same bytes on every voter.
+// One goroutine drives it; any may read state.
+type machine struct {
+	store  *store.Store
+	format chunk.Format
+	progress
+	state atomic.Pointer[shared]
+}
+
+// outcome is what a command came to: a position, a start number, or the reason why it did nothing.
+type outcome struct {
+	position ledger.Position
+	start    uint64
+	err      error
+}
+
+func loadMachine(st *store.Store, format chunk.Format) (*machine, error) {
+	m := &machine{store: st, format: format}
+	return m, m.reload()
+}
+
+func (m *machine) reload() error {
+	p, state, err := readNotes(m.store)
+	if err == nil {
+		m.progress = p
+		m.state.Store(state)
+	}
+	return err
+}
+
+// unapplied returns the entries of a Raft log that continue the machine.
+func (m *machine) unapplied(log consensus.Record) (entries []consensus.Committed) {
+	if m.checkpoint.Group.IsZero() || log.Group != m.checkpoint.Group.ID {
+		return nil
+	}
+	for _, e := range log.After(m.checkpoint.Applied) {
+		entries = append(entries, consensus.Decode(e))
+	}
+	return entries
+}
+
+// replay applies a Raft log up to an index, with no help from the network.
+func (m *machine) replay(ctx context.Context, log consensus.Record, until uint64) error {
+	for _, e := range m.unapplied(log) {
+		if e.Index > until {
+			break
+		}
+		if _, err := m.apply(ctx, e, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// step is the effect of one command, before it is in the store.
+type step struct {
+	progress
+	shared
+	batch   store.Batch
+	outcome outcome
+	// groupChanged says that the note of that name must be written.
+	groupChanged bool
+}
+
+// apply changes nothing if it fails, and may be called again. t, which may be nil, has the command unpacked.
+func (m *machine) apply(ctx context.Context, e consensus.Committed, t *ticket) (_ outcome, err error) {
+	before := m.state.Load()
+	s := &step{progress: m.progress, shared: *before}
+	s.checkpoint.Advance(e)
+	switch {
+	case e.Membership != nil:
+		s.groupChanged, s.roster = true, s.roster.Clone()
+		for _, member := range e.Membership.Members {
+			s.roster.Drop(member.Name)
+		}
+	case isWrite(e.Data):
+		err = m.planWrite(ctx, s, e.Data, t)
+	case len(e.Data) > 0:
+		err = m.planOrder(s, e.Data)
+	}
+	if err == nil {
+		err = m.commit(ctx, s, s.roster != before.roster)
+	}
+	if err != nil {
+		return outcome{}, fmt.Errorf("apply Raft entry %d: %w", e.Index, err)
+	}
+	return s.outcome, nil
+}
+
+func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err error) {
+	head := m.store.Head().Mark
+	if s.batch.Entry != nil {
+		head = s.batch.Entry.Mark
+	}
+	s.batch.Notes = map[string][]byte{noteApplied: s.appliedNote(head)}
+	if s.groupChanged {
+		if s.batch.Notes[noteGroup], err = s.groupNote(s.checkpoint.Membership); err != nil {
+			return err
+		}
+	}
+	if rosterChanged {
+		if s.batch.Notes[noteRoster], err = encodeNote(s.roster); err != nil {
+			return err
+		}
+	}
+	if err := m.store.Apply(ctx, s.batch); err != nil {
+		return err
+	}
+	if m.progress = s.progress; s.groupChanged || rosterChanged {
+		m.state.Store(new(s.shared))
+	}
+	return nil
+}
+
+func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket) (err error) {
+	if t == nil {
+		t = &ticket{}
+		if t.write, err = decodeWrite(data); err != nil {
+			return err
+		}
+	}
+	view := m.store.View()
+	defer view.Release()
+	entry, err := s.next(view, t.write)
+	if isRefusal(err) {
+		s.outcome.err = err
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.batch = store.Batch{Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: t.chunks}
+	s.outcome.position = entry.Position
+	s.logBytes += int64(len(entry.Bytes())+len(t.cargo)) + t.staged
+	if t.chunks == nil {
+		s.batch.Chunks, err = cargo.Unpack(ctx, m.format, view, t.cargo)
+	}
+	return err
+}
+
+// next makes the entry that w becomes at view.
+func (s *shared) next(view *store.View, w *write) (*ledger.Entry, error) {
+	if s.halted != "" {
+		return nil, fmt.Errorf("%w: %s", repo.ErrUnavailable, s.halted)
+	}
+	if w.Mirror != s.mirrors[w.Database] { // the source may hold a password, so it is not named
+		return nil, fmt.Errorf("%w, or its source has changed: %s", repo.ErrMirrored, w.Database)
+	}
+	return ledger.Next(view.Head(), view, w.Proposal, w.time)
+}
+
+// isRefusal tells the errors that every voter gets alike from those of one disk.
+func isRefusal(err error) bool {
+	_, conflict := errors.AsType[*ledger.ConflictError](err)
+	return conflict || err != nil && slices.ContainsFunc([]error{
+		ledger.ErrNoChange, ledger.ErrNoDatabase, ledger.ErrDatabaseExists, ledger.ErrTombstoneSince, ledger.ErrInvalid,
+		repo.ErrUnavailable, repo.ErrMirrored,
+	}, func(refusal error) bool { return errors.Is(err, refusal) })
+}
+
+const maxMirrors = 4096
+
+func (m *machine) planOrder(s *step, data []byte) error {
+	o, err := decodeOrder(data)
+	if err != nil {
+		return err
+	}
+	if s.halted != "" {
+		s.outcome.err = fmt.Errorf("%w: %s", repo.ErrUnavailable, s.halted)
+		return nil
+	}
+	switch {
+	case o.Halt != "":
+		s.halted, s.groupChanged = o.Halt, true
+	case o.Mirror != nil:
+		s.outcome.err = s.setMirror(string(o.Mirror.Database), string(o.Mirror.Source))
+	case o.Join != nil:
+		s.roster = s.roster.Clone()
+		s.outcome.start, s.outcome.err = s.roster.Join(o.Join.Join, o.Join.AtLeast)
+	case o.Progress != nil:
+		s.roster = s.roster.Clone()
+		s.roster.Advance(*o.Progress, roster.Log{Head: m.store.Head().Position, Bytes: s.logBytes})
+	case o.Forget != "":
+		s.outcome.err = s.forget(o.Forget)
+	case o.Readmit != "":
+		s.roster = s.roster.Clone()
+		s.outcome.err = s.roster.Readmit(o.Readmit)
+	default:
+		return errors.New("the command is from a later release")
+	}
+	return nil
+}
+
+func (s *step) setMirror(database, source string) error {
+	if _, exists := s.mirrors[database]; !exists && source != "" && len(s.mirrors) >= maxMirrors {
+		return fmt.Errorf("%d databases are mirrors, which is the limit", maxMirrors)
+	}
+	s.mirrors, s.groupChanged = maps.Clone(s.mirrors), true
+	if s.mirrors[database] = source; source == "" {
+		delete(s.mirrors, database)
+	}
+	return nil
+}
+
+func (s *step) forget(name string) error {
+	if _, member := s.checkpoint.Find(name); member {
+		return fmt.Errorf("%s is in the primary group: remove it from there first", name)
+	}
+	s.roster = s.roster.Clone()
+	return s.roster.Forget(name, slices.Contains(s.checkpoint.Former, name))
+}

@@ -1,0 +1,124 @@
+package primary
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/relaychain/relaychain/internal/codec"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/protocol/roster"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// The group's state is kept in the store's notes, which change atomically with the refs, so a copy of the store is a
+// Raft snapshot. Each note starts with a version byte.
+//
+//	applied: epoch group(8) term index log-bytes head-hash(8)   uvarints unless sized; written with every command
+//	group:   groupNote in CBOR
+//	roster:  roster.Roster in CBOR
+const (
+	noteApplied = "primary.applied"
+	noteGroup   = "primary.group"
+	noteRoster  = "primary.roster"
+	noteVersion = 1
+)
+
+// shared is the replicated state besides the refs. It is never changed in place.
+type shared struct {
+	roster  *roster.Roster
+	mirrors map[string]string
+	// halted is why the group takes no writes, if it was contradicted.
+	halted string
+}
+
+type groupNote struct {
+	consensus.Membership
+	Mirrors []mirrorOrder
+	Halted  string
+}
+
+// progress is how far a machine has got.
+type progress struct {
+	checkpoint consensus.Checkpoint
+	// logBytes counts all that was ever added to the log.
+	logBytes int64
+}
+
+func hashPrefix(head ledger.Mark) uint64 { return binary.LittleEndian.Uint64(head.Hash[:]) }
+
+func (p progress) appliedNote(head ledger.Mark) []byte {
+	c := p.checkpoint
+	b := binary.LittleEndian.AppendUint64(binary.AppendUvarint(append(make([]byte, 0, 48), noteVersion), c.Group.Epoch), c.Group.ID)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, c.Applied.Term), c.Applied.Index)
+	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(p.logBytes)), hashPrefix(head))
+}
+
+func (s *shared) groupNote(membership consensus.Membership) ([]byte, error) {
+	note := groupNote{Membership: membership, Halted: s.halted}
+	for database, source := range s.mirrors {
+		note.Mirrors = append(note.Mirrors, mirrorOrder{Database: []byte(database), Source: []byte(source)})
+	}
+	return encodeNote(note)
+}
+
+func encodeNote[T any](v T) ([]byte, error) {
+	body, err := cbor.Marshal(v)
+	return append([]byte{noteVersion}, body...), err
+}
+
+func noteBody(view *store.View, name string) ([]byte, error) {
+	note := view.Note(name)
+	if len(note) == 0 {
+		return nil, nil
+	}
+	if note[0] != noteVersion {
+		return nil, fmt.Errorf("%s has format version %d, and this release reads %d", name, note[0], noteVersion)
+	}
+	return note[1:], nil
+}
+
+func decodeNote[T any](view *store.View, name string, v *T) error {
+	body, err := noteBody(view, name)
+	if err == nil && body != nil {
+		if err = cbor.Unmarshal(body, v); err != nil {
+			err = fmt.Errorf("%w: %s: %w", store.ErrCorrupt, name, err)
+		}
+	}
+	return err
+}
+
+// readNotes returns zero progress unless the notes are those of the store's head. They are older if the store was
+// seeded from a voter and has since followed one.
+func readNotes(st *store.Store) (progress, *shared, error) {
+	view := st.View()
+	defer view.Release()
+	var group groupNote
+	state := &shared{roster: &roster.Roster{}, mirrors: map[string]string{}}
+	if err := decodeNote(view, noteGroup, &group); err != nil {
+		return progress{}, nil, err
+	}
+	if err := decodeNote(view, noteRoster, state.roster); err != nil {
+		return progress{}, nil, err
+	}
+	for _, mirror := range group.Mirrors {
+		state.mirrors[string(mirror.Database)] = string(mirror.Source)
+	}
+	body, err := noteBody(view, noteApplied)
+	if body == nil {
+		return progress{}, state, err
+	}
+	r := codec.NewReader(body)
+	p := progress{checkpoint: consensus.Checkpoint{
+		Group:      consensus.Group{Epoch: r.Uvarint(), ID: r.Uint64()},
+		Applied:    consensus.Point{Term: r.Uvarint(), Index: r.Uvarint()},
+		Membership: group.Membership,
+	}, logBytes: int64(r.Uvarint())}
+	if r.Uint64() != hashPrefix(view.Head().Mark) || r.Close() != nil {
+		return progress{}, state, nil
+	}
+	state.halted = group.Halted
+	return p, state, nil
+}

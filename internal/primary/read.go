@@ -1,0 +1,112 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// readPatience is long enough for an election or two.
+const readPatience = 5 * time.Second
+
+// round is the callers that share one of the core's read rounds.
+type round struct {
+	number uint64
+	began  time.Time
+	done   chan struct{}
+}
+
+// barrier returns once all that was confirmed before the call is applied here. No clock is trusted: a leader
+// hears from a majority every time.
+func (g *Group) barrier(ctx context.Context) error {
+	var done chan struct{}
+	err := errStopping
+	g.tell(func() {
+		if err = g.refusal(); err != nil {
+			return
+		}
+		// The round is listed first, because a lone voter confirms it at once.
+		if number, n := g.core.NextRound(), len(g.rounds); n == 0 || g.rounds[n-1].number != number {
+			g.rounds = append(g.rounds, round{number: number, began: time.Now(), done: make(chan struct{})})
+		}
+		done = g.rounds[len(g.rounds)-1].done
+		g.core.Read()
+	})
+	if err != nil {
+		return err
+	}
+	patience := time.NewTimer(readPatience)
+	defer patience.Stop()
+	select {
+	case <-done:
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-g.life.Done():
+		return errStopping
+	case <-patience.C:
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return errors.New(g.whyNotCurrent())
+	}
+	if halted := g.machine.state.Load().halted; halted != "" {
+		return errors.New(halted)
+	}
+	return nil
+}
+
+// confirm implements consensus.Host.Confirm.
+func (g *Group) confirm(number uint64) {
+	for len(g.rounds) > 0 && g.rounds[0].number <= number {
+		g.provenAt = g.rounds[0].began
+		close(g.rounds[0].done)
+		g.rounds = g.rounds[1:]
+	}
+}
+
+// expireRounds forgets the rounds that nobody waits for any more. The caller holds mu.
+func (g *Group) expireRounds() {
+	for len(g.rounds) > 1 && time.Since(g.rounds[1].began) > 2*readPatience {
+		g.rounds = g.rounds[1:]
+	}
+}
+
+// Read implements repo.Node. Every read is of the latest position.
+func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if err := g.barrier(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", repo.ErrStale, err)
+	}
+	if need.MinPosition > 0 {
+		if err := g.awaitPosition(ctx, need.MinPosition); err != nil {
+			return nil, err
+		}
+	}
+	return g.store.View(), nil
+}
+
+func (g *Group) awaitPosition(ctx context.Context, position ledger.Position) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	for {
+		changed, head := g.store.Changed(), g.store.Head().Position
+		if head >= position {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: the log ends at position %d, and the read needs %d", repo.ErrStale, head, position)
+		}
+	}
+}
+
+// Prove returns a head that the group had at some moment after the call began.
+func (g *Group) Prove(ctx context.Context) (ledger.Mark, error) {
+	if err := g.barrier(ctx); err != nil {
+		return ledger.Mark{}, err
+	}
+	return g.store.Head().Mark, nil
+}

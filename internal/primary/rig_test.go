@@ -1,0 +1,345 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/peer/peertest"
+	"github.com/relaychain/relaychain/internal/replication"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+const (
+	database = "db"
+	patience = 30 * time.Second
+	poll     = 10 * time.Millisecond
+)
+
+var small = chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 256}
+
+// rig is a group over real sockets and stores. Its disks are in memory, so that they can lose power or be copied.
+type rig struct {
+	testing.TB
+	authority peertest.Cluster
+	graph     *chunktest.Graph
+	nodes     []*node
+	// configure may change the options of each start.
+	configure func(*Options)
+	realDisk  bool
+}
+
+// node keeps its port for the whole test, and hangs up on callers while it is down.
+type node struct {
+	*Group
+	rig         *rig
+	voter       Voter
+	credentials *peer.Credentials
+	dir         string
+	disk        *vfs.MemFS
+	full        atomic.Bool
+	accepted    atomic.Pointer[listener]
+	stopRun     func()
+}
+
+func newRig(t testing.TB, voters int, configure func(*Options)) *rig {
+	r := &rig{TB: t, authority: peertest.NewCluster(t), graph: chunktest.NewGraph(1), configure: configure}
+	r.found(voters)
+	return r
+}
+
+func (r *rig) found(voters int) {
+	for range voters {
+		r.addNode()
+	}
+	for _, n := range r.nodes {
+		st := n.openStore()
+		require.NoError(r, bootstrap(r.Context(), st, n.fs(), n.dir, r.voters()))
+		require.NoError(r, st.Close())
+	}
+	for _, n := range r.nodes {
+		n.start()
+	}
+	r.awaitReady(r.nodes...)
+}
+
+func (r *rig) addNode() *node {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(r, err)
+	n := &node{rig: r, dir: "/data", disk: vfs.NewCrashableMem(), stopRun: func() {}}
+	if r.realDisk {
+		n.dir = r.TempDir()
+	}
+	n.voter = Voter{Name: fmt.Sprintf("p%d", len(r.nodes)+1), Address: socket.Addr().String()}
+	n.credentials = r.authority.Node(r, n.voter.Name, status.Primary)
+	r.nodes = append(r.nodes, n)
+	go n.accept(socket)
+	r.Cleanup(func() {
+		n.stop()
+		_ = socket.Close()
+	})
+	return n
+}
+
+func (r *rig) voters() (voters []Voter) {
+	for _, n := range r.nodes {
+		voters = append(voters, n.voter)
+	}
+	return voters
+}
+
+// listener is one run's share of a node's socket.
+type listener struct {
+	net.Listener
+	conns  chan net.Conn
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error {
+	l.once.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (n *node) accept(socket net.Listener) {
+	for {
+		conn, err := socket.Accept()
+		if err != nil {
+			return
+		}
+		if l := n.accepted.Load(); l != nil {
+			select {
+			case l.conns <- conn:
+				continue
+			case <-l.closed:
+			}
+		}
+		_ = conn.Close()
+	}
+}
+
+func (n *node) fs() vfs.FS {
+	if n.rig.realDisk {
+		return vfs.Default
+	}
+	return errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if n.full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+func (n *node) logger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(n.rig.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.voter.Name)
+}
+
+// openStore flushes only when it must, which leaves the most to the Raft log.
+func (n *node) openStore() *store.Store {
+	st, err := store.Open(store.Options{
+		Dir: n.dir, FS: n.fs(), Cluster: n.credentials.Cluster, Format: chunktest.Format{}, KeepHistory: true,
+		SyncInterval: time.Hour, Logger: n.logger(),
+	})
+	require.NoError(n.rig, err)
+	return st
+}
+
+func (n *node) start() {
+	r, st := n.rig, n.openStore()
+	opts := Options{
+		Settings: Settings{Peers: r.voters(), Hold: time.Hour, MinHistory: time.Hour},
+		Self:     status.Self{Name: n.voter.Name, Role: status.Primary}, Credentials: n.credentials,
+		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: n.fs(), Logger: n.logger(),
+	}
+	if r.configure != nil {
+		r.configure(&opts)
+	}
+	server := peer.NewServer(n.credentials, slog.New(slog.DiscardHandler))
+	g, err := Open(opts, server)
+	require.NoError(r, err)
+	replication.Feed(server, st, g)
+	l := &listener{conns: make(chan net.Conn), closed: make(chan struct{})}
+	n.accepted.Store(l)
+	ctx, cancel := context.WithCancel(context.Background())
+	var parts sync.WaitGroup
+	parts.Go(func() { assert.NoError(r, server.Serve(ctx, l)) })
+	parts.Go(func() { assert.NoError(r, g.Run(ctx)) })
+	n.Group, n.stopRun = g, sync.OnceFunc(func() {
+		cancel()
+		parts.Wait()
+		next := n.copyDisk()
+		_ = st.Close()
+		n.disk = next
+	})
+}
+
+// stop is a power loss: only what was synced stays.
+func (n *node) stop() { n.stopRun() }
+
+func (n *node) copyDisk() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (n *node) restartFrom(disk *vfs.MemFS) {
+	n.stop()
+	n.disk = disk
+	n.start()
+}
+
+func (n *node) running() bool { return n.Group != nil && n.life.Err() == nil }
+
+func (r *rig) await(what string, condition func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(patience); !condition(); time.Sleep(poll) {
+		if time.Now().After(deadline) {
+			for _, n := range r.nodes {
+				if n.running() {
+					r.Logf("%+v", n.Status())
+				}
+			}
+			r.Fatalf("timed out waiting for %s", what)
+		}
+	}
+}
+
+func (r *rig) awaitReady(nodes ...*node) {
+	r.Helper()
+	for _, n := range nodes {
+		r.await(n.voter.Name+" to be ready", func() bool { return n.Status().State == status.Ready && !n.consensusStatus().Blank })
+	}
+}
+
+// roles returns the leader and the other running nodes.
+func (r *rig) roles() (leader *node, others []*node) {
+	r.Helper()
+	r.await("a leader", func() bool {
+		leader, others = nil, nil
+		for _, n := range r.nodes {
+			if n.running() && leader == nil && n.Leading() {
+				leader = n
+			} else if n.running() {
+				others = append(others, n)
+			}
+		}
+		return leader != nil
+	})
+	return leader, others
+}
+
+func (n *node) submit(ctx context.Context, update ledger.Update, chunks []chunk.Chunk) (ledger.Position, error) {
+	stage := n.store.NewStage()
+	defer stage.Close()
+	for _, c := range chunks {
+		if err := stage.PutChunk(ctx, c); err != nil {
+			return 0, err
+		}
+	}
+	return n.Submit(ctx, &ledger.Proposal{Database: database, Scope: ledger.AnyDatabase, Updates: []ledger.Update{update}}, stage)
+}
+
+// branch is a client's record of what was confirmed.
+type branch struct {
+	name  string
+	state ledger.State
+}
+
+func (n *node) create(name string, shape chunktest.Shape) *branch {
+	n.rig.Helper()
+	b := &branch{name: name}
+	require.NoError(n.rig, n.set(b, n.rig.graph.Tree(shape)))
+	return b
+}
+
+func (n *node) set(b *branch, commit chunktest.Commit) error {
+	position, err := n.submit(n.rig.Context(), ledger.Update{Name: b.name, Expect: b.state, Target: commit.Root}, commit.Chunks)
+	if err == nil {
+		if b.state.Target = commit.Root; !b.state.Exists() {
+			b.state.Incarnation = position
+		}
+	}
+	return err
+}
+
+func (n *node) edit(b *branch, times int) {
+	n.rig.Helper()
+	for range times {
+		require.NoError(n.rig, n.set(b, n.rig.graph.Edit(b.state.Target)))
+	}
+}
+
+// shows checks that a read finds each branch as it was confirmed, and whole.
+func (n *node) shows(branches ...*branch) {
+	r := n.rig
+	r.Helper()
+	view, err := n.Read(r.Context(), repo.Need{})
+	require.NoError(r, err)
+	defer view.Release()
+	for _, b := range branches {
+		state, err := view.Ref(ledger.Ref{Database: database, Name: b.name})
+		require.NoError(r, err)
+		require.Equal(r, b.state, state, "%s on %s", b.name, n.voter.Name)
+		_, err = chunktest.Walk(r.Context(), view, state.Target)
+		require.NoError(r, err)
+	}
+}
+
+// agree checks that every running node shows the branches, and the same history.
+func (r *rig) agree(branches ...*branch) {
+	r.Helper()
+	leader, others := r.roles()
+	leader.shows(branches...)
+	for _, n := range others {
+		r.awaitReady(n)
+		n.shows(branches...)
+		require.Equal(r, leader.store.Head(), n.store.Head())
+	}
+}
+
+// refuses checks that a node gives no read, proof or write for longer than an election takes.
+func (n *node) refuses() {
+	r := n.rig
+	r.Helper()
+	ctx, cancel := context.WithTimeout(r.Context(), 2*time.Second)
+	defer cancel()
+	var tries sync.WaitGroup
+	tries.Go(func() {
+		_, err := n.Read(ctx, repo.Need{})
+		assert.ErrorIs(r, err, repo.ErrStale)
+	})
+	tries.Go(func() {
+		_, err := n.Prove(ctx)
+		assert.Error(r, err)
+	})
+	commit := r.graph.Tree(small)
+	_, err := n.submit(ctx, ledger.Update{Name: "refused", Target: commit.Root}, commit.Chunks)
+	assert.ErrorIs(r, err, repo.ErrUnavailable)
+	tries.Wait()
+	route, _ := n.Route()
+	assert.Empty(r, route.Path)
+}
+
+func emptyDisk() *vfs.MemFS { return vfs.NewCrashableMem() }

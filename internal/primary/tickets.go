@@ -1,0 +1,207 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// ticket is a write that this voter could apply: its cargo is unpacked, and all else that it needs is leased.
+// The cargo's chunks enter the store only when the write is applied, so nothing can come to rest on an entry that
+// Raft later takes back.
+type ticket struct {
+	*write
+	chunks []chunk.Chunk
+	leases []*store.Lease
+	users  int
+}
+
+func (t *ticket) releaseLeases() {
+	for _, lease := range t.leases {
+		lease.Release()
+	}
+}
+
+// tickets shares one ticket among the writer, the link and the core, so a cargo is unpacked once, outside the core's lock.
+type tickets struct {
+	store  *store.Store
+	format chunk.Format
+
+	mu   sync.Mutex
+	byID map[consensus.ID]*ticket
+}
+
+// leaseBatch is the most roots that the store leases without going to disk.
+const leaseBatch = 4096
+
+// issue leases what w needs besides chunks, its unpacked cargo. It fails with a *chunk.MissingError if w is not whole.
+func (ts *tickets) issue(ctx context.Context, w *write, chunks []chunk.Chunk) (_ *ticket, err error) {
+	needs := w.Targets()
+	carried := make(map[chunk.Addr]bool, len(chunks))
+	for _, c := range chunks {
+		carried[c.Addr] = true
+		if needs, err = ts.format.Children(needs, c.Data); err != nil {
+			return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
+		}
+	}
+	needs = append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), w.bases()...)
+	t, stage := &ticket{write: w, chunks: chunks}, ts.store.NewStage()
+	defer stage.Close()
+	for batch := range slices.Chunk(needs, leaseBatch) {
+		lease, err := stage.Admit(ctx, batch)
+		if err != nil {
+			t.releaseLeases()
+			return nil, err
+		}
+		t.leases = append(t.leases, lease)
+	}
+	return t, nil
+}
+
+// bases lists the old targets that the cargo may lean on.
+func (w *write) bases() (addrs []chunk.Addr) {
+	for _, u := range w.Updates {
+		if len(w.cargo) > 0 && !u.Expect.Target.IsZero() && !u.Target.IsZero() {
+			addrs = append(addrs, u.Expect.Target)
+		}
+	}
+	return addrs
+}
+
+func (ts *tickets) unpack(ctx context.Context, w *write) ([]chunk.Chunk, error) {
+	view := ts.store.View()
+	defer view.Release()
+	return cargo.Unpack(ctx, ts.format, view, w.cargo)
+}
+
+// secure implements consensus.Host.Secure.
+func (ts *tickets) secure(ctx context.Context, c consensus.Command) (release func(), ok bool) {
+	if !isWrite(c.Data) {
+		_, err := decodeOrder(c.Data)
+		return nil, err == nil
+	}
+	if release := ts.share(c.ID, nil); release != nil {
+		return release, true
+	}
+	w, err := decodeWrite(c.Data)
+	if err != nil {
+		return nil, false
+	}
+	chunks, err := ts.unpack(ctx, w)
+	if err != nil {
+		return nil, false
+	}
+	t, err := ts.issue(ctx, w, chunks)
+	if err != nil {
+		return nil, false
+	}
+	return ts.share(c.ID, t), true
+}
+
+// share holds the ticket of a command, which is fresh unless there already is one. With neither it returns nil.
+func (ts *tickets) share(id consensus.ID, fresh *ticket) (release func()) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	t := ts.byID[id]
+	switch {
+	case t == nil && fresh == nil:
+		return nil
+	case t == nil:
+		t, ts.byID[id] = fresh, fresh
+	case fresh != nil:
+		fresh.releaseLeases()
+	}
+	t.users++
+	return func() {
+		ts.mu.Lock()
+		defer ts.mu.Unlock()
+		if t.users--; t.users == 0 {
+			delete(ts.byID, id)
+			t.releaseLeases()
+		}
+	}
+}
+
+func (ts *tickets) find(id consensus.ID) *ticket {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.byID[id]
+}
+
+// fetchForCore implements consensus.Host.Fetch.
+func (g *Group) fetchForCore(from string, c consensus.Command) {
+	g.spawn(func(ctx context.Context) {
+		lease, err := g.fetch(ctx, from, c)
+		defer lease.Release()
+		if err != nil {
+			g.complain("cannot get the chunks of a write", err)
+			sleep(ctx, retryInterval)
+		}
+		g.tell(func() { g.core.Fetched(c.ID) })
+	})
+}
+
+// fetch gets all that a write needs from another voter.
+func (g *Group) fetch(ctx context.Context, from string, c consensus.Command) (*store.Lease, error) {
+	if !isWrite(c.Data) {
+		return nil, errors.New("the command is from a later release")
+	}
+	w, err := decodeWrite(c.Data)
+	if err != nil {
+		return nil, err
+	}
+	if bases := w.bases(); len(bases) > 0 {
+		lease, err := g.pull(ctx, from, bases, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer lease.Release()
+	}
+	chunks, err := g.tickets.unpack(ctx, w)
+	if err != nil {
+		return nil, err
+	}
+	return g.pull(ctx, from, append(w.Targets(), w.bases()...), chunks)
+}
+
+// pull makes what roots reach present and durable. It waits for another pull of the same commit rather than repeat it.
+func (g *Group) pull(ctx context.Context, from string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
+	if len(roots) == 0 {
+		return nil, nil
+	}
+	done := make(chan struct{})
+	g.mu.Lock()
+	earlier := g.pulls[roots[0]]
+	g.pulls[roots[0]] = done
+	g.mu.Unlock()
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if close(done); g.pulls[roots[0]] == done {
+			delete(g.pulls, roots[0])
+		}
+	}()
+	if earlier != nil {
+		select {
+		case <-earlier:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	lease, err := g.transfer.Pull(ctx, g.address(from), roots, atHand)
+	if err == nil {
+		err = g.store.SyncAdmitted(ctx)
+	}
+	if err != nil {
+		lease.Release()
+		return nil, fmt.Errorf("pull from %s: %w", from, err)
+	}
+	return lease, nil
+}

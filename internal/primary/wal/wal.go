@@ -1,0 +1,290 @@
+// Package wal keeps a voter's Raft log on disk. A record costs one write and one fdatasync, into a file that already
+// has its blocks, so that the filesystem has no journal to commit.
+package wal
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+)
+
+// ErrDamaged means that the log has lost records that were durable.
+var ErrDamaged = errors.New("the Raft log is damaged")
+
+const (
+	// SegmentSize is the usual size of a file. One grows if a single record needs more.
+	SegmentSize = 4 << 20
+
+	suffix    = ".raft"
+	spareName = "spare"
+	category  = vfs.WriteCategoryUnspecified
+)
+
+// Log is a directory of segments. Append and Close are for one goroutine; Tidy may run beside them in another.
+type Log struct {
+	fs  vfs.FS
+	dir string
+
+	// file is the last segment, or nil if the next record must start a new one.
+	file     vfs.File
+	salt     salt
+	offset   int64
+	sequence uint64
+	buffer   []byte
+
+	mu       sync.Mutex
+	segments []segment
+	// hasSpare is set while a file is ready to become the next segment.
+	hasSpare bool
+}
+
+type segment struct {
+	number uint64
+	// last is the highest index that was ever written to it.
+	last uint64
+}
+
+// Open reads the log in dir, which need not exist, and returns its records merged. It writes nothing.
+func Open(disk vfs.FS, dir string) (*Log, consensus.Record, error) {
+	l := &Log{fs: disk, dir: dir}
+	var merged consensus.Record
+	names, err := disk.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, merged, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, suffix)
+		number, err := strconv.ParseUint(digits, 10, 64)
+		if !isSegment || err != nil {
+			continue
+		}
+		if err := l.replay(number, &merged); err != nil {
+			return nil, consensus.Record{}, errors.Join(fmt.Errorf("read %s: %w", l.path(number), err), l.Close())
+		}
+	}
+	return l, merged, nil
+}
+
+// SetAside moves the log in dir, if there is one, to dir.old in one step, so that no part can pass for the whole.
+func SetAside(disk vfs.FS, dir string) error {
+	if _, err := disk.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := disk.RemoveAll(dir + ".old"); err != nil {
+		return err
+	}
+	if err := disk.Rename(dir, dir+".old"); err != nil {
+		return err
+	}
+	return syncDir(disk, disk.PathDir(dir))
+}
+
+// Create starts a log with one record, and sets aside any that is in dir.
+func Create(disk vfs.FS, dir string, first consensus.Record) error {
+	l := &Log{fs: disk, dir: dir, hasSpare: true}
+	if err := SetAside(disk, dir); err != nil {
+		return err
+	}
+	if err := l.makeDir(); err != nil {
+		return err
+	}
+	if err := l.fill(disk.PathJoin(dir, spareName)); err != nil {
+		return err
+	}
+	return errors.Join(l.Append(first), l.Close())
+}
+
+func (l *Log) path(number uint64) string {
+	return l.fs.PathJoin(l.dir, fmt.Sprintf("%012d%s", number, suffix))
+}
+
+func (l *Log) replay(number uint64, merged *consensus.Record) (err error) {
+	if err := l.Close(); err != nil {
+		return err
+	}
+	if l.file, err = l.fs.OpenReadWrite(l.path(number), category); err != nil {
+		return err
+	}
+	data, err := io.ReadAll(l.file)
+	if err != nil {
+		return err
+	}
+	if l.salt, err = parseHeader(data); err != nil {
+		return err
+	}
+	l.segments, l.offset = append(l.segments, segment{number: number}), int64(headerSize)
+	for {
+		sequence, body, ok := parseFrame(data[l.offset:], l.salt)
+		if !ok {
+			break
+		}
+		record, err := parseRecord(body)
+		if err != nil || l.sequence != 0 && sequence != l.sequence+1 {
+			return fmt.Errorf("%w: record %d follows record %d", ErrDamaged, sequence, l.sequence)
+		}
+		merged.Merge(record)
+		l.wrote(sequence, frameHeader+len(body), record)
+	}
+	if hasFrame(data[l.offset:], l.salt) {
+		return fmt.Errorf("%w: bad record at offset %d", ErrDamaged, l.offset)
+	}
+	// A process that was killed may have left its last record in the page cache only.
+	return l.file.SyncData()
+}
+
+func (l *Log) wrote(sequence uint64, size int, r consensus.Record) {
+	l.sequence, l.offset = sequence, l.offset+int64(size)
+	if n := len(r.Entries); n > 0 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		s := &l.segments[len(l.segments)-1]
+		s.last = max(s.last, r.Entries[n-1].GetIndex())
+	}
+}
+
+// Append makes r durable. After a failure it may be called again, but only with the same record.
+func (l *Log) Append(r consensus.Record) error {
+	l.buffer = appendFrame(l.buffer[:0], l.salt, l.sequence+1, r)
+	if l.file == nil || l.offset > int64(headerSize) && l.offset+int64(len(l.buffer)) > SegmentSize {
+		if err := l.startSegment(); err != nil {
+			return err
+		}
+		copy(l.buffer, l.salt[:])
+	}
+	// Writing the whole frame again makes its pages dirty again, so a sync that failed is not merely repeated.
+	if err := writeAt(l.file, l.buffer, l.offset); err != nil {
+		return err
+	}
+	if l.wrote(l.sequence+1, len(l.buffer), r); cap(l.buffer) > SegmentSize {
+		l.buffer = nil
+	}
+	return nil
+}
+
+func writeAt(file vfs.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+// startSegment names a file only when its header is durable. Without a spare the file starts empty, and grows.
+func (l *Log) startSegment() error {
+	if err := l.Close(); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	next := segment{number: 1}
+	if n := len(l.segments); n > 0 {
+		next.number = l.segments[n-1].number + 1
+	} else if err := l.makeDir(); err != nil {
+		return err
+	}
+	source := l.fs.PathJoin(l.dir, "next")
+	if l.hasSpare {
+		source = l.fs.PathJoin(l.dir, spareName)
+	}
+	file, err := l.fs.OpenReadWrite(source, category)
+	if err != nil {
+		return err
+	}
+	_, _ = rand.Read(l.salt[:]) // it never fails
+	if err = writeAt(file, appendHeader(nil, l.salt), 0); err == nil {
+		l.hasSpare = false
+		err = l.fs.Rename(source, l.path(next.number))
+	}
+	if err == nil {
+		err = syncDir(l.fs, l.dir)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.file, l.offset, l.segments = file, int64(headerSize), append(l.segments, next)
+	return nil
+}
+
+func (l *Log) makeDir() error {
+	if err := l.fs.MkdirAll(l.dir, 0o750); err != nil {
+		return err
+	}
+	return syncDir(l.fs, l.fs.PathDir(l.dir))
+}
+
+func syncDir(disk vfs.FS, dir string) error {
+	handle, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// Tidy drops the oldest segments while they have no entry after index, and gets a file ready for the next one.
+func (l *Log) Tidy(index uint64) error {
+	spare := l.fs.PathJoin(l.dir, spareName)
+	for {
+		l.mu.Lock()
+		segments, hasSpare := slices.Clone(l.segments[:min(len(l.segments), 3)]), l.hasSpare
+		l.mu.Unlock()
+		// The last segment may be empty yet, so the one before it stays too: it has the latest State.
+		drop := len(segments) == 3 && segments[0].last <= index
+		var err error
+		switch {
+		case drop && hasSpare:
+			err = l.fs.Remove(l.path(segments[0].number))
+		case drop:
+			err = l.fs.Rename(l.path(segments[0].number), spare)
+		case hasSpare || len(segments) == 0:
+			return nil
+		default:
+			err = l.fill(spare)
+		}
+		if err != nil {
+			return err
+		}
+		// Segments must vanish in order, and a spare must be no segment by the time that it is overwritten.
+		err = syncDir(l.fs, l.dir)
+		l.mu.Lock()
+		if l.hasSpare = l.hasSpare || !hasSpare && err == nil; drop {
+			l.segments = l.segments[1:]
+		}
+		l.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// fill writes real zeros: space that is only reserved would still need the journal when it is first written.
+func (l *Log) fill(path string) error {
+	file, err := l.fs.Create(path, category)
+	if err != nil {
+		return err
+	}
+	// Small writes, so that the page cache holds the file in small pieces and a record dirties few bytes.
+	zeros := make([]byte, 4<<10)
+	for offset := int64(0); offset < SegmentSize && err == nil; offset += int64(len(zeros)) {
+		_, err = file.WriteAt(zeros, offset)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Close closes the last segment.
+func (l *Log) Close() error {
+	file := l.file
+	if l.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}

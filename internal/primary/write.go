@@ -1,0 +1,165 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+const (
+	// writePatience is how long a command waits for a leader and for its outcome. A large one gets a second more
+	// for each patienceBytes.
+	writePatience = 10 * time.Second
+	patienceBytes = 1 << 20
+	// maxWaiters bounds the commands that are under way from one voter.
+	maxWaiters = 16384
+)
+
+// NewStage starts a write.
+func (g *Group) NewStage() (repo.Stage, error) { return g.store.NewStage(), nil }
+
+// Submit implements repo.Node. It works on any voter, and rides through an election.
+func (g *Group) Submit(ctx context.Context, p *ledger.Proposal, stage repo.Stage) (ledger.Position, error) {
+	if err := p.Validate(); err != nil {
+		return 0, err
+	}
+	own, isOwn := stage.(*store.Stage)
+	if stage != nil && !isOwn {
+		return 0, errors.New("the stage is not from this node")
+	}
+	w := &write{Proposal: p, time: time.Now()}
+	chunks, withdraw, err := g.load(ctx, w, own)
+	defer withdraw()
+	if err != nil {
+		return 0, g.explain(ctx, w, err)
+	}
+	data := w.encode()
+	if len(data) > ledger.MaxEntrySize {
+		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ledger.ErrInvalid, len(data), ledger.MaxEntrySize)
+	}
+	// The ticket may outlive this call, and p is the caller's.
+	if w, err = decodeWrite(data); err != nil {
+		return 0, err
+	}
+	t, err := g.tickets.issue(ctx, w, chunks)
+	if err != nil {
+		return 0, g.explain(ctx, w, err)
+	}
+	release := t.releaseLeases
+	defer func() { release() }()
+	o := g.execute(ctx, len(data), func(id consensus.ID) {
+		release = g.tickets.share(id, t)
+		g.core.Submit(data)
+	})
+	return o.position, o.err
+}
+
+// load gives w its cargo and returns the chunks in it, or else sends a big commit ahead until withdraw is called.
+func (g *Group) load(ctx context.Context, w *write, stage *store.Stage) (chunks []chunk.Chunk, withdraw func(), err error) {
+	withdraw = func() {}
+	if stage == nil {
+		return nil, withdraw, nil
+	}
+	chunks, fits, err := stage.Reached(ctx, w.Targets(), cargo.MaxSize)
+	if err != nil {
+		return nil, withdraw, err
+	}
+	if !fits {
+		w.staged = stage.Size()
+		withdraw, err = g.sendAhead(ctx, stage, w.Targets())
+		w.time = time.Now()
+		return nil, withdraw, err
+	}
+	view := g.store.View()
+	defer view.Release()
+	w.cargo, err = cargo.Pack(ctx, g.opts.Format, view, w.Proposal, chunks)
+	return chunks, withdraw, err
+}
+
+// explain prefers the reason that the log would give to that of a missing chunk: a write on a branch that was deleted
+// long ago is a conflict, although its data is gone too.
+func (g *Group) explain(ctx context.Context, w *write, err error) error {
+	if !isMissing(err) || g.barrier(ctx) != nil {
+		return err
+	}
+	view := g.store.View()
+	defer view.Release()
+	if _, refusal := g.machine.state.Load().next(view, w); isRefusal(refusal) {
+		return refusal
+	}
+	return err
+}
+
+func (g *Group) order(ctx context.Context, o order) outcome {
+	data, err := o.encode()
+	if err != nil {
+		return outcome{err: err}
+	}
+	return g.execute(ctx, len(data), func(consensus.ID) { g.core.Submit(data) })
+}
+
+// execute has submit, which runs with the lock, give the core one command of some size, and waits for its outcome.
+func (g *Group) execute(ctx context.Context, size int, submit func(consensus.ID)) outcome {
+	if err := ctx.Err(); err != nil {
+		return outcome{err: fmt.Errorf("%w: %w", repo.ErrUnavailable, err)}
+	}
+	result, refusal := make(chan outcome, 1), errStopping
+	var id consensus.ID
+	g.tell(func() {
+		if refusal = g.refusal(); refusal == nil && len(g.waiters) >= maxWaiters {
+			refusal = fmt.Errorf("%d writes are under way on %s, which is the limit", maxWaiters, g.name)
+		}
+		if refusal == nil {
+			id = g.core.NextID()
+			g.waiters[id] = result
+			submit(id)
+		}
+	})
+	if refusal != nil {
+		return outcome{err: fmt.Errorf("%w: %w", repo.ErrUnavailable, refusal)}
+	}
+	patience := time.NewTimer(writePatience + time.Duration(size/patienceBytes)*time.Second)
+	defer patience.Stop()
+	var cause error
+	select {
+	case o := <-result:
+		return o
+	case <-ctx.Done():
+		cause = ctx.Err()
+	case <-g.life.Done():
+		cause = errStopping
+	case <-patience.C:
+	}
+	g.giveUp(id, cause)
+	return <-result
+}
+
+// giveUp ends a command, unless its outcome has just come.
+func (g *Group) giveUp(id consensus.ID, cause error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if cause == nil {
+		cause = errors.New(g.whyNotCurrent())
+	}
+	class := repo.ErrUnavailable
+	if g.core.Abandon(id) {
+		class = repo.ErrUnknownOutcome
+	}
+	g.settle(id, outcome{err: fmt.Errorf("%w: %w", class, cause)})
+}
+
+// settle wakes whoever waits for a command. The caller holds mu.
+func (g *Group) settle(id consensus.ID, o outcome) {
+	if result, ok := g.waiters[id]; ok {
+		delete(g.waiters, id)
+		result <- o
+	}
+}
