@@ -151,7 +151,10 @@ func (r *Run) measures() Measures {
 		Lag: all.percentiles(quietLag), EventLag: all.percentiles(eventLag), ReplicaLag: all.percentiles(replicaLag),
 		Query: all.percentiles(quietQuery), EventQuery: all.percentiles(eventQuery), Confirm: all.percentiles(confirm),
 		ChangeDelay: all.percentiles(changeDelay), QueryDelay: all.percentiles(queryDelay),
-		ChangesPerSecond: float64(len(r.changes)) / elapsed.Seconds(), Findings: r.findings.sum(),
+		Findings: r.findings.sum(),
+	}
+	if elapsed > 0 {
+		m.ChangesPerSecond = float64(len(r.changes)) / elapsed.Seconds()
 	}
 	if r.load.Duration > 0 {
 		m.QueriesPerSecond = float64(m.Query.Samples+m.EventQuery.Samples) / r.load.Duration.Seconds()
