@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/codec"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -31,6 +33,9 @@ func (s *server) serveSnapshot(_ context.Context, conn *peer.Conn) error {
 	request, err := peer.ReceiveValue[snapshotRequest](conn, kindRequest)
 	if err != nil {
 		return err
+	}
+	if len(request.Notes) > 0 && conn.Peer.Role != status.Primary {
+		return fmt.Errorf("%s is a %s, and only a voter may have the group's notes", conn.Peer.Name, conn.Peer.Role)
 	}
 	view := s.store.View()
 	defer view.Release()
