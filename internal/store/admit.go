@@ -123,7 +123,7 @@ func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
 	if a.view.released.Load() {
 		return ErrClosed
 	}
-	return walk(ctx, slices.Clone(roots), func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
+	return a.marks.Walk(ctx, slices.Clone(roots), func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
 		if a.view.state.surelyHas(addr) {
 			a.buildOn(addr)
 			return stack, nil
@@ -150,16 +150,6 @@ func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
 		}
 		return a.view.store.opts.Format.Children(stack, data)
 	})
-}
-
-// walk visits the addresses on a stack, depth first. visit pushes the children that it wants visited.
-func walk(ctx context.Context, stack []chunk.Addr, visit func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error)) (err error) {
-	for n := 1; len(stack) > 0 && err == nil; n++ {
-		if stack, err = visit(stack[len(stack)-1], stack[:len(stack)-1]); err == nil && n%manyAddrs == 0 {
-			err = ctx.Err()
-		}
-	}
-	return err
 }
 
 func (a *admission) buildOn(addr chunk.Addr) {
@@ -195,7 +185,7 @@ func (a *admission) link(ctx context.Context) error {
 	}
 	var packs []packFile
 	for id, live := range a.live {
-		p := packFile{File: a.staged.packs.find(id), Live: live}
+		p := packFile{File: a.staged.packs[id], Live: live}
 		if p.Size, err = p.File.Size(); err != nil {
 			return err
 		}

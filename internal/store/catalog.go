@@ -215,12 +215,6 @@ type scratch []*files.File
 
 func (s *scratch) add(f *files.File) { *s = append(*s, f) }
 
-// find returns the file with an ID that is among them. They must have been added in order of ID.
-func (s *scratch) find(id uint32) *files.File {
-	i, _ := slices.BinarySearchFunc(*s, id, func(f *files.File, id uint32) int { return cmp.Compare(f.ID, id) })
-	return (*s)[i]
-}
-
 func (s *scratch) release() {
 	for _, f := range *s {
 		f.Release()

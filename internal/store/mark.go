@@ -167,7 +167,7 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 		spared := s.guard.spared
 		s.guard.spared = nil
 		// Busy writers always spare a little more, but seldom anything that is unmarked.
-		if len(spared) <= manyAddrs && !slices.ContainsFunc(spared, p.marks.Omits) {
+		if len(spared) <= manyAddrs/4 && !slices.ContainsFunc(spared, p.marks.Omits) {
 			if s.guard.marking = false; !p.result.DryRun {
 				s.setSweep(p.marks)
 			}
@@ -184,10 +184,7 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 // mark marks what roots reach. It stops at a chunk outside the runs without reading it: that is old, or newer than the pass.
 // If anything cannot be read the pass fails, as there is no telling what that points at.
 func (p *pass) mark(ctx context.Context, roots ...chunk.Addr) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return walk(ctx, roots, func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
+	return p.marks.Walk(ctx, roots, func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
 		entry, outcome, err := p.marks.Mark(addr)
 		if err != nil || outcome != index.Marked {
 			return stack, p.store.noteDamage(err)

@@ -97,7 +97,7 @@ func (s *Store) writeResync(view *View, head ledger.Head, later refs.Set) (segme
 
 // checkTargets must be called while sweeps are held off.
 func (s *Store) checkTargets(ctx context.Context, set refs.Set) error {
-	walk := s.newAdmission(&spill{})
+	walk := s.newAdmission(s.newSpill())
 	defer walk.view.Release()
 	for ref, err := range set.From(ledger.Ref{}) {
 		if err != nil {

@@ -11,9 +11,12 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime/debug"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -50,6 +53,39 @@ func TestScaleCatchUp(t *testing.T) {
 	}
 	t.Logf("216,000 entries of 8 chunks: %v, %v of CPU, %d MB on disk", took, cpu, a.Stats().DiskBytes>>20)
 	t.Logf("full pass: %+v", a.mustCollect(CollectOptions{Full: true}))
+}
+
+// TestScaleManyNodes has 240 stores on one disk each take 200 entries a second.
+func TestScaleManyNodes(t *testing.T) {
+	needsScale(t)
+	const nodes, interval = 240, time.Second / 200
+	a := newAtlas(t, 4, 40_000)
+	batches := a.edits(1500, true)
+	followers := make([]*fixture, nodes)
+	for i := range followers {
+		opts := a.opts
+		opts.Dir = t.TempDir()
+		_, err := a.Seed(t.Context(), opts.Dir)
+		require.NoError(t, err)
+		followers[i] = newFixture(t, opts, a.limits)
+	}
+	started, before := time.Now(), cpuTime(t)
+	lags := make([]time.Duration, nodes*len(batches))
+	var running sync.WaitGroup
+	for i, f := range followers {
+		running.Go(func() {
+			for n, batch := range batches {
+				due := started.Add(time.Duration(n) * interval)
+				time.Sleep(time.Until(due))
+				assert.NoError(t, f.Apply(t.Context(), batch))
+				lags[i*len(batches)+n] = time.Since(due)
+			}
+		})
+	}
+	running.Wait()
+	slices.Sort(lags)
+	t.Logf("lag p50 %v, p99 %v, worst %v; %v of CPU an entry",
+		lags[len(lags)/2], lags[len(lags)*99/100], lags[len(lags)-1], (cpuTime(t)-before)/time.Duration(len(lags)))
 }
 
 func TestScaleRoutinePassAndSeed(t *testing.T) {

@@ -2,7 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/store/files"
@@ -11,50 +14,83 @@ import (
 	"github.com/relaychain/relaychain/internal/store/sorted"
 )
 
-// spill is the packs and index of a big stage, under the stage's lock. No manifest names them until they are admitted.
+// spill is the packs and index of a big stage. No manifest names them until they are admitted.
+// add, locate and get may run side by side; the other methods need the stage's lock to themselves.
 type spill struct {
 	store *Store
-	// packs are in order of ID, and synced, except for open, which is the last or nil.
-	packs  scratch
-	open   *files.Writer
+	// One file takes writes from one core at a time, so puts that collide move on to another.
+	lanes [4]lane
+
+	mu sync.RWMutex
+	// packs are synced, except for those that lanes have open.
+	packs  map[uint32]*files.File
 	runs   []*index.Run
 	latest index.Map[index.Entry]
 }
 
-// packRecord is a chunk that is ready for a pack.
-type packRecord struct {
-	addr   chunk.Addr
-	packed chunk.Packed
-	leaf   bool
+type lane struct {
+	mu   sync.Mutex
+	open *files.Writer
 }
 
-func (s *Store) prepare(c chunk.Chunk, packed chunk.Packed) (packRecord, error) {
-	children, err := s.appendChildren(nil, c)
-	if err != nil {
-		return packRecord{}, err
-	}
-	// A sender can pad its encoding without limit.
-	if packed == nil || len(packed) > 2*len(c.Data) || len(packed) > chunk.MaxSize {
-		packed = chunk.Pack(c.Data)
-	}
-	return packRecord{addr: c.Addr, packed: packed, leaf: len(children) == 0}, nil
-}
+func (s *Store) newSpill() *spill { return &spill{store: s, packs: map[uint32]*files.File{}} }
 
-// add skips only recent repeats. One that is further apart wastes room, which is cheaper than a look-up in every run.
-func (sp *spill) add(ctx context.Context, r packRecord) (added bool, err error) {
-	if _, held := sp.latest.Get(r.addr); held {
+// add stores c, for which packed may be nil. It skips only recent repeats: one that is further apart wastes room,
+// which is cheaper than a look-up in every run.
+func (sp *spill) add(ctx context.Context, c chunk.Chunk, packed chunk.Packed) (added bool, err error) {
+	sp.mu.RLock()
+	latest := sp.latest
+	sp.mu.RUnlock()
+	if _, held := latest.Get(c.Addr); held {
 		return false, nil
 	}
+	children, err := sp.store.appendChildren(nil, c)
+	if err != nil {
+		return false, err
+	}
+	// A sender can pad its encoding without limit.
+	if packed == nil || len(packed) > min(2*len(c.Data), chunk.MaxSize) {
+		packed = chunk.Pack(c.Data)
+	}
+	at, err := sp.append(c.Addr, packed)
+	if err != nil {
+		return false, err
+	}
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
 	if sp.latest.Len() >= sp.store.limits.stageEntries {
 		if err := sp.writeRun(ctx); err != nil {
 			return false, err
 		}
 	}
-	if sp.open, err = sp.store.packWithRoom(sp.open, sp.packs.add); err != nil {
-		return false, err
+	sp.latest.Add(c.Addr, index.Entry{Addr: c.Addr, Location: at, Leaf: len(children) == 0})
+	return true, nil
+}
+
+func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location, err error) {
+	l := sp.lockLane(addr)
+	defer l.mu.Unlock()
+	l.open, err = sp.store.packWithRoom(l.open, func(f *files.File) {
+		sp.mu.Lock()
+		defer sp.mu.Unlock()
+		sp.packs[f.ID] = f
+	})
+	if err != nil {
+		return at, err
 	}
-	sp.latest.Add(r.addr, index.Entry{Addr: r.addr, Location: pack.Append(sp.open, r.addr, r.packed), Leaf: r.leaf})
-	return true, sp.open.Err()
+	at = pack.Append(l.open, addr, packed)
+	return at, l.open.Err()
+}
+
+func (sp *spill) lockLane(addr chunk.Addr) *lane {
+	for i := range sp.lanes {
+		if sp.lanes[i].mu.TryLock() {
+			return &sp.lanes[i]
+		}
+	}
+	l := &sp.lanes[int(addr[0])%len(sp.lanes)]
+	l.mu.Lock()
+	return l
 }
 
 func (sp *spill) writeRun(ctx context.Context) error {
@@ -81,6 +117,8 @@ func (sp *spill) writeRun(ctx context.Context) error {
 }
 
 func (sp *spill) locate(addr chunk.Addr) (index.Entry, bool, error) {
+	sp.mu.RLock()
+	defer sp.mu.RUnlock()
 	if entry, held := sp.latest.Get(addr); held {
 		return entry, true, nil
 	}
@@ -97,23 +135,38 @@ func (sp *spill) get(addr chunk.Addr) (data []byte, held bool, err error) {
 }
 
 func (sp *spill) read(entry index.Entry) ([]byte, error) {
-	var source pack.Source = sp.packs.find(entry.Pack)
-	if sp.open != nil && sp.open.ID == entry.Pack {
-		source = sp.open
+	sp.mu.RLock()
+	file := sp.packs[entry.Pack]
+	sp.mu.RUnlock()
+	packed, err := pack.Read(file, entry.Addr, entry.Location, nil)
+	if err != nil {
+		// The record may not have left its lane's buffer.
+		if err = sp.flush(); err == nil {
+			packed, err = pack.Read(file, entry.Addr, entry.Location, nil)
+		}
 	}
-	packed, err := pack.Read(source, entry.Addr, entry.Location, nil)
 	if err != nil {
 		return nil, err
 	}
 	return packed.Unpack(nil)
 }
 
-// snapshot returns all chunks so far as a spill that has only runs, and needs no lock. The caller releases it.
-func (sp *spill) snapshot(ctx context.Context) (*spill, error) {
-	if sp.open != nil {
-		if err := sp.open.Flush(); err != nil {
-			return nil, err
+func (sp *spill) flush() (err error) {
+	for i := range sp.lanes {
+		l := &sp.lanes[i]
+		l.mu.Lock()
+		if l.open != nil {
+			err = errors.Join(err, l.open.Flush())
 		}
+		l.mu.Unlock()
+	}
+	return err
+}
+
+// snapshot returns all chunks so far as a spill that has only runs, and is the caller's alone, to read and release.
+func (sp *spill) snapshot(ctx context.Context) (*spill, error) {
+	if err := sp.flush(); err != nil {
+		return nil, err
 	}
 	if err := sp.writeRun(ctx); err != nil {
 		return nil, err
@@ -124,22 +177,26 @@ func (sp *spill) snapshot(ctx context.Context) (*spill, error) {
 	for _, run := range sp.runs {
 		run.File.Hold()
 	}
-	return &spill{store: sp.store, packs: slices.Clone(sp.packs), runs: slices.Clone(sp.runs)}, nil
+	return &spill{store: sp.store, packs: maps.Clone(sp.packs), runs: slices.Clone(sp.runs)}, nil
 }
 
-// seal makes the packs durable and final. Later chunks go to a new one.
+// seal makes the packs durable and final. Later chunks go to new ones.
 func (sp *spill) seal() error {
-	if sp.open != nil {
-		if err := sp.open.Sync(); err != nil {
-			return err
+	for i := range sp.lanes {
+		if l := &sp.lanes[i]; l.open != nil {
+			if err := l.open.Sync(); err != nil {
+				return err
+			}
+			l.open = nil
 		}
-		sp.open = nil
 	}
 	return nil
 }
 
 func (sp *spill) release() {
-	sp.packs.release()
+	for _, f := range sp.packs {
+		f.Release()
+	}
 	for _, run := range sp.runs {
 		run.File.Release()
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/repo"
@@ -12,11 +13,13 @@ import (
 // Stage implements repo.Stage. Its chunks are in memory while they are few, and then in packs of its own.
 type Stage struct {
 	store *Store
+	size  atomic.Int64
+	// spilled says, without the lock, that spill has been set.
+	spilled atomic.Bool
 
 	mu     sync.RWMutex
 	small  map[chunk.Addr][]byte
 	spill  *spill
-	size   int64
 	closed bool
 }
 
@@ -25,12 +28,8 @@ var _ repo.Stage = (*Stage)(nil)
 // NewStage starts a set of chunks that do not count as present. A small one never touches the disk.
 func (s *Store) NewStage() *Stage { return &Stage{store: s} }
 
-// Size is the uncompressed bytes put so far.
-func (st *Stage) Size() int64 {
-	st.mu.RLock()
-	defer st.mu.RUnlock()
-	return st.size
-}
+// Size is the uncompressed bytes put so far. A big stage may count a repeat twice.
+func (st *Stage) Size() int64 { return st.size.Load() }
 
 // Put implements chunk.Putter.
 func (st *Stage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
@@ -47,22 +46,19 @@ func (st *Stage) PutPacked(ctx context.Context, c chunk.Chunk, packed chunk.Pack
 }
 
 func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, owned bool) error {
-	if done, err := st.putSmall(ctx, c, owned); done || err != nil {
-		return err
+	if !st.spilled.Load() {
+		if done, err := st.putSmall(ctx, c, owned); done || err != nil {
+			return err
+		}
 	}
-	// Puts do the costly part side by side.
-	record, err := st.store.prepare(c, packed)
-	if err != nil {
-		return err
-	}
-	st.mu.Lock()
-	defer st.mu.Unlock()
+	st.mu.RLock()
+	defer st.mu.RUnlock()
 	if st.closed {
 		return ErrClosed
 	}
-	added, err := st.spill.add(ctx, record)
+	added, err := st.spill.add(ctx, c, packed)
 	if added {
-		st.size += int64(len(c.Data))
+		st.size.Add(int64(len(c.Data)))
 	}
 	return err
 }
@@ -78,7 +74,7 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 	if _, held := st.small[c.Addr]; held || st.spill != nil {
 		return held, nil
 	}
-	if int(st.size)+len(c.Data)+overhead*len(st.small) > st.store.limits.stageBytes {
+	if int(st.Size())+len(c.Data)+overhead*len(st.small) > st.store.limits.stageBytes {
 		return false, st.moveToDisk(ctx)
 	}
 	if !owned {
@@ -88,23 +84,20 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 		st.small = map[chunk.Addr][]byte{}
 	}
 	st.small[c.Addr] = c.Data
-	st.size += int64(len(c.Data))
+	st.size.Add(int64(len(c.Data)))
 	return true, nil
 }
 
 func (st *Stage) moveToDisk(ctx context.Context) error {
-	onDisk := &spill{store: st.store}
+	onDisk := st.store.newSpill()
 	for addr, data := range st.small {
-		record, err := st.store.prepare(chunk.Chunk{Addr: addr, Data: data}, nil)
-		if err == nil {
-			_, err = onDisk.add(ctx, record)
-		}
-		if err != nil {
+		if _, err := onDisk.add(ctx, chunk.Chunk{Addr: addr, Data: data}, nil); err != nil {
 			onDisk.release()
 			return err
 		}
 	}
 	st.spill, st.small = onDisk, nil
+	st.spilled.Store(true)
 	return nil
 }
 

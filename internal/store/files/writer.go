@@ -42,7 +42,7 @@ func (d *Dir) Create(kind Kind) (*Writer, error) {
 // Offset is where the next byte goes.
 func (w *Writer) Offset() int64 { return w.written + int64(len(w.buffer)) }
 
-// Append adds the parts, which reach the file together. A failure shows in Err, Flush and Sync.
+// Append adds the parts. A failure shows in Err, Flush and Sync.
 func (w *Writer) Append(parts ...[]byte) {
 	for _, part := range parts {
 		w.buffer = append(w.buffer, part...)
@@ -54,18 +54,6 @@ func (w *Writer) Append(parts ...[]byte) {
 
 // Err is the first failure so far.
 func (w *Writer) Err() error { return w.err }
-
-// Fill is File.Fill for what one call of Append added, flushed or not.
-func (w *Writer) Fill(p []byte, offset int64) error {
-	if w.err != nil {
-		return w.err
-	}
-	if offset < w.written {
-		return w.File.Fill(p, offset)
-	}
-	copy(p, w.buffer[offset-w.written:])
-	return nil
-}
 
 // Flush hands all that was appended to the operating system.
 func (w *Writer) Flush() error {

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"context"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -14,11 +16,15 @@ import (
 type Marks struct {
 	runs []*Run
 	bits []*bitset.BitSet
+	// pushed has addresses that Walk was given lately. Versions of a node share nearly all their children.
+	pushed []chunk.Addr
 }
+
+const maxPushed = 64 << 10
 
 // NewMarks marks nothing.
 func NewMarks(runs []*Run) *Marks {
-	m := &Marks{runs: runs}
+	m := &Marks{runs: runs, pushed: make([]chunk.Addr, min(4*Count(runs...)+1, maxPushed))}
 	for _, run := range runs {
 		m.bits = append(m.bits, bitset.New(uint(run.Buckets)*bucketSlots))
 	}
@@ -56,6 +62,41 @@ func (m *Marks) Mark(addr chunk.Addr) (entry Entry, outcome Outcome, err error) 
 		return nil
 	})
 	return entry, outcome, err
+}
+
+// Walk visits the addresses on a stack, depth first, and skips most that it was given before, in this call or another.
+// visit pushes the children that it wants visited, and is expected to call Mark.
+func (m *Marks) Walk(ctx context.Context, stack []chunk.Addr, visit func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error)) (err error) {
+	for visits, sifted := 0, 0; err == nil; visits++ {
+		if stack = stack[:sifted+len(m.sift(stack[sifted:]))]; len(stack) == 0 {
+			break
+		}
+		sifted = len(stack) - 1
+		if stack, err = visit(stack[sifted], stack[:sifted]); err == nil && visits%1024 == 0 {
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// sift drops repeats from addrs, in place, and prefetches for the others.
+func (m *Marks) sift(addrs []chunk.Addr) []chunk.Addr {
+	addrs = slices.DeleteFunc(addrs, func(addr chunk.Addr) bool {
+		recent := &m.pushed[uint64(binary.LittleEndian.Uint32(addr[8:]))*uint64(len(m.pushed))>>32]
+		repeat := *recent == addr && !addr.IsZero()
+		*recent = addr
+		return repeat
+	})
+	if len(addrs) > 1 {
+		// A fault will show in the look-up itself.
+		_ = files.Guard(func() error {
+			for _, run := range m.runs {
+				run.prefetch(addrs)
+			}
+			return nil
+		})
+	}
+	return addrs
 }
 
 // Omits reports whether the runs may have a chunk that is unmarked.

@@ -16,7 +16,7 @@ import (
 // A run is a hash table that is also sorted: an entry's home bucket is its address scaled to the number of homes,
 // and it lies there or in the first later bucket with room. So a look-up reads one page, and a merge streams.
 //
-//	bucket: checksum(4) count(1) spills(1) tag(1)x15 unused(11) entry(32)x15
+//	bucket: checksum(4) count(1) spills(1) tag(1)x15 unused(7) checksum-of-count-to-tags(4) entry(32)x15
 //
 // A tag is the last byte of an address, which lets most misses stop at one cache line. Each group of 512 buckets is
 // followed by 8 of parity, the XOR of every eighth bucket, from which any damaged 4 kB is worked out again.
@@ -27,6 +27,7 @@ const (
 	countAt     = 4
 	spillsAt    = 5
 	tagsAt      = 6
+	tagSumAt    = 28
 	entriesAt   = 32
 
 	groupBuckets = 512
@@ -62,7 +63,7 @@ func homeOf(addr *chunk.Addr, homes uint64) uint64 {
 func (r *Run) find(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err error) {
 	for n := homeOf(addr, r.Homes); n < r.Buckets; n++ {
 		bucket := r.File.Mapped()[offsetOf(n):][:bucketSize]
-		if trust == Checked {
+		if trust == Checked && !isRuledOut(addr, n, bucket) {
 			if bucket, err = r.check(n, bucket); err != nil {
 				return nil, 0, err
 			}
@@ -77,6 +78,12 @@ func (r *Run) find(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err 
 		}
 	}
 	return nil, 0, nil
+}
+
+// isRuledOut reports whether the verified tags alone show that bucket n lacks addr.
+func isRuledOut(addr *chunk.Addr, n uint64, bucket []byte) bool {
+	return bytes.IndexByte(bucket[tagsAt:tagsAt+bucketSlots], addr[chunk.AddrSize-1]) < 0 &&
+		binary.LittleEndian.Uint32(bucket[tagSumAt:]) == files.Checksum(uint32(n), bucket[countAt:tagSumAt])
 }
 
 func isWhole(n uint64, bucket []byte) bool {

@@ -130,6 +130,7 @@ func (w *runWriter) add(entry Entry) {
 }
 
 func (w *runWriter) endBucket() {
+	binary.LittleEndian.PutUint32(w.bucket[tagSumAt:], files.Checksum(uint32(w.run.Buckets), w.bucket[countAt:tagSumAt]))
 	binary.LittleEndian.PutUint32(w.bucket[:], files.Checksum(uint32(w.run.Buckets), w.bucket[countAt:]))
 	w.out.Append(w.bucket[:])
 	parity := w.parity[w.run.Buckets%stripes*bucketSize:][:bucketSize]

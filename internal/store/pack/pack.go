@@ -35,16 +35,11 @@ func Append(w *files.Writer, addr chunk.Addr, packed chunk.Packed) Location {
 	return at
 }
 
-// Source is a pack, finished or not.
-type Source interface {
-	Fill(p []byte, offset int64) error
-}
-
 // Read returns the chunk at a location, in buf if it fits there.
-func Read(source Source, addr chunk.Addr, at Location, buf []byte) (chunk.Packed, error) {
+func Read(file *files.File, addr chunk.Addr, at Location, buf []byte) (chunk.Packed, error) {
 	if at.Length > checksumSize {
 		record := slices.Grow(buf[:0], int(at.Length))[:at.Length]
-		if err := source.Fill(record, int64(at.Offset)); err != nil {
+		if err := file.Fill(record, int64(at.Offset)); err != nil {
 			return nil, err
 		}
 		packed := record[:at.Length-checksumSize]
