@@ -28,6 +28,7 @@ type cli struct {
 	Log    logCmd    `cmd:"" group:"Watch" help:"Print or follow the changes to branches and tags."`
 	Wait   waitCmd   `cmd:"" group:"Watch" help:"Wait until a position is on every node."`
 
+	Mirror  mirrorCmd  `cmd:"" group:"Operate" help:"Copy a database from Dolt, once or continuously."`
 	Verify  verifyCmd  `cmd:"" group:"Operate" help:"Check a node's data, and repair it from upstream."`
 	Seed    seedCmd    `cmd:"" group:"Operate" help:"Copy a running node's data, for a new node or a backup."`
 	GC      gcCmd      `cmd:"" group:"Operate" name:"gc" help:"Prune a node's log and remove unreachable chunks now."`
@@ -40,6 +41,16 @@ type cli struct {
 // errUnhealthy ends a command that worked, and has printed what is wrong with the cluster or its data.
 var errUnhealthy = errors.New("problems were found")
 
+func newParser(ctx context.Context) *kong.Kong {
+	return kong.Must(&cli{},
+		kong.Name("relaychain"),
+		kong.Description("RelayChain keeps copies of a versioned, branching SQL database in step through chains of relays.\n\nTo try it: relaychain up --dir cluster"),
+		kong.Vars{"version": "relaychain " + version},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
@@ -47,13 +58,7 @@ func main() {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	parser := kong.Must(&cli{},
-		kong.Name("relaychain"),
-		kong.Description("RelayChain keeps copies of a versioned, branching SQL database in step through chains of relays.\n\nTo try it: relaychain up --dir cluster"),
-		kong.Vars{"version": "relaychain " + version},
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
+	parser := newParser(ctx)
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
 	if err := command.Run(); errors.Is(err, errUnhealthy) {

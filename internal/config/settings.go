@@ -36,7 +36,7 @@ type Live struct {
 
 // Fixed are the settings that need a restart.
 type Fixed struct {
-	CacheSize           Size     `toml:"cache_size" comment:"Memory for decoded table data."`
+	CacheSize           Size     `toml:"cache_size" comment:"Memory for decoded table data. The system's page cache holds the rest."`
 	SyncInterval        Duration `toml:"sync_interval" comment:"How long an applied change may wait for the disk. It is safe at the primary meanwhile."`
 	MaxConnections      int      `toml:"max_connections" comment:"For SQL and for HTTP, each."`
 	MaxPacket           Size     `toml:"max_packet" comment:"The largest SQL statement."`
@@ -56,7 +56,7 @@ func DefaultSettings() Settings {
 			HeapGrowthPercent: 200,
 		},
 		Fixed{
-			CacheSize:           Size{256 << 20},
+			CacheSize:           Size{32 << 20},
 			SyncInterval:        Duration{time.Second},
 			MaxConnections:      2000,
 			MaxPacket:           Size{64 << 20},

@@ -27,7 +27,7 @@ func (d Duration) MarshalText() ([]byte, error) {
 func (d *Duration) UnmarshalText(text []byte) error {
 	spelled := strings.ToLower(strings.TrimSpace(string(text)))
 	if digits, ok := strings.CutSuffix(spelled, "d"); ok {
-		if days, err := strconv.ParseUint(digits, 10, 16); err == nil {
+		if days, err := strconv.ParseUint(digits, 10, 32); err == nil {
 			spelled = fmt.Sprintf("%dh", days*24)
 		}
 	}

@@ -182,7 +182,6 @@ func shareOfMachine(role status.Role, nodes int) config.Overrides {
 	if role != status.Primary && nodes > 8 {
 		least := map[status.Role]int{status.Relay: 4, status.Replica: 2}[role]
 		share["cpus"] = config.Value(fmt.Sprint(min(runtime.NumCPU(), max(least, 8*runtime.NumCPU()/nodes))))
-		share["cache_size"] = config.Value(fmt.Sprintf("%dMiB", min(256, max(16, 16384/nodes))))
 	}
 	return share
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 
+	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/atomicfile"
 	"github.com/relaychain/relaychain/internal/status"
 )
@@ -48,8 +50,18 @@ func (c *Cluster) Manifest() Manifest {
 // ManifestPath is where WriteManifest writes.
 func (c *Cluster) ManifestPath() string { return filepath.Join(c.opts.Dir, ManifestName) }
 
+// ClientOptionsName is a file in each node's directory for the --defaults-file option of MySQL clients.
+const ClientOptionsName = "my.cnf"
+
 // WriteManifest tells other programs that the cluster is ready.
 func (c *Cluster) WriteManifest() error {
+	for _, n := range c.Nodes() {
+		host, port, _ := net.SplitHostPort(n.SQL)
+		options := fmt.Appendf(nil, "[client]\nprotocol=tcp\nhost=%s\nport=%s\nuser=%s\n", host, port, access.Root)
+		if err := os.WriteFile(filepath.Join(filepath.Dir(n.Config), ClientOptionsName), options, 0o644); err != nil {
+			return err
+		}
+	}
 	text, err := json.MarshalIndent(c.Manifest(), "", "  ")
 	if err != nil {
 		return err

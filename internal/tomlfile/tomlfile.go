@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sort"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -74,7 +75,10 @@ func (e *Error) Error() string {
 
 // Decode is Read for text in memory.
 func Decode[T any](text []byte, into *T) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	err := decode(text, into)
+	if err == nil {
+		return nil
+	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return &Error{line, strings.Join(unknown.Errors[0].Key(), "."), "unknown key; correct or remove it (docs/settings.md lists the keys)"}
@@ -83,7 +87,18 @@ func Decode[T any](text []byte, into *T) error {
 		line, _ := bad.Position()
 		return &Error{line, strings.Join(bad.Key(), "."), strings.TrimPrefix(bad.Error(), "toml: ")}
 	}
-	return err
+	// The library does not place the error of a type that reads text, when it is given a number: hold = 30.
+	lines := bytes.SplitAfter(text, []byte("\n"))
+	at := sort.Search(len(lines)-1, func(i int) bool {
+		early := decode(bytes.Join(lines[:i+1], nil), new(T))
+		return early != nil && early.Error() == err.Error()
+	})
+	key, _, _ := bytes.Cut(lines[at], []byte("="))
+	return &Error{at + 1, string(bytes.Trim(key, " \t\"")), err.Error()}
+}
+
+func decode[T any](text []byte, into *T) error {
+	return toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
 }
 
 // Write replaces the file at path.

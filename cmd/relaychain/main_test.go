@@ -1,0 +1,61 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// commandLine finds a line that runs relaychain, up to any comment, redirection or pipe.
+var commandLine = regexp.MustCompile(`(?m)^[ \t]*(?:bin/)?relaychain ([^#<>|&\n]+)`)
+
+func checkCommandLines(t *testing.T, text string) (found int) {
+	for _, match := range commandLine.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", " "), -1) {
+		if found++; !strings.Contains(match[1], "--help") && !strings.Contains(match[1], "--version") {
+			_, err := newParser(t.Context()).Parse(strings.Fields(match[1]))
+			assert.NoError(t, err, match[0])
+		}
+	}
+	return found
+}
+
+func TestEveryCommandHasJSONAndAnExampleThatParses(t *testing.T) {
+	for _, command := range newParser(t.Context()).Model.Leaves(true) {
+		assert.Positive(t, checkCommandLines(t, command.Detail), "%s has no example", command.Path())
+		hasJSON := false
+		for node := command; node != nil; node = node.Parent {
+			hasJSON = hasJSON || containsFlag(node, "json")
+		}
+		assert.True(t, hasJSON || command.Name == "demo", "%s has no --json", command.Path())
+	}
+}
+
+func containsFlag(node *kong.Node, name string) bool {
+	for _, flag := range node.Flags {
+		if flag.Name == name {
+			return true
+		}
+	}
+	return false
+}
+
+// Those that need several machines cannot be run. test/operations runs the others.
+func TestCommandsInTheDocsParse(t *testing.T) {
+	pages, err := filepath.Glob("../../docs/*.md")
+	require.NoError(t, err)
+	found := 0
+	for _, page := range append(pages, "../../README.md") {
+		text, err := os.ReadFile(page)
+		require.NoError(t, err)
+		for _, block := range regexp.MustCompile("(?s)```(?:sh|shell)\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
+			found += checkCommandLines(t, block[1])
+		}
+	}
+	assert.Greater(t, found, 20)
+}

@@ -1,0 +1,16 @@
+# From the root of the source: docker build -f deploy/Dockerfile -t relaychain .
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN make build
+
+FROM scratch
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /src/bin/relaychain /usr/local/bin/relaychain
+USER 65532:65532
+VOLUME /var/lib/relaychain
+EXPOSE 3306 7400 7401
+ENTRYPOINT ["/usr/local/bin/relaychain"]
+CMD ["--help"]

@@ -1,0 +1,111 @@
+package access
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/bcrypt"
+)
+
+func newFile(t *testing.T, rootPassword string) string {
+	path := filepath.Join(t.TempDir(), "users.toml")
+	file, err := RootOnly(rootPassword)
+	require.NoError(t, err)
+	require.NoError(t, file.Write(path))
+	return path
+}
+
+func TestOnlyTheRightPasswordGetsIn(t *testing.T) {
+	longest := strings.Repeat("é", maxPassword/2)
+	path := newFile(t, longest)
+	users, err := Open(path, true)
+	require.NoError(t, err)
+	for range 2 { // the second time the password is known
+		rights, ok := users.Login(Root, longest)
+		require.True(t, ok)
+		assert.Equal(t, Admin, rights())
+		for _, wrong := range [][2]string{{Root, ""}, {Root, "x"}, {Root, longest + "x"}, {"Root", longest}, {"", ""}} {
+			_, ok := users.Login(wrong[0], wrong[1])
+			assert.False(t, ok, wrong)
+		}
+	}
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	assert.NotContains(t, string(text), "é")
+	assert.ErrorIs(t, bcrypt.CompareHashAndPassword([]byte(decoy), []byte("x")), bcrypt.ErrMismatchedHashAndPassword, "the decoy must cost a real hash")
+}
+
+func TestChangesReachOpenSessions(t *testing.T) {
+	path := newFile(t, "root's")
+	users, err := Open(path, true)
+	require.NoError(t, err)
+	change := func(change func(*File) error) {
+		require.NoError(t, Update(path, change))
+		require.NoError(t, users.Reload())
+	}
+	change(func(f *File) error { return f.Add("ann", ReadWrite, "first") })
+	first, ok := users.Login("ann", "first")
+	require.True(t, ok)
+
+	change(func(f *File) error { f.Users["ann"] = User{ReadOnly, f.Users["ann"].Hash}; return nil })
+	assert.Equal(t, ReadOnly, first())
+
+	change(func(f *File) error { return f.SetPassword("ann", "second") })
+	assert.Equal(t, None, first())
+	_, ok = users.Login("ann", "first")
+	assert.False(t, ok)
+	second, ok := users.Login("ann", "second")
+	require.True(t, ok)
+
+	change(func(f *File) error { return f.Remove("ann") })
+	assert.Equal(t, None, second())
+}
+
+func TestABadFileChangesNothing(t *testing.T) {
+	path := newFile(t, "secret")
+	users, err := Open(path, true)
+	require.NoError(t, err)
+	for text, want := range map[string]string{
+		"":                             "at least one user",
+		"[users.root]\nrole = 'admin'": "has no password",
+		"[users.root]\nrole = 'boss'":  "is not a role",
+		"[users.root]\nhash = ''":      "set role",
+		"[users.root]\nrole = 'admin'\nhash = 'pw'": "not a bcrypt hash",
+		"[users.root]\npassword = 'pw'":             "unknown key",
+		"[users.'a:b']\nrole = 'admin'":             "a name is",
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		assert.ErrorContains(t, users.Reload(), want)
+		_, ok := users.Login(Root, "secret")
+		assert.True(t, ok)
+	}
+}
+
+func TestRootNeedsNoPasswordOnlyOnLoopback(t *testing.T) {
+	users, err := Open("", false)
+	require.NoError(t, err)
+	_, ok := users.Login(Root, "")
+	assert.True(t, ok)
+	_, err = Open("", true)
+	assert.Error(t, err)
+}
+
+func TestConcurrentUpdatesAllLand(t *testing.T) {
+	path := newFile(t, "")
+	var updates sync.WaitGroup
+	for i := range 8 {
+		updates.Go(func() {
+			assert.NoError(t, Update(path, func(f *File) error { return f.Add(fmt.Sprint("user", i), ReadOnly, "") }))
+		})
+	}
+	updates.Wait()
+	file, err := ReadFile(path)
+	require.NoError(t, err)
+	assert.Len(t, file.Users, 9)
+}

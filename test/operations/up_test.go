@@ -1,0 +1,88 @@
+package operations_test
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/localcluster/localtest"
+)
+
+// background runs a command until the test ends, unless the test ends it first.
+func background(t *testing.T, args ...string) *exec.Cmd {
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Stderr = t.Output()
+	require.NoError(t, cmd.Start())
+	t.Cleanup(func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() })
+	return cmd
+}
+
+func up(t *testing.T, dir string, flags ...string) (cmd *exec.Cmd, manifest localcluster.Manifest) {
+	path := filepath.Join(dir, localcluster.ManifestName)
+	cmd = background(t, append([]string{localtest.Binary(t), "up", "--dir", dir}, flags...)...)
+	eventually(t, func(c *assert.CollectT) {
+		var err error
+		manifest, err = localcluster.ReadManifest(path)
+		require.NoError(c, err)
+		require.NoError(c, syscall.Kill(manifest.Nodes[0].PID, 0), "the file of an earlier run")
+	})
+	return cmd, manifest
+}
+
+func listening(address string) bool {
+	conn, err := net.Dial("tcp", address)
+	return err == nil && conn.Close() == nil
+}
+
+func TestUpRunsStopsAndResumes(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "a cluster")
+	cmd, manifest := up(t, dir, "--relays", "2", "--replicas", "2", "--set", "hold=1h", "--set", "min_history=2h")
+	require.Len(t, manifest.Nodes, 7)
+	first, last := manifest.Nodes[0], manifest.Nodes[6]
+	assert.Equal(t, "relay-2", last.Upstreams[0])
+	assert.DirExists(t, last.Data)
+	writer, reader := &localcluster.Node{SQL: first.SQL}, &localcluster.Node{SQL: last.SQL}
+	addPlaces(t, writer, 1, 1)
+	assert.Contains(t, exits(t, 1, "up", "--dir", dir), "running already")
+
+	require.NoError(t, syscall.Kill(last.PID, syscall.SIGKILL))
+	addPlaces(t, writer, 2, 2)
+	eventually(t, func(c *assert.CollectT) { assert.False(c, listening(last.SQL) || listening(last.HTTP)) })
+	again := background(t, last.Command...)
+	awaitPlaces(t, "1,2", reader)
+	require.NoError(t, again.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, again.Wait())
+
+	require.NoError(t, cmd.Process.Signal(os.Interrupt))
+	require.NoError(t, cmd.Wait())
+	for _, n := range manifest.Nodes {
+		assert.ErrorIs(t, syscall.Kill(n.PID, 0), syscall.ESRCH, n.Name)
+	}
+
+	cmd, manifest = up(t, dir)
+	require.Len(t, manifest.Nodes, 7)
+	awaitPlaces(t, "1,2", &localcluster.Node{SQL: manifest.Nodes[6].SQL})
+
+	require.NoError(t, cmd.Process.Kill())
+	eventually(t, func(c *assert.CollectT) {
+		for _, n := range manifest.Nodes {
+			assert.False(c, listening(n.HTTP), "%s outlives up", n.Name)
+		}
+	})
+}
+
+func TestUpRefusesABadSettingBeforeItWritesAnything(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "cluster")
+	assert.Contains(t, exits(t, 1, "up", "--dir", dir, "--set", "max_stale=1s"), "--set max_stale: unknown key")
+	assert.Contains(t, exits(t, 1, "up", "--dir", dir, "--set", "hold=30"), `--set hold: "30" is not a duration`)
+	assert.NoDirExists(t, dir)
+}
