@@ -1,16 +1,68 @@
 package node
 
 import (
+	"context"
+	"net/http"
 	"path/filepath"
+	"slices"
 
+	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/remote"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/status"
 )
+
+// FailingMirror is the problem of a leader that cannot keep a database equal to its source.
+const FailingMirror status.ProblemKind = "mirror"
 
 // assembleDolt adds the Dolt remote and the mirrors.
 func (i *instance) assembleDolt(cfg config.Node) error {
 	server := remote.NewServer(remote.Options{Node: i.replicator, Users: i.users, Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger})
 	i.http.Divert(remote.Handles, server)
 	i.closers = append(i.closers, server.Close)
+	if i.group == nil {
+		i.http.Handle("/v1/mirrors/", access.Admin, httpapi.Document(func(*http.Request) (struct{}, error) {
+			return struct{}{}, &httpapi.Error{Status: http.StatusMisdirectedRequest, Message: i.needGroup().Error()}
+		}))
+		return nil
+	}
+	i.assembleMirrors(mirror.NewRunner(mirror.Options{
+		Node: i.group, Mirrors: i.group, Dir: filepath.Join(cfg.Data, "mirror"), Logger: i.logger,
+		Configured: func() map[string]string { return i.Config().Mirrors },
+	}))
 	return nil
+}
+
+func (i *instance) assembleMirrors(runner *mirror.Runner) {
+	i.tasks = append(i.tasks, runner.Run)
+	i.replicator = mirroring{i.replicator, runner}
+	i.http.Handle("GET /v1/mirrors/list", access.Admin, httpapi.Document(func(*http.Request) ([]mirror.Status, error) {
+		return runner.Statuses(), nil
+	}))
+	i.http.Handle("POST /v1/mirrors/copy", access.Admin, httpapi.Operation(
+		func(ctx context.Context, request mirror.Request, progress func(httpapi.Progress)) (mirror.Result, error) {
+			return runner.Copy(ctx, request, func(done, known uint64) { progress(httpapi.Progress{Done: done, Total: known}) })
+		}))
+	i.http.Handle("POST /v1/mirrors/stop", access.Admin, httpapi.Operation(
+		func(ctx context.Context, request mirror.Request, _ func(httpapi.Progress)) (mirror.Request, error) {
+			return mirror.Request{Database: request.Database}, runner.Stop(ctx, request.Database)
+		}))
+}
+
+// mirroring adds the mirrors that fail to a voter's account of itself.
+type mirroring struct {
+	replicator
+	runner *mirror.Runner
+}
+
+func (m mirroring) Status() status.Node {
+	s := m.replicator.Status()
+	for _, failing := range m.runner.Statuses() {
+		if failing.State == mirror.Failing {
+			s.Problems = append(slices.Clip(s.Problems), status.Problem{Kind: FailingMirror, Detail: failing.Database + ": " + failing.Error})
+		}
+	}
+	return s
 }

@@ -53,7 +53,6 @@ type client struct {
 	// authorization goes with gRPC calls only. Data URLs may lead to another host.
 	authorization string
 
-	token         string
 	formatChecked bool
 
 	mu           sync.Mutex
@@ -123,7 +122,7 @@ func (c *client) Root(ctx context.Context) (chunk.Addr, error) {
 			return chunk.Addr{}, err
 		}
 	}
-	c.token, c.formatChecked = reply.Token, true
+	c.formatChecked = true
 	return chunk.Addr(reply.Root), nil
 }
 
@@ -150,7 +149,7 @@ func (c *client) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(table
 func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (*remotesapi.LocateReply, error) {
 	ctx, cancel := c.callContext(ctx)
 	defer cancel()
-	request := &remotesapi.LocateRequest{Path: c.path, Token: c.token, Addrs: make([][]byte, len(addrs))}
+	request := &remotesapi.LocateRequest{Path: c.path, Addrs: make([][]byte, len(addrs))}
 	for i := range addrs {
 		request.Addrs[i] = addrs[i][:]
 	}

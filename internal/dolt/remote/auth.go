@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/chunk"
 )
 
 const (
@@ -38,6 +39,8 @@ type caller struct {
 }
 
 type callerKey struct{}
+
+func (c *caller) on(database string) connection { return connection{database, c.user, c.address} }
 
 // identify takes a call without a password, as one with a key from `dolt creds` is, for root's.
 func (s *Server) identify(r *http.Request) *caller {
@@ -86,6 +89,11 @@ func (s signer) url(c *caller, method, kind string, until time.Time, parts ...st
 func pathPart(r *http.Request, name string) string {
 	part, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(r.PathValue(name), "-")) // it is signed, so it is ours
 	return string(part)
+}
+
+func pathAddr(r *http.Request, name string) (addr chunk.Addr) {
+	copy(addr[:], pathPart(r, name))
+	return addr
 }
 
 func (s signer) sign(method, path, expires string) string {

@@ -69,7 +69,13 @@ func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListReq
 	if err != nil {
 		return nil, err
 	}
-	session, done := s.sessions.use(request.Token, cloneIdle)
+	root := s.sessions.rootOf(c.on(request.Path))
+	if root.IsZero() { // the client has reconnected; the present root does unless a ref was deleted or rewritten
+		if root, err = s.serveRoot(ctx, c, request.Path); err != nil {
+			return nil, err
+		}
+	}
+	session, done := s.sessions.use(root, cloneIdle)
 	defer done()
 	if session == nil {
 		return nil, errCloneExpired()
@@ -84,7 +90,7 @@ func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListReq
 		reply.Files = append(reply.Files, &remotesapi.WholeFile{
 			Id: tablefile.ID(file).String(), ChunkCount: uint32(len(file)),
 			// If it expires unused, Dolt lists the files again.
-			Url: s.signer.url(c, http.MethodGet, "files", time.Now().Add(urlLifetime), request.Token, l.name, number),
+			Url: s.signer.url(c, http.MethodGet, "files", time.Now().Add(urlLifetime), string(root[:]), l.name, number),
 		})
 	}
 	return reply, nil
@@ -154,7 +160,7 @@ func (l *listing) fill(ctx context.Context, session *session) error {
 }
 
 func (s *Server) serveFile(t *transfer, r *http.Request) error {
-	session, done := s.sessions.use(pathPart(r, "token"), cloneIdle)
+	session, done := s.sessions.use(pathAddr(r, "root"), cloneIdle)
 	defer done()
 	if session == nil {
 		return errCloneExpired()

@@ -33,8 +33,8 @@ type finder struct {
 	current repo.View
 }
 
-func (s *Server) newFinder(database, token string) (f *finder, done func()) {
-	session, leave := s.sessions.use(token, sessionIdle)
+func (s *Server) newFinder(database string, root chunk.Addr) (f *finder, done func()) {
+	session, leave := s.sessions.use(root, sessionIdle)
 	f = &finder{server: s, database: database, session: session}
 	return f, func() {
 		if leave(); f.current != nil {
@@ -114,7 +114,8 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) 
 	if err != nil {
 		return nil, err
 	}
-	finder, done := s.newFinder(request.Path, request.Token)
+	root := s.sessions.rootOf(c.on(request.Path))
+	finder, done := s.newFinder(request.Path, root)
 	defer done()
 	reply := new(remotesapi.LocateReply)
 	for len(addrs) > 0 {
@@ -129,14 +130,14 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) 
 			file.Ranges = append(file.Ranges, &remotesapi.Range{Addr: addrs[0][:], Offset: uint64(size), Length: uint32(length)})
 			listed, size = append(listed, addrs[0][:]...), size+length
 		}
-		file.Url = s.signer.url(c, http.MethodGet, "chunks", time.Now().Add(urlLifetime), request.Path, request.Token, string(listed))
+		file.Url = s.signer.url(c, http.MethodGet, "chunks", time.Now().Add(urlLifetime), request.Path, string(root[:]), string(listed))
 		reply.Downloads = append(reply.Downloads, &remotesapi.Download{File: file})
 	}
 	return reply, nil
 }
 
 func (s *Server) serveChunks(t *transfer, r *http.Request) error {
-	finder, done := s.newFinder(pathPart(r, "database"), pathPart(r, "token"))
+	finder, done := s.newFinder(pathPart(r, "database"), pathAddr(r, "root"))
 	defer done()
 	var file []byte
 	for addr := range slices.Chunk([]byte(pathPart(r, "addrs")), chunk.AddrSize) {

@@ -23,7 +23,8 @@ import (
 
 // HasChunks reports a chunk only if everything under it is there too, because Dolt sends nothing below such a chunk.
 func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) (*remotesapi.HasReply, error) {
-	if _, err := authorize(ctx, access.ReadOnly); err != nil {
+	c, err := authorize(ctx, access.ReadOnly)
+	if err != nil {
 		return nil, err
 	}
 	addrs, err := parseAddrs(request.Addrs)
@@ -51,7 +52,7 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) 
 			}
 		}
 	}
-	if err := s.markOwnHeads(ctx, request.Path, request.Token, collected); err != nil {
+	if err := s.markOwnHeads(ctx, c.on(request.Path), collected); err != nil {
 		return nil, err
 	}
 	reply := new(remotesapi.HasReply)
@@ -65,13 +66,19 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) 
 
 // markOwnHeads is the one exception: it marks those of the collected heads that the client's own, old root names.
 // Dolt will not edit a ref map with an absent head, and does not read a newer root until it has tried a Commit.
-func (s *Server) markOwnHeads(ctx context.Context, database, token string, collected map[chunk.Addr]bool) error {
-	addr, notRoot := chunk.ParseAddr(token)
-	if len(collected) == 0 || notRoot != nil {
+func (s *Server) markOwnHeads(ctx context.Context, from connection, collected map[chunk.Addr]bool) error {
+	if len(collected) == 0 {
 		return nil
 	}
-	refs, _, err := s.roots.recall(ctx, database, addr)
-	if errors.Is(err, ingest.ErrUnseen) {
+	root, err := s.shelf.claimOf(from)
+	if err != nil {
+		return err
+	}
+	refs, _, err := s.roots.recall(ctx, from.database, root)
+	if errors.Is(err, ingest.ErrUnseen) { // it got its root on an earlier connection, so that could be any
+		for addr := range collected {
+			collected[addr] = true
+		}
 		return nil
 	} else if err != nil {
 		return err
@@ -129,7 +136,7 @@ func (s *Server) serveUpload(t *transfer, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.uploads.receive(uploadKey{pathPart(r, "database"), pathPart(r, "user"), chunk.Addr([]byte(pathPart(r, "id")))}, size, t)
+	return s.uploads.receive(uploadKey{pathPart(r, "database"), pathPart(r, "user"), pathAddr(r, "id")}, size, t)
 }
 
 func (s *Server) namedFiles(c *caller, database string, named []*remotesapi.UploadedFile) (files fileSet, all bool, err error) {

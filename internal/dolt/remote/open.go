@@ -75,19 +75,27 @@ func (s *Server) Root(ctx context.Context, request *remotesapi.RootRequest) (*re
 	if err != nil {
 		return nil, err
 	}
-	primary := s.refusesWrites() == nil
-	var writer *caller
-	if primary && c.rights() >= access.ReadWrite {
-		writer = c
-	}
-	served, view, err := s.roots.serve(ctx, request.Path, func() (repo.View, error) {
-		view, _, err := s.openDatabase(ctx, c, request.Path)
-		return view, err
-	}, primary, writer)
+	root, err := s.serveRoot(ctx, c, request.Path)
 	if err != nil {
 		return nil, err
 	}
-	return &remotesapi.RootReply{Root: served.addr[:], Token: s.sessions.begin(served, view)}, nil
+	return &remotesapi.RootReply{Root: root[:]}, nil
+}
+
+func (s *Server) serveRoot(ctx context.Context, c *caller, database string) (chunk.Addr, error) {
+	from, primary := c.on(database), s.refusesWrites() == nil
+	var writer *connection
+	if primary && c.rights() >= access.ReadWrite {
+		writer = &from
+	}
+	served, view, err := s.roots.serve(ctx, database, func() (repo.View, error) {
+		view, _, err := s.openDatabase(ctx, c, database)
+		return view, err
+	}, primary, writer)
+	if err == nil {
+		s.sessions.begin(from, served, view)
+	}
+	return served.addr, err
 }
 
 func parseAddr(raw []byte) (chunk.Addr, error) {

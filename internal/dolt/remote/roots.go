@@ -58,7 +58,7 @@ func newRoots(shelf *shelf) *roots {
 }
 
 // serve returns the root at a view that open gives, with that view. A writer gets a claim on the root.
-func (r *roots) serve(ctx context.Context, database string, open func() (repo.View, error), primary bool, writer *caller) (root, repo.View, error) {
+func (r *roots) serve(ctx context.Context, database string, open func() (repo.View, error), primary bool, writer *connection) (root, repo.View, error) {
 	view, err := open()
 	if err != nil {
 		return root{}, nil, err
@@ -78,7 +78,9 @@ func (r *roots) serve(ctx context.Context, database string, open func() (repo.Vi
 	}
 	var claims []claim
 	if writer != nil {
-		claims = slices.DeleteFunc([]claim{newClaim(database, writer, next.addr, now)}, r.shelf.claimed)
+		if claimed, _ := r.shelf.claimOf(*writer); claimed != next.addr { // a failure shows when the claim is saved
+			claims = []claim{{writer.claimKey(), next.addr, now.UnixNano()}}
+		}
 	}
 	if err == nil {
 		err = out.save(claims...)

@@ -81,8 +81,8 @@ func NewServer(opts Options) *Server {
 		}),
 	)
 	remotesapi.RegisterChunkStoreServiceServer(s.rpc, s)
-	s.data.Handle("GET "+dataPrefix+"chunks/{database}/{token}/{addrs}", s.signed(s.serveChunks))
-	s.data.Handle("GET "+dataPrefix+"files/{token}/{listing}/{number}", s.signed(s.serveFile))
+	s.data.Handle("GET "+dataPrefix+"chunks/{database}/{root}/{addrs}", s.signed(s.serveChunks))
+	s.data.Handle("GET "+dataPrefix+"files/{root}/{listing}/{number}", s.signed(s.serveFile))
 	s.data.Handle("PUT "+dataPrefix+"uploads/{database}/{user}/{id}/{size}", s.signed(s.serveUpload))
 	return s
 }

@@ -1,6 +1,8 @@
 package remote
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +19,7 @@ const (
 )
 
 // session keeps all that a served root reaches readable, through any collection, while clients work from it.
-// They name it by a token, the root's address, which Dolt repeats in its later calls.
+// Calls do not say which root they work from, so it is taken to be the last one served on their connection.
 type session struct {
 	root root
 	view repo.View
@@ -32,35 +34,47 @@ type session struct {
 }
 
 type sessions struct {
-	mu      sync.Mutex
-	byToken map[string]*session
+	mu           sync.Mutex
+	byRoot       map[chunk.Addr]*session
+	byConnection map[connection]chunk.Addr
 }
 
-func newSessions() *sessions { return &sessions{byToken: make(map[string]*session)} }
+// connection is a client's dealings with one database over one socket.
+type connection struct{ database, user, address string }
 
-// begin takes over view, and returns the root's token.
-func (ss *sessions) begin(r root, view repo.View) string {
+func newSessions() *sessions {
+	return &sessions{byRoot: make(map[chunk.Addr]*session), byConnection: make(map[connection]chunk.Addr)}
+}
+
+// begin takes over view.
+func (ss *sessions) begin(from connection, r root, view repo.View) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	token := r.addr.String()
-	s := ss.byToken[token]
+	s := ss.byRoot[r.addr]
 	if s != nil {
 		view.Release()
 	} else {
 		ss.makeRoom()
 		s = &session{root: r, view: view, users: 1}
-		ss.byToken[token] = s
+		ss.byRoot[r.addr] = s
 	}
 	s.extend(sessionIdle)
-	return token
+	ss.byConnection[from] = r.addr
+}
+
+// rootOf returns zero for a connection without a session.
+func (ss *sessions) rootOf(from connection) chunk.Addr {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return ss.byConnection[from]
 }
 
 func (ss *sessions) makeRoom() {
-	if len(ss.byToken) < maxSessions {
+	if len(ss.byRoot) < maxSessions {
 		return
 	}
 	var victim *session
-	for _, s := range ss.byToken {
+	for _, s := range ss.byRoot {
 		if victim == nil || s.expires.Before(victim.expires) {
 			victim = s
 		}
@@ -74,11 +88,11 @@ func (s *session) extend(idle time.Duration) {
 	}
 }
 
-// use returns the token's session, or nil. It lasts until idle after done is called.
-func (ss *sessions) use(token string, idle time.Duration) (s *session, done func()) {
+// use returns the root's session, or nil. It lasts until idle after done is called.
+func (ss *sessions) use(root chunk.Addr, idle time.Duration) (s *session, done func()) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if s = ss.byToken[token]; s == nil {
+	if s = ss.byRoot[root]; s == nil {
 		return nil, func() {}
 	}
 	s.users++
@@ -99,29 +113,27 @@ func (s *session) leave() {
 }
 
 func (ss *sessions) drop(s *session) {
-	delete(ss.byToken, s.root.addr.String())
+	delete(ss.byRoot, s.root.addr)
 	s.leave()
 }
 
 func (ss *sessions) dropWhere(over func(*session) bool) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	for _, s := range ss.byToken {
+	for _, s := range ss.byRoot {
 		if over(s) {
 			ss.drop(s)
 		}
 	}
+	maps.DeleteFunc(ss.byConnection, func(_ connection, root chunk.Addr) bool { return ss.byRoot[root] == nil })
 }
 
 func (ss *sessions) expire(now time.Time) {
 	ss.dropWhere(func(s *session) bool { return s.users == 1 && now.After(s.expires) })
 }
 
-func (ss *sessions) roots() (roots []chunk.Addr) {
+func (ss *sessions) roots() []chunk.Addr {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	for _, s := range ss.byToken {
-		roots = append(roots, s.root.addr)
-	}
-	return roots
+	return slices.Collect(maps.Keys(ss.byRoot))
 }

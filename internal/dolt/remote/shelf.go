@@ -50,9 +50,9 @@ type claim struct {
 	time int64
 }
 
-func newClaim(database string, c *caller, root chunk.Addr, now time.Time) claim {
+func (c connection) claimKey() string {
 	host, port, _ := net.SplitHostPort(c.address)
-	return claim{strings.Join([]string{database, c.user, host, port}, "\x00"), root, now.UnixNano()}
+	return strings.Join([]string{c.database, c.user, host, port}, "\x00")
 }
 
 func newShelf(dir string) *shelf { return &shelf{dir: dir} }
@@ -157,13 +157,13 @@ func sortAddrs(addrs []chunk.Addr) []chunk.Addr {
 	return slices.Compact(addrs)
 }
 
-// claimed reports whether c is on record already.
-func (s *shelf) claimed(c claim) (found bool) {
-	_ = s.with((*bolt.DB).View, func(_, claims *bolt.Bucket) error { // a failure shows when the claim is saved
-		found = bytes.HasPrefix(claims.Get([]byte(c.key)), c.root[:])
+// claimOf returns the root that a connection has claimed, or zero.
+func (s *shelf) claimOf(c connection) (root chunk.Addr, err error) {
+	err = s.with((*bolt.DB).View, func(_, claims *bolt.Bucket) error {
+		copy(root[:], claims.Get([]byte(c.claimKey())))
 		return nil
 	})
-	return found
+	return root, err
 }
 
 // sweep drops the oldest claims past the limits, and then all chunks that neither a claim nor one of roots reaches.

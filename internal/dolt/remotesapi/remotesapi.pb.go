@@ -290,7 +290,6 @@ func (x *RootRequest) GetPath() string {
 type RootReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,17 +331,9 @@ func (x *RootReply) GetRoot() []byte {
 	return nil
 }
 
-func (x *RootReply) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
-}
-
 type HasRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addrs         [][]byte               `protobuf:"bytes,2,rep,name=addrs,proto3" json:"addrs,omitempty"`
-	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -383,13 +374,6 @@ func (x *HasRequest) GetAddrs() [][]byte {
 		return x.Addrs
 	}
 	return nil
-}
-
-func (x *HasRequest) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
 }
 
 func (x *HasRequest) GetPath() string {
@@ -447,7 +431,6 @@ func (x *HasReply) GetAbsent() []int32 {
 type LocateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addrs         [][]byte               `protobuf:"bytes,2,rep,name=addrs,proto3" json:"addrs,omitempty"`
-	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -488,13 +471,6 @@ func (x *LocateRequest) GetAddrs() [][]byte {
 		return x.Addrs
 	}
 	return nil
-}
-
-func (x *LocateRequest) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
 }
 
 func (x *LocateRequest) GetPath() string {
@@ -723,7 +699,6 @@ func (x *Range) GetDictionaryLength() uint32 {
 
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -757,13 +732,6 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
 	return file_remotesapi_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ListRequest) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1355,20 +1323,17 @@ const file_remotesapi_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12H\n" +
 	"\tpush_mode\x18\x05 \x01(\x0e2+.dolt.services.remotesapi.v1alpha1.PushModeR\bpushMode\"!\n" +
 	"\vRootRequest\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"5\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"\x1f\n" +
 	"\tRootReply\x12\x12\n" +
-	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"L\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\"6\n" +
 	"\n" +
 	"HasRequest\x12\x14\n" +
-	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n" +
+	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\"\"\n" +
 	"\bHasReply\x12\x16\n" +
-	"\x06absent\x18\x01 \x03(\x05R\x06absent\"O\n" +
+	"\x06absent\x18\x01 \x03(\x05R\x06absent\"9\n" +
 	"\rLocateRequest\x12\x14\n" +
-	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n" +
+	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\"X\n" +
 	"\vLocateReply\x12I\n" +
 	"\tdownloads\x18\x01 \x03(\v2+.dolt.services.remotesapi.v1alpha1.DownloadR\tdownloads\"M\n" +
@@ -1383,9 +1348,8 @@ const file_remotesapi_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12+\n" +
 	"\x11dictionary_offset\x18\x04 \x01(\x04R\x10dictionaryOffset\x12+\n" +
-	"\x11dictionary_length\x18\x05 \x01(\rR\x10dictionaryLength\"7\n" +
-	"\vListRequest\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n" +
+	"\x11dictionary_length\x18\x05 \x01(\rR\x10dictionaryLength\"!\n" +
+	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\"c\n" +
 	"\tListReply\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12B\n" +

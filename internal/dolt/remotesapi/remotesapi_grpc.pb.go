@@ -36,8 +36,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// In every request, path is the remote's URL path without outer slashes, and token is the last non-empty one
-// that the client was given. Chunk data moves over plain HTTP, at URLs that the server hands out.
+// In every request, path is the remote's URL path without outer slashes.
+// Chunk data moves over plain HTTP, at URLs that the server hands out.
 type ChunkStoreServiceClient interface {
 	GetRepoMetadata(ctx context.Context, in *MetadataRequest, opts ...grpc.CallOption) (*Metadata, error)
 	Root(ctx context.Context, in *RootRequest, opts ...grpc.CallOption) (*RootReply, error)
@@ -145,8 +145,8 @@ func (c *chunkStoreServiceClient) Commit(ctx context.Context, in *CommitRequest,
 // All implementations must embed UnimplementedChunkStoreServiceServer
 // for forward compatibility.
 //
-// In every request, path is the remote's URL path without outer slashes, and token is the last non-empty one
-// that the client was given. Chunk data moves over plain HTTP, at URLs that the server hands out.
+// In every request, path is the remote's URL path without outer slashes.
+// Chunk data moves over plain HTTP, at URLs that the server hands out.
 type ChunkStoreServiceServer interface {
 	GetRepoMetadata(context.Context, *MetadataRequest) (*Metadata, error)
 	Root(context.Context, *RootRequest) (*RootReply, error)

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/httpapi"
+)
+
+type mirrorCmd struct {
+	remote
+	Source         string `arg:"" optional:"" name:"source-url" help:"http(s)://[USER@]HOST:PORT/DATABASE, or a file:// remote on the primary's machine."`
+	Database       string `arg:"" optional:"" help:"Its name in the cluster."`
+	Follow         bool   `short:"f" help:"After the first copy, have the primary keep it equal to the source, and refuse other writes."`
+	Stop           string `placeholder:"DATABASE" help:"End a mirror. The database stays as it is, and takes writes again."`
+	SourcePassword string `env:"DOLT_REMOTE_PASSWORD" help:"The password of the user in the URL."`
+	output
+}
+
+func (*mirrorCmd) Help() string {
+	return `Makes a database's branches and tags equal to those of a Dolt remote, in one log entry. After an interruption, the same command goes on where it stopped. Without arguments, it lists the mirrors.
+
+Examples:
+
+  relaychain mirror --node 127.0.0.1:7400 file:///backups/atlas atlas
+  DOLT_REMOTE_PASSWORD=... relaychain mirror --node 127.0.0.1:7400 --follow http://reader@dolt-1:50051/atlas atlas
+  relaychain mirror --node 127.0.0.1:7400 --stop atlas`
+}
+
+func (c *mirrorCmd) Validate() error {
+	if copying := c.Source != "" || c.Follow; copying && (c.Database == "" || c.Stop != "") {
+		return errors.New("give a source URL and a database, or --stop DATABASE, or nothing")
+	}
+	return nil
+}
+
+func (c *mirrorCmd) Run(ctx context.Context) error {
+	client, err := c.voter(ctx)
+	switch {
+	case err != nil:
+		return err
+	case c.Source != "":
+		return c.copy(ctx, client)
+	case c.Stop == "":
+		return c.list(ctx, client)
+	}
+	stopped, err := httpapi.Operate[mirror.Request](ctx, client, "/v1/mirrors/stop", mirror.Request{Database: c.Stop}, nil)
+	if err != nil {
+		return err
+	}
+	return report(c.output, stopped, func(w io.Writer) { fmt.Fprintf(w, "%s is no longer a mirror, and takes writes.\n", c.Stop) })
+}
+
+func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
+	source, err := c.sourceURL()
+	if err != nil {
+		return err
+	}
+	request := mirror.Request{Database: c.Database, Source: source, Follow: c.Follow}
+	result, err := withBar("copying chunks", func(progress func(httpapi.Progress)) (mirror.Result, error) {
+		return httpapi.Operate[mirror.Result](ctx, client, "/v1/mirrors/copy", request, progress)
+	})
+	if err != nil {
+		return err
+	}
+	return report(c.output, result, func(w io.Writer) {
+		fmt.Fprintf(w, "%s equals %s at position %d: %d refs changed and %d chunks were copied, in %s.\n",
+			result.Database, result.Source, result.Position, result.Changes, result.Chunks, result.Duration.Round(time.Millisecond))
+		if result.Following {
+			fmt.Fprintln(w, "The primary now follows the source, until `relaychain mirror --stop`.")
+		}
+	})
+}
+
+// sourceURL adds what only this side knows: the working directory, and the password.
+func (c *mirrorCmd) sourceURL() (string, error) {
+	if path, isFile := strings.CutPrefix(c.Source, "file://"); isFile && !filepath.IsAbs(path) {
+		path, err := filepath.Abs(path)
+		return (&url.URL{Scheme: "file", Path: path}).String(), err
+	}
+	if u, err := url.Parse(c.Source); err == nil && u.User != nil {
+		if _, given := u.User.Password(); !given {
+			u.User = url.UserPassword(u.User.Username(), c.SourcePassword)
+			return u.String(), nil
+		}
+	}
+	return c.Source, nil
+}
+
+func (c *mirrorCmd) list(ctx context.Context, client *httpapi.Client) error {
+	mirrors, err := httpapi.Get[[]mirror.Status](ctx, client, "/v1/mirrors/list")
+	if err != nil {
+		return err
+	}
+	return report(c.output, mirrors, func(w io.Writer) {
+		if len(mirrors) == 0 {
+			fmt.Fprintln(w, "There are no mirrors.")
+			return
+		}
+		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "DATABASE\tSOURCE\tSTATE")
+		for _, m := range mirrors {
+			fmt.Fprintf(table, "%s\t%s\t%s", m.Database, m.Source, m.State)
+			if !m.Synced.IsZero() {
+				fmt.Fprintf(table, ", equal at position %d as of %s", m.Position, m.Synced.Format(time.RFC3339))
+			}
+			if m.ChunksKnown > 0 {
+				fmt.Fprintf(table, ", %d of at least %d chunks", m.ChunksDone, m.ChunksKnown)
+			}
+			if m.Error != "" {
+				fmt.Fprintf(table, ": %q", m.Error)
+			}
+			fmt.Fprintln(table)
+		}
+		_ = table.Flush() // w reports the error
+	})
+}

@@ -1,0 +1,18 @@
+package remote
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// TidyAfter does the upkeep that would have been done after so much idle time.
+func (s *Server) TidyAfter(idle time.Duration) error {
+	if err := s.tidy(context.Background(), time.Now()); err != nil {
+		return err
+	}
+	return s.tidy(context.Background(), time.Now().Add(idle))
+}
+
+// Allows reports whether a data request would be let in at a time.
+func (s *Server) Allows(r *http.Request, at time.Time) bool { return s.signer.allows(r, at) }

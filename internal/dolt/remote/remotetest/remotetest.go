@@ -1,0 +1,120 @@
+// Package remotetest serves a node in memory as a Dolt remote, for tests of either end of the protocol.
+package remotetest
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/remote"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// Password is that of the users "reader" and "writer". Root has none.
+const Password = "open-sesame"
+
+type users struct{}
+
+func (users) Login(name, password string) (func() access.Role, bool) {
+	role := map[[2]string]access.Role{
+		{access.Root, ""}: access.Admin, {"reader", Password}: access.ReadOnly, {"writer", Password}: access.ReadWrite,
+	}[[2]string{name, password}]
+	return func() access.Role { return role }, role != access.None
+}
+
+// Remote is a server on a loopback port.
+type Remote struct {
+	// Address is "host:port".
+	Address string
+	// Intercept, if set, sees each request first, and returns false if it has answered.
+	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
+
+	opts   remote.Options
+	server atomic.Pointer[remote.Server]
+}
+
+// Start serves node until the test ends.
+func Start(t testing.TB, node repo.Node) *Remote {
+	r := &Remote{opts: remote.Options{Node: node, Users: users{}, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}}
+	r.server.Store(remote.NewServer(r.opts))
+	listener := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if intercept := r.Intercept.Load(); intercept == nil || (*intercept)(w, request) {
+			r.Server().ServeHTTP(w, request)
+		}
+	}))
+	listener.Config.Protocols = new(http.Protocols)
+	listener.Config.Protocols.SetHTTP1(true)
+	listener.Config.Protocols.SetUnencryptedHTTP2(true)
+	listener.Start()
+	t.Cleanup(func() {
+		require.NoError(t, r.Server().Close())
+		_ = listener.Config.Close()
+	})
+	r.Address = listener.Listener.Addr().String()
+	return r
+}
+
+// Server is the present server.
+func (r *Remote) Server() *remote.Server { return r.server.Load() }
+
+// Restart replaces the server with a new one on the same directory.
+func (r *Remote) Restart(t testing.TB) {
+	require.NoError(t, r.Server().Close())
+	r.server.Store(remote.NewServer(r.opts))
+}
+
+// Wipe is Restart on an empty directory.
+func (r *Remote) Wipe(t testing.TB) {
+	r.opts.Dir = t.TempDir()
+	r.Restart(t)
+}
+
+// URL is what Dolt takes as the remote.
+func (r *Remote) URL(database string) string { return "http://" + r.Address + "/" + database }
+
+// Refs returns the targets of a database's refs, and the node's position.
+func Refs(t testing.TB, node repo.Node, database string) (map[string]chunk.Addr, ledger.Position) {
+	t.Helper()
+	view, err := node.Read(context.Background(), repo.Need{})
+	require.NoError(t, err)
+	defer view.Release()
+	refs := make(map[string]chunk.Addr)
+	for ref, err := range view.Refs(database, "") {
+		require.NoError(t, err)
+		refs[ref.Name] = ref.Target
+	}
+	return refs, view.Head().Position
+}
+
+// Set makes one entry of the targets that edit returns, in which zero deletes a ref.
+func Set(t testing.TB, node repo.Node, database string, edit func(stage chunk.ReadWriter) map[string]chunk.Addr) {
+	t.Helper()
+	view, err := node.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	defer view.Release()
+	stage, err := node.NewStage()
+	require.NoError(t, err)
+	defer stage.Close()
+	proposal := &ledger.Proposal{Database: database, Scope: ledger.AnyDatabase}
+	for name, target := range edit(stage) {
+		state, err := view.Ref(ledger.Ref{Database: database, Name: name})
+		require.NoError(t, err)
+		proposal.Updates = append(proposal.Updates, ledger.Update{Name: name, Expect: state, Target: target})
+	}
+	_, err = node.Submit(t.Context(), proposal, stage)
+	require.NoError(t, err)
+}
+
+// Point is Set for one ref, and a target that the node has.
+func Point(t testing.TB, node repo.Node, database, ref string, target chunk.Addr) {
+	t.Helper()
+	Set(t, node, database, func(chunk.ReadWriter) map[string]chunk.Addr { return map[string]chunk.Addr{ref: target} })
+}
