@@ -45,7 +45,7 @@ type model struct {
 	leases map[*Lease]chunk.Addr
 	views  []*View
 
-	// In faultIn operations the disk fails for failFor of them, or, if that is 0, loses power.
+	// In faultIn operations the disk fails for failFor of them, or, if that is 0, the node crashes.
 	faultIn, failFor int
 	crashed          *vfs.MemFS
 	promised         ledger.Position
@@ -59,7 +59,9 @@ func newModel(t *testing.T, seed uint64) *model {
 }
 
 func (m *model) start(disk *vfs.MemFS, keepHistory bool) {
-	m.disk, m.crashed, m.faultIn, m.failFor, m.leases, m.views = disk, nil, 0, 0, map[*Lease]chunk.Addr{}, nil
+	m.Store, m.disk, m.crashed, m.leases, m.views = nil, disk, nil, map[*Lease]chunk.Addr{}, nil
+	// A start can crash too.
+	m.faultIn, m.failFor = m.random.IntN(60), 0
 	opts := testOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(m.intercept)))
 	opts.KeepHistory = keepHistory
 	m.open(opts, tinyLimits())
@@ -74,18 +76,27 @@ func (m *model) intercept(op errorfs.Op) error {
 		m.faultIn--
 	case m.faultIn == 1 && m.failFor > 0:
 		if m.failFor--; m.failFor == 0 {
-			m.faultIn = 0
+			m.faultIn = m.random.IntN(2) * m.random.IntN(20)
 		}
 		return syscall.ENOSPC
 	case m.faultIn == 1:
-		m.losePower()
+		m.crash()
 	}
 	return nil
 }
 
-func (m *model) losePower() {
-	m.faultIn, m.promised = 0, m.Durable().Position
-	m.crashed = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 25 * m.random.IntN(5), RNG: m.random})
+// crash keeps the disk as a power loss or a kill would leave it. The store runs on until the end of its call.
+func (m *model) crash() {
+	if m.faultIn = 0; m.Store != nil {
+		m.promised = m.Durable().Position
+	}
+	if m.random.IntN(3) > 0 {
+		m.crashed = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 25 * m.random.IntN(5), RNG: m.random})
+		return
+	}
+	m.crashed = vfs.NewCrashableMem()
+	_, err := vfs.Clone(m.disk, m.crashed, "/", "/", vfs.CloneSync)
+	require.NoError(m.t, err)
 }
 
 // tolerate accepts the failures that were injected.
@@ -117,7 +128,7 @@ func (m *model) step() {
 	default:
 		m.check()
 	}
-	if m.crashed != nil {
+	for m.crashed != nil {
 		promised := m.promised
 		m.start(m.crashed, m.opts.KeepHistory)
 		require.GreaterOrEqual(m.t, m.Head().Position, promised)
