@@ -91,6 +91,8 @@ func (r *Rows) Advance(ctx *sql.Context) (bool, error) {
 		}
 		if r.row, err = r.rowOf(ctx, entry); err != nil {
 			return false, err
+		} else if !r.row.Exists() {
+			continue
 		}
 		if current.recheck != nil {
 			if holds, err := r.recheck(ctx, current.recheck); err != nil {
@@ -182,12 +184,16 @@ func (r *Rows) rowOf(ctx *sql.Context, entry layout.Row) (layout.Row, error) {
 	}
 	r.rowKey = r.index.AppendRowKey(r.rowKey[:0], entry.Key)
 	row, err := r.table.maps[0].Find(ctx, r.storage, r.table.layout.Primary, r.rowKey)
-	if err != nil {
+	switch {
+	case err != nil:
 		return row, err
-	} else if !row.Exists() {
+	case row.Exists():
+		return row, row.Check()
+	case r.table.layout.Keyless: // Dolt leaves entries behind for the rows that INSERT IGNORE skipped
+		return row, nil
+	default:
 		return row, errDanglingEntry(r.name, r.index)
 	}
-	return row, row.Check()
 }
 
 func errDanglingEntry(table string, index *layout.Index) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/spatial"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -74,7 +75,7 @@ func (c *Coder) EncodeUnchecked(ctx context.Context, values sql.Row, reuse Row) 
 		return Row{}, err
 	}
 	if size := len(row.Key) + len(row.Value); size > tuple.MaxSize {
-		return Row{}, c.tooLarge(size)
+		return Row{}, errTooLarge(size)
 	}
 	return row, nil
 }
@@ -116,7 +117,7 @@ func (c *Coder) encodeFields(ctx context.Context, values sql.Row, inKey bool, co
 
 func (c *Coder) finish(reuse tuple.Tuple) (tuple.Tuple, error) {
 	if size := tuple.Size(c.fields); size > tuple.MaxSize {
-		return nil, c.tooLarge(size)
+		return nil, errTooLarge(size)
 	}
 	return tuple.Append(reuse[:0], c.fields...), nil
 }
@@ -131,10 +132,7 @@ func (c *Coder) finishKey(reuse tuple.Tuple) (tuple.Tuple, error) {
 	return c.finish(reuse)
 }
 
-func (c *Coder) tooLarge(size int) error {
-	return fmt.Errorf("a row of %s takes %d bytes, over the limit of %d; use TEXT or BLOB columns for long values",
-		c.table, size, tuple.MaxSize)
-}
+func errTooLarge(size int) error { return analyzererrors.ErrInvalidRowLength.New(tuple.MaxSize, size) }
 
 // Decode gives all of a row's values, virtual ones too.
 func (c *Coder) Decode(ctx *sql.Context, row Row) (values sql.Row, err error) {

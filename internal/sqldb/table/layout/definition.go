@@ -1,16 +1,19 @@
 package layout
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/zeebo/xxh3"
 
+	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
 )
@@ -161,7 +164,22 @@ func (d *Definition) Build(ctx context.Context) (*Layout, error) {
 	if reason := l.Unwritable(); reason != "" {
 		return nil, fmt.Errorf("a table with %s is not supported", reason)
 	}
+	if size := l.declaredRowSize(); size > tuple.MaxSize {
+		return nil, analyzererrors.ErrInvalidRowLength.New(tuple.MaxSize, size)
+	}
 	return l, nil
+}
+
+// declaredRowSize is how long a row could be once its large values have moved out, less its offsets.
+func (l *Layout) declaredRowSize() (size int64) {
+	for _, column := range l.Columns {
+		if e := column.Codec.Encoding; e == tuple.Text || e == tuple.Bytes {
+			size += column.Codec.Type.(sql.StringType).MaxByteLength()
+		} else {
+			size += int64(cmp.Or(e.Width(), chunk.AddrSize))
+		}
+	}
+	return size
 }
 
 func (d *Definition) positions(tags []uint64) (positions []uint16) {

@@ -82,7 +82,11 @@ func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
 	case slices.Contains(index.primaryFields, -1):
 		index.unwritable = "an index on a prefix of a primary key column"
 	}
-	index.Searchable = index.Searchable && index.unwritable == ""
+	// Without a primary key, Dolt forgets to cut a value that is in a blob, so such an entry is not where it belongs.
+	misplaced := l.Keyless && slices.ContainsFunc(index.Fields, func(f KeyField) bool {
+		return f.Prefix > 0 && isLarge(l.Columns[f.Column].Codec.Encoding)
+	})
+	index.Searchable = index.Searchable && index.unwritable == "" && !misplaced
 	return index, nil
 }
 

@@ -3,6 +3,7 @@ package layout
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -252,7 +253,7 @@ func (c Codec) appendExact(ctx context.Context, blobs Blobs, dst []byte, v any) 
 	case types.GeometryValue:
 		content, ok = v.Serialize(), kind == tuple.AdaptiveGeometry
 	case sql.JSONWrapper:
-		content, err = types.MarshallJson(ctx, v)
+		content, err = marshalJSON(ctx, v)
 		ok = kind == tuple.AdaptiveJSON
 	}
 	if !ok || err != nil {
@@ -327,4 +328,37 @@ func appendDecimal(dst []byte, d *apd.Decimal) []byte {
 	dst = append(dst, make([]byte, width)...)
 	d.Coeff.FillBytes(dst[start:])
 	return dst
+}
+
+func marshalJSON(ctx context.Context, document sql.JSONWrapper) ([]byte, error) {
+	if stored, ok := document.(types.JSONBytes); ok {
+		return stored.GetBytes(ctx)
+	}
+	value, err := document.ToInterface(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return types.MarshallJsonValue(withNumbers(value))
+}
+
+// withNumbers copies a document with its decimals as numbers. The engine's marshalling would turn them into strings.
+func withNumbers(value any) any {
+	switch value := value.(type) {
+	case *apd.Decimal:
+		return json.Number(value.Text('f'))
+	case []any:
+		array := make([]any, len(value))
+		for i, element := range value {
+			array[i] = withNumbers(element)
+		}
+		return array
+	case map[string]any:
+		object := make(map[string]any, len(value))
+		for key, member := range value {
+			object[key] = withNumbers(member)
+		}
+		return object
+	default:
+		return value
+	}
 }

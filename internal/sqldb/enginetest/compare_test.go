@@ -1,0 +1,133 @@
+package enginetest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+)
+
+// generations makes Dolt write large values in either of its ways.
+var generations = map[string]string{"adaptive": "DOLT_USE_ADAPTIVE_ENCODING=true", "addresses": "DOLT_USE_ADAPTIVE_ENCODING=false"}
+
+func (s scenario) show() string { return "SHOW CREATE TABLE " + s.table }
+
+// comparable leaves out IN, where Dolt's scan disagrees with its own = operator.
+func (s scenario) comparable() []query {
+	queries := []query{{indexed: s.show(), scanned: s.show()}}
+	for _, q := range s.queries {
+		if !strings.Contains(q.indexed, " IN (") {
+			queries = append(queries, q)
+		}
+	}
+	return queries
+}
+
+// soundInDolt is false where Dolt's own indexes go wrong: without a primary key, beside a unique key or on a prefix.
+func (s scenario) soundInDolt(dolt asker) bool {
+	schema := answer(dolt, s.show(), true)[0]
+	return strings.Contains(schema, "PRIMARY KEY") || !strings.Contains(schema, "UNIQUE") && !strings.Contains(schema, "`(")
+}
+
+// replay runs statements on Dolt and on ours, which must accept and refuse the same ones.
+// It gives up if Dolt panics, as that does on a duplicate key in some tables with virtual columns.
+func (s scenario) replay(t *testing.T, statements []string, dolt asker, ours ...asker) (finished bool) {
+	for _, statement := range statements {
+		_, want := dolt.ask(statement)
+		if errors.Is(want, mysql.ErrInvalidConn) {
+			t.Logf("leaving out %s: Dolt dropped the connection", s.table)
+			must(t, dolt, "USE atlas")
+			return false
+		}
+		for _, db := range ours {
+			if _, got := db.ask(statement); (want == nil) != (got == nil) {
+				require.Failf(t, "only one refused", "%s\n%s\nDolt: %v\nours: %v", answer(dolt, s.show(), true), statement, want, got)
+			}
+		}
+	}
+	return true
+}
+
+func TestTablesAgainstDolt(t *testing.T) {
+	for generation, env := range generations {
+		t.Run(generation, func(t *testing.T) {
+			program := dolttest.NewDolt(t)
+			dolt, ours := serveDolt(t, program.In("server").With(env)), newAtlas(t)
+			must(t, dolt, "CREATE DATABASE atlas", "USE atlas")
+			var scenarios []scenario
+			for seed := range *seeds {
+				if s := generate(seed); s.replay(t, s.statements, dolt, ours) {
+					scenarios = append(scenarios, s)
+				}
+			}
+			imported := load(t, push(t, dolt))
+			scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool {
+				if generation == "adaptive" && s.soundInDolt(dolt) {
+					assert.Equal(t, trees(t, imported, s.table), trees(t, ours, s.table), "%s", answer(dolt, s.show(), true))
+				}
+				return !s.replay(t, s.branches[1], dolt, ours, imported)
+			})
+			require.Greater(t, len(scenarios), int(*seeds)*3/4)
+			// In turn Dolt reads, and then changes, what we wrote.
+			source := map[string]*database{"adaptive": ours, "addresses": imported}[generation]
+			exported := serveDolt(t, export(t, source, program.In("export")))
+			must(t, exported, "USE atlas")
+			for _, s := range scenarios {
+				for _, q := range s.comparable() {
+					want := answer(dolt, q.scanned, q.ordered)
+					about := fmt.Sprintf("%s\n%s", answer(dolt, s.show(), true), q.indexed)
+					assert.Equal(t, want, answer(ours, q.indexed, q.ordered), "written by us: %s", about)
+					assert.Equal(t, want, answer(imported, q.indexed, q.ordered), "written by Dolt: %s", about)
+					assert.Equal(t, want, answer(exported, q.scanned, q.ordered), "scanned by Dolt: %s", about)
+					if s.soundInDolt(dolt) {
+						assert.Equal(t, answer(dolt, q.indexed, q.ordered), answer(exported, q.indexed, q.ordered), "searched by Dolt: %s", about)
+					}
+				}
+				if all := s.queries[0].indexed; s.replay(t, s.branches[0], dolt, exported) {
+					assert.Equal(t, answer(dolt, all, false), answer(exported, all, false), "changed by Dolt: %s", all)
+				}
+			}
+		})
+	}
+}
+
+// Some tables are left out: without a primary key Dolt's merge finds NULLs in the wrong column, and under a
+// case-insensitive collation it loses a change to the case of a key.
+func TestMergesAgainstDolt(t *testing.T) {
+	dolt := serveDolt(t, dolttest.NewDolt(t))
+	merged, refused := 0, 0
+	for seed := range *seeds {
+		s, ours := generate(seed), newAtlas(t)
+		must(t, dolt, "DROP DATABASE IF EXISTS atlas", "CREATE DATABASE atlas", "USE atlas", "SET @@dolt_transaction_commit = 1")
+		history := slices.Concat(s.statements,
+			[]string{"CALL dolt_checkout('-b', 'side')"}, s.branches[seed%2], []string{"CALL dolt_checkout('main')"}, s.branches[1-seed%2])
+		if !strings.Contains(s.statements[0], "PRIMARY KEY") || strings.Contains(s.statements[0], "_ci") || !s.replay(t, history, dolt, ours) {
+			continue
+		}
+		_, doltRefusal := dolt.ask("CALL dolt_merge('side')")
+		_, refusal := ours.ask("CALL dolt_merge('side')")
+		_, _ = dolt.ask("CALL dolt_merge('--abort')")
+		about := fmt.Sprintf("%s\n%.300q\nDolt: %v\nours: %v", answer(dolt, s.show(), true), s.branches, doltRefusal, refusal)
+		switch {
+		case refusal != nil:
+			refused++
+			assert.Error(t, doltRefusal, about)
+		case doltRefusal != nil: // it also refuses a table with two indexes on the same columns
+			assert.ErrorContains(t, doltRefusal, "schema conflicts", about)
+		default:
+			merged++
+			for _, q := range s.comparable() {
+				assert.Equal(t, answer(dolt, q.scanned, q.ordered), answer(ours, q.indexed, q.ordered), "%s\n%s", about, q.indexed)
+			}
+		}
+	}
+	t.Logf("%d merged, %d refused", merged, refused)
+	require.Positive(t, min(merged, refused))
+}

@@ -1,0 +1,93 @@
+package enginetest
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	suite "github.com/dolthub/go-mysql-server/enginetest"
+)
+
+// TestSuite runs the parts of go-mysql-server's suite that depend on storage. skips_test.go says what is left out.
+func TestSuite(t *testing.T) {
+	parts := map[string]func(*testing.T, suite.Harness){
+		"AddColumn":                  suite.TestAddColumn,
+		"AddDropPks":                 suite.TestAddDropPks,
+		"AlterTable":                 suite.TestAlterTable,
+		"AnsiQuotesSqlMode":          suite.TestAnsiQuotesSqlMode,
+		"Blobs":                      suite.TestBlobs,
+		"CharsetCollationEngine":     suite.TestCharsetCollationEngine,
+		"ChecksOnInsert":             suite.TestChecksOnInsert,
+		"ChecksOnUpdate":             suite.TestChecksOnUpdate,
+		"ColumnAliases":              suite.TestColumnAliases,
+		"ColumnDefaults":             suite.TestColumnDefaults,
+		"ComplexIndexQueries":        suite.TestComplexIndexQueries,
+		"Convert":                    suite.TestConvert,
+		"CreateCheckConstraints":     suite.TestCreateCheckConstraints,
+		"CreateTable":                suite.TestCreateTable,
+		"Delete":                     suite.TestDelete,
+		"DeleteErrors":               suite.TestDeleteErrors,
+		"DisallowedCheckConstraints": suite.TestDisallowedCheckConstraints,
+		"DropCheckConstraints":       suite.TestDropCheckConstraints,
+		"DropColumn":                 suite.TestDropColumn,
+		"DropColumnKeylessTables":    suite.TestDropColumnKeylessTables,
+		"DropTable":                  suite.TestDropTable,
+		"GeneratedColumns":           suite.TestGeneratedColumns,
+		"IgnoreIntoWithDuplicateUniqueKeyKeyless": suite.TestIgnoreIntoWithDuplicateUniqueKeyKeyless,
+		"IndexPrefix":               suite.TestIndexPrefix,
+		"IndexedExpressions":        suite.TestIndexedExpressions,
+		"Indexes":                   suite.TestIndexes,
+		"InfoSchema":                suite.TestInfoSchema,
+		"InsertDuplicateKeyKeyless": suite.TestInsertDuplicateKeyKeyless,
+		"InsertIgnoreInto":          suite.TestInsertIgnoreInto,
+		"InsertInto":                suite.TestInsertInto,
+		"InsertIntoErrors":          suite.TestInsertIntoErrors,
+		"JSONTableScripts":          suite.TestJSONTableScripts,
+		"JoinPlanning":              suite.TestJoinPlanning,
+		"JoinQueries":               suite.TestJoinQueries,
+		"LargeGeometryScripts":      suite.TestLargeGeometryScripts,
+		"LateralJoinQueries":        suite.TestLateralJoinQueries,
+		"ModifyColumn":              suite.TestModifyColumn,
+		"NaturalJoin":               suite.TestNaturalJoin,
+		"NullRanges":                suite.TestNullRanges,
+		"NumericErrorScripts":       suite.TestNumericErrorScripts,
+		"OnUpdateExprScripts":       suite.TestOnUpdateExprScripts,
+		"OrderByGroupBy":            suite.TestOrderByGroupBy,
+		"PkOrdinalsDDL":             suite.TestPkOrdinalsDDL,
+		"PkOrdinalsDML":             suite.TestPkOrdinalsDML,
+		"Prepared":                  suite.TestPrepared,
+		"PreparedInsert":            suite.TestPreparedInsert,
+		"Queries":                   suite.TestQueries,
+		"QueryErrors":               suite.TestQueryErrors,
+		"RecursiveViewDefinition":   suite.TestRecursiveViewDefinition,
+		"RenameColumn":              suite.TestRenameColumn,
+		"RenameTable":               suite.TestRenameTable,
+		"ReplaceInto":               suite.TestReplaceInto,
+		"ReplaceIntoErrors":         suite.TestReplaceIntoErrors,
+		"RowLimit":                  suite.TestRowLimit,
+		"SQLLogicTests":             suite.TestSQLLogicTests,
+		"Scripts":                   suite.TestScripts,
+		"SpatialDelete":             suite.TestSpatialDelete,
+		"SpatialIndexPlans":         suite.TestSpatialIndexPlans,
+		"SpatialIndexScripts":       suite.TestSpatialIndexScripts,
+		"SpatialInsertInto":         suite.TestSpatialInsertInto,
+		"SpatialQueries":            suite.TestSpatialQueries,
+		"SpatialScripts":            suite.TestSpatialScripts,
+		"SpatialUpdate":             suite.TestSpatialUpdate,
+		"TimeQueries":               suite.TestTimeQueries,
+		"Truncate":                  suite.TestTruncate,
+		"TupleQueries":              suite.TestTupleQueries,
+		"Update":                    suite.TestUpdate,
+		"UpdateErrors":              suite.TestUpdateErrors,
+		"UpdateIgnore":              suite.TestUpdateIgnore,
+		"VectorType":                suite.TestVectorType,
+		"Views":                     suite.TestViews,
+		"WindowFunctions":           suite.TestWindowFunctions,
+
+		"JoinOps":     func(t *testing.T, h suite.Harness) { suite.TestJoinOps(t, h, suite.DefaultJoinOpTests) },
+		"JSONScripts": func(t *testing.T, h suite.Harness) { suite.TestJsonScripts(t, h, nil) },
+	}
+	for _, name := range slices.Sorted(maps.Keys(parts)) {
+		t.Run(name, func(t *testing.T) { parts[name](t, &harness{}) })
+	}
+}

@@ -1,0 +1,49 @@
+package table
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// BuildExactIn runs a node whose IN lists the engine would get wrong, so that they agree with = and with an index.
+// It is for the executor's priority builder, and returns no iterator for any other node.
+//
+// The engine's IN ignores the collation of its left side, compares times as text, and rounds a list's numbers to the
+// type of the first.
+func BuildExactIn(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	exact, same, err := transform.OneNodeExpressions(ctx, node, exactIn)
+	if same == transform.SameTree || err != nil {
+		return nil, err
+	}
+	return executor.Build(ctx, exact, row)
+}
+
+func exactIn(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	_, hashed := e.(*expression.HashInTuple)
+	if _, plain := e.(*expression.InTuple); !plain && !hashed {
+		return e, transform.SameTree, nil
+	}
+	left := e.(expression.Comparer).Left()
+	list, _ := e.(expression.Comparer).Right().(expression.Tuple)
+	isFraction := func(e sql.Expression) bool { return types.IsDecimal(e.Type(ctx)) || types.IsFloat(e.Type(ctx)) }
+	switch typ := left.Type(ctx); {
+	case len(list) > 0 && isLenient(typ):
+		return anyEqual(left, list), transform.NewTree, nil
+	case hashed && (types.IsTimespan(typ) || types.IsNumber(typ) && slices.ContainsFunc(list, isFraction)):
+		return expression.NewInTuple(left, list), transform.NewTree, nil
+	default:
+		return e, transform.SameTree, nil
+	}
+}
+
+// anyEqual builds a balanced tree, so that a long list needs no deep stack.
+func anyEqual(left sql.Expression, list []sql.Expression) sql.Expression {
+	if len(list) == 1 {
+		return expression.NewEquals(left, list[0])
+	}
+	return expression.NewOr(anyEqual(left, list[:len(list)/2]), anyEqual(left, list[len(list)/2:]))
+}

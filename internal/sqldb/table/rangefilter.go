@@ -1,0 +1,69 @@
+package table
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+)
+
+// RangeFilter restates the conditions that the engine would turn into wrong index ranges. It belongs in
+// sql.EngineOverrides.CostedIndexScanExpressionFilter.
+//
+// The engine rounds a bound to the column's type, so `price > 1.005` would become `price > 1.01` and lose rows; and it
+// takes `height <> 2.5` to hold for every number. A condition wrapped in IS TRUE makes no range, and is tested on the rows.
+type RangeFilter struct{}
+
+// Next keeps conjunctions leaning left: of any other shape the engine forgets which parts it must test again.
+func (RangeFilter) Next(e sql.Expression) sql.Expression {
+	conditions, changed := appendSafe(nil, e)
+	if !changed {
+		return e
+	}
+	return expression.JoinAnd(conditions...)
+}
+
+func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, changed bool) {
+	switch e := e.(type) {
+	case *expression.And:
+		dst, left := appendSafe(dst, e.LeftChild)
+		dst, right := appendSafe(dst, e.RightChild)
+		return dst, left || right
+	case *expression.GreaterThan:
+		if comparesColumn(e, rounds) {
+			return append(dst, expression.NewGreaterThanOrEqual(e.Left(), e.Right()), expression.NewIsTrue(e)), true
+		}
+	case *expression.LessThan:
+		if comparesColumn(e, rounds) {
+			return append(dst, expression.NewLessThanOrEqual(e.Left(), e.Right()), expression.NewIsTrue(e)), true
+		}
+	case *expression.InTuple:
+		if comparesColumn(e, func(typ sql.Type) bool { return typ.Type() == sqltypes.Float32 }) {
+			return append(dst, expression.NewIsTrue(e)), true
+		}
+	case *expression.Not:
+		if comparison, ok := e.Child.(expression.Comparer); ok && (comparesColumn(comparison, rounds) || comparesColumn(comparison, types.IsFloat)) {
+			return append(dst, expression.NewIsTrue(e)), true
+		}
+	}
+	return append(dst, e), false
+}
+
+func comparesColumn(comparison expression.Comparer, hasType func(sql.Type) bool) bool {
+	for _, side := range []sql.Expression{comparison.Left(), comparison.Right()} {
+		if column, ok := side.(*expression.GetField); ok && hasType(column.Type(nil)) {
+			return true
+		}
+	}
+	return false
+}
+
+// rounds reports whether converting a value to the type may change it to a neighbour.
+func rounds(typ sql.Type) bool {
+	switch typ.Type() {
+	case sqltypes.Decimal, sqltypes.Float32, sqltypes.Date, sqltypes.Datetime, sqltypes.Timestamp, sqltypes.Binary:
+		return true
+	default:
+		return false
+	}
+}
