@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/provision"
@@ -71,7 +73,7 @@ func (c *initCmd) Run(ctx context.Context) error {
 		result.Configs = append(result.Configs, dir.Config(n.Name))
 	}
 	return report(c.output, result, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %d nodes to %s.\n", len(nodes), dir)
+		fmt.Fprintf(w, "Wrote %s to %s.\n", english.Plural(len(nodes), "node", ""), dir)
 		for _, n := range nodes {
 			fmt.Fprintf(w, "  on %s: relaychain serve --config %s\n", n.Host, dir.Config(n.Name))
 			if n.Role == status.Primary && !result.Created {

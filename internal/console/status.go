@@ -162,7 +162,7 @@ func (t tree) summary(replicas []status.Member, branch string) {
 			worst = m
 		}
 	}
-	fmt.Fprintf(t.out, "%s%d replicas\t%s\t≥ %d\t≤ %s\t≤ %s\t%s\t\n", branch, len(replicas), plain(state(worst)), lowest, staleness(worst), size(disk), plain(worst.Version))
+	fmt.Fprintf(t.out, "%s%d replicas\t%s\t≥ %d\t≤ %s\t≤ %s\t%s\t-\n", branch, len(replicas), plain(state(worst)), lowest, staleness(worst), size(disk), plain(worst.Version))
 }
 
 // state does not repeat the last words of a node that has fallen silent.

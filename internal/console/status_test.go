@@ -29,7 +29,7 @@ func show(topology config.Topology, all bool, spoil func(*status.Member)) string
 	}
 	var out strings.Builder
 	console.Status(&out, httpapi.Diagnose(cluster.Nodes[0].Node, cluster, nil), all)
-	return strings.ReplaceAll(out.String(), "  \n", "\n")
+	return out.String()
 }
 
 func TestProblemsComeFirstAndAlikeReplicasAreSummedUp(t *testing.T) {
@@ -39,20 +39,21 @@ Floor 4, held by replica-1, which has used 1m0s of its hold
 PROBLEM [not_ready] replica-1 is stale: it refuses reads until it has a new proof from the primary
 note    [resync] clear  [2J
 
-NODE              STATE  POSITION  STALENESS  DISK   VERSION  HTTP
-primary-1         ready  9         1s         0 B    v1       h:1
-└─ relay-1        ready  9         1s         0 B    v1       h:1
-   ├─ replica-1   stale  4         1m0s       0 B    v1       h:1
-   ├─ 5 replicas  ready  ≥ 9       ≤ 1s       ≤ 0 B  v1     
-   └─ relay-2     ready  9         1s         0 B    v1       h:1
-`, strings.Join(strings.SplitAfter(show(config.Standard(1, 2, 12), false, func(m *status.Member) {
+NODE                 STATE  POSITION  STALENESS  DISK   VERSION  HTTP
+primary-1            ready  9         1s         0 B    v1       h:1
+└─ relay-1           ready  9         1s         0 B    v1       h:1
+   ├─ replica-1      stale  4         1m0s       0 B    v1       h:1
+   ├─ 5 replicas     ready  ≥ 9       ≤ 1s       ≤ 0 B  v1       -
+   └─ relay-2        ready  9         1s         0 B    v1       h:1
+      └─ 6 replicas  ready  ≥ 9       ≤ 1s       ≤ 0 B  v1       -
+`, show(config.Standard(1, 2, 12), false, func(m *status.Member) {
 		switch m.Name {
 		case "replica-1":
 			m.State, m.Position, m.Staleness = status.Stale, 4, time.Minute
 		case "relay-1":
 			m.Problems = []status.Problem{{Kind: status.Resynced, Detail: "clear \x1b[2J"}}
 		}
-	}), "\n")[:12], ""))
+	}))
 }
 
 func TestAThousandNodesFitOnAScreenOrTwo(t *testing.T) {

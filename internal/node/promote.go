@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/httpapi"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/status"
 )
 
 // PlanPromotion says what Promote would do to a node that is not running.
@@ -37,6 +38,7 @@ func (n *Node) openForPromotion(aboveEpoch uint64, asPrimary bool) (primary.Prom
 	st, err := openExisting(options)
 	return primary.PromoteOptions{
 		Store: st, Format: serial.Format{}, Dir: cfg.Data, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()}, AboveEpoch: aboveEpoch,
+		Peers: votersOf(cfg), Replica: cfg.Role == status.Replica,
 	}, err
 }
 

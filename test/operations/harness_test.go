@@ -52,8 +52,9 @@ func exits(t *testing.T, code int, args ...string) string {
 
 func asJSON[T any](t *testing.T, code int, args ...string) (value T) {
 	t.Helper()
-	output := exits(t, code, append(args, "--json")...)
-	require.NoError(t, json.Unmarshal([]byte(output), &value), output)
+	r := runWith(t, "", append(args, "--json")...)
+	require.Equal(t, code, r.code, "%v\n%s%s", args, r.stdout, r.stderr)
+	require.NoError(t, json.Unmarshal([]byte(r.stdout), &value), r.stdout)
 	return value
 }
 

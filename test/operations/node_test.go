@@ -114,7 +114,7 @@ func TestDamageHealsWithNoOperator(t *testing.T) {
 	addPlaces(t, c.Node("primary-1"), 1, 3)
 	awaitPlaces(t, "1,2,3", voter, replica)
 
-	assert.Contains(t, exits(t, 1, "verify", "--config", replica.Config), "in use")
+	assert.Contains(t, exits(t, 1, "verify", "--config", replica.Config), "another node is using it")
 	require.NoError(t, replica.Stop())
 	spoil(t, replica, "*.pack")
 	assert.Positive(t, asJSON[store.Verified](t, 0, "verify", "--config", replica.Config).Repaired)
