@@ -17,7 +17,10 @@ import (
 func (r *rig) doom() (strike func() history.Position) {
 	r.branch("p1", "deleted")
 	r.branch("p1", "replaced")
-	r.reach(r.run.Confirmed(), r.Nodes()...)
+	made := r.run.Confirmed()
+	for _, n := range r.Nodes() {
+		r.awaitStatus(n, "has them on its disk", func(s status.Node) bool { return history.Position(s.Durable) >= made })
+	}
 	return func() history.Position {
 		r.write("p1", history.Write{Op: history.Delete, Branch: "deleted"})
 		r.write("p1", history.Write{Op: history.Delete, Branch: "replaced"})
@@ -82,14 +85,15 @@ func TestFollowersPastTheirHoldAreResynced(t *testing.T) {
 	absent := []*localcluster.Node{r.Node("stopped"), r.Node("cut-off"), r.Node("below")}
 	strike := r.doom()
 	r.kill(r.Node("stopped"))
-	heal := r.isolate("cut-off", "hub")
+	r.note("cut-off", "broken links")
+	r.link("cut-off", "hub").Cut()
 	r.awaitStatus(r.Node("below"), "is stale", func(s status.Node) bool { return s.State == status.Stale })
 	left := history.Position(r.status(r.Node("below")).Position)
 	strike()
 	r.awaitPruned(r.advance(20), r.Node("p1"), r.Node("hub"))
 	require.NoError(t, r.Node("p1").Set(config.Overrides{"min_history": "1h"})) // keeps the resync in the feed
 
-	heal()
+	r.link("cut-off", "hub").Heal()
 	for _, n := range absent {
 		r.welcome(n)
 		r.awaitFinding(n, status.Resynced, n.Name)

@@ -121,7 +121,7 @@ func TestLongQueriesOutlastTheirBranch(t *testing.T) {
 		tx, err := r.sql(n, "").BeginTx(r.ctx, nil)
 		require.NoError(t, err)
 		require.NoError(t, tx.QueryRowContext(r.ctx, "SELECT id FROM "+p.table()+" WHERE id = 0").Scan(new(int)))
-		rows, err := r.sql(n, "").QueryContext(r.ctx, "SELECT id, CONCAT(name, SPACE(2000)) FROM "+p.table())
+		rows, err := r.sql(n, "").QueryContext(r.ctx, "SELECT id, CONCAT(name, REPEAT(' ', 2000)) FROM "+p.table()) //nolint:rowserrcheck // compare does
 		require.NoError(t, err)
 		transactions, queries = append(transactions, tx), append(queries, rows)
 	}
@@ -143,7 +143,7 @@ func TestTombstonesLeaveNothingBehind(t *testing.T) {
 		t.Skip("two million tombstones take many minutes; run with -full")
 	}
 	const tombstones, writers = 2_000_000, 100
-	r := open(t, chain(config.Overrides{"cpus": "6", "gc_interval": "5s"}))
+	r := open(t, chain(config.Overrides{"gc_interval": "5s"}))
 	r.churn(workload.Options{Branches: 1000, WritesPerSecond: 5, ReadsPerSecond: 100, Seed: 1})
 	r.atlas(r.Node("p1"))
 

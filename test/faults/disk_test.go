@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -49,24 +51,29 @@ func (r *rig) backUp(n *localcluster.Node) (restore func()) {
 // flipByte inverts one written byte, at random, in the files under dir that pick accepts. It says which, if there was any.
 func flipByte(dir string, pick func(path string) bool, random *rand.Rand) (where string, err error) {
 	var paths []string
-	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() && pick(path) {
-			paths = append(paths, path)
+	sizes := map[string]int64{}
+	_ = filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && pick(path) {
+			paths, sizes[path] = append(paths, path), info.Size()
 		}
 		return nil // a running node removes files under our feet
 	})
-	for _, i := range random.Perm(len(paths)) {
-		content, _ := os.ReadFile(paths[i])
+	random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+	if random.IntN(2) == 0 { // most bytes are in the largest file, but most kinds of file are small
+		slices.SortStableFunc(paths, func(a, b string) int { return cmp.Compare(sizes[b], sizes[a]) })
+	}
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
 		for len(content) > 0 && content[len(content)-1] == 0 { // space that is reserved but not written
 			content = content[:len(content)-1]
 		}
-		file, err := os.OpenFile(paths[i], os.O_WRONLY, 0)
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
 			continue
 		}
 		if len(content) > 0 {
 			offset := random.IntN(len(content))
-			where = fmt.Sprintf("byte %d of %d in %s", offset, len(content), paths[i])
+			where = fmt.Sprintf("byte %d of %d in %s", offset, len(content), filepath.Base(path))
 			_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
 		}
 		if err = errors.Join(err, file.Close()); err != nil || where != "" {
@@ -126,26 +133,33 @@ func (v *volume) losePower() error {
 	return errors.Join(command("umount", v.dir), v.mount())
 }
 
-// fill takes all free space, with a file that has no name. Closing it gives the space back.
-func (v *volume) fill() (*os.File, error) {
+// filler is a file without a name, which takes a volume's free space. Closing it gives the space back.
+type filler struct {
+	fd   int
+	size int64
+}
+
+func (v *volume) newFiller() (*filler, error) {
 	dir, err := v.open()
 	if err != nil {
 		return nil, err
 	}
 	defer dir.Close()
 	fd, err := unix.Openat(int(dir.Fd()), ".", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	for size, step := int64(0), int64(1<<30); step >= 1024; {
-		if unix.Fallocate(fd, 0, size, step) == nil {
-			size += step
+	return &filler{fd: fd}, err
+}
+
+func (f *filler) grow() {
+	for step := int64(1 << 30); step >= 1024; {
+		if unix.Fallocate(f.fd, 0, f.size, step) == nil {
+			f.size += step
 		} else {
 			step /= 4
 		}
 	}
-	return os.NewFile(uintptr(fd), "filler"), nil
 }
+
+func (f *filler) close() error { return unix.Close(f.fd) }
 
 // volumesWork returns why this machine cannot give a node a volume, if it cannot.
 func (r *rig) volumesWork() error {

@@ -84,8 +84,8 @@ func TestARestoredPrimaryIsCaught(t *testing.T) {
 			}
 			heal()
 
-			r.awaitFinding(primary, status.Contradicted, "upper")
-			r.awaitLogged([]string{primary.Log}, "upper", "promote")
+			r.awaitFinding(primary, status.Contradicted, "backup")
+			r.awaitLogged([]string{primary.Log}, "backup", "Promote")
 			_, err := r.sql(primary, "atlas").ExecContext(r.ctx, "CALL dolt_branch('refused')")
 			require.Error(t, err, "the contradicted primary took a write")
 			if forks {

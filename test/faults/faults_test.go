@@ -77,14 +77,21 @@ var faults = []fault{
 		n.Kill()
 		require.NoError(r.t, v.losePower())
 	}},
-	{name: "full disk", needsVolume: true, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+	{name: "full disk", needsVolume: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
 		v := r.volume(n)
 		r.abuse(n)
 		r.note(n.Name, "full disk")
-		filler, err := v.fill()
+		filler, err := v.newFiller()
 		require.NoError(r.t, err)
-		defer filler.Close()
+		filler.grow()
+		stop := r.meanwhile(func(context.Context) { filler.grow() }) // it also takes what the node frees
 		during()
+		if random.IntN(2) == 0 {
+			r.kill(n)
+			r.stumble(n, random)
+		}
+		stop()
+		require.NoError(r.t, filler.close())
 	}},
 }
 
@@ -102,7 +109,7 @@ func linkFault(name string, spoil func(p *faultnet.Proxy, out faultnet.Direction
 func (r *rig) stumble(n *localcluster.Node, random *rand.Rand) {
 	for range 3 {
 		require.NoError(r.t, n.Start())
-		time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
+		time.Sleep(time.Duration(random.IntN(1+random.IntN(400))) * time.Millisecond)
 		r.kill(n)
 	}
 }
@@ -112,7 +119,7 @@ func (r *rig) damage(n *localcluster.Node, pick func(path string) bool, random *
 	r.run.Fault(n.Name, history.Fault{Kind: "flipped disk", DamagesDisk: true})
 	where, err := flipByte(n.Data, pick, random)
 	require.NoError(r.t, err)
-	r.t.Log("flipped", where)
+	r.t.Log(n.Name, "flipped", where)
 	return where
 }
 

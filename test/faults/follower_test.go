@@ -6,13 +6,13 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/status"
 )
 
 // Each fault hits a relay and a replica in turn, at a random step, while they collect without a break.
@@ -52,6 +52,9 @@ func (r *rig) strikeAndRecover(f fault, n *localcluster.Node, random *rand.Rand)
 	var bystander time.Duration
 	f.strike(r, n, random, func() {
 		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+		if f.name == "full disk" {
+			r.awaitStatus(n, "says that its disk is full", func(s status.Node) bool { return hasProblem(s, status.Disk) })
+		}
 		bystander = r.reach(r.advance(1), r.Node("bystander"))
 	})
 	began := time.Now()
@@ -59,7 +62,7 @@ func (r *rig) strikeAndRecover(f fault, n *localcluster.Node, random *rand.Rand)
 	r.t.Logf("%s, %s: back in %v; the bystander lagged by %v", n.Name, f.name, time.Since(began).Round(time.Millisecond), bystander)
 }
 
-func isPack(path string) bool { return strings.Contains(filepath.Base(path), ".pack") }
+func isPack(path string) bool { return filepath.Ext(path) == ".pack" }
 
 func TestFlippedBytesAreNeverServed(t *testing.T) {
 	for name, pick := range map[string]func(string) bool{
@@ -71,7 +74,7 @@ func TestFlippedBytesAreNeverServed(t *testing.T) {
 			a, random := r.atlas(r.Node("p1")), rand.New(rand.NewPCG(*seed, 0))
 			p := places{"main-map", 1, 20_000} // most of the disk, and far more than the cache
 			a.requireRows(p, a.load(p), r.Nodes()...)
-			for round := range sized(8, 100) {
+			for round := range sized(24, 400) {
 				n, running := r.Node([]string{"lower", "leaf"}[round%2]), round%4 < 2
 				if !running {
 					r.kill(n)

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -54,7 +55,7 @@ func TestNemesis(t *testing.T) {
 	})
 
 	// The second lane on the voters rests more, so that a majority is down now and then but not most of the time.
-	lanes := []lane{{status.Primary, 3 * time.Second}, {status.Primary, 30 * time.Second}, {status.Relay, 2 * time.Second}}
+	lanes := []lane{{status.Primary, 2 * time.Second}, {status.Primary, 15 * time.Second}, {status.Relay, time.Second}, {status.Relay, 8 * time.Second}}
 	for range 1 + *replicas/30 {
 		lanes = append(lanes, lane{status.Replica, time.Second})
 	}
@@ -81,15 +82,29 @@ func (n *nemesis) work(ctx context.Context, l lane, random *rand.Rand) {
 	upTo := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
 	for nodes := n.Nodes(l.role); len(nodes) > 0 && !n.t.Failed(); {
 		victim, f := nodes[random.IntN(len(nodes))], n.faults[random.IntN(len(n.faults))]
-		length := upTo([]time.Duration{time.Second, 4 * time.Second, 12 * time.Second}[random.IntN(3)])
+		atLeader := random.IntN(3) == 0
+		length := upTo([]time.Duration{time.Second / 4, time.Second, 2 * time.Second, 4 * time.Second, 12 * time.Second}[random.IntN(5)])
 		select {
 		case <-time.After(upTo(l.rest)):
 		case <-ctx.Done():
 			return
 		}
+		if atLeader && l.role == status.Primary {
+			victim = cmp.Or(n.leader(ctx, victim), victim)
+		}
 		n.supervise()
 		n.strike(f, victim, length, rand.New(rand.NewPCG(random.Uint64(), 0)))
 	}
+}
+
+// leader asks a voter who leads, and returns nil if it cannot say.
+func (n *nemesis) leader(ctx context.Context, voter *localcluster.Node) *localcluster.Node {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if s, err := voter.Client.Status(ctx); err == nil && s.Cluster != nil {
+		return n.Node(s.Cluster.Leader)
+	}
+	return nil
 }
 
 func (n *nemesis) strike(f fault, victim *localcluster.Node, length time.Duration, random *rand.Rand) {
