@@ -32,6 +32,7 @@ import (
 const (
 	// A silent link shows only as a timeout. The first call for a root may have to wait for the source to make one.
 	callTimeout     = 30 * time.Second
+	pollTimeout     = 5 * time.Second
 	downloadTimeout = 2 * time.Minute
 
 	addrsPerCall        = 2048
@@ -89,11 +90,11 @@ func (c *client) Close() error {
 	return c.conn.Close()
 }
 
-func (c *client) callContext(ctx context.Context) (context.Context, context.CancelFunc) {
+func (c *client) callContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if c.authorization != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", c.authorization)
 	}
-	return context.WithTimeout(ctx, callTimeout)
+	return context.WithTimeout(ctx, timeout)
 }
 
 func callFailed(err error) error {
@@ -102,7 +103,11 @@ func callFailed(err error) error {
 }
 
 func (c *client) Root(ctx context.Context) (chunk.Addr, error) {
-	ctx, cancel := c.callContext(ctx)
+	timeout := callTimeout
+	if c.formatChecked {
+		timeout = pollTimeout
+	}
+	ctx, cancel := c.callContext(ctx, timeout)
 	defer cancel()
 	// The root comes first: asking for the metadata makes some servers create a database that is absent.
 	reply, err := c.rpc.Root(ctx, &remotesapi.RootRequest{Path: c.path})
@@ -147,7 +152,7 @@ func (c *client) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(table
 }
 
 func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (*remotesapi.LocateReply, error) {
-	ctx, cancel := c.callContext(ctx)
+	ctx, cancel := c.callContext(ctx, callTimeout)
 	defer cancel()
 	request := &remotesapi.LocateRequest{Path: c.path, Addrs: make([][]byte, len(addrs))}
 	for i := range addrs {

@@ -18,7 +18,6 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/dolt/tablefile"
 )
 
@@ -44,10 +43,6 @@ func newClones() *clones { return &clones{turns: make(chan struct{}, concurrentL
 // listing is all that a root reaches. A clone downloads whole files, and must be told their sizes in chunks first.
 type listing struct {
 	clones *clones
-	// root has no stamp, so the clone has no trace of the cluster.
-	root chunk.Addr
-	// refMap adds to the shelf the few nodes that differ for that reason. It is never saved.
-	refMap *batch
 	addrs  []chunk.Addr
 	// name tells this listing from another of the same root, which may be in another order.
 	name string
@@ -84,7 +79,7 @@ func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListReq
 	if err != nil {
 		return nil, err
 	}
-	reply := &remotesapi.ListReply{Root: l.root[:]}
+	reply := &remotesapi.ListReply{Root: root[:]}
 	for i, file := range l.files() {
 		number := strconv.Itoa(i)
 		reply.Files = append(reply.Files, &remotesapi.WholeFile{
@@ -112,8 +107,8 @@ func (s *Server) listingOf(ctx context.Context, session *session) (*listing, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	l := &listing{clones: s.clones, refMap: s.shelf.newBatch(), name: rand.Text()}
-	if err := l.fill(ctx, session); err != nil {
+	l := &listing{clones: s.clones, name: rand.Text()}
+	if err := l.fill(ctx, session, s.shelf); err != nil {
 		l.release()
 		return nil, err
 	}
@@ -121,14 +116,7 @@ func (s *Server) listingOf(ctx context.Context, session *session) (*listing, err
 	return l, nil
 }
 
-func (l *listing) fill(ctx context.Context, session *session) error {
-	refs, err := session.root.refs.SetAddrs(ctx, l.refMap, map[string]chunk.Addr{stampRef: {}})
-	if err != nil {
-		return err
-	}
-	if l.root, err = l.refMap.Put(ctx, serial.EncodeStoreRoot(refs.Root.Bytes())); err != nil {
-		return err
-	}
+func (l *listing) fill(ctx context.Context, session *session, shelf *shelf) error {
 	var mu sync.RWMutex
 	seen := make(map[chunk.Addr]bool)
 	return pull.Walk{
@@ -138,7 +126,7 @@ func (l *listing) fill(ctx context.Context, session *session) error {
 			if present {
 				data, err = session.view.Get(ctx, addr)
 			} else if err == nil {
-				data, err = l.refMap.Get(ctx, addr)
+				data, err = shelf.Get(ctx, addr)
 			}
 			return tablefile.Record{Chunk: chunk.Chunk{Addr: addr, Data: data}}, err
 		}),
@@ -156,7 +144,7 @@ func (l *listing) fill(ctx context.Context, session *session) error {
 			}
 			return nil
 		},
-	}.Run(ctx, []chunk.Addr{l.root})
+	}.Run(ctx, []chunk.Addr{session.root.addr})
 }
 
 func (s *Server) serveFile(t *transfer, r *http.Request) error {
@@ -172,15 +160,12 @@ func (s *Server) serveFile(t *transfer, r *http.Request) error {
 	if l == nil || err != nil || l.name != pathPart(r, "listing") {
 		return errCloneExpired()
 	}
+	finder, leave := s.newFinder("", session.root.addr)
+	defer leave()
 	out := bufio.NewWriterSize(t, 256<<10)
 	file := tablefile.NewWriter(out)
 	for _, addr := range l.files()[number] {
-		packed, err := packedIn(r.Context(), session.view, addr)
-		if isMissing(err) {
-			var data []byte
-			data, err = l.refMap.Get(r.Context(), addr)
-			packed = chunk.Pack(data)
-		}
+		packed, err := finder.find(r.Context(), addr)
 		if err == nil {
 			err = file.Add(addr, packed)
 		}

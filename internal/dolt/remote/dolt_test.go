@@ -21,6 +21,9 @@ func TestDoltClonesPullsAndPushes(t *testing.T) {
 	dolt, w := dolttest.NewDolt(t), newWorld(t, 300)
 	ours, shallow := clone(w, dolt, "full"), clone(w, dolt, "shallow", "--depth", "1")
 	require.Contains(t, ours.Run("fsck"), "No problems found")
+	dolt.Run("backup", "restore", w.URL(atlas), "restored")
+	require.Contains(t, dolt.In("restored").Run("fsck"), "No problems found")
+	require.Equal(t, "302", dolt.In("restored").Query("SELECT COUNT(*) FROM dolt_branches"))
 	require.Equal(t, "900001", shallow.Query("SELECT MAX(LENGTH(body)) FROM notes"))
 	require.Equal(t, "302", ours.Query("SELECT COUNT(*) FROM dolt_remote_branches"))
 	pushed := func(ref, revision string, args ...string) {

@@ -257,6 +257,5 @@ func branchesOf(t *testing.T, refs tree.Tree) targets {
 		require.NoError(t, err)
 		all[string(entry.Key)] = chunk.Addr(entry.Value)
 	}
-	delete(all, "refs/tuples/relaychain")
 	return all
 }

@@ -20,14 +20,13 @@ import (
 )
 
 const (
-	// stampRef is an extra ref in each served root. Dolt carries it along and never looks at it.
-	stampRef     = "refs/tuples/relaychain"
 	stampVersion = 1
 	// rootLifetime is how long a root stays readable for a client that has no claim on it.
 	rootLifetime = 15 * time.Minute
 )
 
 // stamp makes a root a version: without it, creating and deleting a branch would bring an earlier root back.
+// It is the trailer of the root's chunk, where no Dolt command sees it.
 type stamp struct {
 	Version  int    `json:"version"`
 	Database string `json:"database"`
@@ -108,15 +107,12 @@ func (r *roots) build(ctx context.Context, database string, view repo.View, keep
 	if err != nil {
 		return root{}, err
 	}
-	if changes[stampRef], err = out.Put(ctx, serial.EncodeTuple(text)); err != nil {
-		return root{}, err
-	}
 	next := root{head: view.Head()}
 	if next.refs, err = base.SetAddrs(ctx, out, changes); err != nil {
 		return root{}, fmt.Errorf("update the map of refs: %w", err)
 	}
 	next.refs.Source.Chunks = r.shelf
-	next.addr, err = out.Put(ctx, serial.EncodeStoreRoot(next.refs.Root.Bytes()))
+	next.addr, err = out.Put(ctx, serial.WithTrailer(serial.EncodeStoreRoot(next.refs.Root.Bytes()), text))
 	return next, err
 }
 
@@ -169,23 +165,14 @@ func copyHeads(ctx context.Context, view repo.View, refs map[string]chunk.Addr, 
 
 // recall opens a root that this node served for the database. For any other it returns ingest.ErrUnseen.
 func (r *roots) recall(ctx context.Context, database string, addr chunk.Addr) (refs tree.Tree, at stamp, err error) {
-	var stampAddr chunk.Addr
-	var data []byte
-	if refs, err = commit.LoadRefs(ctx, tree.Source{Chunks: r.shelf}, addr); err == nil {
-		stampAddr, err = refs.Addr(ctx, stampRef)
+	data, err := r.shelf.Get(ctx, addr)
+	if err != nil && !isMissing(err) {
+		return refs, at, err
 	}
-	if err == nil {
-		data, err = r.shelf.Get(ctx, stampAddr)
+	if err != nil || json.Unmarshal(serial.Trailer(data), &at) != nil || at.Version != stampVersion || at.Database != database {
+		return refs, at, ingest.ErrUnseen
 	}
-	if err == nil {
-		data, err = serial.DecodeTuple(data)
-	}
-	if err == nil {
-		err = json.Unmarshal(data, &at)
-	}
-	if isMissing(err) || err == nil && (at.Version != stampVersion || at.Database != database) {
-		err = ingest.ErrUnseen
-	}
+	refs, err = commit.LoadRefs(ctx, tree.Source{Chunks: r.shelf}, addr)
 	return refs, at, err
 }
 

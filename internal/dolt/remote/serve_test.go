@@ -83,7 +83,6 @@ func TestACloneGetsTheRootThatItReadWhateverIsCollected(t *testing.T) {
 	refMap, err := commit.LoadRefs(c.ctx, tree.Source{Chunks: cloned}, chunk.Addr(listing.Root))
 	require.NoError(t, err)
 	require.Equal(t, refs, branchesOf(t, refMap))
-	require.EqualValues(t, len(refs), refMap.Count(), "the stamp stays behind")
 
 	require.NoError(t, w.Server().TidyAfter(time.Hour))
 	require.Zero(t, w.Open())

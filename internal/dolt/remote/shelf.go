@@ -34,8 +34,8 @@ const (
 	shelfBatch = 4096
 )
 
-// shelf keeps, outside the store and its collection, the chunks that make up served roots: their ref maps and
-// stamps, and on a primary the commits and tags that they name, without anything under those.
+// shelf keeps, outside the store and its collection, the chunks that make up served roots: their ref maps,
+// and on a primary the commits and tags that they name, without anything under those.
 type shelf struct {
 	dir string
 	mu  sync.Mutex

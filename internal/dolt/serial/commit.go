@@ -114,33 +114,6 @@ func (t *Tag) Encode() []byte {
 	return b.finish(KindTag)
 }
 
-// DecodeStoreRoot returns the root node of the map from ref names to their targets, which a STRT message embeds.
-// It is empty if there are no refs.
-func DecodeStoreRoot(data []byte) ([]byte, error) { return unwrap(KindStoreRoot, data) }
-
-// EncodeStoreRoot undoes DecodeStoreRoot.
-func EncodeStoreRoot(refs []byte) []byte { return wrap(KindStoreRoot, refs) }
-
-// DecodeTuple returns the bytes that a TUPL message holds, to which Dolt gives no meaning.
-func DecodeTuple(data []byte) ([]byte, error) { return unwrap(KindTuple, data) }
-
-// EncodeTuple undoes DecodeTuple.
-func EncodeTuple(value []byte) []byte { return wrap(KindTuple, value) }
-
-func wrap(kind Kind, value []byte) []byte {
-	b := newBuilder(64 + len(value))
-	field := b.CreateByteVector(value)
-	b.StartObject(1)
-	b.set(0, field)
-	return b.finish(kind)
-}
-
-func unwrap(kind Kind, data []byte) ([]byte, error) {
-	var r reader
-	value := r.bytes(r.openAs(kind, data), 0)
-	return value, r.err
-}
-
 func (r *reader) time(o object, slot int) time.Time {
 	return time.UnixMilli(int64(r.uint64(o, slot))).UTC()
 }

@@ -153,10 +153,13 @@ func (b builder) finish(kind Kind) []byte {
 	var id [4]byte
 	binary.BigEndian.PutUint32(id[:], uint32(kind))
 	b.FinishWithFileIdentifier(b.EndObject(), id[:])
-	size := uint32(b.Offset())
 	b.Prep(1, frameSize)
 	data := b.Bytes[b.Head()-frameSize:]
-	binary.BigEndian.PutUint32(data, size)
-	data[0] = frameMarker
+	frame(data)
 	return data
+}
+
+func frame(data []byte) {
+	binary.BigEndian.PutUint32(data, uint32(len(data)-frameSize))
+	data[0] = frameMarker
 }

@@ -24,9 +24,6 @@ func recode(data []byte) ([]byte, error) {
 	case serial.KindStoreRoot:
 		refs, err := serial.DecodeStoreRoot(data)
 		return serial.EncodeStoreRoot(refs), err
-	case serial.KindTuple:
-		value, err := serial.DecodeTuple(data)
-		return serial.EncodeTuple(value), err
 	case serial.KindCommit:
 		c, err := serial.DecodeCommit(data)
 		return c.Encode(), err
