@@ -90,10 +90,6 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		}
 		s.current.closeLater(rows)
 		return rows, nil
-	case *plan.Update, *plan.InsertInto:
-		return table.BuildExactUpdate(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
-	case *plan.Filter, *plan.Project, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
-		return table.BuildExactIn(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
 	case *plan.Into:
 		if node.Outfile != "" || node.Dumpfile != "" {
 			return nil, errServerFiles
@@ -116,7 +112,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 	case *plan.CreateSpatialRefSys:
 		return nil, unsupported("spatial reference systems cannot be added")
 	}
-	return nil, nil
+	return table.BuildCorrected(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
 }
 
 func (s *Session) checkSet(set *plan.Set) error {

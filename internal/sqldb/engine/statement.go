@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -33,6 +34,10 @@ type Consumer func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) error
 // Parse reads one statement. If multi is set, others may follow it, and are returned.
 func (s *Session) Parse(text string, multi bool) (statement Statement, rest string, err error) {
 	defer s.contain(&err)
+	// mariadb-dump writes statements for MariaDB alone in such comments, which the parser would try to run.
+	if comment, found := strings.CutPrefix(text, "/*M!"); found {
+		text = "/*M " + comment
+	}
 	ast, first, rest, err := s.engine.gms.Parser.ParseWithOptions(context.Background(), text, ';', multi, s.settings.parser)
 	if errors.Is(err, sqlparser.ErrEmpty) {
 		// The engine answers a statement that is only a comment with a warning.

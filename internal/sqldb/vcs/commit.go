@@ -105,6 +105,7 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, root chunk.Addr, options Commit
 		if errors.Is(err, repo.ErrUnknownOutcome) || !moved && (!missing || !hearsay) {
 			return chunk.Addr{}, err
 		}
+		q.contested = q.contested || q.position != 0
 		view, err := t.repo.node.Read(ctx, repo.Need{Latest: true})
 		if err != nil {
 			return chunk.Addr{}, err

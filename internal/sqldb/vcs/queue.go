@@ -10,10 +10,11 @@ import (
 	"github.com/relaychain/relaychain/internal/ledger"
 )
 
-// A writer on another voter can win a branch only while no commit from this one is under way. So after maxStreak
-// commits in a row, a queue stands still for as long as pauseCommits of them took.
+// A writer on another voter can win a branch only while no commit from this one is under way. So after a streak of
+// commits, a queue stands still for as long as pauseCommits of them took. Streaks are short while such a writer is known.
 const (
-	maxStreak    = 64
+	longStreak   = 48
+	shortStreak  = 8
 	pauseCommits = 3
 	maxPause     = 50 * time.Millisecond
 )
@@ -35,6 +36,8 @@ type queue struct {
 	position    ledger.Position
 	streak      int
 	streakBegan time.Time
+	// contested means that another voter has moved the branch since the last pause.
+	contested bool
 }
 
 func (qs *queues) join(ref ledger.Ref) *queue {
@@ -89,10 +92,11 @@ func (t *Tx) takeTurn(ctx context.Context, ref ledger.Ref) (*queue, error) {
 }
 
 func (q *queue) yield() {
-	if q.streak++; q.streak > maxStreak {
-		time.Sleep(min(time.Since(q.streakBegan)*pauseCommits/maxStreak, maxPause))
-		q.streak, q.streakBegan = 1, time.Now()
+	if q.streak >= longStreak || q.contested && q.streak >= shortStreak {
+		time.Sleep(min(time.Since(q.streakBegan)*pauseCommits/time.Duration(q.streak), maxPause))
+		q.streak, q.streakBegan, q.contested = 0, time.Now(), false
 	}
+	q.streak++
 }
 
 func (t *Tx) leaveQueues() {
