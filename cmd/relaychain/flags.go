@@ -35,7 +35,7 @@ func (r remote) voter(ctx context.Context) (*httpapi.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return operate.Voter(ctx, client)
+	return operate.Voter(ctx, client, "")
 }
 
 // output holds the flag that chooses between text for people and JSON.

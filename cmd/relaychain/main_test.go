@@ -18,7 +18,7 @@ var commandLine = regexp.MustCompile(`(?m)^[ \t]*(?:bin/)?relaychain ([^#<>|&\n]
 func checkCommandLines(t *testing.T, text string) (found int) {
 	for _, match := range commandLine.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", " "), -1) {
 		if found++; !strings.Contains(match[1], "--help") && !strings.Contains(match[1], "--version") {
-			_, err := newParser(t.Context()).Parse(strings.Fields(match[1]))
+			_, err := newParser(t.Context()).Parse(strings.Fields(strings.ReplaceAll(match[1], `"$position"`, "1")))
 			assert.NoError(t, err, match[0])
 		}
 	}
@@ -49,13 +49,15 @@ func containsFlag(node *kong.Node, name string) bool {
 func TestCommandsInTheDocsParse(t *testing.T) {
 	pages, err := filepath.Glob("../../docs/*.md")
 	require.NoError(t, err)
-	found := 0
+	var commands strings.Builder
 	for _, page := range append(pages, "../../README.md") {
 		text, err := os.ReadFile(page)
 		require.NoError(t, err)
 		for _, block := range regexp.MustCompile("(?s)```(?:sh|shell)\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
-			found += checkCommandLines(t, block[1])
+			commands.WriteString(block[1])
 		}
 	}
-	assert.Greater(t, found, 20)
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("cluster.json", nil, 0o600)) // the parser looks for it
+	assert.Greater(t, checkCommandLines(t, commands.String()), 20)
 }

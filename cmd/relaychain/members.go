@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/operate"
 	"github.com/relaychain/relaychain/internal/primary"
 )
 
@@ -63,7 +64,10 @@ type voterChange struct {
 }
 
 func (c voterChange) change(ctx context.Context, request httpapi.VoterRequest) error {
-	client, err := c.voter(ctx)
+	client, err := c.client()
+	if err == nil {
+		client, err = operate.Voter(ctx, client, request.Remove) // a voter would not hear the outcome of its own removal
+	}
 	if err != nil {
 		return err
 	}
@@ -72,7 +76,7 @@ func (c voterChange) change(ctx context.Context, request httpapi.VoterRequest) e
 		return err
 	}
 	return report(c.output, voters, func(w io.Writer) {
-		fmt.Fprintln(w, "The primary group is now:")
+		fmt.Fprintln(w, "The primary group is now as follows. A new member votes once it has caught up.")
 		for _, voter := range voters {
 			fmt.Fprintf(w, "  %s at %s\n", voter.Name, voter.Address)
 		}

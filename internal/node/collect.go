@@ -20,27 +20,23 @@ var errNotCollecting = errors.New("a node collects only while it takes part in t
 
 // collectRegularly varies each wait, so that nodes that started together do not all collect together.
 func (i *instance) collectRegularly(ctx context.Context) {
-	for {
-		last, share := time.Now(), 0.8+0.4*rand.Float64()
-		for {
-			interval := i.Config().GCInterval.Duration // may change meanwhile
-			left := watchInterval
-			if interval > 0 {
-				left = time.Duration(share*float64(interval)) - time.Since(last)
-			}
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(min(left, watchInterval)):
-			}
-			if left <= 0 {
-				break
-			}
+	for last := time.Now(); ; {
+		var due <-chan time.Time
+		if interval := i.Config().GCInterval.Duration; interval > 0 {
+			due = time.After(time.Duration((0.8+0.4*rand.Float64())*float64(interval)) - time.Since(last))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-i.reloaded:
+			continue
+		case <-due:
 		}
 		_, err := i.collect(ctx, httpapi.CollectRequest{Full: i.store.FullPassDue()}, nil)
 		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotCollecting) {
 			i.logger.Warn("collection failed, and will be tried again", "error", err)
 		}
+		last = time.Now()
 	}
 }
 

@@ -50,6 +50,8 @@ type instance struct {
 	// stop begins the drain. The first cause is what runInstance returns.
 	stop      context.CancelCauseFunc
 	collector collector
+	// reloaded wakes the collector when gc_interval may have changed.
+	reloaded chan struct{}
 }
 
 type listeners struct{ peer, sql, http net.Listener }
@@ -91,7 +93,7 @@ func (n *Node) runInstance(ctx context.Context) error {
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	defer context.AfterFunc(ctx, func() { stop(errStopped) })()
-	i := &instance{Node: n, store: st, peers: peer.NewServer(n.credentials, n.logger), stop: stop}
+	i := &instance{Node: n, store: st, peers: peer.NewServer(n.credentials, n.logger), stop: stop, reloaded: make(chan struct{}, 1)}
 	if err := i.assemble(cfg, listeners); err != nil {
 		return errors.Join(err, i.close())
 	}

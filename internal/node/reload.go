@@ -11,7 +11,11 @@ import (
 	"github.com/relaychain/relaychain/internal/status"
 )
 
-const watchInterval = 500 * time.Millisecond
+const (
+	watchInterval = time.Second
+	// settleTime is how long a changed file must stay as it is, lest it be half written.
+	settleTime = 100 * time.Millisecond
+)
 
 // BadConfig is the problem of a node that runs with other settings than its files now give.
 const BadConfig status.ProblemKind = "config"
@@ -32,7 +36,7 @@ func stamp(path string) fileStamp {
 // watch takes up changes to the node's files, and ends the instance if its store is found damaged.
 func (i *instance) watch(ctx context.Context) {
 	stamps := func() fileStamps { return fileStamps{stamp(i.opts.Config), stamp(i.Config().Users)} }
-	for ticks, previous := time.Tick(watchInterval), i.read; ; {
+	for ticks := time.Tick(watchInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -42,11 +46,11 @@ func (i *instance) watch(ctx context.Context) {
 			if damage := i.store.Stats().Damage; damage != nil {
 				i.stop(damage)
 			}
-			now := stamps()
-			if now != i.read && now == previous { // a file that is still changing may be half written
-				i.reload(now)
+			if changed := stamps(); changed != i.read {
+				if time.Sleep(settleTime); stamps() == changed {
+					i.reload(changed)
+				}
 			}
-			previous = now
 		}
 	}
 }
@@ -76,6 +80,10 @@ func (i *instance) reloadConfig() error {
 	i.config.Store(&cfg)
 	i.tune()
 	i.reconfigure(cfg)
+	select {
+	case i.reloaded <- struct{}{}:
+	default:
+	}
 	if wanted.Address != cfg.Address || wanted.Paths != cfg.Paths || wanted.Fixed != cfg.Fixed {
 		return fmt.Errorf("%s: an address, path or limit has changed; restart the node for that to take effect", i.opts.Config)
 	}

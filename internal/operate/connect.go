@@ -32,18 +32,22 @@ func Connect(target string, login httpapi.Login) (*httpapi.Client, error) {
 	return httpapi.NewClient(cfg.HTTP(), login)
 }
 
-// Voter returns client if its node is a primary, and otherwise a client for the leader.
-func Voter(ctx context.Context, client *httpapi.Client) (*httpapi.Client, error) {
-	s, err := client.Status(ctx)
-	if err != nil || s.Node.Role == status.Primary {
+// Voter returns client if its node is a primary, and otherwise a client for one that is ready. It never picks except.
+func Voter(ctx context.Context, client *httpapi.Client, except string) (*httpapi.Client, error) {
+	self, err := client.Node(ctx)
+	if err != nil || self.Role == status.Primary && self.Name != except {
 		return client, err
 	}
+	s, err := client.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if s.Cluster != nil {
-		for _, member := range s.Cluster.Nodes {
-			if member.Name == s.Cluster.Leader {
-				return client.At(member.HTTP)
+		for _, m := range s.Cluster.Nodes {
+			if m.Role == status.Primary && m.Name != except && m.State == status.Ready && !httpapi.Silent(m) {
+				return client.At(m.HTTP)
 			}
 		}
 	}
-	return nil, fmt.Errorf("%s cannot reach the leader; name a primary with --node", s.Node.Name)
+	return nil, fmt.Errorf("%s cannot do this, and knows of no primary that can; name one with --node", s.Node.Name)
 }

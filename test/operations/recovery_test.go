@@ -46,9 +46,11 @@ func TestReplaceAndRemoveAVoter(t *testing.T) {
 	awaitVoters(t, first, "primary-1", "primary-2", "primary-3")
 	exits(t, 0, "voter", "replace", "--node", first.HTTP, "primary-2", "primary-4", added[0].Peer)
 	awaitVoters(t, first, "primary-1", "primary-3", "primary-4")
+	exits(t, 0, "forget", "--node", first.HTTP, "primary-2")
 	awaitPlaces(t, "1", added[0])
 	addPlaces(t, added[0], 2, 2)
-	assert.Len(t, asJSON[[]primary.Voter](t, 0, "voter", "remove", "--node", first.HTTP, "primary-3"), 2)
+	awaitHealthy(t, first)
+	assert.Len(t, asJSON[[]primary.Voter](t, 0, "voter", "remove", "--node", first.HTTP, first.Name), 2)
 	awaitPlaces(t, "1,2", replica)
 }
 

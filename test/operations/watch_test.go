@@ -79,10 +79,11 @@ func TestLogFollowsThroughARestart(t *testing.T) {
 func TestNodesPruneByThemselvesAndTheFeedSaysSo(t *testing.T) {
 	t.Parallel()
 	topology := config.Standard(1, 1, 1)
-	topology.Settings = config.Overrides{"min_history": "0s", "gc_interval": "100ms"}
+	topology.Settings = config.Overrides{"min_history": "0s", "gc_interval": "0s"}
 	c := localtest.Up(t, topology)
 	addPlaces(t, c.Node("primary-1"), 1, 5)
 	for _, n := range c.Nodes() {
+		require.NoError(t, n.Set(config.Overrides{"gc_interval": "100ms"}))
 		eventually(t, func(c *assert.CollectT) {
 			assert.Contains(c, runWith(t, "", "log", "--node", n.HTTP, "--after", "0").stderr, "was pruned", n.Name)
 		})
