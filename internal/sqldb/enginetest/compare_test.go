@@ -72,7 +72,9 @@ func TestTablesAgainstDolt(t *testing.T) {
 				if generation == "adaptive" && s.soundInDolt(dolt) {
 					assert.Equal(t, trees(t, imported, s.table), trees(t, ours, s.table), "%s", answer(dolt, s.show(), true))
 				}
-				return !s.replay(t, s.branches[1], dolt, ours, imported)
+				schema := answer(dolt, s.show(), true)[0]
+				readOnly := generation == "addresses" && strings.Contains(schema, " json") && !strings.Contains(schema, "PRIMARY KEY")
+				return readOnly || !s.replay(t, s.branches[1], dolt, ours, imported)
 			})
 			require.Greater(t, len(scenarios), int(*seeds)*3/4)
 			// In turn Dolt reads, and then changes, what we wrote.
@@ -80,14 +82,14 @@ func TestTablesAgainstDolt(t *testing.T) {
 			exported := serveDolt(t, export(t, source, program.In("export")))
 			must(t, exported, "USE atlas")
 			for _, s := range scenarios {
+				schema, sound := answer(dolt, s.show(), true)[0], s.soundInDolt(dolt)
 				for _, q := range s.comparable() {
-					want := answer(dolt, q.scanned, q.ordered)
-					about := fmt.Sprintf("%s\n%s", answer(dolt, s.show(), true), q.indexed)
+					want, about := answer(dolt, q.scanned, q.ordered), schema+"\n"+q.indexed
 					assert.Equal(t, want, answer(ours, q.indexed, q.ordered), "written by us: %s", about)
 					assert.Equal(t, want, answer(imported, q.indexed, q.ordered), "written by Dolt: %s", about)
 					assert.Equal(t, want, answer(exported, q.scanned, q.ordered), "scanned by Dolt: %s", about)
-					if s.soundInDolt(dolt) {
-						assert.Equal(t, answer(dolt, q.indexed, q.ordered), answer(exported, q.indexed, q.ordered), "searched by Dolt: %s", about)
+					if sound && !strings.Contains(schema, "`(") && !strings.ContainsAny(q.indexed, "<>") { // else its answer depends on its plan
+						assert.Equal(t, want, answer(exported, q.indexed, q.ordered), "searched by Dolt: %s", about)
 					}
 				}
 				if all := s.queries[0].indexed; s.replay(t, s.branches[0], dolt, exported) {

@@ -53,9 +53,12 @@ func serveDolt(t testing.TB, dolt dolttest.Dolt) client {
 	server := dolt.Command("sql-server", "--host", "127.0.0.1", "--port", strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
+	return connect(t, listener.Addr().String())
+}
 
+func connect(t testing.TB, address string) client {
 	config := mysql.NewConfig()
-	config.Addr, config.User, config.Logger = listener.Addr().String(), "root", &mysql.NopLogger{}
+	config.Addr, config.User, config.Logger = address, "root", &mysql.NopLogger{}
 	connector, err := mysql.NewConnector(config)
 	require.NoError(t, err)
 	db := sql.OpenDB(connector)

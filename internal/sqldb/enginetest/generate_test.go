@@ -286,11 +286,12 @@ func (g *generator) query() query {
 	selected, order := pick(g, []string{"*", first.name}), ""
 	// Rows that tie must look the same, which rules out the collations that equate different texts.
 	if first.keyable && !strings.Contains(first.sqlType, "COLLATE") && g.IntN(3) == 0 {
-		selected, order = first.name, " ORDER BY "+first.name+pick(g, []string{"", " DESC"})+" LIMIT 7"
+		selected, order = first.name, " ORDER BY "+first.name+pick(g, []string{"", " DESC"})+"%s LIMIT 7"
 	}
+	from := fmt.Sprintf("SELECT %s FROM %s WHERE ", selected, g.table)
 	return query{
-		indexed: fmt.Sprintf("SELECT %s FROM %s WHERE %s%s", selected, g.table, where, order),
-		scanned: fmt.Sprintf("SELECT %s FROM (SELECT * FROM %s LIMIT 1000000) %[2]s WHERE IF(%s, 1, 0)%s", selected, g.table, where, order),
+		indexed: from + where + strings.Replace(order, "%s", "", 1),
+		scanned: from + "IF(" + where + ", 1, 0)" + strings.Replace(order, "%s", ", n + 1", 1),
 		ordered: order != "",
 	}
 }

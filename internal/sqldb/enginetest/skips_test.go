@@ -2,7 +2,10 @@ package enginetest
 
 import (
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/dolthub/go-mysql-server/enginetest/queries"
 )
 
 // unsupported matches the statements that make something which RelayChain refuses.
@@ -17,7 +20,31 @@ func withoutForeignKeys(statement string) string {
 	return inlineForeignKey.ReplaceAllString(statement, "")
 }
 
-var skipped = map[string][]string{}
+// skipped has, for each reason, parts of the queries or of the names of the scripts that it rules out.
+//
+// These parts of the suite are not run at all:
+//   - foreign keys, triggers, procedures, events, full-text and vector indexes, users and privileges: not supported;
+//   - Truncate: it builds on foreign keys and triggers without asking;
+//   - query plans, join planning and statistics: they expect histograms, or the plans of the in-memory tables;
+//   - LOAD DATA and INTO OUTFILE: they use the server's files;
+//   - transactions, AS OF, variables and the wire protocol: these are tested in package sqldb, under its own rules.
+var skipped = map[string][]string{
+	"the fixture's foreign key is left out": {
+		"fk_TBL", "fk_tbl", "information_schema.table_constraints ORDER", "information_schema.key_column_usage ORDER", "referential_constraints",
+	},
+	"there is no mysql database":                  {"SHOW DATABASES", "SHOW SCHEMAS"},
+	"the suite expects its own list of processes": {"processlist"},
+	"spatial reference systems cannot be added":   {"st_spatial_reference_systems can be modified"},
+	"JSON is stored as text, as in Dolt":          {"types survive round-trip into tables", "still unsigned after round-trip"},
+	"a row has at most 65,504 bytes, as in Dolt":  {"varbinary larger than max limit"},
+}
+
+// dropUnsupported removes the scripts of a list that the suite runs without asking the harness.
+func dropUnsupported(scripts *[]queries.ScriptTest) {
+	*scripts = slices.DeleteFunc(*scripts, func(script queries.ScriptTest) bool {
+		return slices.ContainsFunc(script.SetUpScript, isUnsupported) || (&skipper{}).SkipQueryTest(script.Name)
+	})
+}
 
 // skipper also skips what follows a refused definition, since the rest of its script builds on that.
 type skipper struct{ refused bool }

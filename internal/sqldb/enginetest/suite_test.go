@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	suite "github.com/dolthub/go-mysql-server/enginetest"
+	"github.com/dolthub/go-mysql-server/enginetest/queries"
+	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
 )
 
 // TestSuite runs the parts of go-mysql-server's suite that depend on storage. skips_test.go says what is left out.
@@ -37,13 +39,12 @@ func TestSuite(t *testing.T) {
 		"IndexPrefix":               suite.TestIndexPrefix,
 		"IndexedExpressions":        suite.TestIndexedExpressions,
 		"Indexes":                   suite.TestIndexes,
-		"InfoSchema":                suite.TestInfoSchema,
+		"InfoSchema":                testInfoSchema,
 		"InsertDuplicateKeyKeyless": suite.TestInsertDuplicateKeyKeyless,
 		"InsertIgnoreInto":          suite.TestInsertIgnoreInto,
 		"InsertInto":                suite.TestInsertInto,
 		"InsertIntoErrors":          suite.TestInsertIntoErrors,
 		"JSONTableScripts":          suite.TestJSONTableScripts,
-		"JoinPlanning":              suite.TestJoinPlanning,
 		"JoinQueries":               suite.TestJoinQueries,
 		"LargeGeometryScripts":      suite.TestLargeGeometryScripts,
 		"LateralJoinQueries":        suite.TestLateralJoinQueries,
@@ -75,7 +76,6 @@ func TestSuite(t *testing.T) {
 		"SpatialScripts":            suite.TestSpatialScripts,
 		"SpatialUpdate":             suite.TestSpatialUpdate,
 		"TimeQueries":               suite.TestTimeQueries,
-		"Truncate":                  suite.TestTruncate,
 		"TupleQueries":              suite.TestTupleQueries,
 		"Update":                    suite.TestUpdate,
 		"UpdateErrors":              suite.TestUpdateErrors,
@@ -87,7 +87,20 @@ func TestSuite(t *testing.T) {
 		"JoinOps":     func(t *testing.T, h suite.Harness) { suite.TestJoinOps(t, h, suite.DefaultJoinOpTests) },
 		"JSONScripts": func(t *testing.T, h suite.Harness) { suite.TestJsonScripts(t, h, nil) },
 	}
+	dropUnsupported(&queries.OnUpdateExprScripts)
+	dropUnsupported(&queries.JsonScripts)
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		t.Run(name, func(t *testing.T) { parts[name](t, &harness{}) })
+	}
+}
+
+// testInfoSchema is the suite's, less its look at a list of processes that it plants in the context.
+func testInfoSchema(t *testing.T, h suite.Harness) {
+	h.Setup(setup.MydbData, setup.MytableData, setup.Fk_tblData, setup.FooData)
+	for _, test := range queries.InfoSchemaQueries {
+		suite.TestQuery(t, h, test.Query, test.Expected, nil, nil)
+	}
+	for _, script := range queries.InfoSchemaScripts {
+		suite.TestScript(t, h, script)
 	}
 }

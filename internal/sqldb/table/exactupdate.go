@@ -13,29 +13,11 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
-// BuildExactUpdate runs an UPDATE or an upsert so that every change is stored. It is for the executor's priority
-// builder, and returns no iterator for a node that the executor gets right by itself.
+// makeExact is for the nodes of an UPDATE or an upsert.
 //
 // The engine decides whether a row has changed by comparing it under its columns' collations, so it would drop the
 // change from 'a' to 'A' in a case-insensitive column. Now that the statement is planned, and its filters have their
 // types, its target's schema can be swapped for one whose text compares by code point.
-func BuildExactUpdate(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
-	switch n := node.(type) {
-	case *plan.Update:
-	case *plan.InsertInto:
-		if !n.OnDupExprs.HasUpdates() {
-			return nil, nil
-		}
-	default:
-		return nil, nil
-	}
-	exact, same, err := transform.Node(ctx, node, makeExact)
-	if same == transform.SameTree || err != nil {
-		return nil, err
-	}
-	return executor.Build(ctx, exact, row)
-}
-
 func makeExact(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch n := node.(type) {
 	case *plan.ResolvedTable:

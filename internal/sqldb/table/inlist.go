@@ -9,19 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// BuildExactIn runs a node whose IN lists the engine would get wrong, so that they agree with = and with an index.
-// It is for the executor's priority builder, and returns no iterator for any other node.
-//
-// The engine's IN ignores the collation of its left side, compares times as text, and rounds a list's numbers to the
-// type of the first.
-func BuildExactIn(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
-	exact, same, err := transform.OneNodeExpressions(ctx, node, exactIn)
-	if same == transform.SameTree || err != nil {
-		return nil, err
-	}
-	return executor.Build(ctx, exact, row)
-}
-
+// exactIn makes an IN list agree with = and with an index. The engine's ignores the collation of its left side,
+// compares times as text, and rounds a list's numbers to the type of the first.
 func exactIn(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	_, hashed := e.(*expression.HashInTuple)
 	if _, plain := e.(*expression.InTuple); !plain && !hashed {

@@ -19,7 +19,7 @@ type Table struct {
 	layout *layout.Layout
 	// projection is nil for all columns.
 	projection []string
-	// exact makes the schema's text types compare by code point: see BuildExactUpdate.
+	// exact makes the schema's text types compare by code point: see makeExact.
 	exact bool
 
 	schema   sql.Schema

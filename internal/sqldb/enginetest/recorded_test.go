@@ -1,0 +1,100 @@
+package enginetest
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+)
+
+var record = flag.Bool("record", false, "have dolt write the stores and answers under testdata again")
+
+const recordedSeeds = 25
+
+// digest stands for an answer, to keep the record small.
+func digest(db asker, query string) string {
+	lines := answer(db, query, strings.Contains(query, "ORDER BY"))
+	return fmt.Sprintf("%d\t%08x", len(lines), crc32.ChecksumIEEE([]byte(strings.Join(lines, "\n"))))
+}
+
+func lines(t *testing.T, path string) []string {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return strings.Split(strings.TrimSpace(string(text)), "\n")
+}
+
+func recordStore(t *testing.T, dir, env string) {
+	dolt := serveDolt(t, dolttest.NewDolt(t).With(env))
+	must(t, dolt, "CREATE DATABASE atlas", "USE atlas")
+	must(t, dolt, lines(t, "testdata/features.sql")...)
+	var answers strings.Builder
+	for seed := range uint64(recordedSeeds) {
+		if s := generate(seed); s.replay(t, append(s.statements, s.branches[1]...), dolt) {
+			for _, q := range s.comparable() {
+				fmt.Fprintf(&answers, "%s\t%s\n", q.indexed, digest(dolt, q.scanned))
+			}
+		}
+	}
+	store := push(t, dolt)
+	require.NoError(t, os.RemoveAll(dir))
+	require.NoError(t, os.CopyFS(dir, os.DirFS(store)))
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(dir, "LOCK")), os.RemoveAll(filepath.Join(dir, "oldgen"))))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "answers.tsv"), []byte(answers.String()), 0o600))
+}
+
+func TestStoresThatDoltWrote(t *testing.T) {
+	for generation, env := range generations {
+		t.Run(generation, func(t *testing.T) {
+			dir := filepath.Join("testdata", generation)
+			if *record {
+				recordStore(t, dir, env)
+			}
+			d := load(t, dir)
+			recorded := lines(t, filepath.Join(dir, "answers.tsv"))
+			require.Greater(t, len(recorded), 10*recordedSeeds)
+			for _, line := range recorded {
+				query, want, _ := strings.Cut(line, "\t")
+				assert.Equal(t, want, digest(d, query), query)
+			}
+			checkFeatures(t, d)
+		})
+	}
+}
+
+// checkFeatures covers the tables of features.sql, most of which can be read but not changed.
+func checkFeatures(t *testing.T, d *database) {
+	for _, step := range [][2]string{
+		{"SELECT c.id FROM child c JOIN parent p ON c.parent = p.id WHERE p.id = 2", "^20$"},
+		{"SELECT * FROM orphans", "^20$"},
+		{"SHOW CREATE TABLE child", "CONSTRAINT `owned` FOREIGN KEY .`parent`. REFERENCES `parent` .`id`. ON DELETE CASCADE"},
+		{"INSERT INTO child VALUES (30, 1)", "error: .*child is read-only.* foreign key"},
+		{"DELETE FROM parent WHERE id = 1", "error: .*is read-only.* foreign key"},
+		{"DROP TABLE child", "error: .*foreign key"},
+		{"SELECT * FROM watched", "^1,2$"},
+		{"INSERT INTO watched VALUES (2, 2)", "error: .*read-only.* trigger .doubled"},
+		{"SELECT id FROM notes WHERE body = 'red fox'", "^1$"},
+		{"SELECT id FROM notes WHERE MATCH (body) AGAINST ('fox')", "error: "},
+		{"UPDATE notes SET body = 'x'", "error: .*read-only.* full-text index"},
+		{"SELECT id FROM embeddings ORDER BY VEC_DISTANCE('[3, 3]', v) LIMIT 1", "^2$"},
+		{"DELETE FROM embeddings WHERE id = 1", "error: .*read-only.* vector index"},
+		{"SELECT id FROM urls WHERE url = REPEAT('b', 5000)", "^2$"},
+		{"INSERT INTO urls VALUES (9, REPEAT('b', 5000))", "error: duplicate unique key"},
+		{"INSERT INTO urls (url) VALUES (REPEAT('b', 4999))", "^$"},
+		{"DELETE FROM urls WHERE id = 2", "^$"},
+		{"INSERT INTO urls (url) VALUES (REPEAT('b', 5000))", "^$"},
+		{"SELECT LENGTH(url) FROM urls ORDER BY url", "^1;4999;5000;1$"},
+		{"SELECT COUNT(*) FROM child", "^2$"},
+		{"SHOW TABLES LIKE 'dolt%'", "^$"},
+	} {
+		assert.Regexp(t, step[1], strings.Join(answer(d, step[0], true), ";"), step[0])
+	}
+}

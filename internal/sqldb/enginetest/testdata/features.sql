@@ -1,0 +1,14 @@
+CREATE TABLE parent (id INT PRIMARY KEY)
+CREATE TABLE child (id INT PRIMARY KEY, parent INT, CONSTRAINT owned FOREIGN KEY (parent) REFERENCES parent (id) ON DELETE CASCADE)
+INSERT INTO parent VALUES (1), (2)
+INSERT INTO child VALUES (10, 1), (20, 2)
+CREATE TABLE watched (id INT PRIMARY KEY, v INT)
+CREATE TRIGGER doubled BEFORE INSERT ON watched FOR EACH ROW SET NEW.v = NEW.v * 2
+INSERT INTO watched VALUES (1, 1)
+CREATE TABLE notes (id INT PRIMARY KEY, body VARCHAR(100), FULLTEXT KEY words (body))
+INSERT INTO notes VALUES (1, 'red fox'), (2, 'grey owl')
+CREATE TABLE embeddings (id INT PRIMARY KEY, v JSON NOT NULL, VECTOR INDEX near (v))
+INSERT INTO embeddings VALUES (1, '[0, 0]'), (2, '[3, 4]')
+CREATE TABLE urls (id BIGINT PRIMARY KEY AUTO_INCREMENT, url TEXT, UNIQUE KEY once (url))
+INSERT INTO urls (url) VALUES ('a'), (REPEAT('b', 5000)), ('c')
+CREATE VIEW orphans AS SELECT id FROM child WHERE parent > 1

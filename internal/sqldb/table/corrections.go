@@ -1,0 +1,27 @@
+package table
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// BuildCorrected runs a node of a plan that the engine would get wrong. It is for the executor's priority builder, and
+// returns no iterator for any other node. An analyzer rule could not do this, since simple statements skip the rules.
+func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (_ sql.RowIter, err error) {
+	same := transform.SameTree
+	switch n := node.(type) {
+	case *plan.Update:
+		node, same, err = transform.Node(ctx, n, makeExact)
+	case *plan.InsertInto:
+		if n.OnDupExprs.HasUpdates() {
+			node, same, err = transform.Node(ctx, n, makeExact)
+		}
+	case *plan.Filter, *plan.Project, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
+		node, same, err = transform.OneNodeExpressions(ctx, n, exactIn)
+	}
+	if same == transform.SameTree || err != nil {
+		return nil, err
+	}
+	return executor.Build(ctx, node, row)
+}
