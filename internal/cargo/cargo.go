@@ -1,10 +1,16 @@
 // Package cargo encodes the chunks that travel with an entry. A cargo is made once, at the primary,
 // and every hop forwards and keeps the same bytes.
+//
+// A new chunk is mostly an edit of one that the ref's old target reaches, and which every node that can apply the entry
+// therefore has. It is sent as a delta against that base.
 package cargo
 
 import (
 	"context"
+	"errors"
 	"fmt"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/codec"
@@ -14,40 +20,93 @@ import (
 // MaxSize bounds the uncompressed chunks of one cargo. A bigger commit is staged ahead of its entry.
 const MaxSize = 1 << 20
 
-// A cargo is version(1) and then, for each chunk, its packed form with the length in front. No chunks, no bytes.
-const version = 1
+// A cargo without chunks is empty. Otherwise it is version(1) and then, for each chunk, one of:
+//
+//	whole(1) length bytes          bytes is a chunk.Packed
+//	delta(1) base(20) length bytes bytes is an S2 block, with the base as its dictionary
+const (
+	version = 1
+
+	whole = 0
+	delta = 1
+)
+
+// Contents are the chunks of a cargo. Bases[i] is what Chunks[i] was a delta against, or zero.
+type Contents struct {
+	Chunks, Bases []chunk.Chunk
+}
 
 // Pack encodes the new chunks of p. It may lean on chunks that the old targets of p reach, which it reads from old.
-func Pack(_ context.Context, _ chunk.Format, _ chunk.Getter, _ *ledger.Proposal, chunks []chunk.Chunk) ([]byte, error) {
+func Pack(ctx context.Context, format chunk.Format, old chunk.Getter, p *ledger.Proposal, chunks []chunk.Chunk) ([]byte, error) {
 	if len(chunks) == 0 {
 		return nil, nil
 	}
-	cargo := []byte{version}
+	bases, err := findBases(ctx, format, old, p.Updates, chunks)
+	if err != nil {
+		return nil, err
+	}
+	cargo := append(make([]byte, 0, 2048), version)
 	for _, c := range chunks {
-		cargo = codec.AppendBytes(cargo, chunk.Pack(c.Data))
+		cargo = packOne(cargo, c, bases[c.Addr])
 	}
 	return cargo, nil
 }
 
-// Unpack decodes and hashes the chunks of a cargo. If old lacks a chunk that it leans on, that is a *chunk.MissingError.
-func Unpack(_ context.Context, format chunk.Format, _ chunk.Getter, cargo []byte) ([]chunk.Chunk, error) {
+func packOne(cargo []byte, c, base chunk.Chunk) []byte {
+	if dictionary := s2.MakeDict(base.Data, nil); dictionary != nil {
+		encoded := dictionary.Encode(nil, c.Data)
+		// A delta that saves most of the chunk needs no comparing.
+		if size := chunk.AddrSize + len(encoded); 4*size < len(c.Data) || size < len(chunk.Pack(c.Data)) {
+			return codec.AppendBytes(append(append(cargo, delta), base.Addr[:]...), encoded)
+		}
+	}
+	return codec.AppendBytes(append(cargo, whole), chunk.Pack(c.Data))
+}
+
+// Unpack decodes and hashes the chunks of a cargo. If old lacks a base, that is a *chunk.MissingError.
+func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, cargo []byte) (Contents, error) {
 	if len(cargo) == 0 {
-		return nil, nil
+		return Contents{}, nil
 	}
 	r := codec.NewReader(cargo)
 	if got := r.Byte(); got != version {
-		return nil, fmt.Errorf("unpack cargo: format version %d, and this release reads %d", got, version)
+		return Contents{}, fmt.Errorf("unpack cargo: format version %d, and this release reads %d", got, version)
 	}
-	var chunks []chunk.Chunk
-	for size := 0; r.More(); {
-		data, err := chunk.Packed(r.Bytes()).Unpack(nil)
+	contents := Contents{Chunks: make([]chunk.Chunk, 0, 8), Bases: make([]chunk.Chunk, 0, 8)}
+	for room := MaxSize; r.More(); {
+		data, base, err := unpackOne(ctx, old, r, room)
 		if err != nil {
-			return nil, err
+			return Contents{}, fmt.Errorf("unpack cargo: %w", err)
 		}
-		if size += len(data); size > MaxSize {
-			return nil, fmt.Errorf("unpack cargo: over the limit of %d bytes", MaxSize)
-		}
-		chunks = append(chunks, chunk.Chunk{Addr: format.Hash(data), Data: data})
+		room -= len(data)
+		contents.Chunks = append(contents.Chunks, chunk.Chunk{Addr: format.Hash(data), Data: data})
+		contents.Bases = append(contents.Bases, base)
 	}
-	return chunks, r.Close()
+	return contents, r.Close()
+}
+
+func unpackOne(ctx context.Context, old chunk.Getter, r *codec.Reader, room int) (data []byte, base chunk.Chunk, err error) {
+	form := r.Byte()
+	if form == delta {
+		r.Fill(base.Addr[:])
+	}
+	encoded := r.Bytes()
+	if size, err := s2.DecodedLen(encoded); err != nil || form > delta {
+		return nil, base, codec.ErrMalformed
+	} else if size > room {
+		return nil, base, fmt.Errorf("over the limit of %d bytes", MaxSize)
+	}
+	if form == whole {
+		data, err = chunk.Packed(encoded).Unpack(nil)
+		return data, base, err
+	}
+	if base.Data, err = old.Get(ctx, base.Addr); err != nil {
+		return nil, base, err
+	}
+	dictionary := s2.MakeDict(base.Data, nil)
+	if dictionary == nil {
+		return nil, base, errors.New("a base is too short to be one")
+	}
+	data, err = dictionary.Decode(nil, encoded)
+	return data, base, err
 }

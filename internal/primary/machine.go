@@ -151,7 +151,9 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 	s.outcome.position = entry.Position
 	s.logBytes += int64(len(entry.Bytes())+len(t.cargo)) + t.staged
 	if t.chunks == nil {
-		s.batch.Chunks, err = cargo.Unpack(ctx, m.format, view, t.cargo)
+		var contents cargo.Contents
+		contents, err = cargo.Unpack(ctx, m.format, view, t.cargo)
+		s.batch.Chunks, s.batch.Bases = contents.Chunks, contents.Bases
 	}
 	return err
 }

@@ -78,7 +78,8 @@ func (w *write) bases() (addrs []chunk.Addr) {
 func (ts *tickets) unpack(ctx context.Context, w *write) ([]chunk.Chunk, error) {
 	view := ts.store.View()
 	defer view.Release()
-	return cargo.Unpack(ctx, ts.format, view, w.cargo)
+	contents, err := cargo.Unpack(ctx, ts.format, view, w.cargo)
+	return contents.Chunks, err
 }
 
 // secure implements consensus.Host.Secure.

@@ -45,10 +45,10 @@ func (f *Follower) receiveRecord(ctx context.Context, address string, record sto
 
 func (f *Follower) apply(ctx context.Context, address string, record store.Record) error {
 	view := f.store.View()
-	chunks, err := cargo.Unpack(ctx, f.opts.Format, view, record.Cargo)
+	contents, err := cargo.Unpack(ctx, f.opts.Format, view, record.Cargo)
 	view.Release()
 	if err == nil {
-		err = f.store.Apply(ctx, store.Batch{Record: record, Chunks: chunks})
+		err = f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Bases: contents.Bases})
 	}
 	if _, missing := errors.AsType[*chunk.MissingError](err); !missing {
 		return err
@@ -58,7 +58,7 @@ func (f *Follower) apply(ctx context.Context, address string, record store.Recor
 	defer f.setFetching(address, false)
 	targets := record.Entry.Targets()
 	f.awaitStaging(ctx, targets)
-	lease, err := f.transfer.Pull(ctx, address, targets, chunks)
+	lease, err := f.transfer.Pull(ctx, address, targets, contents.Chunks)
 	if err != nil {
 		return err
 	}

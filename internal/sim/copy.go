@@ -31,10 +31,10 @@ func (p *process) receive(c *connection, record store.Record) {
 		return
 	}
 	view := p.View()
-	chunks, err := cargo.Unpack(ctx, chunktest.Format{}, view, record.Cargo)
+	contents, err := cargo.Unpack(ctx, chunktest.Format{}, view, record.Cargo)
 	view.Release()
 	if err == nil {
-		err = p.apply(store.Batch{Record: record, Chunks: chunks})
+		err = p.apply(store.Batch{Record: record, Chunks: contents.Chunks, Bases: contents.Bases})
 	}
 	if _, missing := errors.AsType[*chunk.MissingError](err); !missing {
 		w.must(err, p.name, "apply an entry")
