@@ -44,8 +44,20 @@ func (r *rig) backUp(n *localcluster.Node) (restore func()) {
 	return func() {
 		r.note(n.Name, "old disk")
 		n.Kill()
-		require.NoError(r.t, errors.Join(emptyDir(n.Data), os.CopyFS(n.Data, os.DirFS(backup)), os.RemoveAll(backup)))
+		require.NoError(r.t, moveInto(n.Data, backup))
 	}
+}
+
+// moveInto replaces the content of dir, durably: a later power loss must take only what the node itself has not synced.
+func moveInto(dir, from string) error {
+	err := errors.Join(emptyDir(dir), os.CopyFS(dir, os.DirFS(from)), os.RemoveAll(from))
+	return errors.Join(err, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	}))
 }
 
 // flipByte inverts one written byte, at random, in the files under dir that pick accepts. It says which, if there was any.
@@ -189,7 +201,7 @@ func (r *rig) volume(n *localcluster.Node) *volume {
 	r.mu.Lock()
 	r.volumes[n.Name] = v
 	r.mu.Unlock()
-	require.NoError(r.t, errors.Join(emptyDir(n.Data), os.CopyFS(n.Data, os.DirFS(aside)), os.RemoveAll(aside), command("sync", "-f", n.Data)))
+	require.NoError(r.t, moveInto(n.Data, aside))
 	require.NoError(r.t, n.Start())
 	return v
 }

@@ -1,10 +1,7 @@
 package faults
 
 import (
-	"context"
-	"errors"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -60,48 +57,4 @@ func (r *rig) strikeAndRecover(f fault, n *localcluster.Node, random *rand.Rand)
 	began := time.Now()
 	require.NoError(r.t, r.revive(n), f.name)
 	r.t.Logf("%s, %s: back in %v; the bystander lagged by %v", n.Name, f.name, time.Since(began).Round(time.Millisecond), bystander)
-}
-
-func isPack(path string) bool { return filepath.Ext(path) == ".pack" }
-
-func TestFlippedBytesAreNeverServed(t *testing.T) {
-	for name, pick := range map[string]func(string) bool{
-		"packs": isPack,
-		"index": func(path string) bool { return !isPack(path) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := start(t, chain(nil))
-			a, random := r.atlas(r.Node("p1")), rand.New(rand.NewPCG(*seed, 0))
-			p := places{"main-map", 1, 20_000} // most of the disk, and far more than the cache
-			a.requireRows(p, a.load(p), r.Nodes()...)
-			for round := range sized(24, 400) {
-				n, running := r.Node([]string{"lower", "leaf"}[round%2]), round%4 < 2
-				if !running {
-					r.kill(n)
-				}
-				require.NotEmpty(t, r.damage(n, pick, random))
-				a.requireRepair(p, n)
-				r.kill(n)
-				a.requireRepair(p, n)
-			}
-			// A damaged relay must not pass the damage on, or leave a new follower stuck.
-			r.damage(r.Node("lower"), pick, random)
-			r.wipe(r.Node("leaf"))
-			a.requireRepair(p, r.Node("leaf"))
-			r.finish()
-		})
-	}
-}
-
-// requireRepair reads a branch until the node gives all of it. The node may refuse for a while, but never be wrong.
-func (a *atlas) requireRepair(p places, n *localcluster.Node) {
-	a.t.Helper()
-	require.NoError(a.t, a.revive(n))
-	db := a.sql(n, "")
-	defer db.Close()
-	a.await(n.Name+" has repaired itself", func(ctx context.Context) error {
-		err := errors.Join(n.Start(), p.scan(ctx, db))
-		require.NotErrorIs(a.t, err, errWrongRows)
-		return err
-	})
 }

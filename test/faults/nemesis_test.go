@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -135,7 +136,7 @@ func whole(ctx context.Context, voter *localcluster.Node) error {
 		return err
 	}
 	if verified, err := voter.Client.Verify(ctx, nil); err != nil || len(verified.Problems) > 0 {
-		return fmt.Errorf("verify: %v %w", verified.Problems, err)
+		return errors.Join(err, fmt.Errorf("verify found %v", verified.Problems))
 	}
 	s, err := voter.Client.Status(ctx)
 	return unless(s.Cluster != nil && votes(s.Cluster, voter.Name), "it has no vote: %v %v", s.Findings, err)
