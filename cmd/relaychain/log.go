@@ -19,7 +19,7 @@ type logCmd struct {
 	remote
 	After    *ledger.Position `placeholder:"POSITION" xor:"start" help:"Start after this position. The default is the oldest that the node has."`
 	Last     *ledger.Position `placeholder:"N" xor:"start" help:"Start N positions before the head."`
-	Epoch    *uint64          `placeholder:"N" help:"The epoch in which --after was read. Fail if a promotion has undone that position."`
+	Epoch    *uint64          `placeholder:"N" help:"The epoch that status showed when --after was read. Fail if a promotion has undone that position."`
 	Database string           `help:"Show only this database."`
 	Ref      string           `help:"Show only this branch, or refs/tags/NAME."`
 	Follow   bool             `short:"f" help:"Wait for more changes, through restarts of the node."`

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/config"
@@ -60,8 +58,6 @@ func (c *upCmd) topology() (t config.Topology, err error) {
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
-	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP)
-	defer stop()
 	topology, err := c.topology()
 	if err != nil {
 		return err
@@ -95,5 +91,5 @@ func (c *upCmd) Run(ctx context.Context) error {
 		return err
 	}
 	<-ctx.Done()
-	return nil
+	return cluster.RemoveManifest()
 }

@@ -118,6 +118,18 @@ func TestWhatIsWrittenReadsBack(t *testing.T) {
 	})
 }
 
+func TestASettingCanBeAddedToAWrittenFile(t *testing.T) {
+	path := write(t, replica)
+	n, err := config.Read(path)
+	require.NoError(t, err)
+	require.NoError(t, n.Write(path))
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	n, err = config.Read(write(t, string(text)+"serve_without_proof = true\n"))
+	require.NoError(t, err)
+	assert.True(t, n.ServeWithoutProof)
+}
+
 func TestATopologyGivesEachNodeItsConfiguration(t *testing.T) {
 	read, err := config.ReadTopology(write(t, topology))
 	require.NoError(t, err)

@@ -2,6 +2,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/relaychain/relaychain/internal/atomicfile"
 	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/tomlfile"
 )
@@ -136,12 +140,22 @@ func Load(path string) (Node, error) {
 	return n, nil
 }
 
-// Write checks n and replaces the file at path with it.
+// Write checks n and replaces the file at path with it. Settings that have their default are written as comments.
 func (n Node) Write(path string) error {
 	if err := n.Check(); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return tomlfile.Write(path, n, 0o600) // a mirror's URL may hold a password
+	text, textErr := toml.Marshal(n)
+	defaults, defaultsErr := toml.Marshal(DefaultSettings())
+	if err := errors.Join(textErr, defaultsErr); err != nil {
+		return err
+	}
+	for line := range bytes.Lines(defaults) {
+		if line[0] != '#' {
+			text = bytes.Replace(text, slices.Concat([]byte("\n"), line), slices.Concat([]byte("\n#"), line), 1)
+		}
+	}
+	return atomicfile.Write(path, text, 0o600) // a mirror's URL may hold a password
 }
 
 // Check returns everything that is wrong with n, each as "key: fault; fix".

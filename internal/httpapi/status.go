@@ -45,7 +45,7 @@ func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Statu
 	for _, member := range cluster.Nodes {
 		if !Silent(member) {
 			s.examine(member.Node)
-		} else if !slices.ContainsFunc(cluster.Problems, func(p status.Problem) bool { return strings.HasPrefix(p.Detail, member.Name+" ") }) {
+		} else if !slices.ContainsFunc(cluster.Problems, func(p status.Problem) bool { return strings.Contains(" "+p.Detail, " "+member.Name+" ") }) {
 			s.find(member.Name, true, status.Problem{Kind: status.Silent, Detail: member.Name + " has not reported to this leader lately"})
 		}
 	}

@@ -222,7 +222,7 @@ func (c *Cluster) resume() error {
 	if err != nil {
 		return fmt.Errorf("%s does not hold a cluster that `relaychain up` made: %w", c.opts.Dir, err)
 	}
-	if err := c.removeManifest(); err != nil { // that of an earlier run would pass for a sign of readiness
+	if err := c.RemoveManifest(); err != nil { // that of an earlier run would pass for a sign of readiness
 		return err
 	}
 	var homeless []*config.Member

@@ -69,7 +69,8 @@ func (c *Cluster) WriteManifest() error {
 	return atomicfile.Write(c.ManifestPath(), append(text, '\n'), 0o644)
 }
 
-func (c *Cluster) removeManifest() error {
+// RemoveManifest undoes WriteManifest.
+func (c *Cluster) RemoveManifest() error {
 	if err := os.Remove(c.ManifestPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

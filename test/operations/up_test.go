@@ -31,7 +31,6 @@ func up(t *testing.T, dir string, flags ...string) (cmd *exec.Cmd, manifest loca
 		var err error
 		manifest, err = localcluster.ReadManifest(path)
 		require.NoError(c, err)
-		require.NoError(c, syscall.Kill(manifest.Nodes[0].PID, 0), "the file of an earlier run")
 	})
 	return cmd, manifest
 }
