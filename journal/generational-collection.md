@@ -10,7 +10,10 @@ never cross the boundary. Runs of refs know their last position, so the refs tha
 newest few. No log is needed to find them, which matters after a resync.
 
 Two things would break the order, and are handled. An admitted stage could land before children that are still in memory, so
-admitting makes a checkpoint first. A repaired copy of an old chunk is young but has old parents, so it is flagged as a root.
+admitting makes a checkpoint first. A repaired copy of an old chunk is young but has old parents, so it is flagged and kept.
+At first every repaired copy was a root. The fault tests showed that to be wrong: with a truncated pack, a dead repaired chunk
+led the pass to damaged children that all other nodes had pruned, and it failed for ever. Now a copy is kept only if the old
+generation has the chunk, and nothing under it is read.
 
 **Writers during a pass.** Whatever a writer finds present is put on a list that the pass marks. When the list holds nothing
 unmarked, the pass hides all unmarked chunks under the writers' lock, and only then writes files. A writer that comes later is

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -49,8 +51,16 @@ func (s *Store) Collect(ctx context.Context, opts CollectOptions) (Collected, er
 	defer s.collecting.Release(1)
 	result, err := s.collect(ctx, opts)
 	result.Duration = time.Since(started)
+	if !errors.Is(err, ErrNoCopy) {
+		s.noCopyPasses = 0
+	} else if s.noCopyPasses++; s.noCopyPasses >= hopelessPasses {
+		err = s.noteDamage(fmt.Errorf("%w: collection cannot go on: %w", ErrCorrupt, err))
+	}
 	return result, err
 }
+
+// hopelessPasses in a row that need a chunk which nobody has mean damage. One may only be a moment behind the other nodes.
+const hopelessPasses = 3
 
 func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, error) {
 	result := Collected{Full: opts.Full, DryRun: opts.DryRun}

@@ -183,3 +183,38 @@ func TestTruncatedMappingIsAnErrorAndNoCrash(t *testing.T) {
 	require.ErrorIs(t, err, ErrCorrupt)
 	require.ErrorIs(t, f.Stats().Damage, ErrCorrupt)
 }
+
+func TestDeadMendedChunkHoldsNothing(t *testing.T) {
+	f := newFixture(t, diskOptions(t), defaultLimits())
+	root := f.push("a", f.origin.Tree(smallTree))
+	require.NoError(t, f.Sync(t.Context()))
+	require.NoError(t, os.Truncate(f.path(f.state.Load().saved.Packs[0].File), 0))
+	f.reopen()
+	f.opts.Repair = f.origin.repair
+	view := f.View()
+	_, err := view.Get(t.Context(), root)
+	require.NoError(t, err)
+	view.Release()
+
+	f.opts.Repair = nil
+	f.drop("a")
+	f.mustCollect(CollectOptions{})
+	require.Zero(t, f.Stats().Chunks)
+}
+
+func TestChunkThatNobodyHasEndsInDamage(t *testing.T) {
+	f, _ := oldTree(t, smallTree)
+	require.NoError(t, os.Truncate(f.path(f.state.Load().saved.Packs[0].File), 0))
+	failPasses := func(count int, answer error) {
+		f.opts.Repair = func(context.Context, chunk.Addr) (chunk.Packed, error) { return nil, answer }
+		for range count {
+			require.NoError(t, f.Stats().Damage)
+			_, err := f.Collect(t.Context(), CollectOptions{Full: true})
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	}
+	failPasses(hopelessPasses-1, ErrNoCopy)
+	failPasses(2*hopelessPasses, os.ErrDeadlineExceeded)
+	failPasses(hopelessPasses, fmt.Errorf("asked everyone: %w", ErrNoCopy))
+	require.ErrorIs(t, f.Stats().Damage, ErrCorrupt)
+}

@@ -110,14 +110,23 @@ func (p *pass) markRoots(ctx context.Context) error {
 	if p.result.Full {
 		return nil
 	}
-	// An old chunk may point at a mended one, which is the only way that it can point at a young one.
+	return p.markMended()
+}
+
+// markMended keeps the young copies that stand in for damaged old chunks. Their children are old.
+func (p *pass) markMended() error {
+	saved := p.view.state.saved
 	for _, run := range p.runs {
 		for entry, err := range whileOpen(p.view, run.All()) {
+			var old bool
 			if err == nil && entry.Mended {
-				err = p.mark(ctx, entry.Addr)
+				_, old, err = index.Find(saved.Index[:saved.Old], nil, entry.Addr, index.Checked)
+			}
+			if old {
+				_, _, err = p.marks.Mark(entry.Addr)
 			}
 			if err != nil {
-				return err
+				return p.store.noteDamage(err)
 			}
 		}
 	}

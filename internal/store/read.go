@@ -111,7 +111,9 @@ func (v *View) repair(ctx context.Context, addr chunk.Addr, cause error) ([]byte
 
 func (s *Store) fetchAndMend(ctx context.Context, addr chunk.Addr, cause error) ([]byte, error) {
 	c, err := s.fetch(ctx, addr)
-	if err != nil {
+	if errors.Is(err, ErrNoCopy) {
+		return nil, fmt.Errorf("%w, and %w", cause, ErrNoCopy)
+	} else if err != nil {
 		// Not wrapped: that the upstream misses the chunk must not read as its being absent here.
 		return nil, fmt.Errorf("%w; repair failed: %s", cause, err.Error())
 	}

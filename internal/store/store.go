@@ -46,6 +46,8 @@ type Options struct {
 var (
 	// ErrCorrupt marks damage found on disk.
 	ErrCorrupt = files.ErrCorrupt
+	// ErrNoCopy is what Options.Repair wraps if every source answered, and none has the chunk.
+	ErrNoCopy = errors.New("no other node has the chunk")
 	// ErrClosed means that the store, view or stage is no longer open.
 	ErrClosed = errors.New("the store is closed")
 )
@@ -104,7 +106,9 @@ type Store struct {
 	buffers  bufferPool
 	timer    *time.Timer
 	lastPass passStamp // guarded by collecting
-	lastFull atomic.Pointer[time.Time]
+	// noCopyPasses counts the latest passes that each ended in ErrNoCopy. collecting guards it.
+	noCopyPasses int
+	lastFull     atomic.Pointer[time.Time]
 }
 
 // Head is the prefix that the store shows.
@@ -144,7 +148,7 @@ type Stats struct {
 	DiskBytes             int64
 	// Failure is why the store cannot write now, such as a full disk; it keeps trying.
 	Failure error
-	// Damage is set for good once refs, log or index are found damaged beyond repair: Discard the directory and copy afresh.
+	// Damage is set for good once damage is found that cannot be repaired: Discard the directory and copy afresh.
 	Damage error
 }
 
