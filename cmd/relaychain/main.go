@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -65,6 +66,9 @@ func main() {
 		os.Exit(2)
 	} else if err != nil {
 		fmt.Fprintln(os.Stderr, "relaychain:", err)
+		if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); untrusted {
+			fmt.Fprintln(os.Stderr, "Name the cluster's ca.pem with --ca.")
+		}
 		os.Exit(1)
 	}
 }

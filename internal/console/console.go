@@ -76,7 +76,7 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	case answered == 0:
 		fmt.Fprintln(w, "No other node answered, so what would be lost is unknown. Name some with --dir or --survivor.")
 	default:
-		fmt.Fprintf(w, "None of the %d nodes that answered has more.\n", answered)
+		fmt.Fprintf(w, "No node has more, of the %d that answered.\n", answered)
 	}
 	if len(silent) > 0 {
 		fmt.Fprintf(w, "Anything later that only these have is lost; they did not answer: %s\n", Names(silent))

@@ -250,6 +250,8 @@ func (c *Client) send(ctx context.Context, method, path string, body []byte) (io
 	}
 	defer response.Body.Close()
 	refusal := &Error{Status: response.StatusCode, Message: c.base + " answered " + response.Status}
-	_ = json.NewDecoder(io.LimitReader(response.Body, maxBody)).Decode(refusal) // what is not ours keeps the message above
+	if text, _ := io.ReadAll(io.LimitReader(response.Body, maxBody)); json.Unmarshal(text, refusal) != nil {
+		refusal.Message += fmt.Sprintf(": %.100q", bytes.TrimSpace(text))
+	}
 	return nil, refusal
 }

@@ -178,12 +178,16 @@ func (c *Cluster) grow(settings config.Overrides, members []config.Member) (conf
 
 // shareOfMachine keeps hundreds of processes from each sizing itself for the whole machine.
 func shareOfMachine(role status.Role, nodes int) config.Overrides {
-	share := config.Overrides{}
-	if role != status.Primary && nodes > 8 {
-		least := map[status.Role]int{status.Relay: 4, status.Replica: 2}[role]
-		share["cpus"] = config.Value(fmt.Sprint(min(runtime.NumCPU(), max(least, 8*runtime.NumCPU()/nodes))))
+	cpus := func(least int) config.Value {
+		return config.Value(fmt.Sprint(min(runtime.NumCPU(), max(least, 8*runtime.NumCPU()/nodes))))
 	}
-	return share
+	switch {
+	case nodes <= 16 || role == status.Primary:
+		return config.Overrides{}
+	case role == status.Relay:
+		return config.Overrides{"cpus": cpus(4)}
+	}
+	return config.Overrides{"cpus": cpus(2), "cache_size": "16MiB", "heap_growth_percent": "100"}
 }
 
 func (c *Cluster) adopt(t config.Topology) {

@@ -86,6 +86,9 @@ func (n *Node) runInstance(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.opts.Config, err)
 	}
+	if err := finishMove(cfg.Data); err != nil {
+		return err
+	}
 	st, err := store.Open(n.storeOptions())
 	if err != nil {
 		return err

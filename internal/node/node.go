@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -123,28 +122,6 @@ func (n *Node) Run(ctx context.Context) error {
 		case <-time.After(pause):
 		}
 	}
-}
-
-// discardData leaves the data directory empty. A voter's data is moved aside, since the others may be damaged too.
-func (n *Node) discardData(damage error) error {
-	cfg := n.Config()
-	if cfg.Role != status.Primary {
-		n.logger.Error("copying the data afresh from upstream", "error", damage)
-		return store.Discard(nil, cfg.Data)
-	}
-	if len(sourcesOf(cfg)) == 0 {
-		return fmt.Errorf("%w; this is the only primary, so promote a follower or restore a backup (docs/runbook.md)", damage)
-	}
-	dir, err := filepath.EvalSymlinks(cfg.Data)
-	if err != nil {
-		return errors.Join(damage, err)
-	}
-	aside := dir + ".damaged-" + time.Now().UTC().Format("20060102-150405.000")
-	if err := errors.Join(os.Rename(dir, aside), os.MkdirAll(dir, 0o750)); err != nil {
-		return fmt.Errorf("%w; empty %s and start again, as the node could not move it away: %w", damage, dir, err)
-	}
-	n.logger.Error("copying the data afresh from the other voters; delete the old directory once that is done", "old", aside, "error", damage)
-	return nil
 }
 
 // sourcesOf lists the peer addresses that the node can copy from.

@@ -46,6 +46,7 @@ func (i *instance) watch(ctx context.Context) {
 			if damage := i.store.Stats().Damage; damage != nil {
 				i.stop(damage)
 			}
+			i.dropKeptData()
 			if changed := stamps(); changed != i.read {
 				if time.Sleep(settleTime); stamps() == changed {
 					i.reload(changed)

@@ -126,8 +126,7 @@ func TestDamageHealsWithNoOperator(t *testing.T) {
 		start(t, c, n)
 		awaitPlaces(t, "1,2,3", n)
 	}
-	kept, _ := filepath.Glob(voter.Data + ".damaged-*")
-	assert.Len(t, kept, 1)
+	eventually(t, func(c *assert.CollectT) { assert.NoDirExists(c, filepath.Join(voter.Data, "damaged")) })
 }
 
 func TestTheOnlyPrimaryKeepsItsDamagedData(t *testing.T) {

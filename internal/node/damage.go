@@ -1,0 +1,75 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/relaychain/relaychain/internal/atomicfile"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// A voter keeps its damaged data until it has caught up again, since the other voters may be damaged too.
+// The place for it is inside the data directory, which may be a mount point.
+const (
+	keptName = "damaged"
+	// movingName exists while files are being moved, so that a start after a crash finishes the move before it opens any.
+	movingName = "damaged.moving"
+)
+
+// discardData leaves the node with no data, so that it copies afresh.
+func (n *Node) discardData(damage error) error {
+	cfg := n.Config()
+	if cfg.Role == status.Primary && len(sourcesOf(cfg)) == 0 {
+		return fmt.Errorf("%w; this is the only primary, so promote a follower or restore a backup (docs/runbook.md)", damage)
+	}
+	n.logger.Error("copying the data afresh from other nodes", "error", damage)
+	if cfg.Role != status.Primary {
+		return store.Discard(nil, cfg.Data)
+	}
+	if err := errors.Join(os.Mkdir(filepath.Join(cfg.Data, movingName), 0o750), atomicfile.SyncDir(cfg.Data)); err != nil {
+		return errors.Join(damage, err)
+	}
+	return finishMove(cfg.Data)
+}
+
+// finishMove does nothing unless a move was begun.
+func finishMove(data string) error {
+	moving, kept := filepath.Join(data, movingName), filepath.Join(data, keptName)
+	if _, err := os.Stat(moving); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	entries, err := os.ReadDir(data)
+	for _, entry := range entries {
+		if name := entry.Name(); name != movingName && name != keptName && name != "lost+found" {
+			err = errors.Join(err, os.Rename(filepath.Join(data, name), filepath.Join(moving, name)))
+		}
+	}
+	if err = errors.Join(err, atomicfile.SyncDir(data)); err != nil {
+		return fmt.Errorf("move the damaged data aside: %w", err)
+	}
+	if _, err = os.Stat(kept); err == nil { // the voter has not caught up since, so the earlier data is the better
+		err = os.RemoveAll(moving)
+	} else {
+		err = os.Rename(moving, kept)
+	}
+	return errors.Join(err, atomicfile.SyncDir(data))
+}
+
+// dropKeptData removes what discardData kept, once the voter has caught up or needs the room to do so.
+func (i *instance) dropKeptData() {
+	kept := filepath.Join(i.Config().Data, keptName)
+	var disk syscall.Statfs_t
+	if i.group == nil || syscall.Statfs(kept, &disk) != nil {
+		return
+	}
+	if state := i.Status().State; state == status.Ready || state == status.Copying && disk.Bavail < disk.Blocks/10 {
+		if err := os.RemoveAll(kept); err != nil {
+			i.logger.Warn("cannot remove the damaged data", "error", err)
+		}
+	}
+}
