@@ -2,12 +2,14 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"database/sql/driver"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 
 	"github.com/relaychain/relaychain/internal/bench/workload"
+	"github.com/relaychain/relaychain/internal/rawconn"
 )
 
 // Server is one node's SQL port.
@@ -51,6 +54,9 @@ type conn struct {
 	setup []string
 
 	session session
+	// The socket closes when the context that opened it ends, until unwatch is called. To have the driver watch
+	// each statement's context would cost two goroutine switches a query.
+	unwatch func() bool
 	// minPosition is the session's @@relaychain_min_position.
 	minPosition uint64
 	sql, answer []byte
@@ -84,12 +90,21 @@ func (c *conn) open(ctx context.Context) error {
 	config := mysql.NewConfig()
 	config.Addr, config.DBName, config.Timeout, config.Logger = c.server.Address, c.database, 10*time.Second, &mysql.NopLogger{}
 	config.User, config.Passwd, config.TLS = c.target.User, c.target.Password, c.target.TLS
+	config.DialFunc = func(dialing context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(dialing, network, address)
+		if err != nil {
+			return nil, err
+		}
+		c.unwatch = context.AfterFunc(ctx, func() { _ = socket.Close() })
+		return rawconn.Wrap(socket), nil
+	}
 	connector, err := mysql.NewConnector(config)
 	if err != nil {
 		return err
 	}
 	opened, err := connector.Connect(ctx)
 	if err != nil {
+		c.close()
 		return fmt.Errorf("connect to %s: %w", c.server.Name, err)
 	}
 	c.session, c.minPosition = opened.(session), 0
@@ -100,6 +115,9 @@ func (c *conn) open(ctx context.Context) error {
 }
 
 func (c *conn) close() {
+	if c.unwatch != nil {
+		c.unwatch()
+	}
 	if c.session != nil {
 		_ = c.session.Close() // nothing is pending
 		c.session = nil
@@ -111,7 +129,7 @@ func (c *conn) query(ctx context.Context, statement string) ([]byte, error) {
 	if err := c.open(ctx); err != nil {
 		return nil, err
 	}
-	rows, err := c.session.QueryContext(ctx, statement, nil)
+	rows, err := c.session.QueryContext(context.Background(), statement, nil)
 	if err == nil {
 		err = errors.Join(c.collect(rows), rows.Close())
 	}
@@ -119,7 +137,7 @@ func (c *conn) query(ctx context.Context, statement string) ([]byte, error) {
 		if !c.session.IsValid() {
 			c.close()
 		}
-		return nil, fmt.Errorf("%s: %.120s: %w", c.server.Name, statement, err)
+		return nil, fmt.Errorf("%s: %.120s: %w", c.server.Name, statement, cmp.Or(ctx.Err(), err))
 	}
 	return c.answer, nil
 }
