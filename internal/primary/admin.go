@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -71,7 +72,7 @@ func (g *Group) Voters() []Voter {
 		voters = voters[:0]
 	}
 	for _, member := range members {
-		voters = append(voters, Voter{Name: member.Name, Address: g.address(member.Name)})
+		voters = append(voters, Voter{Name: member.Name, Address: g.address(member.Name), Learner: member.Learner, Replaces: member.Replaces})
 	}
 	slices.SortFunc(voters, func(a, b Voter) int { return cmp.Compare(a.Name, b.Name) })
 	return voters
@@ -100,7 +101,24 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 	if old != "" && checkName(old) != nil {
 		return checkName(old)
 	}
-	return g.change(ctx, consensus.Change{Name: voter.Name, Address: voter.Address, Remove: old})
+	if err := g.change(ctx, consensus.Change{Name: voter.Name, Address: voter.Address, Remove: old}); err != nil {
+		return err
+	}
+	// A member that is not running yet, or has much to copy, is left to finish by itself.
+	deadline := time.Now().Add(writePatience)
+	for g.isJoining(voter.Name, old) && time.Now().Before(deadline) && sleep(ctx, consensus.TickInterval) {
+		continue
+	}
+	return nil
+}
+
+// isJoining reports whether a member that can be reached has yet to get its vote, or to see old leave.
+func (g *Group) isJoining(name, old string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	member, _ := g.core.Status().Find(name)
+	_, unreachable := g.troubles[troubleLink+trouble(name)]
+	return !unreachable && (member.Learner || member.Replaces != "" && old != g.name)
 }
 
 // RemoveVoter takes a member out of the group, unless the rest that are in touch would be no majority.

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	commandWrite = iota + 1
 	commandOrder
 )
+
+// errLaterRelease holds a voter up: to skip a command that others apply would fork the history.
+var errLaterRelease = errors.New("the command is from a later release")
 
 // write asks for an entry of the log. Every voter makes the entry itself when it applies the command.
 type write struct {
@@ -110,8 +114,8 @@ func decodeWrite(data []byte) (*write, error) {
 }
 
 func decodeOrder(data []byte) (*order, error) {
-	if data[0] != commandOrder {
-		return nil, fmt.Errorf("a command of kind %d is from a later release", data[0])
+	if len(data) == 0 || data[0] != commandOrder {
+		return nil, errLaterRelease
 	}
 	o := &order{}
 	if err := cbor.Unmarshal(data[1:], o); err != nil {

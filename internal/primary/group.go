@@ -32,6 +32,9 @@ import (
 type Voter struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	// Learner is set by Group.Voters for a member that has yet to catch up. Replaces names the one that then leaves.
+	Learner  bool   `json:"learner,omitempty"`
+	Replaces string `json:"replaces,omitempty"`
 }
 
 // Settings are what an operator may change while a voter runs. Of the limits on the log, the leader's count.

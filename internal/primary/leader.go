@@ -23,6 +23,8 @@ type term struct {
 	began   time.Time
 	tracker *roster.Tracker
 	voters  map[string]voterStatus
+	// duplicates have been logged.
+	duplicates []string
 }
 
 type voterStatus struct {

@@ -132,7 +132,8 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 }
 
 func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket) (err error) {
-	if t == nil {
+	unpacked := t != nil
+	if !unpacked {
 		t = &ticket{}
 		if t.write, err = decodeWrite(data); err != nil {
 			return err
@@ -147,14 +148,12 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 	} else if err != nil {
 		return err
 	}
-	s.batch = store.Batch{Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: t.chunks}
+	if !unpacked {
+		t.contents, err = cargo.Unpack(ctx, m.format, view, t.cargo)
+	}
+	s.batch = store.Batch{Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: t.contents.Chunks, Bases: t.contents.Bases}
 	s.outcome.position = entry.Position
 	s.logBytes += int64(len(entry.Bytes())+len(t.cargo)) + t.staged
-	if t.chunks == nil {
-		var contents cargo.Contents
-		contents, err = cargo.Unpack(ctx, m.format, view, t.cargo)
-		s.batch.Chunks, s.batch.Bases = contents.Chunks, contents.Bases
-	}
 	return err
 }
 
@@ -206,7 +205,7 @@ func (m *machine) planOrder(s *step, data []byte) error {
 		s.roster = s.roster.Clone()
 		s.outcome.err = s.roster.Readmit(o.Readmit)
 	default:
-		return errors.New("the command is from a later release")
+		return errLaterRelease
 	}
 	return nil
 }

@@ -60,12 +60,15 @@ type node struct {
 }
 
 func newRig(t testing.TB, voters int, configure func(*Options)) *rig {
-	r := &rig{TB: t, authority: peertest.NewCluster(t), graph: chunktest.NewGraph(1), configure: configure}
+	r := &rig{TB: t, configure: configure}
 	r.found(voters)
 	return r
 }
 
 func (r *rig) found(voters int) {
+	if r.graph == nil {
+		r.authority, r.graph = peertest.NewCluster(r), chunktest.NewGraph(1)
+	}
 	for range voters {
 		r.addNode()
 	}

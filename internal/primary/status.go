@@ -137,6 +137,13 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		err := g.leading(func(t *term, _ *roster.Roster, now time.Duration) {
 			superseded = t.tracker.Superseded(now)
 			g.bulletin = bulletin{superseded: superseded, at: time.Now()}
+			duplicates := t.tracker.Duplicates(now)
+			for _, name := range duplicates {
+				if !slices.Contains(t.duplicates, name) {
+					g.opts.Logger.Warn("refused a second process with the same identity", "name", name)
+				}
+			}
+			t.duplicates = duplicates
 		})
 		if leader := g.consensusStatus().Leader; err != nil && leader != "" && leader != g.name {
 			postValue(g, leader, kindStatus, g.Status())

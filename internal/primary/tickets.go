@@ -2,7 +2,6 @@ package primary
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,9 +17,9 @@ import (
 // Raft later takes back.
 type ticket struct {
 	*write
-	chunks []chunk.Chunk
-	leases []*store.Lease
-	users  int
+	contents cargo.Contents
+	leases   []*store.Lease
+	users    int
 }
 
 func (t *ticket) releaseLeases() {
@@ -41,18 +40,20 @@ type tickets struct {
 // leaseBatch is the most roots that the store leases without going to disk.
 const leaseBatch = 4096
 
-// issue leases what w needs besides chunks, its unpacked cargo. It fails with a *chunk.MissingError if w is not whole.
-func (ts *tickets) issue(ctx context.Context, w *write, chunks []chunk.Chunk) (_ *ticket, err error) {
-	needs := w.Targets()
-	carried := make(map[chunk.Addr]bool, len(chunks))
-	for _, c := range chunks {
-		carried[c.Addr] = true
-		if needs, err = ts.format.Children(needs, c.Data); err != nil {
-			return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
-		}
+// issue makes the ticket of an encoded write. It fails with a *chunk.MissingError if that is not whole here.
+func (ts *tickets) issue(ctx context.Context, data []byte) (t *ticket, err error) {
+	t = &ticket{}
+	if t.write, err = decodeWrite(data); err != nil {
+		return nil, err
 	}
-	needs = append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), w.bases()...)
-	t, stage := &ticket{write: w, chunks: chunks}, ts.store.NewStage()
+	if t.contents, err = ts.unpack(ctx, t.write); err != nil {
+		return nil, err
+	}
+	needs, err := t.needs(ts.format)
+	if err != nil {
+		return nil, err
+	}
+	stage := ts.store.NewStage()
 	defer stage.Close()
 	for batch := range slices.Chunk(needs, leaseBatch) {
 		lease, err := stage.Admit(ctx, batch)
@@ -65,8 +66,44 @@ func (ts *tickets) issue(ctx context.Context, w *write, chunks []chunk.Chunk) (_
 	return t, nil
 }
 
-// bases lists the old targets that the cargo may lean on.
-func (w *write) bases() (addrs []chunk.Addr) {
+// needs lists chunks that, if present, make the write whole. A base stands in for the children that it shares.
+func (t *ticket) needs(format chunk.Format) (needs []chunk.Addr, err error) {
+	needs = t.Targets()
+	carried := make(map[chunk.Addr]bool, len(t.contents.Chunks))
+	var children, vouched []chunk.Addr
+	for i, c := range t.contents.Chunks {
+		carried[c.Addr], vouched = true, vouched[:0]
+		base := t.contents.Bases[i]
+		if children, err = format.Children(children[:0], c.Data); err == nil && len(children) > 0 && !base.Addr.IsZero() {
+			needs = append(needs, base.Addr)
+			vouched, err = format.Children(vouched, base.Data)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
+		}
+		needs = append(needs, unshared(children, vouched)...)
+	}
+	return append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), t.oldTargets()...), nil
+}
+
+// unshared trims from children what they have in common with others at either end.
+func unshared(children, others []chunk.Addr) []chunk.Addr {
+	var head, tail int
+	for limit := min(len(children), len(others)); head+tail < limit; {
+		switch {
+		case children[head] == others[head]:
+			head++
+		case children[len(children)-1-tail] == others[len(others)-1-tail]:
+			tail++
+		default:
+			limit = 0
+		}
+	}
+	return children[head : len(children)-tail]
+}
+
+// oldTargets lists what the cargo may lean on.
+func (w *write) oldTargets() (addrs []chunk.Addr) {
 	for _, u := range w.Updates {
 		if len(w.cargo) > 0 && !u.Expect.Target.IsZero() && !u.Target.IsZero() {
 			addrs = append(addrs, u.Expect.Target)
@@ -75,11 +112,10 @@ func (w *write) bases() (addrs []chunk.Addr) {
 	return addrs
 }
 
-func (ts *tickets) unpack(ctx context.Context, w *write) ([]chunk.Chunk, error) {
+func (ts *tickets) unpack(ctx context.Context, w *write) (cargo.Contents, error) {
 	view := ts.store.View()
 	defer view.Release()
-	contents, err := cargo.Unpack(ctx, ts.format, view, w.cargo)
-	return contents.Chunks, err
+	return cargo.Unpack(ctx, ts.format, view, w.cargo)
 }
 
 // secure implements consensus.Host.Secure.
@@ -91,15 +127,7 @@ func (ts *tickets) secure(ctx context.Context, c consensus.Command) (release fun
 	if release := ts.share(c.ID, nil); release != nil {
 		return release, true
 	}
-	w, err := decodeWrite(c.Data)
-	if err != nil {
-		return nil, false
-	}
-	chunks, err := ts.unpack(ctx, w)
-	if err != nil {
-		return nil, false
-	}
-	t, err := ts.issue(ctx, w, chunks)
+	t, err := ts.issue(ctx, c.Data)
 	if err != nil {
 		return nil, false
 	}
@@ -145,31 +173,31 @@ func (g *Group) fetchForCore(from string, c consensus.Command) {
 			g.complain("cannot get the chunks of a write", err)
 			sleep(ctx, retryInterval)
 		}
-		g.tell(func() { g.core.Fetched(c.ID) })
+		g.tell(func() { g.core.Fetched(c.ID, err == nil) })
 	})
 }
 
 // fetch gets all that a write needs from another voter.
 func (g *Group) fetch(ctx context.Context, from string, c consensus.Command) (*store.Lease, error) {
 	if !isWrite(c.Data) {
-		return nil, errors.New("the command is from a later release")
+		return nil, errLaterRelease
 	}
 	w, err := decodeWrite(c.Data)
 	if err != nil {
 		return nil, err
 	}
-	if bases := w.bases(); len(bases) > 0 {
-		lease, err := g.pull(ctx, from, bases, nil)
+	if old := w.oldTargets(); len(old) > 0 {
+		lease, err := g.pull(ctx, from, old, nil)
 		if err != nil {
 			return nil, err
 		}
 		defer lease.Release()
 	}
-	chunks, err := g.tickets.unpack(ctx, w)
+	contents, err := g.tickets.unpack(ctx, w)
 	if err != nil {
 		return nil, err
 	}
-	return g.pull(ctx, from, append(w.Targets(), w.bases()...), chunks)
+	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
 }
 
 // pull makes what roots reach present and durable. It waits for another pull of the same commit rather than repeat it.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/repo"
@@ -35,23 +34,37 @@ func (g *Group) Submit(ctx context.Context, p *ledger.Proposal, stage repo.Stage
 	if stage != nil && !isOwn {
 		return 0, errors.New("the stage is not from this node")
 	}
+	position, err := g.submit(ctx, p, own)
+	if !isMissing(err) {
+		return position, err
+	}
+	// The chunk may be in an entry that this voter has yet to apply. Or it is gone with a branch that was deleted
+	// long ago, and then the conflict is the better reason.
+	if err := g.barrier(ctx); err != nil {
+		return 0, fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
+	}
+	view := g.store.View()
+	defer view.Release()
+	if _, err := g.machine.state.Load().next(view, &write{Proposal: p}); isRefusal(err) {
+		return 0, err
+	}
+	return g.submit(ctx, p, own)
+}
+
+func (g *Group) submit(ctx context.Context, p *ledger.Proposal, stage *store.Stage) (ledger.Position, error) {
 	w := &write{Proposal: p, time: time.Now()}
-	chunks, withdraw, err := g.load(ctx, w, own)
+	withdraw, err := g.load(ctx, w, stage)
 	defer withdraw()
 	if err != nil {
-		return 0, g.explain(ctx, w, err)
+		return 0, err
 	}
 	data := w.encode()
 	if len(data) > ledger.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ledger.ErrInvalid, len(data), ledger.MaxEntrySize)
 	}
-	// The ticket may outlive this call, and p is the caller's.
-	if w, err = decodeWrite(data); err != nil {
-		return 0, err
-	}
-	t, err := g.tickets.issue(ctx, w, chunks)
+	t, err := g.tickets.issue(ctx, data)
 	if err != nil {
-		return 0, g.explain(ctx, w, err)
+		return 0, err
 	}
 	release := t.releaseLeases
 	defer func() { release() }()
@@ -62,40 +75,26 @@ func (g *Group) Submit(ctx context.Context, p *ledger.Proposal, stage repo.Stage
 	return o.position, o.err
 }
 
-// load gives w its cargo and returns the chunks in it, or else sends a big commit ahead until withdraw is called.
-func (g *Group) load(ctx context.Context, w *write, stage *store.Stage) (chunks []chunk.Chunk, withdraw func(), err error) {
+// load gives w its cargo, or else sends a big commit ahead until withdraw is called.
+func (g *Group) load(ctx context.Context, w *write, stage *store.Stage) (withdraw func(), err error) {
 	withdraw = func() {}
 	if stage == nil {
-		return nil, withdraw, nil
+		return withdraw, nil
 	}
 	chunks, fits, err := stage.Reached(ctx, w.Targets(), cargo.MaxSize)
 	if err != nil {
-		return nil, withdraw, err
+		return withdraw, err
 	}
 	if !fits {
 		w.staged = stage.Size()
 		withdraw, err = g.sendAhead(ctx, stage, w.Targets())
 		w.time = time.Now()
-		return nil, withdraw, err
+		return withdraw, err
 	}
 	view := g.store.View()
 	defer view.Release()
 	w.cargo, err = cargo.Pack(ctx, g.opts.Format, view, w.Proposal, chunks)
-	return chunks, withdraw, err
-}
-
-// explain prefers the reason that the log would give to that of a missing chunk: a write on a branch that was deleted
-// long ago is a conflict, although its data is gone too.
-func (g *Group) explain(ctx context.Context, w *write, err error) error {
-	if !isMissing(err) || g.barrier(ctx) != nil {
-		return err
-	}
-	view := g.store.View()
-	defer view.Release()
-	if _, refusal := g.machine.state.Load().next(view, w); isRefusal(refusal) {
-		return refusal
-	}
-	return err
+	return withdraw, err
 }
 
 func (g *Group) order(ctx context.Context, o order) outcome {

@@ -16,7 +16,11 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-var big = chunktest.Shape{Depth: 2, Fanout: 40, LeafSize: 4096}
+// A big commit is too much for a cargo. For a huge one, followers get three seconds.
+var (
+	big  = chunktest.Shape{Depth: 2, Fanout: 24, LeafSize: 4096}
+	huge = chunktest.Shape{Depth: 2, Fanout: 24, LeafSize: 64 << 10}
+)
 
 func TestAWriteThroughAnyVoterIsReadOnEvery(t *testing.T) {
 	for _, voters := range []int{1, 3, 5} {

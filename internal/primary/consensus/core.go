@@ -151,6 +151,8 @@ func (c *Core) Receive(from string, m Message) {
 		c.receiveRaft(from, m.Raft)
 	case m.Forgot:
 		c.resetProgress(from)
+	case m.Lacking != 0 && c.reign != nil:
+		c.reign.lacking[from] = lack{index: m.Lacking, at: c.now}
 	case m.Proposal != nil:
 		c.receiveProposal(from, m.Proposal)
 	case m.Refusal != nil:
@@ -175,7 +177,13 @@ func (c *Core) receiveRaft(from string, m *pb.Message) {
 		if c.reign != nil && c.mayRead() {
 			c.step(m)
 		}
-	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgReadIndexResp:
+	case pb.MsgAppResp:
+		// Raft would offer the same entries again at once, for ever, to a follower that has lost what it acknowledged.
+		if c.reign != nil && m.GetReject() && m.GetTerm() == c.reign.term && m.GetIndex() <= c.matches()[m.GetFrom()] {
+			c.resetProgress(from)
+		}
+		c.step(m)
+	case pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgReadIndexResp:
 		c.step(m)
 	default: // no voter sends the other types
 	}
@@ -197,7 +205,7 @@ func (c *Core) start() {
 		panic(fmt.Sprintf("start Raft: %v", err))
 	}
 	c.node = node
-	c.campaignSoon()
+	c.awaitLeader("", 0)
 	if voters := c.checkpoint.Voters(); len(voters) == 1 && c.mayCampaign() {
 		_ = c.node.Campaign()
 	}
@@ -287,7 +295,7 @@ func (c *Core) noteLeader() {
 	switch {
 	case status.RaftState != raft.StateLeader:
 		if c.reign != nil {
-			c.campaignAfterSilence()
+			c.awaitLeader(c.leader, silenceTicks)
 		}
 		c.reign = nil
 	case c.reign == nil || c.reign.term != c.state.Term:
@@ -301,6 +309,7 @@ func (c *Core) retry() {
 	if c.node == nil {
 		return
 	}
+	c.gate.blocked = Point{}
 	c.openGate()
 	c.sendPending()
 	c.proposeParked()

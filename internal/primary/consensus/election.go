@@ -13,29 +13,36 @@ type election struct {
 	// At forgetAt the voter stops defending its leader, and at campaignAt it stands.
 	forgetAt, campaignAt ticks
 	failures             int
+	// lost is set from a broken connection until the next heartbeat. Entries that were still under way mean nothing.
+	lost bool
 }
 
 const (
 	silenceTicks = 16
-	spreadTicks  = 6
-	// retryTicks doubles with each failure, up to maxDoublings times, so that slow disks and links get their time.
+	// turnTicks is enough for the voter before to have asked for votes, at 80 ms round trips.
+	turnTicks = 3
+	// retryTicks doubles with every third failure, up to maxDoublings times, so that slow disks and links get their time.
 	retryTicks   = 5
 	maxDoublings = 3
 )
 
-func (c *Core) campaignAfterSilence() {
-	forgetAt := c.now + silenceTicks
-	c.election = election{forgetAt: forgetAt, campaignAt: forgetAt + 1 + ticks(c.random.IntN(spreadTicks))}
+// awaitLeader gives a leader, which may be empty, some time to be heard. Then the other voters stand in turn, since at
+// random times they would often split the vote over a slow network.
+func (c *Core) awaitLeader(leader string, patience ticks) {
+	var rank ticks
+	for _, member := range c.checkpoint.Members {
+		if !member.Learner && member.Name != leader && member.Name < c.name {
+			rank++
+		}
+	}
+	c.election = election{forgetAt: c.now + patience, campaignAt: c.now + patience + 1 + rank*turnTicks}
 }
 
-func (c *Core) campaignSoon() {
-	c.election = election{forgetAt: c.now, campaignAt: c.now + 1 + ticks(c.random.IntN(spreadTicks))}
-}
-
-// Lost says that the connection from a voter broke, as it does at once when its process dies.
+// Lost says that the connection that brings a voter's heartbeats broke, as it does at once when its process dies.
 func (c *Core) Lost(name string) {
 	if c.node != nil && c.reign == nil && name == c.leader {
-		c.campaignSoon()
+		c.awaitLeader(name, 0)
+		c.election.lost = true
 		c.tickElection()
 		c.drain()
 	}
@@ -54,7 +61,7 @@ func (c *Core) tickElection() {
 }
 
 func (c *Core) postponeCampaign() {
-	wait := retryTicks << min(c.election.failures, maxDoublings)
+	wait := retryTicks << min(c.election.failures/3, maxDoublings)
 	c.election.campaignAt = c.now + ticks(wait+c.random.IntN(wait))
 }
 
@@ -73,17 +80,19 @@ type reign struct {
 	term  uint64
 	heard map[string]ticks
 	// fit has the members whose latest message said so.
-	fit      map[string]bool
-	vouchers map[string]voucher
-	sessions map[uint64]*session
-	parked   []parked
+	fit       map[string]bool
+	lacking   map[string]lack
+	wedgedFor ticks
+	vouchers  map[string]voucher
+	sessions  map[uint64]*session
+	parked    []parked
 	// lastChange is the index of the latest change of membership.
 	lastChange uint64
 }
 
 func newReign(term uint64) *reign {
 	return &reign{
-		term: term, heard: map[string]ticks{}, fit: map[string]bool{},
+		term: term, heard: map[string]ticks{}, fit: map[string]bool{}, lacking: map[string]lack{},
 		vouchers: map[string]voucher{}, sessions: map[uint64]*session{},
 	}
 }
@@ -92,8 +101,12 @@ func (c *Core) tickReign() {
 	for _, s := range c.reign.sessions {
 		s.prune()
 	}
+	if c.wedged() && !c.machine.busy() {
+		c.retract()
+		return
+	}
 	if c.stalled() {
-		c.Abdicate()
+		c.abdicate()
 	}
 	c.advanceMembership()
 	if c.reign != nil {
@@ -112,11 +125,8 @@ func (c *Core) matches() map[uint64]uint64 {
 	return matches
 }
 
-// Abdicate asks the most advanced live voter to take over, and reports whether this one leads and has found any.
-func (c *Core) Abdicate() bool {
-	if c.reign == nil {
-		return false
-	}
+// abdicate asks the most advanced voter that is fit to take over.
+func (c *Core) abdicate() {
 	matches, heir := c.matches(), raft.None
 	for _, name := range c.checkpoint.Voters() {
 		if id := idOf(name); id != c.id && c.live(name) && c.reign.fit[name] && matches[id] > matches[heir] {
@@ -127,7 +137,6 @@ func (c *Core) Abdicate() bool {
 		c.node.TransferLeader(heir)
 		c.drain()
 	}
-	return heir != raft.None
 }
 
 // resetProgress makes Raft find out afresh what a follower has. Raft never lowers that figure for a member, so the

@@ -11,6 +11,8 @@ import (
 // committed: a majority has their data, and the host fetches what it lacks when it applies them.
 type gate struct {
 	held []*pb.Message
+	// blocked is an entry that could not be secured, and is not tried again until something has changed.
+	blocked Point
 	// committed is the highest commit index that a leader has named, in the latest term heard.
 	committed Point
 	// acked is the highest index that this Raft node has acknowledged, in the latest term that it did.
@@ -32,7 +34,9 @@ func (c *Core) receiveFromLeader(from string, m *pb.Message) {
 		c.step(m) // the reply deposes the sender
 		return
 	}
-	c.campaignAfterSilence()
+	if !c.election.lost || m.GetType() == pb.MsgHeartbeat || m.GetTerm() > c.state.Term {
+		c.awaitLeader(from, silenceTicks)
+	}
 	known := c.leader == from && m.GetTerm() == c.state.Term
 	c.gate.committed = later(c.gate.committed, Point{Term: m.GetTerm(), Index: m.GetCommit()})
 	switch {
@@ -112,7 +116,8 @@ func (c *Core) appendable(m *pb.Message, commit uint64) int {
 		return 0
 	}
 	for i, e := range m.Entries {
-		if e.GetIndex() > commit && !c.secureEntry(e) {
+		if e.GetIndex() > commit && (pointOf(e) == c.gate.blocked || !c.secureEntry(e)) {
+			c.gate.blocked = pointOf(e)
 			return i
 		}
 	}
@@ -164,8 +169,50 @@ func (c *Core) fetch(from string, command Command) {
 	}
 }
 
-// Fetched ends a Host.Fetch, whether or not it succeeded. If the data is still wanted, it is secured before this returns.
-func (c *Core) Fetched(id ID) {
+// Fetched ends a Host.Fetch. If the data came and is still wanted, it is secured before this returns.
+func (c *Core) Fetched(id ID, ok bool) {
 	delete(c.gate.fetching, id)
+	if held := c.gate.held; !ok && len(held) > 0 && Decode(held[0].Entries[0]).ID == id {
+		c.send(c.names[held[0].GetFrom()], Message{Lacking: held[0].GetIndex() + 1})
+	}
 	c.retry()
+}
+
+// lack is a follower's word that it could not get an entry's data from the leader.
+type lack struct {
+	index uint64
+	at    ticks
+}
+
+// wedgeTicks is how long a leader bears an entry that no majority can secure.
+const wedgeTicks = 20
+
+// wedged reports whether the log has been held up for long by an entry whose data the leader cannot supply,
+// as when it finds only now that its disk has damaged it.
+func (c *Core) wedged() bool {
+	r, voters := c.reign, c.checkpoint.Voters()
+	var able, lacking int
+	for _, name := range voters {
+		if l := r.lacking[name]; l.index > c.state.Commit && c.now-l.at <= wedgeTicks {
+			lacking++
+		} else if c.live(name) {
+			able++
+		}
+	}
+	if r.wedgedFor++; lacking == 0 || able > len(voters)/2 {
+		r.wedgedFor = 0
+	}
+	return r.wedgedFor > wedgeTicks
+}
+
+// retract ends the term and takes back its uncommitted entries, as if the leader had crashed before it wrote them.
+// Nobody else can have committed those. Then it lets the others stand first.
+func (c *Core) retract() {
+	c.logger.Warn("stepping down: the other voters cannot get the data of a write from this one")
+	kept := c.log.after(c.state.Commit)
+	if own := slices.IndexFunc(kept, func(e *pb.Entry) bool { return e.GetTerm() == c.reign.term }); own >= 0 {
+		c.log.truncate(kept[own].GetIndex() - 1)
+	}
+	c.start()
+	c.awaitLeader("", quorumTicks)
 }

@@ -127,8 +127,8 @@ func (l *entryLog) append(entries []*pb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	keep := entries[0].GetIndex() - l.base.Index - 1
-	l.entries, l.ends = append(l.entries[:keep], entries...), l.ends[:keep]
+	l.truncate(entries[0].GetIndex() - 1)
+	l.entries = append(l.entries, entries...)
 	for _, e := range entries {
 		end := sizeOf(e)
 		if len(l.ends) > 0 {
@@ -136,6 +136,11 @@ func (l *entryLog) append(entries []*pb.Entry) {
 		}
 		l.ends = append(l.ends, end)
 	}
+}
+
+func (l *entryLog) truncate(last uint64) {
+	keep := last - l.base.Index
+	l.entries, l.ends = l.entries[:keep], l.ends[:keep]
 }
 
 func sizeOf(e *pb.Entry) int64 { return int64(len(e.Data)) + entryOverhead }

@@ -23,7 +23,9 @@ type Message struct {
 	Probe  uint64  `cbor:",omitempty"`
 	Answer *Answer `cbor:",omitempty"`
 	// Forgot tells a leader that the sender may not have what it once acknowledged.
-	Forgot   bool      `cbor:",omitempty"`
+	Forgot bool `cbor:",omitempty"`
+	// Lacking tells a leader the index of an entry whose data the sender could not get from it.
+	Lacking  uint64    `cbor:",omitempty"`
 	Proposal *Proposal `cbor:",omitempty"`
 	Refusal  *Refusal  `cbor:",omitempty"`
 }
@@ -33,9 +35,9 @@ type Answer struct {
 	Run  uint64
 	Term uint64
 	Last Point
-	// Voters are those at the index Applied. Coming has the voters of every membership later in the log.
-	Applied        uint64
-	Voters, Coming []string
+	// Voters and Former are those at the index Applied. Coming has the voters of every membership later in the log.
+	Applied                uint64
+	Voters, Former, Coming []string
 	// Vouch, from a leader, is a committed entry that was made after Run began.
 	Vouch Point
 }

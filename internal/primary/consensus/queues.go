@@ -44,9 +44,6 @@ func (c *Core) Written() {
 	c.deliverAll(messages)
 	c.flush()
 	c.drain()
-	if len(c.gate.held) > 0 || c.reign != nil && len(c.reign.parked) > 0 {
-		c.retry()
-	}
 }
 
 func (c *Core) deliverAll(messages []*pb.Message) {

@@ -29,7 +29,7 @@ type recovery struct {
 
 const (
 	probeTicks = 2
-	// formerTicks is how long a lone voter waits for former members, in case they have become members again.
+	// formerTicks is how long a voter waits for former members that are still configured, in case they have become members again.
 	formerTicks = 20
 )
 
@@ -68,7 +68,10 @@ func (c *Core) answer(to string, run uint64) {
 }
 
 func (c *Core) ownAnswer() *Answer {
-	a := &Answer{Term: c.state.Term, Last: c.log.last(), Applied: c.checkpoint.Applied.Index, Voters: c.checkpoint.Voters()}
+	a := &Answer{Term: c.state.Term, Applied: c.checkpoint.Applied.Index, Voters: c.checkpoint.Voters(), Former: c.checkpoint.Former}
+	if c.state.Sound { // otherwise this is the disk that was lost, and it cannot stand
+		a.Last = c.log.last()
+	}
 	for _, e := range c.log.after(a.Applied) {
 		if e.GetType() != pb.EntryConfChange {
 			continue
@@ -122,8 +125,12 @@ func (c *Core) weighAnswers() {
 		return
 	}
 	term, bound := c.state.Term, Point{}
-	for _, a := range c.recovery.answers {
-		term, bound = max(term, a.Term), later(bound, a.Last)
+	witnesses, _ := c.witnesses()
+	for name, a := range c.recovery.answers {
+		// Only a voter's log may set the bound: no other could be elected to pass it on.
+		if term = max(term, a.Term); slices.Contains(witnesses, name) {
+			bound = later(bound, a.Last)
+		}
 	}
 	if c.node == nil || bound.Before(c.recovery.bound) {
 		c.trust(term, bound)
@@ -142,24 +149,33 @@ func (c *Core) trust(term uint64, bound Point) {
 // abstainThrough spends the voter's vote for a term on itself. It cannot stand in that term any more.
 func (c *Core) abstainThrough(term uint64) { c.state.Term, c.state.Vote = term, c.id }
 
-// unheard lists who must still answer: the voters of the latest membership that anyone has applied, and of any
-// change that may have been committed after it.
-func (c *Core) unheard() []string {
+// witnesses lists the voters of the latest membership that anyone has applied, and of any change that may have been
+// committed after it. It also returns that membership's former voters.
+func (c *Core) witnesses() (voters, former []string) {
 	latest := c.ownAnswer()
-	needed := latest.Coming
+	answers := map[string]*Answer{c.name: latest}
 	for _, name := range slices.Sorted(maps.Keys(c.recovery.answers)) {
-		a := c.recovery.answers[name]
-		if needed = append(needed, a.Coming...); a.Applied > latest.Applied {
-			latest = a
+		if answers[name] = c.recovery.answers[name]; answers[name].Applied > latest.Applied {
+			latest = answers[name]
 		}
 	}
-	needed = append(needed, latest.Voters...)
-	if len(latest.Voters) <= 1 {
-		// Nobody else could say that the group has grown since this disk was copied.
-		for _, name := range c.recovery.peers {
-			if c.now-c.recovery.since < formerTicks || !slices.Contains(c.checkpoint.Former, name) {
-				needed = append(needed, name)
-			}
+	// A change that no voter has was not committed, whoever else has it.
+	voters = slices.Clone(latest.Voters)
+	for i := 0; i < len(voters); i++ {
+		if a := answers[voters[i]]; a != nil {
+			voters = append(voters, slices.DeleteFunc(slices.Clone(a.Coming), func(name string) bool { return slices.Contains(voters, name) })...)
+		}
+	}
+	return voters, latest.Former
+}
+
+// unheard lists who must still answer: the witnesses, and the configured peers, since the group may have gained one
+// and lost others after all of those disks were written.
+func (c *Core) unheard() []string {
+	needed, former := c.witnesses()
+	for _, name := range c.recovery.peers {
+		if c.now-c.recovery.since < formerTicks || !slices.Contains(former, name) {
+			needed = append(needed, name)
 		}
 	}
 	slices.Sort(needed)

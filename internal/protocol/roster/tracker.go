@@ -22,8 +22,21 @@ type Tracker struct {
 	counted time.Duration
 	latest  map[string]heard
 	claims  map[string]claim
-	// superseded has the time of each process's last report.
-	superseded map[protocol.Process]time.Duration
+	// superseded has the times of reports from processes that have lost their name, twins those of refused Joins.
+	superseded map[protocol.Process]span
+	twins      map[string]span
+}
+
+type span struct{ first, last time.Duration }
+
+func extend[K comparable](spans map[K]span, key K, now time.Duration) {
+	s, ok := spans[key]
+	if !ok {
+		s.first = now
+	}
+	if s.last = now; ok || len(spans) < protocol.MaxReports {
+		spans[key] = s
+	}
 }
 
 type heard struct {
@@ -41,8 +54,8 @@ type claim struct {
 // NewTracker starts a term.
 func NewTracker(now time.Duration) *Tracker {
 	return &Tracker{
-		since: now, counted: now,
-		latest: map[string]heard{}, claims: map[string]claim{}, superseded: map[protocol.Process]time.Duration{},
+		since: now, counted: now, twins: map[string]span{},
+		latest: map[string]heard{}, claims: map[string]claim{}, superseded: map[protocol.Process]span{},
 	}
 }
 
@@ -56,8 +69,8 @@ func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) 
 	case report.Start < max(member.Start, last.Start):
 		if report.Leaving {
 			delete(t.superseded, report.Process)
-		} else if _, listed := t.superseded[report.Process]; listed || len(t.superseded) < protocol.MaxReports {
-			t.superseded[report.Process] = now
+		} else {
+			extend(t.superseded, report.Process, now)
 		}
 	case report.Start > last.Start || report.Counter > last.Counter:
 		t.latest[report.Name] = heard{Report: report, at: now}
@@ -81,9 +94,13 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	switch {
 	case holder.instance == join.Instance || holder.place == join.Place && join.Place != "":
 	case reported && !last.Leaving && now-last.at < Silence, !reported && claimed && now-holder.at < Silence:
+		extend(t.twins, join.Name, now)
 		return fmt.Errorf("%s: %w", join.Name, protocol.ErrDuplicate)
 	case joined && !reported && now-t.since < Silence:
 		return fmt.Errorf("the leader is too new to know whether %s is still running elsewhere", join.Name)
+	}
+	if holder.instance != join.Instance {
+		delete(t.twins, join.Name)
 	}
 	if claimed || len(t.claims) < MaxMembers {
 		t.claims[join.Name] = claim{instance: join.Instance, place: join.Place, at: now}
@@ -116,10 +133,28 @@ func (t *Tracker) Resume(now time.Duration) { t.counted = now }
 
 // Superseded lists the processes that have reported lately although a later start has taken their name, in order.
 func (t *Tracker) Superseded(now time.Duration) []protocol.Process {
-	maps.DeleteFunc(t.superseded, func(_ protocol.Process, at time.Duration) bool { return now-at >= Silence })
+	maps.DeleteFunc(t.superseded, func(_ protocol.Process, s span) bool { return now-s.last >= Silence })
 	return slices.SortedFunc(maps.Keys(t.superseded), func(a, b protocol.Process) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start))
 	})
+}
+
+// Duplicates lists the names that two live processes have used lately, in order.
+// A report that was still on its way when its process died is no sign of life.
+func (t *Tracker) Duplicates(now time.Duration) (names []string) {
+	maps.DeleteFunc(t.twins, func(_ string, s span) bool { return now-s.last >= 2*Silence })
+	for name, s := range t.twins {
+		if t.latest[name].at-s.first >= protocol.ReportInterval {
+			names = append(names, name)
+		}
+	}
+	for _, process := range t.Superseded(now) {
+		if s := t.superseded[process]; s.last-s.first >= protocol.ReportInterval {
+			names = append(names, process.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // Staged counts the followers that are live and serving, and those of them that have copied a big commit.
@@ -156,9 +191,9 @@ func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members
 				"%s has not reported for %s; if it is gone for good, forget it", m.Name, silent.Round(time.Second))})
 		}
 	}
-	for _, process := range t.Superseded(now) {
+	for _, name := range t.Duplicates(now) {
 		problems = append(problems, status.Problem{Kind: status.Duplicate, Detail: fmt.Sprintf(
-			"two processes run as %s; the earlier one is refused", process.Name)})
+			"two processes run as %s, and one is refused: stop it, or give it a name of its own", name)})
 	}
 	return members, problems
 }

@@ -1,0 +1,163 @@
+package primary
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// grow starts an empty node and has it made a voter.
+func (r *rig) grow(through *node) *node {
+	n := r.addNode()
+	n.start()
+	require.NoError(r, through.AddVoter(r.Context(), n.voter))
+	r.awaitVote(through, n)
+	return n
+}
+
+func (r *rig) awaitVote(through, n *node) {
+	r.await(n.voter.Name+" to vote", func() bool { return slices.Contains(through.Voters(), n.voter) })
+	r.awaitReady(n)
+}
+
+func TestVotersAreReplacedAndRemoved(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main := leader.create("main", small)
+
+	others[1].stop()
+	r.await("the dead voter to be missed", func() bool {
+		cluster, err := others[0].Cluster(t.Context())
+		return err == nil && slices.Contains(kinds(cluster.Problems), status.Silent)
+	})
+	require.ErrorContains(t, leader.RemoveVoter(t.Context(), others[0].voter.Name), "no majority")
+	require.ErrorContains(t, others[0].RemoveVoter(t.Context(), "nobody"), "not a member")
+	require.ErrorContains(t, others[0].Forget(t.Context(), leader.voter.Name), "remove it")
+
+	fresh := r.addNode()
+	require.NoError(t, others[0].ReplaceVoter(t.Context(), others[1].voter.Name, fresh.voter))
+	leader.edit(main, 1) // a learner that is not running holds nothing up
+	fresh.start()
+	r.awaitVote(leader, fresh)
+	require.ElementsMatch(t, []Voter{leader.voter, others[0].voter, fresh.voter}, leader.Voters())
+	require.NoError(t, fresh.Forget(t.Context(), others[1].voter.Name))
+
+	require.NoError(t, fresh.RemoveVoter(t.Context(), leader.voter.Name))
+	leader.stop()
+	fresh.edit(main, 1)
+	r.agree(main)
+}
+
+func (n *node) promote(wantRecovered bool) ledger.Mark {
+	r, st := n.rig, n.openStore()
+	opts := PromoteOptions{Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: n.fs(), Self: n.voter, Peers: r.voters()}
+	before := st.Head()
+	plan, err := PlanPromotion(opts)
+	require.NoError(r, err)
+	require.Equal(r, before, st.Head())
+	require.Equal(r, wantRecovered, plan.Recovered > 0)
+	require.Len(r, plan.Dropped, len(r.nodes)-1)
+	mark, err := Promote(r.Context(), opts)
+	require.NoError(r, err)
+	require.Equal(r, ledger.Epoch{Number: plan.Epoch, Start: plan.Head.Position + ledger.Position(plan.Recovered) + 1}, mark.Epoch)
+	require.NoError(r, st.Close())
+	return mark
+}
+
+func TestPromoteGoesOnFromOneSurvivor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	survivor, others := r.roles()
+	main := survivor.create("main", small)
+	survivor.edit(main, 5)
+	oldStart, err := survivor.Join(t.Context(), protocol.Join{Name: "r1", Role: status.Replica, Instance: 1, Place: "here"})
+	require.NoError(t, err)
+	for _, n := range r.nodes {
+		n.stop()
+	}
+	others[0].disk = emptyDisk()
+
+	survivor.promote(true)
+	survivor.start()
+	survivor.edit(main, 1)
+	start, err := survivor.Join(t.Context(), protocol.Join{Name: "r1", Role: status.Replica, Instance: 2, Place: "here"})
+	require.NoError(t, err)
+	require.Greater(t, start, oldStart)
+
+	others[1].start()
+	r.await("the old voter to stop", func() bool { return others[1].Status().State == status.Stopped })
+	require.Contains(t, others[1].Status().Problems[0].Detail, "empty its data directory")
+	others[1].refuses()
+	others[1].restartFrom(emptyDisk())
+	others[0].start()
+	for _, n := range others {
+		require.NoError(t, survivor.AddVoter(t.Context(), n.voter))
+		r.awaitVote(survivor, n)
+	}
+	survivor.stop()
+	others[0].edit(main, 1)
+	r.agree(main)
+}
+
+func TestPromotingAReplicaRaisesTheFloorToItsHead(t *testing.T) {
+	t.Parallel()
+	r := &rig{TB: t}
+	r.found(0)
+	n := r.addNode()
+	st, err := store.Open(store.Options{Dir: n.dir, FS: n.fs(), Cluster: n.credentials.Cluster, Format: chunktest.Format{}, Logger: n.logger()})
+	require.NoError(t, err)
+	main := r.applyTo(st, 4)
+	require.NoError(t, st.Close())
+
+	n.promote(false)
+	n.start()
+	n.edit(main, 1)
+	route, _ := n.Route()
+	require.Equal(t, protocol.Rules{Epoch: 1, Version: 1, Floor: 4}, route.Rules)
+	require.EqualValues(t, 4, n.store.Oldest())
+}
+
+// applyTo writes some entries straight into a store.
+func (r *rig) applyTo(st *store.Store, entries int) *branch {
+	b, commit := &branch{name: "main"}, r.graph.Tree(small)
+	for range entries {
+		view := st.View()
+		p := &ledger.Proposal{Database: database, Scope: ledger.AnyDatabase, Updates: []ledger.Update{{Name: b.name, Expect: b.state, Target: commit.Root}}}
+		entry, err := ledger.Next(view.Head(), view, p, time.Now())
+		view.Release()
+		require.NoError(r, err)
+		require.NoError(r, st.Apply(r.Context(), store.Batch{Record: store.Record{Entry: entry}, Chunks: commit.Chunks}))
+		b.state, commit = entry.Changes[0].After(), r.graph.Edit(commit.Root)
+	}
+	return b
+}
+
+func TestAGroupIsFoundedOnSeededStores(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	source := r.nodes[0]
+	main := source.create("main", small)
+	source.edit(main, 3)
+	_, err := source.store.Seed(t.Context(), "/seed")
+	require.NoError(t, err)
+	require.ErrorContains(t, bootstrap(t.Context(), source.store, source.fs(), source.dir, r.voters()), "already")
+	source.stop()
+
+	r.nodes = nil
+	for range 3 {
+		n := r.addNode()
+		n.dir, n.disk = "/seed", source.copyDisk()
+	}
+	r.found(0)
+	r.nodes[1].edit(main, 1)
+	r.agree(main)
+}

@@ -1,0 +1,47 @@
+package primary
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+func sampleWrite() *write {
+	return &write{
+		Proposal: &ledger.Proposal{
+			Request: ledger.RequestID{1, 2}, Database: "db\xff", Scope: ledger.AnyDatabase, NoTombstoneSince: 9, Mirror: "source",
+			Updates: []ledger.Update{{Name: "a", Expect: ledger.State{Incarnation: 3, Target: chunk.Addr{4}}, Target: chunk.Addr{5}, Force: true}, {Name: "b"}},
+			Guards:  []ledger.Guard{{Name: "c", Incarnation: 7}},
+		},
+		time: time.UnixMicro(1234), cargo: []byte("cargo"), staged: 99,
+	}
+}
+
+func TestAWriteSurvivesEncoding(t *testing.T) {
+	decoded, err := decodeWrite(sampleWrite().encode())
+	require.NoError(t, err)
+	require.Equal(t, sampleWrite(), decoded)
+}
+
+func FuzzCommand(f *testing.F) {
+	f.Add(sampleWrite().encode())
+	forget, err := (&order{Forget: "r1"}).encode()
+	require.NoError(f, err)
+	f.Add(forget)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if !isWrite(data) {
+			if o, err := decodeOrder(data); err == nil {
+				_, err = o.encode()
+				require.NoError(t, err)
+			}
+		} else if w, err := decodeWrite(data); err == nil {
+			again, err := decodeWrite(w.encode())
+			require.NoError(t, err)
+			require.Equal(t, w, again)
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package primary
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// reporter stands in for a follower.
+type reporter struct{ protocol.Report }
+
+func (n *node) join(name string, instance uint64, place string) (*reporter, error) {
+	start, err := n.Join(n.rig.Context(), protocol.Join{Name: name, Role: status.Replica, Instance: instance, Place: place})
+	return &reporter{protocol.Report{
+		Process: protocol.Process{Name: name, Start: start},
+		Status:  status.Node{Self: status.Self{Name: name, Role: status.Replica}, State: status.Ready},
+	}}, err
+}
+
+func (f *reporter) tell(n *node) {
+	f.Counter++
+	n.Report([]protocol.Report{f.Report})
+}
+
+func (n *node) floor() ledger.Position {
+	route, _ := n.Route()
+	return route.Rules.Floor
+}
+
+func TestTheFloorFollowsReportsThroughALeaderChange(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, func(opts *Options) { opts.MinHistory = 0 })
+	leader, others := r.roles()
+	n := others[0]
+	follower, err := n.join("r1", 1, "here")
+	require.NoError(t, err)
+	n.edit(n.create("main", small), 9)
+	follower.Durable = 4
+	r.await("the floor", func() bool { follower.tell(n); return n.floor() == 4 })
+
+	leader.stop()
+	r.await("the new leader's picture", func() bool {
+		cluster, err := n.Cluster(t.Context())
+		return err == nil && cluster.Leader != leader.voter.Name && cluster.FloorHeldBy == "r1" && cluster.Floor == 4 && len(cluster.Nodes) == 4
+	})
+	require.Error(t, n.Forget(t.Context(), "typo"))
+	require.NoError(t, n.Forget(t.Context(), "r1"))
+	r.await("the floor", func() bool { return n.floor() == 10 })
+	_, err = n.join("r1", 2, "here")
+	require.ErrorIs(t, err, protocol.ErrForgotten)
+	require.NoError(t, n.Readmit(t.Context(), "r1"))
+	_, err = n.join("r1", 2, "here")
+	require.NoError(t, err)
+}
+
+func TestASecondProcessIsRefusedAndASupersededOneIsTold(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	_, others := r.roles()
+	n := others[0]
+	first, err := n.join("r1", 1, "here")
+	require.NoError(t, err)
+	r.await("the duplicate to show", func() bool {
+		first.tell(n)
+		_, err = n.join("r1", 2, "elsewhere")
+		require.ErrorIs(t, err, protocol.ErrDuplicate)
+		cluster, err := n.Cluster(t.Context())
+		return err == nil && slices.Contains(kinds(cluster.Problems), status.Duplicate)
+	})
+
+	second, err := n.join("r1", 3, "here")
+	require.NoError(t, err)
+	require.Greater(t, second.Start, first.Start)
+	r.await("the news", func() bool {
+		first.tell(n)
+		route, _ := others[1].Route()
+		return slices.Contains(route.Superseded, first.Process)
+	})
+}
+
+func TestManyFollowersJoinAtOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	starts := make([]uint64, 250)
+	var joins sync.WaitGroup
+	began := time.Now()
+	for i := range starts {
+		joins.Go(func() {
+			// A follower asks again, as it must on a machine that is too busy to answer in time.
+			follower, err := r.nodes[i%3].join(fmt.Sprint("r", i), 1, "here")
+			for err != nil && time.Since(began) < patience {
+				follower, err = r.nodes[i%3].join(fmt.Sprint("r", i), 1, "here")
+			}
+			assert.NoError(t, err)
+			starts[i] = follower.Start
+		})
+	}
+	joins.Wait()
+	t.Log(time.Since(began))
+	slices.Sort(starts)
+	require.Len(t, slices.Compact(starts), 250)
+}
+
+func TestAGroupRestoredFromABackupIsStoppedByAReport(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	main := n.create("main", small)
+	follower, err := n.join("r1", 1, "here")
+	require.NoError(t, err)
+	backup, backedUp := n.copyDisk(), *main
+	n.edit(main, 2)
+	follower.Shown = n.store.Head().Mark
+
+	n.restartFrom(backup)
+	r.await("the stop", func() bool { follower.tell(n); return n.machine.state.Load().halted != "" })
+	n.stop()
+	n.start()
+	r.await("the stop to be replayed", func() bool { return n.Status().State == status.Stopped })
+	require.Contains(t, n.Status().Problems[0].Detail, "r1 has entries up to 3")
+	n.refuses()
+
+	n.stop()
+	n.promote(true)
+	n.start()
+	r.await("the forked follower's report", func() bool {
+		follower.tell(n)
+		cluster, err := n.Cluster(t.Context())
+		return err == nil && cluster.Nodes[1].Age >= 0
+	})
+	n.edit(&backedUp, 1)
+}
+
+func TestABigCommitWaitsForFollowersWhileSmallOnesPass(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main := leader.create("main", small)
+	follower, err := leader.join("r1", 1, "here")
+	require.NoError(t, err)
+	r.await("the follower to be live", func() bool {
+		follower.tell(leader)
+		count, err := leader.countStaged(t.Context(), 1)
+		return err == nil && count.Live == 1
+	})
+
+	imported, commit := &branch{name: "import"}, r.graph.Tree(huge)
+	done := make(chan error, 1)
+	go func() { done <- others[0].set(imported, commit) }()
+	var route protocol.Route
+	r.await("the announcement", func() bool {
+		follower.tell(leader)
+		route, _ = others[1].Route()
+		return len(route.Staging) == 1
+	})
+	require.Equal(t, commit.Root, route.Staging[0].Roots[0])
+	leader.edit(main, 1)
+	follower.Staged = []uint64{route.Staging[0].ID}
+	follower.tell(leader)
+	require.NoError(t, <-done)
+	require.EqualValues(t, 3, imported.state.Incarnation)
+	r.agree(main, imported)
+	r.await("the withdrawal", func() bool {
+		route, _ = others[1].Route()
+		return len(route.Staging) == 0
+	})
+}

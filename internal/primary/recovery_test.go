@@ -1,0 +1,199 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+func shortRaftLog(opts *Options) { opts.RaftLogBytes = 1 }
+
+func TestConfirmedWritesSurviveAPowerLossOfAllVoters(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, voters, nil)
+			main := r.nodes[0].create("main", small)
+			for range 3 {
+				r.nodes[0].edit(main, 10)
+				require.Less(t, r.nodes[0].store.Durable().Position, r.nodes[0].store.Head().Position, "the Raft log is not being tested")
+				for _, n := range r.nodes {
+					n.stop()
+				}
+				for _, n := range r.nodes {
+					n.start()
+				}
+				r.agree(main)
+			}
+		})
+	}
+}
+
+// A chunk that a stage has admitted is present before it is durable, and replaying the Raft log cannot bring it back.
+func TestAWriteThatLeansOnAnAdmittedChunkSurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n, commit := r.nodes[0], r.graph.Tree(small)
+	stage := n.store.NewStage()
+	defer stage.Close()
+	for _, c := range commit.Chunks {
+		require.NoError(t, stage.PutChunk(t.Context(), c))
+	}
+	_, err := stage.Admit(t.Context(), []chunk.Addr{commit.Root})
+	require.NoError(t, err)
+	main := &branch{name: "main"}
+	require.NoError(t, n.set(main, chunktest.Commit{Root: commit.Root}))
+	n.stop()
+	n.start()
+	n.shows(main)
+}
+
+func TestAnOldDiskAndALaggardDoNotGoOnWithoutAConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	a, others := r.roles()
+	b, c := others[0], others[1]
+	main := a.create("main", small)
+	r.agree(main)
+	old := b.copyDisk()
+	c.stop()
+	a.edit(main, 5)
+	a.stop()
+	b.restartFrom(old)
+	c.start()
+
+	b.refuses()
+	c.refuses()
+	require.Contains(t, b.Status().Problems[0].Detail, a.voter.Name)
+	a.start()
+	r.agree(main)
+}
+
+func TestAVoterRecoversByItself(t *testing.T) {
+	damage := func(t *testing.T, n *node, _ *vfs.MemFS) *vfs.MemFS {
+		file, err := n.disk.OpenReadWrite("/data/raft/000000000001.raft", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		defer func(file io.Closer) { require.NoError(t, file.Close()) }(file)
+		_, err = file.WriteAt([]byte("damage"), 200)
+		require.NoError(t, err)
+		return n.disk
+	}
+	for name, disk := range map[string]func(*testing.T, *node, *vfs.MemFS) *vfs.MemFS{
+		"old":     func(_ *testing.T, _ *node, old *vfs.MemFS) *vfs.MemFS { return old },
+		"empty":   func(*testing.T, *node, *vfs.MemFS) *vfs.MemFS { return emptyDisk() },
+		"damaged": damage,
+	} {
+		for log, configure := range map[string]func(*Options){"long log": nil, "short log": shortRaftLog} {
+			t.Run(name+"/"+log, func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, 3, configure)
+				leader, others := r.roles()
+				n := others[0]
+				main := leader.create("main", small)
+				old := n.copyDisk()
+				leader.edit(main, 20)
+				r.agree(main)
+				if configure != nil {
+					r.await("compaction", func() bool { return leader.store.Durable() == leader.store.Head() })
+				}
+				n.stop()
+				n.restartFrom(disk(t, n, old))
+				r.agree(main)
+				r.await("the log to be filled in", func() bool { return n.store.Oldest() == 0 })
+
+				leader.stop()
+				n.edit(main, 2) // which needs its vote
+				r.agree(main)
+			})
+		}
+	}
+}
+
+func TestALoneVoterWithADamagedLogWaitsForAnOperator(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	n.edit(n.create("main", small), 3)
+	n.stop()
+	require.NoError(t, n.disk.RemoveAll("/data/raft"))
+	n.start()
+	n.refuses()
+	require.Contains(t, n.Status().Problems[0].Detail, "promote")
+}
+
+func TestALoneVoterFromBeforeTheGroupGrewWaitsForTheOthers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	first := r.nodes[0]
+	main := first.create("main", small)
+	old := first.copyDisk()
+	r.grow(first)
+	r.grow(first)
+	first.edit(main, 1)
+	for _, n := range r.nodes {
+		n.stop()
+	}
+	first.restartFrom(old)
+	first.refuses()
+	r.nodes[1].start()
+	r.nodes[2].start()
+	r.agree(main)
+}
+
+// The others have pruned what the entries in their Raft logs need, so the laggard cannot go entry by entry.
+func TestAVoterBehindTheFloorTakesASnapshot(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main := leader.create("main", small)
+	others[1].stop()
+	require.NoError(t, leader.set(leader.create("import", big), chunktest.Commit{}))
+	leader.edit(main, 1)
+	r.agree(main)
+	for _, n := range []*node{leader, others[0]} {
+		r.await("the staging's lease to end", func() bool {
+			collected, err := n.store.Collect(t.Context(), store.CollectOptions{Floor: n.store.Head().Position, Full: true})
+			return err == nil && collected.ChunksRemoved > 0
+		})
+	}
+	others[1].start()
+	r.agree(main)
+}
+
+func TestAFullDiskCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main := leader.create("main", small)
+	leader.full.Store(true)
+	others[0].edit(main, 3)
+	r.await("another leader", func() bool { return others[0].Leading() || others[1].Leading() })
+	require.Contains(t, kinds(leader.Status().Problems), status.Disk)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if mark, err := leader.Prove(ctx); err == nil {
+		require.Equal(t, ledger.Position(4), mark.Position)
+	}
+
+	leader.full.Store(false)
+	r.agree(main)
+	r.await("the problem to clear", func() bool { return len(leader.Status().Problems) == 0 })
+}
+
+func kinds(problems []status.Problem) (kinds []status.ProblemKind) {
+	for _, problem := range problems {
+		kinds = append(kinds, problem.Kind)
+	}
+	return kinds
+}

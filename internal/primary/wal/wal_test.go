@@ -1,0 +1,157 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+)
+
+const dir = "/raft"
+
+func record(term, first uint64, count, size int) consensus.Record {
+	r := consensus.Record{State: consensus.State{Group: 7, Term: term, Vote: 3, Commit: first - 1, Sound: true}}
+	for i := range uint64(count) {
+		r.Entries = append(r.Entries, &pb.Entry{
+			Term: &term, Index: new(first + i), Type: pb.EntryNormal.Enum(), Data: bytes.Repeat([]byte{byte(first + i)}, size),
+		})
+	}
+	return r
+}
+
+// same compares the states, and the entries after an index.
+func same(a, b consensus.Record, after uint64) bool {
+	encode := func(r consensus.Record) []byte {
+		for len(r.Entries) > 0 && r.Entries[0].GetIndex() <= after {
+			r.Entries = r.Entries[1:]
+		}
+		r.Reset = false
+		return appendRecord(nil, r)
+	}
+	return bytes.Equal(encode(a), encode(b))
+}
+
+// Any operation may fail, and the power may go in the middle of one, keeping any part of what was not synced.
+func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		disk := vfs.NewCrashableMem()
+		var model consensus.Record
+		var compacted, next uint64 = 0, 1
+		for range 6 {
+			var crashed *vfs.MemFS
+			var armed bool
+			log, found, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if !armed || op.Kind == errorfs.OpFileWriteAt && random.IntN(100) > 0 {
+					return nil
+				}
+				if crashed == nil && random.IntN(60) == 0 {
+					crashed = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
+				}
+				if random.IntN(25) == 0 {
+					return errors.New("injected")
+				}
+				return nil
+			})), dir)
+			require.NoError(t, err, "seed %d", seed)
+			require.True(t, same(model, found, compacted), "seed %d", seed)
+
+			var pending consensus.Record
+			for armed = true; crashed == nil; {
+				next -= min(next-compacted-1, uint64(random.IntN(3)))
+				pending = record(model.Term+1, next, 1+random.IntN(3), random.IntN(SegmentSize/8))
+				for log.Append(pending) != nil && crashed == nil {
+					continue
+				}
+				if crashed != nil {
+					break
+				}
+				model.Merge(pending)
+				if next += uint64(len(pending.Entries)); random.IntN(3) == 0 {
+					compacted = max(compacted, next-min(next, 8))
+					_ = log.Tidy(compacted)
+				}
+			}
+			// The last record was never acknowledged, so it may have got there or not.
+			disk = crashed
+			_, found, err = Open(disk, dir)
+			require.NoError(t, err, "seed %d", seed)
+			if found.Term != model.Term {
+				model.Merge(pending)
+			}
+			if next = compacted + 1; len(model.Entries) > 0 {
+				next = model.Entries[len(model.Entries)-1].GetIndex() + 1
+			}
+		}
+	}
+}
+
+func fullLog(t *testing.T) (vfs.FS, *Log) {
+	disk := vfs.NewMem()
+	require.NoError(t, Create(disk, dir, record(1, 1, 0, 0)))
+	log, _, err := Open(disk, dir)
+	require.NoError(t, err)
+	for i := range uint64(12) {
+		require.NoError(t, log.Append(record(1, i+1, 1, SegmentSize/4)))
+		require.NoError(t, log.Tidy(0))
+	}
+	return disk, log
+}
+
+func TestTidyReusesOldSegments(t *testing.T) {
+	disk, log := fullLog(t)
+	for i := uint64(13); i < 50; i++ {
+		require.NoError(t, log.Append(record(1, i, 1, SegmentSize/4)))
+		require.NoError(t, log.Tidy(i-1))
+	}
+	names, err := disk.List(dir)
+	require.NoError(t, err)
+	require.Len(t, names, 3)
+	_, found, err := Open(disk, dir)
+	require.NoError(t, err)
+	require.EqualValues(t, 49, found.Entries[len(found.Entries)-1].GetIndex())
+}
+
+func TestDamageIsNotTakenForTheEnd(t *testing.T) {
+	flip := func(number uint64, offset int64) func(vfs.FS, *Log) error {
+		return func(disk vfs.FS, log *Log) error {
+			file, err := disk.OpenReadWrite(log.path(number), category)
+			if err != nil {
+				return err
+			}
+			defer func(file io.Closer) { _ = file.Close() }(file)
+			return writeAt(file, []byte("damage"), offset)
+		}
+	}
+	for name, damage := range map[string]func(vfs.FS, *Log) error{
+		"a header":                        flip(2, 9),
+		"a length":                        flip(4, int64(headerSize+saltSize+4)),
+		"a record in the last segment":    flip(4, 1000),
+		"the last record of a segment":    flip(2, SegmentSize*5/8),
+		"a segment gone from the middle ": func(disk vfs.FS, log *Log) error { return disk.Remove(log.path(2)) },
+	} {
+		disk, log := fullLog(t)
+		require.NoError(t, damage(disk, log))
+		_, _, err := Open(disk, dir)
+		require.ErrorIs(t, err, ErrDamaged, name)
+	}
+}
+
+func FuzzParseRecord(f *testing.F) {
+	f.Add(appendRecord(nil, record(2, 5, 2, 10)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if r, err := parseRecord(data); err == nil {
+			again, err := parseRecord(appendRecord(nil, r))
+			require.NoError(t, err)
+			require.True(t, same(r, again, 0))
+		}
+	})
+}

@@ -1,0 +1,240 @@
+package roster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+// leader drives a roster as a primary would.
+type leader struct {
+	Roster
+	Limits
+	tracker *Tracker
+	now     time.Duration
+	head    ledger.Position
+	counter uint64
+}
+
+func newLeader(limits Limits) *leader { return &leader{Limits: limits, tracker: NewTracker(0)} }
+
+func (l *leader) join(name string, instance uint64, place string) (protocol.Process, error) {
+	join := protocol.Join{Name: name, Role: status.Replica, Instance: instance, Place: place}
+	if err := l.tracker.Admit(&l.Roster, join, l.now); err != nil {
+		return protocol.Process{}, err
+	}
+	start, err := l.Join(join, 0)
+	return protocol.Process{Name: name, Start: start}, err
+}
+
+func (l *leader) mustJoin(t testing.TB, name string, instance uint64) protocol.Process {
+	process, err := l.join(name, instance, "here")
+	require.NoError(t, err)
+	return process
+}
+
+func (l *leader) hear(report protocol.Report) {
+	l.counter++
+	report.Counter = l.counter
+	l.tracker.Observe(&l.Roster, report, l.now)
+}
+
+// pass lets seconds go by, and reports whether the last of them needed a command.
+func (l *leader) pass(seconds int) (proposed bool) {
+	for range seconds {
+		l.now += time.Second
+		var p Progress
+		if p, proposed = l.tracker.Progress(&l.Roster, l.Limits, l.head, l.now); proposed {
+			l.Advance(p, Log{Head: l.head, Bytes: 100 * int64(l.head)})
+		}
+	}
+	return proposed
+}
+
+func TestAHoldRunsOnlyWhileAMemberIsBehindWithoutProgress(t *testing.T) {
+	l := newLeader(Limits{Hold: 10 * time.Second})
+	r1 := l.mustJoin(t, "r1", 1)
+	l.head = 5
+	l.hear(protocol.Report{Process: r1, Durable: 5})
+	require.False(t, l.pass(100), "an idle cluster writes nothing")
+	require.EqualValues(t, 5, l.Rules.Floor)
+
+	l.head = 20
+	l.pass(8)
+	l.hear(protocol.Report{Process: r1, Durable: 5, Copied: 1})
+	l.pass(8)
+	l.hear(protocol.Report{Process: r1, Durable: 6, Copied: 1})
+	l.pass(8)
+	require.EqualValues(t, 6, l.Rules.Floor)
+	require.Equal(t, "r1", l.HeldBy)
+
+	l.now += 1000 * time.Hour
+	l.pass(1)
+	l.tracker = NewTracker(l.now)
+	require.EqualValues(t, 6, l.Rules.Floor, "a clock jump ends no hold")
+	l.pass(2)
+	require.EqualValues(t, 20, l.Rules.Floor, "a new leader does not restart one")
+	_, problems := l.tracker.Describe(&l.Roster, l.Limits, l.now)
+	require.Equal(t, status.HoldExpired, problems[0].Kind)
+}
+
+func TestAJoinPinsTheFloorUntilTheNewProcessReports(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	slow, old := l.mustJoin(t, "slow", 1), l.mustJoin(t, "r1", 1)
+	l.head = 50
+	l.hear(protocol.Report{Process: slow, Durable: 10})
+	l.hear(protocol.Report{Process: old, Durable: 50})
+	late, _ := l.tracker.Progress(&l.Roster, l.Limits, l.head, l.now)
+	l.pass(1)
+
+	restored := l.mustJoin(t, "r1", 2)
+	require.Equal(t, restored, l.mustJoin(t, "r1", 2))
+	l.Advance(late, Log{Head: l.head})
+	l.hear(protocol.Report{Process: old, Durable: 50})
+	l.hear(protocol.Report{Process: slow, Durable: 50})
+	l.pass(1)
+	require.EqualValues(t, 10, l.Rules.Floor)
+	require.Equal(t, []protocol.Process{old}, l.tracker.Superseded(l.now))
+	require.Empty(t, l.tracker.Duplicates(l.now), "one late report is no second process")
+	l.hear(protocol.Report{Process: restored, Durable: 30})
+	l.pass(5)
+	require.EqualValues(t, 30, l.Rules.Floor)
+	require.Empty(t, l.tracker.Superseded(l.now))
+}
+
+func TestASecondLiveProcessIsRefused(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	first := l.mustJoin(t, "r1", 1)
+	for range 10 {
+		_, err := l.join("r1", 2, "elsewhere")
+		require.ErrorIs(t, err, protocol.ErrDuplicate)
+		l.pass(1)
+		l.hear(protocol.Report{Process: first})
+	}
+	require.Equal(t, []string{"r1"}, l.tracker.Duplicates(l.now))
+
+	l.tracker = NewTracker(l.now)
+	_, err := l.join("r1", 2, "elsewhere")
+	require.ErrorContains(t, err, "too new")
+	l.hear(protocol.Report{Process: first, Leaving: true})
+	_, err = l.join("r1", 2, "elsewhere")
+	require.NoError(t, err)
+	l.pass(3)
+	_, err = l.join("r1", 3, "yet elsewhere")
+	require.NoError(t, err, "a silent process loses its name")
+}
+
+func TestANewEpochOutnumbersOldStartsAndAdoptsRunningFollowers(t *testing.T) {
+	old, l := newLeader(Limits{}), newLeader(Limits{Hold: time.Hour})
+	start, err := old.Join(protocol.Join{Name: "r1", Instance: 1}, uint64(time.Now().UnixMilli()))
+	require.NoError(t, err)
+	l.BeginEpoch(1, 7)
+	l.head = 20
+	l.hear(protocol.Report{Process: protocol.Process{Name: "r1", Start: start}, Durable: 9})
+	l.pass(4)
+	require.EqualValues(t, 9, l.Rules.Floor)
+	require.Greater(t, l.mustJoin(t, "r1", 2).Start, start)
+}
+
+func TestAByteCapOverridesHolds(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour, MinHistory: time.Hour, MaxBytes: 1000})
+	l.mustJoin(t, "stuck", 1)
+	for range 50 {
+		l.head++
+		l.pass(1)
+	}
+	require.EqualValues(t, 39, l.Rules.Floor)
+}
+
+// The model keeps every entry's time, and every member's last progress.
+func TestTheFloorKeepsItsPromisesAndStillRises(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		l := newLeader(Limits{Hold: 600 * time.Second, MinHistory: time.Duration(random.IntN(2000)) * time.Second})
+		made := []time.Duration{0}
+		type follower struct {
+			protocol.Report
+			progressed, absentUntil time.Duration
+		}
+		followers := make([]follower, 5)
+		for i := range followers {
+			followers[i].Process = l.mustJoin(t, fmt.Sprint("r", i), 1)
+		}
+		for range 5000 {
+			for range random.IntN(3) {
+				l.head, made = l.head+1, append(made, l.now)
+			}
+			for i := range followers {
+				if f := &followers[i]; l.now >= f.absentUntil {
+					f.Durable, f.progressed = l.head, l.now
+					if l.hear(f.Report); random.IntN(500) == 0 {
+						f.absentUntil = l.now + time.Duration(random.IntN(900))*time.Second
+					}
+				}
+			}
+			before := l.Rules
+			l.pass(1)
+			floor := l.Rules.Floor
+			require.True(t, floor == before.Floor || floor > before.Floor && l.Rules.Newer(before))
+			require.True(t, floor == 0 || l.now-made[floor] >= l.MinHistory)
+			require.LessOrEqual(t, len(l.Samples), maxSamples)
+			for _, f := range followers {
+				require.True(t, floor <= f.Durable || l.now-f.progressed > l.Hold)
+			}
+			require.True(t, floor == l.head || l.now-made[floor+1] < max(l.MinHistory, l.Hold)*21/20+5*time.Second, "the floor lags")
+		}
+	}
+}
+
+type fakeLog struct{ head ledger.Head }
+
+func (l fakeLog) Head() ledger.Head       { return l.head }
+func (l fakeLog) Durable() ledger.Head    { return l.head }
+func (l fakeLog) Oldest() ledger.Position { return 3 }
+
+func (l fakeLog) HashAt(position ledger.Position) (ledger.Hash, bool) {
+	return ledger.Hash{byte(position)}, position >= 3 && position <= l.head.Position
+}
+
+func TestContradiction(t *testing.T) {
+	epoch := ledger.Epoch{Number: 1, Start: 2}
+	log := fakeLog{ledger.Head{Mark: ledger.Mark{Epoch: epoch, Position: 9, Hash: ledger.Hash{9}}}}
+	for shown, want := range map[ledger.Mark]bool{
+		{}: false,
+		{Epoch: epoch, Position: 5, Hash: ledger.Hash{5}}:       false,
+		{Epoch: epoch, Position: 2}:                             false,
+		{Position: 50}:                                          false,
+		{Epoch: epoch, Position: 5, Hash: ledger.Hash{6}}:       true,
+		{Epoch: epoch, Position: 10}:                            true,
+		{Epoch: ledger.Epoch{Number: 2, Start: 1}, Position: 1}: true,
+	} {
+		require.Equal(t, want, Contradiction(log, "r1", shown) != "", "%+v", shown)
+	}
+}
+
+// BenchmarkProgress is all that a leader does for one round of reports from 1,000 followers.
+func BenchmarkProgress(b *testing.B) {
+	l := newLeader(Limits{Hold: time.Hour, MinHistory: time.Hour})
+	processes := make([]protocol.Process, 1000)
+	for i := range processes {
+		processes[i] = l.mustJoin(b, fmt.Sprint("replica-", i), 1)
+	}
+	for b.Loop() {
+		l.head++
+		for _, process := range processes {
+			l.hear(protocol.Report{Process: process, Durable: l.head})
+		}
+		l.pass(1)
+		note, err := cbor.Marshal(l.Clone())
+		require.NoError(b, err)
+		b.ReportMetric(float64(len(note)), "note-bytes")
+	}
+}
