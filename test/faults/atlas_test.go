@@ -61,19 +61,39 @@ func (r *rig) atlas(voter *localcluster.Node) *atlas {
 	return a
 }
 
-// exec makes a change, and returns its position.
-func (a *atlas) exec(statement string, args ...any) (at history.Position) {
+// change sends a write once, and returns its position.
+func change(ctx context.Context, db *sql.DB, statement string, args ...any) (at history.Position, err error) {
+	conn, err := db.Conn(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	if _, err := conn.ExecContext(ctx, statement, args...); err != nil {
+		return 0, err
+	}
+	err = conn.QueryRowContext(ctx, "SELECT @@relaychain_last_write").Scan(&at)
+	return at, err
+}
+
+func (a *atlas) exec(statement string, args ...any) history.Position {
 	a.t.Helper()
-	_, err := a.primary.ExecContext(a.ctx, statement, args...)
+	at, err := change(a.ctx, a.primary, statement, args...)
 	require.NoError(a.t, err, statement)
-	require.NoError(a.t, a.primary.QueryRowContext(a.ctx, "SELECT @@relaychain_last_write").Scan(&at))
 	return at
 }
 
 // load makes the branch, and imports its rows in one transaction.
 func (a *atlas) load(p places) history.Position {
 	a.t.Helper()
-	a.exec("CALL dolt_branch(?)", p.branch)
+	at, err := p.load(a.ctx, a.primary)
+	require.NoError(a.t, err)
+	return at
+}
+
+func (p places) load(ctx context.Context, db *sql.DB) (history.Position, error) {
+	if _, err := change(ctx, db, "CALL dolt_branch(?)", p.branch); err != nil {
+		return 0, err
+	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {
@@ -86,7 +106,7 @@ func (a *atlas) load(p places) history.Position {
 	source := fmt.Sprint(rand.Uint64())
 	mysql.RegisterReaderHandler(source, func() io.Reader { return reader })
 	defer mysql.DeregisterReaderHandler(source)
-	return a.exec("LOAD DATA LOCAL INFILE 'Reader::" + source + "' INTO TABLE " + p.table())
+	return change(ctx, db, "LOAD DATA LOCAL INFILE 'Reader::"+source+"' INTO TABLE "+p.table())
 }
 
 func (a *atlas) drop(p places) history.Position {
@@ -103,6 +123,16 @@ func (a *atlas) head(p places) (hash string) {
 // errWrongRows is an answer that is wrong, as against one that is refused.
 var errWrongRows = errors.New("wrong rows")
 
+const codeMissing, codeStale = 1049, 1297
+
+// errorCode is 0 for an error that did not come from the server.
+func errorCode(err error) uint16 {
+	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		return refusal.Number
+	}
+	return 0
+}
+
 type querier interface {
 	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
 }
@@ -114,6 +144,19 @@ func (p places) scan(ctx context.Context, db querier) error {
 		return err
 	}
 	return p.compare(rows)
+}
+
+// scanAt is scan at a position or later.
+func (p places) scanAt(ctx context.Context, db *sql.DB, at history.Position) error {
+	conn, err := db.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if _, err := conn.ExecContext(ctx, "SET @@relaychain_min_position = ?", at); err != nil {
+		return err
+	}
+	return p.scan(ctx, conn)
 }
 
 func (p places) compare(rows *sql.Rows) error {
@@ -136,13 +179,12 @@ func (p places) compare(rows *sql.Rows) error {
 func (a *atlas) requireRows(p places, at history.Position, nodes ...*localcluster.Node) {
 	a.t.Helper()
 	for _, n := range nodes {
-		a.reach(at, n)
 		db := a.sql(n, "")
 		var err error
+		a.reach(at, n)
 		a.await(n.Name+" is not stale", func(ctx context.Context) error {
-			err = p.scan(ctx, db)
-			refusal, ok := errors.AsType[*mysql.MySQLError](err)
-			return unless(!ok || refusal.Number != 1297, "%w", err)
+			err = p.scanAt(ctx, db, at)
+			return unless(errorCode(err) != codeStale, "%w", err)
 		})
 		require.NoError(a.t, errors.Join(err, db.Close()), "%s on %s", p.branch, n.Name)
 	}

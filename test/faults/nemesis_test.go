@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"flag"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/history"
 	"github.com/relaychain/relaychain/internal/history/workload"
 	"github.com/relaychain/relaychain/internal/localcluster"
 	"github.com/relaychain/relaychain/internal/status"
@@ -47,6 +49,8 @@ func TestNemesis(t *testing.T) {
 	topology.Settings = config.Overrides{"hold": "5s"}.Over(pruning) // some faults outlast the hold, and some do not
 	n := &nemesis{rig: open(t, topology)}
 	n.churn(workload.Options{Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, Consumers: 4, Seed: *seed})
+	n.atlas(n.Nodes(status.Primary)[0])
+	n.reach(n.advance(1), n.Nodes()...)
 	noVolumes := n.volumesWork()
 	if noVolumes != nil {
 		t.Log("no power losses or full disks here:", noVolumes)
@@ -66,6 +70,7 @@ func TestNemesis(t *testing.T) {
 	for i, l := range lanes {
 		striking.Go(func() { n.work(ctx, l, rand.New(rand.NewPCG(*seed, uint64(i)))) })
 	}
+	striking.Go(func() { n.importAndScan(ctx, rand.New(rand.NewPCG(*seed, uint64(len(lanes))))) })
 	striking.Wait()
 
 	stop := n.meanwhile(func(context.Context) { n.supervise() })
@@ -96,6 +101,42 @@ func (n *nemesis) work(ctx context.Context, l lane, random *rand.Rand) {
 		n.supervise()
 		n.strike(f, victim, length, rand.New(rand.NewPCG(random.Uint64(), 0)))
 	}
+}
+
+// importAndScan adds what the churn lacks: commits too big to travel with their entry, whose chunks die and come back.
+func (n *nemesis) importAndScan(ctx context.Context, random *rand.Rand) {
+	call := func(node *localcluster.Node, use func(context.Context, *sql.DB) error) error {
+		ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+		defer cancel()
+		db := n.sql(node, "atlas")
+		defer db.Close()
+		return use(ctx, db)
+	}
+	voters, nodes, imports, scans := n.Nodes(status.Primary), n.Nodes(), 0, 0
+	for round := 0; ctx.Err() == nil; round++ {
+		p, voter := places{fmt.Sprint("import-", round), random.Uint64N(4), 1000 << random.IntN(6)}, voters[random.IntN(len(voters))]
+		var at history.Position
+		if call(voter, func(ctx context.Context, db *sql.DB) (err error) { at, err = p.load(ctx, db); return err }) == nil {
+			imports++
+			for range 3 {
+				node := nodes[random.IntN(len(nodes))]
+				err := call(node, func(ctx context.Context, db *sql.DB) error { return p.scanAt(ctx, db, at) })
+				refused := errorCode(err) == 0 || errorCode(err) == codeStale || n.wasAbused(node) && errorCode(err) != codeMissing
+				assert.True(n.t, refused && !errors.Is(err, errWrongRows), "%s at position %d on %s: %v", p.branch, at, node.Name, err)
+				if err == nil {
+					scans++
+				}
+			}
+		}
+		if random.IntN(20) > 0 { // a few stay, to be copied by wiped nodes
+			_ = call(voter, func(ctx context.Context, db *sql.DB) error {
+				_, err := change(ctx, db, "CALL dolt_branch('-D', ?)", p.branch)
+				return err
+			})
+		}
+		time.Sleep(time.Duration(len(nodes)) * 50 * time.Millisecond) // every node pays for each import
+	}
+	n.t.Log(imports, "imports were confirmed, and", scans, "scans of them checked")
 }
 
 // leader asks a voter who leads, and returns nil if it cannot say.
