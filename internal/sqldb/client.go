@@ -3,8 +3,6 @@ package sqldb
 import (
 	"context"
 	"errors"
-	"io"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +25,8 @@ type client struct {
 	session  *engine.Session
 	prepared map[uint32]engine.Statement
 	warnings atomic.Uint32
+	// unwatch ends the watch on the running statement.
+	unwatch func()
 }
 
 func (c *client) openSession() {
@@ -43,31 +43,6 @@ func (c *client) openSession() {
 
 // cutoff is where an oversized statement loses its connection. A smaller one is read in full, and gets an error.
 func (c *client) cutoff() int64 { return 2*int64(c.server.options.Limits.MaxPacket) + handshakeBytes }
-
-// openFile asks the client for a file, which only the limits on transactions bound.
-func (c *client) openFile(name string) (io.ReadCloser, error) {
-	c.socket.limit.Store(math.MaxInt64)
-	file, err := c.conn.LoadInfile(name)
-	if err != nil {
-		return nil, err
-	}
-	deadline := time.AfterFunc(c.server.options.Limits.MaxTransactionAge, c.conn.Close)
-	return upload{file, func() {
-		deadline.Stop()
-		c.socket.received.Store(0)
-		c.socket.limit.Store(c.cutoff())
-	}}, nil
-}
-
-type upload struct {
-	io.ReadCloser
-	done func()
-}
-
-func (u upload) Close() error {
-	defer u.done()
-	return u.ReadCloser.Close()
-}
 
 // command runs f with the session to itself, and gives its error as MySQL would.
 func (c *client) command(f func() error) error {
@@ -166,10 +141,10 @@ func (c *client) runInEngine(r request, out *spool) (last *sqltypes.Result, rest
 	}
 	ctx, cancel := context.WithCancel(c.server.ctx)
 	defer cancel()
-	unwatch := c.watch(cancel)
-	defer unwatch()
+	c.unwatch = c.watch(cancel)
+	defer c.unwatch()
 	last, err = c.session.Run(ctx, statement, r.params, func(batch *sqltypes.Result) error {
-		unwatch()
+		c.unwatch()
 		return out.sendBatch(batch)
 	})
 	return last, rest, err

@@ -2,6 +2,7 @@ package sqldb
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -14,7 +15,9 @@ import (
 
 const (
 	maxPreparedStatements = 16382
-	erMaxPreparedStmts    = 1461
+	// maxPreparedText is lower than the packet limit since vitess recurses through a statement before we can check its depth.
+	maxPreparedText    = 1 << 20
+	erMaxPreparedStmts = 1461
 )
 
 // handler receives vitess's calls. It stands in for go-mysql-server's, which starts four goroutines for a query and
@@ -121,6 +124,13 @@ func (h handler) ComStmtExecute(_ context.Context, c *mysql.Conn, data *mysql.Pr
 
 func (h handler) WarningCount(c *mysql.Conn) uint16 { return uint16(clientOf(c).warnings.Load()) }
 
+// ParserOptionsForConnection is the first call for a statement that is being prepared. An error closes the connection.
 func (h handler) ParserOptionsForConnection(c *mysql.Conn) (sqlparser.ParserOptions, error) {
-	return clientOf(c).session.ParserOptions(), nil
+	client := clientOf(c)
+	if size := client.socket.received.Load(); size > maxPreparedText {
+		message := fmt.Sprintf("the text of a prepared statement may have %d bytes", maxPreparedText)
+		_, _ = c.Conn.Write(errorPacket(uint8(1+size/mysql.MaxPacketSize), mysql.ERNetPacketTooLarge, mysql.SSUnknownComError, message))
+		return sqlparser.ParserOptions{}, errTooLarge
+	}
+	return client.session.ParserOptions(), nil
 }

@@ -1,12 +1,14 @@
 package sqldb
 
 import (
+	"context"
 	"io"
 	"strings"
 	"testing"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestLoadData(t *testing.T) {
@@ -27,6 +29,8 @@ func TestLoadData(t *testing.T) {
 		{"wrong separator", "1;a;2\n", csv, "error: line 1 of the file has 1 fields, not 3"},
 		{"wrong encoding", "1,a,2\n2,Z\xfcrich,2\n", csv, "error: line 2 of the file: column name"},
 		{"header", "id,name,size\n" + strings.Repeat("1,a,2\n", 20_000), csv, "error: line 1 of the file: column id"},
+		{"empty key", ",,\n", csv, "error: column id has no value"},
+		{"carriage returns", "id,name,size\r1,a,2\r", csv + " IGNORE 1 LINES", "error: lines end in CR"},
 		{"open quote", "1,a,2\n2,\"b,3\n", csv, "error: line 2 of the file: a quoted field is never closed"},
 	} {
 		mysql.RegisterReaderHandler(load.name, func() io.Reader { return strings.NewReader(load.file) })
@@ -41,5 +45,33 @@ func TestLoadData(t *testing.T) {
 			assert.Equal(t, load.want, answer+rows, load.name)
 		}
 		c.must("TRUNCATE places")
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func TestLoadThatIsCutOffLoadsNothing(t *testing.T) {
+	for _, encryption := range []string{"false", "skip-verify"} {
+		server := serve(t, Options{Node: newNode(t), TLS: selfSigned()})
+		c := server.withTable()
+		loader, err := server.dial(func(c *mysql.Config) { c.TLSConfig = encryption })
+		require.NoError(t, err)
+		mysql.RegisterReaderHandler("whole", func() io.Reader { return strings.NewReader("3\t30\n") })
+		loader.must("LOAD DATA LOCAL INFILE 'Reader::whole' INTO TABLE db.t")
+
+		// The driver closes its connection when the context ends.
+		ctx, hangUp := context.WithCancel(t.Context())
+		mysql.RegisterReaderHandler("half", func() io.Reader {
+			return io.MultiReader(strings.NewReader("4\t40\n"), readerFunc(func([]byte) (int, error) {
+				hangUp()
+				eventually(t, func() bool { return server.Stats().Connections == 1 })
+				return 0, io.EOF
+			}))
+		})
+		_, err = loader.ExecContext(ctx, "LOAD DATA LOCAL INFILE 'Reader::half' INTO TABLE db.t")
+		require.Error(t, err)
+		c.expect("SELECT id FROM t", "1; 2; 3")
 	}
 }

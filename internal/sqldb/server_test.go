@@ -36,14 +36,18 @@ func (u *testUsers) Login(name, password string) (func() Role, bool) {
 	return rights, rights() != NoAccess && (password == "secret" && name != "open" || password == "" && name == "open")
 }
 
-func secured(t *testing.T, requireTLS bool) (*testUsers, func(user, password string, useTLS bool) (testClient, error)) {
+func selfSigned() *tls.Config {
 	certified := httptest.NewTLSServer(nil)
-	certified.Close()
+	defer certified.Close()
+	return &tls.Config{Certificates: certified.TLS.Certificates}
+}
+
+func secured(t *testing.T, requireTLS bool) (*testUsers, func(user, password string, useTLS bool) (testClient, error)) {
 	users := &testUsers{}
 	for name, role := range map[string]Role{"admin": Admin, "writer": ReadWrite, "reader": ReadOnly, "open": ReadOnly} {
 		users.roles.Store(name, role)
 	}
-	server := serve(t, Options{Node: newNode(t), Users: users, RequireTLS: requireTLS, TLS: &tls.Config{Certificates: certified.TLS.Certificates}})
+	server := serve(t, Options{Node: newNode(t), Users: users, RequireTLS: requireTLS, TLS: selfSigned()})
 	return users, func(user, password string, useTLS bool) (testClient, error) {
 		return server.dial(func(c *mysql.Config) {
 			if c.User, c.Passwd = user, password; useTLS {
@@ -171,7 +175,11 @@ func TestLimits(t *testing.T) {
 		c := server.withTable()
 		c.refused("SELECT '"+strings.Repeat("x", 1<<18)+"'", 1153, "max_allowed_packet")
 		c.refused("SELECT 1"+strings.Repeat("+1", 100_000), 1064, "deep")
+		c.refused("SELECT 1, 2"+strings.Repeat(" UNION SELECT 1,2", 15_000)+"+"+strings.Repeat("(", 6000), 1064, "deep")
+		c.expect("SELECT COUNT(*) FROM t WHERE v IN (10"+strings.Repeat(",-1", 30_000)+")", "1")
 		c.refused("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 9000) SELECT i, i FROM n", 1197, "too large")
+		roomy := serve(t, Options{Node: newNode(t)}).connect("")
+		require.Contains(t, roomy.ask("SELECT ?"+strings.Repeat("+1", 1<<20), 1), "error 1153")
 		require.Contains(t, c.ask("SELECT '"+strings.Repeat("x", 1<<20)+"'"), "error: ", "the connection is cut")
 		server.connect("db").expect("SELECT COUNT(*), @@max_allowed_packet FROM t", "2,262144")
 	})
@@ -229,4 +237,21 @@ func TestShutdownLetsAWriteFinish(t *testing.T) {
 	stopped.Wait()
 	require.True(t, clean.Load())
 	serve(t, Options{Node: node}).connect("db").expect("SELECT COUNT(*) FROM t", "3")
+}
+
+func TestSessionsSeeTheirOwnSchemas(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	var group sync.WaitGroup
+	for _, name := range []string{"x", "y", "z"} {
+		c.must("CALL dolt_branch('"+name+"')", "ALTER TABLE `db/"+name+"`.t ADD COLUMN "+name+" INT")
+		reader := server.connect("db/" + name)
+		group.Go(func() {
+			for range 10 {
+				assert.Equal(t, "id; v; "+name, reader.ask("SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE()"))
+				assert.Equal(t, "t", reader.ask("SELECT table_name FROM information_schema.tables WHERE table_schema = DATABASE()"))
+			}
+		})
+	}
+	group.Wait()
 }

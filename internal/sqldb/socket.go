@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,8 @@ type socket struct {
 	limit, received atomic.Int64
 	// busy is set while a command runs; a draining socket ends at its first read outside one.
 	busy, draining atomic.Bool
+	// ended is set by the first read that fails for good.
+	ended atomic.Bool
 
 	mu      sync.Mutex
 	pending []byte
@@ -81,10 +84,13 @@ func (s *socket) Read(p []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if s.draining.Load() && !s.busy.Load() {
+	if s.ended.Load() || s.draining.Load() && !s.busy.Load() {
 		return 0, io.EOF
 	}
 	n, err := s.Conn.Read(p)
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		s.ended.Store(true)
+	}
 	if s.received.Add(int64(n)) > s.limit.Load() {
 		return 0, errTooLarge
 	}

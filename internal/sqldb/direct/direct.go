@@ -120,8 +120,9 @@ func (s Statement) count(at slot, most int64) (int64, bool) {
 }
 
 func (s Statement) runSelect(ctx *sql.Context, session Session, send func(*sqltypes.Result) error) (*sqltypes.Result, int64, error) {
-	limit, ok := int64(math.MaxInt64), true
+	limit := int64(math.MaxInt64)
 	if s.limit != noSlot {
+		var ok bool
 		if limit, ok = s.count(s.limit, math.MaxInt32); !ok || limit == 0 {
 			return nil, 0, ErrDeclined
 		}

@@ -111,7 +111,7 @@ func (s *Scanner) integer(text string) int {
 
 func (s *Scanner) parameter(param *querypb.BindVariable) int {
 	number := sqltypes.IsIntegral(param.GetType())
-	if !number && !sqltypes.IsText(param.GetType()) {
+	if !number && !sqltypes.IsQuoted(param.GetType()) {
 		return 0
 	}
 	s.add(literal{text: string(param.Value), number: number, written: "?"})

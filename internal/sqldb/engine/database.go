@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
 
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
 )
+
+const maxViews = 2000
 
 // provider finds databases in the transaction of the session that asks.
 type provider struct{}
@@ -108,9 +111,10 @@ func (provider) DropDatabase(ctx *sql.Context, name string) error {
 // informationSchema notes that a statement is about the databases themselves.
 type informationSchema struct{ sql.Database }
 
-func (i informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
+// GetTableInsensitive makes the table anew, since the planner keeps one session's findings in it.
+func (informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
 	sessionOf(ctx).current.mayList = true
-	return i.Database.GetTableInsensitive(ctx, name)
+	return information_schema.NewInformationSchemaDatabase().GetTableInsensitive(ctx, name)
 }
 
 // database is a name such as `atlas` or `atlas/branch`, which the session's transaction resolves at each use.
@@ -263,6 +267,12 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (view sql.Vie
 		view, found, err = root.GetViewDefinition(ctx, name)
 		return err
 	})
+	// The planner would follow a view that contains itself until the stack overflows.
+	if current := &sessionOf(ctx).current; found {
+		if current.views++; current.views > maxViews {
+			return view, false, fmt.Errorf("the statement uses more than %d views; perhaps %s contains itself", maxViews, name)
+		}
+	}
 	return view, found, err
 }
 

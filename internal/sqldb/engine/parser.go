@@ -3,55 +3,58 @@ package engine
 import (
 	"context"
 	"fmt"
-	"reflect"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// maxDepth bounds a syntax tree, such as that of a long chain of ORs. The planner recurses along it, and no recover
-// catches an overflow of the stack. A shorter text cannot be too deep.
-const maxDepth = 5000
+// maxChain bounds the tokens that can end up on one path of a syntax tree, such as those of a long chain of ORs.
+// Parser and planner recurse along it, and no recover catches an overflow of the stack.
+const maxChain = 20_000
 
-var errTooDeep = fmt.Errorf("the statement is nested or chained more than %d deep", maxDepth)
+var errTooDeep = fmt.Errorf("the statement is too deep: an expression or a chain of UNIONs has more than %d tokens", maxChain)
 
 // parser is go-mysql-server's, with a limit on depth.
 type parser struct{ sql.Parser }
 
 func (p parser) ParseWithOptions(ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions) (sqlparser.Statement, string, string, error) {
-	ast, first, rest, err := p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options)
-	if err == nil && len(first) > maxDepth && tooDeep(reflect.ValueOf(ast), maxDepth) {
+	if len(text) > maxChain && tooDeep(text, options) {
 		return nil, "", "", errTooDeep
 	}
-	return ast, first, rest, err
+	return p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options)
 }
 
-var (
-	literalType = reflect.TypeFor[*sqlparser.SQLVal]()
-	// An AuthInformation may point back at the statement that holds it.
-	authType = reflect.TypeFor[sqlparser.AuthInformation]()
-)
-
-// tooDeep uses reflection because sqlparser.Walk leaves out some kinds of children.
-func tooDeep(v reflect.Value, room int) bool {
-	switch v.Kind() {
-	case reflect.Interface:
-		return tooDeep(v.Elem(), room)
-	case reflect.Pointer:
-		return v.Type() != literalType && (room == 0 || tooDeep(v.Elem(), room-1))
-	case reflect.Slice:
-		for i := range v.Len() {
-			if tooDeep(v.Index(i), room) {
-				return true
-			}
-		}
-	case reflect.Struct:
-		for i := 0; i < v.NumField() && v.Type() != authType; i++ {
-			if tooDeep(v.Field(i), room) {
-				return true
-			}
-		}
-	default:
+// tooDeep looks at the first statement of text. A list counts as its longest item, so any number of rows is fine.
+func tooDeep(text string, options sqlparser.ParserOptions) bool {
+	tokens := sqlparser.NewStringTokenizer(text)
+	if options.AnsiQuotes {
+		tokens = sqlparser.NewStringTokenizerForAnsiQuotes(text)
 	}
-	return false
+	type list struct{ item, longest int }
+	open, unions, compound := []list{{}}, 0, false
+	for {
+		token, _ := tokens.Scan()
+		inner := &open[len(open)-1]
+		switch {
+		case token == 0 || token == sqlparser.LEX_ERROR || token == ';' && !compound:
+			return false
+		case token == ',' || token == ';':
+			inner.item = 0
+		case token == '(':
+			open = append(open, list{})
+		case token == ')' && len(open) > 1:
+			open = open[:len(open)-1]
+			open[len(open)-1].item += inner.longest + 1
+			inner = &open[len(open)-1]
+		case token == sqlparser.UNION || token == sqlparser.INTERSECT || token == sqlparser.EXCEPT:
+			unions++
+		default:
+			// In BEGIN ... END, a semicolon does not end the statement.
+			compound = compound || token == sqlparser.PROCEDURE || token == sqlparser.TRIGGER || token == sqlparser.EVENT
+			inner.item++
+		}
+		if inner.longest = max(inner.longest, inner.item); inner.longest+unions+len(open) > maxChain {
+			return true
+		}
+	}
 }

@@ -26,6 +26,10 @@ func (s *Session) Run(ctx context.Context, statement Statement, params Params, s
 	if err != nil {
 		return nil, err
 	}
+	// go-mysql-server's plain EXPLAIN is a dummy, with text in numeric columns, on which drivers fail.
+	if explain, ok := statement.AST.(*sqlparser.Explain); ok && explain.ExplainFormat == "" {
+		explain.Plan = true
+	}
 	var last *sqltypes.Result
 	err = s.Query(ctx, statement, bindings, func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) (err error) {
 		last, err = s.encode(ctx, schema, rows, send)

@@ -70,6 +70,7 @@ type statementState struct {
 	text string
 	// mayList marks a statement that needs the list of databases.
 	mayList bool
+	views   int
 	// commit is go-mysql-server's wish to end the transaction, which is granted if the statement succeeds.
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().

@@ -168,7 +168,8 @@ func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error 
 		_ = rows.Close(ctx)
 	}
 	if s.tx.Unproven() {
-		ctx.Warn(erTemporary, "this node is serving without proof that it is current, so the answer may be of any age")
+		const message = "this node is serving without proof that it is current, so the answer may be of any age"
+		s.BaseSession.Warn(&sql.Warning{Level: "Warning", Code: erTemporary, Message: message})
 	}
 	s.current.text = ""
 	switch {

@@ -81,6 +81,9 @@ func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
 		if r.fields, err = r.records.next(r.fields[:0]); err != nil {
 			return nil, err
 		}
+		if r.records.line == 1 && r.records.atEnd() && strings.Count(fmt.Sprint(r.fields...), "\r") > 1 && r.node.IgnoreNum > 0 {
+			return nil, errors.New(`the whole file is one ignored line; if its lines end in CR, say LINES TERMINATED BY '\r'`)
+		}
 		blank := len(r.fields) == 1 && r.fields[0] == "" && r.width != 1
 		if int64(r.records.line) > r.node.IgnoreNum && !blank {
 			break
@@ -142,6 +145,9 @@ func (r *Rows) assign(ctx *sql.Context) (sql.Row, error) {
 func convert(ctx *sql.Context, column *sql.Column, field any) (any, error) {
 	text, present := field.(string)
 	if !present || text == "" && !types.IsText(column.Type) {
+		if !column.Nullable && !column.AutoIncrement {
+			return nil, fmt.Errorf("column %s has no value, and cannot be NULL", column.Name)
+		}
 		return nil, nil
 	}
 	if types.IsTextOnly(column.Type) && !utf8.ValidString(text) {

@@ -131,8 +131,12 @@ func (r *records) skipEnd() (ended, last bool) {
 	if r.skip(r.fieldEnd) {
 		return true, false
 	}
+	return r.atEnd(), true
+}
+
+func (r *records) atEnd() bool {
 	_, err := r.in.Peek(1)
-	return errors.Is(err, io.EOF), true
+	return errors.Is(err, io.EOF)
 }
 
 // skip passes over mark if it comes next. A failed read shows again at the next ReadByte.
