@@ -1,0 +1,16 @@
+# What a node does with damaged data
+
+A node whose refs or log are damaged must recover with no operator. For a follower that is simple: delete the data and copy it
+again. For a voter the same rule could destroy the last copy, if one fault has hit every voter or there is only one.
+
+The first version renamed a voter's data directory to `data.damaged-TIME`, because a rename is one atomic step, and left it to
+the operator to delete. I knew that this fails on a mount point, and wrote that in the manual. That was the wrong call: a disk of
+its own at `data` is the normal deployment, and a fault test that mounted one there saw the voter fail 50 starts in a row. Each
+incident would also have left a full copy behind.
+
+Now the files move one by one into a directory inside `data`. A crash halfway could leave a store without its Raft log, or the
+reverse, so the directory has another name until the move is complete, and a start that finds that name finishes the move
+first. The copy goes by itself once the voter has caught up from a leader, or while it is copying from one with under a tenth of
+the disk free. If the voter is damaged again before then, the earlier copy is the one kept, as the later is only a part.
+
+A primary with no other voter does not move anything. It exits, and names the two ways back.
