@@ -6,17 +6,18 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// BuildCorrected runs a node of a plan that the engine would get wrong. It is for the executor's priority builder, and
-// returns no iterator for any other node. An analyzer rule could not do this, since simple statements skip the rules.
+// BuildCorrected runs a node of a plan that the engine would get wrong, or a load. It is for the executor's priority
+// builder, and returns no iterator for any other node. An analyzer rule would not do, since simple statements skip them.
 func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (_ sql.RowIter, err error) {
 	same := transform.SameTree
 	switch n := node.(type) {
 	case *plan.Update:
 		node, same, err = transform.Node(ctx, n, makeExact)
 	case *plan.InsertInto:
-		if n.OnDupExprs.HasUpdates() {
-			node, same, err = transform.Node(ctx, n, makeExact)
+		if !n.OnDupExprs.HasUpdates() {
+			return buildLoad(ctx, executor, n, row)
 		}
+		node, same, err = transform.Node(ctx, n, makeExact)
 	case *plan.Filter, *plan.Project, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
 		node, same, err = transform.OneNodeExpressions(ctx, n, exactIn)
 	}

@@ -46,6 +46,9 @@ func (b *batch) endsBefore(sortKey []byte) bool {
 
 func (b *batch) add(sortKey []byte, edit tree.Edit) {
 	b.unsorted = !b.endsBefore(sortKey)
+	if size := len(sortKey) + len(edit.Key) + len(edit.Value); cap(b.data)-len(b.data) < size {
+		b.data = slices.Grow(b.data, max(size, len(b.data))) // append would grow it by only a quarter
+	}
 	b.entries = append(b.entries, entry{
 		at: uint32(len(b.data)), sortSize: uint32(len(sortKey)),
 		keySize: uint16(len(edit.Key)), valueSize: uint16(len(edit.Value)), deleted: edit.Delete,

@@ -1,6 +1,7 @@
 package edits
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -26,6 +27,11 @@ type Writer struct {
 	// It stays empty while keys come in order.
 	latest  map[string]int32
 	indexed int
+
+	// highest is a sort key that no entry lies above, once it is known. It spares keys that come in order any search.
+	highest []byte
+	// err is the failure of a settling, after which the entries are unknown.
+	err error
 
 	sortKey []byte
 }
@@ -53,6 +59,9 @@ func (w *Writer) Delete(ctx context.Context, key tuple.Tuple) error {
 func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 	w.sortKey = w.index.Order.AppendSortKey(w.sortKey[:0], edit.Key)
 	w.recent.add(w.sortKey, edit)
+	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
+		w.highest = append(w.highest[:0], w.sortKey...)
+	}
 	if w.recent.size() < w.room {
 		return nil
 	}
@@ -60,6 +69,7 @@ func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 		return err
 	}
 	full := w.recent
+	next := &batch{data: make([]byte, 0, len(full.data)*9/8), entries: make([]entry, 0, len(full.entries)*9/8)}
 	if w.index.Unique {
 		full.sort() // now, as Find goes on reading it
 	}
@@ -71,22 +81,30 @@ func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 		done <- settled{entries, err}
 	}(w.base, w.settling)
 
-	w.recent, w.room, w.latest, w.indexed = &batch{}, w.limit, nil, 0
+	w.recent, w.room, w.latest, w.indexed = next, w.limit, nil, 0
 	return nil
 }
 
 func (w *Writer) await() error {
 	if w.settling == nil {
-		return nil
+		return w.err
 	}
 	result := <-w.settling
-	w.base, w.settling = result.entries, nil
-	return result.err
+	w.base, w.err, w.settling = result.entries, result.err, nil
+	return w.err
 }
 
 // Find is Map.Find, on the entries as they are now.
 func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) {
 	w.sortKey = w.index.Order[:identifying(w.index)].AppendSortKey(w.sortKey[:0], key)
+	if w.highest == nil && len(w.recent.entries) >= worthKnowingHighest && !w.index.HasLargeField {
+		if err := w.findHighest(ctx); err != nil {
+			return layout.Row{}, err
+		}
+	}
+	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
+		return layout.Row{}, nil
+	}
 	if edit, found := w.findRecent(w.sortKey); found {
 		return rowAfter(edit), nil
 	}
@@ -94,6 +112,31 @@ func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) 
 		return rowAfter(edit), nil
 	}
 	return w.base.findSettled(ctx, w.storage, w.index, key)
+}
+
+const worthKnowingHighest = 16
+
+func (w *Writer) findHighest(ctx context.Context) error {
+	t, err := w.base.Tree(ctx, w.storage, w.index)
+	if err != nil {
+		return err
+	}
+	last, err := t.Last(ctx)
+	if err != nil {
+		return err
+	}
+	var candidates [][]byte
+	if last.Valid() {
+		candidates = append(candidates, w.index.Order.AppendSortKey(nil, last.Key()))
+	}
+	for _, run := range w.base.runs {
+		candidates = append(candidates, run.sortKey(run.entries[len(run.entries)-1]))
+	}
+	for _, e := range w.recent.entries {
+		candidates = append(candidates, w.recent.sortKey(e))
+	}
+	w.highest = slices.Clone(slices.MaxFunc(candidates, bytes.Compare))
+	return nil
 }
 
 func (w *Writer) findRecent(prefix []byte) (tree.Edit, bool) {

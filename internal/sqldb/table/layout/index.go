@@ -26,10 +26,11 @@ type Index struct {
 	Searchable bool
 	// HasPrefix reports that some field holds only the start of its column.
 	HasPrefix bool
+	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
+	HasLargeField bool
 
 	// primaryFields are where this index's keys have the fields of the row's key.
 	primaryFields []int
-	hasLargeField bool
 	unwritable    string
 	valueAddrs    tree.ValueAddrs
 	tree          tree.Layout
@@ -115,9 +116,9 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 		}
 		index.Order = append(index.Order, order)
 		index.HasPrefix = index.HasPrefix || field.Prefix > 0
-		index.hasLargeField = index.hasLargeField || isLarge(field.Codec.Encoding)
+		index.HasLargeField = index.HasLargeField || isLarge(field.Codec.Encoding)
 	}
-	index.Searchable = !index.hasLargeField
+	index.Searchable = !index.HasLargeField
 	index.tree = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) {
 		return index.Order.Compare(a, b), nil
 	}, index.valueAddrs)
@@ -155,7 +156,7 @@ func (c Codec) order() (tuple.FieldOrder, error) {
 
 // TreeLayout describes the index's tree.
 func (ix *Index) TreeLayout(blobs Blobs) tree.Layout {
-	if !ix.hasLargeField {
+	if !ix.HasLargeField {
 		return ix.tree
 	}
 	return tree.Tuples(func(ctx context.Context, a, b []byte) (int, error) {

@@ -212,7 +212,7 @@ func unresolved(expression string) *sql.ColumnDefaultValue {
 
 // Unwritable says why the table's rows cannot be changed and kept correct, or returns "".
 func (l *Layout) Unwritable() string {
-	if l.Primary.hasLargeField {
+	if l.Primary.HasLargeField {
 		return "a TEXT, BLOB, JSON or spatial column in its primary key"
 	}
 	for _, index := range l.Indexes {

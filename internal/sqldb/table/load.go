@@ -1,0 +1,127 @@
+package table
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// buildLoad speeds up a plain LOAD DATA, and returns no iterator for any other insert.
+//
+// The file is parsed on another goroutine. Its values come out converted, so a row that fits goes straight to the
+// table's writer; the engine, which spends more on each value than the writer does on a row, sees only the others.
+func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.InsertInto, row sql.Row) (sql.RowIter, error) {
+	file := insert.Source
+	if project, ok := file.(*plan.Project); ok {
+		file = project.Child
+	}
+	load, ok := file.(*plan.LoadData)
+	if !ok || load.SetExprs != nil || slices.ContainsFunc(load.UserVars, func(e sql.Expression) bool { return e != nil }) {
+		return nil, nil
+	}
+	destination, err := plan.GetInsertable(insert.Destination)
+	if err != nil {
+		return nil, err
+	}
+	source, _, err := transform.Node(ctx, insert.Source, func(_ *sql.Context, n sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if n != file {
+			return n, transform.SameTree, nil
+		}
+		return &wrapped{n, executor, func(rows sql.RowIter) sql.RowIter { return readAhead(ctx, rows) }}, transform.NewTree, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	shortcut := &shortcut{}
+	// A spatial value has its reference system checked only by the engine.
+	if t, ok := destination.(*Table); ok && !insert.IsReplace && len(insert.Checks()) == 0 &&
+		!slices.ContainsFunc(t.Schema(ctx), func(c *sql.Column) bool { return types.IsGeometry(c.Type) }) {
+		shortcut.table = t
+	}
+	rows, err := executor.Build(ctx, insert.WithSource(&wrapped{source, executor, shortcut.over}), row)
+	if err != nil {
+		return nil, err
+	}
+	return &loadResult{rows, shortcut}, nil
+}
+
+// wrapped is a plan node whose rows pass through another iterator.
+type wrapped struct {
+	sql.Node
+	executor sql.NodeExecBuilder
+	wrap     func(sql.RowIter) sql.RowIter
+}
+
+// Children lets the engine find the expressions that it looks for in the source of an insert.
+func (w *wrapped) Children() []sql.Node { return []sql.Node{w.Node} }
+
+// RowIter implements sql.ExecSourceRel.
+func (w *wrapped) RowIter(ctx *sql.Context, row sql.Row) (sql.RowIter, error) {
+	rows, err := w.executor.Build(ctx, w.Node, row)
+	if err != nil {
+		return nil, err
+	}
+	return w.wrap(rows), nil
+}
+
+// shortcut inserts the rows that need no decision, and passes on the rest.
+type shortcut struct {
+	sql.RowIter
+	// table is nil if the engine must see every row.
+	table    *Table
+	inserted uint64
+}
+
+func (s *shortcut) over(rows sql.RowIter) sql.RowIter {
+	s.RowIter = rows
+	return s
+}
+
+func (s *shortcut) Next(ctx *sql.Context) (sql.Row, error) {
+	var w *writer
+	if s.table != nil {
+		w = s.table.root.writers[s.table.name] // nil until the engine's editor has opened it, and so will also end it
+	}
+	for {
+		row, err := s.RowIter.Next(ctx)
+		if err != nil || w == nil {
+			return row, err
+		}
+		switch err := w.insert(ctx, row); {
+		case err == nil:
+			s.inserted++
+		case sql.ErrPrimaryKeyViolation.Is(err), sql.ErrUniqueKeyViolation.Is(err), sql.ErrInsertIntoNonNullableProvidedNull.Is(err):
+			return row, nil
+		default:
+			return nil, err
+		}
+	}
+}
+
+// loadResult adds the shortcut's rows to the engine's count.
+type loadResult struct {
+	sql.RowIter
+	shortcut *shortcut
+}
+
+// GetChildIter implements sql.MutableRowIter, by which the engine puts its counter underneath.
+func (r *loadResult) GetChildIter() sql.RowIter { return r.RowIter }
+
+// WithChildIter implements sql.MutableRowIter.
+func (r *loadResult) WithChildIter(rows sql.RowIter) sql.RowIter {
+	return &loadResult{rows, r.shortcut}
+}
+
+func (r *loadResult) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := r.RowIter.Next(ctx)
+	if err != nil || !types.IsOkResult(row) {
+		return row, err
+	}
+	result := types.GetOkResult(row)
+	result.RowsAffected += r.shortcut.inserted
+	ctx.GetLastQueryInfo().RowCount.Store(int64(result.RowsAffected))
+	return sql.Row{result}, nil
+}
