@@ -17,7 +17,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 
 	"github.com/relaychain/relaychain/internal/bench/workload"
-	"github.com/relaychain/relaychain/internal/rawconn"
+	"github.com/relaychain/relaychain/internal/rawio"
 )
 
 // Server is one node's SQL port.
@@ -96,7 +96,7 @@ func (c *conn) open(ctx context.Context) error {
 			return nil, err
 		}
 		c.unwatch = context.AfterFunc(ctx, func() { _ = socket.Close() })
-		return rawconn.Wrap(socket), nil
+		return rawio.Wrap(socket), nil
 	}
 	connector, err := mysql.NewConnector(config)
 	if err != nil {

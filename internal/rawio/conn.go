@@ -1,9 +1,9 @@
-// Package rawconn reads and writes a socket without telling Go's scheduler.
+// Package rawio makes system calls that cannot block without telling Go's scheduler.
 //
 // An ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs until the process is idle again.
-// A process that handles one small message at a time pays for that on each: three more context switches, and a quarter
-// of its CPU. Go's sockets never block, so the monitor has nothing to do for them.
-package rawconn
+// A process that handles one small request at a time pays for that on each, with about three context switches.
+// One ordinary call on a request's path is enough to bring them back.
+package rawio
 
 import (
 	"io"
@@ -14,7 +14,7 @@ import (
 )
 
 // small is the most that is moved in one raw call, during which the thread cannot be preempted.
-// A longer write takes the ordinary path.
+// More takes the ordinary path.
 const small = 64 << 10
 
 type conn struct {
@@ -33,10 +33,10 @@ func Wrap(c net.Conn) net.Conn {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
-	if len(p) == 0 {
-		return 0, nil
+	if len(p) == 0 || len(p) > small {
+		return c.TCPConn.Read(p)
 	}
-	t := transfer{call: syscall.SYS_READ, buffer: p[:min(len(p), small)]}
+	t := transfer{call: syscall.SYS_READ, buffer: p}
 	if err := t.result("read", c.raw.Read(t.try)); err != nil {
 		return 0, err
 	}
