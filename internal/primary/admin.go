@@ -90,7 +90,7 @@ func (g *Group) AddVoter(ctx context.Context, voter Voter) error {
 	return g.ReplaceVoter(ctx, "", voter)
 }
 
-// ReplaceVoter adds a member. Once that has caught up and votes, old is removed.
+// ReplaceVoter adds a member. Once that has caught up and votes, old is removed. It waits a few seconds for this.
 func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error {
 	if err := voter.check(); err != nil {
 		return err
@@ -105,20 +105,22 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 		return err
 	}
 	// A member that is not running yet, or has much to copy, is left to finish by itself.
-	deadline := time.Now().Add(writePatience)
-	for g.isJoining(voter.Name, old) && time.Now().Before(deadline) && sleep(ctx, consensus.TickInterval) {
-		continue
+	for began := time.Now(); sleep(ctx, consensus.TickInterval); {
+		done, reachable := g.hasJoined(voter.Name, old)
+		if waited := time.Since(began); done || waited > writePatience || !reachable && waited > linkPatience {
+			break
+		}
 	}
 	return nil
 }
 
-// isJoining reports whether a member that can be reached has yet to get its vote, or to see old leave.
-func (g *Group) isJoining(name, old string) bool {
+// hasJoined reports whether a member has its vote and old has left. A voter does not hear of its own leaving.
+func (g *Group) hasJoined(name, old string) (done, reachable bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	member, _ := g.core.Status().Find(name)
 	_, unreachable := g.troubles[troubleLink+trouble(name)]
-	return !unreachable && (member.Learner || member.Replaces != "" && old != g.name)
+	return !member.Learner && (member.Replaces == "" || old == g.name), !unreachable
 }
 
 // RemoveVoter takes a member out of the group, unless the rest that are in touch would be no majority.

@@ -104,7 +104,7 @@ func New(config Config, host Host) *Core {
 		run: config.Random.Uint64() | 1, names: map[uint64]string{}, state: config.Log.State,
 		gate: gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}},
 	}
-	c.disk.saved = c.state
+	c.disk.saved, c.disk.sound = c.state, c.state.Sound
 	c.learn(c.name)
 	c.SetPeers(config.Peers)
 	c.adopt(config.Checkpoint, config.Log.Entries)
@@ -283,7 +283,7 @@ func (c *Core) deliver(m *pb.Message) {
 }
 
 func (c *Core) send(to string, m Message) {
-	m.Group, m.Fit = c.checkpoint.Group, c.fit()
+	m.Group, m.Fit = c.checkpoint.Group, c.fit() && c.disk.sound
 	c.host.Send(to, m)
 }
 

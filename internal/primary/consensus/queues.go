@@ -12,7 +12,9 @@ const stallTicks = 40
 
 // diskQueue makes one write of all that arrives during the write before it.
 type diskQueue struct {
+	// saved is the state in the latest write. sound says that a write with State.Sound has finished.
 	saved State
+	sound bool
 	next  Record
 	// waiting is delivered once next is durable, inFlight once the write in progress is.
 	waiting, inFlight []*pb.Message
@@ -40,7 +42,7 @@ func (c *Core) flush() {
 // Written ends a Host.Write.
 func (c *Core) Written() {
 	messages := c.disk.inFlight
-	c.disk.inFlight, c.disk.busy = nil, false
+	c.disk.inFlight, c.disk.busy, c.disk.sound = nil, false, c.disk.saved.Sound
 	c.deliverAll(messages)
 	c.flush()
 	c.drain()

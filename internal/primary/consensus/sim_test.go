@@ -120,7 +120,7 @@ func (w *world) isolate(n *simNode, outage time.Duration) {
 	}
 }
 
-// rollBack gives a node an old disk, an empty one, or one without a Raft log, as long as a majority keeps theirs.
+// rollBack gives a node an old disk, an empty one, or one without a Raft log or a store, as long as a majority keeps theirs.
 func (w *world) rollBack(n *simNode) {
 	allowed := (len(w.membership().Voters()) - 1) / 2
 	if w.spares > 0 {
@@ -136,12 +136,14 @@ func (w *world) rollBack(n *simNode) {
 	}
 	w.restart(n, w.outage()/4)
 	n.forgetful, n.forgotAt = true, w.last
-	switch kind := w.random.IntN(5); {
+	switch kind := w.random.IntN(6); {
 	case kind == 0:
 		n.disk = simDisk{blobs: map[uint64]bool{}}
 		w.reached["empty disk"]++
 	case kind == 1:
 		n.disk.log = Record{}
+	case kind == 2:
+		n.disk.machine, n.disk.blobs = simMachine{}, map[uint64]bool{}
 	case len(n.copies) > 0:
 		n.disk = pick(w, pick(w, n.copies...), n.copies[len(n.copies)-1]).clone()
 		w.reached["old disk"]++

@@ -50,7 +50,7 @@ type Log struct {
 
 type segment struct {
 	number uint64
-	// last is the highest index that was ever written to it.
+	// last is the highest index that was written to it since the latest Reset.
 	last uint64
 }
 
@@ -145,9 +145,12 @@ func (l *Log) replay(number uint64, merged *consensus.Record) (err error) {
 
 func (l *Log) wrote(sequence uint64, size int, r consensus.Record) {
 	l.sequence, l.offset = sequence, l.offset+int64(size)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := 0; r.Reset && i < len(l.segments); i++ {
+		l.segments[i].last = 0
+	}
 	if n := len(r.Entries); n > 0 {
-		l.mu.Lock()
-		defer l.mu.Unlock()
 		s := &l.segments[len(l.segments)-1]
 		s.last = max(s.last, r.Entries[n-1].GetIndex())
 	}

@@ -155,3 +155,23 @@ func FuzzParseRecord(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkAppend compares a segment that was filled beforehand with one that grows.
+func BenchmarkAppend(b *testing.B) {
+	for name, tidy := range map[string]bool{"filled": true, "growing": false} {
+		b.Run(name, func(b *testing.B) {
+			log, _, err := Open(vfs.Default, b.TempDir())
+			require.NoError(b, err)
+			require.NoError(b, log.Append(record(1, 1, 1, SegmentSize)))
+			for i := uint64(2); b.Loop(); i++ {
+				if tidy && !log.hasSpare {
+					b.StopTimer()
+					require.NoError(b, log.Tidy(i))
+					b.StartTimer()
+				}
+				require.NoError(b, log.Append(record(1, i, 1, 2000)))
+			}
+			require.NoError(b, log.Close())
+		})
+	}
+}
