@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -55,6 +56,8 @@ type client struct {
 	authorization string
 
 	formatChecked bool
+	// idle has room for all streams that are ever open. Closing the connection ends them.
+	idle chan locator
 
 	mu           sync.Mutex
 	dictionaries map[string]*tablefile.Dictionary
@@ -66,12 +69,14 @@ func dial(u url.URL) (*client, error) {
 		transport, port = credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS12}), "443"
 	}
 	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)),
-		grpc.WithTransportCredentials(transport), grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32<<20)))
+		grpc.WithTransportCredentials(transport), grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32<<20)),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: pollTimeout}))
 	if err != nil {
 		return nil, err
 	}
 	c := &client{
 		conn: conn, rpc: remotesapi.NewChunkStoreServiceClient(conn), path: strings.Trim(u.Path, "/"),
+		idle: make(chan locator, concurrentCalls),
 		http: &http.Client{
 			Transport:     &http.Transport{MaxIdleConnsPerHost: concurrentDownloads, ResponseHeaderTimeout: callTimeout, IdleConnTimeout: 30 * time.Second},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -90,11 +95,11 @@ func (c *client) Close() error {
 	return c.conn.Close()
 }
 
-func (c *client) callContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if c.authorization != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", c.authorization)
+func (c *client) authorized(ctx context.Context) context.Context {
+	if c.authorization == "" {
+		return ctx
 	}
-	return context.WithTimeout(ctx, timeout)
+	return metadata.AppendToOutgoingContext(ctx, "authorization", c.authorization)
 }
 
 func callFailed(err error) error {
@@ -103,11 +108,12 @@ func callFailed(err error) error {
 }
 
 func (c *client) Root(ctx context.Context) (chunk.Addr, error) {
+	c.retireLocators()
 	timeout := callTimeout
 	if c.formatChecked {
 		timeout = pollTimeout
 	}
-	ctx, cancel := c.callContext(ctx, timeout)
+	ctx, cancel := context.WithTimeout(c.authorized(ctx), timeout)
 	defer cancel()
 	// The root comes first: asking for the metadata makes some servers create a database that is absent.
 	reply, err := c.rpc.Root(ctx, &remotesapi.RootRequest{Path: c.path})
@@ -149,26 +155,6 @@ func (c *client) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(table
 	}
 	err := calls.Wait()
 	return cmp.Or(downloads.Wait(), err)
-}
-
-func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (*remotesapi.LocateReply, error) {
-	ctx, cancel := c.callContext(ctx, callTimeout)
-	defer cancel()
-	request := &remotesapi.LocateRequest{Path: c.path, Addrs: make([][]byte, len(addrs))}
-	for i := range addrs {
-		request.Addrs[i] = addrs[i][:]
-	}
-	stream, err := c.rpc.StreamDownloadLocations(ctx)
-	if err != nil {
-		return nil, callFailed(err)
-	}
-	_, _ = stream.Send(request), stream.CloseSend() // Recv reports why either failed
-	reply, err := stream.Recv()
-	if err != nil {
-		return nil, callFailed(err)
-	}
-	_, _ = stream.Recv() // lets the stream end in order, which servers do not log
-	return reply, nil
 }
 
 // span is ranges that one request covers.

@@ -23,7 +23,7 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// superviseInterval is how soon a new leader starts copying.
 	superviseInterval = 100 * time.Millisecond
-	maxRetryDelay     = 2 * time.Second
+	maxRetryDelay     = time.Second
 )
 
 // Options configure NewRunner.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -169,7 +170,7 @@ func (t *transfer) move(setDeadline func(time.Time) error, move func([]byte) (in
 		return 0, err
 	}
 	n, err := move(p)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		err = status.Errorf(codes.Unavailable, "the transfer broke off: %v", err)
 	}
 	return n, err

@@ -1,0 +1,68 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+)
+
+// locatorLifetime is long enough for a few rounds, and short enough not to hold up the source's collection.
+const locatorLifetime = time.Second
+
+// locator is a stream for finding chunks. A Dolt server starts a SQL session for each stream, at a cost that grows with
+// its branches, so streams are used again. But dolt_gc waits for every such session, so they must also end.
+type locator struct {
+	stream remotesapi.ChunkStoreService_StreamDownloadLocationsClient
+	cancel context.CancelFunc
+	opened time.Time
+}
+
+func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (reply *remotesapi.LocateReply, err error) {
+	request := &remotesapi.LocateRequest{Path: c.path, Addrs: make([][]byte, len(addrs))}
+	for i := range addrs {
+		request.Addrs[i] = addrs[i][:]
+	}
+	var l locator
+	var lasting context.Context
+	select {
+	case l = <-c.idle:
+	default:
+		l.opened = time.Now()
+		lasting, l.cancel = context.WithCancel(c.authorized(context.WithoutCancel(ctx)))
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	keep := context.AfterFunc(ctx, l.cancel)
+	if l.stream == nil {
+		l.stream, err = c.rpc.StreamDownloadLocations(lasting)
+	}
+	if err == nil {
+		_ = l.stream.Send(request) // Recv reports why it failed
+		reply, err = l.stream.Recv()
+	}
+	if err != nil {
+		return nil, callFailed(cmp.Or(ctx.Err(), err))
+	}
+	if keep() {
+		c.putBack(l)
+	}
+	return reply, nil
+}
+
+func (c *client) putBack(l locator) {
+	if time.Since(l.opened) < locatorLifetime {
+		c.idle <- l
+	} else {
+		l.cancel()
+	}
+}
+
+// retireLocators ends the idle streams that are too old. No Fetch may be running.
+func (c *client) retireLocators() {
+	for range len(c.idle) {
+		c.putBack(<-c.idle)
+	}
+}
