@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/relaychain/relaychain/internal/rawio"
 )
 
 // Kind is what a file holds, and the extension of its name.
@@ -97,6 +99,9 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) { return f.handle.Rea
 
 // Fill reads bytes that must exist.
 func (f *File) Fill(p []byte, offset int64) error {
+	if fd := f.handle.Fd(); fd != vfs.InvalidFd && rawio.ReadCached(fd, p, offset) {
+		return nil
+	}
 	n, err := f.handle.ReadAt(p, offset)
 	switch {
 	case n == len(p):
