@@ -87,7 +87,10 @@ func benchmarkServer(b *testing.B, server client) {
 		x, y := id%300-150, id/300%120-60
 		return fmt.Sprintf("SELECT id FROM pins WHERE ST_Intersects(at, ST_GeomFromText('POLYGON((%d %d, %d %[2]d, %[3]d %d, %[1]d %[4]d, %[1]d %[2]d))'))", x, y, x+2, y+2)
 	})
-	repeat("filtered scan", func(int64) string { return "SELECT COUNT(*) FROM places WHERE lat_e7 > lon_e7" })
+	repeat("scan with constants", func(id int64) string {
+		return fmt.Sprintf("SELECT * FROM places WHERE lat_e7 BETWEEN %d AND %d AND kind > 'c'", id*100, id*100+1e6)
+	})
+	repeat("scan with an expression", func(int64) string { return "SELECT COUNT(*) FROM places WHERE lat_e7 > lon_e7" })
 	next := places
 	repeat("insert 1000", func(int64) string {
 		var rows []string

@@ -276,7 +276,7 @@ func (g *generator) condition(c column) string {
 func (g *generator) query() query {
 	columns := []column{pick(g, g.columns)}
 	if len(g.indexes) > 0 {
-		columns = pick(g, g.indexes)
+		columns = slices.Concat(pick(g, g.indexes), columns)
 	}
 	var conditions []string
 	for _, c := range columns[:1+g.IntN(len(columns))] {

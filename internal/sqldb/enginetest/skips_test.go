@@ -13,7 +13,7 @@ var unsupported = regexp.MustCompile(`(?is)^\s*(create|alter)\s.*\b(foreign\s+ke
 
 func isUnsupported(statement string) bool { return unsupported.MatchString(statement) }
 
-var inlineForeignKey = regexp.MustCompile("(?is),\\s*(constraint\\s+\\S+\\s+)?foreign key\\s*\\([^)]*\\)\\s*references\\s+\\S+\\s*\\([^)]*\\)")
+var inlineForeignKey = regexp.MustCompile(`(?is),\s*(constraint\s+\S+\s+)?foreign key\s*\([^)]*\)\s*references\s+\S+\s*\([^)]*\)`)
 
 // withoutForeignKeys lets the shared fixtures load, whose tests do not depend on their keys.
 func withoutForeignKeys(statement string) string {

@@ -6,8 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// BuildCorrected runs a node of a plan that the engine would get wrong, or a load. It is for the executor's priority
-// builder, and returns no iterator for any other node. An analyzer rule would not do, since simple statements skip them.
+// BuildCorrected runs a node of a plan that the engine would get wrong or run slowly. It is for the executor's
+// priority builder, and returns no iterator for any other node. An analyzer rule would not do: simple statements skip them.
 func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (_ sql.RowIter, err error) {
 	same := transform.SameTree
 	switch n := node.(type) {
@@ -18,7 +18,11 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 			return buildLoad(ctx, executor, n, row)
 		}
 		node, same, err = transform.Node(ctx, n, makeExact)
-	case *plan.Filter, *plan.Project, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
+	case *plan.Filter:
+		if node, same, err = transform.OneNodeExpressions(ctx, n, exactIn); same == transform.SameTree && err == nil {
+			node, same = addSieve(ctx, n)
+		}
+	case *plan.Project, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
 		node, same, err = transform.OneNodeExpressions(ctx, n, exactIn)
 	}
 	if same == transform.SameTree || err != nil {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
@@ -82,29 +81,18 @@ func (t *Table) LookupForExpressions(ctx *sql.Context, filters ...sql.Expression
 	return lookup, sql.NewLookupFDs(&sql.FuncDepSet{}, fixed, fixed, fixed, nil), expression.JoinAnd(others...), true, nil
 }
 
-// exactEquality recognises `column = literal` between two integers or two strings, where converting loses nothing.
-// For any other filter the position is -1.
+// exactEquality recognises `column = literal` where converting loses nothing. For any other filter it gives -1.
 func (t *Table) exactEquality(ctx *sql.Context, l *layout.Layout, filter sql.Expression) (position int, value any) {
 	equality, ok := expression.LookupEqualityColumn(t.database, t.name, filter)
 	if !ok {
 		return -1, nil
 	}
-	if position = columnNamed(l, equality.Col); position < 0 || equality.Lit.Value() == nil {
-		return -1, nil
+	if position = columnNamed(l, equality.Col); position >= 0 {
+		if value, ok := exactValue(ctx, l.Columns[position].Codec.Type, equality.Lit); ok {
+			return position, value
+		}
 	}
-	typ := l.Columns[position].Codec.Type
-	if !sameFamily(typ, equality.Lit.Type(ctx)) {
-		return -1, nil
-	}
-	value, inRange, err := typ.Convert(ctx, equality.Lit.Value())
-	if err != nil || inRange != sql.InRange {
-		return -1, nil
-	}
-	return position, value
-}
-
-func sameFamily(a, b sql.Type) bool {
-	return types.IsInteger(a) && types.IsInteger(b) || types.IsTextOnly(a) && types.IsTextOnly(b)
+	return -1, nil
 }
 
 func (ix *index) ID() string { return ix.index.Name }

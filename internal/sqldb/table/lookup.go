@@ -21,7 +21,7 @@ func (t *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.
 	if err != nil {
 		return nil, err
 	}
-	read := &partition{rows: Rows{reverse: lookup.IsReverse}}
+	read := &partition{rows: Rows{reverse: lookup.IsReverse, sieve: t.sieve}}
 	position := 0
 	if lookup.IsEmpty() {
 		read.rows.spans = []span{{}}

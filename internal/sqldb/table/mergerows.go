@@ -38,6 +38,9 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 	if !convertible(base.layout, ours.layout) {
 		return m.clash("table %s: one side changed its primary key or a column's type while the other changed the table", name)
 	}
+	if !extends(base.layout, theirs.layout) {
+		return m.clash("table %s: both sides rewrote it", name)
+	}
 	r := &rowMerger{merger: m, name: name, base: base, ours: ours, theirs: theirs, writer: m.root.newWriter(name, ours)}
 	defer r.writer.abandon()
 	r.coders = map[*layout.Layout]*layout.Coder{}
@@ -73,6 +76,19 @@ func convertible(from, to *layout.Layout) bool {
 		}
 	}
 	return slices.Equal(from.Definition().PrimaryKey, to.Definition().PrimaryKey)
+}
+
+// extends reports whether the same bytes are the same row in both layouts, which a diff of their trees relies on.
+func extends(from, to *layout.Layout) bool {
+	kept := 0
+	for _, column := range to.Columns {
+		if position := from.ColumnByTag(column.Tag); position >= 0 && from.Columns[position].Place == column.Place {
+			kept++
+		} else if position >= 0 || !column.Virtual && (column.Default != "" || !column.Nullable) {
+			return false
+		}
+	}
+	return kept == len(from.Columns)
 }
 
 func (r *rowMerger) apply(ctx *sql.Context) error {

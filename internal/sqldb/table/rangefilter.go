@@ -1,6 +1,8 @@
 package table
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -24,6 +26,10 @@ func (RangeFilter) Next(e sql.Expression) sql.Expression {
 }
 
 func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, changed bool) {
+	// The planner panics on a second equality for one binary column.
+	if column := fixedBinary(e); column != 0 && slices.ContainsFunc(dst, func(earlier sql.Expression) bool { return fixedBinary(earlier) == column }) {
+		return append(dst, expression.NewIsTrue(e)), true
+	}
 	switch e := e.(type) {
 	case *expression.And:
 		dst, left := appendSafe(dst, e.LeftChild)
@@ -47,6 +53,17 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 		}
 	}
 	return append(dst, e), false
+}
+
+// fixedBinary returns the binary column on the left of an = or an IN, or else 0.
+func fixedBinary(e sql.Expression) sql.ColumnId {
+	switch e.(type) {
+	case *expression.Equals, *expression.InTuple:
+		if column, ok := e.(expression.Comparer).Left().(*expression.GetField); ok && types.IsBinaryType(column.Type(nil)) {
+			return column.Id()
+		}
+	}
+	return 0
 }
 
 func comparesColumn(comparison expression.Comparer, hasType func(sql.Type) bool) bool {

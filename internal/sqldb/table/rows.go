@@ -25,6 +25,7 @@ type Rows struct {
 	// spans are those not yet finished.
 	spans   []span
 	reverse bool
+	sieve   []condition
 	// rechecked are the columns that the spans' recheck ranges are about.
 	rechecked []int
 	coder     *layout.Coder
@@ -39,7 +40,13 @@ type Rows struct {
 	// repeats is how many more copies of a keyless row are due.
 	repeats uint64
 	rowKey  tuple.Tuple
+
+	// spare is room for the engine's rows, which a long read allocates several at a time.
+	spare     sql.Row
+	spareRows int
 }
+
+const maxSpareRows = 16
 
 type output struct {
 	codec layout.Codec
@@ -91,7 +98,7 @@ func (r *Rows) Advance(ctx *sql.Context) (bool, error) {
 		}
 		if r.row, err = r.rowOf(ctx, entry); err != nil {
 			return false, err
-		} else if !r.row.Exists() {
+		} else if !r.row.Exists() || !r.passesSieve() {
 			continue
 		}
 		if current.recheck != nil {
@@ -252,7 +259,12 @@ func (r *Rows) Next(ctx *sql.Context) (row sql.Row, err error) {
 	} else if !ok {
 		return nil, io.EOF
 	}
-	row = make(sql.Row, len(r.outputs))
+	width := len(r.outputs)
+	if len(r.spare) < width || r.spare == nil {
+		r.spareRows = min(2*r.spareRows+1, maxSpareRows)
+		r.spare = make(sql.Row, r.spareRows*width)
+	}
+	row, r.spare = r.spare[:width:width], r.spare[width:]
 	for i := range row {
 		if row[i], err = r.Value(ctx, i); err != nil {
 			return nil, err

@@ -21,6 +21,7 @@ type Table struct {
 	projection []string
 	// exact makes the schema's text types compare by code point: see makeExact.
 	exact bool
+	sieve []condition
 
 	schema   sql.Schema
 	schemaOf *layout.Layout

@@ -45,6 +45,7 @@ type Layout struct {
 type Column struct {
 	*serial.Column
 	Codec Codec
+	Order tuple.FieldOrder
 	Place Place
 }
 
@@ -98,7 +99,11 @@ func Parse(ctx context.Context, data []byte) (*Layout, error) {
 		if err != nil {
 			return nil, fmt.Errorf("column %s: %w", column.Name, err)
 		}
-		l.Columns = append(l.Columns, Column{Column: column, Codec: codec, Place: Place{Field: -1}})
+		order, err := codec.order()
+		if err != nil {
+			return nil, fmt.Errorf("column %s: %w", column.Name, err)
+		}
+		l.Columns = append(l.Columns, Column{Column: column, Codec: codec, Order: order, Place: Place{Field: -1}})
 		if column.AutoIncrement {
 			l.AutoIncrement, l.MaxAutoIncrement = i, codec.maxInteger()
 		}
