@@ -45,7 +45,7 @@ func finishMove(data string) error {
 	}
 	entries, err := os.ReadDir(data)
 	for _, entry := range entries {
-		if name := entry.Name(); name != movingName && name != keptName && name != "lost+found" {
+		if name := entry.Name(); name != movingName && name != keptName && name != lostAndFound {
 			err = errors.Join(err, os.Rename(filepath.Join(data, name), filepath.Join(moving, name)))
 		}
 	}

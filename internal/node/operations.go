@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
@@ -59,12 +60,18 @@ func (n *Node) VerifyStopped(ctx context.Context, dir string, progress func(http
 }
 
 func openExisting(options store.Options) (*store.Store, error) {
-	if files, err := os.ReadDir(options.Dir); err != nil {
-		return nil, err
-	} else if len(files) == 0 {
-		return nil, fmt.Errorf("%s is empty", options.Dir)
+	if !holdsFiles(options.Dir) {
+		return nil, fmt.Errorf("%s is absent, empty or unreadable", options.Dir)
 	}
 	return store.Open(options)
+}
+
+// lostAndFound is in the root of a filesystem that is otherwise empty.
+const lostAndFound = "lost+found"
+
+func holdsFiles(dir string) bool {
+	entries, _ := os.ReadDir(dir)
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != lostAndFound })
 }
 
 func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest, _ func(httpapi.Progress)) (httpapi.Seeded, error) {
@@ -72,7 +79,7 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest, _ func
 	if inside, _ := filepath.Rel(i.Config().Data, dir); !filepath.IsAbs(dir) || filepath.IsLocal(inside) {
 		return httpapi.Seeded{}, fmt.Errorf("%q must be an absolute path outside the node's own data directory", request.Dir)
 	}
-	if files, _ := os.ReadDir(dir); len(files) > 0 {
+	if holdsFiles(dir) {
 		return httpapi.Seeded{}, fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
 	}
 	head, err := i.store.Seed(ctx, dir)
