@@ -119,8 +119,7 @@ func (g *Group) hasJoined(name, old string) (done, reachable bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	member, _ := g.core.Status().Find(name)
-	_, unreachable := g.troubles[troubleLink+trouble(name)]
-	return !member.Learner && (member.Replaces == "" || old == g.name), !unreachable
+	return !member.Learner && (member.Replaces == "" || old == g.name), g.reaches(name)
 }
 
 // RemoveVoter takes a member out of the group, unless the rest that are in touch would be no majority.

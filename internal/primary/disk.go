@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -13,7 +14,10 @@ import (
 
 const (
 	defaultRaftLogBytes = 32 << 20
-	tidyInterval        = 100 * time.Millisecond
+	// The log is in memory too, so a group that is whole and has been quiet for quietAfter keeps only quietLogBytes.
+	quietLogBytes = 1 << 20
+	quietAfter    = 10 * time.Second
+	tidyInterval  = 100 * time.Millisecond
 )
 
 // writeLog sits out a failing disk. The core sees a slow write, and keeps out of the group's way.
@@ -49,12 +53,23 @@ func (g *Group) appendRecord(ctx context.Context, record consensus.Record) error
 
 // tidyLog drops old entries once the store has their effects on disk.
 func (g *Group) tidyLog(ctx context.Context) {
-	keep := cmp.Or(g.opts.RaftLogBytes, defaultRaftLogBytes)
 	var compacted uint64
+	var busyAt time.Time
+	var sizeWhenBusy int64
 	for sleep(ctx, tidyInterval) {
+		keep := cmp.Or(g.opts.RaftLogBytes, defaultRaftLogBytes)
 		var index uint64
 		var surplus int64
-		g.tell(func() { index, surplus = g.core.Surplus(keep) })
+		g.tell(func() {
+			_, size := g.core.Surplus(0)
+			if size < sizeWhenBusy || size > sizeWhenBusy+quietLogBytes || !g.reachesAll() {
+				busyAt, sizeWhenBusy = time.Now(), size
+			}
+			if time.Since(busyAt) > quietAfter {
+				keep = min(keep, quietLogBytes)
+			}
+			index, surplus = g.core.Surplus(keep)
+		})
 		if surplus >= min(keep, wal.SegmentSize) && g.store.Sync(ctx) == nil {
 			g.tell(func() { g.core.Compact(index) })
 			compacted = index
@@ -63,4 +78,9 @@ func (g *Group) tidyLog(ctx context.Context) {
 			sleep(ctx, 5*time.Second)
 		}
 	}
+}
+
+// reachesAll reports whether this voter is current and has a link to every other member. The caller holds mu.
+func (g *Group) reachesAll() bool {
+	return g.current() && !slices.ContainsFunc(g.core.Status().Members, func(m consensus.Member) bool { return !g.reaches(m.Name) })
 }

@@ -93,6 +93,12 @@ func (g *Group) pingMembers() {
 	}
 }
 
+// reaches reports whether the link to a voter is up, as far as is known. The caller holds mu.
+func (g *Group) reaches(name string) bool {
+	_, broken := g.troubles[troubleLink+trouble(name)]
+	return !broken
+}
+
 // address prefers the configuration to the group's record, and that to a voter's own word.
 func (g *Group) address(name string) string {
 	g.mu.Lock()
@@ -215,8 +221,9 @@ func (g *Group) serveLink(ctx context.Context, conn *peer.Conn) error {
 			continue
 		}
 	}()
+	var kind peer.Kind
 	var body []byte
-	for kind := kindPing; g.life.Err() == nil; {
+	for g.life.Err() == nil {
 		if cap(body) > peer.MaxRequest {
 			body = nil
 		}

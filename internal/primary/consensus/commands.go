@@ -184,7 +184,7 @@ func (c *Core) propose(p parked) bool {
 	reason, taken := s.taken[p.ID.Seq]
 	switch {
 	case taken || p.ID.Seq < s.oldest:
-	case c.backlogged() || c.node.BasicStatus().LeadTransferee != 0:
+	case c.backlogged() || c.changing() || c.node.BasicStatus().LeadTransferee != 0:
 		return false
 	case p.Change != nil:
 		if taken, reason = c.proposeChange(p.ID, *p.Change); !taken {

@@ -299,7 +299,7 @@ func (c *Core) noteLeader() {
 		}
 		c.reign = nil
 	case c.reign == nil || c.reign.term != c.state.Term:
-		c.reign = newReign(c.state.Term)
+		c.reign = newReign(c.state.Term, c.now)
 	}
 	c.reads.inFlight = false
 }

@@ -77,6 +77,7 @@ func (c *Core) fit() bool {
 
 // reign is what a leader keeps for one term.
 type reign struct {
+	since ticks
 	term  uint64
 	heard map[string]ticks
 	// fit has the members whose latest message said so.
@@ -90,9 +91,9 @@ type reign struct {
 	lastChange uint64
 }
 
-func newReign(term uint64) *reign {
+func newReign(term uint64, now ticks) *reign {
 	return &reign{
-		term: term, heard: map[string]ticks{}, fit: map[string]bool{}, lacking: map[string]lack{},
+		term: term, since: now, heard: map[string]ticks{}, fit: map[string]bool{}, lacking: map[string]lack{},
 		vouchers: map[string]voucher{}, sessions: map[uint64]*session{},
 	}
 }

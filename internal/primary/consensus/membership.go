@@ -137,7 +137,11 @@ func (c *Core) mayChange() bool {
 	return applied.Term == c.reign.term && applied.Index >= c.reign.lastChange
 }
 
-// proposeChange reports whether the leader has dealt with change, and the reason if that was by refusing.
+// changing holds back other entries until a change is committed. Any that follow it then tell a learner that it votes.
+// Otherwise a power loss could leave the longest log with a voter that does not know that it may stand.
+func (c *Core) changing() bool { return c.reign.lastChange > c.state.Commit }
+
+// proposeChange reports whether the leader has dealt with change, and if so, the reason if that was by refusing.
 func (c *Core) proposeChange(id ID, change Change) (done bool, refusal string) {
 	if !c.mayChange() {
 		return false, ""
@@ -147,7 +151,8 @@ func (c *Core) proposeChange(id ID, change Change) (done bool, refusal string) {
 	}
 	if change.Name == "" {
 		if refusal := c.checkRemoval(change.Remove); refusal != "" {
-			return true, refusal
+			// A new leader may not have heard from everyone yet.
+			return c.now-c.reign.since > silenceTicks, refusal
 		}
 		return c.proposeRemoval(id, change.Remove), ""
 	}

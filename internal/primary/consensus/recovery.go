@@ -90,7 +90,7 @@ func (c *Core) vouch(name string, run uint64) Point {
 	}
 	v := c.reign.vouchers[name]
 	if v.run != run {
-		if c.node.Propose(nil) == nil {
+		if !c.changing() && c.node.Propose(nil) == nil {
 			c.reign.vouchers[name] = voucher{run: run, index: c.log.last().Index + 1}
 		}
 		return Point{}
