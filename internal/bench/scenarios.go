@@ -272,11 +272,7 @@ func (t *trial) newReplica(ctx context.Context) error {
 	}
 	t.result.Figures["copy_seconds"] = copied.Seconds()
 	t.result.Figures["copy_mb_per_second"] = t.result.Figures["received_mb"] / copied.Seconds()
-	p, err := t.play(ctx, target, workload.Churn{}, drive.Load{}, nil)
-	if err != nil {
-		return err
-	}
-	return t.audit(ctx, target, p, drive.Branches)
+	return t.audit(ctx, target, played{plan: workload.NewPlan(t.catalog(), workload.Churn{})}, drive.Branches)
 }
 
 // timeReturn starts a replica and times its first query at the primary's position.
@@ -287,7 +283,7 @@ func (t *trial) timeReturn(ctx context.Context, target drive.Target, replica *lo
 		return 0, err
 	}
 	t.logger.Info("starting the replica")
-	began := time.Now()
+	began, stopMeter := time.Now(), testbed.Meter(t.bed)
 	if err := replica.Start(); err != nil {
 		return 0, err
 	}
@@ -301,6 +297,7 @@ func (t *trial) timeReturn(ctx context.Context, target drive.Target, replica *lo
 		}
 	}
 	err = target.CatchUp(ctx)
-	t.result.Figures["first_query_seconds"] = time.Since(began).Seconds()
+	t.result.Seconds, t.result.Usage = time.Since(began).Seconds(), stopMeter()
+	t.result.Figures["first_query_seconds"] = t.result.Seconds
 	return reached, err
 }
