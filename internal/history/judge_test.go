@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -162,6 +163,19 @@ func TestEachCheckCanFail(t *testing.T) {
 			require.Contains(t, violated(report), c.want, report.String())
 		})
 	}
+}
+
+func TestManyReadsThatWaitOutAnOutageAreJudged(t *testing.T) {
+	s := lawful()
+	for i := range 200 {
+		name := fmt.Sprint("waiting-", i)
+		s.read(name, name, 2, Read{Branch: "b", Latest: true, Outcome: Missing, Position: 13})
+		s[name].Call += time.Duration(i)
+		s[name].Return = 20*time.Second - time.Duration(i)
+	}
+	require.Empty(t, violated(Judge(header, slices.Values(s.events()))))
+	s.write("miss", 19, Write{Op: Delete, Branch: "b", Outcome: Missing})
+	require.Equal(t, []Promise{Linearizable}, violated(Judge(header, slices.Values(s.events()))))
 }
 
 func TestARecordSurvivesItsFile(t *testing.T) {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -98,9 +99,9 @@ func (j *judge) checkLinearizable() {
 		Step: func(hash, op, _ any) (bool, any) { return op.(registerOp).step(hash.(string)) },
 	}
 	for _, branch := range slices.Sorted(maps.Keys(j.registers)) {
-		ops := make([]porcupine.Operation, len(j.registers[branch]))
-		for i, op := range j.registers[branch] {
-			ops[i] = porcupine.Operation{Input: op, Call: int64(op.call), Return: int64(op.done)}
+		var ops []porcupine.Operation
+		for _, op := range withoutImpliedReads(j.registers[branch]) {
+			ops = append(ops, porcupine.Operation{Input: op, Call: int64(op.call), Return: int64(op.done)})
 		}
 		result := porcupine.CheckOperationsTimeout(model, ops, searchLimit)
 		j.check(Conclusive, result != porcupine.Unknown, nil, "Porcupine ran out of time on %s", branch)
@@ -110,10 +111,27 @@ func (j *judge) checkLinearizable() {
 				branch, op.call, op.done, op.needs, op.leaves)
 			continue
 		}
-		for range ops {
+		for range j.registers[branch] {
 			j.check(Linearizable, true, nil, "")
 		}
 	}
+}
+
+// withoutImpliedReads drops each read that spans another with the same answer, as it can take effect right beside that one.
+// An outage leaves many such reads open at once, and each would double the search.
+func withoutImpliedReads(ops []registerOp) (kept []registerOp) {
+	slices.SortFunc(ops, func(a, b registerOp) int { return cmp.Compare(a.done, b.done) })
+	lastCall := map[string]Time{}
+	for _, op := range ops {
+		if op.leaves == unchanged {
+			if call, seen := lastCall[op.needs]; seen && call >= op.call {
+				continue
+			}
+			lastCall[op.needs] = op.call
+		}
+		kept = append(kept, op)
+	}
+	return kept
 }
 
 // firstImpossible finds the first operation to return that the longest lawful order leaves out.

@@ -152,6 +152,7 @@ func TestTombstonesLeaveNothingBehind(t *testing.T) {
 	for writer := range writers {
 		db := r.sql(r.Node("p1"), "atlas")
 		renaming.Go(func() error {
+			defer db.Close()
 			name := func(i int) string { return fmt.Sprintf("w%d-%d", writer, i) }
 			_, err := db.ExecContext(r.ctx, "CALL dolt_branch(?)", name(0))
 			for i := 0; i < tombstones/writers && err == nil; i++ { // each leaves a tombstone, of a name that is never used again
