@@ -13,8 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/relaychain/relaychain/internal/rawio"
 )
 
 // MaxConnections bounds a node's peer connections, finished handshakes or not. Further ones wait.
@@ -61,13 +63,16 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config := s.credentials.tlsConfig(slices.Sorted(maps.Keys(s.handlers))...)
-	listener = netutil.LimitListener(listener, MaxConnections)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	for {
+	slots := semaphore.NewWeighted(MaxConnections)
+	for slots.Acquire(ctx, 1) == nil {
 		raw, err := listener.Accept()
 		switch {
 		case err == nil:
-			handlers.Go(func() { s.serve(ctx, tls.Server(raw, config)) })
+			handlers.Go(func() {
+				defer slots.Release(1)
+				s.serve(ctx, tls.Server(rawio.Wrap(raw), config))
+			})
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -75,8 +80,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		default: // out of file descriptors, for one
 			s.complaints.Do(func() { s.logger.Warn("cannot accept a peer", "error", err) })
 			time.Sleep(50 * time.Millisecond)
+			slots.Release(1)
 		}
 	}
+	return nil
 }
 
 func (s *Server) serve(ctx context.Context, raw *tls.Conn) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/relaychain/relaychain/internal/rawio"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
@@ -37,17 +38,31 @@ func (e *RemoteError) Is(target error) bool { return strings.Contains(e.Message,
 
 // Dial connects to a service. The connection closes when ctx ends.
 func (c *Credentials) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: c.tlsConfig(service.Name)}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
+	secured, err := c.handshake(ctx, address, service)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s for %s: %w", address, service.Name, err)
 	}
-	conn := newConn(ctx, raw.(*tls.Conn), MaxFrame)
+	conn := newConn(ctx, secured, MaxFrame)
 	if !slices.Contains(service.Servers, conn.Peer.Role) {
 		conn.Close()
 		return nil, fmt.Errorf("%s at %s is a %s, which may not serve %s", conn.Peer.Name, address, conn.Peer.Role, service.Name)
 	}
 	return conn, nil
+}
+
+func (c *Credentials) handshake(ctx context.Context, address string, service Service) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	secured := tls.Client(rawio.Wrap(raw), c.tlsConfig(service.Name))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return secured, nil
 }
 
 // Method is a service of one request and one reply, on a connection of its own. It is for rare calls.

@@ -34,8 +34,18 @@ type following struct {
 	subscribed bool
 	progressAt time.Duration
 	stalls     int
-	// tickPosition is the node's position at the last tick.
-	tickPosition ledger.Position
+}
+
+// recentPositions gives a position that the node had long enough ago for any upstream that keeps up to have offered it.
+type recentPositions struct {
+	momentAgo, latest ledger.Position
+	at                time.Duration
+}
+
+func (r *recentPositions) note(now time.Duration, position ledger.Position) {
+	if now-r.at >= 2*OfferSpacing {
+		*r = recentPositions{momentAgo: r.latest, latest: position, at: now}
+	}
 }
 
 // use ranks what an upstream is good for.
@@ -157,7 +167,7 @@ func (f *Follower) follow(u *upstream) {
 	if old.subscribed {
 		f.host.Send(old.upstream.address, Up{Unsubscribe: true})
 	}
-	f.following = following{upstream: u, since: f.now, tickPosition: old.tickPosition}
+	f.following = following{upstream: u, since: f.now}
 }
 
 // subscribe asks for what follows the node's own position, which is why an upstream can never take it backwards.

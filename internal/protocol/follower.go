@@ -8,7 +8,7 @@ import (
 	"github.com/relaychain/relaychain/internal/status"
 )
 
-// TickInterval is how often a host calls Tick.
+// TickInterval is the shortest time between ticks.
 const TickInterval = 100 * time.Millisecond
 
 // Host carries out a Follower's decisions. Its methods must neither block nor call the Follower.
@@ -50,6 +50,7 @@ type Follower struct {
 
 	upstreams []*upstream // in order of preference
 	following following
+	recent    recentPositions
 	rules     Rules
 	writers   string
 
@@ -92,8 +93,18 @@ func (f *Follower) Reconfigure(now time.Duration, settings Settings) {
 // Tick lets time pass.
 func (f *Follower) Tick(now time.Duration) {
 	defer f.step(now)()
-	f.following.tickPosition = f.position()
 	f.reports.flush = true
+}
+
+// NextTick says how soon Tick is due, if no other event comes first. A replica for which all is well takes its time
+// from its upstream's heartbeats, since hundreds of idle nodes on one machine would otherwise keep it busy.
+func (f *Follower) NextTick() time.Duration {
+	position := f.position()
+	if f.config.Self.Role == status.Relay || f.freshness.Settled == 0 ||
+		slices.ContainsFunc(f.upstreams, func(u *upstream) bool { return u.aheadOf > position }) {
+		return TickInterval
+	}
+	return max(TickInterval, min(f.askInterval(), HeartbeatInterval+2*TickInterval))
 }
 
 // Connected says that a link is up, to the node called name.
@@ -126,7 +137,7 @@ func (f *Follower) Offered(now time.Duration, address string, offer Offer) {
 	if u.fork != "" {
 		return
 	}
-	u.compare(now, f.position(), f.following.tickPosition)
+	u.compare(now, f.position(), f.recent.momentAgo)
 	if offer.Subscribed && u != f.following.upstream {
 		f.host.Send(address, Up{Unsubscribe: true})
 	}
@@ -196,6 +207,7 @@ func (f *Follower) step(now time.Duration) func() {
 }
 
 func (f *Follower) decide() {
+	f.recent.note(f.now, f.position())
 	f.choose()
 	f.startJobs()
 	f.subscribe()

@@ -102,6 +102,10 @@ func (f *Follower) settleProofs() (settled bool) {
 	return settled
 }
 
+func (f *Follower) askInterval() time.Duration {
+	return min(f.config.Settings.MaxStaleness/asksPerStaleness, maxAskInterval)
+}
+
 func (f *Follower) ask() {
 	state, u := &f.freshness, f.wayUp()
 	if u == nil || !f.mayCopy() {
@@ -112,7 +116,7 @@ func (f *Follower) ask() {
 	due := state.askedOf == nil || // there was no way up until now
 		state.wanted && Ticket(state.last.ID)-state.Answered < MaxAsks ||
 		state.unanswered() && (u != state.askedOf || idle >= askAgainAfter) ||
-		idle >= min(f.config.Settings.MaxStaleness/asksPerStaleness, maxAskInterval)
+		idle >= f.askInterval()
 	if !due {
 		return
 	}

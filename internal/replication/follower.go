@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/rawio"
 	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
 	"github.com/relaychain/relaychain/internal/transfer"
@@ -55,6 +56,9 @@ type Follower struct {
 	fail    context.CancelCauseFunc
 	tasks   sync.WaitGroup
 
+	tick   *time.Timer
+	tickAt time.Duration
+
 	links        map[string]*link
 	stagings     map[uint64]*staging
 	route        protocol.Route
@@ -69,14 +73,15 @@ func NewFollower(opts Options) *Follower {
 	f := &Follower{
 		opts: opts, store: opts.Store, links: map[string]*link{}, stagings: map[uint64]*staging{},
 		transfer:   transfer.NewClient(opts.Credentials, opts.Store, opts.Format, opts.Self.Role == status.Relay),
+		tick:       time.NewTimer(protocol.TickInterval),
 		complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
-	f.core = protocol.NewFollower(uptime(), config, host{opts.Store, f})
+	f.core = protocol.NewFollower(rawio.Uptime(), config, host{opts.Store, f})
 	return f
 }
 
-// Run follows until ctx ends. It fails early only with store.ErrCorrupt: the directory must then be copied afresh.
+// Run follows until ctx ends. It fails early, with store.ErrCorrupt, only if the refs disagree with the log.
 func (f *Follower) Run(ctx context.Context) error {
 	// Links outlive ctx by a moment, to carry the last report.
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -84,16 +89,15 @@ func (f *Follower) Run(ctx context.Context) error {
 		f.running, f.fail = running, fail
 		f.dialUpstreams()
 	})
-	ticker := time.NewTicker(protocol.TickInterval)
-	defer ticker.Stop()
-	for ticks := 0; ctx.Err() == nil && running.Err() == nil; ticks++ {
+	for ctx.Err() == nil && running.Err() == nil {
 		select {
-		case <-ticker.C:
-			f.tell(f.core.Tick)
+		case <-f.tick.C:
+			f.tell(func(now time.Duration) {
+				f.core.Tick(now)
+				f.tickAt = 0
+			})
 		case <-ctx.Done():
-		}
-		if ticks%5 == 0 {
-			f.checkHealth()
+		case <-running.Done():
 		}
 	}
 	f.leave()
@@ -108,7 +112,7 @@ func (f *Follower) Run(ctx context.Context) error {
 // leave says goodbye, so that a successor elsewhere need not wait for this process to fall silent.
 func (f *Follower) leave() {
 	f.mu.Lock()
-	f.core.Leave(uptime())
+	f.core.Leave(rawio.Uptime())
 	f.running = nil
 	var links []*link
 	for _, l := range f.links {
@@ -135,14 +139,21 @@ func (f *Follower) Reconfigure(settings Settings) {
 func (f *Follower) Status() status.Node {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.core.Status(uptime())
+	return f.core.Status(rawio.Uptime())
 }
 
 // tell gives the core an event, and passes on whatever that changed.
 func (f *Follower) tell(event func(now time.Duration)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	event(uptime())
+	now := rawio.Uptime()
+	event(now)
+	// A short wait must not be put off by each event, and a long one is meant to be.
+	if wait := f.core.NextTick(); f.tickAt == 0 || wait > protocol.TickInterval || now+wait < f.tickAt {
+		f.tickAt = now + wait
+		f.tick.Reset(wait)
+	}
+	f.logProblems(now)
 	f.publishFreshness()
 	if route := f.core.Route(); !reflect.DeepEqual(route, f.route) {
 		f.route = route
@@ -171,15 +182,10 @@ func (f *Follower) spawn(task func(ctx context.Context)) {
 	}
 }
 
-// checkHealth ends Run if the store is damaged, and logs each problem once.
-func (f *Follower) checkHealth() {
-	if err := f.store.Stats().Damage; err != nil {
-		f.fail(errors.Join(store.ErrCorrupt, err))
-	}
-	f.mu.Lock()
-	was, problems := f.logged, f.core.Problems(uptime())
+// logProblems logs each problem once. The caller holds the lock.
+func (f *Follower) logProblems(now time.Duration) {
+	was, problems := f.logged, f.core.Problems(now)
 	f.logged = problems
-	f.mu.Unlock()
 	for _, problem := range problems {
 		if !slices.Contains(was, problem) {
 			f.opts.Logger.Warn(problem.Detail, "problem", problem.Kind)

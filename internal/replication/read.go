@@ -7,6 +7,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/rawio"
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/status"
 )
@@ -25,7 +26,7 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 		}
 	}
 	// The head only rises, so a view opened after the check is at least as current as the check found.
-	if uptime() <= time.Duration(f.currentUntil.Load()) {
+	if rawio.Uptime() <= time.Duration(f.currentUntil.Load()) {
 		return f.store.View(), nil
 	}
 	node := f.Status()

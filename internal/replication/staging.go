@@ -81,7 +81,7 @@ func (f *Follower) activeStagings(onlyCopied bool) (ids []uint64) {
 
 // awaitStaging lets a copy of the same commit finish, rather than fetch it twice.
 func (f *Follower) awaitStaging(ctx context.Context, targets []chunk.Addr) {
-	var done <-chan struct{} = alreadyClosed
+	done := alreadyClosed
 	f.mu.Lock()
 	for _, s := range f.stagings {
 		if len(targets) > 0 && slices.Contains(s.roots, targets[0]) {

@@ -63,6 +63,7 @@ type process struct {
 	// deferred is what happened while it was paused.
 	deferred []func()
 
+	tickAt    time.Duration
 	lastRoute protocol.Route
 	waiters   []waiter
 	copied    uint64
@@ -89,7 +90,7 @@ func (n *node) start() {
 	for _, l := range n.wires {
 		l.dial(p)
 	}
-	p.every(protocol.TickInterval, func() { p.core.Tick(p.clock()) })
+	p.when(func() {})
 	p.every(time.Second, func() { w.must(p.Sync(ctx), n.name, "sync") })
 	p.every(w.CollectGap, p.collect)
 	p.every(w.CollectGap, p.read)
@@ -126,6 +127,7 @@ func (p *process) when(do func()) {
 	default:
 		do()
 		p.passOn()
+		p.planTick()
 		p.check()
 	}
 }
@@ -139,6 +141,21 @@ func (p *process) every(interval time.Duration, do func()) {
 		p.after(interval, again)
 	}
 	p.after(p.w.upTo(interval), again)
+}
+
+// planTick brings the next tick forward if the core wants that.
+func (p *process) planTick() {
+	at := p.w.now + p.core.NextTick()
+	if p.tickAt != 0 && p.tickAt <= at {
+		return
+	}
+	p.tickAt = at
+	p.after(at-p.w.now, func() {
+		if p.tickAt == at {
+			p.tickAt = 0
+			p.core.Tick(p.clock())
+		}
+	})
 }
 
 func (p *process) resume() {

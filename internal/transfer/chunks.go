@@ -127,7 +127,12 @@ func Fetch(ctx context.Context, credentials *peer.Credentials, addresses []strin
 		if err == nil {
 			return packed, nil
 		}
-		failures = append(failures, err)
+		if _, absent := errors.AsType[*chunk.MissingError](err); !absent {
+			failures = append(failures, err)
+		}
+	}
+	if len(addresses) > 0 && len(failures) == 0 {
+		failures = append(failures, store.ErrNoCopy)
 	}
 	return nil, errors.Join(append(failures, chunk.Missing(addr))...)
 }
