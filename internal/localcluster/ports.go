@@ -1,9 +1,10 @@
 package localcluster
 
 import (
-	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 
 	"github.com/relaychain/relaychain/internal/config"
 )
@@ -14,8 +15,17 @@ import (
 const (
 	firstPort = 10240
 	blockSize = 64
-	blocks    = (32768 - firstPort) / blockSize
 )
+
+// portLimit is where the ports of outgoing connections begin. If that leaves no room, any port is as good as another.
+func portLimit() int {
+	limit := 0
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &limit); err != nil || limit < firstPort+64*blockSize {
+		return 32768
+	}
+	return limit
+}
 
 type ports struct {
 	guards map[int]net.Listener
@@ -28,7 +38,7 @@ func (p *ports) take() (config.Address, error) {
 	for _, port := range []*int{&a.PeerPort, &a.SQLPort, &a.HTTPPort} {
 		for *port = 0; *port == 0; p.next++ {
 			if p.next%blockSize == 0 && !p.nextBlock() {
-				return a, errors.New("no free ports are left between 10240 and 32767")
+				return a, fmt.Errorf("no free ports are left between %d and %d", firstPort, portLimit())
 			}
 			if probe, err := net.Listen("tcp", a.Local(p.next)); err == nil && probe.Close() == nil {
 				*port = p.next
@@ -39,7 +49,7 @@ func (p *ports) take() (config.Address, error) {
 }
 
 func (p *ports) nextBlock() bool {
-	for _, block := range rand.Perm(blocks) {
+	for _, block := range rand.Perm((portLimit() - firstPort) / blockSize) {
 		if first := firstPort + block*blockSize; p.guards[first] == nil && p.guard(first) {
 			p.next = first + 1
 			return true
