@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/bench/workload"
 )
@@ -51,11 +52,14 @@ func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, dep
 				found.violations.add(fmt.Errorf("%s: %s: %s", c.server.Name, statement, difference(got, want)))
 			}
 		}
-		var share []workload.Branch
+		branches := slices.Clone(touched)
 		for b := replica; depth&Branches != 0 && b < plan.Branches; b += len(t.Replicas) {
-			share = append(share, workload.Branch(b))
+			branches = append(branches, workload.Branch(b))
 		}
-		return c.review(ctx, plan, append(share, touched...), &found)
+		connect := func() *conn { return t.reader(c.server) }
+		return share(ctx, 1+reviewers/len(t.Replicas), len(branches), connect, func(ctx context.Context, c *conn, i int) error {
+			return c.review(ctx, plan, branches[i], &found)
+		})
 	})
 	return found.sum(), err
 }
@@ -82,17 +86,18 @@ func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, 
 	return listings, nil
 }
 
-func (c *conn) review(ctx context.Context, plan *workload.Plan, branches []workload.Branch, found *findings) error {
+// reviewers is about how many connections read rows when there are few replicas.
+const reviewers = 8
+
+func (c *conn) review(ctx context.Context, plan *workload.Plan, b workload.Branch, found *findings) error {
 	checker := workload.Checker{Plan: plan}
-	for _, b := range branches {
-		for _, q := range plan.Review(b) {
-			answer, err := c.read(ctx, plan.Catalog, q)
-			if err != nil {
-				return err
-			}
-			if err := checker.Check(q, answer, workload.Moment(len(plan.Changes))); err != nil {
-				found.violations.add(fmt.Errorf("%s, at the end: %w", c.server.Name, err))
-			}
+	for _, q := range plan.Review(b) {
+		answer, err := c.read(ctx, plan.Catalog, q, 0)
+		if err != nil {
+			return err
+		}
+		if err := checker.Check(q, answer, workload.Moment(len(plan.Changes))); err != nil {
+			found.violations.add(fmt.Errorf("%s, at the end: %w", c.server.Name, err))
 		}
 	}
 	return nil

@@ -41,7 +41,7 @@ func (r *Run) write(ctx context.Context) error {
 // After a failure it looks whether the change happened before it tries again.
 func (r *Run) submit(ctx context.Context, c *conn, change *workload.Change) (position uint64, err error) {
 	happened := func() (bool, error) {
-		answer, err := c.read(ctx, r.plan.Catalog, change.Probe)
+		answer, err := c.read(ctx, r.plan.Catalog, change.Probe, 0)
 		checker := workload.Checker{Plan: r.plan}
 		return err == nil && checker.Check(change.Probe, answer, workload.Moment(change.Index+1)) == nil, err
 	}
@@ -104,11 +104,8 @@ func (r *Run) watch(ctx context.Context, c *conn, index int) error {
 // prove sends one read that waits at the replica for the change's position, so an old answer is a violation.
 // Dolt cannot be told to wait, but each read makes it pull, so it is asked until it shows the change.
 func (r *Run) prove(ctx context.Context, c *conn, checker *workload.Checker, change *workload.Change, shown *window) error {
-	if err := c.require(ctx, r.changes[change.Index].position); err != nil {
-		return err
-	}
 	for began := time.Now(); ; {
-		answer, err := c.read(ctx, r.plan.Catalog, change.Probe)
+		answer, err := c.read(ctx, r.plan.Catalog, change.Probe, r.changes[change.Index].position)
 		if err != nil {
 			return err
 		}

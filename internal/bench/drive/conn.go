@@ -56,9 +56,7 @@ type conn struct {
 	session session
 	// The socket closes when the context that opened it ends, until unwatch is called. To have the driver watch
 	// each statement's context would cost two goroutine switches a query.
-	unwatch func() bool
-	// minPosition is the session's @@relaychain_min_position.
-	minPosition uint64
+	unwatch     func() bool
 	sql, answer []byte
 	values      []driver.Value
 }
@@ -90,6 +88,7 @@ func (c *conn) open(ctx context.Context) error {
 	config := mysql.NewConfig()
 	config.Addr, config.DBName, config.Timeout, config.Logger = c.server.Address, c.database, 10*time.Second, &mysql.NopLogger{}
 	config.User, config.Passwd, config.TLS = c.target.User, c.target.Password, c.target.TLS
+	config.MultiStatements = !c.target.Dolt
 	config.DialFunc = func(dialing context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(dialing, network, address)
 		if err != nil {
@@ -107,7 +106,7 @@ func (c *conn) open(ctx context.Context) error {
 		c.close()
 		return fmt.Errorf("connect to %s: %w", c.server.Name, err)
 	}
-	c.session, c.minPosition = opened.(session), 0
+	c.session = opened.(session)
 	if err = c.exec(ctx, c.setup...); err != nil {
 		c.close()
 	}
@@ -137,7 +136,7 @@ func (c *conn) query(ctx context.Context, statement string) ([]byte, error) {
 		if !c.session.IsValid() {
 			c.close()
 		}
-		return nil, fmt.Errorf("%s: %.120s: %w", c.server.Name, statement, cmp.Or(ctx.Err(), err))
+		return nil, fmt.Errorf("%s: %.160s: %w", c.server.Name, statement, cmp.Or(ctx.Err(), err))
 	}
 	return c.answer, nil
 }
@@ -198,11 +197,15 @@ func (c *conn) number(ctx context.Context, statement string) (uint64, error) {
 }
 
 // read returns the answer to q in the form that a workload.Checker takes. Dolt is asked with AS OF, its faster way.
-func (c *conn) read(ctx context.Context, catalog workload.Catalog, q workload.Query) ([]byte, error) {
+// Unless position is 0, the read waits at the node until that has got so far.
+func (c *conn) read(ctx context.Context, catalog workload.Catalog, q workload.Query, position uint64) ([]byte, error) {
 	if err := c.open(ctx); err != nil {
 		return nil, err // which may be "unknown database", but says nothing of the branch
 	}
-	c.sql = catalog.AppendSQL(c.sql[:0], q, c.target.Dolt)
+	if c.sql = c.sql[:0]; position > 0 {
+		c.sql = append(strconv.AppendUint(append(c.sql, "SET @@relaychain_min_position = "...), position, 10), "; "...)
+	}
+	c.sql = catalog.AppendSQL(c.sql, q, c.target.Dolt)
 	answer, err := c.query(ctx, string(c.sql))
 	if err != nil && isNoBranch(err) {
 		return []byte(workload.NoBranch), nil
@@ -214,18 +217,6 @@ func isNoBranch(err error) bool {
 	const unknownDatabase = 1049
 	refusal, ok := errors.AsType[*mysql.MySQLError](err)
 	return ok && (refusal.Number == unknownDatabase || strings.HasPrefix(refusal.Message, "branch not found"))
-}
-
-// require makes later reads wait until the node has reached a position.
-func (c *conn) require(ctx context.Context, position uint64) error {
-	if err := c.open(ctx); err != nil || c.target.Dolt || c.minPosition >= position {
-		return err
-	}
-	if err := c.exec(ctx, "SET @@relaychain_min_position = "+strconv.FormatUint(position, 10)); err != nil {
-		return err
-	}
-	c.minPosition = position
-	return nil
 }
 
 // persist calls try until it succeeds. It gives up when ctx ends or after Patience, with the last error.

@@ -138,10 +138,8 @@ func (t Target) CatchUp(ctx context.Context) error {
 
 func (c *conn) reach(ctx context.Context, position uint64) error {
 	return persist(ctx, func() error {
-		if err := c.require(ctx, position); err != nil {
-			return err
-		}
-		return c.exec(ctx, "SELECT * FROM places WHERE id = 0")
+		_, err := c.read(ctx, workload.Catalog{}, workload.Query{Shape: workload.Point}, position)
+		return err
 	})
 }
 

@@ -37,7 +37,7 @@ func (r *Run) query(ctx context.Context, reader int) error {
 			kind = eventQuery
 		}
 		seen.proven = replica.proven.Load()
-		answer, err := c.read(ctx, r.plan.Catalog, q)
+		answer, err := c.read(ctx, r.plan.Catalog, q, 0)
 		answered := r.now()
 		if err != nil {
 			r.findings.failures.add(err)
