@@ -239,7 +239,11 @@ func (g *Group) serveLink(ctx context.Context, conn *peer.Conn) error {
 
 // receive does not keep body.
 func (g *Group) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
-	switch from := conn.Peer.Name; kind {
+	from := conn.Peer.Name
+	if g.machine.state.Load().roster.Forgotten(from) { // the server checks only new connections
+		return fmt.Errorf("%s: %w", from, protocol.ErrForgotten)
+	}
+	switch kind {
 	case kindPing:
 		return nil
 	case kindMessage:

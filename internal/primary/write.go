@@ -145,7 +145,9 @@ func (g *Group) execute(ctx context.Context, size int, submit func(consensus.ID)
 func (g *Group) giveUp(id consensus.ID, cause error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if cause == nil {
+	if cause == nil && g.current() {
+		cause = errors.New("the leader has not committed it in time")
+	} else if cause == nil {
 		cause = errors.New(g.whyNotCurrent())
 	}
 	class := repo.ErrUnavailable
