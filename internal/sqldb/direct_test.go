@@ -159,7 +159,7 @@ func (g *generator) statement() (string, []any) {
 	var query string
 	switch g.IntN(12) {
 	case 0:
-		query = g.pick("SHOW WARNINGS", "SELECT FOUND_ROWS(), ROW_COUNT(), @@relaychain_min_position", "SELECT 1 / 0", "SHOW STATUS LIKE 'Questions'")
+		query = g.pick("SHOW WARNINGS", "SELECT FOUND_ROWS(), ROW_COUNT(), @@relaychain_min_position", "SELECT 1 / 0", "SHOW STATUS LIKE 'Questions'", "SHOW STATUS LIKE 'Com_select'")
 	case 1:
 		query = g.mostly(g.pick("COMMIT", "SET autocommit = 1, sql_select_limit = DEFAULT, sql_mode = DEFAULT", "SET NAMES utf8mb4", "USE db", "USE `db/bot/Y`"),
 			"BEGIN", "SET autocommit = 0", "SET sql_select_limit = 1", "SET NAMES latin1", "SET sql_mode = 'ANSI'", "USE DB",

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/rawio"
 )
 
 const (
@@ -40,7 +42,7 @@ func (g gate) Accept() (net.Conn, error) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		s := &socket{Conn: conn}
+		s := &socket{Conn: rawio.Wrap(conn)}
 		s.limit.Store(handshakeBytes)
 		_ = conn.SetDeadline(time.Now().Add(g.server.options.Limits.HandshakeTimeout))
 		if g.server.admit(s) {

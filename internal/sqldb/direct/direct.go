@@ -84,6 +84,9 @@ func (c *Shapes) Match(s *Scanner, text string, params map[string]*querypb.BindV
 	return Statement{t, s}, t != nil
 }
 
+// IsSelect is false for a SET.
+func (s Statement) IsSelect() bool { return !s.setMinPosition }
+
 // Text returns the statement, and those that follow it.
 func (s Statement) Text() (first, rest string) { return s.scanner.first, s.scanner.rest }
 
@@ -100,7 +103,6 @@ func (s Statement) Run(ctx *sql.Context, session Session, send func(*sqltypes.Re
 	last, count, err := s.runSelect(ctx, session, send)
 	if err == nil {
 		ctx.ClearWarnings()
-		sql.IncrementStatusVariable(ctx, "Com_select", 1)
 		noteRows(ctx, count)
 	}
 	return last, err

@@ -57,7 +57,7 @@ type Engine struct {
 // New returns an engine without sessions.
 func New(config Config) *Engine {
 	configureProcess()
-	builder := analyzer.NewBuilder(provider{})
+	builder := table.AddCorrections(analyzer.NewBuilder(provider{}))
 	builder.AddOverrides(sql.EngineOverrides{
 		Builder:                         sql.BuilderOverrides{Parser: parser{sql.NewMysqlParser()}},
 		CostedIndexScanExpressionFilter: table.RangeFilter{},

@@ -35,11 +35,23 @@ func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Pa
 		}
 		last, err = statement.Run(ctx, lookupSource{s, params}, send)
 		if !errors.Is(err, direct.ErrDeclined) {
-			sql.IncrementStatusVariable(ctx, "Questions", 1)
+			s.uncounted.questions++
+		}
+		if err == nil && statement.IsSelect() {
+			s.uncounted.selects++
 		}
 		return err
 	})
 	return last, rest, err
+}
+
+// countLookups brings SHOW STATUS up to date. Doing so for each lookup would be a noticeable part of its cost.
+func (s *Session) countLookups(ctx *sql.Context) {
+	if s.uncounted.questions > 0 {
+		sql.IncrementStatusVariable(ctx, "Questions", s.uncounted.questions)
+		sql.IncrementStatusVariable(ctx, "Com_select", s.uncounted.selects)
+		s.uncounted.questions, s.uncounted.selects = 0, 0
+	}
 }
 
 // Rest releases what a declined Lookup left, if no statement has taken it over.

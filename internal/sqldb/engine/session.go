@@ -62,6 +62,8 @@ type Session struct {
 	expired bool
 	current statementState
 	scanner direct.Scanner
+	// uncounted are the lookups since the last countLookups.
+	uncounted struct{ questions, selects int }
 }
 
 // statementState lasts for one statement.
@@ -170,7 +172,9 @@ func (s *Session) Reset() {
 
 func (s *Session) release() {
 	s.endTransaction()
-	_, _ = s.engine.gms.LS.ReleaseAll(s.Context(context.Background()))
+	ctx := s.Context(context.Background())
+	s.countLookups(ctx)
+	_, _ = s.engine.gms.LS.ReleaseAll(ctx)
 }
 
 // Context returns a context in which go-mysql-server finds this session.

@@ -87,6 +87,7 @@ func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindin
 	if err := s.admit(ctx, statement.AST); err != nil {
 		return nil, nil, err
 	}
+	s.countLookups(ctx)
 	if len(bindings) > 0 {
 		s.PrepareQuery(statement.Text, statement.AST)
 		defer s.UnprepareQuery(statement.Text)

@@ -37,6 +37,7 @@ type Repo struct {
 	maxBytes int64
 	nodes    *tree.Cache
 	tables   *table.Cache
+	heads    heads
 	queues   queues
 	counters sync.Map // database name to *table.Counters
 }
