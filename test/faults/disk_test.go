@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -115,7 +116,18 @@ func (v *volume) mount() error {
 	return command("mount", "-o", "loop,commit=600,noauto_da_alloc,noinit_itable", v.image, v.dir)
 }
 
-func (v *volume) remove() error { return errors.Join(command("umount", v.dir), os.Remove(v.image)) }
+// unmount waits out any child of the test that was forked while the directory was open, and has yet to exec.
+func (v *volume) unmount() (err error) {
+	for range 200 {
+		if err = command("umount", v.dir); err == nil {
+			break
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return err
+}
+
+func (v *volume) remove() error { return errors.Join(v.unmount(), os.Remove(v.image)) }
 
 // open refuses a directory that is not the root of a loop device, so that no fault can reach the machine's own disk.
 func (v *volume) open() (*os.File, error) {
@@ -142,7 +154,7 @@ func (v *volume) losePower() error {
 	if err := errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlush), dir.Close()); err != nil {
 		return err
 	}
-	return errors.Join(command("umount", v.dir), v.mount())
+	return errors.Join(v.unmount(), v.mount())
 }
 
 // filler is a file without a name, which takes a volume's free space. Closing it gives the space back.
