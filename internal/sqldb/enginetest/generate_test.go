@@ -130,6 +130,9 @@ func generate(seed uint64) scenario {
 	for range 30 {
 		s.queries = append(s.queries, g.query())
 	}
+	for _, index := range g.indexes {
+		s.queries = append(s.queries, g.joins(index)...)
+	}
 	return s
 }
 
@@ -294,4 +297,25 @@ func (g *generator) query() query {
 		scanned: from + "IF(" + where + ", 1, 0)" + strings.Replace(order, "%s", ", n + 1", 1),
 		ordered: order != "",
 	}
+}
+
+// joins matches the table with itself on an index's columns, in each way that the engine has.
+func (g *generator) joins(index []column) (queries []query) {
+	var equalities []string
+	for _, c := range index[:1+g.IntN(len(index))] {
+		equalities = append(equalities, fmt.Sprintf("a.%s = b.%[1]s", c.name))
+	}
+	const join = "SELECT %s COUNT(*), SUM(a.n), SUM(b.n) FROM %s a %s JOIN %[2]s b ON %[4]s"
+	on, side := strings.Join(equalities, " AND "), pick(g, []string{"INNER", "LEFT"})
+	for _, method := range []string{"LOOKUP_JOIN", "MERGE_JOIN", "HASH_JOIN"} {
+		queries = append(queries, query{
+			indexed: fmt.Sprintf(join, "/*+ "+method+"(a,b) */", g.table, side, on),
+			scanned: fmt.Sprintf(join, "", g.table, side, "IF("+on+", 1, 0)"),
+		})
+	}
+	c, not := index[0].name, pick(g, []string{"", "NOT "})
+	return append(queries, query{
+		indexed: fmt.Sprintf("SELECT COUNT(*) FROM %s a WHERE a.%s %sIN (SELECT b.%[2]s FROM %[1]s b WHERE b.n > 0)", g.table, c, not),
+		scanned: fmt.Sprintf("SELECT COUNT(*) FROM %s a WHERE IF(%sEXISTS (SELECT 1 FROM %[1]s b WHERE b.n > 0 AND IFNULL(a.%[3]s = b.%[3]s, %[2]s0)), 1, 0)", g.table, not, c),
+	})
 }

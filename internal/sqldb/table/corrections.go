@@ -2,9 +2,16 @@ package table
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
+
+// AddCorrections adds to an analyzer what has to be mended before a plan is chosen.
+func AddCorrections(builder *analyzer.Builder) *analyzer.Builder {
+	const id analyzer.RuleId = 1000 // above the engine's own
+	return builder.AddPreAnalyzeRule(id, keepSubqueries)
+}
 
 // BuildCorrected runs a node of a plan that the engine would get wrong or run slowly. It is for the executor's
 // priority builder, and returns no iterator for any other node. An analyzer rule would not do: simple statements skip them.
@@ -22,7 +29,11 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 		if node, same, err = transform.OneNodeExpressions(ctx, n, exactIn); same == transform.SameTree && err == nil {
 			node, same = addSieve(ctx, n)
 		}
-	case *plan.Project, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
+	case *plan.JoinNode:
+		if node, same, err = transform.OneNodeExpressions(ctx, n, exactIn); same == transform.SameTree && err == nil {
+			node, same, err = exactJoin(ctx, n)
+		}
+	case *plan.Project, *plan.Having, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
 		node, same, err = transform.OneNodeExpressions(ctx, n, exactIn)
 	}
 	if same == transform.SameTree || err != nil {

@@ -43,7 +43,7 @@ func (f *fixture) open(addr chunk.Addr) *session {
 	require.NoError(f, err)
 	s := &session{Root: root, t: f, ctx: sql.NewContext(f.Context())}
 	s.ctx.SetCurrentDatabase("db")
-	s.engine = gms.New(analyzer.NewDefault(sql.NewDatabaseProvider(s)), nil)
+	s.engine = gms.New(AddCorrections(analyzer.NewBuilder(sql.NewDatabaseProvider(s))).Build(), nil)
 	s.engine.Analyzer.ExecBuilder.PriorityBuilder = s
 	return s
 }

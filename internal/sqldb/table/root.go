@@ -22,7 +22,7 @@ import (
 // DefaultEditMemory is the Store.EditMemory of a zero value.
 const DefaultEditMemory = 32 << 20
 
-// maxBatchesPending bounds, in units of Store.EditMemory, what a Root holds back between statements.
+// maxBatchesPending bounds, in units of Store.EditMemory, what one table holds back, and a Root between statements.
 const maxBatchesPending = 4
 
 // Store is where a Root reads and writes.

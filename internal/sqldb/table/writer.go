@@ -42,9 +42,10 @@ func noValue() tuple.Tuple { return tuple.Tuple{0, 0} }
 
 func (r *Root) newWriter(name string, table *contents) *writer {
 	w := &writer{name: name, storage: &r.storage, coder: table.layout.NewCoder(name, &r.storage), table: table.copy()}
-	w.rows = edits.NewWriter(w.storage, table.layout.Primary, table.maps[0], r.store.EditMemory)
+	limit := r.store.EditMemory * maxBatchesPending / max(len(table.maps), maxBatchesPending)
+	w.rows = edits.NewWriter(w.storage, table.layout.Primary, table.maps[0], limit)
 	for i, index := range table.layout.Indexes {
-		w.indexes = append(w.indexes, &indexWriter{Writer: edits.NewWriter(w.storage, index, table.maps[1+i], r.store.EditMemory), index: index})
+		w.indexes = append(w.indexes, &indexWriter{Writer: edits.NewWriter(w.storage, index, table.maps[1+i], limit), index: index})
 	}
 	return w
 }
