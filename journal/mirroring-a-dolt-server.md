@@ -15,7 +15,7 @@ at a load of 40 to 290, so the times are upper bounds and noisy.
 | | p50 | p99 | |
 |---|---|---|---|
 | A stream for each call (a3ba8df) | 293 ms | 461 ms | one run |
-| Streams kept for ever | 42 ms | 93 ms | one run; `dolt_gc()` at the source still hung after 20 s |
+| Streams kept for ever | 42 ms | 93 ms | one run, with a gap of 2 KiB (below); `dolt_gc()` at the source still hung after 20 s |
 | Streams kept for a second (34b4a2b) | 46, 45 ms | 110, 114 ms | `dolt_gc()` took under a second |
 
 A round is some nine levels of chunks, and Dolt starts a SQL session for each stream. I first kept the streams open, and only afterwards
