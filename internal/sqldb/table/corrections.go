@@ -41,3 +41,44 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 	}
 	return executor.Build(ctx, node, row)
 }
+
+// swapTable replaces the Table that a node reads by a changed copy, under whatever the engine has wrapped it in.
+// If change returns false, or the node is something else, the node stays as it is.
+func swapTable(node sql.Node, change func(copied *Table) bool) (sql.Node, transform.TreeIdentity) {
+	switch n := node.(type) {
+	case *plan.ResolvedTable:
+		if table := rewrap(n.Table, change); table != nil {
+			swapped := *n
+			swapped.Table = table
+			return &swapped, transform.NewTree
+		}
+	case *plan.IndexedTableAccess: // one of its tables describes the rows, and the other reads them
+		described, _ := swapTable(n.TableNode, change)
+		if read, ok := rewrap(n.Table, change).(sql.IndexedTable); ok {
+			swapped := *n
+			swapped.TableNode, swapped.Table = described.(sql.TableNode), read
+			return &swapped, transform.NewTree
+		}
+	}
+	return node, transform.SameTree
+}
+
+func rewrap(table sql.Table, change func(*Table) bool) sql.Table {
+	switch t := table.(type) {
+	case *Table:
+		if copied := *t; change(&copied) {
+			return &copied
+		}
+	case *plan.VirtualColumnTable:
+		if inner := rewrap(t.Table, change); inner != nil {
+			return t.WithUnderlying(inner)
+		}
+	case *plan.ProcessTable:
+		if inner := rewrap(t.Table, change); inner != nil {
+			wrapper := *t
+			wrapper.Table = inner
+			return &wrapper
+		}
+	}
+	return nil
+}

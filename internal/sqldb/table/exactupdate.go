@@ -20,23 +20,13 @@ import (
 // types, its target's schema can be swapped for one whose text compares by code point.
 func makeExact(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch n := node.(type) {
-	case *plan.ResolvedTable:
-		t, ok := n.UnderlyingTable().(*Table)
-		if !ok || t.exact || !slices.ContainsFunc(t.currentLayout().Columns, func(c layout.Column) bool { return isLenient(c.Codec.Type) }) {
-			break
-		}
-		exact := *t
-		exact.exact, exact.schemaOf = true, nil
-		swapped, err := n.WithTable(ctx, &exact)
-		return swapped, transform.NewTree, err
-	case *plan.IndexedTableAccess:
-		inner, same, err := makeExact(ctx, n.TableNode)
-		if same == transform.SameTree || err != nil {
-			return node, transform.SameTree, err
-		}
-		access := *n
-		access.TableNode = inner.(sql.TableNode)
-		return &access, transform.NewTree, nil
+	case *plan.ResolvedTable, *plan.IndexedTableAccess:
+		swapped, same := swapTable(n, func(t *Table) bool {
+			needed := !t.exact && slices.ContainsFunc(t.currentLayout().Columns, func(c layout.Column) bool { return isLenient(c.Codec.Type) })
+			t.exact, t.schemaOf = true, nil
+			return needed
+		})
+		return swapped, same, nil
 	case *plan.InsertDestination:
 		if !slices.ContainsFunc(n.Sch, func(c *sql.Column) bool { return isLenient(c.Type) }) {
 			break

@@ -150,6 +150,17 @@ func TestBoxSearchReadsOnlyItsPartOfTheIndex(t *testing.T) {
 	require.Less(t, gets, 40)
 }
 
+func TestSieveSparesTheDecoding(t *testing.T) {
+	const rows = 20_000
+	f := newFixture(t)
+	s := f.open(manyThings(f, rows))
+	s.must("ALTER TABLE t DROP INDEX by_name")
+	for _, query := range []string{"SELECT id FROM t WHERE name = 'name 7'", "SELECT id FROM t a WHERE id > 5 AND name BETWEEN 'name 7' AND 'name 7!'"} {
+		allocations := testing.AllocsPerRun(1, func() { require.Equal(t, 19, strings.Count(s.ask(query), ";")) })
+		require.Less(t, allocations, float64(rows/4), query)
+	}
+}
+
 func TestRefusedWritesChangeNothing(t *testing.T) {
 	f := newFixture(t)
 	addr := f.commit(chunk.Addr{}, createThings, "INSERT INTO t VALUES (1, 1, 'a')", "CREATE VIEW v AS SELECT 1")

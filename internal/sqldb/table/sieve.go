@@ -29,29 +29,21 @@ func addSieve(ctx *sql.Context, filter *plan.Filter) (sql.Node, transform.TreeId
 	if alias, ok := source.(*plan.TableAlias); ok {
 		read = alias.Child
 	}
-	switch n := read.(type) {
-	case *plan.ResolvedTable:
-		if t := withSieve(ctx, n.Table, source.Id(), filter.Expression); t != nil {
-			sieved := *n
-			sieved.Table = t
-			return plan.NewFilter(ctx, filter.Expression, &sieved), transform.NewTree
+	sieved, same := swapTable(read, func(t *Table) bool {
+		if t.sieve != nil {
+			return false
 		}
-	case *plan.IndexedTableAccess:
-		if t := withSieve(ctx, n.Table, source.Id(), filter.Expression); t != nil {
-			sieved := *n
-			sieved.Table = t
-			return plan.NewFilter(ctx, filter.Expression, &sieved), transform.NewTree
-		}
+		t.sieve = t.conditions(ctx, source.Id(), filter.Expression)
+		return t.sieve != nil
+	})
+	if same == transform.SameTree {
+		return filter, same
 	}
-	return filter, transform.SameTree
+	return plan.NewFilter(ctx, filter.Expression, sieved), same
 }
 
-// withSieve returns nil if there is nothing to add.
-func withSieve(ctx *sql.Context, table sql.Table, id sql.TableId, filter sql.Expression) *Table {
-	t, ok := table.(*Table)
-	if !ok || t.sieve != nil {
-		return nil
-	}
+// conditions picks the comparisons of a column with a constant. id tells this table's columns from those of others.
+func (t *Table) conditions(ctx *sql.Context, id sql.TableId, filter sql.Expression) []condition {
 	l := t.currentLayout()
 	var sieve []condition
 	for _, part := range expression.SplitConjunction(ctx, filter) {
@@ -72,12 +64,7 @@ func withSieve(ctx *sql.Context, table sql.Table, id sql.TableId, filter sql.Exp
 			sieve = append(sieve, condition{output, iv})
 		}
 	}
-	if sieve == nil {
-		return nil
-	}
-	sieved := *t
-	sieved.sieve = sieve
-	return &sieved
+	return sieve
 }
 
 func intervalOf(ctx *sql.Context, column *layout.Column, comparison expression.Comparer, literal *expression.Literal) (iv interval, ok bool) {
