@@ -3,6 +3,7 @@ package direct
 import (
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
@@ -75,7 +76,7 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 
 func (s *Scanner) quotedName(text string) int {
 	n := strings.IndexByte(text[1:], '`') + 2
-	if n < 3 || strings.HasPrefix(text[n:], "`") {
+	if n < 3 || strings.HasPrefix(text[n:], "`") || !utf8.ValidString(text[:n]) {
 		return 0
 	}
 	name := text[1 : n-1]

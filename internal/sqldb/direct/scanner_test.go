@@ -39,6 +39,8 @@ func FuzzShapeParsesLikeItsStatement(f *testing.F) {
 		}
 		statement, err := sqlparser.Parse(s.first)
 		require.NoError(t, err)
-		require.Equal(t, sqlparser.String(statement), strings.NewReplacer(replacements...).Replace(sqlparser.String(shape)))
+		// The parser prints a name rune by rune, and so changes bytes that are not UTF-8.
+		rebuilt := strings.NewReplacer(replacements...).Replace(sqlparser.String(shape))
+		require.Equal(t, string([]rune(sqlparser.String(statement))), string([]rune(rebuilt)))
 	})
 }
