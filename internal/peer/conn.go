@@ -42,10 +42,11 @@ type Conn struct {
 	// Patience bounds the silence that Receive, and the stall that a send, will bear. Set both before sharing the Conn.
 	Patience time.Duration
 
-	tls     *tls.Conn
-	reader  *bufio.Reader
-	header  [headerSize]byte
-	unwatch func() bool
+	tls      *tls.Conn
+	reader   *bufio.Reader
+	header   [headerSize]byte
+	unwatch  func() bool
+	refusals []error
 
 	sending sync.Mutex
 	writer  *bufio.Writer
@@ -121,7 +122,7 @@ func (c *Conn) ReceiveInto(buf []byte) (Kind, []byte, error) {
 		}
 	}
 	if kind == kindError {
-		return 0, nil, &RemoteError{Node: c.Peer.Name, Message: string(body)}
+		return 0, nil, &RemoteError{Node: c.Peer.Name, Message: string(body), refusals: c.refusals}
 	}
 	return kind, body, nil
 }
@@ -159,10 +160,11 @@ func (c *Conn) Unexpected(kind Kind) error {
 }
 
 // patient renews the deadline for every step, so that a big frame may take long while it keeps moving.
+// Hearing from the peer renews it for a stalled send too: the peer is alive, and has a reason not to read yet.
 type patient struct{ *Conn }
 
 func (p patient) Read(b []byte) (int, error) {
-	if err := p.tls.SetReadDeadline(time.Now().Add(p.Patience)); err != nil {
+	if err := p.tls.SetDeadline(time.Now().Add(p.Patience)); err != nil {
 		return 0, err
 	}
 	return p.tls.Read(b)

@@ -20,7 +20,7 @@ import (
 
 var (
 	errNoName = errors.New("no name given")
-	greet     = peer.Method[string, string]{Name: "test.greet.1", Servers: peer.Feeders, Callers: peer.Feeders}
+	greet     = peer.Method[string, string]{Name: "test.greet.1", Servers: peer.Feeders, Callers: peer.Feeders, Refusals: []error{errNoName}}
 	echo      = peer.Service{Name: "test.echo.1", Servers: peer.Everyone, Callers: peer.Everyone}
 )
 

@@ -27,18 +27,22 @@ type Handler func(ctx context.Context, conn *Conn) error
 
 // Server dispatches connections to services.
 type Server struct {
-	// Admit, if set before Serve, may refuse a caller whose certificate is good.
+	// Admit, if set before Serve, may refuse a caller whose certificate is good, at any time.
 	Admit func(Identity) error
 
 	credentials *Credentials
 	logger      *slog.Logger
 	handlers    map[string]Handler
+	callers     callers
 	complaints  rate.Sometimes
 }
 
 // NewServer returns a server without services.
 func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
-	return &Server{credentials: credentials, logger: logger, handlers: map[string]Handler{}, complaints: rate.Sometimes{Interval: 10 * time.Second}}
+	return &Server{
+		credentials: credentials, logger: logger, handlers: map[string]Handler{},
+		callers: callers{conns: map[Identity][]*Conn{}}, complaints: rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 // Handle adds a service. It must be called before Serve.
@@ -52,6 +56,10 @@ func (s *Server) Handle(service Service, handler Handler) {
 				return err
 			}
 		}
+		if err := s.callers.add(conn); err != nil {
+			return err
+		}
+		defer s.callers.remove(conn)
 		return handler(ctx, conn)
 	}
 }
@@ -64,6 +72,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	config := s.credentials.tlsConfig(slices.Sorted(maps.Keys(s.handlers))...)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	if s.Admit != nil {
+		handlers.Go(func() { s.callers.evictRefused(ctx, s.Admit) })
+	}
 	slots := semaphore.NewWeighted(MaxConnections)
 	for slots.Acquire(ctx, 1) == nil {
 		raw, err := listener.Accept()

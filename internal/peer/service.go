@@ -17,6 +17,9 @@ type Service struct {
 	// Name carries the version of its messages, as in "relaychain.follow.1".
 	Name             string
 	Servers, Callers []status.Role
+	// Refusals are the sentinels that errors.Is finds in a server's *RemoteError. Any other is about the server,
+	// and must not read as the caller's own: that its disk is damaged, say.
+	Refusals []error
 }
 
 // Sets of roles for a Service.
@@ -29,12 +32,15 @@ var (
 // RemoteError is the error with which a peer's handler ended.
 type RemoteError struct {
 	Node, Message string
+	refusals      []error
 }
 
 func (e *RemoteError) Error() string { return e.Node + ": " + e.Message }
 
-// Is lets errors.Is find a sentinel that the peer wrapped, by its text.
-func (e *RemoteError) Is(target error) bool { return strings.Contains(e.Message, target.Error()) }
+// Is finds one of the service's Refusals that the peer wrapped, by its text.
+func (e *RemoteError) Is(target error) bool {
+	return slices.Contains(e.refusals, target) && strings.Contains(e.Message, target.Error())
+}
 
 // Dial connects to a service. The connection closes when ctx ends.
 func (c *Credentials) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
@@ -43,6 +49,7 @@ func (c *Credentials) Dial(ctx context.Context, address string, service Service)
 		return nil, fmt.Errorf("connect to %s for %s: %w", address, service.Name, err)
 	}
 	conn := newConn(ctx, secured, MaxFrame)
+	conn.refusals = service.Refusals
 	if !slices.Contains(service.Servers, conn.Peer.Role) {
 		conn.Close()
 		return nil, fmt.Errorf("%s at %s is a %s, which may not serve %s", conn.Peer.Name, address, conn.Peer.Role, service.Name)

@@ -65,7 +65,10 @@ var (
 )
 
 func (c leaderCall[Request, Reply]) method() peer.Method[Request, Reply] {
-	return peer.Method[Request, Reply]{Name: c.name, Servers: peer.Voters, Callers: peer.Voters}
+	return peer.Method[Request, Reply]{
+		Name: c.name, Servers: peer.Voters, Callers: peer.Voters,
+		Refusals: []error{errNotLeader, protocol.ErrDuplicate, protocol.ErrForgotten},
+	}
 }
 
 func (c leaderCall[Request, Reply]) handle(g *Group, server *peer.Server) {

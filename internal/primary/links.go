@@ -16,7 +16,7 @@ import (
 
 // A link carries frames one way, after a hello; only pings and a final error come back. Each voter has two to each
 // other, so that heartbeats and votes never wait behind entries.
-var linkService = peer.Service{Name: "relaychain.raft.1", Servers: peer.Voters, Callers: peer.Voters}
+var linkService = peer.Service{Name: "relaychain.raft.1", Servers: peer.Voters, Callers: peer.Voters, Refusals: []error{errLaterEpoch}}
 
 const (
 	kindHello peer.Kind = iota + 1

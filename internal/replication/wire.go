@@ -9,6 +9,7 @@ import (
 // followService is a link: protocol.Up messages go up, and the other kinds come down.
 var followService = peer.Service{
 	Name: "relaychain.follow.1", Servers: peer.Feeders, Callers: []status.Role{status.Relay, status.Replica},
+	Refusals: []error{protocol.ErrForgotten},
 }
 
 const (
@@ -28,6 +29,9 @@ type upward[T any] struct {
 const maxHops = 32
 
 var (
-	joinMethod    = peer.Method[upward[protocol.Join], uint64]{Name: "relaychain.join.1", Servers: peer.Feeders, Callers: followService.Callers}
+	joinMethod = peer.Method[upward[protocol.Join], uint64]{
+		Name: "relaychain.join.1", Servers: peer.Feeders, Callers: followService.Callers,
+		Refusals: []error{protocol.ErrDuplicate, protocol.ErrForgotten},
+	}
 	clusterMethod = peer.Method[upward[struct{}], status.Cluster]{Name: "relaychain.cluster.1", Servers: peer.Feeders, Callers: followService.Callers}
 )
