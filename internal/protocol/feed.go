@@ -27,9 +27,16 @@ type Feed struct {
 	offers     uint64
 }
 
-// Receive takes the follower's subscription from m. It refuses a replica that reports for another node.
+// Receive takes the follower's subscription from m. It refuses a replica that reports for another node,
+// and reports beyond the limits.
 func (f *Feed) Receive(m Up) error {
+	if n := len(m.Reports); n > MaxReports || n > 1 && f.Role != status.Relay {
+		return fmt.Errorf("%s sent %d reports at once, which is over the limit for a %s", f.Name, n, f.Role)
+	}
 	for _, report := range m.Reports {
+		if report.size() > maxReportSize {
+			return fmt.Errorf("%s sent a report over the limit of %d bytes", f.Name, maxReportSize)
+		}
 		if err := MaySpeakFor(f.Name, f.Role, report.Name); err != nil {
 			return err
 		}

@@ -6,10 +6,12 @@ import (
 )
 
 const (
-	// MaxReports bounds the reports in one message.
-	MaxReports = 1024
+	// MaxReports bounds the reports in one message, and maxReportSize each of them, so that a relay's upstream takes
+	// whatever the relay took.
+	MaxReports    = 256
+	maxReportSize = 15 << 10
 	// maxWaitingReports bounds those that a relay holds for its next tick. Each is soon made again.
-	maxWaitingReports = 16 * MaxReports
+	maxWaitingReports = 64 * MaxReports
 )
 
 type reports struct {
@@ -82,9 +84,29 @@ func (f *Follower) forkedUpstream() *upstream {
 
 func (f *Follower) ownReport() Report {
 	f.reports.counter++
-	return Report{
+	report := Report{
 		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: f.reports.counter,
 		Durable: f.host.Durable().Position, Shown: f.host.Head().Mark, Copied: f.host.Copied(),
 		Staged: f.reports.staged, Status: f.Status(f.now),
 	}
+	// The node's own status still has them all.
+	for node := &report.Status; report.size() > maxReportSize && len(node.Upstreams)+len(node.Problems) > 0; {
+		node.Upstreams, node.Problems = node.Upstreams[:len(node.Upstreams)/2], node.Problems[:len(node.Problems)/2]
+	}
+	return report
+}
+
+// size is no less than the report takes on the wire.
+func (r *Report) size() int {
+	const fixed, perItem = 768, 80
+	node := &r.Status
+	size := fixed + perItem*(len(r.Staged)+len(node.Upstreams)+len(node.Problems)) +
+		len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) + len(node.SQL) + len(node.HTTP) + len(node.State)
+	for _, u := range node.Upstreams {
+		size += len(u.Address) + len(u.Name)
+	}
+	for _, problem := range node.Problems {
+		size += len(problem.Kind) + len(problem.Detail)
+	}
+	return size
 }

@@ -48,6 +48,8 @@ type Follower struct {
 	complaints rate.Sometimes
 	// currentUntil is the uptime until which reads need not ask the core.
 	currentUntil atomic.Int64
+	// lateJoins belongs to the one join that runs at a time.
+	lateJoins int
 
 	mu   sync.Mutex
 	core *protocol.Follower

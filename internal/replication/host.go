@@ -47,15 +47,27 @@ func (h host) Start(job protocol.Job) {
 	})
 }
 
-// joinTimeout covers an election, but not an upstream that has fallen silent.
-const joinTimeout = 5 * time.Second
+// joinTimeout covers an election, but not an upstream that has fallen silent. Each hop costs three round trips,
+// so it doubles with each join in a row that runs out of time, up to maxJoinDoublings times.
+const (
+	joinTimeout      = 5 * time.Second
+	maxJoinDoublings = 3
+)
+
+func (f *Follower) join(ctx context.Context, job protocol.Job) (start uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout<<min(f.lateJoins, maxJoinDoublings))
+	defer cancel()
+	start, err = joinMethod.Call(ctx, f.opts.Credentials, job.Address, upward[protocol.Join]{Request: job.Join})
+	if f.lateJoins++; ctx.Err() == nil {
+		f.lateJoins = 0
+	}
+	return start, err
+}
 
 func (f *Follower) do(ctx context.Context, job protocol.Job) (start uint64, err error) {
 	switch job.Kind {
 	case protocol.JoinCluster:
-		ctx, cancel := context.WithTimeout(ctx, joinTimeout)
-		defer cancel()
-		return joinMethod.Call(ctx, f.opts.Credentials, job.Address, upward[protocol.Join]{Request: job.Join})
+		return f.join(ctx, job)
 	case protocol.Snapshot:
 		return 0, f.transfer.Snapshot(ctx, job.Address, nil, func(head ledger.Head) error {
 			f.opts.Logger.Info("copying a snapshot", "upstream", job.Address, "from", job.From, "to", head.Position)

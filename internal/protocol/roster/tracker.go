@@ -27,6 +27,9 @@ type Tracker struct {
 	twins      map[string]span
 }
 
+// maxSpans keeps routes small.
+const maxSpans = 1024
+
 type span struct{ first, last time.Duration }
 
 func extend[K comparable](spans map[K]span, key K, now time.Duration) {
@@ -34,7 +37,7 @@ func extend[K comparable](spans map[K]span, key K, now time.Duration) {
 	if !ok {
 		s.first = now
 	}
-	if s.last = now; ok || len(spans) < protocol.MaxReports {
+	if s.last = now; ok || len(spans) < maxSpans {
 		spans[key] = s
 	}
 }
