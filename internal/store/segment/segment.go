@@ -28,6 +28,7 @@ type Segment struct {
 type Signs struct {
 	mu    sync.Mutex
 	posts []sign
+	large largeEntries
 }
 
 // sign says that all which follows a position lies beyond an offset.
@@ -76,27 +77,50 @@ func (s Segment) Items(after ledger.Position) iter.Seq2[Item, error] {
 		frames := newScanner(s.File, s.Signs.start(after), s.Size)
 		for position := after; position < s.Last; {
 			start := frames.offset
-			f, err := frames.next()
+			var item Item
+			var err error
+			if length, large := frames.largeStepAfter(position); large {
+				item, err = s.Signs.large.get(start, func() (Item, error) { return s.nextItem(frames, position) })
+				frames = newScanner(s.File, start+length, s.Size)
+			} else {
+				item, err = s.nextItem(frames, position)
+			}
 			if err != nil {
 				yield(Item{}, err)
 				return
 			}
-			if f[kindAt] != flushFrame && frames.offset/signSpacing > start/signSpacing {
-				s.Signs.add(sign{f.position(), frames.offset})
-			}
-			if f.position() <= position {
+			if item.Entry == nil && item.Resync == nil {
 				continue
 			}
-			item, err := slices.Clone(f).item()
-			if err != nil || item.Event().After != position {
+			if item.Event().After != position {
 				yield(Item{}, s.File.Damaged("the frame at %d does not follow position %d", start, position))
 				return
 			}
-			if position = f.position(); !yield(item, nil) {
+			if position = item.Event().Position; !yield(item, nil) {
 				return
 			}
 		}
 	}
+}
+
+// nextItem reads one frame, and returns the zero Item if that does not go beyond a position.
+func (s Segment) nextItem(frames *scanner, after ledger.Position) (Item, error) {
+	start := frames.offset
+	f, err := frames.next()
+	if err != nil {
+		return Item{}, err
+	}
+	if f[kindAt] != flushFrame && frames.offset/signSpacing > start/signSpacing {
+		s.Signs.add(sign{f.position(), frames.offset})
+	}
+	if f.position() <= after {
+		return Item{}, nil
+	}
+	item, err := slices.Clone(f).item()
+	if err != nil || item.Event().Position != f.position() {
+		return Item{}, s.File.Damaged("the frame at %d does not hold position %d", start, f.position())
+	}
+	return item, nil
 }
 
 func (f frame) item() (Item, error) {
@@ -163,6 +187,16 @@ type scanner struct {
 func newScanner(file *files.File, offset, end int64) *scanner {
 	in := bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), int(min(end-offset, 2*signSpacing)))
 	return &scanner{file: file, in: in, offset: offset, end: end}
+}
+
+// largeStepAfter goes by the next frame's header, which is not verified yet.
+func (s *scanner) largeStepAfter(position ledger.Position) (length int64, large bool) {
+	header, err := s.in.Peek(bodyAt)
+	if err != nil {
+		return 0, false
+	}
+	f := frame(header)
+	return f.length(), f[kindAt] == stepFrame && f.position() > position && f.length() >= largeFrame && f.length() <= s.end-s.offset
 }
 
 // next returns a verified frame, which is valid until the next call. After a failure, offset is that of the bad frame.

@@ -1,0 +1,35 @@
+package primary
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+var hugeRefs = flag.Int("refs", 20_000, "how many refs one entry creates and another drops")
+
+func TestOneEntryCreatesManyRefsAndOneDropsThem(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	_, others := r.roles()
+	n := others[0]
+	main := n.create("main", small)
+	push := &ledger.Proposal{Database: "many", Scope: ledger.CreateDatabase}
+	for i := range *hugeRefs {
+		push.Updates = append(push.Updates, ledger.Update{Name: fmt.Sprint("refs/heads/branch-", i), Target: main.state.Target})
+	}
+	for _, p := range []*ledger.Proposal{push, {Database: "many", Scope: ledger.DropDatabase}} {
+		began := time.Now()
+		_, err := n.Submit(t.Context(), p, nil)
+		require.NoError(t, err)
+		t.Log("took", time.Since(began), "term", n.consensusStatus().Term)
+		n.edit(main, 1)
+	}
+	r.agree(main)
+	require.EqualValues(t, 1, n.store.Stats().Refs)
+}

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+// Each follower of a relay reads the log for itself, and holds an entry until its link has taken it.
+func TestReadersOfAHugeEntryShareOneCopy(t *testing.T) {
+	opts := testOptions(vfs.NewMem())
+	opts.KeepHistory = true
+	f, target := newFixture(t, opts, defaultLimits()), chunktest.New([]byte("target"))
+	p := &ledger.Proposal{Database: "db", Scope: ledger.AnyDatabase}
+	for i := range 5000 {
+		p.Updates = append(p.Updates, ledger.Update{Name: fmt.Sprint(strings.Repeat("b", 500), i), Target: target.Addr})
+	}
+	huge, err := ledger.Next(ledger.Head{}, refMap{}, p, time.Now())
+	require.NoError(t, err)
+	require.NoError(t, f.Apply(t.Context(), Batch{Record: Record{huge, []byte("cargo")}, Chunks: []chunk.Chunk{target}}))
+	view := f.View()
+	small, err := ledger.Next(view.Head(), view, &ledger.Proposal{Database: "db", Updates: []ledger.Update{{Name: "b", Target: target.Addr}}}, time.Now())
+	view.Release()
+	require.NoError(t, err)
+	require.NoError(t, f.Apply(t.Context(), Batch{Record: Record{Entry: small}}))
+	f.reopen()
+
+	var readers [2][]Record
+	for i := range readers {
+		readers[i], err = f.Records(0, 1<<30)
+		require.NoError(t, err)
+		require.Len(t, readers[i], 2)
+		require.Equal(t, huge.Hash, readers[i][0].Entry.Hash)
+		require.Equal(t, "cargo", string(readers[i][0].Cargo))
+		require.Equal(t, small.Hash, readers[i][1].Entry.Hash)
+	}
+	require.True(t, readers[0][0].Entry == readers[1][0].Entry, "each reader has decoded a copy")
+}
