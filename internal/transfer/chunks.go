@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/codec"
 	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -35,7 +36,7 @@ func (s *server) serveChunks(ctx context.Context, conn *peer.Conn) error {
 			return fmt.Errorf("request for chunks: %w", codec.ErrMalformed)
 		}
 		view, release := s.pins.borrow(pin(binary.LittleEndian.Uint64(request)), s.store)
-		frame, err = sendChunks(ctx, conn, view, request[8:], frame[:0])
+		frame, err = s.sendChunks(ctx, conn, view, request[8:], frame[:0])
 		release()
 		if err != nil {
 			return err
@@ -43,9 +44,9 @@ func (s *server) serveChunks(ctx context.Context, conn *peer.Conn) error {
 	}
 }
 
-func sendChunks(ctx context.Context, conn *peer.Conn, view *store.View, addrs, frame []byte) ([]byte, error) {
+func (s *server) sendChunks(ctx context.Context, conn *peer.Conn, view *store.View, addrs, frame []byte) ([]byte, error) {
 	for ; len(addrs) > 0; addrs = addrs[chunk.AddrSize:] {
-		packed, err := peek(ctx, conn, view, chunk.Addr(addrs))
+		packed, err := s.peek(ctx, conn, view, chunk.Addr(addrs))
 		if err != nil {
 			return nil, err
 		}
@@ -60,10 +61,16 @@ func sendChunks(ctx context.Context, conn *peer.Conn, view *store.View, addrs, f
 }
 
 // peek returns nil for an absent chunk.
-func peek(ctx context.Context, conn *peer.Conn, view *store.View, addr chunk.Addr) (chunk.Packed, error) {
+func (s *server) peek(ctx context.Context, conn *peer.Conn, view *store.View, addr chunk.Addr) (chunk.Packed, error) {
 	packed, err := view.Peek(addr)
 	if errors.Is(err, store.ErrCorrupt) {
-		// The repair may ask the caller in turn, so it must not wait for ever.
+		// The repair may ask the caller, whose own repair would then ask this node again, and so on without end.
+		if conn.Peer.Role != status.Replica {
+			if _, again := s.repairing.LoadOrStore(addr, nil); again {
+				return nil, fmt.Errorf("read a chunk for %s: %w; a repair is under way", conn.Peer.Name, err)
+			}
+			defer s.repairing.Delete(addr)
+		}
 		ctx, cancel := context.WithTimeout(ctx, chunkPatience/2)
 		defer cancel()
 		packed, err = view.GetPacked(ctx, addr)

@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -18,6 +22,13 @@ import (
 const (
 	pullWorkers     = 16
 	prefetchWorkers = 2
+)
+
+// A pull that fails loses all that it has fetched. So it bears an outage for as long as it had been running before,
+// up to maxOutage: a short one soon makes way for another upstream, and a first copy outlasts a bad link.
+const (
+	maxOutage      = 5 * time.Minute
+	redialInterval = 100 * time.Millisecond
 )
 
 // Pull makes all that roots reach present, starting from the chunks at hand and fetching the rest from the node at
@@ -41,6 +52,9 @@ type pull struct {
 
 	stage  *store.Stage
 	pulled atomic.Uint64
+	began  time.Time
+	// worked is the time from began to the latest batch.
+	worked atomic.Int64
 
 	mu   sync.Mutex
 	wake sync.Cond
@@ -53,7 +67,7 @@ type pull struct {
 }
 
 func (p *pull) run(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
-	p.stage, p.wake.L = p.store.NewStage(), &p.mu
+	p.stage, p.wake.L, p.began = p.store.NewStage(), &p.mu, time.Now()
 	defer p.stage.Close()
 	for _, c := range atHand {
 		if err := p.stage.PutChunk(ctx, c); err != nil {
@@ -154,39 +168,84 @@ func (p *pull) work(ctx context.Context, group *errgroup.Group) (err error) {
 		p.failed = p.failed || err != nil
 		p.wake.Broadcast()
 	}()
-	conn, err := dialChunks(ctx, p.credentials, p.address, p.pin)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	var batch, children []chunk.Addr
-	var data []byte
-	for batch = p.next(batch); len(batch) > 0; batch = p.next(batch) {
-		children = children[:0]
-		var size uint64
-		err := conn.fetch(batch, func(addr chunk.Addr, packed chunk.Packed) (err error) {
-			size += uint64(len(packed))
-			if data, err = packed.Unpack(data[:cap(data)]); err != nil {
+	w := &worker{pull: p}
+	defer w.hangUp()
+	for batch := p.next(nil); len(batch) > 0; batch = p.next(batch) {
+		for err := w.fetch(ctx, batch); err != nil; err = w.fetch(ctx, batch) {
+			if w.hangUp(); !p.sitOut(ctx, err) {
 				return err
 			}
-			verified, err := chunk.Verify(p.format, addr, data)
-			if err != nil {
-				return err
-			}
-			if children, err = p.format.Children(children, data); err != nil {
-				return fmt.Errorf("chunk %s: %w", addr, err)
-			}
-			return p.stage.PutPacked(ctx, verified, packed)
-		})
-		if err != nil {
-			return fmt.Errorf("pull from %s: %w", conn.Peer.Name, err)
 		}
-		p.received.Add(size)
-		p.noteProgress(p.pulled.Add(size), false)
-		if children, err = p.absent(children); err != nil {
+		p.worked.Store(int64(time.Since(p.began)))
+		children, err := p.absent(w.children)
+		if err != nil {
 			return err
 		}
 		p.exchange(ctx, group, batch, children)
 	}
+	return nil
+}
+
+// sitOut pauses and returns true if err may pass, and the pull has come too far to be given up yet.
+func (p *pull) sitOut(ctx context.Context, err error) bool {
+	_, network := errors.AsType[*net.OpError](err)
+	_, remote := errors.AsType[*peer.RemoteError](err)
+	broken := network || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.DeadlineExceeded)
+	worked := time.Duration(p.worked.Load())
+	if outage := time.Since(p.began) - worked; !broken && !remote || outage >= min(worked, maxOutage) {
+		return false
+	}
+	select {
+	case <-time.After(redialInterval):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// worker is one connection of a pull.
+type worker struct {
+	*pull
+	conn *chunkConn
+	data []byte
+	// children are those of the latest batch.
+	children []chunk.Addr
+}
+
+func (w *worker) hangUp() {
+	if w.conn != nil {
+		w.conn.Close()
+		w.conn = nil
+	}
+}
+
+// fetch puts a batch in the stage.
+func (w *worker) fetch(ctx context.Context, batch []chunk.Addr) (err error) {
+	if w.conn == nil {
+		if w.conn, err = dialChunks(ctx, w.credentials, w.address, w.pin); err != nil {
+			return err
+		}
+	}
+	w.children = w.children[:0]
+	var size uint64
+	err = w.conn.fetch(batch, func(addr chunk.Addr, packed chunk.Packed) (err error) {
+		size += uint64(len(packed))
+		if w.data, err = packed.Unpack(w.data[:cap(w.data)]); err != nil {
+			return err
+		}
+		verified, err := chunk.Verify(w.format, addr, w.data)
+		if err != nil {
+			return err
+		}
+		if w.children, err = w.format.Children(w.children, w.data); err != nil {
+			return fmt.Errorf("chunk %s: %w", addr, err)
+		}
+		return w.stage.PutPacked(ctx, verified, packed)
+	})
+	if err != nil {
+		return fmt.Errorf("pull from %s: %w", w.conn.Peer.Name, err)
+	}
+	w.received.Add(size)
+	w.noteProgress(w.pulled.Add(size), false)
 	return nil
 }

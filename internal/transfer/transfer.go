@@ -31,6 +31,8 @@ const frameSize = 256 << 10
 type server struct {
 	store *store.Store
 	pins  pins
+	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
+	repairing sync.Map
 }
 
 // Serve offers the chunks, refs and log of st on peers.

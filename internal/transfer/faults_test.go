@@ -1,0 +1,120 @@
+package transfer_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/peer/peertest"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/transfer"
+)
+
+// voter serves one chunk, and repairs it from its sources once its packs are damaged.
+type voter struct {
+	credentials *peer.Credentials
+	address     string
+	damaged     atomic.Bool
+	sources     atomic.Pointer[[]string]
+	repairs     atomic.Int64
+}
+
+func newVoter(t *testing.T, cluster peertest.Cluster, name string, c chunk.Chunk) *voter {
+	v := &voter{credentials: cluster.Node(t, name, status.Primary)}
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if v.damaged.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".pack") {
+			return store.ErrCorrupt
+		}
+		return nil
+	}))
+	st, err := store.Open(store.Options{
+		Dir: "data", FS: disk, Cluster: "test", Format: chunktest.Format{}, Logger: quiet,
+		Repair: func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+			v.repairs.Add(1)
+			return transfer.Fetch(ctx, v.credentials, *v.sources.Load(), addr)
+		},
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, st.Close()) })
+	require.NoError(t, st.Apply(t.Context(), store.Batch{Chunks: []chunk.Chunk{c}}))
+	require.NoError(t, st.Sync(t.Context()))
+	server := peer.NewServer(v.credentials, quiet)
+	transfer.Serve(server, st)
+	v.address, _ = peertest.Serve(t, server)
+	return v
+}
+
+func (v *voter) damage(sources ...string) {
+	v.sources.Store(&sources)
+	v.damaged.Store(true)
+}
+
+// A node that takes an error for ErrCorrupt discards its data directory.
+func TestDamageAtTheSourceIsNotTakenForDamageHere(t *testing.T) {
+	cluster, c := peertest.NewCluster(t), chunktest.New([]byte("rotten"))
+	source := newVoter(t, cluster, "source", c)
+	source.damage()
+	client := transfer.NewClient(cluster.Node(t, "sound", status.Primary), openStore(t, chunktest.Format{}), chunktest.Format{}, true)
+	_, err := client.Pull(t.Context(), source.address, []chunk.Addr{c.Addr}, nil)
+	require.ErrorContains(t, err, "damaged")
+	require.NotErrorIs(t, err, store.ErrCorrupt)
+}
+
+func TestARepairDoesNotCircleBetweenTwoDamagedNodes(t *testing.T) {
+	cluster, c := peertest.NewCluster(t), chunktest.New([]byte("rotten"))
+	a, b, sound := newVoter(t, cluster, "a", c), newVoter(t, cluster, "b", c), newVoter(t, cluster, "sound", c)
+	a.damage(b.address, sound.address)
+	b.damage(a.address, sound.address)
+	_, err := transfer.Fetch(t.Context(), cluster.Node(t, "leaf", status.Replica), []string{a.address}, c.Addr)
+	require.LessOrEqual(t, a.repairs.Load()+b.repairs.Load(), int64(3))
+	require.NoError(t, err)
+}
+
+// brittleLink forwards to address, and breaks each connection after limit bytes have come back.
+// The first one is slow to start, so that a pull through it has taken a while.
+func brittleLink(t *testing.T, address string, limit int64) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for delay := 2 * time.Second; ; delay = 0 {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer func() { _ = caller.Close() }()
+				time.Sleep(delay)
+				if server, err := net.Dial("tcp", address); err == nil {
+					go func() { _, _ = io.Copy(server, caller); _ = server.Close() }()
+					_, _ = io.CopyN(caller, server, limit)
+				}
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestALongPullOutlastsItsConnections(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	tree := p.graph.Tree(chunktest.Shape{Depth: 3, Fanout: 24, LeafSize: 500})
+	p.point(t, tree)
+	_, err := p.client.Prefetch(t.Context(), brittleLink(t, p.address, 700<<10), []chunk.Addr{tree.Root})
+	require.NoError(t, err)
+	require.Greater(t, p.client.Received(), uint64(3*700<<10), "no connection was broken")
+	p.requireWhole(t, tree.Root)
+}
