@@ -19,9 +19,10 @@ type Options struct {
 	Warmup   time.Duration `default:"10s" help:"How long queries run before that."`
 	Seed     uint64        `default:"1" help:"Decides the data, the changes and the queries."`
 	Dir      string        `type:"path" help:"Keep the prepared data here, for later runs with the same seed, data, branches and primaries. The default is a temporary directory."`
-	Audit    bool          `help:"At the end, compare every replica's whole log and list of branches with the primary's."`
+	Audit    bool          `help:"Read each change's own row on every replica, however far behind, and at the end compare every replica's whole log and list of branches with the primary's."`
 
 	Cluster      string           `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Drive the running cluster in this cluster.json, in a new database called atlas, instead of starting one."`
+	Binary       string           `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Run the nodes with another build of relaychain, to compare versions with one generator."`
 	Primaries    int              `group:"Cluster" default:"3" help:"Voters."`
 	Relays       int              `group:"Cluster" default:"6" help:"Half of them feed from other relays."`
 	Replicas     int              `group:"Cluster" default:"240" help:"Each is a process."`
@@ -52,8 +53,6 @@ type Options struct {
 
 	// Login is for Cluster.
 	Login httpapi.Login `kong:"-"`
-	// Binary runs the nodes. Empty means this process's own program.
-	Binary string `kong:"-"`
 }
 
 // Rate is a number of events a second, written as in "200/s" or "3000/h".

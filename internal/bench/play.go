@@ -19,6 +19,7 @@ func (t *trial) mixed(ctx context.Context, depth drive.Depth, happen event) erro
 		return err
 	}
 	load := t.load()
+	load.ProbeEach = t.Audit || depth == drive.Everything
 	if t.Queries == 0 {
 		load.Readers = 0
 	}

@@ -130,9 +130,12 @@ func (t *trial) collectPrepared(ctx context.Context) error {
 }
 
 func (t *trial) collect(ctx context.Context) error {
-	return testbed.Each(ctx, t.cluster().Nodes(), func(ctx context.Context, n *localcluster.Node) error {
+	nodes := t.cluster().Nodes()
+	return testbed.Each(ctx, nodes, func(ctx context.Context, n *localcluster.Node) error {
 		collected, err := n.Client.Collect(ctx, httpapi.CollectRequest{})
-		t.logger.Info("collected", "node", n.Name, "result", fmt.Sprintf("%+v", collected))
+		if n == nodes[0] {
+			t.result.Figures["chunks_examined"] = float64(collected.ChunksExamined)
+		}
 		return err
 	})
 }
@@ -263,7 +266,7 @@ func (t *trial) catchUp(ctx context.Context) error {
 func (t *trial) newReplica(ctx context.Context) error {
 	replica := t.cluster().Nodes(status.Replica)[0]
 	target, err := t.bed.Target(ctx)
-	if err = errors.Join(err, replica.Wipe()); err != nil {
+	if err = errors.Join(err, replica.Stop(), replica.Wipe()); err != nil {
 		return err
 	}
 	copied, err := t.timeReturn(ctx, target, replica)

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -78,27 +79,48 @@ func (c *conn) failOver() {
 	c.server = primaries[(slices.Index(primaries, c.server)+1)%len(primaries)]
 }
 
-// watch proves each confirmed change on one replica, by reading the row that it altered.
+// watch proves the confirmed changes on one replica, by reading rows that they altered.
 func (r *Run) watch(ctx context.Context, c *conn, index int) error {
 	replica, checker := &r.replicas[index], workload.Checker{Plan: r.plan}
 	_ = c.open(ctx) // ahead of time if possible; prove tries again
-	for i := range r.confirmations {
-		if err := await(ctx, r.confirmations[i].ready); err != nil {
+	for next := 0; next < len(r.confirmations); {
+		if err := await(ctx, r.confirmations[next].ready); err != nil {
 			return err
 		}
-		change := &r.plan.Changes[r.confirmations[i].change]
-		shown := &window{r, int32(i + 1)}
+		batch := r.waiting(next)
+		next += len(batch)
+		latest := slices.MaxFunc(batch, func(a, b confirmation) int {
+			return cmp.Compare(r.changes[a.change].position, r.changes[b.change].position)
+		})
+		change, shown := &r.plan.Changes[latest.change], &window{r, int32(next)}
 		if err := persist(ctx, func() error { return r.prove(ctx, c, &checker, change, shown) }); err != nil {
 			return fmt.Errorf("%s never reached %s: %w", change.Statement, c.server.Name, err)
 		}
-		now, p := r.now(), &r.changes[change.Index]
+		now := r.now()
 		replica.proven.Store(shown.proven)
-		replica.tally.record(replicaLag, now-change.At)
-		p.mu.Lock()
-		p.provenAt = max(p.provenAt, now)
-		p.mu.Unlock()
+		for _, proved := range batch {
+			replica.tally.record(replicaLag, now-r.plan.Changes[proved.change].At)
+			p := &r.changes[proved.change]
+			p.mu.Lock()
+			p.provenAt = max(p.provenAt, now)
+			p.mu.Unlock()
+		}
 	}
 	return nil
+}
+
+// waiting returns the confirmations that one read may prove, of which the first is ready. A node shows a prefix of the log,
+// so a watcher that has fallen behind reads only the latest, rather than load the replica further. Dolt promises no such thing.
+func (r *Run) waiting(first int) []confirmation {
+	end := first + 1
+	for ; end < len(r.confirmations) && !r.load.ProbeEach && !r.target.Dolt; end++ {
+		select {
+		case <-r.confirmations[end].ready:
+		default:
+			return r.confirmations[first:end]
+		}
+	}
+	return r.confirmations[first:end]
 }
 
 // prove sends one read that waits at the replica for the change's position, so an old answer is a violation.

@@ -23,6 +23,8 @@ type Load struct {
 	// QueryRate is the queries a second over all replicas, open loop. With 0, each reader asks as fast as it is answered.
 	QueryRate float64
 	workload.Mix
+	// ProbeEach reads every change's own row on every replica, even when later changes are waiting.
+	ProbeEach bool
 }
 
 // Run is one execution of a plan.
