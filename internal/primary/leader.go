@@ -211,6 +211,9 @@ func (g *Group) keepFloor(ctx context.Context) {
 		var due bool
 		_ = g.leading(func(t *term, r *roster.Roster, now time.Duration) {
 			if limits := g.settings.limits(); now-last >= limits.Interval() && g.current() {
+				for _, member := range g.core.Status().Members {
+					t.tracker.Drop(member.Name)
+				}
 				progress, due = t.tracker.Progress(r, limits, g.store.Head().Position, now)
 				last = now
 			}

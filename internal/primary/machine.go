@@ -198,6 +198,11 @@ func (m *machine) planOrder(s *step, data []byte) error {
 		s.outcome.start, s.outcome.err = s.roster.Join(o.Join.Join, o.Join.AtLeast)
 	case o.Progress != nil:
 		s.roster = s.roster.Clone()
+		// The leader may have heard a follower that has since become a voter.
+		o.Progress.Advances = slices.DeleteFunc(o.Progress.Advances, func(a roster.Advance) bool {
+			_, voter := s.checkpoint.Find(a.Name)
+			return voter
+		})
 		s.roster.Advance(*o.Progress, roster.Log{Head: m.store.Head().Position, Bytes: s.logBytes})
 	case o.Forget != "":
 		s.outcome.err = s.forget(o.Forget)

@@ -120,8 +120,7 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head ledger.Position, now t
 		last := t.latest[name]
 		member, _ := r.Member(name)
 		if r.Forgotten(name) {
-			delete(t.latest, name)
-			delete(t.claims, name)
+			t.Drop(name)
 		} else if last.Start > member.Start || last.Start == member.Start && (last.Durable != member.Durable || last.Copied > member.Copied) {
 			p.Advances = append(p.Advances, Advance{
 				Name: name, Role: last.Status.Role, Start: last.Start, Durable: last.Durable, Copied: last.Copied,
@@ -129,6 +128,12 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head ledger.Position, now t
 		}
 	}
 	return p, len(p.Advances) > 0 || !r.settled(limits, head)
+}
+
+// Drop forgets what was heard from a follower, which Progress would otherwise enrol again.
+func (t *Tracker) Drop(name string) {
+	delete(t.latest, name)
+	delete(t.claims, name)
 }
 
 // Resume leaves out the time since Progress. Call it once that command is applied, since what it samples is that late.
