@@ -20,6 +20,9 @@ import (
 // MaxSize bounds the uncompressed chunks of one cargo. A bigger commit is staged ahead of its entry.
 const MaxSize = 1 << 20
 
+// maxBases bounds the bytes of the bases of one cargo, which a receiver holds all at once.
+const maxBases = 32 << 20
+
 // A cargo without chunks is empty. Otherwise it is version(1) and then, for each chunk, one of:
 //
 //	whole(1) length bytes          bytes is a chunk.Packed
@@ -46,8 +49,13 @@ func Pack(ctx context.Context, format chunk.Format, old chunk.Getter, p *ledger.
 		return nil, err
 	}
 	cargo := append(make([]byte, 0, 2048), version)
+	room := maxBases
 	for _, c := range chunks {
-		cargo = packOne(cargo, c, bases[c.Addr])
+		base := bases[c.Addr]
+		if room -= len(base.Data); room < 0 {
+			base = chunk.Chunk{}
+		}
+		cargo = packOne(cargo, c, base)
 	}
 	return cargo, nil
 }
@@ -73,12 +81,14 @@ func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, cargo []
 		return Contents{}, fmt.Errorf("unpack cargo: format version %d, and this release reads %d", got, version)
 	}
 	contents := Contents{Chunks: make([]chunk.Chunk, 0, 8), Bases: make([]chunk.Chunk, 0, 8)}
-	for room := MaxSize; r.More(); {
+	for room, baseRoom := MaxSize, maxBases; r.More(); {
 		data, base, err := unpackOne(ctx, old, r, room)
 		if err != nil {
 			return Contents{}, fmt.Errorf("unpack cargo: %w", err)
 		}
-		room -= len(data)
+		if room, baseRoom = room-max(len(data), 1), baseRoom-len(base.Data); baseRoom < 0 {
+			return Contents{}, fmt.Errorf("unpack cargo: its bases are over the limit of %d bytes", maxBases)
+		}
 		contents.Chunks = append(contents.Chunks, chunk.Chunk{Addr: format.Hash(data), Data: data})
 		contents.Bases = append(contents.Bases, base)
 	}
@@ -93,7 +103,7 @@ func unpackOne(ctx context.Context, old chunk.Getter, r *codec.Reader, room int)
 	encoded := r.Bytes()
 	if size, err := s2.DecodedLen(encoded); err != nil || form > delta {
 		return nil, base, codec.ErrMalformed
-	} else if size > room {
+	} else if max(size, 1) > room {
 		return nil, base, fmt.Errorf("over the limit of %d bytes", MaxSize)
 	}
 	if form == whole {

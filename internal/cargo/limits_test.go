@@ -1,0 +1,43 @@
+package cargo_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+func TestEmptyChunksCountTowardsTheLimit(t *testing.T) {
+	_, err := cargo.Unpack(t.Context(), format, nil, append([]byte{1}, bytes.Repeat([]byte{0, 1, 0}, cargo.MaxSize+1)...))
+	require.ErrorContains(t, err, "over the limit")
+}
+
+func TestSmallDeltasCannotClaimManyLargeBases(t *testing.T) {
+	graph := chunktest.NewGraph(1)
+	old := graph.Tree(chunktest.Shape{LeafSize: 4 << 20})
+	base := old.Chunks[0]
+	var p ledger.Proposal
+	var chunks []chunk.Chunk
+	for i := range 20 {
+		c := chunktest.New(fmt.Append(bytes.Clone(base.Data[len(base.Data)-1000:]), i))
+		chunks = append(chunks, c)
+		p.Updates = append(p.Updates, ledger.Update{Expect: ledger.State{Incarnation: 1, Target: base.Addr}, Target: c.Addr})
+	}
+
+	one, err := cargo.Pack(t.Context(), format, graph, &p, chunks[:1])
+	require.NoError(t, err)
+	_, err = cargo.Unpack(t.Context(), format, graph, append(one[:1:1], bytes.Repeat(one[1:], 20)...))
+	require.ErrorContains(t, err, "over the limit")
+
+	all, err := cargo.Pack(t.Context(), format, graph, &p, chunks)
+	require.NoError(t, err)
+	contents, err := cargo.Unpack(t.Context(), format, graph, all)
+	require.NoError(t, err)
+	require.Equal(t, chunks, contents.Chunks)
+}
