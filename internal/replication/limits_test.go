@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,11 +11,13 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/peer/peertest"
 	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/replication"
 	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // distant is an origin whose answer to a join takes as long as several hops of slow links.
@@ -88,4 +91,69 @@ func FuzzUp(f *testing.F) {
 		_, err = peer.Decode[protocol.Up](body)
 		require.NoError(t, err)
 	})
+}
+
+// emptyHost has no log, and does nothing that it is told.
+type emptyHost struct{}
+
+func (emptyHost) Head() ledger.Head                            { return ledger.Head{} }
+func (emptyHost) Durable() ledger.Head                         { return ledger.Head{} }
+func (emptyHost) Oldest() ledger.Position                      { return 0 }
+func (emptyHost) HashAt(p ledger.Position) (ledger.Hash, bool) { return ledger.Hash{}, p == 0 }
+func (emptyHost) Send(string, protocol.Up)                     {}
+func (emptyHost) Start(protocol.Job)                           {}
+func (emptyHost) Describe(*status.Node)                        {}
+func (emptyHost) Copied() uint64                               { return 0 }
+
+// Whatever comes down a link, a node is ready only on a proof of the head that it has.
+func FuzzDown(f *testing.F) {
+	offer, err := cbor.Marshal(protocol.Offer{Sequence: 1, Route: protocol.Route{Path: []string{"origin"}, Rules: protocol.Rules{Forgotten: []string{"x"}}}})
+	require.NoError(f, err)
+	proof, err := cbor.Marshal(protocol.Proof{Ask: protocol.Ask{ID: 1}})
+	require.NoError(f, err)
+	f.Add(offer, proof)
+	f.Fuzz(func(t *testing.T, offerBody, proofBody []byte) {
+		offer, _ := peer.Decode[protocol.Offer](offerBody)
+		proof, _ := peer.Decode[protocol.Proof](proofBody)
+		core := protocol.NewFollower(0, protocol.Config{Self: status.Self{Name: "leaf"}, Settings: settings("up")}, emptyHost{})
+		core.Connected(0, "up", "origin")
+		core.Finished(0, protocol.Job{Kind: protocol.JoinCluster}, 1, nil)
+		core.Offered(0, "up", offer)
+		core.Proved(0, "up", proof)
+		core.Tick(time.Second)
+		if core.Status(time.Second).State == status.Ready {
+			require.Zero(t, proof.Head.Position)
+			require.Zero(t, proof.Head.Hash)
+		}
+	})
+}
+
+var hugeRefs = flag.Int("refs", 60_000, "how many refs one entry creates and another drops")
+
+func TestHugeEntriesCrossLinksSnapshotsAndBackfills(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	target := o.create("main", 1)
+	leaf := o.start("leaf", status.Replica, o.start("relay", status.Relay, o.address).address)
+	leaf.requireCurrent()
+	apply := func(p *ledger.Proposal) {
+		view := o.store.View()
+		defer view.Release()
+		entry, err := ledger.Next(view.Head(), view, p, time.Now())
+		require.NoError(t, err)
+		require.NoError(t, o.store.Apply(t.Context(), store.Batch{Record: store.Record{Entry: entry}}))
+	}
+	push := &ledger.Proposal{Database: "many", Scope: ledger.CreateDatabase}
+	for i := range *hugeRefs {
+		push.Updates = append(push.Updates, ledger.Update{Name: fmt.Sprint("refs/heads/branch-", i), Target: target})
+	}
+	apply(push)
+	o.steer(func(r *protocol.Route) { r.Rules.Floor = 1 })
+	collect(t, o.store, 1)
+	late := o.start("late", status.Relay, o.address)
+	eventually(t, func() bool { return late.store.Head() == o.store.Head() }, "the late relay takes a snapshot")
+	apply(&ledger.Proposal{Database: "many", Scope: ledger.DropDatabase})
+	leaf.requireCurrent()
+	late.requireCurrent()
+	eventually(t, func() bool { return late.store.Oldest() == 1 }, "the late relay fills in its log")
 }
