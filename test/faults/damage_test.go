@@ -26,12 +26,14 @@ func TestFlippedBytesAreNeverServed(t *testing.T) {
 			a, random := r.atlas(r.Node("p1")), rand.New(rand.NewPCG(*seed, 0))
 			p := places{"main-map", 1, 20_000} // most of the disk, and far more than the cache
 			a.requireRows(p, a.load(p), r.Nodes()...)
-			for round := range sized(24, 400) {
-				n, running := r.Node([]string{"lower", "leaf"}[round%2]), round%4 < 2
+			for flips := 0; flips < sized(24, 400); {
+				n, running := r.Node([]string{"lower", "leaf"}[flips%2]), flips%4 < 2
 				if !running {
 					r.kill(n)
 				}
-				require.NotEmpty(t, r.damage(n, pick, random))
+				if r.damage(n, pick, random) != "" { // a node that has just begun to copy afresh has no files
+					flips++
+				}
 				a.requireRepair(p, n)
 				r.kill(n)
 				a.requireRepair(p, n)

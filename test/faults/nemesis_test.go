@@ -173,11 +173,8 @@ func (n *nemesis) strike(f fault, victim *localcluster.Node, length time.Duratio
 
 // whole returns nil once a voter has a sound disk and its vote.
 func whole(ctx context.Context, voter *localcluster.Node) error {
-	if err := voter.Start(); err != nil {
+	if err := mended(ctx, voter); err != nil {
 		return err
-	}
-	if verified, err := voter.Client.Verify(ctx, nil); err != nil || len(verified.Problems) > 0 {
-		return errors.Join(err, fmt.Errorf("verify found %v", verified.Problems))
 	}
 	s, err := voter.Client.Status(ctx)
 	return unless(s.Cluster != nil && votes(s.Cluster, voter.Name), "it has no vote: %v %v", s.Findings, err)

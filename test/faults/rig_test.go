@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -231,16 +232,25 @@ func (r *rig) finish() {
 	r.t.Log(report)
 	require.Zero(r.t, report.Violations(), "violations")
 	for _, n := range r.Nodes() {
-		if slices.Contains(r.gone, n.Name) {
-			continue
+		switch {
+		case slices.Contains(r.gone, n.Name):
+		case r.wasAbused(n): // the check may be the first to read the damage, and the node must then mend it
+			r.await(n.Name+" has a sound disk", func(ctx context.Context) error { return mended(ctx, n) })
+		default:
+			verified, err := n.Client.Verify(r.ctx, nil)
+			require.NoError(r.t, err, "verify %s", n.Name)
+			assert.Empty(r.t, verified.Problems, "verify %s", n.Name)
+			assert.Zero(r.t, verified.Repaired, "%s had to repair chunks on a sound disk", n.Name)
 		}
-		ctx, cancel := context.WithTimeout(r.ctx, *patience)
-		verified, err := n.Client.Verify(ctx, nil)
-		cancel()
-		require.NoError(r.t, err, "verify %s", n.Name)
-		assert.Empty(r.t, verified.Problems, "verify %s", n.Name)
-		assert.True(r.t, verified.Repaired == 0 || r.wasAbused(n), "%s had to repair %d chunks on a sound disk", n.Name, verified.Repaired)
 	}
+}
+
+func mended(ctx context.Context, n *localcluster.Node) error {
+	if err := n.Start(); err != nil {
+		return err
+	}
+	verified, err := n.Client.Verify(ctx, nil)
+	return errors.Join(err, unless(len(verified.Problems) == 0, "verify found %v", verified.Problems), n.Client.Ready(ctx))
 }
 
 // await polls until try succeeds, and returns how long that took.
