@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/store/index"
@@ -75,7 +78,7 @@ func (st *Stage) admitBig(ctx context.Context, onDisk *spill, roots []chunk.Addr
 	defer s.holdOffSweeps()()
 	walk := s.newAdmission(onDisk)
 	defer walk.view.Release()
-	if err := walk.visit(ctx, roots); err != nil {
+	if err := walk.visitAll(ctx, roots); err != nil {
 		return nil, err
 	}
 	if err := walk.finish(); err != nil {
@@ -103,6 +106,9 @@ func (st *Stage) seal() error {
 	return st.spill.seal()
 }
 
+// rootsPerWalker is the fewest roots that are worth a goroutine.
+const rootsPerWalker = 256
+
 // admission is a walk from roots, through staged chunks, down to chunks that the store has.
 // It runs beside Apply, while sweeps are held off.
 type admission struct {
@@ -117,6 +123,28 @@ type admission struct {
 
 func (s *Store) newAdmission(staged *spill) *admission {
 	return &admission{view: s.View(), staged: staged, marks: index.NewMarks(staged.runs), live: map[uint32]int64{}}
+}
+
+// visitAll shares many roots, as a first copy has, among the processors.
+func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) error {
+	walkers, ctx := errgroup.WithContext(ctx)
+	var parts []*admission
+	for share := range slices.Chunk(roots, max(rootsPerWalker, len(roots)/runtime.GOMAXPROCS(0)+1)) {
+		part := &admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}}
+		parts = append(parts, part)
+		walkers.Go(func() error { return part.visit(ctx, share) })
+	}
+	err := walkers.Wait()
+	for _, part := range parts {
+		part.spare()
+		for id, live := range part.live {
+			a.live[id] += live
+		}
+		for _, addr := range part.missing.addrs {
+			a.missing.add(addr)
+		}
+	}
+	return err
 }
 
 func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {

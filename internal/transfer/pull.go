@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -31,6 +32,9 @@ const (
 	redialInterval = 100 * time.Millisecond
 )
 
+// A pull that has passed bigPull bytes sifts the children that it finds.
+const bigPull = 8 << 20
+
 // Pull makes all that roots reach present, starting from the chunks at hand and fetching the rest from the node at
 // address. It makes no connection if nothing is missing. If that node lacks a chunk too: *chunk.MissingError.
 func (c *Client) Pull(ctx context.Context, address string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
@@ -51,6 +55,7 @@ type pull struct {
 	maxWorkers int
 
 	stage  *store.Stage
+	sieve  func() *chunk.Sieve
 	pulled atomic.Uint64
 	began  time.Time
 	// worked is the time from began to the latest batch.
@@ -99,6 +104,7 @@ func (p *pull) crawl(ctx context.Context, from []chunk.Addr) error {
 		return err
 	}
 	p.wanted, p.workers = map[chunk.Addr]struct{}{}, 0
+	p.sieve = sync.OnceValue(func() *chunk.Sieve { return chunk.NewSieve(math.MaxUint32) })
 	group, ctx := errgroup.WithContext(ctx)
 	p.exchange(ctx, group, nil, from)
 	return group.Wait()
@@ -177,6 +183,9 @@ func (p *pull) work(ctx context.Context, group *errgroup.Group) (err error) {
 			}
 		}
 		p.worked.Store(int64(time.Since(p.began)))
+		if p.pulled.Load() > bigPull {
+			w.children = p.sieve().Sift(w.children)
+		}
 		children, err := p.absent(w.children)
 		if err != nil {
 			return err

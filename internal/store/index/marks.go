@@ -2,31 +2,26 @@ package index
 
 import (
 	"context"
-	"encoding/binary"
 	"iter"
 	"slices"
-
-	"github.com/bits-and-blooms/bitset"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
-// Marks is a subset of the entries of some runs, at one bit for each.
+// Marks is a subset of the entries of some runs, at one bit for each. Walks may run side by side.
 type Marks struct {
 	runs []*Run
-	bits []*bitset.BitSet
-	// pushed has addresses that Walk was given lately. Versions of a node share nearly all their children.
-	pushed []chunk.Addr
+	bits []bitmap
+	// pushed has addresses that Walk was given lately.
+	pushed *chunk.Sieve
 }
-
-const maxPushed = 64 << 10
 
 // NewMarks marks nothing.
 func NewMarks(runs []*Run) *Marks {
-	m := &Marks{runs: runs, pushed: make([]chunk.Addr, min(4*Count(runs...)+1, maxPushed))}
+	m := &Marks{runs: runs, pushed: chunk.NewSieve(Count(runs...))}
 	for _, run := range runs {
-		m.bits = append(m.bits, bitset.New(uint(run.Buckets)*bucketSlots))
+		m.bits = append(m.bits, make(bitmap, run.Buckets*bucketSlots/64+1))
 	}
 	return m
 }
@@ -52,11 +47,10 @@ func (m *Marks) Mark(addr chunk.Addr) (entry Entry, outcome Outcome, err error) 
 			if encoded == nil {
 				continue
 			}
-			if m.bits[i].Test(slot) {
+			if !m.bits[i].set(slot) {
 				outcome = MarkedBefore
 				break
 			}
-			m.bits[i].Set(slot)
 			entry, outcome = DecodeEntry(encoded), Marked
 		}
 		return nil
@@ -81,13 +75,7 @@ func (m *Marks) Walk(ctx context.Context, stack []chunk.Addr, visit func(addr ch
 
 // sift drops repeats from addrs, in place, and prefetches for the others.
 func (m *Marks) sift(addrs []chunk.Addr) []chunk.Addr {
-	addrs = slices.DeleteFunc(addrs, func(addr chunk.Addr) bool {
-		recent := &m.pushed[uint64(binary.LittleEndian.Uint32(addr[8:]))*uint64(len(m.pushed))>>32]
-		repeat := *recent == addr && !addr.IsZero()
-		*recent = addr
-		return repeat
-	})
-	if len(addrs) > 1 {
+	if addrs = m.pushed.Sift(addrs); len(addrs) > 1 {
 		// A fault will show in the look-up itself.
 		_ = files.Guard(func() error {
 			for _, run := range m.runs {
@@ -125,13 +113,13 @@ func (m *Marks) omits(run *Run, slot uint) bool {
 		return false
 	}
 	i := slices.Index(m.runs, run)
-	return i >= 0 && !m.bits[i].Test(slot)
+	return i >= 0 && !m.bits[i].has(slot)
 }
 
 // Count is the number of marked entries in runs.
 func (m *Marks) Count(runs ...*Run) (count uint64) {
 	for _, run := range runs {
-		count += uint64(m.bits[slices.Index(m.runs, run)].Count())
+		count += m.bits[slices.Index(m.runs, run)].count()
 	}
 	return count
 }
@@ -139,12 +127,12 @@ func (m *Marks) Count(runs ...*Run) (count uint64) {
 // Entries yields the marked entries of runs, in order of address and each chunk once.
 func (m *Marks) Entries(runs ...*Run) iter.Seq2[Entry, error] {
 	return union(runs, func(run *Run) iter.Seq2[Entry, error] {
-		return run.scan(m.bits[slices.Index(m.runs, run)].Test)
+		return run.scan(m.bits[slices.Index(m.runs, run)].has)
 	})
 }
 
 // Unmarked yields the other entries of a run.
 func (m *Marks) Unmarked(run *Run) iter.Seq2[Entry, error] {
 	bits := m.bits[slices.Index(m.runs, run)]
-	return run.scan(func(slot uint) bool { return !bits.Test(slot) })
+	return run.scan(func(slot uint) bool { return !bits.has(slot) })
 }
