@@ -41,12 +41,19 @@ Each of these was my mistake, and the tests over real sockets had passed.
 | 55 | Leader and rolled-back follower traded the same append and rejection with no pause until the next heartbeat; with duplicated messages it grew without bound | reset on such a rejection too |
 | 1911 | A removed leader had the longest log, so every restarted voter waited for a candidate that could not stand | only voters' logs set the bound |
 | 2287 | **Two histories.** B was replaced and later lost its log, C had missed the change, and A was rolled back to before it. All of the old members answered | also wait for every peer in the configuration, which is not on the disk |
-| 1968, 8529 | A power loss left the longest log with a learner whose promotion was not committed | count only changes that a voter has; append nothing after a change until it is committed |
+| 1968, 8529, 12129 | A power loss left the longest log with a learner whose promotion was not committed | count only changes that a voter has; append nothing after a change until it is committed; leave out the newcomer's log when the old voters are odd in number |
 | 4172 | A learner was made the second voter before its recovery was on disk, and crashed | it says that it is fit only afterwards |
 
 The seeds are those of the simulation as it then was. Seed 2287 is outside the promise if one counts the old members, two of which
 had lost data. But wiping a removed voter is normal, so it had to be closed, and it is closed only as far as configurations are
 kept up to date.
+
+One case of the learner's log is left. While a group grows from two or four voters, the newcomer's log must count, or a rollback
+could lose a confirmed write. If a leader changes and then all voters lose power, both before that promotion is committed, the
+group can stop until an operator promotes a node. I chose the stop.
+
+With those cures, seeds 1 to 20,000 pass: 5.0 million writes, 6.0 million reads, 46,000 old and 17,000 empty disks, and 10,000
+changes of members.
 
 Planted faults, and the first seed that caught each: acknowledging before the sync (0), or without the data (0); a leader that
 forgets what it proposed (0); sending again into a new term at once (0); trusting the disk (10); voting without catching up (15);

@@ -35,9 +35,11 @@ type Answer struct {
 	Run  uint64
 	Term uint64
 	Last Point
-	// Voters and Former are those at the index Applied. Coming has the voters of every membership later in the log.
+	// Voters and Former are those at the index Applied. Later in the log are some Changes of members,
+	// and Coming has the voters after each.
 	Applied                uint64
 	Voters, Former, Coming []string
+	Changes                int
 	// Vouch, from a leader, is a committed entry that was made after Run began.
 	Vouch Point
 }

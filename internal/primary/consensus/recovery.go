@@ -77,7 +77,7 @@ func (c *Core) ownAnswer() *Answer {
 			continue
 		}
 		if membership := Decode(e).Membership; membership != nil {
-			a.Coming = append(a.Coming, membership.Voters()...)
+			a.Coming, a.Changes = append(a.Coming, membership.Voters()...), a.Changes+1
 		}
 	}
 	return a
@@ -125,7 +125,16 @@ func (c *Core) weighAnswers() {
 		return
 	}
 	term, bound := c.state.Term, Point{}
-	witnesses, _ := c.witnesses()
+	witnesses, latest := c.witnesses()
+	// With one more than an odd number of voters, every majority still holds a majority of the old ones.
+	// So the newcomer, which may not know that it can stand, need not set the bound.
+	changes := c.ownAnswer().Changes
+	for _, a := range c.recovery.answers {
+		changes = max(changes, a.Changes)
+	}
+	if changes == 1 && len(latest.Voters)%2 == 1 {
+		witnesses = latest.Voters
+	}
 	for name, a := range c.recovery.answers {
 		// Only a voter's log may set the bound: no other could be elected to pass it on.
 		if term = max(term, a.Term); slices.Contains(witnesses, name) {
@@ -150,9 +159,9 @@ func (c *Core) trust(term uint64, bound Point) {
 func (c *Core) abstainThrough(term uint64) { c.state.Term, c.state.Vote = term, c.id }
 
 // witnesses lists the voters of the latest membership that anyone has applied, and of any change that may have been
-// committed after it. It also returns that membership's former voters.
-func (c *Core) witnesses() (voters, former []string) {
-	latest := c.ownAnswer()
+// committed after it. It also returns the answer that has that membership.
+func (c *Core) witnesses() (voters []string, latest *Answer) {
+	latest = c.ownAnswer()
 	answers := map[string]*Answer{c.name: latest}
 	for _, name := range slices.Sorted(maps.Keys(c.recovery.answers)) {
 		if answers[name] = c.recovery.answers[name]; answers[name].Applied > latest.Applied {
@@ -166,15 +175,15 @@ func (c *Core) witnesses() (voters, former []string) {
 			voters = append(voters, slices.DeleteFunc(slices.Clone(a.Coming), func(name string) bool { return slices.Contains(voters, name) })...)
 		}
 	}
-	return voters, latest.Former
+	return voters, latest
 }
 
 // unheard lists who must still answer: the witnesses, and the configured peers, since the group may have gained one
 // and lost others after all of those disks were written.
 func (c *Core) unheard() []string {
-	needed, former := c.witnesses()
+	needed, latest := c.witnesses()
 	for _, name := range c.recovery.peers {
-		if c.now-c.recovery.since < formerTicks || !slices.Contains(former, name) {
+		if c.now-c.recovery.since < formerTicks || !slices.Contains(latest.Former, name) {
 			needed = append(needed, name)
 		}
 	}
