@@ -80,7 +80,12 @@ func TestReplicasReturnAfterThreeDaysOfChurn(t *testing.T) {
 }
 
 func TestFollowersPastTheirHoldAreResynced(t *testing.T) {
-	r := start(t, shape(config.Overrides{"hold": "3s"}, voters("p1"), relay("hub", "p1"), relay("cut-off", "hub"),
+	t.Run("time", func(t *testing.T) { outlastHold(t, config.Overrides{"hold": "3s"}) })
+	t.Run("bytes", func(t *testing.T) { outlastHold(t, config.Overrides{"max_log_bytes": "512KiB"}) })
+}
+
+func outlastHold(t *testing.T, limit config.Overrides) {
+	r := start(t, shape(limit, voters("p1"), relay("hub", "p1"), relay("cut-off", "hub"),
 		replica("below", "cut-off"), replica("stopped", "hub")))
 	absent := []*localcluster.Node{r.Node("stopped"), r.Node("cut-off"), r.Node("below")}
 	strike := r.doom()
@@ -91,7 +96,7 @@ func TestFollowersPastTheirHoldAreResynced(t *testing.T) {
 	left := history.Position(r.status(r.Node("below")).Position)
 	strike()
 	r.awaitPruned(r.advance(20), r.Node("p1"), r.Node("hub"))
-	require.NoError(t, r.Node("p1").Set(config.Overrides{"min_history": "1h"})) // keeps the resync in the feed
+	require.NoError(t, r.Node("p1").Set(config.Overrides{"min_history": "1h", "max_log_bytes": "0"})) // keeps the resync in the feed
 
 	r.link("cut-off", "hub").Heal()
 	for _, n := range absent {

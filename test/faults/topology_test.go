@@ -91,6 +91,25 @@ func TestARingFallsToHeartbeats(t *testing.T) {
 	r.finish()
 }
 
+func TestServingWithoutProofSaysSo(t *testing.T) {
+	r := start(t, chain(nil))
+	r.finish()
+	leaf := r.Node("leaf")
+	r.isolate("leaf")
+	r.awaitStatus(leaf, "is stale", isStale)
+	r.requireRefusal(leaf)
+
+	require.NoError(t, leaf.Set(config.Overrides{"serve_without_proof": "true"}))
+	r.awaitStatus(leaf, "says that it is unproven", func(s status.Node) bool { return s.State == status.Unproven })
+	db := r.sql(leaf, r.run.Database())
+	for _, query := range []string{"SELECT token FROM cells WHERE id = 1", "SELECT COUNT(*) FROM cells WHERE token + 1 > 0"} {
+		require.NoError(t, db.QueryRowContext(r.ctx, query).Scan(new(int)))
+		var code int
+		require.NoError(t, db.QueryRowContext(r.ctx, "SHOW WARNINGS").Scan(new(string), &code, new(string)), query)
+		require.Equal(t, codeStale, code)
+	}
+}
+
 func TestAPrimaryRefusesToFollow(t *testing.T) {
 	r := start(t, chain(nil))
 	primary := r.Node("p1")
