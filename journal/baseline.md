@@ -14,7 +14,7 @@ and `dolt_branches` equalled the primary's. There were no violations.
 
 ## First figures
 
-All were taken on a 32-core virtual machine that was busy with other work, at load averages from 35 to 300. They say little about lag.
+All were taken on a 32-core virtual machine that was busy with other work, at load averages from 120 to 240. They say little about lag.
 
 | At 09a3fda, 500 MB, 40,000 branches | |
 |---|---|

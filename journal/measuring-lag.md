@@ -44,4 +44,4 @@ The first guess, that the sockets were the cause, gained nothing: `strace` showe
 The rest of the gap is spread thinly over the whole read path, as cold CPU caches would have it; that was not measured directly.
 
 The generator had the same trouble, and the MySQL driver's watch on each statement's context added two goroutine switches a query.
-Without both it went from 1.1 to 0.6 cores at 5,000 queries a second, and took 1.9 at 42,000.
+Without both it went from 1.1 cores to between 0.5 and 0.8 at 5,000 queries a second, and took 1.9 at 42,000.
