@@ -61,21 +61,14 @@ func findBases(ctx context.Context, format chunk.Format, old chunk.Getter, updat
 
 // lostChildren returns, in order, the places in before whose addresses are not in after.
 func lostChildren(before, after []chunk.Addr) (places []int) {
-	// Most children are where they were, counted from one end or the other, and need no set.
-	first := 0
-	for first < min(len(before), len(after)) && before[first] == after[first] {
-		first++
-	}
-	for len(before) > first && len(after) > first && before[len(before)-1] == after[len(after)-1] {
-		before, after = before[:len(before)-1], after[:len(after)-1]
-	}
-	kept := make(map[chunk.Addr]bool, len(after)-first)
-	for _, addr := range after[first:] {
+	before, after, start := chunk.Unshared(before, after)
+	kept := make(map[chunk.Addr]bool, len(after))
+	for _, addr := range after {
 		kept[addr] = true
 	}
-	for i := first; i < len(before); i++ {
-		if !kept[before[i]] {
-			places = append(places, i)
+	for i, addr := range before {
+		if !kept[addr] {
+			places = append(places, start+i)
 		}
 	}
 	return places

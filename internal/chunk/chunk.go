@@ -86,3 +86,15 @@ func (e *MissingError) Error() string {
 	}
 	return fmt.Sprintf("chunk %s and %d more are missing", e.Addrs[0], len(e.Addrs)-1)
 }
+
+// Unshared cuts the addresses that two lists of children have in common from both ends of each, which is nearly all of
+// them if one chunk is an edit of the other. start is how many it cut from the front.
+func Unshared(a, b []Addr) (restA, restB []Addr, start int) {
+	for ; len(a) > 0 && len(b) > 0 && a[0] == b[0]; start++ {
+		a, b = a[1:], b[1:]
+	}
+	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	return a, b, start
+}

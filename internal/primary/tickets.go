@@ -81,25 +81,10 @@ func (t *ticket) needs(format chunk.Format) (needs []chunk.Addr, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
 		}
-		needs = append(needs, unshared(children, vouched)...)
+		unvouched, _, _ := chunk.Unshared(children, vouched)
+		needs = append(needs, unvouched...)
 	}
 	return append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), t.oldTargets()...), nil
-}
-
-// unshared trims from children what they have in common with others at either end.
-func unshared(children, others []chunk.Addr) []chunk.Addr {
-	var head, tail int
-	for limit := min(len(children), len(others)); head+tail < limit; {
-		switch {
-		case children[head] == others[head]:
-			head++
-		case children[len(children)-1-tail] == others[len(others)-1-tail]:
-			tail++
-		default:
-			limit = 0
-		}
-	}
-	return children[head : len(children)-tail]
 }
 
 // oldTargets lists what the cargo may lean on.

@@ -46,7 +46,8 @@ func (s *Store) checkWhole(now *state, chunks, bases []chunk.Chunk, roots []chun
 			if needed, err = s.appendChildren(needed, bases[i]); err != nil {
 				return nil, err
 			}
-			needed = append(needed[:start], unshared(needed[start:end], needed[end:])...)
+			unvouched, _, _ := chunk.Unshared(needed[start:end], needed[end:])
+			needed = append(needed[:start], unvouched...)
 		}
 	}
 	if cap(needed) <= manyAddrs {
@@ -78,17 +79,6 @@ func (s *Store) checkPresent(now *state, addrs []chunk.Addr) error {
 		}
 	}
 	return missing.err()
-}
-
-// unshared returns children without those at its start and end that vouched has there too.
-func unshared(children, vouched []chunk.Addr) []chunk.Addr {
-	for len(children) > 0 && len(vouched) > 0 && children[0] == vouched[0] {
-		children, vouched = children[1:], vouched[1:]
-	}
-	for len(children) > 0 && len(vouched) > 0 && children[len(children)-1] == vouched[len(vouched)-1] {
-		children, vouched = children[:len(children)-1], vouched[:len(vouched)-1]
-	}
-	return children
 }
 
 // appendChildren refuses a chunk that the store could not keep whole.
