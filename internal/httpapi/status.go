@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/protocol/roster"
+	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
@@ -56,7 +56,7 @@ func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Statu
 }
 
 // Silent reports whether a member's account of itself is too old to go by.
-func Silent(m status.Member) bool { return m.Age < 0 || m.Age >= roster.Silence }
+func Silent(m status.Member) bool { return m.Age < 0 || m.Age >= protocol.Silence }
 
 func (s *Status) examine(n status.Node) {
 	for _, problem := range n.Problems {

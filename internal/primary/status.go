@@ -109,7 +109,7 @@ func (g *Group) refresh() {
 	if g.current() {
 		route.Path, route.Staging = []string{g.name}, g.stagings
 	}
-	if time.Since(g.bulletin.at) < roster.Silence {
+	if time.Since(g.bulletin.at) < protocol.Silence {
 		route.Superseded = g.bulletin.superseded
 	}
 	sameStaging := func(a, b protocol.Staging) bool { return a.ID == b.ID }
@@ -216,7 +216,7 @@ func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
 			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Contradicted, Detail: err.Error()})
 		}
 		for _, node := range cluster.Nodes {
-			if node.Suffrage != "" && (node.Age >= roster.Silence || node.Age < 0 && time.Since(t.began) >= roster.Silence) {
+			if node.Suffrage != "" && (node.Age >= protocol.Silence || node.Age < 0 && time.Since(t.began) >= protocol.Silence) {
 				cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Silent, Detail: fmt.Sprintf(
 					"the %s %s is not in touch with the leader; if it is gone for good, replace it", node.Suffrage, node.Name)})
 			}

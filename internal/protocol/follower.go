@@ -57,7 +57,8 @@ type Follower struct {
 	// start is zero until the primary gives one. Without it the node copies and proves nothing.
 	start uint64
 	// refusal is why the primary gives no start number.
-	refusal *status.Problem
+	refusal      *status.Problem
+	firstRefused *time.Duration
 	// outlived, once set, stops the node: it holds entries that a later epoch does not.
 	outlived *status.Problem
 	resync   *status.Problem

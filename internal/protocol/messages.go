@@ -15,6 +15,9 @@ import (
 // ReportInterval is the longest that a running follower goes without making a Report.
 const ReportInterval = time.Second
 
+// Silence is how long after its last report a process still counts as live.
+const Silence = 3 * ReportInterval
+
 // Route is what flows down from the primary besides entries. Each relay adds its name to Path and passes it on.
 type Route struct {
 	// Path runs from a primary down to the sender. It is empty while the sender has no way to a leader.

@@ -12,9 +12,6 @@ import (
 	"github.com/relaychain/relaychain/internal/status"
 )
 
-// Silence is how long after its last report a process still counts as live.
-const Silence = 3 * protocol.ReportInterval
-
 // Tracker is what one leader has heard during one term. Times are readings of that leader's clock.
 type Tracker struct {
 	since time.Duration
@@ -96,10 +93,10 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	reported = reported && last.Start >= member.Start && (!claimed || last.at > holder.at)
 	switch {
 	case holder.instance == join.Instance || holder.place == join.Place && join.Place != "":
-	case reported && !last.Leaving && now-last.at < Silence, !reported && claimed && now-holder.at < Silence:
+	case reported && !last.Leaving && now-last.at < protocol.Silence, !reported && claimed && now-holder.at < protocol.Silence:
 		extend(t.twins, join.Name, now)
 		return fmt.Errorf("%s: %w", join.Name, protocol.ErrDuplicate)
-	case joined && !reported && now-t.since < Silence:
+	case joined && !reported && now-t.since < protocol.Silence:
 		return fmt.Errorf("the leader is too new to know whether %s is still running elsewhere", join.Name)
 	}
 	if holder.instance != join.Instance {
@@ -141,7 +138,7 @@ func (t *Tracker) Resume(now time.Duration) { t.counted = now }
 
 // Superseded lists the processes that have reported lately although a later start has taken their name, in order.
 func (t *Tracker) Superseded(now time.Duration) []protocol.Process {
-	maps.DeleteFunc(t.superseded, func(_ protocol.Process, s span) bool { return now-s.last >= Silence })
+	maps.DeleteFunc(t.superseded, func(_ protocol.Process, s span) bool { return now-s.last >= protocol.Silence })
 	return slices.SortedFunc(maps.Keys(t.superseded), func(a, b protocol.Process) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start))
 	})
@@ -150,7 +147,7 @@ func (t *Tracker) Superseded(now time.Duration) []protocol.Process {
 // Duplicates lists the names that two live processes have used lately, in order.
 // A report that was still on its way when its process died is no sign of life.
 func (t *Tracker) Duplicates(now time.Duration) (names []string) {
-	maps.DeleteFunc(t.twins, func(_ string, s span) bool { return now-s.last >= 2*Silence })
+	maps.DeleteFunc(t.twins, func(_ string, s span) bool { return now-s.last >= 2*protocol.Silence })
 	for name, s := range t.twins {
 		if t.latest[name].at-s.first >= protocol.ReportInterval {
 			names = append(names, name)
@@ -168,7 +165,7 @@ func (t *Tracker) Duplicates(now time.Duration) (names []string) {
 // Staged counts the followers that are live and serving, and those of them that have copied a big commit.
 func (t *Tracker) Staged(id uint64, now time.Duration) (have, live int) {
 	for _, last := range t.latest {
-		if last.Leaving || now-last.at >= Silence || last.Status.State != status.Ready {
+		if last.Leaving || now-last.at >= protocol.Silence || last.Status.State != status.Ready {
 			continue
 		}
 		if live++; slices.Contains(last.Staged, id) {
@@ -194,7 +191,7 @@ func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members
 		if limits.Expired(m) {
 			problems = append(problems, status.Problem{Kind: status.HoldExpired, Detail: fmt.Sprintf(
 				"%s has been behind without progress for over %s, and is resynced if the floor passes it", m.Name, limits.Hold)})
-		} else if silent >= Silence {
+		} else if silent >= protocol.Silence {
 			problems = append(problems, status.Problem{Kind: status.Silent, Detail: fmt.Sprintf(
 				"%s has not reported for %s; if it is gone for good, forget it", m.Name, silent.Round(time.Second))})
 		}
