@@ -44,7 +44,7 @@ func Pack(ctx context.Context, format chunk.Format, old chunk.Getter, p *ledger.
 	if len(chunks) == 0 {
 		return nil, nil
 	}
-	bases, err := findBases(ctx, format, old, p.Updates[:0], chunks)
+	bases, err := findBases(ctx, format, old, p.Updates, chunks)
 	if err != nil {
 		return nil, err
 	}

@@ -189,6 +189,11 @@ func (f *feeder) sendRecords() (subscribed, more bool, err error) {
 	if err != nil {
 		return true, false, err
 	}
+	if _, relay := f.source.(*Follower); relay && f.store.Durable().Position < after+ledger.Position(len(records)) {
+		if err := f.store.Sync(context.Background()); err != nil {
+			return true, false, err
+		}
+	}
 	for _, record := range records {
 		if err := transfer.QueueRecord(f.conn, kindRecord, record); err != nil {
 			return true, false, err
