@@ -21,7 +21,6 @@ func (f *Follower) receiveRecord(ctx context.Context, address string, record sto
 	if !admitted {
 		return nil
 	}
-	f.forwardEarly(record)
 	err := f.apply(ctx, address, record)
 	switch {
 	case errors.Is(err, ledger.ErrNotNext):
@@ -43,17 +42,6 @@ func (f *Follower) receiveRecord(ctx context.Context, address string, record sto
 		f.publishFreshness()
 	}
 	return nil
-}
-
-// forwardEarly sends a record to the followers that are waiting for just that one, before it is applied here.
-func (f *Follower) forwardEarly(record store.Record) {
-	f.feeders.Range(func(key, _ any) bool {
-		select {
-		case key.(*feeder).early <- record:
-		default:
-		}
-		return true
-	})
 }
 
 func (f *Follower) apply(ctx context.Context, address string, record store.Record) error {

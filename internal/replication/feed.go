@@ -39,11 +39,6 @@ func Feed(server *peer.Server, st *store.Store, source Source) {
 			feed:  protocol.Feed{Name: conn.Peer.Name, Role: conn.Peer.Role},
 			moved: make(chan struct{}, 1),
 		}
-		if relay, ok := source.(*Follower); ok {
-			f.early = make(chan store.Record)
-			relay.feeders.Store(f, nil)
-			defer relay.feeders.Delete(f)
-		}
 		return f.run(ctx)
 	})
 	joinMethod.Handle(server, func(ctx context.Context, caller peer.Identity, call upward[protocol.Join]) (uint64, error) {
@@ -75,7 +70,6 @@ type feeder struct {
 	source Source
 	// moved wakes the sender when the subscription changes.
 	moved chan struct{}
-	early chan store.Record
 
 	mu   sync.Mutex
 	feed protocol.Feed
@@ -168,11 +162,6 @@ func (f *feeder) send(ctx context.Context) error {
 		select {
 		case <-changed:
 			offerDue = false
-		case record := <-f.early:
-			offerDue = false
-			if err := f.sendEarly(record); err != nil {
-				return err
-			}
 		case <-spacing:
 			offerDue, spacing = false, nil
 		case <-f.moved:
@@ -185,23 +174,6 @@ func (f *feeder) send(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-}
-
-func (f *feeder) sendEarly(record store.Record) error {
-	f.mu.Lock()
-	after, subscribed := f.feed.Cursor()
-	next := subscribed && record.Entry.Position == after+1
-	if next {
-		f.feed.Sent(after, after+1)
-	}
-	f.mu.Unlock()
-	if !next {
-		return nil
-	}
-	if err := transfer.QueueRecord(f.conn, kindRecord, record); err != nil {
-		return err
-	}
-	return f.conn.Flush()
 }
 
 // sendRecords sends one window of what the follower is owed.

@@ -44,7 +44,6 @@ type Follower struct {
 	store    *store.Store
 	transfer *transfer.Client
 	received atomic.Uint64
-	feeders  sync.Map
 	// complaints keeps a failure that repeats from filling the log.
 	complaints rate.Sometimes
 	// currentUntil is the uptime until which reads need not ask the core.
