@@ -28,7 +28,7 @@ const (
 
 const (
 	// A commit under announceBytes costs followers less to fetch with its entry than the writer would lose by waiting.
-	announceBytes = 1 << 62
+	announceBytes = 4 << 20
 	// maxAnnouncedRoots and maxAnnounced keep routes small.
 	maxAnnouncedRoots = 1024
 	maxAnnounced      = 16
