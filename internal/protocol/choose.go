@@ -70,8 +70,6 @@ func (f *Follower) useOf(u *upstream) use {
 		return forEntries
 	case position == 0 && (!hasLog || u.offer.Head.Position > replayLimit):
 		return forSnapshot
-	case u.offer.Head.Position > position+10_000:
-		return forSnapshot
 	case hasLog:
 		return forEverything
 	case position < f.rules.Floor:
