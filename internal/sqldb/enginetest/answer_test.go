@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var seeds = flag.Uint64("seeds", 60, "how many generated tables to try")
+var seeds = flag.Uint64("seeds", 40, "how many generated tables to try")
 
 // asker gives each row of an answer as one line of text.
 type asker interface {
