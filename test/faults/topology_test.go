@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/faultnet"
+	"github.com/relaychain/relaychain/internal/history"
 	"github.com/relaychain/relaychain/internal/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/status"
 )
@@ -29,11 +30,20 @@ func TestADiamondAppliesEachEntryOnce(t *testing.T) {
 		}
 	})
 
-	r.reach(r.advance(150), tip)
+	// Bytes are counted over plain commits. The churn also revives orphans, which a replica must fetch and a relay still has.
+	r.branch("p1", "plain")
+	r.run.Idle(true)
+	r.awaitPruned(r.run.Confirmed(), tip) // by when all that was on its way has arrived
 	received := func(from, to string) int64 { return r.link(from, to).Bytes(faultnet.Down) }
-	once, both := received("left", "p1"), received("tip", "left")+received("tip", "right")
+	once, both := -received("left", "p1"), -received("tip", "left")-received("tip", "right")
+	for i := range 200 {
+		r.write("p1", history.Write{Op: history.Commit, Branch: "plain", Cell: i % history.Cells})
+	}
+	r.reach(r.run.Confirmed(), r.Nodes()...)
+	once, both = once+received("left", "p1"), both+received("tip", "left")+received("tip", "right")
 	t.Logf("a relay got %d bytes, and the tip %d from both relays", once, both)
 	require.Less(t, both, once*3/2, "the chunks came down both sides")
+	r.run.Idle(false)
 
 	for _, side := range []string{"left", "right", "left", "right"} {
 		heal := r.isolate(side, "p1") // the link below stays up, and falls behind
