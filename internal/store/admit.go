@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"runtime"
 	"slices"
@@ -84,11 +86,54 @@ func (st *Stage) admitBig(ctx context.Context, onDisk *spill, roots []chunk.Addr
 	if err := walk.finish(); err != nil {
 		return nil, err
 	}
-	if len(walk.live) > 0 {
-		if err := st.seal(); err != nil {
+	return st.link(ctx, walk, walk.marks.Count(onDisk.runs...), walk.marks.Entries(onDisk.runs...), roots)
+}
+
+// admitWhole is Admit for a stage on disk of which the caller has proved that each root and child is in it or in edge.
+func (st *Stage) admitWhole(ctx context.Context, roots, edge []chunk.Addr) (*Lease, error) {
+	onDisk, err := st.snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer onDisk.release()
+	defer st.store.holdOffSweeps()()
+	// With nothing staged, a walk only checks that the store has what it starts from.
+	walk := st.store.newAdmission(st.store.newSpill())
+	defer walk.view.Release()
+	if err := walk.visit(ctx, edge); err != nil {
+		return nil, err
+	}
+	if err := walk.finish(); err != nil {
+		return nil, err
+	}
+	walk.staged = onDisk
+	return st.link(ctx, walk, index.Count(onDisk.runs...), walk.stillAbsent(index.Entries(onDisk.runs)), slices.Clone(roots))
+}
+
+func (st *Stage) snapshot(ctx context.Context) (*spill, error) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.closed {
+		return nil, ErrClosed
+	}
+	return st.spill.snapshot(ctx)
+}
+
+// link makes about count entries the newest run of the index, and their packs the store's. Then it leases roots.
+func (st *Stage) link(ctx context.Context, walk *admission, count uint64, entries iter.Seq2[index.Entry, error], roots []chunk.Addr) (*Lease, error) {
+	s := st.store
+	if count > 0 {
+		var sealing errgroup.Group
+		sealing.Go(st.seal)
+		run, err := index.Write(ctx, s.dir, count, entries)
+		if err == nil {
+			defer run.File.Release()
+			err = run.File.Sync()
+		}
+		if err := errors.Join(err, sealing.Wait()); err != nil {
 			return nil, err
 		}
-		if err := walk.link(ctx); err != nil {
+		if err := walk.commit(ctx, run); err != nil {
 			return nil, err
 		}
 	}
@@ -200,16 +245,26 @@ func (a *admission) finish() error {
 	return a.missing.err()
 }
 
-// link makes the reached chunks the newest run of the index, and their packs, which are sealed, the store's.
-func (a *admission) link(ctx context.Context) error {
-	s, runs := a.view.store, a.staged.runs
-	run, err := index.Write(ctx, s.dir, a.marks.Count(runs...), a.marks.Entries(runs...))
-	if err != nil {
-		return err
+// stillAbsent passes on the entries of chunks that have not reached the store by another way, and counts them as reached.
+func (a *admission) stillAbsent(entries iter.Seq2[index.Entry, error]) iter.Seq2[index.Entry, error] {
+	return func(yield func(index.Entry, error) bool) {
+		defer a.spare()
+		for entry, err := range entries {
+			if err == nil && a.view.state.surelyHas(entry.Addr) {
+				a.buildOn(entry.Addr)
+				continue
+			}
+			if a.live[entry.Pack] += int64(entry.Length); !yield(entry, err) {
+				return
+			}
+		}
 	}
-	defer run.File.Release()
-	if err := run.File.Sync(); err != nil {
-		return err
+}
+
+// commit adds the run of the reached chunks to the store, with their packs. All are durable.
+func (a *admission) commit(ctx context.Context, run *index.Run) (err error) {
+	if run.Count == 0 {
+		return nil
 	}
 	var packs []packFile
 	for id, live := range a.live {
@@ -219,7 +274,7 @@ func (a *admission) link(ctx context.Context) error {
 		}
 		packs = append(packs, p)
 	}
-	return s.commit(ctx, func(next *catalog) {
+	return a.view.store.commit(ctx, func(next *catalog) {
 		run.After, run.Until = next.Head.Position, next.Head.Position
 		next.Index = append(next.Index, run)
 		for _, p := range packs {

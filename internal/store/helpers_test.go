@@ -26,7 +26,7 @@ func tinyLimits() limits {
 		flushBytes: 8 << 10, waitingBytes: 32 << 10,
 		checkpointChunks: 40, checkpointRefs: 8, checkpointBytes: 4 << 10,
 		packBytes: 8 << 10, segmentBytes: 2 << 10,
-		stageBytes: 2 << 10, stageEntries: 4,
+		stageBytes: 2 << 10, stageEntries: 4, crawlEdge: 32,
 		smallStore: 30,
 	}
 }

@@ -50,11 +50,14 @@ func (v *View) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, er
 }
 
 // Peek is GetPacked without Repair, for answering a peer.
-func (v *View) Peek(addr chunk.Addr) (chunk.Packed, error) {
+func (v *View) Peek(addr chunk.Addr) (chunk.Packed, error) { return v.PeekInto(addr, nil) }
+
+// PeekInto is Peek, using buf if the chunk fits.
+func (v *View) PeekInto(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
 	if data, found := v.state.unflushed.Get(addr); found {
 		return chunk.Pack(data), nil
 	}
-	return v.read(addr, nil)
+	return v.read(addr, buf)
 }
 
 // read returns a chunk that has reached a pack. A record's checksum vouches for the look-up too, so that is checked

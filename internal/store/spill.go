@@ -15,7 +15,7 @@ import (
 )
 
 // spill is the packs and index of a big stage. No manifest names them until they are admitted.
-// add, locate and get may run side by side; the other methods need the stage's lock to themselves.
+// snapshot, seal and release need the stage's lock to themselves; the rest may run side by side.
 type spill struct {
 	store *Store
 	// One file takes writes from one core at a time, so puts that collide move on to another.
@@ -48,23 +48,35 @@ func (sp *spill) add(ctx context.Context, c chunk.Chunk, packed chunk.Packed) (a
 	if err != nil {
 		return false, err
 	}
+	entry, err := sp.write(c, packed, len(children) == 0)
+	if err != nil {
+		return false, err
+	}
+	return true, sp.record(ctx, entry)
+}
+
+// write adds c to a pack, where it cannot be found until its entry is recorded.
+func (sp *spill) write(c chunk.Chunk, packed chunk.Packed, leaf bool) (index.Entry, error) {
 	// A sender can pad its encoding without limit.
 	if packed == nil || len(packed) > min(2*len(c.Data), chunk.MaxSize) {
 		packed = chunk.Pack(c.Data)
 	}
 	at, err := sp.append(c.Addr, packed)
-	if err != nil {
-		return false, err
-	}
+	return index.Entry{Addr: c.Addr, Location: at, Leaf: leaf}, err
+}
+
+func (sp *spill) record(ctx context.Context, entries ...index.Entry) error {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	if sp.latest.Len() >= sp.store.limits.stageEntries {
-		if err := sp.writeRun(ctx); err != nil {
-			return false, err
+	for _, entry := range entries {
+		if sp.latest.Len() >= sp.store.limits.stageEntries {
+			if err := sp.writeRun(ctx); err != nil {
+				return err
+			}
 		}
+		sp.latest.Add(entry.Addr, entry)
 	}
-	sp.latest.Add(c.Addr, index.Entry{Addr: c.Addr, Location: at, Leaf: len(children) == 0})
-	return true, nil
+	return nil
 }
 
 func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location, err error) {
@@ -123,6 +135,22 @@ func (sp *spill) locate(addr chunk.Addr) (index.Entry, bool, error) {
 		return entry, true, nil
 	}
 	return index.Find(sp.runs, nil, addr, index.Checked)
+}
+
+// unheld cuts addrs down, in place and in order, to those that a Quick look-up does not find.
+func (sp *spill) unheld(addrs []chunk.Addr) ([]chunk.Addr, error) {
+	sp.mu.RLock()
+	latest, runs := sp.latest, slices.Clone(sp.runs)
+	for _, run := range runs {
+		run.File.Hold()
+	}
+	sp.mu.RUnlock()
+	defer (&spill{runs: runs}).release()
+	addrs, err := index.Unfound(runs, nil, addrs)
+	return slices.DeleteFunc(addrs, func(addr chunk.Addr) bool {
+		_, held := latest.Get(addr)
+		return held
+	}), err
 }
 
 func (sp *spill) get(addr chunk.Addr) (data []byte, held bool, err error) {

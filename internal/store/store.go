@@ -62,6 +62,8 @@ type limits struct {
 	packBytes, segmentBytes          int64
 	// A stage moves to disk beyond stageBytes, and its index in runs of stageEntries.
 	stageBytes, stageEntries int
+	// A crawl that stops at more than crawlEdge of the store's chunks forgets them, and is walked again when admitted.
+	crawlEdge int
 	// smallStore is a number of chunks that a pass reads in next to no time.
 	smallStore uint64
 }
@@ -71,7 +73,7 @@ func defaultLimits() limits {
 		flushBytes: 3 << 20, waitingBytes: 10 << 20,
 		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
-		stageBytes: 4 << 20, stageEntries: 128 << 10,
+		stageBytes: 4 << 20, stageEntries: 64 << 10, crawlEdge: 128 << 10,
 		smallStore: 16 << 10,
 	}
 }

@@ -45,9 +45,10 @@ func (s *server) serveChunks(ctx context.Context, conn *peer.Conn) error {
 }
 
 func (s *server) sendChunks(ctx context.Context, conn *peer.Conn, view *store.View, addrs, frame []byte) ([]byte, error) {
+	var packed chunk.Packed
 	for ; len(addrs) > 0; addrs = addrs[chunk.AddrSize:] {
-		packed, err := s.peek(ctx, conn, view, chunk.Addr(addrs))
-		if err != nil {
+		var err error
+		if packed, err = s.peek(ctx, conn, view, chunk.Addr(addrs), packed); err != nil {
 			return nil, err
 		}
 		if frame = codec.AppendBytes(frame, packed); len(frame) >= frameSize || len(addrs) == chunk.AddrSize {
@@ -60,9 +61,9 @@ func (s *server) sendChunks(ctx context.Context, conn *peer.Conn, view *store.Vi
 	return frame, nil
 }
 
-// peek returns nil for an absent chunk.
-func (s *server) peek(ctx context.Context, conn *peer.Conn, view *store.View, addr chunk.Addr) (chunk.Packed, error) {
-	packed, err := view.Peek(addr)
+// peek returns nil for an absent chunk. It uses buf if the chunk fits.
+func (s *server) peek(ctx context.Context, conn *peer.Conn, view *store.View, addr chunk.Addr, buf []byte) (chunk.Packed, error) {
+	packed, err := view.PeekInto(addr, buf)
 	if errors.Is(err, store.ErrCorrupt) {
 		// The repair may ask the caller, whose own repair would then ask this node again, and so on without end.
 		if conn.Peer.Role != status.Replica {

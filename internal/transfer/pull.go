@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,9 +29,6 @@ const (
 	redialInterval = 100 * time.Millisecond
 )
 
-// A pull that has passed bigPull bytes sifts the children that it finds.
-const bigPull = 8 << 20
-
 // Pull makes all that roots reach present, starting from the chunks at hand and fetching the rest from the node at
 // address. It makes no connection if nothing is missing. If that node lacks a chunk too: *chunk.MissingError.
 func (c *Client) Pull(ctx context.Context, address string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
@@ -46,153 +40,61 @@ func (c *Client) Prefetch(ctx context.Context, address string, roots []chunk.Add
 	return (&pull{Client: c, address: address, maxWorkers: prefetchWorkers}).run(ctx, roots, nil)
 }
 
-// pull crawls the graph from the top into a stage, and stops wherever the store has a chunk, since it then has
-// everything under it. Nothing counts as present until the stage is whole.
+// pull fetches what a crawl wants.
 type pull struct {
 	*Client
 	address    string
 	pin        pin
 	maxWorkers int
 
-	stage  *store.Stage
-	sieve  func() *chunk.Sieve
-	pulled atomic.Uint64
-	began  time.Time
+	crawl   *store.Crawl
+	workers atomic.Int64
+	pulled  atomic.Uint64
+	began   time.Time
 	// worked is the time from began to the latest batch.
 	worked atomic.Int64
-
-	mu   sync.Mutex
-	wake sync.Cond
-	// todo is a stack, which keeps it to the depth of the graph times its fan-out.
-	todo []chunk.Addr
-	// wanted holds the addresses in todo or in flight.
-	wanted  map[chunk.Addr]struct{}
-	workers int
-	failed  bool
 }
 
-func (p *pull) run(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
-	p.stage, p.wake.L, p.began = p.store.NewStage(), &p.mu, time.Now()
-	defer p.stage.Close()
-	for _, c := range atHand {
-		if err := p.stage.PutChunk(ctx, c); err != nil {
-			return nil, err
-		}
+func (p *pull) run(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (_ *store.Lease, err error) {
+	p.began = time.Now()
+	if p.crawl, err = p.store.NewCrawl(ctx, roots, atHand); err != nil {
+		return nil, err
 	}
-	if len(atHand) == 0 {
-		if err := p.crawl(ctx, roots); err != nil {
-			return nil, err
-		}
-	}
-	// A collection may remove a chunk that the crawl stopped at, so Admit has the last word.
+	defer p.crawl.Close()
 	for {
-		lease, err := p.stage.Admit(ctx, roots)
-		missing, ok := errors.AsType[*chunk.MissingError](err)
-		if !ok {
+		group, working := errgroup.WithContext(ctx)
+		p.workers.Store(0)
+		p.addWorkers(working, group)
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		lease, err := p.crawl.Admit(ctx)
+		if _, more := errors.AsType[*chunk.MissingError](err); !more {
 			p.noteProgress(p.pulled.Load(), err == nil)
 			return lease, err
 		}
-		if err := errors.Join(p.crawl(ctx, missing.Addrs), ctx.Err()); err != nil {
+		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (p *pull) crawl(ctx context.Context, from []chunk.Addr) error {
-	from, err := p.absent(slices.Clone(from))
-	if err != nil || len(from) == 0 {
-		return err
-	}
-	p.wanted, p.workers = map[chunk.Addr]struct{}{}, 0
-	p.sieve = sync.OnceValue(func() *chunk.Sieve { return chunk.NewSieve(math.MaxUint32) })
-	group, ctx := errgroup.WithContext(ctx)
-	p.exchange(ctx, group, nil, from)
-	return group.Wait()
-}
-
-// absent filters addrs in place.
-func (p *pull) absent(addrs []chunk.Addr) ([]chunk.Addr, error) {
-	view := p.store.View()
-	defer view.Release()
-	kept := addrs[:0]
-	for _, addr := range addrs {
-		has, err := p.stage.Holds(addr)
-		if err == nil && !has {
-			has, err = view.Has(addr)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if !has {
-			kept = append(kept, addr)
-		}
-	}
-	return kept, nil
-}
-
-// exchange trades fetched addresses for those found under them, and adds workers while there is work for more.
-func (p *pull) exchange(ctx context.Context, group *errgroup.Group, fetched, found []chunk.Addr) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	// In reverse, so that siblings are popped, read and stored in their own order.
-	for _, addr := range slices.Backward(found) {
-		if _, known := p.wanted[addr]; !known {
-			p.wanted[addr] = struct{}{}
-			p.todo = append(p.todo, addr)
-		}
-	}
-	for _, addr := range fetched {
-		delete(p.wanted, addr)
-	}
-	for p.workers < p.maxWorkers && len(p.todo) > p.workers*batchSize {
-		p.workers++
-		group.Go(func() error { return p.work(ctx, group) })
-	}
-	p.wake.Broadcast()
-}
-
-// next waits for a batch, and returns none once the crawl is over.
-func (p *pull) next(batch []chunk.Addr) []chunk.Addr {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for len(p.todo) == 0 && len(p.wanted) > 0 && !p.failed {
-		p.wake.Wait()
-	}
-	if p.failed {
-		return nil
-	}
-	rest := max(0, len(p.todo)-batchSize)
-	batch, p.todo = append(batch[:0], p.todo[rest:]...), p.todo[:rest]
-	slices.Reverse(batch)
-	return batch
-}
-
-func (p *pull) work(ctx context.Context, group *errgroup.Group) (err error) {
-	defer func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.failed = p.failed || err != nil
-		p.wake.Broadcast()
-	}()
-	w := &worker{pull: p}
-	defer w.hangUp()
-	for batch := p.next(nil); len(batch) > 0; batch = p.next(batch) {
-		for err := w.fetch(ctx, batch); err != nil; err = w.fetch(ctx, batch) {
-			if w.hangUp(); !p.sitOut(ctx, err) {
+// addWorkers starts workers while there is work for more.
+func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
+	wanted := int64(min(p.maxWorkers, (p.crawl.Backlog()+batchSize-1)/batchSize))
+	for n := p.workers.Load(); n < wanted; n = p.workers.Load() {
+		if p.workers.CompareAndSwap(n, n+1) {
+			group.Go(func() error {
+				w := &worker{pull: p, crawler: p.crawl.NewCrawler()}
+				defer w.hangUp()
+				err := w.work(ctx, group)
+				if err != nil {
+					p.crawl.Abandon()
+				}
 				return err
-			}
+			})
 		}
-		p.worked.Store(int64(time.Since(p.began)))
-		if p.pulled.Load() > bigPull {
-			w.children = p.sieve().Sift(w.children)
-		}
-		children, err := p.absent(w.children)
-		if err != nil {
-			return err
-		}
-		p.exchange(ctx, group, batch, children)
 	}
-	return nil
 }
 
 // sitOut pauses and returns true if err may pass, and the pull has come too far to be given up yet.
@@ -215,10 +117,23 @@ func (p *pull) sitOut(ctx context.Context, err error) bool {
 // worker is one connection of a pull.
 type worker struct {
 	*pull
-	conn *chunkConn
-	data []byte
-	// children are those of the latest batch.
-	children []chunk.Addr
+	crawler *store.Crawler
+	conn    *chunkConn
+	data    []byte
+}
+
+func (w *worker) work(ctx context.Context, group *errgroup.Group) error {
+	for {
+		if more, err := w.crawler.Next(ctx, batchSize); !more {
+			return err
+		}
+		w.addWorkers(ctx, group)
+		if err := w.fetch(ctx); err == nil {
+			w.worked.Store(int64(time.Since(w.began)))
+		} else if w.hangUp(); !w.sitOut(ctx, err) {
+			return err
+		}
+	}
 }
 
 func (w *worker) hangUp() {
@@ -228,16 +143,15 @@ func (w *worker) hangUp() {
 	}
 }
 
-// fetch puts a batch in the stage.
-func (w *worker) fetch(ctx context.Context, batch []chunk.Addr) (err error) {
+// fetch gets what is left of the crawler's batch.
+func (w *worker) fetch(ctx context.Context) (err error) {
 	if w.conn == nil {
 		if w.conn, err = dialChunks(ctx, w.credentials, w.address, w.pin); err != nil {
 			return err
 		}
 	}
-	w.children = w.children[:0]
 	var size uint64
-	err = w.conn.fetch(batch, func(addr chunk.Addr, packed chunk.Packed) (err error) {
+	err = w.conn.fetch(w.crawler.Wanted(), func(addr chunk.Addr, packed chunk.Packed) (err error) {
 		size += uint64(len(packed))
 		if w.data, err = packed.Unpack(w.data[:cap(w.data)]); err != nil {
 			return err
@@ -246,15 +160,12 @@ func (w *worker) fetch(ctx context.Context, batch []chunk.Addr) (err error) {
 		if err != nil {
 			return err
 		}
-		if w.children, err = w.format.Children(w.children, w.data); err != nil {
-			return fmt.Errorf("chunk %s: %w", addr, err)
-		}
-		return w.stage.PutPacked(ctx, verified, packed)
+		return w.crawler.Put(ctx, verified, packed)
 	})
+	w.received.Add(size)
+	w.noteProgress(w.pulled.Add(size), false)
 	if err != nil {
 		return fmt.Errorf("pull from %s: %w", w.conn.Peer.Name, err)
 	}
-	w.received.Add(size)
-	w.noteProgress(w.pulled.Add(size), false)
 	return nil
 }

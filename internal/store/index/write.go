@@ -63,12 +63,15 @@ func sortEntries(entries []Entry) []Entry {
 
 // Merge is Write for the entries of neighbouring runs. Of two copies of a chunk it keeps the newer.
 func Merge(ctx context.Context, dir *files.Dir, runs []*Run) (*Run, error) {
-	merged, err := Write(ctx, dir, Count(runs...), union(runs, (*Run).All))
+	merged, err := Write(ctx, dir, Count(runs...), Entries(runs))
 	if err == nil {
 		merged.After, merged.Until = runs[0].After, runs[len(runs)-1].Until
 	}
 	return merged, err
 }
+
+// Entries yields the entries of runs, in order of address and each chunk once.
+func Entries(runs []*Run) iter.Seq2[Entry, error] { return union(runs, (*Run).All) }
 
 func union(runs []*Run, entriesOf func(*Run) iter.Seq2[Entry, error]) iter.Seq2[Entry, error] {
 	sequences := make([]iter.Seq2[Entry, error], len(runs))

@@ -1,0 +1,230 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// A crawl that has met siftAfter children sifts the rest.
+const siftAfter = 1 << 16
+
+// Crawl fills a stage from the top of a graph down. It says which chunks it needs, and stops wherever the store has one,
+// since it then has everything under it. Having seen every child of every chunk, it is its own proof that the stage is
+// whole, so admitting it needs no second walk. Nothing counts as present until then.
+type Crawl struct {
+	stage *Stage
+	roots []chunk.Addr
+	met   atomic.Uint64
+	sieve func() *chunk.Sieve
+
+	mu   sync.Mutex
+	wake sync.Cond
+	// todo is a stack, which keeps it to the depth of the graph times the fan-out of the batches. It may have repeats.
+	todo []chunk.Addr
+	// claimed has the addresses in the crawlers' batches. Each stays until it is staged and its children are in todo.
+	claimed map[chunk.Addr]struct{}
+	// edge has the chunks of the store at which the crawl stopped.
+	edge []chunk.Addr
+	// unproven means that the stage may have children which are in neither it, todo nor edge.
+	unproven  bool
+	abandoned bool
+}
+
+// NewCrawl starts a crawl from roots. If there are chunks at hand, it needs nothing until Admit has found them lacking.
+func (s *Store) NewCrawl(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (_ *Crawl, err error) {
+	c := &Crawl{stage: s.NewStage(), roots: roots, claimed: map[chunk.Addr]struct{}{}, unproven: len(atHand) > 0}
+	c.wake.L = &c.mu
+	if len(atHand) == 0 {
+		err = c.startFrom(roots)
+	}
+	for i := 0; i < len(atHand) && err == nil; i++ {
+		err = c.stage.PutChunk(ctx, atHand[i])
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close drops what was not admitted.
+func (c *Crawl) Close() { c.stage.Close() }
+
+// Backlog is about how many chunks are known to be needed, and are in no batch yet.
+func (c *Crawl) Backlog() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.todo)
+}
+
+// Abandon ends the waiting of all crawlers. It must be called if one gives up its batch.
+func (c *Crawl) Abandon() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.abandoned = true
+	c.wake.Broadcast()
+}
+
+// Admit is Stage.Admit, for when no crawler is at work. A collection may have removed a chunk that the crawl stopped at:
+// after a *chunk.MissingError, new crawlers find more to do.
+func (c *Crawl) Admit(ctx context.Context) (lease *Lease, err error) {
+	if c.unproven || len(c.todo)+len(c.claimed) > 0 || !c.stage.spilled.Load() {
+		lease, err = c.stage.Admit(ctx, c.roots)
+	} else {
+		lease, err = c.stage.admitWhole(ctx, c.roots, c.edge)
+	}
+	if missing, ok := errors.AsType[*chunk.MissingError](err); ok {
+		c.unproven, c.edge = true, nil
+		if err := c.startFrom(missing.Addrs); err != nil {
+			return nil, err
+		}
+	}
+	return lease, err
+}
+
+func (c *Crawl) startFrom(addrs []chunk.Addr) error {
+	c.sieve = sync.OnceValue(func() *chunk.Sieve { return chunk.NewSieve(math.MaxUint32) })
+	return c.push(slices.Clone(addrs))
+}
+
+// push adds each of addrs, which it overwrites, to todo or to the edge.
+func (c *Crawl) push(addrs []chunk.Addr) error {
+	view := c.stage.store.View()
+	defer view.Release()
+	var present []chunk.Addr
+	absent := addrs[:0]
+	for _, addr := range addrs {
+		if has, err := view.Has(addr); err != nil {
+			return err
+		} else if has {
+			present = append(present, addr)
+		} else {
+			absent = append(absent, addr)
+		}
+	}
+	// Reversed, so that siblings are popped, read and stored in their own order.
+	slices.Reverse(absent)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.todo = append(c.todo, absent...)
+	if c.unproven || len(c.edge)+len(present) > c.stage.store.limits.crawlEdge {
+		c.unproven, c.edge = true, nil
+	} else {
+		c.edge = append(c.edge, present...)
+	}
+	c.wake.Broadcast()
+	return nil
+}
+
+// claim fills batch up to size from todo. An empty batch waits for work, and stays empty once the crawl is over.
+func (c *Crawl) claim(batch []chunk.Addr, size int) []chunk.Addr {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for !c.abandoned {
+		for ; len(batch) < size && len(c.todo) > 0; c.todo = c.todo[:len(c.todo)-1] {
+			addr := c.todo[len(c.todo)-1]
+			if _, taken := c.claimed[addr]; !taken {
+				c.claimed[addr], batch = struct{}{}, append(batch, addr)
+			}
+		}
+		if len(batch) > 0 || len(c.claimed) == 0 {
+			break
+		}
+		c.wake.Wait()
+	}
+	return batch
+}
+
+func (c *Crawl) unclaim(addrs []chunk.Addr) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, addr := range addrs {
+		delete(c.claimed, addr)
+	}
+	if len(c.claimed) == 0 {
+		c.wake.Broadcast()
+	}
+}
+
+// Crawler is one goroutine's share of a crawl.
+type Crawler struct {
+	crawl *Crawl
+	// batch is all that the crawler has claimed, and wanted is the part that is still to be put.
+	batch, wanted []chunk.Addr
+	children      []chunk.Addr
+	// written are in the stage's packs, and not yet in its index.
+	written []index.Entry
+}
+
+// NewCrawler returns a crawler that wants nothing yet.
+func (c *Crawl) NewCrawler() *Crawler { return &Crawler{crawl: c} }
+
+// Wanted lists the chunks to Put, in order. The list is valid until Next.
+func (w *Crawler) Wanted() []chunk.Addr { return w.wanted }
+
+// Next hands in a finished batch, and waits for another of at most size chunks. It returns false once the crawl is over.
+func (w *Crawler) Next(ctx context.Context, size int) (bool, error) {
+	c := w.crawl
+	if len(w.wanted) > 0 {
+		return true, nil
+	}
+	if err := errors.Join(c.stage.record(ctx, w.written), w.pushChildren()); err != nil {
+		return false, err
+	}
+	c.unclaim(w.batch)
+	w.batch, w.written = w.batch[:0], w.written[:0]
+	// Whether the stage has a chunk is asked only under a claim, so none is fetched twice.
+	for checked := 0; 4*checked < 3*size; checked = len(w.batch) {
+		if w.batch = c.claim(w.batch, size); len(w.batch) == checked {
+			break
+		}
+		kept, held, err := c.stage.splitHeld(w.batch[checked:])
+		if err != nil {
+			return false, err
+		}
+		c.unclaim(held)
+		w.batch = w.batch[:checked+len(kept)]
+	}
+	w.wanted = w.batch
+	return len(w.wanted) > 0, nil
+}
+
+// Put takes the first wanted chunk, which the caller has verified, in both forms. It keeps neither slice.
+func (w *Crawler) Put(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error {
+	if len(w.wanted) == 0 || w.wanted[0] != c.Addr {
+		return fmt.Errorf("chunk %s is not the one that the crawl wants next", c.Addr)
+	}
+	stage, earlier := w.crawl.stage, len(w.children)
+	children, err := stage.store.appendChildren(w.children, c)
+	if err != nil {
+		return err
+	}
+	if w.written, err = stage.write(ctx, w.written, c, packed, len(children) == earlier); err != nil {
+		return err
+	}
+	if found := children[earlier:]; len(found) > 0 && (w.crawl.met.Load() > siftAfter || w.crawl.met.Add(uint64(len(found))) > siftAfter) {
+		children = children[:earlier+len(w.crawl.sieve().Sift(found))]
+	}
+	if w.children, w.wanted = children, w.wanted[1:]; len(w.children) < manyAddrs {
+		return nil
+	}
+	return w.pushChildren()
+}
+
+func (w *Crawler) pushChildren() error {
+	err := w.crawl.push(w.children)
+	if w.children = w.children[:0]; err != nil {
+		w.crawl.mu.Lock()
+		defer w.crawl.mu.Unlock()
+		w.crawl.unproven = true
+	}
+	return err
+}
