@@ -105,7 +105,7 @@ func (t *trial) run(ctx context.Context, open func(dir string, layout testbed.La
 			continue
 		}
 		if err := step(t, ctx); err != nil {
-			return nil, fmt.Errorf("%s: %w", t.system, err)
+			return nil, fmt.Errorf("measure %s: %w", t.system, err)
 		}
 	}
 	t.result.LagP99 = max(t.result.Lag.P99, t.result.EventLag.P99)

@@ -1,19 +1,20 @@
 package bench_test
 
 import (
-	"context"
 	"database/sql"
 	"encoding/json"
 	"log/slog"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/bench"
 	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/httpapi"
 	"github.com/relaychain/relaychain/internal/localcluster/localtest"
 )
 
@@ -86,13 +87,31 @@ func TestARowThatIsNotInTheModelIsAViolation(t *testing.T) {
 	db, err := sql.Open("mysql", cluster.Nodes()[0].DSN("atlas"))
 	require.NoError(t, err)
 	defer db.Close()
-	_, err = db.ExecContext(context.Background(), "UPDATE `atlas/b0`.places SET lat_e7 = 0")
+	_, err = db.ExecContext(t.Context(), "UPDATE `atlas/b0`.places SET lat_e7 = 0")
 	require.NoError(t, err)
 
 	result, err = run(t, flags+" --changes 0/s")
 	require.NoError(t, err)
 	require.Positive(t, result.Violations)
 	require.Contains(t, result.Examples[0], "`atlas/b0`.places")
+}
+
+func TestARunOutlivesTheLeader(t *testing.T) {
+	cluster := localtest.Up(t, config.Standard(3, 0, 1))
+	require.NoError(t, cluster.WriteManifest())
+	flags := "--cluster " + cluster.ManifestPath()
+	clean(t, flags+" --changes 0/s --duration 100ms")
+
+	client := cluster.Nodes()[0].Client
+	before, err := client.Status(t.Context())
+	require.NoError(t, err)
+	go func() {
+		_, _ = client.Log(t.Context(), httpapi.LogQuery{After: before.Cluster.Position + 5, Limit: 1, Wait: 20 * time.Second})
+		cluster.Node(before.Cluster.Leader).Kill()
+	}()
+	result := clean(t, flags+" --duration 4s")
+	require.Positive(t, result.Failures)
+	require.EqualValues(t, 160, result.Lag.Samples)
 }
 
 func TestBadFlagsAreNamed(t *testing.T) {

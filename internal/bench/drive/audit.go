@@ -74,7 +74,7 @@ func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, 
 		if depth&part == 0 {
 			continue
 		}
-		answer, err := c.query(ctx, statement)
+		answer, err := c.ask(ctx, statement)
 		if err != nil {
 			return nil, err
 		}

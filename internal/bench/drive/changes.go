@@ -57,7 +57,7 @@ func (r *Run) submit(ctx context.Context, c *conn, change *workload.Change) (pos
 			ask, err = "SELECT @@relaychain_last_write", c.write(ctx, change.Statement)
 		}
 		if err == nil && !r.target.Dolt {
-			position, err = c.number(ctx, ask)
+			position, err = number(c.query(ctx, ask))
 		}
 		return err
 	}

@@ -12,9 +12,11 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
+	"golang.org/x/sys/unix"
 
 	"github.com/relaychain/relaychain/internal/bench/workload"
 	"github.com/relaychain/relaychain/internal/rawio"
@@ -52,6 +54,8 @@ type conn struct {
 	database string
 	// setup starts each session.
 	setup []string
+	// uploads says that the server may stop reading for long, which must not pass for silence.
+	uploads bool
 
 	session session
 	// The socket closes when the context that opened it ends, until unwatch is called. To have the driver watch
@@ -86,11 +90,11 @@ func (c *conn) open(ctx context.Context) error {
 		return nil
 	}
 	config := mysql.NewConfig()
-	config.Addr, config.DBName, config.Timeout, config.Logger = c.server.Address, c.database, 10*time.Second, &mysql.NopLogger{}
+	config.Addr, config.DBName, config.Timeout, config.Logger = c.server.Address, c.database, silence, &mysql.NopLogger{}
 	config.User, config.Passwd, config.TLS = c.target.User, c.target.Password, c.target.TLS
 	config.MultiStatements = !c.target.Dolt
 	config.DialFunc = func(dialing context.Context, network, address string) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(dialing, network, address)
+		socket, err := c.dialer().DialContext(dialing, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -111,6 +115,24 @@ func (c *conn) open(ctx context.Context) error {
 		c.close()
 	}
 	return err
+}
+
+// silence is how long a server's machine may acknowledge nothing before its connections fail. A slow statement is not silence.
+const silence = 2 * time.Second
+
+func (c *conn) dialer() *net.Dialer {
+	if c.uploads {
+		return new(net.Dialer)
+	}
+	return &net.Dialer{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: silence / 2, Interval: silence / 2},
+		Control: func(_, _ string, raw syscall.RawConn) (err error) {
+			controlErr := raw.Control(func(fd uintptr) {
+				err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silence.Milliseconds()))
+			})
+			return cmp.Or(controlErr, err)
+		},
+	}
 }
 
 func (c *conn) close() {
@@ -164,6 +186,17 @@ func (c *conn) collect(rows driver.Rows) error {
 	}
 }
 
+// ask is query for a session with the primaries. It turns from one to the next until it is answered.
+func (c *conn) ask(ctx context.Context, statement string) (answer []byte, err error) {
+	err = persist(ctx, func() error {
+		if answer, err = c.query(ctx, statement); err != nil {
+			c.failOver()
+		}
+		return err
+	})
+	return answer, err
+}
+
 func (c *conn) exec(ctx context.Context, statements ...string) error {
 	for _, statement := range statements {
 		if _, err := c.query(ctx, statement); err != nil {
@@ -188,8 +221,7 @@ func (c *conn) write(ctx context.Context, statements ...string) error {
 	return nil
 }
 
-func (c *conn) number(ctx context.Context, statement string) (uint64, error) {
-	answer, err := c.query(ctx, statement)
+func number(answer []byte, err error) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}

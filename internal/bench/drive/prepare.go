@@ -25,7 +25,7 @@ func (t Target) Exec(ctx context.Context, statements ...string) error {
 func (t Target) LoadAtlas(ctx context.Context, atlas mapdata.Atlas) error {
 	c := t.writer()
 	defer c.close()
-	c.database = ""
+	c.database, c.uploads = "", true
 	if err := c.exec(ctx, "CREATE DATABASE "+workload.Database, "USE "+workload.Database); err != nil {
 		return fmt.Errorf("%w; if an interrupted run left that database, drop it or use a new --dir", err)
 	}
@@ -80,6 +80,7 @@ const (
 func (t Target) Import(ctx context.Context, atlas mapdata.Atlas) error {
 	c := t.writer()
 	defer c.close()
+	c.uploads = true
 	if err := c.exec(ctx, resetImport, "USE `"+workload.Database+"/"+importBranch+"`"); err != nil {
 		return err
 	}
@@ -103,26 +104,13 @@ func (t Target) CheckImport(ctx context.Context, atlas mapdata.Atlas) error {
 }
 
 // Position returns the position of the primary's log, or 0 for Dolt.
-func (t Target) Position(ctx context.Context) (position uint64, err error) {
+func (t Target) Position(ctx context.Context) (uint64, error) {
 	if t.Dolt {
 		return 0, nil
 	}
 	c := t.writer()
 	defer c.close()
-	err = persist(ctx, func() error {
-		position, err = c.position(ctx)
-		return err
-	})
-	return position, err
-}
-
-// position asks for the current position, and after a failure turns to the next primary.
-func (c *conn) position(ctx context.Context) (uint64, error) {
-	position, err := c.number(ctx, "SELECT relaychain_position()")
-	if err != nil {
-		c.failOver()
-	}
-	return position, err
+	return number(c.ask(ctx, "SELECT relaychain_position()"))
 }
 
 // CatchUp waits until every replica answers a read of a row at the primary's present position.

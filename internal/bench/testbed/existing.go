@@ -39,9 +39,17 @@ func (e *Existing) nodes(role status.Role) []localcluster.Listing {
 }
 
 // Target implements Bed. SQL uses TLS whenever HTTP does.
-func (e *Existing) Target(ctx context.Context) (drive.Target, error) {
-	primaries := e.nodes(status.Primary)
-	client, err := httpapi.NewClient(primaries[0].HTTP, e.login)
+func (e *Existing) Target(ctx context.Context) (target drive.Target, err error) {
+	for _, n := range e.nodes(status.Primary) {
+		if target, err = e.targetFrom(ctx, n); err == nil {
+			break
+		}
+	}
+	return target, err
+}
+
+func (e *Existing) targetFrom(ctx context.Context, informant localcluster.Listing) (drive.Target, error) {
+	client, err := httpapi.NewClient(informant.HTTP, e.login)
 	if err != nil {
 		return drive.Target{}, err
 	}
@@ -54,7 +62,7 @@ func (e *Existing) Target(ctx context.Context) (drive.Target, error) {
 	if target.User == "" {
 		target.User = "root"
 	}
-	for _, n := range primaries {
+	for _, n := range e.nodes(status.Primary) {
 		place := len(target.Primaries)
 		if n.Name == cluster.Leader {
 			place = 0
