@@ -1,0 +1,66 @@
+# Checking the promises from outside
+
+The fault tests and the history checker were written from the design, the docs and the exported interfaces, without reading the
+nodes' code. All times below come from a 32-core machine that was busy with other work (load average 50 to 360), so they show
+that things finish, not how fast they can be.
+
+## How a record is judged
+
+The aim was an exact answer for every read, cheaply enough for 250 nodes. Each branch has 32 rows, and each commit puts a token that
+is used once into one row. The log as the feeds showed it, with the writes as clients sent them, then gives the content of every
+commit. Reads are streamed past that in a second pass, and are not kept. A record of 43,000 writes and 425,000 reads was 14 MB,
+and took 9 s and 118 MB to judge.
+
+The log is the product's own account, so it is not simply trusted: entries and writes must pair off one to one (a bipartite matching,
+where outcomes are unknown), all feeds must agree, and Porcupine orders the answers without using positions.
+
+- **Unknown outcomes** are not given to Porcupine as operations that stay open for ever. Each entry that no client knows as its
+  own becomes one operation, from the first write that could have caused it until it was first seen.
+- **That was not enough.** The first run at 250 nodes ended inconclusive: Porcupine gave up after two minutes on a branch with only 89
+  operations. An outage had left about 25 `latest` reads open at once, and it tried their subsets. A read that spans another with the
+  same answer is implied by it; dropping those made the whole record take the 9 s above.
+- **Power loss** is real: ext4 on a loop device is shut down without flushing its journal. Killing a process keeps its unsynced
+  writes, and so tests nothing about `fsync`.
+
+## What was found
+
+No run showed a wrong answer or lost a confirmed write. The faults in the product were wedges and misleading reports.
+
+| Found by | What happened | Cure |
+|---|---|---|
+| nemesis | **One voter's bad disk stopped the whole group for good.** A client asked it for a branch at an orphan that the two sound voters had pruned. It led, appended the entry, and could not supply the chunks; the others asked for them every 10 s for ever. | A leader gives way when the others cannot get a write's chunks from it. `TestADamagedOrphanDoesNotStopTheGroup` failed before and passes after. |
+| nemesis | Collection failed on every pass, for ever, over a damaged chunk that no other node had any more. | A dead chunk that had been repaired no longer counts as a root, and three such failures in a row count as damage. |
+| nemesis | A damaged voter whose data directory was a mount point exited at each of 50 starts, as it could not rename the directory. | It moves the contents aside instead. |
+| two million tombstones | The followers went back to 2-3 MB of disk and 31-39 MB of memory (a fresh node: 3 and 27), but the primary stayed at 31 and 173 MB. A heap profile showed 32 MB of Raft tail, tripled by the collector's headroom. | The tail shrinks when the group is quiet. The primary was then at 14 and 86 MB when it came within the test's bound of 64 MB over a fresh node. |
+| duplicate identity | Only the refused process said so; status at any other address did not. | The leader reports it. |
+| nemesis | The leader called a quick restart a duplicate identity. | It waits until the old process reports again. The restarted follower itself still logged that warning, in about 4 of 190 restarts. |
+| replacing a voter | The answer, through a voter that did not lead, still listed the removed one. | Fixed in the group. |
+
+The first two came from a mistake in the tests. An old copy was put back without a sync, and a later power loss cut its packs
+short. That is a kind of damage which the tests had not meant to inject, and far more of it than one flipped byte.
+
+## Mistakes in the tests
+
+- The first full disks lasted at most 1.5 s, and nodes were back within 10 ms, which suggested that they had hardly noticed. The filler
+  now takes whatever the node frees, and the scenario waits until the node reports a full disk.
+- A relay that was cut off by a blackhole past its hold was not resynced. The proxy, like TCP, had kept the entries and delivered
+  them on healing. That scenario now breaks the link.
+- The diamond's check that chunks come down one side only failed at 252 kB against a relay's 151 kB. It counted the churn, in which a
+  replica also fetches the orphans that a relay still has. With the same bound over plain commits, the tip gets 1.02 to 1.15 times a
+  relay's bytes.
+- The flipped-index scenario failed when it found no file to damage, because the node had just begun to copy afresh. It now counts
+  only flips that hit. The last check of a damaged node now waits for it to mend what that check is the first to read.
+- The tombstone test held 100 sessions open, which were 15 MB of the primary's heap.
+
+## The full sizes
+
+| Scenario | Result |
+|---|---|
+| A relay lags by 90 s | 130,000 answers, none wrong; the lagging side caught up 7 s after healing |
+| 216,000 changes | Replicas answered after 10.6 s (same relay), 15.2 s (a relay never used) and 44.6 s (own relay just wiped); none was resynced |
+| 30 leaders killed | Writes resumed after 47 to 865 ms |
+| 30 power losses of all voters | Writes resumed 0.2 to 2.4 s after the start; nothing confirmed was lost |
+| 800 flipped bytes in packs, index, refs, log and manifest | No wrong row, and no operator |
+| A 500 MB import | 1,153 small writes passed it, the worst in 608 ms, with no election |
+| A first copy of 90 MB at 1 MiB/s, with a hold of 3 s | It finished in 89 s, while every hop collected |
+| The nemesis on a build with the race detector, 2 minutes | No race was reported |
