@@ -4,8 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/maypok86/otter/v2"
-
+	"github.com/relaychain/relaychain/internal/addrcache"
 	"github.com/relaychain/relaychain/internal/chunk"
 )
 
@@ -13,24 +12,19 @@ import (
 // That a node is cached says nothing about whether a store has it.
 type Cache struct {
 	// Inner nodes have a budget of their own, so that a scan cannot push them out.
-	inner, leaves *otter.Cache[chunk.Addr, *Node]
+	inner, leaves *addrcache.Cache[*Node]
 }
 
 // NewCache returns a cache of about maxBytes, which it takes only as it fills.
 func NewCache(maxBytes int64) *Cache {
-	const overhead = 320 // a Node, and the cache's record of it
-	part := func(bytes int64) *otter.Cache[chunk.Addr, *Node] {
-		return otter.Must(&otter.Options[chunk.Addr, *Node]{
-			MaximumWeight: uint64(max(bytes, 1)),
-			Weigher:       func(_ chunk.Addr, n *Node) uint32 { return uint32(overhead + cap(n.data) + 8*len(n.ends)) },
-			// Upkeep is short, and waking another goroutine for it costs more than doing it.
-			Executor: func(upkeep func()) { upkeep() },
-		})
+	const overhead = 256 // a Node, and the cache's record of it
+	part := func(bytes int64) *addrcache.Cache[*Node] {
+		return addrcache.New(bytes, targetNodeSize, func(n *Node) int { return overhead + cap(n.data) + 8*len(n.ends) })
 	}
 	return &Cache{inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4)}
 }
 
-func (c *Cache) part(leaf bool) *otter.Cache[chunk.Addr, *Node] {
+func (c *Cache) part(leaf bool) *addrcache.Cache[*Node] {
 	if leaf {
 		return c.leaves
 	}
@@ -41,7 +35,7 @@ func (c *Cache) get(addr chunk.Addr, leaf bool) *Node {
 	if c == nil {
 		return nil
 	}
-	n, _ := c.part(leaf).GetIfPresent(addr)
+	n, _ := c.part(leaf).Get(addr)
 	return n
 }
 

@@ -4,8 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/maypok86/otter/v2"
-
+	"github.com/relaychain/relaychain/internal/addrcache"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
@@ -18,9 +17,9 @@ import (
 // Nothing in it refers to a store, so it pins no view and no stage.
 type Cache struct {
 	nodes   *tree.Cache
-	roots   *otter.Cache[chunk.Addr, *rootValue]
-	tables  *otter.Cache[chunk.Addr, *contents]
-	layouts *otter.Cache[chunk.Addr, *layout.Layout]
+	roots   *addrcache.Cache[*rootValue]
+	tables  *addrcache.Cache[*contents]
+	layouts *addrcache.Cache[*layout.Layout]
 }
 
 // NewCache returns a cache of about maxBytes, tree nodes included, which it takes only as it fills.
@@ -28,34 +27,14 @@ func NewCache(maxBytes int64) *Cache {
 	const overhead = 400
 	return &Cache{
 		nodes:   tree.NewCache(maxBytes * 11 / 16),
-		roots:   newWeighted(maxBytes/16, func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
-		tables:  newWeighted(maxBytes*3/16, func(c *contents) int { return 2*overhead + c.storedSize }),
-		layouts: newWeighted(maxBytes/16, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
+		roots:   addrcache.New(maxBytes/16, 512, func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
+		tables:  addrcache.New(maxBytes*3/16, 2<<10, func(c *contents) int { return 2*overhead + c.storedSize }),
+		layouts: addrcache.New(maxBytes/16, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
 	}
-}
-
-func newWeighted[V any](maxBytes int64, weigh func(V) int) *otter.Cache[chunk.Addr, V] {
-	return otter.Must(&otter.Options[chunk.Addr, V]{
-		MaximumWeight: uint64(max(maxBytes, 1)),
-		Weigher:       func(_ chunk.Addr, v V) uint32 { return uint32(weigh(v)) },
-		Executor:      func(upkeep func()) { upkeep() },
-	})
 }
 
 // Nodes is the part that keeps tree nodes, for others that read trees.
 func (c *Cache) Nodes() *tree.Cache { return c.nodes }
-
-// cached does not share loads: another transaction's could fail for reasons of its own.
-func cached[V any](cache *otter.Cache[chunk.Addr, V], addr chunk.Addr, load func() (V, error)) (V, error) {
-	if v, ok := cache.GetIfPresent(addr); ok {
-		return v, nil
-	}
-	v, err := load()
-	if err == nil {
-		cache.Set(addr, v)
-	}
-	return v, err
-}
 
 // rootValue is a commit.Root without its store.
 type rootValue struct {
@@ -69,7 +48,7 @@ func (c *Cache) root(ctx context.Context, source tree.Source, addr chunk.Addr) (
 	if addr.IsZero() {
 		return &rootValue{tables: source.Empty(tree.Addresses()).Root, collation: serial.DefaultCollation}, nil
 	}
-	return cached(c.roots, addr, func() (*rootValue, error) {
+	return c.roots.Load(addr, func() (*rootValue, error) {
 		root, err := commit.LoadRoot(ctx, source, addr)
 		if err != nil {
 			return nil, err
@@ -79,7 +58,7 @@ func (c *Cache) root(ctx context.Context, source tree.Source, addr chunk.Addr) (
 }
 
 func (c *Cache) layout(ctx context.Context, source tree.Source, addr chunk.Addr) (*layout.Layout, error) {
-	return cached(c.layouts, addr, func() (*layout.Layout, error) {
+	return c.layouts.Load(addr, func() (*layout.Layout, error) {
 		data, err := source.Chunks.Get(ctx, addr)
 		if err != nil {
 			return nil, err
@@ -89,7 +68,7 @@ func (c *Cache) layout(ctx context.Context, source tree.Source, addr chunk.Addr)
 }
 
 func (c *Cache) table(ctx context.Context, source tree.Source, name string, addr chunk.Addr) (*contents, error) {
-	table, err := cached(c.tables, addr, func() (*contents, error) { return c.loadTable(ctx, source, addr) })
+	table, err := c.tables.Load(addr, func() (*contents, error) { return c.loadTable(ctx, source, addr) })
 	if err != nil {
 		return nil, fmt.Errorf("cannot read table %s: %w", name, err)
 	}

@@ -2,30 +2,26 @@ package vcs
 
 import (
 	"context"
-	"encoding/binary"
-	"sync/atomic"
 
+	"github.com/relaychain/relaychain/internal/addrcache"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 )
 
-// With these, heads takes about 1.5 MB, and 6 MB at worst.
 const (
-	headSlots   = 4096
-	maxHeadText = 1 << 10
+	headBytes = 2 << 20
+	// commitBytes is what a commit weighs without its texts and parents.
+	commitBytes = 400
 )
 
-// heads keeps the commits that branches were last found at. An address is a hash, so it picks its own slot.
-type heads [headSlots]atomic.Pointer[commit.Commit]
+// newHeads returns a cache for the commits that branches were last found at.
+func newHeads() *addrcache.Cache[*commit.Commit] {
+	return addrcache.New(headBytes, commitBytes, func(c *commit.Commit) int {
+		texts := len(c.Message) + len(c.Signature) + len(c.Author.Name) + len(c.Author.Email) + len(c.Committer.Name) + len(c.Committer.Email)
+		return commitBytes + texts + chunk.AddrSize*len(c.Parents)
+	})
+}
 
-func (h *heads) load(ctx context.Context, chunks chunk.Getter, addr chunk.Addr) (*commit.Commit, error) {
-	slot := &h[binary.LittleEndian.Uint32(addr[:])%headSlots]
-	if c := slot.Load(); c != nil && c.Addr == addr {
-		return c, nil
-	}
-	c, err := commit.Load(ctx, chunks, addr)
-	if err == nil && len(c.Message)+len(c.Signature)+len(c.Author.Name)+len(c.Author.Email) <= maxHeadText {
-		slot.Store(c)
-	}
-	return c, err
+func (t *Tx) head(ctx context.Context, addr chunk.Addr) (*commit.Commit, error) {
+	return t.repo.heads.Load(addr, func() (*commit.Commit, error) { return commit.Load(ctx, t.view, addr) })
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/relaychain/relaychain/internal/addrcache"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/tree"
@@ -37,7 +38,7 @@ type Repo struct {
 	maxBytes int64
 	nodes    *tree.Cache
 	tables   *table.Cache
-	heads    heads
+	heads    *addrcache.Cache[*commit.Commit]
 	queues   queues
 	counters sync.Map // database name to *table.Counters
 }
@@ -45,7 +46,7 @@ type Repo struct {
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
 func New(node repo.Node, maxBytes, cacheBytes int64) *Repo {
 	tables := table.NewCache(cacheBytes)
-	return &Repo{node: node, maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables}
+	return &Repo{node: node, maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads()}
 }
 
 func (r *Repo) countersOf(database string) *table.Counters {
