@@ -81,22 +81,21 @@ func (p *process) pull(l *wire, pinned *store.View, roots []chunk.Addr) (*store.
 		pinned = l.upstream().serving().View()
 		defer pinned.Release()
 	}
-	stage := p.NewStage()
-	defer stage.Close()
-	for {
-		lease, err := stage.Admit(ctx, roots)
-		missing, ok := errors.AsType[*chunk.MissingError](err)
-		if !ok {
-			return lease, err
+	crawl, err := p.NewCrawl(ctx, roots, nil)
+	p.w.must(err, p.name, "start a crawl")
+	defer crawl.Close()
+	const batchSize = 8
+	for crawler := crawl.NewCrawler(); ; {
+		more, err := crawler.Next(ctx, batchSize)
+		if p.w.must(err, p.name, "crawl"); !more {
+			return crawl.Admit(ctx)
 		}
-		for _, addr := range missing.Addrs {
-			data, err := pinned.Get(ctx, addr)
-			if err != nil {
-				return nil, err
-			}
-			p.copied += uint64(len(data))
-			p.w.must(stage.PutChunk(ctx, chunk.Chunk{Addr: addr, Data: data}), p.name, "stage a chunk")
+		c := chunk.Chunk{Addr: crawler.Wanted()[0]}
+		if c.Data, err = pinned.Get(ctx, c.Addr); err != nil {
+			return nil, err
 		}
+		p.copied += uint64(len(c.Data))
+		p.w.must(crawler.Put(ctx, c, nil), p.name, "stage a chunk")
 	}
 }
 

@@ -24,13 +24,15 @@ type Crawl struct {
 	roots []chunk.Addr
 	met   atomic.Uint64
 	sieve func() *chunk.Sieve
+	// claimed has the addresses in the crawlers' batches.
+	claimed claims
 
 	mu   sync.Mutex
 	wake sync.Cond
 	// todo is a stack, which keeps it to the depth of the graph times the fan-out of the batches. It may have repeats.
 	todo []chunk.Addr
-	// claimed has the addresses in the crawlers' batches. Each stays until it is staged and its children are in todo.
-	claimed map[chunk.Addr]struct{}
+	// busy counts the crawlers that have taken from todo, and have yet to stage all that and put its children there.
+	busy int
 	// edge has the chunks of the store at which the crawl stopped.
 	edge []chunk.Addr
 	// unproven means that the stage may have children which are in neither it, todo nor edge.
@@ -40,10 +42,13 @@ type Crawl struct {
 
 // NewCrawl starts a crawl from roots. If there are chunks at hand, it needs nothing until Admit has found them lacking.
 func (s *Store) NewCrawl(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (_ *Crawl, err error) {
-	c := &Crawl{stage: s.NewStage(), roots: roots, claimed: map[chunk.Addr]struct{}{}, unproven: len(atHand) > 0}
+	c := &Crawl{stage: s.NewStage(), roots: roots, unproven: len(atHand) > 0}
 	c.wake.L = &c.mu
 	if len(atHand) == 0 {
 		err = c.startFrom(roots)
+	}
+	if err == nil && len(c.todo) > manyAddrs {
+		err = c.stage.moveToDisk(ctx)
 	}
 	for i := 0; i < len(atHand) && err == nil; i++ {
 		err = c.stage.PutChunk(ctx, atHand[i])
@@ -65,18 +70,18 @@ func (c *Crawl) Backlog() int {
 	return len(c.todo)
 }
 
-// Abandon ends the waiting of all crawlers. It must be called if one gives up its batch.
+// Abandon ends the waiting of all crawlers. It must be called after any error from one that will not try again.
 func (c *Crawl) Abandon() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.abandoned = true
+	c.abandoned, c.unproven = true, true
 	c.wake.Broadcast()
 }
 
 // Admit is Stage.Admit, for when no crawler is at work. A collection may have removed a chunk that the crawl stopped at:
 // after a *chunk.MissingError, new crawlers find more to do.
 func (c *Crawl) Admit(ctx context.Context) (lease *Lease, err error) {
-	if c.unproven || len(c.todo)+len(c.claimed) > 0 || !c.stage.spilled.Load() {
+	if c.unproven || len(c.todo)+c.busy > 0 || !c.stage.spilled.Load() {
 		lease, err = c.stage.Admit(ctx, c.roots)
 	} else {
 		lease, err = c.stage.admitWhole(ctx, c.roots, c.edge)
@@ -124,39 +129,38 @@ func (c *Crawl) push(addrs []chunk.Addr) error {
 	return nil
 }
 
-// claim fills batch up to size from todo. An empty batch waits for work, and stays empty once the crawl is over.
-func (c *Crawl) claim(batch []chunk.Addr, size int) []chunk.Addr {
+// popMore fills the batch of a busy crawler up to size from todo, as far as that goes.
+func (c *Crawl) popMore(batch []chunk.Addr, size int) []chunk.Addr {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for !c.abandoned {
-		for ; len(batch) < size && len(c.todo) > 0; c.todo = c.todo[:len(c.todo)-1] {
-			addr := c.todo[len(c.todo)-1]
-			if _, taken := c.claimed[addr]; !taken {
-				c.claimed[addr], batch = struct{}{}, append(batch, addr)
-			}
-		}
-		if len(batch) > 0 || len(c.claimed) == 0 {
-			break
-		}
-		c.wake.Wait()
-	}
+	had, rest := len(batch), max(0, len(c.todo)-(size-len(batch)))
+	batch, c.todo = append(batch, c.todo[rest:]...), c.todo[:rest]
+	slices.Reverse(batch[had:])
 	return batch
 }
 
-func (c *Crawl) unclaim(addrs []chunk.Addr) {
+// awaitWork makes a crawler busy once todo has something, or returns false once the crawl is over.
+func (c *Crawl) awaitWork(wasBusy bool) (busy bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, addr := range addrs {
-		delete(c.claimed, addr)
+	if wasBusy {
+		c.busy--
 	}
-	if len(c.claimed) == 0 {
+	for len(c.todo) == 0 && c.busy > 0 && !c.abandoned {
+		c.wake.Wait()
+	}
+	if len(c.todo) == 0 || c.abandoned {
 		c.wake.Broadcast()
+		return false
 	}
+	c.busy++
+	return true
 }
 
 // Crawler is one goroutine's share of a crawl.
 type Crawler struct {
 	crawl *Crawl
+	busy  bool
 	// batch is all that the crawler has claimed, and wanted is the part that is still to be put.
 	batch, wanted []chunk.Addr
 	children      []chunk.Addr
@@ -179,22 +183,34 @@ func (w *Crawler) Next(ctx context.Context, size int) (bool, error) {
 	if err := errors.Join(c.stage.record(ctx, w.written), w.pushChildren()); err != nil {
 		return false, err
 	}
-	c.unclaim(w.batch)
-	w.batch, w.written = w.batch[:0], w.written[:0]
-	// Whether the stage has a chunk is asked only under a claim, so none is fetched twice.
-	for checked := 0; 4*checked < 3*size; checked = len(w.batch) {
-		if w.batch = c.claim(w.batch, size); len(w.batch) == checked {
-			break
+	c.claimed.drop(w.batch)
+	for w.batch, w.written = w.batch[:0], w.written[:0]; len(w.batch) == 0; {
+		if w.busy = c.awaitWork(w.busy); !w.busy {
+			return false, nil
 		}
-		kept, held, err := c.stage.splitHeld(w.batch[checked:])
-		if err != nil {
+		if err := w.fillBatch(size); err != nil {
 			return false, err
 		}
-		c.unclaim(held)
-		w.batch = w.batch[:checked+len(kept)]
 	}
 	w.wanted = w.batch
-	return len(w.wanted) > 0, nil
+	return true, nil
+}
+
+// fillBatch claims chunks that the stage lacks. It asks the stage only under a claim, so none is fetched twice.
+func (w *Crawler) fillBatch(size int) error {
+	c := w.crawl
+	for had := 0; 4*had < 3*size; had = len(w.batch) {
+		if w.batch = c.popMore(w.batch, size); len(w.batch) == had {
+			break
+		}
+		lacking, held, err := c.stage.splitHeld(c.claimed.take(w.batch[had:]))
+		if err != nil {
+			return err
+		}
+		c.claimed.drop(held)
+		w.batch = w.batch[:had+len(lacking)]
+	}
+	return nil
 }
 
 // Put takes the first wanted chunk, which the caller has verified, in both forms. It keeps neither slice.

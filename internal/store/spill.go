@@ -19,7 +19,9 @@ import (
 type spill struct {
 	store *Store
 	// One file takes writes from one core at a time, so puts that collide move on to another.
-	lanes [4]lane
+	lanes [8]lane
+	// writing is held by the one who changes runs.
+	writing sync.Mutex
 
 	mu sync.RWMutex
 	// packs are synced, except for those that lanes have open.
@@ -65,18 +67,22 @@ func (sp *spill) write(c chunk.Chunk, packed chunk.Packed, leaf bool) (index.Ent
 	return index.Entry{Addr: c.Addr, Location: at, Leaf: leaf}, err
 }
 
+// record makes entries findable. The caller who fills latest writes the run, while the others go on.
 func (sp *spill) record(ctx context.Context, entries ...index.Entry) error {
 	sp.mu.Lock()
-	defer sp.mu.Unlock()
 	for _, entry := range entries {
-		if sp.latest.Len() >= sp.store.limits.stageEntries {
-			if err := sp.writeRun(ctx); err != nil {
-				return err
-			}
-		}
 		sp.latest.Add(entry.Addr, entry)
 	}
-	return nil
+	held := sp.latest.Len()
+	sp.mu.Unlock()
+	limit := sp.store.limits.stageEntries
+	if held >= 2*limit {
+		sp.writing.Lock()
+	} else if held < limit || !sp.writing.TryLock() {
+		return nil
+	}
+	defer sp.writing.Unlock()
+	return sp.writeRun(ctx, limit)
 }
 
 func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location, err error) {
@@ -105,26 +111,35 @@ func (sp *spill) lockLane(addr chunk.Addr) *lane {
 	return l
 }
 
-func (sp *spill) writeRun(ctx context.Context) error {
-	if sp.latest.Len() == 0 {
+// writeRun moves latest to a run, if it has at least so many entries. Only one call may be under way.
+func (sp *spill) writeRun(ctx context.Context, fewest int) error {
+	sp.mu.RLock()
+	written := sp.latest
+	sp.mu.RUnlock()
+	if written.Len() < fewest {
 		return nil
 	}
-	run, err := index.WriteUnsorted(ctx, sp.store.dir, sp.latest.AppendValues(nil))
+	run, err := index.WriteUnsorted(ctx, sp.store.dir, written.AppendValues(nil))
 	if err != nil {
 		return err
 	}
-	sp.runs, sp.latest = append(sp.runs, run), index.Map[index.Entry]{}
-	crowded := sorted.Crowded(sp.runs, func(r *index.Run) uint64 { return r.Count })
+	sp.mu.Lock()
+	sp.runs, sp.latest = append(sp.runs, run), sp.latest.After(written.Len())
+	sp.mu.Unlock()
+
+	crowded := slices.Clone(sorted.Crowded(sp.runs, func(r *index.Run) uint64 { return r.Count }))
 	if len(crowded) == 0 {
 		return nil
 	}
 	if run, err = index.Merge(ctx, sp.store.dir, crowded); err != nil {
 		return err
 	}
+	sp.mu.Lock()
+	sp.runs = append(sp.runs[:len(sp.runs)-len(crowded)], run)
+	sp.mu.Unlock()
 	for _, merged := range crowded {
 		merged.File.Release()
 	}
-	sp.runs = append(sp.runs[:len(sp.runs)-len(crowded)], run)
 	return nil
 }
 
@@ -196,7 +211,7 @@ func (sp *spill) snapshot(ctx context.Context) (*spill, error) {
 	if err := sp.flush(); err != nil {
 		return nil, err
 	}
-	if err := sp.writeRun(ctx); err != nil {
+	if err := sp.writeRun(ctx, 1); err != nil {
 		return nil, err
 	}
 	for _, f := range sp.packs {

@@ -73,7 +73,7 @@ func defaultLimits() limits {
 		flushBytes: 3 << 20, waitingBytes: 10 << 20,
 		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
-		stageBytes: 4 << 20, stageEntries: 64 << 10, crawlEdge: 128 << 10,
+		stageBytes: 4 << 20, stageEntries: 48 << 10, crawlEdge: 128 << 10,
 		smallStore: 16 << 10,
 	}
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // frameSize is the size past which a sender starts a new frame of data.
-const frameSize = 256 << 10
+const frameSize = 64 << 10
 
 type server struct {
 	store *store.Store

@@ -62,6 +62,14 @@ func (m *Map[V]) AppendValues(dst []V) []V {
 	return dst
 }
 
+// After returns a new Map of all but the first n additions.
+func (m *Map[V]) After(n int) (rest Map[V]) {
+	for _, item := range m.items[n:] {
+		rest.Add(item.addr, item.value)
+	}
+	return rest
+}
+
 func (m *Map[V]) place(i int) {
 	slot := m.home(m.items[i].addr)
 	for m.slots[slot].Load() != 0 {
