@@ -1,13 +1,12 @@
 // Package sim runs a whole cluster in one goroutine from a seed. The followers' decisions (protocol), the floor
 // (roster), the log (ledger) and the stores with their collection (store) are production code; the clock, the network
 // and the disks are simulated. The primary group is one reliable log behind several voters: its own simulation is in
-// package primary.
+// package consensus.
 //
 // A run has faults under churn, then heals, and must converge and fall quiet. The promises are checked at every step.
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/protocol/roster"
+	"github.com/relaychain/relaychain/internal/sim/agenda"
 )
 
 // Scenario fixes a run completely.
@@ -69,7 +69,7 @@ type world struct {
 	random *rand.Rand
 	// now is true time, which no node can read.
 	now    time.Duration
-	events eventQueue
+	events agenda.Agenda
 	// healed ends faults, churn and message loss.
 	healed bool
 
@@ -134,10 +134,7 @@ func (w *world) upTo(d time.Duration) time.Duration {
 
 func pick[T any](w *world, from []T) T { return from[w.random.IntN(len(from))] }
 
-func (w *world) after(delay time.Duration, do func()) {
-	w.events.pushed++
-	heap.Push(&w.events, event{at: w.now + delay, order: w.events.pushed, do: do})
-}
+func (w *world) after(delay time.Duration, do func()) { w.events.Add(w.now+delay, do) }
 
 // repeat calls do at uneven intervals until the cluster heals.
 func (w *world) repeat(meanGap time.Duration, do func()) {
@@ -150,37 +147,11 @@ func (w *world) repeat(meanGap time.Duration, do func()) {
 }
 
 func (w *world) runUntil(end time.Duration) {
-	for w.events.Len() > 0 && w.events.heap[0].at <= end {
-		next := heap.Pop(&w.events).(event)
-		w.now = next.at
+	for w.events.Due(end) {
+		at, do := w.events.Take()
+		w.now = at
 		w.result.Steps++
-		next.do()
+		do()
 	}
 	w.now = end
-}
-
-type event struct {
-	at    time.Duration
-	order uint64
-	do    func()
-}
-
-type eventQueue struct {
-	heap   []event
-	pushed uint64
-}
-
-func (q *eventQueue) Len() int      { return len(q.heap) }
-func (q *eventQueue) Swap(i, j int) { q.heap[i], q.heap[j] = q.heap[j], q.heap[i] }
-func (q *eventQueue) Push(e any)    { q.heap = append(q.heap, e.(event)) }
-
-func (q *eventQueue) Less(i, j int) bool {
-	a, b := q.heap[i], q.heap[j]
-	return a.at < b.at || a.at == b.at && a.order < b.order
-}
-
-func (q *eventQueue) Pop() any {
-	last := q.heap[len(q.heap)-1]
-	q.heap = q.heap[:len(q.heap)-1]
-	return last
 }

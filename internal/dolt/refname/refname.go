@@ -26,9 +26,6 @@ func Branch(name string) string { return BranchPrefix + name }
 // Tag returns the ref of a tag.
 func Tag(name string) string { return TagPrefix + name }
 
-// IsBranch reports whether ref is a branch.
-func IsBranch(ref string) bool { return strings.HasPrefix(ref, BranchPrefix) }
-
 // IsTag reports whether ref is a tag.
 func IsTag(ref string) bool { return strings.HasPrefix(ref, TagPrefix) }
 

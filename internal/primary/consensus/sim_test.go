@@ -262,7 +262,7 @@ func TestASeedRepeats(t *testing.T) {
 	for seed := range uint64(5) {
 		first, _ := simulate(seed, nil)
 		second, _ := simulate(seed, nil)
-		require.Equal(t, first.events.serial, second.events.serial)
+		require.Equal(t, first.events.Added(), second.events.Added())
 		require.Equal(t, first.states, second.states)
 	}
 }

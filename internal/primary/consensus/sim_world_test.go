@@ -1,13 +1,14 @@
 package consensus
 
 import (
-	"container/heap"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"github.com/relaychain/relaychain/internal/sim/agenda"
 )
 
 // world runs voters on simulated time. Everything in it follows from one seed.
@@ -15,7 +16,7 @@ type world struct {
 	scenario
 	random *rand.Rand
 	now    time.Duration
-	events eventQueue
+	events agenda.Agenda
 	nodes  []*simNode
 	// cut has the directions in which the network is down.
 	cut    map[[2]string]bool
@@ -48,32 +49,6 @@ type scenario struct {
 type violation string
 
 func violated(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
-
-type event struct {
-	at     time.Duration
-	serial int
-	do     func()
-}
-
-type eventQueue struct {
-	list   []event
-	serial int
-}
-
-func (q *eventQueue) Len() int      { return len(q.list) }
-func (q *eventQueue) Swap(i, j int) { q.list[i], q.list[j] = q.list[j], q.list[i] }
-func (q *eventQueue) Push(e any)    { q.list = append(q.list, e.(event)) }
-
-func (q *eventQueue) Less(i, j int) bool {
-	a, b := q.list[i], q.list[j]
-	return a.at < b.at || a.at == b.at && a.serial < b.serial
-}
-
-func (q *eventQueue) Pop() any {
-	last := q.list[len(q.list)-1]
-	q.list = q.list[:len(q.list)-1]
-	return last
-}
 
 func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
 
@@ -108,10 +83,7 @@ func newWorld(seed uint64, adjust func(*scenario)) *world {
 	return w
 }
 
-func (w *world) after(d time.Duration, do func()) {
-	w.events.serial++
-	heap.Push(&w.events, event{at: w.now + d, serial: w.events.serial, do: do})
-}
+func (w *world) after(d time.Duration, do func()) { w.events.Add(w.now+d, do) }
 
 // around returns a time near d, and while there are faults, now and then a far longer one.
 func (w *world) around(d time.Duration) time.Duration {
@@ -130,12 +102,12 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 		if done() {
 			return true
 		}
-		if w.events.serial > maxEvents {
+		if w.events.Added() > maxEvents {
 			violated("a storm of messages: %s", w.describe())
 		}
-		e := heap.Pop(&w.events).(event)
-		w.now = e.at
-		e.do()
+		at, do := w.events.Take()
+		w.now = at
+		do()
 		if *trace {
 			w.traceChanges()
 		}
