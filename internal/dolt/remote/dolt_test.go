@@ -36,6 +36,7 @@ func TestDoltClonesPullsAndPushes(t *testing.T) {
 	// Enough new chunks for an archive with a dictionary, and for a file on disk.
 	ours.Query("UPDATE notes SET body = CONCAT(TO_BASE64(RANDOM_BYTES(500)), body); CALL dolt_commit('-am', 'Edit')")
 	pushed(mainRef, "main", "origin", "main")
+	// A bare pull fetches the other branches too, and in a shallow clone Dolt fails at that with its own remotes as well.
 	shallow.Run("pull", "origin", "main")
 	const checksum = "SELECT SUM(CRC32(LEFT(body, 100))) FROM notes"
 	require.Equal(t, ours.Query(checksum), shallow.Query(checksum))
