@@ -225,7 +225,7 @@ func (f *Follower) learn(route Route) {
 		f.writers = route.Writers
 	}
 	if f.start != 0 && slices.Contains(route.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
-		f.refuse(ErrDuplicate)
+		f.start = 0 // the next join tells a live twin from a dead predecessor whose own join came late
 	}
 	if f.forgotten(f.config.Self.Name) {
 		f.refuse(ErrForgotten)
