@@ -85,11 +85,7 @@ func (s *Store) enqueue(now *state, p *step) {
 	next.add(p)
 	s.publish(&next)
 	s.guard.events++
-	if now.waitingBytes < s.limits.flushBytes && next.waitingBytes >= s.limits.flushBytes {
-		s.flushAfter(0)
-	} else if len(now.waiting) == 0 {
-		s.flushAfter(s.opts.SyncInterval)
-	}
+	s.planFlush(now, &next)
 }
 
 // waitForRoom flushes while too much is waiting. It sits out a failing disk, unless the caller drives the flushes.

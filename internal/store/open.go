@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func open(opts Options, limits limits) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		opts: opts, limits: limits, dir: dir,
+		opts: opts, limits: limits, dir: dir, eagerness: 0.4 + 0.6*rand.Float64(),
 		collecting: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
 		guard: guard{leases: map[*Lease]struct{}{}},
 	}

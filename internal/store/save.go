@@ -68,6 +68,18 @@ func (s *Store) commit(ctx context.Context, edit func(next *catalog)) error {
 	return s.save(ctx, edit, func(*state) bool { return true })
 }
 
+// planFlush arranges the flush of a step that took the store from before to after. The caller holds mu.
+func (s *Store) planFlush(before, after *state) {
+	switch early := scaled(s.limits.flushBytes, s.eagerness); {
+	case before.waitingBytes < early && after.waitingBytes >= early:
+		s.flushAfter(0)
+	case len(before.waiting) == 0:
+		s.flushAfter(scaled(s.opts.SyncInterval, s.eagerness))
+	}
+}
+
+func scaled[T int | time.Duration](limit T, share float64) T { return T(float64(limit) * share) }
+
 // flushAfter arranges a flush in the background. The caller holds mu.
 func (s *Store) flushAfter(delay time.Duration) {
 	switch {
@@ -304,10 +316,10 @@ func (s *Store) adopt(next, cut *state, started time.Time) {
 		next.add(p)
 	}
 	s.publish(next)
-	if next.waitingBytes >= s.limits.flushBytes {
+	if next.waitingBytes >= scaled(s.limits.flushBytes, s.eagerness) {
 		s.flushAfter(0)
 	} else if len(next.waiting) > 0 {
-		s.flushAfter(s.opts.SyncInterval - time.Since(started))
+		s.flushAfter(scaled(s.opts.SyncInterval, s.eagerness) - time.Since(started))
 	}
 }
 

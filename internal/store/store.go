@@ -83,6 +83,9 @@ type Store struct {
 	opts   Options
 	limits limits
 	dir    *files.Dir
+	// eagerness is the share of its time and size limits at which this store flushes. Each draws its own, since nodes
+	// that share a disk get the same entries at the same moment, and flushing together stalls every writer on it.
+	eagerness float64
 	// life ends when Close begins.
 	life context.Context
 	end  context.CancelFunc
