@@ -127,18 +127,26 @@ func (n *simNode) every(d time.Duration, do func()) {
 	})
 }
 
+// shortTail is a few entries' worth of log, in bytes.
+const shortTail = 2000
+
 // flush saves the state machine, and sometimes compacts the log and drops blobs.
 func (n *simNode) flush() {
 	n.disk.machine = n.machine
 	if n.core.fit() && !n.core.disk.busy && n.machine.Applied.Index >= n.last {
 		n.forgetful = false
 	}
-	// Once healed, a voter is not to be sent snapshots for being one entry behind, which loses its clients' outcomes.
-	if n.healed || n.random.IntN(4) > 0 {
+	if n.random.IntN(4) > 0 {
 		return
 	}
-	maps.DeleteFunc(n.disk.blobs, func(blob uint64, _ bool) bool { return blob != n.machine.blob && n.leases[blob] == 0 })
-	index, _ := n.core.Surplus(pick[int64](n.world, 0, 2000, 50000))
+	// Without faults a voter keeps a tail and its blobs, as the product does: a snapshot for being one entry behind
+	// would lose the outcomes of the writes that it covers.
+	keep := int64(shortTail)
+	if !n.healed {
+		maps.DeleteFunc(n.disk.blobs, func(blob uint64, _ bool) bool { return blob != n.machine.blob && n.leases[blob] == 0 })
+		keep = pick[int64](n.world, 0, shortTail, 50000)
+	}
+	index, _ := n.core.Surplus(keep)
 	n.core.Compact(index)
 	n.disk.log.Entries = slices.DeleteFunc(n.disk.log.Entries, func(e *entry) bool { return e.GetIndex() < index })
 }

@@ -303,6 +303,28 @@ func TestAnEntryThatItsLeaderCannotSupplyDoesNotWedgeTheLog(t *testing.T) {
 	}
 }
 
+func TestAVoterCatchesUpWhileTheOthersWriteAndCompact(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newWorld(seed, func(s *scenario) { *s = scenario{voters: 3, latency: s.latency, sync: s.sync} })
+		w.healed = true
+		w.run(3 * time.Second)
+		leader := w.leader()
+		late := w.nodes[(slices.Index(w.nodes, leader)+1)%len(w.nodes)]
+		leader.every(30*time.Millisecond, func() { leader.swap(false) })
+		if w.restart(late, 10*time.Second); seed%2 == 0 {
+			late.disk, late.forgetful = simDisk{}, true
+		}
+		w.run(10*time.Second + healingTime)
+		copies := w.reached["snapshot"]
+		require.Positive(t, copies, "seed %d: the log was not compacted", seed)
+
+		swap := late.swap(false)
+		w.run(10 * time.Second)
+		require.True(t, swap.done && late.core.fit(), "seed %d: %s", seed, w.describe())
+		require.Equal(t, copies, w.reached["snapshot"], "seed %d: it still needs snapshots", seed)
+	}
+}
+
 // TestFailover times, in simulated time, how long a write through a follower takes when the leader has just gone.
 func TestFailover(t *testing.T) {
 	for _, c := range []struct {
