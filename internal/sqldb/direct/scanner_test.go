@@ -39,8 +39,7 @@ func FuzzShapeParsesLikeItsStatement(f *testing.F) {
 		}
 		statement, err := sqlparser.Parse(s.first)
 		require.NoError(t, err)
-		// The parser prints a name rune by rune, and so changes bytes that are not UTF-8.
 		rebuilt := strings.NewReplacer(replacements...).Replace(sqlparser.String(shape))
-		require.Equal(t, string([]rune(sqlparser.String(statement))), string([]rune(rebuilt)))
+		require.Equal(t, sqlparser.String(statement), rebuilt)
 	})
 }
