@@ -29,7 +29,7 @@ func (i *instance) assembleDolt(cfg config.Node) error {
 		return nil
 	}
 	i.assembleMirrors(mirror.NewRunner(mirror.Options{
-		Node: i.group, Mirrors: i.group, Dir: filepath.Join(cfg.Data, "mirror"), Logger: i.logger,
+		Node: i.group, Mirrors: i.group, Secret: i.credentials.GroupSecret, Dir: filepath.Join(cfg.Data, "mirror"), Logger: i.logger,
 		Configured: func() map[string]string { return i.Config().Mirrors },
 	}))
 	return nil

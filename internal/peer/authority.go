@@ -3,7 +3,9 @@ package peer
 import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -11,7 +13,12 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/status"
 )
+
+// groupSecretBlock follows the private key in a primary's key file.
+const groupSecretBlock = "RELAYCHAIN GROUP SECRET"
 
 // Certificates are valid at any time that a clock may show: replication must survive a wrong clock, and a node is shut
 // out by forgetting it, not by expiry. The end is RFC 5280's "no well-defined expiration date".
@@ -67,7 +74,18 @@ func (a *Authority) Issue(id Identity, hosts ...string) (KeyPair, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return sign(template, &a.signer)
+	pair, err := sign(template, &a.signer)
+	if err != nil || id.Role != status.Primary {
+		return pair, err
+	}
+	// It follows from the authority's key, so a primary that is added later gets the same.
+	key, err := x509.MarshalPKCS8PrivateKey(a.signer.PrivateKey)
+	if err != nil {
+		return KeyPair{}, err
+	}
+	secret, err := hkdf.Key(sha256.New, key, nil, groupSecretBlock, sha256.Size)
+	pair.Key = append(pair.Key, pem.EncodeToMemory(&pem.Block{Type: groupSecretBlock, Bytes: secret})...)
+	return pair, err
 }
 
 // sign gives template a new key. Without an issuer the certificate signs itself.

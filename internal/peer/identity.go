@@ -5,6 +5,7 @@ package peer
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 
@@ -33,6 +34,8 @@ type Credentials struct {
 	Identity
 	Certificate tls.Certificate
 	Roots       *x509.CertPool
+	// GroupSecret is known to the primaries alone.
+	GroupSecret []byte
 }
 
 // NewCredentials reads the cluster's authority and the node's certificate and key, all in PEM.
@@ -42,6 +45,11 @@ func NewCredentials(authorityPEM, certPEM, keyPEM []byte) (*Credentials, error) 
 		return nil, fmt.Errorf("read the node's certificate and key: %w", err)
 	}
 	c := &Credentials{Identity: identityOf(certificate.Leaf), Certificate: certificate, Roots: x509.NewCertPool()}
+	for block, rest := pem.Decode(keyPEM); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == groupSecretBlock {
+			c.GroupSecret = block.Bytes
+		}
+	}
 	if !c.Roots.AppendCertsFromPEM(authorityPEM) {
 		return nil, errors.New("read the cluster's authority: no PEM certificate found")
 	}

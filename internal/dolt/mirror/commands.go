@@ -33,7 +33,7 @@ type Result struct {
 // Copy makes a database equal to a source, which owns it meanwhile. It runs on this voter, whether or not that leads.
 // If it fails, the database is as it was, and the same request takes up the download where it stopped.
 func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, known uint64)) (Result, error) {
-	source, err := ParseSource(request.Source)
+	source, err := parseSealed(request.Source, r.opts.Secret)
 	if err = errors.Join(err, refname.CheckDatabase(request.Database)); err != nil {
 		return Result{}, err
 	}

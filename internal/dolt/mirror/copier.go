@@ -31,6 +31,7 @@ type copier struct {
 	node     repo.Node
 	database string
 	claim    claim
+	secret   []byte
 	spoolDir string
 	progress func(done, known uint64)
 
@@ -112,7 +113,7 @@ func (c *copier) try(ctx context.Context) (Round, error) {
 // look reads the source's refs.
 func (c *copier) look(ctx context.Context) (*synced, error) {
 	if c.store == nil {
-		opened, err := c.claim.source.open()
+		opened, err := c.claim.source.open(c.secret)
 		if err != nil {
 			return nil, err
 		}

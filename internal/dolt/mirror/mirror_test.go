@@ -60,7 +60,7 @@ func newGroup(t *testing.T) *group {
 func (g *group) start(dir string, configured map[string]string) *voter {
 	v := &voter{group: g}
 	v.Runner = mirror.NewRunner(mirror.Options{
-		Node: g, Mirrors: v, Dir: dir, Logger: slog.New(slog.NewTextHandler(g.t.Output(), nil)),
+		Node: g, Mirrors: v, Secret: []byte("of all voters"), Dir: dir, Logger: slog.New(slog.NewTextHandler(g.t.Output(), nil)),
 		Configured: func() map[string]string { return configured },
 	})
 	g.leader.Store(v)
@@ -298,7 +298,7 @@ func TestPasswordsStayOutOfSight(t *testing.T) {
 	require.NoError(t, err)
 	s.commit(topic, "needs the password again")
 	s.awaitCopy(v.group)
-	shown, err := json.Marshal([]any{result, v.Statuses()})
+	shown, err := json.Marshal([]any{result, v.Statuses(), v.Mirrors()})
 	require.NoError(t, err)
 	require.NotContains(t, string(shown), remotetest.Password)
 }

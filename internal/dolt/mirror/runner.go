@@ -30,6 +30,8 @@ const (
 type Options struct {
 	Node    repo.Node
 	Mirrors repo.Mirrors
+	// Secret seals the sources' passwords. It is the same on every voter.
+	Secret []byte
 	// Dir holds the downloads of interrupted copies.
 	Dir string
 	// Configured returns the sources, by database, that the node's settings say to follow. It may be nil.
@@ -127,7 +129,7 @@ func wait(ctx context.Context, until <-chan time.Time) {
 
 func (r *Runner) recordConfigured(ctx context.Context) {
 	for database, text := range r.opts.Configured() {
-		source, err := ParseSource(text) // Statuses reports an error
+		source, err := parseSealed(text, r.opts.Secret) // Statuses reports an error
 		if record := (claim{source, true}).record(); err == nil && r.opts.Mirrors.Mirrors()[database] != record {
 			if err := r.opts.Mirrors.SetMirror(ctx, database, record); err != nil {
 				r.opts.Logger.Debug("cannot record a mirror yet", "database", database, "error", err)
@@ -145,7 +147,7 @@ func (r *Runner) begin(ctx context.Context, database string, c claim) (context.C
 	}
 	j := &job{ended: make(chan struct{}), status: Status{Database: database, Source: c.source.String(), State: Copying}}
 	j.copier = copier{
-		node: r.opts.Node, database: database, claim: c, spoolDir: r.spoolDir(database), refMaps: make(refMaps),
+		node: r.opts.Node, database: database, claim: c, secret: r.opts.Secret, spoolDir: r.spoolDir(database), refMaps: make(refMaps),
 		progress: func(done, known uint64) { j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known }) },
 	}
 	ctx, j.cancel = context.WithCancel(ctx)
@@ -225,7 +227,7 @@ func (r *Runner) Statuses() []Status {
 		statuses[database] = status
 	}
 	for database, text := range configured {
-		if _, err := ParseSource(text); err != nil {
+		if _, err := parseSealed(text, r.opts.Secret); err != nil {
 			statuses[database] = Status{Database: database, State: Failing, Error: fmt.Sprintf("the mirrors setting: %v", err)}
 		}
 	}

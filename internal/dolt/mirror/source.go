@@ -45,9 +45,13 @@ type store interface {
 	Close() error
 }
 
-func (s Source) open() (store, error) {
+func (s Source) open(secret []byte) (store, error) {
 	if s.url.Scheme != "file" {
-		return dial(s.url)
+		plain, err := s.unsealed(secret)
+		if err != nil {
+			return nil, err
+		}
+		return dial(plain.url)
 	}
 	dir, err := tablefile.OpenDir(s.url.Path)
 	if err != nil {
@@ -89,7 +93,7 @@ const (
 	followPrefix = "follow "
 )
 
-// record includes the password, which a new leader needs.
+// record includes the sealed password, which a new leader needs.
 func (c claim) record() string {
 	if c.follow {
 		return followPrefix + c.source.url.String()
