@@ -86,7 +86,12 @@ func TestARestoredPrimaryIsCaught(t *testing.T) {
 
 			r.awaitFinding(primary, status.Contradicted, "backup")
 			r.awaitLogged([]string{primary.Log}, "backup", "Promote")
-			_, err := r.sql(primary, "atlas").ExecContext(r.ctx, "CALL dolt_branch('refused')")
+			const witness = "(upper|lower|leaf) has (entries up to|another entry)" // whichever report arrives first
+			found, err := primary.Client.Status(r.ctx)
+			require.NoError(t, err)
+			require.Regexp(t, witness, found.Findings)
+			require.Regexp(t, witness, primary.LogTail(200))
+			_, err = r.sql(primary, "atlas").ExecContext(r.ctx, "CALL dolt_branch('refused')")
 			require.Error(t, err, "the contradicted primary took a write")
 			if forks {
 				r.awaitFinding(upper, status.Fork, "p1")

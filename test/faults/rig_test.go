@@ -237,7 +237,9 @@ func (r *rig) finish() {
 		case r.wasAbused(n): // the check may be the first to read the damage, and the node must then mend it
 			r.await(n.Name+" has a sound disk", func(ctx context.Context) error { return mended(ctx, n) })
 		default:
-			verified, err := n.Client.Verify(r.ctx, nil)
+			ctx, cancel := context.WithTimeout(r.ctx, *patience)
+			verified, err := n.Client.Verify(ctx, nil)
+			cancel()
 			require.NoError(r.t, err, "verify %s", n.Name)
 			assert.Empty(r.t, verified.Problems, "verify %s", n.Name)
 			assert.Zero(r.t, verified.Repaired, "%s had to repair chunks on a sound disk", n.Name)
