@@ -5,6 +5,7 @@ package ledger
 import (
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
@@ -59,6 +60,14 @@ type Ref struct {
 }
 
 func (r Ref) String() string { return r.Database + "/" + r.Name }
+
+// Compare orders refs by database and then name.
+func (r Ref) Compare(other Ref) int {
+	if r.Database != other.Database {
+		return strings.Compare(r.Database, other.Database)
+	}
+	return strings.Compare(r.Name, other.Name)
+}
 
 // State is what a ref is at some position. The zero State means that it does not exist.
 type State struct {

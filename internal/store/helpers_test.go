@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"log/slog"
@@ -43,9 +42,7 @@ func (m refMap) Ref(ref ledger.Ref) (ledger.State, error) { return m[ref], nil }
 func (m refMap) Refs(string, string) iter.Seq2[ledger.LiveRef, error] { return m.all() }
 
 func (m refMap) sorted() (live []ledger.LiveRef) {
-	for _, ref := range slices.SortedFunc(maps.Keys(m), func(a, b ledger.Ref) int {
-		return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.Name, b.Name))
-	}) {
+	for _, ref := range slices.SortedFunc(maps.Keys(m), ledger.Ref.Compare) {
 		live = append(live, ledger.LiveRef{Ref: ref, State: m[ref]})
 	}
 	return live

@@ -2,7 +2,6 @@
 package ledgertest
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -33,9 +32,7 @@ func (r Refs) Sorted() []ledger.LiveRef {
 	for ref, state := range r {
 		all = append(all, ledger.LiveRef{Ref: ref, State: state})
 	}
-	slices.SortFunc(all, func(a, b ledger.LiveRef) int {
-		return cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.Name, b.Name))
-	})
+	slices.SortFunc(all, func(a, b ledger.LiveRef) int { return a.Compare(b.Ref) })
 	return all
 }
 

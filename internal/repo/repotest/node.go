@@ -2,7 +2,6 @@
 package repotest
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -46,13 +45,9 @@ type Faults struct {
 // New returns an empty node.
 func New(format chunk.Format) *Node {
 	n := &Node{format: format}
-	n.latest.Store(&snapshot{refs: btreemap.New[ledger.Ref, ledger.State](16, compareRefs)})
+	n.latest.Store(&snapshot{refs: btreemap.New[ledger.Ref, ledger.State](16, ledger.Ref.Compare)})
 	n.faults.Store(&Faults{})
 	return n
-}
-
-func compareRefs(a, b ledger.Ref) int {
-	return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.Name, b.Name))
 }
 
 // SetFaults replaces the node's faults.

@@ -1,7 +1,6 @@
 package vcs
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -74,9 +73,7 @@ func (t *Tx) takeTurn(ctx context.Context, ref ledger.Ref) (*queue, error) {
 		refs = append(refs, q.ref)
 	}
 	t.leaveQueues()
-	slices.SortFunc(refs, func(a, b ledger.Ref) int {
-		return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.Name, b.Name))
-	})
+	slices.SortFunc(refs, ledger.Ref.Compare)
 	for _, ref := range refs {
 		q := t.repo.queues.join(ref)
 		select {

@@ -29,12 +29,7 @@ func NewSet(runs ...*Run) Set {
 }
 
 // Compare orders refs by database and then name.
-func Compare(a, b *ledger.LiveRef) int {
-	if a.Database != b.Database {
-		return strings.Compare(a.Database, b.Database)
-	}
-	return strings.Compare(a.Name, b.Name)
-}
+func Compare(a, b *ledger.LiveRef) int { return a.Compare(b.Ref) }
 
 // Fork returns a copy, in constant time. It may run beside readers of s, but not beside another Fork or Apply.
 func (s Set) Fork() Set { return Set{runs: s.runs, recent: s.recent.Clone()} }
