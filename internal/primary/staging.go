@@ -161,7 +161,12 @@ func (g *Group) serveStage(ctx context.Context, conn *peer.Conn) error {
 	if err := r.Close(); err != nil {
 		return err
 	}
-	lease, err := g.pull(ctx, conn.Peer.Name, staging.Roots, nil)
+	var lease *store.Lease
+	if staging.ID != 0 {
+		lease, err = g.prefetch(ctx, conn.Peer.Name, staging.Roots)
+	} else {
+		lease, err = g.pull(ctx, conn.Peer.Name, staging.Roots, nil)
+	}
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,8 @@ import (
 // snapshot, seal and release need the stage's lock to themselves; the rest may run side by side.
 type spill struct {
 	store *Store
+	// firstCopy means that the store was empty, so no entry waits for the disk.
+	firstCopy bool
 	// One file takes writes from one core at a time, so puts that collide move on to another.
 	lanes [8]lane
 	// writing is held by the one who changes runs.
@@ -35,7 +37,9 @@ type lane struct {
 	open *files.Writer
 }
 
-func (s *Store) newSpill() *spill { return &spill{store: s, packs: map[uint32]*files.File{}} }
+func (s *Store) newSpill() *spill {
+	return &spill{store: s, firstCopy: s.Head().Position == 0, packs: map[uint32]*files.File{}}
+}
 
 // add stores c, for which packed may be nil. It skips only recent repeats: one that is further apart wastes room,
 // which is cheaper than a look-up in every run.
@@ -95,6 +99,9 @@ func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location,
 	})
 	if err != nil {
 		return at, err
+	}
+	if sp.firstCopy {
+		l.open.Hurry()
 	}
 	at = pack.Append(l.open, addr, packed)
 	return at, l.open.Err()

@@ -12,7 +12,8 @@ const HeaderSize = 32
 const (
 	bufferSize = 256 << 10
 	// writebackStep feeds a big file to the disk bit by bit, so that others' syncs do not queue behind all of it.
-	writebackStep = 4 << 20
+	writebackStep = 1 << 20
+	hurriedStep   = 4 << 20
 )
 
 // Writer appends to a new file, on which it has one hold. Its first failure is final.
@@ -20,6 +21,7 @@ type Writer struct {
 	*File
 	buffer  []byte
 	written int64
+	step    int64
 	err     error
 }
 
@@ -36,8 +38,11 @@ func (d *Dir) Create(kind Kind) (*Writer, error) {
 	f.Hold()
 	header := make([]byte, HeaderSize)
 	copy(header, fmt.Sprintf("relaychain %s %d\n", kind, Version))
-	return &Writer{File: f, buffer: header}, nil
+	return &Writer{File: f, buffer: header, step: writebackStep}, nil
 }
+
+// Hurry writes faster, and delays others' syncs more.
+func (w *Writer) Hurry() { w.step = hurriedStep }
 
 // Offset is where the next byte goes.
 func (w *Writer) Offset() int64 { return w.written + int64(len(w.buffer)) }
@@ -65,7 +70,7 @@ func (w *Writer) Flush() error {
 	if cap(w.buffer) > 2*bufferSize {
 		w.buffer = nil
 	}
-	if w.err == nil && w.written/writebackStep > before/writebackStep {
+	if w.err == nil && w.written/w.step > before/w.step {
 		_, w.err = w.handle.SyncTo(w.written)
 	}
 	return w.err
