@@ -3,6 +3,7 @@ package enginetest
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,11 +20,22 @@ var generations = map[string]string{"adaptive": "DOLT_USE_ADAPTIVE_ENCODING=true
 
 func (s scenario) show() string { return "SHOW CREATE TABLE " + s.table }
 
-// comparable leaves out IN, where Dolt's scan disagrees with its own = operator.
+// comparable leaves IN to withIn, as there Dolt's scan disagrees with its own = operator.
 func (s scenario) comparable() []query {
 	queries := []query{{indexed: s.show(), scanned: s.show()}}
 	for _, q := range s.queries {
 		if !strings.Contains(q.indexed, " IN (") {
+			queries = append(queries, q)
+		}
+	}
+	return queries
+}
+
+// withIn has the rest, each with a scan that says the same with = or EXISTS, which Dolt gets right.
+func (s scenario) withIn() (queries []query) {
+	for _, q := range s.queries {
+		if strings.Contains(q.indexed, " IN (") {
+			q.scanned = s.withoutIn.Replace(q.scanned)
 			queries = append(queries, q)
 		}
 	}
@@ -83,7 +95,7 @@ func TestTablesAgainstDolt(t *testing.T) {
 			must(t, exported, "USE atlas")
 			for _, s := range scenarios {
 				schema, sound := answer(dolt, s.show(), true)[0], s.soundInDolt(dolt)
-				for _, q := range s.comparable() {
+				for _, q := range slices.Concat(s.comparable(), s.withIn()) {
 					want, about := answer(dolt, q.scanned, q.ordered), schema+"\n"+q.indexed
 					assert.Equal(t, want, answer(ours, q.indexed, q.ordered), "written by us: %s", about)
 					assert.Equal(t, want, answer(imported, q.indexed, q.ordered), "written by Dolt: %s", about)
@@ -91,7 +103,7 @@ func TestTablesAgainstDolt(t *testing.T) {
 						continue
 					}
 					assert.Equal(t, want, answer(exported, q.scanned, q.ordered), "scanned by Dolt: %s", about)
-					if sound && !strings.Contains(schema, "`(") && !strings.ContainsAny(q.indexed, "<>") { // else its answer depends on its plan
+					if sound && !strings.Contains(schema, "`(") && !strings.ContainsAny(q.indexed, "<>") && !strings.Contains(q.indexed, " IN (") { // else its answer depends on its plan
 						assert.Equal(t, want, answer(exported, q.indexed, q.ordered), "searched by Dolt: %s", about)
 					}
 				}
@@ -103,8 +115,13 @@ func TestTablesAgainstDolt(t *testing.T) {
 	}
 }
 
+func (s scenario) keyIgnoresCase() bool {
+	key := regexp.MustCompile(`PRIMARY KEY \((.*?)\)`).FindStringSubmatch(s.statements[0])[1]
+	return regexp.MustCompile(`\b(` + strings.ReplaceAll(key, ", ", "|") + `) [^,]*_ci\b`).MatchString(s.statements[0])
+}
+
 // Some tables are left out: without a primary key Dolt's merge finds NULLs in the wrong column, and under a
-// case-insensitive collation it loses a change to the case of a key.
+// case-insensitive collation it loses a change that is only to the case or accents of a key.
 func TestMergesAgainstDolt(t *testing.T) {
 	dolt := serveDolt(t, dolttest.NewDolt(t))
 	merged, refused := 0, 0
@@ -113,7 +130,7 @@ func TestMergesAgainstDolt(t *testing.T) {
 		must(t, dolt, "DROP DATABASE IF EXISTS atlas", "CREATE DATABASE atlas", "USE atlas", "SET @@dolt_transaction_commit = 1")
 		history := slices.Concat(s.statements,
 			[]string{"CALL dolt_checkout('-b', 'side')"}, s.branches[seed%2], []string{"CALL dolt_checkout('main')"}, s.branches[1-seed%2])
-		if !strings.Contains(s.statements[0], "PRIMARY KEY") || strings.Contains(s.statements[0], "_ci") || !s.replay(t, history, dolt, ours) {
+		if !strings.Contains(s.statements[0], "PRIMARY KEY") || s.keyIgnoresCase() || !s.replay(t, history, dolt, ours) {
 			continue
 		}
 		_, doltRefusal := dolt.ask("CALL dolt_merge('side')")
@@ -128,7 +145,7 @@ func TestMergesAgainstDolt(t *testing.T) {
 			assert.ErrorContains(t, doltRefusal, "schema conflicts", about)
 		default:
 			merged++
-			for _, q := range s.comparable() {
+			for _, q := range slices.Concat(s.comparable(), s.withIn()) {
 				assert.Equal(t, answer(dolt, q.scanned, q.ordered), answer(ours, q.indexed, q.ordered), "%s\n%s", about, q.indexed)
 			}
 		}

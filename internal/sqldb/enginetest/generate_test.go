@@ -92,6 +92,8 @@ type generator struct {
 	named   int
 	// querying allows IN, which Dolt gets wrong in a scan and so would write other rows than we do.
 	querying bool
+	// inLists has each IN condition so far, followed by its spelling with =.
+	inLists []string
 }
 
 func pick[T any](g *generator, from []T) T { return from[g.IntN(len(from))] }
@@ -103,6 +105,8 @@ type scenario struct {
 	// branches are two continuations to merge. The queries may need the second.
 	branches [2][]string
 	queries  []query
+	// withoutIn spells the IN lists of a query with =.
+	withoutIn *strings.Replacer
 }
 
 // query has two spellings: one that may use an index, and one that must scan.
@@ -133,6 +137,7 @@ func generate(seed uint64) scenario {
 	for _, index := range g.indexes {
 		s.queries = append(s.queries, g.joins(index)...)
 	}
+	s.withoutIn = strings.NewReplacer(g.inLists...)
 	return s
 }
 
@@ -266,7 +271,10 @@ func (g *generator) condition(c column) string {
 	case choice == 1:
 		return fmt.Sprintf("(%s = %s OR %[1]s = %[3]s)", c.name, value(), value())
 	case choice == 2 && g.querying:
-		return fmt.Sprintf("%s %s (%s, %s)", c.name, pick(g, []string{"IN", "NOT IN"}), value(), value())
+		not, first, second := pick(g, []string{"", "NOT "}), value(), value()
+		list := fmt.Sprintf("%s %sIN (%s, %s)", c.name, not, first, second)
+		g.inLists = append(g.inLists, list, fmt.Sprintf("%s(%s = %s OR %[2]s = %[4]s)", not, c.name, first, second))
+		return list
 	case choice < 6 || strings.HasPrefix(c.sqlType, "ENUM") || strings.HasPrefix(c.sqlType, "SET"):
 		return c.name + pick(g, []string{" = ", " = ", " = ", " <> "}) + value()
 	case choice == 6:
