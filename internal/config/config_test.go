@@ -151,6 +151,7 @@ func TestBadTopologies(t *testing.T) {
 		{`["p"]`, `["p", "p"]`}:      "listed twice",
 		{`name = "r"`, `name = "p"`}: "used twice",
 		{"Primary", "relay"}:         "primaries, not 0",
+		{"Primary", "master"}:        `role: "master" is not one`,
 		{"10.0.0.2", "10.0.0.1"}:     "10.0.0.1:7401 is also used by p",
 		{"cpus = 4", "cpu = 4"}:      `node "r": cpu: unknown key`,
 		{"3d", "soon"}:               `hold: "soon" is not a duration`,

@@ -101,6 +101,12 @@ func (t Topology) Write(path string) error {
 
 // Check looks at names, roles, links and settings. Configs looks at addresses.
 func (t Topology) Check() error {
+	// A misspelt role comes first, since it would show as a wrong number of primaries.
+	for _, m := range t.Nodes {
+		if !slices.Contains([]status.Role{status.Primary, status.Relay, status.Replica}, m.Role) {
+			return fmt.Errorf("node %q: %w", m.Name, checkNode(m.Name, m.Role, m.Upstreams))
+		}
+	}
 	if voters := len(t.Named(status.Primary)); voters < 1 || voters > MaxVoters {
 		return fmt.Errorf("node: a cluster needs from 1 to %d primaries, not %d; three survive the loss of one", MaxVoters, voters)
 	}
