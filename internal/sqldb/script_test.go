@@ -9,10 +9,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/refname"
 )
 
 // TestScripts runs testdata/*.txt. A line is "SESSION> statement", perhaps with " => answer"; without one, the statement
 // must succeed. In an answer, "..." stands for any text, and "=> $name" keeps the answer for use in later lines.
+// "mirror> NAME" makes a branch at main, from outside SQL.
 // A blank line starts again on a new node, where each session is in the database db, with t = (1, 10), (2, 20).
 func TestScripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -29,7 +33,8 @@ func TestScripts(t *testing.T) {
 }
 
 func runScript(t *testing.T, steps string) {
-	server := serve(t, Options{Node: newNode(t)})
+	node := newNode(t)
+	server := serve(t, Options{Node: node})
 	sessions := map[string]testClient{"a": server.withTable()}
 	kept := make(map[string]string)
 	for line := range strings.SplitSeq(steps, "\n") {
@@ -37,6 +42,12 @@ func runScript(t *testing.T, steps string) {
 			line = strings.ReplaceAll(line, name, value)
 		}
 		name, step, _ := strings.Cut(line, "> ")
+		if name == "mirror" {
+			head, err := chunk.ParseAddr(sessions["a"].ask("SELECT hashof('main')"))
+			require.NoError(t, err)
+			require.NoError(t, node.Load(t.Context(), nil, "db", map[string]chunk.Addr{refname.Branch(step): head}))
+			continue
+		}
 		if _, known := sessions[name]; !known {
 			sessions[name] = server.connect("db")
 		}

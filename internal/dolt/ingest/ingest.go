@@ -90,8 +90,12 @@ func (w *Write) Check(view repo.View) (ledger.Position, error) {
 	return 0, changed
 }
 
+func (w *Write) find(ref string) (int, bool) {
+	return slices.BinarySearchFunc(w.Moves, ref, func(m Move, name string) int { return strings.Compare(m.Ref, name) })
+}
+
 func (w *Write) touches(c ledger.Change) bool {
-	_, found := slices.BinarySearchFunc(w.Moves, c.Ref.Name, func(m Move, name string) int { return strings.Compare(m.Ref, name) })
+	_, found := w.find(c.Ref.Name)
 	return found && c.Ref.Database == w.Database
 }
 
@@ -159,6 +163,9 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 			if err := refname.Check(name); err != nil {
 				return nil, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
 			}
+			if err := w.checkTwin(view, move.Ref); err != nil {
+				return nil, err
+			}
 		}
 		p.Updates = append(p.Updates, ledger.Update{Name: move.Ref, Expect: state, Target: move.To})
 	}
@@ -183,6 +190,22 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 		}
 		return nil
 	})
+}
+
+// checkTwin refuses a pushed branch that Dolt could not tell from one that stays. A mirror takes what its source has.
+func (w *Write) checkTwin(view repo.View, ref string) error {
+	name, isBranch := strings.CutPrefix(ref, refname.BranchPrefix)
+	if !isBranch || w.Mirror != "" {
+		return nil
+	}
+	twin, err := refname.Twin(name, func(prefix string) iter.Seq2[ledger.LiveRef, error] { return view.Refs(w.Database, prefix) })
+	if twin == "" {
+		return err
+	}
+	if i, moved := w.find(refname.Branch(twin)); moved && w.Moves[i].To.IsZero() {
+		return nil
+	}
+	return fmt.Errorf("%w: the branch is spelled %q, not %q", ledger.ErrInvalid, twin, name)
 }
 
 // classify checks that the target is of the ref's kind, and finds out what Dolt does not say: whether a move is forced.

@@ -205,3 +205,11 @@ func TestWhoMayDoWhat(t *testing.T) {
 	w.SetFaults(repotest.Faults{Stale: true})
 	requireRefusal(t, reader.rebase(), codes.Unavailable, "cannot prove")
 }
+
+func TestAPushMakesNoTwinOfABranch(t *testing.T) {
+	w := newWorld(t, 1)
+	_, err := w.open("writer").prepare(targets{"refs/heads/Main": w.main})()
+	require.ErrorContains(t, err, `the branch is spelled "main"`)
+	c := w.open("writer")
+	c.expect(true, c.prepare(targets{"refs/heads/B00000": w.main, "refs/heads/b00000": {}}))
+}

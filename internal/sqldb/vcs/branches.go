@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -31,13 +32,21 @@ func checkRefName(kind, name string) error {
 }
 
 // newBranch finds the ref for a branch that may exist only if force is set.
-func (c *change) newBranch(name string, force bool) (ledger.LiveRef, error) {
+// It may differ in letter case alone from no other but the one that it replaces.
+func (c *change) newBranch(name, replaces string, force bool) (ledger.LiveRef, error) {
 	if err := checkRefName("branch", name); err != nil {
 		return ledger.LiveRef{}, err
 	}
 	branch, err := c.lookUp(refname.Branch(name))
 	if err == nil && branch.Exists() && !force {
 		err = fmt.Errorf("a branch named '%s' %w", name, ErrExists)
+	}
+	if err != nil || branch.Exists() {
+		return branch, err
+	}
+	twin, err := refname.Twin(name, func(prefix string) iter.Seq2[ledger.LiveRef, error] { return c.view.Refs(c.proposal.Database, prefix) })
+	if twin != "" && twin != replaces {
+		err = fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it", twin, ErrExists, name)
 	}
 	return branch, err
 }
@@ -62,7 +71,7 @@ func (c *change) currentBranch(ctx context.Context, at Name) (Revision, error) {
 // CreateBranch makes a branch at a revision. With force it may move one that exists.
 func (t *Tx) CreateBranch(ctx context.Context, at Name, name, start string, force bool) error {
 	return t.apply(ctx, at.Database, func(c *change) error {
-		branch, err := c.newBranch(name, force)
+		branch, err := c.newBranch(name, "", force)
 		if err != nil {
 			return err
 		}
@@ -81,7 +90,7 @@ func (t *Tx) RenameBranch(ctx context.Context, at Name, oldName, newName string,
 		if err != nil {
 			return err
 		}
-		branch, err := c.newBranch(newName, force)
+		branch, err := c.newBranch(newName, oldName, force)
 		if err != nil {
 			return err
 		}
