@@ -1,14 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
-	"math"
 	"os"
 	"os/signal"
 	"runtime"
 	"runtime/debug"
 	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/node"
@@ -56,9 +58,16 @@ func tuneRuntime(settings config.Live) {
 		runtime.SetDefaultGOMAXPROCS()
 	}
 	debug.SetGCPercent(settings.HeapGrowthPercent)
-	if settings.MemoryLimit.Bytes > 0 {
-		debug.SetMemoryLimit(settings.MemoryLimit.Bytes)
-	} else {
-		debug.SetMemoryLimit(math.MaxInt64)
+	debug.SetMemoryLimit(cmp.Or(settings.MemoryLimit.Bytes, defaultMemoryLimit()))
+}
+
+const maxDefaultMemory = 8 << 30
+
+// defaultMemoryLimit is half of the container's or the machine's memory, since the system's page cache needs the rest.
+func defaultMemoryLimit() int64 {
+	available, _ := memlimit.FromSystem()
+	if container, err := memlimit.FromCgroup(); err == nil && (container < available || available == 0) {
+		available = container
 	}
+	return int64(min(cmp.Or(available/2, maxDefaultMemory), maxDefaultMemory))
 }

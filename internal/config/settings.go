@@ -31,7 +31,7 @@ type Live struct {
 	LogLevel          slog.Level `toml:"log_level" comment:"debug, info, warn or error."`
 	CPUs              int        `toml:"cpus" comment:"Cores to use at once (GOMAXPROCS). 0 is all."`
 	HeapGrowthPercent int        `toml:"heap_growth_percent" comment:"Memory traded for less garbage collection (GOGC)."`
-	MemoryLimit       Size       `toml:"memory_limit" comment:"Soft limit on the heap (GOMEMLIMIT). 0 is none."`
+	MemoryLimit       Size       `toml:"memory_limit" comment:"Limit on the heap; near it, SQL statements are stopped. 0 is half of the machine's memory, at most 8GiB."`
 }
 
 // Fixed are the settings that need a restart.

@@ -29,6 +29,8 @@ func TestLoadData(t *testing.T) {
 		{"wrong separator", "1;a;2\n", csv, "error: line 1 of the file has 1 fields, not 3"},
 		{"wrong encoding", "1,a,2\n2,Z\xfcrich,2\n", csv, "error: line 2 of the file: column name"},
 		{"header", "id,name,size\n" + strings.Repeat("1,a,2\n", 20_000), csv, "error: line 1 of the file: column id"},
+		{"blank number", "1, ,  \n", csv, "1, ,NULL"},
+		{"dash for a number", "1,a,-\n", csv, `error: column size: "-" is not a number`},
 		{"empty key", ",,\n", csv, "error: column id has no value"},
 		{"carriage returns", "id,name,size\r1,a,2\r", csv + " IGNORE 1 LINES", "error: lines end in CR"},
 		{"open quote", "1,a,2\n2,\"b,3\n", csv, "error: line 2 of the file: a quoted field is never closed"},

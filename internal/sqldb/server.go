@@ -1,7 +1,8 @@
 // Package sqldb serves a node's databases over the MySQL protocol.
 //
 // This package has the listener and the connections. Below it, engine runs statements, direct answers key lookups
-// without planning them, vcs keeps transactions and refs, and table reads and writes rows.
+// without planning them, vcs keeps transactions and refs, table reads and writes rows, and bounds keeps a statement
+// from exhausting the node.
 package sqldb
 
 import (
@@ -108,10 +109,12 @@ func NewServer(options Options) (*Server, error) {
 		Node:                options.Node,
 		MaxTransactionBytes: limits.MaxTransactionBytes,
 		MaxTransactionAge:   limits.MaxTransactionAge,
+		MaxValueBytes:       int64(limits.MaxPacket),
 		CacheBytes:          options.CacheBytes,
 		Logger:              options.Logger,
 		Variables: map[string]any{
 			"max_allowed_packet": limits.MaxPacket,
+			"max_connections":    limits.MaxConnections,
 			"version_comment":    "RelayChain " + options.Version,
 		},
 	})

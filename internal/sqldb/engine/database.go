@@ -114,7 +114,11 @@ type informationSchema struct{ sql.Database }
 // GetTableInsensitive makes the table anew, since the planner keeps one session's findings in it.
 func (informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
 	sessionOf(ctx).current.mayList = true
-	return information_schema.NewInformationSchemaDatabase().GetTableInsensitive(ctx, name)
+	t, found, err := information_schema.NewInformationSchemaDatabase().GetTableInsensitive(ctx, name)
+	if listing, ok := t.(*information_schema.InformationSchemaTable); ok && isAboutUsers(listing.Name()) {
+		listing.Reader = func(*sql.Context, sql.Catalog) (sql.RowIter, error) { return sql.RowsToRowIter(), nil }
+	}
+	return t, found, err
 }
 
 // database is a name such as `atlas` or `atlas/branch`, which the session's transaction resolves at each use.

@@ -17,6 +17,7 @@ import (
 	"github.com/sirupsen/logrus"
 
 	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
@@ -29,13 +30,18 @@ const (
 	varLastWrite   = direct.LastWriteVariable
 )
 
-const defaultCacheBytes = 32 << 20
+const (
+	defaultCacheBytes    = 32 << 20
+	defaultMaxValueBytes = 64 << 20
+)
 
 // Config configures an Engine.
 type Config struct {
 	Node                repo.Node
 	MaxTransactionBytes int64
 	MaxTransactionAge   time.Duration
+	// MaxValueBytes bounds a value that a statement computes; zero means the default.
+	MaxValueBytes int64
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64
 	Logger     *slog.Logger
@@ -49,6 +55,7 @@ type Engine struct {
 	gms    *gms.Engine
 	repo   *vcs.Repo
 	shapes direct.Shapes
+	memory bounds.Memory
 
 	mu       sync.Mutex
 	sessions map[uint32]*Session
@@ -57,9 +64,10 @@ type Engine struct {
 // New returns an engine without sessions.
 func New(config Config) *Engine {
 	configureProcess()
+	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
 	builder := table.AddCorrections(analyzer.NewBuilder(provider{}))
 	builder.AddOverrides(sql.EngineOverrides{
-		Builder:                         sql.BuilderOverrides{Parser: parser{sql.NewMysqlParser()}},
+		Builder:                         sql.BuilderOverrides{Parser: bounds.NewParser()},
 		CostedIndexScanExpressionFilter: table.RangeFilter{},
 	})
 	a := builder.Build()
@@ -84,6 +92,7 @@ var configureProcess = sync.OnceFunc(func() {
 	logrus.SetOutput(io.Discard)
 	logrus.SetLevel(logrus.PanicLevel)
 	variables.InitStatusVariables()
+	bounds.LimitFunctions()
 	DeclareVariables()
 })
 

@@ -6,9 +6,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/loaddata"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
@@ -78,7 +80,19 @@ func (s *Session) admitDDL(statements ...*sqlparser.DDL) error {
 type gatekeeper struct{}
 
 func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	// Joins and recursion build a node for each row, and may never reach a table, which would notice this.
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	s := sessionOf(ctx)
+	if bounds.Gathers(node) {
+		s.current.share.Gathers()
+	}
+	if guarded, same, err := bounds.Guard(ctx, node); err != nil {
+		return nil, err
+	} else if same == transform.NewTree {
+		return s.engine.gms.Analyzer.ExecBuilder.Build(ctx, guarded, row)
+	}
 	switch node := node.(type) {
 	case *plan.LoadData:
 		if !node.Local {

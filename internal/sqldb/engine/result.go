@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 
@@ -16,6 +17,11 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
 )
+
+// maxBatchBytes is the most that MySQL's protocol lets a client take in one row.
+const maxBatchBytes = 1 << 30
+
+var errRowTooLarge = errors.New("a row of the result is larger than 1 GiB")
 
 // Params are Bindings as the wire protocol gives them.
 type Params = map[string]*querypb.BindVariable
@@ -107,7 +113,12 @@ func (s *Session) encode(ctx *sql.Context, schema sql.Schema, rows sql.RowIter, 
 				if values[i], err = column.Type.SQL(ctx, nil, row[i]); err != nil {
 					return nil, err
 				}
-				size += values[i].Len()
+				if size += values[i].Len(); size > maxBatchBytes {
+					return nil, errRowTooLarge
+				}
+				if err := s.current.share.Claim(int64(values[i].Len())); err != nil {
+					return nil, err
+				}
 			}
 		}
 		if batch.Rows = append(batch.Rows, values); size < direct.BatchBytes && len(batch.Rows) < direct.BatchRows {
@@ -123,7 +134,8 @@ func (s *Session) encode(ctx *sql.Context, schema sql.Schema, rows sql.RowIter, 
 func okResult(ok types.OkResult) *sqltypes.Result {
 	result := &sqltypes.Result{RowsAffected: ok.RowsAffected, InsertID: ok.InsertID}
 	if ok.Info != nil {
-		result.Info = ok.Info.String()
+		// vitess announces 35 bytes whatever follows, and MySQL's own client fails on fewer.
+		result.Info = fmt.Sprintf("%-35s", ok.Info.String())
 	}
 	return result
 }

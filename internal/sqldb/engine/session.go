@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
 )
@@ -58,10 +59,11 @@ type Session struct {
 	branches  map[string]string
 	lastWrite ledger.Position
 	// tx is nil between transactions. expired tells the next statement that the timer ended one.
-	tx      *transaction
-	expired bool
-	current statementState
-	scanner direct.Scanner
+	tx        *transaction
+	expired   bool
+	current   statementState
+	variables variableSizes
+	scanner   direct.Scanner
 	// uncounted are the lookups since the last countLookups.
 	uncounted struct{ questions, selects int }
 }
@@ -70,6 +72,8 @@ type Session struct {
 type statementState struct {
 	role Role
 	text string
+	// share is nil for a direct lookup.
+	share *bounds.Share
 	// mayList marks a statement that needs the list of databases.
 	mayList bool
 	views   int
@@ -110,6 +114,7 @@ type settings struct {
 	autocommit  bool
 	minPosition ledger.Position
 	latest      bool
+	readOnly    bool
 	parser      sqlparser.ParserOptions
 	// ordinary means that nothing is set which would make the engine's answer differ from the direct path's.
 	ordinary bool
@@ -167,7 +172,7 @@ func (s *Session) Reset() {
 	database := s.GetCurrentDatabase()
 	s.start()
 	s.SetCurrentDatabase(database)
-	s.branches, s.expired = nil, false
+	s.branches, s.variables, s.expired = nil, variableSizes{}, false
 }
 
 func (s *Session) release() {
@@ -219,7 +224,12 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 	if strings.EqualFold(name, varLastWrite) {
 		return int64(s.lastWrite), nil
 	}
-	return s.BaseSession.GetSessionVariable(ctx, name)
+	value, err := s.BaseSession.GetSessionVariable(ctx, name)
+	// One byte over the limit is enough for GROUP_CONCAT to be refused rather than cut.
+	if length, ok := value.(uint64); ok && name == "group_concat_max_len" {
+		value = min(length, uint64(s.MaxValue())+1)
+	}
+	return value, err
 }
 
 func (s *Session) readSettings(ctx *sql.Context) {
@@ -228,10 +238,12 @@ func (s *Session) readSettings(ctx *sql.Context) {
 		return value
 	}
 	autocommit, _ := sql.ConvertToBool(ctx, get(sql.AutoCommitSessionVar))
+	readOnly, _ := sql.ConvertToBool(ctx, get("transaction_read_only"))
 	minPosition, _ := get(varMinPosition).(int64)
 	selectLimit, _ := get("sql_select_limit").(int64)
 	s.settings = settings{
 		autocommit:  autocommit,
+		readOnly:    readOnly,
 		minPosition: ledger.Position(minPosition),
 		latest:      get(varConsistency) == "latest",
 		parser:      sql.LoadSqlMode(ctx).ParserOptions(),

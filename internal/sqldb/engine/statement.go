@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
@@ -34,6 +35,11 @@ type Consumer func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) error
 // Parse reads one statement. If multi is set, others may follow it, and are returned.
 func (s *Session) Parse(text string, multi bool) (statement Statement, rest string, err error) {
 	defer s.contain(&err)
+	share := s.engine.memory.Start(func(error) {})
+	defer share.End()
+	if err := share.Claim(int64(len(text))); err != nil {
+		return Statement{}, "", err
+	}
 	// mariadb-dump writes statements for MariaDB alone in such comments, which the parser would try to run.
 	if comment, found := strings.CutPrefix(text, "/*M!"); found {
 		text = "/*M " + comment
@@ -58,7 +64,7 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 			if err != nil || rows == nil {
 				return err
 			}
-			alone := !s.spansStatements() && isRepeatable(statement.AST)
+			alone := !s.spansStatements() && isRepeatable(s.meant(statement.AST))
 			err = s.commitIfDue(ctx)
 			var clash *table.ClashError
 			if alone && errors.As(err, &clash) && s.tx.Reopen(ctx) == nil {
@@ -70,6 +76,16 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 			return consume(ctx, schema, sql.RowsToRowIter(*rows...))
 		}
 	})
+}
+
+// meant gives the statement that an EXECUTE stands for.
+func (s *Session) meant(ast sqlparser.Statement) sqlparser.Statement {
+	if execute, ok := ast.(*sqlparser.Execute); ok {
+		if prepared, found := s.GetPreparedQuery(execute.Name); found {
+			return prepared
+		}
+	}
+	return ast
 }
 
 // isRepeatable picks the statements that may be run again after a clash, when they are the whole transaction.
@@ -84,8 +100,14 @@ func isRepeatable(ast sqlparser.Statement) bool {
 
 // execute returns the rows of a result that must wait for the commit, and nil for one that it has streamed.
 func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer) (_ sql.Schema, _ *[]sql.Row, err error) {
-	if err := s.admit(ctx, statement.AST); err != nil {
+	if err := s.admit(ctx, s.meant(statement.AST)); err != nil {
 		return nil, nil, err
+	}
+	if err := s.current.share.Claim(int64(len(statement.Text))); err != nil {
+		return nil, nil, err
+	}
+	if grants, ok := statement.AST.(*sqlparser.ShowGrants); ok {
+		return nil, nil, s.showGrants(ctx, grants, consume)
 	}
 	s.countLookups(ctx)
 	if len(bindings) > 0 {
@@ -101,7 +123,7 @@ func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindin
 			err = closeErr
 		}
 	}()
-	if hasRows(schema) && !isRepeatable(statement.AST) {
+	if hasRows(schema) && !isRepeatable(s.meant(statement.AST)) {
 		return nil, nil, consume(ctx, schema, iter)
 	}
 	var rows []sql.Row
@@ -128,9 +150,17 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.deadline())
 	defer cancel()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	s.current.share = s.engine.memory.Start(stop)
+	defer s.current.share.End()
 	s.activity.begin(statement.Text, s.GetCurrentDatabase(), cancel)
 	defer func() { s.activity.begin("", s.GetCurrentDatabase(), nil) }()
-	return s.settle(s.Context(ctx), body)
+	err := s.settle(s.Context(ctx), body)
+	if err != nil && errors.Is(context.Cause(ctx), bounds.ErrMemory) && !isUnknownOutcome(err) {
+		return bounds.ErrMemory
+	}
+	return err
 }
 
 // enter checks the user's rights, and makes sure that there is a transaction.

@@ -49,7 +49,7 @@ func (r rules) Need() repo.Need {
 }
 
 func (r rules) MayWrite() error {
-	if r.s.tx.readOnly {
+	if r.s.tx.readOnly || r.s.settings.readOnly {
 		return sql.ErrReadOnlyTransaction.New()
 	}
 	return r.s.require(ReadWrite, "writing")

@@ -16,6 +16,8 @@ import (
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 )
 
 // Rows are the values for an INSERT, in the order of the statement's column list.
@@ -141,10 +143,12 @@ func (r *Rows) assign(ctx *sql.Context) (sql.Row, error) {
 	return row, nil
 }
 
+func isNumeric(t sql.Type) bool { return types.IsNumber(t) && !types.IsBit(t) }
+
 // convert refuses a value that does not fit. LOCAL implies IGNORE, under which the INSERT would store another one.
 func convert(ctx *sql.Context, column *sql.Column, field any) (any, error) {
 	text, present := field.(string)
-	if !present || text == "" && !types.IsText(column.Type) {
+	if !present || text == "" && !types.IsText(column.Type) || isNumeric(column.Type) && strings.TrimSpace(text) == "" {
 		if !column.Nullable && !column.AutoIncrement {
 			return nil, fmt.Errorf("column %s has no value, and cannot be NULL", column.Name)
 		}
@@ -152,6 +156,15 @@ func convert(ctx *sql.Context, column *sql.Column, field any) (any, error) {
 	}
 	if types.IsTextOnly(column.Type) && !utf8.ValidString(text) {
 		return nil, fmt.Errorf("column %s: %.40q is not UTF-8; name the file's encoding with CHARACTER SET", column.Name, text)
+	}
+	// The engine takes a sign alone, which spreadsheets write for "none", as 0.
+	if isNumeric(column.Type) && !strings.ContainsAny(text, "0123456789") {
+		return nil, fmt.Errorf("column %s: %.40q is not a number", column.Name, text)
+	}
+	if types.IsGeometry(column.Type) {
+		if err := bounds.CheckShape(field); err != nil {
+			return nil, fmt.Errorf("column %s: %w", column.Name, err)
+		}
 	}
 	value, fit, err := column.Type.Convert(ctx, field)
 	if err == nil && fit != sql.InRange {

@@ -4,8 +4,10 @@ import (
 	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -90,6 +92,8 @@ func (t *Table) RewriteInserter(ctx *sql.Context, before, after sql.PrimaryKeySc
 			return nil, sql.ErrTableColumnNotFound.New(t.name, oldColumn.Name)
 		} else if newColumn == nil {
 			definition.DropColumn(position)
+		} else if types.IsGeometry(newColumn.Type) && bounds.MayBeBytes(oldColumn.Type) {
+			return nil, bounds.ErrNotShape
 		} else {
 			definition.Columns[position].Name = newColumn.Name
 			definition.FitPrefixes(definition.Columns[position].Tag, newColumn.Type)

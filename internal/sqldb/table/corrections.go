@@ -33,6 +33,8 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 		if node, same, err = transform.OneNodeExpressions(ctx, n, exactIn); same == transform.SameTree && err == nil {
 			node, same, err = exactJoin(ctx, n)
 		}
+	case *plan.Window:
+		node, same, err = padWindow(ctx, executor, n)
 	case *plan.Project, *plan.Having, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
 		node, same, err = transform.OneNodeExpressions(ctx, n, exactIn)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 )
 
 const (
@@ -94,6 +95,9 @@ func NewColumn(column *sql.Column, tag uint64) (serial.Column, error) {
 	expression := column.Default
 	if column.Generated != nil {
 		expression = column.Generated
+	}
+	if types.IsGeometry(column.Type) && expression != nil && expression.Resolved() && bounds.MayBeBytes(expression.Expr.Type(sql.NewEmptyContext())) {
+		return serial.Column{}, fmt.Errorf("column %s: %w", column.Name, bounds.ErrNotShape)
 	}
 	return serial.Column{
 		Name: column.Name, SQLType: typeString(column.Type), Tag: tag, Encoding: uint8(encoding), Comment: column.Comment,

@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 )
 
 // expressions are a schema's defaults, generated columns and checks, ready to evaluate on a row. The engine evaluates
@@ -32,7 +34,8 @@ func (c *Coder) resolved(ctx *sql.Context) (_ *expressions, err error) {
 			Generated: unresolved(check.Expression), Nullable: true, HiddenSystem: true,
 		})
 	}
-	schema = planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{}).ResolveSchemaDefaults("", c.table, schema)
+	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: bounds.NewParser()}}
+	schema = planbuilder.NewBuilderForColumnDefaultResolution(ctx, overrides).ResolveSchemaDefaults("", c.table, schema)
 
 	all := make([]sql.Expression, len(schema))
 	for i, column := range schema {

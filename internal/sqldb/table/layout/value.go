@@ -17,6 +17,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 )
 
 // Blobs keeps the values that are too long for their row.
@@ -195,6 +196,9 @@ func (c Codec) decodeContent(ctx context.Context, blobs Blobs, field []byte) (an
 	case tuple.AdaptiveJSON:
 		return types.NewLazyJSONDocument(content), nil
 	case tuple.AdaptiveGeometry:
+		if err := bounds.CheckShape(content); err != nil {
+			return nil, err
+		}
 		shape, _, err := types.GeometryType{}.Convert(ctx, content)
 		return shape, err
 	default:
