@@ -35,12 +35,12 @@ type Conditions struct {
 // Proxy forwards connections to one target. Its methods are safe for concurrent use.
 type Proxy struct {
 	listener net.Listener
+	target   string
 	ways     [2]way
 	running  sync.WaitGroup
 
-	mu     sync.Mutex
-	target string
-	isCut  bool
+	mu    sync.Mutex
+	isCut bool
 	// open ends at the next cut, and takes the connections made since the last one with it.
 	open    context.Context
 	dropAll context.CancelFunc
@@ -90,13 +90,6 @@ func (p *Proxy) Heal() {
 	}
 }
 
-// Retarget sends new connections to another address.
-func (p *Proxy) Retarget(target string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.target = target
-}
-
 // FlipByte inverts one byte in the middle of the next segment that travels in direction d.
 func (p *Proxy) FlipByte(d Direction) { p.ways[d].flip.Store(true) }
 
@@ -118,21 +111,21 @@ func (p *Proxy) accept() {
 			return
 		}
 		p.mu.Lock()
-		ctx, target := p.open, p.target
+		ctx := p.open
 		p.mu.Unlock()
-		p.running.Go(func() { p.forward(ctx, dialler, target) })
+		p.running.Go(func() { p.forward(ctx, dialler) })
 	}
 }
 
 // forward carries one connection until either end closes it, or ctx ends.
-func (p *Proxy) forward(ctx context.Context, dialler net.Conn, address string) {
+func (p *Proxy) forward(ctx context.Context, dialler net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = dialler.Close() })
 	if !p.ways[Up].await(ctx, time.Time{}) {
 		return
 	}
-	target, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	target, err := new(net.Dialer).DialContext(ctx, "tcp", p.target)
 	if err != nil {
 		p.ways[Down].await(ctx, time.Time{}) // a refusal does not cross a blackhole either
 		return
