@@ -1,0 +1,49 @@
+# Journal
+
+Why the design is as it is: each problem, what was tried, the numbers, and the wrong guesses. The figures are those of the time,
+often from a busy machine. [docs/performance.md](../docs/performance.md) has the current ones.
+
+## Replication
+
+- [routes-and-proofs](routes-and-proofs.md): keeping requests and reports from circling in a graph with cycles
+- [when-a-relay-forwards](when-a-relay-forwards.md): on arrival, after applying, or after the disk
+- [deltas](deltas.md): sending a chunk as an edit of the one that it replaces
+- [big-commits](big-commits.md): why an import travels ahead of its entry
+- [catching-up](catching-up.md): entry by entry, or by snapshot, after days away
+
+## The primary group
+
+- [a-disk-cannot-tell-it-is-old](a-disk-cannot-tell-it-is-old.md): what a voter must do after every start
+- [chunks-and-the-raft-log](chunks-and-the-raft-log.md): making a write's chunks durable with it, and applying it at most once
+- [standing-in-turn](standing-in-turn.md): quick elections without split votes
+- [the-raft-log-on-disk](the-raft-log-on-disk.md): what the one sync of each write costs
+- [a-voters-damaged-data](a-voters-damaged-data.md): recovering without destroying the last copy
+
+## Storage
+
+- [own-store-or-pebble](own-store-or-pebble.md): why the store has its own files
+- [generational-collection](generational-collection.md): collecting without reading old data
+- [store-cache-misses](store-cache-misses.md): what bounds applying and copying
+
+## SQL and Dolt
+
+- [sql-server](sql-server.md): what is used of go-mysql-server's server, and the faults that are worked around
+- [wrong-answers-from-the-engine](wrong-answers-from-the-engine.md): what generated queries found, and where it is mended
+- [direct-lookups](direct-lookups.md): key lookups without the planner
+- [cold-caches](cold-caches.md): what a query costs among 240 replicas, and five attempts to cut it
+- [edits-before-the-tree](edits-before-the-tree.md): batching a transaction's edits, and loading files
+- [writers-on-one-branch](writers-on-one-branch.md): taking turns instead of retrying
+- [table-speed-beside-dolt](table-speed-beside-dolt.md): loads, scans and joins, with the cases that are slower
+- [roots-for-dolt-clients](roots-for-dolt-clients.md): showing a log as the one root that Dolt expects
+- [mirroring-a-dolt-server](mirroring-a-dolt-server.md): following a Dolt server by comparing states
+
+## Measuring and checking
+
+- [baseline](baseline.md): the first whole version, and its figures
+- [measuring-lag](measuring-lag.md): timing 240 replicas without slowing them
+- [many-processes-on-one-machine](many-processes-on-one-machine.md): ports, starts and Go's runtime at a thousand nodes
+- [simulator](simulator.md): what it runs, and whether it can fail
+- [fault-testing](fault-testing.md): checking the promises from outside, and what that found
+- [core-review](core-review.md): faults that only reading found
+- [sql-review](sql-review.md): careless and hostile statements, and variants of input files
+- [changed-tests](changed-tests.md): whether the tests that were changed after failing are still as strict
