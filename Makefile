@@ -24,7 +24,7 @@ demo: build
 release:
 	rm -rf dist/$(RELEASE)
 	GOOS=linux GOARCH=$(GOARCH) go build $(TAGS) -trimpath -ldflags '-s -w -X main.version=$(VERSION)' -o dist/$(RELEASE)/relaychain ./cmd/relaychain
-	cp -R LICENSE README.md docs deploy dist/$(RELEASE)/
+	cp -R LICENSE README.md CHANGELOG.md docs journal deploy dist/$(RELEASE)/
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
 	cd dist && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
 
