@@ -2,7 +2,6 @@ package cargo
 
 import (
 	"context"
-	"errors"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -33,7 +32,7 @@ func findBases(ctx context.Context, format chunk.Format, old chunk.Getter, updat
 		}
 		delete(unpaired, p.next)
 		baseData, err := old.Get(ctx, p.base)
-		if _, gone := errors.AsType[*chunk.MissingError](err); gone {
+		if chunk.IsMissing(err) {
 			continue // the ref has moved on, so the proposal will be refused
 		} else if err != nil {
 			return nil, err

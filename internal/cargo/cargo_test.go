@@ -1,7 +1,6 @@
 package cargo_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,8 +57,7 @@ func TestAnEditLeansOnWhatItReplaces(t *testing.T) {
 	}
 
 	_, err = cargo.Unpack(t.Context(), format, chunktest.NewGraph(2), packed)
-	_, missing := errors.AsType[*chunk.MissingError](err)
-	require.True(t, missing, "got %v", err)
+	require.True(t, chunk.IsMissing(err), "got %v", err)
 }
 
 func TestACargoCannotSwellPastItsLimit(t *testing.T) {

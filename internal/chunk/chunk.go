@@ -4,6 +4,7 @@ package chunk
 import (
 	"context"
 	"encoding/base32"
+	"errors"
 	"fmt"
 )
 
@@ -79,6 +80,12 @@ type MissingError struct {
 
 // Missing returns a *MissingError.
 func Missing(addrs ...Addr) error { return &MissingError{Addrs: addrs} }
+
+// IsMissing reports whether err is or wraps a *MissingError.
+func IsMissing(err error) bool {
+	_, missing := errors.AsType[*MissingError](err)
+	return missing
+}
 
 func (e *MissingError) Error() string {
 	if len(e.Addrs) == 1 {

@@ -77,7 +77,7 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 		// After a restart a voter waits for every member that its disk names. A failure shows in the store's own status.
 		_ = g.store.Sync(ctx)
 	}
-	if !isMissing(err) {
+	if !chunk.IsMissing(err) {
 		return o, false, err
 	}
 	sources := g.otherMembers()
@@ -95,11 +95,6 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 		}
 	}
 	return outcome{}, false, fmt.Errorf("no other voter could give the chunks of Raft entry %d: %w", e.Index, err)
-}
-
-func isMissing(err error) bool {
-	_, missing := errors.AsType[*chunk.MissingError](err)
-	return missing
 }
 
 // otherMembers lists the rest of the group, the leader first.

@@ -146,7 +146,7 @@ func Promote(ctx context.Context, opts PromoteOptions) (ledger.Mark, error) {
 	if err != nil {
 		return ledger.Mark{}, err
 	}
-	if err := m.replay(ctx, log, math.MaxUint64); err != nil && !isMissing(err) {
+	if err := m.replay(ctx, log, math.MaxUint64); err != nil && !chunk.IsMissing(err) {
 		return ledger.Mark{}, err
 	}
 	var request ledger.RequestID

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/repo"
@@ -35,7 +36,7 @@ func (g *Group) Submit(ctx context.Context, p *ledger.Proposal, stage repo.Stage
 		return 0, errors.New("the stage is not from this node")
 	}
 	position, err := g.submit(ctx, p, own)
-	if !isMissing(err) {
+	if !chunk.IsMissing(err) {
 		return position, err
 	}
 	// The chunk may be in an entry that this voter has yet to apply. Or it is gone with a branch that was deleted

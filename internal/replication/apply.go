@@ -51,7 +51,7 @@ func (f *Follower) apply(ctx context.Context, address string, record store.Recor
 	if err == nil {
 		err = f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Bases: contents.Bases})
 	}
-	if _, missing := errors.AsType[*chunk.MissingError](err); !missing {
+	if !chunk.IsMissing(err) {
 		return err
 	}
 	// The entry is a big commit, or it reuses chunks that this node has pruned.

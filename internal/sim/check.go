@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -134,7 +133,7 @@ func (p *process) checkResync(from ledger.Position) {
 
 // checkKept fails if an upstream could not give the chunks of an entry that it must keep.
 func (w *world) checkKept(address string, position ledger.Position, err error) {
-	if _, missing := errors.AsType[*chunk.MissingError](err); !missing {
+	if !chunk.IsMissing(err) {
 		return
 	}
 	if log := w.feeders[address].serving(); position > log.Oldest() && position <= log.Head().Position {

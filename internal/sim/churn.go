@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -75,7 +74,7 @@ func (p *primary) commit(chunks []chunk.Chunk, updates ...ledger.Update) {
 		w.must(err, "the primary", "pack a cargo")
 	}
 	err = p.store.Apply(ctx, store.Batch{Record: record, Chunks: chunks})
-	if _, pruned := errors.AsType[*chunk.MissingError](err); pruned && len(chunks) == 0 {
+	if chunk.IsMissing(err) && len(chunks) == 0 {
 		return
 	}
 	w.must(err, "the primary", "apply an entry")

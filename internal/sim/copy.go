@@ -36,7 +36,7 @@ func (p *process) receive(c *connection, record store.Record) {
 	if err == nil {
 		err = p.apply(store.Batch{Record: record, Chunks: contents.Chunks, Bases: contents.Bases})
 	}
-	if _, missing := errors.AsType[*chunk.MissingError](err); !missing {
+	if !chunk.IsMissing(err) {
 		w.must(err, p.name, "apply an entry")
 		return
 	}

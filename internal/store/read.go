@@ -96,8 +96,7 @@ func isUnreadable(err error) bool {
 	if err == nil {
 		return false
 	}
-	_, missing := errors.AsType[*chunk.MissingError](err)
-	return !missing && !errors.Is(err, ErrClosed)
+	return !chunk.IsMissing(err) && !errors.Is(err, ErrClosed)
 }
 
 // repair returns the bytes of a chunk that the view cannot read.

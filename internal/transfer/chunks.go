@@ -76,7 +76,7 @@ func (s *server) peek(ctx context.Context, conn *peer.Conn, view *store.View, ad
 		defer cancel()
 		packed, err = view.GetPacked(ctx, addr)
 	}
-	if _, absent := errors.AsType[*chunk.MissingError](err); absent {
+	if chunk.IsMissing(err) {
 		return nil, nil
 	}
 	if err != nil {
@@ -135,7 +135,7 @@ func Fetch(ctx context.Context, credentials *peer.Credentials, addresses []strin
 		if err == nil {
 			return packed, nil
 		}
-		if _, absent := errors.AsType[*chunk.MissingError](err); !absent {
+		if !chunk.IsMissing(err) {
 			failures = append(failures, err)
 		}
 	}

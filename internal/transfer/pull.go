@@ -69,7 +69,7 @@ func (p *pull) run(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk
 			return nil, err
 		}
 		lease, err := p.crawl.Admit(ctx)
-		if _, more := errors.AsType[*chunk.MissingError](err); !more {
+		if !chunk.IsMissing(err) {
 			p.noteProgress(p.pulled.Load(), err == nil)
 			return lease, err
 		}

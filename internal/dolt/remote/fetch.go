@@ -45,19 +45,19 @@ func (s *Server) newFinder(database string, root chunk.Addr) (f *finder, done fu
 
 func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 	if f.session != nil {
-		if packed, err := packedIn(ctx, f.session.view, addr); !isMissing(err) {
+		if packed, err := packedIn(ctx, f.session.view, addr); !chunk.IsMissing(err) {
 			return packed, err
 		}
 	}
-	if data, err := f.server.shelf.Get(ctx, addr); !isMissing(err) {
+	if data, err := f.server.shelf.Get(ctx, addr); !chunk.IsMissing(err) {
 		return chunk.Pack(data), err
 	}
 	// An upload is dropped only after its chunks have reached the store, so look at them in that order.
-	if record, err := f.server.uploads.added(f.database).record(addr); !isMissing(err) {
+	if record, err := f.server.uploads.added(f.database).record(addr); !chunk.IsMissing(err) {
 		return record.Packed, err
 	}
 	if f.current != nil {
-		if packed, err := packedIn(ctx, f.current, addr); !isMissing(err) {
+		if packed, err := packedIn(ctx, f.current, addr); !chunk.IsMissing(err) {
 			return packed, err
 		}
 		f.current.Release()
@@ -68,7 +68,7 @@ func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error
 		return nil, err
 	}
 	packed, err := packedIn(ctx, f.current, addr)
-	if isMissing(err) {
+	if chunk.IsMissing(err) {
 		// The protocol can report a chunk as absent, but a Dolt server that is told so of its root's chunks crashes.
 		err = fmt.Errorf("%w: it was collected after this client last read the remote; "+
 			"run the command again, or restart the Dolt server", err)

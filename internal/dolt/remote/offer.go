@@ -210,7 +210,7 @@ func checkWhole(ctx context.Context, view repo.View, known fileSet, file *upload
 // withCure adds what the person who pushed can do.
 func withCure(err error) error {
 	switch {
-	case isMissing(err):
+	case chunk.IsMissing(err):
 		return fmt.Errorf("the push is incomplete: %w. Dolt does not send a chunk that it once saw here, even if that has been "+
 			"collected since: push again, and if the push came from a Dolt server, restart that first", err)
 	case errors.Is(err, serial.ErrMalformed):

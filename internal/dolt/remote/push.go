@@ -101,7 +101,7 @@ func (p *push) apply(ctx context.Context) error {
 		return err
 	}
 	write.Moves, err = p.moves(ctx, old)
-	if isMissing(err) && stamp.Position < view.Head().Position {
+	if chunk.IsMissing(err) && stamp.Position < view.Head().Position {
 		// Connections of one Dolt server share a buffer, so this root may have gone with another's Commit.
 		return ingest.ErrChanged
 	}
@@ -136,7 +136,7 @@ func (p *push) read(_ context.Context, addr chunk.Addr) (tablefile.Record, error
 
 func (p *push) readRefMap(ctx context.Context, addr chunk.Addr) (tablefile.Record, error) {
 	record, err := p.read(ctx, addr)
-	if isMissing(err) {
+	if chunk.IsMissing(err) {
 		record.Data, err = p.server.shelf.Get(ctx, addr)
 	}
 	return record, err

@@ -166,7 +166,7 @@ func copyHeads(ctx context.Context, view repo.View, refs map[string]chunk.Addr, 
 // recall opens a root that this node served for the database. For any other it returns ingest.ErrUnseen.
 func (r *roots) recall(ctx context.Context, database string, addr chunk.Addr) (refs tree.Tree, at stamp, err error) {
 	data, err := r.shelf.Get(ctx, addr)
-	if err != nil && !isMissing(err) {
+	if err != nil && !chunk.IsMissing(err) {
 		return refs, at, err
 	}
 	if err != nil || json.Unmarshal(serial.Trailer(data), &at) != nil || at.Version != stampVersion || at.Database != database {
@@ -174,11 +174,6 @@ func (r *roots) recall(ctx context.Context, database string, addr chunk.Addr) (r
 	}
 	refs, err = commit.LoadRefs(ctx, tree.Source{Chunks: r.shelf}, addr)
 	return refs, at, err
-}
-
-func isMissing(err error) bool {
-	_, missing := errors.AsType[*chunk.MissingError](err)
-	return missing
 }
 
 // sweep frees the shelf of old roots, if that is due. The first call starts the clock, so that roots served

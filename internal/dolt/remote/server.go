@@ -127,9 +127,8 @@ func (s *Server) call(work func() error) error {
 // codeOf decides whether Dolt tries again: it does unless the code is FailedPrecondition, or another plain refusal.
 func codeOf(err error) codes.Code {
 	_, readOnly := errors.AsType[*repo.ReadOnlyError](err)
-	_, missing := errors.AsType[*chunk.MissingError](err)
 	switch {
-	case readOnly, missing, errors.Is(err, repo.ErrMirrored), errors.Is(err, ledger.ErrInvalid),
+	case readOnly, chunk.IsMissing(err), errors.Is(err, repo.ErrMirrored), errors.Is(err, ledger.ErrInvalid),
 		errors.Is(err, serial.ErrMalformed), errors.Is(err, serial.ErrUnsupported):
 		return codes.FailedPrecondition
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable), errors.Is(err, repo.ErrUnknownOutcome),

@@ -101,8 +101,7 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, root chunk.Addr, options Commit
 			return target, nil
 		}
 		_, moved := errors.AsType[*ledger.ConflictError](err)
-		_, missing := errors.AsType[*chunk.MissingError](err)
-		if errors.Is(err, repo.ErrUnknownOutcome) || !moved && (!missing || !hearsay) {
+		if errors.Is(err, repo.ErrUnknownOutcome) || !moved && (!chunk.IsMissing(err) || !hearsay) {
 			return chunk.Addr{}, err
 		}
 		q.contested = q.contested || q.position != 0
