@@ -25,9 +25,11 @@ generated variants of a CSV, a topology and a configuration. The machine was bus
 The engine has a memory manager, but recursion, hash joins and windows do not use it, and it fails whichever
 statement asks next. Go cannot attribute heap to a goroutine. So the runtime's own limit keeps the heap near `memory_limit`, and a timer
 reads the live heap while statements run and stops those that gather rows. With a limit of 1 GiB, a sort, a grouping and a recursion without end
-each got error 3170, at a peak of 936 to 1,049 MB resident. A harmless sort that runs at that moment is stopped too.
+each got error 3170, at a peak of 936 to 1,049 MB resident. With the default limit, 8 GiB there, 100 greedy statements at once on a replica
+peaked at 8.1 GiB. All had ended after 9.6 s, 98 with that error, and the slowest fast lookup meanwhile took 0.36 s. A harmless sort that runs at that moment is stopped too.
 
-No timer can catch one huge allocation, so the functions that multiply their input are checked before they run.
+No timer can catch one huge allocation, so the functions that multiply their input are checked before they run. What outlasts its
+statement, user variables and prepared statements, has a limit for each session.
 
 ## The mirror's password
 

@@ -1,6 +1,8 @@
 package sqldb
 
 import (
+	"cmp"
+	"database/sql"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -9,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestLargeValuesAreRefused(t *testing.T) {
@@ -108,4 +111,26 @@ func TestGreedyStatementsAreStopped(t *testing.T) {
 	}
 	all.Wait()
 	c.expect("SELECT COUNT(*) FROM (SELECT a.i FROM n a, t ORDER BY -a.i) sorted", "4000")
+}
+
+func TestPreparedStatementsAreBoundedInSum(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	text := `SELECT LENGTH("` + strings.Repeat("a", 1_000_000) + `")`
+	var first *sql.Stmt
+	for i := range 16 {
+		statement, err := c.PrepareContext(t.Context(), text)
+		require.NoError(t, err)
+		first = cmp.Or(first, statement)
+		c.must(fmt.Sprintf("PREPARE p%d FROM '%s'", i, text))
+	}
+	_, err := c.PrepareContext(t.Context(), text)
+	require.ErrorContains(t, err, "1461")
+	require.NoError(t, first.Close())
+	_, err = c.PrepareContext(t.Context(), text)
+	require.NoError(t, err)
+
+	c.must("SET @text = '" + text + "'")
+	c.refused("PREPARE q FROM @text", 1105, "prepared statements")
+	c.must("DEALLOCATE PREPARE p0", "PREPARE q FROM @text")
+	c.expect("EXECUTE q", "1000000")
 }

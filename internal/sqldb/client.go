@@ -24,7 +24,9 @@ type client struct {
 	socket   *socket
 	session  *engine.Session
 	prepared map[uint32]engine.Statement
-	warnings atomic.Uint32
+	// preparedBytes is the text in prepared.
+	preparedBytes int
+	warnings      atomic.Uint32
 	// unwatch ends the watch on the running statement.
 	unwatch func()
 }

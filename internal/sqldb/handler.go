@@ -55,7 +55,7 @@ func (h handler) ConnectionClosed(c *mysql.Conn) {
 func (h handler) ComResetConnection(c *mysql.Conn) error {
 	client := clientOf(c)
 	client.session.Reset()
-	client.prepared = nil
+	client.prepared, client.preparedBytes = nil, 0
 	client.setStatus()
 	return nil
 }
@@ -88,8 +88,7 @@ func (h handler) ComPrepare(_ context.Context, c *mysql.Conn, _ string, data *my
 		if fields, err = client.session.Describe(h.server.ctx, statement); err != nil {
 			return err
 		}
-		client.remember(data.StatementID, statement)
-		return nil
+		return client.remember(data.StatementID, statement)
 	})
 	if err != nil {
 		delete(c.PrepareData, data.StatementID)
@@ -98,18 +97,25 @@ func (h handler) ComPrepare(_ context.Context, c *mysql.Conn, _ string, data *my
 }
 
 // remember also drops statements that the client has closed, of which vitess says nothing.
-func (c *client) remember(id uint32, statement engine.Statement) {
+func (c *client) remember(id uint32, statement engine.Statement) error {
 	if c.prepared == nil {
 		c.prepared = make(map[uint32]engine.Statement)
 	}
-	if len(c.prepared) >= 2*len(c.conn.PrepareData) {
-		for id := range c.prepared {
+	room := engine.MaxPreparedBytes - len(statement.Text)
+	if len(c.prepared) >= 2*len(c.conn.PrepareData) || c.preparedBytes > room {
+		for id, closed := range c.prepared {
 			if c.conn.PrepareData[id] == nil {
+				c.preparedBytes -= len(closed.Text)
 				delete(c.prepared, id)
 			}
 		}
 	}
+	if c.preparedBytes > room {
+		return mysql.NewSQLError(erMaxPreparedStmts, "42000", "a connection's prepared statements may have %d bytes together", engine.MaxPreparedBytes)
+	}
 	c.prepared[id] = statement
+	c.preparedBytes += len(statement.Text)
+	return nil
 }
 
 func (h handler) ComStmtExecute(_ context.Context, c *mysql.Conn, data *mysql.PrepareData, send func(*sqltypes.Result) error) error {

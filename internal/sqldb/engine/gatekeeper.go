@@ -53,6 +53,12 @@ func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
 		// go-mysql-server would only miss its database "mysql".
 		return errUsers
+	case *sqlparser.Prepare:
+		if err := s.admitPrepare(ast); err != nil {
+			return err
+		}
+	case *sqlparser.Deallocate:
+		s.prepared.remove(ast.Name)
 	case *sqlparser.Set:
 		// SET must be able to lower the minimum again.
 		return nil

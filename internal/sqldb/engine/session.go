@@ -59,11 +59,12 @@ type Session struct {
 	branches  map[string]string
 	lastWrite ledger.Position
 	// tx is nil between transactions. expired tells the next statement that the timer ended one.
-	tx        *transaction
-	expired   bool
-	current   statementState
-	variables variableSizes
-	scanner   direct.Scanner
+	tx      *transaction
+	expired bool
+	current statementState
+	// variables are the user variables, and prepared the statements of PREPARE.
+	variables, prepared holdings
+	scanner             direct.Scanner
 	// uncounted are the lookups since the last countLookups.
 	uncounted struct{ questions, selects int }
 }
@@ -172,7 +173,7 @@ func (s *Session) Reset() {
 	database := s.GetCurrentDatabase()
 	s.start()
 	s.SetCurrentDatabase(database)
-	s.branches, s.variables, s.expired = nil, variableSizes{}, false
+	s.branches, s.variables, s.prepared, s.expired = nil, holdings{}, holdings{}, false
 }
 
 func (s *Session) release() {

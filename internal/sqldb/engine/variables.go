@@ -5,14 +5,17 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 )
 
 const (
+	// MaxPreparedBytes bounds the text of a session's prepared statements together.
+	MaxPreparedBytes = 16 << 20
 	// variablePackets bounds a session's user variables together, as a multiple of the largest value.
-	variablePackets  = 4
-	variableOverhead = 128
+	variablePackets = 4
+	nameOverhead    = 128
 )
 
 var _ bounds.Session = (*Session)(nil)
@@ -23,22 +26,15 @@ func (s *Session) MaxValue() int64 { return s.engine.config.MaxValueBytes }
 // Share implements bounds.Session.
 func (s *Session) Share() *bounds.Share { return s.current.share }
 
-// SetUserVariable implements sql.Session. These outlast their statement, so stopping one would not free them.
+// SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
 	size, err := bounds.Admit(ctx, value)
 	if err != nil {
 		return err
 	}
-	key := strings.ToLower(name)
-	size += int64(len(key)) + variableOverhead
-	total := s.variables.total - s.variables.sizes[key] + size
-	if limit := variablePackets * s.MaxValue(); total > limit {
+	if limit := variablePackets * s.MaxValue(); !s.variables.put(strings.ToLower(name), size, limit) {
 		return fmt.Errorf("a session's user variables may hold %d bytes together; set some to NULL", limit)
 	}
-	if s.variables.sizes == nil {
-		s.variables.sizes = make(map[string]int64)
-	}
-	s.variables.sizes[key], s.variables.total = size, total
 	return s.BaseSession.SetUserVariable(ctx, name, value, t)
 }
 
@@ -50,8 +46,38 @@ func (s *Session) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any,
 	return s.BaseSession.GetUserVariable(ctx, name)
 }
 
-// variableSizes is the memory that user variables take, by their names in lower case.
-type variableSizes struct {
+func (s *Session) admitPrepare(prepare *sqlparser.Prepare) error {
+	size := int64(len(prepare.Expr))
+	if name, isVariable := strings.CutPrefix(prepare.Expr, "@"); isVariable {
+		size = s.variables.sizes[strings.ToLower(name)]
+	}
+	if !s.prepared.put(prepare.Name, size, MaxPreparedBytes) {
+		return fmt.Errorf("a session's prepared statements may have %d bytes together; DEALLOCATE some", MaxPreparedBytes)
+	}
+	return nil
+}
+
+// holdings are the sizes of things that outlast their statement, so that stopping one would not free them.
+type holdings struct {
 	sizes map[string]int64
 	total int64
+}
+
+// put adds or replaces a thing, unless the total would pass limit.
+func (h *holdings) put(name string, size, limit int64) bool {
+	size += int64(len(name)) + nameOverhead
+	total := h.total - h.sizes[name] + size
+	if total > limit {
+		return false
+	}
+	if h.sizes == nil {
+		h.sizes = make(map[string]int64)
+	}
+	h.sizes[name], h.total = size, total
+	return true
+}
+
+func (h *holdings) remove(name string) {
+	h.total -= h.sizes[name]
+	delete(h.sizes, name)
 }
