@@ -44,7 +44,7 @@ var bugs = []struct {
 	{"apply a duplicate", []edit{
 		{"protocol/follower.go", "return e.Position == head.Position+1 &&", "return e.Position <= head.Position+1 &&"},
 		{"ledger/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
-	}, "TestDeleteAndRecreateBehindALaggingRelay"},
+	}, "TestNemesis"},
 	{"answer before the first proof", []edit{
 		{"protocol/freshness.go", "f.Settled != 0 && now-f.CurrentAt <= bound", "f.Settled == 0 || now-f.CurrentAt <= bound"},
 	}, "TestAFollowerRecoversByItself"},
