@@ -44,14 +44,21 @@ func TestItStaysWithinItsBytesAndGivesOnlyWhatWasSet(t *testing.T) {
 			})
 		}
 		group.Wait()
-		var kept int64
-		for n := range values {
-			if _, found := cache.Get(addrOf(n)); found {
-				kept += int64(weigh(n))
+
+		// A light value may take a heavy one's way, so the cache is not full at every instant. It must get there again.
+		var fullest int64
+		for next := values; next < values+200; next++ {
+			var kept int64
+			for n := range next {
+				if _, found := cache.Get(addrOf(n)); found {
+					kept += int64(weigh(n))
+				}
 			}
+			require.LessOrEqual(t, kept, maxBytes)
+			fullest = max(fullest, kept)
+			cache.Set(addrOf(next), next)
 		}
-		assert.LessOrEqual(t, kept, maxBytes)
-		assert.GreaterOrEqual(t, kept, maxBytes-1000)
+		assert.GreaterOrEqual(t, fullest, maxBytes-250)
 	}
 }
 
