@@ -9,6 +9,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [when-a-relay-forwards](when-a-relay-forwards.md): on arrival, after applying, or after the disk
 - [deltas](deltas.md): sending a chunk as an edit of the one that it replaces
 - [big-commits](big-commits.md): why an import travels ahead of its entry
+- [first-copy](first-copy.md): the speed of a first copy, and an import beside small edits
 - [catching-up](catching-up.md): entry by entry, or by snapshot, after days away
 
 ## The primary group
@@ -23,6 +24,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 
 - [own-store-or-pebble](own-store-or-pebble.md): why the store has its own files
 - [generational-collection](generational-collection.md): collecting without reading old data
+- [flushing-together](flushing-together.md): the tail of lag when nodes share a disk
 - [store-cache-misses](store-cache-misses.md): what bounds applying and copying
 
 ## SQL and Dolt

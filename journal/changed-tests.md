@@ -12,6 +12,7 @@ where possible by undoing it and seeing who was at fault.
 | Merges beside Dolt | Every table with a case-insensitive column was left out, though Dolt's fault needs such a key | Only those with such a primary key. Of 200 seeds, 85 merge alike and 20 are refused by both |
 | The scanner's fuzzer | It compared after replacing bytes that are not UTF-8 | Byte for byte, as the scanner gives up on such a name |
 | A restored primary | It wanted the nearest relay as the witness, but any follower's report may arrive first. It then wanted no name at all | One of the three followers must be named, in the status and in the log |
+| The cache's bytes | It failed 5 runs in 60. It wanted the cache full at the instant when its writers ended, but a light value may replace a heavy one in a full set | The fullest of 200 later states must be within 250 bytes of the limit, not 1,000, and none above it. 360 runs pass |
 
 The product can starve a voter in the way that the simulation did, but only at its own scale: the leader keeps 32 MiB of log whatever
 its followers are doing. Each further snapshot fetches only the refs and the missing chunks, so it ends unless the link is too slow
@@ -23,6 +24,8 @@ for the writes. That is from reading the code, and was not measured over sockets
   remote that Dolt wrote itself, with a second branch below the clone's depth.
 - **Merges without a primary key.** Let back in, they added one comparable merge in 200 seeds. Dolt refused the others that we
   merged, mostly for violations, even in a table whose only constraints could not have been broken.
+- **Branches that differ only in case** can no longer both be made in SQL, so the script gets the second as a mirror would. It
+  checks all that it did.
 - **Dropping implied reads before Porcupine** is sound: a read that spans another with the same answer can take effect beside it.
 - **The diamond's bytes** have the same bound, over traffic in which a relay and a replica need the same chunks.
 - **The follower past its hold** is cut, not blackholed, because a blackhole delivers its entries on healing and no resync is due. It
