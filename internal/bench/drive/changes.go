@@ -83,11 +83,13 @@ func (c *conn) failOver() {
 func (r *Run) watch(ctx context.Context, c *conn, index int) error {
 	replica, checker := &r.replicas[index], workload.Checker{Plan: r.plan}
 	_ = c.open(ctx) // ahead of time if possible; prove tries again
+	// transit is the least time that this replica has taken from a confirmation to its proof.
+	transit := Patience
 	for next := 0; next < len(r.confirmations); {
 		if err := await(ctx, r.confirmations[next].ready); err != nil {
 			return err
 		}
-		batch := r.waiting(next)
+		batch := r.waiting(next, r.now()-transit)
 		next += len(batch)
 		latest := slices.MaxFunc(batch, func(a, b confirmation) int {
 			return cmp.Compare(r.changes[a.change].position, r.changes[b.change].position)
@@ -97,6 +99,7 @@ func (r *Run) watch(ctx context.Context, c *conn, index int) error {
 			return fmt.Errorf("%s never reached %s: %w", change.Statement, c.server.Name, err)
 		}
 		now := r.now()
+		transit = min(transit, now-r.changes[latest.change].confirmedAt)
 		replica.proven.Store(shown.proven)
 		for _, proved := range batch {
 			replica.tally.record(replicaLag, now-r.plan.Changes[proved.change].At)
@@ -111,14 +114,18 @@ func (r *Run) watch(ctx context.Context, c *conn, index int) error {
 
 // waiting returns the confirmations that one read may prove, of which the first is ready. A node shows a prefix of the log,
 // so a watcher that has fallen behind reads only the latest, rather than load the replica further. Dolt promises no such thing.
-func (r *Run) waiting(first int) []confirmation {
+// Changes confirmed after cutoff are left out: they cannot have arrived, and the wait for them would count against the others.
+func (r *Run) waiting(first int, cutoff time.Duration) []confirmation {
 	end := first + 1
 	for ; end < len(r.confirmations) && !r.load.ProbeEach && !r.target.Dolt; end++ {
 		select {
 		case <-r.confirmations[end].ready:
+			if r.changes[r.confirmations[end].change].confirmedAt <= cutoff {
+				continue
+			}
 		default:
-			return r.confirmations[first:end]
 		}
+		break
 	}
 	return r.confirmations[first:end]
 }
