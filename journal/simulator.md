@@ -35,3 +35,16 @@ incarnation is not its own position.
 One was missed at first. I aimed the duplicate at the test of a lagging relay, and that passed: over TCP an entry arrives twice only when a
 follower switches away from a link that still has entries in flight, and there the lag is above the relay, not below it. The random
 faults, which slow any link, caught it.
+
+## Long runs
+
+At commit 6a1b354, with no violation:
+
+| Run | Steps | What happened in it | Time |
+|---|--:|---|---|
+| 10,000 seeds | 532 million | 3.9 million entries, 315,000 faults, 17,310 resyncs, 1.0 million fetches by hash, 7,174 nodes that named a cycle | 311 s on 12 cores |
+| Four days, 7 followers | 41 million | 3,387 entries, 5 resyncs | 32 s |
+| 1,000 replicas and 40 relays, ten minutes | 11 million | 364 entries, 2,900 faults | 49 s |
+
+The simulator found no broken promise in the followers. The bugs that were found in them came from real sockets and from reading:
+see [fault-testing.md](fault-testing.md) and [core-review.md](core-review.md). Most were in the code that it does not run.
