@@ -46,6 +46,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [many-processes-on-one-machine](many-processes-on-one-machine.md): ports, starts and Go's runtime at a thousand nodes
 - [simulator](simulator.md): what it runs, and whether it can fail
 - [fault-testing](fault-testing.md): checking the promises from outside, and what that found
+- [real-machines](real-machines.md): faults, wide-area lag and 1,000 replicas on virtual machines
 - [core-review](core-review.md): faults that only reading found
 - [sql-review](sql-review.md): careless and hostile statements, and variants of input files
 - [changed-tests](changed-tests.md): whether the tests that were changed after failing are still as strict

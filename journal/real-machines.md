@@ -1,0 +1,133 @@
+# On real machines
+
+Everything else was measured with processes on one machine, where links are loopback and all nodes share a clock and a page cache.
+These runs used virtual machines (AMD EPYC, Linux 7.3, ext4, 4 GiB of memory a core). Their traffic goes through tunnels that use the
+machines' own cores, with 60,000-byte packets and a round trip of 1 to 2 ms at best. Speeds vary between machines and runs: in one
+run the hosts took up to 60% of one machine's CPU time for seconds on end. Each figure is from one run.
+
+Nodes were deployed as [deployment.md](../docs/deployment.md) says: `init` from a topology file, a `relaychain` account, TLS and a password,
+and the data in a directory of its own. There was no systemd, so a script stood in for the unit. The page lacked one step: a data
+directory elsewhere must be made, and given to that account.
+
+## Promises under faults
+
+Three primaries (2 cores each), 4 relays in two tiers and 12 replicas (1 core each) had a machine each, in three sites 20 and 80 ms apart.
+Four replicas had one upstream. `relaychain-check` offered 100 writes and 2,000 reads a second from a machine that was not struck,
+beside 100 MB of map data for wiped nodes to copy. `max_staleness` was 3 s, `min_history` 4 s, and `gc_interval` 500 ms. A shorter
+history was not tried, as the checker must see each entry before it is pruned.
+
+Each machine struck its own node on a seeded schedule, while a second seeded schedule cut power, and spoilt links and disks. So faults
+overlapped. A power loss drops what was not synced. A clock jumped by 5 s, an hour, 8 days or 400 days, either way. Only one voter at
+a time lost its disk.
+
+| | First run | Second run |
+|---|--:|--:|
+| Commit | `8b1cd71` | `28849c1` |
+| Length; `hold` | 8 min 10 s; 3 s | 6 min 10 s; 1 s |
+| Kills, about half with three more during the start | 88 | 69 |
+| Stops by SIGTERM; pauses | 35; 48 | 30; 24 |
+| Power losses, of a machine or a group; of those, all three voters | 13; 7 | 8; 3 |
+| Two-way; one-way partitions | 7; 13 | 6; 10 |
+| Wiped; old disks | 50; 47 | 28; 32 |
+| Full disks; all three voters' at once, then killed | 87; 0 | 55; 3 |
+| Slow disks; links with loss and delay | 4; 7 | 5; 2 |
+| Clock jumps | 71 | 65 |
+| **Faults** | **470** | **337** |
+| Writes; confirmed; with an unknown outcome | 47,608; 34,814; 67 | 34,314; 25,096; 113 |
+| Reads; refused or unanswered | 616,020; 66,406 | 477,183; 50,999 |
+| Resyncs | 151 | 73 |
+| Checks | 3,488,037 | 2,682,574 |
+| **Violations** | **0** | **0** |
+
+After each run all 19 nodes served the last write with no operator, and `verify` found every disk whole. No process exited by itself.
+The second run also had 28 imports of 2 to 9 MB, too big to travel with their entry. Of these, 25 were read back from a primary; one was
+refused without a majority, one on a full disk, and one was given up after 30 s. Its draw paused no voter.
+
+Two things in the logs were followed up:
+
+- **A false `duplicate_identity`**, 7 times in the first run's 551 starts of replicas. Those that were looked at came within seconds of
+  several starts in a second. From the code, a dead process's join was still on its way, landed after its successor's, and took the name.
+  The live one joins again by itself; in the logs the problem lasted 0.1 to 1.9 s. It costs a warning and that much time, and is not fixed.
+- **"Cannot replay the Raft log yet: chunk is missing"** on a voter that was catching up from an old disk when that filled up. Such a voter
+  may append committed entries before it has their chunks, and it recovered once it had room. In case a full disk alone
+  could cause it, the second run filled all three disks at once and killed the voters meanwhile. The warning did not come again.
+
+## The Ferngate topology
+
+Nodes at `33599ba`, with default settings but for a 1 GiB cache on the primaries. The 3 primaries and 6 relays had 8 cores each, and the 240
+replicas shared 40 machines of 4 cores. The primaries were one site; 3 relays and 120 replicas a second, 80 ms away; the rest a third, 80 ms
+beyond that. So the longest path has 80 ms of one-way delay, and the target is 105 ms. Every follower had two or three upstreams.
+The generator (8 cores) had no added delay to any site, as with `--round-trip`.
+
+The data was the default 2 GB with 40,000 branches: 2.7 GB on each node's disk, and nothing shared. Loading it took 49 s and making the branches
+12 s. The primaries alone then took 5,402 changes a second.
+
+**The first copy.** All 246 followers started empty at once, and copied 660 GB. The first relays served after 24 s (130 MB/s each, over 80 ms),
+their replicas after 167 s, the far relays after 119 s and the last replica after 311 s. A relay sent about 1 GB/s, with its tunnel on a full core.
+A relay feeds nobody until it has all the data, and then shares its link evenly between 40 replicas and the next relay, so the tiers' times add up.
+
+**Lag** to the last of 240 replicas, in ms. No run had a violation.
+
+| Run | Changes | p50 | p90 | p99 | Worst | p99 of one replica |
+|---|--:|--:|--:|--:|--:|--:|
+| 80 ms, 50,000 queries a second | 250 | 105 | 116 | 158 | 403 | 113 |
+| 80 ms, the same load from four other machines | 250 | 96 | 102 | 476 | 504 | 100 |
+| 80 ms, 200 changes a second, no queries | 2,400 | 99 | 108 | 144 | 209 | 108 |
+| No added delay, 50,000 queries from other machines | 250 | 25 | 32 | 45 | 77 | 30 |
+| No added delay, 200 changes a second, no queries | 2,400 | 20 | 29 | 67 | 116 | 28 |
+| No added delay, 10,000 queries, 21 replicas told to collect | 220 | 24 | 40 | 524 | 540 | 31 |
+| 80 ms, 50,000 queries, a first-tier relay's machine destroyed | 600 | 105 | 118 | 132 | 220 | 116 |
+| Then the same with the leader's machine destroyed | 600 | 115 | 264 | 2,757 | 2,865 | 2,744 |
+
+**The p99 targets of 105 and 25 ms were missed here.** At 200 changes a second and no added delay the target of 100 ms was met, and so was
+that for a lost relay.
+
+- A change costs 9 ms until it is confirmed, where loopback has no tunnel to cross. One generator can send and check 50,000 queries a second
+  (1.7 cores), but they queue in its tunnel: confirmation then takes 22 ms, and a query 9 ms rather than 1.7.
+- The other machines' queries are only load. They do not know of the changes, so they took 1 to 2% of their answers for wrong, and were not counted.
+  Every answer to the main generator was checked: 2.5 million in the first row.
+- The worst cases are stalls of 0.4 to 0.9 s on a few replicas, which held up queries too. **Their cause was not found.** Collection was
+  suspected, since they came near its turns and in the run that forced it. But a full pass on 12 replicas at once (3 to 7 s each) left their slowest query at 53 ms,
+  against 55 ms on their neighbours; that run had no changes. A probe for stalls of the whole machine or its disk was on in one run with changes, which had none.
+- With the leader lost, another led within about a second. The 64 writers take 2 s to give up on a silent machine, which is most of the 2.9 s. Each then failed one
+  statement, and every change landed once. Queries were slower in that run too (p99 276 ms against 35), which was not looked into.
+- A change took about 2 kB a hop at 5 a second, heartbeats included, and 550 bytes at 200.
+- A replica had 150 MB of private memory after the load. The target of 100 MB needs the smaller `cache_size` and `heap_growth_percent` that `up` gives many replicas.
+
+**A wrong guess, and a fault in the benchmark.** The first runs over 80 ms had a tail of one more link delay:
+
+| Before the fix | p50 | p90 | p99 |
+|---|--:|--:|--:|
+| No queries, BBR, 100 changes | 95 | 100 | 143 |
+| 50,000 queries, BBR; two runs | 112, 104 | 137, 135 | 164, 176 |
+| The same from five other machines | 98 | 119 | 160 |
+| No queries, CUBIC | 100 | 138 | 244 |
+| No queries, CUBIC without slow start after idle | 99 | 130 | 162 |
+| 200 changes a second, the same | 153 | 166 | 177 |
+| 50,000 queries, the same, with windows of over 500 packets | 103 | 132 | 165 |
+
+It looked like a burst outgrowing TCP's window, but no setting moved it. The cause was the benchmark: a watcher read the latest confirmed change
+and gave that time to all before it, although on a slow link the latest is still on its way. Since `462fcbe` it leaves out changes that cannot have
+arrived, which took the median at 200 a second from 153 to 99 ms. The first table was taken after that, with CUBIC as it comes on the primaries and relays.
+The benchmark also had no way to give up on a silent machine; `cdd8b7d` added one before the leader was destroyed.
+
+## 1,000 replicas, five hops deep
+
+At `462fcbe`, with 50 MB of data and 4,000 branches, and no added delay. Each primary had 8 cores; 34 relays in tiers of 2, 4, 8 and 20 shared 8 machines
+of 8 cores; and 25 replicas, with `cpus = 1` and a 16 MiB cache, shared each of 40 machines of 4 cores.
+
+| | |
+|---|---|
+| From starting 1,034 empty followers until all served | 28 s, at about 100 MB each |
+| `status` at a primary; `status --json` at a replica | 0.08 s for 63 lines; 0.29 s for 512 kB |
+| The leader's CPU: the first 10 s of that start; idle; at 5 changes a second | 29%, 6% and 9% of a core |
+| The leader's private memory | 180 MB |
+
+| Lag to the last, in ms | Changes | p50 | p90 | p99 | Worst |
+|---|--:|--:|--:|--:|--:|
+| 5 changes and 10,000 queries a second | 200 | 58 | 86 | 128 | 187 |
+| 200 changes a second for 6 s | 1,200 | 95 | 117 | 149 | 201 |
+| 5 changes a second, with only 40 replicas watched | 150 | 35 | 45 | 55 | 58 |
+
+There was no violation and no problem in the status. Each change's 1,000 proofs pass through the generator's one tunnel, which is part of the difference
+between the first row and the last.
