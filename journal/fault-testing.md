@@ -64,3 +64,10 @@ short. That is a kind of damage which the tests had not meant to inject, and far
 | A 500 MB import | 1,153 small writes passed it, the worst in 608 ms, with no election |
 | A first copy of 90 MB at 1 MiB/s, with a hold of 3 s | It finished in 89 s, while every hop collected |
 | The nemesis on a build with the race detector, 2 minutes | No race was reported |
+
+## The long run
+
+After the last change to the product, at 462fcbe, the nemesis ran for 30 minutes at the Ferngate size with seed 1, once: 9,745 faults,
+4.1 million reads, no violation. [promises.md](../docs/promises.md) has the counts. The machine's load average was 240 to 370, so it also
+tested nodes that are starved of CPU. Only about 19,000 writes ran under faults, and no clock was moved; the runs on
+[real machines](real-machines.md) had more writes, and clock jumps.
