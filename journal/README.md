@@ -42,6 +42,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 ## Measuring and checking
 
 - [baseline](baseline.md): the first whole version, and its figures
+- [missed-targets](missed-targets.md): what stands in the way of each
 - [measuring-lag](measuring-lag.md): timing 240 replicas without slowing them
 - [many-processes-on-one-machine](many-processes-on-one-machine.md): ports, starts and Go's runtime at a thousand nodes
 - [simulator](simulator.md): what it runs, and whether it can fail

@@ -17,7 +17,7 @@ whatever else that disk is doing.
 
 **Forwarding on arrival gains nothing that shows in the median.** Applying takes a relay about 0.1 ms. Its p99 looks far better, and I
 nearly believed it. But the time for the primary to confirm a commit, which no relay can affect, is better by as much in the same runs.
-That variant always ran last, and the tail was the shared disk settling; see [flushing-together.md](flushing-together.md).
+That variant always ran last, and the likeliest cause of that tail is the shared disk; see [flushing-together.md](flushing-together.md).
 It also has a real cost: the relay has sent an entry whose chunks it cannot yet give to a follower that asks for one by hash, and it
 needs a second path from link to link beside the cursor into the log.
 
