@@ -96,6 +96,23 @@ func TestARowThatIsNotInTheModelIsAViolation(t *testing.T) {
 	require.Contains(t, result.Examples[0], "`atlas/b0`.places")
 }
 
+func TestHistoryLiesBehindEveryBranch(t *testing.T) {
+	cluster := localtest.Up(t, config.Standard(1, 0, 1))
+	require.NoError(t, cluster.WriteManifest())
+	flags := "--cluster " + cluster.ManifestPath()
+	clean(t, flags+" --history 200 --changes 0/s --duration 500ms --uniform")
+
+	db, err := sql.Open("mysql", cluster.Nodes()[0].DSN("atlas"))
+	require.NoError(t, err)
+	defer db.Close()
+	var commits int
+	require.NoError(t, db.QueryRowContext(t.Context(), "SELECT COUNT(*) FROM `atlas/b7`.dolt_log").Scan(&commits))
+	require.InDelta(t, 205, commits, 5)
+
+	_, err = run(t, flags)
+	require.ErrorContains(t, err, "--history 200")
+}
+
 func TestARunOutlivesTheLeader(t *testing.T) {
 	cluster := localtest.Up(t, config.Standard(3, 0, 1))
 	require.NoError(t, cluster.WriteManifest())

@@ -18,7 +18,7 @@ type Options struct {
 	Duration time.Duration `default:"5m" help:"How long the timed load runs."`
 	Warmup   time.Duration `default:"10s" help:"How long queries run before that."`
 	Seed     uint64        `default:"1" help:"Decides the data, the changes and the queries."`
-	Dir      string        `type:"path" help:"Keep the prepared data here, for later runs with the same seed, data, branches and primaries. The default is a temporary directory."`
+	Dir      string        `type:"path" help:"Keep the prepared data here, for later runs with the same seed, data, history, branches and primaries. The default is a temporary directory."`
 	Audit    bool          `help:"Read each change's own row on every replica, however far behind, and at the end compare every replica's whole log and list of branches with the primary's."`
 
 	Cluster      string           `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Drive the running cluster in this cluster.json, in a new database called atlas, instead of starting one."`
@@ -33,6 +33,7 @@ type Options struct {
 	Data           config.Size `group:"Data" default:"2GB" help:"The size of the rows, as text."`
 	Branches       int         `group:"Data" default:"40000" help:"Live branches."`
 	EditedBranches int         `group:"Data" default:"40000" help:"At most this many have commits of their own."`
+	History        int         `group:"Data" help:"One-row commits in the line that all branches descend from, rounded down to an even number."`
 	Import         config.Size `group:"Data" default:"500MB" help:"What the import and load scenarios load. Every node stores it."`
 
 	Changes     Rate    `group:"Load" default:"3000/h" help:"Changes to branches, per s, m or h."`
@@ -89,6 +90,7 @@ func (o Options) check() error {
 		within("data", o.Data.Bytes, 1, 500e9),
 		within("branches", o.Branches, 1, 100_000_000),
 		within("edited-branches", o.EditedBranches, 0, 100_000_000),
+		within("history", o.History, 0, 100_000_000),
 		within("import", o.Import.Bytes, 1, 500e9),
 		within("changes times --duration", o.changeCount(), 0, mostChanges),
 		within("backlog", o.Backlog, 1, mostChanges),

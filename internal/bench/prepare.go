@@ -18,7 +18,8 @@ import (
 type record struct {
 	Format int           `json:"format"`
 	Atlas  mapdata.Atlas `json:"atlas"`
-	// Branches and Edited are as in workload.Catalog. A run may ask for more branches than there are.
+	// History, Branches and Edited are as in workload.Catalog. A run may ask for more branches than there are.
+	History  int `json:"history"`
 	Branches int `json:"branches"`
 	Edited   int `json:"edited"`
 	// Runs counts the plans made so far.
@@ -30,7 +31,10 @@ type record struct {
 const recordFormat = 1
 
 func (t *trial) catalog() workload.Catalog {
-	return workload.Catalog{Atlas: mapdata.Atlas{Seed: t.Seed, Bytes: t.Data.Bytes}, Branches: t.Branches, Edited: min(t.Branches, t.EditedBranches)}
+	return workload.Catalog{
+		Atlas:   mapdata.Atlas{Seed: t.Seed, Bytes: t.Data.Bytes},
+		History: t.History, Branches: t.Branches, Edited: min(t.Branches, t.EditedBranches),
+	}
 }
 
 func (t *trial) recordPath() string { return filepath.Join(t.Dir, t.system+"-bench.json") }
@@ -46,9 +50,9 @@ func (t *trial) readRecord() error {
 		return fmt.Errorf("%s is damaged, or from another version: use a new --dir", t.recordPath())
 	}
 	r, want := t.record, t.catalog()
-	if r.Atlas != want.Atlas || r.Branches > want.Branches || r.Edited != min(want.Edited, r.Branches) {
-		return fmt.Errorf("%s was prepared with --seed %d --data %d --branches %d --edited-branches %d: use those, more branches, or a new --dir",
-			t.recordPath(), r.Atlas.Seed, r.Atlas.Bytes, r.Branches, r.Edited)
+	if r.Atlas != want.Atlas || r.History != want.History || r.Branches > want.Branches || r.Edited != min(want.Edited, r.Branches) {
+		return fmt.Errorf("%s was prepared with --seed %d --data %d --history %d --branches %d --edited-branches %d: use those, more branches, or a new --dir",
+			t.recordPath(), r.Atlas.Seed, r.Atlas.Bytes, r.History, r.Branches, r.Edited)
 	}
 	return nil
 }
@@ -70,8 +74,8 @@ func (t *trial) prepare(ctx context.Context) error {
 	}
 	catalog := t.catalog()
 	if t.record.Atlas != catalog.Atlas {
-		t.logger.Info("loading the tables", "bytes", catalog.Bytes)
-		if err := target.LoadAtlas(ctx, catalog.Atlas); err != nil {
+		t.logger.Info("loading the tables", "bytes", catalog.Bytes, "history", catalog.History)
+		if err := target.LoadAtlas(ctx, catalog); err != nil {
 			return err
 		}
 	}
@@ -84,7 +88,7 @@ func (t *trial) prepare(ctx context.Context) error {
 	for b := t.record.Branches; b < catalog.Branches; b++ {
 		branches = append(branches, workload.Branch(b))
 	}
-	t.record.Atlas, t.record.Dirty = catalog.Atlas, branches
+	t.record.Atlas, t.record.History, t.record.Dirty = catalog.Atlas, catalog.History, branches
 	if err := t.saveRecord(); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func Show(ctx context.Context, cluster *localcluster.Cluster, w io.Writer) error
 		Primaries: []drive.Server{{Name: primary.Name, Address: primary.SQL}},
 		Replicas:  []drive.Server{{Name: last.Name, Address: last.SQL}},
 	}
-	if err := target.LoadAtlas(ctx, atlas); err != nil {
+	if err := target.LoadAtlas(ctx, workload.Catalog{Atlas: atlas}); err != nil {
 		return err
 	}
 	if err := target.CatchUp(ctx); err != nil {

@@ -21,8 +21,8 @@ func (t Target) Exec(ctx context.Context, statements ...string) error {
 	return c.exec(ctx, statements...)
 }
 
-// LoadAtlas creates the database, fills its tables and tags the result as the base of all branches.
-func (t Target) LoadAtlas(ctx context.Context, atlas mapdata.Atlas) error {
+// LoadAtlas creates the database, fills its tables, makes their history and tags the result as the base of all branches.
+func (t Target) LoadAtlas(ctx context.Context, catalog workload.Catalog) error {
 	c := t.writer()
 	defer c.close()
 	c.database, c.uploads = "", true
@@ -30,11 +30,19 @@ func (t Target) LoadAtlas(ctx context.Context, atlas mapdata.Atlas) error {
 		return fmt.Errorf("%w; if an interrupted run left that database, drop it or use a new --dir", err)
 	}
 	for _, table := range mapdata.Tables() {
-		if err := c.load(ctx, atlas, table, table.String()); err != nil {
+		if err := c.load(ctx, catalog.Atlas, table, table.String()); err != nil {
 			return err
 		}
 	}
-	return c.exec(ctx, mapdata.CreateIndex, "CALL dolt_tag('"+workload.BaseTag+"')")
+	if err := c.exec(ctx, mapdata.CreateIndex); err != nil {
+		return err
+	}
+	for statement := range catalog.Past() {
+		if err := c.exec(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return c.exec(ctx, "CALL dolt_tag('"+workload.BaseTag+"')")
 }
 
 func (c *conn) load(ctx context.Context, atlas mapdata.Atlas, table mapdata.Table, name string) error {

@@ -6,6 +6,8 @@ package workload
 
 import (
 	"fmt"
+	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -58,6 +60,8 @@ type state struct {
 // Catalog describes a prepared database.
 type Catalog struct {
 	mapdata.Atlas
+	// History is how many commits lie between the loading of the tables and the base.
+	History  int
 	Branches int
 	// Edited is how many branches, counting from the first, may have commits of their own. Nine in ten of those do.
 	Edited int
@@ -90,12 +94,26 @@ func anyTable(r *rand.Rand) mapdata.Table {
 	return mapdata.Places
 }
 
+// Past yields the statements that make the history, on the main branch. Every other one undoes the last, so the base has
+// the same rows however long its history is.
+func (c Catalog) Past() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		r := rand.New(rand.NewPCG(c.Seed, math.MaxUint32))
+		for i := range c.History / 2 {
+			row := c.anyRow(r)
+			if !yield(c.update("main", &commit{row: row, revision: mapdata.Revision(i + 1)})) || !yield(c.update("main", &commit{row: row})) {
+				return
+			}
+		}
+	}
+}
+
 // Build returns the statements that make b what the catalog says, whatever it is now.
 func (c Catalog) Build(b Branch) []string {
 	s := c.initial(b)
 	var statements []string
 	for head := s.head; head != nil; head = head.parent {
-		statements = append(statements, c.update(b, head))
+		statements = append(statements, c.update(b.String(), head))
 	}
 	statements = append(statements, branchCall("-f", b.String(), BaseTag))
 	slices.Reverse(statements)
@@ -105,8 +123,8 @@ func (c Catalog) Build(b Branch) []string {
 	return statements
 }
 
-func (c Catalog) update(b Branch, edit *commit) string {
-	return fmt.Sprintf("UPDATE `%s/%s`.%s SET revision = %d, name = '%s' WHERE id = %d", Database, b, edit.row.Table,
+func (c Catalog) update(branch string, edit *commit) string {
+	return fmt.Sprintf("UPDATE `%s/%s`.%s SET revision = %d, name = '%s' WHERE id = %d", Database, branch, edit.row.Table,
 		edit.revision, c.AppendName(nil, edit.row.Table, edit.row.Key, edit.revision), edit.row.Key)
 }
 

@@ -148,7 +148,7 @@ func (p *planner) attempt() bool {
 	case p.OnlyEdits || roll < 45:
 		revision := mapdata.Revision(p.Run+1)<<32 + mapdata.Revision(p.next.Index)
 		head := &commit{parent: p.last(b).head, row: p.anyRow(p.rand), revision: revision}
-		p.record(Edit, p.update(b, head), b, state{true, head})
+		p.record(Edit, p.update(b.String(), head), b, state{true, head})
 	case roll < 64:
 		name := p.freeName()
 		p.use(b)
