@@ -9,8 +9,18 @@ import (
 	"github.com/relaychain/relaychain/internal/bench/workload"
 )
 
-// event is something that happens a third of the way through the load.
+// event is something that happens beside the load. It is called when the clock starts.
 type event func(ctx context.Context, run *drive.Run, target drive.Target) error
+
+// aThirdIn puts an event off until a third of the way through the load.
+func (t *trial) aThirdIn(happen event) event {
+	return func(ctx context.Context, run *drive.Run, target drive.Target) error {
+		if !drive.Sleep(ctx, t.Duration/3) {
+			return nil
+		}
+		return happen(ctx, run, target)
+	}
+}
 
 // mixed plays changes and queries at their rates, with an event unless that is nil, and then audits the cluster.
 func (t *trial) mixed(ctx context.Context, depth drive.Depth, happen event) error {
@@ -65,7 +75,7 @@ func (t *trial) play(ctx context.Context, target drive.Target, churn workload.Ch
 	t.logger.Info("running", "changes", churn.Count, "replicas", len(target.Replicas), "duration", load.Warmup+load.Duration)
 	run, stopMeter := drive.NewRun(target, p.plan, load), testbed.Meter(t.bed)
 	measures, err := run.Play(ctx, func(ctx context.Context) error {
-		if stopMeter = testbed.Meter(t.bed); happen == nil || !drive.Sleep(ctx, load.Duration/3) {
+		if stopMeter = testbed.Meter(t.bed); happen == nil {
 			return nil
 		}
 		return happen(ctx, run, target)

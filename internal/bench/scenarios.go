@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/relaychain/relaychain/internal/bench/drive"
 	"github.com/relaychain/relaychain/internal/bench/testbed"
 	"github.com/relaychain/relaychain/internal/bench/workload"
@@ -37,7 +39,7 @@ func scenarios() []scenario {
 	return []scenario{
 		{name: "mixed", about: "lag to the last replica under queries", run: (*trial).steady},
 		{name: "import", about: "mixed, with one big commit", run: (*trial).bigCommit},
-		{name: "collection", about: "mixed, while all nodes collect garbage", ownNodes: true,
+		{name: "collection", about: "mixed, while all nodes collect garbage every 4 s", ownNodes: true,
 			shape: (*trial).shapeCollection, settle: (*trial).collectPrepared, run: (*trial).collection},
 		{name: "restarts", about: "mixed, killing and restarting a relay and some replicas, with --audit", ownNodes: true, run: (*trial).restarts},
 		{name: "relay-killed", about: "mixed, killing a relay; all replicas have two", ownNodes: true, shape: allDiamonds, run: (*trial).relayKilled},
@@ -77,7 +79,7 @@ func (t *trial) importAtlas() mapdata.Atlas {
 }
 
 func (t *trial) bigCommit(ctx context.Context) error {
-	return t.mixed(ctx, drive.RecentLog, func(ctx context.Context, run *drive.Run, target drive.Target) error {
+	return t.mixed(ctx, drive.RecentLog, t.aThirdIn(func(ctx context.Context, run *drive.Run, target drive.Target) error {
 		took, err := run.During(func() error {
 			if err := target.Import(ctx, t.importAtlas()); err != nil {
 				return err
@@ -86,7 +88,7 @@ func (t *trial) bigCommit(ctx context.Context) error {
 		})
 		t.result.Figures["import_to_last_replica_seconds"] = took.Seconds()
 		return err
-	})
+	}))
 }
 
 func (t *trial) bulkLoad(ctx context.Context) error {
@@ -109,14 +111,18 @@ func (t *trial) bulkLoad(ctx context.Context) error {
 	return target.CheckImport(ctx, atlas)
 }
 
-// shortHistory lets the floor follow the head, as it does a day behind in real use.
-const shortHistory = time.Second
+const (
+	// shortHistory lets the floor follow the head, as it does a day behind in real use.
+	shortHistory = time.Second
+	// collectionGap is the time for which changes gather before each collection.
+	collectionGap = 4 * time.Second
+)
 
 func (t *trial) shapeCollection() {
 	t.layout.Settings = t.Set.Over(config.Overrides{"min_history": config.Value(shortHistory.String()), "gc_interval": "0s"})
 }
 
-// collectPrepared takes the prepared data through its first collection, so that the measured one is routine.
+// collectPrepared takes the prepared data through its first collection, so that the measured ones are routine.
 func (t *trial) collectPrepared(ctx context.Context) error {
 	for t.logger.Info("waiting for the floor to reach the head"); ; {
 		node, err := t.cluster().Nodes()[0].Client.Node(ctx)
@@ -131,26 +137,43 @@ func (t *trial) collectPrepared(ctx context.Context) error {
 
 func (t *trial) collect(ctx context.Context) error {
 	nodes := t.cluster().Nodes()
-	return testbed.Each(ctx, nodes, func(ctx context.Context, n *localcluster.Node) error {
-		collected, err := n.Client.Collect(ctx, httpapi.CollectRequest{})
-		if n == nodes[0] {
-			t.result.Figures["chunks_examined"] = float64(collected.ChunksExamined)
-		}
-		return err
-	})
+	all, ctx := errgroup.WithContext(ctx)
+	for _, n := range nodes {
+		all.Go(func() error {
+			collected, err := n.Client.Collect(ctx, httpapi.CollectRequest{})
+			if n == nodes[0] {
+				t.result.Figures["chunks_examined"] = float64(collected.ChunksExamined)
+			}
+			return err
+		})
+	}
+	return all.Wait()
 }
 
+// collection has all nodes collect at once, again and again, since one pass overlaps too few queries to give a p99.
 func (t *trial) collection(ctx context.Context) error {
+	gap := min(collectionGap, t.Duration/3)
 	return t.mixed(ctx, drive.RowsOnly, func(ctx context.Context, run *drive.Run, _ drive.Target) error {
-		took, err := run.During(func() error { return t.collect(ctx) })
-		t.result.Figures["collection_seconds"] = took.Seconds()
-		return err
+		var times []time.Duration
+		for len(times) == 0 || run.Left() > gap+gap/4 {
+			drive.Sleep(ctx, gap)
+			took, err := run.During(func() error { return t.collect(ctx) })
+			if err != nil {
+				return err
+			}
+			times = append(times, took)
+		}
+		slices.Sort(times)
+		t.result.Figures["collections"] = float64(len(times))
+		t.result.Figures["collection_seconds"] = times[len(times)/2].Seconds()
+		t.result.Figures["slowest_collection_seconds"] = times[len(times)-1].Seconds()
+		return nil
 	})
 }
 
 // outage takes nodes away for a third of the run.
 func (t *trial) outage(ctx context.Context, depth drive.Depth, nodes []*localcluster.Node, down, up func(*localcluster.Node) error) error {
-	return t.mixed(ctx, depth, func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+	return t.mixed(ctx, depth, t.aThirdIn(func(ctx context.Context, run *drive.Run, _ drive.Target) error {
 		_, err := run.During(func() (err error) {
 			for _, n := range nodes {
 				err = errors.Join(err, down(n))
@@ -162,7 +185,7 @@ func (t *trial) outage(ctx context.Context, depth drive.Depth, nodes []*localclu
 			return errors.Join(err, t.cluster().Start(ctx, nodes...))
 		})
 		return err
-	})
+	}))
 }
 
 func kill(n *localcluster.Node) error {

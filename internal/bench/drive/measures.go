@@ -2,6 +2,7 @@ package drive
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +19,7 @@ type Measures struct {
 	Confirm Percentiles `json:"confirm,omitzero"`
 	// Query runs from a query's scheduled time until its last row.
 	Query Percentiles `json:"query,omitzero"`
-	// EventLag and EventQuery hold the samples that overlapped the event. Lag and Query do not.
+	// EventLag and EventQuery hold the samples that overlapped an event. Lag and Query do not.
 	EventLag   Percentiles `json:"event_lag,omitzero"`
 	EventQuery Percentiles `json:"event_query,omitzero"`
 	// ChangeDelay and QueryDelay are how late the generator itself sent things. Lag and Query include them.
@@ -141,7 +142,7 @@ func (r *Run) measures() Measures {
 		if r.plan.Over > 0 {
 			all.record(changeDelay, p.sentAt-change.At)
 		}
-		if change.At < r.event.to && p.provenAt > r.event.from {
+		if slices.ContainsFunc(r.events, func(event span) bool { return change.At < event.to && p.provenAt > event.from }) {
 			all.record(eventLag, p.provenAt-change.At)
 		} else if len(r.replicas) > 0 {
 			all.record(quietLag, p.provenAt-change.At)

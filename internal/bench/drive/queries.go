@@ -32,13 +32,13 @@ func (r *Run) query(ctx context.Context, reader int) error {
 		}
 		time.Sleep(due - free)
 
-		q, sent, kind := r.pick(queries, dice), r.now(), quietQuery
-		if r.event.active.Load() {
-			kind = eventQuery
-		}
+		q, sent := r.pick(queries, dice), r.now()
 		seen.proven = replica.proven.Load()
 		answer, err := c.read(ctx, r.plan.Catalog, q, 0)
-		answered := r.now()
+		answered, kind := r.now(), quietQuery
+		if due < time.Duration(r.eventUntil.Load()) {
+			kind = eventQuery
+		}
 		if err != nil {
 			r.findings.failures.add(err)
 			time.Sleep(retryPause / 10)

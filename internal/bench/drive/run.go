@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,11 +43,12 @@ type Run struct {
 	confirmations []confirmation
 	confirmed     atomic.Int32
 
-	event struct {
-		active   atomic.Bool
-		from, to time.Duration
-	}
+	events []span
+	// eventUntil is the end of the latest event, which is never while that runs.
+	eventUntil atomic.Int64
 }
+
+type span struct{ from, to time.Duration }
 
 // progress is what has happened to one change. Times count from Run.start.
 type progress struct {
@@ -111,15 +113,19 @@ func (r *Run) Play(ctx context.Context, alongside func(context.Context) error) (
 	return r.measures(), nil
 }
 
-// During runs an event. The changes and queries that it overlaps are measured apart from the others. A run has at most one.
+// During runs an event. The changes and queries that it overlaps are measured apart from the others. Only one may run at a time.
 func (r *Run) During(event func() error) (time.Duration, error) {
-	r.event.from = r.now()
-	r.event.active.Store(true)
+	from := r.now()
+	r.eventUntil.Store(math.MaxInt64)
 	err := event()
-	r.event.active.Store(false)
-	r.event.to = r.now()
-	return r.event.to - r.event.from, err
+	to := r.now()
+	r.eventUntil.Store(int64(to))
+	r.events = append(r.events, span{from, to})
+	return to - from, err
 }
+
+// Left is how much longer the timed queries run.
+func (r *Run) Left() time.Duration { return r.load.Duration - r.now() }
 
 func (r *Run) now() time.Duration { return time.Since(r.start) }
 
