@@ -69,7 +69,7 @@ func (u *Users) Reload() error {
 func (u *Users) Login(name, password string) (rights func() Role, ok bool) {
 	found := (*u.accounts.Load())[name]
 	if found == nil {
-		u.matches(decoy, password)
+		u.accepts(&account{User: User{Hash: decoy}}, password)
 		return nil, false
 	}
 	if !u.accepts(found, password) {
@@ -87,26 +87,27 @@ func (u *Users) accepts(a *account, password string) bool {
 	if a.Hash == "" {
 		return password == ""
 	}
-	digest := sha256.Sum256([]byte(a.Hash + password))
-	if known := a.known.Load(); known != nil && subtle.ConstantTimeCompare(known[:], digest[:]) == 1 {
-		return true
-	}
-	if !u.matches(a.Hash, password) {
-		return false
-	}
-	a.known.Store(&digest)
-	return true
-}
-
-func (u *Users) matches(hash, password string) bool {
 	if password == "" || len(password) > maxPassword {
 		return false
+	}
+	digest := sha256.Sum256([]byte(a.Hash + password))
+	if a.knows(digest) {
+		return true
 	}
 	select {
 	case u.hashing <- struct{}{}:
 		defer func() { <-u.hashing }()
-		return bcrypt.CompareHashAndPassword([]byte(hash), []byte(password)) == nil
 	case <-time.After(hashingWait):
-		return false
+		return a.knows(digest)
 	}
+	// Of a crowd that logs in at once, only the first pays for a hash.
+	if !a.knows(digest) && bcrypt.CompareHashAndPassword([]byte(a.Hash), []byte(password)) == nil {
+		a.known.Store(&digest)
+	}
+	return a.knows(digest)
+}
+
+func (a *account) knows(digest [sha256.Size]byte) bool {
+	known := a.known.Load()
+	return known != nil && subtle.ConstantTimeCompare(known[:], digest[:]) == 1
 }

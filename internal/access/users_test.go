@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -108,4 +109,24 @@ func TestConcurrentUpdatesAllLand(t *testing.T) {
 	file, err := ReadFile(path)
 	require.NoError(t, err)
 	assert.Len(t, file.Users, 9)
+}
+
+// A pool that reconnects to a restarted node sends more logins than could each be hashed within hashingWait.
+func TestACrowdWithTheRightPasswordAllGetsIn(t *testing.T) {
+	users, err := Open(newFile(t, "secret"), true)
+	require.NoError(t, err)
+	var logins sync.WaitGroup
+	var refused atomic.Int64
+	gate := make(chan struct{})
+	for range 1000 {
+		logins.Go(func() {
+			<-gate
+			if _, ok := users.Login(Root, "secret"); !ok {
+				refused.Add(1)
+			}
+		})
+	}
+	close(gate)
+	logins.Wait()
+	assert.Zero(t, refused.Load())
 }
