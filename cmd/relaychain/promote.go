@@ -18,7 +18,7 @@ type promoteCmd struct {
 	Dir      string   `placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
 	Survivor []string `placeholder:"HOST:PORT" help:"Another node to ask what it has. May be repeated."`
 	Yes      bool     `help:"Act. Without it, the plan is shown and nothing changes."`
-	Force    bool     `help:"Act even if the primary group still works, or another node has more of the log."`
+	Force    bool     `help:"Act even if the primary group still works, or another node has more of the log or refuses to say."`
 	output
 }
 

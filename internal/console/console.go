@@ -81,6 +81,9 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	if len(silent) > 0 {
 		fmt.Fprintf(w, "Anything later that only these have is lost; they did not answer: %s\n", Names(silent))
 	}
+	if unasked, found := p.Unasked(); found {
+		fmt.Fprintf(w, "Some of those may be running. %s could not be asked: %s\n", plain(unasked.Name), plain(unasked.Error))
+	}
 	if p.Leader != "" {
 		fmt.Fprintf(w, "The primary group still works, led by %s.\n", plain(p.Leader))
 	}

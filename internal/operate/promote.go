@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/config"
@@ -18,77 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/status"
 )
 
-const (
-	surveyPatience    = 10 * time.Second
-	promotionPatience = 2 * time.Minute
-)
-
-// Survivor is what another node has, as far as it would say.
-type Survivor struct {
-	// Name is the address or path that was asked, if the node did not answer.
-	Name     string          `json:"name"`
-	Epoch    uint64          `json:"epoch"`
-	Position ledger.Position `json:"position"`
-	// Leader names the leader that the node still reaches.
-	Leader string `json:"leader,omitempty"`
-	Error  string `json:"error,omitempty"`
-}
-
-// Survey asks the nodes in dir, which may be empty, and those at addresses. The most advanced comes first.
-func Survey(ctx context.Context, dir provision.Dir, addresses []string, login httpapi.Login) ([]Survivor, error) {
-	survivors, targets := []Survivor{}, slices.Clone(addresses)
-	for _, address := range addresses {
-		survivors = append(survivors, Survivor{Name: address})
-	}
-	if dir != "" {
-		names, err := dir.Names()
-		if err != nil {
-			return nil, err
-		}
-		for _, name := range names {
-			survivors, targets = append(survivors, Survivor{Name: name}), append(targets, dir.Config(name))
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
-	defer cancel()
-	var asking sync.WaitGroup
-	for i, target := range targets {
-		asking.Go(func() {
-			if err := survivors[i].ask(ctx, target, login); err != nil {
-				survivors[i].Error = err.Error()
-			}
-		})
-	}
-	asking.Wait()
-	slices.SortStableFunc(survivors, func(a, b Survivor) int { return b.compare(a) })
-	return survivors, nil
-}
-
-func (s Survivor) compare(other Survivor) int {
-	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Position, other.Position))
-}
-
-func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) error {
-	client, err := Connect(target, login)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	answer, err := client.Status(ctx)
-	if err == nil {
-		*s = survivorOf(answer)
-	}
-	return err
-}
-
-func survivorOf(answer httpapi.Status) Survivor {
-	s := Survivor{Name: answer.Node.Name, Epoch: answer.Node.Epoch, Position: answer.Node.Position}
-	broken := func(f httpapi.Finding) bool { return f.Kind == status.Contradicted || f.Kind == status.NoQuorum }
-	if answer.Cluster != nil && !slices.ContainsFunc(answer.Findings, broken) {
-		s.Leader = answer.Cluster.Leader
-	}
-	return s
-}
+const promotionPatience = 2 * time.Minute
 
 // Candidate is a node that may be promoted.
 type Candidate interface {
@@ -131,13 +60,26 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 	return plan, nil
 }
 
-// Objection says why the plan loses more than it must, or is nil.
+// Unasked returns the first of the survivors that could not be asked.
+func (p Promotion) Unasked() (Survivor, bool) {
+	for _, s := range p.Survivors {
+		if s.Unasked {
+			return s, true
+		}
+	}
+	return Survivor{}, false
+}
+
+// Objection says why the plan may lose more than it must, or is nil.
 func (p Promotion) Objection() error {
 	switch {
 	case p.Leader != "":
 		return fmt.Errorf("the primary group still works, led by %s; stop it first, or use --force", p.Leader)
 	case len(p.Ahead) > 0:
 		return fmt.Errorf("%s has more of the log; promote it instead, or use --force", p.Ahead[0])
+	}
+	if s, found := p.Unasked(); found {
+		return fmt.Errorf("%s may be running, and could not be asked what it has (%s); correct that, or use --force", s.Name, s.Error)
 	}
 	return nil
 }

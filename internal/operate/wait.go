@@ -33,7 +33,7 @@ func Wait(ctx context.Context, client *httpapi.Client, position *ledger.Position
 			return spread, err
 		case err == nil && s.Cluster != nil:
 			if position == nil {
-				position = &s.Cluster.Position
+				position = new(latestIn(s))
 			}
 			if spread, unseen = spreadOf(*position, s.Cluster), nil; spread.Done {
 				return spread, nil
@@ -51,6 +51,14 @@ func Wait(ctx context.Context, client *httpapi.Client, position *ledger.Position
 		case <-ticks:
 		}
 	}
+}
+
+// latestIn allows for a voter that has confirmed a write which the leader has yet to apply.
+func latestIn(s httpapi.Status) ledger.Position {
+	if s.Node.Epoch != s.Cluster.Epoch {
+		return s.Cluster.Position
+	}
+	return max(s.Node.Position, s.Cluster.Position)
 }
 
 func spreadOf(position ledger.Position, cluster *status.Cluster) Spread {
