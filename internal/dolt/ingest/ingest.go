@@ -169,6 +169,10 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 		}
 		p.Updates = append(p.Updates, ledger.Update{Name: move.Ref, Expect: state, Target: move.To})
 	}
+	var err error
+	if p.Guards, err = w.keepBranch(view); err != nil {
+		return nil, err
+	}
 	walk := pull.Walk{
 		Source: w.Source, Progress: w.Progress,
 		Skip: func(addr chunk.Addr) (bool, error) {
@@ -190,6 +194,20 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 		}
 		return nil
 	})
+}
+
+// keepBranch demands that some branch outlasts the write. Dolt checks this against the root that it read, but two pushes
+// from one root both succeed here. SQL cannot open a database that has only tags, and only an admin may drop one.
+func (w *Write) keepBranch(view repo.View) ([]ledger.Guard, error) {
+	if slices.ContainsFunc(w.Moves, func(m Move) bool { return !refname.IsTag(m.Ref) && !m.To.IsZero() }) {
+		return nil, nil
+	}
+	for branch, err := range view.Refs(w.Database, refname.BranchPrefix) {
+		if _, deleted := w.find(branch.Name); err != nil || !deleted {
+			return []ledger.Guard{{Name: branch.Name, Incarnation: branch.Incarnation}}, err
+		}
+	}
+	return nil, fmt.Errorf("%w: it would leave %s without a branch; push a branch first, or use DROP DATABASE", ledger.ErrInvalid, w.Database)
 }
 
 // checkTwin refuses a pushed branch that Dolt could not tell from one that stays. A mirror takes what its source has.

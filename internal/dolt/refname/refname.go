@@ -75,5 +75,8 @@ func CheckDatabase(name string) error {
 	if name == "" || utf8.RuneCountInString(name) > maxCharacters || strings.ContainsFunc(name, forbidden) || strings.HasSuffix(name, " ") {
 		return fmt.Errorf("%.80q is not a valid database name: it has 1 to %d characters, no slash and no space at the end", name, maxCharacters)
 	}
+	if strings.EqualFold(name, "information_schema") {
+		return fmt.Errorf("%q is not a valid database name: SQL has its own", name)
+	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
@@ -212,4 +214,40 @@ func TestAPushMakesNoTwinOfABranch(t *testing.T) {
 	require.ErrorContains(t, err, `the branch is spelled "main"`)
 	c := w.open("writer")
 	c.expect(true, c.prepare(targets{"refs/heads/B00000": w.main, "refs/heads/b00000": {}}))
+}
+
+func TestAPushLeavesADatabaseWithABranch(t *testing.T) {
+	w := newWorld(t, 0)
+	for ref := range w.refs() {
+		if ref != mainRef && !refname.IsTag(ref) {
+			w.point(ref, chunk.Addr{})
+		}
+	}
+	w.point(topic, w.main)
+
+	// Each of two clients sees a branch besides the one that it deletes.
+	first, second := w.open("writer"), w.open("writer")
+	deleteTopic, deleteMain := first.prepare(targets{topic: {}}), second.prepare(targets{mainRef: {}})
+	w.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error {
+		w.SetFaults(repotest.Faults{})
+		success, err := deleteTopic()
+		assert.True(t, success, err)
+		return nil
+	}})
+	second.expect(false, deleteMain)
+	require.NoError(t, second.rebase())
+	_, err := second.prepare(targets{mainRef: {}})()
+	requireRefusal(t, err, codes.FailedPrecondition, "without a branch")
+	require.Contains(t, w.refs(), mainRef)
+
+	first.path = "tagged"
+	require.NoError(t, first.rebase())
+	_, err = first.prepare(targets{"refs/tags/v1": w.refs()["refs/tags/v1"]})()
+	requireRefusal(t, err, codes.FailedPrecondition, "without a branch")
+}
+
+func TestAPushDoesNotMakeADatabaseThatSQLCannotName(t *testing.T) {
+	c := newWorld(t, 0).dial("writer", remotetest.Password)
+	c.path = "Information_Schema"
+	requireRefusal(t, c.rebase(), codes.FailedPrecondition, "not a valid database name")
 }
