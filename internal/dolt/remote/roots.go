@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -50,6 +51,8 @@ type roots struct {
 	latest map[string]root
 	served map[chunk.Addr]time.Time
 	swept  time.Time
+	// discards is the shelf's count when latest was last known to be on it.
+	discards uint64
 }
 
 func newRoots(shelf *shelf) *roots {
@@ -64,6 +67,10 @@ func (r *roots) serve(ctx context.Context, database string, open func() (repo.Vi
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if discards := r.shelf.discards.Load(); discards != r.discards {
+		r.discards = discards
+		clear(r.latest)
+	}
 	next, known := r.latest[database]
 	if view.Head().Position < next.head.Position { // another call overtook this one, and the log only leads forward
 		view.Release()
@@ -77,7 +84,8 @@ func (r *roots) serve(ctx context.Context, database string, open func() (repo.Vi
 	}
 	var claims []claim
 	if writer != nil {
-		if claimed, _ := r.shelf.claimOf(*writer); claimed != next.addr { // a failure shows when the claim is saved
+		claimed, claimErr := r.shelf.claimOf(*writer)
+		if err = cmp.Or(err, claimErr); claimed != next.addr {
 			claims = []claim{{writer.claimKey(), next.addr, now.UnixNano()}}
 		}
 	}

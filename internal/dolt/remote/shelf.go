@@ -8,12 +8,9 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -21,13 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/serial"
 )
 
-// The shelf has two buckets. Chunks maps an address to its bytes. Claims maps
-// "database NUL user NUL host NUL port" to root(20) unix-nanoseconds(8).
 const (
-	shelfName    = "roots.v1.db"
-	chunksBucket = "chunks"
-	claimsBucket = "claims"
-
 	maxClaimsPerClient = 1024
 	maxClaims          = 16384
 	// shelfBatch bounds the chunks in one transaction, all of which bbolt holds in memory.
@@ -36,11 +27,9 @@ const (
 
 // shelf keeps, outside the store and its collection, the chunks that make up served roots: their ref maps,
 // and on a primary the commits and tags that they name, without anything under those.
-type shelf struct {
-	dir string
-	mu  sync.Mutex
-	db  *bolt.DB
-}
+type shelf struct{ shelfFile }
+
+func newShelf(dir string) *shelf { return &shelf{shelfFile{path: filepath.Join(dir, shelfName)}} }
 
 // claim is the root that a writer's connection was given last. A Dolt server that pushes on write keeps that root
 // however long it idles, and reads more of it at its next push.
@@ -55,55 +44,13 @@ func (c connection) claimKey() string {
 	return strings.Join([]string{c.database, c.user, host, port}, "\x00")
 }
 
-func newShelf(dir string) *shelf { return &shelf{dir: dir} }
-
-func (s *shelf) open() (*bolt.DB, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.db != nil {
-		return s.db, nil
-	}
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
-		return nil, err
-	}
-	path := filepath.Join(s.dir, shelfName)
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType, NoFreelistSync: true})
-	if err != nil {
-		return nil, fmt.Errorf("open %s, which may be removed if it is damaged: %w", path, err)
-	}
-	err = db.Update(func(tx *bolt.Tx) error {
-		_, chunksErr := tx.CreateBucketIfNotExists([]byte(chunksBucket))
-		_, claimsErr := tx.CreateBucketIfNotExists([]byte(claimsBucket))
-		return cmp.Or(chunksErr, claimsErr)
-	})
-	if err != nil {
-		return nil, cmp.Or(err, db.Close())
-	}
-	s.db = db
-	return db, nil
-}
-
-func (s *shelf) close() error {
-	if s.db == nil {
-		return nil
-	}
-	return s.db.Close()
-}
-
-// with runs a transaction: begin is (*bolt.DB).View or (*bolt.DB).Update.
-func (s *shelf) with(begin func(*bolt.DB, func(*bolt.Tx) error) error, work func(chunks, claims *bolt.Bucket) error) error {
-	db, err := s.open()
-	if err != nil {
-		return err
-	}
-	return begin(db, func(tx *bolt.Tx) error { return work(tx.Bucket([]byte(chunksBucket)), tx.Bucket([]byte(claimsBucket))) })
-}
-
-// Get implements chunk.Getter. A damaged chunk counts as absent.
+// Get implements chunk.Getter.
 func (s *shelf) Get(_ context.Context, addr chunk.Addr) (data []byte, err error) {
 	err = s.with((*bolt.DB).View, func(chunks, _ *bolt.Bucket) error {
-		if data = bytes.Clone(chunks.Get(addr[:])); data == nil || (serial.Format{}).Hash(data) != addr {
+		if data = bytes.Clone(chunks.Get(addr[:])); data == nil {
 			return chunk.Missing(addr)
+		} else if (serial.Format{}).Hash(data) != addr {
+			return fmt.Errorf("%w: chunk %s has the wrong content", errShelfDamaged, addr)
 		}
 		return nil
 	})

@@ -77,6 +77,9 @@ func (r *Remote) Wipe(t testing.TB) {
 	r.Restart(t)
 }
 
+// Dir is the server's own directory.
+func (r *Remote) Dir() string { return r.opts.Dir }
+
 // URL is what Dolt takes as the remote.
 func (r *Remote) URL(database string) string { return "http://" + r.Address + "/" + database }
 

@@ -1,0 +1,116 @@
+package remote
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+)
+
+// The shelf's file has two buckets. Chunks maps an address to its bytes. Claims maps
+// "database NUL user NUL host NUL port" to root(20) unix-nanoseconds(8).
+const (
+	shelfName    = "roots.v1.db"
+	chunksBucket = "chunks"
+	claimsBucket = "claims"
+)
+
+var errShelfDamaged = errors.New("the roots kept for Dolt clients were damaged, and are made afresh")
+
+// shelfFile is a bbolt file that is opened on its first use, and starts empty again once it is found damaged.
+type shelfFile struct {
+	path string
+	// discards counts how often that has happened.
+	discards atomic.Uint64
+
+	mu sync.Mutex
+	db *bolt.DB
+}
+
+// with runs a transaction: begin is (*bolt.DB).View or (*bolt.DB).Update.
+func (f *shelfFile) with(begin func(*bolt.DB, func(*bolt.Tx) error) error, work func(chunks, claims *bolt.Bucket) error) error {
+	db, err := f.open()
+	if err != nil {
+		return err
+	}
+	err = catchDamage(func() error {
+		return begin(db, func(tx *bolt.Tx) error { return work(tx.Bucket([]byte(chunksBucket)), tx.Bucket([]byte(claimsBucket))) })
+	})
+	if errors.Is(err, errShelfDamaged) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.db == db {
+			err = errors.Join(err, f.discard())
+		}
+	}
+	return err
+}
+
+// catchDamage is needed because bbolt panics on a bad page, and faults on a file that is cut short.
+func catchDamage(use func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", errShelfDamaged, cause)
+		}
+	}()
+	return use()
+}
+
+func (f *shelfFile) open() (*bolt.DB, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.db != nil {
+		return f.db, nil
+	}
+	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+		return nil, err
+	}
+	err := catchDamage(f.prepare)
+	if _, system := errors.AsType[syscall.Errno](err); system || errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", f.path, err), f.close())
+	} else if err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s, which is now discarded: %w", f.path, err), f.discard())
+	}
+	return f.db, nil
+}
+
+func (f *shelfFile) prepare() (err error) {
+	// The list of free pages is saved, since bbolt would otherwise rebuild it on a goroutine whose panic nothing can catch.
+	if f.db, err = bolt.Open(f.path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType}); err != nil {
+		return err
+	}
+	return f.db.Update(func(tx *bolt.Tx) error {
+		_, chunksErr := tx.CreateBucketIfNotExists([]byte(chunksBucket))
+		_, claimsErr := tx.CreateBucketIfNotExists([]byte(claimsBucket))
+		return cmp.Or(chunksErr, claimsErr)
+	})
+}
+
+// discard does not wait for the file to close, as a panic may have left bbolt's locks held. The caller holds mu.
+func (f *shelfFile) discard() error {
+	if db := f.db; db != nil {
+		go func() { _ = db.Close() }()
+	}
+	f.db = nil
+	f.discards.Add(1)
+	return os.Remove(f.path)
+}
+
+// close is for when no transaction can be running.
+func (f *shelfFile) close() error {
+	db := f.db
+	if f.db = nil; db == nil {
+		return nil
+	}
+	return db.Close()
+}
