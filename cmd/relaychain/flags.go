@@ -6,10 +6,6 @@ import (
 	"encoding/json"
 	"io"
 	"os"
-	"time"
-
-	"github.com/schollz/progressbar/v3"
-	"golang.org/x/term"
 
 	"github.com/relaychain/relaychain/internal/httpapi"
 	"github.com/relaychain/relaychain/internal/operate"
@@ -51,28 +47,4 @@ func report[T any](o output, value T, text func(w io.Writer)) error {
 	w := bufio.NewWriter(os.Stdout)
 	text(w)
 	return w.Flush()
-}
-
-// newBar returns a progress bar that shows only on a terminal. With a total of -1 it is a spinner.
-func newBar(total int64, label string) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(total,
-		progressbar.OptionSetDescription(label),
-		progressbar.OptionSetWriter(os.Stderr),
-		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
-		progressbar.OptionThrottle(100*time.Millisecond),
-		progressbar.OptionShowCount(),
-		progressbar.OptionClearOnFinish(),
-	)
-}
-
-// withBar shows the progress of work.
-func withBar[T any](label string, work func(progress func(httpapi.Progress)) (T, error)) (T, error) {
-	bar := newBar(-1, label)
-	defer func() { _ = bar.Finish() }()
-	return work(func(p httpapi.Progress) {
-		if p.Total > 0 {
-			bar.ChangeMax64(int64(p.Total))
-			_ = bar.Set64(int64(min(p.Done, p.Total-1))) // a full bar would not move again
-		}
-	})
 }

@@ -5,15 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,11 +36,6 @@ const (
 	addrsPerCall        = 2048
 	concurrentCalls     = 4
 	concurrentDownloads = 16
-	// Ranges of one file are fetched together if they are at most maxGap apart, up to maxDownload bytes.
-	maxGap      = 16 << 10
-	maxDownload = 2 << 20
-	// maxDictionaries bounds how many are held decoded.
-	maxDictionaries = 64
 )
 
 // client reads a store through Dolt's remote protocol.
@@ -59,8 +51,7 @@ type client struct {
 	// idle has room for all streams that are ever open. Closing the connection ends them.
 	idle chan locator
 
-	mu           sync.Mutex
-	dictionaries map[string]*tablefile.Dictionary
+	dictionaries tablefile.Dictionaries[string]
 }
 
 func dial(u url.URL) (*client, error) {
@@ -155,96 +146,4 @@ func (c *client) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(table
 	}
 	err := calls.Wait()
 	return cmp.Or(downloads.Wait(), err)
-}
-
-// span is ranges that one request covers.
-type span struct {
-	start, end uint64
-	ranges     []*remotesapi.Range
-}
-
-func coalesce(ranges []*remotesapi.Range) (spans []span) {
-	slices.SortFunc(ranges, func(a, b *remotesapi.Range) int { return cmp.Compare(a.Offset, b.Offset) })
-	for _, r := range ranges {
-		end := r.Offset + uint64(r.Length)
-		if last := len(spans) - 1; last < 0 || end < r.Offset || r.Offset > spans[last].end+maxGap || end-spans[last].start > maxDownload {
-			spans = append(spans, span{start: r.Offset})
-		}
-		s := &spans[len(spans)-1]
-		s.end, s.ranges = max(s.end, end), append(s.ranges, r)
-	}
-	return spans
-}
-
-func (c *client) download(ctx context.Context, url string, s span, visit func(tablefile.Record) error) error {
-	data, err := c.get(ctx, url, s.start, s.end)
-	if err != nil {
-		return err
-	}
-	for _, r := range s.ranges {
-		if len(r.Addr) != chunk.AddrSize {
-			return fmt.Errorf("%w: a chunk's address has %d bytes", serial.ErrMalformed, len(r.Addr))
-		}
-		decode := tablefile.DecodeRecord
-		if r.DictionaryLength > 0 {
-			dictionary, err := c.dictionary(ctx, url, r)
-			if err != nil {
-				return err
-			}
-			decode = dictionary.Decode
-		}
-		record, err := decode(chunk.Addr(r.Addr), data[r.Offset-s.start:][:r.Length])
-		if err == nil {
-			err = visit(record)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *client) dictionary(ctx context.Context, url string, r *remotesapi.Range) (*tablefile.Dictionary, error) {
-	file, _, _ := strings.Cut(url, "?")
-	key := fmt.Sprint(file, " ", r.DictionaryOffset)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if dictionary := c.dictionaries[key]; dictionary != nil {
-		return dictionary, nil
-	}
-	raw, err := c.get(ctx, url, r.DictionaryOffset, r.DictionaryOffset+uint64(r.DictionaryLength))
-	if err != nil {
-		return nil, err
-	}
-	if c.dictionaries == nil || len(c.dictionaries) == maxDictionaries {
-		c.dictionaries = make(map[string]*tablefile.Dictionary)
-	}
-	c.dictionaries[key], err = tablefile.NewDictionary(raw)
-	return c.dictionaries[key], err
-}
-
-// get reads a range. Its errors have neither the URL, which is a credential, nor anything that was answered.
-func (c *client) get(ctx context.Context, address string, start, end uint64) ([]byte, error) {
-	if end <= start || end-start > tablefile.MaxRecordSize {
-		return nil, fmt.Errorf("%w: a chunk is said to lie from byte %d to %d", serial.ErrMalformed, start, end)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
-	if err != nil {
-		return nil, fmt.Errorf("%w: a download has no valid URL", serial.ErrMalformed)
-	}
-	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", start, end-1))
-	response, err := c.http.Do(request)
-	if err != nil {
-		return nil, fmt.Errorf("download from %s: %w", request.URL.Host, errors.Unwrap(err))
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusPartialContent && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("download from %s: HTTP status %d", request.URL.Host, response.StatusCode)
-	}
-	data := make([]byte, end-start)
-	if _, err := io.ReadFull(response.Body, data); err != nil {
-		return nil, fmt.Errorf("download from %s: %w", request.URL.Host, err)
-	}
-	_, _ = response.Body.Read(make([]byte, 1)) // seeing the end frees the connection for the next request
-	return data, nil
 }

@@ -6,15 +6,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"log/slog"
-	"maps"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
 )
 
@@ -55,34 +51,6 @@ type job struct {
 
 	mu     sync.Mutex
 	status Status
-}
-
-// State is what a mirror is doing, as one node sees it.
-type State string
-
-// The states of a mirror.
-const (
-	Copying   State = "copying"
-	Following State = "following"
-	Failing   State = "failing"
-	// OnLeader is the state of a continuous mirror on a voter that does not lead.
-	OnLeader State = "on the leader"
-	// Unfinished is a single copy that runs on another voter, or whose node died.
-	Unfinished State = "unfinished"
-)
-
-// Status describes a mirror. It has no credentials.
-type Status struct {
-	Database string `json:"database"`
-	Source   string `json:"source"`
-	State    State  `json:"state"`
-	// Position and Synced are those of the last round that succeeded.
-	Position ledger.Position `json:"position,omitempty"`
-	Synced   time.Time       `json:"synced,omitzero"`
-	// ChunksDone and ChunksKnown are the progress of the present round.
-	ChunksDone  uint64 `json:"chunks_done,omitempty"`
-	ChunksKnown uint64 `json:"chunks_known,omitempty"`
-	Error       string `json:"error,omitempty"`
 }
 
 // NewRunner returns a runner that copies on request, and follows sources while Run runs.
@@ -203,37 +171,4 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		})
 		wait(ctx, ticks)
 	}
-}
-
-// Statuses lists the mirrors by database.
-func (r *Runner) Statuses() []Status {
-	records, configured := r.opts.Mirrors.Mirrors(), r.opts.Configured()
-	statuses := make(map[string]Status)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for database, record := range records {
-		c, err := parseClaim(record)
-		status := Status{Database: database, Source: c.source.String(), State: Unfinished}
-		switch j := r.jobs[database]; {
-		case err != nil:
-			status.State, status.Error = Failing, err.Error()
-		case j != nil:
-			status = j.update(func(*Status) {})
-		case c.follow && r.opts.Mirrors.Leading():
-			status.State = Copying
-		case c.follow:
-			status.State = OnLeader
-		}
-		statuses[database] = status
-	}
-	for database, text := range configured {
-		if _, err := parseSealed(text, r.opts.Secret); err != nil {
-			statuses[database] = Status{Database: database, State: Failing, Error: fmt.Sprintf("the mirrors setting: %v", err)}
-		}
-	}
-	list := make([]Status, 0, len(statuses))
-	for _, database := range slices.Sorted(maps.Keys(statuses)) {
-		list = append(list, statuses[database])
-	}
-	return list
 }

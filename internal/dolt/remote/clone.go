@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -85,7 +84,7 @@ func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListReq
 		reply.Files = append(reply.Files, &remotesapi.WholeFile{
 			Id: tablefile.ID(file).String(), ChunkCount: uint32(len(file)),
 			// If it expires unused, Dolt lists the files again.
-			Url: s.signer.url(c, http.MethodGet, "files", time.Now().Add(urlLifetime), string(root[:]), l.name, number),
+			Url: s.signer.url(c, http.MethodGet, "files", string(root[:]), l.name, number),
 		})
 	}
 	return reply, nil

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/dolt/tablefile"
@@ -106,11 +105,7 @@ func (s *Server) StreamDownloadLocations(stream remotesapi.ChunkStoreService_Str
 }
 
 func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) (*remotesapi.LocateReply, error) {
-	c, err := authorize(ctx, access.ReadOnly)
-	if err != nil {
-		return nil, err
-	}
-	addrs, err := parseAddrs(request.Addrs)
+	c, addrs, err := authorizeChunks(ctx, request.Addrs)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +125,7 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) 
 			file.Ranges = append(file.Ranges, &remotesapi.Range{Addr: addrs[0][:], Offset: uint64(size), Length: uint32(length)})
 			listed, size = append(listed, addrs[0][:]...), size+length
 		}
-		file.Url = s.signer.url(c, http.MethodGet, "chunks", time.Now().Add(urlLifetime), request.Path, string(root[:]), string(listed))
+		file.Url = s.signer.url(c, http.MethodGet, "chunks", request.Path, string(root[:]), string(listed))
 		reply.Downloads = append(reply.Downloads, &remotesapi.Download{File: file})
 	}
 	return reply, nil

@@ -7,108 +7,16 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/repo"
 )
-
-// HasChunks reports a chunk only if everything under it is there too, because Dolt sends nothing below such a chunk.
-func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) (*remotesapi.HasReply, error) {
-	c, err := authorize(ctx, access.ReadOnly)
-	if err != nil {
-		return nil, err
-	}
-	addrs, err := parseAddrs(request.Addrs)
-	if err != nil {
-		return nil, err
-	}
-	files := s.uploads.added(request.Path)
-	view, err := s.opts.Node.Read(ctx, repo.Need{})
-	if err != nil {
-		return nil, err
-	}
-	defer view.Release()
-	present, collected := make([]bool, len(addrs)), make(map[chunk.Addr]bool)
-	for i, addr := range addrs {
-		if present[i], err = has(view, files, addr); err != nil {
-			return nil, err
-		} else if present[i] {
-			continue
-		}
-		if data, err := s.shelf.Get(ctx, addr); err == nil {
-			if kind := serial.KindOf(data); kind == serial.KindCommit || kind == serial.KindTag {
-				collected[addr] = false
-			} else {
-				present[i] = true
-			}
-		}
-	}
-	if err := s.markOwnHeads(ctx, c.on(request.Path), collected); err != nil {
-		return nil, err
-	}
-	reply := new(remotesapi.HasReply)
-	for i, addr := range addrs {
-		if !present[i] && !collected[addr] {
-			reply.Absent = append(reply.Absent, int32(i))
-		}
-	}
-	return reply, nil
-}
-
-// markOwnHeads is the one exception: it marks those of the collected heads that the client's own, old root names.
-// Dolt will not edit a ref map with an absent head, and does not read a newer root until it has tried a Commit.
-func (s *Server) markOwnHeads(ctx context.Context, from connection, collected map[chunk.Addr]bool) error {
-	if len(collected) == 0 {
-		return nil
-	}
-	root, err := s.shelf.claimOf(from)
-	if err != nil {
-		return err
-	}
-	refs, _, err := s.roots.recall(ctx, from.database, root)
-	if errors.Is(err, ingest.ErrUnseen) { // it got its root on an earlier connection, so that could be any
-		for addr := range collected {
-			collected[addr] = true
-		}
-		return nil
-	} else if err != nil {
-		return err
-	}
-	for entry, err := range refs.All(ctx) {
-		if err != nil {
-			return err
-		}
-		if _, asked := collected[chunk.Addr(entry.Value)]; asked {
-			collected[chunk.Addr(entry.Value)] = true
-		}
-	}
-	return nil
-}
-
-func has(view repo.View, files fileSet, addr chunk.Addr) (bool, error) {
-	if present, err := view.Has(addr); present || err != nil {
-		return present, err
-	}
-	file, err := files.holder(addr)
-	return file != nil, err
-}
-
-func (s *Server) authorizePush(ctx context.Context) (*caller, error) {
-	c, err := authorize(ctx, access.ReadWrite)
-	if err != nil {
-		return nil, err
-	}
-	return c, s.refusesWrites()
-}
 
 // GetUploadLocations hands out a URL for each file.
 func (s *Server) GetUploadLocations(ctx context.Context, request *remotesapi.UploadRequest) (*remotesapi.UploadReply, error) {
@@ -124,7 +32,7 @@ func (s *Server) GetUploadLocations(ctx context.Context, request *remotesapi.Upl
 		if file.Size > maxUploadBytes || len(request.Files) > maxUploads {
 			return nil, status.Errorf(codes.FailedPrecondition, "a push may have %d files and %d GiB at most", maxUploads, maxUploadBytes>>30)
 		}
-		url := s.signer.url(c, http.MethodPut, "uploads", time.Now().Add(urlLifetime),
+		url := s.signer.url(c, http.MethodPut, "uploads",
 			request.Path, c.user, string(file.Id), strconv.FormatUint(file.Size, 10))
 		reply.Uploads = append(reply.Uploads, &remotesapi.Upload{Id: file.Id, Target: &remotesapi.UploadTarget{Url: url}})
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 )
@@ -17,8 +16,6 @@ const (
 	suffixSize = chunk.AddrSize - prefixSize
 	// sampleEvery is how many entries of an index stay on disk for each one that is held in memory.
 	sampleEvery = 64
-	// maxDictionaries bounds how many are held decoded. Dolt writes one, or one for each table.
-	maxDictionaries = 64
 )
 
 // File is a table file or an archive. It keeps a quarter of a byte per chunk in memory, and is safe for concurrent use.
@@ -28,8 +25,7 @@ type File struct {
 	// samples has every sampleEvery-th prefix.
 	samples []uint64
 
-	mu           sync.Mutex
-	dictionaries map[extent]*Dictionary
+	dictionaries Dictionaries[extent]
 }
 
 // index is what the two layouts have in common: address prefixes in sorted order, each leading to the rest.
@@ -65,6 +61,8 @@ func (s source) read(start, n int64) ([]byte, error) {
 	}
 	return b, nil
 }
+
+func (s source) readExtent(at extent) ([]byte, error) { return s.read(at.start, at.end-at.start) }
 
 // scan visits count items of stride bytes in order.
 func (s source) scan(start, stride int64, count int, visit func(i int, item []byte)) error {
@@ -191,34 +189,16 @@ func (f *File) Items(first, last int) iter.Seq2[Item, error] {
 }
 
 func (f *File) load(addr chunk.Addr, at location) (Record, error) {
-	raw, err := f.source.read(at.data.start, at.data.end-at.data.start)
+	raw, err := f.source.readExtent(at.data)
 	if err != nil {
 		return Record{}, err
 	}
 	if !at.zstd {
 		return DecodeRecord(addr, raw)
 	}
-	dictionary, err := f.dictionary(at.dictionary)
+	dictionary, err := f.dictionaries.At(at.dictionary, func() ([]byte, error) { return f.source.readExtent(at.dictionary) })
 	if err != nil {
 		return Record{}, err
 	}
 	return dictionary.Decode(addr, raw)
-}
-
-func (f *File) dictionary(at extent) (*Dictionary, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if d := f.dictionaries[at]; d != nil {
-		return d, nil
-	}
-	raw, err := f.source.read(at.start, at.end-at.start)
-	if err != nil {
-		return nil, err
-	}
-	d, err := NewDictionary(raw)
-	if f.dictionaries == nil || len(f.dictionaries) == maxDictionaries {
-		f.dictionaries = make(map[extent]*Dictionary)
-	}
-	f.dictionaries[at] = d
-	return d, err
 }

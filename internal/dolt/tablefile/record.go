@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
 )
@@ -55,33 +53,6 @@ func verify(addr chunk.Addr, data []byte, packed chunk.Packed) (Record, error) {
 		return Record{}, malformed("%v", err)
 	}
 	return Record{Chunk: c, Packed: packed}, nil
-}
-
-// Dictionary decodes the zstd chunks of an archive. It is safe for concurrent use, and needs no closing.
-type Dictionary struct{ decoder *zstd.Decoder }
-
-// NewDictionary reads a dictionary as an archive holds it, itself compressed. No bytes are the empty dictionary.
-func NewDictionary(raw []byte) (*Dictionary, error) {
-	limit := zstd.WithDecoderMaxMemory(chunk.MaxSize)
-	decoder, err := zstd.NewReader(nil, limit)
-	if err == nil && len(raw) > 0 {
-		if raw, err = decoder.DecodeAll(raw, nil); err == nil {
-			decoder, err = zstd.NewReader(nil, limit, zstd.WithDecoderDicts(raw))
-		}
-	}
-	if err != nil {
-		return nil, malformed("a compression dictionary: %v", err)
-	}
-	return &Dictionary{decoder}, nil
-}
-
-// Decode reads a chunk that was compressed with d.
-func (d *Dictionary) Decode(addr chunk.Addr, frame []byte) (Record, error) {
-	data, err := d.decoder.DecodeAll(frame, nil)
-	if err != nil {
-		return Record{}, malformed("chunk %s: %v", addr, err)
-	}
-	return verify(addr, data, chunk.Pack(data))
 }
 
 func malformed(format string, args ...any) error {

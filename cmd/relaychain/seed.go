@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/relaychain/relaychain/internal/httpapi"
+)
+
+type seedCmd struct {
+	remote
+	Dir string `arg:"" help:"An absent or empty directory on the node's machine."`
+	output
+}
+
+func (*seedCmd) Help() string {
+	return `The copy is a whole data directory at one position. On the node's own filesystem it is made of hard links, and takes almost no space or time. For a backup, then copy it to another disk.
+
+Examples:
+
+  relaychain seed --node 127.0.0.1:7400 atlas/replica-9/data
+  relaychain seed --node 127.0.0.1:7400 /backups/monday`
+}
+
+func (c *seedCmd) Run(ctx context.Context) error {
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	dir, err := filepath.Abs(c.Dir)
+	if err != nil {
+		return err
+	}
+	seeded, err := withBar("copying", func(func(httpapi.Progress)) (httpapi.Seeded, error) { return client.Seed(ctx, dir) })
+	if err != nil {
+		return err
+	}
+	return report(c.output, seeded, func(w io.Writer) { fmt.Fprintf(w, "%s holds the data at position %d.\n", seeded.Dir, seeded.Position) })
+}

@@ -1,0 +1,89 @@
+package remote
+
+import (
+	"context"
+	"errors"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// HasChunks reports a chunk only if everything under it is there too, because Dolt sends nothing below such a chunk.
+func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) (*remotesapi.HasReply, error) {
+	c, addrs, err := authorizeChunks(ctx, request.Addrs)
+	if err != nil {
+		return nil, err
+	}
+	files := s.uploads.added(request.Path)
+	view, err := s.opts.Node.Read(ctx, repo.Need{})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	present, collected := make([]bool, len(addrs)), make(map[chunk.Addr]bool)
+	for i, addr := range addrs {
+		if present[i], err = has(view, files, addr); err != nil {
+			return nil, err
+		} else if present[i] {
+			continue
+		}
+		if data, err := s.shelf.Get(ctx, addr); err == nil {
+			if kind := serial.KindOf(data); kind == serial.KindCommit || kind == serial.KindTag {
+				collected[addr] = false
+			} else {
+				present[i] = true
+			}
+		}
+	}
+	if err := s.markOwnHeads(ctx, c.on(request.Path), collected); err != nil {
+		return nil, err
+	}
+	reply := new(remotesapi.HasReply)
+	for i, addr := range addrs {
+		if !present[i] && !collected[addr] {
+			reply.Absent = append(reply.Absent, int32(i))
+		}
+	}
+	return reply, nil
+}
+
+// markOwnHeads is the one exception: it marks those of the collected heads that the client's own, old root names.
+// Dolt will not edit a ref map with an absent head, and does not read a newer root until it has tried a Commit.
+func (s *Server) markOwnHeads(ctx context.Context, from connection, collected map[chunk.Addr]bool) error {
+	if len(collected) == 0 {
+		return nil
+	}
+	root, err := s.shelf.claimOf(from)
+	if err != nil {
+		return err
+	}
+	refs, _, err := s.roots.recall(ctx, from.database, root)
+	if errors.Is(err, ingest.ErrUnseen) { // it got its root on an earlier connection, so that could be any
+		for addr := range collected {
+			collected[addr] = true
+		}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for entry, err := range refs.All(ctx) {
+		if err != nil {
+			return err
+		}
+		if _, asked := collected[chunk.Addr(entry.Value)]; asked {
+			collected[chunk.Addr(entry.Value)] = true
+		}
+	}
+	return nil
+}
+
+func has(view repo.View, files fileSet, addr chunk.Addr) (bool, error) {
+	if present, err := view.Has(addr); present || err != nil {
+		return present, err
+	}
+	file, err := files.holder(addr)
+	return file != nil, err
+}

@@ -1,0 +1,61 @@
+package remote
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+)
+
+const (
+	dataPrefix = "/dolt/v1/"
+	// urlLifetime is how long a transfer may take to start.
+	urlLifetime = time.Hour
+)
+
+// signer vouches for data URLs, since Dolt sends no credentials with them. Its key ends with the process.
+type signer struct{ key []byte }
+
+func newSigner() signer { return signer{[]byte(rand.Text())} }
+
+// url returns an address that allows one method for urlLifetime. Its parts come back through pathPart.
+func (s signer) url(c *caller, method, kind string, parts ...string) string {
+	path := dataPrefix + kind
+	for _, part := range parts {
+		// The dash keeps an empty part from vanishing.
+		path += "/-" + base64.RawURLEncoding.EncodeToString([]byte(part))
+	}
+	expires := strconv.FormatInt(time.Now().Add(urlLifetime).Unix(), 10)
+	return c.origin + path + "?" + url.Values{"expires": {expires}, "signature": {s.sign(method, path, expires)}}.Encode()
+}
+
+func pathPart(r *http.Request, name string) string {
+	part, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(r.PathValue(name), "-")) // it is signed, so it is ours
+	return string(part)
+}
+
+func pathAddr(r *http.Request, name string) (addr chunk.Addr) {
+	copy(addr[:], pathPart(r, name))
+	return addr
+}
+
+func (s signer) sign(method, path, expires string) string {
+	mac := hmac.New(sha256.New, s.key)
+	fmt.Fprintf(mac, "%s %s %s", method, expires, path)
+	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+}
+
+func (s signer) allows(r *http.Request, now time.Time) bool {
+	query := r.URL.Query()
+	expires, err := strconv.ParseInt(query.Get("expires"), 10, 64)
+	return err == nil && now.Unix() <= expires &&
+		hmac.Equal([]byte(query.Get("signature")), []byte(s.sign(r.Method, r.URL.Path, query.Get("expires"))))
+}

@@ -1,0 +1,40 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+func refusal(code int, format string, args ...any) *Error {
+	return &Error{Status: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// Document serves what get returns as JSON. An error that is not an *Error is the server's own fault.
+func Document[Reply any](get func(*http.Request) (Reply, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if reply, err := get(r); err != nil {
+			refuse(w, err)
+		} else {
+			answer(w, http.StatusOK, reply)
+		}
+	})
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	e, ok := errors.AsType[*Error](err)
+	if !ok {
+		e = refusal(http.StatusInternalServerError, "%v", err)
+	}
+	answer(w, e.Status, e)
+}
+
+func answer[Reply any](w http.ResponseWriter, code int, reply Reply) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(idleTimeout))
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(reply) // fails only if the client has gone
+}
