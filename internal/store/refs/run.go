@@ -8,6 +8,7 @@ import (
 	"iter"
 	"sort"
 	"strings"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/codec"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -34,6 +35,9 @@ type Run struct {
 	Blocks int
 	// Until is the position of the last change that the run holds.
 	Until ledger.Position
+
+	once      sync.Once
+	directory directory
 }
 
 // Write makes a durable run of refs, which come in order. The caller holds its file.
@@ -47,6 +51,7 @@ func Write(ctx context.Context, dir *files.Dir, until ledger.Position, refs iter
 		out.Release()
 		return nil, err
 	}
+	run.loadDirectory() // here it keeps no reader waiting
 	return run, nil
 }
 
@@ -125,21 +130,39 @@ func (r *Run) seek(key []byte) int {
 	})
 }
 
+func (r *Run) loadDirectory() directory {
+	r.once.Do(func() { r.directory = r.readDirectory() })
+	return r.directory
+}
+
 // find must be called under files.Guard.
-func (r *Run) find(key []byte) (state ledger.State, found bool, err error) {
-	for n := r.seek(key); n < r.Blocks; n++ {
-		block, err := r.block(n)
-		if err != nil {
-			return state, false, err
-		}
-		for records := codec.NewReader(block); records.More(); {
-			candidate, state := readRecord(records)
-			if order := bytes.Compare(candidate, key); order >= 0 {
-				return state, order == 0, nil
+func (r *Run) find(key []byte, hash uint64) (state ledger.State, found bool, err error) {
+	if d := r.loadDirectory(); d != nil {
+		for n := range d.blocks(hash) {
+			if state, order, err := r.findIn(n, key); order == 0 || err != nil {
+				return state, err == nil, err
 			}
+		}
+		return state, false, nil
+	}
+	for n := r.seek(key); n < r.Blocks; n++ {
+		if state, order, err := r.findIn(n, key); order >= 0 || err != nil {
+			return state, order == 0 && err == nil, err
 		}
 	}
 	return state, false, nil
+}
+
+// findIn returns the first record of block n that is not less than key, and how it compares: -1 if there is none.
+func (r *Run) findIn(n int, key []byte) (_ ledger.State, order int, err error) {
+	block, err := r.block(n)
+	for records := codec.NewReader(block); records.More(); {
+		candidate, state := readRecord(records)
+		if order := bytes.Compare(candidate, key); order >= 0 {
+			return state, order, nil
+		}
+	}
+	return ledger.State{}, -1, err
 }
 
 // from yields the refs and deletions from first onwards.

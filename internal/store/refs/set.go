@@ -20,35 +20,42 @@ type Set struct {
 	runs []*Run
 	// recent has what changed since the last run. A deleted ref has the zero State.
 	recent *btree.BTreeG[ledger.LiveRef]
+	// touched has the keys of recent, and those of its forks.
+	touched *filter
 }
 
 // NewSet returns the refs of runs, which are oldest first.
 func NewSet(runs ...*Run) Set {
 	less := func(a, b ledger.LiveRef) bool { return Compare(&a, &b) < 0 }
-	return Set{runs: runs, recent: btree.NewG(treeDegree, less)}
+	return Set{runs: runs, recent: btree.NewG(treeDegree, less), touched: new(filter)}
 }
 
 // Compare orders refs by database and then name.
 func Compare(a, b *ledger.LiveRef) int { return a.Compare(b.Ref) }
 
 // Fork returns a copy, in constant time. It may run beside readers of s, but not beside another Fork or Apply.
-func (s Set) Fork() Set { return Set{runs: s.runs, recent: s.recent.Clone()} }
+func (s Set) Fork() Set { return Set{runs: s.runs, recent: s.recent.Clone(), touched: s.touched} }
 
 // Apply changes s, which nobody may be reading.
 func (s Set) Apply(c ledger.Change) {
+	var buf [128]byte
+	s.touched.add(hashOf(appendKey(buf[:0], c.Ref)))
 	s.recent.ReplaceOrInsert(ledger.LiveRef{Ref: c.Ref, State: c.After()})
 }
 
 // Ref implements ledger.Refs.
 func (s Set) Ref(ref ledger.Ref) (state ledger.State, err error) {
-	if changed, found := s.recent.Get(ledger.LiveRef{Ref: ref}); found {
-		return changed.State, nil
-	}
 	var buf [128]byte
 	key := appendKey(buf[:0], ref)
+	hash := hashOf(key)
+	if s.touched.mayHave(hash) {
+		if changed, found := s.recent.Get(ledger.LiveRef{Ref: ref}); found {
+			return changed.State, nil
+		}
+	}
 	err = files.Guard(func() error {
 		for _, run := range slices.Backward(s.runs) {
-			stored, found, err := run.find(key)
+			stored, found, err := run.find(key, hash)
 			if found {
 				state = stored
 			}
