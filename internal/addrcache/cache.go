@@ -23,6 +23,8 @@ type Cache[V any] struct {
 	sets     []set[V]
 	weigh    func(V) int
 	maxBytes int64
+	// crowded is set once the bytes have run out.
+	crowded atomic.Bool
 
 	// mu is for writers.
 	mu    sync.Mutex
@@ -33,7 +35,9 @@ type Cache[V any] struct {
 
 // A tag only says which entries are worth a look, so it need not change together with its entry.
 type set[V any] struct {
-	tags    [ways]atomic.Uint32
+	tags [ways]atomic.Uint32
+	// refused has half of the tag of each of the last two addresses that Wants refused.
+	refused atomic.Uint32
 	entries [ways]atomic.Pointer[entry[V]]
 }
 
@@ -87,6 +91,21 @@ func (c *Cache[V]) Load(addr chunk.Addr, load func() (V, error)) (V, error) {
 	return value, err
 }
 
+// Wants reports whether the value at addr, which is not kept, is worth keeping: there is room to spare, or it was asked
+// about a short while ago.
+func (c *Cache[V]) Wants(addr chunk.Addr) bool {
+	if !c.crowded.Load() {
+		return true
+	}
+	s, tag := c.place(addr)
+	half, refused := tag>>16, s.refused.Load()
+	if half == refused>>16 || half == refused&0xffff {
+		return true
+	}
+	s.refused.Store(refused<<16 | half)
+	return false
+}
+
 // Set keeps value, unless it alone weighs more than the cache may.
 func (c *Cache[V]) Set(addr chunk.Addr, value V) {
 	e := &entry[V]{addr: addr, value: value, bytes: int64(c.weigh(value))}
@@ -132,6 +151,7 @@ func (s *set[V]) spare(way int) bool { return s.tags[way].And(^uint32(used))&use
 // makeRoom drops the values that the hand finds unused. After one lap it spares none, so readers cannot keep it going.
 func (c *Cache[V]) makeRoom(room int64) {
 	for passed := 0; c.bytes+room > c.maxBytes; passed++ {
+		c.crowded.Store(true)
 		s := &c.sets[c.hand]
 		c.hand = (c.hand + 1) % len(c.sets)
 		for way := 0; way < ways && c.bytes+room > c.maxBytes; way++ {

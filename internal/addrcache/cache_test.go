@@ -89,3 +89,17 @@ func TestAFailedLoadIsNotKept(t *testing.T) {
 	_, found := cache.Get(addrOf(1))
 	assert.False(t, found)
 }
+
+func TestACrowdedCacheWantsOnlyWhatIsAskedForTwice(t *testing.T) {
+	addr := func(n byte) chunk.Addr { return chunk.Addr{n, n, n, n, n, n, n, n} }
+	c := addrcache.New(4, 1, func(int) int { return 1 })
+	for n := range byte(5) {
+		require.True(t, c.Wants(addr(1+n)))
+		c.Set(addr(1+n), 0)
+	}
+	require.False(t, c.Wants(addr(10)))
+	require.False(t, c.Wants(addr(11)))
+	require.True(t, c.Wants(addr(10)))
+	require.False(t, c.Wants(addr(12)))
+	require.False(t, c.Wants(addr(10)), "it was too long ago")
+}

@@ -90,6 +90,7 @@ type request struct {
 func (c *client) answer(r request) (rest string, err error) {
 	c.server.queries.Add(1)
 	var last *sqltypes.Result
+	var reply *direct.Reply
 	out := spool{client: c, send: r.send}
 	err = c.command(func() (err error) {
 		if err := c.checkSize(r.text, r.params); err != nil {
@@ -97,7 +98,7 @@ func (c *client) answer(r request) (rest string, err error) {
 		}
 		err = direct.ErrDeclined
 		if !c.server.options.engineOnly {
-			last, rest, err = c.session.Lookup(c.server.ctx, r.text, r.multi, r.params, out.sendBatch)
+			reply, rest, err = c.session.Lookup(c.server.ctx, r.text, r.multi, r.params, out.sendBatch)
 		}
 		if errors.Is(err, direct.ErrDeclined) {
 			last, rest, err = c.runInEngine(r, &out)
@@ -114,6 +115,12 @@ func (c *client) answer(r request) (rest string, err error) {
 	})
 	if err != nil {
 		return "", err
+	}
+	if reply != nil {
+		last = &reply.Result
+		if r.prepared == nil { // a cursor would keep it
+			defer reply.Recycle()
+		}
 	}
 	if out.started() && len(last.Rows) == 0 {
 		return rest, nil

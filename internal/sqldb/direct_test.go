@@ -12,6 +12,9 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/repo"
 )
 
 // recorder keeps the bytes that a server sends.
@@ -50,12 +53,29 @@ func record(server testServer) (testClient, *recorder) {
 	return client, r
 }
 
+// fillingNode reads chunks into the caller's memory, as a store does.
+type fillingNode struct{ repo.Node }
+
+func (n fillingNode) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	view, err := n.Node.Read(ctx, need)
+	return fillingView{view}, err
+}
+
+type fillingView struct{ repo.View }
+
+func (v fillingView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
+	data, err := v.Get(ctx, addr)
+	return append(buf[:0], data...), err
+}
+
 // TestDirectPathAnswersAsTheEngineDoes sends the same statements to two servers on one node, one of which has no direct
 // path. Every byte that comes back must be equal: rows, column descriptions, errors, status flags and warning counts.
 func TestDirectPathAnswersAsTheEngineDoes(t *testing.T) {
 	for seed := range uint64(3) {
 		node := newNode(t)
-		fast, full := serve(t, Options{Node: node}), serve(t, Options{Node: node, engineOnly: true})
+		// A cache with room for next to nothing makes the direct path read into its scratch memory.
+		cacheBytes := []int64{0, 16 << 10, 128 << 10}[seed]
+		fast, full := serve(t, Options{Node: fillingNode{node}, CacheBytes: cacheBytes}), serve(t, Options{Node: node, engineOnly: true})
 		g := generator{rand.New(rand.NewPCG(seed, 0)), nil, false}
 		g.fill(fast.withTable())
 		a, fromFast := record(fast)
@@ -110,7 +130,11 @@ func (g *generator) fill(c testClient) {
 		}
 		c.must("CALL dolt_branch('" + branch + "')")
 	}
-	c.must("ALTER TABLE `db/wide`.pairs ADD COLUMN extra INT DEFAULT 3 FIRST", "CALL dolt_tag('v1', 'x')")
+	c.must("ALTER TABLE `db/wide`.pairs ADD COLUMN extra INT DEFAULT 3 FIRST", "CALL dolt_tag('v1', 'x')",
+		"CREATE TABLE long_list (id INT PRIMARY KEY, tile INT, name VARCHAR(4), note VARCHAR(300), KEY (tile))",
+		`INSERT INTO long_list WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 700)
+			SELECT i - 10, i % 50, 'a', REPEAT(MD5(i), 9) FROM n`,
+		"CALL dolt_branch('plain')", "DROP VIEW `db/plain`.seen")
 }
 
 // value gives v as a literal or as a parameter.
@@ -151,7 +175,7 @@ func (g *generator) condition(column string, exact bool) string {
 }
 
 func (g *generator) revision() string {
-	return g.mostly(g.pick("x", "bot/Y", "wide", "main"), "v1", "none", "bot/y", "x~1", "HEAD", "")
+	return g.mostly(g.pick("x", "bot/Y", "wide", "main", "plain"), "v1", "refs/heads/x", "none", "bot/y", "x~1", "HEAD", "")
 }
 
 func (g *generator) statement() (string, []any) {
@@ -159,9 +183,10 @@ func (g *generator) statement() (string, []any) {
 	var query string
 	switch g.IntN(12) {
 	case 0:
-		query = g.pick("SHOW WARNINGS", "SELECT FOUND_ROWS(), ROW_COUNT(), @@relaychain_min_position", "SELECT 1 / 0", "SHOW STATUS LIKE 'Questions'", "SHOW STATUS LIKE 'Com_select'")
+		query = g.pick("SHOW WARNINGS", "SELECT FOUND_ROWS(), ROW_COUNT(), @@relaychain_min_position", "SELECT 1 / 0",
+			"SHOW VARIABLES LIKE 'relaychain%'", "SHOW STATUS LIKE 'Questions'", "SHOW STATUS LIKE 'Com_select'")
 	case 1:
-		query = g.mostly(g.pick("COMMIT", "SET autocommit = 1, sql_select_limit = DEFAULT, sql_mode = DEFAULT", "SET NAMES utf8mb4", "USE db", "USE `db/bot/Y`"),
+		query = g.mostly(g.pick("COMMIT", "SET autocommit = 1, sql_select_limit = DEFAULT, sql_mode = DEFAULT", "SET NAMES utf8mb4", "USE db", "USE `db/bot/Y`", "USE `db/plain`"),
 			"BEGIN", "SET autocommit = 0", "SET sql_select_limit = 1", "SET NAMES latin1", "SET sql_mode = 'ANSI'", "USE DB",
 			"SET collation_connection = utf8mb4_general_ci", "SET time_zone = '+05:00'")
 	case 2:
@@ -181,7 +206,8 @@ func (g *generator) selection() string {
 	query += " FROM " + g.mostly(g.pick("", "db.", "`db/"+g.revision()+"`.", "`db/"+g.revision()+"`."), "DB.", "`Db/x`.", "none.", "`none/x`.")
 	// A table, the columns to search, and an order that their index gives.
 	access := strings.Split(g.pick("Places/id/id", "places/id/id", "places/tile/tile id", "Places/name/name tile id", "places/name tile/tile id",
-		"places/code/code id", "pairs/name/name id", "pairs/name id/id", "pairs/tile/tile id name", "pairs/tile id/id name"), "/")
+		"places/code/code id", "pairs/name/name id", "pairs/name id/id", "pairs/tile/tile id name", "pairs/tile id/id name",
+		"long_list/id/id", "long_list/tile/tile id"), "/")
 	query += g.mostly(access[0], "bag", "seen", "missing", "dolt_log", "pairs p")
 	if g.IntN(6) == 0 {
 		query += " AS OF " + g.value(g.revision())
@@ -202,4 +228,25 @@ func (g *generator) selection() string {
 		query += " LIMIT " + g.value(g.IntN(4)) + g.mostly("", " OFFSET 1", " FOR UPDATE")
 	}
 	return query
+}
+
+// TestDirectPathSeesEveryChange asks for the same rows after each thing that a cache might outlive.
+func TestDirectPathSeesEveryChange(t *testing.T) {
+	server := serve(t, Options{Node: fillingNode{newNode(t)}})
+	c := server.withTable()
+	for _, step := range []struct{ statement, want string }{
+		{"CALL dolt_branch('b')", "1,10"},
+		{"UPDATE `db/b`.t SET v = 11", "1,11"},
+		{"BEGIN", "1,11"},
+		{"UPDATE `db/b`.t SET v = 12", "1,12"},
+		{"ROLLBACK", "1,11"},
+		{"ALTER TABLE `db/b`.t ADD COLUMN w INT DEFAULT 7", "1,11,7"},
+		{"CALL dolt_branch('-D', 'b')", "error 1049: database not found: db/b"},
+		{"CALL dolt_branch('b')", "1,10"},
+	} {
+		c.must(step.statement)
+		before := server.Stats().Direct
+		c.expect("SELECT * FROM `db/b`.t WHERE id = 1", step.want)
+		require.Equal(t, before+1, server.Stats().Direct, step.statement)
+	}
 }

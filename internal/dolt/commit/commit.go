@@ -23,7 +23,7 @@ type Meta struct {
 	Message           string
 }
 
-func load[T any](ctx context.Context, chunks chunk.Getter, addr chunk.Addr, decode func([]byte) (T, error)) (T, error) {
+func load[T any, Chunks chunk.Getter](ctx context.Context, chunks Chunks, addr chunk.Addr, decode func([]byte) (T, error)) (T, error) {
 	var value T
 	data, err := chunks.Get(ctx, addr)
 	if err != nil {

@@ -19,7 +19,7 @@ type Root struct {
 
 // LoadRoot reads a root value, and refuses one of a newer feature version.
 func LoadRoot(ctx context.Context, source tree.Source, addr chunk.Addr) (*Root, error) {
-	value, err := load(ctx, source.Chunks, addr, serial.DecodeRootValue)
+	value, err := load(ctx, source, addr, serial.DecodeRootValue)
 	if err != nil {
 		return nil, err
 	}
@@ -28,6 +28,19 @@ func LoadRoot(ctx context.Context, source tree.Source, addr chunk.Addr) (*Root, 
 		return nil, err
 	}
 	return &Root{Tables: tables, ForeignKeys: value.ForeignKeys, Collation: value.Collation}, nil
+}
+
+// FindTable returns the address of the table with exactly this name in a commit, or zero.
+func FindTable(ctx context.Context, source tree.Source, commit chunk.Addr, name string) (chunk.Addr, error) {
+	addr, err := load(ctx, source, commit, serial.DecodeCommitRoot)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	root, err := LoadRoot(ctx, source, addr)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	return root.Tables.Addr(ctx, name)
 }
 
 // Write stores r.

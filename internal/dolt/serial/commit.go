@@ -45,6 +45,13 @@ func DecodeCommit(data []byte) (Commit, error) {
 	return c, r.err
 }
 
+// DecodeCommitRoot reads only the Root of a DCMT message.
+func DecodeCommitRoot(data []byte) (chunk.Addr, error) {
+	var r reader
+	root := r.addr(r.openAs(KindCommit, data), 0)
+	return root, r.err
+}
+
 // Encode writes a DCMT message.
 func (c *Commit) Encode() []byte {
 	b := newBuilder(512 + len(c.Message))

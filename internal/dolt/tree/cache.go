@@ -43,6 +43,8 @@ func (c *Cache) get(addr chunk.Addr, leaf bool) *Node {
 type Source struct {
 	Chunks chunk.Getter
 	Cache  *Cache
+	// Scratch, if not nil, takes the nodes that the Cache does not want. They are valid only until its Reset.
+	Scratch *Scratch
 }
 
 // node loads a node. Whether it is expected to be a leaf only says where to look in the cache.
@@ -53,15 +55,18 @@ func (s Source) node(ctx context.Context, addr chunk.Addr, leaf bool) (*Node, er
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	data, err := s.Chunks.Get(ctx, addr)
+	if s.Scratch != nil && s.Cache != nil && s.Cache.part(leaf).Wants(addr) {
+		s = s.Lasting()
+	}
+	data, err := s.Get(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	n, err := ParseNode(data)
+	n, err := s.parse(data)
 	if err != nil {
 		return nil, fmt.Errorf("chunk %s: %w", addr, err)
 	}
-	if s.Cache != nil {
+	if s.Cache != nil && s.Scratch == nil {
 		s.Cache.part(n.level == 0).Set(addr, n)
 	}
 	return n, nil

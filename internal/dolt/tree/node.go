@@ -3,6 +3,7 @@ package tree
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
@@ -51,12 +52,21 @@ func (it *items) holds(n int) bool {
 
 // ParseNode checks a TUPM, ADRM or CMCL message, and keeps data.
 func ParseNode(data []byte) (*Node, error) {
-	raw, err := serial.DecodeNode(data)
-	if err != nil {
+	n := new(Node)
+	if err := n.parse(data); err != nil {
 		return nil, err
 	}
-	n := &Node{
-		kind: raw.Kind, level: raw.Level, data: data, count: max(len(raw.KeyOffsets)/2-1, 0),
+	return n, nil
+}
+
+// parse replaces n, and reuses its memory.
+func (n *Node) parse(data []byte) error {
+	raw, err := serial.DecodeNode(data)
+	if err != nil {
+		return err
+	}
+	*n = Node{
+		kind: raw.Kind, level: raw.Level, data: data, ends: n.ends[:0], count: max(len(raw.KeyOffsets)/2-1, 0),
 		keys:   items{data: raw.Keys, offsets: raw.KeyOffsets},
 		values: items{data: raw.Values, offsets: raw.ValueOffsets},
 	}
@@ -68,13 +78,13 @@ func ParseNode(data []byte) (*Node, error) {
 	}
 	if raw.Kind == serial.KindBlob || !n.keys.holds(n.count) || !n.values.holds(n.count) ||
 		raw.Level > 0 && !n.readCounts(raw.Counts) {
-		return nil, fmt.Errorf("%w: the parts of a %s node disagree", serial.ErrMalformed, raw.Kind)
+		return fmt.Errorf("%w: the parts of a %s node disagree", serial.ErrMalformed, raw.Kind)
 	}
-	return n, nil
+	return nil
 }
 
 func (n *Node) readCounts(deltas []byte) bool {
-	n.ends = make([]uint64, n.count)
+	n.ends = slices.Grow(n.ends, n.count)[:n.count]
 	var count, total int64
 	for i := range n.ends {
 		delta, size := binary.Varint(deltas)

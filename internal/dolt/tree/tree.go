@@ -1,6 +1,7 @@
 // Package tree reads and writes Dolt's prolly trees: sorted maps whose shape depends only on their entries,
 // so that equal subtrees have equal addresses. Keys and values that it returns point into immutable nodes:
-// they stay valid for ever, and callers must not change them.
+// they stay valid for ever, unless they were read through a Scratch, and
+// callers must not change them.
 package tree
 
 import (
@@ -85,7 +86,7 @@ func (s Source) Embedded(layout Layout, data []byte) (Tree, error) {
 	if len(data) == 0 {
 		return s.Empty(layout), nil
 	}
-	root, err := ParseNode(data)
+	root, err := s.parse(data)
 	if err != nil {
 		return Tree{}, err
 	}

@@ -25,12 +25,6 @@ const (
 	LastWriteVariable   = "relaychain_last_write"
 )
 
-// A result goes out in batches of about this size. A smaller one is held until the statement has succeeded.
-const (
-	BatchBytes = 64 << 10
-	BatchRows  = 512
-)
-
 // A cache that reaches its limit starts afresh.
 const (
 	maxShapes = 1024
@@ -42,13 +36,14 @@ var ErrDeclined = errors.New("the statement needs the engine")
 
 // Session is what a statement is answered from.
 type Session interface {
-	// Table returns ErrDeclined for anything but a stored table. asOf may be nil.
-	Table(ctx *sql.Context, database string, asOf any, name string) (*table.Table, error)
+	// Open turns reader to a table, or returns ErrDeclined if that is not a stored one. asOf may be nil.
+	Open(ctx *sql.Context, reader *table.Reader, database string, asOf *string, name *table.Name) error
 	// Describe asks the engine for the columns of the statement's result, or returns ErrDeclined if it objects.
 	Describe(ctx *sql.Context) ([]*querypb.Field, error)
 	Position(ctx *sql.Context) (uint64, error)
 	HashOf(ctx *sql.Context, revision string) (string, error)
 	LastWrite() int64
+	SetMinPosition(position int64)
 }
 
 // Shapes holds the templates for a node. It is safe for concurrent use.
@@ -91,14 +86,15 @@ func (s Statement) IsSelect() bool { return !s.setMinPosition }
 func (s Statement) Text() (first, rest string) { return s.scanner.first, s.scanner.rest }
 
 // Run passes full batches to send and returns the last, which may be empty.
-func (s Statement) Run(ctx *sql.Context, session Session, send func(*sqltypes.Result) error) (*sqltypes.Result, error) {
+func (s Statement) Run(ctx *sql.Context, session Session, send func(*sqltypes.Result) error) (*Reply, error) {
 	if s.setMinPosition {
 		position, ok := s.count(0, math.MaxInt64)
 		if !ok {
 			return nil, ErrDeclined
 		}
+		session.SetMinPosition(position)
 		noteRows(ctx, 1)
-		return &sqltypes.Result{}, ctx.SetSessionVariable(ctx, MinPositionVariable, position)
+		return done, nil
 	}
 	last, count, err := s.runSelect(ctx, session, send)
 	if err == nil {
@@ -110,8 +106,9 @@ func (s Statement) Run(ctx *sql.Context, session Session, send func(*sqltypes.Re
 
 // noteRows sets ROW_COUNT() and FOUND_ROWS(). To the engine, a SET is a query with one row.
 func noteRows(ctx *sql.Context, count int64) {
-	ctx.GetLastQueryInfo().RowCount.Store(-1)
-	ctx.GetLastQueryInfo().FoundRows.Store(count)
+	last := ctx.GetLastQueryInfo()
+	last.RowCount.Store(-1)
+	last.FoundRows.Store(count)
 }
 
 // count reads a literal that has to be between 0 and most.
@@ -121,7 +118,9 @@ func (s Statement) count(at slot, most int64) (int64, bool) {
 	return n, l.number && err == nil && n >= 0 && n <= most
 }
 
-func (s Statement) runSelect(ctx *sql.Context, session Session, send func(*sqltypes.Result) error) (*sqltypes.Result, int64, error) {
+var readers = sync.Pool{New: func() any { return new(table.Reader) }}
+
+func (s Statement) runSelect(ctx *sql.Context, session Session, send func(*sqltypes.Result) error) (*Reply, int64, error) {
 	limit := int64(math.MaxInt64)
 	if s.limit != noSlot {
 		var ok bool
@@ -129,15 +128,18 @@ func (s Statement) runSelect(ctx *sql.Context, session Session, send func(*sqlty
 			return nil, 0, ErrDeclined
 		}
 	}
-	database, t, err := s.findTable(ctx, session)
+	reader := readers.Get().(*table.Reader)
+	defer readers.Put(reader)
+	defer reader.Reset()
+	database, err := s.open(ctx, session, reader)
 	if err != nil {
 		return nil, 0, err
 	}
-	p, err := s.planFor(ctx, session, t)
+	p, err := s.planFor(ctx, session, reader)
 	if err != nil {
 		return nil, 0, err
 	}
-	query, ok := p.query(ctx, s.scanner.literals)
+	query, ok := p.query(ctx, s.scanner)
 	if !ok {
 		return nil, 0, ErrDeclined
 	}
@@ -145,23 +147,25 @@ func (s Statement) runSelect(ctx *sql.Context, session Session, send func(*sqlty
 	if err != nil {
 		return nil, 0, err
 	}
-	fields := s.describe(p, database)
-	if t == nil {
-		return &sqltypes.Result{Fields: fields, Rows: [][]sqltypes.Value{constants}}, 1, nil
+	reply := p.newReply(database, s.scanner.literals)
+	if s.table == nil {
+		return reply, 1, reply.addRow(ctx, nil, constants)
 	}
 	query.Reverse = s.descending
-	rows, err := t.Select(ctx, query)
+	rows, err := reader.Select(ctx, query)
 	if err != nil {
 		return nil, 0, err
 	}
-	return p.read(ctx, rows, limit, fields, constants, send)
+	count, err := reply.fill(ctx, rows, limit, constants, send)
+	return reply, count, err
 }
 
-func (s Statement) findTable(ctx *sql.Context, session Session) (string, *table.Table, error) {
-	if s.table == "" {
-		return "", nil, nil
+// open turns reader to the statement's table, if it has one.
+func (s Statement) open(ctx *sql.Context, session Session, reader *table.Reader) (database string, err error) {
+	if s.table == nil {
+		return "", nil
 	}
-	database := s.database
+	database = s.database
 	switch database {
 	case anyRevision:
 		database = s.scanner.revision
@@ -170,32 +174,31 @@ func (s Statement) findTable(ctx *sql.Context, session Session) (string, *table.
 	}
 	// The engine describes some columns with such a name in lower case, and others as it was written.
 	if database == "" || !strings.Contains(database, "/") && strings.ToLower(database) != database {
-		return "", nil, ErrDeclined
+		return "", ErrDeclined
 	}
-	var asOf any
+	var asOf *string
 	if s.asOf != noSlot {
-		l := s.scanner.literals[s.asOf]
-		if asOf = l.text; l.number {
-			return "", nil, ErrDeclined
+		l := &s.scanner.literals[s.asOf]
+		if asOf = &l.text; l.number {
+			return "", ErrDeclined
 		}
 	}
-	t, err := session.Table(ctx, database, asOf, s.table)
-	return database, t, err
+	return database, session.Open(ctx, reader, database, asOf, s.table)
 }
 
-func (s Statement) planFor(ctx *sql.Context, session Session, t *table.Table) (*plan, error) {
+func (s Statement) planFor(ctx *sql.Context, session Session, t *table.Reader) (*plan, error) {
 	var key planKey
-	if t != nil {
+	if s.table != nil {
 		key = planKey{t.SchemaAddr(), t.Name()}
 	}
 	s.mu.RLock()
 	p, known := s.plans[key]
 	s.mu.RUnlock()
 	if !known {
-		if t == nil {
+		if s.table == nil {
 			p = s.fit(nil, nil)
 		} else {
-			p = s.fit(t.Schema(ctx), t.Keys())
+			p = s.fit(t.Schema(), t.Keys())
 		}
 		if p != nil {
 			var err error
@@ -249,67 +252,4 @@ func (s Statement) constants(ctx *sql.Context, session Session, p *plan) ([]sqlt
 		}
 	}
 	return row, nil
-}
-
-// describe puts this statement's branch and literals into the plan's fields.
-func (s Statement) describe(p *plan, database string) []*querypb.Field {
-	copies, fields := make([]querypb.Field, len(p.fields)), make([]*querypb.Field, len(p.fields))
-	for i, f := range p.fields {
-		c := &copies[i]
-		c.Name, c.OrgName, c.Table, c.OrgTable = f.Name, f.OrgName, f.Table, f.OrgTable
-		c.Type, c.Charset, c.ColumnLength, c.Decimals, c.Flags = f.Type, f.Charset, f.ColumnLength, f.Decimals, f.Flags
-		if f.Database != "" {
-			c.Database = database
-		}
-		if output := p.outputs[i]; output.name != "" {
-			c.Name = strings.Replace(output.name, "?", s.scanner.literals[output.arg].written, 1)
-			c.OrgName = c.Name
-		}
-		fields[i] = c
-	}
-	return fields
-}
-
-func (p *plan) read(ctx *sql.Context, rows *table.Rows, limit int64, fields []*querypb.Field, constants []sqltypes.Value, send func(*sqltypes.Result) error) (*sqltypes.Result, int64, error) {
-	batch := &sqltypes.Result{Fields: fields}
-	// Rows are cut from these two, which grow when they run out.
-	values, text := make([]sqltypes.Value, 0, len(fields)), make([]byte, 0, 256)
-	var count int64
-	for size := 0; count < limit; count++ {
-		if more, err := rows.Advance(ctx); !more || err != nil {
-			return batch, count, err
-		}
-		if len(values) == cap(values) {
-			values = make([]sqltypes.Value, 0, min(4*cap(values), 64*len(fields)))
-		}
-		if count > 0 && cap(text)-len(text) < 256 {
-			text = make([]byte, 0, min(4*cap(text), BatchBytes))
-		}
-		row := values[len(values) : len(values)+len(fields)]
-		values = values[:len(values)+len(fields)]
-		copy(row, constants)
-		column := 0
-		for i, output := range p.outputs {
-			if output.kind != columnItem {
-				continue
-			}
-			longer, null, err := rows.AppendText(ctx, text[len(text):], column)
-			if err != nil {
-				return nil, 0, err
-			}
-			if !null {
-				row[i] = sqltypes.MakeTrusted(fields[i].Type, longer)
-				size += len(longer)
-				text = text[:min(len(text)+len(longer), cap(text))]
-			}
-			column++
-		}
-		if batch.Rows = append(batch.Rows, row); size >= BatchBytes || len(batch.Rows) >= BatchRows {
-			if err := send(batch); err != nil {
-				return nil, 0, err
-			}
-			batch, size = &sqltypes.Result{Fields: fields}, 0
-		}
-	}
-	return batch, count, nil
 }

@@ -3,6 +3,7 @@ package direct
 import (
 	"slices"
 	"strconv"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -31,6 +32,8 @@ type plan struct {
 	index        string
 	equal        []operand
 	lower, upper *operand
+
+	replies sync.Pool
 }
 
 // operand is a literal that is compared with a column.
@@ -56,7 +59,7 @@ func (t *template) fit(schema sql.Schema, keys []table.Key) *plan {
 			p.outputs = append(p.outputs, it)
 		}
 	}
-	if t.table == "" {
+	if t.table == nil {
 		return p
 	}
 	if len(keys) == 0 || slices.Contains(p.columns, -1) || !p.readConditions(t.conditions, schema) {
@@ -146,13 +149,14 @@ func (p *plan) varying(columns []int) []int {
 }
 
 // query fills in the literals. It reports false for one that is not a value of its column's type.
-func (p *plan) query(ctx *sql.Context, literals []literal) (q table.Query, ok bool) {
-	q, ok = table.Query{Index: p.index, Columns: p.columns, Equal: make([]any, len(p.equal))}, true
+func (p *plan) query(ctx *sql.Context, s *Scanner) (q table.Query, ok bool) {
+	s.equal = slices.Grow(s.equal[:0], len(p.equal))
+	q, ok = table.Query{Index: p.index, Columns: p.columns, Equal: s.equal[:len(p.equal)]}, true
 	bound := func(o *operand) table.Bound {
 		if o == nil {
 			return table.Bound{}
 		}
-		value := o.value(ctx, literals[o.slot])
+		value := o.value(ctx, s.literals[o.slot])
 		ok = ok && value != nil
 		return table.Bound{Value: value, Inclusive: o.inclusive}
 	}

@@ -30,6 +30,8 @@ type Scanner struct {
 	revision string
 	// first is the statement scanned, and rest is those that follow it.
 	first, rest string
+	// equal is room for the values of a table.Query.
+	equal []any
 }
 
 // scan replaces each integer, string and parameter with ?, and one qualified name with anyRevision. It knows only the
@@ -39,7 +41,7 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 	if len(text) < 3 || len(text) > maxText || !strings.EqualFold(text[:2], "se") {
 		return false
 	}
-	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], first: text}
+	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], first: text, equal: s.equal}
 	used := 0
 	for i := 0; i < len(text); {
 		c, n := text[i], 1

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
 // slot is the index of a literal in its statement.
@@ -19,13 +21,14 @@ type template struct {
 	// setMinPosition is for SET @@relaychain_min_position, which has nothing else.
 	setMinPosition bool
 
-	items []item
-	// table is empty for a SELECT of functions alone.
-	database, table string
-	conditions      []condition
-	order           []string
-	descending      bool
-	asOf, limit     slot
+	items    []item
+	database string
+	// table is nil for a SELECT of functions alone.
+	table       *table.Name
+	conditions  []condition
+	order       []string
+	descending  bool
+	asOf, limit slot
 
 	mu sync.RWMutex
 	// plans has nil for a table that needs the engine.
@@ -103,12 +106,12 @@ func (t *template) readSelect(ast *sqlparser.Select) bool {
 	aliased := false
 	for _, expr := range ast.SelectExprs {
 		item, alias, ok := readItem(expr)
-		if !ok || t.table == "" && item.kind <= starItem {
+		if !ok || t.table == nil && item.kind <= starItem {
 			return false
 		}
 		t.items, aliased = append(t.items, item), aliased || alias
 	}
-	if t.table == "" {
+	if t.table == nil {
 		return only(ast, "SelectExprs")
 	}
 	if ast.Where != nil && !t.readCondition(ast.Where.Expr) {
@@ -140,12 +143,12 @@ func (t *template) readFrom(from sqlparser.TableExprs) bool {
 	if !ok || !only(&name, "Name DbQualifier") {
 		return false
 	}
-	t.database, t.table = name.DbQualifier.String(), name.Name.String()
+	t.database, t.table = name.DbQualifier.String(), table.NewName(name.Name.String())
 	if source.AsOf != nil {
 		t.asOf = slotOf(source.AsOf.Time)
 		return t.asOf != noSlot && only(source.AsOf, "Time")
 	}
-	return !strings.EqualFold(t.table, "dual")
+	return !strings.EqualFold(t.table.String(), "dual")
 }
 
 func readItem(expr sqlparser.SelectExpr) (_ item, aliased, ok bool) {

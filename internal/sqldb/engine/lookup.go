@@ -10,13 +10,14 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
 // Lookup answers the first statement of text as Run would, if package direct can. Otherwise it returns
 // direct.ErrDeclined, and keeps any view that it opened for Run; Rest must follow.
-func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error) (last *sqltypes.Result, rest string, err error) {
+func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error) (last *direct.Reply, rest string, err error) {
 	statement, matched := s.engine.shapes.Match(&s.scanner, text, params)
 	if !matched || !s.settings.ordinary {
 		return nil, "", direct.ErrDeclined
@@ -29,11 +30,15 @@ func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Pa
 	if err := s.enter(Statement{Text: text}); err != nil {
 		return nil, "", err
 	}
-	err = s.settle(s.Context(ctx), func(ctx *sql.Context) (err error) {
+	if s.lookupContext == nil || s.lookupContext.Context != ctx {
+		s.lookupContext = s.Context(ctx)
+	}
+	s.current.params = params
+	err = s.settle(s.lookupContext, func(ctx *sql.Context) (err error) {
 		if s.checkPosition(ctx) != nil {
 			return direct.ErrDeclined
 		}
-		last, err = statement.Run(ctx, lookupSource{s, params}, send)
+		last, err = statement.Run(ctx, lookupSource{s}, send)
 		if !errors.Is(err, direct.ErrDeclined) {
 			s.uncounted.questions++
 		}
@@ -66,9 +71,10 @@ func (s *Session) Rest() {
 }
 
 // lookupSource is a session as package direct sees it.
-type lookupSource struct {
-	s      *Session
-	params Params
+type lookupSource struct{ s *Session }
+
+func (l lookupSource) SetMinPosition(position int64) {
+	l.s.settings.minPosition = ledger.Position(position)
 }
 
 func (l lookupSource) LastWrite() int64 { return int64(l.s.lastWrite) }
@@ -93,34 +99,52 @@ func (l lookupSource) HashOf(ctx *sql.Context, revision string) (string, error) 
 	return hash.(string), nil
 }
 
-func (l lookupSource) Table(ctx *sql.Context, name string, asOf any, tableName string) (*table.Table, error) {
-	if strings.EqualFold(name, sql.InformationSchemaDatabaseName) || isSystemTable(tableName) {
-		return nil, direct.ErrDeclined
+func (l lookupSource) Open(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) error {
+	if strings.EqualFold(name, sql.InformationSchemaDatabaseName) || isSystemTable(tableName.String()) {
+		return direct.ErrDeclined
+	}
+	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
+		return err
 	}
 	checkout, err := l.s.open(ctx, name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if asOf != nil {
 		// The engine looks for a view at the head, even AS OF another commit.
-		if _, isView, err := checkout.Root.GetViewDefinition(ctx, tableName); isView || err != nil {
-			return nil, direct.ErrDeclined
+		if _, isView, err := checkout.Root.GetViewDefinition(ctx, tableName.String()); isView || err != nil {
+			return direct.ErrDeclined
 		}
-		if checkout, err = (database{name}).openAsOf(ctx, asOf); err != nil {
-			return nil, err
+		if checkout, err = (database{name}).openAsOf(ctx, *asOf); err != nil {
+			return err
 		}
 	}
-	t, found, err := checkout.Root.Table(ctx, name, tableName)
+	t, found, err := checkout.Root.Table(ctx, name, tableName.String())
 	if !found || err != nil {
-		return nil, direct.ErrDeclined
+		return direct.ErrDeclined
 	}
-	return t, nil
+	return reader.Use(ctx, t)
+}
+
+// openAtHead is a short cut for a table at the head of a branch. It leaves all else to Open, errors included, except that
+// the node may refuse the read.
+func (l lookupSource) openAtHead(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) (bool, error) {
+	at := l.s.locate(name)
+	head, found, err := l.s.tx.Unedited(ctx, at)
+	if found && asOf != nil {
+		if reader.MayHaveViews(ctx, head) {
+			return false, nil
+		}
+		head, found, err = l.s.tx.Unedited(ctx, at.Relative(*asOf))
+	}
+	return found && reader.Open(ctx, head, tableName), err
 }
 
 func (l lookupSource) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
 	s := l.s
+	ctx = s.Context(ctx.Context)
 	warnings := len(s.Warnings())
-	bindings, err := bind(l.params)
+	bindings, err := bind(s.current.params)
 	if err != nil {
 		return nil, direct.ErrDeclined
 	}

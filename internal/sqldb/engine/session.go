@@ -65,6 +65,8 @@ type Session struct {
 	// variables are the user variables, and prepared the statements of PREPARE.
 	variables, prepared holdings
 	scanner             direct.Scanner
+	// lookupContext serves all lookups. Its query and time are those of the first, and none of them uses either.
+	lookupContext *sql.Context
 	// uncounted are the lookups since the last countLookups.
 	uncounted struct{ questions, selects int }
 }
@@ -73,6 +75,8 @@ type Session struct {
 type statementState struct {
 	role Role
 	text string
+	// params are set only for a direct lookup.
+	params Params
 	// share is nil for a direct lookup.
 	share *bounds.Share
 	// mayList marks a statement that needs the list of databases.
@@ -112,7 +116,8 @@ func (s *Session) Warn(warning *sql.Warning) {
 
 // settings are the system variables that every statement needs, read again only when one is set.
 type settings struct {
-	autocommit  bool
+	autocommit bool
+	// minPosition is kept only here, since some clients set it before every read.
 	minPosition ledger.Position
 	latest      bool
 	readOnly    bool
@@ -145,6 +150,7 @@ func (s *Session) start() {
 		// This fails only if an admin has set the variable globally, and then that value stands.
 		_ = s.InitSessionVariable(ctx, name, value)
 	}
+	s.settings = settings{}
 	s.readSettings(ctx)
 }
 
@@ -206,8 +212,8 @@ func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) e
 	if err := s.BaseSession.SetSessionVariable(ctx, name, value); err != nil {
 		return err
 	}
-	if name == varMinPosition { // some clients set it before every read
-		position, _ := s.GetSessionVariable(ctx, name)
+	if strings.EqualFold(name, varMinPosition) {
+		position, _ := s.BaseSession.GetSessionVariable(ctx, name)
 		s.settings.minPosition = ledger.Position(position.(int64))
 	} else {
 		s.readSettings(ctx)
@@ -225,12 +231,22 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 	if strings.EqualFold(name, varLastWrite) {
 		return int64(s.lastWrite), nil
 	}
+	if strings.EqualFold(name, varMinPosition) {
+		return int64(s.settings.minPosition), nil
+	}
 	value, err := s.BaseSession.GetSessionVariable(ctx, name)
 	// One byte over the limit is enough for GROUP_CONCAT to be refused rather than cut.
 	if length, ok := value.(uint64); ok && name == "group_concat_max_len" {
 		value = min(length, uint64(s.MaxValue())+1)
 	}
 	return value, err
+}
+
+// GetAllSessionVariables implements sql.Session.
+func (s *Session) GetAllSessionVariables() map[string]any {
+	values := s.BaseSession.GetAllSessionVariables()
+	values[varMinPosition], values[varLastWrite] = int64(s.settings.minPosition), int64(s.lastWrite)
+	return values
 }
 
 func (s *Session) readSettings(ctx *sql.Context) {
@@ -240,12 +256,11 @@ func (s *Session) readSettings(ctx *sql.Context) {
 	}
 	autocommit, _ := sql.ConvertToBool(ctx, get(sql.AutoCommitSessionVar))
 	readOnly, _ := sql.ConvertToBool(ctx, get("transaction_read_only"))
-	minPosition, _ := get(varMinPosition).(int64)
 	selectLimit, _ := get("sql_select_limit").(int64)
 	s.settings = settings{
 		autocommit:  autocommit,
 		readOnly:    readOnly,
-		minPosition: ledger.Position(minPosition),
+		minPosition: s.settings.minPosition,
 		latest:      get(varConsistency) == "latest",
 		parser:      sql.LoadSqlMode(ctx).ParserOptions(),
 		ordinary: selectLimit >= math.MaxInt32 &&

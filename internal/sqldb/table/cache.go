@@ -20,16 +20,19 @@ type Cache struct {
 	roots   *addrcache.Cache[*rootValue]
 	tables  *addrcache.Cache[*contents]
 	layouts *addrcache.Cache[*layout.Layout]
+	// located has the address of a table, or zero, by Name.in.
+	located *addrcache.Cache[chunk.Addr]
 }
 
 // NewCache returns a cache of about maxBytes, tree nodes included, which it takes only as it fills.
 func NewCache(maxBytes int64) *Cache {
-	const overhead = 400
+	const overhead, locatedBytes = 400, 80
 	return &Cache{
-		nodes:   tree.NewCache(maxBytes * 11 / 16),
-		roots:   addrcache.New(maxBytes/16, 512, func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
+		nodes:   tree.NewCache(maxBytes * 10 / 16),
+		roots:   addrcache.New(maxBytes/32, 512, func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
 		tables:  addrcache.New(maxBytes*3/16, 2<<10, func(c *contents) int { return 2*overhead + c.storedSize }),
-		layouts: addrcache.New(maxBytes/16, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
+		layouts: addrcache.New(maxBytes/32, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
+		located: addrcache.New(maxBytes*2/16, locatedBytes, func(chunk.Addr) int { return locatedBytes }),
 	}
 }
 
@@ -68,15 +71,24 @@ func (c *Cache) layout(ctx context.Context, source tree.Source, addr chunk.Addr)
 }
 
 func (c *Cache) table(ctx context.Context, source tree.Source, name string, addr chunk.Addr) (*contents, error) {
-	table, err := c.tables.Load(addr, func() (*contents, error) { return c.loadTable(ctx, source, addr) })
+	if table, found := c.tables.Get(addr); found {
+		return table, nil
+	}
+	if source.Scratch != nil && c.tables.Wants(addr) {
+		source = source.Lasting()
+	}
+	table, err := c.loadTable(ctx, source, addr)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read table %s: %w", name, err)
+	}
+	if source.Scratch == nil {
+		c.tables.Set(addr, table)
 	}
 	return table, nil
 }
 
 func (c *Cache) loadTable(ctx context.Context, source tree.Source, addr chunk.Addr) (*contents, error) {
-	data, err := source.Chunks.Get(ctx, addr)
+	data, err := source.Get(ctx, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -3,10 +3,10 @@ package table
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -38,9 +38,7 @@ type Key struct {
 	Unique  bool
 }
 
-// Keys lists the indexes that Select can use, the primary key first. It is empty if the table needs the engine.
-func (t *Table) Keys() []Key {
-	l := t.currentLayout()
+func keysOf(l *layout.Layout) []Key {
 	if l.Keyless || l.HasVirtual || !isOrdered(l.Primary) {
 		return nil
 	}
@@ -53,15 +51,24 @@ func (t *Table) Keys() []Key {
 	return keys
 }
 
-// SchemaAddr identifies the table's schema, so that a plan can be cached by it.
-func (t *Table) SchemaAddr() chunk.Addr { return t.currentLayout().Addr }
-
 // Select reads rows without the engine.
 func (t *Table) Select(ctx *sql.Context, q Query) (*Rows, error) {
 	table, err := t.current(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return new(selection).start(ctx, t, table, q)
+}
+
+// selection is the memory of one Select, which the next may use again.
+type selection struct {
+	rows  Rows
+	spans [1]span
+	// edges has the fields that the span's intervals end at.
+	edges []byte
+}
+
+func (s *selection) start(ctx *sql.Context, t *Table, table *contents, q Query) (*Rows, error) {
 	position := table.indexNamed(cmp.Or(q.Index, layout.PrimaryName))
 	if position < 0 {
 		return nil, sql.ErrIndexNotFound.New(q.Index)
@@ -74,22 +81,40 @@ func (t *Table) Select(ctx *sql.Context, q Query) (*Rows, error) {
 	if count > len(index.Declared) || !isOrdered(index) {
 		return nil, fmt.Errorf("index %s of %s cannot serve this query", index.Name, t.name)
 	}
-	fields := make([]interval, count)
-	for i := range fields {
-		field, codec := &fields[i], index.Fields[i].Codec
-		field.order, field.runes = index.Order[i], -1
-		if i < len(q.Equal) {
-			field.low, err = edgeAt(ctx, codec, q.Equal[i], q.Equal[i] != nil)
-			field.high = field.low
-		} else if field.low, err = edgeAt(ctx, codec, q.Lower.Value, q.Lower.Inclusive && q.Lower.Value != nil); err == nil && q.Upper.Value != nil {
-			field.high, err = edgeAt(ctx, codec, q.Upper.Value, q.Upper.Inclusive)
+	var failure error
+	edgeAt := func(i int, value any, inclusive bool) edge {
+		if value == nil {
+			return edge{set: true}
 		}
+		start := len(s.edges)
+		edges, err := index.Fields[i].Codec.Append(ctx, nil, s.edges, value)
 		if err != nil {
-			return nil, err
+			failure = err
+			return edge{}
 		}
+		s.edges = edges
+		return edge{field: edges[start:], set: true, inclusive: inclusive}
 	}
-	rows := &Rows{spans: []span{newSpan(fields)}, reverse: q.Reverse}
-	return rows, t.start(ctx, rows, table, position, q.Columns)
+	s.edges = s.edges[:0]
+	fields := slices.Grow(s.spans[0].fields[:0], count)[:count]
+	for i := range fields {
+		field := interval{order: index.Order[i], runes: -1}
+		if i < len(q.Equal) {
+			field.low = edgeAt(i, q.Equal[i], true)
+			field.high = field.low
+		} else if field.low = edgeAt(i, q.Lower.Value, q.Lower.Inclusive); q.Upper.Value != nil {
+			field.high = edgeAt(i, q.Upper.Value, q.Upper.Inclusive)
+		}
+		fields[i] = field
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	key := s.spans[0].key
+	s.spans[0] = newSpan(fields)
+	s.spans[0].key = key
+	s.rows = Rows{spans: s.spans[:], reverse: q.Reverse, rowKey: s.rows.rowKey}
+	return &s.rows, t.start(ctx, &s.rows, table, position, q.Columns)
 }
 
 // eachRow visits the stored rows in order: in a keyless table, equal ones once.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"slices"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -17,6 +18,8 @@ type span struct {
 	box *tuple.Box
 	// recheck, if not nil, says that the keys are only candidates: a row must also lie in one of these ranges.
 	recheck []sql.MySQLRange
+	// key is room for onlyKey.
+	key tuple.Tuple
 }
 
 // interval is a range of one field's values.
@@ -115,5 +118,6 @@ func (s *span) onlyKey(count int) tuple.Tuple {
 	if size > tuple.MaxSize {
 		return nil
 	}
-	return tuple.Append(make([]byte, 0, size), fields...)
+	s.key = tuple.Append(slices.Grow(s.key[:0], size), fields...)
+	return s.key
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
 // firstBranch is the branch of a new database.
@@ -86,6 +87,18 @@ func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 		revision.Commit, steps, err = t.step(ctx, revision.Commit, steps)
 	}
 	return revision, err
+}
+
+// Unedited finds the head of a branch without opening it. It reports false for all that needs Open: any other name, and
+// a transaction with edits.
+func (t *Tx) Unedited(ctx context.Context, name Name) (head table.Commit, found bool, err error) {
+	if _, err := t.View(ctx); err != nil || t.Edited() != nil {
+		return head, false, err
+	}
+	base, steps := splitSteps(name.Revision)
+	source, err := t.findRef(name.Database, base)
+	found = err == nil && steps == "" && source.Exists() && strings.HasPrefix(source.Name, refname.BranchPrefix)
+	return table.Commit{Cache: t.repo.tables, Chunks: t.view, Addr: source.Target}, found, nil
 }
 
 // findRef prefers a branch to a tag. The result does not exist if there is neither.

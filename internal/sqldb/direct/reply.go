@@ -1,0 +1,107 @@
+package direct
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/relaychain/relaychain/internal/sqldb/table"
+)
+
+// A result goes out in batches of about this size. A smaller one is held until the statement has succeeded.
+const (
+	BatchBytes = 64 << 10
+	BatchRows  = 512
+)
+
+// Reply is a batch of a result. A plan uses its replies again, so that their fields are described only once.
+type Reply struct {
+	sqltypes.Result
+	// plan is nil for a reply that is shared.
+	plan *plan
+	// The Rows are cut from values, and those from text. Growing either leaves the earlier cuts where they were.
+	values []sqltypes.Value
+	text   []byte
+}
+
+// done is the reply to a SET.
+var done = &Reply{}
+
+// Recycle may be called once nothing refers to the reply.
+func (r *Reply) Recycle() {
+	if r.plan != nil && cap(r.text) <= 2*BatchBytes {
+		r.Rows, r.values, r.text = r.Rows[:0], r.values[:0], r.text[:0]
+		r.plan.replies.Put(r)
+	}
+}
+
+// newReply returns a reply without rows, whose fields have this statement's branch and literals.
+func (p *plan) newReply(database string, literals []literal) *Reply {
+	r, recycled := p.replies.Get().(*Reply)
+	if !recycled {
+		r = &Reply{Result: sqltypes.Result{Fields: copyFields(p.fields)}, plan: p}
+	}
+	for i, field := range r.Fields {
+		if field.Database != "" {
+			field.Database = database
+		}
+		if output := &p.outputs[i]; output.name != "" {
+			field.Name = strings.Replace(output.name, "?", literals[output.arg].written, 1)
+			field.OrgName = field.Name
+		}
+	}
+	return r
+}
+
+func copyFields(originals []*querypb.Field) []*querypb.Field {
+	copies, fields := make([]querypb.Field, len(originals)), make([]*querypb.Field, len(originals))
+	for i, f := range originals {
+		c := &copies[i]
+		c.Name, c.OrgName, c.Table, c.OrgTable, c.Database = f.Name, f.OrgName, f.Table, f.OrgTable, f.Database
+		c.Type, c.Charset, c.ColumnLength, c.Decimals, c.Flags = f.Type, f.Charset, f.ColumnLength, f.Decimals, f.Flags
+		fields[i] = c
+	}
+	return fields
+}
+
+// fill adds up to limit rows, and counts them. It passes each full batch to send, which may keep it.
+func (r *Reply) fill(ctx *sql.Context, rows *table.Rows, limit int64, constants []sqltypes.Value, send func(*sqltypes.Result) error) (count int64, err error) {
+	for ; count < limit; count++ {
+		if more, err := rows.Advance(ctx); !more || err != nil {
+			return count, err
+		}
+		if err := r.addRow(ctx, rows, constants); err != nil {
+			return 0, err
+		}
+		if len(r.text) >= BatchBytes || len(r.Rows) >= BatchRows {
+			if err := send(&sqltypes.Result{Fields: r.Fields, Rows: r.Rows}); err != nil {
+				return 0, err
+			}
+			r.Rows, r.values, r.text = make([][]sqltypes.Value, 0, len(r.Rows)), make([]sqltypes.Value, 0, len(r.values)), make([]byte, 0, 2*BatchBytes)
+		}
+	}
+	return count, nil
+}
+
+func (r *Reply) addRow(ctx *sql.Context, rows *table.Rows, constants []sqltypes.Value) error {
+	first, column := len(r.values), 0
+	for i, field := range r.Fields {
+		if r.plan.outputs[i].kind != columnItem {
+			r.values = append(r.values, constants[i])
+			continue
+		}
+		text, null, err := rows.AppendText(ctx, r.text, column)
+		if err != nil {
+			return err
+		}
+		value := sqltypes.NULL
+		if !null {
+			value = sqltypes.MakeTrusted(field.Type, text[len(r.text):])
+		}
+		r.values, r.text, column = append(r.values, value), text, column+1
+	}
+	r.Rows = append(r.Rows, r.values[first:])
+	return nil
+}
