@@ -48,6 +48,7 @@ type runCommand struct {
 	Writes       int           `default:"50" help:"Writes a second."`
 	Reads        int           `default:"1000" help:"Reads a second, over all nodes."`
 	Consumers    int           `default:"4" help:"Feed consumers that move between nodes."`
+	Releases     time.Duration `help:"Also import, merge and tag large tables, with this pause between two. The user must be an admin."`
 	Seed         uint64        `default:"1"`
 	output
 }
@@ -59,10 +60,14 @@ func (c *runCommand) Run() error {
 	}
 	churning, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	var releases *workload.Releases
+	if c.Releases > 0 {
+		releases = &workload.Releases{Pause: c.Releases}
+	}
 	run, err := workload.Start(churning, workload.Options{
 		Nodes: manifest.Nodes, Login: httpapi.Login{User: c.User, Password: c.Password, Authority: c.CA},
 		Record: c.Record, MaxStaleness: c.MaxStaleness, Branches: c.Branches,
-		WritesPerSecond: c.Writes, ReadsPerSecond: c.Reads, Consumers: c.Consumers, Seed: c.Seed,
+		WritesPerSecond: c.Writes, ReadsPerSecond: c.Reads, Consumers: c.Consumers, Releases: releases, Seed: c.Seed,
 	})
 	if err != nil {
 		return err

@@ -53,6 +53,7 @@ type Event struct {
 	Write    *Write    `json:"write,omitempty"`
 	Read     *Read     `json:"read,omitempty"`
 	Delivery *Delivery `json:"delivery,omitempty"`
+	Step     *Step     `json:"step,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Final    *Final    `json:"final,omitempty"`
 }
@@ -107,9 +108,15 @@ type Read struct {
 	Count       int      `json:"count,omitempty"`
 	Latest      bool     `json:"latest,omitempty"`
 	MinPosition Position `json:"min_position,omitempty"`
+	// OwnWrite is the position of a write that the same session has just had confirmed.
+	OwnWrite Position `json:"own_write,omitempty"`
+	// Bare marks a query for nothing but columns, as an application sends it. It learns no Hash.
+	Bare bool `json:"bare,omitempty"`
+	// Style says how the query was put, for whoever looks into a violation.
+	Style string `json:"style,omitempty"`
 
 	Outcome Outcome `json:"outcome"`
-	// Position is the one that the query read at. An error carries none, so outside a transaction a missing branch
+	// Position is the one that the query read at. Outside a transaction, an error or a bare query carries none, and
 	// has AtMost instead: a position that the same node showed afterwards.
 	Position Position `json:"position,omitempty"`
 	AtMost   Position `json:"at_most,omitempty"`
@@ -165,11 +172,19 @@ func (c Change) String() string {
 	return fmt.Sprintf("%s %s#%d %q -> %q", c.Kind, c.Branch, c.Incarnation, c.Old, c.New)
 }
 
+// Step is a check that a client made by itself, in a database that only it writes to.
+type Step struct {
+	Name      string  `json:"name"`
+	Promise   Promise `json:"promise"`
+	Violation string  `json:"violation,omitempty"`
+}
+
 // Fault is something done to a node on purpose.
 type Fault struct {
 	Kind string `json:"kind"`
-	// DamagesDisk allows the node to fail reads from now on. It never allows a wrong answer.
+	// DamagesDisk allows the node to fail reads, until a fault that EmptiesDisk. It never allows a wrong answer.
 	DamagesDisk bool `json:"damages_disk,omitempty"`
+	EmptiesDisk bool `json:"empties_disk,omitempty"`
 }
 
 // Final says whether a node reached the end of the log, and served all of it, once every fault was undone.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"iter"
+	"math"
 	"sort"
 )
 
@@ -24,7 +25,8 @@ type judge struct {
 	tokens map[Token]*Write
 	// registers has the linearizable operations on each branch name.
 	registers map[string][]registerOp
-	damaged   map[string]bool
+	// damagedUntil has the time before which a read must have been sent for its node to be allowed to fail it.
+	damagedUntil map[string]Time
 }
 
 // Judge checks a record against every promise. It ranges over events twice: first to learn the log and the content of
@@ -33,7 +35,7 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 	j := &judge{
 		Report: newReport(), header: header,
 		shown: map[string]*staircase{}, delivered: map[Position]*Event{}, rows: map[string]*rows{header.Root: {}},
-		tokens: map[Token]*Write{}, registers: map[string][]registerOp{}, damaged: map[string]bool{},
+		tokens: map[Token]*Write{}, registers: map[string][]registerOp{}, damagedUntil: map[string]Time{},
 	}
 	for e := range events {
 		j.learn(&e)
@@ -46,9 +48,11 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 			j.checkRead(&e)
 		case e.Delivery != nil:
 			j.checkDelivery(&e)
+		case e.Step != nil:
+			j.Steps[e.Step.Name]++
+			j.check(e.Step.Promise, e.Step.Violation == "", &e, "after the step %q", e.Step.Name)
 		case e.Fault != nil:
-			j.Faults[e.Fault.Kind]++
-			j.damaged[e.Node] = j.damaged[e.Node] || e.Fault.DamagesDisk
+			j.noteFault(&e)
 		case e.Final != nil:
 			j.check(Recovers, e.Final.Error == "", &e, "the node did not recover")
 		}
@@ -77,6 +81,16 @@ func (j *judge) learn(e *Event) {
 		if !d.Resync && j.delivered[d.Position] == nil {
 			j.delivered[d.Position] = e
 		}
+	}
+}
+
+func (j *judge) noteFault(e *Event) {
+	j.Faults[e.Fault.Kind]++
+	switch {
+	case e.Fault.DamagesDisk:
+		j.damagedUntil[e.Node] = math.MaxInt64
+	case e.Fault.EmptiesDisk:
+		j.damagedUntil[e.Node] = min(j.damagedUntil[e.Node], e.Return)
 	}
 }
 

@@ -82,6 +82,9 @@ func lawful() story {
 	s.add("table", "r1", 26, Event{Delivery: &Delivery{After: 16, Position: 18, FromTable: true, Changes: s["18"].Delivery.Changes}})
 	s.add("flip", "r3", 27, Event{Fault: &Fault{Kind: "flip", DamagesDisk: true}})
 	s.read("damaged", "r3", 28, Read{Branch: "c", Count: 1, Outcome: Broken})
+	s.read("bare", "r4", 9, Read{Branch: "b", First: 1, Count: 1, Bare: true, Outcome: OK, AtMost: 13, Tokens: []Token{0}})
+	s.read("bare in a transaction", "r1", 21, Read{Branch: "b", First: 1, Count: 1, Bare: true, Outcome: OK, Position: 16, Tokens: []Token{105}})
+	s.add("step", "r1", 27, Event{Step: &Step{Name: "merge", Promise: Releases}})
 	s.add("final", "r1", 29, Event{Final: &Final{}})
 	return s
 }
@@ -131,6 +134,17 @@ func TestEachCheckCanFail(t *testing.T) {
 			s.read("again", "r2", 19, Read{Branch: "b", First: 2, Count: 1, Outcome: OK, Position: 15, Hash: "two", Tokens: []Token{0}})
 		}},
 		{"a sound disk fails a read", WholeData, func(s story) { delete(s, "flip") }},
+		{"an emptied disk fails a read", WholeData, func(s story) {
+			s.add("flip", "r3", 20, *s["flip"])
+			s.add("wipe", "r3", 21, Event{Fault: &Fault{Kind: "wipe", EmptiesDisk: true}})
+		}},
+		{"a bare read invents a row", WholeData, func(s story) { s["bare"].Read.Tokens[0] = 105 }},
+		{"a bare read leaves its transaction", WholeData, func(s story) { s["bare in a transaction"].Read.Tokens[0] = 101 }},
+		{"a bare read goes back", NeverBackwards, func(s story) { s["bare"].Node = "r1" }},
+		{"a bare read ignores a minimum position", MinPosition, func(s story) { s["bare"].Read.MinPosition = 12 }},
+		{"a bare read shows a deleted branch", MinPosition, func(s story) { r := s["bare"].Read; r.MinPosition, r.Tokens[0] = 13, 101 }},
+		{"a session misses its write", OwnWrites, func(s story) { s["bare"].Read.OwnWrite = 12 }},
+		{"a merge is wrong", Releases, func(s story) { s["step"].Step.Violation = "row 7" }},
 		{"another entry took the place", ConfirmedIsSaved, func(s story) { s["delete"].Write.Branch = "x" }},
 		{"a position is given twice", ConfirmedIsSaved, func(s story) { s["transaction"].Write.Position = 12 }},
 		{"the log ends early", ConfirmedIsSaved, func(s story) { s.write("late", 30, Write{Op: Delete, Branch: "c", Outcome: OK, Position: 19}) }},

@@ -14,6 +14,9 @@ func (j *judge) bounds(e *Event) []bound {
 	if e.Read.MinPosition != 0 {
 		bounds = append(bounds, bound{MinPosition, e.Read.MinPosition})
 	}
+	if e.Read.OwnWrite != 0 {
+		bounds = append(bounds, bound{OwnWrites, e.Read.OwnWrite})
+	}
 	if e.Read.Latest {
 		bounds = append(bounds, bound{Latest, j.known.before(e.Call)})
 	}
@@ -26,16 +29,16 @@ func (j *judge) checkRead(e *Event) {
 	case r.Outcome == Refused:
 		return
 	case r.Outcome == Broken:
-		j.check(WholeData, j.damaged[e.Node], e, "the node could not read what it shows")
+		j.check(WholeData, e.Call < j.damagedUntil[e.Node], e, "the node could not read what it shows")
 		return
 	case r.Outcome == OK && (r.Garbled != "" || len(r.Tokens) != r.Count):
 		j.check(WholeData, false, e, "rows are missing, surplus or garbled")
 		return
-	case r.Latest && r.Branch != "":
+	case r.Latest && r.Branch != "" && (!r.Bare || r.Outcome == Missing):
 		j.addLatestRead(e)
 	}
 	if r.Position == 0 {
-		j.checkAbsence(e)
+		j.checkUnplaced(e)
 		return
 	}
 	for _, b := range j.bounds(e) {
@@ -48,13 +51,15 @@ func (j *judge) checkRead(e *Event) {
 		j.check(OneHistory, !j.log.complete, e, "the log ends at %d", j.log.end)
 	case r.Branch == "":
 		j.check(OneHistory, r.Digest == j.log.digests[r.Position-j.log.start], e, "the branches are not those of this position")
+	case r.Bare && r.Outcome == OK:
+		j.check(WholeData, j.fits(r, j.log.at(r.Branch, r.Position)), e, "these are not the branch's rows at this position")
 	default:
 		j.checkBranch(e)
 	}
 }
 
-// checkAbsence judges "no such branch" from an unknown position: it must be true of one that each promise allows.
-func (j *judge) checkAbsence(e *Event) {
+// checkUnplaced judges an answer from an unknown position: it must be true of one that each promise allows.
+func (j *judge) checkUnplaced(e *Event) {
 	r := e.Read
 	high := r.AtMost
 	if high == 0 {
@@ -63,10 +68,33 @@ func (j *judge) checkAbsence(e *Event) {
 	if high > j.log.end || r.AtMost == 0 && !j.log.complete {
 		return
 	}
-	for _, b := range j.bounds(e) {
-		j.check(b.promise, j.log.absentWithin(r.Branch, b.position, high), e,
-			"the branch exists at every position from %d to %d", b.position, high)
+	newest, found := j.log.newest(r.Branch, high, func(s state) bool { return j.fits(r, s) })
+	if r.Outcome == OK {
+		j.check(WholeData, found, e, "up to position %d the branch never had these rows", high)
 	}
+	if !found {
+		return
+	}
+	for _, b := range j.bounds(e) {
+		j.check(b.promise, newest >= b.position, e, "the answer is true of no position from %d to %d", b.position, high)
+	}
+}
+
+// fits reports whether a branch in this state could have given the read its answer.
+func (j *judge) fits(r *Read, s state) bool {
+	if r.Outcome == Missing || s.hash == "" {
+		return r.Outcome == Missing && s.hash == ""
+	}
+	content := j.rows[s.hash]
+	if content == nil {
+		return true // the commit has no lawful origin, which is reported already
+	}
+	for i, got := range r.Tokens {
+		if cell := r.First + i; content[cell] != got && (content[cell] != unsure || !j.mayHold(cell, got)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (j *judge) checkBranch(e *Event) {

@@ -41,11 +41,15 @@ func (r *reference) at(branch string, p Position) state {
 	return state{}
 }
 
-// absentWithin reports whether the branch is missing at some position from low to high.
-func (r *reference) absentWithin(branch string, low, high Position) bool {
-	later := r.upTo(branch, high)[len(r.upTo(branch, min(low, high))):]
-	return low <= high && r.at(branch, low).hash == "" ||
-		slices.ContainsFunc(later, func(s state) bool { return s.hash == "" })
+// newest returns the highest position up to high at which the branch is in a state that fits.
+func (r *reference) newest(branch string, high Position, fits func(state) bool) (p Position, found bool) {
+	for _, s := range slices.Backward(r.upTo(branch, high)) {
+		if fits(s) {
+			return high, true
+		}
+		high = s.since - 1
+	}
+	return high, fits(state{})
 }
 
 // buried reports whether an incarnation that was deleted by position p once had this hash.

@@ -25,6 +25,9 @@ const (
 	ExactlyOnceFeed     Promise = "exactly-once feed"
 	MinPosition         Promise = "minimum position"
 	Latest              Promise = "latest"
+	OwnWrites           Promise = "a session reads its writes"
+	Releases            Promise = "imports, merges and tags"
+	DoltClients         Promise = "clones and pushes"
 	BoundedStaleness    Promise = "bounded staleness"
 	Linearizable        Promise = "linearizable"
 	Recovers            Promise = "recovers"
@@ -46,17 +49,20 @@ type Verdict struct {
 type Report struct {
 	Duration time.Duration `json:"duration_ns"`
 	// Entries is the length of the log that the record covers, and Branches the number alive at its end.
-	Entries  int                  `json:"entries"`
-	Branches int                  `json:"branches"`
-	Writes   map[Outcome]int      `json:"writes"`
-	Reads    map[Outcome]int      `json:"reads"`
+	Entries  int             `json:"entries"`
+	Branches int             `json:"branches"`
+	Writes   map[Outcome]int `json:"writes"`
+	Reads    map[Outcome]int `json:"reads"`
+	// Steps counts the checks of releases, by the step that came before.
+	Steps    map[string]int       `json:"steps"`
 	Faults   map[string]int       `json:"faults"`
 	Verdicts map[Promise]*Verdict `json:"verdicts"`
 }
 
 func newReport() *Report {
 	return &Report{
-		Writes: map[Outcome]int{}, Reads: map[Outcome]int{}, Faults: map[string]int{}, Verdicts: map[Promise]*Verdict{},
+		Writes: map[Outcome]int{}, Reads: map[Outcome]int{}, Steps: map[string]int{}, Faults: map[string]int{},
+		Verdicts: map[Promise]*Verdict{},
 	}
 }
 
@@ -94,7 +100,7 @@ func (r *Report) check(p Promise, holds bool, e *Event, format string, args ...a
 func (r *Report) String() string {
 	var out strings.Builder
 	fmt.Fprintf(&out, "%v, %d entries, %d branches at the end\n", r.Duration.Round(time.Second), r.Entries, r.Branches)
-	fmt.Fprintf(&out, "writes: %s\nreads:  %s\nfaults: %s\n", tally(r.Writes), tally(r.Reads), tally(r.Faults))
+	fmt.Fprintf(&out, "writes: %s\nreads:  %s\nsteps:  %s\nfaults: %s\n", tally(r.Writes), tally(r.Reads), tally(r.Steps), tally(r.Faults))
 	promises := slices.Sorted(maps.Keys(r.Verdicts))
 	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(table, "PROMISE\tCHECKS\tVIOLATIONS")

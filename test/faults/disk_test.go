@@ -2,6 +2,7 @@ package faults
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/relaychain/relaychain/internal/history"
 	"github.com/relaychain/relaychain/internal/localcluster"
 )
 
@@ -46,6 +48,29 @@ func (r *rig) backUp(n *localcluster.Node) (restore func()) {
 		r.note(n.Name, "old disk")
 		n.Kill()
 		require.NoError(r.t, moveInto(n.Data, backup))
+	}
+}
+
+// backUpLive takes a seed of a node, and returns what gives that to a follower. If the node is down, that does nothing.
+func (r *rig) backUpLive(source *localcluster.Node) (restore func(follower *localcluster.Node)) {
+	backup, err := os.MkdirTemp(r.dir, "seed-")
+	require.NoError(r.t, err)
+	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+	defer cancel()
+	damaged := r.wasAbused(source)
+	_, err = source.Client.Seed(ctx, backup)
+	return func(follower *localcluster.Node) {
+		if err != nil {
+			_ = os.RemoveAll(backup) // the node may still be writing there
+			return
+		}
+		follower.Kill()
+		require.NoError(r.t, moveInto(follower.Data, backup))
+		// Until it was copied, the seed shared its files with the source, and so any damage to them.
+		if damaged = damaged || r.wasAbused(source); damaged {
+			r.abuse(follower)
+		}
+		r.run.Fault(follower.Name, history.Fault{Kind: "another's disk", DamagesDisk: damaged})
 	}
 }
 
@@ -113,7 +138,7 @@ func newVolume(image, dir string) (*volume, error) {
 
 // mount leaves it to the node to make anything durable: the file system does not commit of its own accord within a test.
 func (v *volume) mount() error {
-	return command("mount", "-o", "loop,commit=600,noauto_da_alloc,noinit_itable", v.image, v.dir)
+	return command("mount", "-o", "loop,discard,commit=600,noauto_da_alloc,noinit_itable", v.image, v.dir)
 }
 
 // unmount waits out any child of the test that was forked while the directory was open, and has yet to exec.

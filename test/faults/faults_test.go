@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/faultnet"
@@ -16,8 +17,8 @@ import (
 type fault struct {
 	name string
 	// losesData faults may hit only a minority of the voters at a time.
-	losesData   bool
-	needsVolume bool
+	losesData                              bool
+	needsVolume, needsClock, followersOnly bool
 	// strike injects the fault, calls during while it is in force, and undoes it. It may leave the node down.
 	strike func(r *rig, n *localcluster.Node, random *rand.Rand, during func())
 }
@@ -31,6 +32,21 @@ var faults = []fault{
 		r.kill(n)
 		during()
 		r.stumble(n, random)
+	}},
+	{name: "orderly stop", strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+		r.note(n.Name, "orderly stop")
+		if err := n.Stop(); !r.wasAbused(n) {
+			assert.NoError(r.t, err, "%s did not end cleanly", n.Name)
+		}
+		during()
+	}},
+	{name: "clock jump", needsClock: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+		jumps := []time.Duration{5 * time.Second, time.Hour, 8 * day, 400 * day}
+		r.setClock(n, jumps[random.IntN(len(jumps))]*time.Duration(1-2*random.IntN(2)))
+		during()
+		if random.IntN(2) == 0 { // otherwise the node meets its next faults with a wrong clock
+			r.setClock(n, 0)
+		}
 	}},
 	{name: "pause", strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
 		r.note(n.Name, "pause")
@@ -64,6 +80,12 @@ var faults = []fault{
 		require.NoError(r.t, n.Start())
 		during()
 		restore()
+	}},
+	{name: "another's disk", followersOnly: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+		nodes := r.Nodes()
+		restore := r.backUpLive(nodes[random.IntN(len(nodes))])
+		during()
+		restore(n)
 	}},
 	{name: "flipped disk", losesData: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
 		r.damage(n, func(string) bool { return true }, random)

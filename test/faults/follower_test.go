@@ -15,8 +15,8 @@ import (
 // Each fault hits a relay and a replica in turn, at a random step, while they collect without a break.
 func TestAFollowerRecoversByItself(t *testing.T) {
 	for name, kinds := range map[string][]string{
-		"process":  {"kill", "kill while starting", "pause"},
-		"contents": {"wiped disk", "old disk"},
+		"process":  {"kill", "kill while starting", "pause", "orderly stop"},
+		"contents": {"wiped disk", "old disk", "another's disk"},
 		"device":   {"power loss", "full disk"},
 		"links":    {"one-way partition, out", "one-way partition, in", "broken links", "flipped message"},
 	} {

@@ -4,6 +4,8 @@ package faults
 
 import (
 	"flag"
+	"log"
+	"os"
 	"runtime"
 	"testing"
 	"time"
@@ -12,8 +14,9 @@ import (
 )
 
 var (
-	full = flag.Bool("full", false, "run the scenarios at full size: 90 s of lag, 216,000 changes, two million tombstones")
-	keep = flag.String("keep", "", "a directory to hold each test's cluster and record, which are then not removed")
+	full   = flag.Bool("full", false, "run the scenarios at full size: 90 s of lag, 216,000 changes, two million tombstones")
+	keep   = flag.String("keep", "", "a directory to hold each test's cluster and record, which are then not removed")
+	clocks = flag.Bool("clocks", false, "build nodes whose wall clock a test can move; that compiles the standard library again")
 	// patience tells a wedge from a slow machine. No test sets a speed limit; they log their times instead.
 	patience = flag.Duration("patience", 2*time.Minute, "how long to wait for anything that must happen")
 )
@@ -21,7 +24,19 @@ var (
 // clusters bounds how many tests run at once.
 var clusters = make(chan struct{}, min(max(runtime.NumCPU()/4, 2), 6))
 
-func TestMain(m *testing.M) { localtest.Main(m) }
+func TestMain(m *testing.M) {
+	if flag.Parse(); *clocks {
+		dir, err := os.MkdirTemp("", "relaychain-clocks-")
+		if err == nil {
+			defer os.RemoveAll(dir)
+			err = buildWithClocks(dir)
+		}
+		if err != nil {
+			log.Panic(err)
+		}
+	}
+	localtest.Main(m)
+}
 
 // sized picks the scaled size, or with -full the real one.
 func sized[T any](scaled, actual T) T {

@@ -3,11 +3,9 @@ package faults
 import (
 	"cmp"
 	"context"
-	"database/sql"
-	"errors"
 	"flag"
-	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/history"
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/history/workload"
 	"github.com/relaychain/relaychain/internal/localcluster"
 	"github.com/relaychain/relaychain/internal/status"
@@ -42,21 +40,24 @@ type nemesis struct {
 	busy sync.Map
 	// voterDisk is held from a voter's loss of data until it has recovered: the promises need a majority's disks.
 	voterDisk sync.Mutex
+	// strikes counts each kind of fault on each role. It is guarded by mu.
+	strikes map[string]map[status.Role]int
 }
 
 func TestNemesis(t *testing.T) {
 	topology := config.Standard(3, *relays, *replicas)
 	topology.Settings = config.Overrides{"hold": "5s"}.Over(pruning) // some faults outlast the hold, and some do not
-	n := &nemesis{rig: open(t, topology)}
-	n.churn(workload.Options{Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, Consumers: 4, Seed: *seed})
-	n.atlas(n.Nodes(status.Primary)[0])
+	n := &nemesis{rig: open(t, topology), strikes: map[string]map[status.Role]int{}}
+	n.churn(workload.Options{
+		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, Consumers: 4, Releases: n.releases(), Seed: *seed,
+	})
 	n.reach(n.advance(1), n.Nodes()...)
 	noVolumes := n.volumesWork()
 	if noVolumes != nil {
 		t.Log("no power losses or full disks here:", noVolumes)
 	}
 	n.faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
-		return f.needsVolume && noVolumes != nil || slices.Contains(strings.Split(*spare, ";"), f.name)
+		return f.needsVolume && noVolumes != nil || f.needsClock && !*clocks || slices.Contains(strings.Split(*spare, ";"), f.name)
 	})
 
 	// The second lane on the voters rests more, so that a majority is down now and then but not most of the time.
@@ -70,8 +71,8 @@ func TestNemesis(t *testing.T) {
 	for i, l := range lanes {
 		striking.Go(func() { n.work(ctx, l, rand.New(rand.NewPCG(*seed, uint64(i)))) })
 	}
-	striking.Go(func() { n.importAndScan(ctx, rand.New(rand.NewPCG(*seed, uint64(len(lanes))))) })
 	striking.Wait()
+	t.Log("strikes:", n.strikes)
 
 	stop := n.meanwhile(func(context.Context) { n.supervise() })
 	defer stop()
@@ -103,40 +104,15 @@ func (n *nemesis) work(ctx context.Context, l lane, random *rand.Rand) {
 	}
 }
 
-// importAndScan adds what the churn lacks: commits too big to travel with their entry, whose chunks die and come back.
-func (n *nemesis) importAndScan(ctx context.Context, random *rand.Rand) {
-	call := func(node *localcluster.Node, use func(context.Context, *sql.DB) error) error {
-		ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
-		defer cancel()
-		db := n.sql(node, "atlas")
-		defer db.Close()
-		return use(ctx, db)
+// releases has Dolt take part if it is installed.
+func (n *nemesis) releases() *workload.Releases {
+	releases := &workload.Releases{Pause: time.Duration(len(n.Nodes())) * 20 * time.Millisecond}
+	if _, err := exec.LookPath("dolt"); err != nil {
+		n.t.Log("no clones or pushes here:", err)
+	} else {
+		releases.Dolt = dolttest.NewDolt(n.t).Command
 	}
-	voters, nodes, imports, scans := n.Nodes(status.Primary), n.Nodes(), 0, 0
-	for round := 0; ctx.Err() == nil; round++ {
-		p, voter := places{fmt.Sprint("import-", round), random.Uint64N(4), 1000 << random.IntN(6)}, voters[random.IntN(len(voters))]
-		var at history.Position
-		if call(voter, func(ctx context.Context, db *sql.DB) (err error) { at, err = p.load(ctx, db); return err }) == nil {
-			imports++
-			for range 3 {
-				node := nodes[random.IntN(len(nodes))]
-				err := call(node, func(ctx context.Context, db *sql.DB) error { return p.scanAt(ctx, db, at) })
-				refused := errorCode(err) == 0 || errorCode(err) == codeStale || n.wasAbused(node) && errorCode(err) != codeMissing
-				assert.True(n.t, refused && !errors.Is(err, errWrongRows), "%s at position %d on %s: %v", p.branch, at, node.Name, err)
-				if err == nil {
-					scans++
-				}
-			}
-		}
-		if random.IntN(20) > 0 { // a few stay, to be copied by wiped nodes
-			_ = call(voter, func(ctx context.Context, db *sql.DB) error {
-				_, err := change(ctx, db, "CALL dolt_branch('-D', ?)", p.branch)
-				return err
-			})
-		}
-		time.Sleep(time.Duration(len(nodes)) * 50 * time.Millisecond) // every node pays for each import
-	}
-	n.t.Log(imports, "imports were confirmed, and", scans, "scans of them checked")
+	return releases
 }
 
 // leader asks a voter who leads, and returns nil if it cannot say.
@@ -150,6 +126,9 @@ func (n *nemesis) leader(ctx context.Context, voter *localcluster.Node) *localcl
 }
 
 func (n *nemesis) strike(f fault, victim *localcluster.Node, length time.Duration, random *rand.Rand) {
+	if f.followersOnly && victim.Role == status.Primary {
+		return
+	}
 	losesVoter := f.losesData && victim.Role == status.Primary
 	if losesVoter {
 		if !n.voterDisk.TryLock() {
@@ -163,12 +142,22 @@ func (n *nemesis) strike(f fault, victim *localcluster.Node, length time.Duratio
 	defer n.busy.Delete(victim)
 
 	n.t.Logf("%s %s: %s for %v", time.Now().Format("15:04:05.000"), victim.Name, f.name, length.Round(time.Millisecond))
+	n.count(f, victim.Role)
 	f.strike(n.rig, victim, random, func() { time.Sleep(length) })
 	err := n.revive(victim)
 	if err == nil && losesVoter {
 		err = n.eventually(func(ctx context.Context) error { return whole(ctx, victim) })
 	}
 	assert.NoError(n.t, err, "%s after %s", victim.Name, f.name)
+}
+
+func (n *nemesis) count(f fault, role status.Role) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.strikes[f.name] == nil {
+		n.strikes[f.name] = map[status.Role]int{}
+	}
+	n.strikes[f.name][role]++
 }
 
 // whole returns nil once a voter has a sound disk and its vote.

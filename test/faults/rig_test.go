@@ -62,7 +62,7 @@ type rig struct {
 	mu      sync.Mutex
 	proxies map[link]*faultnet.Proxy
 	volumes map[string]*volume
-	// abused has the nodes whose disk was damaged or filled. They may exit, and are started again as a supervisor would.
+	// abused has the nodes whose disk was damaged or filled since it was last wiped. They may exit, and are started again as a supervisor would.
 	abused map[string]bool
 	// gone has the nodes that are not expected back.
 	gone []string
@@ -171,9 +171,12 @@ func (r *rig) kill(nodes ...*localcluster.Node) {
 }
 
 func (r *rig) wipe(n *localcluster.Node) {
-	r.note(n.Name, "wiped disk")
 	n.Kill()
 	require.NoError(r.t, emptyDir(n.Data))
+	r.run.Fault(n.Name, history.Fault{Kind: "wiped disk", EmptiesDisk: true})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.abused, n.Name)
 }
 
 // up starts nodes, and waits until they answer reads.

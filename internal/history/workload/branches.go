@@ -16,9 +16,11 @@ const (
 	// common, and keeps each name's share of the record short enough for Porcupine.
 	hotNames      = 6
 	writesPerName = 24
-	oldCommits    = 4096
-	auditSample   = 100
-	namePrefix    = "edit-"
+	// One name in keptOneIn keeps its commits when the churn has moved on, so that a long run fits on a disk.
+	keptOneIn   = 8
+	oldCommits  = 4096
+	auditSample = 100
+	namePrefix  = "edit-"
 )
 
 func branchName(i int) string { return fmt.Sprint(namePrefix, i) }
@@ -113,6 +115,8 @@ func (b *branches) plan(random *rand.Rand) []history.Write {
 		return w
 	}
 	switch roll := random.IntN(100); {
+	case b.planned%writesPerName == 0 && random.IntN(keptOneIn) > 0:
+		return []history.Write{{Op: history.Force, Branch: b.name(-2 * hotNames), Target: b.root}}
 	case roll < 5 || roll < 85 && !b.heads[name].live:
 		return []history.Write{to(history.Create)}
 	case roll < 55 || roll >= 95:

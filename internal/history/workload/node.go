@@ -113,6 +113,8 @@ type session struct {
 	conn *sql.Conn
 	// undo has the statements that make the connection fit for the next operation.
 	undo []string
+	// prepared has the session's statements, by their text.
+	prepared map[string]*sql.Stmt
 }
 
 // session runs use on a connection. It returns only an error of connecting, or the one that use returns.
@@ -123,8 +125,11 @@ func (n *node) session(ctx context.Context, use func(*session) error) error {
 	if err != nil {
 		return fmt.Errorf("connect: %s", err.Error()) // not wrapped: its code is no answer to the operation
 	}
-	s := &session{ctx: ctx, conn: conn}
+	s := &session{ctx: ctx, conn: conn, prepared: map[string]*sql.Stmt{}}
 	err = use(s)
+	for _, statement := range s.prepared {
+		_ = statement.Close()
+	}
 	for _, statement := range s.undo {
 		if s.exec(statement) != nil {
 			_ = conn.Raw(func(any) error { return driver.ErrBadConn })
@@ -137,6 +142,40 @@ func (n *node) session(ctx context.Context, use func(*session) error) error {
 func (s *session) exec(statement string, args ...any) error {
 	_, err := s.conn.ExecContext(s.ctx, statement, args...)
 	return err
+}
+
+func (s *session) query(scan func(*sql.Rows) error, query string, args ...any) error {
+	rows, err := s.conn.QueryContext(s.ctx, query, args...)
+	if err != nil {
+		return err
+	}
+	return each(rows, scan)
+}
+
+// queryPrepared is query in the binary protocol.
+func (s *session) queryPrepared(scan func(*sql.Rows) error, query string, args ...any) error {
+	if s.prepared[query] == nil {
+		statement, err := s.conn.PrepareContext(s.ctx, query)
+		if err != nil {
+			return err
+		}
+		s.prepared[query] = statement
+	}
+	rows, err := s.prepared[query].QueryContext(s.ctx, args...)
+	if err != nil {
+		return err
+	}
+	return each(rows, scan)
+}
+
+func each(rows *sql.Rows, scan func(*sql.Rows) error) error {
+	defer func() { _ = rows.Close() }()
+	for rows.Next() {
+		if err := scan(rows); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
 }
 
 func (s *session) position(expression string) (p history.Position, err error) {

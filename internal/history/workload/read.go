@@ -10,20 +10,9 @@ import (
 	"github.com/relaychain/relaychain/internal/history"
 )
 
-// style is a way to ask for rows. Between them they take the server's direct path and its full engine.
-type style int
-
-const (
-	byName style = iota
-	asOf
-	prepared
-	throughEngine
-	styles
-)
-
 // Read sends one read to a node, records it, and returns it with its answer.
 func (r *Run) Read(ctx context.Context, node string, q history.Read) history.Read {
-	return r.read(ctx, r.node(node), q, byName)
+	return r.read(ctx, r.node(node), q, style{})
 }
 
 func (r *Run) read(ctx context.Context, n *node, q history.Read, how style) history.Read {
@@ -35,17 +24,39 @@ func (r *Run) read(ctx context.Context, n *node, q history.Read, how style) hist
 		if q.Branch == "" {
 			return s.listBranches(&q)
 		}
-		err := r.readRows(s, &q, how)
-		if errorCode(err) == codeMissing {
-			q.AtMost, _ = s.position("relaychain_position()")
-		}
-		return err
+		return r.readAlone(s, &q, how)
 	})
 	return r.recordRead(n, call, q, err)
 }
 
+// readAlone reads outside a transaction.
+func (r *Run) readAlone(s *session, q *history.Read, how style) error {
+	err := r.readRows(s, q, how)
+	if errorCode(err) == codeMissing || err == nil && q.Bare {
+		q.AtMost, _ = s.position("relaychain_position()")
+	}
+	return err
+}
+
+// readInTurn sends reads on one session, a pause apart, and prepares no statement twice. None may show what the server
+// remembers of an earlier one.
+func (r *Run) readInTurn(ctx context.Context, n *node, reads []history.Read, how style, pause time.Duration) {
+	_ = n.session(ctx, func(s *session) error {
+		for _, q := range reads {
+			q.Latest, q.MinPosition = false, 0
+			call := r.recorder.Now()
+			err := r.readAlone(s, &q, how)
+			if !answered(r.recordRead(n, call, q, err)) {
+				return err
+			}
+			sleep(ctx, pause)
+		}
+		return nil
+	})
+}
+
 // readTogether sends reads in one transaction, a pause apart. All must show the position that it began at.
-func (r *Run) readTogether(ctx context.Context, n *node, reads []history.Read, pause time.Duration) {
+func (r *Run) readTogether(ctx context.Context, n *node, reads []history.Read, how []style, pause time.Duration) {
 	call := r.recorder.Now()
 	_ = n.session(ctx, func(s *session) error {
 		position, err := s.begin()
@@ -56,15 +67,17 @@ func (r *Run) readTogether(ctx context.Context, n *node, reads []history.Read, p
 		for i, q := range reads {
 			sleep(ctx, pause)
 			q.Latest, q.MinPosition = false, 0
-			err := r.readRows(s, &q, style(i)%styles)
+			err := r.readRows(s, &q, how[i])
 			q.Position = position
-			if got := r.recordRead(n, call, q, err); got.Outcome != history.OK && got.Outcome != history.Missing {
+			if !answered(r.recordRead(n, call, q, err)) {
 				return err
 			}
 		}
 		return nil
 	})
 }
+
+func answered(q history.Read) bool { return q.Outcome == history.OK || q.Outcome == history.Missing }
 
 func (r *Run) recordRead(n *node, call history.Time, q history.Read, err error) history.Read {
 	q.Outcome = history.OK
@@ -94,46 +107,6 @@ func (s *session) require(q history.Read) error {
 		return s.exec(fmt.Sprint("SET @@relaychain_min_position = ", q.MinPosition))
 	}
 	return nil
-}
-
-func (r *Run) readRows(s *session, q *history.Read, how style) error {
-	table, key := r.qualified(q.Branch)+".cells", "id"
-	switch how {
-	case asOf:
-		table = "cells AS OF '" + q.Branch + "'"
-	case throughEngine:
-		key = "id + 0"
-	}
-	filter, args := key+" BETWEEN ? AND ? ORDER BY id", []any{q.First, q.First + q.Count - 1}
-	if q.Count == 1 {
-		filter, args = key+" = ?", args[:1]
-	}
-	query := fmt.Sprintf("SELECT relaychain_position(), hashof('%s'), id, token, padding FROM %s WHERE %s", q.Branch, table, filter)
-	scan := func(rows *sql.Rows) error {
-		var cell int
-		var token history.Token
-		var text string
-		if err := rows.Scan(&q.Position, &q.Hash, &cell, &token, &text); err != nil {
-			q.Garbled = err.Error()
-		} else if cell != q.First+len(q.Tokens) || text != padding(cell, token) {
-			q.Garbled = fmt.Sprintf("row %d has token %d and padding %.40q", cell, token, text)
-		}
-		q.Tokens = append(q.Tokens, token)
-		return nil
-	}
-	if how != prepared {
-		return s.query(scan, query, args...)
-	}
-	statement, err := s.conn.PrepareContext(s.ctx, query)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = statement.Close() }()
-	rows, err := statement.QueryContext(s.ctx, args...)
-	if err != nil {
-		return err
-	}
-	return each(rows, scan)
 }
 
 func (s *session) listBranches(q *history.Read) (err error) {
@@ -183,22 +156,4 @@ func (r *Run) readLogTable(ctx context.Context, n *node, span history.Position) 
 	for _, entry := range entries {
 		r.recorder.Add(history.Event{Node: n.Name, Call: call, Delivery: entry})
 	}
-}
-
-func (s *session) query(scan func(*sql.Rows) error, query string, args ...any) error {
-	rows, err := s.conn.QueryContext(s.ctx, query, args...)
-	if err != nil {
-		return err
-	}
-	return each(rows, scan)
-}
-
-func each(rows *sql.Rows, scan func(*sql.Rows) error) error {
-	defer func() { _ = rows.Close() }()
-	for rows.Next() {
-		if err := scan(rows); err != nil {
-			return err
-		}
-	}
-	return rows.Err()
 }

@@ -36,7 +36,9 @@ type Options struct {
 	WritesPerSecond, ReadsPerSecond int
 	// Consumers follow the feed from node to node. Each voter has one more, which stays there.
 	Consumers int
-	Seed      uint64
+	// Releases, if set, adds large tables with imports, merges and tags. Login must then be allowed to drop databases.
+	Releases *Releases
+	Seed     uint64
 }
 
 // Run is a workload in progress. It is safe for concurrent use.
@@ -45,6 +47,8 @@ type Run struct {
 	header   history.Header
 	recorder *history.Recorder
 	branches *branches
+	// lasting is a release that stays for the whole run, if there are any.
+	lasting *release
 
 	nodes   atomic.Pointer[[]*node]
 	watched atomic.Pointer[[]string]
@@ -84,6 +88,11 @@ func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 	}
 	if err := r.createBranches(ctx); err != nil {
 		return nil, err
+	}
+	if opts.Releases != nil {
+		if err := r.startReleases(ctx); err != nil {
+			return nil, err
+		}
 	}
 	for i := range opts.Consumers {
 		r.feeds.start(func(ctx context.Context) { r.roam(ctx, r.random(i)) })
@@ -191,7 +200,7 @@ func (r *Run) audit(ctx context.Context, n *node, last history.Position) {
 	for _, read := range reads {
 		err := retry(ctx, func(int) error {
 			// A node that comes to its turn late still gets one whole attempt.
-			if got := r.read(context.WithoutCancel(ctx), n, read, byName); got.Outcome != history.OK && got.Outcome != history.Missing {
+			if got := r.read(context.WithoutCancel(ctx), n, read, style{}); !answered(got) {
 				return fmt.Errorf("at position %d: %s", last, got.Error)
 			}
 			return nil
@@ -199,6 +208,11 @@ func (r *Run) audit(ctx context.Context, n *node, last history.Position) {
 		if err != nil {
 			final.Error = err.Error()
 			break
+		}
+	}
+	if r.lasting != nil && final.Error == "" {
+		if err := retry(ctx, func(int) error { return r.lasting.checkAt(context.WithoutCancel(ctx), n, "kept", r.random(0)) }); err != nil {
+			final.Error = err.Error()
 		}
 	}
 	r.readLogTable(ctx, n, 1000)

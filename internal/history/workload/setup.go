@@ -26,6 +26,13 @@ func padding(cell int, token history.Token) string {
 	return hex.EncodeToString(text[:])
 }
 
+// The rows can be found by two indexes as well, both of which every commit changes: twin is a copy of id, and label a text.
+const createCells = `CREATE TABLE cells (id INT PRIMARY KEY, token BIGINT NOT NULL, padding VARCHAR(600) NOT NULL,
+	twin INT NOT NULL, label VARCHAR(16) NOT NULL, KEY (twin, token), KEY (label))`
+
+// label sorts as its cell does.
+func label(cell int, token history.Token) string { return fmt.Sprintf("%02d-%d", cell, token) }
+
 // createDatabase fills in the header. It uses the first voter that is ready.
 func (r *Run) createDatabase(ctx context.Context) error {
 	err := errors.New("no node has the role primary")
@@ -52,10 +59,10 @@ func (r *Run) createDatabaseAt(ctx context.Context, voter *node) error {
 	}
 	var values []string
 	for cell := range history.Cells {
-		values = append(values, fmt.Sprintf("(%d, 0, '%s')", cell, padding(cell, 0)))
+		values = append(values, fmt.Sprintf("(%d, 0, '%s', %[1]d, '%[3]s')", cell, padding(cell, 0), label(cell, 0)))
 	}
 	return voter.session(ctx, func(s *session) error {
-		if err := s.exec("CREATE TABLE cells (id INT PRIMARY KEY, token BIGINT NOT NULL, padding VARCHAR(600) NOT NULL)"); err != nil {
+		if err := s.exec(createCells); err != nil {
 			return err
 		}
 		if err := s.exec("INSERT INTO cells VALUES " + strings.Join(values, ", ")); err != nil {

@@ -21,6 +21,11 @@ func (r *Run) pickNode(random *rand.Rand) *node {
 	return nodes[random.IntN(len(nodes))]
 }
 
+func (r *Run) pickVoter(random *rand.Rand) *node {
+	voters := r.voters()
+	return voters[random.IntN(len(voters))]
+}
+
 // pace calls offer perSecond times a second on average, in clumps, so that calls overlap even at a low rate.
 func pace(ctx context.Context, random *rand.Rand, perSecond int, offer func()) {
 	if perSecond <= 0 {
@@ -55,16 +60,22 @@ func (r *Run) offer(waiting chan struct{}, call func(context.Context)) {
 
 func (r *Run) offerWrites(ctx context.Context, random *rand.Rand) {
 	pace(ctx, random, r.opts.WritesPerSecond, func() {
-		voters, writes := r.voters(), r.branches.plan(random)
-		voter, reader := voters[random.IntN(len(voters))], r.pickNode(random)
-		var think func()
+		writes, voter, reader := r.branches.plan(random), r.pickVoter(random), r.pickNode(random)
+		var client habits
 		if pause := time.Duration(random.IntN(200)) * time.Millisecond; writes[0].Op == history.Commit && random.IntN(3) == 0 {
-			think = func() { sleep(ctx, pause) }
+			client.think = func() { sleep(ctx, pause) }
 		}
-		latest := random.IntN(2) == 0
+		latest, how := random.IntN(2) == 0, randomStyle(random)
+		if random.IntN(4) == 0 {
+			client.confirmed = func(s *session, w history.Write) {
+				call, q := r.recorder.Now(), history.Read{Branch: w.Branch, First: w.Cell, Count: 1, OwnWrite: w.Position}
+				err := r.readAlone(s, &q, how)
+				r.recordRead(voter, call, q, err)
+			}
+		}
 		r.offer(voter.writing, func(ctx context.Context) {
 			for _, w := range writes {
-				if w = r.write(ctx, voter, w, think); w.Position == 0 {
+				if w = r.write(ctx, voter, w, client); w.Position == 0 {
 					continue
 				}
 				// Asking another node for a write at once is the sharpest test of freshness.
@@ -72,7 +83,7 @@ func (r *Run) offerWrites(ctx context.Context, random *rand.Rand) {
 				if !latest {
 					q.MinPosition = w.Position
 				}
-				r.offer(reader.reading, func(ctx context.Context) { r.read(ctx, reader, q, byName) })
+				r.offer(reader.reading, func(ctx context.Context) { r.read(ctx, reader, q, how) })
 			}
 		})
 	})
@@ -82,7 +93,7 @@ func (r *Run) offerReads(ctx context.Context, random *rand.Rand) {
 	// Lists get rarer as they get longer, so that they cost about as much as the other reads.
 	readsPerList := max(30, r.opts.Branches/10)
 	pace(ctx, random, r.opts.ReadsPerSecond, func() {
-		n, q, how := r.pickNode(random), r.planRead(random), style(random.IntN(int(styles)))
+		n, q, how := r.pickNode(random), r.planRead(random), randomStyle(random)
 		switch roll := random.IntN(100); {
 		case random.IntN(readsPerList) == 0:
 			q.Branch, q.First, q.Count = "", 0, 0
@@ -91,7 +102,12 @@ func (r *Run) offerReads(ctx context.Context, random *rand.Rand) {
 			return
 		case roll < 5:
 			reads, pause := []history.Read{q, r.planRead(random), r.planRead(random), q}, time.Duration(random.IntN(50))*time.Millisecond
-			r.offer(n.reading, func(ctx context.Context) { r.readTogether(ctx, n, reads, pause) })
+			styles := []style{how, randomStyle(random), randomStyle(random), randomStyle(random)}
+			r.offer(n.reading, func(ctx context.Context) { r.readTogether(ctx, n, reads, styles, pause) })
+			return
+		case roll < 9:
+			reads, pause := []history.Read{q, q, r.planRead(random), r.planRead(random), q}, time.Duration(random.IntN(100))*time.Millisecond
+			r.offer(n.reading, func(ctx context.Context) { r.readInTurn(ctx, n, reads, how, pause) })
 			return
 		}
 		r.offer(n.reading, func(ctx context.Context) { r.read(ctx, n, q, how) })
