@@ -1,0 +1,45 @@
+package rawio
+
+import (
+	"os"
+	"syscall"
+	_ "unsafe" // for go:linkname
+)
+
+// Sync is fsync, during which other goroutines run at once. An ordinary system call keeps its processor until the
+// runtime's monitor thread notices, which takes up to milliseconds. A process with one answers nothing meanwhile.
+func Sync(fd uintptr) error { return syncBy("fsync", syscall.SYS_FSYNC, fd) }
+
+// SyncData is Sync for fdatasync.
+func SyncData(fd uintptr) error { return syncBy("fdatasync", syscall.SYS_FDATASYNC, fd) }
+
+func syncBy(name string, call, fd uintptr) error {
+	for {
+		switch errno := blockingCall(call, fd); errno {
+		case 0:
+			return nil
+		case syscall.EINTR:
+		default:
+			return os.NewSyscallError(name, errno)
+		}
+	}
+}
+
+// blockingCall must not grow the stack while it has no processor.
+//
+//go:nosplit
+//go:norace
+func blockingCall(call, fd uintptr) syscall.Errno {
+	entersyscallblock()
+	_, _, errno := syscall.RawSyscall(call, fd, 0, 0)
+	exitsyscall()
+	return errno
+}
+
+// The runtime promises to keep these two as they are: go.dev/issue/67401.
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
