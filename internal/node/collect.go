@@ -32,7 +32,7 @@ func (i *instance) collectRegularly(ctx context.Context) {
 			continue
 		case <-due:
 		}
-		_, err := i.collect(ctx, httpapi.CollectRequest{Full: i.store.FullPassDue()}, nil)
+		_, err := i.runPass(ctx, store.CollectOptions{Full: i.store.FullPassDue()})
 		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotCollecting) {
 			i.logger.Warn("collection failed, and will be tried again", "error", err)
 		}
@@ -40,12 +40,16 @@ func (i *instance) collectRegularly(ctx context.Context) {
 	}
 }
 
+// collect hurries a full pass, since an operator asks for one to get space back.
 func (i *instance) collect(ctx context.Context, request httpapi.CollectRequest, _ func(httpapi.Progress)) (store.Collected, error) {
+	return i.runPass(ctx, store.CollectOptions{Full: request.Full, DryRun: request.DryRun, Hurry: request.Full})
+}
+
+func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (store.Collected, error) {
 	// A node that has stopped at a fork may hold the only copy of its side of it.
 	if state := i.Status().State; state == status.Joining || state == status.Stopped {
 		return store.Collected{}, fmt.Errorf("%w, and this one is %s", errNotCollecting, state)
 	}
-	options := store.CollectOptions{Full: request.Full, DryRun: request.DryRun}
 	if route, _ := i.Route(); route.Rules.Epoch == i.store.Head().Epoch.Number { // another epoch's positions are not ours
 		options.Floor = route.Rules.Floor
 	}
@@ -53,7 +57,7 @@ func (i *instance) collect(ctx context.Context, request httpapi.CollectRequest, 
 	switch {
 	case err != nil:
 		i.collector.failures.Add(1)
-	case !request.DryRun:
+	case !options.DryRun:
 		i.collector.passes.Add(1)
 		i.collector.bytesFreed.Add(uint64(max(0, collected.BytesFreed)))
 		i.logger.Debug("collected", "floor", collected.Floor, "full", collected.Full, "bytes", collected.BytesFreed, "took", collected.Duration)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/pace"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
@@ -18,6 +19,8 @@ type CollectOptions struct {
 	// Full reads all data instead of the young generation.
 	Full   bool
 	DryRun bool
+	// Hurry lets the pass keep a processor busy, which delays queries. Otherwise it works for a fifth of the time.
+	Hurry bool
 }
 
 // Collected says what a pass removed, or would remove.
@@ -73,6 +76,10 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 		}
 	}
 	result.Floor = min(opts.Floor, s.Durable().Position)
+	var pacer *pace.Pacer
+	if !opts.Hurry {
+		pacer = s.newPacer()
+	}
 	if err := s.pruneLog(ctx, &result); err != nil {
 		return result, err
 	}
@@ -82,7 +89,7 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 	if !opts.Full && (stamp == s.lastPass || !s.isRoutinePassDue(result.Floor)) {
 		return result, nil
 	}
-	p := &pass{store: s, result: &result}
+	p := &pass{store: s, result: &result, pacer: pacer}
 	err := p.run(ctx)
 	s.tidy()
 	if err != nil || opts.DryRun {
@@ -91,7 +98,7 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 	s.lastPass = stamp
 	if opts.Full {
 		s.lastFull.Store(new(time.Now()))
-		err = s.mergeAllRefs(ctx)
+		err = s.mergeAllRefs(ctx, pacer)
 	}
 	return result, err
 }
@@ -138,7 +145,7 @@ func (s *Store) isRoutinePassDue(floor ledger.Position) bool {
 }
 
 // mergeAllRefs gets rid of every deletion that the refs still remember.
-func (s *Store) mergeAllRefs(ctx context.Context) error {
+func (s *Store) mergeAllRefs(ctx context.Context, pacer *pace.Pacer) error {
 	s.merging.Lock()
 	defer s.merging.Unlock()
 	view := s.View()
@@ -147,7 +154,7 @@ func (s *Store) mergeAllRefs(ctx context.Context) error {
 	if len(runs) == 0 || len(runs) == 1 && runs[0].Count == view.state.saved.RefCount {
 		return nil
 	}
-	return s.noteDamage(s.mergeRefs(ctx, runs, true))
+	return s.noteDamage(s.mergeRefs(ctx, runs, true, pacer))
 }
 
 // FullPassDue reports whether enough has died in the old generation to make a full pass worth its cost.

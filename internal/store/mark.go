@@ -3,10 +3,12 @@ package store
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/pace"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/refs"
 )
@@ -21,6 +23,14 @@ type pass struct {
 	runs   []*index.Run
 	marks  *index.Marks
 	marked int
+	// young is nil in a full pass. Otherwise it has the chunks of the runs, to rule out their children, nearly all of which are old.
+	young index.Filter
+	pacer *pace.Pacer
+}
+
+// paced passes on a sequence that reads the pass's view.
+func paced[T any](p *pass, sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return pace.Each(p.pacer, whileOpen(p.view, sequence))
 }
 
 func (p *pass) run(ctx context.Context) error {
@@ -99,25 +109,26 @@ func (p *pass) markRoots(ctx context.Context) error {
 	if len(p.runs) == 0 {
 		return nil
 	}
-	if err := p.markRefs(ctx); err != nil {
-		return err
+	if !p.result.Full {
+		if err := p.surveyYoung(); err != nil {
+			return err
+		}
 	}
 	if p.store.opts.KeepHistory {
 		if err := p.markLog(ctx); err != nil {
 			return err
 		}
 	}
-	if p.result.Full {
-		return nil
-	}
-	return p.markMended()
+	return p.markRefs(ctx)
 }
 
-// markMended keeps the young copies that stand in for damaged old chunks. Their children are old.
-func (p *pass) markMended() error {
+// surveyYoung fills the filter, and marks the young copies that stand in for damaged old chunks. Their children are old.
+func (p *pass) surveyYoung() error {
 	saved := p.view.state.saved
+	p.young = index.NewFilter(index.Count(p.runs...))
 	for _, run := range p.runs {
-		for entry, err := range whileOpen(p.view, run.All()) {
+		for entry, err := range paced(p, run.All()) {
+			p.young.Add(entry.Addr)
 			var old bool
 			if err == nil && entry.Mended {
 				_, old, err = index.Find(saved.Index[:saved.Old], nil, entry.Addr, index.Checked)
@@ -139,7 +150,7 @@ func (p *pass) markRefs(ctx context.Context) error {
 	if !p.result.Full {
 		changed = slices.DeleteFunc(slices.Clone(changed), func(run *refs.Run) bool { return run.Until <= p.runs[0].After })
 	}
-	for ref, err := range whileOpen(p.view, refs.NewSet(changed...).From(ledger.Ref{})) {
+	for ref, err := range paced(p, refs.NewSet(changed...).From(ledger.Ref{})) {
 		if err == nil {
 			err = p.mark(ctx, ref.Target)
 		}
@@ -155,7 +166,7 @@ func (p *pass) markLog(ctx context.Context) error {
 	if p.result.DryRun {
 		after = max(after, p.result.Floor)
 	}
-	for item, err := range whileOpen(p.view, p.view.state.entries(after)) {
+	for item, err := range paced(p, p.view.state.entries(after)) {
 		if err == nil {
 			err = p.mark(ctx, appendTargets(nil, item.Entry)...)
 		}
@@ -194,6 +205,7 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 // If anything cannot be read the pass fails, as there is no telling what that points at.
 func (p *pass) mark(ctx context.Context, roots ...chunk.Addr) error {
 	return p.marks.Walk(ctx, roots, func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
+		p.pacer.Step()
 		entry, outcome, err := p.marks.Mark(addr)
 		if err != nil || outcome != index.Marked {
 			return stack, p.store.noteDamage(err)
@@ -208,7 +220,9 @@ func (p *pass) mark(ctx context.Context, roots ...chunk.Addr) error {
 		if err != nil {
 			return stack, fmt.Errorf("mark: %w", err)
 		}
-		return p.store.opts.Format.Children(stack, data)
+		waiting := len(stack)
+		stack, err = p.store.opts.Format.Children(stack, data)
+		return stack[:waiting+len(p.young.Keep(stack[waiting:]))], err
 	})
 }
 

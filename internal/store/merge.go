@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/pace"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/refs"
 	"github.com/relaychain/relaychain/internal/store/sorted"
@@ -28,6 +29,14 @@ func (s *Store) tidy() {
 	}
 }
 
+// newPacer returns nil for a store that does nothing in the background, since its caller waits for all work.
+func (s *Store) newPacer() *pace.Pacer {
+	if s.opts.SyncInterval == 0 {
+		return nil
+	}
+	return new(pace.Pacer)
+}
+
 // mergeWhileDue must be called under merging, which keeps Close waiting.
 func (s *Store) mergeWhileDue(ctx context.Context) (err error) {
 	for merged := true; merged && err == nil && s.life.Err() == nil; {
@@ -41,7 +50,7 @@ func (s *Store) mergeOnce(ctx context.Context) (merged bool, err error) {
 	defer view.Release()
 	saved := view.state.saved
 	if runs := sorted.Crowded(saved.Refs, func(r *refs.Run) uint64 { return r.Count }); len(runs) > 0 {
-		return true, s.mergeRefs(ctx, runs, len(runs) == len(saved.Refs))
+		return true, s.mergeRefs(ctx, runs, len(runs) == len(saved.Refs), s.newPacer())
 	}
 	// A pass has claimed every run up to its last one. A generation is never merged with another.
 	free := slices.Index(saved.Index, s.claimed) + 1
@@ -59,7 +68,7 @@ func (s *Store) mergeOnce(ctx context.Context) (merged bool, err error) {
 }
 
 func (s *Store) mergeIndex(ctx context.Context, runs []*index.Run) error {
-	merged, err := index.Merge(ctx, s.dir, runs)
+	merged, err := index.Merge(ctx, s.dir, runs, s.newPacer())
 	if err != nil {
 		return err
 	}
@@ -85,12 +94,12 @@ func (s *Store) countHealed(runs ...*index.Run) {
 }
 
 // mergeRefs drops the deletions if runs start with the oldest, as there is nothing left for them to hide.
-func (s *Store) mergeRefs(ctx context.Context, runs []*refs.Run, oldest bool) error {
+func (s *Store) mergeRefs(ctx context.Context, runs []*refs.Run, oldest bool, pacer *pace.Pacer) error {
 	records := refs.NewSet(runs...).Records(ledger.Ref{})
 	if oldest {
 		records = sorted.Filter(records, ledger.LiveRef.Exists)
 	}
-	merged, err := refs.Write(ctx, s.dir, runs[len(runs)-1].Until, records)
+	merged, err := refs.Write(ctx, s.dir, runs[len(runs)-1].Until, pace.Each(pacer, records))
 	if err != nil {
 		return err
 	}

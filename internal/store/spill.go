@@ -138,7 +138,7 @@ func (sp *spill) writeRun(ctx context.Context, fewest int) error {
 	if len(crowded) == 0 {
 		return nil
 	}
-	if run, err = index.Merge(ctx, sp.store.dir, crowded); err != nil {
+	if run, err = index.Merge(ctx, sp.store.dir, crowded, nil); err != nil {
 		return err
 	}
 	sp.mu.Lock()

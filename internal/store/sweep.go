@@ -85,7 +85,7 @@ func (p *pass) measure() (map[uint32]*packUsage, error) {
 		return usage[entry.Pack]
 	}
 	for _, run := range p.runs {
-		for entry, err := range whileOpen(p.view, p.marks.Entries(run)) {
+		for entry, err := range paced(p, p.marks.Entries(run)) {
 			if err != nil {
 				return nil, err
 			}
@@ -94,7 +94,7 @@ func (p *pass) measure() (map[uint32]*packUsage, error) {
 				used.runs = append(used.runs, run)
 			}
 		}
-		for entry, err := range whileOpen(p.view, p.marks.Unmarked(run)) {
+		for entry, err := range paced(p, p.marks.Unmarked(run)) {
 			if err != nil {
 				return nil, err
 			}
@@ -165,7 +165,7 @@ func (sv *survivors) rewrite(ctx context.Context, run *index.Run) ([]*index.Run,
 
 func (sv *survivors) entries(ctx context.Context, run *index.Run) iter.Seq2[index.Entry, error] {
 	return func(yield func(index.Entry, error) bool) {
-		for entry, err := range whileOpen(sv.pass.view, sv.pass.marks.Entries(run)) {
+		for entry, err := range paced(sv.pass, sv.pass.marks.Entries(run)) {
 			if err == nil && sv.moving[entry.Pack] {
 				entry.Location, err = sv.move(ctx, entry)
 			}

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/relaychain/relaychain/internal/pace"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/sorted"
 )
@@ -62,8 +63,8 @@ func sortEntries(entries []Entry) []Entry {
 }
 
 // Merge is Write for the entries of neighbouring runs. Of two copies of a chunk it keeps the newer.
-func Merge(ctx context.Context, dir *files.Dir, runs []*Run) (*Run, error) {
-	merged, err := Write(ctx, dir, Count(runs...), Entries(runs))
+func Merge(ctx context.Context, dir *files.Dir, runs []*Run, pacer *pace.Pacer) (*Run, error) {
+	merged, err := Write(ctx, dir, Count(runs...), pace.Each(pacer, Entries(runs)))
 	if err == nil {
 		merged.After, merged.Until = runs[0].After, runs[len(runs)-1].Until
 	}

@@ -1,0 +1,52 @@
+// Package pace breaks long work that nobody waits for into moments, so that requests need not queue behind it.
+//
+// Neither scheduler does that soon enough. Go lets a goroutine keep its processor for 10 ms, and does not look at the
+// network after runtime.Gosched; Linux lets a thread keep its core for some 3 ms. Only a sleep gives way to both.
+package pace
+
+import (
+	"iter"
+	"time"
+)
+
+const (
+	// rest is the shortest pause. An idle process sleeps about twice as long.
+	rest = 500 * time.Microsecond
+	// restPerWork is how much longer a pause is than the work after it. Since a pause that overruns earns more work,
+	// the work gets its share of the time on a busy node too.
+	restPerWork = 4
+	// stepsPerLook spreads the cost of reading the clock.
+	stepsPerLook = 8
+)
+
+// Pacer lets one goroutine work for a fifth of the time. The zero value starts with a pause, and nil never pauses.
+type Pacer struct {
+	steps    uint
+	resumed  time.Time
+	workTime time.Duration
+}
+
+// Step may pause. Call it after every few microseconds of work, holding no lock that a request needs.
+func (p *Pacer) Step() {
+	if p == nil {
+		return
+	}
+	if p.steps++; p.steps%stepsPerLook != 0 || time.Since(p.resumed) < p.workTime {
+		return
+	}
+	paused := time.Now()
+	time.Sleep(rest)
+	p.resumed = time.Now()
+	p.workTime = p.resumed.Sub(paused) / restPerWork
+}
+
+// Each passes on a sequence, with a Step for each item.
+func Each[T any](p *Pacer, sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for item, err := range sequence {
+			if p.Step(); !yield(item, err) {
+				return
+			}
+		}
+	}
+}
