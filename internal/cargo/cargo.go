@@ -7,7 +7,6 @@ package cargo
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
@@ -26,7 +25,7 @@ const maxBases = 32 << 20
 // A cargo without chunks is empty. Otherwise it is version(1) and then, for each chunk, one of:
 //
 //	whole(1) length bytes          bytes is a chunk.Packed
-//	delta(1) base(20) length bytes bytes is an S2 block, with the base as its dictionary
+//	delta(1) base(20) length bytes bytes is a chunk.Delta
 const (
 	version = 1
 
@@ -34,9 +33,10 @@ const (
 	delta = 1
 )
 
-// Contents are the chunks of a cargo. Bases[i] is what Chunks[i] was a delta against, or zero.
+// Contents are the chunks of a cargo. Edits[i] is zero unless Chunks[i] came as a delta.
 type Contents struct {
-	Chunks, Bases []chunk.Chunk
+	Chunks []chunk.Chunk
+	Edits  []chunk.Edit
 }
 
 // Pack encodes the new chunks of p. It may lean on chunks that the old targets of p reach, which it reads from old.
@@ -61,8 +61,7 @@ func Pack(ctx context.Context, format chunk.Format, old chunk.Getter, p *ledger.
 }
 
 func packOne(cargo []byte, c, base chunk.Chunk) []byte {
-	if dictionary := s2.MakeDict(base.Data, nil); dictionary != nil {
-		encoded := dictionary.Encode(nil, c.Data)
+	if encoded := chunk.Diff(base.Data, c.Data); encoded != nil {
 		// A delta that saves most of the chunk needs no comparing.
 		if size := chunk.AddrSize + len(encoded); 4*size < len(c.Data) || size < len(chunk.Pack(c.Data)) {
 			return codec.AppendBytes(append(append(cargo, delta), base.Addr[:]...), encoded)
@@ -80,43 +79,40 @@ func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, cargo []
 	if got := r.Byte(); got != version {
 		return Contents{}, fmt.Errorf("unpack cargo: format version %d, and this release reads %d", got, version)
 	}
-	contents := Contents{Chunks: make([]chunk.Chunk, 0, 8), Bases: make([]chunk.Chunk, 0, 8)}
+	contents := Contents{Chunks: make([]chunk.Chunk, 0, 8), Edits: make([]chunk.Edit, 0, 8)}
 	for room, baseRoom := MaxSize, maxBases; r.More(); {
-		data, base, err := unpackOne(ctx, old, r, room)
+		data, edit, err := unpackOne(ctx, old, r, room)
 		if err != nil {
 			return Contents{}, fmt.Errorf("unpack cargo: %w", err)
 		}
-		if room, baseRoom = room-max(len(data), 1), baseRoom-len(base.Data); baseRoom < 0 {
+		if room, baseRoom = room-max(len(data), 1), baseRoom-len(edit.Base.Data); baseRoom < 0 {
 			return Contents{}, fmt.Errorf("unpack cargo: its bases are over the limit of %d bytes", maxBases)
 		}
 		contents.Chunks = append(contents.Chunks, chunk.Chunk{Addr: format.Hash(data), Data: data})
-		contents.Bases = append(contents.Bases, base)
+		contents.Edits = append(contents.Edits, edit)
 	}
 	return contents, r.Close()
 }
 
-func unpackOne(ctx context.Context, old chunk.Getter, r *codec.Reader, room int) (data []byte, base chunk.Chunk, err error) {
+func unpackOne(ctx context.Context, old chunk.Getter, r *codec.Reader, room int) (data []byte, edit chunk.Edit, err error) {
 	form := r.Byte()
 	if form == delta {
-		r.Fill(base.Addr[:])
+		r.Fill(edit.Base.Addr[:])
 	}
 	encoded := r.Bytes()
 	if size, err := s2.DecodedLen(encoded); err != nil || form > delta {
-		return nil, base, codec.ErrMalformed
+		return nil, edit, codec.ErrMalformed
 	} else if max(size, 1) > room {
-		return nil, base, fmt.Errorf("over the limit of %d bytes", MaxSize)
+		return nil, edit, fmt.Errorf("over the limit of %d bytes", MaxSize)
 	}
 	if form == whole {
 		data, err = chunk.Packed(encoded).Unpack(nil)
-		return data, base, err
+		return data, edit, err
 	}
-	if base.Data, err = old.Get(ctx, base.Addr); err != nil {
-		return nil, base, err
+	if edit.Base.Data, err = old.Get(ctx, edit.Base.Addr); err != nil {
+		return nil, edit, err
 	}
-	dictionary := s2.MakeDict(base.Data, nil)
-	if dictionary == nil {
-		return nil, base, errors.New("a base is too short to be one")
-	}
-	data, err = dictionary.Decode(nil, encoded)
-	return data, base, err
+	edit.Delta = encoded
+	data, err = edit.Delta.Unpack(nil, edit.Base.Data)
+	return data, edit, err
 }

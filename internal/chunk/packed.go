@@ -13,15 +13,16 @@ type Packed []byte
 func Pack(data []byte) Packed { return s2.EncodeSnappy(nil, data) }
 
 // Unpack decompresses p into buf if it fits there, else into new memory. It refuses more than MaxSize before allocating.
-func (p Packed) Unpack(buf []byte) ([]byte, error) {
-	size, err := s2.DecodedLen(p)
-	if err != nil {
-		return nil, fmt.Errorf("unpack chunk: %w", err)
+func (p Packed) Unpack(buf []byte) ([]byte, error) { return decode(s2.Decode, buf, p) }
+
+func decode(decoder func(buf, block []byte) ([]byte, error), buf, block []byte) (data []byte, err error) {
+	size, err := s2.DecodedLen(block)
+	if err == nil && size > MaxSize {
+		err = fmt.Errorf("%d bytes is over the limit of %d", size, MaxSize)
 	}
-	if size > MaxSize {
-		return nil, fmt.Errorf("unpack chunk: %d bytes is over the limit of %d", size, MaxSize)
+	if err == nil {
+		data, err = decoder(buf, block)
 	}
-	data, err := s2.Decode(buf, p)
 	if err != nil {
 		return nil, fmt.Errorf("unpack chunk: %w", err)
 	}

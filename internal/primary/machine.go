@@ -151,7 +151,7 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 	if !unpacked {
 		t.contents, err = cargo.Unpack(ctx, m.format, view, t.cargo)
 	}
-	s.batch = store.Batch{Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: t.contents.Chunks, Bases: t.contents.Bases}
+	s.batch = store.Batch{Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: t.contents.Chunks, Edits: t.contents.Edits}
 	s.outcome.position = entry.Position
 	s.logBytes += int64(len(entry.Bytes())+len(t.cargo)) + t.staged
 	return err

@@ -45,12 +45,12 @@ func (f *Follower) receiveRecord(ctx context.Context, address string, record sto
 }
 
 func (f *Follower) apply(ctx context.Context, address string, record store.Record) error {
-	view := f.store.View()
-	contents, err := cargo.Unpack(ctx, f.opts.Format, view, record.Cargo)
-	view.Release()
+	bases := f.store.Borrow()
+	contents, err := cargo.Unpack(ctx, f.opts.Format, bases, record.Cargo)
 	if err == nil {
-		err = f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Bases: contents.Bases})
+		err = f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
 	}
+	bases.Release()
 	if !chunk.IsMissing(err) {
 		return err
 	}

@@ -34,7 +34,7 @@ func (p *process) receive(c *connection, record store.Record) {
 	contents, err := cargo.Unpack(ctx, chunktest.Format{}, view, record.Cargo)
 	view.Release()
 	if err == nil {
-		err = p.apply(store.Batch{Record: record, Chunks: contents.Chunks, Bases: contents.Bases})
+		err = p.apply(store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
 	}
 	if !chunk.IsMissing(err) {
 		w.must(err, p.name, "apply an entry")

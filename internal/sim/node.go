@@ -45,7 +45,8 @@ func newNode(w *world, name string, role status.Role, upstreams []string) *node 
 
 func (w *world) openStore(name string, disk vfs.FS, keepHistory bool) *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: "data", FS: disk, Cluster: "sim", Format: chunktest.Format{}, KeepHistory: keepHistory, Logger: slog.New(slog.DiscardHandler),
+		Dir: "data", FS: disk, Cluster: "sim", Format: chunktest.Format{}, KeepHistory: keepHistory, KeepDeltas: true,
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	w.must(err, name, "open its store")
 	return st

@@ -15,9 +15,9 @@ type Batch struct {
 	Record
 	// Chunks are verified and in any order. Those already present are skipped.
 	Chunks []chunk.Chunk
-	// Bases is an optional hint. Bases[i], unless it is zero, is a verified chunk that Chunks[i] is an edit of.
-	// If it is present, the children that they share need no look-up.
-	Bases []chunk.Chunk
+	// Edits is an optional hint. Edits[i], unless it is zero, made Chunks[i] from a verified base. If that is present,
+	// the children that they share need no look-up, and the delta may be stored. The base's bytes are not kept.
+	Edits []chunk.Edit
 	// Notes are small named values that become durable with, and only with, this step. An empty value removes a note.
 	Notes map[string][]byte
 }
@@ -47,7 +47,7 @@ func (s *Store) Apply(ctx context.Context, b Batch) error {
 		}
 		targets = b.Entry.Targets()
 	}
-	if p.fresh, err = s.checkWhole(now, b.Chunks, b.Bases, targets); err != nil {
+	if p.fresh, err = s.checkWhole(now, b.Chunks, b.Edits, targets); err != nil {
 		return err
 	}
 	s.enqueue(now, p)

@@ -61,7 +61,7 @@ func (a *atlas) edit(hinted bool) (b Batch) {
 			base := chunk.Chunk{Addr: commit.Replaces[c.Addr]}
 			base.Data, _ = a.origin.Get(a.t.Context(), base.Addr)
 			if b.Chunks = append(b.Chunks, c); hinted {
-				b.Bases = append(b.Bases, base)
+				b.Edits = append(b.Edits, chunk.Edit{Base: base})
 			}
 		}
 	}

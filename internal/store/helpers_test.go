@@ -26,12 +26,12 @@ func tinyLimits() limits {
 		checkpointChunks: 40, checkpointRefs: 8, checkpointBytes: 4 << 10,
 		packBytes: 8 << 10, segmentBytes: 2 << 10,
 		stageBytes: 2 << 10, stageEntries: 4, crawlEdge: 32,
-		smallStore: 30,
+		smallStore: 30, deltaBytes: 1,
 	}
 }
 
 func testOptions(fs vfs.FS) Options {
-	return Options{Dir: "/node", FS: fs, Cluster: "test", Format: chunktest.Format{}, Logger: slog.New(slog.DiscardHandler)}
+	return Options{Dir: "/node", FS: fs, Cluster: "test", Format: chunktest.Format{}, KeepDeltas: true, Logger: slog.New(slog.DiscardHandler)}
 }
 
 // refMap is the plain model of a set of refs.
@@ -79,10 +79,12 @@ type origin struct {
 	refs    refMap
 	heads   []ledger.Head
 	records []Record
+	// replaces has the chunk that each edited one was made from.
+	replaces map[chunk.Addr]chunk.Addr
 }
 
 func newOrigin(seed uint64) *origin {
-	return &origin{Graph: chunktest.NewGraph(seed), refs: refMap{}, heads: []ledger.Head{{}}}
+	return &origin{Graph: chunktest.NewGraph(seed), refs: refMap{}, heads: []ledger.Head{{}}, replaces: map[chunk.Addr]chunk.Addr{}}
 }
 
 func (o *origin) head() ledger.Head { return o.heads[len(o.heads)-1] }
@@ -118,6 +120,15 @@ func (o *origin) closure(t testing.TB, roots ...chunk.Addr) []chunk.Chunk {
 	return chunks
 }
 
+// edit says how c is made from base, or nothing if there is no such chunk.
+func (o *origin) edit(c chunk.Chunk, base chunk.Addr) chunk.Edit {
+	data, err := o.Get(context.Background(), base)
+	if err != nil {
+		return chunk.Edit{}
+	}
+	return chunk.Edit{Base: chunk.Chunk{Addr: base, Data: data}, Delta: chunk.Diff(data, c.Data)}
+}
+
 func (o *origin) repair(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 	data, err := o.Get(ctx, addr)
 	return chunk.Pack(data), err
@@ -151,6 +162,9 @@ func (f *fixture) reopen() {
 // push points a branch at a commit, and returns its root.
 func (f *fixture) push(name string, commit chunktest.Commit) chunk.Addr {
 	batch := Batch{Record: f.origin.set(f.t, branch(name), commit.Root), Chunks: commit.Chunks}
+	for _, c := range commit.Chunks {
+		batch.Edits = append(batch.Edits, f.origin.edit(c, commit.Replaces[c.Addr]))
+	}
 	require.NoError(f.t, f.Apply(f.t.Context(), batch))
 	return commit.Root
 }

@@ -139,16 +139,18 @@ func (m *model) step() {
 
 func (m *model) someRoot() chunk.Addr {
 	root := m.roots[m.random.IntN(len(m.roots))]
+	commit := chunktest.Commit{Root: root}
 	switch m.random.IntN(8) {
 	case 0:
-		root = m.origin.Tree(smallTree).Root
+		commit = m.origin.Tree(smallTree)
 	case 1, 2:
-		root = m.origin.Edit(root).Root
+		commit = m.origin.Edit(root)
 	case 3, 4, 5:
-		root = m.origin.Amend(root).Root
+		commit = m.origin.Amend(root)
 	}
-	m.roots = append(m.roots, root)
-	return root
+	maps.Copy(m.origin.replaces, commit.Replaces)
+	m.roots = append(m.roots, commit.Root)
+	return commit.Root
 }
 
 func (m *model) extendOrigin() {
@@ -182,7 +184,11 @@ func (m *model) applyNext() {
 			return
 		}
 		for _, addr := range missing.Addrs {
-			batch.Chunks, batch.Bases = append(batch.Chunks, m.chunk(addr)), append(batch.Bases, m.chunk(m.roots[m.random.IntN(len(m.roots))]))
+			c, base := m.chunk(addr), m.roots[m.random.IntN(len(m.roots))]
+			if replaced, ok := m.origin.replaces[addr]; ok && m.random.IntN(4) > 0 {
+				base = replaced
+			}
+			batch.Chunks, batch.Edits = append(batch.Chunks, c), append(batch.Edits, m.origin.edit(c, base))
 		}
 	}
 }

@@ -22,18 +22,32 @@ func (v *View) Has(addr chunk.Addr) (bool, error) {
 
 // Get implements chunk.Getter. A damaged chunk is fetched with Options.Repair, and stored again.
 func (v *View) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	return v.GetInto(ctx, addr, nil)
+}
+
+// GetInto is Get, using buf if the chunk fits and is not in memory already.
+func (v *View) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
 	if data, found := v.state.unflushed.Get(addr); found {
 		return data, nil
 	}
-	buf := v.store.buffers.get()
-	defer v.store.buffers.put(buf)
-	packed, err := v.read(addr, buf[:])
+	data, err := v.unpack(addr, buf)
 	if isUnreadable(err) {
 		return v.repair(ctx, addr, err)
-	} else if err != nil {
-		return nil, err
 	}
-	return packed.Unpack(nil)
+	return data, err
+}
+
+func (v *View) unpack(addr chunk.Addr, buf []byte) ([]byte, error) {
+	packed := v.store.buffers.get()
+	defer v.store.buffers.put(packed)
+	record, err := v.read(addr, v.state.sweep, packed[:])
+	switch {
+	case err != nil:
+		return nil, err
+	case record.IsDelta():
+		return v.rebuild(record, buf)
+	}
+	return chunk.Packed(record.Block).Unpack(buf)
 }
 
 // GetPacked is Get in the form that packs have.
@@ -57,36 +71,46 @@ func (v *View) PeekInto(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
 	if data, found := v.state.unflushed.Get(addr); found {
 		return chunk.Pack(data), nil
 	}
-	return v.read(addr, buf)
+	record, err := v.read(addr, v.state.sweep, buf)
+	if err != nil || !record.IsDelta() {
+		return record.Block, err
+	}
+	unpacked := v.store.buffers.get()
+	defer v.store.buffers.put(unpacked)
+	data, err := v.rebuild(record, unpacked[:])
+	if err != nil {
+		return nil, err
+	}
+	return pack.Compress(buf, data), nil
 }
 
-// read returns a chunk that has reached a pack. A record's checksum vouches for the look-up too, so that is checked
-// only when something is amiss.
-func (v *View) read(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
+// read returns the record of a chunk that has reached a pack, unless sweep hides it. A record's checksum vouches for the
+// look-up too, so that is checked only when something is amiss.
+func (v *View) read(addr chunk.Addr, sweep *index.Marks, buf []byte) (pack.Record, error) {
 	if v.released.Load() {
-		return nil, ErrClosed
+		return pack.Record{}, ErrClosed
 	}
-	if entry, found, _ := v.state.locate(addr, index.Quick); found {
-		if packed, err := v.readEntry(entry, buf); err == nil {
-			return packed, nil
+	if entry, found, _ := v.state.locateAmong(sweep, addr, index.Quick); found {
+		if record, err := v.readEntry(entry, buf); err == nil {
+			return record, nil
 		}
 	}
-	entry, found, err := v.state.locate(addr, index.Checked)
+	entry, found, err := v.state.locateAmong(sweep, addr, index.Checked)
 	if err != nil {
-		return nil, v.store.noteDamage(err)
+		return pack.Record{}, v.store.noteDamage(err)
 	}
 	if !found {
-		return nil, chunk.Missing(addr)
+		return pack.Record{}, chunk.Missing(addr)
 	}
 	// If the index was at fault, it is now known to be scarred.
 	v.store.tidy()
 	return v.readEntry(entry, buf)
 }
 
-func (v *View) readEntry(entry index.Entry, buf []byte) (chunk.Packed, error) {
+func (v *View) readEntry(entry index.Entry, buf []byte) (pack.Record, error) {
 	p := v.state.saved.pack(entry.Pack)
 	if p == nil {
-		return nil, fmt.Errorf("%w: chunk %s is in pack %d, which is unknown", ErrCorrupt, entry.Addr, entry.Pack)
+		return pack.Record{}, fmt.Errorf("%w: chunk %s is in pack %d, which is unknown", ErrCorrupt, entry.Addr, entry.Pack)
 	}
 	return pack.Read(p.File, entry.Addr, entry.Location, buf)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
-	"github.com/relaychain/relaychain/internal/store/pack"
 	"github.com/relaychain/relaychain/internal/store/refs"
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
@@ -188,8 +187,7 @@ func (s *Store) appendChunks(cut *state, saved *catalog, made *scratch) (stored 
 			if t.pack, err = s.packWithRoom(t.pack, func(f *files.File) { made.add(f); saved.addPack(packFile{File: f}) }); err != nil {
 				return nil, err
 			}
-			t.packed = pack.Compress(t.packed, c.Data)
-			stored = append(stored, index.Entry{Addr: c.Addr, Location: pack.Append(t.pack, c.Addr, t.packed), Leaf: c.leaf, Mended: c.mended})
+			stored = append(stored, t.appendFresh(cut, c))
 		}
 	}
 	if cap(t.packed) > s.limits.flushBytes {

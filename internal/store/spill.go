@@ -188,17 +188,17 @@ func (sp *spill) read(entry index.Entry) ([]byte, error) {
 	sp.mu.RLock()
 	file := sp.packs[entry.Pack]
 	sp.mu.RUnlock()
-	packed, err := pack.Read(file, entry.Addr, entry.Location, nil)
+	record, err := pack.Read(file, entry.Addr, entry.Location, nil)
 	if err != nil {
 		// The record may not have left its lane's buffer.
 		if err = sp.flush(); err == nil {
-			packed, err = pack.Read(file, entry.Addr, entry.Location, nil)
+			record, err = pack.Read(file, entry.Addr, entry.Location, nil)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return packed.Unpack(nil)
+	return chunk.Packed(record.Block).Unpack(nil)
 }
 
 func (sp *spill) flush() (err error) {

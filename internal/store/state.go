@@ -50,6 +50,9 @@ type step struct {
 type freshChunk struct {
 	chunk.Chunk
 	leaf, mended bool
+	// delta, if not nil, makes the chunk from base.
+	base  chunk.Addr
+	delta chunk.Delta
 }
 
 // weight is roughly the memory that the step holds.
@@ -120,10 +123,15 @@ func withNotes(notes, changes map[string][]byte) map[string][]byte {
 
 // locate finds a chunk that has reached a pack.
 func (st *state) locate(addr chunk.Addr, trust index.Trust) (index.Entry, bool, error) {
+	return st.locateAmong(st.sweep, addr, trust)
+}
+
+// locateAmong is locate, passing over only what sweep hides.
+func (st *state) locateAmong(sweep *index.Marks, addr chunk.Addr, trust index.Trust) (index.Entry, bool, error) {
 	if entry, found := st.flushed.Get(addr); found {
 		return entry, true, nil
 	}
-	return index.Find(st.saved.Index, st.sweep, addr, trust)
+	return index.Find(st.saved.Index, sweep, addr, trust)
 }
 
 // surelyHas is has for those who can afford to overlook a chunk.

@@ -35,6 +35,8 @@ type Options struct {
 	Format  chunk.Format
 	// KeepHistory keeps each entry's cargo, and the chunks that the retained log reaches. Primaries and relays set it.
 	KeepHistory bool
+	// KeepDeltas stores small edits as deltas. Damage to a base then takes other chunks with it, so primaries leave it off.
+	KeepDeltas bool
 	// SyncInterval is how long an applied entry may wait for the disk.
 	// Zero means until Sync is called or too much is waiting, and that the store does nothing in the background.
 	SyncInterval time.Duration
@@ -66,6 +68,8 @@ type limits struct {
 	crawlEdge int
 	// smallStore is a number of chunks that a pass reads in next to no time.
 	smallStore uint64
+	// deltaBytes is the smallest chunk that is kept as a delta.
+	deltaBytes int
 }
 
 func defaultLimits() limits {
@@ -74,7 +78,7 @@ func defaultLimits() limits {
 		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
 		stageBytes: 4 << 20, stageEntries: 48 << 10, crawlEdge: 128 << 10,
-		smallStore: 16 << 10,
+		smallStore: 16 << 10, deltaBytes: 1 << 10,
 	}
 }
 

@@ -103,8 +103,8 @@ func TestBaseVouchesOnlyForWhatItHasAndIfPresent(t *testing.T) {
 	require.NoError(t, f.Apply(t.Context(), Batch{Chunks: []chunk.Chunk{base, a, b}}))
 
 	edit, twin := chunktest.New(nil, a.Addr, absent.Addr, b.Addr), chunktest.New([]byte("twin"), a.Addr, absent.Addr, b.Addr)
-	requireMissing(t, f.Apply(t.Context(), Batch{Chunks: []chunk.Chunk{edit}, Bases: []chunk.Chunk{base}}), absent.Addr)
-	requireMissing(t, f.Apply(t.Context(), Batch{Chunks: []chunk.Chunk{edit, twin}, Bases: []chunk.Chunk{twin, edit}}), absent.Addr)
+	requireMissing(t, f.Apply(t.Context(), Batch{Chunks: []chunk.Chunk{edit}, Edits: []chunk.Edit{{Base: base}}}), absent.Addr)
+	requireMissing(t, f.Apply(t.Context(), Batch{Chunks: []chunk.Chunk{edit, twin}, Edits: []chunk.Edit{{Base: twin}, {Base: edit}}}), absent.Addr)
 }
 
 func TestRefsAndDatabases(t *testing.T) {

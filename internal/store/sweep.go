@@ -151,7 +151,7 @@ func (sv *survivors) rewrite(ctx context.Context, run *index.Run) ([]*index.Run,
 	for id := range sv.moving {
 		unchanged = unchanged && !slices.Contains(sv.usage[id].runs, run)
 	}
-	if unchanged {
+	if unchanged && !sv.pass.takesBaseFrom(run) {
 		return []*index.Run{run}, nil
 	}
 	fresh, err := index.Write(ctx, sv.pass.store.dir, count, sv.entries(ctx, run))
@@ -167,6 +167,10 @@ func (sv *survivors) entries(ctx context.Context, run *index.Run) iter.Seq2[inde
 	return func(yield func(index.Entry, error) bool) {
 		for entry, err := range paced(sv.pass, sv.pass.marks.Entries(run)) {
 			if err == nil && sv.moving[entry.Pack] {
+				entry.Location, err = sv.move(ctx, entry)
+			} else if err == nil && sv.pass.losesBase(entry) {
+				used := sv.usage[entry.Pack]
+				used.live, used.dead = used.live-int64(entry.Length), used.dead+int64(entry.Length)
 				entry.Location, err = sv.move(ctx, entry)
 			}
 			if !yield(entry, err) {

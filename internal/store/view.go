@@ -1,11 +1,9 @@
 package store
 
 import (
-	"context"
 	"iter"
 	"sync/atomic"
 
-	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
 )
@@ -75,19 +73,6 @@ func (v *View) Databases() ([]string, error) {
 	}
 	names, err := v.state.refs.Databases()
 	return names, v.store.noteDamage(err)
-}
-
-// GetInto is Get, using the capacity of buf if it can.
-func (v *View) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
-	if data, found := v.state.unflushed.Get(addr); found {
-		return data, nil
-	}
-	record := v.store.buffers.get()
-	defer v.store.buffers.put(record)
-	if packed, err := v.read(addr, record[:]); err == nil {
-		return packed.Unpack(buf)
-	}
-	return v.Get(ctx, addr)
 }
 
 // whileOpen passes on a sequence that reads the view's refs, log or index. It ends at the first error.

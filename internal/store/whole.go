@@ -9,13 +9,13 @@ import (
 
 // checkWhole returns those of chunks that are new, if all their children and all roots would be present with them.
 // The caller holds mu. Look-ups are gathered in two rounds, as each costs a cache miss or two and those can overlap.
-func (s *Store) checkWhole(now *state, chunks, bases []chunk.Chunk, roots []chunk.Addr) ([]freshChunk, error) {
+func (s *Store) checkWhole(now *state, chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk.Addr) ([]freshChunk, error) {
 	// unstored has the chunks and bases that the store lacks, and says whether each has been taken as fresh.
 	unstored := make(map[chunk.Addr]bool, len(chunks))
 	addrs := s.addrs[:0]
 	for i, c := range chunks {
-		if addrs = append(addrs, c.Addr); i < len(bases) && !bases[i].Addr.IsZero() {
-			addrs = append(addrs, bases[i].Addr)
+		if addrs = append(addrs, c.Addr); i < len(edits) && !edits[i].Base.Addr.IsZero() {
+			addrs = append(addrs, edits[i].Base.Addr)
 		}
 	}
 	addrs, err := s.unfound(now, addrs)
@@ -39,11 +39,18 @@ func (s *Store) checkWhole(now *state, chunks, bases []chunk.Chunk, roots []chun
 		}
 		end := len(needed)
 		fresh = append(fresh, freshChunk{Chunk: c, leaf: end == start})
-		if end == start || i >= len(bases) || bases[i].Addr.IsZero() {
+		if i >= len(edits) || edits[i].Base.Addr.IsZero() {
 			continue
 		}
-		if _, absent := unstored[bases[i].Addr]; !absent {
-			if needed, err = s.appendChildren(needed, bases[i]); err != nil {
+		edit := edits[i]
+		if _, absent := unstored[edit.Base.Addr]; absent {
+			continue
+		}
+		if s.isWorthKeeping(c, edit) {
+			fresh[len(fresh)-1].base, fresh[len(fresh)-1].delta = edit.Base.Addr, edit.Delta
+		}
+		if end > start {
+			if needed, err = s.appendChildren(needed, edit.Base); err != nil {
 				return nil, err
 			}
 			unvouched, _, _ := chunk.Unshared(needed[start:end], needed[end:])

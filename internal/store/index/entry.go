@@ -17,6 +17,7 @@ const (
 	lengthMask = 1<<25 - 1
 	leafFlag   = 1 << 31
 	mendedFlag = 1 << 30
+	deltaFlag  = 1 << 29
 )
 
 // Entry says where a chunk is.
@@ -38,6 +39,9 @@ func (e Entry) Append(dst []byte) []byte {
 	if e.Mended {
 		word |= mendedFlag
 	}
+	if e.IsDelta {
+		word |= deltaFlag
+	}
 	dst = binary.LittleEndian.AppendUint32(append(dst, e.Addr[:]...), e.Pack)
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, e.Offset), word)
 }
@@ -49,6 +53,7 @@ func DecodeEntry(b []byte) Entry {
 		Addr: chunk.Addr(b),
 		Location: pack.Location{
 			Pack: binary.LittleEndian.Uint32(b[20:]), Offset: binary.LittleEndian.Uint32(b[24:]), Length: word & lengthMask,
+			IsDelta: word&deltaFlag != 0,
 		},
 		Leaf: word&leafFlag != 0, Mended: word&mendedFlag != 0,
 	}

@@ -1,8 +1,10 @@
 // Package pack reads and writes the files that hold chunks. After the header, a pack is a series of records:
 //
 //	packed-chunk checksum(4)
+//	base(20) delta checksum(4)
 //
-// The checksum also covers the chunk's address, so neither a damaged pack nor a damaged index yields wrong bytes.
+// The index says which. The checksum also covers that, and the chunk's address, so neither a damaged pack nor a damaged
+// index yields wrong bytes.
 package pack
 
 import (
@@ -21,39 +23,65 @@ const checksumSize = 4
 // Location is where a record is.
 type Location struct {
 	Pack, Offset, Length uint32
+	IsDelta              bool
 }
+
+// Record is a chunk as it is stored. Block is a chunk.Packed if Base is zero, and else a chunk.Delta.
+type Record struct {
+	Base  chunk.Addr
+	Block []byte
+}
+
+// IsDelta reports whether the record needs its base.
+func (r Record) IsDelta() bool { return !r.Base.IsZero() }
 
 // Compress is chunk.Pack, into buf if there is room.
 func Compress(buf, data []byte) chunk.Packed { return s2.EncodeSnappy(buf[:cap(buf)], data) }
 
-// Append adds a record to a pack.
+// Append adds a whole chunk to a pack.
 func Append(w *files.Writer, addr chunk.Addr, packed chunk.Packed) Location {
-	at := Location{Pack: w.ID, Offset: uint32(w.Offset()), Length: uint32(len(packed) + checksumSize)}
+	return appendRecord(w, addr, nil, packed)
+}
+
+// AppendDelta adds a chunk as an edit of base.
+func AppendDelta(w *files.Writer, addr, base chunk.Addr, delta chunk.Delta) Location {
+	return appendRecord(w, addr, base[:], delta)
+}
+
+func appendRecord(w *files.Writer, addr chunk.Addr, base, block []byte) Location {
+	at := Location{Pack: w.ID, Offset: uint32(w.Offset()), Length: uint32(len(base) + len(block) + checksumSize), IsDelta: base != nil}
 	var sum [checksumSize]byte
-	binary.LittleEndian.PutUint32(sum[:], checksum(addr, packed))
-	w.Append(packed, sum[:])
+	binary.LittleEndian.PutUint32(sum[:], files.Checksum(files.Checksum(seed(addr, at), base), block))
+	w.Append(base, block, sum[:])
 	return at
 }
 
-// Read returns the chunk at a location, in buf if it fits there.
-func Read(file *files.File, addr chunk.Addr, at Location, buf []byte) (chunk.Packed, error) {
-	if at.Length > checksumSize {
-		record := slices.Grow(buf[:0], int(at.Length))[:at.Length]
-		if err := file.Fill(record, int64(at.Offset)); err != nil {
-			return nil, err
+// Read returns the record at a location, in buf if it fits there.
+func Read(file *files.File, addr chunk.Addr, at Location, buf []byte) (Record, error) {
+	baseSize := 0
+	if at.IsDelta {
+		baseSize = chunk.AddrSize
+	}
+	if end := int(at.Length) - checksumSize; end > baseSize {
+		stored := slices.Grow(buf[:0], int(at.Length))[:at.Length]
+		if err := file.Fill(stored, int64(at.Offset)); err != nil {
+			return Record{}, err
 		}
-		packed := record[:at.Length-checksumSize]
-		if binary.LittleEndian.Uint32(record[len(packed):]) == checksum(addr, packed) {
-			return packed, nil
+		if binary.LittleEndian.Uint32(stored[end:]) == files.Checksum(seed(addr, at), stored[:end]) {
+			record := Record{Block: stored[baseSize:end]}
+			copy(record.Base[:], stored[:baseSize])
+			return record, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: chunk %s in pack %d fails its checksum", files.ErrCorrupt, addr, at.Pack)
+	return Record{}, fmt.Errorf("%w: chunk %s in pack %d fails its checksum", files.ErrCorrupt, addr, at.Pack)
 }
 
-func checksum(addr chunk.Addr, packed []byte) uint32 {
-	var seed uint32
+func seed(addr chunk.Addr, at Location) (seed uint32) {
 	for word := 0; word < chunk.AddrSize; word += 4 {
 		seed ^= binary.LittleEndian.Uint32(addr[word:])
 	}
-	return files.Checksum(seed, packed)
+	if at.IsDelta {
+		return ^seed
+	}
+	return seed
 }

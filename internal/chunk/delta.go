@@ -1,0 +1,34 @@
+package chunk
+
+import (
+	"errors"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// Delta is a chunk as an S2 block that has another chunk, its base, as the dictionary.
+type Delta []byte
+
+// Edit says how a chunk was made from another. The zero Edit says nothing.
+type Edit struct {
+	Base  Chunk
+	Delta Delta
+}
+
+// Diff returns data as a delta, or nil if base is too short to be one.
+func Diff(base, data []byte) Delta {
+	dictionary := s2.MakeDict(base, nil)
+	if dictionary == nil {
+		return nil
+	}
+	return dictionary.Encode(nil, data)
+}
+
+// Unpack is Packed.Unpack for a delta. It copies base unless that has 16 bytes of room to spare.
+func (d Delta) Unpack(buf, base []byte) ([]byte, error) {
+	dictionary := s2.MakeDict(base, nil)
+	if dictionary == nil {
+		return nil, errors.New("unpack chunk: its base is too short to be one")
+	}
+	return decode(dictionary.Decode, buf, d)
+}

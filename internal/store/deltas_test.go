@@ -1,0 +1,99 @@
+package store
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+var wideTree = chunktest.Shape{Depth: 1, Fanout: 40, LeafSize: 20}
+
+// amended makes a tree and then replaces it, and returns the old and new node above the leaves.
+func amended(f *fixture) (root, base, edited chunk.Addr) {
+	root = f.push("main", f.origin.Tree(wideTree))
+	require.NoError(f.t, f.Sync(f.t.Context()))
+	return amend(f, root)
+}
+
+func amend(f *fixture, old chunk.Addr) (root, base, edited chunk.Addr) {
+	commit := f.origin.Amend(old)
+	f.push("main", commit)
+	require.NoError(f.t, f.Sync(f.t.Context()))
+	edited = commit.Chunks[1].Addr
+	return commit.Root, commit.Replaces[edited], edited
+}
+
+func (f *fixture) entry(addr chunk.Addr) index.Entry {
+	entry, found, err := f.state.Load().locate(addr, index.Checked)
+	require.NoError(f.t, err)
+	require.True(f.t, found)
+	return entry
+}
+
+func TestAnEditIsStoredAsADeltaOnlyOnAWholeBase(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+	root, base, first := amended(f)
+	_, _, second := amend(f, root)
+	f.reopen()
+	require.True(t, f.entry(first).IsDelta)
+	require.Less(t, f.entry(first).Length, f.entry(base).Length/8)
+	require.False(t, f.entry(second).IsDelta)
+	f.requireSound()
+
+	view := f.View()
+	defer view.Release()
+	packed, err := view.Peek(first)
+	require.NoError(t, err)
+	data, err := packed.Unpack(nil)
+	require.NoError(t, err)
+	require.Equal(t, first, chunktest.Format{}.Hash(data))
+}
+
+func TestADeltaOutlivesItsBase(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+		_, base, edited := amended(f)
+		require.True(t, f.entry(edited).IsDelta)
+		f.mustCollect(CollectOptions{Floor: f.Head().Position, Full: full})
+		f.reopen()
+		require.False(t, f.has(base))
+		require.False(t, f.entry(edited).IsDelta)
+		f.requireSound()
+	}
+}
+
+func TestADeltaOnADamagedBaseIsRepaired(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+	_, base, edited := amended(f)
+	at := f.entry(base)
+	flip(t, f.opts.FS, filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+10)
+	view := f.View()
+	defer view.Release()
+	_, err := view.Get(t.Context(), edited)
+	require.ErrorIs(t, err, ErrCorrupt)
+
+	f.opts.Repair = f.origin.repair
+	f.mustCollect(CollectOptions{Floor: f.Head().Position, Full: true})
+	f.opts.Repair = nil
+	f.requireSound()
+}
+
+func TestALoanGivesEachChunkItsOwnBytes(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), defaultLimits())
+	for _, leafSize := range []int{100, 5000, 20_000, 50_000} {
+		root := f.push("main", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 60, LeafSize: leafSize}))
+		require.NoError(t, f.Sync(t.Context()))
+		root, _, _ = amend(f, root)
+		loan := f.Borrow()
+		chunks, err := chunktest.Walk(t.Context(), loan, root)
+		require.NoError(t, err)
+		require.Equal(t, f.origin.closure(t, root), chunks)
+		loan.Release()
+	}
+}
