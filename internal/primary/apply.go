@@ -32,7 +32,7 @@ func (g *Group) runMachine(ctx context.Context) {
 				g.applyAll(ctx, j.entries)
 				continue
 			}
-			if err := g.takeSnapshot(ctx, j.copyFrom, 0); g.failed(troubleApply, status.Resynced, err) {
+			if err := g.catchUp(ctx, j.copyFrom); g.failed(troubleApply, status.Resynced, err) {
 				sleep(ctx, retryInterval)
 			}
 			g.tell(func() { g.core.Restored(g.machine.checkpoint) })

@@ -51,18 +51,20 @@ func (g *Group) appendRecord(ctx context.Context, record consensus.Record) error
 	return nil
 }
 
+func (g *Group) raftLogBytes() int64 { return cmp.Or(g.opts.RaftLogBytes, defaultRaftLogBytes) }
+
 // tidyLog drops old entries once the store has their effects on disk.
 func (g *Group) tidyLog(ctx context.Context) {
 	var compacted uint64
 	var busyAt time.Time
 	var sizeWhenBusy int64
 	for sleep(ctx, tidyInterval) {
-		keep := cmp.Or(g.opts.RaftLogBytes, defaultRaftLogBytes)
+		keep := g.raftLogBytes()
 		var index uint64
 		var surplus int64
 		g.tell(func() {
 			_, size := g.core.Surplus(0)
-			if size < sizeWhenBusy || size > sizeWhenBusy+quietLogBytes || !g.reachesAll() {
+			if size < sizeWhenBusy || size > sizeWhenBusy+quietLogBytes || !g.reachesAll() || g.spooling > 0 {
 				busyAt, sizeWhenBusy = time.Now(), size
 			}
 			if time.Since(busyAt) > quietAfter {

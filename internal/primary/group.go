@@ -114,6 +114,8 @@ type Group struct {
 	provenAt time.Time
 	pulls    map[chunk.Addr]chan struct{}
 	stagings []protocol.Staging
+	// spooling counts the voters that are taking a snapshot from this one.
+	spooling int
 	// term is nil unless this voter leads.
 	term     *term
 	bulletin bulletin
@@ -151,6 +153,9 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	if g.machine, err = loadMachine(opts.Store, opts.Format); err != nil {
 		return nil, err
 	}
+	if err := opts.FS.RemoveAll(g.spoolDir()); err != nil {
+		return nil, err
+	}
 	record, err := g.openLog()
 	if err != nil {
 		return nil, err
@@ -168,6 +173,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	g.refresh()
 	server.Handle(linkService, g.serveLink)
 	server.Handle(stageService, g.serveStage)
+	server.Handle(spoolService, g.serveSpool)
 	joinCall.handle(g, server)
 	clusterCall.handle(g, server)
 	stagedCall.handle(g, server)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"testing"
 	"time"
 
@@ -169,6 +170,43 @@ func TestAVoterBehindTheFloorTakesASnapshot(t *testing.T) {
 	}
 	others[1].start()
 	r.agree(main)
+}
+
+// Each copy takes so long that the group meanwhile writes several times the Raft log that it keeps.
+func TestAVoterCatchesUpUnderWritesThatOutrunItsCopy(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 3, func(opts *Options) { opts.RaftLogBytes = 64 << 10 })
+			leader, others := r.roles()
+			late, main := others[0], leader.create("main", small)
+			if late.stop(); disk == "empty" {
+				late.disk = emptyDisk()
+			}
+			r.await("compaction", func() bool { leader.edit(main, 10); return leader.store.Durable().Position > 300 })
+			for _, n := range r.nodes {
+				n.distance.Store(int64(2 * time.Second))
+			}
+			late.start()
+			r.await("the voter to catch up", func() bool {
+				level := late.store.Head() == leader.store.Head()
+				leader.edit(main, 2)
+				return level && !late.consensusStatus().Copying
+			})
+			for _, n := range r.nodes {
+				n.distance.Store(0)
+			}
+			r.agree(main)
+			_, err := late.disk.Stat(late.spoolDir())
+			require.ErrorIs(t, err, fs.ErrNotExist)
+
+			// What it told the leader that it has must be on its disk.
+			late.restartFrom(late.copyDisk())
+			r.agree(main)
+			leader.stop()
+			late.edit(main, 1)
+		})
+	}
 }
 
 func TestAFullDiskCostsOnlyTime(t *testing.T) {

@@ -55,6 +55,8 @@ type node struct {
 	dir         string
 	disk        *vfs.MemFS
 	full        atomic.Bool
+	// distance delays each new connection to the node.
+	distance atomic.Int64
 	accepted    atomic.Pointer[listener]
 	stopRun     func()
 }
@@ -136,15 +138,19 @@ func (n *node) accept(socket net.Listener) {
 		if err != nil {
 			return
 		}
-		if l := n.accepted.Load(); l != nil {
-			select {
-			case l.conns <- conn:
-				continue
-			case <-l.closed:
-			}
-		}
-		_ = conn.Close()
+		time.AfterFunc(time.Duration(n.distance.Load()), func() { n.handOver(conn) })
 	}
+}
+
+func (n *node) handOver(conn net.Conn) {
+	if l := n.accepted.Load(); l != nil {
+		select {
+		case l.conns <- conn:
+			return
+		case <-l.closed:
+		}
+	}
+	_ = conn.Close()
 }
 
 func (n *node) fs() vfs.FS {

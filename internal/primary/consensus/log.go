@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 
@@ -170,6 +171,23 @@ func (c *Core) Compact(index uint64) {
 	drop := index - l.base.Index
 	l.base = pointOf(l.entries[drop-1])
 	l.entries, l.ends = slices.Clone(l.entries[drop:]), slices.Clone(l.ends[drop:])
+}
+
+// Excerpt returns the applied entries after an index, as few as make up size bytes. If there are not that many yet, the
+// message has no Raft part. It is for a host to apply after a snapshot, and not for Receive.
+func (c *Core) Excerpt(after uint64, size int64) (Message, error) {
+	l := &c.log
+	if after < l.base.Index || after > c.checkpoint.Applied.Index {
+		return Message{}, fmt.Errorf("%s does not have the Raft log after index %d any more", c.name, after)
+	}
+	applied, all := l.after(after)[:c.checkpoint.Applied.Index-after], l.bytesAfter(after)
+	last := sort.Search(len(applied), func(i int) bool { return all-l.bytesAfter(after+uint64(i)+1) >= size })
+	if last == len(applied) {
+		return Message{}, nil
+	}
+	return Message{Group: c.checkpoint.Group, Raft: &pb.Message{
+		Type: new(pb.MsgApp), Term: applied[last].Term, Index: &after, Entries: slices.Clone(applied[:last+1]),
+	}}, nil
 }
 
 // storage shows Raft the log. It runs ahead of the disk, which is harmless: Raft looks at its own unstable entries
