@@ -95,7 +95,7 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 	if err := voter.check(); err != nil {
 		return err
 	}
-	if g.machine.state.Load().roster.Forgotten(voter.Name) {
+	if g.machine.state.Load().roster.Rules.Forgets(voter.Name) {
 		return fmt.Errorf("%s was forgotten: readmit it first", voter.Name)
 	}
 	if old != "" && checkName(old) != nil {

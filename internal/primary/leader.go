@@ -130,7 +130,7 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 
 // checkShown stops the group if a follower's head contradicts it.
 func (g *Group) checkShown(ctx context.Context, name string, shown ledger.Mark) error {
-	if g.machine.state.Load().roster.Forgotten(name) || roster.Contradiction(g.store, name, shown) == "" {
+	if g.machine.state.Load().roster.Rules.Forgets(name) || roster.Contradiction(g.store, name, shown) == "" {
 		return nil
 	}
 	// The follower may only have been quicker than this voter's own store.

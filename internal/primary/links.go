@@ -240,7 +240,7 @@ func (g *Group) serveLink(ctx context.Context, conn *peer.Conn) error {
 // receive does not keep body.
 func (g *Group) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
 	from := conn.Peer.Name
-	if g.machine.state.Load().roster.Forgotten(from) { // the server checks only new connections
+	if g.machine.state.Load().roster.Rules.Forgets(from) { // the server checks only new connections
 		return fmt.Errorf("%s: %w", from, protocol.ErrForgotten)
 	}
 	switch kind {

@@ -60,7 +60,7 @@ const (
 )
 
 func (f *Follower) useOf(u *upstream) use {
-	if !u.heard() || u.fork != "" || f.forgotten(u.name) {
+	if !u.heard() || u.fork != "" || f.rules.Forgets(u.name) {
 		return useless
 	}
 	position := f.position()

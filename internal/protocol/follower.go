@@ -227,14 +227,9 @@ func (f *Follower) learn(route Route) {
 	if f.start != 0 && slices.Contains(route.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
 		f.start = 0 // the next join tells a live twin from a dead predecessor whose own join came late
 	}
-	if f.forgotten(f.config.Self.Name) {
+	if f.rules.Forgets(f.config.Self.Name) {
 		f.refuse(ErrForgotten)
 	}
-}
-
-func (f *Follower) forgotten(name string) bool {
-	_, found := slices.BinarySearch(f.rules.Forgotten, name)
-	return found
 }
 
 func (f *Follower) mayCopy() bool { return f.start != 0 && f.outlived == nil }

@@ -5,6 +5,7 @@ package protocol
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
@@ -43,6 +44,12 @@ type Rules struct {
 // Newer reports whether r replaces old.
 func (r Rules) Newer(old Rules) bool {
 	return r.Epoch > old.Epoch || r.Epoch == old.Epoch && r.Version > old.Version
+}
+
+// Forgets reports whether name is shut out.
+func (r Rules) Forgets(name string) bool {
+	_, found := slices.BinarySearch(r.Forgotten, name)
+	return found
 }
 
 // Staging asks followers to copy what Roots reach ahead of the entry that will need it. IDs are random and not zero.

@@ -80,7 +80,7 @@ func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.P
 		return status.Problem{Kind: status.Fork, Detail: u.fork}, true
 	case u.cycle != nil:
 		return status.Problem{Kind: status.Cycle, Detail: fmt.Sprintf("%s -> %s is a cycle", strings.Join(u.cycle, " -> "), self)}, true
-	case f.forgotten(u.name):
+	case f.rules.Forgets(u.name):
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %s, which was forgotten, as an upstream", self, u.name)}, true
 	}
 	return problem, false

@@ -78,12 +78,6 @@ func (r *Roster) Member(name string) (Member, bool) {
 	return Member{}, false
 }
 
-// Forgotten reports whether name is shut out.
-func (r *Roster) Forgotten(name string) bool {
-	_, found := slices.BinarySearch(r.Rules.Forgotten, name)
-	return found
-}
-
 // Clone returns a roster that shares nothing changeable with r.
 func (r *Roster) Clone() *Roster {
 	clone := *r
@@ -95,7 +89,7 @@ func (r *Roster) Clone() *Roster {
 func (r *Roster) enrol(name string) (*Member, error) {
 	i, ok := r.index(name)
 	switch {
-	case r.Forgotten(name):
+	case r.Rules.Forgets(name):
 		return nil, fmt.Errorf("%s: %w", name, protocol.ErrForgotten)
 	case ok:
 	case name == "" || len(name) > MaxName:

@@ -65,7 +65,7 @@ func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) 
 	member, _ := r.Member(report.Name)
 	last, known := t.latest[report.Name]
 	switch {
-	case r.Forgotten(report.Name) || !known && len(t.latest) >= MaxMembers:
+	case r.Rules.Forgets(report.Name) || !known && len(t.latest) >= MaxMembers:
 	case report.Start < max(member.Start, last.Start):
 		if report.Leaving {
 			delete(t.superseded, report.Process)
@@ -80,7 +80,7 @@ func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) 
 // Admit decides whether a Join may be proposed. Its error wraps protocol.ErrForgotten or protocol.ErrDuplicate,
 // or says that this leader is too new to tell.
 func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error {
-	if r.Forgotten(join.Name) {
+	if r.Rules.Forgets(join.Name) {
 		return fmt.Errorf("%s: %w", join.Name, protocol.ErrForgotten)
 	}
 	member, joined := r.Member(join.Name)
@@ -116,7 +116,7 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head ledger.Position, now t
 	for _, name := range slices.Sorted(maps.Keys(t.latest)) {
 		last := t.latest[name]
 		member, _ := r.Member(name)
-		if r.Forgotten(name) {
+		if r.Rules.Forgets(name) {
 			t.Drop(name)
 		} else if last.Start > member.Start || last.Start == member.Start && (last.Durable != member.Durable || last.Copied > member.Copied) {
 			p.Advances = append(p.Advances, Advance{
