@@ -92,7 +92,7 @@ type Report struct {
 	Durable ledger.Position
 	// Shown is the node's head. A leader of the same epoch that has no such entry is contradicted.
 	Shown ledger.Mark
-	// Copied counts the bytes of bulk copies in this start. A rise is progress, and restarts the hold.
+	// Copied counts the bytes of bulk copies since Durable last changed. Getting further than before restarts the hold.
 	Copied uint64
 	// Staged lists the IDs in Route.Staging whose chunks the node has.
 	Staged []uint64

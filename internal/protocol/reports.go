@@ -3,6 +3,8 @@ package protocol
 import (
 	"slices"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/ledger"
 )
 
 const (
@@ -18,6 +20,9 @@ type reports struct {
 	counter uint64
 	due     time.Duration
 	staged  []uint64
+	// durable is the position last reported, and copiedBefore what the host had copied when that was new.
+	durable      ledger.Position
+	copiedBefore uint64
 	// waiting are from nodes below, and go up when flush is set. A relay passes each on once and keeps none,
 	// so no record can circle in a ring.
 	waiting []Report
@@ -83,11 +88,15 @@ func (f *Follower) forkedUpstream() *upstream {
 }
 
 func (f *Follower) ownReport() Report {
-	f.reports.counter++
+	state, copied := &f.reports, f.host.Copied()
+	if durable := f.host.Durable().Position; durable != state.durable {
+		state.durable, state.copiedBefore = durable, copied
+	}
+	state.counter++
 	report := Report{
-		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: f.reports.counter,
-		Durable: f.host.Durable().Position, Shown: f.host.Head().Mark, Copied: f.host.Copied(),
-		Staged: f.reports.staged, Status: f.Status(f.now),
+		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: state.counter,
+		Durable: state.durable, Shown: f.host.Head().Mark, Copied: copied - state.copiedBefore,
+		Staged: state.staged, Status: f.Status(f.now),
 	}
 	// The node's own status still has them all.
 	for node := &report.Status; report.size() > maxReportSize && len(node.Upstreams)+len(node.Problems) > 0; {

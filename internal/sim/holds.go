@@ -11,18 +11,36 @@ import (
 type holdWatch map[string]*watched
 
 type watched struct {
-	start   uint64
-	durable ledger.Position
-	// since is when durable was last raised.
-	since time.Duration
+	start uint64
+	// reached is the highest that durable has been by a report.
+	durable, reached ledger.Position
+	// since is when the member first joined, or last got further than ever. pinned says that it has joined since.
+	since  time.Duration
+	pinned bool
 	// heard is the leader's latest report, which takes effect with its next command.
 	heard protocol.Report
 }
 
-func (h holdWatch) joined(process protocol.Process, floor ledger.Position, now time.Duration) {
-	if old := h[process.Name]; old == nil || old.start != process.Start {
-		h[process.Name] = &watched{start: process.Start, durable: floor, since: now}
+func (p *primary) joined(process protocol.Process) {
+	m := p.holds[process.Name]
+	if m == nil {
+		m = &watched{since: p.w.now, pinned: true}
+		p.holds[process.Name] = m
 	}
+	if m.start != process.Start {
+		*m = watched{start: process.Start, durable: p.roster.Rules.Floor, reached: m.reached, since: p.stuckSince(m), pinned: true}
+	}
+}
+
+// stuckSince is when a member's hold began to run. Joining again does not put that off.
+func (p *primary) stuckSince(m *watched) time.Duration {
+	switch {
+	case m.pinned:
+		return m.since
+	case m.durable >= p.truth.head():
+		return p.w.now
+	}
+	return max(m.since, p.truth.prefixes[m.durable+1].at)
 }
 
 func (h holdWatch) heard(report protocol.Report) {
@@ -31,15 +49,14 @@ func (h holdWatch) heard(report protocol.Report) {
 	}
 }
 
-func (h holdWatch) committed(now time.Duration) {
+func (h holdWatch) committed(head ledger.Position, now time.Duration) {
 	for _, m := range h {
 		if m.heard.Counter == 0 {
 			continue
 		}
-		if m.heard.Durable > m.durable {
-			m.since = now
+		if m.durable = m.heard.Durable; m.durable > m.reached || m.durable == head {
+			m.reached, m.since, m.pinned = m.durable, now, false
 		}
-		m.durable = m.heard.Durable
 	}
 }
 
@@ -66,7 +83,7 @@ func (p *primary) checkFloor(before ledger.Position) {
 		if m == nil || m.durable >= floor {
 			continue
 		}
-		if stuck := w.now - max(m.since, p.truth.prefixes[m.durable+1].at); stuck < w.Limits.Hold-slack {
+		if stuck := w.now - p.stuckSince(m); stuck < w.Limits.Hold-slack {
 			w.fail("the floor rose to %d, past %s at %d, which has been stuck for only %s", floor, n.name, m.durable, stuck)
 		}
 		w.see("hold ran out")

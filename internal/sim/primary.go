@@ -84,7 +84,7 @@ func (p *primary) progress() {
 		return
 	}
 	p.roster.Advance(progress, roster.Log{Head: head})
-	p.holds.committed(p.w.now)
+	p.holds.committed(head, p.w.now)
 	if p.roster.Rules.Floor != before {
 		p.checkFloor(before)
 		p.eachConnection((*connection).offer)
@@ -153,6 +153,6 @@ func (v *voter) join(join protocol.Join, _ int, answer func(uint64, error)) {
 		return
 	}
 	start, err := v.roster.Join(join, 0)
-	v.holds.joined(protocol.Process{Name: join.Name, Start: start}, v.roster.Rules.Floor, v.w.now)
+	v.joined(protocol.Process{Name: join.Name, Start: start})
 	answer(start, err)
 }

@@ -82,12 +82,17 @@ func (r *Roster) advance(a Advance, head ledger.Position) {
 		return
 	}
 	if a.Start > m.Start {
-		*m = Member{Name: a.Name, Role: a.Role, Start: a.Start}
+		m.Role, m.Start, m.Instance, m.Place = a.Role, a.Start, 0, ""
 	}
-	if a.Durable > m.Durable || a.Copied > m.Copied || a.Durable >= head {
-		m.Held = 0
+	m.note(a, head)
+}
+
+// note renews the hold only for what no earlier process of the member has done, or a loop of crashes would keep it for ever.
+func (m *Member) note(a Advance, head ledger.Position) {
+	if a.Durable > m.Reached || a.Durable >= head || a.Copied > m.Copied {
+		m.Reached, m.Copied, m.Held = max(m.Reached, min(a.Durable, head)), a.Copied, 0
 	}
-	m.Durable, m.Copied = a.Durable, max(m.Copied, a.Copied)
+	m.Durable = a.Durable
 }
 
 func (r *Roster) sample(s Sample) {

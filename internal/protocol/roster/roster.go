@@ -7,8 +7,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/protocol"
@@ -54,9 +57,29 @@ type Member struct {
 	Place           string
 	// Durable is the member's last word on its progress; from a Join until then, the floor at that time.
 	Durable ledger.Position
-	Copied  uint64
+	// Copied is the most that any of its processes has copied since the member last got further.
+	Copied uint64
 	// Held is how much of its hold has run.
 	Held time.Duration
+	// Reached is the highest position that any of its processes has reported.
+	Reached ledger.Position
+}
+
+// UnmarshalCBOR takes the fields that were added after a note was written as zero.
+func (m *Member) UnmarshalCBOR(data []byte) error {
+	type plain Member
+	var fields []cbor.RawMessage
+	if err := cbor.Unmarshal(data, &fields); err != nil {
+		return err
+	}
+	for len(fields) < reflect.TypeFor[Member]().NumField()-1 {
+		fields = append(fields, cbor.RawMessage{0})
+	}
+	data, err := cbor.Marshal(fields)
+	if err != nil {
+		return err
+	}
+	return cbor.Unmarshal(data, (*plain)(m))
 }
 
 // Log describes the log at the moment when a command is applied.
@@ -103,6 +126,7 @@ func (r *Roster) enrol(name string) (*Member, error) {
 }
 
 // Join gives a process its start number, and pins the floor for it: its disk may be older than its last report.
+// The hold runs on, since a start is no progress.
 // The number is at least atLeast, if that is below 2^48. Passing a time keeps numbers rising even across a restore
 // of the primary from a backup; nothing else rests on it.
 func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err error) {
@@ -115,10 +139,8 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 	}
 	if m.Start == 0 || m.Instance != join.Instance {
 		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<startBits|atLeast%(1<<startBits))
-		*m = Member{
-			Name: join.Name, Role: join.Role, Start: max(r.LastStart, m.Start+1), Instance: join.Instance, Place: join.Place,
-			Durable: r.Rules.Floor,
-		}
+		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
+		m.Durable = r.Rules.Floor
 	}
 	return m.Start, nil
 }
@@ -166,6 +188,7 @@ func (r *Roster) BeginEpoch(epoch uint64, floor ledger.Position) {
 	r.Rules.Version++
 	r.Samples, r.Head, r.HeldBy = nil, floor, ""
 	for i := range r.Members {
-		r.Members[i].Durable, r.Members[i].Held = floor, 0
+		m := &r.Members[i]
+		m.Durable, m.Reached, m.Copied, m.Held = floor, floor, 0, 0
 	}
 }

@@ -86,6 +86,78 @@ func TestAHoldRunsOnlyWhileAMemberIsBehindWithoutProgress(t *testing.T) {
 	require.Equal(t, status.HoldExpired, problems[0].Kind)
 }
 
+func TestRestartsAloneRenewNoHold(t *testing.T) {
+	for name, c := range map[string]struct {
+		// reports are what the process of one start says before it dies.
+		reports func(start int) []protocol.Report
+		holds   bool
+	}{
+		"silent":            {func(int) []protocol.Report { return nil }, false},
+		"at one position":   {func(int) []protocol.Report { return []protocol.Report{{Durable: 20}} }, false},
+		"over the same log": {func(int) []protocol.Report { return []protocol.Report{{Durable: 10}, {Durable: 20}} }, false},
+		"in the same copy":  {func(int) []protocol.Report { return []protocol.Report{{Copied: 100}, {Copied: 200}} }, false},
+		"further each time": {func(start int) []protocol.Report { return []protocol.Report{{Durable: ledger.Position(20 + start)}} }, true},
+		"copying more":      {func(start int) []protocol.Report { return []protocol.Report{{Copied: uint64(100 + start)}} }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(Limits{Hold: 10 * time.Second})
+			l.head = 100
+			for start := range 30 {
+				process := l.mustJoin(t, "r1", uint64(start+1))
+				l.pass(1)
+				for _, report := range c.reports(start) {
+					report.Process = process
+					l.hear(report)
+					l.pass(1)
+				}
+			}
+			require.Equal(t, c.holds, l.Rules.Floor < l.head, "the floor is %d", l.Rules.Floor)
+		})
+	}
+}
+
+func TestAMemberWhoseHoldRanOutGetsAnotherByProgress(t *testing.T) {
+	for name, progress := range map[string]protocol.Report{"caught up": {Durable: 50}, "wiped and copying": {Copied: 1}} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(Limits{Hold: 10 * time.Second, MinHistory: 5 * time.Second})
+			first := l.mustJoin(t, "r1", 1)
+			l.head = 50
+			l.hear(protocol.Report{Process: first, Copied: 1 << 40})
+			l.pass(1)
+			l.hear(protocol.Report{Process: first, Durable: 50})
+			l.pass(1)
+			l.mustJoin(t, "r1", 2)
+			l.pass(20)
+			require.EqualValues(t, 50, l.Rules.Floor)
+
+			progress.Process = l.mustJoin(t, "r1", 3)
+			l.hear(progress)
+			l.pass(1)
+			l.head = 60
+			l.pass(8)
+			require.EqualValues(t, 50, l.Rules.Floor)
+		})
+	}
+}
+
+func TestARosterOfTheFirstFormatIsRead(t *testing.T) {
+	type member struct {
+		_               struct{} `cbor:",toarray"`
+		Name, Role      string
+		Start, Instance uint64
+		Place           string
+		Durable, Copied uint64
+		Held            time.Duration
+	}
+	note, err := cbor.Marshal(struct{ Members []member }{[]member{{
+		Name: "r1", Role: "relay", Start: 1, Instance: 2, Place: "here", Durable: 3, Copied: 4, Held: 5,
+	}}})
+	require.NoError(t, err)
+	var r Roster
+	require.NoError(t, cbor.Unmarshal(note, &r))
+	require.Equal(t, []Member{{Name: "r1", Role: status.Relay, Start: 1, Instance: 2, Place: "here", Durable: 3, Copied: 4, Held: 5}}, r.Members)
+}
+
 func TestAJoinPinsTheFloorUntilTheNewProcessReports(t *testing.T) {
 	l := newLeader(Limits{Hold: time.Hour})
 	slow, old := l.mustJoin(t, "slow", 1), l.mustJoin(t, "r1", 1)

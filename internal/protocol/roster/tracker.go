@@ -115,13 +115,13 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head ledger.Position, now t
 	t.counted = now
 	for _, name := range slices.Sorted(maps.Keys(t.latest)) {
 		last := t.latest[name]
+		a := Advance{Name: name, Role: last.Status.Role, Start: last.Start, Durable: last.Durable, Copied: last.Copied}
 		member, _ := r.Member(name)
-		if r.Rules.Forgets(name) {
+		noted := member
+		if noted.note(a, head); r.Rules.Forgets(name) {
 			t.Drop(name)
-		} else if last.Start > member.Start || last.Start == member.Start && (last.Durable != member.Durable || last.Copied > member.Copied) {
-			p.Advances = append(p.Advances, Advance{
-				Name: name, Role: last.Status.Role, Start: last.Start, Durable: last.Durable, Copied: last.Copied,
-			})
+		} else if a.Start > member.Start || a.Start == member.Start && noted != member {
+			p.Advances = append(p.Advances, a)
 		}
 	}
 	return p, len(p.Advances) > 0 || !r.settled(limits, head)
