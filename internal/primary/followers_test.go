@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -69,10 +70,17 @@ func TestASecondProcessIsRefusedAndASupersededOneIsTold(t *testing.T) {
 	n := others[0]
 	first, err := n.join("r1", 1, "here")
 	require.NoError(t, err)
+	twin := protocol.Join{Name: "r1", Role: status.Replica, Instance: 2, Place: "elsewhere"}
 	r.await("the duplicate to show", func() bool {
+		route, _ := n.Route()
+		if slices.Contains(route.Claims.Rivals, protocol.Rival{Name: "r1", Instance: 2}) {
+			first.Rivals = []uint64{2}
+		}
 		first.tell(n)
-		_, err = n.join("r1", 2, "elsewhere")
-		require.ErrorIs(t, err, protocol.ErrDuplicate)
+		_, err = n.Join(t.Context(), twin)
+		if twin.Refused = errors.Is(err, protocol.ErrDuplicate); !twin.Refused {
+			require.ErrorIs(t, err, protocol.ErrTaken)
+		}
 		cluster, err := n.Cluster(t.Context())
 		return err == nil && slices.Contains(kinds(cluster.Problems), status.Duplicate)
 	})
@@ -83,7 +91,7 @@ func TestASecondProcessIsRefusedAndASupersededOneIsTold(t *testing.T) {
 	r.await("the news", func() bool {
 		first.tell(n)
 		route, _ := others[1].Route()
-		return slices.Contains(route.Superseded, first.Process)
+		return slices.Contains(route.Claims.Superseded, first.Process)
 	})
 }
 

@@ -34,8 +34,8 @@ type voterStatus struct {
 
 // bulletin is what the leader last told the other voters to add to their routes.
 type bulletin struct {
-	superseded []protocol.Process
-	at         time.Time
+	claims protocol.Claims
+	at     time.Time
 }
 
 var errNotLeader = errors.New("this voter does not lead the group")
@@ -67,7 +67,7 @@ var (
 func (c leaderCall[Request, Reply]) method() peer.Method[Request, Reply] {
 	return peer.Method[Request, Reply]{
 		Name: c.name, Servers: peer.Voters, Callers: peer.Voters,
-		Refusals: []error{errNotLeader, protocol.ErrDuplicate, protocol.ErrForgotten},
+		Refusals: append([]error{errNotLeader}, protocol.JoinRefusals...),
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	kindMessage
 	kindReports  // to the leader: []protocol.Report
 	kindStatus   // to the leader: status.Node
-	kindBulletin // from the leader: []protocol.Process
+	kindBulletin // from the leader: protocol.Claims
 )
 
 const (
@@ -261,8 +261,8 @@ func (g *Group) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, bo
 		g.tell(func() { g.noteVoter(from, node) })
 		return err
 	case kindBulletin:
-		superseded, err := peer.Decode[[]protocol.Process](body)
-		g.tell(func() { g.bulletin = bulletin{superseded: superseded, at: time.Now()} })
+		claims, err := peer.Decode[protocol.Claims](body)
+		g.tell(func() { g.bulletin = bulletin{claims: claims, at: time.Now()} })
 		return err
 	}
 	return conn.Unexpected(kind)

@@ -57,8 +57,8 @@ type node struct {
 	full        atomic.Bool
 	// distance delays each new connection to the node.
 	distance atomic.Int64
-	accepted    atomic.Pointer[listener]
-	stopRun     func()
+	accepted atomic.Pointer[listener]
+	stopRun  func()
 }
 
 func newRig(t testing.TB, voters int, configure func(*Options)) *rig {

@@ -110,11 +110,11 @@ func (g *Group) refresh() {
 		route.Path, route.Staging = []string{g.name}, g.stagings
 	}
 	if time.Since(g.bulletin.at) < protocol.Silence {
-		route.Superseded = g.bulletin.superseded
+		route.Claims = g.bulletin.claims
 	}
 	sameStaging := func(a, b protocol.Staging) bool { return a.ID == b.ID }
 	if len(route.Path) != len(old.Path) || route.Writers != old.Writers || route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
-		!slices.Equal(route.Superseded, old.Superseded) || !slices.EqualFunc(route.Staging, old.Staging, sameStaging) {
+		!route.Claims.Equal(old.Claims) || !slices.EqualFunc(route.Staging, old.Staging, sameStaging) {
 		close(g.rerouted)
 		g.route, g.rerouted = route, make(chan struct{})
 	}
@@ -133,10 +133,10 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		attempt, cancel := context.WithTimeout(ctx, checkInterval)
 		_ = g.barrier(attempt) // a late success counts too
 		g.tell(g.refresh)
-		var superseded []protocol.Process
+		var claims protocol.Claims
 		err := g.leading(func(t *term, _ *roster.Roster, now time.Duration) {
-			superseded = t.tracker.Superseded(now)
-			g.bulletin = bulletin{superseded: superseded, at: time.Now()}
+			claims = t.tracker.Claims(now)
+			g.bulletin = bulletin{claims: claims, at: time.Now()}
 			duplicates := t.tracker.Duplicates(now)
 			for _, name := range duplicates {
 				if !slices.Contains(t.duplicates, name) {
@@ -147,9 +147,9 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		})
 		if leader := g.consensusStatus().Leader; err != nil && leader != "" && leader != g.name {
 			postValue(g, leader, kindStatus, g.Status())
-		} else if len(superseded) > 0 {
+		} else if !claims.Equal(protocol.Claims{}) {
 			for _, name := range g.otherMembers() {
-				postValue(g, name, kindBulletin, superseded)
+				postValue(g, name, kindBulletin, claims)
 			}
 		}
 		<-attempt.Done()

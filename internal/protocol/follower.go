@@ -47,6 +47,7 @@ type Follower struct {
 	config Config
 	host   Host
 	now    time.Duration
+	began  time.Duration
 
 	upstreams []*upstream // in order of preference
 	following following
@@ -57,8 +58,7 @@ type Follower struct {
 	// start is zero until the primary gives one. Without it the node copies and proves nothing.
 	start uint64
 	// refusal is why the primary gives no start number.
-	refusal      *status.Problem
-	firstRefused *time.Duration
+	refusal *status.Problem
 	// outlived, once set, stops the node: it holds entries that a later epoch does not.
 	outlived *status.Problem
 	resync   *status.Problem
@@ -69,9 +69,9 @@ type Follower struct {
 	reports   reports
 }
 
-// NewFollower returns a follower with no link up.
+// NewFollower returns a follower with no link up. The caller has locked the data directory, and its clock is the machine's uptime.
 func NewFollower(now time.Duration, config Config, host Host) *Follower {
-	f := &Follower{config: config, host: host}
+	f := &Follower{config: config, host: host, began: now}
 	f.Reconfigure(now, config.Settings)
 	return f
 }
@@ -182,7 +182,7 @@ func (f *Follower) Route() Route {
 	route := Route{Writers: f.writers, Rules: f.rules}
 	if u := f.wayUp(); u != nil && f.mayCopy() {
 		route.Path = append(slices.Clip(u.offer.Route.Path), f.config.Self.Name)
-		route.Superseded = u.offer.Route.Superseded
+		route.Claims = u.offer.Route.Claims
 		for _, staging := range u.offer.Route.Staging {
 			if slices.Contains(f.reports.staged, staging.ID) {
 				route.Staging = append(route.Staging, staging)
@@ -224,7 +224,7 @@ func (f *Follower) learn(route Route) {
 	if route.Writers != "" {
 		f.writers = route.Writers
 	}
-	if f.start != 0 && slices.Contains(route.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
+	if f.start != 0 && slices.Contains(route.Claims.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
 		f.start = 0 // the next join tells a live twin from a dead predecessor whose own join came late
 	}
 	if f.rules.Forgets(f.config.Self.Name) {

@@ -74,7 +74,10 @@ func (f *Follower) startJob(kind JobKind, u *upstream) {
 	self, head := f.config.Self, f.host.Head()
 	f.host.Start(Job{
 		Kind: kind, Address: u.address, Floor: f.rules.Floor, From: head.Position,
-		Join: Join{Name: self.Name, Role: self.Role, Instance: f.config.Instance, Place: f.config.Place, Shown: head.Mark},
+		Join: Join{
+			Name: self.Name, Role: self.Role, Instance: f.config.Instance, Place: f.config.Place, Began: f.began,
+			Refused: f.refusal != nil && f.refusal.Kind == status.Duplicate, Shown: head.Mark,
+		},
 	})
 }
 
@@ -97,7 +100,7 @@ func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error)
 		f.jobs[job.Kind].notBefore = now + retryJobAfter
 	}
 	switch {
-	case errors.Is(err, ErrDuplicate) && f.refusal == nil && f.mayBePredecessor():
+	case errors.Is(err, ErrTaken):
 	case errors.Is(err, ErrDuplicate), errors.Is(err, ErrForgotten):
 		f.refuse(err)
 	case err != nil:
@@ -105,7 +108,7 @@ func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error)
 			f.shun(u)
 		}
 	case job.Kind == JoinCluster:
-		f.start, f.refusal, f.firstRefused, f.reports.due = start, nil, nil, now
+		f.start, f.refusal, f.reports.due = start, nil, now
 	case job.Kind == Snapshot:
 		f.settleProofs()
 		if job.From > 0 {
@@ -113,14 +116,6 @@ func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error)
 				"%s was at position %d, below the floor %d, and was resynced to %d", f.config.Self.Name, job.From, job.Floor, f.position())}
 		}
 	}
-}
-
-// mayBePredecessor reports whether the process that has this node's name may be a dead one, whose silence is yet to tell.
-func (f *Follower) mayBePredecessor() bool {
-	if f.firstRefused == nil {
-		f.firstRefused = new(f.now)
-	}
-	return f.now-*f.firstRefused <= Silence+ReportInterval
 }
 
 // refuse takes the node's start number away. It goes on asking for one.

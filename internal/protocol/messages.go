@@ -1,6 +1,6 @@
 // Package protocol holds the decisions of replication: whom to follow, what to apply, when a node is current.
 // It has no I/O, goroutines or clock, so a simulator drives the same code as production.
-// Times are readings of the calling node's own clock, and never cross a link.
+// Times are readings of the calling node's own clock, and are never compared with another machine's.
 package protocol
 
 import (
@@ -26,10 +26,28 @@ type Route struct {
 	// Writers says where SQL writes go, for error messages.
 	Writers string
 	Rules   Rules
-	// Superseded lists processes that still report although a later start has taken their name.
-	Superseded []Process
+	Claims  Claims
 	// Staging lists big commits that wait for their position, oldest first.
 	Staging []Staging
+}
+
+// Claims is what the leader has to tell about names that more than one process has used lately. Both lists are in order.
+type Claims struct {
+	// Superseded still report, although a later start has taken their name.
+	Superseded []Process `cbor:",omitempty"`
+	// Rivals were refused a name. The process that has it repeats this in its reports, which no dead one can.
+	Rivals []Rival `cbor:",omitempty"`
+}
+
+// Equal reports whether c says the same as other.
+func (c Claims) Equal(other Claims) bool {
+	return slices.Equal(c.Superseded, other.Superseded) && slices.Equal(c.Rivals, other.Rivals)
+}
+
+// Rival is a process that has asked for a name which another has.
+type Rival struct {
+	Name     string
+	Instance uint64
 }
 
 // Rules are committed by the primary group. Those with the highest (Epoch, Version) hold.
@@ -73,15 +91,23 @@ type Join struct {
 	// Place identifies the locked data directory on this boot of this machine. Two live processes cannot share one, so
 	// a restart in the same place need not wait for its predecessor to fall silent.
 	Place string
+	// Began is that machine's uptime at the process's start. It tells a successor in a Place from a predecessor whose Join is late.
+	Began time.Duration
+	// Refused says that the process has had ErrDuplicate, and so has outlived the proof that it has a live twin.
+	Refused bool
 	// Shown lets a primary that was restored from a backup find out before it answers.
 	Shown ledger.Mark
 }
 
 // Reasons for which a Join is refused.
 var (
-	// ErrDuplicate means that another process of that name has reported lately. The node may ask again.
+	// ErrTaken means that another process of that name has been heard from lately, which may have died since.
+	ErrTaken = errors.New("another process has used this identity lately")
+	// ErrDuplicate means that the other one is known to have run after this one began. After either the node may ask again.
 	ErrDuplicate = errors.New("another live process has this identity")
 	ErrForgotten = errors.New("this node was forgotten")
+
+	JoinRefusals = []error{ErrTaken, ErrDuplicate, ErrForgotten}
 )
 
 // Report flows up to the leader under its node's name. The highest (Start, Counter) wins.
@@ -96,6 +122,8 @@ type Report struct {
 	Copied uint64
 	// Staged lists the IDs in Route.Staging whose chunks the node has.
 	Staged []uint64
+	// Rivals lists the instances that Route.Claims has under this node's name.
+	Rivals []uint64 `cbor:",omitempty"`
 	// Leaving marks the last report of a process that is stopping, so that its successor need not wait.
 	Leaving bool
 	Status  status.Node

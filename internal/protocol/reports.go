@@ -14,6 +14,7 @@ const (
 	maxReportSize = 15 << 10
 	// maxWaitingReports bounds those that a relay holds for its next tick. Each is soon made again.
 	maxWaitingReports = 64 * MaxReports
+	maxRivals         = 16
 )
 
 type reports struct {
@@ -45,7 +46,7 @@ func (f *Follower) Staged(now time.Duration, ids []uint64) {
 func (f *Follower) Leave(now time.Duration) {
 	f.now = now
 	if u := f.wayUp(); u != nil && f.start != 0 {
-		last := f.ownReport()
+		last := f.ownReport(u)
 		last.Leaving = true
 		f.sendReports(u, append(f.reports.waiting, last))
 	}
@@ -67,7 +68,7 @@ func (f *Follower) report() {
 		return
 	}
 	if f.start != 0 && f.now >= state.due {
-		batch, state.due = append(batch, f.ownReport()), f.now+ReportInterval-TickInterval
+		batch, state.due = append(batch, f.ownReport(u)), f.now+ReportInterval-TickInterval
 	}
 	f.sendReports(u, batch)
 }
@@ -87,7 +88,7 @@ func (f *Follower) forkedUpstream() *upstream {
 	return nil
 }
 
-func (f *Follower) ownReport() Report {
+func (f *Follower) ownReport(via *upstream) Report {
 	state, copied := &f.reports, f.host.Copied()
 	if durable := f.host.Durable().Position; durable != state.durable {
 		state.durable, state.copiedBefore = durable, copied
@@ -97,6 +98,11 @@ func (f *Follower) ownReport() Report {
 		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: state.counter,
 		Durable: state.durable, Shown: f.host.Head().Mark, Copied: copied - state.copiedBefore,
 		Staged: state.staged, Status: f.Status(f.now),
+	}
+	for _, rival := range via.offer.Route.Claims.Rivals {
+		if rival.Name == report.Name && len(report.Rivals) < maxRivals {
+			report.Rivals = append(report.Rivals, rival.Instance)
+		}
 	}
 	// The node's own status still has them all.
 	for node := &report.Status; report.size() > maxReportSize && len(node.Upstreams)+len(node.Problems) > 0; {
@@ -109,7 +115,7 @@ func (f *Follower) ownReport() Report {
 func (r *Report) size() int {
 	const fixed, perItem = 768, 80
 	node := &r.Status
-	size := fixed + perItem*(len(r.Staged)+len(node.Upstreams)+len(node.Problems)) +
+	size := fixed + perItem*(len(r.Staged)+len(r.Rivals)+len(node.Upstreams)+len(node.Problems)) +
 		len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) + len(node.SQL) + len(node.HTTP) + len(node.State)
 	for _, u := range node.Upstreams {
 		size += len(u.Address) + len(u.Name)

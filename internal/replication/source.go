@@ -17,7 +17,7 @@ type Source interface {
 	Prove(ctx context.Context) (ledger.Mark, error)
 	// Report passes reports on. It does not block, and may lose them.
 	Report(reports []protocol.Report)
-	// Join returns a start number, or an error that wraps protocol.ErrDuplicate or protocol.ErrForgotten, or another.
+	// Join returns a start number, or an error that wraps one of protocol.JoinRefusals, or another.
 	Join(ctx context.Context, join protocol.Join) (uint64, error)
 	// Cluster returns the leader's picture of the cluster.
 	Cluster(ctx context.Context) (status.Cluster, error)

@@ -31,7 +31,7 @@ const maxHops = 32
 var (
 	joinMethod = peer.Method[upward[protocol.Join], uint64]{
 		Name: "relaychain.join.1", Servers: peer.Feeders, Callers: followService.Callers,
-		Refusals: []error{protocol.ErrDuplicate, protocol.ErrForgotten},
+		Refusals: protocol.JoinRefusals,
 	}
 	clusterMethod = peer.Method[upward[struct{}], status.Cluster]{Name: "relaychain.cluster.1", Servers: peer.Feeders, Callers: followService.Callers}
 )

@@ -63,7 +63,9 @@ func (p *process) check() {
 	if head.Position > t.head() || t.prefixes[head.Position].hash != head.Hash {
 		w.fail("%s has an entry at %d that the primary never made", p.name, head.Position)
 	}
-	if !p.wouldAnswer() {
+	if state := p.core.State(p.clock()); state == status.Stopped { // no two processes ever share a name here
+		w.fail("%s has stopped: %v", p.name, p.core.Problems(p.clock()))
+	} else if state != status.Ready {
 		return
 	}
 	if head.Position < p.shown {

@@ -21,6 +21,7 @@ func (w *world) injectFault() {
 		{"kill", func() { n.crash(false) }, n.start},
 		{"power loss", func() { n.crash(true) }, n.start},
 		{"wipe", func() { n.swapDisk(vfs.NewCrashableMem()) }, n.start},
+		{"quick restarts", func() { n.restartQuickly(4) }, n.start},
 		{"old disk", n.restoreOrBackUp, n.start},
 		{"pause", n.pause, n.resume},
 		{"cut", func() { l.cutUp, l.cutDown = true, true }, l.mend},
@@ -64,6 +65,28 @@ func (n *node) swapDisk(disk *vfs.MemFS) {
 	n.place++
 }
 
+// restartQuickly leaves joins on their way from processes that are dead, some of them slower than the next one's.
+func (n *node) restartQuickly(times int) {
+	w := n.w
+	if times == 0 || w.healed {
+		return
+	}
+	if n.crash(false); w.chance(0.3) {
+		n.swapDisk(n.disk)
+	}
+	n.start()
+	l := pick(w, n.wires)
+	w.after(w.upTo(time.Second), func() {
+		if l.lag == 0 && !w.healed {
+			l.lag = w.upTo(3 * time.Second)
+		}
+		w.after(w.upTo(2*time.Second), func() {
+			l.mend()
+			n.restartQuickly(times - 1)
+		})
+	})
+}
+
 func (n *node) restoreOrBackUp() {
 	old := n.backup
 	n.backup = n.copyOfDisk()
@@ -86,11 +109,7 @@ func (n *node) resume() {
 }
 
 // jumpClock is a forward jump: the boot clock makes no other kind.
-func (n *node) jumpClock() {
-	if n.process != nil {
-		n.process.offset += n.w.upTo(n.w.upTo(100 * time.Hour))
-	}
-}
+func (n *node) jumpClock() { n.offset += n.w.upTo(n.w.upTo(100 * time.Hour)) }
 
 func (l *wire) mend() { l.cutUp, l.cutDown, l.lag = false, false, 0 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"reflect"
 	"slices"
 	"time"
 
@@ -30,9 +29,11 @@ type node struct {
 	below     connections
 
 	disk *vfs.MemFS
-	// backup is an old copy of the disk, and place counts the disks that the node has had.
-	backup  *vfs.MemFS
-	place   int
+	// backup is an old copy of the disk, and place counts the disks and boots that the node has had.
+	backup *vfs.MemFS
+	place  int
+	// offset makes its clock unlike any other.
+	offset  time.Duration
 	process *process
 
 	// shown is the highest position at which any of its processes would have answered a read.
@@ -40,8 +41,12 @@ type node struct {
 }
 
 func newNode(w *world, name string, role status.Role, upstreams []string) *node {
-	return &node{w: w, name: name, role: role, upstreams: upstreams, disk: vfs.NewCrashableMem()}
+	n := &node{w: w, name: name, role: role, upstreams: upstreams, disk: vfs.NewCrashableMem()}
+	n.boot()
+	return n
 }
+
+func (n *node) boot() { n.place, n.offset = n.place+1, n.w.upTo(1000*time.Hour)-n.w.now }
 
 func (w *world) openStore(name string, disk vfs.FS, keepHistory bool) *store.Store {
 	st, err := store.Open(store.Options{
@@ -56,9 +61,7 @@ func (w *world) openStore(name string, disk vfs.FS, keepHistory bool) *store.Sto
 type process struct {
 	*node
 	*store.Store
-	core *protocol.Follower
-	// offset makes its clock unlike any other.
-	offset time.Duration
+	core   *protocol.Follower
 	dead   bool
 	paused bool
 	// deferred is what happened while it was paused.
@@ -82,7 +85,7 @@ func (n *node) start() {
 		return
 	}
 	w := n.w
-	p := &process{node: n, Store: w.openStore(n.name, n.disk, n.role == status.Relay), offset: w.upTo(1000*time.Hour) - w.now}
+	p := &process{node: n, Store: w.openStore(n.name, n.disk, n.role == status.Relay)}
 	n.process = p
 	p.core = protocol.NewFollower(p.clock(), protocol.Config{
 		Self: status.Self{Name: n.name, Role: n.role}, Instance: w.random.Uint64(), Place: fmt.Sprint(n.name, n.place),
@@ -106,6 +109,7 @@ func (n *node) crash(powerLoss bool) {
 	p.dead, n.process = true, nil
 	if powerLoss {
 		n.disk = n.disk.CrashClone(vfs.CrashCloneCfg{})
+		n.boot()
 	} else {
 		n.disk = n.copyOfDisk()
 	}
@@ -182,7 +186,7 @@ func (p *process) passOn() {
 	if len(p.below) == 0 {
 		return
 	}
-	if route := p.core.Route(); !slices.Equal(route.Path, p.lastRoute.Path) || route.Rules.Newer(p.lastRoute.Rules) || !reflect.DeepEqual(route.Superseded, p.lastRoute.Superseded) {
+	if route := p.core.Route(); !slices.Equal(route.Path, p.lastRoute.Path) || route.Rules.Newer(p.lastRoute.Rules) || !route.Claims.Equal(p.lastRoute.Claims) {
 		p.lastRoute = route
 		p.below.each((*connection).offer)
 	}

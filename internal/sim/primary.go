@@ -78,6 +78,9 @@ func (p *primary) progress() {
 	if p.tracker == nil {
 		return
 	}
+	if names := p.tracker.Duplicates(p.clock()); len(names) > 0 {
+		p.w.fail("the leader takes %v for duplicates", names)
+	}
 	head, before := p.store.Head().Position, p.roster.Rules.Floor
 	progress, due := p.tracker.Progress(&p.roster, p.w.Limits, head, p.clock())
 	if !due {
@@ -117,7 +120,7 @@ func (v *voter) downstream() *connections { return &v.below }
 func (v *voter) route() protocol.Route {
 	route := protocol.Route{Rules: v.roster.Rules}
 	if v.tracker != nil {
-		route.Path, route.Superseded = []string{v.name}, v.tracker.Superseded(v.clock())
+		route.Path, route.Claims = []string{v.name}, v.tracker.Claims(v.clock())
 	}
 	return route
 }
@@ -146,7 +149,7 @@ func (v *voter) join(join protocol.Join, _ int, answer func(uint64, error)) {
 		return
 	}
 	if err := v.tracker.Admit(&v.roster, join, v.clock()); err != nil {
-		if errors.Is(err, protocol.ErrDuplicate) {
+		if errors.Is(err, protocol.ErrTaken) {
 			v.w.see("join refused")
 		}
 		answer(0, err)

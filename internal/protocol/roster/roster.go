@@ -63,6 +63,8 @@ type Member struct {
 	Held time.Duration
 	// Reached is the highest position that any of its processes has reported.
 	Reached ledger.Position
+	// Began is that of the latest Join.
+	Began time.Duration
 }
 
 // UnmarshalCBOR takes the fields that were added after a note was written as zero.
@@ -140,7 +142,7 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 	if m.Start == 0 || m.Instance != join.Instance {
 		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<startBits|atLeast%(1<<startBits))
 		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
-		m.Durable = r.Rules.Floor
+		m.Began, m.Durable = join.Began, r.Rules.Floor
 	}
 	return m.Start, nil
 }

@@ -27,12 +27,15 @@ type leader struct {
 func newLeader(limits Limits) *leader { return &leader{Limits: limits, tracker: NewTracker(0)} }
 
 func (l *leader) join(name string, instance uint64, place string) (protocol.Process, error) {
-	join := protocol.Join{Name: name, Role: status.Replica, Instance: instance, Place: place}
+	return l.admit(protocol.Join{Name: name, Role: status.Replica, Instance: instance, Place: place})
+}
+
+func (l *leader) admit(join protocol.Join) (protocol.Process, error) {
 	if err := l.tracker.Admit(&l.Roster, join, l.now); err != nil {
 		return protocol.Process{}, err
 	}
 	start, err := l.Join(join, 0)
-	return protocol.Process{Name: name, Start: start}, err
+	return protocol.Process{Name: join.Name, Start: start}, err
 }
 
 func (l *leader) mustJoin(t testing.TB, name string, instance uint64) protocol.Process {
@@ -174,34 +177,60 @@ func TestAJoinPinsTheFloorUntilTheNewProcessReports(t *testing.T) {
 	l.hear(protocol.Report{Process: slow, Durable: 50})
 	l.pass(1)
 	require.EqualValues(t, 10, l.Rules.Floor)
-	require.Equal(t, []protocol.Process{old}, l.tracker.Superseded(l.now))
+	require.Equal(t, []protocol.Process{old}, l.tracker.Claims(l.now).Superseded)
 	require.Empty(t, l.tracker.Duplicates(l.now), "one late report is no second process")
 	l.hear(protocol.Report{Process: restored, Durable: 30})
 	l.pass(5)
 	require.EqualValues(t, 30, l.Rules.Floor)
-	require.Empty(t, l.tracker.Superseded(l.now))
+	require.Empty(t, l.tracker.Claims(l.now).Superseded)
 }
 
 func TestASecondLiveProcessIsRefused(t *testing.T) {
 	l := newLeader(Limits{Hold: time.Hour})
 	first := l.mustJoin(t, "r1", 1)
+	twin := protocol.Join{Name: "r1", Instance: 2, Place: "elsewhere"}
 	for range 10 {
-		_, err := l.join("r1", 2, "elsewhere")
-		require.ErrorIs(t, err, protocol.ErrDuplicate)
+		_, err := l.admit(twin)
+		require.ErrorIs(t, err, protocol.ErrTaken, "these reports may be late ones of a dead process")
 		l.pass(1)
 		l.hear(protocol.Report{Process: first})
 	}
+	require.Equal(t, []protocol.Rival{{Name: "r1", Instance: 2}}, l.tracker.Claims(l.now).Rivals)
+	l.hear(protocol.Report{Process: first, Rivals: []uint64{2}})
+	_, err := l.admit(twin)
+	require.ErrorIs(t, err, protocol.ErrDuplicate)
+	require.Empty(t, l.tracker.Duplicates(l.now), "this join may be a late one of a dead process")
+	twin.Refused = true
+	_, err = l.admit(twin)
+	require.ErrorIs(t, err, protocol.ErrDuplicate)
 	require.Equal(t, []string{"r1"}, l.tracker.Duplicates(l.now))
 
 	l.tracker = NewTracker(l.now)
-	_, err := l.join("r1", 2, "elsewhere")
-	require.ErrorContains(t, err, "too new")
+	_, err = l.admit(twin)
+	require.ErrorIs(t, err, protocol.ErrTaken, "a new leader cannot tell yet")
 	l.hear(protocol.Report{Process: first, Leaving: true})
 	_, err = l.join("r1", 2, "elsewhere")
 	require.NoError(t, err)
 	l.pass(3)
 	_, err = l.join("r1", 3, "yet elsewhere")
 	require.NoError(t, err, "a silent process loses its name")
+}
+
+func TestALateJoinDoesNotTakeTheNameFromItsSuccessor(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	live, err := l.admit(protocol.Join{Name: "r1", Instance: 2, Place: "here", Began: 20})
+	require.NoError(t, err)
+	late := protocol.Join{Name: "r1", Instance: 1, Place: "here", Began: 10}
+	for range 2 {
+		_, err = l.admit(late)
+		require.ErrorIs(t, err, protocol.ErrTaken)
+		l.hear(protocol.Report{Process: live})
+		require.Empty(t, l.tracker.Claims(l.now).Superseded)
+		l.tracker = NewTracker(l.now)
+	}
+	l.pass(3)
+	_, err = l.admit(late)
+	require.NoError(t, err, "an uptime that went back, as in a container's own clock, costs only the wait for silence")
 }
 
 func TestANewEpochOutnumbersOldStartsAndAdoptsRunningFollowers(t *testing.T) {

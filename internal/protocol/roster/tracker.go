@@ -19,24 +19,29 @@ type Tracker struct {
 	counted time.Duration
 	latest  map[string]heard
 	claims  map[string]claim
-	// superseded has the times of reports from processes that have lost their name, twins those of refused Joins.
-	superseded map[protocol.Process]span
-	twins      map[string]span
+	// superseded has the latest reports of processes that have lost their name, and rivals the latest refusals of Joins.
+	// twins has those of rivals that know their name to be another live process's.
+	superseded recent[protocol.Process]
+	rivals     recent[protocol.Rival]
+	twins      recent[string]
 }
 
-// maxSpans keeps routes small.
-const maxSpans = 1024
+// recent has the time at which each key was last seen.
+type recent[K comparable] map[K]time.Duration
 
-type span struct{ first, last time.Duration }
+// maxRecent keeps routes small.
+const maxRecent = 1024
 
-func extend[K comparable](spans map[K]span, key K, now time.Duration) {
-	s, ok := spans[key]
-	if !ok {
-		s.first = now
+func (r recent[K]) see(key K, now time.Duration) {
+	if _, ok := r[key]; ok || len(r) < maxRecent {
+		r[key] = now
 	}
-	if s.last = now; ok || len(spans) < maxSpans {
-		spans[key] = s
-	}
+}
+
+// since forgets the keys that were not seen after a time, and lists the rest in order.
+func (r recent[K]) since(then time.Duration, compare func(a, b K) int) []K {
+	maps.DeleteFunc(r, func(_ K, at time.Duration) bool { return at <= then })
+	return slices.SortedFunc(maps.Keys(r), compare)
 }
 
 type heard struct {
@@ -48,14 +53,15 @@ type heard struct {
 type claim struct {
 	instance uint64
 	place    string
+	began    time.Duration
 	at       time.Duration
 }
 
 // NewTracker starts a term.
 func NewTracker(now time.Duration) *Tracker {
 	return &Tracker{
-		since: now, counted: now, twins: map[string]span{},
-		latest: map[string]heard{}, claims: map[string]claim{}, superseded: map[protocol.Process]span{},
+		since: now, counted: now, latest: map[string]heard{}, claims: map[string]claim{},
+		superseded: recent[protocol.Process]{}, rivals: recent[protocol.Rival]{}, twins: recent[string]{},
 	}
 }
 
@@ -70,15 +76,14 @@ func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) 
 		if report.Leaving {
 			delete(t.superseded, report.Process)
 		} else {
-			extend(t.superseded, report.Process, now)
+			t.superseded.see(report.Process, now)
 		}
 	case report.Start > last.Start || report.Counter > last.Counter:
 		t.latest[report.Name] = heard{Report: report, at: now}
 	}
 }
 
-// Admit decides whether a Join may be proposed. Its error wraps protocol.ErrForgotten or protocol.ErrDuplicate,
-// or says that this leader is too new to tell.
+// Admit decides whether a Join may be proposed. Its error wraps one of protocol.JoinRefusals.
 func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error {
 	if r.Rules.Forgets(join.Name) {
 		return fmt.Errorf("%s: %w", join.Name, protocol.ErrForgotten)
@@ -86,24 +91,31 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	member, joined := r.Member(join.Name)
 	holder, claimed := t.claims[join.Name]
 	if !claimed {
-		holder = claim{instance: member.Instance, place: member.Place}
+		holder = claim{instance: member.Instance, place: member.Place, began: member.Began}
 	}
 	last, reported := t.latest[join.Name]
 	// A report from before the latest claim is from a process that has lost the name.
 	reported = reported && last.Start >= member.Start && (!claimed || last.at > holder.at)
 	switch {
-	case holder.instance == join.Instance || holder.place == join.Place && join.Place != "":
+	case holder.instance == join.Instance || holder.place == join.Place && join.Place != "" && holder.began <= join.Began:
 	case reported && !last.Leaving && now-last.at < protocol.Silence, !reported && claimed && now-holder.at < protocol.Silence:
-		extend(t.twins, join.Name, now)
+		t.rivals.see(protocol.Rival{Name: join.Name, Instance: join.Instance}, now)
+		// No length of time shows that a process is alive, as its reports may be late by any.
+		if !reported || !slices.Contains(last.Rivals, join.Instance) {
+			return fmt.Errorf("%s: %w", join.Name, protocol.ErrTaken)
+		}
+		if join.Refused {
+			t.twins.see(join.Name, now)
+		}
 		return fmt.Errorf("%s: %w", join.Name, protocol.ErrDuplicate)
 	case joined && !reported && now-t.since < protocol.Silence:
-		return fmt.Errorf("the leader is too new to know whether %s is still running elsewhere", join.Name)
+		return fmt.Errorf("%s: %w, for all that this leader knows yet", join.Name, protocol.ErrTaken)
 	}
 	if holder.instance != join.Instance {
 		delete(t.twins, join.Name)
 	}
 	if claimed || len(t.claims) < MaxMembers {
-		t.claims[join.Name] = claim{instance: join.Instance, place: join.Place, at: now}
+		t.claims[join.Name] = claim{instance: join.Instance, place: join.Place, began: join.Began, at: now}
 	}
 	return nil
 }
@@ -136,30 +148,24 @@ func (t *Tracker) Drop(name string) {
 // Resume leaves out the time since Progress. Call it once that command is applied, since what it samples is that late.
 func (t *Tracker) Resume(now time.Duration) { t.counted = now }
 
-// Superseded lists the processes that have reported lately although a later start has taken their name, in order.
-func (t *Tracker) Superseded(now time.Duration) []protocol.Process {
-	maps.DeleteFunc(t.superseded, func(_ protocol.Process, s span) bool { return now-s.last >= protocol.Silence })
-	return slices.SortedFunc(maps.Keys(t.superseded), func(a, b protocol.Process) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start))
-	})
+// Claims is for the routes.
+func (t *Tracker) Claims(now time.Duration) protocol.Claims {
+	return protocol.Claims{
+		Superseded: t.superseded.since(now-protocol.Silence, func(a, b protocol.Process) int {
+			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start))
+		}),
+		Rivals: t.rivals.since(now-twinsShownFor, func(a, b protocol.Rival) int {
+			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Instance, b.Instance))
+		}),
+	}
 }
 
+// twinsShownFor bridges the time between a rival's Joins, even over slow links.
+const twinsShownFor = 2 * protocol.Silence
+
 // Duplicates lists the names that two live processes have used lately, in order.
-// A report that was still on its way when its process died is no sign of life.
-func (t *Tracker) Duplicates(now time.Duration) (names []string) {
-	maps.DeleteFunc(t.twins, func(_ string, s span) bool { return now-s.last >= 2*protocol.Silence })
-	for name, s := range t.twins {
-		if t.latest[name].at-s.first >= protocol.ReportInterval {
-			names = append(names, name)
-		}
-	}
-	for _, process := range t.Superseded(now) {
-		if s := t.superseded[process]; s.last-s.first >= protocol.ReportInterval {
-			names = append(names, process.Name)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
+func (t *Tracker) Duplicates(now time.Duration) []string {
+	return t.twins.since(now-twinsShownFor, cmp.Compare[string])
 }
 
 // Staged counts the followers that are live and serving, and those of them that have copied a big commit.
