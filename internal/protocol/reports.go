@@ -38,8 +38,10 @@ func (f *Follower) Relay(below []Report) {
 
 // Staged says which big commits the node has copied ahead of their entries.
 func (f *Follower) Staged(now time.Duration, ids []uint64) {
-	defer f.step(now)()
-	f.reports.staged, f.reports.due = ids, now
+	if !slices.Equal(ids, f.reports.staged) {
+		defer f.step(now)()
+		f.reports.staged, f.reports.due = ids, now
+	}
 }
 
 // Leave sends the node's last report.

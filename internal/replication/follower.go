@@ -150,6 +150,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	defer f.mu.Unlock()
 	now := rawio.Uptime()
 	event(now)
+	f.followStagings(now)
 	// A short wait must not be put off by each event, and a long one is meant to be.
 	if wait := f.core.NextTick(); f.tickAt == 0 || wait > protocol.TickInterval || now+wait < f.tickAt {
 		f.tickAt = now + wait
@@ -161,7 +162,6 @@ func (f *Follower) tell(event func(now time.Duration)) {
 		f.route = route
 		f.routeChanged.raise()
 	}
-	f.followStagings()
 }
 
 func (f *Follower) publishFreshness() {

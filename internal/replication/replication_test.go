@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -189,6 +190,38 @@ func TestBigCommitGoesAheadOfItsEntry(t *testing.T) {
 	o.set("import", big.Root, nil)
 	leaf.requireCurrent()
 	require.Less(t, leaf.Status().BytesReceived-before, uint64(100_000))
+}
+
+func TestAStagingThatIsListedAgainIsReportedAgain(t *testing.T) {
+	o := newOrigin(t)
+	relay := o.start("relay", status.Relay, o.address)
+	o.start("leaf", status.Replica, relay.address)
+	var stagings []protocol.Staging
+	for id := range uint64(3) {
+		commit := o.graph.Tree(small)
+		require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
+		stagings = append(stagings, protocol.Staging{ID: id + 1, Roots: []chunk.Addr{commit.Root}})
+	}
+	// The last in each list is new, so whatever was copied before it must be in the same report.
+	for _, listed := range [][]protocol.Staging{stagings[:1], stagings[1:2], stagings} {
+		o.steer(func(r *protocol.Route) { r.Staging = listed })
+		eventually(t, func() bool { return slices.Contains(o.reportOf("leaf").Staged, listed[len(listed)-1].ID) }, "the leaf stages it")
+		require.Len(t, o.reportOf("leaf").Staged, len(listed))
+	}
+}
+
+func TestAStagingThatFailedIsCopiedFromTheNextUpstream(t *testing.T) {
+	o := newOrigin(t)
+	lacking := newOriginIn(t, o.cluster, 2)
+	commit := o.graph.Tree(small)
+	require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
+	for _, upstream := range []*origin{o, lacking} {
+		upstream.steer(func(r *protocol.Route) { r.Staging = []protocol.Staging{{ID: 7, Roots: []chunk.Addr{commit.Root}}} })
+	}
+	leaf := o.start("leaf", status.Replica, lacking.address)
+	eventually(t, func() bool { return lacking.reportOf("leaf").Counter > 2 }, "the leaf has tried")
+	leaf.Reconfigure(settings(o.address))
+	eventually(t, func() bool { return len(o.reportOf("leaf").Staged) == 1 }, "the leaf stages it")
 }
 
 func TestReadWaitsForAMinimumPosition(t *testing.T) {
