@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/httpapi"
@@ -16,7 +17,9 @@ import (
 // Connect returns a client for target: an HTTP address, a node's configuration, or the directory that holds that.
 func Connect(target string, login httpapi.Login) (*httpapi.Client, error) {
 	info, err := os.Stat(target)
-	if err != nil {
+	if err != nil && !strings.Contains(target, ":") {
+		return nil, fmt.Errorf(`node: %q is not an address ("HOST:PORT"), nor a node's directory: %w`, target, err)
+	} else if err != nil {
 		return httpapi.NewClient(target, login)
 	}
 	if info.IsDir() {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -284,6 +285,20 @@ func TestAnInterruptedCopyResumesAfterARestart(t *testing.T) {
 	left, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	require.Empty(t, left)
+}
+
+// Another voter may finish the copy, and then nothing on this one asks for the download again.
+func TestAnAbandonedDownloadIsRemoved(t *testing.T) {
+	dir := t.TempDir()
+	abandoned, recent := filepath.Join(dir, "abandoned"), filepath.Join(dir, "recent")
+	for _, download := range []string{abandoned, recent} {
+		require.NoError(t, os.Mkdir(download, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(download, "part-1"), nil, 0o600))
+	}
+	require.NoError(t, os.Chtimes(abandoned, time.Time{}, time.Now().AddDate(0, 0, -8)))
+	newGroup(t).start(dir, nil)
+	require.Eventually(t, func() bool { _, err := os.Stat(abandoned); return err != nil }, time.Minute, 5*time.Millisecond)
+	require.DirExists(t, recent)
 }
 
 func TestPasswordsStayOutOfSight(t *testing.T) {

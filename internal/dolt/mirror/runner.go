@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// superviseInterval is how soon a new leader starts copying.
 	superviseInterval = 100 * time.Millisecond
 	maxRetryDelay     = time.Second
+	// spoolLifetime is how long the download of an interrupted copy is kept.
+	spoolLifetime = 7 * 24 * time.Hour
 )
 
 // Options configure NewRunner.
@@ -65,6 +68,11 @@ func NewRunner(opts Options) *Runner {
 func (r *Runner) Run(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
+	following.Go(func() {
+		for ticks := time.Tick(time.Hour); ctx.Err() == nil; wait(ctx, ticks) {
+			r.removeAbandonedSpools()
+		}
+	})
 	for ticks := time.Tick(superviseInterval); ctx.Err() == nil; wait(ctx, ticks) {
 		leading := r.opts.Mirrors.Leading()
 		if leading {
@@ -135,6 +143,25 @@ func (r *Runner) end(j *job) {
 func (r *Runner) spoolDir(database string) string {
 	sum := sha256.Sum256([]byte(database))
 	return filepath.Join(r.opts.Dir, hex.EncodeToString(sum[:8]))
+}
+
+// removeAbandonedSpools frees the downloads of copies that were given up, or that another voter finished.
+func (r *Runner) removeAbandonedSpools() {
+	inUse := make(map[string]bool)
+	r.mu.Lock()
+	for _, j := range r.jobs {
+		inUse[j.spoolDir] = true
+	}
+	r.mu.Unlock()
+	entries, _ := os.ReadDir(r.opts.Dir) // usually there is none
+	for _, entry := range entries {
+		dir := filepath.Join(r.opts.Dir, entry.Name())
+		if info, err := entry.Info(); err == nil && !inUse[dir] && time.Since(info.ModTime()) > spoolLifetime {
+			if err := os.RemoveAll(dir); err != nil {
+				r.opts.Logger.Warn("cannot remove the download of an interrupted copy", "error", err)
+			}
+		}
+	}
 }
 
 func (j *job) update(change func(*Status)) Status {
