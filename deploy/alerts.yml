@@ -1,5 +1,5 @@
 # Prometheus rules. They assume that every node is scraped under the job "relaychain".
-# docs/runbook.md has a section for each kind of fault.
+# docs/runbook.md says what to do about each kind of fault.
 groups:
   - name: relaychain
     rules:
