@@ -6,7 +6,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation/window"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -26,7 +25,7 @@ func Gathers(node sql.Node) bool {
 	return false
 }
 
-// Guard adds checks to a node that is about to run, for what LimitFunctions does not reach: aggregates, casts, and
+// Guard adds checks to a node that is about to run, for what LimitFunctions does not reach: casts, and
 // bytes that are taken for a geometry. It leaves alone a node that it has returned.
 func Guard(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch n := node.(type) {
@@ -83,8 +82,6 @@ func guardInsert(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, transform
 
 func guardExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
-	case *aggregation.JsonArray, *aggregation.JSONObjectAgg, *aggregation.GroupConcat:
-		return limitedAggregate{e.(sql.Aggregation)}, transform.NewTree, nil
 	case *expression.Convert:
 		if t := e.Child.Type(ctx); types.IsTextBlob(t) || types.IsJSON(t) {
 			return checked{e, admit}, transform.NewTree, nil
@@ -160,45 +157,8 @@ func (c checked) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte)
 	return sql.GetCoercibility(ctx, c.Expression)
 }
 
-// limitedAggregate bounds a result that may hold one large value many times.
-type limitedAggregate struct{ sql.Aggregation }
-
-func (a limitedAggregate) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	e, err := a.Aggregation.WithChildren(ctx, children...)
-	if err != nil {
-		return nil, err
-	}
-	return limitedAggregate{e.(sql.Aggregation)}, nil
-}
-
-func (a limitedAggregate) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
-	buffer, err := a.Aggregation.NewBuffer(ctx)
-	return limitedBuffer{buffer}, err
-}
-
-func (a limitedAggregate) NewWindowFunction(ctx *sql.Context) (sql.WindowFunction, error) {
-	f, err := a.Aggregation.NewWindowFunction(ctx)
-	return limitedWindow{f}, err
-}
-
-type limitedBuffer struct{ sql.AggregationBuffer }
-
-func (b limitedBuffer) Eval(ctx *sql.Context) (any, error) {
-	value, err := b.AggregationBuffer.Eval(ctx)
-	return value, checkAggregate(ctx, value, err)
-}
-
-type limitedWindow struct{ sql.WindowFunction }
-
-func (w limitedWindow) Compute(ctx *sql.Context, frame sql.WindowInterval, rows sql.WindowBuffer) (any, error) {
-	value, err := w.WindowFunction.Compute(ctx, frame, rows)
-	return value, checkAggregate(ctx, value, err)
-}
-
-func checkAggregate(ctx *sql.Context, value any, err error) error {
-	if err != nil {
-		return err
-	}
+// CheckAggregate bounds the result of an aggregate that may hold one large value many times.
+func CheckAggregate(ctx *sql.Context, value any) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}

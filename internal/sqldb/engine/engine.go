@@ -19,6 +19,7 @@ import (
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
+	"github.com/relaychain/relaychain/internal/sqldb/gather"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
 )
@@ -67,7 +68,7 @@ func New(config Config) *Engine {
 	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
 	builder := table.AddCorrections(analyzer.NewBuilder(provider{}))
 	builder.AddOverrides(sql.EngineOverrides{
-		Builder:                         sql.BuilderOverrides{Parser: bounds.NewParser()},
+		Builder:                         sql.BuilderOverrides{Parser: gather.NewParser(bounds.NewParser())},
 		CostedIndexScanExpressionFilter: table.RangeFilter{},
 	})
 	a := builder.Build()
@@ -93,6 +94,7 @@ var configureProcess = sync.OnceFunc(func() {
 	logrus.SetLevel(logrus.PanicLevel)
 	variables.InitStatusVariables()
 	bounds.LimitFunctions()
+	gather.ReplaceFunctions()
 	DeclareVariables()
 })
 

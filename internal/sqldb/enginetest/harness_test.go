@@ -7,13 +7,16 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"regexp"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/apd/v3"
 	suite "github.com/dolthub/go-mysql-server/enginetest"
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/go-mysql-server/sql/variables"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -130,7 +133,27 @@ func (h *harness) QueryWithBindings(ctx *sql.Context, query string, _ sqlparser.
 	if refusal, ok := errors.AsType[*mysql.SQLError](err); ok && refusal.Num == mysql.ERParseError {
 		err = sql.ErrSyntaxError.New(refusal.Message)
 	}
+	if sumOrAverage.MatchString(query) {
+		schema = sumsAsFloats(schema, rows)
+	}
 	return schema, sql.RowsToRowIter(rows...), nil, err
+}
+
+var sumOrAverage = regexp.MustCompile(`(?i)\b(sum|avg) ?\(`)
+
+// sumsAsFloats is for the suite, which expects a sum or an average of integers as a float. Ours is MySQL's DECIMAL,
+// which TestGroupingAsRecordedFromMySQL checks digit by digit.
+func sumsAsFloats(schema sql.Schema, rows []sql.Row) sql.Schema {
+	schema = schema.Copy()
+	for _, row := range rows {
+		for i, value := range row {
+			if d, ok := value.(*apd.Decimal); ok && (d.Exponent == 0 || d.Exponent == -4) {
+				row[i], _ = d.Float64()
+				schema[i].Type = types.Float64
+			}
+		}
+	}
+	return schema
 }
 
 type unclosed struct{ sql.RowIter }

@@ -16,7 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 )
 
-var record = flag.Bool("record", false, "have dolt write the stores and answers under testdata again")
+var record = flag.Bool("record", false, "write the stores and answers under testdata again, from Dolt and from -mysql")
 
 const recordedSeeds = 25
 

@@ -32,6 +32,15 @@ var skipped = map[string][]string{
 	"the fixture's foreign key is left out": {
 		"fk_TBL", "fk_tbl", "information_schema.table_constraints ORDER", "information_schema.key_column_usage ORDER", "referential_constraints",
 	},
+	"it expects SUM or AVG of integers to be a DOUBLE, where MySQL has a DECIMAL": {
+		"CREATE TABLE t1 as select s, sum(i)", "create table columns from aggregate functions", "show create table t11",
+		"SUM( DISTINCT CAST(i AS DECIMAL))", "avg(v2) over (partition by v1 order by pk)",
+	},
+	"it expects the LIMIT of a union in parentheses to hold for the union around it": {
+		"order by k desc limit 1) union select", "order by k desc limit 2) union select", "order by j desc limit 1) union select",
+	},
+	"it expects 1 where MySQL has 1.0":            {"select coalesce(1, 0.0)"},
+	"it expects [] where MySQL has NULL":          {"JSON_ARRAYAGG on column with no rows"},
 	"there is no mysql database":                  {"SHOW DATABASES", "SHOW SCHEMAS"},
 	"the suite expects its own list of processes": {"processlist"},
 	"spatial reference systems cannot be added":   {"st_spatial_reference_systems can be modified"},

@@ -83,6 +83,9 @@ func TestSuite(t *testing.T) {
 		"VectorType":                suite.TestVectorType,
 		"Views":                     suite.TestViews,
 		"WindowFunctions":           suite.TestWindowFunctions,
+		"WindowRangeFrames":         suite.TestWindowRangeFrames,
+		"WindowRowFrames":           suite.TestWindowRowFrames,
+		"NamedWindows":              suite.TestNamedWindows,
 
 		"JoinOps":     func(t *testing.T, h suite.Harness) { suite.TestJoinOps(t, h, suite.DefaultJoinOpTests) },
 		"JSONScripts": func(t *testing.T, h suite.Harness) { suite.TestJsonScripts(t, h, nil) },

@@ -5,12 +5,15 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"github.com/relaychain/relaychain/internal/sqldb/collate"
+	"github.com/relaychain/relaychain/internal/sqldb/gather"
 )
 
 // AddCorrections adds to an analyzer what has to be mended before a plan is chosen.
 func AddCorrections(builder *analyzer.Builder) *analyzer.Builder {
 	const id analyzer.RuleId = 1000 // above the engine's own
-	return builder.AddPreAnalyzeRule(id, keepSubqueries)
+	return builder.AddPreAnalyzeRule(id, collate.Rule).AddPreAnalyzeRule(id+1, keepSubqueries)
 }
 
 // BuildCorrected runs a node of a plan that the engine would get wrong or run slowly. It is for the executor's
@@ -26,22 +29,48 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 		}
 		node, same, err = transform.Node(ctx, n, makeExact)
 	case *plan.Filter:
-		if node, same, err = transform.OneNodeExpressions(ctx, n, exactIn); same == transform.SameTree && err == nil {
+		if node, same, err = transform.OneNodeExpressions(ctx, n, mendExpression); same == transform.SameTree && err == nil {
 			node, same = addSieve(ctx, n)
 		}
 	case *plan.JoinNode:
-		if node, same, err = transform.OneNodeExpressions(ctx, n, exactIn); same == transform.SameTree && err == nil {
+		if node, same, err = transform.OneNodeExpressions(ctx, n, mendExpression); same == transform.SameTree && err == nil {
 			node, same, err = exactJoin(ctx, n)
 		}
-	case *plan.Window:
-		node, same, err = padWindow(ctx, executor, n)
-	case *plan.Project, *plan.Having, *plan.GroupBy, *plan.Sort, *plan.TopN, *plan.UpdateSource:
-		node, same, err = transform.OneNodeExpressions(ctx, n, exactIn)
+	case *plan.Project, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.TopN, *plan.UpdateSource:
+		node, same, err = transform.OneNodeExpressions(ctx, n, mendExpression)
 	}
-	if same == transform.SameTree || err != nil {
+	if group, ok := node.(*plan.GroupBy); ok && same == transform.SameTree && err == nil {
+		node = readExtremeOnly(ctx, group)
+	}
+	switch {
+	case err != nil:
 		return nil, err
+	case same == transform.NewTree:
+		return executor.Build(ctx, node, row)
+	default:
+		return gather.Build(ctx, executor, node, row)
 	}
-	return executor.Build(ctx, node, row)
+}
+
+func mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if mended, same := exactIn(ctx, e); same == transform.NewTree {
+		return mended, same, nil
+	}
+	if mended, same := gather.MendIn(ctx, e); same == transform.NewTree {
+		return mended, same, nil
+	}
+	return collate.Mend(ctx, e)
+}
+
+// tableUnder looks through an alias. The id is the one that the node's columns carry, or 0 if it is no table.
+func tableUnder(node sql.Node) (sql.Node, sql.TableId) {
+	switch n := node.(type) {
+	case *plan.TableAlias:
+		return n.Child, n.Id()
+	case plan.TableIdNode:
+		return n, n.Id()
+	}
+	return node, 0
 }
 
 // swapTable replaces the Table that a node reads by a changed copy, under whatever the engine has wrapped it in.

@@ -3,13 +3,13 @@ package table
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sqldb/collate"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -22,13 +22,13 @@ func makeExact(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentit
 	switch n := node.(type) {
 	case *plan.ResolvedTable, *plan.IndexedTableAccess:
 		swapped, same := swapTable(n, func(t *Table) bool {
-			needed := !t.exact && slices.ContainsFunc(t.currentLayout().Columns, func(c layout.Column) bool { return isLenient(c.Codec.Type) })
+			needed := !t.exact && slices.ContainsFunc(t.currentLayout().Columns, func(c layout.Column) bool { return collate.IsLenient(c.Codec.Type) })
 			t.exact, t.schemaOf = true, nil
 			return needed
 		})
 		return swapped, same, nil
 	case *plan.InsertDestination:
-		if !slices.ContainsFunc(n.Sch, func(c *sql.Column) bool { return isLenient(c.Type) }) {
+		if !slices.ContainsFunc(n.Sch, func(c *sql.Column) bool { return collate.IsLenient(c.Type) }) {
 			break
 		}
 		destination := *n
@@ -49,15 +49,9 @@ func makeExact(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentit
 	return node, transform.SameTree, nil
 }
 
-// isLenient reports whether different texts may be equal under the type.
-func isLenient(typ sql.Type) bool {
-	text, ok := typ.(sql.StringType)
-	return ok && types.IsTextOnly(typ) && !strings.HasSuffix(text.Collation().Name(), "_bin")
-}
-
 func compareExactly(schema sql.Schema) {
 	for _, column := range schema {
-		if text, ok := column.Type.(types.StringType); ok && isLenient(text) {
+		if text, ok := column.Type.(types.StringType); ok && collate.IsLenient(text) {
 			column.Type = types.MustCreateString(text.Type(), text.Length(), text.CharacterSet().BinaryCollation())
 		}
 	}

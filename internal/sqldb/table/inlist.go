@@ -9,26 +9,33 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sqldb/collate"
 )
 
 // exactIn makes an IN list agree with = and with an index. The engine's ignores the collation of its left side,
 // compares times as text, and rounds a list's numbers to the type of the first.
-func exactIn(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+func exactIn(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity) {
 	_, hashed := e.(*expression.HashInTuple)
 	if _, plain := e.(*expression.InTuple); !plain && !hashed {
-		return e, transform.SameTree, nil
+		return e, transform.SameTree
 	}
 	left := e.(expression.Comparer).Left()
 	list, _ := e.(expression.Comparer).Right().(expression.Tuple)
 	isFraction := func(e sql.Expression) bool { return types.IsDecimal(e.Type(ctx)) || types.IsFloat(e.Type(ctx)) }
 	switch typ := left.Type(ctx); {
-	case len(list) > 0 && isLenient(typ):
-		return anyEqual(left, list), transform.NewTree, nil
+	case len(list) > 0 && holdsLenient(typ):
+		return anyEqual(left, list), transform.NewTree
 	case hashed && (types.IsTimespan(typ) || types.IsNumber(typ) && slices.ContainsFunc(list, isFraction)):
-		return expression.NewInTuple(left, list), transform.NewTree, nil
+		return expression.NewInTuple(left, list), transform.NewTree
 	default:
-		return e, transform.SameTree, nil
+		return e, transform.SameTree
 	}
+}
+
+func holdsLenient(typ sql.Type) bool {
+	row, _ := typ.(types.TupleType)
+	return collate.IsLenient(typ) || slices.ContainsFunc(row, holdsLenient)
 }
 
 // anyEqual builds a balanced tree, so that a long list needs no deep stack.
@@ -60,7 +67,8 @@ func keepSubqueries(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *pl
 	})
 }
 
-// joinsWrongly knows two cases. The join drops repeats of the subquery's texts without their collation; and for NOT IN,
+// joinsWrongly knows two cases. The join drops repeats of the subquery's texts without their collation, and of its
+// decimals by their digits; and for NOT IN,
 // merge and lookup joins forget that a NULL makes the condition unknown.
 func joinsWrongly(ctx *sql.Context, e sql.Expression) bool {
 	not, negated := e.(*expression.Not)
@@ -76,6 +84,6 @@ func joinsWrongly(ctx *sql.Context, e sql.Expression) bool {
 		return false
 	}
 	return negated && in.LeftChild.IsNullable(ctx) || slices.ContainsFunc(subquery.Query.Schema(ctx), func(c *sql.Column) bool {
-		return negated && c.Nullable || isLenient(c.Type)
+		return negated && c.Nullable || collate.IsLenient(c.Type) || types.IsDecimal(c.Type)
 	})
 }

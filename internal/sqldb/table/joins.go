@@ -1,13 +1,12 @@
 package table
 
 import (
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sqldb/collate"
 )
 
 // exactJoin mends the two kinds of join that lose rows.
@@ -69,43 +68,10 @@ func (k *mergeKey) skipNull(ctx *sql.Context, part *expression.Equals, row sql.R
 // hashByCollation makes a hash join put equal texts in one bucket. The engine heeds the collation only if the key is
 // one column with the very same type on both sides.
 func hashByCollation(ctx *sql.Context, join *plan.JoinNode, lookup *plan.HashLookup) (sql.Node, transform.TreeIdentity, error) {
-	left, _ := lookup.LeftProbeKey.(expression.Tuple)
-	right, _ := lookup.RightEntryKey.(expression.Tuple)
-	left, right = slices.Clone(left), slices.Clone(right)
-	same := transform.SameTree
-	for i := range min(len(left), len(right)) {
-		a, b := left[i].Type(ctx), right[i].Type(ctx)
-		if !types.IsTextOnly(a) || !types.IsTextOnly(b) || !isLenient(a) && !isLenient(b) {
-			continue
-		}
-		leftCollation, leftClaim := sql.GetCoercibility(ctx, left[i])
-		rightCollation, rightClaim := sql.GetCoercibility(ctx, right[i])
-		collation, _ := sql.ResolveCoercibility(leftCollation, leftClaim, rightCollation, rightClaim)
-		left[i], right[i], same = &textHash{left[i], collation}, &textHash{right[i], collation}, transform.NewTree
-	}
+	left, right, same := collate.ByWeights(ctx, lookup.LeftProbeKey, lookup.RightEntryKey)
 	if same == transform.SameTree {
 		return join, same, nil
 	}
 	mended, err := join.WithChildren(ctx, join.Left(), plan.NewHashLookup(ctx, lookup.Child, right, left, lookup.JoinType))
 	return mended, same, err
-}
-
-// textHash is the same number for texts that a collation equates. It exists only while a plan runs.
-type textHash struct {
-	sql.Expression
-	collation sql.CollationID
-}
-
-func (h *textHash) Type(*sql.Context) sql.Type { return types.Uint64 }
-
-func (h *textHash) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	value, err := h.Expression.Eval(ctx, row)
-	if value == nil || err != nil {
-		return nil, err
-	}
-	text, err := types.ConvertToString(ctx, value, types.LongText, nil)
-	if err != nil {
-		return nil, err
-	}
-	return h.collation.HashToUint(text)
 }

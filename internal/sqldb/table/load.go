@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sqldb/gather"
 )
 
 // buildLoad speeds up a plain LOAD DATA, and returns no iterator for any other insert.
@@ -30,7 +32,7 @@ func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.Inse
 		if n != file {
 			return n, transform.SameTree, nil
 		}
-		return &wrapped{n, executor, func(rows sql.RowIter) sql.RowIter { return readAhead(ctx, rows) }}, transform.NewTree, nil
+		return gather.Wrap(n, executor, func(rows sql.RowIter) sql.RowIter { return readAhead(ctx, rows) }), transform.NewTree, nil
 	})
 	if err != nil {
 		return nil, err
@@ -41,30 +43,11 @@ func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.Inse
 		!slices.ContainsFunc(t.Schema(ctx), func(c *sql.Column) bool { return types.IsGeometry(c.Type) }) {
 		shortcut.table = t
 	}
-	rows, err := executor.Build(ctx, insert.WithSource(&wrapped{source, executor, shortcut.over}), row)
+	rows, err := executor.Build(ctx, insert.WithSource(gather.Wrap(source, executor, shortcut.over)), row)
 	if err != nil {
 		return nil, err
 	}
 	return &loadResult{rows, shortcut}, nil
-}
-
-// wrapped is a plan node whose rows pass through another iterator.
-type wrapped struct {
-	sql.Node
-	executor sql.NodeExecBuilder
-	wrap     func(sql.RowIter) sql.RowIter
-}
-
-// Children lets the engine find the expressions that it looks for in the source of an insert.
-func (w *wrapped) Children() []sql.Node { return []sql.Node{w.Node} }
-
-// RowIter implements sql.ExecSourceRel.
-func (w *wrapped) RowIter(ctx *sql.Context, row sql.Row) (sql.RowIter, error) {
-	rows, err := w.executor.Build(ctx, w.Node, row)
-	if err != nil {
-		return nil, err
-	}
-	return w.wrap(rows), nil
 }
 
 // shortcut inserts the rows that need no decision, and passes on the rest.

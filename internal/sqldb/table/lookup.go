@@ -2,12 +2,14 @@ package table
 
 import (
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/collate"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -42,6 +44,10 @@ func (t *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.
 		} else if read.rows.spans, err = spansOf(ctx, wanted, ranges); err != nil {
 			return nil, err
 		}
+	}
+	if t.backwards {
+		read.rows.reverse = !read.rows.reverse
+		slices.Reverse(read.rows.spans)
 	}
 	return read, t.start(ctx, &read.rows, table, position, columns)
 }
@@ -140,7 +146,7 @@ func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (ed
 // A prefix is cut by bytes, but a collation weighs runes: under it, equal texts may keep different numbers of runes,
 // the last of them broken. So, unless equal means identical, only the runes that always survive the cut can be used.
 func (iv *interval) widenToPrefix(field layout.KeyField) {
-	byBytes := iv.order.Collation == nil || iv.isPoint() && !isLenient(field.Codec.Type)
+	byBytes := iv.order.Collation == nil || iv.isPoint() && !collate.IsLenient(field.Codec.Type)
 	if !byBytes {
 		iv.runes = field.Prefix / utf8.UTFMax
 	}

@@ -21,19 +21,12 @@ type condition struct {
 
 // addSieve hands what it can of a filter to the table under it.
 func addSieve(ctx *sql.Context, filter *plan.Filter) (sql.Node, transform.TreeIdentity) {
-	source, ok := filter.Child.(plan.TableIdNode)
-	if !ok {
-		return filter, transform.SameTree
-	}
-	read := sql.Node(source)
-	if alias, ok := source.(*plan.TableAlias); ok {
-		read = alias.Child
-	}
+	read, id := tableUnder(filter.Child)
 	sieved, same := swapTable(read, func(t *Table) bool {
 		if t.sieve != nil {
 			return false
 		}
-		t.sieve = t.conditions(ctx, source.Id(), filter.Expression)
+		t.sieve = t.conditions(ctx, id, filter.Expression)
 		return t.sieve != nil
 	})
 	if same == transform.SameTree {

@@ -22,6 +22,8 @@ type Table struct {
 	// exact makes the schema's text types compare by code point: see makeExact.
 	exact bool
 	sieve []condition
+	// backwards turns every read round: see readExtremeOnly.
+	backwards bool
 
 	schema   sql.Schema
 	schemaOf *layout.Layout
