@@ -18,8 +18,44 @@ I expected it to find faults in our index code. Nearly all that it found were in
 | a hash join ignores the collation, unless the key is one column of one type | hashing the text by its weights |
 | `IN (subquery)` repeats rows under a collation; `NOT IN` forgets NULLs | keeping it a subquery |
 
-Still wrong, and the same in Dolt: `DISTINCT`, `UNION` and `<=>` under such collations. The generator has no aggregates or
-window functions, so there may be more.
+## Groups, sets and windows
+
+That generator cannot judge these, since they have no second spelling that avoids the suspect code, and Dolt has the same faults.
+So a second one asks MySQL 9.6: 65 queries on each table, with `DISTINCT`, set operations, `GROUP BY`, `HAVING`, aggregates and windows.
+The known fault was that `DISTINCT`, `UNION` and `<=>` ignore collations. Reading the engine's source before writing the generator gave
+most of the others, and changed the plan from correcting its iterators to replacing them (package `gather`), as hardly one was right.
+
+| Fault | Found by | Mended by |
+|---|---|---|
+| rows are told apart by a 64-bit hash of their printed form: no collation, 2 is not 2.000, NULL is `'<nil>'` | reading | keys of whole values |
+| `CONCAT(name, 'x')`, `COALESCE` and a union's columns lose the collation, or take a literal's | reading | package `collate` |
+| `SUM` and `AVG` of integers are floats | reading | `DECIMAL`, as in MySQL |
+| `MAX(key)` of no rows gives no row; `COUNT(NULL)` counts the table | reading | our own shortcut; hiding the literal |
+| `GROUP_CONCAT` drops empty texts, and all arguments but the first | reading | our own |
+| a frame of `RANGE` ignores `DESC` and all but the first sort key; a frame of NULLs sums to 0 | reading | our own frames |
+| a union skips its `OFFSET` before it sorts, and takes over an inner union's `LIMIT` | reading | our own; a derived table |
+| calls that print alike in lower case are computed once: `SUM(g = 'a')` and `SUM(g = 'A')`, or any two frames from `UNBOUNDED PRECEDING` | reading | numbering them in the parser |
+| the same for `NTILE(3)` and `NTILE(4)` | the generator | printing the argument |
+| rows, as in `(a, b) = (c, d)`, ignore collations unless all types match | the generator | comparing weights |
+| `COALESCE(float, 2)` is a text, and `COALESCE(decimal, 0.5)` has the literal's one digit | the generator | widening the arguments |
+
+Making `SUM` a decimal was the one real choice. A `DOUBLE` is what Dolt's clients see, and what the engine's suite expects in
+many of its queries; but it is wrong from 2^53, and prints a sum of money as a float. The change made two other faults reachable
+from plain queries, which I found only by trying 40 functions on a sum: that of `COALESCE`, and `id IN (SELECT AVG(...))`, where 2 was not
+2.0000. The suite's harness turns such sums back into floats.
+
+MySQL is not always right either. Its `INTERSECT` and `EXCEPT` take a NULL for another value when the other side cannot hold one, its
+`INTERSECT` and `COUNT(DISTINCT)` told equal `CHAR` values apart, and a `RANGE` on an unsigned column overflows. The generator avoids these.
+After that, 600 tables gave no difference. MySQL's answers for 100 are recorded, so the test needs no server.
+[SQL](../docs/sql.md#groups-sets-and-windows) lists what still differs.
+
+## A write to the wrong branch
+
+``UPDATE t JOIN `db/p`.t AS o ... SET t.a = ...`` changed branch `p`. The engine collects a join's tables in a map by their own names,
+even those under an alias, in a derived table or in a view, and the last one wins; for `DELETE` the first does. No generator had two
+tables of one name. Giving the target an alias in the syntax tree would need every qualifier rewritten, with SQL's scoping, and would miss
+views. So the targets are looked up again when the plan runs. Checks are attached earlier than that, so if the namesake's may differ, the
+statement is refused.
 
 ## Where to mend
 

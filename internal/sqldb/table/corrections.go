@@ -22,7 +22,11 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 	same := transform.SameTree
 	switch n := node.(type) {
 	case *plan.Update:
-		node, same, err = transform.Node(ctx, n, makeExact)
+		if node, same, err = aimUpdate(ctx, n); same == transform.SameTree && err == nil {
+			node, same, err = transform.Node(ctx, n, makeExact)
+		}
+	case *plan.DeleteFrom:
+		node, same, err = aimDelete(n)
 	case *plan.InsertInto:
 		if !n.OnDupExprs.HasUpdates() {
 			return buildLoad(ctx, executor, n, row)
