@@ -90,17 +90,10 @@ func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 func (g *Group) awaitPosition(ctx context.Context, position ledger.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	for {
-		changed, head := g.store.Changed(), g.store.Head().Position
-		if head >= position {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return fmt.Errorf("%w: the log ends at position %d, and the read needs %d", repo.ErrStale, head, position)
-		}
+	if g.store.Await(ctx, position) != nil {
+		return fmt.Errorf("%w: the log ends at position %d, and the read needs %d", repo.ErrStale, g.store.Head().Position, position)
 	}
+	return nil
 }
 
 // Prove returns a head that the group had at some moment after the call began.

@@ -11,7 +11,7 @@ import (
 const (
 	// HeartbeatInterval is the longest that an upstream goes without an Offer.
 	HeartbeatInterval = 500 * time.Millisecond
-	// OfferSpacing is the least time between the offers that tell an unsubscribed follower of new entries.
+	// OfferSpacing is how long an upstream waits before it tells an unsubscribed follower of new entries.
 	OfferSpacing = 50 * time.Millisecond
 )
 

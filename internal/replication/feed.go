@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -57,7 +56,7 @@ func Feed(server *peer.Server, st *store.Store, source Source) {
 }
 
 func admit(route protocol.Route, caller peer.Identity) error {
-	if _, found := slices.BinarySearch(route.Rules.Forgotten, caller.Name); found {
+	if route.Rules.Forgets(caller.Name) {
 		return fmt.Errorf("%s: %w", caller.Name, protocol.ErrForgotten)
 	}
 	return nil
@@ -133,7 +132,7 @@ func (f *feeder) prove(ctx context.Context, ask protocol.Ask) error {
 func (f *feeder) send(ctx context.Context) error {
 	heartbeat := time.NewTimer(0)
 	defer heartbeat.Stop()
-	// spacing holds back news of entries from a follower that takes them from elsewhere.
+	// spacing holds back news of entries from a follower that takes them from elsewhere, and is busy with them just now.
 	var spacing <-chan time.Time
 	var routeChanged <-chan struct{}
 	var offered protocol.Offer
@@ -143,15 +142,14 @@ func (f *feeder) send(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		news := !subscribed && f.store.Head().Position != offered.Head.Position || f.store.Oldest() < offered.Oldest
-		if offerDue || news && spacing == nil {
+		if offerDue || f.store.Oldest() < offered.Oldest {
 			if offered, routeChanged, err = f.offer(); err != nil {
 				return err
 			}
 			heartbeat.Reset(protocol.HeartbeatInterval)
-			if !subscribed {
-				spacing = time.After(protocol.OfferSpacing)
-			}
+		}
+		if !subscribed && spacing == nil && f.store.Head().Position != offered.Head.Position {
+			spacing = time.After(protocol.OfferSpacing)
 		}
 		switch {
 		case more:
@@ -163,7 +161,7 @@ func (f *feeder) send(ctx context.Context) error {
 		case <-changed:
 			offerDue = false
 		case <-spacing:
-			offerDue, spacing = false, nil
+			offerDue, spacing = true, nil
 		case <-f.moved:
 			offerDue = true
 		case <-routeChanged:

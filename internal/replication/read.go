@@ -52,18 +52,10 @@ func (f *Follower) await(ctx context.Context, need repo.Need) error {
 			return fmt.Errorf("%w: %s got no new proof from the primary: %w", repo.ErrStale, f.opts.Self.Name, err)
 		}
 	}
-	for {
-		changed := f.store.Changed()
-		position := f.store.Head().Position
-		if position >= need.MinPosition {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %s is at position %d, and the read needs %d: %w", repo.ErrStale, f.opts.Self.Name, position, need.MinPosition, ctx.Err())
-		}
+	if err := f.store.Await(ctx, need.MinPosition); err != nil {
+		return fmt.Errorf("%w: %s is at position %d, and the read needs %d: %w", repo.ErrStale, f.opts.Self.Name, f.store.Head().Position, need.MinPosition, err)
 	}
+	return nil
 }
 
 type unproven struct{ repo.View }

@@ -140,6 +140,22 @@ func (s *Store) Changed() <-chan struct{} {
 	}
 }
 
+// Await returns once the head has reached a position, or with ctx's error.
+func (s *Store) Await(ctx context.Context, position ledger.Position) error {
+	for s.Head().Position < position {
+		changed := s.Changed()
+		if s.Head().Position >= position {
+			break
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // publish shows next. The caller holds mu.
 func (s *Store) publish(next *state) {
 	before := s.state.Swap(next)
