@@ -1,7 +1,7 @@
 # Reading the tree as a newcomer
 
 A model that had written none of the code read the product's source at 6606ed8, then followed the docs on a nine-node cluster with
-`mariadb`, `curl` and Dolt 2.3.0. It did not read the tests, the simulator, the checker or the benchmark.
+`mariadb`, `curl` and Dolt 2.3.0. It also read the simulator, the checker and the benchmark, and found no fault there. It did not read the tests.
 
 The replication core gave up almost nothing: its races have simulators. The faults were at the edges, where no simulator goes, and most
 came from asking what a guard does when its *question* fails, or what two callers do at once.
@@ -25,12 +25,12 @@ Its list of free pages is now saved with each commit, since it otherwise rebuild
 
 ## Found in other parts
 
-| Fault | How it showed |
-|---|---|
-| ``UPDATE t JOIN `db/other`.t AS o ... SET t.a = ...`` committed to the other branch, and so did a joined `DELETE`. Dolt 2.3.0 does the same. | On the cluster |
-| Each voter has its own `AUTO_INCREMENT` counter, where the docs said that branches share one. | Two voters gave id 1, and the merge clashed |
-| Every start of a follower began its hold afresh, so one in a restart loop would hold the floor for ever. | By reading |
-| A failing mirror shows only in the leader's own status; any other node says "No problems". | On the cluster |
+| Fault | How it showed | Outcome |
+|---|---|---|
+| ``UPDATE t JOIN `db/other`.t AS o ... SET t.a = ...`` committed to the other branch, and so did a joined `DELETE`. Dolt 2.3.0 does the same. | On the cluster | Fixed in 11c6bae |
+| Each voter has its own `AUTO_INCREMENT` counter, where the docs said that branches share one. | Two voters gave id 1, and the merge clashed | The docs now say so |
+| Every start of a follower began its hold afresh, so one in a restart loop would hold the floor for ever. | By reading | Fixed in 7d8e331 |
+| A failing mirror shows only in the leader's own status; any other node says "No problems". | On the cluster | The docs now say so |
 
 ## What gave nothing
 
