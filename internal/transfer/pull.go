@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/pace"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -35,9 +37,9 @@ func (c *Client) Pull(ctx context.Context, address string, roots []chunk.Addr, a
 	return (&pull{Client: c, address: address, maxWorkers: pullWorkers}).run(ctx, roots, atHand)
 }
 
-// Prefetch is Pull at a pace that leaves the processors and the link to live entries.
+// Prefetch is Pull at a pace that leaves the processors, the disk and the link to live entries.
 func (c *Client) Prefetch(ctx context.Context, address string, roots []chunk.Addr) (*store.Lease, error) {
-	return (&pull{Client: c, address: address, maxWorkers: prefetchWorkers}).run(ctx, roots, nil)
+	return (&pull{Client: c, address: address, maxWorkers: prefetchWorkers, givesWay: true}).run(ctx, roots, nil)
 }
 
 // pull fetches what a crawl wants.
@@ -46,6 +48,7 @@ type pull struct {
 	address    string
 	pin        pin
 	maxWorkers int
+	givesWay   bool
 
 	crawl   *store.Crawl
 	workers atomic.Int64
@@ -85,7 +88,7 @@ func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
 	for n := p.workers.Load(); n < wanted; n = p.workers.Load() {
 		if p.workers.CompareAndSwap(n, n+1) {
 			group.Go(func() error {
-				w := &worker{pull: p, crawler: p.crawl.NewCrawler()}
+				w := &worker{pull: p, crawler: p.crawl.NewCrawler(), position: p.store.Head().Position}
 				defer w.hangUp()
 				err := w.work(ctx, group)
 				if err != nil {
@@ -120,6 +123,24 @@ type worker struct {
 	crawler *store.Crawler
 	conn    *chunkConn
 	data    []byte
+
+	pacer pace.Pacer
+	// position is that of the store, which was last seen to move at moved.
+	position ledger.Position
+	moved    time.Time
+}
+
+// lull is how long after an entry a prefetch goes on giving way.
+const lull = 2 * time.Second
+
+// giveWay may pause while entries are being applied. If none is, they may well be waiting for this very commit.
+func (w *worker) giveWay() {
+	if position := w.store.Head().Position; position != w.position {
+		w.position, w.moved = position, time.Now()
+	}
+	if time.Since(w.moved) < lull {
+		w.pacer.Step()
+	}
 }
 
 func (w *worker) work(ctx context.Context, group *errgroup.Group) error {
@@ -152,7 +173,9 @@ func (w *worker) fetch(ctx context.Context) (err error) {
 	}
 	var size uint64
 	err = w.conn.fetch(w.crawler.Wanted(), func(addr chunk.Addr, packed chunk.Packed) (err error) {
-		size += uint64(len(packed))
+		if size += uint64(len(packed)); w.givesWay {
+			w.giveWay()
+		}
 		if w.data, err = packed.Unpack(w.data[:cap(w.data)]); err != nil {
 			return err
 		}

@@ -1,6 +1,8 @@
 package files
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/relaychain/relaychain/internal/rawio"
@@ -28,3 +30,11 @@ func onDisk(file vfs.File, err error) (vfs.File, error) {
 
 func (f diskFile) Sync() error     { return rawio.Sync(f.Fd()) }
 func (f diskFile) SyncData() error { return rawio.SyncData(f.Fd()) }
+
+// SyncTo only spaces out the writes, so a kernel that lacks the call loses nothing.
+func (f diskFile) SyncTo(int64) (fullSync bool, err error) {
+	if err := rawio.WriteBack(f.Fd()); !errors.Is(err, errors.ErrUnsupported) {
+		return false, err
+	}
+	return false, nil
+}

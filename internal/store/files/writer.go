@@ -12,7 +12,7 @@ const HeaderSize = 32
 const (
 	bufferSize = 256 << 10
 	// writebackStep feeds a big file to the disk bit by bit, so that others' syncs do not queue behind all of it.
-	writebackStep = 1 << 20
+	writebackStep = 256 << 10
 	hurriedStep   = 4 << 20
 )
 
