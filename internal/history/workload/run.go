@@ -105,6 +105,9 @@ func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 // Database is the name of the run's database.
 func (r *Run) Database() string { return r.header.Database }
 
+// LastingRelease is the database of the release that stays for the whole run. It needs Options.Releases.
+func (r *Run) LastingRelease() string { return r.lasting.database }
+
 // Root is the first commit with all rows, which is never pruned.
 func (r *Run) Root() string { return r.header.Root }
 
@@ -211,7 +214,13 @@ func (r *Run) audit(ctx context.Context, n *node, last history.Position) {
 		}
 	}
 	if r.lasting != nil && final.Error == "" {
-		if err := retry(ctx, func(int) error { return r.lasting.checkAt(context.WithoutCancel(ctx), n, "kept", r.random(0)) }); err != nil {
+		err := retry(ctx, func(int) error {
+			if err := r.lasting.checkAt(context.WithoutCancel(ctx), n, "kept", r.random(0)); !errors.Is(err, errWrong) {
+				return err
+			}
+			return nil // it is in the record
+		})
+		if err != nil {
 			final.Error = err.Error()
 		}
 	}
