@@ -142,6 +142,10 @@ func (t *Tx) Database(ctx context.Context, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	// Nearly every database has this branch, and one ref is much cheaper to read than the list.
+	if first, err := t.ref(name, refname.BranchPrefix+firstBranch); err != nil || first.Exists() {
+		return name, err
+	}
 	names, err := view.Databases()
 	if err != nil {
 		return "", err
