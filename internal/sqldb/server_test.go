@@ -16,6 +16,9 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/refname"
 )
 
 const patience = 30 * time.Second
@@ -254,4 +257,25 @@ func TestSessionsSeeTheirOwnSchemas(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+func TestADatabaseWithOnlyATagHasNoTablesToList(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	head, err := chunk.ParseAddr(c.ask("SELECT hashof('main')"))
+	require.NoError(t, err)
+	require.NoError(t, node.Load(t.Context(), nil, "tagged", map[string]chunk.Addr{refname.Tag("v1"): head}))
+	c.expect("SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema <> 'information_schema'", "db,t")
+	c.must("SELECT * FROM information_schema.columns", "SELECT * FROM information_schema.views")
+	c.expect("SELECT v FROM `tagged/v1`.t WHERE id = 1", "10")
+}
+
+func TestSavepointsAreBounded(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("BEGIN")
+	for i := range 1024 {
+		c.must(fmt.Sprint("SAVEPOINT p", i))
+	}
+	c.refused("SAVEPOINT more", 1105, "1024 savepoints")
+	c.must("SAVEPOINT p7", "RELEASE SAVEPOINT p7", "SAVEPOINT more", "COMMIT")
 }

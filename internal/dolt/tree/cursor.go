@@ -100,15 +100,6 @@ func (c *Cursor) Key() []byte { return c.leaf.node.keys.at(c.leaf.index) }
 // Value is the entry's value.
 func (c *Cursor) Value() []byte { return c.leaf.node.values.at(c.leaf.index) }
 
-// Ordinal is the number of entries before c. The difference of two counts a range without reading it.
-func (c *Cursor) Ordinal() uint64 {
-	var ordinal uint64
-	for _, f := range c.path {
-		ordinal += f.node.before(max(f.index, 0))
-	}
-	return ordinal
-}
-
 // Next moves to the following entry, or off the end.
 func (c *Cursor) Next(ctx context.Context) error { return c.step(ctx, 1) }
 

@@ -211,9 +211,21 @@ func (d database) GetTableNames(ctx *sql.Context) ([]string, error) {
 	}
 	checkout, err := d.open(ctx)
 	if err != nil {
-		return nil, err
+		return nil, d.unlessBranchless(ctx, err)
 	}
 	return checkout.Root.TableNames(ctx)
+}
+
+// unlessBranchless drops the error of opening a database that has only tags. It has nothing to list, and must not make
+// information_schema fail for all the others.
+func (d database) unlessBranchless(ctx *sql.Context, err error) error {
+	s := sessionOf(ctx)
+	if at := s.locate(d.name); sql.ErrDatabaseNotFound.Is(err) && at.Revision == "" {
+		if _, missing := s.tx.Database(ctx, at.Database); missing == nil {
+			return nil
+		}
+	}
+	return err
 }
 
 func (d database) GetTableNamesAsOf(ctx *sql.Context, asOf any) ([]string, error) {
@@ -285,7 +297,7 @@ func (d database) AllViews(ctx *sql.Context) (views []sql.ViewDefinition, err er
 		views, err = root.AllViews(ctx)
 		return err
 	})
-	return views, err
+	return views, d.unlessBranchless(ctx, err)
 }
 
 func (d database) GetCollation(ctx *sql.Context) sql.CollationID {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/mail"
+	"regexp"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -118,17 +118,19 @@ func (c *call) tx() (*vcs.Tx, error) {
 	return c.session.tx.Tx, err
 }
 
+var authorForm = regexp.MustCompile(`^\s*([^<>\s][^<>]*?)\s*<([^<>]+)>\s*$`)
+
 // signing declares the flags that describe a commit or a tag. The function returned reads them.
 func (c *call) signing() func() (commit.Meta, error) {
 	message, author, date := c.StringP("message", "m", "", ""), c.String("author", "", ""), c.String("date", "", "")
 	return func() (commit.Meta, error) {
 		meta := c.session.meta(*message)
 		if *author != "" {
-			address, err := mail.ParseAddress(*author)
-			if err != nil || address.Name == "" {
+			parts := authorForm.FindStringSubmatch(*author)
+			if parts == nil {
 				return meta, fmt.Errorf("--author is %q, not of the form 'Name <email>'", *author)
 			}
-			meta.Author.Name, meta.Author.Email = address.Name, address.Address
+			meta.Author.Name, meta.Author.Email = parts[1], parts[2]
 			meta.Committer = meta.Author
 		}
 		if *date != "" {

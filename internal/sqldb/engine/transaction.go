@@ -29,6 +29,8 @@ type transaction struct {
 	timer *time.Timer
 }
 
+const maxSavepoints = 1024
+
 type savepoint struct {
 	name  string
 	state vcs.Savepoint
@@ -174,6 +176,9 @@ func (s *Session) Rollback(*sql.Context, sql.Transaction) error {
 func (s *Session) CreateSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
 	if i := s.tx.findSavepoint(name); i >= 0 {
 		s.tx.savepoints = slices.Delete(s.tx.savepoints, i, i+1)
+	}
+	if len(s.tx.savepoints) == maxSavepoints {
+		return fmt.Errorf("a transaction may have %d savepoints; RELEASE some", maxSavepoints)
 	}
 	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.tx.Savepoint()})
 	return nil

@@ -21,14 +21,10 @@ import (
 // database, and what HEAD means.
 
 func checkRefName(kind, name string) error {
-	err := refname.Check(name)
 	if _, notHash := chunk.ParseAddr(name); notHash == nil || strings.EqualFold(name, "HEAD") || strings.HasPrefix(name, "refs/") {
-		err = errors.New("it would be read as another kind of revision")
+		return fmt.Errorf("%q is not a valid name for a %s: it would be read as another kind of revision", name, kind)
 	}
-	if err != nil {
-		return fmt.Errorf("%q is not a valid %s name: %w", name, kind, err)
-	}
-	return nil
+	return refname.Check(name)
 }
 
 // newBranch finds the ref for a branch that may exist only if force is set.
