@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"sort"
 	"unsafe"
@@ -46,14 +47,27 @@ func (b *batch) endsBefore(sortKey []byte) bool {
 
 func (b *batch) add(sortKey []byte, edit tree.Edit) {
 	b.unsorted = !b.endsBefore(sortKey)
-	if size := len(sortKey) + len(edit.Key) + len(edit.Value); cap(b.data)-len(b.data) < size {
-		b.data = slices.Grow(b.data, max(size, len(b.data))) // append would grow it by only a quarter
-	}
-	b.entries = append(b.entries, entry{
+	b.data = withRoom(b.data, len(sortKey)+len(edit.Key)+len(edit.Value))
+	b.entries = append(withRoom(b.entries, 1), entry{
 		at: uint32(len(b.data)), sortSize: uint32(len(sortKey)),
 		keySize: uint16(len(edit.Key)), valueSize: uint16(len(edit.Value)), deleted: edit.Delete,
 	})
 	b.data = append(append(append(b.data, sortKey...), edit.Key...), edit.Value...)
+}
+
+// withRoom doubles a list that lacks room for more items. It copies in pieces, since a copy cannot be preempted:
+// the garbage collection that the new list sets off would wait for all of it, and with that every other statement.
+func withRoom[T any](list []T, more int) []T {
+	const piece = 32 << 10
+	if cap(list)-len(list) >= more {
+		return list
+	}
+	grown := make([]T, 0, len(list)+max(more, len(list)))
+	for ; len(list) > piece; list = list[piece:] {
+		grown = append(grown, list[:piece]...)
+		runtime.Gosched()
+	}
+	return append(grown, list...)
 }
 
 // sort orders the edits, and keeps only the last one of each key.
