@@ -12,17 +12,17 @@ import (
 
 // An encoded entry; numbers are uvarints, and names have their length in front:
 //
-//	version(1) epoch-number epoch-start position prev(32) digest(16) unix-microseconds(8) request(16) count change...
+//	version(1) epoch-number epoch-start position prev(32) digest(16) unix-microseconds(8) request(16) count change... [seal(8)]
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 const (
 	entryVersion  = 1
 	minChangeSize = 6 + chunk.AddrSize
 )
 
-// Bytes returns the encoding that e.Hash is the hash of. Callers must not change it.
+// Bytes returns the encoding. e.Hash is the hash of all of it but the seal. Callers must not change it.
 func (e *Entry) Bytes() []byte { return e.encoded }
 
-func seal(head Head, epoch Epoch, request RequestID, changes []Change, now time.Time) *Entry {
+func newEntry(head Head, epoch Epoch, request RequestID, changes []Change, now time.Time) *Entry {
 	e := &Entry{
 		Mark: Mark{Epoch: epoch, Position: head.Position + 1},
 		Prev: head.Hash, Digest: head.Digest, Time: time.UnixMicro(now.UnixMicro()).UTC(), Request: request, Changes: changes,
@@ -30,7 +30,7 @@ func seal(head Head, epoch Epoch, request RequestID, changes []Change, now time.
 	for _, c := range changes {
 		e.Digest = e.Digest.Apply(c)
 	}
-	b := append(make([]byte, 0, 96+96*len(changes)), entryVersion)
+	b := append(make([]byte, 0, 96+96*len(changes)+sealSize), entryVersion)
 	b = binary.AppendUvarint(b, epoch.Number)
 	b = binary.AppendUvarint(b, uint64(epoch.Start))
 	b = binary.AppendUvarint(b, uint64(e.Position))
@@ -67,8 +67,15 @@ func Decode(data []byte) (*Entry, error) {
 			return nil, fmt.Errorf("decode entry %d: change %d is impossible", e.Position, i)
 		}
 	}
+	sealed := r.More()
+	if sealed {
+		e.Seal = Seal(r.Uint64())
+	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("decode entry: %w", err)
+	}
+	if sealed {
+		data = data[:len(data)-sealSize]
 	}
 	e.Hash = sha256.Sum256(data)
 	return e, nil

@@ -14,7 +14,7 @@ import (
 // Position numbers entries densely from 1. Position 0 is the empty log.
 type Position uint64
 
-// Hash is the SHA-256 of an encoded entry, which covers the hash of the entry before it.
+// Hash is the SHA-256 of an encoded entry without its seal, which covers the hash of the entry before it.
 type Hash [32]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:6]) }
@@ -51,6 +51,8 @@ type Head struct {
 	Digest Digest
 	// LastTombstone is the position of the latest entry that deleted a ref.
 	LastTombstone Position
+	// Seal is that of the entry at Mark.
+	Seal Seal
 }
 
 // Ref names a branch or a tag. The log gives no meaning to Name; Dolt's are "refs/heads/B" and "refs/tags/T".
@@ -138,7 +140,7 @@ func (c Change) After() State {
 type RequestID [16]byte
 
 // Entry is an atomic set of changes, each to a different ref. Only the first entry of an epoch has none.
-// Entries come from Next, BeginEpoch or Decode, and are never changed afterwards.
+// Entries come from Next, BeginEpoch or Decode, and once sealed are never changed.
 type Entry struct {
 	Mark
 	Prev Hash
@@ -148,6 +150,7 @@ type Entry struct {
 	Time    time.Time
 	Request RequestID
 	Changes []Change
+	Seal    Seal
 
 	encoded []byte
 }

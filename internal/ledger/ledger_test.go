@@ -156,6 +156,31 @@ func TestEncodingIsStable(t *testing.T) {
 	require.Equal(t, "d77022710bce", newHistory().set(t, "refs/heads/main", first).Hash.String())
 }
 
+// A voter of a release with seals may replay a write that one without them has already given to followers.
+func TestASealTravelsWithItsEntryAndLeavesTheHash(t *testing.T) {
+	e, sealer := ledger.BeginEpoch(ledger.Head{}, 1, ledger.RequestID{}, time.Unix(0, 0)), ledger.NewSealer([]byte("secret"))
+	unsealed, err := ledger.Decode(e.Bytes())
+	require.NoError(t, err)
+	require.Zero(t, unsealed.Seal)
+
+	sealer.Seal(e)
+	sealed, err := ledger.Decode(e.Bytes())
+	require.NoError(t, err)
+	head, err := ledger.Head{}.Extend(sealed, nil)
+	require.NoError(t, err)
+	require.Equal(t, unsealed.Mark, head.Mark)
+	require.Equal(t, sealer.Of(head.Mark), head.Seal)
+	require.NotEqual(t, ledger.NewSealer([]byte("guess")).Of(head.Mark), head.Seal)
+}
+
+func BenchmarkSeal(b *testing.B) {
+	sealer, mark := ledger.NewSealer([]byte("secret")), ledger.Mark{Position: 1 << 30}
+	b.ReportAllocs()
+	for b.Loop() {
+		sealer.Of(mark)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	h := newHistory()
 	for _, target := range []chunk.Addr{first, second, {}} {

@@ -150,7 +150,7 @@ func Next(head Head, refs Refs, p *Proposal, now time.Time) (*Entry, error) {
 	if len(changes) == 0 {
 		return nil, ErrNoChange
 	}
-	entry := seal(head, head.Epoch, p.Request, changes, now)
+	entry := newEntry(head, head.Epoch, p.Request, changes, now)
 	if len(changes) > MaxChanges || len(entry.encoded) > MaxEntrySize {
 		return nil, fmt.Errorf("%w: %d changes in %d bytes; the limits are %d and %d",
 			ErrInvalid, len(changes), len(entry.encoded), MaxChanges, MaxEntrySize)
@@ -160,7 +160,7 @@ func Next(head Head, refs Refs, p *Proposal, now time.Time) (*Entry, error) {
 
 // BeginEpoch makes the entry with which an operator starts epoch number after head.
 func BeginEpoch(head Head, number uint64, request RequestID, now time.Time) *Entry {
-	return seal(head, Epoch{Number: number, Start: head.Position + 1}, request, nil, now)
+	return newEntry(head, Epoch{Number: number, Start: head.Position + 1}, request, nil, now)
 }
 
 func (p *Proposal) checkScope(refs Refs) error {

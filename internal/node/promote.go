@@ -22,12 +22,18 @@ func (n *Node) PlanPromotion(aboveEpoch uint64) (primary.Promotion, error) {
 	return plan, errors.Join(err, options.Store.Close())
 }
 
-// Promote makes a node that is not running the only voter of a new epoch. A follower then needs a primary's certificate.
+// Promote makes a voter that is not running the only one of a new epoch.
 func (n *Node) Promote(ctx context.Context, aboveEpoch uint64) (ledger.Mark, error) {
+	return n.PromoteWith(ctx, aboveEpoch, n.credentials.GroupSecret)
+}
+
+// PromoteWith is Promote for a follower, which does not know the group's secret. It then needs a primary's certificate.
+func (n *Node) PromoteWith(ctx context.Context, aboveEpoch uint64, groupSecret []byte) (ledger.Mark, error) {
 	options, err := n.openForPromotion(aboveEpoch, true)
 	if err != nil {
 		return ledger.Mark{}, err
 	}
+	options.GroupSecret = groupSecret
 	mark, err := primary.Promote(ctx, options)
 	return mark, errors.Join(err, options.Store.Close())
 }

@@ -159,7 +159,11 @@ func (s Stopped) Promote(ctx context.Context, aboveEpoch uint64) error {
 	if authority.Cluster != s.Node.ClusterID() {
 		return fmt.Errorf("%s holds the authority of cluster %s, but the node is of %s", s.Dir, authority.Cluster, s.Node.ClusterID())
 	}
-	if _, err := s.Node.Promote(ctx, aboveEpoch); err != nil {
+	secret, err := authority.GroupSecret()
+	if err != nil {
+		return err
+	}
+	if _, err := s.Node.PromoteWith(ctx, aboveEpoch, secret); err != nil {
 		return err
 	}
 	cfg.Role, cfg.Upstreams, cfg.Voters = status.Primary, nil, map[string]string{cfg.Name: cfg.Peer()}

@@ -78,14 +78,18 @@ func (a *Authority) Issue(id Identity, hosts ...string) (KeyPair, error) {
 	if err != nil || id.Role != status.Primary {
 		return pair, err
 	}
-	// It follows from the authority's key, so a primary that is added later gets the same.
-	key, err := x509.MarshalPKCS8PrivateKey(a.signer.PrivateKey)
-	if err != nil {
-		return KeyPair{}, err
-	}
-	secret, err := hkdf.Key(sha256.New, key, nil, groupSecretBlock, sha256.Size)
+	secret, err := a.GroupSecret()
 	pair.Key = append(pair.Key, pem.EncodeToMemory(&pem.Block{Type: groupSecretBlock, Bytes: secret})...)
 	return pair, err
+}
+
+// GroupSecret follows from the authority's key, so a primary that is added or promoted later gets the same.
+func (a *Authority) GroupSecret() ([]byte, error) {
+	key, err := x509.MarshalPKCS8PrivateKey(a.signer.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	return hkdf.Key(sha256.New, key, nil, groupSecretBlock, sha256.Size)
 }
 
 // sign gives template a new key. Without an issuer the certificate signs itself.

@@ -60,6 +60,7 @@ func TestVotersAreReplacedAndRemoved(t *testing.T) {
 func (n *node) promote(wantRecovered bool) ledger.Mark {
 	r, st := n.rig, n.openStore()
 	opts := PromoteOptions{Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: n.fs(), Self: n.voter, Peers: r.voters()}
+	opts.GroupSecret = n.credentials.GroupSecret
 	before := st.Head()
 	plan, err := PlanPromotion(opts)
 	require.NoError(r, err)
@@ -69,6 +70,7 @@ func (n *node) promote(wantRecovered bool) ledger.Mark {
 	mark, err := Promote(r.Context(), opts)
 	require.NoError(r, err)
 	require.Equal(r, ledger.Epoch{Number: plan.Epoch, Start: plan.Head.Position + ledger.Position(plan.Recovered) + 1}, mark.Epoch)
+	require.Equal(r, ledger.NewSealer(opts.GroupSecret).Of(mark), st.Head().Seal)
 	require.NoError(r, st.Close())
 	return mark
 }

@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/peer/peertest"
 	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // reporter stands in for a follower.
@@ -127,7 +129,7 @@ func TestAGroupRestoredFromABackupIsStoppedByAReport(t *testing.T) {
 	require.NoError(t, err)
 	backup, backedUp := n.copyDisk(), *main
 	n.edit(main, 2)
-	follower.Shown = n.store.Head().Mark
+	follower.Shown, follower.Seal = n.store.Head().Mark, n.store.Head().Seal
 
 	n.restartFrom(backup)
 	r.await("the stop", func() bool { follower.tell(n); return n.machine.state.Load().halted != "" })
@@ -146,6 +148,53 @@ func TestAGroupRestoredFromABackupIsStoppedByAReport(t *testing.T) {
 		return err == nil && cluster.Nodes[1].Age >= 0
 	})
 	n.edit(&backedUp, 1)
+}
+
+func TestAGroupWhoseLogHasNoSealsYetIsStoppedWithoutOne(t *testing.T) {
+	t.Parallel()
+	r := &rig{TB: t, authority: peertest.NewCluster(t)}
+	n := r.addNode()
+	st := n.openStore()
+	unsealed := ledger.BeginEpoch(st.Head(), 1, ledger.RequestID{}, time.Now())
+	require.NoError(t, st.Apply(t.Context(), store.Batch{Record: store.Record{Entry: unsealed}}))
+	require.NoError(t, bootstrap(t.Context(), st, n.fs(), n.dir, r.voters()))
+	require.NoError(t, st.Close())
+	n.start()
+	r.awaitReady(n)
+	_, err := n.Join(t.Context(), protocol.Join{Name: "r1", Role: status.Replica, Shown: ledger.Mark{Epoch: unsealed.Epoch, Position: 2}})
+	require.ErrorContains(t, err, "restored from a backup")
+	require.Equal(t, status.Stopped, n.Status().State)
+}
+
+func TestAFalseReportStopsNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, _ := r.roles()
+	main := leader.create("main", small)
+	leader.edit(main, 2)
+	head := leader.store.Head()
+	liar, err := leader.join("liar", 1, "here")
+	require.NoError(t, err)
+	for _, forge := range []func(*ledger.Mark){
+		func(m *ledger.Mark) { m.Position++ }, func(m *ledger.Mark) { m.Hash[0]++ }, func(m *ledger.Mark) { m.Epoch.Number++ },
+	} {
+		liar.Shown = head.Mark
+		forge(&liar.Shown)
+		for _, liar.Seal = range []ledger.Seal{0, head.Seal, ledger.NewSealer(nil).Of(liar.Shown)} {
+			liar.tell(leader)
+			_, err := leader.Join(t.Context(), protocol.Join{Name: "other", Role: status.Replica, Instance: 1, Shown: liar.Shown, Seal: liar.Seal})
+			require.ErrorContains(t, err, "seal")
+		}
+	}
+	require.Equal(t, status.Ready, leader.Status().State)
+	liar.Shown = head.Mark
+	r.await("a true report after the false ones", func() bool {
+		liar.tell(leader)
+		count, err := leader.countStaged(t.Context(), 1)
+		return err == nil && count.Live == 1
+	})
+	leader.edit(main, 1)
+	r.agree(main)
 }
 
 func TestABigCommitWaitsForFollowersWhileSmallOnesPass(t *testing.T) {

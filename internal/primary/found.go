@@ -102,6 +102,8 @@ type PromoteOptions struct {
 	Peers []Voter
 	// AboveEpoch is the highest epoch that any other node is known to have seen.
 	AboveEpoch uint64
+	// GroupSecret is needed for Promote.
+	GroupSecret []byte
 }
 
 // PlanPromotion changes nothing.
@@ -114,7 +116,7 @@ func (opts *PromoteOptions) plan() (plan Promotion, m *machine, log consensus.Re
 	if opts.FS == nil {
 		opts.FS = vfs.Default
 	}
-	if m, err = loadMachine(opts.Store, opts.Format); err != nil {
+	if m, err = loadMachine(opts.Store, opts.Format, opts.GroupSecret); err != nil {
 		return plan, nil, log, err
 	}
 	if log, err = readLog(opts.FS, opts.Dir); err != nil && !errors.Is(err, wal.ErrDamaged) {
@@ -142,6 +144,9 @@ func (opts *PromoteOptions) plan() (plan Promotion, m *machine, log consensus.Re
 // Promote begins a new epoch and makes the node the only voter. It returns the epoch's first entry.
 // If it is interrupted, the node stays out of every group until it is run again.
 func Promote(ctx context.Context, opts PromoteOptions) (ledger.Mark, error) {
+	if len(opts.GroupSecret) == 0 {
+		return ledger.Mark{}, errNoSecret
+	}
 	plan, m, log, err := opts.plan()
 	if err != nil {
 		return ledger.Mark{}, err

@@ -132,10 +132,16 @@ var (
 	_ replication.Source = (*Group)(nil)
 )
 
-var errStopping = errors.New("the node is stopping")
+var (
+	errStopping = errors.New("the node is stopping")
+	errNoSecret = errors.New("the primary's key file lacks the group's secret, which follows the key: put back the whole file")
+)
 
 // Open reads the Raft log, leases what it needs, and adds the group's services to server. Call it before any collection.
 func Open(opts Options, server *peer.Server) (*Group, error) {
+	if len(opts.Credentials.GroupSecret) == 0 {
+		return nil, errNoSecret
+	}
 	if opts.FS == nil {
 		opts.FS = vfs.Default
 	}
@@ -150,7 +156,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	}
 	g.life, g.end = context.WithCancelCause(context.Background())
 	var err error
-	if g.machine, err = loadMachine(opts.Store, opts.Format); err != nil {
+	if g.machine, err = loadMachine(opts.Store, opts.Format, opts.Credentials.GroupSecret); err != nil {
 		return nil, err
 	}
 	if err := opts.FS.RemoveAll(g.spoolDir()); err != nil {

@@ -114,7 +114,7 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 	if _, member := g.consensusStatus().Find(join.Name); member {
 		return 0, fmt.Errorf("%s is in the primary group, and cannot also follow it", join.Name)
 	}
-	if err := g.checkShown(ctx, join.Name, join.Shown); err != nil {
+	if err := g.checkShown(ctx, join.Name, join.Shown, join.Seal); err != nil {
 		return 0, err
 	}
 	var refusal error
@@ -128,10 +128,16 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 	return o.start, o.err
 }
 
-// checkShown stops the group if a follower's head contradicts it.
-func (g *Group) checkShown(ctx context.Context, name string, shown ledger.Mark) error {
+// checkShown stops the group if a follower's head contradicts it, and is of the group's own making.
+func (g *Group) checkShown(ctx context.Context, name string, shown ledger.Mark, seal ledger.Seal) error {
 	if g.machine.state.Load().roster.Rules.Forgets(name) || roster.Contradiction(g.store, name, shown) == "" {
 		return nil
+	}
+	// A group whose log ends in an entry from before there were seals may have lost only such entries.
+	if head := g.store.Head(); seal != ledger.NewSealer(g.opts.Credentials.GroupSecret).Of(shown) && (head.Seal != 0 || head.Position == 0) {
+		err := fmt.Errorf("%s names an entry at position %d of epoch %d that does not bear the group's seal", name, shown.Position, shown.Epoch.Number)
+		g.complain("ignoring a follower's false word, or that of a relay above it", err)
+		return err
 	}
 	// The follower may only have been quicker than this voter's own store.
 	if err := g.barrier(ctx); err != nil {
@@ -182,7 +188,7 @@ func (g *Group) takeReports(ctx context.Context) {
 	for {
 		select {
 		case reports := <-g.reports:
-			reports = slices.DeleteFunc(reports, func(r protocol.Report) bool { return g.checkShown(ctx, r.Name, r.Shown) != nil })
+			reports = slices.DeleteFunc(reports, func(r protocol.Report) bool { return g.checkShown(ctx, r.Name, r.Shown, r.Seal) != nil })
 			for i, report := range reports {
 				// What an earlier epoch's follower has beyond the fork is no progress in this history.
 				if head := g.store.Head(); report.Shown.Epoch != head.Epoch && protocol.Diverged(g.store, report.Shown) {

@@ -22,6 +22,7 @@ import (
 type machine struct {
 	store  *store.Store
 	format chunk.Format
+	sealer *ledger.Sealer
 	progress
 	state atomic.Pointer[shared]
 }
@@ -33,8 +34,8 @@ type outcome struct {
 	err      error
 }
 
-func loadMachine(st *store.Store, format chunk.Format) (*machine, error) {
-	m := &machine{store: st, format: format}
+func loadMachine(st *store.Store, format chunk.Format, secret []byte) (*machine, error) {
+	m := &machine{store: st, format: format, sealer: ledger.NewSealer(secret)}
 	return m, m.reload()
 }
 
@@ -109,6 +110,7 @@ func (m *machine) apply(ctx context.Context, e consensus.Committed, t *ticket) (
 func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err error) {
 	head := m.store.Head().Mark
 	if s.batch.Entry != nil {
+		m.sealer.Seal(s.batch.Entry)
 		head = s.batch.Entry.Mark
 	}
 	s.batch.Notes = map[string][]byte{noteApplied: s.appliedNote(head)}

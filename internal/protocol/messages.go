@@ -95,8 +95,9 @@ type Join struct {
 	Began time.Duration
 	// Refused says that the process has had ErrDuplicate, and so has outlived the proof that it has a live twin.
 	Refused bool
-	// Shown lets a primary that was restored from a backup find out before it answers.
+	// Shown and its Seal let a primary that was restored from a backup find out before it answers.
 	Shown ledger.Mark
+	Seal  ledger.Seal
 }
 
 // Reasons for which a Join is refused.
@@ -116,8 +117,9 @@ type Report struct {
 	Counter uint64
 	// Durable is the node's progress; the log above it must be kept.
 	Durable ledger.Position
-	// Shown is the node's head. A leader of the same epoch that has no such entry is contradicted.
+	// Shown is the node's head. A leader of the same epoch that has no such entry is contradicted, if the Seal is right.
 	Shown ledger.Mark
+	Seal  ledger.Seal
 	// Copied counts the bytes of bulk copies since Durable last changed. Getting further than before restarts the hold.
 	Copied uint64
 	// Staged lists the IDs in Route.Staging whose chunks the node has.

@@ -96,9 +96,10 @@ func (f *Follower) ownReport(via *upstream) Report {
 		state.durable, state.copiedBefore = durable, copied
 	}
 	state.counter++
+	head := f.host.Head()
 	report := Report{
 		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: state.counter,
-		Durable: state.durable, Shown: f.host.Head().Mark, Copied: copied - state.copiedBefore,
+		Durable: state.durable, Shown: head.Mark, Seal: head.Seal, Copied: copied - state.copiedBefore,
 		Staged: state.staged, Status: f.Status(f.now),
 	}
 	for _, rival := range via.offer.Route.Claims.Rivals {
