@@ -152,7 +152,7 @@ func (c *Core) Receive(from string, m Message) {
 	case m.Forgot:
 		c.resetProgress(from)
 	case m.Lacking != 0 && c.reign != nil:
-		c.reign.lacking[from] = lack{index: m.Lacking, at: c.now}
+		c.reign.lacking[from] = m.Lacking
 	case m.Proposal != nil:
 		c.receiveProposal(from, m.Proposal)
 	case m.Refusal != nil:

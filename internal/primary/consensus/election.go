@@ -81,8 +81,9 @@ type reign struct {
 	term  uint64
 	heard map[string]ticks
 	// fit has the members whose latest message said so.
-	fit       map[string]bool
-	lacking   map[string]lack
+	fit map[string]bool
+	// lacking has the index of the latest entry whose data each follower could not get.
+	lacking   map[string]uint64
 	wedgedFor ticks
 	vouchers  map[string]voucher
 	sessions  map[uint64]*session
@@ -93,7 +94,7 @@ type reign struct {
 
 func newReign(term uint64, now ticks) *reign {
 	return &reign{
-		term: term, since: now, heard: map[string]ticks{}, fit: map[string]bool{}, lacking: map[string]lack{},
+		term: term, since: now, heard: map[string]ticks{}, fit: map[string]bool{}, lacking: map[string]uint64{},
 		vouchers: map[string]voucher{}, sessions: map[uint64]*session{},
 	}
 }

@@ -178,22 +178,17 @@ func (c *Core) Fetched(id ID, ok bool) {
 	c.retry()
 }
 
-// lack is a follower's word that it could not get an entry's data from the leader.
-type lack struct {
-	index uint64
-	at    ticks
-}
-
 // wedgeTicks is how long a leader bears an entry that no majority can secure.
 const wedgeTicks = 20
 
 // wedged reports whether the log has been held up for long by an entry whose data the leader cannot supply,
-// as when it finds only now that its disk has damaged it.
+// as when it finds only now that its disk has damaged it. A follower's word that it lacks an entry holds until it has
+// acknowledged that entry, since its next try may take any time to fail.
 func (c *Core) wedged() bool {
 	r, voters := c.reign, c.checkpoint.Voters()
 	var able, lacking int
 	for _, name := range voters {
-		if l := r.lacking[name]; l.index > c.state.Commit && c.now-l.at <= wedgeTicks {
+		if index := r.lacking[name]; index > c.state.Commit && index > c.matches()[idOf(name)] {
 			lacking++
 		} else if c.live(name) {
 			able++

@@ -197,7 +197,7 @@ func (n *simNode) Fetch(from string, c Command) {
 		if n.fetch(n.node(from), blobOf(c.Data)) {
 			n.core.Fetched(c.ID, true)
 		} else {
-			n.after(200*time.Millisecond, func() { n.core.Fetched(c.ID, false) })
+			n.after(200*time.Millisecond+n.slowFailure, func() { n.core.Fetched(c.ID, false) })
 		}
 	})
 }

@@ -286,13 +286,18 @@ func TestTheSimulationCatchesPlantedBugs(t *testing.T) {
 }
 
 func TestAnEntryThatItsLeaderCannotSupplyDoesNotWedgeTheLog(t *testing.T) {
-	for _, down := range []int{0, 1} {
-		w := newWorld(1, func(s *scenario) { *s = scenario{voters: 3, latency: time.Millisecond, sync: time.Millisecond} })
+	for _, c := range []struct {
+		down        int
+		slowFailure time.Duration
+	}{{0, 0}, {1, 0}, {0, 2 * time.Second}, {1, 2 * time.Second}} {
+		w := newWorld(1, func(s *scenario) {
+			*s = scenario{voters: 3, latency: time.Millisecond, sync: time.Millisecond, slowFailure: c.slowFailure}
+		})
 		w.healed = true
 		w.run(3 * time.Second)
 		leader := w.leader()
 		others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *simNode) bool { return n == leader })
-		if leader.rottenUntil = time.Hour; down > 0 {
+		if leader.rottenUntil = time.Hour; c.down > 0 {
 			others[1].crash()
 		}
 		doomed := leader.swap(true)

@@ -41,6 +41,8 @@ type scenario struct {
 	latency, sync   time.Duration
 	loss, duplicate float64
 	faultGap        time.Duration
+	// slowFailure is added to each fetch that fails, as when a large commit is damaged near its end.
+	slowFailure time.Duration
 	// bug names a planted fault.
 	bug string
 }
