@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/pace"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
@@ -125,7 +126,7 @@ func (st *Stage) link(ctx context.Context, walk *admission, count uint64, entrie
 	if count > 0 {
 		var sealing errgroup.Group
 		sealing.Go(st.seal)
-		run, err := index.Write(ctx, s.dir, count, entries)
+		run, err := index.Write(ctx, s.dir, count, pace.Each(s.pacerIfBusy(), entries))
 		if err == nil {
 			defer run.File.Release()
 			err = run.File.Sync()
@@ -140,6 +141,13 @@ func (st *Stage) link(ctx context.Context, walk *admission, count uint64, entrie
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.lease(roots), nil
+}
+
+func (s *Store) pacerIfBusy() *pace.Pacer {
+	if !s.Busy() {
+		return nil
+	}
+	return s.newPacer()
 }
 
 func (st *Stage) seal() error {
@@ -164,6 +172,7 @@ type admission struct {
 	live    map[uint32]int64
 	present []chunk.Addr
 	missing absentees
+	pacer   *pace.Pacer
 }
 
 func (s *Store) newAdmission(staged *spill) *admission {
@@ -175,7 +184,7 @@ func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) error {
 	walkers, ctx := errgroup.WithContext(ctx)
 	var parts []*admission
 	for share := range slices.Chunk(roots, max(rootsPerWalker, len(roots)/runtime.GOMAXPROCS(0)+1)) {
-		part := &admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}}
+		part := &admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}, pacer: a.view.store.pacerIfBusy()}
 		parts = append(parts, part)
 		walkers.Go(func() error { return part.visit(ctx, share) })
 	}
@@ -197,7 +206,7 @@ func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
 		return ErrClosed
 	}
 	return a.marks.Walk(ctx, slices.Clone(roots), func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
-		if a.view.state.surelyHas(addr) {
+		if a.pacer.Step(); a.view.state.surelyHas(addr) {
 			a.buildOn(addr)
 			return stack, nil
 		}

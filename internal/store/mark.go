@@ -26,6 +26,7 @@ type pass struct {
 	// young is nil in a full pass. Otherwise it has the chunks of the runs, to rule out their children, nearly all of which are old.
 	young index.Filter
 	pacer *pace.Pacer
+	data  readBuffer
 }
 
 // paced passes on a sequence that reads the pass's view.
@@ -216,7 +217,7 @@ func (p *pass) mark(ctx context.Context, roots ...chunk.Addr) error {
 		if entry.Leaf {
 			return stack, nil
 		}
-		data, err := p.view.Get(ctx, addr)
+		data, err := p.view.GetInto(ctx, addr, p.data[:])
 		if err != nil {
 			return stack, fmt.Errorf("mark: %w", err)
 		}

@@ -29,7 +29,7 @@ func open(opts Options, limits limits) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		opts: opts, limits: limits, dir: dir, eagerness: 0.4 + 0.6*rand.Float64(),
+		opts: opts, limits: limits, dir: dir, eagerness: 0.4 + 0.6*rand.Float64(), opened: time.Now(),
 		collecting: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
 		guard: guard{leases: map[*Lease]struct{}{}},
 	}

@@ -90,15 +90,18 @@ type Store struct {
 	// eagerness is the share of its time and size limits at which this store flushes. Each draws its own, since nodes
 	// that share a disk get the same entries at the same moment, and flushing together stalls every writer on it.
 	eagerness float64
+	opened    time.Time
 	// life ends when Close begins.
 	life context.Context
 	end  context.CancelFunc
 
 	state   atomic.Pointer[state]
 	changed atomic.Pointer[chan struct{}]
-	repairs atomic.Uint64
-	failure atomic.Pointer[error]
-	damage  atomic.Pointer[error]
+	// busyUntil counts from opened.
+	busyUntil atomic.Int64
+	repairs   atomic.Uint64
+	failure   atomic.Pointer[error]
+	damage    atomic.Pointer[error]
 
 	// The locks, in the order in which they are taken.
 	collecting *semaphore.Weighted // one pass at a time
@@ -156,9 +159,18 @@ func (s *Store) Await(ctx context.Context, position ledger.Position) error {
 	return nil
 }
 
+// lull is how long after an entry the store counts as busy.
+const lull = time.Second
+
+// Busy reports that entries are coming, to which work on a big commit should give way. If none is, they may be waiting for it.
+func (s *Store) Busy() bool { return time.Since(s.opened) < time.Duration(s.busyUntil.Load()) }
+
 // publish shows next. The caller holds mu.
 func (s *Store) publish(next *state) {
 	before := s.state.Swap(next)
+	if before.head != next.head {
+		s.busyUntil.Store(int64(time.Since(s.opened) + lull))
+	}
 	if before.head == next.head && before.saved.oldest() == next.saved.oldest() {
 		return
 	}

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/pace"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/store"
@@ -88,7 +87,7 @@ func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
 	for n := p.workers.Load(); n < wanted; n = p.workers.Load() {
 		if p.workers.CompareAndSwap(n, n+1) {
 			group.Go(func() error {
-				w := &worker{pull: p, crawler: p.crawl.NewCrawler(), position: p.store.Head().Position}
+				w := &worker{pull: p, crawler: p.crawl.NewCrawler()}
 				defer w.hangUp()
 				err := w.work(ctx, group)
 				if err != nil {
@@ -123,24 +122,7 @@ type worker struct {
 	crawler *store.Crawler
 	conn    *chunkConn
 	data    []byte
-
-	pacer pace.Pacer
-	// position is that of the store, which was last seen to move at moved.
-	position ledger.Position
-	moved    time.Time
-}
-
-// lull is how long after an entry a prefetch goes on giving way.
-const lull = 2 * time.Second
-
-// giveWay may pause while entries are being applied. If none is, they may well be waiting for this very commit.
-func (w *worker) giveWay() {
-	if position := w.store.Head().Position; position != w.position {
-		w.position, w.moved = position, time.Now()
-	}
-	if time.Since(w.moved) < lull {
-		w.pacer.Step()
-	}
+	pacer   pace.Pacer
 }
 
 func (w *worker) work(ctx context.Context, group *errgroup.Group) error {
@@ -173,8 +155,8 @@ func (w *worker) fetch(ctx context.Context) (err error) {
 	}
 	var size uint64
 	err = w.conn.fetch(w.crawler.Wanted(), func(addr chunk.Addr, packed chunk.Packed) (err error) {
-		if size += uint64(len(packed)); w.givesWay {
-			w.giveWay()
+		if size += uint64(len(packed)); w.givesWay && w.store.Busy() {
+			w.pacer.Step()
 		}
 		if w.data, err = packed.Unpack(w.data[:cap(w.data)]); err != nil {
 			return err
