@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"path/filepath"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
@@ -18,7 +17,7 @@ import (
 const FailingMirror status.ProblemKind = "mirror"
 
 // assembleDolt adds the Dolt remote and the mirrors.
-func (i *instance) assembleDolt(cfg config.Node) error {
+func (i *instance) assembleDolt(cfg config.Node) {
 	server := remote.NewServer(remote.Options{Node: i.replicator, Users: i.users, Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger})
 	i.http.Divert(remote.Handles, server)
 	i.closers = append(i.closers, server.Close)
@@ -26,18 +25,17 @@ func (i *instance) assembleDolt(cfg config.Node) error {
 		i.http.Handle("/v1/mirrors/", access.Admin, httpapi.Document(func(*http.Request) (struct{}, error) {
 			return struct{}{}, &httpapi.Error{Status: http.StatusMisdirectedRequest, Message: i.needGroup().Error()}
 		}))
-		return nil
+		return
 	}
 	i.assembleMirrors(mirror.NewRunner(mirror.Options{
 		Node: i.group, Mirrors: i.group, Secret: i.credentials.GroupSecret, Dir: filepath.Join(cfg.Data, "mirror"), Logger: i.logger,
 		Configured: func() map[string]string { return i.Config().Mirrors },
 	}))
-	return nil
 }
 
 func (i *instance) assembleMirrors(runner *mirror.Runner) {
 	i.tasks = append(i.tasks, runner.Run)
-	i.replicator = mirroring{i.replicator, runner}
+	i.mirrors = runner
 	i.http.Handle("GET /v1/mirrors/list", access.Admin, httpapi.Document(func(*http.Request) ([]mirror.Status, error) {
 		return runner.Statuses(), nil
 	}))
@@ -51,18 +49,14 @@ func (i *instance) assembleMirrors(runner *mirror.Runner) {
 		}))
 }
 
-// mirroring adds the mirrors that fail to a voter's account of itself.
-type mirroring struct {
-	replicator
-	runner *mirror.Runner
-}
-
-func (m mirroring) Status() status.Node {
-	s := m.replicator.Status()
-	for _, failing := range m.runner.Statuses() {
-		if failing.State == mirror.Failing {
-			s.Problems = append(slices.Clip(s.Problems), status.Problem{Kind: FailingMirror, Detail: failing.Database + ": " + failing.Error})
+func (i *instance) failingMirrors() (problems []status.Problem) {
+	if i.mirrors == nil {
+		return nil
+	}
+	for _, m := range i.mirrors.Statuses() {
+		if m.State == mirror.Failing {
+			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: m.Database + ": " + m.Error})
 		}
 	}
-	return s
+	return problems
 }

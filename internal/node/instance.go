@@ -1,17 +1,15 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
-	"sync"
 
 	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/httpapi"
 	"github.com/relaychain/relaychain/internal/peer"
@@ -36,8 +34,9 @@ type instance struct {
 	*Node
 	replicator
 	store *store.Store
-	// group is nil on a follower.
+	// group and mirrors are nil on a follower.
 	group       *primary.Group
+	mirrors     *mirror.Runner
 	reconfigure func(config.Node)
 
 	peers *peer.Server
@@ -52,31 +51,6 @@ type instance struct {
 	collector collector
 	// reloaded wakes the collector when gc_interval may have changed.
 	reloaded chan struct{}
-}
-
-type listeners struct{ peer, sql, http net.Listener }
-
-func listen(a config.Address, role status.Role) (l listeners, err error) {
-	open := func(key string, port int) net.Listener {
-		listener, failure := net.Listen("tcp", a.Local(port))
-		if failure != nil && err == nil {
-			err = fmt.Errorf("%s: %w; is the node running already?", key, failure)
-		}
-		return listener
-	}
-	l.sql, l.http = open("sql_port", a.SQLPort), open("http_port", a.HTTPPort)
-	if role != status.Replica {
-		l.peer = open("peer_port", a.PeerPort)
-	}
-	return l, err
-}
-
-func (l listeners) close() {
-	for _, listener := range []net.Listener{l.peer, l.sql, l.http} {
-		if listener != nil {
-			_ = listener.Close()
-		}
-	}
 }
 
 func (n *Node) runInstance(ctx context.Context) error {
@@ -151,7 +125,8 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	i.http.Handle("GET /metrics", access.ReadOnly, i.metrics())
 	i.handleOperations()
 	i.tasks = append(i.tasks, i.watch, i.collectRegularly)
-	return i.assembleDolt(cfg)
+	i.assembleDolt(cfg)
+	return nil
 }
 
 func (i *instance) assembleReplicator(cfg config.Node) (err error) {
@@ -159,7 +134,7 @@ func (i *instance) assembleReplicator(cfg config.Node) (err error) {
 	if cfg.Role == status.Primary {
 		i.group, err = primary.Open(primary.Options{
 			Settings: voterSettings(cfg), Self: self, Credentials: i.credentials,
-			Store: i.store, Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger,
+			Store: i.store, Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Problems: i.problems,
 		}, i.peers)
 		i.replicator, i.reconfigure = i.group, func(cfg config.Node) { i.group.Reconfigure(voterSettings(cfg)) }
 		return err
@@ -170,7 +145,7 @@ func (i *instance) assembleReplicator(cfg config.Node) (err error) {
 	}
 	follower := replication.NewFollower(replication.Options{
 		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials,
-		Store: i.store, Format: serial.Format{}, Place: place, Logger: i.logger,
+		Store: i.store, Format: serial.Format{}, Place: place, Logger: i.logger, Problems: i.problems,
 	})
 	i.replicator, i.reconfigure = follower, func(cfg config.Node) { follower.Reconfigure(followerSettings(cfg)) }
 	return nil
@@ -194,46 +169,16 @@ func followerSettings(cfg config.Node) replication.Settings {
 	return replication.Settings{Upstreams: cfg.Upstreams, MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof}
 }
 
-// serve runs until running ends or a part fails. Clients are drained first, while replication can still finish their writes.
-func (i *instance) serve(running context.Context, listeners listeners) {
-	background, endBackground := context.WithCancel(context.WithoutCancel(running))
-	var parts sync.WaitGroup
-	vital := func(name string, run func() error) {
-		parts.Go(func() { i.stop(fmt.Errorf("%s: %w", name, cmp.Or(run(), errors.New("it ended unasked")))) })
-	}
-	vital("replication", func() error { return i.replicator.Run(background) })
-	vital("SQL server", i.sql.Serve)
-	vital("HTTP server", func() error { return i.http.Serve(listeners.http) })
-	if listeners.peer != nil {
-		vital("peer server", func() error { return i.peers.Serve(background, listeners.peer) })
-	}
-	for _, task := range i.tasks {
-		parts.Go(func() { task(background) })
-	}
-	<-running.Done()
-
-	deadline, cancel := context.WithTimeout(background, i.Config().DrainTimeout.Duration)
-	defer cancel()
-	var draining sync.WaitGroup
-	draining.Go(func() { i.http.Shutdown(deadline) })
-	if err := i.sql.Shutdown(deadline); err != nil {
-		i.logger.Warn("cut off SQL statements that outlasted drain_timeout")
-	}
-	draining.Wait()
-	endBackground()
-	parts.Wait()
-}
-
 // Changed implements httpapi.Node.
 func (i *instance) Changed() <-chan struct{} { return i.store.Changed() }
 
-// Status adds what only this package knows to the replicator's account.
-func (i *instance) Status() status.Node {
-	s := i.replicator.Status()
+// problems are those that the replicator does not know of, and passes on to the leader.
+func (i *instance) problems() []status.Problem {
+	problems := i.failingMirrors()
 	if problem := i.misread.Load(); problem != nil {
-		s.Problems = append(slices.Clip(s.Problems), *problem)
+		problems = append(problems, *problem)
 	}
-	return s
+	return problems
 }
 
 // sqlUsers gives the users the types of the SQL server.

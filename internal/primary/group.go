@@ -76,6 +76,8 @@ type Options struct {
 	// RaftLogBytes is how much applied Raft log is kept for a voter that falls behind. Zero means 32 MiB.
 	RaftLogBytes int64
 	Logger       *slog.Logger
+	// Problems, if not nil, adds to the status what other parts of the node know.
+	Problems func() []status.Problem
 }
 
 // Group is one voter's part in the group.

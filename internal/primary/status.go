@@ -166,6 +166,14 @@ func (g *Group) noteVoter(name string, node status.Node) {
 
 // Status is the node's account of itself.
 func (g *Group) Status() status.Node {
+	node := g.ownStatus()
+	if g.opts.Problems != nil {
+		node.Problems = append(node.Problems, g.opts.Problems()...)
+	}
+	return node
+}
+
+func (g *Group) ownStatus() status.Node {
 	head, stats := g.store.Head(), g.store.Stats()
 	node := status.Node{
 		Self: g.opts.Self, State: status.Ready, Epoch: head.Epoch.Number, Position: head.Position,

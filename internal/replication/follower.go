@@ -35,6 +35,8 @@ type Options struct {
 	// Place is the result of PlaceOf for the data directory.
 	Place  string
 	Logger *slog.Logger
+	// Problems, if not nil, adds to the status what other parts of the node know.
+	Problems func() []status.Problem
 }
 
 // Follower is a relay or a replica: it gives a protocol.Follower links, a store and a clock.

@@ -32,6 +32,9 @@ func (h host) Describe(node *status.Node) {
 	if stats.Failure != nil {
 		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf("%s cannot write: %v", node.Name, stats.Failure)})
 	}
+	if h.f.opts.Problems != nil {
+		node.Problems = append(node.Problems, h.f.opts.Problems()...)
+	}
 }
 
 func (h host) Start(job protocol.Job) {

@@ -38,6 +38,7 @@ func TestFilesAreTakenUpWithoutARestart(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(replica.Config, append(good, "colour = 'red'\n"...), 0o600))
 	awaitFinding(t, replica, node.BadConfig, "colour: unknown key")
+	awaitFinding(t, primary, node.BadConfig, "colour: unknown key")
 	assert.Contains(t, exits(t, 1, "serve", "--config", replica.Config, "--check"), "colour: unknown key")
 	addPlaces(t, primary, 2, 2)
 	awaitPlaces(t, "1,2", replica)

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+type listeners struct{ peer, sql, http net.Listener }
+
+func listen(a config.Address, role status.Role) (l listeners, err error) {
+	open := func(key string, port int) net.Listener {
+		listener, failure := net.Listen("tcp", a.Local(port))
+		if failure != nil && err == nil {
+			err = fmt.Errorf("%s: %w; is the node running already?", key, failure)
+		}
+		return listener
+	}
+	l.sql, l.http = open("sql_port", a.SQLPort), open("http_port", a.HTTPPort)
+	if role != status.Replica {
+		l.peer = open("peer_port", a.PeerPort)
+	}
+	return l, err
+}
+
+func (l listeners) close() {
+	for _, listener := range []net.Listener{l.peer, l.sql, l.http} {
+		if listener != nil {
+			_ = listener.Close()
+		}
+	}
+}
+
+// serve runs until running ends or a part fails. Clients are drained first, while replication can still finish their writes.
+func (i *instance) serve(running context.Context, listeners listeners) {
+	background, endBackground := context.WithCancel(context.WithoutCancel(running))
+	var parts sync.WaitGroup
+	vital := func(name string, run func() error) {
+		parts.Go(func() { i.stop(fmt.Errorf("%s: %w", name, cmp.Or(run(), errors.New("it ended unasked")))) })
+	}
+	vital("replication", func() error { return i.replicator.Run(background) })
+	vital("SQL server", i.sql.Serve)
+	vital("HTTP server", func() error { return i.http.Serve(listeners.http) })
+	if listeners.peer != nil {
+		vital("peer server", func() error { return i.peers.Serve(background, listeners.peer) })
+	}
+	for _, task := range i.tasks {
+		parts.Go(func() { task(background) })
+	}
+	<-running.Done()
+
+	deadline, cancel := context.WithTimeout(background, i.Config().DrainTimeout.Duration)
+	defer cancel()
+	var draining sync.WaitGroup
+	draining.Go(func() { i.http.Shutdown(deadline) })
+	if err := i.sql.Shutdown(deadline); err != nil {
+		i.logger.Warn("cut off SQL statements that outlasted drain_timeout")
+	}
+	draining.Wait()
+	endBackground()
+	parts.Wait()
+}
