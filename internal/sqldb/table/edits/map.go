@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/tree"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/spare"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -63,6 +64,11 @@ func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (t
 
 // Settle returns the same entries with no pending edits.
 func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) (Map, error) {
+	return m.settle(ctx, storage, index, spare.Ways())
+}
+
+// settle works in at most so many parts at once.
+func (m Map) settle(ctx context.Context, storage *Storage, index *layout.Index, ways int) (Map, error) {
 	if len(m.runs) == 0 {
 		return m, nil
 	}
@@ -74,14 +80,33 @@ func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) 
 	if err != nil {
 		return Map{}, err
 	}
-	after, err := before.Apply(ctx, storage.Out, func(yield func(tree.Edit, error) bool) {
-		for _, e := range all.entries {
-			if !yield(all.edit(e), nil) {
-				return
-			}
-		}
-	})
+	after, err := apply(ctx, storage.Out, before, all, ways)
 	return Map{root: after.Root}, err
+}
+
+// apply cuts many edits into parts, applies each to the old tree on a spare core, and splices the results.
+func apply(ctx context.Context, out chunk.ReadWriter, old tree.Tree, edits *batch, ways int) (tree.Tree, error) {
+	const worthAPart = 128
+	count := len(edits.entries)
+	parts := make([]tree.Tree, max(min(count/worthAPart, ways), 1))
+	var seams [][]byte
+	for i := 1; i < len(parts); i++ {
+		seams = append(seams, edits.edit(edits.entries[i*count/len(parts)]).Key)
+	}
+	err := spare.Each(len(parts), func(i int) (err error) {
+		parts[i], err = old.Apply(ctx, out, func(yield func(tree.Edit, error) bool) {
+			for _, e := range edits.entries[i*count/len(parts) : (i+1)*count/len(parts)] {
+				if !yield(edits.edit(e), nil) {
+					return
+				}
+			}
+		})
+		return err
+	})
+	if err != nil {
+		return tree.Tree{}, err
+	}
+	return tree.Splice(ctx, out, parts, seams)
 }
 
 // Store returns the address of the root of a settled map, and writes it if need be.

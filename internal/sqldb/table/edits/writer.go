@@ -77,7 +77,7 @@ func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 	w.settling = make(chan settled, 1)
 	go func(base Map, done chan<- settled) {
 		full.sort()
-		entries, err := base.Settle(ctx, w.storage, w.index)
+		entries, err := base.settle(ctx, w.storage, w.index, 1) // the statement is still at work beside it
 		done <- settled{entries, err}
 	}(w.base, w.settling)
 
