@@ -156,6 +156,12 @@ func (s Statement) runSelect(ctx *sql.Context, session Session, send func(*sqlty
 	if err != nil {
 		return nil, 0, err
 	}
+	if p.totals != nil {
+		if err := reply.addTotals(ctx, rows); err != nil {
+			return nil, 0, err
+		}
+		return reply, 1, nil
+	}
 	count, err := reply.fill(ctx, rows, limit, constants, send)
 	return reply, count, err
 }

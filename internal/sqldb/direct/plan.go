@@ -28,6 +28,8 @@ type plan struct {
 	// outputs has an item for each field. The column items among them are read from columns, in order.
 	outputs []item
 	columns []int
+	// totals, if there are any, turn the columns into one row.
+	totals []table.Total
 
 	index        string
 	equal        []operand
@@ -62,7 +64,7 @@ func (t *template) fit(schema sql.Schema, keys []table.Key) *plan {
 	if t.table == nil {
 		return p
 	}
-	if len(keys) == 0 || slices.Contains(p.columns, -1) || !p.readConditions(t.conditions, schema) {
+	if len(keys) == 0 || !t.fitTotals(p, schema) || slices.Contains(p.columns, -1) || !p.readConditions(t.conditions, schema) {
 		return nil
 	}
 	if len(t.conditions) == 0 {

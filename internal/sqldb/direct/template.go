@@ -21,7 +21,9 @@ type template struct {
 	// setMinPosition is for SET @@relaychain_min_position, which has nothing else.
 	setMinPosition bool
 
+	// A select list has either items or totals.
 	items    []item
+	totals   []total
 	database string
 	// table is nil for a SELECT of functions alone.
 	table       *table.Name
@@ -102,6 +104,9 @@ func (t *template) readSelect(ast *sqlparser.Select) bool {
 	}
 	if !only(ast, "SelectExprs From Where OrderBy Limit") || !t.readFrom(ast.From) {
 		return false
+	}
+	if t.table != nil && t.readTotals(ast.SelectExprs) {
+		return only(ast, "SelectExprs From Where") && ast.Where != nil && t.readCondition(ast.Where.Expr)
 	}
 	aliased := false
 	for _, expr := range ast.SelectExprs {

@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -53,6 +54,9 @@ func mendSyntax(statement sqlparser.Statement) error {
 			if n.Distinct && n.Over != nil { // the planner would drop the word
 				return false, errDistinctInWindow
 			}
+			if isStar(n.Exprs) && n.Over != nil && !n.Name.EqualString("count") {
+				return false, sql.ErrStarUnsupported.New()
+			}
 			if aggregate, _ := planbuilder.IsMySQLAggregateFuncName(nil, n.Name.Lowered()); len(n.Exprs) > 0 && (n.Over != nil || aggregate && hasText(n)) {
 				arguments = append(arguments, n.Exprs)
 			}
@@ -79,6 +83,10 @@ func keepLimit(query sqlparser.SelectStatement) sqlparser.SelectStatement {
 		SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}},
 		From:        sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: &sqlparser.Subquery{Select: inner}, As: sqlparser.NewTableIdent("limited")}},
 	}
+}
+
+func isStar(arguments sqlparser.SelectExprs) bool {
+	return slices.ContainsFunc(arguments, func(e sqlparser.SelectExpr) bool { _, star := e.(*sqlparser.StarExpr); return star })
 }
 
 func hasText(call *sqlparser.FuncExpr) (found bool) {

@@ -72,11 +72,16 @@ func (s *exactSum) Eval(*sql.Context) (any, error) {
 	if _, err := apd.BaseContext.Add(sum, sum, &s.large); err != nil || !s.average {
 		return sum, err
 	}
+	return Average(sum, s.terms)
+}
+
+// Average divides a sum, in place, to MySQL's number of digits.
+func Average(sum *apd.Decimal, terms int64) (*apd.Decimal, error) {
 	// The quotient is cut off beyond the digit that decides its rounding.
 	exponent := max(sum.Exponent-averageDigits, -types.DecimalTypeMaxScale)
 	digits := apd.BaseContext.WithPrecision(uint32(sum.NumDigits()) + averageDigits + 1)
 	digits.Rounding = apd.RoundDown
-	_, divideErr := digits.Quo(sum, sum, apd.New(s.terms, 0))
+	_, divideErr := digits.Quo(sum, sum, apd.New(terms, 0))
 	digits.Rounding = apd.RoundHalfUp
 	_, roundErr := digits.Quantize(sum, sum, exponent)
 	sum.Negative = sum.Negative && !sum.IsZero()

@@ -40,6 +40,9 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 		if node, same, err = transform.OneNodeExpressions(ctx, n, mendExpression); same == transform.SameTree && err == nil {
 			node, same, err = exactJoin(ctx, n)
 		}
+		if same == transform.SameTree && err == nil {
+			return buildLookupJoin(ctx, executor, n, row)
+		}
 	case *plan.Project, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.TopN, *plan.UpdateSource:
 		node, same, err = transform.OneNodeExpressions(ctx, n, mendExpression)
 	}

@@ -13,9 +13,15 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/sqldb/gather"
 )
 
-// fixture is a store, and an engine with nothing of RelayChain in it but this package.
+func TestMain(m *testing.M) {
+	gather.ReplaceFunctions()
+	m.Run()
+}
+
+// fixture is a store, and an engine with nothing of RelayChain in it but this package and its corrections.
 type fixture struct {
 	testing.TB
 	chunks *dolttest.Memory

@@ -15,6 +15,10 @@ import (
 
 // LookupPartitions implements sql.IndexedTable. An empty lookup reads every row.
 func (t *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.PartitionIter, error) {
+	return t.read(ctx, lookup)
+}
+
+func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, error) {
 	table, err := t.current(ctx)
 	if err != nil {
 		return nil, err

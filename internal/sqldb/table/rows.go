@@ -1,6 +1,7 @@
 package table
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,7 +26,7 @@ type Rows struct {
 	// spans are those not yet finished.
 	spans   []span
 	reverse bool
-	sieve   []condition
+	sieve   []test
 	// rechecked are the columns that the spans' recheck ranges are about.
 	rechecked []int
 	coder     *layout.Coder
@@ -36,6 +37,9 @@ type Rows struct {
 
 	// cursor is on the entry last read, or nil before a span.
 	cursor *tree.Cursor
+	// seen counts the entries that the cursor has been on. Next hands the rest of a long span to pieces.
+	seen   int
+	pieces *pieces
 	row    layout.Row
 	// repeats is how many more copies of a keyless row are due.
 	repeats uint64
@@ -82,38 +86,38 @@ func (t *Table) start(ctx *sql.Context, rows *Rows, table *contents, position in
 }
 
 // Advance moves to the next row, and reports whether there is one.
-func (r *Rows) Advance(ctx *sql.Context) (bool, error) {
+func (r *Rows) Advance(ctx *sql.Context) (found bool, err error) {
+	for !found && err == nil && r.hasMore() {
+		found, err = r.try(ctx)
+	}
+	return found, err
+}
+
+func (r *Rows) hasMore() bool { return r.repeats > 0 || len(r.spans) > 0 }
+
+// try moves on by one entry, and reports whether that gave a row.
+func (r *Rows) try(ctx *sql.Context) (bool, error) {
 	if r.repeats > 0 {
 		r.repeats--
 		return true, nil
 	}
-	for len(r.spans) > 0 {
-		current := &r.spans[0]
-		entry, err := r.nextEntry(ctx, current)
-		if err != nil {
-			return false, err
-		}
-		if !entry.Exists() {
-			continue
-		}
-		if r.row, err = r.rowOf(ctx, entry); err != nil {
-			return false, err
-		} else if !r.row.Exists() || !r.passesSieve() {
-			continue
-		}
-		if current.recheck != nil {
-			if holds, err := r.recheck(ctx, current.recheck); err != nil {
-				return false, err
-			} else if !holds {
-				continue
-			}
-		}
-		if r.table.layout.Keyless {
-			r.repeats = max(tuple.Copies(r.row.Value), 1) - 1
-		}
-		return true, nil
+	current := &r.spans[0]
+	entry, err := r.nextEntry(ctx, current)
+	if err != nil || !entry.Exists() {
+		return false, err
 	}
-	return false, nil
+	if r.row, err = r.rowOf(ctx, entry); err != nil || !r.row.Exists() || !r.passesSieve() {
+		return false, err
+	}
+	if current.recheck != nil {
+		if holds, err := r.recheck(ctx, current.recheck); err != nil || !holds {
+			return false, err
+		}
+	}
+	if r.table.layout.Keyless {
+		r.repeats = max(tuple.Copies(r.row.Value), 1) - 1
+	}
+	return true, nil
 }
 
 // nextEntry returns the next entry of the first span, or the zero Row. It drops the span once that is finished.
@@ -124,12 +128,13 @@ func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error
 		r.spans = r.spans[1:]
 		return r.table.maps[0].Find(ctx, r.storage, r.index, key)
 	} else {
-		err = r.seek(ctx, s.locate)
+		r.seen, err = 0, r.seek(ctx, s.locate)
 	}
 	if err == nil && s.box != nil {
 		err = r.skipToBox(ctx, *s.box)
 	}
 	for ; err == nil && r.cursor != nil && r.cursor.Valid(); err = r.step(ctx) {
+		r.seen++
 		key := r.cursor.Key()
 		if s.locate(key) != inside {
 			break
@@ -225,12 +230,14 @@ func (r *Rows) recheck(ctx *sql.Context, ranges []sql.MySQLRange) (bool, error) 
 
 // Value gives the i-th selected column of the current row, as the engine would see it.
 func (r *Rows) Value(ctx *sql.Context, i int) (any, error) {
-	return r.outputs[i].codec.Decode(ctx, r.storage, r.row.At(r.outputs[i].place))
+	return r.outputs[i].codec.Decode(ctx, r.storage, r.field(i))
 }
+
+func (r *Rows) field(i int) []byte { return r.row.At(r.outputs[i].place) }
 
 // AppendText appends the i-th selected column as the text protocol sends it in utf8mb4, or reports NULL.
 func (r *Rows) AppendText(ctx *sql.Context, dst []byte, i int) (out []byte, null bool, err error) {
-	codec, field := &r.outputs[i].codec, r.row.At(r.outputs[i].place)
+	codec, field := &r.outputs[i].codec, r.field(i)
 	if field == nil {
 		return dst, true, nil
 	}
@@ -253,12 +260,29 @@ func (r *Rows) AppendText(ctx *sql.Context, dst []byte, i int) (out []byte, null
 }
 
 // Next implements sql.RowIter. It leaves virtual columns to the engine.
-func (r *Rows) Next(ctx *sql.Context) (row sql.Row, err error) {
-	if ok, err := r.Advance(ctx); err != nil {
-		return nil, err
-	} else if !ok {
-		return nil, io.EOF
+func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
+	for found := false; err == nil; {
+		switch {
+		case found:
+			return r.decode(ctx, nil)
+		case r.pieces != nil:
+			if row, err := r.pieces.nextRow(ctx); !errors.Is(err, io.EOF) {
+				return row, err
+			}
+			r.pieces = nil
+		case !r.hasMore():
+			return nil, io.EOF
+		case r.isLong():
+			r.pieces, err = r.cut(ctx)
+		default:
+			found, err = r.try(ctx)
+		}
 	}
+	return nil, err
+}
+
+// decode gives the current row. Without a keeper, its texts share the memory of its leaf.
+func (r *Rows) decode(ctx *sql.Context, kept *keeper) (row sql.Row, err error) {
 	width := len(r.outputs)
 	if len(r.spare) < width || r.spare == nil {
 		r.spareRows = min(2*r.spareRows+1, maxSpareRows)
@@ -266,7 +290,11 @@ func (r *Rows) Next(ctx *sql.Context) (row sql.Row, err error) {
 	}
 	row, r.spare = r.spare[:width:width], r.spare[width:]
 	for i := range row {
-		if row[i], err = r.Value(ctx, i); err != nil {
+		codec, field := &r.outputs[i].codec, r.field(i)
+		if kept != nil && codec.Encoding.Width() == 0 {
+			field = kept.keep(field)
+		}
+		if row[i], err = codec.Decode(ctx, r.storage, field); err != nil {
 			return nil, err
 		}
 	}

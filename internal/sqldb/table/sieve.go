@@ -11,58 +11,85 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
-// condition is a part of a filter that can be tested on a stored field. Rows that fail one are never decoded, which is
-// most of the cost of a scan. The engine still tests the rows that pass.
-type condition struct {
-	// output is the column's position among those read.
-	output int
-	interval
-}
+// A test is a part of a filter that is applied to the stored fields of the current row. Rows that fail one are never
+// decoded, which is most of the cost of a scan. It may run on several goroutines at once.
+type test func(*Rows) bool
 
 // addSieve hands what it can of a filter to the table under it.
 func addSieve(ctx *sql.Context, filter *plan.Filter) (sql.Node, transform.TreeIdentity) {
+	var rest []sql.Expression
 	read, id := tableUnder(filter.Child)
 	sieved, same := swapTable(read, func(t *Table) bool {
 		if t.sieve != nil {
 			return false
 		}
-		t.sieve = t.conditions(ctx, id, filter.Expression)
+		t.sieve, rest = sieveMaker{ctx, t, id}.split(filter.Expression)
 		return t.sieve != nil
 	})
-	if same == transform.SameTree {
+	switch {
+	case same == transform.SameTree:
 		return filter, same
+	case rest == nil:
+		return sieved, same
+	default:
+		return plan.NewFilter(ctx, expression.JoinAnd(rest...), sieved), same
 	}
-	return plan.NewFilter(ctx, filter.Expression, sieved), same
 }
 
-// conditions picks the comparisons of a column with a constant. id tells this table's columns from those of others.
-func (t *Table) conditions(ctx *sql.Context, id sql.TableId, filter sql.Expression) []condition {
-	l := t.currentLayout()
-	var sieve []condition
-	for _, part := range expression.SplitConjunction(ctx, filter) {
-		comparison, ok := part.(expression.Comparer)
-		if !ok {
+type sieveMaker struct {
+	ctx   *sql.Context
+	table *Table
+	// id tells the table's columns from those of others.
+	id sql.TableId
+}
+
+// split also returns the parts that the engine must test: all but those on integers alone.
+func (s sieveMaker) split(filter sql.Expression) (sieve []test, rest []sql.Expression) {
+	for _, part := range expression.SplitConjunction(s.ctx, filter) {
+		if exact := s.exactTest(part); exact != nil {
+			sieve = append(sieve, exact)
 			continue
 		}
-		column, isColumn := comparison.Left().(*expression.GetField)
-		literal, isLiteral := comparison.Right().(*expression.Literal)
-		if !isColumn || !isLiteral || column.TableId() != id {
-			continue
+		if rough := s.intervalTest(part); rough != nil {
+			sieve = append(sieve, rough)
 		}
-		output, position := t.Schema(ctx).IndexOfColName(column.Name()), columnNamed(l, column.Name())
-		if output < 0 || position < 0 {
-			continue
-		}
-		if iv, ok := intervalOf(ctx, &l.Columns[position], comparison, literal); ok {
-			sieve = append(sieve, condition{output, iv})
+		rest = append(rest, part)
+	}
+	return sieve, rest
+}
+
+// column returns the stored column that a reference means, with its position among those read, or nil.
+func (s sieveMaker) column(field *expression.GetField) (_ *layout.Column, output int) {
+	l := s.table.currentLayout()
+	output, position := s.table.Schema(s.ctx).IndexOfColName(field.Name()), columnNamed(l, field.Name())
+	if field.TableId() != s.id || output < 0 || position < 0 || l.Columns[position].Virtual {
+		return nil, 0
+	}
+	return &l.Columns[position], output
+}
+
+// intervalTest translates a comparison of a column with a constant, or returns nil.
+func (s sieveMaker) intervalTest(e sql.Expression) test {
+	comparison, ok := e.(expression.Comparer)
+	if !ok {
+		return nil
+	}
+	field, isField := comparison.Left().(*expression.GetField)
+	literal, isLiteral := comparison.Right().(*expression.Literal)
+	if !isField || !isLiteral {
+		return nil
+	}
+	if column, output := s.column(field); column != nil {
+		if iv, ok := intervalOf(s.ctx, column, comparison, literal); ok {
+			return func(r *Rows) bool { return iv.locate(r.field(output)) == inside }
 		}
 	}
-	return sieve
+	return nil
 }
 
 func intervalOf(ctx *sql.Context, column *layout.Column, comparison expression.Comparer, literal *expression.Literal) (iv interval, ok bool) {
 	value, exact := exactValue(ctx, column.Codec.Type, literal)
-	if !exact || column.Virtual || types.IsTextOnly(column.Codec.Type) && column.Codec.Encoding != tuple.Text {
+	if !exact || types.IsTextOnly(column.Codec.Type) && column.Codec.Encoding != tuple.Text {
 		return iv, false
 	}
 	closed, err := edgeAt(ctx, column.Codec, value, true)
@@ -100,8 +127,8 @@ func exactValue(ctx *sql.Context, typ sql.Type, literal *expression.Literal) (va
 
 // passesSieve tests the current row.
 func (r *Rows) passesSieve() bool {
-	for i := range r.sieve {
-		if c := &r.sieve[i]; c.locate(r.row.At(r.outputs[c.output].place)) != inside {
+	for _, passes := range r.sieve {
+		if !passes(r) {
 			return false
 		}
 	}

@@ -21,7 +21,7 @@ type Table struct {
 	projection []string
 	// exact makes the schema's text types compare by code point: see makeExact.
 	exact bool
-	sieve []condition
+	sieve []test
 	// backwards turns every read round: see readExtremeOnly.
 	backwards bool
 
