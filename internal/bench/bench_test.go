@@ -56,6 +56,7 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 		{"reads", "index_queries_per_second_per_core"},
 		{"catch-up", "first_query_seconds"},
 		{"new-replica", "copy_mb_per_second"},
+		{"own-copy", "collect_and_verify_seconds"},
 		{"collection", "collection_seconds"},
 	} {
 		t.Run(c.flags, func(t *testing.T) {

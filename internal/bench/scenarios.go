@@ -49,6 +49,8 @@ func scenarios() []scenario {
 		{name: "reads", about: "point, range and index queries a second per core", shape: (*trial).shapeReads, run: (*trial).reads},
 		{name: "catch-up", about: "a replica returns after --backlog changes", ownNodes: true, shape: followers(1, 1), run: (*trial).catchUp},
 		{name: "new-replica", about: "an empty replica copies from a relay", ownNodes: true, shape: followers(1, 1), run: (*trial).newReplica},
+		{name: "own-copy", about: "new-replica, then mixed on its unshared files while it collects in full and verifies", ownNodes: true,
+			shape: followers(1, 1), run: (*trial).ownCopy},
 	}
 }
 
@@ -299,6 +301,26 @@ func (t *trial) newReplica(ctx context.Context) error {
 	t.result.Figures["copy_seconds"] = copied.Seconds()
 	t.result.Figures["copy_mb_per_second"] = t.result.Figures["received_mb"] / copied.Seconds()
 	return t.audit(ctx, target, played{plan: workload.NewPlan(t.catalog(), workload.Churn{})}, drive.Branches)
+}
+
+// ownCopy is for a replica under a memory cap. Seeded files would be in the page cache already, on another's account.
+func (t *trial) ownCopy(ctx context.Context) error {
+	if err := t.newReplica(ctx); err != nil {
+		return err
+	}
+	replica := t.cluster().Nodes(status.Replica)[0].Client
+	return t.mixed(ctx, drive.RecentLog|drive.Branches, t.aThirdIn(func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+		took, err := run.During(func() error {
+			if _, err := replica.Collect(ctx, httpapi.CollectRequest{Full: true}); err != nil {
+				return err
+			}
+			verified, err := replica.Verify(ctx, nil)
+			t.result.Add(drive.Findings{Violations: len(verified.Problems), Examples: verified.Problems})
+			return err
+		})
+		t.result.Figures["collect_and_verify_seconds"] = took.Seconds()
+		return err
+	}))
 }
 
 // timeReturn starts a replica and times its first query at the primary's position.
