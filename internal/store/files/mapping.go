@@ -2,6 +2,7 @@ package files
 
 import (
 	"fmt"
+	"os"
 	"runtime/debug"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +33,14 @@ func (f *File) Map(size int64) error {
 
 // Mapped returns the file's bytes. Touch them only under Guard.
 func (f *File) Mapped() []byte { return f.mapped }
+
+// StartReading hints that the mapped page at offset is about to be touched. It does not wait for the disk.
+func (f *File) StartReading(offset int64) {
+	if f.handle.Fd() != vfs.InvalidFd {
+		page := offset - offset%int64(os.Getpagesize())
+		_ = unix.Madvise(f.mapped[page:offset+1], unix.MADV_WILLNEED)
+	}
+}
 
 func (f *File) unmap() {
 	if f.mapped != nil && f.handle.Fd() != vfs.InvalidFd {

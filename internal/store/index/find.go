@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/store/files"
@@ -61,12 +62,25 @@ func Unfound(runs []*Run, sweep *Marks, addrs []chunk.Addr) ([]chunk.Addr, error
 	return addrs, err
 }
 
+// diskRead is less than a page takes to come from a disk, and more than a step of loads takes from memory.
+const diskRead = 50 * time.Microsecond
+
 // prefetch touches the memory that look-ups of addrs will read. No load here waits for another, so the misses overlap.
 func (r *Run) prefetch(addrs []chunk.Addr) {
 	content := r.File.Mapped()
 	var touched byte
-	for i := range addrs {
-		touched += content[offsetOf(homeOf(&addrs[i], r.Homes))]
+	// A page fault overlaps with nothing. So the loads go in growing steps, and if one step has been to the disk,
+	// all the pages that are left are asked for at once.
+	for done, step := 0, 2; done < len(addrs); step *= 4 {
+		began := time.Now()
+		for end := min(done+step, len(addrs)); done < end; done++ {
+			touched += content[offsetOf(homeOf(&addrs[done], r.Homes))]
+		}
+		if time.Since(began) >= diskRead {
+			for ; done < len(addrs); done++ {
+				r.File.StartReading(offsetOf(homeOf(&addrs[done], r.Homes)))
+			}
+		}
 	}
 	for i := range addrs {
 		bucket := content[offsetOf(homeOf(&addrs[i], r.Homes)):]
