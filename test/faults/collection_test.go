@@ -36,10 +36,8 @@ func (a *atlas) awaitCollected(hash string, n *localcluster.Node) {
 	a.await(n.Name+" has pruned the orphan", func(ctx context.Context) error {
 		a.collect(n)
 		var count int
-		if db.QueryRowContext(ctx, "SELECT COUNT(*) FROM places AS OF ?", hash).Scan(&count) == nil {
-			return fmt.Errorf("it still has %d rows", count)
-		}
-		return n.Client.Ready(ctx)
+		err := db.QueryRowContext(ctx, "SELECT COUNT(*) FROM places AS OF ?", hash).Scan(&count)
+		return unless(errorCode(err) == codeMissing, "it answers with %d rows, or %v", count, err)
 	})
 }
 

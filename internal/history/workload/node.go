@@ -172,7 +172,7 @@ func each(rows *sql.Rows, scan func(*sql.Rows) error) error {
 	defer func() { _ = rows.Close() }()
 	for rows.Next() {
 		if err := scan(rows); err != nil {
-			return err
+			return cmp.Or(rows.Err(), err) // a query that was cut short explains a row that cannot be scanned
 		}
 	}
 	return rows.Err()

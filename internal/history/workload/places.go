@@ -53,10 +53,17 @@ func (r refs) differences(got refs) error {
 		return fmt.Errorf("%w: the refs are %v, not %v", errWrong, have, want)
 	}
 	for ref, want := range r {
-		for id := range want {
-			if got[ref][id] != want[id] {
-				return fmt.Errorf("%w: row %d of %s has edition %d, not %d", errWrong, id, ref, got[ref][id], want[id])
-			}
+		if err := want.differences(got[ref]); err != nil {
+			return fmt.Errorf("%s: %w", ref, err)
+		}
+	}
+	return nil
+}
+
+func (p places) differences(got places) error {
+	for id := range p {
+		if got[id] != p[id] {
+			return fmt.Errorf("%w: row %d has edition %d, not %d", errWrong, id, got[id], p[id])
 		}
 	}
 	return nil
@@ -110,7 +117,7 @@ func (t *table) scan(rows *sql.Rows) error {
 	var edition byte
 	var name string
 	if err := rows.Scan(&id, &edition, &name); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errWrong, err)
 	}
 	return t.add(id, edition, name)
 }
@@ -144,31 +151,51 @@ func (l *release) lookUp(s *session, random *rand.Rand) error {
 	for _, ref := range slices.Sorted(maps.Keys(l.refs)) {
 		for range 8 {
 			content, first := l.refs[ref], random.IntN(l.rows)
-			end := min(first+1+random.IntN(1<<random.IntN(10)), l.rows)
-			filter, args := "id BETWEEN ? AND ? ORDER BY id", []any{ref, first, end - 1}
-			want := make(places, l.rows)
-			copy(want[first:], content[first:end])
-			if random.IntN(2) == 0 {
+			end := min(first+1+random.IntN(1<<random.IntN(12)), l.rows)
+			filter, args, byIndex := "id BETWEEN ? AND ?", []any{ref, first, end - 1}, random.IntN(2) == 0
+			if byIndex {
 				filter, args = "edition = ? AND "+filter, slices.Insert(args, 1, any(int(content[first])))
-				want = want.with(span{first, end}, func(edition byte) byte {
-					if edition != content[first] {
-						return 0
-					}
-					return edition
-				})
 			}
-			t, query := l.newTable(), s.query
+			want := make(places, l.rows)
+			for id := first; id < end; id++ {
+				if !byIndex || content[id] == content[first] {
+					want[id] = content[id]
+				}
+			}
+			query := s.query
 			if random.IntN(2) == 0 {
 				query = s.queryPrepared
 			}
-			err := query(t.scan, "SELECT id, edition, name FROM "+l.database+".places AS OF ? WHERE "+filter, args...)
-			if err == nil {
-				err = refs{ref: want}.differences(refs{ref: t.content})
-			}
+			err := l.compareRange(want, func(scan func(*sql.Rows) error, columns, order string) error {
+				return query(scan, fmt.Sprintf("SELECT %s FROM %s.places AS OF ? WHERE %s%s", columns, l.database, filter, order), args...)
+			})
 			if err != nil {
 				return fmt.Errorf("%s %v: %w", filter, args, err)
 			}
 		}
 	}
 	return nil
+}
+
+// compareRange asks for the rows of a range, and for their totals.
+func (l *release) compareRange(want places, query func(scan func(*sql.Rows) error, columns, order string) error) error {
+	t := l.newTable()
+	if err := query(t.scan, "id, edition, name", " ORDER BY id"); err != nil {
+		return err
+	}
+	if err := want.differences(t.content); err != nil {
+		return err
+	}
+	var count, gotCount int
+	var sum, gotSum sql.NullInt64
+	for _, edition := range want {
+		if edition != 0 {
+			count, sum = count+1, sql.NullInt64{Int64: sum.Int64 + int64(edition), Valid: true}
+		}
+	}
+	err := query(func(rows *sql.Rows) error { return rows.Scan(&gotCount, &gotSum) }, "COUNT(*), SUM(edition)", "")
+	if err == nil && (gotCount != count || gotSum != sum) {
+		return fmt.Errorf("%w: %d rows add up to %v, not %d to %v", errWrong, gotCount, gotSum, count, sum)
+	}
+	return err
 }
