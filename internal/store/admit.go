@@ -285,7 +285,7 @@ func (a *admission) commit(ctx context.Context, run *index.Run) (err error) {
 	}
 	return a.view.store.commit(ctx, func(next *catalog) {
 		run.After, run.Until = next.Head.Position, next.Head.Position
-		next.Index = append(next.Index, run)
+		next.Index, next.Partial = append(next.Index, run), nil
 		for _, p := range packs {
 			next.addPack(p)
 		}

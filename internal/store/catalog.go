@@ -36,6 +36,9 @@ type catalog struct {
 	// Resynced is the history up to and including the last resync, for the change feed. It ends within Log.
 	Resynced []segment.Segment
 
+	// Partial is nil unless a copy is under way, or was interrupted.
+	Partial *partialCopy `json:",omitempty"`
+
 	// Orphans counts the targets that were dropped, and that no log holds, since the last full pass.
 	Orphans uint64
 
@@ -78,6 +81,9 @@ func (c *catalog) files() iter.Seq2[*files.File, int64] {
 		}
 		for _, seg := range c.Resynced {
 			more = more && yield(seg.File, seg.Size)
+		}
+		if more && c.Partial != nil {
+			(&catalog{Packs: c.Partial.Packs, Index: c.Partial.Index}).files()(yield)
 		}
 	}
 }

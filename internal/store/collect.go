@@ -80,8 +80,13 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 	if !opts.Hurry {
 		pacer = s.newPacer()
 	}
-	if err := s.pruneLog(ctx, &result); err != nil {
+	if err := s.pruneLog(ctx, &result, pacer); err != nil {
 		return result, err
+	}
+	if !opts.DryRun {
+		if err := s.dropOutdatedCrawl(ctx); err != nil {
+			return result, err
+		}
 	}
 	s.mu.Lock()
 	stamp := passStamp{done: true, events: s.guard.events, floor: result.Floor}
@@ -103,7 +108,7 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 	return result, err
 }
 
-func (s *Store) pruneLog(ctx context.Context, result *Collected) error {
+func (s *Store) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pacer) error {
 	s.logStart.Lock()
 	defer s.logStart.Unlock()
 	view := s.View()
@@ -116,7 +121,7 @@ func (s *Store) pruneLog(ctx context.Context, result *Collected) error {
 	}
 	var orphans uint64
 	if s.opts.KeepHistory {
-		for item, err := range whileOpen(view, view.state.entries(saved.oldest())) {
+		for item, err := range pace.Each(pacer, whileOpen(view, view.state.entries(saved.oldest()))) {
 			if err != nil {
 				return err
 			}

@@ -26,6 +26,10 @@ type Crawl struct {
 	sieve func() *chunk.Sieve
 	// claimed has the addresses in the crawlers' batches.
 	claimed claims
+	// resumable means that the crawl holds Store.resuming.
+	resumable, admitted bool
+	// inherited counts the chunks that an earlier crawl saved for this one.
+	inherited uint64
 
 	mu   sync.Mutex
 	wake sync.Cond
@@ -41,13 +45,24 @@ type Crawl struct {
 }
 
 // NewCrawl starts a crawl from roots. If there are chunks at hand, it needs nothing until Admit has found them lacking.
-func (s *Store) NewCrawl(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (_ *Crawl, err error) {
-	c := &Crawl{stage: s.NewStage(), roots: roots, unproven: len(atHand) > 0}
+func (s *Store) NewCrawl(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (*Crawl, error) {
+	return s.newCrawl(roots).start(ctx, atHand)
+}
+
+func (s *Store) newCrawl(roots []chunk.Addr) *Crawl {
+	c := &Crawl{stage: s.NewStage(), roots: roots}
 	c.wake.L = &c.mu
-	if len(atHand) == 0 {
-		err = c.startFrom(roots)
+	return c
+}
+
+// start closes the crawl if it fails.
+func (c *Crawl) start(ctx context.Context, atHand []chunk.Chunk) (_ *Crawl, err error) {
+	if len(atHand) > 0 {
+		c.unproven = true
+	} else {
+		err = c.startFrom(c.roots)
 	}
-	if err == nil && len(c.todo) > manyAddrs {
+	if err == nil && len(c.todo) > manyAddrs && !c.stage.spilled.Load() {
 		err = c.stage.moveToDisk(ctx)
 	}
 	for i := 0; i < len(atHand) && err == nil; i++ {
@@ -60,8 +75,14 @@ func (s *Store) NewCrawl(ctx context.Context, roots []chunk.Addr, atHand []chunk
 	return c, nil
 }
 
-// Close drops what was not admitted.
-func (c *Crawl) Close() { c.stage.Close() }
+// Close drops what was neither admitted nor saved.
+func (c *Crawl) Close() {
+	c.stage.Close()
+	if c.resumable {
+		c.resumable = false
+		c.stage.store.resuming.Release(1)
+	}
+}
 
 // Backlog is about how many chunks are known to be needed, and are in no batch yet.
 func (c *Crawl) Backlog() int {
@@ -86,6 +107,7 @@ func (c *Crawl) Admit(ctx context.Context) (lease *Lease, err error) {
 	} else {
 		lease, err = c.stage.admitWhole(ctx, c.roots, c.edge)
 	}
+	c.admitted = c.admitted || err == nil
 	if missing, ok := errors.AsType[*chunk.MissingError](err); ok {
 		c.unproven, c.edge = true, nil
 		if err := c.startFrom(missing.Addrs); err != nil {

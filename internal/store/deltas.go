@@ -66,7 +66,7 @@ func (p *pass) takesBaseFrom(run *index.Run) bool {
 	if p.result.ChunksRemoved == 0 {
 		return false
 	}
-	for entry, err := range whileOpen(p.view, p.marks.Entries(run)) {
+	for entry, err := range paced(p, p.marks.Entries(run)) {
 		if err != nil || p.losesBase(entry) {
 			return true
 		}

@@ -30,7 +30,7 @@ func open(opts Options, limits limits) (*Store, error) {
 	}
 	s := &Store{
 		opts: opts, limits: limits, dir: dir, eagerness: 0.4 + 0.6*rand.Float64(), opened: time.Now(),
-		collecting: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
+		resuming: semaphore.NewWeighted(1), collecting: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
 		guard: guard{leases: map[*Lease]struct{}{}},
 	}
 	s.life, s.end = context.WithCancel(context.Background())

@@ -61,6 +61,7 @@ func (s *Store) Replace(ctx context.Context, head ledger.Head, live iter.Seq2[le
 	}
 	return s.commit(ctx, func(next *catalog) {
 		next.resync(jump)
+		next.Partial = nil
 		next.Head, next.Refs, next.RefCount = head, []*refs.Run{run}, run.Count
 		next.Notes = withNotes(next.Notes, cloneNotes(notes))
 		if firstCopy {

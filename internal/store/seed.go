@@ -60,7 +60,9 @@ func (s *Store) seal(ctx context.Context) (*catalog, *pins, error) {
 }
 
 func copyInto(ctx context.Context, target *files.Dir, sealed *catalog) error {
-	for f := range sealed.files() {
+	seeded := sealed.clone()
+	seeded.Partial = nil
+	for f := range seeded.files() {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -69,7 +71,6 @@ func copyInto(ctx context.Context, target *files.Dir, sealed *catalog) error {
 		}
 	}
 	// All of it is old there, so only a full pass reads it or stops sharing it.
-	seeded := sealed.clone()
 	seeded.Old, seeded.Shared, seeded.Orphans = len(seeded.Index), len(seeded.Index), 0
 	_, err := writeManifest(target, seeded)
 	return err

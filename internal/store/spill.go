@@ -14,8 +14,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store/sorted"
 )
 
-// spill is the packs and index of a big stage. No manifest names them until they are admitted.
-// snapshot, seal and release need the stage's lock to themselves; the rest may run side by side.
+// spill is the packs and index of a big stage. No manifest names them until they are saved or admitted.
+// snapshot, sync, seal and release need the stage's lock to themselves; the rest may run side by side.
 type spill struct {
 	store *Store
 	// firstCopy means that the store was empty, so no entry waits for the disk.
@@ -23,7 +23,8 @@ type spill struct {
 	// One file takes writes from one core at a time, so puts that collide move on to another.
 	lanes [8]lane
 	// writing is held by the one who changes runs.
-	writing sync.Mutex
+	writing    sync.Mutex
+	unsyncable error
 
 	mu sync.RWMutex
 	// packs are synced, except for those that lanes have open.
@@ -221,12 +222,7 @@ func (sp *spill) snapshot(ctx context.Context) (*spill, error) {
 	if err := sp.writeRun(ctx, 1); err != nil {
 		return nil, err
 	}
-	for _, f := range sp.packs {
-		f.Hold()
-	}
-	for _, run := range sp.runs {
-		run.File.Hold()
-	}
+	sp.hold()
 	return &spill{store: sp.store, packs: maps.Clone(sp.packs), runs: slices.Clone(sp.runs)}, nil
 }
 
@@ -241,6 +237,30 @@ func (sp *spill) seal() error {
 		}
 	}
 	return nil
+}
+
+// sync makes the packs and runs durable as they are. A failure is final, as a second try would report success.
+func (sp *spill) sync() error {
+	for i := range sp.lanes {
+		if open := sp.lanes[i].open; open != nil && sp.unsyncable == nil {
+			sp.unsyncable = open.Sync()
+		}
+	}
+	for _, run := range sp.runs {
+		if sp.unsyncable == nil {
+			sp.unsyncable = run.File.Sync()
+		}
+	}
+	return sp.unsyncable
+}
+
+func (sp *spill) hold() {
+	for _, f := range sp.packs {
+		f.Hold()
+	}
+	for _, run := range sp.runs {
+		run.File.Hold()
+	}
 }
 
 func (sp *spill) release() {

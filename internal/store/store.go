@@ -104,6 +104,7 @@ type Store struct {
 	damage    atomic.Pointer[error]
 
 	// The locks, in the order in which they are taken.
+	resuming   *semaphore.Weighted // one resumable crawl at a time
 	collecting *semaphore.Weighted // one pass at a time
 	merging    sync.Mutex          // held to replace runs, or to choose those that a pass will replace
 	logStart   sync.Mutex          // held to move the start of the log

@@ -106,7 +106,8 @@ type absentees struct {
 	seen  map[chunk.Addr]bool
 }
 
-const maxAbsentees = 1 << 16
+// maxAbsentees is so many that a resumed crawl finds all its loose ends in a walk or two.
+const maxAbsentees = 1 << 18
 
 func (a *absentees) add(addr chunk.Addr) {
 	if a.seen == nil {

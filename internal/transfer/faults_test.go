@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/peer/peertest"
 	"github.com/relaychain/relaychain/internal/status"
@@ -117,4 +118,40 @@ func TestALongPullOutlastsItsConnections(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, p.client.Received(), uint64(3*700<<10), "no connection was broken")
 	p.requireWhole(t, tree.Root)
+}
+
+// countingFormat calls reached when it has hashed limit chunks.
+type countingFormat struct {
+	chunktest.Format
+	hashed  atomic.Int64
+	limit   int64
+	reached func()
+}
+
+func (f *countingFormat) Hash(data []byte) chunk.Addr {
+	if f.hashed.Add(1) == f.limit {
+		f.reached()
+	}
+	return f.Format.Hash(data)
+}
+
+func TestAnInterruptedSnapshotGoesOnWhereItStopped(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	tree := p.graph.Tree(chunktest.Shape{Depth: 3, Fanout: 32, LeafSize: 1000})
+	p.point(t, tree)
+	accept, whole := func(ledger.Head) error { return nil }, uint64(0)
+	for _, c := range tree.Chunks {
+		whole += uint64(len(chunk.Pack(c.Data)))
+	}
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	format := &countingFormat{limit: int64(len(tree.Chunks)) * 2 / 3, reached: interrupt}
+	require.Error(t, transfer.NewClient(p.credentials, p.to, format, false).Snapshot(ctx, p.address, nil, accept))
+	require.Zero(t, p.to.Stats().Chunks)
+
+	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, accept))
+	p.requireWhole(t, tree.Root)
+	require.Less(t, p.client.Received(), whole*2/3)
 }

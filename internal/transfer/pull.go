@@ -23,12 +23,15 @@ const (
 	prefetchWorkers = 2
 )
 
-// A pull that fails loses all that it has fetched. So it bears an outage for as long as it had been running before,
+// A pull that fails loses all that it has fetched, or has to walk it again. So it bears an outage for as long as it had been running before,
 // up to maxOutage: a short one soon makes way for another upstream, and a first copy outlasts a bad link.
 const (
 	maxOutage      = 5 * time.Minute
 	redialInterval = 100 * time.Millisecond
 )
+
+// saveInterval is the most work that a crash takes from a snapshot.
+const saveInterval = 30 * time.Second
 
 // Pull makes all that roots reach present, starting from the chunks at hand and fetching the rest from the node at
 // address. It makes no connection if nothing is missing. If that node lacks a chunk too: *chunk.MissingError.
@@ -48,13 +51,15 @@ type pull struct {
 	pin        pin
 	maxWorkers int
 	givesWay   bool
+	// resumable keeps the chunks of a pull that is interrupted for the next such pull.
+	resumable bool
 
 	crawl   *store.Crawl
 	workers atomic.Int64
 	pulled  atomic.Uint64
 	began   time.Time
-	// worked is the time from began to the latest batch.
-	worked atomic.Int64
+	// worked is the time from began to the latest batch, and saved that to the latest save.
+	worked, saved atomic.Int64
 }
 
 func (p *pull) run(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (_ *store.Lease, err error) {
@@ -63,6 +68,39 @@ func (p *pull) run(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk
 		return nil, err
 	}
 	defer p.crawl.Close()
+	return p.finish(ctx)
+}
+
+// resume is run for a pull that goes on where the last such one was interrupted.
+func (p *pull) resume(ctx context.Context, roots []chunk.Addr) (lease *store.Lease, err error) {
+	p.began, p.resumable = time.Now(), true
+	if p.crawl, err = p.store.ResumeCrawl(ctx, roots); err != nil {
+		return nil, err
+	}
+	defer p.crawl.Close()
+	switch lease, err = p.finish(ctx); {
+	case err == nil:
+	case ctx.Err() == nil && !isOutage(err) && !chunk.IsMissing(err):
+		// This disk may be full, or what was saved damaged.
+		err = errors.Join(err, p.store.DropSavedCrawl(ctx))
+	case p.pulled.Load() > 0:
+		grown, saveErr := p.crawl.Save(context.WithoutCancel(ctx))
+		p.noteProgress(p.pulled.Load(), grown && saveErr == nil)
+		err = errors.Join(err, saveErr)
+	}
+	return lease, err
+}
+
+func (p *pull) saveIfDue(ctx context.Context) error {
+	last, now := p.saved.Load(), p.worked.Load()
+	if !p.resumable || time.Duration(now-last) < saveInterval || !p.saved.CompareAndSwap(last, now) {
+		return nil
+	}
+	_, err := p.crawl.Save(ctx)
+	return err
+}
+
+func (p *pull) finish(ctx context.Context) (*store.Lease, error) {
 	for {
 		group, working := errgroup.WithContext(ctx)
 		p.workers.Store(0)
@@ -99,13 +137,17 @@ func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
 	}
 }
 
-// sitOut pauses and returns true if err may pass, and the pull has come too far to be given up yet.
-func (p *pull) sitOut(ctx context.Context, err error) bool {
+// isOutage reports whether err is the fault of the link or of the other node.
+func isOutage(err error) bool {
 	_, network := errors.AsType[*net.OpError](err)
 	_, remote := errors.AsType[*peer.RemoteError](err)
-	broken := network || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.DeadlineExceeded)
+	return network || remote || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.DeadlineExceeded)
+}
+
+// sitOut pauses and returns true if err may pass, and the pull has come too far to be given up yet.
+func (p *pull) sitOut(ctx context.Context, err error) bool {
 	worked := time.Duration(p.worked.Load())
-	if outage := time.Since(p.began) - worked; !broken && !remote || outage >= min(worked, maxOutage) {
+	if outage := time.Since(p.began) - worked; !isOutage(err) || outage >= min(worked, maxOutage) {
 		return false
 	}
 	select {
@@ -128,6 +170,9 @@ type worker struct {
 func (w *worker) work(ctx context.Context, group *errgroup.Group) error {
 	for {
 		if more, err := w.crawler.Next(ctx, batchSize); !more {
+			return err
+		}
+		if err := w.saveIfDue(ctx); err != nil {
 			return err
 		}
 		w.addWorkers(ctx, group)

@@ -73,7 +73,8 @@ func sendRefs(conn *peer.Conn, view *store.View) error {
 }
 
 // Snapshot replaces the store's refs, and the named notes, with those of the node at address, durably.
-// It fetches only the chunks that are missing. accept sees the head first, and may refuse it.
+// It fetches only the chunks that are missing, and that no interrupted call has fetched.
+// accept sees the head first, and may refuse it.
 func (c *Client) Snapshot(ctx context.Context, address string, notes []string, accept func(ledger.Head) error) error {
 	conn, err := c.credentials.Dial(ctx, address, snapshotService)
 	if err != nil {
@@ -99,7 +100,7 @@ func (c *Client) Snapshot(ctx context.Context, address string, notes []string, a
 			targets = append(targets, live.Target)
 		}
 	}
-	lease, err := (&pull{Client: c, address: address, pin: header.Pin, maxWorkers: pullWorkers}).run(ctx, targets, nil)
+	lease, err := (&pull{Client: c, address: address, pin: header.Pin, maxWorkers: pullWorkers}).resume(ctx, targets)
 	if err != nil {
 		return err
 	}

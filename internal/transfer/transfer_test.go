@@ -24,10 +24,11 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 type pair struct {
-	graph    *chunktest.Graph
-	from, to *store.Store
-	address  string
-	client   *transfer.Client
+	graph       *chunktest.Graph
+	from, to    *store.Store
+	address     string
+	credentials *peer.Credentials
+	client      *transfer.Client
 }
 
 func openStore(t *testing.T, format chunk.Format) *store.Store {
@@ -43,7 +44,8 @@ func newPair(t *testing.T) *pair {
 	server := peer.NewServer(cluster.Node(t, "relay", status.Relay), quiet)
 	transfer.Serve(server, p.from)
 	p.address, _ = peertest.Serve(t, server)
-	p.client = transfer.NewClient(cluster.Node(t, "leaf", status.Replica), p.to, format, false)
+	p.credentials = cluster.Node(t, "leaf", status.Replica)
+	p.client = transfer.NewClient(p.credentials, p.to, format, false)
 	return p
 }
 

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// partialCopy is the durable part of the stage of a long crawl. Its chunks do not count as present.
+//
+// It shares no file with the rest of the catalog: only one crawl at a time has its packs, and admitting them drops it.
+type partialCopy struct {
+	// From is the position of the store when it was saved. Once that moves, the copy is done or no longer needed.
+	From  ledger.Position
+	Packs []packFile
+	Index []*index.Run
+}
+
+// ResumeCrawl starts a crawl that can be saved, once any other such has closed. It begins with all that the last one saved,
+// whatever roots that had. Nothing is taken on trust: Admit walks it all, and so also finds where the last one stopped.
+func (s *Store) ResumeCrawl(ctx context.Context, roots []chunk.Addr) (*Crawl, error) {
+	if err := s.resuming.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	c := s.newCrawl(roots)
+	c.resumable = true
+	view := s.View()
+	defer view.Release()
+	if partial := view.state.saved.Partial; partial != nil && !view.released.Load() {
+		c.stage.spill, c.inherited, c.unproven = partial.reopen(s), index.Count(partial.Index...), true
+		c.stage.spilled.Store(true)
+	}
+	return c.start(ctx, nil)
+}
+
+func (p *partialCopy) reopen(s *Store) *spill {
+	sp := s.newSpill()
+	sp.runs = slices.Clone(p.Index)
+	for _, saved := range p.Packs {
+		sp.packs[saved.File.ID] = saved.File
+	}
+	sp.hold()
+	return sp
+}
+
+// Save makes what a resumable crawl has fetched so far outlast it, and the process. It may run beside crawlers, but not Admit.
+// It does nothing, and returns false, if there is no more than the crawl began with.
+func (c *Crawl) Save(ctx context.Context) (grown bool, err error) {
+	if !c.resumable || c.admitted {
+		return false, errors.New("only a resumable crawl can be saved, and only until it is admitted")
+	}
+	onDisk, err := c.stage.durableSnapshot(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer onDisk.release()
+	if index.Count(onDisk.runs...) <= c.inherited {
+		return false, nil
+	}
+	partial := &partialCopy{Index: onDisk.runs}
+	for _, f := range onDisk.packs {
+		size, err := f.Size()
+		if err != nil {
+			return false, err
+		}
+		partial.Packs = append(partial.Packs, packFile{File: f, Size: size})
+	}
+	return true, c.stage.store.commit(ctx, func(next *catalog) { partial.From, next.Partial = next.Head.Position, partial })
+}
+
+func (st *Stage) durableSnapshot(ctx context.Context) (*spill, error) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.closed {
+		return nil, ErrClosed
+	}
+	if st.spill == nil {
+		if err := st.moveToDisk(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := st.spill.writeRun(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := st.spill.sync(); err != nil {
+		return nil, err
+	}
+	return st.spill.snapshot(ctx)
+}
+
+// DropSavedCrawl gives up what Crawl.Save has kept.
+func (s *Store) DropSavedCrawl(ctx context.Context) error {
+	return s.save(ctx, func(next *catalog) { next.Partial = nil }, func(now *state) bool { return now.saved.Partial != nil })
+}
+
+func (s *Store) dropOutdatedCrawl(ctx context.Context) error {
+	if now := s.state.Load(); now.saved.Partial == nil || now.saved.Partial.From == now.head.Position {
+		return nil
+	}
+	return s.DropSavedCrawl(ctx)
+}

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/store/files"
+)
+
+var copiedTree = chunktest.Shape{Depth: 3, Fanout: 5, LeafSize: 400}
+
+// copySome resumes a copy, takes at most limit chunks, and saves after every ten. It returns a lease once it has all.
+func (f *fixture) copySome(root chunk.Addr, limit int) (taken int, _ *Lease, err error) {
+	ctx := f.t.Context()
+	crawl, err := f.ResumeCrawl(ctx, []chunk.Addr{root})
+	if err != nil {
+		return 0, nil, err
+	}
+	defer crawl.Close()
+	for w := crawl.NewCrawler(); taken < limit; {
+		const stride = 10
+		fed, err := feed(ctx, w, f.origin, stride)
+		if taken += fed; err != nil {
+			return taken, nil, err
+		}
+		if fed == stride {
+			if _, err := crawl.Save(ctx); err != nil {
+				return taken, nil, err
+			}
+		} else if lease, err := crawl.Admit(ctx); !chunk.IsMissing(err) {
+			return taken, lease, err
+		}
+	}
+	return taken, nil, nil
+}
+
+func (f *fixture) countPacks() (count int) {
+	names, err := f.dir.List()
+	require.NoError(f.t, err)
+	for _, name := range names {
+		if name.Kind == files.Pack {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAResumedCopyTakesOnlyTheRest(t *testing.T) {
+	inMemoryAndOnDisk(t, func(t *testing.T, f *fixture) {
+		tree := f.origin.Tree(copiedTree)
+		for range 2 {
+			_, _, err := f.copySome(tree.Root, 60)
+			require.NoError(t, err)
+			f.reopen()
+			require.False(t, f.has(tree.Root))
+			require.Zero(t, f.Stats().Chunks)
+		}
+		moved := f.origin.Edit(tree.Root)
+		taken, lease, err := f.copySome(moved.Root, len(tree.Chunks))
+		require.NoError(t, err)
+		require.NotNil(t, lease)
+		require.LessOrEqual(t, taken, len(tree.Chunks)+len(moved.Chunks)-110, "each save may lack a batch of five")
+
+		f.reopen()
+		require.Nil(t, f.state.Load().saved.Partial)
+		f.requireWhole(t, moved.Root)
+		f.requireSound()
+	})
+}
+
+func TestACopySurvivesAFaultAtAnyStep(t *testing.T) {
+	for seed := range uint64(60) {
+		random, disk := rand.New(rand.NewPCG(seed, 2)), vfs.NewCrashableMem()
+		f := newFixture(t, testOptions(disk), tinyLimits())
+		root := f.origin.Tree(copiedTree).Root
+		for range 4 {
+			// One step fails, and the power goes then or a little later.
+			var crashed *vfs.MemFS
+			live, faultIn, crashIn := disk, 20+random.IntN(500), random.IntN(2)*random.IntN(60)
+			crash := func() {
+				crashed = live.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+			}
+			steps := make(chan int, 1)
+			steps <- 0
+			require.NoError(t, f.Close())
+			f.open(testOptions(errorfs.Wrap(live, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+					return nil
+				}
+				step := <-steps
+				defer func() { steps <- step + 1 }()
+				if step == faultIn+crashIn && crashed == nil {
+					crash()
+				}
+				if step == faultIn {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))), f.limits)
+			for range 2 {
+				if _, _, err := f.copySome(root, 100); !errors.Is(err, syscall.ENOSPC) {
+					require.NoError(t, err, "seed %d", seed)
+				}
+			}
+			if crashed == nil {
+				crash()
+			}
+			_ = f.Close()
+			disk = crashed
+			f.open(testOptions(disk), f.limits)
+			f.requireSound()
+		}
+		_, lease, err := f.copySome(root, 1000)
+		require.NoError(t, err, "seed %d", seed)
+		require.NotNil(t, lease)
+		f.mustCollect(CollectOptions{Full: true})
+		f.requireWhole(t, root)
+		f.requireSound()
+	}
+}
+
+func TestASavedCopyIsNotSeededAndGoesOnceTheStoreMovesOn(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+	_, _, err := f.copySome(f.origin.Tree(copiedTree).Root, 100)
+	require.NoError(t, err)
+	f.mustCollect(CollectOptions{Full: true})
+	require.Greater(t, f.countPacks(), 2)
+
+	options := f.opts
+	options.Dir = "/seeded"
+	_, err = f.Seed(t.Context(), options.Dir)
+	require.NoError(t, err)
+	require.Zero(t, newFixture(t, options, f.limits).countPacks())
+
+	f.push("main", f.origin.Tree(smallTree))
+	f.mustCollect(CollectOptions{})
+	require.Equal(t, 1, f.countPacks())
+}
+
+func TestOnlyOneCrawlAtATimeHasTheSavedFiles(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+	roots := []chunk.Addr{f.origin.Tree(smallTree).Root}
+	crawl, err := f.ResumeCrawl(t.Context(), roots)
+	require.NoError(t, err)
+	defer crawl.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	_, err = f.ResumeCrawl(ctx, roots)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	f.finish(t, crawl)
+	_, err = crawl.Admit(t.Context())
+	require.NoError(t, err)
+	_, err = crawl.Save(t.Context())
+	require.ErrorContains(t, err, "only until it is admitted")
+}
