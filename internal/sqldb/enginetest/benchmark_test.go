@@ -91,6 +91,12 @@ func benchmarkServer(b *testing.B, server client) {
 		return fmt.Sprintf("SELECT * FROM places WHERE lat_e7 BETWEEN %d AND %d AND kind > 'c'", id*100, id*100+1e6)
 	})
 	repeat("scan with an expression", func(int64) string { return "SELECT COUNT(*) FROM places WHERE lat_e7 > lon_e7" })
+	repeat("group a scan", func(int64) string {
+		return "SELECT kind, COUNT(*), AVG(lat_e7), COUNT(DISTINCT tile) FROM places GROUP BY kind"
+	})
+	repeat("window over 1000", func(id int64) string {
+		return fmt.Sprintf("SELECT id, SUM(lat_e7) OVER (PARTITION BY kind ORDER BY id) FROM places WHERE id BETWEEN %d AND %d", id, id+999)
+	})
 	next := places
 	repeat("insert 1000", func(int64) string {
 		var rows []string

@@ -32,6 +32,8 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 			return buildLoad(ctx, executor, n, row)
 		}
 		node, same, err = transform.Node(ctx, n, makeExact)
+	case *plan.Limit:
+		return buildLimit(ctx, executor, n, row)
 	case *plan.Filter:
 		if node, same, err = transform.OneNodeExpressions(ctx, n, mendExpression); same == transform.SameTree && err == nil {
 			node, same = addSieve(ctx, n)

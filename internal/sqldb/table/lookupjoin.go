@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -12,11 +13,21 @@ import (
 	"github.com/relaychain/relaychain/internal/spare"
 )
 
-// A lookup join takes this many rows of its left side at first, in case there is a LIMIT, and then the most.
+// A lookup join takes the most rows of its left side at a time, but under a LIMIT only a few at first.
 const (
-	firstProbes = 16
-	maxProbes   = 256
+	fewProbes = 16
+	maxProbes = 256
 )
+
+// underLimit is a key of the context that the nodes under a LIMIT are built with.
+type underLimit struct{}
+
+func buildLimit(ctx *sql.Context, executor sql.NodeExecBuilder, limit *plan.Limit, row sql.Row) (sql.RowIter, error) {
+	if ctx.Value(underLimit{}) != nil {
+		return nil, nil
+	}
+	return executor.Build(ctx.WithContext(context.WithValue(ctx.Context, underLimit{}, true)), limit, row)
+}
 
 // buildLookupJoin runs an inner or left join that searches an index of ours for each row. The engine's builds a plan for
 // each search and waits for each leaf in turn; this one starts many searches at once. It returns no iterator for another join.
@@ -34,8 +45,12 @@ func buildLookupJoin(ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.
 	if err != nil {
 		return nil, err
 	}
+	size := maxProbes
+	if ctx.Value(underLimit{}) != nil {
+		size = fewProbes
+	}
 	return &lookupJoin{
-		join: join, left: left, search: search, table: table, size: firstProbes,
+		join: join, left: left, search: search, table: table, size: size,
 		leftWidth: len(join.Left().Schema(ctx)), rightWidth: len(search.Schema(ctx)),
 	}, nil
 }

@@ -17,14 +17,14 @@ import (
 // the last, so that a LIMIT wastes little.
 const (
 	// Entries in a piece: some leaves' worth, or fewer if each has its row in a leaf of its own.
-	pieceEntries = 256
+	pieceEntries = 128
 	pieceLookups = 8
 	// A span is long after so many entries, or after a piece of lookups.
 	longAfterEntries = 32
 	// Pieces in a round.
-	firstRound       = 4
+	firstRound       = 8
 	firstLookupRound = 32
-	maxRound         = 64
+	maxRound         = 128
 	// pieceBytes is how much text a piece takes before it pauses.
 	pieceBytes = 128 << 10
 )

@@ -101,7 +101,10 @@ func TestLongReadsAnswerAsPlainOnesDo(t *testing.T) {
 func TestALimitOrAnExtremeReadsLittle(t *testing.T) {
 	f := newFixture(t)
 	addr := manyThings(f, 50_000)
-	for _, query := range []string{"SELECT * FROM t LIMIT 100", "SELECT MAX(id) FROM t", "SELECT MIN(id) FROM t a WHERE id > 30000"} {
+	for _, query := range []string{
+		"SELECT * FROM t LIMIT 100", "SELECT MAX(id) FROM t", "SELECT MIN(id) FROM t a WHERE id > 30000",
+		"SELECT /*+ LOOKUP_JOIN(l,r) */ r.name FROM t l JOIN t r ON r.id = l.id * 150 LIMIT 3",
+	} {
 		f.store.Cache = NewCache(32 << 20)
 		s := f.open(addr)
 		f.chunks.Calls()
