@@ -16,7 +16,7 @@ func buildGroups(ctx *sql.Context, executor sql.NodeExecBuilder, node *plan.Grou
 	if err != nil {
 		return nil, err
 	}
-	g := &groups{by: node.GroupByExprs, keys: keyerOf(ctx, node.GroupByExprs), numbers: make(map[string]int)}
+	g := &groups{by: node.GroupByExprs, keys: keyerOf(ctx, node.GroupByExprs)}
 	for _, e := range node.SelectDeps {
 		g.starters = append(g.starters, starterOf(ctx, e))
 	}
@@ -30,12 +30,12 @@ func foldsRows(e sql.Expression) bool {
 	return aggregate && !anyValue
 }
 
-// groups are numbered in the order of their first rows.
+// groups are numbered from 1, in the order of their first rows.
 type groups struct {
 	by       []sql.Expression
 	starters []starter
 	keys     *keyer
-	numbers  map[string]int
+	numbers  numbers
 	// tallies has one for each starter and group, group by group.
 	tallies []tally
 	values  sql.Row
@@ -70,7 +70,7 @@ func (g *groups) compute(ctx *sql.Context, input sql.RowIter) ([]sql.Row, error)
 			return nil, err
 		}
 	}
-	rows, width := make([]sql.Row, len(g.numbers)), len(g.starters)
+	rows, width := make([]sql.Row, g.numbers.len()), len(g.starters)
 	for i := range rows {
 		rows[i], values = values[:width:width], values[width:]
 	}
@@ -86,10 +86,10 @@ func (g *groups) of(ctx *sql.Context, row sql.Row) (_ []tally, err error) {
 	if err != nil {
 		return nil, err
 	}
-	number, found := g.numbers[string(key)]
-	if !found {
-		number = len(g.numbers)
-		g.numbers[string(key)] = number
+	number := g.numbers.get(key)
+	if number == 0 {
+		number = g.numbers.len() + 1
+		g.numbers.set(key, number)
 		for _, start := range g.starters {
 			t, err := start()
 			if err != nil {
@@ -98,5 +98,5 @@ func (g *groups) of(ctx *sql.Context, row sql.Row) (_ []tally, err error) {
 			g.tallies = append(g.tallies, t)
 		}
 	}
-	return g.tallies[number*len(g.starters):][:len(g.starters)], nil
+	return g.tallies[(number-1)*len(g.starters):][:len(g.starters)], nil
 }

@@ -41,7 +41,7 @@ func (in *inDecimals) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 			return nil, err
 		}
 	}
-	if len(in.values.counts) == 0 {
+	if in.values.counts.len() == 0 {
 		return false, nil
 	}
 	if found, err := in.values.has(ctx, sql.Row{left}); left != nil && found || err != nil {

@@ -192,3 +192,32 @@ func appendDecimal(key []byte, d *apd.Decimal) []byte {
 	}
 	return append(reduced.Append(append(key, keyFraction), 'e'), 0)
 }
+
+// numbers maps the keys of one keyer to numbers, and any other key to 0. The zero value is empty.
+type numbers struct {
+	// short has the keys of up to eight bytes, which saves a pointer each. No key begins with another, so zeros can fill them up.
+	short map[[8]byte]int
+	long  map[string]int
+}
+
+func (n *numbers) get(key []byte) int {
+	var short [8]byte
+	if copy(short[:], key) == len(key) {
+		return n.short[short]
+	}
+	return n.long[string(key)]
+}
+
+func (n *numbers) set(key []byte, number int) {
+	if n.short == nil {
+		n.short, n.long = make(map[[8]byte]int), make(map[string]int)
+	}
+	var short [8]byte
+	if copy(short[:], key) == len(key) {
+		n.short[short] = number
+	} else {
+		n.long[string(key)] = number
+	}
+}
+
+func (n *numbers) len() int { return len(n.short) + len(n.long) }

@@ -42,6 +42,9 @@ func compareValues(ctx *sql.Context, typ sql.Type, a, b any) (int, error) {
 	case b == nil:
 		return 1, nil
 	}
+	if _, text := a.(string); text && a == b { // as most are within a partition, and far cheaper than by weights
+		return 0, nil
+	}
 	return typ.Compare(ctx, a, b)
 }
 

@@ -11,39 +11,39 @@ import (
 // rowSet counts rows, taking those for the same that are equal in SQL.
 type rowSet struct {
 	keys   *keyer
-	counts map[string]int
+	counts numbers
 }
 
-func newRowSet(keys *keyer) *rowSet { return &rowSet{keys, make(map[string]int)} }
+func newRowSet(keys *keyer) *rowSet { return &rowSet{keys: keys} }
 
 // addNew adds a row unless the set has it, and reports whether it did.
 func (s *rowSet) addNew(ctx *sql.Context, row sql.Row) (bool, error) {
 	key, err := s.keys.of(ctx, row)
-	if err != nil || s.counts[string(key)] > 0 {
+	if err != nil || s.counts.get(key) > 0 {
 		return false, err
 	}
-	s.counts[string(key)] = 1
+	s.counts.set(key, 1)
 	return true, nil
 }
 
 func (s *rowSet) add(ctx *sql.Context, row sql.Row) error {
 	key, err := s.keys.of(ctx, row)
-	s.counts[string(key)]++
+	s.counts.set(key, s.counts.get(key)+1)
 	return err
 }
 
 func (s *rowSet) has(ctx *sql.Context, row sql.Row) (bool, error) {
 	key, err := s.keys.of(ctx, row)
-	return s.counts[string(key)] > 0, err
+	return s.counts.get(key) > 0, err
 }
 
 // take removes one copy of a row, and reports whether there was one.
 func (s *rowSet) take(ctx *sql.Context, row sql.Row) (bool, error) {
 	key, err := s.keys.of(ctx, row)
-	if err != nil || s.counts[string(key)] == 0 {
+	if err != nil || s.counts.get(key) == 0 {
 		return false, err
 	}
-	s.counts[string(key)]--
+	s.counts.set(key, s.counts.get(key)-1)
 	return true, nil
 }
 
