@@ -191,3 +191,44 @@ func readEverything(ctx context.Context, s *Store) error {
 	}
 	return nil
 }
+
+func TestAPassThatWaitsForALongWriterLetsNothingPileUp(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+	root := f.push("main", f.origin.Tree(smallTree))
+	p := &pass{store: f.Store, result: &Collected{}}
+	defer p.end()
+	require.NoError(t, p.begin(t.Context()))
+	require.NoError(t, p.markRoots(t.Context()))
+
+	done, hidden := f.holdOffSweeps(), make(chan error, 1)
+	go func() { hidden <- p.markSparedAndHide(t.Context()) }()
+	for range 3 {
+		root = f.push("main", f.origin.Edit(root))
+		require.Eventually(t, func() bool {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			return len(f.guard.spared) == 0
+		}, 10*time.Second, time.Millisecond)
+	}
+	require.Empty(t, hidden)
+	done()
+	require.NoError(t, <-hidden)
+	require.NoError(t, p.sweep(t.Context()))
+	f.requireSound()
+}
+
+func TestLookingAtADirectoryLeavesItsHistoryAsItIs(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		options := testOptions(vfs.NewMem())
+		options.KeepHistory = kept
+		f := newFixture(t, options, tinyLimits())
+		f.push("main", f.origin.Tree(smallTree))
+		require.NoError(t, f.Close())
+
+		options.KeepHistory, options.HistoryAsFound = !kept, true
+		f.open(options, f.limits)
+		require.NoError(t, f.commit(t.Context(), func(*catalog) {}))
+		require.Zero(t, f.Oldest())
+		require.Equal(t, kept, f.state.Load().saved.History)
+	}
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 )
@@ -57,6 +58,15 @@ func (s *Store) lockWhenIdle(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitIdle waits, at most so long, for a moment when nobody holds off sweeps.
+func (s *Store) awaitIdle(ctx context.Context, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if s.lockWhenIdle(ctx) == nil {
+		s.mu.Unlock()
+	}
 }
 
 // Lease keeps chunks present. It does not outlive the process.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -181,14 +182,18 @@ func (p *pass) markLog(ctx context.Context) error {
 // markSparedAndHide catches up with the writers, and at a moment when it has, hides from them all that is unmarked.
 func (p *pass) markSparedAndHide(ctx context.Context) error {
 	s := p.store
+	if err := p.mark(ctx, s.takeSpared()...); err != nil {
+		return err
+	}
+	// What is left is a race with the writers, which a paced pass could lose for ever.
+	defer func(pacer *pace.Pacer) { p.pacer = pacer }(p.pacer)
+	p.pacer = nil
 	for {
-		if err := s.lockWhenIdle(ctx); err != nil {
-			return err
-		}
-		spared := s.guard.spared
+		s.mu.Lock()
+		spared, idle := s.guard.spared, s.guard.longWriters == 0
 		s.guard.spared = nil
 		// Busy writers always spare a little more, but seldom anything that is unmarked.
-		if len(spared) <= manyAddrs/4 && !slices.ContainsFunc(spared, p.marks.Omits) {
+		if idle && len(spared) <= manyAddrs/4 && !slices.ContainsFunc(spared, p.marks.Omits) {
 			if s.guard.marking = false; !p.result.DryRun {
 				s.setSweep(p.marks)
 			}
@@ -196,11 +201,20 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 			return nil
 		}
 		s.mu.Unlock()
-		if err := p.mark(ctx, spared...); err != nil {
+		if err := p.mark(ctx, p.young.Keep(spared)...); err != nil {
+			return err
+		}
+		if !idle {
+			s.awaitIdle(ctx, sparedPatience)
+		}
+		if err := ctx.Err(); err != nil {
 			return err
 		}
 	}
 }
+
+// sparedPatience is how long a pass waits for long writers before it marks what has piled up meanwhile.
+const sparedPatience = 100 * time.Millisecond
 
 // mark marks what roots reach. It stops at a chunk outside the runs without reading it: that is old, or newer than the pass.
 // If anything cannot be read the pass fails, as there is no telling what that points at.

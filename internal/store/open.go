@@ -47,6 +47,9 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
+	if s.opts.HistoryAsFound {
+		s.opts.KeepHistory = saved.History
+	}
 	pinned := &pins{}
 	pinned.holders.Store(1)
 	now := stateOf(saved, pinned)

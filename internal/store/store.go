@@ -35,6 +35,8 @@ type Options struct {
 	Format  chunk.Format
 	// KeepHistory keeps each entry's cargo, and the chunks that the retained log reaches. Primaries and relays set it.
 	KeepHistory bool
+	// HistoryAsFound takes KeepHistory from the directory instead, for looking at one that may be another node's.
+	HistoryAsFound bool
 	// KeepDeltas stores small edits as deltas. Damage to a base then takes other chunks with it, so primaries leave it off.
 	KeepDeltas bool
 	// SyncInterval is how long an applied entry may wait for the disk.
