@@ -3,12 +3,14 @@ package store
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/spare"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
@@ -146,9 +148,14 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 }
 
 func (st *Stage) moveToDisk(ctx context.Context) error {
+	// Every put waits meanwhile. Only the compression is shared out, as writers that collide would each start a pack.
+	addrs, packed := slices.Collect(maps.Keys(st.small)), make([]chunk.Packed, len(st.small))
+	if err := spare.Each(len(addrs), func(i int) error { packed[i] = chunk.Pack(st.small[addrs[i]]); return nil }); err != nil {
+		return err
+	}
 	onDisk := st.store.newSpill()
-	for addr, data := range st.small {
-		if _, err := onDisk.add(ctx, chunk.Chunk{Addr: addr, Data: data}, nil); err != nil {
+	for i, addr := range addrs {
+		if _, err := onDisk.add(ctx, chunk.Chunk{Addr: addr, Data: st.small[addr]}, packed[i]); err != nil {
 			onDisk.release()
 			return err
 		}
