@@ -56,7 +56,7 @@ func DefaultSettings() Settings {
 			HeapGrowthPercent: 200,
 		},
 		Fixed{
-			CacheSize:           Size{32 << 20},
+			CacheSize:           Size{16 << 20},
 			SyncInterval:        Duration{time.Second},
 			MaxConnections:      2000,
 			MaxPacket:           Size{64 << 20},

@@ -187,7 +187,7 @@ func shareOfMachine(role status.Role, nodes int) config.Overrides {
 	case role == status.Relay:
 		return config.Overrides{"cpus": cpus(4)}
 	}
-	return config.Overrides{"cpus": cpus(1), "cache_size": "16MiB", "heap_growth_percent": "100", "sync_interval": "5s"}
+	return config.Overrides{"cpus": cpus(1), "heap_growth_percent": "100", "sync_interval": "5s"}
 }
 
 func (c *Cluster) adopt(t config.Topology) {

@@ -32,7 +32,7 @@ const (
 )
 
 const (
-	defaultCacheBytes    = 32 << 20
+	defaultCacheBytes    = 16 << 20
 	defaultMaxValueBytes = 64 << 20
 )
 
