@@ -40,16 +40,9 @@ func (g *Group) Leading() bool {
 	return g.core.Status().Leader == g.name && g.current()
 }
 
-func checkName(name string) error {
-	if name == "" || len(name) > roster.MaxName || !utf8.ValidString(name) {
-		return fmt.Errorf("a node's name has 1 to %d bytes of UTF-8, unlike %.80q", roster.MaxName, name)
-	}
-	return nil
-}
-
 // Forget shuts out a follower or a former voter, and ends its hold.
 func (g *Group) Forget(ctx context.Context, name string) error {
-	if err := checkName(name); err != nil {
+	if err := roster.CheckName(name); err != nil {
 		return err
 	}
 	return g.order(ctx, order{Forget: name}).err
@@ -57,7 +50,7 @@ func (g *Group) Forget(ctx context.Context, name string) error {
 
 // Readmit lets a forgotten name join again.
 func (g *Group) Readmit(ctx context.Context, name string) error {
-	if err := checkName(name); err != nil {
+	if err := roster.CheckName(name); err != nil {
 		return err
 	}
 	return g.order(ctx, order{Readmit: name}).err
@@ -82,7 +75,7 @@ func (v Voter) check() error {
 	if _, _, err := net.SplitHostPort(v.Address); err != nil || len(v.Address) > roster.MaxName || !utf8.ValidString(v.Address) {
 		return fmt.Errorf("the address of voter %.80q must be HOST:PORT, unlike %.80q", v.Name, v.Address)
 	}
-	return checkName(v.Name)
+	return roster.CheckName(v.Name)
 }
 
 // AddVoter adds a member, which votes once it has caught up. For an existing member it records the address.
@@ -98,8 +91,8 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 	if g.machine.state.Load().roster.Rules.Forgets(voter.Name) {
 		return fmt.Errorf("%s was forgotten: readmit it first", voter.Name)
 	}
-	if old != "" && checkName(old) != nil {
-		return checkName(old)
+	if err := roster.CheckName(old); old != "" && err != nil {
+		return err
 	}
 	if err := g.change(ctx, consensus.Change{Name: voter.Name, Address: voter.Address, Remove: old}); err != nil {
 		return err
@@ -124,7 +117,7 @@ func (g *Group) hasJoined(name, old string) (done, reachable bool) {
 
 // RemoveVoter takes a member out of the group, unless the rest that are in touch would be no majority.
 func (g *Group) RemoveVoter(ctx context.Context, name string) error {
-	if err := checkName(name); err != nil {
+	if err := roster.CheckName(name); err != nil {
 		return err
 	}
 	if name == g.name { // it would never hear the outcome

@@ -89,8 +89,11 @@ func (r *Roster) advance(a Advance, head ledger.Position) {
 
 // note renews the hold only for what no earlier process of the member has done, or a loop of crashes would keep it for ever.
 func (m *Member) note(a Advance, head ledger.Position) {
-	if a.Durable > m.Reached || a.Durable >= head || a.Copied > m.Copied {
-		m.Reached, m.Copied, m.Held = max(m.Reached, min(a.Durable, head)), a.Copied, 0
+	switch {
+	case a.Durable >= head:
+		m.Reached, m.Copied, m.Held = head, 0, 0
+	case a.Durable > m.Reached || a.Copied > m.Copied:
+		m.Reached, m.Copied, m.Held = max(m.Reached, a.Durable), a.Copied, 0
 	}
 	m.Durable = a.Durable
 }

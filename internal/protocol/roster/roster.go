@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -110,15 +111,23 @@ func (r *Roster) Clone() *Roster {
 	return &clone
 }
 
+// CheckName refuses what cannot be the name of a node.
+func CheckName(name string) error {
+	if name == "" || len(name) > MaxName || !utf8.ValidString(name) {
+		return fmt.Errorf("a node's name has 1 to %d bytes of UTF-8, unlike %.80q", MaxName, name)
+	}
+	return nil
+}
+
 // enrol returns the member of a name, which it adds if need be.
 func (r *Roster) enrol(name string) (*Member, error) {
 	i, ok := r.index(name)
-	switch {
+	switch err := CheckName(name); {
 	case r.Rules.Forgets(name):
 		return nil, fmt.Errorf("%s: %w", name, protocol.ErrForgotten)
 	case ok:
-	case name == "" || len(name) > MaxName:
-		return nil, fmt.Errorf("a node's name has 1 to %d bytes, unlike %.80q", MaxName, name)
+	case err != nil:
+		return nil, err
 	case len(r.Members) >= MaxMembers:
 		return nil, fmt.Errorf("the cluster has %d followers, which is the limit: forget those that are gone", MaxMembers)
 	default:

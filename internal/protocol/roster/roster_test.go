@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -127,7 +128,7 @@ func TestAMemberWhoseHoldRanOutGetsAnotherByProgress(t *testing.T) {
 			l.head = 50
 			l.hear(protocol.Report{Process: first, Copied: 1 << 40})
 			l.pass(1)
-			l.hear(protocol.Report{Process: first, Durable: 50})
+			l.hear(protocol.Report{Process: first, Durable: 50, Copied: 1 << 40}) // as a relay that fills in its log
 			l.pass(1)
 			l.mustJoin(t, "r1", 2)
 			l.pass(20)
@@ -231,6 +232,16 @@ func TestALateJoinDoesNotTakeTheNameFromItsSuccessor(t *testing.T) {
 	l.pass(3)
 	_, err = l.admit(late)
 	require.NoError(t, err, "an uptime that went back, as in a container's own clock, costs only the wait for silence")
+}
+
+func TestAFalseStartNumberDoesNotKeepAMemberFromItsName(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	for i, start := range []uint64{1 << 62, math.MaxInt64, math.MaxUint64} {
+		l.hear(protocol.Report{Process: protocol.Process{Name: "r1", Start: start}})
+		l.pass(4)
+		l.hear(protocol.Report{Process: l.mustJoin(t, "r1", uint64(i+1))})
+		require.Empty(t, l.tracker.Claims(l.now).Superseded)
+	}
 }
 
 func TestANewEpochOutnumbersOldStartsAndAdoptsRunningFollowers(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -72,6 +73,7 @@ func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) 
 	last, known := t.latest[report.Name]
 	switch {
 	case r.Rules.Forgets(report.Name) || !known && len(t.latest) >= MaxMembers:
+	case report.Start > max(member.Start, math.MaxInt64): // no primary gave it, and no Join could outnumber it
 	case report.Start < max(member.Start, last.Start):
 		if report.Leaving {
 			delete(t.superseded, report.Process)
