@@ -38,14 +38,13 @@ afford and a day-long copy should. Tying the patience to the work that would be 
 
 ## Left as it is
 
-All but the first are from reading, and have no test.
+All but the first are from reading, and have no test. Two more were fixed later: [a false report](seals.md) could stop the primary,
+and [a loop of crashes](restarts-holds-and-twins.md) could hold the log.
 
 - The Raft term rose by three during each of those two entries. The likely cause is that a leader hands over after 2 s in
   one apply. Both writes succeeded.
-- Any follower's key can stop the primary with a false report. Only signed entries could tell it from a restored backup.
 - A follower still applies entries and rules from a forgotten relay that it dials. Ignoring them would keep a follower with
   one upstream from hearing that the relay was readmitted.
-- Each start pins the floor afresh, so a node that crashes in a loop holds the log until `max_log_bytes` or `forget`.
 - A node that slept through two promotions and is below the floor is resynced, not stopped, if it forked at the first:
   a head names only its latest epoch.
 - A backfill's server holds 64 records at a time, whatever their size. A relay's 4 MiB of CBOR can decode to about 50 times that.

@@ -29,8 +29,8 @@ position comes from a primary that was restored from a backup, and is not believ
 - **A 100 ms tick on every follower.** Idle, a replica used 6 to 8 ms of CPU a second, or two cores at 240. A replica with nothing
   to decide now takes its time from its upstream's heartbeats.
 - **Calling a refused name a duplicate at once.** Under random restarts about 2% of starts warned of a twin. It was the node's own dead
-  predecessor: not yet silent for long enough, or with a join that arrived late. A name is now called a duplicate only if it is still
-  refused after a dead process would have fallen silent.
+  predecessor: not yet silent for long enough, or with a join that arrived late. Waiting until a dead process would have fallen
+  silent made it rarer, and only [a proof of life](restarts-holds-and-twins.md) ended it.
 
 ## The transport
 
