@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -22,6 +23,9 @@ const (
 	// A preferred upstream is returned to once it has kept up for steadyFor, but not within shunFor of letting the node down.
 	steadyFor = 2 * time.Second
 	shunFor   = time.Minute
+	// awaitPreferredFor is how long an empty node waits for a preferred upstream to finish its own first copy.
+	// Relays that start together finish seconds apart, and the first would otherwise get the followers of all.
+	awaitPreferredFor = 10 * time.Second
 
 	// replayLimit is the longest log that an empty node replays rather than take a first copy.
 	replayLimit = 1024
@@ -68,6 +72,8 @@ func (f *Follower) useOf(u *upstream) use {
 	switch {
 	case !u.routed(f.now):
 		return forEntries
+	case u.offer.Head.Position <= position && (position == 0 || position < f.rules.Floor):
+		return forRequests // it has a copy of its own to take first
 	case position == 0 && (!hasLog || u.offer.Head.Position > replayLimit):
 		return forSnapshot
 	case hasLog:
@@ -84,6 +90,12 @@ func (f *Follower) wayUp() *upstream {
 		return u
 	}
 	return nil
+}
+
+// awaitsPreferred reports whether a first copy from u should wait for an upstream that is listed before it.
+func (f *Follower) awaitsPreferred(u *upstream) bool {
+	return f.position() == 0 && f.now-f.following.since < awaitPreferredFor &&
+		slices.ContainsFunc(f.upstreams[:slices.Index(f.upstreams, u)], func(preferred *upstream) bool { return f.useOf(preferred) == forRequests })
 }
 
 func (f *Follower) choose() {
