@@ -50,7 +50,7 @@ func verify(ctx context.Context, st *store.Store, progress func(httpapi.Progress
 // VerifyStopped checks the data of a node that is not running, or a backup in dir, and repairs it from the node's upstreams.
 func (n *Node) VerifyStopped(ctx context.Context, dir string, progress func(httpapi.Progress)) (store.Verified, error) {
 	options := n.storeOptions()
-	options.Dir = cmp.Or(dir, options.Dir)
+	options.Dir, options.HistoryAsFound = cmp.Or(dir, options.Dir), true
 	st, err := openExisting(options)
 	if err != nil {
 		return store.Verified{}, err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -95,5 +96,27 @@ func TestALoanGivesEachChunkItsOwnBytes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, f.origin.closure(t, root), chunks)
 		loan.Release()
+	}
+}
+
+// BenchmarkGetEdited reads an inner node of 4 kB that was stored whole, and as a delta.
+func BenchmarkGetEdited(b *testing.B) {
+	for _, keepDeltas := range []bool{false, true} {
+		b.Run(fmt.Sprint("delta=", keepDeltas), func(b *testing.B) {
+			opts := testOptions(nil)
+			opts.Dir, opts.KeepDeltas = b.TempDir(), keepDeltas
+			f := newFixture(b, opts, defaultLimits())
+			root := f.push("main", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 200, LeafSize: 20}))
+			require.NoError(b, f.Sync(b.Context()))
+			_, _, edited := amend(f, root)
+			require.Equal(b, keepDeltas, f.entry(edited).IsDelta)
+			view, buf := f.View(), make([]byte, 8<<10)
+			defer view.Release()
+			for b.Loop() {
+				if _, err := view.GetInto(b.Context(), edited, buf); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }
