@@ -48,6 +48,9 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err != nil || c.Check {
 		return err
 	}
+	if err := mapProgramHuge(); err != nil {
+		slog.New(handler).Debug("the program stays in small pages", "error", err)
+	}
 	return n.Run(ctx)
 }
 

@@ -102,9 +102,6 @@ func NewServer(options Options) (*Server, error) {
 	limits.MaxTransactionAge = cmp.Or(limits.MaxTransactionAge, DefaultMaxTransactionAge)
 	limits.HandshakeTimeout = cmp.Or(limits.HandshakeTimeout, DefaultHandshakeTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	if err := mapProgramHuge(); err != nil {
-		options.Logger.Debug("the program stays in small pages", "error", err)
-	}
 
 	s := &Server{options: options, sockets: make(map[*socket]struct{})}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

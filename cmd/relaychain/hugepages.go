@@ -1,9 +1,8 @@
-package sqldb
+package main
 
 import (
 	"errors"
 	"os"
-	"sync"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -12,7 +11,7 @@ import (
 // mapProgramHuge asks Linux to map the program's code and constants in huge pages, which all its processes share.
 // A query runs a little code from each of very many pages, and a node that was idle has to look up every one again.
 // Not every kernel and file system can do it.
-var mapProgramHuge = sync.OnceValue(func() error {
+func mapProgramHuge() error {
 	self, err := procfs.Self()
 	if err != nil {
 		return err
@@ -29,4 +28,4 @@ var mapProgramHuge = sync.OnceValue(func() error {
 		}
 	}
 	return err
-})
+}
