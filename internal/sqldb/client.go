@@ -101,7 +101,7 @@ func (c *client) answer(r request) (rest string, err error) {
 			reply, rest, err = c.session.Lookup(c.server.ctx, r.text, r.multi, r.params, out.sendBatch)
 		}
 		if errors.Is(err, direct.ErrDeclined) {
-			last, rest, err = c.runInEngine(r, &out)
+			last, rest, err = c.runWatched(r, &out)
 		} else {
 			c.server.direct.Add(1)
 		}
@@ -140,18 +140,25 @@ func (c *client) checkSize(text string, params engine.Params) error {
 	return nil
 }
 
-func (c *client) runInEngine(r request, out *spool) (last *sqltypes.Result, rest string, err error) {
+// runWatched is for all but lookups: statements that may take long.
+func (c *client) runWatched(r request, out *spool) (last *sqltypes.Result, rest string, err error) {
 	defer c.session.Rest()
+	ctx, cancel := context.WithCancel(c.server.ctx)
+	defer cancel()
+	c.unwatch = c.watch(cancel)
+	defer c.unwatch()
+	if !c.server.options.engineOnly {
+		if last, rest, err = c.session.UpdateRow(ctx, r.text, r.multi, r.params); !errors.Is(err, direct.ErrDeclined) {
+			c.server.direct.Add(1)
+			return last, rest, err
+		}
+	}
 	var statement engine.Statement
 	if r.prepared != nil {
 		statement = *r.prepared
 	} else if statement, rest, err = c.session.Parse(r.text, r.multi); err != nil {
 		return nil, "", err
 	}
-	ctx, cancel := context.WithCancel(c.server.ctx)
-	defer cancel()
-	c.unwatch = c.watch(cancel)
-	defer c.unwatch()
 	last, err = c.session.Run(ctx, statement, r.params, func(batch *sqltypes.Result) error {
 		c.unwatch()
 		return out.sendBatch(batch)

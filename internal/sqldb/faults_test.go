@@ -90,6 +90,10 @@ func TestRaces(t *testing.T) {
 		{"CALL dolt_branch('-D', 'x')", "CALL dolt_branch('-D', 'main')", "last branch", "SELECT name FROM dolt_branches", "x"},
 		{"DELETE FROM `db/x`.t", recreate, "1213", "SELECT COUNT(*) FROM `db/x`.t", "2"},
 		{"UPDATE t SET v = v + 1", "UPDATE t SET v = v * 2", "^$", "SELECT v FROM t", "21; 41"},
+		{"UPDATE t SET v = 1 WHERE id = 1", "UPDATE t SET v = 2", "^$", "SELECT v FROM t", "1; 2"},
+		{"UPDATE t SET v = 1 WHERE id = 1", "UPDATE t SET v = 2 WHERE id = 2", "^$", "SELECT v FROM t", "1; 2"},
+		{"UPDATE t SET v = 1 WHERE id = 1", "DELETE FROM t WHERE id = 1", "^$", "SELECT id FROM t", "2"},
+		{"UPDATE `db/x`.t SET v = 1 WHERE id = 1", recreate, "1213", "SELECT v FROM `db/x`.t", "10; 20"},
 		{"INSERT INTO t VALUES (3, 1)", "INSERT INTO t VALUES (3, 2)", "1062", "SELECT v FROM t WHERE id = 3", "2"},
 		{"CREATE DATABASE other", "CREATE DATABASE other", "1007", "SELECT relaychain_position()", "5"},
 	} {

@@ -34,11 +34,12 @@ type plan struct {
 	index        string
 	equal        []operand
 	lower, upper *operand
+	assignments  []operand
 
 	replies sync.Pool
 }
 
-// operand is a literal that is compared with a column.
+// operand is a literal that is compared with a column, or assigned to it.
 type operand struct {
 	slot      slot
 	column    int
@@ -81,6 +82,9 @@ func (t *template) fit(schema sql.Schema, keys []table.Key) *plan {
 		return nil
 	}
 	key := usable[0]
+	if t.assignments != nil && !t.fitAssignments(p, schema, key) {
+		return nil
+	}
 	p.index = key.Name
 	slices.SortFunc(p.equal, func(a, b operand) int {
 		return slices.Index(key.Columns, a.column) - slices.Index(key.Columns, b.column)

@@ -38,7 +38,7 @@ type Scanner struct {
 // plainest tokens and gives up at any other, so that a shape parses the way that its statement does.
 func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) bool {
 	text = strings.TrimLeft(text, " \t\r\n")
-	if len(text) < 3 || len(text) > maxText || !strings.EqualFold(text[:2], "se") {
+	if len(text) < 3 || len(text) > maxText || !strings.EqualFold(text[:2], "se") && !strings.EqualFold(text[:2], "up") {
 		return false
 	}
 	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], first: text, equal: s.equal}

@@ -18,13 +18,11 @@ import (
 // Lookup answers the first statement of text as Run would, if package direct can. Otherwise it returns
 // direct.ErrDeclined, and keeps any view that it opened for Run; Rest must follow.
 func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error) (last *direct.Reply, rest string, err error) {
-	statement, matched := s.engine.shapes.Match(&s.scanner, text, params)
-	if !matched || !s.settings.ordinary {
+	statement, matched := s.match(text, multi, params)
+	if !matched || statement.IsUpdate() {
 		return nil, "", direct.ErrDeclined
 	}
-	if text, rest = statement.Text(); rest != "" && !multi {
-		return nil, "", direct.ErrDeclined
-	}
+	text, rest = statement.Text()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.enter(Statement{Text: text}); err != nil {
@@ -48,6 +46,15 @@ func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Pa
 		return err
 	})
 	return last, rest, err
+}
+
+func (s *Session) match(text string, multi bool, params Params) (direct.Statement, bool) {
+	statement, matched := s.engine.shapes.Match(&s.scanner, text, params)
+	if !matched || !s.settings.ordinary {
+		return statement, false
+	}
+	_, rest := statement.Text()
+	return statement, multi || rest == ""
 }
 
 // countLookups brings SHOW STATUS up to date. Doing so for each lookup would be a noticeable part of its cost.
@@ -100,12 +107,20 @@ func (l lookupSource) HashOf(ctx *sql.Context, revision string) (string, error) 
 }
 
 func (l lookupSource) Open(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) error {
-	if strings.EqualFold(name, sql.InformationSchemaDatabaseName) || isSystemTable(tableName.String()) {
+	if !isStored(name, tableName) {
 		return direct.ErrDeclined
 	}
 	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
 		return err
 	}
+	return l.openInCheckout(ctx, reader, name, asOf, tableName)
+}
+
+func isStored(database string, name *table.Name) bool {
+	return !strings.EqualFold(database, sql.InformationSchemaDatabaseName) && !isSystemTable(name.String())
+}
+
+func (l lookupSource) openInCheckout(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) error {
 	checkout, err := l.s.open(ctx, name)
 	if err != nil {
 		return err
@@ -126,7 +141,8 @@ func (l lookupSource) Open(ctx *sql.Context, reader *table.Reader, name string, 
 	return reader.Use(ctx, t)
 }
 
-// openAtHead is a short cut for a table at the head of a branch. It leaves all else to Open, errors included, except that
+// openAtHead is a short cut for a table at the head of a branch. It leaves all else to openInCheckout,
+// errors included, except that
 // the node may refuse the read.
 func (l lookupSource) openAtHead(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) (bool, error) {
 	at := l.s.locate(name)

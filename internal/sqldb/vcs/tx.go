@@ -224,7 +224,8 @@ func (t *Tx) CheckOneBranch() error {
 	first := t.Edited()
 	for _, c := range t.checkouts {
 		if c != first && c.Root.Dirty() {
-			return fmt.Errorf("a transaction can write to one branch, not to both %s/%s and %s/%s", first.Database, first.Branch, c.Database, c.Branch)
+			a, b := first.Database+"/"+first.Branch, c.Database+"/"+c.Branch
+			return fmt.Errorf("a transaction can write to one branch, not to both %s and %s", min(a, b), max(a, b))
 		}
 	}
 	return nil
