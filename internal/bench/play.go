@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math"
+	"runtime"
 
 	"github.com/relaychain/relaychain/internal/bench/drive"
 	"github.com/relaychain/relaychain/internal/bench/testbed"
@@ -73,6 +74,10 @@ func (t *trial) play(ctx context.Context, target drive.Target, churn workload.Ch
 		return p, err
 	}
 	t.logger.Info("running", "changes", churn.Count, "replicas", len(target.Replicas), "duration", load.Warmup+load.Duration)
+	if len(target.Replicas) > runtime.NumCPU() && t.Cluster == "" {
+		// Each idle processor of the generator spins whenever another wakes, on cores that the replicas need.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.NumCPU(), max(4, runtime.NumCPU()/4))))
+	}
 	run, stopMeter := drive.NewRun(target, p.plan, load), testbed.Meter(t.bed)
 	measures, err := run.Play(ctx, func(ctx context.Context) error {
 		if stopMeter = testbed.Meter(t.bed); happen == nil {
