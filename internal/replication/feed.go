@@ -22,8 +22,6 @@ const (
 	// followerPatience is how long a follower may neither speak nor read. One that follows another upstream says nothing,
 	// so it pings.
 	followerPatience = 5 * time.Minute
-	// batchSpacing is the least time between two writes of new entries to a replica, so that a rush wakes it less often.
-	batchSpacing = 4 * time.Millisecond
 )
 
 // Feed offers st to followers on server, bulk transfers included, and shuts forgotten nodes out of all its services.
@@ -71,8 +69,6 @@ type feeder struct {
 	source Source
 	// moved wakes the sender when the subscription changes.
 	moved chan struct{}
-	// caughtUp is when the sender last sent all that there was.
-	caughtUp time.Time
 
 	mu   sync.Mutex
 	feed protocol.Feed
@@ -187,9 +183,6 @@ func (f *feeder) sendRecords() (subscribed, more bool, err error) {
 	if !subscribed || after >= f.store.Head().Position || after < f.store.Oldest() {
 		return subscribed, false, nil
 	}
-	if f.feed.Role == status.Replica {
-		time.Sleep(batchSpacing - time.Since(f.caughtUp))
-	}
 	records, err := f.store.Records(after, feedWindow)
 	if err != nil {
 		return true, false, err
@@ -203,10 +196,7 @@ func (f *feeder) sendRecords() (subscribed, more bool, err error) {
 	f.mu.Lock()
 	f.feed.Sent(after, last)
 	f.mu.Unlock()
-	if more = last < f.store.Head().Position; !more {
-		f.caughtUp = time.Now()
-	}
-	return true, more, f.conn.Flush()
+	return true, last < f.store.Head().Position, f.conn.Flush()
 }
 
 func (f *feeder) offer() (protocol.Offer, <-chan struct{}, error) {
