@@ -31,5 +31,5 @@ worse with deltas in two runs of three, though those 4 s runs were at the limit 
 deltas buy nothing. They stay because real links are not loopback: a relay with 40 followers at 200 changes a second sends 6 MB/s instead
 of 100, three days of catching up is 80 MB instead of over a gigabyte, and the Raft log and every relay's log shrink alike.
 
-**What it does not fix.** Each node still stores the chunks whole. 240 replicas at 200 changes a second write about 600 MB/s, which is
-all that the test machine's disk can take. Keeping deltas in packs would cure that, at the price of chains to follow on the query path.
+**What it did not fix.** Each node still stored the chunks whole. 240 replicas at 200 changes a second wrote about 600 MB/s, which was
+all that the test machine's disk could take. [deltas-in-packs](deltas-in-packs.md) took that up.
