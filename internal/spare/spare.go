@@ -22,18 +22,9 @@ func Ways() int { return min(runtime.GOMAXPROCS(0), 1+maxHelpers) }
 func Each(n int, do func(i int) error) error {
 	j := &job{n: int64(n), do: do}
 	j.unfinished.Add(n)
-	for range min(n, Ways()) - 1 {
-		if helpers.Add(1) >= int64(runtime.GOMAXPROCS(0)) {
-			helpers.Add(-1)
-			break
-		}
-		go func() {
-			defer helpers.Add(-1)
-			for j.next() {
-			}
-		}()
-	}
+	j.recruit()
 	for j.next() {
+		j.recruit() // another call may have let its helpers go meanwhile
 	}
 	j.unfinished.Wait()
 	if failure := j.failure.Load(); failure != nil {
@@ -48,6 +39,23 @@ type job struct {
 	taken      atomic.Int64
 	unfinished sync.WaitGroup
 	failure    atomic.Pointer[error]
+	// recruited is how many helpers the caller has started.
+	recruited int64
+}
+
+// recruit starts helpers, as far as there are cores and calls left for them.
+func (j *job) recruit() {
+	for ; j.recruited < min(j.n-j.taken.Load()-1, maxHelpers); j.recruited++ {
+		if helpers.Add(1) >= int64(runtime.GOMAXPROCS(0)) {
+			helpers.Add(-1)
+			return
+		}
+		go func() {
+			defer helpers.Add(-1)
+			for j.next() {
+			}
+		}()
+	}
 }
 
 // next makes one call, and reports whether there was one left.
