@@ -34,8 +34,8 @@ Runs one after the other were useless: the first showed the new build 4% *worse*
 | Ranges | 15,164, 14,018, 15,426 | 25,734, 23,899, 22,492 | 1.6x |
 | Index lookups | 9,422, 7,876, 8,938 | 11,594, 13,845, 9,313 | 1.3x, and once next to nothing |
 
-Huge pages alone gave 6, 1.5, 6, 2 and 6% in five pairs, and all the rest 18% in one. I had hoped for 40% in all: the hot loop gained
-nearly twice as much as the cold one.
+Huge pages alone gave 6, 1.5, 6, 2 and 6% in five pairs, and all the rest 18% in one. I had hoped for 40% in all: the hot loop lost a third of its
+cost, and the cold one a fifth.
 
 The danger of scratch memory is a node that outlives it. `TestDirectPathAnswersAsTheEngineDoes` now also runs with tiny caches,
 and fails if either cache keeps what was read that way.
