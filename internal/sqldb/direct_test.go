@@ -72,24 +72,28 @@ func (v fillingView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) (
 // path. Every byte that comes back must be equal: rows, column descriptions, errors, status flags and warning counts.
 func TestDirectPathAnswersAsTheEngineDoes(t *testing.T) {
 	for seed := range uint64(3) {
-		node := newNode(t)
-		// A cache with room for next to nothing makes the direct path read into its scratch memory.
-		cacheBytes := []int64{0, 16 << 10, 128 << 10}[seed]
-		fast, full := serve(t, Options{Node: fillingNode{node}, CacheBytes: cacheBytes}), serve(t, Options{Node: node, engineOnly: true})
-		g := generator{rand.New(rand.NewPCG(seed, 0)), nil, false}
-		g.fill(fast.withTable())
-		a, fromFast := record(fast)
-		b, fromFull := record(full)
-		const statements = 2500
-		for range statements {
-			query, args := g.statement()
-			want, got := b.ask(query, args...), a.ask(query, args...)
-			require.Equal(t, want, got, "seed %d: %s %v", seed, query, args)
-			require.Equal(t, fromFull.take(), fromFast.take(), "seed %d: %s %v", seed, query, args)
-		}
-		require.Greater(t, fast.Stats().Direct, uint64(statements/10))
-		require.Zero(t, full.Stats().Direct)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareLookups(t, seed) })
 	}
+}
+
+func compareLookups(t *testing.T, seed uint64) {
+	node := newNode(t)
+	// A cache with room for next to nothing makes the direct path read into its scratch memory.
+	cacheBytes := []int64{0, 16 << 10, 128 << 10}[seed]
+	fast, full := serve(t, Options{Node: fillingNode{node}, CacheBytes: cacheBytes}), serve(t, Options{Node: node, engineOnly: true})
+	g := generator{rand.New(rand.NewPCG(seed, 0)), nil, false}
+	g.fill(fast.withTable())
+	a, fromFast := record(fast)
+	b, fromFull := record(full)
+	const statements = 2500
+	for range statements {
+		query, args := g.statement()
+		want, got := b.ask(query, args...), a.ask(query, args...)
+		require.Equal(t, want, got, "seed %d: %s %v", seed, query, args)
+		require.Equal(t, fromFull.take(), fromFast.take(), "seed %d: %s %v", seed, query, args)
+	}
+	require.Greater(t, fast.Stats().Direct, uint64(statements/10))
+	require.Zero(t, full.Stats().Direct)
 }
 
 type generator struct {

@@ -1,6 +1,7 @@
 package sqldb
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"regexp"
@@ -18,34 +19,38 @@ import (
 // TestDirectUpdatesAreTheEnginesUpdates sends the same statements to two nodes, one without the direct path. Every byte
 // that comes back must be equal, and so must the trees that they store.
 func TestDirectUpdatesAreTheEnginesUpdates(t *testing.T) {
-	commitHash := regexp.MustCompile(`[0-9a-v]{32}`) // it covers the time
 	for seed := range uint64(2) {
-		start := func(engineOnly bool) (testServer, testClient, *recorder, func() string) {
-			node := newNode(t)
-			server := serve(t, Options{Node: node, engineOnly: engineOnly})
-			fillForUpdates(server.withTable())
-			client, bytes := record(server)
-			return server, client, bytes, func() string { return storedRoots(t, node) }
-		}
-		fast, a, fromFast, fastRoots := start(false)
-		_, b, fromFull, fullRoots := start(true)
-		g := generator{Rand: rand.New(rand.NewPCG(seed, 1))}
-		const statements = 2000
-		var updates uint64
-		for range statements {
-			query, args := g.updateOrProbe()
-			before := fast.Stats().Direct
-			a.ask(query, args...)
-			b.ask(query, args...)
-			require.Equal(t, commitHash.ReplaceAllString(fromFull.take(), ""), commitHash.ReplaceAllString(fromFast.take(), ""),
-				"seed %d: %s %v", seed, query, args)
-			require.Equal(t, fullRoots(), fastRoots(), "seed %d: %s %v", seed, query, args)
-			if strings.HasPrefix(query, "UPDATE") {
-				updates += fast.Stats().Direct - before
-			}
-		}
-		require.Greater(t, updates, uint64(statements/20))
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareUpdates(t, seed) })
 	}
+}
+
+func compareUpdates(t *testing.T, seed uint64) {
+	commitHash := regexp.MustCompile(`[0-9a-v]{32}`) // it covers the time
+	start := func(engineOnly bool) (testServer, testClient, *recorder, func() string) {
+		node := newNode(t)
+		server := serve(t, Options{Node: node, engineOnly: engineOnly})
+		fillForUpdates(server.withTable())
+		client, bytes := record(server)
+		return server, client, bytes, func() string { return storedRoots(t, node) }
+	}
+	fast, a, fromFast, fastRoots := start(false)
+	_, b, fromFull, fullRoots := start(true)
+	g := generator{Rand: rand.New(rand.NewPCG(seed, 1))}
+	const statements = 2000
+	var updates uint64
+	for range statements {
+		query, args := g.updateOrProbe()
+		before := fast.Stats().Direct
+		a.ask(query, args...)
+		b.ask(query, args...)
+		require.Equal(t, commitHash.ReplaceAllString(fromFull.take(), ""), commitHash.ReplaceAllString(fromFast.take(), ""),
+			"seed %d: %s %v", seed, query, args)
+		require.Equal(t, fullRoots(), fastRoots(), "seed %d: %s %v", seed, query, args)
+		if strings.HasPrefix(query, "UPDATE") {
+			updates += fast.Stats().Direct - before
+		}
+	}
+	require.Greater(t, updates, uint64(statements/20))
 }
 
 // storedRoots gives the address of each branch's contents.
