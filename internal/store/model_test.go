@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -45,6 +46,8 @@ type model struct {
 	leases map[*Lease]chunk.Addr
 	views  []*View
 
+	// intercepting is held for each operation, as an admission writes two files at once.
+	intercepting sync.Mutex
 	// In faultIn operations the disk fails for failFor of them, or, if that is 0, the node crashes.
 	faultIn, failFor int
 	crashed          *vfs.MemFS
@@ -71,6 +74,8 @@ func (m *model) intercept(op errorfs.Op) error {
 	if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
 		return nil
 	}
+	m.intercepting.Lock()
+	defer m.intercepting.Unlock()
 	switch {
 	case m.faultIn > 1:
 		m.faultIn--
