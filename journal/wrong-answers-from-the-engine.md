@@ -18,6 +18,11 @@ I expected it to find faults in our index code. Nearly all that it found were in
 | a hash join ignores the collation, unless the key is one column of one type | hashing the text by its weights |
 | `IN (subquery)` repeats rows under a collation; `NOT IN` forgets NULLs | keeping it a subquery |
 
+A later reading found what that generator had missed: a join that searches an index converts each key to the column's type, and drops
+the equality. So 2.5 found 3, a `DATETIME` found its day, and a long text failed the statement; and after any `<=>`, `=` let NULL find NULL.
+Keys of another type are now checked before the search, and `=` is tested again. Hiding such equalities from the planner would
+have been shorter, but makes the join quadratic. Texts against numbers, and `ENUM` or `YEAR` against other kinds, can still differ from a scan.
+
 ## Groups, sets and windows
 
 That generator cannot judge these, since they have no second spelling that avoids the suspect code, and Dolt has the same faults.

@@ -13,7 +13,7 @@ import (
 // AddCorrections adds to an analyzer what has to be mended before a plan is chosen.
 func AddCorrections(builder *analyzer.Builder) *analyzer.Builder {
 	const id analyzer.RuleId = 1000 // above the engine's own
-	return builder.AddPreAnalyzeRule(id, collate.Rule).AddPreAnalyzeRule(id+1, keepSubqueries)
+	return builder.AddPreAnalyzeRule(id, collate.Rule).AddPreAnalyzeRule(id+1, keepSubqueries).AddPreAnalyzeRule(id+2, keepEqualities)
 }
 
 // BuildCorrected runs a node of a plan that the engine would get wrong or run slowly. It is for the executor's
@@ -32,6 +32,8 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 			return buildLoad(ctx, executor, n, row)
 		}
 		node, same, err = transform.Node(ctx, n, makeExact)
+	case *plan.IndexedTableAccess:
+		return buildSearch(ctx, executor, n, row)
 	case *plan.Limit:
 		return buildLimit(ctx, executor, n, row)
 	case *plan.Filter:

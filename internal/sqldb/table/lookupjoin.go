@@ -41,6 +41,10 @@ func buildLookupJoin(ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.
 	if table == nil || table.currentLayout().HasVirtual {
 		return nil, nil
 	}
+	search, err := withNamedMembers(ctx, search)
+	if err != nil {
+		return nil, err
+	}
 	left, err := executor.Build(ctx, join.Left(), nil)
 	if err != nil {
 		return nil, err
@@ -50,7 +54,7 @@ func buildLookupJoin(ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.
 		size = fewProbes
 	}
 	return &lookupJoin{
-		join: join, left: left, search: search, table: table, size: size,
+		join: join, left: left, search: search, doubtful: doubtfulKeys(ctx, search), table: table, size: size,
 		leftWidth: len(join.Left().Schema(ctx)), rightWidth: len(search.Schema(ctx)),
 	}, nil
 }
@@ -59,6 +63,7 @@ type lookupJoin struct {
 	join                  *plan.JoinNode
 	left                  sql.RowIter
 	search                *plan.IndexedTableAccess
+	doubtful              []doubtfulKey
 	table                 *Table
 	leftWidth, rightWidth int
 
@@ -121,6 +126,9 @@ func (j *lookupJoin) startProbes(ctx *sql.Context) {
 }
 
 func (j *lookupJoin) find(ctx *sql.Context, left sql.Row) (*Rows, error) {
+	if fit, err := fitAll(ctx, j.doubtful, left); !fit {
+		return nil, err
+	}
 	lookup, possible, err := j.search.GetLookup(ctx, left)
 	if !possible || err != nil {
 		return nil, err
