@@ -21,6 +21,8 @@ import (
 const (
 	pullWorkers     = 16
 	prefetchWorkers = 2
+	// feederWorkers give the snapshot of a voter or a relay, which others wait for, a bigger share of a busy link.
+	feederWorkers = 64
 )
 
 // A pull that fails loses all that it has fetched, or has to walk it again. So it bears an outage for as long as it had been running before,

@@ -100,7 +100,11 @@ func (c *Client) Snapshot(ctx context.Context, address string, notes []string, a
 			targets = append(targets, live.Target)
 		}
 	}
-	lease, err := (&pull{Client: c, address: address, pin: header.Pin, maxWorkers: pullWorkers}).resume(ctx, targets)
+	workers := pullWorkers
+	if c.keepHistory {
+		workers = feederWorkers
+	}
+	lease, err := (&pull{Client: c, address: address, pin: header.Pin, maxWorkers: workers}).resume(ctx, targets)
 	if err != nil {
 		return err
 	}
