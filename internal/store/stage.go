@@ -150,9 +150,16 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 func (st *Stage) moveToDisk(ctx context.Context) error {
 	// Every put waits meanwhile. Only the compression is shared out, as writers that collide would each start a pack.
 	addrs, packed := slices.Collect(maps.Keys(st.small)), make([]chunk.Packed, len(st.small))
-	if err := spare.Each(len(addrs), func(i int) error { packed[i] = chunk.Pack(st.small[addrs[i]]); return nil }); err != nil {
-		return err
+	// The puts that wait may be those of all spare helpers, so this starts its own.
+	var group sync.WaitGroup
+	for first, ways := 0, spare.Ways(); first < ways; first++ {
+		group.Go(func() {
+			for i := first; i < len(addrs); i += ways {
+				packed[i] = chunk.Pack(st.small[addrs[i]])
+			}
+		})
 	}
+	group.Wait()
 	onDisk := st.store.newSpill()
 	for i, addr := range addrs {
 		if _, err := onDisk.add(ctx, chunk.Chunk{Addr: addr, Data: st.small[addr]}, packed[i]); err != nil {
