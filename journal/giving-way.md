@@ -85,4 +85,7 @@ Alternating; before is `6606ed8`, and the later build has other changes too:
 | p99 when quiet | 7.2, 6.1, 5.1 | 12.1 (disturbed), 5.1, 6.0 |
 | The import, to the last replica, s | 5.1, 4.7, 5.2 | 7.4, 6.7, 8.0 |
 
+Pacing would also have made the writer of a few MB wait five times as long for those steps. So the first 4 MB of a copy, and an
+admission of up to 4,096 chunks, now run at full speed. Three more runs then gave 12.3, 12.5 and 12.1 ms against 4.4, 5.4 and 10.6 (disturbed).
+
 What is left is highest while the rows are parsed, when three goroutines and Go's collector fill the four cores.

@@ -126,7 +126,7 @@ func (st *Stage) link(ctx context.Context, walk *admission, count uint64, entrie
 	if count > 0 {
 		var sealing errgroup.Group
 		sealing.Go(st.seal)
-		run, err := index.Write(ctx, s.dir, count, pace.Each(s.pacerIfBusy(), entries))
+		run, err := index.Write(ctx, s.dir, count, pace.Each(s.admissionPacer(count), entries))
 		if err == nil {
 			defer run.File.Release()
 			err = run.File.Sync()
@@ -143,8 +143,9 @@ func (st *Stage) link(ctx context.Context, walk *admission, count uint64, entrie
 	return s.lease(roots), nil
 }
 
-func (s *Store) pacerIfBusy() *pace.Pacer {
-	if !s.Busy() {
+// admissionPacer leaves a commit of a few thousand chunks alone: it is soon done, and its writer would notice.
+func (s *Store) admissionPacer(chunks uint64) *pace.Pacer {
+	if chunks <= manyAddrs || !s.Busy() {
 		return nil
 	}
 	return s.newPacer()
@@ -184,7 +185,8 @@ func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) error {
 	walkers, ctx := errgroup.WithContext(ctx)
 	var parts []*admission
 	for share := range slices.Chunk(roots, max(rootsPerWalker, len(roots)/runtime.GOMAXPROCS(0)+1)) {
-		part := &admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}, pacer: a.view.store.pacerIfBusy()}
+		part := &admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}}
+		part.pacer = a.view.store.admissionPacer(index.Count(a.staged.runs...))
 		parts = append(parts, part)
 		walkers.Go(func() error { return part.visit(ctx, share) })
 	}

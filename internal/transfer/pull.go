@@ -32,6 +32,9 @@ const (
 	redialInterval = 100 * time.Millisecond
 )
 
+// A prefetch takes its first unpacedBytes at full speed, so that the writer of a commit that is not very big waits no longer.
+const unpacedBytes = 4 << 20
+
 // saveInterval is the most work that a crash takes from a snapshot.
 const saveInterval = 30 * time.Second
 
@@ -202,7 +205,7 @@ func (w *worker) fetch(ctx context.Context) (err error) {
 	}
 	var size uint64
 	err = w.conn.fetch(w.crawler.Wanted(), func(addr chunk.Addr, packed chunk.Packed) (err error) {
-		if size += uint64(len(packed)); w.givesWay && w.store.Busy() {
+		if size += uint64(len(packed)); w.givesWay && w.pulled.Load()+size > unpacedBytes && w.store.Busy() {
 			w.pacer.Step()
 		}
 		if w.data, err = packed.Unpack(w.data[:cap(w.data)]); err != nil {
