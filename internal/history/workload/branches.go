@@ -91,15 +91,19 @@ func (b *branches) toRead(random *rand.Rand) string {
 	return b.name(hotNames - 1 - random.IntN(2*hotNames))
 }
 
-// sample lists the names that changed last.
+// sample lists the names that changed last, but those that are back at the root only if there are too few others.
 func (b *branches) sample() []string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	names := make([]string, min(auditSample, b.names))
-	for i := range names {
-		names[i] = b.name(hotNames - i)
+	var edited, atRoot []string
+	for i := range min(keptOneIn*auditSample, b.names) {
+		if name := b.name(hotNames - i); b.heads[name].hash == b.root {
+			atRoot = append(atRoot, name)
+		} else {
+			edited = append(edited, name)
+		}
 	}
-	return names
+	return append(edited, atRoot...)[:min(auditSample, b.names)]
 }
 
 // plan picks one client's next writes. Most are meant to succeed, and some to fail.

@@ -59,10 +59,20 @@ func (r *Run) startReleases(ctx context.Context) error {
 		return fmt.Errorf("make the first release: %w", err)
 	}
 	r.traffic.start(func(ctx context.Context) {
+		// held was made under faults, and has to outlast later ones.
+		var held *release
 		for sleep(ctx, r.opts.Releases.Pause) {
 			l := r.newRelease(stagedRows>>random.IntN(5), random)
 			_ = l.publish(ctx, random) // what was wrong is in the record
-			l.drop(ctx, random)
+			if l.settled && random.IntN(keptOneIn) == 0 {
+				l, held = held, l
+			}
+			if l != nil {
+				l.drop(ctx, random)
+			}
+			if held != nil {
+				_ = held.check(ctx, "held", random)
+			}
 			_ = r.lasting.check(ctx, "kept", random)
 		}
 	})
