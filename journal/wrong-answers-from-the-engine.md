@@ -23,6 +23,10 @@ the equality. So 2.5 found 3, a `DATETIME` found its day, and a long text failed
 Keys of another type are now checked before the search, and `=` is tested again. Hiding such equalities from the planner would
 have been shorter, but makes the join quadratic. Texts against numbers, and `ENUM` or `YEAR` against other kinds, can still differ from a scan.
 
+That test then disagreed with a hash join, and the scan was the one at fault: the engine rounds whatever a `DECIMAL` column is compared with
+to the column's scale, so 2.5 equalled 2.549. The generator had such values all along, but both its spellings, and Dolt, rounded alike.
+A literal is rounded while the plan is built, so the parser hides it; other operands are given a type that rounds nothing when the plan runs.
+
 ## Groups, sets and windows
 
 That generator cannot judge these, since they have no second spelling that avoids the suspect code, and Dolt has the same faults.

@@ -42,6 +42,14 @@ func (s scenario) withIn() (queries []query) {
 	return queries
 }
 
+// tooFine finds a comparison of a DECIMAL(12,3) with a value of more digits, which Dolt rounds.
+var tooFine = regexp.MustCompile(`(c\d+)( (?:[=<>]+|BETWEEN|BETWEEN \S+ AND) -?\d+\.\d{4}\b)`)
+
+// unrounded says the same in a way that Dolt gets right.
+func unrounded(text string) string {
+	return tooFine.ReplaceAllString(text, "CAST($1 AS DECIMAL(40,10))$2")
+}
+
 // soundInDolt is false where Dolt's own indexes go wrong: without a primary key, beside a unique key or on a prefix.
 func (s scenario) soundInDolt(dolt asker) bool {
 	schema := answer(dolt, s.show(), true)[0]
@@ -52,6 +60,7 @@ func (s scenario) soundInDolt(dolt asker) bool {
 // It gives up if Dolt panics, as that does on a duplicate key in some tables with virtual columns.
 func (s scenario) replay(t *testing.T, statements []string, dolt asker, ours ...asker) (finished bool) {
 	for _, statement := range statements {
+		statement = unrounded(statement)
 		_, want := dolt.ask(statement)
 		if errors.Is(want, mysql.ErrInvalidConn) {
 			t.Logf("leaving out %s: Dolt dropped the connection", s.table)
@@ -96,6 +105,7 @@ func TestTablesAgainstDolt(t *testing.T) {
 			for _, s := range scenarios {
 				schema, sound := answer(dolt, s.show(), true)[0], s.soundInDolt(dolt)
 				for _, q := range slices.Concat(s.comparable(), s.withIn()) {
+					q.scanned = unrounded(q.scanned)
 					want, about := answer(dolt, q.scanned, q.ordered), schema+"\n"+q.indexed
 					assert.Equal(t, want, answer(ours, q.indexed, q.ordered), "written by us: %s", about)
 					assert.Equal(t, want, answer(imported, q.indexed, q.ordered), "written by Dolt: %s", about)
@@ -103,7 +113,7 @@ func TestTablesAgainstDolt(t *testing.T) {
 						continue
 					}
 					assert.Equal(t, want, answer(exported, q.scanned, q.ordered), "scanned by Dolt: %s", about)
-					if sound && !strings.Contains(schema, "`(") && !strings.ContainsAny(q.indexed, "<>") && !strings.Contains(q.indexed, " IN (") { // else its answer depends on its plan
+					if sound && !tooFine.MatchString(q.indexed) && !strings.Contains(schema, "`(") && !strings.ContainsAny(q.indexed, "<>") && !strings.Contains(q.indexed, " IN (") { // else its answer depends on its plan
 						assert.Equal(t, want, answer(exported, q.indexed, q.ordered), "searched by Dolt: %s", about)
 					}
 				}

@@ -48,6 +48,8 @@ func mendSyntax(statement sqlparser.Statement) error {
 		case *sqlparser.SetOp:
 			n.Left = keepLimit(n.Left)
 			return true, sqlparser.Walk(visit, n.With) // which a walk passes by
+		case *sqlparser.ComparisonExpr:
+			n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
 		case *sqlparser.GroupConcatExpr:
 			arguments = append(arguments, n.Exprs)
 		case *sqlparser.FuncExpr:
@@ -68,6 +70,18 @@ func mendSyntax(statement sqlparser.Statement) error {
 		tagFirst(arguments[i], i)
 	}
 	return err
+}
+
+// keepDigits hides a literal fraction from the planner, which would round it to the scale of the column that it is compared with.
+func keepDigits(operand sqlparser.Expr) sqlparser.Expr {
+	inner := operand
+	for parenthesis, ok := inner.(*sqlparser.ParenExpr); ok; parenthesis, ok = inner.(*sqlparser.ParenExpr) {
+		inner = parenthesis.Expr
+	}
+	if value, ok := inner.(*sqlparser.SQLVal); ok && value.Type == sqlparser.FloatVal {
+		return tag(operand, 0)
+	}
+	return operand
 }
 
 // keepLimit makes a derived table of (a UNION b LIMIT n). The planner would move its LIMIT to a set operation around it.
@@ -99,18 +113,21 @@ func hasText(call *sqlparser.FuncExpr) (found bool) {
 	return found
 }
 
-func tagFirst(arguments sqlparser.SelectExprs, tag int) {
-	number := func(n int) *sqlparser.AliasedExpr {
-		return &sqlparser.AliasedExpr{Expr: sqlparser.NewIntVal([]byte(strconv.Itoa(n)))}
+func tagFirst(arguments sqlparser.SelectExprs, number int) {
+	first := integer(1)
+	if argument, ok := arguments[0].(*sqlparser.AliasedExpr); ok { // or else COUNT(*)
+		first = argument.Expr
 	}
-	argument, ok := arguments[0].(*sqlparser.AliasedExpr)
-	if !ok { // COUNT(*)
-		argument = number(1)
-	}
-	arguments[0] = &sqlparser.AliasedExpr{Expr: &sqlparser.FuncExpr{
-		Name: sqlparser.NewColIdent(tagFunction), Exprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: argument.Expr}, number(tag)},
-	}}
+	arguments[0] = &sqlparser.AliasedExpr{Expr: tag(first, number)}
 }
+
+func tag(e sqlparser.Expr, number int) sqlparser.Expr {
+	return &sqlparser.FuncExpr{
+		Name: sqlparser.NewColIdent(tagFunction), Exprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: e}, &sqlparser.AliasedExpr{Expr: integer(number)}},
+	}
+}
+
+func integer(n int) sqlparser.Expr { return sqlparser.NewIntVal([]byte(strconv.Itoa(n))) }
 
 // tagged is an expression that differs from another only in how it prints.
 type tagged struct {
@@ -118,7 +135,14 @@ type tagged struct {
 	tag string
 }
 
-func (t tagged) String() string             { return t.Expression.String() + " /* " + t.tag + " */" }
+// String leaves out a tag of 0, since a table's definition is stored as it prints.
+func (t tagged) String() string {
+	if t.tag == "0" {
+		return t.Expression.String()
+	}
+	return t.Expression.String() + " /* " + t.tag + " */"
+}
+
 func (t tagged) Children() []sql.Expression { return []sql.Expression{t.Expression} }
 
 func (t tagged) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {

@@ -70,6 +70,9 @@ func mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transfo
 	if mended, same := gather.MendIn(ctx, e); same == transform.NewTree {
 		return mended, same, nil
 	}
+	if mended, same, err := compareAllDigits(ctx, e); same == transform.NewTree {
+		return mended, same, err
+	}
 	return collate.Mend(ctx, e)
 }
 

@@ -83,7 +83,8 @@ func (k doubtfulKey) fits(ctx *sql.Context, row sql.Row) (bool, error) {
 	if err != nil && !sql.ErrTruncatedIncorrect.Is(err) || inRange != sql.InRange {
 		return false, nil
 	}
-	equal, err := expression.NewEquals(expression.NewLiteral(converted, k.column), expression.NewLiteral(value, k.Type(ctx))).Eval(ctx, nil)
+	sought, given := expression.NewLiteral(converted, k.column), expression.NewLiteral(value, k.Type(ctx))
+	equal, err := expression.NewEquals(withAllDigits(ctx, sought), withAllDigits(ctx, given)).Eval(ctx, nil)
 	return sql.IsTrue(equal), err
 }
 
