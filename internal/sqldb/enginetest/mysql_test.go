@@ -72,3 +72,11 @@ func TestGroupingAgainstMySQL(t *testing.T) {
 		require.NoError(t, os.WriteFile(mysqlAnswers, []byte(recording.String()), 0o600))
 	}
 }
+
+func TestWindowsThatMySQLRefuses(t *testing.T) {
+	d := newAtlas(t)
+	for query, want := range map[string]string{"SELECT SUM(DISTINCT 1) OVER ()": "cannot take DISTINCT", "SELECT SUM(*) OVER ()": "'*'"} {
+		_, err := d.ask(query)
+		assert.ErrorContains(t, err, want, query)
+	}
+}
