@@ -8,8 +8,11 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [routes-and-proofs](routes-and-proofs.md): keeping requests and reports from circling in a graph with cycles
 - [when-a-relay-forwards](when-a-relay-forwards.md): on arrival, after applying, or after the disk
 - [deltas](deltas.md): sending a chunk as an edit of the one that it replaces
+- [deltas-in-packs](deltas-in-packs.md): storing those edits as they came, without tying collection to them
 - [big-commits](big-commits.md): why an import travels ahead of its entry
 - [first-copy](first-copy.md): the speed of a first copy, and an import beside small edits
+- [resuming-a-copy](resuming-a-copy.md): keeping what an interrupted copy has fetched
+- [restarts-holds-and-twins](restarts-holds-and-twins.md): why a start renews no hold and raises no duplicate
 - [catching-up](catching-up.md): entry by entry, or by snapshot, after days away
 
 ## The primary group
@@ -19,12 +22,17 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [standing-in-turn](standing-in-turn.md): quick elections without split votes
 - [the-raft-log-on-disk](the-raft-log-on-disk.md): what the one sync of each write costs
 - [a-voters-damaged-data](a-voters-damaged-data.md): recovering without destroying the last copy
+- [a-snapshot-under-writes](a-snapshot-under-writes.md): spooling the Raft log while a voter copies
+- [a-leader-that-cannot-supply](a-leader-that-cannot-supply.md): a wedge that only a starved machine showed
+- [seals](seals.md): telling a restored primary from a false report
 
 ## Storage
 
 - [own-store-or-pebble](own-store-or-pebble.md): why the store has its own files
 - [generational-collection](generational-collection.md): collecting without reading old data
 - [flushing-together](flushing-together.md): the tail of lag when nodes share a disk
+- [giving-way](giving-way.md): collections and imports beside queries and small edits
+- [memory-and-history](memory-and-history.md): a hard memory cap, the default memory, and ten times the history
 - [store-cache-misses](store-cache-misses.md): what bounds applying and copying
 
 ## SQL and Dolt
@@ -33,6 +41,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [wrong-answers-from-the-engine](wrong-answers-from-the-engine.md): what generated queries found, and where it is mended
 - [direct-lookups](direct-lookups.md): key lookups without the planner
 - [cold-caches](cold-caches.md): what a query costs among 240 replicas, and five attempts to cut it
+- [short-path-for-lookups](short-path-for-lookups.md): leaving out whole steps, where small cuts had failed
+- [direct-updates](direct-updates.md): updating one row without the planner
 - [edits-before-the-tree](edits-before-the-tree.md): batching a transaction's edits, and loading files
 - [writers-on-one-branch](writers-on-one-branch.md): taking turns instead of retrying
 - [table-speed-beside-dolt](table-speed-beside-dolt.md): loads, scans and joins, with the cases that are slower
@@ -43,6 +53,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 
 - [baseline](baseline.md): the first whole version, and its figures
 - [missed-targets](missed-targets.md): what stands in the way of each
+- [where-the-lag-goes](where-the-lag-goes.md): the way of a change to the last replica, and what did not shorten it
 - [measuring-lag](measuring-lag.md): timing 240 replicas without slowing them
 - [many-processes-on-one-machine](many-processes-on-one-machine.md): ports, starts and Go's runtime at a thousand nodes
 - [simulator](simulator.md): what it runs, and whether it can fail
@@ -50,4 +61,5 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [real-machines](real-machines.md): faults, wide-area lag and 1,000 replicas on virtual machines
 - [core-review](core-review.md): faults that only reading found
 - [sql-review](sql-review.md): careless and hostile statements, and variants of input files
+- [newcomers-read](newcomers-read.md): faults at the edges, found by reading the tree and following the docs
 - [changed-tests](changed-tests.md): whether the tests that were changed after failing are still as strict

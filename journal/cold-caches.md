@@ -67,6 +67,8 @@ the parser 8%, finding the row 7%, the analyzer 5%. A direct path for `UPDATE` c
 
 ## What stands in the way
 
+This and the section above were taken further in [short-path-for-lookups](short-path-for-lookups.md) and [direct-updates](direct-updates.md).
+
 Of a replica's CPU now, 27% is in system calls, most of it the socket and `epoll`, and Go's scheduler takes about 10% more. Opening the
 branch and table is 19%, finding the rows 14%, and allocation, spread through these, 13%. Each part is a chain of first touches.
 Saturated, a core answers 11,600 to 14,300 point queries a second, depending on its neighbours, against the target of 15,000.
