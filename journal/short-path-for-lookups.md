@@ -19,7 +19,9 @@ Runs one after the other were useless: the first showed the new build 4% *worse*
   The tags of refused addresses fit in the four spare bytes of a set's cache line.
 - **Refs by hash.** A binary search of 40,000 refs took a dozen steps, each a miss. A table in memory now names the block, and a filter
   spares most reads the tree of recent changes: from 5.3% of the CPU to 3.2% of a smaller whole. The table takes 6 bytes a ref and is built
-  when a run is written or first read: 6 MB and 50 ms for a million. In the file it would be shared, but would need a new format.
+  when a run is written or opened: 6 MB and 50 ms for a million. In the file it would be shared, but would need a new format.
+  At first it was built at a run's first read. On a relay that is the first entry, so with a million branches the p99 lag of a short run
+  went from 9 ms to 126, 279 and 108. Only the benchmark at that size showed it.
 - **Replies and the engine's context are used again**, and `SET @@relaychain_min_position` sets one field.
 - **The program is mapped in huge pages.** A query runs a little code from each of very many pages. I had tried this only for the heap.
 

@@ -58,6 +58,9 @@ func TestCommandsInTheDocsParse(t *testing.T) {
 		}
 	}
 	t.Chdir(t.TempDir())
-	require.NoError(t, os.WriteFile("cluster.json", nil, 0o600)) // the parser looks for it
+	require.NoError(t, os.Mkdir("test", 0o750))
+	for _, named := range []string{"cluster.json", "test/in-cgroup"} { // the parser looks for them
+		require.NoError(t, os.WriteFile(named, nil, 0o600))
+	}
 	assert.Greater(t, checkCommandLines(t, commands.String()), 20)
 }

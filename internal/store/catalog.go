@@ -101,6 +101,9 @@ func (c *catalog) open(dir *files.Dir, pinned *pins) error {
 			}
 		}
 	}
+	for _, run := range c.Refs {
+		run.ReadDirectory()
+	}
 	for _, segments := range [][]segment.Segment{c.Log, c.Resynced} {
 		for i := range segments {
 			segments[i].Signs = &segment.Signs{}

@@ -22,10 +22,10 @@ type directory []uint32
 
 const maxDirectoryBlocks = 1<<24 - 1
 
-// readDirectory returns nil for a run that is damaged or too large.
-func (r *Run) readDirectory() directory {
+// ReadDirectory makes look-ups quick. It reads the whole run, so call it before sharing that, and not while a change waits.
+func (r *Run) ReadDirectory() {
 	if r.Blocks > maxDirectoryBlocks || r.Count > uint64(r.Size) {
-		return nil
+		return
 	}
 	d, room := make(directory, r.Count+r.Count/2+1), r.Count
 	err := files.Guard(func() error {
@@ -44,10 +44,9 @@ func (r *Run) readDirectory() directory {
 		}
 		return nil
 	})
-	if err != nil {
-		return nil
+	if err == nil {
+		r.directory = d
 	}
-	return d
 }
 
 func (d directory) home(hash uint64) int {

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"sort"
 	"strings"
-	"sync"
 
 	"github.com/relaychain/relaychain/internal/codec"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -36,7 +35,7 @@ type Run struct {
 	// Until is the position of the last change that the run holds.
 	Until ledger.Position
 
-	once      sync.Once
+	// directory is nil until ReadDirectory, and for a run that is damaged or too large.
 	directory directory
 }
 
@@ -51,7 +50,7 @@ func Write(ctx context.Context, dir *files.Dir, until ledger.Position, refs iter
 		out.Release()
 		return nil, err
 	}
-	run.loadDirectory() // here it keeps no reader waiting
+	run.ReadDirectory()
 	return run, nil
 }
 
@@ -130,15 +129,10 @@ func (r *Run) seek(key []byte) int {
 	})
 }
 
-func (r *Run) loadDirectory() directory {
-	r.once.Do(func() { r.directory = r.readDirectory() })
-	return r.directory
-}
-
 // find must be called under files.Guard.
 func (r *Run) find(key []byte, hash uint64) (state ledger.State, found bool, err error) {
-	if d := r.loadDirectory(); d != nil {
-		for n := range d.blocks(hash) {
+	if r.directory != nil {
+		for n := range r.directory.blocks(hash) {
 			if state, order, err := r.findIn(n, key); order == 0 || err != nil {
 				return state, err == nil, err
 			}
