@@ -21,11 +21,23 @@ I expected it to find faults in our index code. Nearly all that it found were in
 A later reading found what that generator had missed: a join that searches an index converts each key to the column's type, and drops
 the equality. So 2.5 found 3, a `DATETIME` found its day, and a long text failed the statement; and after any `<=>`, `=` let NULL find NULL.
 Keys of another type are now checked before the search, and `=` is tested again. Hiding such equalities from the planner would
-have been shorter, but makes the join quadratic. Texts against numbers, and `ENUM` or `YEAR` against other kinds, can still differ from a scan.
+have been shorter, but makes the join quadratic.
 
 That test then disagreed with a hash join, and the scan was the one at fault: the engine rounds whatever a `DECIMAL` column is compared with
 to the column's scale, so 2.5 equalled 2.549. The generator had such values all along, but both its spellings, and Dolt, rounded alike.
 A literal is rounded while the plan is built, so the parser hides it; other operands are given a type that rounds nothing when the plan runs.
+Checks and generated columns are evaluated outside a plan's nodes, so there the parser marks every operand. A parameter is marked like a
+literal. Its test failed at first because `PREPARE` parses through a third method, which had skipped all of the parser's corrections.
+
+For a text against a number, or an `ENUM` against anything else, even the scan was no judge, so MySQL 9.6 was asked: 60 pairs of columns,
+each in 22 ways, with its answers recorded. The engine converts differently for a filter, an index, a hash and a merge. Writing MySQL's
+conversion into the comparison makes them agree, and costs only the index of the converted side; hiding the comparison would have made
+the join quadratic. The conversion first printed as its operand, and a correlated subquery still used the index: the planner matches by text.
+One difference was set aside unexplained: MySQL answered otherwise for a `DATE` column against a text column that holds a time of day.
+
+A test of checks that happened to have a virtual column showed that no check of such a table was tested at all: the engine looks for them on
+its own wrapper. A sixth of the generated tables have both, but no row broke the check, and Dolt hides it from `SHOW CREATE TABLE` too.
+The table's editor now tests them.
 
 ## Groups, sets and windows
 

@@ -2,7 +2,6 @@ package collate
 
 import (
 	"encoding/binary"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -30,22 +29,13 @@ func mendComparison(ctx *sql.Context, comparison expression.Comparer) (sql.Expre
 // ByWeights replaces two texts by bytes that compare as the texts should, and does so for each pair of texts in two rows.
 // The result is only for a plan that is about to run.
 func ByWeights(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
-	leftRow, _ := left.(expression.Tuple)
-	rightRow, _ := right.(expression.Tuple)
-	if len(leftRow) > 0 && len(leftRow) == len(rightRow) {
-		leftRow, rightRow, same = slices.Clone(leftRow), slices.Clone(rightRow), transform.SameTree
-		for i := range leftRow {
-			var pair transform.TreeIdentity
-			leftRow[i], rightRow[i], pair = ByWeights(ctx, leftRow[i], rightRow[i])
-			same = same && pair
+	return eachPair(left, right, func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+		if !isText(ctx, left) || !isText(ctx, right) || !IsLenient(left.Type(ctx)) && !IsLenient(right.Type(ctx)) {
+			return left, right, transform.SameTree
 		}
-		return leftRow, rightRow, same
-	}
-	if !isText(ctx, left) || !isText(ctx, right) || !IsLenient(left.Type(ctx)) && !IsLenient(right.Type(ctx)) {
-		return left, right, transform.SameTree
-	}
-	collation, _ := resolve(ctx, left, right)
-	return &weights{left, collation.Sorter()}, &weights{right, collation.Sorter()}, transform.NewTree
+		collation, _ := resolve(ctx, left, right)
+		return &weights{left, collation.Sorter()}, &weights{right, collation.Sorter()}, transform.NewTree
+	})
 }
 
 type weights struct {

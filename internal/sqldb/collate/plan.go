@@ -25,7 +25,14 @@ type text struct {
 
 func (c computed) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch n := node.(type) {
-	case *plan.Project, *plan.GroupBy, *plan.Window, *plan.Filter, *plan.Having, *plan.Sort, *plan.JoinNode:
+	case *plan.Filter, *plan.JoinNode:
+		node, same, err := c.mendExpressions(ctx, n)
+		if err != nil {
+			return nil, same, err
+		}
+		node, sameKinds, err := transform.OneNodeExpressions(ctx, node, MendKinds)
+		return node, same && sameKinds, err
+	case *plan.Project, *plan.GroupBy, *plan.Window, *plan.Having, *plan.Sort:
 		return c.mendExpressions(ctx, n)
 	case *plan.SubqueryAlias:
 		if schema := n.Schema(ctx); len(schema) == n.Columns().Len() {

@@ -20,6 +20,17 @@ var generations = map[string]string{"adaptive": "DOLT_USE_ADAPTIVE_ENCODING=true
 
 func (s scenario) show() string { return "SHOW CREATE TABLE " + s.table }
 
+// checkBesideVirtual finds a check that Dolt leaves out of SHOW CREATE TABLE, since the table has a virtual column.
+var checkBesideVirtual = regexp.MustCompile(`(\* 2\)\),.*),\\n  CONSTRAINT \S+ CHECK \(\(.n. < 1000\)\)`)
+
+// asDoltShows gives an answer without such a check. TestChecksHoldBesideVirtualColumns covers those.
+func asDoltShows(lines []string) []string {
+	for i := range lines {
+		lines[i] = checkBesideVirtual.ReplaceAllString(lines[i], "$1")
+	}
+	return lines
+}
+
 // comparable leaves IN to withIn, as there Dolt's scan disagrees with its own = operator.
 func (s scenario) comparable() []query {
 	queries := []query{{indexed: s.show(), scanned: s.show()}}
@@ -107,8 +118,8 @@ func TestTablesAgainstDolt(t *testing.T) {
 				for _, q := range slices.Concat(s.comparable(), s.withIn()) {
 					q.scanned = unrounded(q.scanned)
 					want, about := answer(dolt, q.scanned, q.ordered), schema+"\n"+q.indexed
-					assert.Equal(t, want, answer(ours, q.indexed, q.ordered), "written by us: %s", about)
-					assert.Equal(t, want, answer(imported, q.indexed, q.ordered), "written by Dolt: %s", about)
+					assert.Equal(t, want, asDoltShows(answer(ours, q.indexed, q.ordered)), "written by us: %s", about)
+					assert.Equal(t, want, asDoltShows(answer(imported, q.indexed, q.ordered)), "written by Dolt: %s", about)
 					if strings.Contains(q.indexed, " JOIN ") { // Dolt's joins through indexes lose rows in its own tables too
 						continue
 					}
@@ -156,7 +167,7 @@ func TestMergesAgainstDolt(t *testing.T) {
 		default:
 			merged++
 			for _, q := range slices.Concat(s.comparable(), s.withIn()) {
-				assert.Equal(t, answer(dolt, q.scanned, q.ordered), answer(ours, q.indexed, q.ordered), "%s\n%s", about, q.indexed)
+				assert.Equal(t, answer(dolt, q.scanned, q.ordered), asDoltShows(answer(ours, q.indexed, q.ordered)), "%s\n%s", about, q.indexed)
 			}
 		}
 	}

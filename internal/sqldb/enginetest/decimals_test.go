@@ -5,7 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestADecimalIsComparedWithAllDigitsOfTheOtherSide(t *testing.T) {
@@ -39,5 +42,29 @@ func TestADecimalIsComparedWithAllDigitsOfTheOtherSide(t *testing.T) {
 				must(t, d, "ROLLBACK")
 			}
 		}
+	}
+}
+
+func TestParametersAndDefinitionsKeepAllDigits(t *testing.T) {
+	d := newAtlas(t)
+	must(t, d, `CREATE TABLE t (a DECIMAL(8, 1) CHECK (a <> 2.549), b DECIMAL(12, 3), KEY (a), CONSTRAINT c CHECK (a < 2.549), CHECK (a <> b),
+		s INT AS (IF(a < 2.549, 1, 0)) STORED, v INT AS (IF(a BETWEEN b AND 3, 1, 0)) VIRTUAL, f BOOL DEFAULT (IF(a IN (b, 2.51), 1, 0)))`,
+		"INSERT INTO t (a, b) VALUES (2.5, 2.549)", "UPDATE t SET b = 2.548", "ALTER TABLE t ADD CHECK (a < 2.51)",
+		"ALTER TABLE t ADD COLUMN later INT AS (IF(a < b, 1, 0)) STORED")
+	assert.Contains(t, answer(d, "SHOW CREATE TABLE t", false)[0], "CHECK ((`a` < 2.549))")
+	assert.NotContains(t, answer(d, "SHOW CREATE TABLE t", false)[0], "relaychain")
+	assert.Contains(t, answer(d, "INSERT INTO t (a) VALUES (2.6)", false)[0], "violated")
+	assert.Equal(t, []string{"1,0,0,1,2.5,2.548,NULL"}, answer(d, "SELECT s, v, f, later, NULLIF(a, 2.549), NULLIF(b, a), NULLIF(a, 2.50) FROM t", false))
+
+	must(t, d, "CALL dolt_branch('side')", "INSERT INTO `atlas/side`.t (a, b) VALUES (2.5, 2.501)", "INSERT INTO t (a) VALUES (1)", "CALL dolt_merge('side')")
+	must(t, d, "SET @bound = 2.549", "PREPARE p FROM 'SELECT COUNT(*) FROM t WHERE a < ?'")
+	assert.Equal(t, []string{"3"}, answer(d, "EXECUTE p USING @bound", false))
+	for condition, want := range map[string]int{"a < ?": 3, "a = ?": 0, "? <= a": 0, "a IN (?)": 0, "a BETWEEN ? AND 3": 0} {
+		bindings := map[string]sqlparser.Expr{"v1": sqlparser.NewFloatVal([]byte("2.549"))}
+		require.NoError(t, run(d.session, "SELECT a FROM t WHERE "+condition, bindings, func(ctx *sql.Context, _ sql.Schema, iter sql.RowIter) error {
+			rows, err := sql.RowIterToRows(ctx, unclosed{iter})
+			assert.Len(t, rows, want, condition)
+			return err
+		}))
 	}
 }

@@ -22,7 +22,7 @@ const recordedSeeds = 25
 
 // digest stands for an answer, to keep the record small.
 func digest(db asker, query string) string {
-	lines := answer(db, query, strings.Contains(query, "ORDER BY"))
+	lines := asDoltShows(answer(db, query, strings.Contains(query, "ORDER BY")))
 	return fmt.Sprintf("%d\t%08x", len(lines), crc32.ChecksumIEEE([]byte(strings.Join(lines, "\n"))))
 }
 

@@ -23,6 +23,9 @@ func ReplaceFunctions() {
 	set(sql.FunctionN{Name: "coalesce", Fn: func(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
 		return function.NewCoalesce(ctx, collate.Widen(ctx, args)...)
 	}})
+	set(sql.Function2{Name: "nullif", Fn: newNullIf})
+	set(sql.FunctionN{Name: "greatest", Fn: collate.NewGreatest})
+	set(sql.FunctionN{Name: "least", Fn: collate.NewLeast})
 	replace := func(name string, build sql.CreateFunc1Args) { set(sql.Function1{Name: name, Fn: build}) }
 	replace("sum", func(_ *sql.Context, e sql.Expression) sql.Expression { return call{aggregation.NewSum(e)} })
 	replace("avg", func(_ *sql.Context, e sql.Expression) sql.Expression { return call{aggregation.NewAvg(e)} })
@@ -39,7 +42,27 @@ func ReplaceFunctions() {
 	})
 	function.BuiltIns = append(function.BuiltIns, sql.Function2{Name: tagFunction, Fn: func(_ *sql.Context, e, tag sql.Expression) sql.Expression {
 		return tagged{e, tag.String()}
-	}})
+	}}, sql.Function1{Name: constantFunction, Fn: func(ctx *sql.Context, e sql.Expression) sql.Expression {
+		if types.IsDecimal(e.Type(ctx)) {
+			return tagged{e, "0"}
+		}
+		return e
+	}}, sql.Function1{Name: operandFunction, Fn: collate.WithAllDigits})
+}
+
+// nullIf is the engine's, but does not round one argument to the scale of the other.
+type nullIf struct{ *function.NullIf }
+
+func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
+	return nullIf{function.NewNullIf(ctx, value, unwanted).(*function.NullIf)}
+}
+
+func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return newNullIf(ctx, children[0], children[1]), nil
+}
+
+func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	return function.NewNullIf(ctx, collate.WithAllDigits(ctx, n.LeftChild), collate.WithAllDigits(ctx, n.RightChild)).Eval(ctx, row)
 }
 
 // call is one of the engine's SUM, AVG, MIN and MAX, with the type that MySQL gives it.

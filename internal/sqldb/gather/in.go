@@ -1,37 +1,72 @@
 package gather
 
 import (
+	"errors"
+
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sqldb/collate"
 )
 
-// MendIn is for `number IN (subquery of decimals)` in a plan that is about to run. The engine compares their printed
-// forms, in which 2 is not 2.0000.
-func MendIn(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity) {
-	if in, ok := e.(*plan.InSubquery); ok {
-		if subquery, ok := in.RightChild.(*plan.Subquery); ok && types.IsDecimal(subquery.Type(ctx)) && types.IsNumber(in.LeftChild.Type(ctx)) {
-			return &inDecimals{Expression: in, left: in.LeftChild, subquery: subquery}, transform.NewTree
-		}
+// MendIn is for `x IN (subquery)` in a plan that is about to run. The engine converts x to the subquery's type, so that
+// 2.5 is among the integers, and compares printed forms, in which 2 is not 2.0000.
+func MendIn(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	in, ok := e.(*plan.InSubquery)
+	if !ok {
+		return e, transform.SameTree, nil
 	}
-	return e, transform.SameTree
+	subquery, ok := in.RightChild.(*plan.Subquery)
+	if !ok {
+		return e, transform.SameTree, nil
+	}
+	left, right, same, err := SidesOfIn(ctx, in.LeftChild, subquery)
+	if err != nil {
+		return nil, transform.SameTree, err
+	}
+	if types.IsTuple(left.Type(ctx)) && same == transform.NewTree {
+		return nil, transform.SameTree, errMixedRowsInSubquery
+	}
+	if a, b := left.Type(ctx), right.Type(ctx); types.IsNumber(a) && types.IsNumber(b) && (types.IsFloat(a) || types.IsFloat(b)) {
+		left, right, _ = collate.AsDoubles(ctx, left, right)
+	} else if same == transform.SameTree && (!types.IsNumber(a) || !types.IsNumber(b) || !types.IsDecimal(a) && !types.IsDecimal(b)) {
+		return e, same, nil
+	}
+	left, right, _ = collate.ByWeights(ctx, left, right)
+	return &inValues{Expression: in, left: left, right: right, subquery: subquery}, transform.NewTree, nil
 }
 
-type inDecimals struct {
+var errMixedRowsInSubquery = errors.New("a row cannot be sought IN a subquery whose columns are of other kinds: CAST them, or use EXISTS")
+
+// SidesOfIn brings the sides of an IN to one kind. The right one is computed from a row of the subquery.
+func SidesOfIn(ctx *sql.Context, sought sql.Expression, subquery *plan.Subquery) (left, right sql.Expression, _ transform.TreeIdentity, _ error) {
+	var columns expression.Tuple
+	for i, column := range subquery.Query.Schema(ctx) {
+		columns = append(columns, expression.NewGetField(i, column.Type, column.Name, true))
+	}
+	if len(columns) == 1 {
+		return collate.OfOneKind(ctx, sought, columns[0])
+	}
+	return collate.OfOneKind(ctx, sought, columns)
+}
+
+type inValues struct {
 	sql.Expression
-	left     sql.Expression
-	subquery *plan.Subquery
+	left, right sql.Expression
+	subquery    *plan.Subquery
 	// values are the subquery's, when it was last run.
 	values *rowSet
 }
 
-func (in *inDecimals) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	e, _ := MendIn(ctx, plan.NewInSubquery(ctx, children[0], children[1]))
-	return e, nil
+func (in *inValues) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	e, _, err := MendIn(ctx, plan.NewInSubquery(ctx, children[0], children[1]))
+	return e, err
 }
 
-func (in *inDecimals) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+func (in *inValues) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	left, err := in.left.Eval(ctx, row)
 	if err != nil {
 		return nil, err
@@ -53,11 +88,14 @@ func (in *inDecimals) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return false, nil
 }
 
-func (in *inDecimals) run(ctx *sql.Context, row sql.Row) error {
+func (in *inValues) run(ctx *sql.Context, row sql.Row) error {
 	values, err := in.subquery.EvalMultiple(ctx, row)
-	in.values = newRowSet(keyerOf(ctx, []sql.Expression{in.subquery}))
+	in.values = newRowSet(keyerOf(ctx, []sql.Expression{in.right}))
 	for i := 0; i < len(values) && err == nil; i++ {
-		err = in.values.add(ctx, values[i:i+1])
+		var value any
+		if value, err = in.right.Eval(ctx, values[i:i+1]); err == nil {
+			err = in.values.add(ctx, sql.Row{value})
+		}
 	}
 	return err
 }

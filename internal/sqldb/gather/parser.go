@@ -11,7 +11,11 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-const tagFunction = "relaychain_tag"
+const (
+	tagFunction      = "relaychain_tag"
+	constantFunction = "relaychain_constant"
+	operandFunction  = "relaychain_operand"
+)
 
 var errDistinctInWindow = errors.New("a window function cannot take DISTINCT")
 
@@ -24,9 +28,11 @@ func NewParser(inner sql.Parser) sql.Parser { return parser{inner} }
 
 type parser struct{ sql.Parser }
 
+// ParseSimple is how the engine reads a table's stored checks, defaults and generated columns.
 func (p parser) ParseSimple(text string) (sqlparser.Statement, error) {
 	statement, err := p.Parser.ParseSimple(text)
 	if err == nil {
+		mendDefinition(statement)
 		err = mendSyntax(statement)
 	}
 	return statement, err
@@ -40,6 +46,15 @@ func (p parser) ParseWithOptions(ctx context.Context, text string, delimiter run
 	return statement, first, rest, err
 }
 
+// ParseOneWithOptions is how the engine reads the statement of a PREPARE.
+func (p parser) ParseOneWithOptions(ctx context.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, int, error) {
+	statement, end, err := p.Parser.ParseOneWithOptions(ctx, text, options)
+	if err == nil {
+		err = mendSyntax(statement)
+	}
+	return statement, end, err
+}
+
 func mendSyntax(statement sqlparser.Statement) error {
 	var arguments []sqlparser.SelectExprs
 	var visit sqlparser.Visit
@@ -48,6 +63,12 @@ func mendSyntax(statement sqlparser.Statement) error {
 		case *sqlparser.SetOp:
 			n.Left = keepLimit(n.Left)
 			return true, sqlparser.Walk(visit, n.With) // which a walk passes by
+		case *sqlparser.AlterTable:
+			for _, change := range n.Statements {
+				mendTable(change.TableSpec)
+			}
+		case *sqlparser.DDL:
+			mendTable(n.TableSpec)
 		case *sqlparser.ComparisonExpr:
 			n.Left, n.Right = keepDigits(n.Left), keepDigits(n.Right)
 		case *sqlparser.GroupConcatExpr:
@@ -72,14 +93,15 @@ func mendSyntax(statement sqlparser.Statement) error {
 	return err
 }
 
-// keepDigits hides a literal fraction from the planner, which would round it to the scale of the column that it is compared with.
+// keepDigits hides a literal or a parameter, if it is a decimal, from the planner, which would round it to the scale of
+// the column that it is compared with.
 func keepDigits(operand sqlparser.Expr) sqlparser.Expr {
 	inner := operand
 	for parenthesis, ok := inner.(*sqlparser.ParenExpr); ok; parenthesis, ok = inner.(*sqlparser.ParenExpr) {
 		inner = parenthesis.Expr
 	}
-	if value, ok := inner.(*sqlparser.SQLVal); ok && value.Type == sqlparser.FloatVal {
-		return tag(operand, 0)
+	if value, ok := inner.(*sqlparser.SQLVal); ok && (value.Type == sqlparser.FloatVal || value.Type == sqlparser.ValArg) {
+		return apply(constantFunction, operand)
 	}
 	return operand
 }
@@ -118,13 +140,15 @@ func tagFirst(arguments sqlparser.SelectExprs, number int) {
 	if argument, ok := arguments[0].(*sqlparser.AliasedExpr); ok { // or else COUNT(*)
 		first = argument.Expr
 	}
-	arguments[0] = &sqlparser.AliasedExpr{Expr: tag(first, number)}
+	arguments[0] = &sqlparser.AliasedExpr{Expr: apply(tagFunction, first, integer(number))}
 }
 
-func tag(e sqlparser.Expr, number int) sqlparser.Expr {
-	return &sqlparser.FuncExpr{
-		Name: sqlparser.NewColIdent(tagFunction), Exprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: e}, &sqlparser.AliasedExpr{Expr: integer(number)}},
+func apply(name string, arguments ...sqlparser.Expr) sqlparser.Expr {
+	call := &sqlparser.FuncExpr{Name: sqlparser.NewColIdent(name)}
+	for _, argument := range arguments {
+		call.Exprs = append(call.Exprs, &sqlparser.AliasedExpr{Expr: argument})
 	}
+	return call
 }
 
 func integer(n int) sqlparser.Expr { return sqlparser.NewIntVal([]byte(strconv.Itoa(n))) }

@@ -55,6 +55,9 @@ func (t *Table) ModifyColumn(ctx *sql.Context, name string, column *sql.Column, 
 		if !keepsValues(t.currentLayout().Columns[position], column) {
 			return errNeedsRewrite
 		}
+		if err := keepCheckedColumn(t.currentLayout(), name, column); err != nil {
+			return err
+		}
 		modified, err := layout.NewColumn(column, d.Columns[position].Tag)
 		modified.Encoding = d.Columns[position].Encoding
 		d.Columns[position] = modified
@@ -90,6 +93,8 @@ func (t *Table) RewriteInserter(ctx *sql.Context, before, after sql.PrimaryKeySc
 		position := definition.ColumnByName(oldColumn.Name)
 		if position < 0 {
 			return nil, sql.ErrTableColumnNotFound.New(t.name, oldColumn.Name)
+		} else if err := keepCheckedColumn(table.layout, oldColumn.Name, newColumn); err != nil {
+			return nil, err
 		} else if newColumn == nil {
 			definition.DropColumn(position)
 		} else if types.IsGeometry(newColumn.Type) && bounds.MayBeBytes(oldColumn.Type) {

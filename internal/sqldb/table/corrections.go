@@ -13,7 +13,8 @@ import (
 // AddCorrections adds to an analyzer what has to be mended before a plan is chosen.
 func AddCorrections(builder *analyzer.Builder) *analyzer.Builder {
 	const id analyzer.RuleId = 1000 // above the engine's own
-	return builder.AddPreAnalyzeRule(id, collate.Rule).AddPreAnalyzeRule(id+1, keepSubqueries).AddPreAnalyzeRule(id+2, keepEqualities)
+	return builder.AddPreAnalyzeRule(id, collate.Rule).AddPreAnalyzeRule(id+1, keepSubqueries).AddPreAnalyzeRule(id+2, keepEqualities).
+		AddPreAnalyzeRule(id+3, revealChecks)
 }
 
 // BuildCorrected runs a node of a plan that the engine would get wrong or run slowly. It is for the executor's
@@ -33,7 +34,9 @@ func BuildCorrected(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 		}
 		node, same, err = transform.Node(ctx, n, makeExact)
 	case *plan.IndexedTableAccess:
-		return buildSearch(ctx, executor, n, row)
+		return buildSearch(ctx, n, row)
+	case *plan.ShowCreateTable:
+		node, same = showHiddenChecks(n)
 	case *plan.Limit:
 		return buildLimit(ctx, executor, n, row)
 	case *plan.Filter:
@@ -67,10 +70,13 @@ func mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transfo
 	if mended, same := exactIn(ctx, e); same == transform.NewTree {
 		return mended, same, nil
 	}
-	if mended, same := gather.MendIn(ctx, e); same == transform.NewTree {
-		return mended, same, nil
+	if mended, same, err := gather.MendIn(ctx, e); same == transform.NewTree || err != nil {
+		return mended, same, err
 	}
-	if mended, same, err := compareAllDigits(ctx, e); same == transform.NewTree {
+	if mended, same, err := collate.MendKinds(ctx, e); same == transform.NewTree || err != nil {
+		return mended, same, err
+	}
+	if mended, same, err := collate.CompareAllDigits(ctx, e); same == transform.NewTree {
 		return mended, same, err
 	}
 	return collate.Mend(ctx, e)

@@ -93,11 +93,17 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 	if err := e.open(ctx); err != nil {
 		return err
 	}
+	if err := e.writer.testHiddenChecks(ctx, row); err != nil {
+		return err
+	}
 	return e.writer.insert(ctx, row)
 }
 
 func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 	if err := e.open(ctx); err != nil {
+		return err
+	}
+	if err := e.writer.testHiddenChecks(ctx, after); err != nil {
 		return err
 	}
 	return e.writer.update(ctx, before, after)

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sqldb/collate"
+	"github.com/relaychain/relaychain/internal/sqldb/gather"
 )
 
 // exactIn makes an IN list agree with = and with an index. The engine's ignores the collation of its left side,
@@ -38,12 +39,12 @@ func holdsLenient(typ sql.Type) bool {
 	return collate.IsLenient(typ) || slices.ContainsFunc(row, holdsLenient)
 }
 
-// anyEqual builds a balanced tree, so that a long list needs no deep stack.
 func anyEqual(left sql.Expression, list []sql.Expression) sql.Expression {
-	if len(list) == 1 {
-		return expression.NewEquals(left, list[0])
+	equalities := make([]sql.Expression, len(list))
+	for i := range list {
+		equalities[i] = expression.NewEquals(left, list[i])
 	}
-	return expression.NewOr(anyEqual(left, list[:len(list)/2]), anyEqual(left, list[len(list)/2:]))
+	return collate.AnyOf(equalities...)
 }
 
 // keepSubqueries stops the engine from turning `x IN (subquery)` into a join that answers differently. Wrapped in
@@ -67,8 +68,8 @@ func keepSubqueries(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *pl
 	})
 }
 
-// joinsWrongly knows two cases. The join drops repeats of the subquery's texts without their collation, and of its
-// decimals by their digits; and for NOT IN,
+// joinsWrongly knows three cases. The join drops repeats of the subquery's texts without their collation, and of its
+// decimals by their digits; it does not bring values of different kinds to one; and for NOT IN,
 // merge and lookup joins forget that a NULL makes the condition unknown.
 func joinsWrongly(ctx *sql.Context, e sql.Expression) bool {
 	not, negated := e.(*expression.Not)
@@ -82,6 +83,9 @@ func joinsWrongly(ctx *sql.Context, e sql.Expression) bool {
 	subquery, ok := in.RightChild.(*plan.Subquery)
 	if !ok || subquery.Type(ctx) == types.Null { // the hashed subquery gets a bare NULL wrong, and the join does not
 		return false
+	}
+	if _, _, same, err := gather.SidesOfIn(ctx, in.LeftChild, subquery); same == transform.NewTree || err != nil {
+		return true
 	}
 	return negated && in.LeftChild.IsNullable(ctx) || slices.ContainsFunc(subquery.Query.Schema(ctx), func(c *sql.Column) bool {
 		return negated && c.Nullable || collate.IsLenient(c.Type) || types.IsDecimal(c.Type)

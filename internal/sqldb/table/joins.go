@@ -12,7 +12,7 @@ import (
 // exactJoin mends the two kinds of join that lose rows.
 func exactJoin(ctx *sql.Context, join *plan.JoinNode) (sql.Node, transform.TreeIdentity, error) {
 	if lookup, ok := join.Right().(*plan.HashLookup); ok {
-		return hashByCollation(ctx, join, lookup)
+		return hashEqualsAlike(ctx, join, lookup)
 	}
 	if !join.Op.IsMerge() {
 		return join, transform.SameTree, nil
@@ -65,11 +65,13 @@ func (k *mergeKey) skipNull(ctx *sql.Context, part *expression.Equals, row sql.R
 	return 1, err
 }
 
-// hashByCollation makes a hash join put equal texts in one bucket. The engine heeds the collation only if the key is
+// hashEqualsAlike makes a hash join put equal texts, and equal numbers of different types, in one bucket.
+// The engine heeds the collation only if the key is
 // one column with the very same type on both sides.
-func hashByCollation(ctx *sql.Context, join *plan.JoinNode, lookup *plan.HashLookup) (sql.Node, transform.TreeIdentity, error) {
+func hashEqualsAlike(ctx *sql.Context, join *plan.JoinNode, lookup *plan.HashLookup) (sql.Node, transform.TreeIdentity, error) {
 	left, right, same := collate.ByWeights(ctx, lookup.LeftProbeKey, lookup.RightEntryKey)
-	if same == transform.SameTree {
+	left, right, sameNumbers := collate.AsDoubles(ctx, left, right)
+	if same = same && sameNumbers; same == transform.SameTree {
 		return join, same, nil
 	}
 	mended, err := join.WithChildren(ctx, join.Left(), plan.NewHashLookup(ctx, lookup.Child, right, left, lookup.JoinType))

@@ -41,10 +41,6 @@ func buildLookupJoin(ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.
 	if table == nil || table.currentLayout().HasVirtual {
 		return nil, nil
 	}
-	search, err := withNamedMembers(ctx, search)
-	if err != nil {
-		return nil, err
-	}
 	left, err := executor.Build(ctx, join.Left(), nil)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -30,6 +31,9 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 	if column := fixedBinary(e); column != 0 && slices.ContainsFunc(dst, func(earlier sql.Expression) bool { return fixedBinary(earlier) == column }) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
+	if missesMembers(e) {
+		return append(dst, expression.NewIsTrue(e)), true
+	}
 	switch e := e.(type) {
 	case *expression.And:
 		dst, left := appendSafe(dst, e.LeftChild)
@@ -53,6 +57,40 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 		}
 	}
 	return append(dst, e), false
+}
+
+// missesMembers is for an ENUM or a SET and texts. Its index is in the order of the numbers, and the planner fails on a
+// text that names no member.
+func missesMembers(e sql.Expression) bool {
+	var operands []sql.Expression
+	switch e := e.(type) {
+	case *expression.Not:
+		return missesMembers(e.Child)
+	case *expression.Between:
+		operands = e.Children()
+	case expression.Comparer:
+		list, ok := e.Right().(expression.Tuple)
+		if !ok {
+			list = expression.Tuple{e.Right()}
+		}
+		operands = append([]sql.Expression{e.Left()}, list...)
+	}
+	column := slices.IndexFunc(operands, func(operand sql.Expression) bool {
+		field, ok := operand.(*expression.GetField)
+		return ok && (types.IsEnum(field.Type(nil)) || types.IsSet(field.Type(nil)))
+	})
+	return column >= 0 && slices.ContainsFunc(operands, func(operand sql.Expression) bool {
+		switch literal, isLiteral := operand.(*expression.Literal); e.(type) {
+		case *expression.Equals, *expression.NullSafeEquals, *expression.InTuple, *expression.HashInTuple:
+			if !isLiteral {
+				return false
+			}
+			_, _, err := operands[column].Type(nil).Convert(context.Background(), literal.Value())
+			return err != nil
+		default:
+			return operand != operands[column] && (!isLiteral || types.IsText(literal.Type(nil)))
+		}
+	})
 }
 
 // fixedBinary returns the binary column on the left of an = or an IN, or else 0.

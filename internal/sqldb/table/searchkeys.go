@@ -17,34 +17,11 @@ import (
 // So 2.5 would find 3, a time would find its day, and a text that is too long for the column would fail the statement.
 
 // buildSearch gives no rows for a key that no value of its column equals, and otherwise no iterator.
-func buildSearch(ctx *sql.Context, executor sql.NodeExecBuilder, search *plan.IndexedTableAccess, row sql.Row) (sql.RowIter, error) {
-	if named, err := withNamedMembers(ctx, search); err != nil {
-		return nil, err
-	} else if named != search {
-		return executor.Build(ctx, named, row)
-	}
+func buildSearch(ctx *sql.Context, search *plan.IndexedTableAccess, row sql.Row) (sql.RowIter, error) {
 	if fit, err := fitAll(ctx, doubtfulKeys(ctx, search), row); fit || err != nil {
 		return nil, err
 	}
 	return sql.RowsToRowIter(), nil
-}
-
-// withNamedMembers searches a text column for the name of an ENUM's member, where the engine would take its number.
-func withNamedMembers(ctx *sql.Context, search *plan.IndexedTableAccess) (*plan.IndexedTableAccess, error) {
-	keys, changed := slices.Clone(search.Expressions()), false
-	for i, key := range keys {
-		if typ := key.Type(ctx); types.IsEnum(typ) && types.IsText(search.Index().ColumnExpressionTypes(ctx)[i].Type) {
-			keys[i], changed = expression.NewEnumToString(key), true
-		}
-	}
-	if !changed {
-		return search, nil
-	}
-	named, err := search.WithExpressions(ctx, keys...)
-	if err != nil {
-		return nil, err
-	}
-	return named.(*plan.IndexedTableAccess), nil
 }
 
 // doubtfulKey is a key that the conversion to its column's type may change.
@@ -84,7 +61,7 @@ func (k doubtfulKey) fits(ctx *sql.Context, row sql.Row) (bool, error) {
 		return false, nil
 	}
 	sought, given := expression.NewLiteral(converted, k.column), expression.NewLiteral(value, k.Type(ctx))
-	equal, err := expression.NewEquals(withAllDigits(ctx, sought), withAllDigits(ctx, given)).Eval(ctx, nil)
+	equal, err := expression.NewEquals(collate.WithAllDigits(ctx, sought), collate.WithAllDigits(ctx, given)).Eval(ctx, nil)
 	return sql.IsTrue(equal), err
 }
 

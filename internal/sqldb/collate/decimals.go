@@ -1,4 +1,4 @@
-package table
+package collate
 
 import (
 	"slices"
@@ -9,11 +9,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// compareAllDigits mends a comparison with a DECIMAL column, to whose scale the engine rounds the other side.
-func compareAllDigits(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+// CompareAllDigits mends a comparison with a DECIMAL column, to whose scale the engine rounds the other side.
+func CompareAllDigits(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	operands := 0
 	switch e := e.(type) {
-	case *expression.HashInTuple: // exactIn has left it no fractions
+	case *expression.HashInTuple: // which has been left no fractions
 	case expression.Comparer:
 		operands = 2
 	case *expression.Between:
@@ -32,7 +32,7 @@ func compareAllDigits(ctx *sql.Context, e sql.Expression) (sql.Expression, trans
 	}
 	children = slices.Clone(children)
 	for i := range operands {
-		children[i] = withAllDigits(ctx, children[i])
+		children[i] = WithAllDigits(ctx, children[i])
 	}
 	mended, err := e.WithChildren(ctx, children...)
 	return mended, transform.NewTree, err
@@ -47,7 +47,8 @@ func hasScale(ctx *sql.Context, operand sql.Expression) bool {
 	return types.IsDecimal(typ) && !typ.Equals(types.InternalDecimalType)
 }
 
-func withAllDigits(ctx *sql.Context, operand sql.Expression) sql.Expression {
+// WithAllDigits keeps a DECIMAL operand from rounding what it is compared with, and hides it from indexes.
+func WithAllDigits(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	if !hasScale(ctx, operand) {
 		return operand
 	}
@@ -57,7 +58,7 @@ func withAllDigits(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	}
 	row = slices.Clone(row)
 	for i := range row {
-		row[i] = withAllDigits(ctx, row[i])
+		row[i] = WithAllDigits(ctx, row[i])
 	}
 	return row
 }
