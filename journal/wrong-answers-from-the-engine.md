@@ -29,11 +29,12 @@ A literal is rounded while the plan is built, so the parser hides it; other oper
 Checks and generated columns are evaluated outside a plan's nodes, so there the parser marks every operand. A parameter is marked like a
 literal. Its test failed at first because `PREPARE` parses through a third method, which had skipped all of the parser's corrections.
 
-For a text against a number, or an `ENUM` against anything else, even the scan was no judge, so MySQL 9.6 was asked: 60 pairs of columns,
+For a text against a number, or an `ENUM` against anything else, even the scan was no judge, so MySQL 9.6 was asked: 80 pairs of columns,
 each in 22 ways, with its answers recorded. The engine converts differently for a filter, an index, a hash and a merge. Writing MySQL's
 conversion into the comparison makes them agree, and costs only the index of the converted side; hiding the comparison would have made
 the join quadratic. The conversion first printed as its operand, and a correlated subquery still used the index: the planner matches by text.
-One difference was set aside unexplained: MySQL answered otherwise for a `DATE` column against a text column that holds a time of day.
+Converting every text to a `DOUBLE` was a wrong guess too: beyond 2^53 it found the neighbour of a `BIGINT`. MySQL's scan finds both and its
+index the right one, which we now always give.
 
 A test of checks that happened to have a virtual column showed that no check of such a table was tested at all: the engine looks for them on
 its own wrapper. A sixth of the generated tables have both, but no row broke the check, and Dolt hides it from `SHOW CREATE TABLE` too.

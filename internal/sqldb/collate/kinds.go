@@ -2,7 +2,10 @@ package collate
 
 import (
 	"fmt"
+	"math"
+	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -47,8 +50,12 @@ func comparedAs(own, other sql.Type) sql.Type {
 	switch kind, against := kindOf(own), kindOf(other); {
 	case own.Equals(other) || kind == numberKind || kind == dateKind || kind == otherKind:
 		return nil
+	case kind == textKind && (other.Equals(types.Int64) || other.Equals(types.Uint64)):
+		return types.InternalDecimalType // as with MySQL's indexes; a DOUBLE would take neighbours for each other
 	case against == numberKind || against == yearKind || kind == yearKind && (against == textKind || against == memberKind):
 		return types.Float64
+	case other.Equals(types.Date) && kind != yearKind:
+		return types.Date
 	case against == dateKind && kind != yearKind:
 		return types.DatetimeMaxPrecision
 	case kind == memberKind && !types.IsNullType(other):
@@ -137,6 +144,12 @@ func mendPair(ctx *sql.Context, comparison expression.Comparer) (sql.Expression,
 		return comparison, transform.SameTree, nil
 	}
 	left, right, same, err := OfOneKind(ctx, comparison.Left(), comparison.Right())
+	// The engine would make a decimal of the float, and 0 of one that is too large for that.
+	if a, b := left.Type(ctx), right.Type(ctx); types.IsDecimal(a) && types.IsFloat(b) {
+		left, same = converted{left, types.Float64}, transform.NewTree
+	} else if types.IsFloat(a) && types.IsDecimal(b) {
+		right, same = converted{right, types.Float64}, transform.NewTree
+	}
 	if same == transform.SameTree || err != nil {
 		return comparison, transform.SameTree, err
 	}
@@ -154,7 +167,7 @@ func isConstant(ctx *sql.Context, e sql.Expression) bool {
 	})
 }
 
-// converted is a value as a DOUBLE, a DATETIME or a text.
+// converted is a value as a number, a time or a text.
 type converted struct {
 	sql.Expression
 	typ sql.Type
@@ -190,12 +203,34 @@ func (c converted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	case err != nil || types.IsText(c.typ):
 		return text, err
 	case types.IsFloat(c.typ):
-		return expression.NewConvert(expression.NewLiteral(text, types.LongText), expression.ConvertToDouble).Eval(ctx, nil)
+		return leadingNumber(ctx, text)
+	case types.IsDecimal(c.typ):
+		return besideIntegers(ctx, text)
 	}
 	if value, _, err = c.typ.Convert(ctx, text); value == nil || err != nil && !sql.ErrTruncatedIncorrect.Is(err) {
 		return types.ZeroTime, nil // as in MySQL, a text that is no date comes before all dates
 	}
 	return value, nil
+}
+
+func leadingNumber(ctx *sql.Context, text string) (any, error) {
+	return expression.NewConvert(expression.NewLiteral(text, types.LongText), expression.ConvertToDouble).Eval(ctx, nil)
+}
+
+// besideIntegers gives a decimal that compares with any integer of 64 bits as the text does.
+func besideIntegers(ctx *sql.Context, text string) (any, error) {
+	const beyondIntegers = 1e20
+	value, err := leadingNumber(ctx, text)
+	if err != nil {
+		return nil, err
+	}
+	number, _ := value.(float64)
+	if math.Abs(number) < beyondIntegers {
+		if whole, ok := new(big.Int).SetString(strings.TrimSpace(text), 10); ok {
+			return types.InternalDecimalType.ConvertToDecimal(whole.String())
+		}
+	}
+	return types.InternalDecimalType.ConvertToDecimal(min(max(number, -beyondIntegers), beyondIntegers))
 }
 
 // AsDoubles converts two numbers of different types, unless both are integers, and so each pair in two rows. Equal ones

@@ -15,12 +15,13 @@ const kindsAnswers = "testdata/kinds.txt"
 
 var kindsFamilies = [][]struct{ typ, values string }{
 	{
-		{"INT", "0|1|2|3|20|2020"}, {"DECIMAL(6,1)", "0|1|2.5|2020"}, {"DOUBLE", "1|2.5|2020.2"}, {"YEAR", "0|2001|2020"},
-		{"VARCHAR(9)", "''|'a'|'b'|'1'|'01'|'1.0'|'2.5'|'2x'|'20'|'2020'|'a,b'"},
+		{"INT", "0|1|2|3|20|2020"}, {"DECIMAL(6,1)", "0|1|2.5|2020"}, {"BIGINT", "0|1|2|-1"}, {"DOUBLE", "1|2.5|2020.2|1e99"}, {"YEAR", "0|2001|2020"},
+		{"VARCHAR(9)", "''|'a'|'b'|'1'|'01'|'1.0'|'2.5'|'2x'|'20'|'2020'|'a,b'|'1e99'"},
 		{"ENUM('b','a','1')", "'a'|'b'|'1'"}, {"ENUM('a','c','b')", "'a'|'b'|'c'"}, {"SET('a','b')", "''|'b'|'a,b'"},
 	},
 	{{"VARCHAR(9) COLLATE utf8mb4_0900_ai_ci", "'A'|'a'|'c'"}, {"ENUM('b','a') COLLATE utf8mb4_0900_ai_ci", "'a'|'b'"}},
-	{{"DATE", "'2020-01-01'|'2020-01-02'"}, {"VARCHAR(20)", "'2020-01-01'|'2020-1-1'|'2020-01-01 00:00:00'|'2020-01-03'"}},
+	{{"DATE", "'2020-01-01'|'2020-01-02'"}, {"VARCHAR(20)", "'2020-01-01'|'2020-1-1'|'2020-01-01 00:00:00'|'2020-01-02 10:00:00'|'2020-01-03'"},
+		{"DATETIME(6)", "'2020-01-01'|'2020-01-02 10:00:00'|'2020-01-03 00:00:00.5'"}},
 }
 
 // kindsQueries each ask in several ways for one answer. MySQL is asked in the first, which no index can serve.
@@ -96,6 +97,18 @@ func recordKinds(t *testing.T) {
 		fmt.Fprintln(&recording, strings.Join(checksums, " "))
 	})
 	require.NoError(t, os.WriteFile(kindsAnswers, []byte(recording.String()), 0o600))
+}
+
+// MySQL's own answer here depends on its plan; this is the one that it gives through an index.
+func TestATextFindsALargeIntegerAndNotItsNeighbour(t *testing.T) {
+	d := newAtlas(t)
+	must(t, d, "CREATE TABLE l (id INT PRIMARY KEY, v VARCHAR(20), w INT, KEY (v))", "INSERT INTO l VALUES (1, '9007199254740993', 1), (2, '9007199254740997', 1)",
+		"CREATE TABLE r (id INT PRIMARY KEY, v BIGINT, w INT, KEY (v))", "INSERT INTO r VALUES (1, 9007199254740993, 1), (2, 9007199254740992, 1), (3, 9007199254740996, 1)")
+	for group, want := range map[int]string{0: "1,1", 2: "1", 3: "2"} {
+		for _, query := range kindsQueries[group] {
+			assert.Equal(t, []string{want}, answer(d, strings.ReplaceAll(query, "$", ""), false), query)
+		}
+	}
 }
 
 func TestJoinsKeepTheIndexOfASideThatIsNotConverted(t *testing.T) {

@@ -32,11 +32,17 @@ func MendIn(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeI
 	}
 	if a, b := left.Type(ctx), right.Type(ctx); types.IsNumber(a) && types.IsNumber(b) && (types.IsFloat(a) || types.IsFloat(b)) {
 		left, right, _ = collate.AsDoubles(ctx, left, right)
+	} else if types.IsTime(a) && types.IsTime(b) && !a.Equals(b) {
+		left, right = asDatetime(left), asDatetime(right)
 	} else if same == transform.SameTree && (!types.IsNumber(a) || !types.IsNumber(b) || !types.IsDecimal(a) && !types.IsDecimal(b)) {
 		return e, same, nil
 	}
 	left, right, _ = collate.ByWeights(ctx, left, right)
 	return &inValues{Expression: in, left: left, right: right, subquery: subquery}, transform.NewTree, nil
+}
+
+func asDatetime(e sql.Expression) sql.Expression {
+	return expression.NewConvertWithLengthAndScale(e, expression.ConvertToDatetime, types.MaxDatetimePrecision, 0)
 }
 
 var errMixedRowsInSubquery = errors.New("a row cannot be sought IN a subquery whose columns are of other kinds: CAST them, or use EXISTS")
