@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -83,6 +84,8 @@ func (f *Follower) Proved(now time.Duration, address string, proof Proof) {
 		return
 	}
 	state.Answered, state.Head, state.waitingSince = Ticket(proof.Ask.ID), proof.Head, now
+	// An earlier proof of a higher position says less than this one, and may be of a history that never comes.
+	state.unsettled = slices.DeleteFunc(state.unsettled, func(earlier Proof) bool { return earlier.Head.Position > proof.Head.Position })
 	state.unsettled = append(state.unsettled[:min(len(state.unsettled), maxUnsettled-1)], proof)
 	f.settleProofs()
 }
