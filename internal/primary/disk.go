@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -75,6 +76,10 @@ func (g *Group) tidyLog(ctx context.Context) {
 		if surplus >= min(keep, wal.SegmentSize) && g.store.Sync(ctx) == nil {
 			g.tell(func() { g.core.Compact(index) })
 			compacted = index
+			if keep < g.raftLogBytes() && surplus >= 2*wal.SegmentSize {
+				// A rush is over. By itself Go would keep pages in proportion to the half-empty spans that it has left.
+				debug.FreeOSMemory()
+			}
 		}
 		if g.failed(troubleTidy, status.Disk, g.log.Tidy(compacted)) {
 			sleep(ctx, 5*time.Second)
