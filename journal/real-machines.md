@@ -86,7 +86,7 @@ that for a lost relay.
   (1.7 cores), but they queue in its tunnel: confirmation then takes 22 ms, and a query 9 ms rather than 1.7.
 - The other machines' queries are only load. They do not know of the changes, so they took 1 to 2% of their answers for wrong, and were not counted.
   Every answer to the main generator was checked: 2.5 million in the first row.
-- The worst cases are stalls of 0.4 to 0.9 s on a few replicas, which held up queries too. **Their cause was not found.** Collection was
+- The worst cases are stalls of 0.4 to 0.9 s on a few replicas, which held up queries too. Their cause was not found then; see the next section. Collection was
   suspected, since they came near its turns and in the run that forced it. But a full pass on 12 replicas at once (3 to 7 s each) left their slowest query at 53 ms,
   against 55 ms on their neighbours; that run had no changes. A probe for stalls of the whole machine or its disk was on in one run with changes, which had none.
 - With the leader lost, another led within about a second. The 64 writers take 2 s to give up on a silent machine, which is most of the 2.9 s. Each then failed one
@@ -110,6 +110,41 @@ It looked like a burst outgrowing TCP's window, but no setting moved it. The cau
 and gave that time to all before it, although on a slow link the latest is still on its way. Since `462fcbe` it leaves out changes that cannot have
 arrived, which took the median at 200 a second from 153 to 99 ms. The first table was taken after that, with CUBIC as it comes on the primaries and relays.
 The benchmark also had no way to give up on a silent machine; `cdd8b7d` added one before the leader was destroyed.
+
+## The stalls of 0.4 to 0.9 s
+
+In the first series a few replicas stalled, queries too, near turns of collection. To tell a machine's stalls from a node's, each machine got a probe:
+a real-time thread on every processor that slept 5 ms at a time, a UDP round trip to the generator every 20 ms, and the kernel stack of every
+blocked thread of a node every 50 ms. The generator logged each answer that took over 60 ms. Most of this ran on 48 replicas, six to a machine, at `6606ed8`.
+
+| Suspect | Trial | Worst lag | Worst query |
+|---|---|--:|--:|
+| Routine collection | forced twice on 24 replicas, under 5 changes and 10,000 queries a second | 46 ms | 40 ms |
+| The full pass | forced on 24, then on every node, under 10 changes a second | 33 ms | 52 ms |
+| A cold page cache | emptied 40 s before the run; both kinds of pass | 20 ms | 17 ms |
+| Large writes, `fsync` and `unlink` | 2 GB written, synced and removed beside a node | the probe saw nothing | |
+| The index paged out | on the disk as it comes | 24 ms | 8 ms |
+| A slow disk, and cold packs | capped at 1,000 operations and 30 MiB a second; both kinds of pass | 179 ms | 185 ms |
+| **The index paged out, on that disk** | | **900 ms** | 428 ms |
+| **Freed memory** | 10 GB of page cache dropped during the run | 219 ms | **523 ms** |
+
+**Collection was a wrong guess.** Two other things give such stalls.
+
+*The host.* A guest hands freed memory back through its balloon device, in a round every 2 s or so, and during a round the machine's network stands still.
+Its processors run on. No node is needed: a Python process that freed 1, 4 and 10 GB
+held up the UDP probe for at most 48, 93 and 111 ms at a time, and where the balloon's interrupts were counted, in step with them. Under load the pauses came in bursts of up to 0.55 s,
+for about 17 s. These guests also page out file data that has been idle for a minute, so they free memory unasked.
+
+*The node.* The index is mapped, and applying a change looked up its chunks one after the other, so each page that was missing cost its own wait for the disk.
+The blocked threads were in `filemap_fault` ten times as often as in `pread`. A fault also keeps its processor from Go's scheduler: `/healthz`, which reads no data, took up to 187 ms.
+
+Now a batch of look-ups times its first loads, and if they went to the disk it asks for all the other pages at once (`2fb1e9d`). In `BenchmarkUnfound`, 128 cold look-ups take
+1.2 to 1.3 ms instead of 8.7 to 10.6, and warm ones 17 µs instead of 15 to 16.5. On the machines, with the index paged out again every second, p99 lag seemed to fall from 22-30 to 16-18 ms,
+but swapping the builds showed that most of that was the machines: 22-30 against 25-26 on one pair, and 19-26 against 16-18 on the other. Their disks answer in about 0.1 ms. The gain should
+grow with a disk's latency, which could not be set here. **It does nothing for a disk that is at its limit of operations**, where only memory enough for the index helps.
+`FADV_RANDOM` on packs was tried as well: a quarter fewer bytes read, the same number of operations, and not kept.
+
+Which of the two struck in the first series cannot be told now. The host is the likelier: with no help from outside, no index that was in use was seen to leave memory.
 
 ## 1,000 replicas, five hops deep
 
