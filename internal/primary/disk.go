@@ -77,7 +77,7 @@ func (g *Group) tidyLog(ctx context.Context) {
 			g.tell(func() { g.core.Compact(index) })
 			compacted = index
 			if keep < g.raftLogBytes() && surplus >= 2*wal.SegmentSize {
-				// A rush is over. By itself Go would keep pages in proportion to the half-empty spans that it has left.
+				// A rush is over. By itself Go would take half a minute to give its memory back.
 				debug.FreeOSMemory()
 			}
 		}
