@@ -21,6 +21,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [chunks-and-the-raft-log](chunks-and-the-raft-log.md): making a write's chunks durable with it, and applying it at most once
 - [standing-in-turn](standing-in-turn.md): quick elections without split votes
 - [the-raft-log-on-disk](the-raft-log-on-disk.md): what the one sync of each write costs
+- [the-tail-in-memory](the-tail-in-memory.md): memory that stayed after two million changes, with no leak
 - [a-voters-damaged-data](a-voters-damaged-data.md): recovering without destroying the last copy
 - [a-snapshot-under-writes](a-snapshot-under-writes.md): spooling the Raft log while a voter copies
 - [a-leader-that-cannot-supply](a-leader-that-cannot-supply.md): a wedge that only a starved machine showed

@@ -75,6 +75,7 @@ type entryLog struct {
 	entries []*pb.Entry
 	// ends has, for each entry, the size of all entries up to and including it, from an arbitrary start.
 	ends []int64
+	slab slab
 }
 
 // entryOverhead is about what an entry takes in memory besides its data.
@@ -129,8 +130,8 @@ func (l *entryLog) append(entries []*pb.Entry) {
 		return
 	}
 	l.truncate(entries[0].GetIndex() - 1)
-	l.entries = append(l.entries, entries...)
 	for _, e := range entries {
+		l.entries = append(l.entries, l.slab.pack(e))
 		end := sizeOf(e)
 		if len(l.ends) > 0 {
 			end += l.ends[len(l.ends)-1]
