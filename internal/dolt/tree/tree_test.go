@@ -101,6 +101,7 @@ func checkReads(t *testing.T, random *rand.Rand, tr tree.Tree, model map[string]
 	require.EqualValues(t, len(keys), tr.Count())
 	at := func(c *tree.Cursor, i int) {
 		require.Equal(t, i >= 0 && i < len(keys), c.Valid())
+		require.EqualValues(t, max(i, 0), c.Ordinal())
 		if c.Valid() {
 			require.True(t, keys[i] == string(c.Key()) && model[keys[i]] == string(c.Value()))
 		}
