@@ -36,3 +36,19 @@ for the writes. That is from reading the code, and was not measured over sockets
 
 No limit, timeout or seed in `test/faults` was loosened. The nemesis's faults became shorter on average when two more lengths were
 added, in the same change that added a lane, shortened the rests and aimed at the leader.
+
+## The changes since `6606ed8`
+
+Every assertion that was removed or changed, and every new skip, was judged in the same way. One check had been lost.
+
+| Change | Verdict |
+|---|---|
+| The tree's model test no longer compares `Cursor.Ordinal` | **Lost by accident.** The line went when the method did, and the method came back without it. It is back, and passes |
+| The engine's suite skips its cases on `SUM` and `AVG` as `DOUBLE`, a union's inner `LIMIT`, `COALESCE(1, 0.0)` and an empty `JSON_ARRAYAGG` | Sound. The statements were run on MySQL 9.6 and on a node: every value agreed, and so contradicts the suite where it was skipped for its value. One type differs: a column made from `SUM` or `AVG` of an `INT` is `DECIMAL(42, n)` here, and has 32 or 14 digits in MySQL. Of the skipped query with five window functions, only its `AVG` was compared |
+| The suite's harness turns decimals into floats in any query with `SUM` or `AVG` | Weaker in the suite, which no longer sees those types. The recorded answers of MySQL check the digits |
+| Beside Dolt, a comparison with more digits than its `DECIMAL` column is asked with a `CAST` | Sound for queries: we still get the plain text. Writes get the `CAST` on both sides, and Dolt's search of our index is left out for those conditions. A new test has the plain `UPDATE` and `DELETE`, with and without an index |
+| Beside Dolt, one `CHECK` next to a virtual column is cut from our `SHOW CREATE TABLE` | Sound. The pattern is that one constraint, and a new test demands that it is shown and enforced |
+| A second process under one name is first told that the name is taken, and only then that it is a duplicate | As strict. It is refused at each step, and must still be reported |
+| A restored group is stopped only by a report with a seal | Follows the new rule. New tests cover a log without seals, and forged reports |
+| The nemesis's imports and scans became releases | Stricter: they add merges, tags, amends and Dolt's client, and a test shows that one wrong row is noticed |
+| A wipe ends a node's excuse of a damaged disk; only error 1049 counts as "pruned" | Stricter |
