@@ -11,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/repo/repotest"
+	"github.com/relaychain/relaychain/internal/sqldb/direct"
 )
 
 // onSubmit runs f once, between the making of the next proposal and its judging.
@@ -66,6 +67,52 @@ func TestUnknownOutcomeIsNotRetried(t *testing.T) {
 	node.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error { return repo.ErrUnavailable }})
 	c.refused("UPDATE t SET v = v + 1", 1297, "try again")
 	c.expect("SELECT v, relaychain_position() FROM t WHERE id = 1", "11,5")
+}
+
+// The node fails every read but would take a write, as when a majority returns in the middle of a statement.
+func TestARefusedStatementWritesNothing(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	for _, write := range []string{
+		"CREATE DATABASE other", "CREATE DATABASE IF NOT EXISTS other", "DROP DATABASE db", "ALTER DATABASE db COLLATE utf8mb4_general_ci",
+		"CREATE TABLE u (id INT)", "UPDATE t SET v = 1 WHERE id = 1", "CALL dolt_branch('x')", "CALL dolt_commit('--allow-empty', '-m', 'x')",
+	} {
+		node.SetFaults(repotest.Faults{Stale: true})
+		c.refused(write, 1297, "try again")
+		node.SetFaults(repotest.Faults{})
+		assert.Equal(t, "3", c.ask("SELECT relaychain_position()"), write)
+	}
+}
+
+func TestAnErrorAfterTheWriteSaysThatItHappened(t *testing.T) {
+	node := newNode(t)
+	server := serve(t, Options{Node: node})
+	c, killer := server.withTable(), server.connect("db")
+	kill := "KILL QUERY " + c.ask("SELECT CONNECTION_ID()")
+	for _, write := range []string{"CALL dolt_branch('x')", "CALL dolt_tag('v')", "CREATE DATABASE other", "DROP DATABASE other", "DELETE FROM t"} {
+		before := c.ask("SELECT relaychain_position()")
+		onSubmit(node, func() { killer.must(kill) })
+		assert.Regexp(t, "^(0?$|error 1180)", c.ask(write), write)
+		assert.NotEqual(t, before, c.ask("SELECT relaychain_position()"), write)
+	}
+
+	// The commit of earlier work is not the statement's own write.
+	c.must("BEGIN", "INSERT INTO t VALUES (3, 30)")
+	c.refused("CALL dolt_branch('x')", 1007, "exists")
+	c.must("ROLLBACK")
+	c.expect("SELECT id FROM t", "3")
+
+	c.must("CREATE TABLE many (id INT PRIMARY KEY)")
+	onSubmit(node, func() { killer.must(kill) })
+	c.refused("INSERT INTO many VALUES ("+strings.Join(numbers(2*direct.BatchRows), "), (")+") RETURNING id", 1180, "write happened")
+	killer.expect("SELECT COUNT(*) FROM many", fmt.Sprint(2*direct.BatchRows))
+}
+
+func numbers(n int) (texts []string) {
+	for i := range n {
+		texts = append(texts, fmt.Sprint(i))
+	}
+	return texts
 }
 
 func TestPanicEndsOneTransaction(t *testing.T) {

@@ -22,11 +22,15 @@ const (
 )
 
 var (
-	errTooOld = errors.New("the transaction reached the maximum age")
-	errPanic  = errors.New("internal error; the transaction was rolled back")
+	errTooOld     = errors.New("the transaction reached the maximum age")
+	errPanic      = errors.New("internal error; the transaction was rolled back")
+	errAfterWrite = errors.New("the write happened, but the statement then failed")
 )
 
-func isUnknownOutcome(err error) bool { return errors.Is(err, repo.ErrUnknownOutcome) }
+// mayHaveWritten picks the errors that no other may replace.
+func mayHaveWritten(err error) bool {
+	return errors.Is(err, repo.ErrUnknownOutcome) || errors.Is(err, errAfterWrite)
+}
 
 func is[T error](err error) bool {
 	_, ok := errors.AsType[T](err)
@@ -40,7 +44,9 @@ func MySQLError(err error) *mysql.SQLError {
 		return mysql.NewSQLError(number, state, "%s%s", err.Error(), advice)
 	}
 	switch {
-	case isUnknownOutcome(err):
+	case errors.Is(err, errAfterWrite):
+		return as(erDuringCommit, "40003", "; do not send it again")
+	case errors.Is(err, repo.ErrUnknownOutcome):
 		return as(erDuringCommit, "40003", "; check whether it happened before you send it again")
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable):
 		return as(erTemporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")

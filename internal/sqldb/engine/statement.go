@@ -157,7 +157,7 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 	s.activity.begin(statement.Text, s.GetCurrentDatabase(), cancel)
 	defer func() { s.activity.begin("", s.GetCurrentDatabase(), nil) }()
 	err := s.settle(s.Context(ctx), body)
-	if err != nil && errors.Is(context.Cause(ctx), bounds.ErrMemory) && !isUnknownOutcome(err) {
+	if err != nil && errors.Is(context.Cause(ctx), bounds.ErrMemory) && !mayHaveWritten(err) {
 		return bounds.ErrMemory
 	}
 	return err
@@ -185,13 +185,11 @@ func (s *Session) enter(statement Statement) error {
 // settle runs body, and then commits, undoes or keeps what it did.
 func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error {
 	tx, before := s.tx, s.tx.Savepoint()
-	err := func() (err error) {
-		defer s.contain(&err)
-		if err := body(ctx); err != nil || s.current.failure != nil {
-			return cmp.Or(s.current.failure, err)
-		}
-		return s.commitIfDue(ctx)
-	}()
+	err := s.complete(ctx, body)
+	if err != nil && s.current.wrote {
+		// Only the text is kept, as any cause would tell the client that nothing happened.
+		err = fmt.Errorf("%w: %s", errAfterWrite, err.Error())
+	}
 	if errors.Is(err, direct.ErrDeclined) {
 		return err
 	}
@@ -204,7 +202,7 @@ func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error 
 	}
 	s.current.text = ""
 	switch {
-	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && !isUnknownOutcome(err):
+	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && !mayHaveWritten(err):
 		s.endTransaction()
 		return s.tooOld()
 	case err == nil && s.current.chain && s.tx.Finished():
@@ -220,6 +218,18 @@ func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error 
 		s.keepTransaction()
 	}
 	return err
+}
+
+// complete runs body, and the commit that may follow it.
+func (s *Session) complete(ctx *sql.Context, body func(*sql.Context) error) (err error) {
+	defer s.contain(&err)
+	if err = body(ctx); mayHaveWritten(err) {
+		return err
+	}
+	if err = cmp.Or(s.current.failure, err); err != nil {
+		return err
+	}
+	return s.commitIfDue(ctx)
 }
 
 // commitIfDue finishes the transaction if the statement ends it.

@@ -51,13 +51,16 @@ func (r rules) Need() repo.Need {
 }
 
 func (r rules) MayWrite() error {
+	if failure := r.s.current.failure; failure != nil { // the client will be told that nothing happened
+		return failure
+	}
 	if r.s.tx.readOnly || r.s.settings.readOnly {
 		return sql.ErrReadOnlyTransaction.New()
 	}
 	return r.s.require(ReadWrite, "writing")
 }
 
-func (r rules) Wrote(position ledger.Position) { r.s.lastWrite = position }
+func (r rules) Wrote(position ledger.Position) { r.s.lastWrite, r.s.current.wrote = position, true }
 
 // InTransaction reports whether the next statement continues a transaction.
 func (s *Session) InTransaction() bool {
@@ -113,6 +116,7 @@ func (s *Session) commitEarlierWork(ctx *sql.Context) error {
 		return nil
 	}
 	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(defaultMessage)})
+	s.current.wrote = false
 	s.restart()
 	return err
 }
