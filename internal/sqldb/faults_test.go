@@ -96,11 +96,16 @@ func TestAnErrorAfterTheWriteSaysThatItHappened(t *testing.T) {
 		assert.NotEqual(t, before, c.ask("SELECT relaychain_position()"), write)
 	}
 
-	// The commit of earlier work is not the statement's own write.
-	c.must("BEGIN", "INSERT INTO t VALUES (3, 30)")
+	c.must("BEGIN", "SELECT * FROM t")
 	c.refused("CALL dolt_branch('x')", 1007, "exists")
+	c.must("BEGIN", "INSERT INTO t VALUES (3, 30)")
+	c.refused("CALL dolt_branch('x')", 1180, "transaction was committed.*exists")
+	c.must("BEGIN", "INSERT INTO t VALUES (4, 40)")
+	onSubmit(node, func() { node.SetFaults(repotest.Faults{Stale: true}) })
+	c.refused("BEGIN", 1180, "transaction was committed")
+	node.SetFaults(repotest.Faults{})
 	c.must("ROLLBACK")
-	c.expect("SELECT id FROM t", "3")
+	c.expect("SELECT id FROM t", "3; 4")
 
 	c.must("CREATE TABLE many (id INT PRIMARY KEY)")
 	onSubmit(node, func() { killer.must(kill) })

@@ -24,7 +24,7 @@ const (
 var (
 	errTooOld     = errors.New("the transaction reached the maximum age")
 	errPanic      = errors.New("internal error; the transaction was rolled back")
-	errAfterWrite = errors.New("the write happened, but the statement then failed")
+	errAfterWrite = errors.New("the statement then failed")
 )
 
 // mayHaveWritten picks the errors that no other may replace.
@@ -45,7 +45,7 @@ func MySQLError(err error) *mysql.SQLError {
 	}
 	switch {
 	case errors.Is(err, errAfterWrite):
-		return as(erDuringCommit, "40003", "; do not send it again")
+		return as(erDuringCommit, "40003", "")
 	case errors.Is(err, repo.ErrUnknownOutcome):
 		return as(erDuringCommit, "40003", "; check whether it happened before you send it again")
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable):

@@ -88,8 +88,8 @@ type statementState struct {
 	callDatabase string
 	// chain keeps START TRANSACTION in force after the implicit commit of DDL, as in Dolt.
 	chain bool
-	// wrote means that the statement's own write is confirmed, whatever fails afterwards.
-	wrote bool
+	// wrote tells the client what is confirmed already, should the statement fail afterwards.
+	wrote string
 	// failure is an error that an interface of go-mysql-server had no way to return.
 	failure   error
 	iterators map[sql.RowIter]bool

@@ -186,9 +186,9 @@ func (s *Session) enter(statement Statement) error {
 func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error {
 	tx, before := s.tx, s.tx.Savepoint()
 	err := s.complete(ctx, body)
-	if err != nil && s.current.wrote {
+	if err != nil && s.current.wrote != "" {
 		// Only the text is kept, as any cause would tell the client that nothing happened.
-		err = fmt.Errorf("%w: %s", errAfterWrite, err.Error())
+		err = fmt.Errorf("%s, but %w: %s", s.current.wrote, errAfterWrite, err.Error())
 	}
 	if errors.Is(err, direct.ErrDeclined) {
 		return err

@@ -60,7 +60,7 @@ func (r rules) MayWrite() error {
 	return r.s.require(ReadWrite, "writing")
 }
 
-func (r rules) Wrote(position ledger.Position) { r.s.lastWrite, r.s.current.wrote = position, true }
+func (r rules) Wrote(position ledger.Position) { r.s.lastWrite, r.s.current.wrote = position, "the write happened" }
 
 // InTransaction reports whether the next statement continues a transaction.
 func (s *Session) InTransaction() bool {
@@ -115,8 +115,10 @@ func (s *Session) commitEarlierWork(ctx *sql.Context) error {
 	if !s.spansStatements() {
 		return nil
 	}
-	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(defaultMessage)})
-	s.current.wrote = false
+	outcome, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(defaultMessage)})
+	if outcome.Moved {
+		s.current.wrote = "the open transaction was committed"
+	}
 	s.restart()
 	return err
 }
