@@ -20,37 +20,45 @@ Each machine struck its own node on a seeded schedule, while a second seeded sch
 overlapped. A power loss drops what was not synced. A clock jumped by 5 s, an hour, 8 days or 400 days, either way. Only one voter at
 a time lost its disk.
 
-| | First run | Second run |
-|---|--:|--:|
-| Commit | `8b1cd71` | `28849c1` |
-| Length; `hold` | 8 min 10 s; 3 s | 6 min 10 s; 1 s |
-| Kills, about half with three more during the start | 88 | 69 |
-| Stops by SIGTERM; pauses | 35; 48 | 30; 24 |
-| Power losses, of a machine or a group; of those, all three voters | 13; 7 | 8; 3 |
-| Two-way; one-way partitions | 7; 13 | 6; 10 |
-| Wiped; old disks | 50; 47 | 28; 32 |
-| Full disks; all three voters' at once, then killed | 87; 0 | 55; 3 |
-| Slow disks; links with loss and delay | 4; 7 | 5; 2 |
-| Clock jumps | 71 | 65 |
-| **Faults** | **470** | **337** |
-| Writes; confirmed; with an unknown outcome | 47,608; 34,814; 67 | 34,314; 25,096; 113 |
-| Reads; refused or unanswered | 616,020; 66,406 | 477,183; 50,999 |
-| Resyncs | 151 | 73 |
-| Checks | 3,488,037 | 2,682,574 |
-| **Violations** | **0** | **0** |
+| Commit | `8b1cd71` | `28849c1` | `5dae3bb` | `be8a8de` |
+|---|--:|--:|--:|--:|
+| Length; `hold` | 8 min 10 s; 3 s | 6 min 10 s; 1 s | 12 min; 3 s | 12 min; 3 s |
+| Kills, about half with three more during the start | 88 | 69 | 172 | 172 |
+| Stops by SIGTERM; pauses | 35; 48 | 30; 24 | 105; 174 | 107; 174 |
+| Power losses, of a machine or a group; of those, all three voters | 13; 7 | 8; 3 | 24; 12 | 24; 12 |
+| Two-way; one-way partitions | 7; 13 | 6; 10 | 22; 19 | 22; 19 |
+| Wiped; old disks | 50; 47 | 28; 32 | 96; 95 | 96; 92 |
+| Full disks | 87 | 55 | 110 | 107 |
+| Slow disks; links with loss and delay | 4; 7 | 5; 2 | 3; 5 | 3; 5 |
+| Clock jumps | 71 | 65 | 204 | 204 |
+| **Faults** | **470** | **337** | **1,029** | **1,025** |
+| Writes; confirmed; with an unknown outcome | 47,608; 34,814; 67 | 34,314; 25,096; 113 | 64,097; 46,128; 159 | 69,168; 48,569; 171 |
+| Reads; refused or unanswered | 616,020; 66,406 | 477,183; 50,999 | 1,421,259; 217,685 | 1,436,026; 231,242 |
+| Imports of 2 to 9 MB, too big to travel with their entry | 0 | 28 | 29 | 29 |
+| Resyncs | 151 | 73 | 215 | 198 |
+| Checks | 3,488,037 | 2,682,574 | 5,931,080 | 5,988,418 |
+| **Violations** | **0** | **0** | **1** | **0** |
 
 After each run all 19 nodes served the last write with no operator, and `verify` found every disk whole. No process exited by itself.
-The second run also had 28 imports of 2 to 9 MB, too big to travel with their entry. Of these, 25 were read back from a primary; one was
-refused without a majority, one on a full disk, and one was given up after 30 s. Its draw paused no voter.
+In the second run, one import was refused without a majority, one on a full disk, and one was given up after 30 s. Its draw paused no voter.
+Rehearsals at `2fb1e9d` (342 faults), `a5b3793` (562 faults, 4.1 million checks) and `f054001` (4 minutes) had no violation.
 
-Two things in the logs were followed up:
+**The violation at `5dae3bb` was the product's.** `CREATE DATABASE` returned error 1297, which says that it is safe to try again, and landed all the same.
+The retry was told that the database exists. The check for the name had failed for want of a majority, and that failure was kept for the end of the
+statement. The statement went on, the majority came back in time for the write, and the old failure was reported over its success. It shows every time on
+one machine if two voters are paused for 7 s, a little longer than a read waits. Since `f8da388` the failure stops the write.
 
-- **A false `duplicate_identity`**, 7 times in the first run's 551 starts of replicas. Those that were looked at came within seconds of
-  several starts in a second. From the code, a dead process's join was still on its way, landed after its successor's, and took the name.
-  The live one joins again by itself; in the logs the problem lasted 0.1 to 1.9 s. It costs a warning and that much time, and is not fixed.
+The run at `be8a8de` repeats that one, with the same limits, load and length, the same seeds for the checker and for each machine, and power losses at the same times.
+**It is not an exact repeat:** the schedule of partitions, spoilt links and slow disks had not been kept, so those 49 were drawn again. Nor need a
+repeat hit so narrow a window. The better evidence for the fix is the 7 s pause, after which the database now does not exist.
+
+Two things in the logs of the first run were followed up:
+
+- **A false `duplicate_identity`**, 7 times in 551 starts of replicas, for 0.1 to 1.9 s. A dead process's join was still on its way, landed after its
+  successor's, and took the name. It [was fixed](restarts-holds-and-twins.md#no-length-of-time-proves-that-a-process-is-alive), and did not come in the 2,405 starts of the last two runs.
 - **"Cannot replay the Raft log yet: chunk is missing"** on a voter that was catching up from an old disk when that filled up. Such a voter
   may append committed entries before it has their chunks, and it recovered once it had room. In case a full disk alone
-  could cause it, the second run filled all three disks at once and killed the voters meanwhile. The warning did not come again.
+  could cause it, the later runs filled all three disks at once and killed the voters meanwhile. The warning did not come again.
 
 ## The Ferngate topology
 
