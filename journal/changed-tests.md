@@ -52,3 +52,4 @@ Every assertion that was removed or changed, and every new skip, was judged in t
 | A restored group is stopped only by a report with a seal | Follows the new rule. New tests cover a log without seals, and forged reports |
 | The nemesis's imports and scans became releases | Stricter: they add merges, tags, amends and Dolt's client, and a test shows that one wrong row is noticed |
 | A wipe ends a node's excuse of a damaged disk; only error 1049 counts as "pruned" | Stricter |
+| `dolt_branch` of a name that exists, in a transaction that has written, must now fail with 1180 and not 1007 | Follows the new rule, and is stricter. The message must name both the commit and the cause, and the row must still be there. A transaction that has only read must still get 1007, and a failing `BEGIN` was added |

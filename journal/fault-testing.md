@@ -24,7 +24,8 @@ where outcomes are unknown), all feeds must agree, and Porcupine orders the answ
 
 ## What was found
 
-No run showed a wrong answer or lost a confirmed write. The faults in the product were wedges and misleading reports.
+No run showed a wrong row or lost a confirmed write. One promise was broken, as [the next section](#a-write-that-landed-after-its-error) tells.
+The other faults in the product were wedges and misleading reports.
 
 | Found by | What happened | Cure |
 |---|---|---|
@@ -35,9 +36,37 @@ No run showed a wrong answer or lost a confirmed write. The faults in the produc
 | duplicate identity | Only the refused process said so; status at any other address did not. | The leader reports it. |
 | nemesis | The leader called a quick restart a duplicate identity. | It waits until the old process reports again. The restarted follower itself still logged that warning, in about 4 of 190 restarts. |
 | replacing a voter | The answer, through a voter that did not lead, still listed the removed one. | Fixed in the group. |
+| promoting after a restore | **After `promote`, followers refused reads.** They had a proof from the restored primary, of a position that the promoted history had not reached, and later proofs waited behind it until the log grew that long. | A newer proof overtakes an earlier one of a higher position (5e792a9). `TestAProofOfALostHistoryDoesNotHoldUpLaterOnes` covers it. |
+| two million tombstones, later | The primary stayed at 93 to 94 MB, against a bound of 89 to 90. It was no leak: small objects of the Raft tail had scattered the heap. | [Slabs](the-tail-in-memory.md). The bound was not moved. |
 
-The first two came from a mistake in the tests. An old copy was put back without a sync, and a later power loss cut its packs
+The first two in the table came from a mistake in the tests. An old copy was put back without a sync, and a later power loss cut its packs
 short. That is a kind of damage which the tests had not meant to inject, and far more of it than one flipped byte.
+
+## A write that landed after its error
+
+The promise is that after any error but 1180 a statement committed nothing, so that a client may send it again. It was broken in three ways.
+
+| Found by | What happened | Cure |
+|---|---|---|
+| the nemesis at f054001, twice in 30 minutes; and on virtual machines at 5dae3bb | **`CREATE DATABASE` landed, and its client got 1297, "safe to try again".** The engine asks whether the name exists through an interface that cannot fail. With no majority, that error was saved for later and the answer was "no". The majority came back, the write went through, and the saved error was reported over it. The retry then got 1007 for a name that is used once. | Nothing is submitted once a failure is saved, and none replaces an unknown outcome (f8da388). `TestARefusedStatementWritesNothing` |
+| looking for the same kind | A statement that was interrupted after its commit got 1317. | It gets 1180, and the message says that the write happened (f8da388). `TestAnErrorAfterTheWriteSaysThatItHappened` |
+| the probe below, at f8da388 | **The open transaction landed, and its client got 1297 or 1317.** A second `BEGIN`, or a procedure, commits it first. The first cure left that out on purpose, as not being the statement's own write. A client that ran the transaction again would have written it twice. | Any failure after any commit in a statement is 1180 (be8a8de). The same test |
+
+The first needs a majority to return in the middle of one statement. The nemesis did that to a `CREATE DATABASE` only twice in half an hour,
+and it never sends `KILL QUERY`. So a throwaway probe went for the kind: 37 forms of writing statement (DML, prepared and not, `LOAD DATA`, DDL,
+the procedures, implicit commits) at three voters, with each one's effect looked up afterwards and compared with its answer.
+
+| Fault | Statements at f8da388 | Wrong | At be8a8de | Wrong |
+|---|--:|--:|--:|--:|
+| `KILL QUERY` at a random moment | 48,605 | **105** | 38,799 | 0 |
+| Two voters paused for 5 to 13 s, 14 to 16 times | 4,654 | 0 | 7,310 | 0 |
+| The same, with `max_transaction_age` at 3 s | 3,099 | 0 | 2,540 | 0 |
+
+At be8a8de the three rows had 182, 1 and 2 answers that said the open transaction was committed and were checked for its row, so each reached the case.
+
+The record is weaker here than it looks. It keeps the feed of the churn's database only. A release's write that lands after an error shows
+through its retry or the next check, which is why the report filed this under "linearizable". A refused `DROP DATABASE` is sent again with
+`IF EXISTS`, and so is never judged.
 
 ## Mistakes in the tests
 
