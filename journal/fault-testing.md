@@ -83,20 +83,32 @@ through its retry or the next check, which is why the report filed this under "l
 
 ## The full sizes
 
-| Scenario | Result |
-|---|---|
-| A relay lags by 90 s | 130,000 answers, none wrong; the lagging side caught up 7 s after healing |
-| 216,000 changes | Replicas answered after 10.6 s (same relay), 15.2 s (a relay never used) and 44.6 s (own relay just wiped); none was resynced |
-| 30 leaders killed | Writes resumed after 47 to 865 ms |
-| 30 power losses of all voters | Writes resumed 0.2 to 2.4 s after the start; nothing confirmed was lost |
-| 800 flipped bytes in packs, index, refs, log and manifest | No wrong row, and no operator |
-| A 500 MB import | 1,153 small writes passed it, the worst in 608 ms, with no election |
-| A first copy of 90 MB at 1 MiB/s, with a hold of 3 s | It finished in 89 s, while every hop collected |
-| The nemesis on a build with the race detector, 2 minutes | No race was reported |
+The last column is from be8a8de, where all 27 tests passed in one run. Its first ten minutes shared the machine with the long run.
 
-## The long run
+| Scenario | When the tests were new | At be8a8de |
+|---|---|---|
+| A relay lags by 90 s | 130,000 answers, none wrong; the lagging side caught up 7 s after healing | 303,000; 0.3 s |
+| 216,000 changes | Replicas answered after 10.6 s (same relay), 15.2 s (a relay never used) and 44.6 s (own relay just wiped); none was resynced | 4.4, 4.4 and 11.2 s |
+| 30 leaders killed | Writes resumed after 47 to 865 ms | 10 to 54 ms |
+| 30 power losses of all voters | Writes resumed 0.2 to 2.4 s after the start; nothing confirmed was lost | 145 to 186 ms |
+| 800 flipped bytes in packs, index, refs, log and manifest | No wrong row, and no operator | The same |
+| A 500 MB import | 1,153 small writes passed it, the worst in 608 ms, with no election | 6,607; 12 ms |
+| A first copy of 90 MB at 1 MiB/s, with a hold of 3 s | It finished in 89 s, while every hop collected | 86 s |
+| Two million tombstones | See above | Memory on first coming within the bound of about 75 MB: 52 MB on the primary, and 36, 58 and 51 down the chain; a fresh node has 14. Disk: 12, 6, 0 and 0 MB |
+| The nemesis on a build with the race detector, 2 minutes | No race was reported | Not repeated |
 
-After the last change to the product, at 462fcbe, the nemesis ran for 30 minutes at the Ferngate size with seed 1, once: 9,745 faults,
-4.1 million reads, no violation. [promises.md](../docs/promises.md) has the counts. The machine's load average was 240 to 370, so it also
-tested nodes that are starved of CPU. Only about 19,000 writes ran under faults, and no clock was moved; the runs on
-[real machines](real-machines.md) had more writes, and clock jumps.
+The load differed, so the columns are no measure of a gain.
+
+## The long runs
+
+Each was 30 minutes of the nemesis at the Ferngate size, at a load average of about 300, so they also tested nodes that are starved of CPU.
+
+| Commit | Seed | Faults | Writes under faults | Reads | Violations | |
+|---|--:|--:|--:|--:|--:|---|
+| 462fcbe | 1 | 9,745 | 19,196 | 4,129,451 | 0 | No clock was moved, and there were no releases |
+| f054001 | 2 | 10,149 | 130,002 | 4,751,335 | **2** | Both were `CREATE DATABASE`. No Dolt client. The test stopped before it verified the disks |
+| f8da388 | 2 | | | | | Ended after 7 minutes and not judged, as the probe had shown that the cure was incomplete |
+| be8a8de | 2 | 10,013 | 129,767 | 4,746,440 | 0 | The same limits, and Dolt's clones and pushes. All 249 disks were whole |
+
+[promises.md](../docs/promises.md) has the last one's counts. It does not by itself show the cure, since a seed fixes the faults but not the statements that they
+meet. The regression tests and the probe do.
