@@ -60,7 +60,9 @@ func (r rules) MayWrite() error {
 	return r.s.require(ReadWrite, "writing")
 }
 
-func (r rules) Wrote(position ledger.Position) { r.s.lastWrite, r.s.current.wrote = position, "the write happened" }
+func (r rules) Wrote(position ledger.Position) {
+	r.s.lastWrite, r.s.current.wrote = position, "the write happened"
+}
 
 // InTransaction reports whether the next statement continues a transaction.
 func (s *Session) InTransaction() bool {
