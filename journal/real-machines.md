@@ -3,7 +3,7 @@
 Everything else was measured with processes on one machine, where links are loopback and all nodes share a clock and a page cache.
 These runs used virtual machines (AMD EPYC, Linux 7.3, ext4, 4 GiB of memory a core). Their traffic goes through tunnels that use the
 machines' own cores, with 60,000-byte packets and a round trip of 1 to 2 ms at best. Speeds vary between machines and runs: in one
-run the hosts took up to 60% of one machine's CPU time for seconds on end. Each figure is from one run.
+run the hosts took up to 60% of one machine's CPU time for seconds on end. Each figure is from one run; a cell with several has all its runs, in order.
 
 Nodes were deployed as [deployment.md](../docs/deployment.md) says: `init` from a topology file, a `relaychain` account, TLS and a password,
 and the data in a directory of its own. There was no systemd, so a script stood in for the unit. The page lacked one step: a data
@@ -62,19 +62,52 @@ Two things in the logs of the first run were followed up:
 
 ## The Ferngate topology
 
-Nodes at `33599ba`, with default settings but for a 1 GiB cache on the primaries. The 3 primaries and 6 relays had 8 cores each, and the 240
+Nodes had default settings but for a 1 GiB cache on the primaries. The 3 primaries and 6 relays had 8 cores each, and the 240
 replicas shared 40 machines of 4 cores. The primaries were one site; 3 relays and 120 replicas a second, 80 ms away; the rest a third, 80 ms
 beyond that. So the longest path has 80 ms of one-way delay, and the target is 105 ms. Every follower had two or three upstreams.
 The generator (8 cores) had no added delay to any site, as with `--round-trip`.
 
-The data was the default 2 GB with 40,000 branches: 2.7 GB on each node's disk, and nothing shared. Loading it took 49 s and making the branches
-12 s. The primaries alone then took 5,402 changes a second.
+The data was the default 2 GB with 40,000 branches: 2.7 GB on each node's disk, and nothing shared.
+There were two series, on different machines, so a difference between them may be the machines' as much as the code's.
 
-**The first copy.** All 246 followers started empty at once, and copied 660 GB. The first relays served after 24 s (130 MB/s each, over 80 ms),
-their replicas after 167 s, the far relays after 119 s and the last replica after 311 s. A relay sent about 1 GB/s, with its tunnel on a full core.
+| | `33599ba` | `be8a8de` |
+|---|--:|--:|
+| Loading the data; making the branches | 49 s; 12 s | 43 s; 12 s |
+| Changes a second, the primaries alone | 5,402 | 6,712 |
+| First copy: the first relays serve | 24 s | 18 s |
+| The far relays | 119 s | 85 s |
+| The first relays' replicas | 167 s | 120 s |
+| The last replica | 311 s | 250 s |
+| A replica's private memory after the load | 150 MB | median 106 MB, at most 130 |
+
+**The first copy.** All 246 followers started empty at once, and copied about 660 GB. In the first series a relay sent about 1 GB/s, with its tunnel on a full core.
 A relay feeds nobody until it has all the data, and then shares its link evenly between 40 replicas and the next relay, so the tiers' times add up.
 
-**Lag** to the last of 240 replicas, in ms. No run had a violation.
+### Lag at `be8a8de`
+
+To the last of 240 replicas, in ms. No run had a violation. With 160 or 200 changes, a p99 is the second or third worst.
+
+| Run | Changes | p50 | p99 | Worst | p99 of one replica | Target |
+|---|--:|--:|--:|--:|--:|---|
+| 80 ms, 50,000 queries a second | 200 | 102, 102, 101 | 161, 138, 142 | 174, 245, 146 | 111, 117, 109 | p99 105: **missed** |
+| 80 ms, the same load from four other machines | 160 | 93, 93, 93 | 112, 102, 108 | 356, 139, 112 | 97, 97, 96 | p99 105: **missed** in two |
+| 80 ms, 200 changes a second, no queries | 2,400 | 93 | 125 | 154 | 98 | |
+| No added delay, 50,000 queries from other machines | 160 | 16, 17, 17 | 24, 301, 22 | 33, 541, 23 | 22, 22, 21 | p99 25: **missed** in one |
+| No added delay, 200 changes a second, no queries | 2,400 | 17, 16, 16 | 129, 50, 41 | 298, 125, 132 | 23, 23, 22 | p99 100: **missed** in one |
+| 80 ms, 50,000 queries, a first-tier relay's machine destroyed | 600 | 98 | 138 | 326 | 107 | worst 1 s when silent: met |
+| Then the same with the leader's machine destroyed | 600 | 103 | 2,681 | 2,785 | 2,656 | |
+
+- Medians fell by 3 to 12 ms from the first series. The tails did not go: one replica's p99 is steady, and the p99 to the last is decided by the few that stall.
+  The worst query of each run with queries took 0.14 to 1.2 s. No probe was on, so these stalls are not shown to be the host's, like those [below](#the-stalls-of-04-to-09-s).
+- The main generator's own 50,000 queries still queue in its tunnel, and take confirmation from 7 to 23 ms. The other machines' queries are only load, as below.
+  That row without added delay was not run from the main generator, and neither was the one with forced collection.
+- Losing the relay failed no statement. With the leader lost, another led within about a second, each of the 64 writers failed one statement, and every change landed once.
+  Queries were not slower this time (p99 31 ms).
+- **The memory target of 100 MB is missed with the default settings.**
+
+### Lag at `33599ba`
+
+No run had a violation.
 
 | Run | Changes | p50 | p90 | p99 | Worst | p99 of one replica |
 |---|--:|--:|--:|--:|--:|--:|
@@ -100,7 +133,6 @@ that for a lost relay.
 - With the leader lost, another led within about a second. The 64 writers take 2 s to give up on a silent machine, which is most of the 2.9 s. Each then failed one
   statement, and every change landed once. Queries were slower in that run too (p99 276 ms against 35), which was not looked into.
 - A change took about 2 kB a hop at 5 a second, heartbeats included, and 550 bytes at 200.
-- A replica had 150 MB of private memory after the load. The target of 100 MB needs the smaller `cache_size` and `heap_growth_percent` that `up` gives many replicas.
 
 **A wrong guess, and a fault in the benchmark.** The first runs over 80 ms had a tail of one more link delay:
 
@@ -116,7 +148,7 @@ that for a lost relay.
 
 It looked like a burst outgrowing TCP's window, but no setting moved it. The cause was the benchmark: a watcher read the latest confirmed change
 and gave that time to all before it, although on a slow link the latest is still on its way. Since `462fcbe` it leaves out changes that cannot have
-arrived, which took the median at 200 a second from 153 to 99 ms. The first table was taken after that, with CUBIC as it comes on the primaries and relays.
+arrived, which took the median at 200 a second from 153 to 99 ms. Both series were taken after that, the first with CUBIC as it comes on the primaries and relays.
 The benchmark also had no way to give up on a silent machine; `cdd8b7d` added one before the leader was destroyed.
 
 ## The stalls of 0.4 to 0.9 s
@@ -156,21 +188,30 @@ Which of the two struck in the first series cannot be told now. The host is the 
 
 ## 1,000 replicas, five hops deep
 
-At `462fcbe`, with 50 MB of data and 4,000 branches, and no added delay. Each primary had 8 cores; 34 relays in tiers of 2, 4, 8 and 20 shared 8 machines
-of 8 cores; and 25 replicas, with `cpus = 1` and a 16 MiB cache, shared each of 40 machines of 4 cores.
+With 50 MB of data and 4,000 branches, and no added delay. Each primary had 8 cores; 34 relays in tiers of 2, 4, 8 and 20 shared machines
+of 8 cores, 8 of them at `462fcbe` and 6 at `be8a8de`; and 25 replicas, with `cpus = 1` and a 16 MiB cache, shared each of 40 machines of 4 cores.
 
-| | |
-|---|---|
-| From starting 1,034 empty followers until all served | 28 s, at about 100 MB each |
-| `status` at a primary; `status --json` at a replica | 0.08 s for 63 lines; 0.29 s for 512 kB |
-| The leader's CPU: the first 10 s of that start; idle; at 5 changes a second | 29%, 6% and 9% of a core |
-| The leader's private memory | 180 MB |
+| | `462fcbe` | `be8a8de` |
+|---|--:|--:|
+| From starting 1,034 empty followers until all served, at about 100 MB each | 28 s | **108 s**, 25 s |
+| `status` at a primary, some 65 lines; `status --json` at a replica, some 515 kB | 0.08 s; 0.29 s | 0.08 s; 0.18 s |
+| The leader's share of a core: the first 10 s of that start; idle; at 5 changes a second | 29%; 6%; 9% | 32%; 4%; 6% |
+| The leader's private memory | 180 MB | **394 to 455 MB** |
 
-| Lag to the last, in ms | Changes | p50 | p90 | p99 | Worst |
-|---|--:|--:|--:|--:|--:|
-| 5 changes and 10,000 queries a second | 200 | 58 | 86 | 128 | 187 |
-| 200 changes a second for 6 s | 1,200 | 95 | 117 | 149 | 201 |
-| 5 changes a second, with only 40 replicas watched | 150 | 35 | 45 | 55 | 58 |
+| Lag to the last, in ms | Changes | p50 at `462fcbe` | p99 | p50 at `be8a8de` | p99 | Worst |
+|---|--:|--:|--:|--:|--:|--:|
+| 5 changes and 10,000 queries a second | 200 | 58 | 128 | 31, 31 | 58, 76 | 120, 174 |
+| 200 changes a second for 6 s | 1,200 | 95 | 149 | 58, 59, 55 | 584, 146, 126 | 655, 186, 180 |
+| 5 changes a second, with only 40 replicas watched | 150 | 35 | 55 | 18 | 44 | 45 |
 
-There was no violation and no problem in the status. Each change's 1,000 proofs pass through the generator's one tunnel, which is part of the difference
+There was no violation, and no problem in the status once all had copied. Each change's 1,000 proofs pass through the generator's one tunnel, which is part of the difference
 between the first row and the last.
+
+Two things at `be8a8de` are not explained:
+
+- **The slow start.** Nine in ten followers served within 26 s, and all but five within 51 s. The last copied from one relay for 105 s with no error, while a few others logged
+  timeouts. The machines had deleted up to 16 GB each 90 s before, which may have held up their networks; a second start, minutes later, took 25 s.
+  Whatever the cause, the node stayed with that slow copy although it had a second upstream.
+- **The leader's memory** was 412 MB before any follower started, just after it had loaded the data with a 1 GiB cache. So it is not the followers' doing, but the difference from 180 MB was not looked into.
+
+For half an hour before the series at `be8a8de` no machines could be had, so its runs are shorter than planned and some rows have only one.
