@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 09a3fda: the first whole version, with a primary group, relays, replicas and SQL.
+`baseline` is commit 09a3fda: the first whole version, with a primary group, relays, replicas and SQL.
 
 ## It was right at full width
 

@@ -35,6 +35,10 @@ machine with a load average of over 300, so the counts of chunks mean more than 
 Ten thousand statements write no more than one does. 32 MB it is. The waste still grows with the square of a random index's
 size; an external sort would cure that, and was not built, since the sorting runs beside the parser and is not the limit at 2 GB.
 
+At 20 GB it is. The benchmark's `CREATE INDEX` on 62.5 million rows ran into the limit of 64 GiB of chunks, some minutes in, for an index
+of perhaps 1 GB. Half as many rows passed. The cure that I would build: put each full batch into a tree of its own, and merge those trees with cursors at the end,
+which writes the index twice. A unique index would also have to look for rivals in that merge. It is not built; the limit is in the docs.
+
 ## Loading
 
 I expected the trees to limit a load. They did not. Of 11.5 s on the statement's goroutine for 200 MB, 4.3 s went to parsing

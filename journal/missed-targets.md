@@ -1,16 +1,36 @@
 # The targets that are missed
 
-[docs/performance.md](../docs/performance.md) has the figures. This is what is known of each miss, and what is only a guess.
+[docs/performance.md](../docs/performance.md) has the figures, and names the machines. This is what is known of each miss, and what is only a guess.
 
-| Target | What was measured and tried | What stands in the way |
+| Target | Profile, and what was tried | What stands in the way |
 |---|---|---|
-| p99 lag of 25 ms at 240 replicas | The median is 14 ms, and 24 replicas have a p99 of 9 ms. One processor for each replica, flushing at different times and a flat cache each helped; profile-guided optimisation and huge pages did not. See [flushing-together](flushing-together.md) and [cold-caches](cold-caches.md). | 240 cold processes and the generator share 32 cores, and a burst of changes queues. With 80 samples the p99 is one stall. |
-| 105 ms with 80 ms between regions | The median is 93 to 106 ms. TCP's settings moved nothing; a fault in the benchmark did ([real-machines](real-machines.md)). | The same tail on top of 80 ms. On separate machines a few replicas also stalled for 0.4 to 0.9 s, **cause unknown**. |
-| 100 ms at 200 changes a second | Met on separate machines (67 ms), and in one run of three on one. Deltas did not help on loopback ([deltas](deltas.md)). | 240 copies of each change go to the disk that the Raft log syncs to. Keeping deltas in packs would cut that; it was not built. |
-| 15,000 point queries a core | Met at 200 MB and 4,000 branches, and in one run of three at full size. See [direct-lookups](direct-lookups.md). | A flat profile of cache misses: branch, commit, root, table and leaf are each a first touch. |
-| An import within 3x of quiet | Staging ([big-commits](big-commits.md)), fewer connections between voters and smaller write-backs ([first-copy](first-copy.md)) took it from over 150x to between 3x and 9x. | Fifteen nodes write the import to one disk. It was not tried with a disk for each. |
-| A routine collection as quick at 10x the data | 50 to 70 ms against 70 to 90. The store alone shows next to no difference ([generational-collection](generational-collection.md)). | **Not profiled.** A guess: deeper trees make more young chunks for each change. |
-| Query p99 within 1.5x during a collection | 1.8x to 13x, which is 3 to 23 ms, over a few hundred queries. Nothing was tried. | **Not profiled.** The benchmark makes all 15 nodes collect at once, on one disk. |
+| p99 lag of 25 ms at 240 replicas: 26.3 in one run of three | [Stamps on each hop](where-the-lag-goes.md) show 0.1 to 0.2 ms of applying; the rest is the commit and waiting for a core. A [shorter lookup](short-path-for-lookups.md), [deltas in packs](deltas-in-packs.md) and [flushing apart](flushing-together.md) helped. Priorities, pinning and spacing a relay's writes did not. Giving the generator fewer processors helped too, but that is the measurement's gain. | Each change wakes 240 processes twice on 32 cores, and a burst of ten queues. The p99 is the third worst of 250. Of it, 8 to 9 ms can be the commit's own tail. |
+| 100 ms at 200 changes a second: 113 in one of three on A | The same profile. Pinning each replica to a core gave 48 to 83 ms, but hurt the main figure. | The replicas take 14 of A's cores on average, and bursts need more than there are. On B they take 9, and the p99 is about 20 ms. |
+| 1.2x at ten times the data and history: 1.3x in two of three | See below. | More runs of the chunk index to search. |
+| An import within 3x of quiet: 6.0x and 3.7x on A | [Traces](giving-way.md) showed three peaks: a copy that could not be preempted, admission, and the copy ahead. Each is now paced. | Both misses are runs in which the host took 48 and 148 s of CPU; with none taken, four runs gave 1.4x to 2.2x. Fifteen nodes also write the import to one disk. |
+| Query p99 within 1.5x during a collection: 2.2x once on A | [Traces](giving-way.md) showed marking and syncs holding a processor. Both now let go. | In that run the host took 154 s of CPU, and the quiet p99 was itself twelve times the usual. But on four busy cores four runs of six missed too, so the target needs a core to spare. |
+| 100 MB a replica, with the default settings | Private memory is about (cache + 8 MB) x 3 + 10 MB, so the default cache [went from 32 to 16 MiB](memory-and-history.md). That gives 91 MB when saturated with reads. | It is 106 to 130 MB after a first copy and load on separate machines, and up to 125 during an import. **Not profiled there.** A guess: the buffers of bulk copies, tripled by the collector's headroom. `heap_growth_percent = 100` or `memory_limit` would cut it, for more CPU. |
+| The lag targets on separate machines | Medians are 16 and 93 ms, and one replica's p99 is steady at 22 and 97. [Probes](real-machines.md#the-stalls-of-04-to-09-s) found two causes of stalls: the host, and serial faults in the index, which is mended. | The p99 to the last of 240 is decided by the few that stall. No probe was on in the last series, so its stalls are not shown to be the host's. |
+| Twice Dolt's speed for planned statements: nine of sixteen fall short | [Profiles of each](table-speed-beside-dolt.md). | The same planner as Dolt's, and a cache a sixteenth the size of its own. |
 
-Not measured at all: ten times the history; more than 2 GB of rows; a replica under a hard memory cap. Under the soft `memory_limit` of 80 MB,
-one served 1.1 GB and peaked at 74 MB ([first-copy](first-copy.md)).
+## Ten times the data
+
+At 1 GB the p99 was 9.8, 7.5 and 8.3 ms, and at 10 GB 11.2, 9.7 and 10.9. The medians differ by only 5 to 6%. The p99 of the commit alone
+rose by 0.7 to 1.2 ms, which is about half of the gap, and was not profiled. Two shorter pairs of runs gave 1.15x and 1.17x.
+
+In `perf`, 60 replicas took 25,145 samples in 12 s at 1 GB, and 27,415 at 10 GB. These grew most:
+
+| Samples | 1 GB | 10 GB |
+|---|--:|--:|
+| Searching a run of the chunk index | 1,044 | 1,591 |
+| Finding a page in the kernel's cache | 166 | 280 |
+| Finding a chunk's pack | 60 | 209 |
+| Snappy | 415 | 519 |
+
+So nothing grows with the data faster than a search does, and the largest part is cache misses in a bigger index. Nothing was tried for it.
+A filter for each run might spare some, at the price of memory in each replica.
+
+I had meant to compare 20 GB with 2 GB. That data [could not be built](edits-before-the-tree.md#how-big-a-batch).
+
+The same comparisons ran first on machine A with 24 replicas, where its host's other tenants decided them. The p99 at 200 MB was 36.2, 9.6 and 10.5 ms;
+at 1,000,000 branches 13.5, 11.1 and 15.6; and at ten times the data and history 8.0, 8.4 and 20.6. That is anything from 0.2x to 2x.
