@@ -62,7 +62,7 @@ Each fast path has a generated test against the plain way: `TestLongReadsAnswerA
 
 ## Wrong guesses
 
-- I expected spare cores to mend the sum over 1,000 too. It stayed at 0.6 ms. A helper takes so long to wake on this machine that
+- I expected spare cores to mend the sum over 1,000 too. It stayed at 0.6 ms. Another goroutine takes so long to wake on this machine that
   160 µs of work took 113 on four cores, and 640 took 376. Only leaving out the planner and the boxing helped.
 - For the same reason, rounds that grow slowly lose. Starting a join's searches all at once gave 0.77 ms against 0.87 for 16 and then the
   rest. So it starts small only under a `LIMIT`.
