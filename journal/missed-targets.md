@@ -6,10 +6,10 @@
 |---|---|---|
 | p99 lag of 25 ms at 240 replicas: 26.3 in one run of three | [Stamps on each hop](where-the-lag-goes.md) show 0.1 to 0.2 ms of applying; the rest is the commit and waiting for a core. A [shorter lookup](short-path-for-lookups.md), [deltas in packs](deltas-in-packs.md) and [flushing apart](flushing-together.md) helped. Priorities, pinning and spacing a relay's writes did not. Giving the generator fewer processors helped too, but that is the measurement's gain. | Each change wakes 240 processes twice on 32 cores, and a burst of ten queues. The p99 is the third worst of 250. Of it, 8 to 9 ms can be the commit's own tail. |
 | 100 ms at 200 changes a second: 113 in one of three on A | The same profile. Pinning each replica to a core gave 48 to 83 ms, but hurt the main figure. | The replicas take 14 of A's cores on average, and bursts need more than there are. On B they take 9, and the p99 is about 20 ms. |
-| 1.2x at ten times the data and history: 1.3x in two of three | See below. | More runs of the chunk index to search. |
+| 1.2x at ten times the data and history: 1.3x in two of three | See below. | Searching the chunk index costs more, and so does the commit's tail. |
 | An import within 3x of quiet: 6.0x and 3.7x on A | [Traces](giving-way.md) showed three peaks: a copy that could not be preempted, admission, and the copy ahead. Each is now paced. | Both misses are runs in which the host took 48 and 148 s of CPU; with none taken, four runs gave 1.4x to 2.2x. Fifteen nodes also write the import to one disk. |
 | Query p99 within 1.5x during a collection: 2.2x once on A | [Traces](giving-way.md) showed marking and syncs holding a processor. Both now let go. | In that run the host took 154 s of CPU, and the quiet p99 was itself twelve times the usual. But on four busy cores four runs of six missed too, so the target needs a core to spare. |
-| 100 MB a replica, with the default settings | Private memory is about (cache + 8 MB) x 3 + 10 MB, so the default cache [went from 32 to 16 MiB](memory-and-history.md). That gives 91 MB when saturated with reads. | It is 106 to 130 MB after a first copy and load on separate machines, and up to 125 during an import. **Not profiled there.** A guess: the buffers of bulk copies, tripled by the collector's headroom. `heap_growth_percent = 100` or `memory_limit` would cut it, for more CPU. |
+| 100 MB a replica, with the default settings | Private memory is about (cache + 8 MB) x 3 + 10 MB, so the default cache [went from 32 to 16 MiB](memory-and-history.md). That gives 91 MB when saturated with reads. | It is 106 MB at the median, and up to 130, after a first copy and load on separate machines, and up to 125 during an import. **Not profiled there.** A guess: the buffers of bulk copies, tripled by the collector's headroom. `heap_growth_percent = 100` or `memory_limit` would cut it, for more CPU. |
 | The lag targets on separate machines | Medians are 16 and 93 ms, and one replica's p99 is steady at 22 and 97. [Probes](real-machines.md#the-stalls-of-04-to-09-s) found two causes of stalls: the host, and serial faults in the index, which is mended. | The p99 to the last of 240 is decided by the few that stall. No probe was on in the last series, so its stalls are not shown to be the host's. |
 | Twice Dolt's speed for planned statements: nine of sixteen fall short | [Profiles of each](table-speed-beside-dolt.md). | The same planner as Dolt's, and a cache a sixteenth the size of its own. |
 
@@ -27,7 +27,7 @@ In `perf`, 60 replicas took 25,145 samples in 12 s at 1 GB, and 27,415 at 10 GB.
 | Finding a chunk's pack | 60 | 209 |
 | Snappy | 415 | 519 |
 
-So nothing grows with the data faster than a search does, and the largest part is cache misses in a bigger index. Nothing was tried for it.
+The largest part is the search of the index. Whether that is more runs or more cache misses was not told apart, and nothing was tried for it.
 A filter for each run might spare some, at the price of memory in each replica.
 
 I had meant to compare 20 GB with 2 GB. That data [could not be built](edits-before-the-tree.md#how-big-a-batch).
