@@ -18,6 +18,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
 	"github.com/relaychain/relaychain/internal/sqldb/gather"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
@@ -67,11 +68,10 @@ func New(config Config) *Engine {
 	configureProcess()
 	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
 	builder := table.AddCorrections(analyzer.NewBuilder(provider{}))
-	builder.AddOverrides(sql.EngineOverrides{
+	a := compat.NewAnalyzer(builder, sql.EngineOverrides{
 		Builder:                         sql.BuilderOverrides{Parser: gather.NewParser(bounds.NewParser())},
 		CostedIndexScanExpressionFilter: table.RangeFilter{},
 	})
-	a := builder.Build()
 	// The default looks for a database "mysql" in every statement, which would fix the transaction's position.
 	a.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
 	a.Catalog.InfoSchema = informationSchema{a.Catalog.InfoSchema}
@@ -93,6 +93,7 @@ var configureProcess = sync.OnceFunc(func() {
 	logrus.SetOutput(io.Discard)
 	logrus.SetLevel(logrus.PanicLevel)
 	variables.InitStatusVariables()
+	compat.Install()
 	bounds.LimitFunctions()
 	gather.ReplaceFunctions()
 	DeclareVariables()

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/loaddata"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
@@ -131,6 +132,9 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		return nil, errUsers
 	case *plan.CreateSpatialRefSys:
 		return nil, unsupported("spatial reference systems cannot be added")
+	}
+	if rows, err := compat.Build(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row); rows != nil || err != nil {
+		return rows, err
 	}
 	return table.BuildCorrected(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
 }

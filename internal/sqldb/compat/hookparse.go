@@ -1,0 +1,81 @@
+package compat
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// correctedParser applies the hooks Tokens, Syntax and Statement.
+type correctedParser struct{ inner sql.Parser }
+
+// ParseSimple is how the engine reads a table's stored checks, defaults and generated columns.
+func (p correctedParser) ParseSimple(text string) (sqlparser.Statement, error) {
+	return parseCorrected(text, sqlparser.ParserOptions{}, p.inner.ParseSimple)
+}
+
+func (p correctedParser) Parse(ctx *sql.Context, text string, multi bool) (sqlparser.Statement, string, string, error) {
+	return p.ParseWithOptions(ctx, text, ';', multi, sql.LoadSqlMode(ctx).ParserOptions())
+}
+
+// ParseWithOptions returns as first the text that was parsed in the end, since the syntax tree has offsets into it.
+func (p correctedParser) ParseWithOptions(
+	ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions,
+) (statement sqlparser.Statement, first, rest string, err error) {
+	statement, err = parseCorrected(text, options, func(text string) (parsed sqlparser.Statement, err error) {
+		parsed, first, rest, err = p.inner.ParseWithOptions(ctx, text, delimiter, multi, options)
+		return parsed, err
+	})
+	return statement, first, rest, err
+}
+
+// ParseOneWithOptions is how the engine reads the statement of a PREPARE.
+func (p correctedParser) ParseOneWithOptions(
+	ctx context.Context, text string, options sqlparser.ParserOptions,
+) (statement sqlparser.Statement, end int, err error) {
+	statement, err = parseCorrected(text, options, func(restated string) (parsed sqlparser.Statement, err error) {
+		parsed, end, err = p.inner.ParseOneWithOptions(ctx, restated, options)
+		end += len(text) - len(restated)
+		return parsed, err
+	})
+	return statement, end, err
+}
+
+func parseCorrected(
+	text string, options sqlparser.ParserOptions, parse func(string) (sqlparser.Statement, error),
+) (sqlparser.Statement, error) {
+	statement, err := parse(text)
+	if err != nil {
+		restated, refusal := restate(text, options)
+		if refusal != nil {
+			return nil, refusal
+		}
+		if restated == text {
+			return statement, err
+		}
+		if statement, err = parse(restated); err != nil {
+			return nil, err
+		}
+	}
+	if err := rewriteSyntax(&statement, applySyntaxHooks); err != nil {
+		return nil, err
+	}
+	for i := range corrections {
+		if hook := corrections[i].Statement; hook != nil {
+			if statement, err = hook(statement); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return statement, nil
+}
+
+func applySyntaxHooks(node sqlparser.SQLNode) (_ sqlparser.SQLNode, err error) {
+	for _, c := range hooks.syntax {
+		if node, err = c.Syntax(node); err != nil {
+			return nil, err
+		}
+	}
+	return node, nil
+}

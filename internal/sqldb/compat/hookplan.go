@@ -1,0 +1,68 @@
+package compat
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// firstRuleID is above the engine's own.
+const firstRuleID analyzer.RuleId = 1000
+
+// NewAnalyzer builds an analyzer that applies the corrections. Those of syntax go around the parser of overrides.
+// The executor's priority builder must call Build.
+func NewAnalyzer(builder *analyzer.Builder, overrides sql.EngineOverrides) *analyzer.Analyzer {
+	overrides.Builder.Parser = correctedParser{sql.GetParser(overrides)}
+	for i, c := range corrections {
+		if c.Plan != nil {
+			builder.AddPreAnalyzeRule(firstRuleID+1+analyzer.RuleId(i), c.Plan)
+		}
+	}
+	a := builder.AddOverrides(overrides).Build()
+	for _, c := range corrections {
+		for name, wrap := range c.Rules {
+			wrapRule(a, name, wrap)
+		}
+	}
+	return a
+}
+
+func wrapRule(a *analyzer.Analyzer, name string, wrap func(analyzer.RuleFunc) analyzer.RuleFunc) {
+	for _, batch := range a.Batches {
+		i := slices.IndexFunc(batch.Rules, func(rule analyzer.Rule) bool { return rule.Id.String() == name })
+		if i >= 0 {
+			batch.Rules = slices.Clone(batch.Rules) // which all analyzers shared
+			batch.Rules[i].Apply = wrap(batch.Rules[i].Apply)
+			return
+		}
+	}
+	panic(fmt.Sprintf("the engine has no rule called %s", name))
+}
+
+// planSimpleWrite is on the one list of rules that no statement skips. That list is global, so it checks the analyzer.
+func planSimpleWrite(
+	ctx *sql.Context, a *analyzer.Analyzer, node sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+	flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	allSame := transform.SameTree
+	if _, ours := a.Parser.(correctedParser); !ours {
+		return node, allSame, nil
+	}
+	switch node.(type) {
+	case *plan.InsertInto, *plan.Update, *plan.DeleteFrom:
+		for i := range corrections {
+			if c := &corrections[i]; c.PlansSimpleWrites {
+				rewritten, same, err := c.Plan(ctx, a, node, scope, selector, flags)
+				if err != nil {
+					return nil, same, err
+				}
+				node, allSame = rewritten, allSame && same
+			}
+		}
+	}
+	return node, allSame, nil
+}

@@ -1,0 +1,77 @@
+package compat
+
+import (
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// maxRestatedBytes bounds the text whose tokens are kept in memory after a syntax error.
+const maxRestatedBytes = 1 << 20
+
+// Token is one word, literal or sign of a statement.
+type Token struct {
+	// Kind is one of the parser's constants, such as sqlparser.SELECT or sqlparser.STRING, or a character such as '('.
+	Kind int
+	// Value is a word, or a literal without its quotes.
+	Value string
+	// source is the token as it was written, with the spaces and comments before it.
+	source string
+}
+
+// Is reports whether the token is a word, in any letter case and without quotes. The parser need not know the word.
+func (t Token) Is(word string) bool {
+	return strings.EqualFold(t.Value, word) && strings.HasSuffix(t.source, t.Value)
+}
+
+// Tokens makes the tokens of some SQL that is to be put into a statement.
+func Tokens(text string) []Token {
+	tokens, _ := tokenize(" "+text+" ", sqlparser.ParserOptions{})
+	return append(tokens, Token{Kind: sqlparser.COMMENT, source: " "})
+}
+
+// tokenize reads the first statement of text, and returns what follows its last token.
+func tokenize(text string, options sqlparser.ParserOptions) (tokens []Token, rest string) {
+	scanner := sqlparser.NewStringTokenizer(text)
+	if options.AnsiQuotes {
+		scanner = sqlparser.NewStringTokenizerForAnsiQuotes(text)
+	}
+	start, scanned := 0, 0
+	for {
+		kind, value := scanner.Scan()
+		if kind == 0 || kind == ';' || kind == sqlparser.LEX_ERROR {
+			return tokens, text[start:]
+		}
+		end := min(max(scanner.Position-1, scanned), len(text)) // the scanner is one character ahead
+		if kind == sqlparser.FOR || kind == sqlparser.NOT {     // and after these, one token
+			if at := strings.Index(text[scanned:end], string(value)); at >= 0 {
+				end = scanned + at + len(value)
+			}
+		}
+		scanned = end
+		if kind != sqlparser.COMMENT {
+			tokens = append(tokens, Token{Kind: kind, Value: string(value), source: text[start:end]})
+			start = end
+		}
+	}
+}
+
+// restate applies the hook Tokens to the first statement of text.
+func restate(text string, options sqlparser.ParserOptions) (_ string, err error) {
+	if len(text) > maxRestatedBytes {
+		return text, nil
+	}
+	tokens, rest := tokenize(text, options)
+	for i := range corrections {
+		if hook := corrections[i].Tokens; hook != nil {
+			if tokens, err = hook(tokens); err != nil {
+				return "", err
+			}
+		}
+	}
+	var restated strings.Builder
+	for _, token := range tokens {
+		restated.WriteString(token.source)
+	}
+	return restated.String() + rest, nil
+}
