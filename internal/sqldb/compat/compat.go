@@ -35,6 +35,9 @@ type Correction struct {
 	// Syntax sees each parsed node after its children. It returns the node, which it may have changed, or another that
 	// fits the same place. The texts of views, checks and defaults pass it too.
 	Syntax func(node sqlparser.SQLNode) (sqlparser.SQLNode, error)
+	// Definition may change a check, a default or a generated column, whether new or stored. These are evaluated outside
+	// the nodes of a plan, where Expression does not see them.
+	Definition func(definition sqlparser.SQLNode)
 	// Statement is like Syntax for a whole statement, whose nodes have all passed Syntax.
 	Statement func(statement sqlparser.Statement) (sqlparser.Statement, error)
 
@@ -58,6 +61,24 @@ type Correction struct {
 	// Iterator runs a node in the engine's place, once nothing rewrites it any more. It returns nil for other nodes.
 	Iterator func(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error)
 }
+
+// Most corrections have the Order 0. Each of these relies on the ones before it.
+const (
+	orderOfTargets = iota - 4
+	orderOfPlannedCollations
+	orderOfKeptSubqueries
+	orderOfKeptEqualities
+	_
+	orderOfInLists
+	orderOfInSubqueries
+	orderOfKinds
+	orderOfDigits
+	orderOfCollations
+	orderOfTags
+	// OrderOfSpeedUps is for hooks that change no answer, and so must see the nodes as they will run.
+	OrderOfSpeedUps
+	orderOfGathering
+)
 
 var (
 	corrections []Correction

@@ -7,12 +7,18 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// correctedParser applies the hooks Tokens, Syntax and Statement.
+// NewParser applies the hooks Tokens, Syntax, Definition and Statement to what another parser reads.
+func NewParser(inner sql.Parser) sql.Parser { return correctedParser{inner} }
+
 type correctedParser struct{ inner sql.Parser }
 
 // ParseSimple is how the engine reads a table's stored checks, defaults and generated columns.
 func (p correctedParser) ParseSimple(text string) (sqlparser.Statement, error) {
-	return parseCorrected(text, sqlparser.ParserOptions{}, p.inner.ParseSimple)
+	statement, err := parseCorrected(text, sqlparser.ParserOptions{}, p.inner.ParseSimple)
+	if err == nil {
+		applyDefinitionHooks(statement)
+	}
+	return statement, err
 }
 
 func (p correctedParser) Parse(ctx *sql.Context, text string, multi bool) (sqlparser.Statement, string, string, error) {
@@ -77,5 +83,20 @@ func applySyntaxHooks(node sqlparser.SQLNode) (_ sqlparser.SQLNode, err error) {
 			return nil, err
 		}
 	}
+	switch n := node.(type) {
+	case *sqlparser.ConstraintDefinition:
+		applyDefinitionHooks(n)
+	case *sqlparser.ColumnDefinition:
+		applyDefinitionHooks(n.Type.Default)
+		applyDefinitionHooks(n.Type.GeneratedExpr)
+	}
 	return node, nil
+}
+
+func applyDefinitionHooks(definition sqlparser.SQLNode) {
+	for i := range corrections {
+		if hook := corrections[i].Definition; hook != nil && definition != nil {
+			hook(definition)
+		}
+	}
 }

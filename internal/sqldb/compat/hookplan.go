@@ -16,7 +16,7 @@ const firstRuleID analyzer.RuleId = 1000
 // NewAnalyzer builds an analyzer that applies the corrections. Those of syntax go around the parser of overrides.
 // The executor's priority builder must call Build.
 func NewAnalyzer(builder *analyzer.Builder, overrides sql.EngineOverrides) *analyzer.Analyzer {
-	overrides.Builder.Parser = correctedParser{sql.GetParser(overrides)}
+	overrides.Builder.Parser = NewParser(sql.GetParser(overrides))
 	for i, c := range corrections {
 		if c.Plan != nil {
 			builder.AddPreAnalyzeRule(firstRuleID+1+analyzer.RuleId(i), c.Plan)

@@ -20,7 +20,6 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
-	"github.com/relaychain/relaychain/internal/sqldb/gather"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
 )
@@ -67,9 +66,8 @@ type Engine struct {
 func New(config Config) *Engine {
 	configureProcess()
 	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
-	builder := table.AddCorrections(analyzer.NewBuilder(provider{}))
-	a := compat.NewAnalyzer(builder, sql.EngineOverrides{
-		Builder:                         sql.BuilderOverrides{Parser: gather.NewParser(bounds.NewParser())},
+	a := compat.NewAnalyzer(analyzer.NewBuilder(provider{}), sql.EngineOverrides{
+		Builder:                         sql.BuilderOverrides{Parser: bounds.NewParser()},
 		CostedIndexScanExpressionFilter: table.RangeFilter{},
 	})
 	// The default looks for a database "mysql" in every statement, which would fix the transaction's position.
@@ -95,7 +93,6 @@ var configureProcess = sync.OnceFunc(func() {
 	variables.InitStatusVariables()
 	compat.Install()
 	bounds.LimitFunctions()
-	gather.ReplaceFunctions()
 	DeclareVariables()
 })
 

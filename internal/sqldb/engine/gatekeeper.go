@@ -13,7 +13,6 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/loaddata"
-	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
 var errServerFiles = mysql.NewSQLError(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState,
@@ -133,10 +132,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 	case *plan.CreateSpatialRefSys:
 		return nil, unsupported("spatial reference systems cannot be added")
 	}
-	if rows, err := compat.Build(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row); rows != nil || err != nil {
-		return rows, err
-	}
-	return table.BuildCorrected(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
+	return compat.Build(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
 }
 
 func (s *Session) checkSet(set *plan.Set) error {

@@ -5,10 +5,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
@@ -24,18 +21,6 @@ func (w *writer) testHiddenChecks(ctx *sql.Context, values sql.Row) error {
 		return nil
 	}
 	return w.coder.Check(ctx, values)
-}
-
-func showHiddenChecks(show *plan.ShowCreateTable) (sql.Node, transform.TreeIdentity) {
-	table := tableOf(show.Child)
-	if table == nil || len(show.Checks()) > 0 || !hidesChecks(table.currentLayout()) {
-		return show, transform.SameTree
-	}
-	var checks sql.CheckConstraints
-	for _, check := range table.currentLayout().Message.Checks {
-		checks = append(checks, &sql.CheckConstraint{Name: check.Name, Expr: expression.NewUnresolvedColumn(check.Expression), Enforced: check.Enforced})
-	}
-	return show.WithChecks(checks), transform.NewTree
 }
 
 // keepCheckedColumn refuses to rename a column that a hidden check reads, or to drop it, for which changed is nil.
@@ -60,19 +45,13 @@ func keepCheckedColumn(l *layout.Layout, name string, changed *sql.Column) error
 	return nil
 }
 
-// revealChecks is an analyzer rule that unwraps the table that a constraint is to be dropped from.
-func revealChecks(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
-	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		switch node.(type) {
-		case *plan.DropCheck, *plan.DropConstraint:
-			wrapped, ok := node.Children()[0].(*plan.ResolvedTable)
-			if table := tableOf(node.Children()[0]); ok && table != nil && hidesChecks(table.currentLayout()) {
-				bare := *wrapped
-				bare.Table = table
-				revealed, err := node.WithChildren(ctx, &bare)
-				return revealed, transform.NewTree, err
-			}
+// HiddenChecks implements compat.Table.
+func (t *Table) HiddenChecks() (checks sql.CheckConstraints) {
+	if l := t.currentLayout(); hidesChecks(l) {
+		for _, check := range l.Message.Checks {
+			condition := expression.NewUnresolvedColumn(check.Expression)
+			checks = append(checks, &sql.CheckConstraint{Name: check.Name, Expr: condition, Enforced: check.Enforced})
 		}
-		return node, transform.SameTree, nil
-	})
+	}
+	return checks
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sqldb/gather"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -19,7 +19,7 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 	if len(group.GroupByExprs) > 0 || len(group.SelectDeps) != 1 {
 		return group
 	}
-	argument, greatest := gather.Extreme(group.SelectDeps[0])
+	argument, greatest := compat.Extreme(group.SelectDeps[0])
 	column, ok := argument.(*expression.GetField)
 	if !ok || types.IsEnum(column.Type(ctx)) || types.IsSet(column.Type(ctx)) { // their keys are in the order of their numbers
 		return group
@@ -29,7 +29,7 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 	if filtered {
 		source = filter.Child
 	}
-	read, id := tableUnder(source)
+	read, id := compat.TableUnder(source)
 	if search, ok := read.(*plan.IndexedTableAccess); id != column.TableId() || ok && search.Index().ID() != layout.PrimaryName {
 		return group
 	}

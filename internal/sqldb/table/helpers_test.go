@@ -13,11 +13,11 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
-	"github.com/relaychain/relaychain/internal/sqldb/gather"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
 
 func TestMain(m *testing.M) {
-	gather.ReplaceFunctions()
+	compat.Install()
 	m.Run()
 }
 
@@ -49,7 +49,7 @@ func (f *fixture) open(addr chunk.Addr) *session {
 	require.NoError(f, err)
 	s := &session{Root: root, t: f, ctx: sql.NewContext(f.Context())}
 	s.ctx.SetCurrentDatabase("db")
-	s.engine = gms.New(AddCorrections(analyzer.NewBuilder(sql.NewDatabaseProvider(s))).Build(), nil)
+	s.engine = gms.New(compat.NewAnalyzer(analyzer.NewBuilder(sql.NewDatabaseProvider(s)), sql.EngineOverrides{}), nil)
 	s.engine.Analyzer.ExecBuilder.PriorityBuilder = s
 	return s
 }
@@ -70,7 +70,7 @@ func (s *session) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table,
 func (s *session) GetTableNames(ctx *sql.Context) ([]string, error) { return s.TableNames(ctx) }
 
 func (s *session) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
-	return BuildCorrected(ctx, s.engine.Analyzer.ExecBuilder, node, row)
+	return compat.Build(ctx, s.engine.Analyzer.ExecBuilder, node, row)
 }
 
 // ask gives rows as "a,b; c,d", a write as "N affected", and an error as "error: message".

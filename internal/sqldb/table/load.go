@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sqldb/gather"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
 
 // buildLoad speeds up a plain LOAD DATA, and returns no iterator for any other insert.
@@ -32,7 +32,7 @@ func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.Inse
 		if n != file {
 			return n, transform.SameTree, nil
 		}
-		return gather.Wrap(n, executor, func(rows sql.RowIter) sql.RowIter { return readAhead(ctx, rows) }), transform.NewTree, nil
+		return compat.Wrap(n, executor, func(rows sql.RowIter) sql.RowIter { return readAhead(ctx, rows) }), transform.NewTree, nil
 	})
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.Inse
 		!slices.ContainsFunc(t.Schema(ctx), func(c *sql.Column) bool { return types.IsGeometry(c.Type) }) {
 		shortcut.table = t
 	}
-	rows, err := executor.Build(ctx, insert.WithSource(gather.Wrap(source, executor, shortcut.over)), row)
+	rows, err := executor.Build(ctx, insert.WithSource(compat.Wrap(source, executor, shortcut.over)), row)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
-	"github.com/relaychain/relaychain/internal/sqldb/collate"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -150,7 +150,7 @@ func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (ed
 // A prefix is cut by bytes, but a collation weighs runes: under it, equal texts may keep different numbers of runes,
 // the last of them broken. So, unless equal means identical, only the runes that always survive the cut can be used.
 func (iv *interval) widenToPrefix(field layout.KeyField) {
-	byBytes := iv.order.Collation == nil || iv.isPoint() && !collate.IsLenient(field.Codec.Type)
+	byBytes := iv.order.Collation == nil || iv.isPoint() && !compat.IsLenient(field.Codec.Type)
 	if !byBytes {
 		iv.runes = field.Prefix / utf8.UTFMax
 	}

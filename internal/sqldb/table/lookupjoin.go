@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/relaychain/relaychain/internal/spare"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
 
 // A lookup join takes the most rows of its left side at a time, but under a LIMIT only a few at first.
@@ -32,12 +33,12 @@ func buildLimit(ctx *sql.Context, executor sql.NodeExecBuilder, limit *plan.Limi
 // buildLookupJoin runs an inner or left join that searches an index of ours for each row. The engine's builds a plan for
 // each search and waits for each leaf in turn; this one starts many searches at once. It returns no iterator for another join.
 func buildLookupJoin(ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.JoinNode, outer sql.Row) (sql.RowIter, error) {
-	right, _ := tableUnder(join.Right())
+	right, _ := compat.TableUnder(join.Right())
 	search, ok := right.(*plan.IndexedTableAccess)
 	if !ok || len(outer) > 0 || join.ScopeLen > 0 || join.Op != plan.JoinTypeLookup && join.Op != plan.JoinTypeLeftOuterLookup {
 		return nil, nil
 	}
-	table := tableOf(search)
+	table, _ := compat.TableOf(search).(*Table)
 	if table == nil || table.currentLayout().HasVirtual {
 		return nil, nil
 	}
@@ -50,7 +51,7 @@ func buildLookupJoin(ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.
 		size = fewProbes
 	}
 	return &lookupJoin{
-		join: join, left: left, search: search, doubtful: doubtfulKeys(ctx, search), table: table, size: size,
+		join: join, left: left, search: search, doubtful: compat.DoubtfulKeys(ctx, search), table: table, size: size,
 		leftWidth: len(join.Left().Schema(ctx)), rightWidth: len(search.Schema(ctx)),
 	}, nil
 }
@@ -59,7 +60,7 @@ type lookupJoin struct {
 	join                  *plan.JoinNode
 	left                  sql.RowIter
 	search                *plan.IndexedTableAccess
-	doubtful              []doubtfulKey
+	doubtful              []compat.DoubtfulKey
 	table                 *Table
 	leftWidth, rightWidth int
 
@@ -122,7 +123,7 @@ func (j *lookupJoin) startProbes(ctx *sql.Context) {
 }
 
 func (j *lookupJoin) find(ctx *sql.Context, left sql.Row) (*Rows, error) {
-	if fit, err := fitAll(ctx, j.doubtful, left); !fit {
+	if fit, err := compat.FitAll(ctx, j.doubtful, left); !fit {
 		return nil, err
 	}
 	lookup, possible, err := j.search.GetLookup(ctx, left)

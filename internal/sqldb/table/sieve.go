@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -18,7 +19,7 @@ type test func(*Rows) bool
 // addSieve hands what it can of a filter to the table under it.
 func addSieve(ctx *sql.Context, filter *plan.Filter) (sql.Node, transform.TreeIdentity) {
 	var rest []sql.Expression
-	read, id := tableUnder(filter.Child)
+	read, id := compat.TableUnder(filter.Child)
 	sieved, same := swapTable(read, func(t *Table) bool {
 		if t.sieve != nil {
 			return false

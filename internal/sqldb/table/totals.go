@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
-	"github.com/relaychain/relaychain/internal/sqldb/gather"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -81,7 +81,7 @@ func (s *running) text(ctx *sql.Context, total Total, codec layout.Codec) ([]byt
 	case total == Sum:
 		return strconv.AppendInt(nil, s.sum, 10), nil
 	case total == Average:
-		average, err := gather.Average(apd.New(s.sum, 0), s.count)
+		average, err := compat.Average(apd.New(s.sum, 0), s.count)
 		return average.Append(nil, 'f'), err
 	}
 	value, err := codec.Decode(ctx, nil, s.extreme)

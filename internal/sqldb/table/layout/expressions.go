@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
-	"github.com/relaychain/relaychain/internal/sqldb/gather"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
 
 // expressions are a schema's defaults, generated columns and checks, ready to evaluate on a row. The engine evaluates
@@ -35,7 +35,7 @@ func (c *Coder) resolved(ctx *sql.Context) (_ *expressions, err error) {
 			Generated: unresolved(check.Expression), Nullable: true, HiddenSystem: true,
 		})
 	}
-	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: gather.NewParser(bounds.NewParser())}}
+	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: compat.NewParser(bounds.NewParser())}}
 	schema = planbuilder.NewBuilderForColumnDefaultResolution(ctx, overrides).ResolveSchemaDefaults("", c.table, schema)
 
 	all := make([]sql.Expression, len(schema))

@@ -1,0 +1,119 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// The engine sorts, groups and often compares by an expression's type, and gives most computed texts a type with the
+// default collation or that of a literal. Here they get the one that MySQL's rules of coercibility give.
+func init() {
+	Register(Correction{Name: "collation", Order: orderOfCollations, Expression: mendCollation})
+}
+
+// Coercibility is MySQL's: of two texts, the one with the lower number decides the collation.
+const (
+	ofColumn = 2
+	ofNull   = 6
+)
+
+// mendCollation corrects one expression of a plan that is about to run, after its children. It leaves alone one that it has returned.
+func mendCollation(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e := e.(type) {
+	case *expression.InTuple, *expression.HashInTuple:
+	case *expression.NullSafeEquals:
+		return mendComparison(ctx, e)
+	case expression.Comparer:
+		if _, rows := e.Left().(expression.Tuple); rows {
+			return mendComparison(ctx, e)
+		}
+	}
+	return mendText(ctx, e)
+}
+
+// mendText is the part of mendCollation that hides no column from the planner.
+func mendText(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e := e.(type) {
+	case sql.WindowAdaptableExpression, sql.NonDeterministicExpression:
+	case *expression.Case:
+		var results []sql.Expression
+		for _, branch := range e.Branches {
+			results = append(results, branch.Value)
+		}
+		if e.Else != nil {
+			results = append(results, e.Else)
+		}
+		return inherit(ctx, e, results...)
+	case sql.FunctionExpression:
+		switch args := e.Children(); e.FunctionName() {
+		case "coalesce", "ifnull", "greatest", "least":
+			return inherit(ctx, e, args...)
+		case "if":
+			return inherit(ctx, e, args[1:]...)
+		default:
+			if slices.ContainsFunc(args, func(arg sql.Expression) bool { return isText(ctx, arg) }) {
+				return inherit(ctx, e, e)
+			}
+		}
+	}
+	return e, transform.SameTree, nil
+}
+
+func isText(ctx *sql.Context, e sql.Expression) bool { return types.IsTextOnly(e.Type(ctx)) }
+
+// inherit gives e the collation of its sources, if a column or a COLLATE clause decides that.
+func inherit(ctx *sql.Context, e sql.Expression, sources ...sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if !isText(ctx, e) {
+		return e, transform.SameTree, nil
+	}
+	collation, coercibility := resolve(ctx, sources...)
+	typ := e.Type(ctx).(sql.StringType)
+	if coercibility > ofColumn || collation == sql.Collation_binary {
+		return e, transform.SameTree, nil
+	}
+	if claimed, claim := sql.GetCoercibility(ctx, e); collation == typ.Collation() && collation == claimed && claim == coercibility {
+		return e, transform.SameTree, nil
+	}
+	return collated{e, withCollation(typ, collation), coercibility}, transform.NewTree, nil
+}
+
+// resolve picks the collation that the texts among some expressions are compared under.
+func resolve(ctx *sql.Context, exprs ...sql.Expression) (collation sql.CollationID, coercibility byte) {
+	collation, coercibility = sql.Collation_binary, ofNull
+	for _, e := range exprs {
+		if isText(ctx, e) {
+			next, claim := sql.GetCoercibility(ctx, e)
+			collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, claim)
+		}
+	}
+	return collation, coercibility
+}
+
+func withCollation(typ sql.StringType, collation sql.CollationID) sql.Type {
+	if typ.CharacterSet() != collation.CharacterSet() { // the length may not be one that the other set allows
+		return types.CreateLongText(collation)
+	}
+	return types.MustCreateString(typ.Type(), typ.Length(), collation)
+}
+
+// collated is a text under another collation. It prints as the text does, since the engine finds columns by that.
+type collated struct {
+	sql.Expression
+	typ          sql.Type
+	coercibility byte
+}
+
+func (c collated) Type(*sql.Context) sql.Type { return c.typ }
+
+func (c collated) CollationCoercibility(*sql.Context) (sql.CollationID, byte) {
+	return c.typ.(sql.StringType).Collation(), c.coercibility
+}
+
+func (c collated) WithChildren(ctx *sql.Context, children ...sql.Expression) (_ sql.Expression, err error) {
+	c.Expression, err = c.Expression.WithChildren(ctx, children...)
+	return c, err
+}

@@ -1,0 +1,121 @@
+package compat
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+func init() {
+	Register(Correction{Name: "collationplan", Order: orderOfPlannedCollations, Plan: carryCollations})
+}
+
+// carryCollations mends a plan's expressions, and carries their collations on to whatever refers to them
+// through an alias, a derived table or a set operation. The simple statements that skip it have none of these.
+func carryCollations(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return transform.NodeWithOpaque(ctx, root, computed{}.mendNode)
+}
+
+// computed has each text column that the nodes visited so far compute.
+type computed map[sql.ColumnId]computedText
+
+type computedText struct {
+	typ          sql.Type
+	coercibility byte
+}
+
+func (c computed) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	switch n := node.(type) {
+	case *plan.Filter, *plan.JoinNode:
+		node, same, err := c.mendExpressions(ctx, n)
+		if err != nil {
+			return nil, same, err
+		}
+		node, sameKinds, err := transform.OneNodeExpressions(ctx, node, mendKinds)
+		return node, same && sameKinds, err
+	case *plan.Project, *plan.GroupBy, *plan.Window, *plan.Having, *plan.Sort:
+		return c.mendExpressions(ctx, n)
+	case *plan.SubqueryAlias:
+		if schema := n.Schema(ctx); len(schema) == n.Columns().Len() {
+			n.Columns().ForEach(func(id sql.ColumnId) {
+				c.note(id, computedText{schema[0].Type, ofColumn})
+				schema = schema[1:]
+			})
+		}
+	case *plan.SetOp:
+		return c.mendSetOp(ctx, n)
+	}
+	return node, transform.SameTree, nil
+}
+
+// mendExpressions also keeps the ids of a node's results, some of which the engine drops when their arguments change.
+func (c computed) mendExpressions(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	before := node.(sql.Expressioner).Expressions()
+	after, same, err := transform.Exprs(ctx, before, c.mendExpression)
+	if err != nil {
+		return nil, same, err
+	}
+	for i, e := range before {
+		named, ok := e.(sql.IdExpression)
+		if !ok {
+			continue
+		}
+		c.note(named.Id(), computedText{after[i].Type(ctx), c.coercibility(ctx, after[i])})
+		if same == transform.NewTree {
+			after[i] = after[i].(sql.IdExpression).WithId(named.Id())
+		}
+		if alias, ok := e.(*expression.Alias); ok && same == transform.NewTree && alias.Unreferencable() {
+			after[i] = after[i].(*expression.Alias).AsUnreferencable()
+		}
+	}
+	if same == transform.SameTree {
+		return node, same, nil
+	}
+	node, err = node.(sql.Expressioner).WithExpressions(ctx, after...)
+	return node, same, err
+}
+
+func (c computed) note(id sql.ColumnId, column computedText) {
+	if id != 0 && types.IsTextOnly(column.typ) {
+		c[id] = column
+	}
+}
+
+// coercibility sees through a reference, which the engine always takes for a column's.
+func (c computed) coercibility(ctx *sql.Context, e sql.Expression) byte {
+	if !isText(ctx, e) {
+		return ofNull
+	}
+	if alias, ok := e.(*expression.Alias); ok {
+		e = alias.Child
+	}
+	if named, ok := e.(*expression.GetField); ok && c[named.Id()].typ != nil {
+		return c[named.Id()].coercibility
+	}
+	_, coercibility := sql.GetCoercibility(ctx, e)
+	return coercibility
+}
+
+func (c computed) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e := e.(type) {
+	case *expression.GetField:
+		if typ := c[e.Id()].typ; typ != nil && isText(ctx, e) && !typ.Equals(e.Type(ctx)) {
+			return withType(ctx, e, typ), transform.NewTree, nil
+		}
+	case *plan.Subquery:
+		query, same, err := transform.NodeWithOpaque(ctx, e.Query, c.mendNode)
+		if same == transform.SameTree || err != nil {
+			return e, transform.SameTree, err
+		}
+		return e.WithQuery(query), same, nil
+	}
+	return mendText(ctx, e)
+}
+
+func withType(ctx *sql.Context, field *expression.GetField, typ sql.Type) sql.Expression {
+	retyped := expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), typ, field.Database(), field.Table(), field.Name(), field.IsNullable(ctx))
+	return retyped.WithId(field.Id())
+}

@@ -1,0 +1,79 @@
+package compat
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// common returns nil where the engine's choice stands.
+func common(a, b operandColumn) sql.Type {
+	if types.IsNullType(a.typ) {
+		a = b
+	} else if types.IsNullType(b.typ) {
+		b = a
+	}
+	switch {
+	case a.typ.Equals(b.typ) && (types.IsTextOnly(a.typ) || types.IsTime(a.typ) || types.IsFloat(a.typ)):
+		return a.typ
+	case types.IsTextOnly(a.typ) && types.IsTextOnly(b.typ):
+		collation, _ := sql.ResolveCoercibility(a.typ.(sql.StringType).Collation(), a.coercibility, b.typ.(sql.StringType).Collation(), b.coercibility)
+		return types.CreateLongText(collation)
+	case types.IsNumber(a.typ) && types.IsNumber(b.typ) && (types.IsFloat(a.typ) || types.IsFloat(b.typ)):
+		return types.Float64
+	case a.typ.Equals(b.typ):
+	case types.IsNumber(a.typ) && types.IsNumber(b.typ) && (needsDecimal(a.typ, b.typ) || needsDecimal(b.typ, a.typ)):
+		scale := uint8(0)
+		for _, typ := range []sql.Type{a.typ, b.typ} {
+			if decimal, ok := typ.(sql.DecimalType); ok {
+				scale = max(scale, decimal.Scale())
+			}
+		}
+		return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, scale)
+	case types.IsTime(a.typ) && types.IsTime(b.typ):
+		return types.MustCreateDatetimeType(types.Datetime.Type(), max(a.typ.(sql.DatetimeType).Precision(), b.typ.(sql.DatetimeType).Precision()))
+	}
+	return nil
+}
+
+func needsDecimal(a, b sql.Type) bool {
+	return types.IsDecimal(a) || a.Equals(types.Uint64) && types.IsSigned(b)
+}
+
+// cast converts a value to a type that can hold it. It prints as the value does.
+type cast struct {
+	expression.UnaryExpressionStub
+	typ sql.Type
+}
+
+func (c *cast) String() string             { return c.Child.String() }
+func (c *cast) Type(*sql.Context) sql.Type { return c.typ }
+
+func (c *cast) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	collation, _ := c.typ.CollationCoercibility(ctx)
+	return collation, ofColumn
+}
+
+func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := c.Child.Eval(ctx, row)
+	if _, text := value.(string); err != nil || text && types.IsTextOnly(c.typ) {
+		return value, err
+	}
+	if decimal, ok := c.typ.(sql.DecimalType); ok && value != nil {
+		// The engine's type for a computed decimal may have too few places, so a value only ever gains some.
+		d, err := decimal.ConvertToDecimal(value)
+		if err != nil {
+			return nil, err
+		}
+		if places := int32(decimal.Scale()); places < types.DecimalTypeMaxScale && places > -d.Exponent { // the most means unknown
+			return sql.DecimalRound(d, places)
+		}
+		return d, nil
+	}
+	value, _, err = c.typ.Convert(ctx, value)
+	return value, err
+}
+
+func (c *cast) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &cast{expression.UnaryExpressionStub{Child: children[0]}, c.typ}, nil
+}

@@ -1,0 +1,114 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+)
+
+// The engine forms groups by a hash that ignores most collations, and adds integers as floats.
+func init() {
+	Register(Correction{Name: "groupby", Order: orderOfGathering, Iterator: runGroupBy})
+}
+
+func runGroupBy(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	if n, ok := node.(*plan.GroupBy); ok {
+		return buildGroups(ctx, executor, n, row)
+	}
+	return nil, nil
+}
+
+func buildGroups(ctx *sql.Context, executor sql.NodeExecBuilder, node *plan.GroupBy, row sql.Row) (sql.RowIter, error) {
+	if len(node.GroupByExprs) == 0 && !slices.ContainsFunc(node.SelectDeps, foldsRows) {
+		return nil, nil
+	}
+	input, err := executor.Build(ctx, node.Child, row)
+	if err != nil {
+		return nil, err
+	}
+	g := &groups{by: node.GroupByExprs, keys: keyerOf(ctx, node.GroupByExprs)}
+	for _, e := range node.SelectDeps {
+		g.starters = append(g.starters, starterOf(ctx, e))
+	}
+	return &gathered{input: input, compute: g.compute}, nil
+}
+
+// foldsRows is false for ANY_VALUE, which the engine plans as an aggregate although it gives a value for each row.
+func foldsRows(e sql.Expression) bool {
+	_, aggregate := e.(sql.Aggregation)
+	_, anyValue := e.(*aggregation.AnyValue)
+	return aggregate && !anyValue
+}
+
+// groups are numbered from 1, in the order of their first rows.
+type groups struct {
+	by       []sql.Expression
+	starters []starter
+	keys     *keyer
+	numbers  numbers
+	// tallies has one for each starter and group, group by group.
+	tallies []tally
+	values  sql.Row
+}
+
+func (g *groups) compute(ctx *sql.Context, input sql.RowIter) ([]sql.Row, error) {
+	if len(g.by) == 0 { // the one group exists without any row
+		if _, err := g.of(ctx, nil); err != nil {
+			return nil, err
+		}
+	}
+	err := eachRow(ctx, input, func(row sql.Row) (err error) {
+		tallies := g.tallies
+		if len(g.by) > 0 {
+			if tallies, err = g.of(ctx, row); err != nil {
+				return err
+			}
+		}
+		for _, t := range tallies {
+			if err := t.Update(ctx, row); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	values := make(sql.Row, len(g.tallies))
+	for i, t := range g.tallies {
+		if values[i], err = t.Eval(ctx); err != nil {
+			return nil, err
+		}
+	}
+	rows, width := make([]sql.Row, g.numbers.len()), len(g.starters)
+	for i := range rows {
+		rows[i], values = values[:width:width], values[width:]
+	}
+	return rows, nil
+}
+
+// of returns the tallies of a row's group, which it starts if need be.
+func (g *groups) of(ctx *sql.Context, row sql.Row) (_ []tally, err error) {
+	if g.values, err = evaluate(ctx, g.values[:0], g.by, row); err != nil {
+		return nil, err
+	}
+	key, err := g.keys.of(ctx, g.values)
+	if err != nil {
+		return nil, err
+	}
+	number := g.numbers.get(key)
+	if number == 0 {
+		number = g.numbers.len() + 1
+		g.numbers.set(key, number)
+		for _, start := range g.starters {
+			t, err := start()
+			if err != nil {
+				return nil, err
+			}
+			g.tallies = append(g.tallies, t)
+		}
+	}
+	return g.tallies[(number-1)*len(g.starters):][:len(g.starters)], nil
+}

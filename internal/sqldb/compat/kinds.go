@@ -1,0 +1,266 @@
+package compat
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+func init() {
+	Register(Correction{Name: "kinds", Order: orderOfKinds, Expression: mendKinds})
+}
+
+// Values of different kinds, such as a text and a number, are converted before they are compared. The engine converts
+// in one way for a filter, and in others for an index, a hash and a merge. With the conversion spelled out they all
+// agree, and no index on the converted side is used.
+
+type kind int
+
+const (
+	otherKind kind = iota
+	numberKind
+	yearKind
+	textKind
+	memberKind // ENUM and SET
+	dateKind
+)
+
+func kindOf(typ sql.Type) kind {
+	switch {
+	case types.IsYear(typ):
+		return yearKind
+	case types.IsNumber(typ):
+		return numberKind
+	case types.IsEnum(typ), types.IsSet(typ):
+		return memberKind
+	case types.IsText(typ):
+		return textKind
+	case types.IsTime(typ):
+		return dateKind
+	}
+	return otherKind
+}
+
+// comparedAs returns the type that MySQL converts a value to before it compares it with another, or nil if it stays.
+func comparedAs(own, other sql.Type) sql.Type {
+	switch kind, against := kindOf(own), kindOf(other); {
+	case own.Equals(other) || kind == numberKind || kind == dateKind || kind == otherKind:
+		return nil
+	case kind == textKind && (other.Equals(types.Int64) || other.Equals(types.Uint64)):
+		return types.InternalDecimalType // as with MySQL's indexes; a DOUBLE would take neighbours for each other
+	case against == numberKind || against == yearKind || kind == yearKind && (against == textKind || against == memberKind):
+		return types.Float64
+	case other.Equals(types.Date) && kind != yearKind:
+		return types.Date
+	case against == dateKind && kind != yearKind:
+		return types.DatetimeMaxPrecision
+	case kind == memberKind && !types.IsNullType(other):
+		return types.CreateLongText(own.(sql.TypeWithCollation).Collation())
+	}
+	return nil
+}
+
+// ofOneKind converts two operands, or each pair in two rows, so that they are of one kind.
+func ofOneKind(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity, err error) {
+	left, right, same = eachPair(left, right, func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+		a, b := left.Type(ctx), right.Type(ctx)
+		if types.IsYear(a) && isMoment(b) || types.IsYear(b) && isMoment(a) {
+			err = fmt.Errorf("cannot compare %s with %s: CAST one to the other's type, or use YEAR()", a, b)
+		}
+		same = transform.SameTree
+		if typ := comparedAs(a, b); typ != nil {
+			left, same = converted{left, typ}, transform.NewTree
+		}
+		if typ := comparedAs(b, a); typ != nil {
+			right, same = converted{right, typ}, transform.NewTree
+		}
+		return left, right, same
+	})
+	return left, right, same, err
+}
+
+func isMoment(typ sql.Type) bool { return types.IsTime(typ) || types.IsTimespan(typ) }
+
+// mendKinds applies ofOneKind to a comparison. One with a constant stays, since that takes the type of the other side.
+func mendKinds(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e := e.(type) {
+	case *expression.Equals, *expression.NullSafeEquals:
+		return mendPair(ctx, e.(expression.Comparer))
+	case *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual:
+		return mendOrder(ctx, e.(expression.Comparer))
+	case *expression.Between:
+		return mendParts(ctx, e, expression.JoinAnd, expression.NewGreaterThanOrEqual(e.Val, e.Lower), expression.NewLessThanOrEqual(e.Val, e.Upper))
+	case *expression.InTuple:
+		if list, _ := e.Right().(expression.Tuple); !isConstant(ctx, list) {
+			parts := make([]sql.Expression, len(list))
+			for i := range list {
+				parts[i] = expression.NewEquals(e.Left(), list[i])
+			}
+			return mendParts(ctx, e, anyOf, parts...)
+		}
+	}
+	return e, transform.SameTree, nil
+}
+
+// mendParts replaces a condition by the comparisons that it is made of, if one of them needs a conversion.
+func mendParts(ctx *sql.Context, whole sql.Expression, join func(...sql.Expression) sql.Expression, parts ...sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	parts, same, err := transform.Exprs(ctx, parts, mendKinds)
+	if same == transform.SameTree || err != nil {
+		return whole, transform.SameTree, err
+	}
+	return join(parts...), same, nil
+}
+
+// anyOf builds a balanced tree of ORs, so that a long list needs no deep stack.
+func anyOf(conditions ...sql.Expression) sql.Expression {
+	if len(conditions) == 1 {
+		return conditions[0]
+	}
+	return expression.NewOr(anyOf(conditions[:len(conditions)/2]...), anyOf(conditions[len(conditions)/2:]...))
+}
+
+// mendOrder puts an ENUM or a SET before or after a text, or one of its own type, by its name. The engine goes by its number.
+func mendOrder(ctx *sql.Context, comparison expression.Comparer) (sql.Expression, transform.TreeIdentity, error) {
+	sides := []sql.Expression{comparison.Left(), comparison.Right()}
+	a, b := kindOf(sides[0].Type(ctx)), kindOf(sides[1].Type(ctx))
+	if named := []kind{textKind, memberKind}; !slices.Contains(named, a) || !slices.Contains(named, b) || a == textKind && b == textKind {
+		return mendPair(ctx, comparison)
+	}
+	for i, side := range sides {
+		if typ := comparedAs(side.Type(ctx), types.LongText); typ != nil {
+			sides[i] = converted{side, typ}
+		}
+	}
+	mended, err := comparison.WithChildren(ctx, sides...)
+	return mended, transform.NewTree, err
+}
+
+func mendPair(ctx *sql.Context, comparison expression.Comparer) (sql.Expression, transform.TreeIdentity, error) {
+	if isConstant(ctx, comparison.Left()) || isConstant(ctx, comparison.Right()) {
+		return comparison, transform.SameTree, nil
+	}
+	left, right, same, err := ofOneKind(ctx, comparison.Left(), comparison.Right())
+	// The engine would make a decimal of the float, and 0 of one that is too large for that.
+	if a, b := left.Type(ctx), right.Type(ctx); types.IsDecimal(a) && types.IsFloat(b) {
+		left, same = converted{left, types.Float64}, transform.NewTree
+	} else if types.IsFloat(a) && types.IsDecimal(b) {
+		right, same = converted{right, types.Float64}, transform.NewTree
+	}
+	if same == transform.SameTree || err != nil {
+		return comparison, transform.SameTree, err
+	}
+	mended, err := comparison.WithChildren(ctx, left, right)
+	return mended, same, err
+}
+
+func isConstant(ctx *sql.Context, e sql.Expression) bool {
+	return !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
+		switch e.(type) {
+		case *expression.GetField, *plan.Subquery:
+			return true
+		}
+		return false
+	})
+}
+
+// converted is a value as a number, a time or a text.
+type converted struct {
+	sql.Expression
+	typ sql.Type
+}
+
+// String differs from the value's, since the planner finds an index by how an operand prints.
+func (c converted) String() string { return fmt.Sprintf("convert(%s, %s)", c.Expression, c.typ) }
+
+func (c converted) Type(*sql.Context) sql.Type { return c.typ }
+func (c converted) Children() []sql.Expression { return []sql.Expression{c.Expression} }
+
+func (c converted) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return converted{children[0], c.typ}, nil
+}
+
+func (c converted) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	collation, _ := c.typ.CollationCoercibility(ctx)
+	return collation, ofColumn
+}
+
+func (c converted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := c.Expression.Eval(ctx, row)
+	if value == nil || err != nil {
+		return nil, err
+	}
+	from := c.Expression.Type(ctx)
+	if types.IsFloat(c.typ) && kindOf(from) != textKind {
+		value, _, err = c.typ.Convert(ctx, value)
+		return value, err
+	}
+	text, _, err := types.ConvertToCollatedString(ctx, value, from)
+	switch {
+	case err != nil || types.IsText(c.typ):
+		return text, err
+	case types.IsFloat(c.typ):
+		return leadingNumber(ctx, text)
+	case types.IsDecimal(c.typ):
+		return besideIntegers(ctx, text)
+	}
+	if value, _, err = c.typ.Convert(ctx, text); value == nil || err != nil && !sql.ErrTruncatedIncorrect.Is(err) {
+		return types.ZeroTime, nil // as in MySQL, a text that is no date comes before all dates
+	}
+	return value, nil
+}
+
+func leadingNumber(ctx *sql.Context, text string) (any, error) {
+	return expression.NewConvert(expression.NewLiteral(text, types.LongText), expression.ConvertToDouble).Eval(ctx, nil)
+}
+
+// besideIntegers gives a decimal that compares with any integer of 64 bits as the text does.
+func besideIntegers(ctx *sql.Context, text string) (any, error) {
+	const beyondIntegers = 1e20
+	value, err := leadingNumber(ctx, text)
+	if err != nil {
+		return nil, err
+	}
+	number, _ := value.(float64)
+	if math.Abs(number) < beyondIntegers {
+		if whole, ok := new(big.Int).SetString(strings.TrimSpace(text), 10); ok {
+			return types.InternalDecimalType.ConvertToDecimal(whole.String())
+		}
+	}
+	return types.InternalDecimalType.ConvertToDecimal(min(max(number, -beyondIntegers), beyondIntegers))
+}
+
+// asDoubles converts two numbers of different types, unless both are integers, and so each pair in two rows. Equal ones
+// then hash alike.
+func asDoubles(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+	return eachPair(left, right, func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+		a, b := left.Type(ctx), right.Type(ctx)
+		if !types.IsNumber(a) || !types.IsNumber(b) || a.Equals(b) || types.IsInteger(a) && types.IsInteger(b) {
+			return left, right, transform.SameTree
+		}
+		return converted{left, types.Float64}, converted{right, types.Float64}, transform.NewTree
+	})
+}
+
+// eachPair changes two operands, or each pair of them in two rows.
+func eachPair(left, right sql.Expression, change func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity)) (_, _ sql.Expression, same transform.TreeIdentity) {
+	leftRow, _ := left.(expression.Tuple)
+	rightRow, _ := right.(expression.Tuple)
+	if len(leftRow) == 0 || len(leftRow) != len(rightRow) {
+		return change(left, right)
+	}
+	leftRow, rightRow, same = slices.Clone(leftRow), slices.Clone(rightRow), transform.SameTree
+	for i := range leftRow {
+		var pair transform.TreeIdentity
+		leftRow[i], rightRow[i], pair = eachPair(leftRow[i], rightRow[i], change)
+		same = same && pair
+	}
+	return leftRow, rightRow, same
+}

@@ -1,0 +1,25 @@
+package compat
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+)
+
+func init() {
+	Register(Correction{Name: "nullif", Functions: []sql.Function{sql.Function2{Name: "nullif", Fn: newNullIf}}})
+}
+
+// nullIf is the engine's, but does not round one argument to the scale of the other.
+type nullIf struct{ *function.NullIf }
+
+func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
+	return nullIf{function.NewNullIf(ctx, value, unwanted).(*function.NullIf)}
+}
+
+func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return newNullIf(ctx, children[0], children[1]), nil
+}
+
+func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	return function.NewNullIf(ctx, withAllDigits(ctx, n.LeftChild), withAllDigits(ctx, n.RightChild)).Eval(ctx, row)
+}

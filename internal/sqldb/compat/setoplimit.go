@@ -1,0 +1,31 @@
+package compat
+
+import (
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+func init() {
+	Register(Correction{Name: "setoplimit", Syntax: keepInnerLimit})
+}
+
+func keepInnerLimit(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	if op, ok := node.(*sqlparser.SetOp); ok {
+		op.Left = keepLimit(op.Left)
+	}
+	return node, nil
+}
+
+// keepLimit makes a derived table of (a UNION b LIMIT n). The planner would move its LIMIT to a set operation around it.
+func keepLimit(query sqlparser.SelectStatement) sqlparser.SelectStatement {
+	inner := query
+	for parenthesis, ok := inner.(*sqlparser.ParenSelect); ok; parenthesis, ok = inner.(*sqlparser.ParenSelect) {
+		inner = parenthesis.Select
+	}
+	if op, ok := inner.(*sqlparser.SetOp); !ok || op.Limit == nil {
+		return query
+	}
+	return &sqlparser.Select{
+		SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}},
+		From:        sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: &sqlparser.Subquery{Select: inner}, As: sqlparser.NewTableIdent("limited")}},
+	}
+}

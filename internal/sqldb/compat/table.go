@@ -1,0 +1,80 @@
+package compat
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// Table is what corrections need to know of one of our tables.
+type Table interface {
+	sql.Table
+	// IsSameAs holds for the same table of the same revision.
+	IsSameAs(other Table) bool
+	// IsConstrainedLike holds if an UPDATE that was planned with the other's checks and key is right for this one.
+	IsConstrainedLike(other Table) bool
+	// HiddenChecks are those that the engine does not see.
+	HiddenChecks() sql.CheckConstraints
+	// ComparingExactly returns a copy whose texts compare by code point, or nil if they do already.
+	ComparingExactly() Table
+}
+
+// TableOf returns the Table that a node reads, through any alias, or nil.
+func TableOf(node sql.Node) (table Table) {
+	read, _ := TableUnder(node)
+	SwapTable(read, func(t Table) Table {
+		table = t
+		return nil
+	})
+	return table
+}
+
+// TableUnder looks through an alias. The id is the one that the node's columns carry, or 0 if it is no table.
+func TableUnder(node sql.Node) (sql.Node, sql.TableId) {
+	switch n := node.(type) {
+	case *plan.TableAlias:
+		return n.Child, n.Id()
+	case plan.TableIdNode:
+		return n, n.Id()
+	}
+	return node, 0
+}
+
+// SwapTable replaces the Table that a node reads by a changed copy, under whatever the engine has wrapped it in.
+// If change returns nil, or the node is something else, the node stays as it is.
+func SwapTable(node sql.Node, change func(Table) Table) (sql.Node, transform.TreeIdentity) {
+	switch n := node.(type) {
+	case *plan.ResolvedTable:
+		if table := rewrap(n.Table, change); table != nil {
+			swapped := *n
+			swapped.Table = table
+			return &swapped, transform.NewTree
+		}
+	case *plan.IndexedTableAccess: // one of its tables describes the rows, and the other reads them
+		described, _ := SwapTable(n.TableNode, change)
+		if read, ok := rewrap(n.Table, change).(sql.IndexedTable); ok {
+			swapped := *n
+			swapped.TableNode, swapped.Table = described.(sql.TableNode), read
+			return &swapped, transform.NewTree
+		}
+	}
+	return node, transform.SameTree
+}
+
+func rewrap(table sql.Table, change func(Table) Table) sql.Table {
+	switch t := table.(type) {
+	case Table:
+		return change(t)
+	case *plan.VirtualColumnTable:
+		if inner := rewrap(t.Table, change); inner != nil {
+			return t.WithUnderlying(inner)
+		}
+	case *plan.ProcessTable:
+		if inner := rewrap(t.Table, change); inner != nil {
+			wrapper := *t
+			wrapper.Table = inner
+			return &wrapper
+		}
+	}
+	return nil
+}
