@@ -1,10 +1,7 @@
 package engine
 
 import (
-	"strings"
-
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
@@ -53,12 +50,9 @@ func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
 		// go-mysql-server would only miss its database "mysql".
 		return errUsers
-	case *sqlparser.Prepare:
-		if err := s.admitPrepare(ast); err != nil {
-			return err
-		}
 	case *sqlparser.Deallocate:
 		s.prepared.remove(ast.Name)
+		delete(s.named, ast.Name)
 	case *sqlparser.Set:
 		// SET must be able to lower the minimum again.
 		return nil
@@ -77,7 +71,6 @@ func (s *Session) admitDDL(statements ...*sqlparser.DDL) error {
 			}
 		}
 	}
-	s.current.chain = s.tx.explicit
 	return s.tx.StartWriting()
 }
 
@@ -115,7 +108,11 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 			return nil, errServerFiles
 		}
 	case *plan.Set:
-		return nil, s.checkSet(node)
+		return s.runSet(ctx, node, row)
+	case *plan.Update, *plan.DeleteFrom, *plan.Truncate:
+		if err := s.checkSafeUpdate(ctx, node); err != nil {
+			return nil, err
+		}
 	case *plan.ShowDatabases:
 		s.current.mayList = true
 	case *plan.Kill:
@@ -133,19 +130,4 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		return nil, unsupported("spatial reference systems cannot be added")
 	}
 	return compat.Build(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
-}
-
-func (s *Session) checkSet(set *plan.Set) error {
-	for _, assignment := range set.Exprs {
-		field, ok := assignment.(*expression.SetField)
-		if !ok {
-			continue
-		}
-		if variable, ok := field.LeftChild.(*expression.SystemVar); ok && !variable.Scope.IsSessionOnly() {
-			if err := s.require(Admin, "setting @@global."+strings.ToLower(variable.Name)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

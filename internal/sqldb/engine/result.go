@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -61,15 +60,14 @@ func bind(params Params) (Bindings, error) {
 	return bindings, nil
 }
 
-var asOfParameter = regexp.MustCompile(`(?i)\bAS\s+OF\s*\?`)
-
 // Describe checks a statement that is being prepared, and returns the columns of its result.
 func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*querypb.Field, err error) {
 	// go-mysql-server cannot plan without the revision. Clients take the columns from each result anyway.
-	if statement.AST == nil || asOfParameter.MatchString(statement.Text) {
+	if statement.AST == nil || s.hasRevisionParameter(statement) {
 		return nil, nil
 	}
 	err = s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
+		s.current.incidental = !s.tx.active()
 		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST, statement.Text, nil)
 		if err != nil {
 			return err
@@ -147,7 +145,7 @@ func (s *Session) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 		field := &querypb.Field{
 			Name: column.Name, OrgName: column.Name,
 			Table: column.Source, OrgTable: column.Source,
-			Database:     s.spelling(column.DatabaseSource),
+			Database:     s.current.shownSpelling(column.DatabaseSource),
 			Type:         column.Type.Type(),
 			Charset:      charsetOf(ctx, column.Type),
 			ColumnLength: column.Type.MaxTextResponseByteLength(ctx),

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"math"
 	"strings"
 	"sync"
 	"time"
@@ -62,6 +61,14 @@ type Session struct {
 	tx      *transaction
 	expired bool
 	current statementState
+	// traits are those of the open transaction, or else of the next.
+	traits traits
+	// locks is nil unless LOCK TABLES is in force.
+	locks *tableLocks
+	// released is set by COMMIT RELEASE and ROLLBACK RELEASE.
+	released bool
+	// named has the statements of PREPARE.
+	named map[string]Statement
 	// variables are the user variables, and prepared the statements of PREPARE.
 	variables, prepared holdings
 	scanner             direct.Scanner
@@ -75,6 +82,10 @@ type Session struct {
 type statementState struct {
 	role Role
 	text string
+	// meant is the statement, or for EXECUTE the prepared one. It is empty on the direct path.
+	meant Statement
+	// revisions are the names of the form `database/revision` that the statement uses.
+	revisions []string
 	// params are set only for a direct lookup.
 	params Params
 	// share is nil for a direct lookup.
@@ -82,12 +93,16 @@ type statementState struct {
 	// mayList marks a statement that needs the list of databases.
 	mayList bool
 	views   int
-	// commit is go-mysql-server's wish to end the transaction, which is granted if the statement succeeds.
+	// commit ends the transaction with the statement, whatever @@autocommit says.
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().
 	callDatabase string
-	// chain keeps START TRANSACTION in force after the implicit commit of DDL, as in Dolt.
-	chain bool
+	// incidental marks a statement that looks at data without beginning a transaction, such as USE.
+	incidental bool
+	// setChecked marks a SET whose values runSet has checked.
+	setChecked bool
+	// firstRead marks the statement that ended transaction.unread.
+	firstRead bool
 	// wrote tells the client what is confirmed already, should the statement fail afterwards.
 	wrote string
 	// failure is an error that an interface of go-mysql-server had no way to return.
@@ -111,7 +126,10 @@ const maxWarnings = 1024
 
 // Warn implements sql.Session.
 func (s *Session) Warn(warning *sql.Warning) {
-	if s.WarningCount() < maxWarnings {
+	if s.failsStatement(warning) {
+		s.failLater(mysql.NewSQLError(warning.Code, "22012", "%s", warning.Message))
+	}
+	if s.WarningCount() < maxWarnings && (s.settings.notes || warning.Level != "Note") {
 		s.BaseSession.Warn(warning)
 	}
 }
@@ -122,7 +140,11 @@ type settings struct {
 	// minPosition is kept only here, since some clients set it before every read.
 	minPosition ledger.Position
 	latest      bool
-	readOnly    bool
+	traits      traits
+	completion  string
+	guards      guards
+	notes       bool
+	mode        sqlMode
 	parser      sqlparser.ParserOptions
 	// ordinary means that nothing is set which would make the engine's answer differ from the direct path's.
 	ordinary bool
@@ -154,6 +176,7 @@ func (s *Session) start() {
 	}
 	s.settings = settings{}
 	s.readSettings(ctx)
+	s.traits = s.settings.traits
 }
 
 func hostOf(address string) string {
@@ -181,10 +204,11 @@ func (s *Session) Reset() {
 	database := s.GetCurrentDatabase()
 	s.start()
 	s.SetCurrentDatabase(database)
-	s.branches, s.variables, s.prepared, s.expired = nil, holdings{}, holdings{}, false
+	s.branches, s.named, s.variables, s.prepared, s.expired = nil, nil, holdings{}, holdings{}, false
 }
 
 func (s *Session) release() {
+	s.dropLocks()
 	s.endTransaction()
 	ctx := s.Context(context.Background())
 	s.countLookups(ctx)
@@ -259,13 +283,21 @@ func (s *Session) readSettings(ctx *sql.Context) {
 	autocommit, _ := sql.ConvertToBool(ctx, get(sql.AutoCommitSessionVar))
 	readOnly, _ := sql.ConvertToBool(ctx, get("transaction_read_only"))
 	selectLimit, _ := get("sql_select_limit").(int64)
+	executionTime, _ := get("max_execution_time").(int64)
+	level, _ := get("transaction_isolation").(string)
+	completion, _ := get("completion_type").(string)
+	mode := sql.LoadSqlMode(ctx)
 	s.settings = settings{
 		autocommit:  autocommit,
-		readOnly:    readOnly,
+		traits:      traits{isolation: isolation(level), readOnly: readOnly},
+		completion:  completion,
+		guards:      guards{get("sql_safe_updates") == int8(1), selectLimit, milliseconds(executionTime)},
+		notes:       get("sql_notes") == int8(1),
+		mode:        sqlModeOf(mode),
 		minPosition: s.settings.minPosition,
 		latest:      get(varConsistency) == "latest",
-		parser:      sql.LoadSqlMode(ctx).ParserOptions(),
-		ordinary: selectLimit >= math.MaxInt32 &&
+		parser:      mode.ParserOptions(),
+		ordinary: selectLimit >= noSelectLimit && executionTime == 0 && !mode.ModeEnabled(sql.NoBackslashEscapes) &&
 			get("character_set_results") == "utf8mb4" && get("character_set_connection") == "utf8mb4",
 	}
 }
@@ -302,39 +334,10 @@ func (s *Session) open(ctx context.Context, name string) (*vcs.Checkout, error) 
 	if name == "" {
 		return nil, sql.ErrNoDatabaseSelected.New()
 	}
+	s.current.noteDatabase(name)
 	checkout, err := s.tx.Open(ctx, s.locate(name))
 	if vcs.IsNotFound(err) {
 		return nil, sql.ErrDatabaseNotFound.New(name)
 	}
 	return checkout, err
-}
-
-// spelling restores the letter case of a branch's name. Branches are case-sensitive, and in places go-mysql-server
-// lowers the name of a database. Such a name has to be quoted, so it is in the statement, or else it is the current one.
-func (s *Session) spelling(name string) string {
-	slash := strings.IndexByte(name, '/')
-	if slash < 0 || strings.ToLower(name) != name {
-		return name
-	}
-	found := name
-	if current := s.GetCurrentDatabase(); strings.EqualFold(current, name) {
-		found = current
-	}
-	text := s.current.text
-	for at := 0; ; at++ {
-		next := strings.IndexByte(text[at:], '/')
-		if next < 0 {
-			return found
-		}
-		at += next
-		start, end := at-slash, at-slash+len(name)
-		if start < 1 || end >= len(text) || text[start-1] != text[end] || text[end] != '`' && (text[end] != '"' || !s.settings.parser.AnsiQuotes) {
-			continue
-		}
-		if written := text[start:end]; written == name {
-			return name
-		} else if strings.EqualFold(written, name) {
-			found = written
-		}
-	}
 }

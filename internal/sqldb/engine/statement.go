@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -20,51 +19,34 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
 )
 
-// Statement is one parsed statement.
-type Statement struct {
-	Text string
-	AST  sqlparser.Statement
-}
-
 // Bindings are the values of a prepared statement's parameters, named v1, v2 and so on.
 type Bindings = map[string]sqlparser.Expr
 
 // Consumer takes a statement's result. It need not read every row, and does not close rows.
 type Consumer func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) error
 
-// Parse reads one statement. If multi is set, others may follow it, and are returned.
-func (s *Session) Parse(text string, multi bool) (statement Statement, rest string, err error) {
-	defer s.contain(&err)
-	share := s.engine.memory.Start(func(error) {})
-	defer share.End()
-	if err := share.Claim(int64(len(text))); err != nil {
-		return Statement{}, "", err
-	}
-	// mariadb-dump writes statements for MariaDB alone in such comments, which the parser would try to run.
-	if comment, found := strings.CutPrefix(text, "/*M!"); found {
-		text = "/*M " + comment
-	}
-	ast, first, rest, err := s.engine.gms.Parser.ParseWithOptions(context.Background(), text, ';', multi, s.settings.parser)
-	if errors.Is(err, sqlparser.ErrEmpty) {
-		// The engine answers a statement that is only a comment with a warning.
-		return Statement{Text: first}, rest, nil
-	}
-	if err != nil {
-		return Statement{}, "", mysql.NewSQLError(mysql.ERParseError, "42000", "%s", err.Error())
-	}
-	return Statement{Text: first, AST: ast}, rest, nil
-}
-
 // Query runs a statement. A statement that fails changes nothing. If it writes and so ends a transaction, its result
 // reaches consume only after the commit; other results are streamed.
 func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindings, consume Consumer) error {
 	return s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
+		if prepare, ok := statement.AST.(*sqlparser.Prepare); ok {
+			return s.prepare(ctx, statement, prepare, consume)
+		}
+		if err := s.checkGuards(s.current.meant.AST); err != nil {
+			return err
+		}
+		if err := s.crossBoundary(ctx, s.current.meant); err != nil {
+			return err
+		}
 		for {
+			if err := s.admit(ctx, s.current.meant.AST); err != nil {
+				return err
+			}
 			schema, rows, err := s.execute(ctx, statement, bindings, consume)
 			if err != nil || rows == nil {
 				return err
 			}
-			alone := !s.spansStatements() && isRepeatable(s.meant(statement.AST))
+			alone := s.endsWithStatement() && isRepeatable(s.current.meant.AST)
 			err = s.commitIfDue(ctx)
 			var clash *table.ClashError
 			if alone && errors.As(err, &clash) && s.tx.Reopen(ctx) == nil {
@@ -76,16 +58,6 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 			return consume(ctx, schema, sql.RowsToRowIter(*rows...))
 		}
 	})
-}
-
-// meant gives the statement that an EXECUTE stands for.
-func (s *Session) meant(ast sqlparser.Statement) sqlparser.Statement {
-	if execute, ok := ast.(*sqlparser.Execute); ok {
-		if prepared, found := s.GetPreparedQuery(execute.Name); found {
-			return prepared
-		}
-	}
-	return ast
 }
 
 // isRepeatable picks the statements that may be run again after a clash, when they are the whole transaction.
@@ -100,9 +72,6 @@ func isRepeatable(ast sqlparser.Statement) bool {
 
 // execute returns the rows of a result that must wait for the commit, and nil for one that it has streamed.
 func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer) (_ sql.Schema, _ *[]sql.Row, err error) {
-	if err := s.admit(ctx, s.meant(statement.AST)); err != nil {
-		return nil, nil, err
-	}
 	if err := s.current.share.Claim(int64(len(statement.Text))); err != nil {
 		return nil, nil, err
 	}
@@ -123,8 +92,8 @@ func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindin
 			err = closeErr
 		}
 	}()
-	if hasRows(schema) && !isRepeatable(s.meant(statement.AST)) {
-		return nil, nil, consume(ctx, schema, iter)
+	if hasRows(schema) && !isRepeatable(s.current.meant.AST) {
+		return nil, nil, consume(ctx, schema, s.limitRows(iter))
 	}
 	var rows []sql.Row
 	for {
@@ -150,6 +119,8 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.deadline())
 	defer cancel()
+	ctx, cancelTimer := s.limitTime(ctx)
+	defer cancelTimer()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	s.current.share = s.engine.memory.Start(stop)
@@ -165,7 +136,7 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 
 // enter checks the user's rights, and makes sure that there is a transaction.
 func (s *Session) enter(statement Statement) error {
-	s.current = statementState{role: s.client.Rights(), text: statement.Text}
+	s.current = statementState{role: s.client.Rights(), text: statement.Text, meant: s.meant(statement)}
 	if s.current.role == NoAccess {
 		s.endTransaction()
 		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", s.client.User)
@@ -184,8 +155,11 @@ func (s *Session) enter(statement Statement) error {
 
 // settle runs body, and then commits, undoes or keeps what it did.
 func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error {
+	err := s.catchUp(ctx)
 	tx, before := s.tx, s.tx.Savepoint()
-	err := s.complete(ctx, body)
+	if err == nil {
+		err = s.complete(ctx, body)
+	}
 	if err != nil && s.current.wrote != "" {
 		// Only the text is kept, as any cause would tell the client that nothing happened.
 		err = fmt.Errorf("%s, but %w: %s", s.current.wrote, errAfterWrite, err.Error())
@@ -201,15 +175,15 @@ func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error 
 		s.BaseSession.Warn(&sql.Warning{Level: "Warning", Code: erTemporary, Message: message})
 	}
 	s.current.text = ""
+	timedOut := err != nil && errors.Is(context.Cause(ctx), errExecutionTime)
+	if timedOut {
+		err = errExecutionTime
+	}
 	switch {
-	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && !mayHaveWritten(err):
+	case err != nil && !timedOut && errors.Is(ctx.Err(), context.DeadlineExceeded) && !mayHaveWritten(err):
 		s.endTransaction()
 		return s.tooOld()
-	case err == nil && s.current.chain && s.tx.Finished():
-		s.restart()
-		s.tx.explicit = true
-		s.keepTransaction()
-	case s.tx.Finished() || !s.spansStatements() || errors.Is(err, errPanic):
+	case s.tx.Finished() || s.endsWithStatement() || s.current.incidental || errors.Is(err, errPanic):
 		s.endTransaction()
 	default:
 		if err != nil && s.tx == tx {
@@ -234,7 +208,7 @@ func (s *Session) complete(ctx *sql.Context, body func(*sql.Context) error) (err
 
 // commitIfDue finishes the transaction if the statement ends it.
 func (s *Session) commitIfDue(ctx *sql.Context) error {
-	if s.tx.Finished() || s.spansStatements() && !s.current.commit {
+	if s.tx.Finished() || !s.endsWithStatement() {
 		return nil
 	}
 	if s.tx.Edited() == nil {

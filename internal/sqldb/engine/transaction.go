@@ -23,8 +23,11 @@ type transaction struct {
 	*vcs.Tx
 	began time.Time
 	// explicit marks one begun by START TRANSACTION.
-	explicit, readOnly bool
-	savepoints         []savepoint
+	explicit bool
+	// unread lasts from a plain START TRANSACTION to the first read, which is when MySQL would fix the position.
+	// behind makes the next statement take a new one.
+	unread, behind bool
+	savepoints     []savepoint
 	// timer is set once the transaction outlives a statement.
 	timer *time.Timer
 }
@@ -36,8 +39,13 @@ type savepoint struct {
 	state vcs.Savepoint
 }
 
-func (t *transaction) String() string   { return "transaction" }
-func (t *transaction) IsReadOnly() bool { return t.readOnly }
+func (t *transaction) String() string { return "transaction" }
+
+// IsReadOnly implements sql.Transaction. rules.MayWrite is what refuses writes.
+func (t *transaction) IsReadOnly() bool { return false }
+
+// active reports whether the transaction has begun, as a client would say.
+func (t *transaction) active() bool { return t.explicit || t.Started() }
 
 func (s *Session) begin() {
 	s.tx = &transaction{Tx: s.engine.repo.Begin(rules{s}), began: time.Now()}
@@ -54,7 +62,7 @@ func (r rules) MayWrite() error {
 	if failure := r.s.current.failure; failure != nil { // the client will be told that nothing happened
 		return failure
 	}
-	if r.s.tx.readOnly || r.s.settings.readOnly {
+	if r.s.traits.readOnly {
 		return sql.ErrReadOnlyTransaction.New()
 	}
 	return r.s.require(ReadWrite, "writing")
@@ -68,11 +76,14 @@ func (r rules) Wrote(position ledger.Position) {
 func (s *Session) InTransaction() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.tx != nil && (s.tx.explicit || s.tx.Started()) || s.expired
+	return s.tx != nil && s.tx.active() || s.expired
 }
 
 // spansStatements reports whether the transaction lasts until the client ends it.
 func (s *Session) spansStatements() bool { return s.tx.explicit || !s.settings.autocommit }
+
+// endsWithStatement reports whether the transaction ends when the present statement does.
+func (s *Session) endsWithStatement() bool { return !s.spansStatements() || s.current.commit }
 
 // endTransaction drops whatever was not committed.
 func (s *Session) endTransaction() {
@@ -82,6 +93,9 @@ func (s *Session) endTransaction() {
 	if s.tx.timer != nil {
 		s.tx.timer.Stop()
 	}
+	if s.tx.active() && !s.current.incidental {
+		s.traits = s.settings.traits
+	}
 	s.tx.Close()
 	s.tx = nil
 }
@@ -89,7 +103,7 @@ func (s *Session) endTransaction() {
 // keepTransaction lets the transaction wait for the next statement, until its maximum age.
 func (s *Session) keepTransaction() {
 	tx := s.tx
-	if !tx.explicit && !tx.Started() && len(tx.savepoints) == 0 {
+	if !tx.active() && len(tx.savepoints) == 0 {
 		s.endTransaction()
 		return
 	}
@@ -150,35 +164,8 @@ func (s *Session) GetTransaction() sql.Transaction {
 	return s.tx
 }
 
-// SetTransaction implements sql.Session, by doing nothing.
-func (s *Session) SetTransaction(sql.Transaction) {}
-
 // GetIgnoreAutoCommit implements sql.Session.
 func (s *Session) GetIgnoreAutoCommit() bool { return s.tx != nil && s.tx.explicit }
-
-// StartTransaction implements START TRANSACTION, which commits the one before and fixes the position at once.
-func (s *Session) StartTransaction(ctx *sql.Context, kind sql.TransactionCharacteristic) (sql.Transaction, error) {
-	if err := s.commitEarlierWork(ctx); err != nil {
-		return nil, err
-	}
-	if _, err := s.tx.View(ctx); err != nil {
-		return nil, err
-	}
-	s.tx.explicit, s.tx.readOnly, s.current.commit = true, kind == sql.ReadOnly, false
-	return s.tx, nil
-}
-
-// CommitTransaction implements sql.TransactionSession.
-func (s *Session) CommitTransaction(*sql.Context, sql.Transaction) error {
-	s.current.commit = true
-	return nil
-}
-
-// Rollback implements sql.TransactionSession.
-func (s *Session) Rollback(*sql.Context, sql.Transaction) error {
-	s.restart()
-	return nil
-}
 
 // CreateSavepoint implements sql.TransactionSession.
 func (s *Session) CreateSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {

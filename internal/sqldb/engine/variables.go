@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 )
@@ -44,17 +43,6 @@ func (s *Session) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any,
 		return nil, nil, err
 	}
 	return s.BaseSession.GetUserVariable(ctx, name)
-}
-
-func (s *Session) admitPrepare(prepare *sqlparser.Prepare) error {
-	size := int64(len(prepare.Expr))
-	if name, isVariable := strings.CutPrefix(prepare.Expr, "@"); isVariable {
-		size = s.variables.sizes[strings.ToLower(name)]
-	}
-	if !s.prepared.put(prepare.Name, size, MaxPreparedBytes) {
-		return fmt.Errorf("a session's prepared statements may have %d bytes together; DEALLOCATE some", MaxPreparedBytes)
-	}
-	return nil
 }
 
 // holdings are the sizes of things that outlast their statement, so that stopping one would not free them.

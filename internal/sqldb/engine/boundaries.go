@@ -1,0 +1,99 @@
+package engine
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// crossBoundary begins and ends transactions as a statement demands, before the engine runs it. The kind of statement
+// alone decides. go-mysql-server's own wishes are ignored: it takes reading a view for DDL, and knows no AND CHAIN.
+func (s *Session) crossBoundary(ctx *sql.Context, statement Statement) error {
+	switch ast := statement.AST.(type) {
+	case *sqlparser.Begin:
+		return s.startTransaction(ctx, ast.TransactionCharacteristic, statement.snapshot)
+	case *sqlparser.Commit:
+		return s.completeTransaction(statement, func() error { return s.commitEarlierWork(ctx) })
+	case *sqlparser.Rollback:
+		return s.completeTransaction(statement, func() error { s.restart(); return nil })
+	case *sqlparser.UnlockTables:
+		if s.locks == nil {
+			return nil
+		}
+		return s.unlockTables(ctx)
+	case *sqlparser.LockTables:
+		return s.unlockTables(ctx)
+	case *sqlparser.Use:
+		s.current.incidental = !s.tx.active()
+	}
+	if commitsImplicitly(statement.AST) {
+		return s.commitImplicitly(ctx)
+	}
+	return nil
+}
+
+// commitsImplicitly picks the statements that commit the open transaction, and then are one of their own.
+func commitsImplicitly(ast sqlparser.Statement) bool {
+	switch ast := ast.(type) {
+	case *sqlparser.DDL:
+		return !ast.Temporary
+	case *sqlparser.AlterTable, *sqlparser.DBDDL, *sqlparser.Analyze, *sqlparser.Flush:
+		return true
+	}
+	return false
+}
+
+func (s *Session) commitImplicitly(ctx *sql.Context) error {
+	err := s.commitEarlierWork(ctx)
+	s.traits = s.settings.traits
+	return err
+}
+
+// startTransaction commits the transaction before, and fixes the position of the new one at once.
+func (s *Session) startTransaction(ctx *sql.Context, access string, snapshot bool) error {
+	if s.tx.active() || s.locks != nil {
+		if err := s.unlockTables(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := s.tx.View(ctx); err != nil {
+		return err
+	}
+	if access != "" {
+		s.traits.readOnly = access == sqlparser.TxReadOnly
+	}
+	s.tx.explicit, s.tx.unread, s.current.commit = true, !snapshot, false
+	return nil
+}
+
+// completeTransaction runs the end of a COMMIT or ROLLBACK, and then its AND CHAIN or RELEASE.
+func (s *Session) completeTransaction(statement Statement, end func() error) error {
+	ended := s.traits
+	err := end()
+	s.traits = s.settings.traits
+	if err != nil {
+		return err
+	}
+	s.released = statement.release.or(s.settings.completion == "RELEASE")
+	if statement.chain.or(s.settings.completion == "CHAIN") {
+		s.dropLocks()
+		s.traits, s.tx.explicit, s.current.commit = ended, true, false
+	}
+	return nil
+}
+
+// Released reports that a COMMIT or ROLLBACK has asked for the connection to be closed.
+func (s *Session) Released() bool { return s.released }
+
+// StartTransaction implements sql.TransactionSession, by doing nothing: see crossBoundary.
+func (s *Session) StartTransaction(*sql.Context, sql.TransactionCharacteristic) (sql.Transaction, error) {
+	return s.tx, nil
+}
+
+// CommitTransaction implements sql.TransactionSession, by doing nothing.
+func (s *Session) CommitTransaction(*sql.Context, sql.Transaction) error { return nil }
+
+// Rollback implements sql.TransactionSession, by doing nothing.
+func (s *Session) Rollback(*sql.Context, sql.Transaction) error { return nil }
+
+// SetTransaction implements sql.Session, by doing nothing.
+func (s *Session) SetTransaction(sql.Transaction) {}

@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// meant gives the statement that an EXECUTE stands for.
+func (s *Session) meant(statement Statement) Statement {
+	if execute, ok := statement.AST.(*sqlparser.Execute); ok {
+		if prepared, found := s.named[execute.Name]; found {
+			return prepared
+		}
+	}
+	return statement
+}
+
+// prepare runs PREPARE. It parses the text itself, so that EXECUTE means just what the same text would.
+func (s *Session) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prepare, consume Consumer) error {
+	s.current.incidental = !s.tx.active()
+	text := ast.Expr
+	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
+		kind, value, err := s.GetUserVariable(ctx, name)
+		if err != nil {
+			return err
+		}
+		if text = "NULL"; value != nil {
+			if text, _, err = types.ConvertToCollatedString(ctx, value, kind); err != nil {
+				return err
+			}
+		}
+	}
+	inner, _, err := s.Parse(text, false)
+	if err != nil {
+		return err
+	}
+	if !s.prepared.put(ast.Name, int64(len(text)), MaxPreparedBytes) {
+		return fmt.Errorf("a session's prepared statements may have %d bytes together; DEALLOCATE some", MaxPreparedBytes)
+	}
+	outer.AST, s.current.meant = &sqlparser.Prepare{Name: ast.Name, Expr: inner.Text}, inner
+	schema, rows, err := s.execute(ctx, outer, nil, consume)
+	if err != nil {
+		return err
+	}
+	if s.named == nil {
+		s.named = make(map[string]Statement)
+	}
+	s.named[ast.Name] = inner
+	s.PrepareQuery(ast.Name, inner.AST)
+	return consume(ctx, schema, sql.RowsToRowIter(*rows...))
+}

@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+const erTraitsInTransaction = 1568
+
+// runSet computes and checks every value of a SET before any is assigned, as MySQL does. The engine then assigns them.
+func (s *Session) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowIter, error) {
+	if s.current.setChecked {
+		return nil, nil
+	}
+	s.current.setChecked = true
+	var assignments []sql.Expression
+	next, commits := s.traits, false
+	for _, assignment := range set.Exprs {
+		field, _ := assignment.(*expression.SetField)
+		variable, isSystem := field.LeftChild.(*expression.SystemVar)
+		if !isSystem {
+			assignments = append(assignments, assignment)
+			continue
+		}
+		name := strings.ToLower(variable.Name)
+		value, err := s.checkedValue(ctx, variable, field.RightChild, row)
+		if err != nil {
+			return nil, err
+		}
+		literal := expression.NewLiteral(value, types.ApproximateTypeFromValue(value))
+		if synonym, isTrait := synonyms[name]; isTrait {
+			once := s.isForNextTransaction(name)
+			if once && s.tx.active() {
+				return nil, mysql.NewSQLError(erTraitsInTransaction, "25001",
+					"the characteristics of a transaction cannot be changed while it is in progress")
+			}
+			if variable.Scope.IsSessionOnly() && !s.tx.active() {
+				next.set(ctx, variable.Type(ctx), value)
+			}
+			if once {
+				continue
+			}
+			other := expression.NewSystemVar(synonym, variable.Scope, variable.SpecifiedScope)
+			assignments = append(assignments, expression.NewSetField(other, literal))
+		}
+		if name == sql.AutoCommitSessionVar && variable.Scope.IsSessionOnly() && !s.settings.autocommit {
+			on, _ := normalSetting(ctx, variable.Type(ctx), value)
+			commits = commits || on == int8(1)
+		}
+		assignments = append(assignments, expression.NewSetField(variable, literal))
+	}
+	s.traits, commits = next, commits && s.tx.active()
+	if commits {
+		if err := s.commitEarlierWork(ctx); err != nil {
+			return nil, err
+		}
+	}
+	rows, err := s.engine.gms.Analyzer.ExecBuilder.Build(ctx, plan.NewSet(assignments), row)
+	if commits {
+		s.traits = s.settings.traits
+	}
+	return rows, err
+}
+
+func (s *Session) checkedValue(ctx *sql.Context, variable *expression.SystemVar, source sql.Expression, row sql.Row) (any, error) {
+	name := strings.ToLower(variable.Name)
+	if !variable.Scope.IsSessionOnly() {
+		if err := s.require(Admin, "setting @@global."+name); err != nil {
+			return nil, err
+		}
+	}
+	value, err := source.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	if value, err = sql.UnwrapAny(ctx, value); err != nil {
+		return nil, err
+	}
+	// Clients lift the limit with MySQL's default, which the engine's signed type would take for -1.
+	if limit, ok := value.(uint64); ok && name == "sql_select_limit" {
+		value = min(limit, math.MaxInt64)
+	}
+	old, _ := variable.Eval(ctx, row)
+	definition, _, _ := sql.SystemVariables.GetGlobal(name)
+	return value, checkSetting(ctx, definition, old, value)
+}
+
+// isForNextTransaction reports whether a trait is set without a scope, by SET TRANSACTION or SET @@name.
+func (s *Session) isForNextTransaction(name string) bool {
+	set, ok := s.current.meant.AST.(*sqlparser.Set)
+	if !ok {
+		return false
+	}
+	first := set.Exprs[0]
+	return first.Name.EqualString(sqlparser.TransactionStr) && first.Scope == sqlparser.SetScope_None ||
+		slices.Contains(s.current.meant.unscoped, name)
+}
+
+// set takes the value of a variable that is an isolation level, or else says whether writes are refused.
+func (t *traits) set(ctx *sql.Context, kind sql.Type, value any) {
+	switch value, _ := normalSetting(ctx, kind, value); value := value.(type) {
+	case string:
+		t.isolation = isolation(value)
+	case int8:
+		t.readOnly = value != 0
+	}
+}

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// spelling restores the letter case of a branch's name. Branches are case-sensitive, and for some kinds of statement
+// go-mysql-server lowers the name of the database. Each of those names only one, so nothing can be confused.
+func (s *Session) spelling(name string) string {
+	if !strings.Contains(name, "/") {
+		return name
+	}
+	written, lowered := loweredDatabase(s.current.meant.AST)
+	if written = cmp.Or(written, s.GetCurrentDatabase()); lowered && strings.ToLower(written) == name {
+		return written
+	}
+	return name
+}
+
+// loweredDatabase gives the database of a statement for which go-mysql-server lowers it; empty means the current one.
+func loweredDatabase(ast sqlparser.Statement) (name string, lowered bool) {
+	switch ast := ast.(type) {
+	case *sqlparser.Load:
+		return ast.Table.DbQualifier.String(), true
+	case *sqlparser.AlterTable:
+		return ast.Table.DbQualifier.String(), true
+	case *sqlparser.Analyze:
+		return ast.Tables[0].DbQualifier.String(), len(ast.Tables) == 1
+	case *sqlparser.Use:
+		return ast.DBName.String(), true
+	case *sqlparser.DBDDL:
+		return ast.DBName, true
+	case *sqlparser.Show:
+		if ast.ShowTablesOpt != nil && ast.ShowTablesOpt.DbName != "" {
+			return ast.ShowTablesOpt.DbName, true
+		}
+		return cmp.Or(ast.Database, ast.Table.DbQualifier.String()), true
+	}
+	return "", false
+}
+
+// noteDatabase records a revision that the statement uses, for shownSpelling.
+func (st *statementState) noteDatabase(name string) {
+	if strings.Contains(name, "/") && !slices.Contains(st.revisions, name) {
+		st.revisions = append(st.revisions, name)
+	}
+}
+
+// shownSpelling restores the letter case of the database in the description of a result's column.
+func (st *statementState) shownSpelling(name string) string {
+	i := slices.IndexFunc(st.revisions, func(used string) bool { return strings.EqualFold(used, name) })
+	if i < 0 || slices.Contains(st.revisions, name) {
+		return name
+	}
+	return st.revisions[i]
+}

@@ -1,0 +1,130 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"strings"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// Statement is a parsed statement.
+type Statement struct {
+	Text string
+	AST  sqlparser.Statement
+	clauses
+}
+
+// clauses are what the parser accepts but leaves out of the syntax tree.
+type clauses struct {
+	// chain and release are those of COMMIT and ROLLBACK.
+	chain, release choice
+	// snapshot marks START TRANSACTION WITH CONSISTENT SNAPSHOT.
+	snapshot bool
+	// unscoped has the variables that a SET names as @@name, without a scope.
+	unscoped []string
+}
+
+// choice is a clause that may be given, negated, or left to a variable.
+type choice uint8
+
+const (
+	unsaid choice = iota
+	yes
+	no
+)
+
+func (c choice) or(otherwise bool) bool { return c == yes || c == unsaid && otherwise }
+
+// Parse reads one statement. If multi is set, others may follow it, and are returned.
+func (s *Session) Parse(text string, multi bool) (statement Statement, rest string, err error) {
+	defer s.contain(&err)
+	share := s.engine.memory.Start(func(error) {})
+	defer share.End()
+	if err := share.Claim(int64(len(text))); err != nil {
+		return Statement{}, "", err
+	}
+	// mariadb-dump writes statements for MariaDB alone in such comments, which the parser would try to run.
+	if comment, found := strings.CutPrefix(text, "/*M!"); found {
+		text = "/*M " + comment
+	}
+	var unread string
+	if s.settings.mode.noBackslashEscapes {
+		text, unread = escapeBackslashes(text, s.settings.parser.AnsiQuotes, multi)
+	}
+	parser := s.engine.gms.Parser
+	ast, first, rest, err := parser.ParseWithOptions(context.Background(), text, ';', multi, s.settings.parser)
+	if errors.Is(err, sqlparser.ErrEmpty) {
+		// The engine answers a statement that is only a comment with a warning.
+		return Statement{Text: first}, rest + unread, nil
+	}
+	if err != nil {
+		return Statement{}, "", mysql.NewSQLError(mysql.ERParseError, "42000", "%s", err.Error())
+	}
+	statement = Statement{Text: first, AST: ast}
+	statement.clauses = s.clausesOf(statement)
+	if statement.chain == yes && statement.release == yes {
+		return Statement{}, "", mysql.NewSQLError(mysql.ERParseError, "42000", "AND CHAIN and RELEASE exclude each other")
+	}
+	return statement, rest + unread, s.applySQLMode(statement)
+}
+
+// tokens yields the kind and value of each of a statement's tokens, as the parser saw them, without comments.
+func (s *Session) tokens(statement Statement) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		tokenizer := sqlparser.NewStringTokenizer(statement.Text)
+		if s.settings.parser.AnsiQuotes {
+			tokenizer = sqlparser.NewStringTokenizerForAnsiQuotes(statement.Text)
+		}
+		for {
+			kind, value := tokenizer.Scan()
+			if kind == 0 || kind == sqlparser.LEX_ERROR || kind != sqlparser.COMMENT && !yield(kind, value) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Session) clausesOf(statement Statement) (found clauses) {
+	switch statement.AST.(type) {
+	case *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Set:
+	default:
+		return found
+	}
+	previous := 0
+	for kind, value := range s.tokens(statement) {
+		said := yes
+		if previous == sqlparser.NO {
+			said = no
+		}
+		switch kind {
+		case sqlparser.CHAIN:
+			found.chain = said
+		case sqlparser.RELEASE:
+			found.release = said
+		case sqlparser.SNAPSHOT:
+			found.snapshot = true
+		case sqlparser.ID:
+			name, system := strings.CutPrefix(string(value), "@@")
+			if system && (previous == sqlparser.SET || previous == ',') {
+				found.unscoped = append(found.unscoped, strings.ToLower(name))
+			}
+		}
+		previous = kind
+	}
+	return found
+}
+
+// hasRevisionParameter reports whether a statement has AS OF ?.
+func (s *Session) hasRevisionParameter(statement Statement) bool {
+	previous := 0
+	for kind := range s.tokens(statement) {
+		if previous == sqlparser.OF && kind == sqlparser.VALUE_ARG {
+			return true
+		}
+		previous = kind
+	}
+	return false
+}
