@@ -24,7 +24,7 @@ func Event(w io.Writer, e httpapi.Event) {
 	if e.Resync {
 		fmt.Fprintf(w, "%s  resync  skipped here from position %d, which amounts to %d changes\n", lead, e.After, len(e.Changes))
 	} else if len(e.Changes) == 0 {
-		fmt.Fprintf(w, "%s  epoch   a promotion began a new epoch\n", lead)
+		fmt.Fprintf(w, "%s  other   no branch or tag changed: a promotion, or a property of a database such as its default branch\n", lead)
 	}
 	for _, c := range e.Changes {
 		fmt.Fprintf(w, "%s  %-6s  %s %s #%d  %s %s\n", lead, plain(c.Kind), plain(c.Database), plain(c.Ref), c.Incarnation, hash(c.Old), hash(c.New))

@@ -132,6 +132,9 @@ func checkEpoch(q LogQuery, now ledger.Epoch) error {
 func (q LogQuery) show(event ledger.Event) (Event, bool) {
 	shown := Event{After: event.After, Position: event.Position, Resync: event.Resync, Time: event.Time.UTC(), Changes: []Change{}}
 	for _, c := range event.Changes {
+		if c.Ref.IsProperty() {
+			continue
+		}
 		if (q.Database == "" || strings.EqualFold(q.Database, c.Ref.Database)) && (q.Ref == "" || q.Ref == c.Ref.Name) {
 			shown.Changes = append(shown.Changes, Change{c.Ref.Database, c.Ref.Name, c.Incarnation, c.Kind.String(), c.Old, c.New})
 		}

@@ -55,7 +55,7 @@ type Head struct {
 	Seal Seal
 }
 
-// Ref names a branch or a tag. The log gives no meaning to Name; Dolt's are "refs/heads/B" and "refs/tags/T".
+// Ref names a branch or a tag. Dolt's names are "refs/heads/B" and "refs/tags/T". See also PropertyPrefix.
 type Ref struct {
 	Database string
 	Name     string

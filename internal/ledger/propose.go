@@ -27,6 +27,13 @@ type Refs interface {
 	Refs(database, prefix string) iter.Seq2[LiveRef, error]
 }
 
+// Catalog is Refs that can also list the databases.
+type Catalog interface {
+	Refs
+	// Databases lists the databases that have refs, in byte order, without reading all refs.
+	Databases() ([]string, error)
+}
+
 // Scope says what a proposal expects of its database, which exists while it has refs.
 type Scope uint8
 
@@ -67,9 +74,12 @@ type Proposal struct {
 	NoTombstoneSince Position
 	// Mirror is the source on whose behalf the proposal is made. A mirrored database takes no others.
 	Mirror string
+	// AllowTwins lets the proposal create a name that differs from a live one in letter case alone. It is set on those
+	// from before that was refused, so that a Raft log which has them gives the same entries as it did then.
+	AllowTwins bool
 }
 
-// Reasons for which Next makes no entry, besides a *ConflictError.
+// Reasons for which Next makes no entry, besides a *ConflictError and a *TwinError.
 var (
 	ErrNoChange       = errors.New("the proposal changes nothing")
 	ErrNoDatabase     = errors.New("the database does not exist")
@@ -136,7 +146,7 @@ func checkName(what, name string, limit int) error {
 }
 
 // Next makes the entry that p becomes after head. The same arguments give the same bytes on every node.
-func Next(head Head, refs Refs, p *Proposal, now time.Time) (*Entry, error) {
+func Next(head Head, refs Catalog, p *Proposal, now time.Time) (*Entry, error) {
 	if err := p.Validate(); err != nil {
 		return nil, err
 	}
@@ -149,6 +159,9 @@ func Next(head Head, refs Refs, p *Proposal, now time.Time) (*Entry, error) {
 	}
 	if len(changes) == 0 {
 		return nil, ErrNoChange
+	}
+	if err := p.checkTwins(refs, changes); err != nil {
+		return nil, err
 	}
 	entry := newEntry(head, head.Epoch, p.Request, changes, now)
 	if len(changes) > MaxChanges || len(entry.encoded) > MaxEntrySize {

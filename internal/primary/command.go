@@ -22,8 +22,10 @@ import (
 //
 // Numbers are uvarints, and names and the cargo have their length in front.
 const (
-	commandWrite = iota + 1
+	// commandTwinWrite is a write that may create twins, as all could at first. It is encoded like any other.
+	commandTwinWrite = iota + 1
 	commandOrder
+	commandWrite
 )
 
 // errLaterRelease holds a voter up: to skip a command that others apply would fork the history.
@@ -67,6 +69,9 @@ func (o *order) encode() ([]byte, error) {
 
 func (w *write) encode() []byte {
 	b := append(make([]byte, 0, 128+len(w.cargo)+96*len(w.Updates)), commandWrite)
+	if w.AllowTwins {
+		b[0] = commandTwinWrite
+	}
 	b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, uint64(w.time.UnixMicro())), uint64(w.staged))
 	b = append(codec.AppendBytes(append(b, w.Request[:]...), w.Database), byte(w.Scope))
 	b = codec.AppendBytes(binary.AppendUvarint(b, uint64(w.NoTombstoneSince)), w.Mirror)
@@ -84,13 +89,16 @@ func (w *write) encode() []byte {
 	return codec.AppendBytes(b, w.cargo)
 }
 
-func isWrite(data []byte) bool { return len(data) > 0 && data[0] == commandWrite }
+func isWrite(data []byte) bool {
+	return len(data) > 0 && (data[0] == commandWrite || data[0] == commandTwinWrite)
+}
 
 // decodeWrite keeps data.
 func decodeWrite(data []byte) (*write, error) {
 	const minUpdateSize, minGuardSize = 43, 2
 	r := codec.NewReader(data[1:])
 	w := &write{Proposal: &ledger.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), staged: int64(r.Uvarint())}
+	w.AllowTwins = data[0] == commandTwinWrite
 	r.Fill(w.Request[:])
 	w.Database, w.Scope = string(r.Bytes()), ledger.Scope(r.Byte())
 	w.NoTombstoneSince, w.Mirror = ledger.Position(r.Uvarint()), string(r.Bytes())

@@ -164,7 +164,8 @@ func (s *shared) next(view *store.View, w *write) (*ledger.Entry, error) {
 	if s.halted != "" {
 		return nil, fmt.Errorf("%w: %s", repo.ErrUnavailable, s.halted)
 	}
-	if w.Mirror != s.mirrors[w.Database] { // the source may hold a password, so it is not named
+	if w.Mirror != s.mirrors[w.Database] && (w.Mirror != "" || !w.OnlyProperties()) {
+		// the source may hold a password, so it is not named
 		return nil, fmt.Errorf("%w, or its source has changed: %s", repo.ErrMirrored, w.Database)
 	}
 	return ledger.Next(view.Head(), view, w.Proposal, w.time)

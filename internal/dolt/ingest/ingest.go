@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
@@ -120,6 +121,7 @@ func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (ledg
 		proposal.NoTombstoneSince = max(w.Since, 1)
 		position, err := node.Submit(ctx, proposal, stage)
 		_, conflict := errors.AsType[*ledger.ConflictError](err)
+		conflict = conflict || errors.Is(err, ledger.ErrDatabaseExists) || errors.Is(err, ledger.ErrNoDatabase)
 		if !conflict && !errors.Is(err, ledger.ErrTombstoneSince) {
 			return position, err
 		}
@@ -147,10 +149,14 @@ func (w *Write) catchUp(ctx context.Context, node repo.Node) (ledger.Position, e
 
 // propose fills the stage.
 func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (*ledger.Proposal, error) {
-	if _, err := Exists(view, w.Database); err != nil {
+	exists, err := Exists(view, w.Database)
+	if err != nil {
 		return nil, err
 	}
-	p := &ledger.Proposal{Request: w.Request, Database: w.Database, Scope: ledger.AnyDatabase, Mirror: w.Mirror}
+	p := &ledger.Proposal{Request: w.Request, Database: w.Database, Mirror: w.Mirror}
+	if !exists {
+		p.Scope = ledger.CreateDatabase
+	}
 	for _, move := range w.Moves {
 		state, err := view.Ref(ledger.Ref{Database: w.Database, Name: move.Ref})
 		if err != nil {
@@ -163,14 +169,11 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 			if err := refname.Check(name); err != nil {
 				return nil, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
 			}
-			if err := w.checkTwin(view, move.Ref); err != nil {
-				return nil, err
-			}
 		}
 		p.Updates = append(p.Updates, ledger.Update{Name: move.Ref, Expect: state, Target: move.To})
 	}
-	var err error
-	if p.Guards, err = w.keepBranch(view); err != nil {
+	moved := len(p.Updates)
+	if err := keepDefault(ctx, view, stage, p); err != nil {
 		return nil, err
 	}
 	walk := pull.Walk{
@@ -186,7 +189,7 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 	if err := walk.Run(ctx, p.Targets()); err != nil {
 		return nil, err
 	}
-	return p, pull.InParallel(ctx, len(p.Updates), func(ctx context.Context, first, last int) error {
+	return p, pull.InParallel(ctx, moved, func(ctx context.Context, first, last int) error {
 		for i := first; i < last; i++ {
 			if err := classify(ctx, view, stage, &p.Updates[i]); err != nil {
 				return fmt.Errorf("%s: %w", p.Updates[i].Name, err)
@@ -196,34 +199,17 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 	})
 }
 
-// keepBranch demands that some branch outlasts the write. Dolt checks this against the root that it read, but two pushes
-// from one root both succeed here. SQL cannot open a database that has only tags, and only an admin may drop one.
-func (w *Write) keepBranch(view repo.View) ([]ledger.Guard, error) {
-	if slices.ContainsFunc(w.Moves, func(m Move) bool { return !refname.IsTag(m.Ref) && !m.To.IsZero() }) {
-		return nil, nil
+// keepDefault demands that the database has a default branch after the write, and the same as before if it had one.
+func keepDefault(ctx context.Context, view repo.View, stage repo.Stage, p *ledger.Proposal) error {
+	isBranch := func(u ledger.Update) bool { return !refname.IsTag(u.Name) }
+	if p.Scope == ledger.CreateDatabase && !slices.ContainsFunc(p.Updates, isBranch) {
+		return fmt.Errorf("%w: it would leave %s without a branch; push a branch first", ledger.ErrInvalid, p.Database)
 	}
-	for branch, err := range view.Refs(w.Database, refname.BranchPrefix) {
-		if _, deleted := w.find(branch.Name); err != nil || !deleted {
-			return []ledger.Guard{{Name: branch.Name, Incarnation: branch.Incarnation}}, err
-		}
+	err := defaultbranch.Keep(ctx, view, stage, p)
+	if errors.Is(err, defaultbranch.ErrProtected) {
+		return fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
 	}
-	return nil, fmt.Errorf("%w: it would leave %s without a branch; push a branch first, or use DROP DATABASE", ledger.ErrInvalid, w.Database)
-}
-
-// checkTwin refuses a pushed branch that Dolt could not tell from one that stays. A mirror takes what its source has.
-func (w *Write) checkTwin(view repo.View, ref string) error {
-	name, isBranch := strings.CutPrefix(ref, refname.BranchPrefix)
-	if !isBranch || w.Mirror != "" {
-		return nil
-	}
-	twin, err := refname.Twin(name, func(prefix string) iter.Seq2[ledger.LiveRef, error] { return view.Refs(w.Database, prefix) })
-	if twin == "" {
-		return err
-	}
-	if i, moved := w.find(refname.Branch(twin)); moved && w.Moves[i].To.IsZero() {
-		return nil
-	}
-	return fmt.Errorf("%w: the branch is spelled %q, not %q", ledger.ErrInvalid, twin, name)
+	return err
 }
 
 // classify checks that the target is of the ref's kind, and finds out what Dolt does not say: whether a move is forced.
@@ -260,13 +246,7 @@ func Exists(view repo.View, database string) (bool, error) {
 	if err := refname.CheckDatabase(database); err != nil {
 		return false, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
 	}
-	others, err := view.Databases()
-	for _, other := range others {
-		if strings.EqualFold(other, database) {
-			return false, fmt.Errorf("%w: the database is spelled %q, not %q", ledger.ErrInvalid, other, database)
-		}
-	}
-	return false, err
+	return false, ledger.CheckDatabaseTwin(view, database)
 }
 
 // Moves returns what turns the branches and tags of one ref map into those of another.

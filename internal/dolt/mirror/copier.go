@@ -169,7 +169,7 @@ func (c *copier) changedHere(view repo.View) (map[string]bool, tree.Tree, error)
 		for event, err := range ingest.Entries(view, c.synced.position) {
 			failure = err
 			for _, change := range event.Changes {
-				if change.Ref.Database == c.database {
+				if change.Ref.Database == c.database && !change.Ref.IsProperty() {
 					names[change.Ref.Name] = true
 				}
 			}
@@ -182,7 +182,9 @@ func (c *copier) changedHere(view repo.View) (map[string]bool, tree.Tree, error)
 		if err != nil {
 			return nil, tree.Tree{}, err
 		}
-		names[ref.Name] = true
+		if !ref.IsProperty() {
+			names[ref.Name] = true
+		}
 	}
 	return names, tree.Source{}.Empty(tree.Addresses()), nil
 }

@@ -13,7 +13,7 @@ import (
 
 // The two kinds of ref that are replicated.
 const (
-	BranchPrefix = "refs/heads/"
+	BranchPrefix = ledger.BranchPrefix
 	TagPrefix    = "refs/tags/"
 )
 

@@ -135,7 +135,7 @@ func (r *roots) changes(database string, view repo.View) (tree.Tree, map[string]
 				return tree.Tree{}, nil, err
 			}
 			for _, change := range event.Changes {
-				if digest = digest.Apply(change); change.Ref.Database == database {
+				if digest = digest.Apply(change); change.Ref.Database == database && !change.Ref.IsProperty() {
 					changes[change.Ref.Name] = change.New
 				}
 			}
@@ -149,7 +149,9 @@ func (r *roots) changes(database string, view repo.View) (tree.Tree, map[string]
 		if err != nil {
 			return tree.Tree{}, nil, err
 		}
-		changes[ref.Name] = ref.Target
+		if !ref.IsProperty() {
+			changes[ref.Name] = ref.Target
+		}
 	}
 	return tree.Source{Chunks: r.shelf}.Empty(tree.Addresses()), changes, nil
 }

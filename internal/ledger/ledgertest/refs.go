@@ -26,6 +26,15 @@ func (r Refs) Refs(database, prefix string) iter.Seq2[ledger.LiveRef, error] {
 	}
 }
 
+// Databases implements ledger.Catalog.
+func (r Refs) Databases() ([]string, error) {
+	var names []string
+	for _, live := range r.Sorted() {
+		names = append(names, live.Database)
+	}
+	return slices.Compact(names), nil
+}
+
 // Sorted lists the refs by database and then name.
 func (r Refs) Sorted() []ledger.LiveRef {
 	all := make([]ledger.LiveRef, 0, len(r))

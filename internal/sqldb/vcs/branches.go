@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -28,21 +28,13 @@ func checkRefName(kind, name string) error {
 }
 
 // newBranch finds the ref for a branch that may exist only if force is set.
-// It may differ in letter case alone from no other but the one that it replaces.
-func (c *change) newBranch(name, replaces string, force bool) (ledger.LiveRef, error) {
+func (c *change) newBranch(name string, force bool) (ledger.LiveRef, error) {
 	if err := checkRefName("branch", name); err != nil {
 		return ledger.LiveRef{}, err
 	}
 	branch, err := c.lookUp(refname.Branch(name))
 	if err == nil && branch.Exists() && !force {
 		err = fmt.Errorf("a branch named '%s' %w", name, ErrExists)
-	}
-	if err != nil || branch.Exists() {
-		return branch, err
-	}
-	twin, err := refname.Twin(name, func(prefix string) iter.Seq2[ledger.LiveRef, error] { return c.view.Refs(c.proposal.Database, prefix) })
-	if twin != "" && twin != replaces {
-		err = fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it", twin, ErrExists, name)
 	}
 	return branch, err
 }
@@ -67,7 +59,7 @@ func (c *change) currentBranch(ctx context.Context, at Name) (Revision, error) {
 // CreateBranch makes a branch at a revision. With force it may move one that exists.
 func (t *Tx) CreateBranch(ctx context.Context, at Name, name, start string, force bool) error {
 	return t.apply(ctx, at.Database, func(c *change) error {
-		branch, err := c.newBranch(name, "", force)
+		branch, err := c.newBranch(name, force)
 		if err != nil {
 			return err
 		}
@@ -86,7 +78,7 @@ func (t *Tx) RenameBranch(ctx context.Context, at Name, oldName, newName string,
 		if err != nil {
 			return err
 		}
-		branch, err := c.newBranch(newName, oldName, force)
+		branch, err := c.newBranch(newName, force)
 		if err != nil {
 			return err
 		}
@@ -99,11 +91,9 @@ func (t *Tx) RenameBranch(ctx context.Context, at Name, oldName, newName string,
 	})
 }
 
-// DeleteBranches deletes all the branches or none, and never a database's last. Without force, each must be merged
-// into at, and none may be the default.
+// DeleteBranches deletes all the branches or none. Without force, each must be merged into at.
 func (t *Tx) DeleteBranches(ctx context.Context, at Name, names []string, force bool) error {
 	return t.apply(ctx, at.Database, func(c *change) error {
-		doomed := make(map[string]bool, len(names))
 		for _, name := range names {
 			branch, err := c.existing("branch", name, refname.Branch(name))
 			if err != nil {
@@ -117,26 +107,24 @@ func (t *Tx) DeleteBranches(ctx context.Context, at Name, names []string, force 
 					return err
 				}
 			}
-			doomed[branch.Name] = true
 			c.set(branch, chunk.Addr{}, false)
 		}
-		survivor, err := c.defaultBranch(c.proposal.Database, doomed)
-		if err == nil && !survivor.Exists() {
-			err = errors.New("cannot delete the last branch of a database; use DROP DATABASE")
+		return nil
+	})
+}
+
+// SetDefaultBranch chooses the branch that the database's bare name means.
+func (t *Tx) SetDefaultBranch(ctx context.Context, database, name string) error {
+	return t.apply(ctx, database, func(c *change) error {
+		branch, err := c.existing("branch", name, refname.Branch(name))
+		if err != nil {
+			return err
 		}
-		c.proposal.Guards = []ledger.Guard{{Name: survivor.Name, Incarnation: survivor.Incarnation}}
-		return err
+		return defaultbranch.Set(ctx, c.view, c.stage, &c.proposal, branch)
 	})
 }
 
 func (c *change) checkMerged(ctx context.Context, at Name, name string, branch ledger.LiveRef) error {
-	main, err := c.defaultBranch(c.proposal.Database, nil)
-	if err != nil {
-		return err
-	}
-	if main == branch {
-		return fmt.Errorf("branch '%s' is the database's default; use -D to delete it", name)
-	}
 	current, err := c.resolve(ctx, at)
 	if err != nil {
 		return err

@@ -3,10 +3,12 @@ package vcs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
 )
@@ -36,10 +38,16 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		if err := decide(c); err != nil {
 			return err
 		}
+		if err := defaultbranch.Keep(ctx, t.view, t.stage, &c.proposal); err != nil {
+			return err
+		}
 		if changes, err := c.checkIncarnations(seen); !changes || err != nil {
 			return err
 		}
 		_, err = t.submit(ctx, &c.proposal)
+		if twin, taken := errors.AsType[*ledger.TwinError](err); taken {
+			return fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it", twin.Twin, ErrExists, twin.Name)
+		}
 		conflict, moved := errors.AsType[*ledger.ConflictError](err)
 		if !moved || errors.Is(err, repo.ErrUnknownOutcome) {
 			return err

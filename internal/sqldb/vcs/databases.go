@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/ledger"
 )
@@ -23,9 +24,9 @@ func (t *Tx) CreateDatabase(ctx context.Context, name string, collation uint16, 
 	if err != nil {
 		return err
 	}
-	update := ledger.Update{Name: refname.Branch(firstBranch), Target: first.Addr}
+	update := ledger.Update{Name: refname.Branch(defaultbranch.Initial), Target: first.Addr}
 	_, err = t.submit(ctx, &ledger.Proposal{Database: name, Scope: ledger.CreateDatabase, Updates: []ledger.Update{update}})
-	if errors.Is(err, ledger.ErrDatabaseExists) {
+	if _, twin := errors.AsType[*ledger.TwinError](err); twin || errors.Is(err, ledger.ErrDatabaseExists) {
 		return fmt.Errorf("database %s %w", name, ErrExists)
 	}
 	return err

@@ -3,22 +3,16 @@ package vcs
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
-
-// firstBranch is the branch of a new database.
-const firstBranch = "main"
 
 // Name is a revision as a user spells it. The letter case of Database does not matter.
 type Name struct {
@@ -62,7 +56,7 @@ func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 		return Revision{}, err
 	}
 	base, steps := splitSteps(name.Revision)
-	source, err := t.findRef(name.Database, base)
+	source, err := t.findRef(ctx, name.Database, base)
 	if err != nil {
 		return Revision{}, err
 	}
@@ -74,7 +68,7 @@ func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 		if revision.Database != name.Database {
 			return t.Resolve(ctx, Name{revision.Database, name.Revision})
 		}
-		revision.Commit, err = t.commitAt(ctx, base)
+		revision.Commit, err = t.commitAt(ctx, revision.Database, base)
 	} else if branch, isBranch := strings.CutPrefix(source.Name, refname.BranchPrefix); isBranch {
 		if steps == "" {
 			revision.Branch = branch
@@ -96,16 +90,16 @@ func (t *Tx) Unedited(ctx context.Context, name Name) (head table.Commit, found 
 		return head, false, err
 	}
 	base, steps := splitSteps(name.Revision)
-	source, err := t.findRef(name.Database, base)
+	source, err := t.findRef(ctx, name.Database, base)
 	found = err == nil && steps == "" && source.Exists() && strings.HasPrefix(source.Name, refname.BranchPrefix)
 	return table.Commit{Cache: t.repo.tables, Chunks: t.view, Addr: source.Target}, found, nil
 }
 
 // findRef prefers a branch to a tag. The result does not exist if there is neither.
-func (t *Tx) findRef(database, name string) (ledger.LiveRef, error) {
+func (t *Tx) findRef(ctx context.Context, database, name string) (ledger.LiveRef, error) {
 	switch {
 	case name == "":
-		return t.defaultBranch(database, nil)
+		return defaultbranch.Find(ctx, t.view, database)
 	case strings.HasPrefix(name, refname.BranchPrefix), strings.HasPrefix(name, refname.TagPrefix):
 		return t.ref(database, name)
 	}
@@ -121,21 +115,6 @@ func (t *Tx) ref(database, name string) (ledger.LiveRef, error) {
 	return ledger.LiveRef{Ref: ref, State: state}, err
 }
 
-// defaultBranch is main, else master, else the first by name, leaving out the refs in except.
-func (t *Tx) defaultBranch(database string, except map[string]bool) (ledger.LiveRef, error) {
-	for _, name := range []string{refname.BranchPrefix + firstBranch, refname.BranchPrefix + "master"} {
-		if live, err := t.ref(database, name); err != nil || live.Exists() && !except[name] {
-			return live, err
-		}
-	}
-	for live, err := range t.view.Refs(database, refname.BranchPrefix) {
-		if err != nil || !except[live.Name] {
-			return live, err
-		}
-	}
-	return ledger.LiveRef{}, nil
-}
-
 // Database returns the log's spelling of a database's name, or fails with ErrNotFound.
 func (t *Tx) Database(ctx context.Context, name string) (string, error) {
 	view, err := t.View(ctx)
@@ -143,7 +122,7 @@ func (t *Tx) Database(ctx context.Context, name string) (string, error) {
 		return "", err
 	}
 	// Nearly every database has this branch, and one ref is much cheaper to read than the list.
-	if first, err := t.ref(name, refname.BranchPrefix+firstBranch); err != nil || first.Exists() {
+	if first, err := t.ref(name, refname.BranchPrefix+defaultbranch.Initial); err != nil || first.Exists() {
 		return name, err
 	}
 	names, err := view.Databases()
@@ -160,22 +139,6 @@ func (t *Tx) Database(ctx context.Context, name string) (string, error) {
 		return "", fmt.Errorf("database %w: %s", ErrNotFound, name)
 	}
 	return found, nil
-}
-
-// commitAt finds any commit that the node has in full, also one that no ref reaches any more.
-func (t *Tx) commitAt(ctx context.Context, hash string) (*commit.Commit, error) {
-	if addr, err := chunk.ParseAddr(hash); err == nil {
-		present, err := t.view.Has(addr)
-		if err != nil {
-			return nil, err
-		}
-		if present {
-			if c, err := commit.Load(ctx, t.view, addr); !errors.Is(err, serial.ErrMalformed) {
-				return c, err
-			}
-		}
-	}
-	return nil, fmt.Errorf("branch, tag or commit %w: %s", ErrNotFound, cmp.Or(hash, firstBranch))
 }
 
 // step follows the first of steps: ~N goes back N first parents, and ^N to the Nth parent.
@@ -198,14 +161,4 @@ func (t *Tx) step(ctx context.Context, from *commit.Commit, steps string) (_ *co
 		}
 	}
 	return from, rest, nil
-}
-
-// Before returns the first commit in the log of head that was made at or before a time.
-func (t *Tx) Before(ctx context.Context, head *commit.Commit, when time.Time) (*commit.Commit, error) {
-	for c, err := range commit.Log(ctx, t.view, head) {
-		if err != nil || !c.Committer.Time.After(when) {
-			return c, err
-		}
-	}
-	return nil, fmt.Errorf("commit %w at or before %s", ErrNotFound, when.Format(time.DateTime))
 }

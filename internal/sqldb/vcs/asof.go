@@ -1,0 +1,130 @@
+package vcs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+// maxDisorder is how far the times of entries may be out of order. Each comes from the clock of the voter that proposed
+// it, and was taken before the wait for a leader.
+const maxDisorder = time.Minute
+
+// AsOf returns the commit that a revision had at a time.
+//
+// Commits cannot tell that: a fast-forward gives a branch commits that are older than the move, and a reset takes
+// some away. So the log answers for a branch. Only for a time before the node's log has the branch, and for a revision
+// that is no branch, do the dates of first parents stand in.
+func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (*commit.Commit, error) {
+	if revision.Branch == "" {
+		return t.firstParentAt(ctx, revision.Commit, when)
+	}
+	start, covered, err := t.logBefore(when)
+	if err != nil {
+		return nil, err
+	}
+	held, exact, err := t.heldAt(ctx, revision.Source, start, when)
+	if err != nil {
+		return nil, err
+	}
+	head, err := commit.Load(ctx, t.view, held)
+	if chunk.IsMissing(err) {
+		return nil, fmt.Errorf("commit %s %w: %s has left it since, and it was collected", held, ErrNotFound, revision.Branch)
+	}
+	if err != nil || covered && exact {
+		return head, err
+	}
+	return t.firstParentAt(ctx, head, when)
+}
+
+// logBefore returns a position after which the log has all that it knows of the time since when. It reports whether
+// that is everything.
+func (t *Tx) logBefore(when time.Time) (start ledger.Position, covered bool, err error) {
+	oldest := t.view.OldestEvent()
+	early, count := when.Add(-maxDisorder), int(t.view.Head().Position-oldest)
+	n := sort.Search(count, func(i int) bool {
+		next, failure := t.timeAfter(oldest + ledger.Position(i))
+		err = cmp.Or(err, unlessPruned(failure))
+		// A position that a resync skipped is no place to start from, so the search goes on before it.
+		return failure != nil || next.After(early)
+	})
+	start = oldest + ledger.Position(max(n-1, 0))
+	if err != nil || oldest == 0 || count == 0 {
+		return start, oldest == 0, err
+	}
+	first, err := t.timeAfter(oldest)
+	return start, !first.After(when), err
+}
+
+// timeAfter returns the time of the event that follows a position.
+func (t *Tx) timeAfter(position ledger.Position) (time.Time, error) {
+	for event, err := range t.view.Events(position) {
+		return event.Time, err
+	}
+	return time.Time{}, nil
+}
+
+// heldAt finds the branch's first change after a time, and returns the commit that it held until then. If the log does
+// not say which that was, it returns the earliest that the log knows after that time, and false.
+func (t *Tx) heldAt(
+	ctx context.Context, branch ledger.LiveRef, start ledger.Position, when time.Time,
+) (_ chunk.Addr, exact bool, _ error) {
+	// elsewhere has the commits that other refs were given since that time.
+	elsewhere := make(map[chunk.Addr]bool)
+	for event, err := range t.view.Events(start) {
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return chunk.Addr{}, false, err
+		}
+		if !event.Time.After(when) {
+			continue
+		}
+		for _, c := range event.Changes {
+			switch {
+			case c.Ref != branch.Ref:
+				if event.Time.Sub(when) < maxDisorder {
+					elsewhere[c.New] = true
+				}
+			case c.Kind != ledger.Create && c.Incarnation != branch.Incarnation:
+				return chunk.Addr{}, false, fmt.Errorf("%s as of %s UTC %w: it was deleted and created again since",
+					c.Ref, when.UTC().Format(time.DateTime), ErrNotFound)
+			case c.Kind == ledger.Create && c.Incarnation != branch.Incarnation, event.Resync:
+				return branch.Target, false, nil
+			case c.Kind == ledger.Create:
+				return c.New, false, nil
+			case !elsewhere[c.New] && t.isDated(ctx, c.New, when):
+				// A commit's date is a moment before its entry's. That date, as dolt_log shows it, means the commit.
+				return c.New, true, nil
+			default:
+				return c.Old, true, nil
+			}
+		}
+	}
+	return branch.Target, true, nil
+}
+
+func (t *Tx) isDated(ctx context.Context, addr chunk.Addr, when time.Time) bool {
+	c, err := commit.Load(ctx, t.view, addr)
+	return err == nil && c.Committer.Time.Equal(when)
+}
+
+// firstParentAt goes back from c to a commit that was made at or before a time. It passes over what merges brought in.
+func (t *Tx) firstParentAt(ctx context.Context, c *commit.Commit, when time.Time) (*commit.Commit, error) {
+	for c.Committer.Time.After(when) {
+		if len(c.Parents) == 0 {
+			return nil, fmt.Errorf("commit %w at or before %s UTC", ErrNotFound, when.UTC().Format(time.DateTime))
+		}
+		parent, err := commit.Load(ctx, t.view, c.Parents[0])
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		c = parent
+	}
+	return c, nil
+}
