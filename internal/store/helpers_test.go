@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/ledger/ledgertest"
 )
 
 var smallTree = chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 200}
@@ -40,6 +41,8 @@ type refMap map[ledger.Ref]ledger.State
 func (m refMap) Ref(ref ledger.Ref) (ledger.State, error) { return m[ref], nil }
 
 func (m refMap) Refs(string, string) iter.Seq2[ledger.LiveRef, error] { return m.all() }
+
+func (m refMap) Databases() ([]string, error) { return ledgertest.Refs(m).Databases() }
 
 func (m refMap) sorted() (live []ledger.LiveRef) {
 	for _, ref := range slices.SortedFunc(maps.Keys(m), ledger.Ref.Compare) {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -225,25 +224,30 @@ func TestAPushLeavesADatabaseWithABranch(t *testing.T) {
 	}
 	w.point(topic, w.main)
 
-	// Each of two clients sees a branch besides the one that it deletes.
-	first, second := w.open("writer"), w.open("writer")
-	deleteTopic, deleteMain := first.prepare(targets{topic: {}}), second.prepare(targets{mainRef: {}})
-	w.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error {
-		w.SetFaults(repotest.Faults{})
-		success, err := deleteTopic()
-		assert.True(t, success, err)
-		return nil
-	}})
-	second.expect(false, deleteMain)
-	require.NoError(t, second.rebase())
-	_, err := second.prepare(targets{mainRef: {}})()
-	requireRefusal(t, err, codes.FailedPrecondition, "without a branch")
+	first := w.open("writer")
+	_, err := first.prepare(targets{mainRef: {}})()
+	requireRefusal(t, err, codes.FailedPrecondition, "default branch")
 	require.Contains(t, w.refs(), mainRef)
 
 	first.path = "tagged"
 	require.NoError(t, first.rebase())
 	_, err = first.prepare(targets{"refs/tags/v1": w.refs()["refs/tags/v1"]})()
 	requireRefusal(t, err, codes.FailedPrecondition, "without a branch")
+}
+
+func TestALaterPushDoesNotChangeTheDefaultBranch(t *testing.T) {
+	w := newWorld(t, 0)
+	c := w.open("writer")
+	c.path = "fresh"
+	for _, ref := range []string{topic, mainRef, "refs/heads/a"} {
+		require.NoError(t, c.rebase())
+		c.expect(true, c.prepare(targets{ref: w.main}))
+	}
+	require.NoError(t, c.rebase())
+	require.Len(t, branchesOf(t, c.refMap()), 3, "Dolt sees no record of the default")
+	_, err := c.prepare(targets{topic: {}})()
+	requireRefusal(t, err, codes.FailedPrecondition, "default branch 'topic'")
+	c.expect(true, c.prepare(targets{mainRef: {}}))
 }
 
 func TestAPushDoesNotMakeADatabaseThatSQLCannotName(t *testing.T) {

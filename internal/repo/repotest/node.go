@@ -100,9 +100,10 @@ func (n *Node) Submit(ctx context.Context, p *ledger.Proposal, staged repo.Stage
 	return position, err
 }
 
-// Load creates refs, named as in the log, and copies from source what they reach. It ignores the node's faults.
+// Load creates refs, named as in the log, and copies from source what they reach. It ignores the node's faults,
+// and allows twins, as a store of an earlier release may have them.
 func (n *Node) Load(ctx context.Context, source chunk.Getter, database string, refs map[string]chunk.Addr) error {
-	p := &ledger.Proposal{Database: database, Scope: ledger.AnyDatabase}
+	p := &ledger.Proposal{Database: database, Scope: ledger.AnyDatabase, AllowTwins: true}
 	for name, target := range refs {
 		p.Updates = append(p.Updates, ledger.Update{Name: name, Target: target})
 	}

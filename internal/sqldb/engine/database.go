@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
@@ -138,43 +137,6 @@ func (d database) Name() string { return d.name }
 
 func (d database) open(ctx *sql.Context) (*vcs.Checkout, error) {
 	return sessionOf(ctx).open(ctx, d.name)
-}
-
-// openAsOf takes a revision, or a time, as a value or as text.
-func (d database) openAsOf(ctx *sql.Context, asOf any) (*vcs.Checkout, error) {
-	s := sessionOf(ctx)
-	at := s.locate(d.name)
-	when, isTime := asOf.(time.Time)
-	if spec, isText := asOf.(string); isText {
-		revision, err := s.tx.Resolve(ctx, at.Relative(spec))
-		if err == nil {
-			return s.tx.OpenCommit(ctx, revision.Database, revision.Commit)
-		}
-		if when, isTime = parseTime(spec); !isTime || !vcs.IsNotFound(err) {
-			return nil, err
-		}
-	}
-	if !isTime {
-		return nil, sql.ErrInvalidAsOfExpression.New(asOf)
-	}
-	head, err := d.open(ctx)
-	if err != nil {
-		return nil, err
-	}
-	then, err := s.tx.Before(ctx, head.Commit, when)
-	if err != nil {
-		return nil, err
-	}
-	return s.tx.OpenCommit(ctx, head.Database, then)
-}
-
-func parseTime(text string) (time.Time, bool) {
-	for _, layout := range []string{time.DateTime, time.DateOnly, time.RFC3339, "2006-01-02T15:04:05"} {
-		if when, err := time.Parse(layout, text); err == nil {
-			return when, true
-		}
-	}
-	return time.Time{}, false
 }
 
 func (d database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {

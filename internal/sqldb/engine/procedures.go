@@ -50,6 +50,8 @@ func findProcedure(name string) (procedure, bool) {
 		return procedure{status, (*call).reset}, true
 	case "dolt_tag":
 		return procedure{status, (*call).tag}, true
+	case "relaychain_default_branch":
+		return procedure{sql.Schema{text("branch")}, (*call).defaultBranch}, true
 	}
 	return procedure{}, false
 }
@@ -168,6 +170,23 @@ func (c *call) branch() (sql.Row, error) {
 		return succeeded(tx.CreateBranch(c.ctx, c.at, names[1], names[0], *force))
 	}
 	return succeeded(tx.CreateBranch(c.ctx, c.at, names[0], c.revision(1), *force))
+}
+
+// defaultBranch returns the database's default branch, after setting it if one is given.
+func (c *call) defaultBranch() (sql.Row, error) {
+	names, err := c.parse(0, 1, "[branch]")
+	if err != nil {
+		return nil, err
+	}
+	if len(names) == 0 {
+		revision, err := c.session.tx.Resolve(c.ctx, vcs.Name{Database: c.at.Database})
+		return sql.Row{revision.Branch}, err
+	}
+	tx, err := c.tx()
+	if err != nil {
+		return nil, err
+	}
+	return sql.Row{names[0]}, tx.SetDefaultBranch(c.ctx, c.at.Database, names[0])
 }
 
 // maxNames bounds the refs that one call deletes.

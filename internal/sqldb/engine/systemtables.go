@@ -202,7 +202,7 @@ func (s scan) changesIn(after, last ledger.Position) rows {
 				return
 			}
 			for _, c := range event.Changes {
-				if c.Ref.Database == s.checkout.Database &&
+				if c.Ref.Database == s.checkout.Database && !c.Ref.IsProperty() &&
 					!yield(sql.Row{position, c.Ref.Name, uint64(c.Incarnation), c.Kind.String(), hashOrNull(c.Old), hashOrNull(c.New), when}, nil) {
 					return
 				}

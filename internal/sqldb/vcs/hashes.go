@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/relaychain/relaychain/internal/addrcache"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
@@ -16,21 +15,9 @@ import (
 )
 
 const (
-	homeCacheBytes = 1 << 20
-	homeBytes      = 128
 	// recentEntries is how much of the log's end is tried before all refs are. Most hashes come from the change feed.
 	recentEntries = 256
 )
-
-// home is a database that a commit was found in. The incarnation of its default branch tells it from a later namesake.
-type home struct {
-	database    string
-	incarnation ledger.Position
-}
-
-func newHomes() *addrcache.Cache[home] {
-	return addrcache.New(homeCacheBytes, homeBytes, func(h home) int { return homeBytes + len(h.database) })
-}
 
 // commitAt finds a commit by its hash. All databases share one store, so having the chunk is not enough: a ref of this
 // database must reach the commit, now or at some position that the node's log still has.
@@ -43,17 +30,12 @@ func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commi
 	if err != nil {
 		return nil, err
 	}
-	here := home{database, main.Incarnation}
-	if known, _ := t.repo.homes.Get(c.Addr); known == here && main.Exists() {
-		return c, nil
-	}
 	s := search{view: t.view, source: t.source(), database: database, wanted: c, tried: make(map[chunk.Addr]bool)}
 	if found, err := s.run(ctx, main.Target); err != nil {
 		return nil, err
 	} else if !found {
 		return nil, noSuchRevision(hash)
 	}
-	t.repo.homes.Set(c.Addr, here)
 	return c, nil
 }
 

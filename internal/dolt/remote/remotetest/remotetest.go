@@ -83,7 +83,7 @@ func (r *Remote) Dir() string { return r.opts.Dir }
 // URL is what Dolt takes as the remote.
 func (r *Remote) URL(database string) string { return "http://" + r.Address + "/" + database }
 
-// Refs returns the targets of a database's refs, and the node's position.
+// Refs returns the targets of a database's branches and tags, and the node's position.
 func Refs(t testing.TB, node repo.Node, database string) (map[string]chunk.Addr, ledger.Position) {
 	t.Helper()
 	view, err := node.Read(context.Background(), repo.Need{})
@@ -92,7 +92,9 @@ func Refs(t testing.TB, node repo.Node, database string) (map[string]chunk.Addr,
 	refs := make(map[string]chunk.Addr)
 	for ref, err := range view.Refs(database, "") {
 		require.NoError(t, err)
-		refs[ref.Name] = ref.Target
+		if !ref.IsProperty() {
+			refs[ref.Name] = ref.Target
+		}
 	}
 	return refs, view.Head().Position
 }
