@@ -1,0 +1,110 @@
+package vcs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/sqldb/table"
+)
+
+// Nothing here waits for a lock. A transaction gathers a table.Footprint for each branch, and its commit fails if
+// another has changed what lies in one.
+
+// ErrTwoDatabases refuses a commit that no single entry could make safe.
+var ErrTwoDatabases = errors.New("a transaction cannot write to one database and protect rows of another")
+
+// Serializable protects all that the transaction reads from now on. That costs nothing at the commit of one that does
+// not write, since what it read was all so at its position.
+func (t *Tx) Serializable() { t.readMode = max(t.readMode, table.SerializableReads) }
+
+// LockReads makes reads count as locks, as FOR UPDATE asks, until stop is called.
+func (t *Tx) LockReads() (stop func()) {
+	before := t.readMode
+	t.readMode = table.LockingReads
+	return func() { t.readMode = before }
+}
+
+// HoldsLocks reports whether Commit may fail even if the transaction has no edits.
+func (t *Tx) HoldsLocks() bool {
+	return slices.ContainsFunc(t.checkouts, func(c *Checkout) bool { return c.Root.HoldsLocks() })
+}
+
+// protected lists the branches that have a footprint. No other revision can be written.
+func (t *Tx) protected() (branches []*Checkout) {
+	for _, c := range t.checkouts {
+		if c.Branch != "" && len(c.Root.Footprint()) > 0 {
+			branches = append(branches, c)
+		}
+	}
+	return branches
+}
+
+// checkLocks is all that there is to the commit of a transaction that changes nothing.
+func (t *Tx) checkLocks(ctx *sql.Context) error {
+	if !t.HoldsLocks() {
+		return nil
+	}
+	_, err := t.checkBranches(ctx, t.protected())
+	return err
+}
+
+// checkOthers checks the branches besides the one written, and returns what keeps them so until the commit's entry.
+func (t *Tx) checkOthers(ctx *sql.Context, written *Checkout) ([]ledger.Update, error) {
+	others := slices.DeleteFunc(t.protected(), func(c *Checkout) bool { return c == written })
+	for _, c := range others {
+		if c.Database != written.Database {
+			return nil, fmt.Errorf("%w: %s and %s", ErrTwoDatabases, written.Database, c.Database)
+		}
+	}
+	return t.checkBranches(ctx, others)
+}
+
+// checkBranches checks footprints against the latest heads, and returns updates that expect those and move nothing.
+func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (expectations []ledger.Update, _ error) {
+	if len(branches) == 0 {
+		return nil, nil
+	}
+	view, err := t.repo.node.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	for _, c := range branches {
+		state, err := view.Ref(c.Source.Ref)
+		if err != nil {
+			return nil, err
+		}
+		if state.Incarnation != c.Source.Incarnation {
+			return nil, &table.ClashError{Clashes: []string{"branch " + c.Branch + " was deleted since it was read"}}
+		}
+		head, err := commit.Load(ctx, view, state.Target)
+		if err != nil {
+			return nil, err
+		}
+		store := table.Store{Cache: t.repo.tables, Chunks: either{view, t.view}}
+		if err := c.Root.Footprint().Check(ctx, store, c.Commit.Root, head.Root); err != nil {
+			return nil, fmt.Errorf("branch %s changed since the transaction began: %w", c.Branch, err)
+		}
+		expectations = append(expectations, ledger.Update{Name: c.Source.Name, Expect: state, Target: state.Target})
+	}
+	return expectations, nil
+}
+
+// either reads the chunks of two views. After a reset, the newer may lack some that the older still holds.
+type either struct{ newer, older chunk.Getter }
+
+func (e either) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	data, err := e.newer.Get(ctx, addr)
+	if chunk.IsMissing(err) {
+		return e.older.Get(ctx, addr)
+	}
+	return data, err
+}
