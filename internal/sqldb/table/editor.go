@@ -53,6 +53,7 @@ func (t *Table) Truncate(ctx *sql.Context) (removed int, err error) {
 			return 0, err
 		}
 	}
+	t.root.LockTable(t.name)
 	empty := emptyContents(table.layout)
 	empty.autoIncrement = table.autoIncrement // the engine resets it for TRUNCATE, and not for DELETE
 	t.root.set(t.name, empty)
@@ -75,7 +76,7 @@ func (e *editor) open(ctx *sql.Context) error {
 		root.writers = make(map[string]*writer)
 	}
 	e.writer = root.newWriter(name, table)
-	root.writers[name] = e.writer
+	e.writer.protector, root.writers[name] = root, e.writer
 	return nil
 }
 

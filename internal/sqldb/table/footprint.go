@@ -40,7 +40,9 @@ func keysBetween(low, high []byte) KeyRange {
 	return KeyRange{Low: bytes.Clone(low[:min(len(low), maxEdgeBytes)]), High: end}
 }
 
-func (r KeyRange) endsAfter(key []byte) bool { return len(r.High) == 0 || bytes.Compare(r.High, key) > 0 }
+func (r KeyRange) endsAfter(key []byte) bool {
+	return len(r.High) == 0 || bytes.Compare(r.High, key) > 0
+}
 
 func (rs KeyRanges) contain(key []byte) bool {
 	i := sort.Search(len(rs), func(i int) bool { return rs[i].endsAfter(key) })

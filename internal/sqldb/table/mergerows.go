@@ -146,7 +146,11 @@ func (r *rowMerger) describe(ctx *sql.Context, base, theirs layout.Row) string {
 	if !row.Exists() {
 		row, l = base, r.base.layout
 	}
-	values, err := l.NewCoder(r.name, &r.root.storage).Decode(ctx, row)
+	return r.root.describeRow(ctx, r.name, l, row)
+}
+
+func (r *Root) describeRow(ctx *sql.Context, name string, l *layout.Layout, row layout.Row) string {
+	values, err := l.NewCoder(name, &r.storage).Decode(ctx, row)
 	if err != nil {
 		return "(unreadable)"
 	}

@@ -33,6 +33,8 @@ type Store struct {
 	Writable func() (chunk.ReadWriter, error)
 	// Counters may be nil if nothing is written.
 	Counters *Counters
+	// ReadMode may change between statements. If it is nil, all reads are SnapshotReads.
+	ReadMode *ReadMode
 	// EditMemory is how many bytes of edits to one index wait in memory before they go into its tree.
 	EditMemory int
 }
@@ -43,7 +45,8 @@ type Root struct {
 	storage edits.Storage
 	version
 	// writers have the edits of the statement under way. All of its editors for one table share one.
-	writers map[string]*writer
+	writers    map[string]*writer
+	protection protection
 }
 
 // version is immutable.

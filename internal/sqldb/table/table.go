@@ -152,13 +152,14 @@ func columnNamed(l *layout.Layout, name string) int {
 	return slices.IndexFunc(l.Columns, func(c layout.Column) bool { return strings.EqualFold(c.Name, name) })
 }
 
-// RowCount implements sql.StatisticsTable. A keyless table counts equal rows once.
+// RowCount implements sql.StatisticsTable. A keyless table counts equal rows once. A protected read must not
+// take the count for its answer, which would leave nothing in the footprint.
 func (t *Table) RowCount(ctx *sql.Context) (count uint64, exact bool, err error) {
 	table, err := t.current(ctx)
 	if err != nil {
 		return 0, false, err
 	}
-	return table.count, !table.layout.Keyless, nil
+	return table.count, !table.layout.Keyless && t.root.readMode() == SnapshotReads, nil
 }
 
 // DataLength implements sql.StatisticsTable, with a guess.

@@ -24,6 +24,8 @@ type writer struct {
 	rows    *edits.Writer
 	indexes []*indexWriter
 	changed bool
+	// protector is told of each change. It is nil unless the writer is a statement's.
+	protector *Root
 
 	// Scratch space.
 	row layout.Row
@@ -150,6 +152,11 @@ func (w *writer) update(ctx *sql.Context, before, after sql.Row) error {
 func (w *writer) replace(ctx *sql.Context, before, after layout.Row) error {
 	for _, index := range w.indexes {
 		if err := w.prepare(ctx, index, before, after); err != nil {
+			return err
+		}
+	}
+	if w.protector != nil {
+		if err := w.protector.protectReplace(ctx, w.name, w.table.layout, before, after); err != nil {
 			return err
 		}
 	}

@@ -35,7 +35,8 @@ type Outcome struct {
 }
 
 // Commit finishes the transaction. If its branch has moved, the edits are replayed on the new head, or it fails with a
-// *table.ClashError. If the branch is gone, or is another incarnation, it fails with a *ledger.ConflictError.
+// *table.ClashError, as it does if a row in its footprint has changed.
+// If the branch is gone, or is another incarnation, it fails with a *ledger.ConflictError.
 func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	t.finished = true
 	if err := t.CheckOneBranch(); err != nil {
@@ -44,9 +45,10 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	c := t.Edited()
 	if c == nil {
 		if c = options.Branch; c == nil {
-			return Outcome{}, nil
+			return Outcome{}, t.checkLocks(ctx)
 		}
 	}
+	t.clashed = c.Source
 	root := c.Commit.Root
 	if c.Root.Dirty() {
 		var err error
@@ -55,7 +57,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 		}
 	}
 	if root == c.Commit.Root && !options.AllowEmpty && !options.Amend {
-		return Outcome{Head: c.Commit.Addr}, nil
+		return Outcome{Head: c.Commit.Addr}, t.checkLocks(ctx)
 	}
 	if err := t.StartWriting(); err != nil {
 		return Outcome{}, err
@@ -64,9 +66,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 		return Outcome{}, ErrNotBranch
 	}
 	head, err := t.land(ctx, c, root, options)
-	if _, clash := errors.AsType[*table.ClashError](err); clash {
-		t.clashed = c.Source
-	} else {
+	if _, clash := errors.AsType[*table.ClashError](err); !clash {
 		t.leaveQueues()
 	}
 	return Outcome{Head: head, Moved: err == nil}, err
@@ -128,7 +128,7 @@ func (t *Tx) commitOn(ctx *sql.Context, c *Checkout, head ledger.State, root chu
 	case options.Amend:
 		parents = make([]*commit.Commit, len(c.Commit.Parents))
 		for i, addr := range c.Commit.Parents {
-			if parents[i], err = commit.Load(ctx, t.stage, addr); err != nil {
+			if parents[i], err = commit.Load(ctx, t.staged(), addr); err != nil {
 				return target, 0, err
 			}
 		}
@@ -136,19 +136,35 @@ func (t *Tx) commitOn(ctx *sql.Context, c *Checkout, head ledger.State, root chu
 		if parents[0], err = commit.Load(ctx, t.stage, head.Target); err != nil {
 			return target, 0, err
 		}
-		store := t.store(c.Database)
-		store.Chunks = t.stage
-		if root, err = table.Merge(ctx, store, table.Replay, c.Commit.Root, parents[0].Root, root); err != nil {
-			return target, 0, fmt.Errorf("branch %s changed since the transaction began: %w", c.Branch, err)
+		if root, err = t.replay(ctx, c, root, parents[0]); err != nil {
+			return target, 0, err
 		}
 	}
-	made, err := commit.Write(ctx, t.stage, t.repo.nodes, root, options.Meta, parents...)
+	updates, err := t.checkOthers(ctx, c)
 	if err != nil {
 		return target, 0, err
 	}
-	update := ledger.Update{Name: c.Source.Name, Expect: head, Target: made.Addr, Force: options.Amend}
-	position, err := t.submit(ctx, &ledger.Proposal{Database: c.Database, Updates: []ledger.Update{update}})
+	made, err := commit.Write(ctx, t.staged(), t.repo.nodes, root, options.Meta, parents...)
+	if err != nil {
+		return target, 0, err
+	}
+	updates = append(updates, ledger.Update{Name: c.Source.Name, Expect: head, Target: made.Addr, Force: options.Amend})
+	position, err := t.submit(ctx, &ledger.Proposal{Database: c.Database, Updates: updates})
 	return made.Addr, position, err
+}
+
+// replay checks a checkout's footprint against a later head of its branch, and applies there the edits that led to root.
+func (t *Tx) replay(ctx *sql.Context, c *Checkout, root chunk.Addr, head *commit.Commit) (chunk.Addr, error) {
+	store := t.store(c.Database)
+	store.Chunks = t.staged()
+	err := c.Root.Footprint().Check(ctx, store, c.Commit.Root, head.Root)
+	if err == nil {
+		root, err = table.Merge(ctx, store, table.Replay, c.Commit.Root, head.Root, root)
+	}
+	if err != nil {
+		return chunk.Addr{}, fmt.Errorf("branch %s changed since the transaction began: %w", c.Branch, err)
+	}
+	return root, nil
 }
 
 func (t *Tx) submit(ctx context.Context, p *ledger.Proposal) (ledger.Position, error) {

@@ -98,7 +98,7 @@ func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (expectations
 	return expectations, nil
 }
 
-// either reads the chunks of two views. After a reset, the newer may lack some that the older still holds.
+// either reads the chunks of a node at two times. After a reset, the newer may lack some that the older still holds.
 type either struct{ newer, older chunk.Getter }
 
 func (e either) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {

@@ -74,6 +74,7 @@ type Tx struct {
 	view      repo.View
 	stage     *meteredStage
 	checkouts []*Checkout
+	readMode  table.ReadMode
 	// turns are the branches that this transaction keeps the node's other writers off.
 	turns []*queue
 	// clashed is the branch on which Commit met a clash.
@@ -197,14 +198,26 @@ func (t *Tx) openRevision(ctx context.Context, revision Revision) (*Checkout, er
 }
 
 func (t *Tx) store(database string) table.Store {
-	return table.Store{Cache: t.repo.tables, Chunks: t.view, Writable: t.writable, Counters: t.repo.countersOf(database)}
+	return table.Store{
+		Cache: t.repo.tables, Chunks: t.view, Writable: t.writable, ReadMode: &t.readMode,
+		Counters: t.repo.countersOf(database),
+	}
 }
 
 func (t *Tx) writable() (chunk.ReadWriter, error) {
 	if err := t.StartWriting(); err != nil {
 		return nil, err
 	}
-	return t.stage, nil
+	return t.staged(), nil
+}
+
+// staged is the stage, with the transaction's view behind it. A stage alone reads the node as it is now, which may have
+// collected what the transaction began on.
+func (t *Tx) staged() chunk.ReadWriter {
+	return struct {
+		chunk.Getter
+		chunk.Putter
+	}{either{t.stage, t.view}, t.stage}
 }
 
 func (t *Tx) source() tree.Source { return tree.Source{Chunks: t.view, Cache: t.repo.nodes} }
