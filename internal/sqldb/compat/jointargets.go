@@ -36,7 +36,7 @@ func aimUpdate(ctx *sql.Context, update *plan.Update) (sql.Node, transform.TreeI
 		}
 		targets, same := maps.Clone(join.UpdateTargets), transform.SameTree
 		for name, found := range join.UpdateTargets {
-			meant, err := tableCalled(join.Child, name)
+			meant, err := TableCalled(join.Child, name)
 			if err == nil && update.IsJoin {
 				err = checkNamesakes(ctx, join.Child, name, TableOf(meant))
 			}
@@ -83,7 +83,7 @@ func aimDelete(deletion *plan.DeleteFrom) (sql.Node, transform.TreeIdentity, err
 		if !ok {
 			continue
 		}
-		meant, err := tableCalled(deletion.Child, named.Name())
+		meant, err := TableCalled(deletion.Child, named.Name())
 		if err != nil {
 			return nil, same, err
 		}
@@ -94,8 +94,8 @@ func aimDelete(deletion *plan.DeleteFrom) (sql.Node, transform.TreeIdentity, err
 	return deletion.WithExplicitTargets(targets), same, nil
 }
 
-// tableCalled finds the table or the alias that a name stands for in a join, or nil.
-func tableCalled(join sql.Node, name string) (found sql.Node, err error) {
+// TableCalled finds the table or the alias that a name stands for in a join, or nil.
+func TableCalled(join sql.Node, name string) (found sql.Node, err error) {
 	transform.Inspect(join, func(node sql.Node) bool {
 		switch node.(type) {
 		case *plan.TableAlias, *plan.ResolvedTable, *plan.IndexedTableAccess:

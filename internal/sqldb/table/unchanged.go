@@ -63,11 +63,11 @@ func updateTargets(source *plan.UpdateSource, schema sql.Schema) (targets []upda
 		alias := strings.ToLower(column.Table())
 		i := slices.IndexFunc(targets, func(t updateTarget) bool { return t.alias == alias })
 		if i < 0 {
-			node, err := tableCalled(source.Child, alias)
+			node, err := compat.TableCalled(source.Child, alias)
 			if err != nil {
 				return nil, err
 			}
-			t := tableOf(node)
+			t, _ := compat.TableOf(node).(*Table)
 			if t == nil {
 				continue
 			}
