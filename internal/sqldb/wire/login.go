@@ -1,0 +1,153 @@
+package wire
+
+import (
+	"bufio"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"strings"
+
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+const (
+	protocolVersion = 10
+	// loginBytes is what a client may send in one step before it has logged in.
+	loginBytes = 64 << 10
+	// serverCollation is utf8mb4_0900_ai_ci, by which MySQL 8 announces utf8mb4.
+	serverCollation = 255
+	nativePlugin    = "mysql_native_password"
+	sha2Plugin      = "caching_sha2_password"
+
+	moreDataPacket   = 0x01
+	wantPassword     = 0x04
+	authSwitchPacket = 0xfe
+
+	serverCapabilities = mysql.CapabilityClientLongPassword | mysql.CapabilityClientFoundRows |
+		mysql.CapabilityClientLongFlag | mysql.CapabilityClientConnectWithDB | mysql.CapabilityClientLocalFiles |
+		mysql.CapabilityClientProtocol41 | mysql.CapabilityClientTransactions | mysql.CapabilityClientSecureConnection |
+		mysql.CapabilityClientMultiStatements | mysql.CapabilityClientMultiResults | mysql.CapabilityClientPluginAuth |
+		mysql.CapabilityClientConnAttr | mysql.CapabilityClientPluginAuthLenencClientData |
+		mysql.CapabilityClientDeprecateEOF
+)
+
+// ErrPasswordWithoutTLS is for a client that has a password, and no safe way to send it.
+var ErrPasswordWithoutTLS = errors.New("a password is accepted only over TLS")
+
+// Login is who a client says that it is.
+type Login struct {
+	User, Database string
+	// Collation is MySQL's number for the one that the client wants, which also names its character set.
+	Collation uint16
+
+	plugin string
+	// scrambled is set if the client answered the challenge, which it does not for an empty password.
+	scrambled bool
+}
+
+func isScramble(response []byte) bool { return len(response) > 1 }
+
+// newChallenge returns 20 random characters. Clients expect them, though no answer to them is checked.
+func newChallenge() string { return rand.Text()[:20] }
+
+// Greet opens the conversation, and goes on inside TLS if config is not nil and the client wishes.
+func (c *Conn) Greet(id uint32, config *tls.Config) (Login, error) {
+	offered := uint32(serverCapabilities)
+	if config != nil {
+		offered |= mysql.CapabilityClientSSL
+	}
+	challenge := newChallenge()
+	c.send(c.compose().byte(protocolVersion).text(mysql.DefaultServerVersion).byte(0).uint32(id).
+		text(challenge[:8]).byte(0).uint16(uint16(offered)).byte(serverCollation).uint16(c.Status).
+		uint16(uint16(offered >> 16)).byte(byte(len(challenge) + 1)).zeros(10).
+		text(challenge[8:]).byte(0).text(nativePlugin).byte(0))
+	packet, err := c.readPacket(loginBytes)
+	if err != nil {
+		return Login{}, err
+	}
+	first := NewParser(packet)
+	c.Capabilities = first.Uint32() & offered
+	if !c.Has(mysql.CapabilityClientProtocol41) {
+		return Login{}, errors.New("the client's protocol is older than MySQL 4.1")
+	}
+	if c.Has(mysql.CapabilityClientSSL) {
+		c.socket = tls.Server(prebuffered{c.socket, c.in}, config)
+		c.in = bufio.NewReaderSize(c.socket, readBuffer)
+		if packet, err = c.readPacket(loginBytes); err != nil {
+			return Login{}, err
+		}
+	}
+	return c.parseLogin(NewParser(packet))
+}
+
+// prebuffered keeps the start of the TLS handshake, which may have been read with the packet before it.
+type prebuffered struct {
+	net.Conn
+	in io.Reader
+}
+
+func (p prebuffered) Read(b []byte) (int, error) { return p.in.Read(b) }
+
+func (c *Conn) parseLogin(p Parser) (Login, error) {
+	p.take(8) // the capabilities, and the largest packet that the client takes
+	login := Login{Collation: uint16(p.Byte()), plugin: nativePlugin}
+	p.take(23)
+	login.User = p.Terminated()
+	if c.Has(mysql.CapabilityClientPluginAuthLenencClientData) {
+		login.scrambled = isScramble(p.counted())
+	} else {
+		login.scrambled = isScramble(p.take(uint64(p.Byte())))
+	}
+	if c.Has(mysql.CapabilityClientConnectWithDB) {
+		login.Database = p.Terminated()
+	}
+	if c.Has(mysql.CapabilityClientPluginAuth) {
+		login.plugin = p.Terminated()
+	}
+	return login, p.Err()
+}
+
+// ParseChangeUser reads what follows the first byte of COM_CHANGE_USER.
+func ParseChangeUser(p *Parser) (Login, error) {
+	login := Login{User: p.Terminated()}
+	login.scrambled = isScramble(p.take(uint64(p.Byte())))
+	login.Database = p.Terminated()
+	if len(p.rest) > 0 {
+		login.Collation = p.Uint16()
+	}
+	return login, p.Err()
+}
+
+// AskPassword gets the password as text inside TLS, by caching_sha2_password's full exchange. MySQL's challenges would
+// need a fast, unsalted hash of it on every node. So without TLS, only an empty password can be had.
+func (c *Conn) AskPassword(login Login) (string, error) {
+	secure, plugin := c.Has(mysql.CapabilityClientSSL), nativePlugin
+	if secure {
+		plugin = sha2Plugin
+	}
+	// A client that began with another plugin than the greeting's may have held its answer back.
+	if c.Has(mysql.CapabilityClientPluginAuth) && (login.plugin != plugin || secure && !login.scrambled) {
+		c.send(c.compose().byte(authSwitchPacket).text(plugin).byte(0).text(newChallenge()).byte(0))
+		response, err := c.readPacket(loginBytes)
+		if err != nil {
+			return "", err
+		}
+		login.scrambled = isScramble(response)
+	}
+	if !login.scrambled {
+		return "", nil
+	}
+	if !secure {
+		return "", ErrPasswordWithoutTLS
+	}
+	c.send(c.compose().byte(moreDataPacket).byte(wantPassword))
+	password, err := c.readPacket(loginBytes)
+	return strings.TrimSuffix(string(password), "\x00"), err
+}
+
+// Refuse takes the place of Greet for a client that is turned away at once. Such an error has no SQLSTATE.
+func (c *Conn) Refuse(number uint16, message string) {
+	c.send(c.compose().byte(mysql.ErrPacket).uint16(number).text(message))
+}
