@@ -1,12 +1,13 @@
 package sqldb
 
 import (
-	"net"
+	"errors"
+	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
-	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/sqldb/engine"
+	"github.com/relaychain/relaychain/internal/sqldb/wire"
 )
 
 // Role is what a user may do.
@@ -28,66 +29,57 @@ type Users interface {
 
 const erSecureTransportRequired = 3159
 
-// authenticator takes a password only as text inside TLS, by caching_sha2_password's full exchange. MySQL's
-// challenges would need a fast, unsalted hash of it on every node. Without TLS, only an empty password can be checked.
-type authenticator struct{ server *Server }
-
-func (a authenticator) DefaultAuthMethodDescription() mysql.AuthMethodDescription {
-	return mysql.MysqlNativePassword
+// logIn gives the connection a new session, at its start or for COM_CHANGE_USER. After an error it must be closed.
+func (c *client) logIn(login wire.Login) error {
+	rights, err := c.authenticate(login)
+	if err != nil {
+		return err
+	}
+	c.closeSession()
+	c.session = c.server.engine.NewSession(engine.Client{
+		ID:         c.id,
+		User:       login.User,
+		Address:    c.socket.RemoteAddr().String(),
+		Rights:     rights,
+		FoundRows:  c.conn.Has(mysql.CapabilityClientFoundRows),
+		OpenFile:   c.openFile,
+		Disconnect: c.socket.cut,
+	})
+	if login.Collation != 0 {
+		c.collation = login.Collation
+	}
+	if err := c.session.AdoptCharset(c.collation); err != nil {
+		return err
+	}
+	if login.Database != "" {
+		if err := c.use(login.Database); err != nil {
+			return err
+		}
+	}
+	return c.socket.SetDeadline(time.Time{})
 }
 
-func (a authenticator) AuthMethods() []mysql.AuthMethod {
-	native := mysql.NewMysqlNativeAuthMethod(a, a)
-	if a.server.options.Users == nil {
-		return []mysql.AuthMethod{native}
+func (c *client) authenticate(login wire.Login) (rights func() Role, err error) {
+	options := &c.server.options
+	refuse := func(number int, cause string) error {
+		c.server.refused.Add(1)
+		return mysql.NewSQLError(number, mysql.SSAccessDeniedError, "Access denied for user '%s'%s", login.User, cause)
 	}
-	return []mysql.AuthMethod{mysql.NewSha2CachingAuthMethod(a, a, a), outsideTLS{native}}
-}
-
-// outsideTLS makes clients with TLS switch to the other method.
-type outsideTLS struct{ mysql.AuthMethod }
-
-func (outsideTLS) HandleUser(c *mysql.Conn, _ string) bool { return !c.TLSEnabled() }
-
-// HandleUser accepts every name, so that the exchange does not tell which exist.
-func (authenticator) HandleUser(string, net.Addr) bool { return true }
-
-func (a authenticator) UserEntryWithHash(c *mysql.Conn, _ []byte, user string, response []byte, addr net.Addr) (mysql.Getter, error) {
-	if len(response) > 0 && a.server.options.Users != nil {
-		return nil, a.refuse(mysql.ERAccessDeniedError, "Access denied for user '%s': a password is accepted only over TLS", user)
+	if options.RequireTLS && !c.conn.Has(mysql.CapabilityClientSSL) {
+		return nil, refuse(erSecureTransportRequired, ": this node takes only connections with TLS")
 	}
-	return a.UserEntryWithPassword(c, user, "", addr)
-}
-
-func (a authenticator) UserEntryWithCacheHash(c *mysql.Conn, _ []byte, user string, response []byte, addr net.Addr) (mysql.Getter, mysql.CacheState, error) {
-	if len(response) > 1 {
-		return nil, mysql.AuthNeedMoreData, nil
+	password, err := c.conn.AskPassword(login)
+	switch {
+	case err != nil && !errors.Is(err, wire.ErrPasswordWithoutTLS):
+		return nil, err
+	case options.Users == nil:
+		return func() Role { return Admin }, nil
+	case err != nil:
+		return nil, refuse(mysql.ERAccessDeniedError, ": "+err.Error())
 	}
-	account, err := a.UserEntryWithPassword(c, user, "", addr)
-	return account, mysql.AuthAccepted, err
-}
-
-func (a authenticator) UserEntryWithPassword(c *mysql.Conn, user, password string, _ net.Addr) (mysql.Getter, error) {
-	options := &a.server.options
-	if options.RequireTLS && !c.TLSEnabled() {
-		return nil, a.refuse(erSecureTransportRequired, "Access denied for user '%s': this node takes only connections with TLS", user)
-	}
-	if options.Users == nil {
-		return account(func() Role { return Admin }), nil
-	}
-	rights, ok := options.Users.Login(user, password)
+	rights, ok := options.Users.Login(login.User, password)
 	if !ok {
-		return nil, a.refuse(mysql.ERAccessDeniedError, "Access denied for user '%s'", user)
+		return nil, refuse(mysql.ERAccessDeniedError, "")
 	}
-	return account(rights), nil
+	return rights, nil
 }
-
-func (a authenticator) refuse(code int, format, user string) error {
-	a.server.refused.Add(1)
-	return mysql.NewSQLError(code, mysql.SSAccessDeniedError, format, user)
-}
-
-// account carries a user's rights from the handshake to the session.
-type account func() Role
-
-func (account) Get() *querypb.VTGateCallerID { return nil }

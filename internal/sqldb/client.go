@@ -3,220 +3,257 @@ package sqldb
 import (
 	"context"
 	"errors"
+	"io"
+	"runtime/debug"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"github.com/relaychain/relaychain/internal/sqldb/direct"
+	"github.com/relaychain/relaychain/internal/dolt/tree"
 	"github.com/relaychain/relaychain/internal/sqldb/engine"
+	"github.com/relaychain/relaychain/internal/sqldb/wire"
 )
 
-// watchAfter is how long a statement runs before its connection is watched, so that it ends if the client goes away.
-const watchAfter = 250 * time.Millisecond
+// comChangeUser is a command that vitess has no name for.
+const comChangeUser = 0x11
 
-// client is one connection. vitess calls it from one goroutine, except that a statement with a cursor runs on its own
-// and waits inside send. So the last batch of a result is sent only once the session is free again.
+// commandOverhead is what a command may have besides its statement and parameters.
+const commandOverhead = 1 << 10
+
+// client is one connection, served by one goroutine.
 type client struct {
-	server   *Server
-	conn     *mysql.Conn
-	socket   *socket
-	session  *engine.Session
-	prepared map[uint32]engine.Statement
-	// preparedBytes is the text in prepared.
-	preparedBytes int
-	warnings      atomic.Uint32
+	server *Server
+	id     uint32
+	socket *socket
+	conn   *wire.Conn
+	// ctx is the parent of each statement's context.
+	ctx     context.Context
+	session *engine.Session
+	// collation is the one that the client named when it logged in.
+	collation uint16
+	prepared  preparedStatements
+	// leaving ends the connection after the current command's answer.
+	leaving bool
+	// hasLarge is set if the current command may hold some of the server's largeValues.
+	hasLarge atomic.Bool
 	// unwatch ends the watch on the running statement.
 	unwatch func()
 }
 
-func (c *client) openSession() {
-	c.session = c.server.engine.NewSession(engine.Client{
-		ID:         c.conn.ConnectionID,
-		User:       c.conn.User,
-		Address:    c.conn.RemoteAddr().String(),
-		Rights:     c.conn.UserData.(account),
-		FoundRows:  c.conn.Capabilities&mysql.CapabilityClientFoundRows != 0,
-		OpenFile:   c.openFile,
-		Disconnect: func() { _ = c.socket.Conn.Close() },
+func newClient(server *Server, socket *socket, id uint32) *client {
+	c := &client{server: server, id: id, socket: socket, conn: wire.NewConn(socket)}
+	c.ctx = tree.WithBlobAdmission(server.ctx, func(ctx context.Context, size int64) error {
+		c.hasLarge.Store(true)
+		return server.largeValues.await(ctx, socket, size)
 	})
+	return c
 }
 
-// cutoff is where an oversized statement loses its connection. A smaller one is read in full, and gets an error.
-func (c *client) cutoff() int64 { return 2*int64(c.server.options.Limits.MaxPacket) + handshakeBytes }
-
-// command runs f with the session to itself, and gives its error as MySQL would.
-func (c *client) command(f func() error) error {
-	if c.socket.busy.Swap(true) {
-		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "fetch or close the open cursor first")
-	}
-	defer c.socket.busy.Store(false)
-	if c.socket.draining.Load() {
-		return mysql.NewSQLError(mysql.ERServerShutdown, mysql.SSServerShutdown, "Server shutdown in progress")
-	}
-	err := f()
-	c.warnings.Store(uint32(c.session.WarningCount()))
+func (c *client) serve() {
+	defer c.server.forget(c.socket)
+	defer c.close()
+	login, err := c.conn.Greet(c.id, c.server.options.TLS)
 	if err != nil {
-		c.server.failed.Add(1)
-		return engine.MySQLError(err)
-	}
-	return nil
-}
-
-func (c *client) setStatus() {
-	flags := c.conn.StatusFlags &^ (mysql.ServerStatusAutocommit | mysql.ServerInTransaction)
-	if c.session.Autocommit() {
-		flags |= mysql.ServerStatusAutocommit
-	}
-	if c.session.InTransaction() {
-		flags |= mysql.ServerInTransaction
-	}
-	c.conn.StatusFlags = flags
-}
-
-// request is a statement, as text or prepared.
-type request struct {
-	text string
-	// multi allows more statements to follow in text.
-	multi bool
-	// prepared is nil in the text protocol.
-	prepared *engine.Statement
-	params   engine.Params
-	send     mysql.ResultSpoolFn
-}
-
-// answer runs the first statement of a request, and returns the others.
-func (c *client) answer(r request) (rest string, err error) {
-	c.server.queries.Add(1)
-	var last *sqltypes.Result
-	var reply *direct.Reply
-	out := spool{client: c, send: r.send}
-	err = c.command(func() (err error) {
-		if err := c.checkSize(r.text, r.params); err != nil {
-			return err
-		}
-		err = direct.ErrDeclined
-		if !c.server.options.engineOnly {
-			reply, rest, err = c.session.Lookup(c.server.ctx, r.text, r.multi, r.params, out.sendBatch)
-		}
-		if errors.Is(err, direct.ErrDeclined) {
-			last, rest, err = c.runWatched(r, &out)
-		} else {
-			c.server.direct.Add(1)
-		}
-		// With a cursor, vitess has been using the connection since the first batch.
-		mayHaveCursor := r.prepared != nil && out.started()
-		if !mayHaveCursor {
-			c.setStatus()
-		}
-		out.finish(err, !mayHaveCursor)
-		return err
-	})
-	if err != nil {
-		return "", err
-	}
-	if reply != nil {
-		last = &reply.Result
-		if r.prepared == nil { // a cursor would keep it
-			defer reply.Recycle()
-		}
-	}
-	if out.started() && len(last.Rows) == 0 {
-		return rest, nil
-	}
-	return rest, r.send(last, rest != "")
-}
-
-func (c *client) checkSize(text string, params engine.Params) error {
-	size := len(text)
-	for _, param := range params {
-		size += len(param.GetValue())
-	}
-	if limit := c.server.options.Limits.MaxPacket; size > limit {
-		return mysql.NewSQLError(mysql.ERNetPacketTooLarge, mysql.SSUnknownSQLState,
-			"a statement of %d bytes is bigger than max_allowed_packet, %d", size, limit)
-	}
-	return nil
-}
-
-// runWatched is for all but lookups: statements that may take long.
-func (c *client) runWatched(r request, out *spool) (last *sqltypes.Result, rest string, err error) {
-	defer c.session.Rest()
-	ctx, cancel := context.WithCancel(c.server.ctx)
-	defer cancel()
-	c.unwatch = c.watch(cancel)
-	defer c.unwatch()
-	if !c.server.options.engineOnly {
-		if last, rest, err = c.session.UpdateRow(ctx, r.text, r.multi, r.params); !errors.Is(err, direct.ErrDeclined) {
-			c.server.direct.Add(1)
-			return last, rest, err
-		}
-	}
-	var statement engine.Statement
-	if r.prepared != nil {
-		statement = *r.prepared
-	} else if statement, rest, err = c.session.Parse(r.text, r.multi); err != nil {
-		return nil, "", err
-	}
-	last, err = c.session.Run(ctx, statement, r.params, func(batch *sqltypes.Result) error {
-		c.unwatch()
-		return out.sendBatch(batch)
-	})
-	return last, rest, err
-}
-
-// watch cancels a slow statement whose client has gone. The function returned must be called before the connection is
-// used again, and may be called twice.
-func (c *client) watch(cancel context.CancelFunc) func() {
-	ctx, stop := context.WithCancel(context.Background())
-	done := make(chan struct{})
-	timer := time.AfterFunc(watchAfter, func() {
-		defer close(done)
-		if err := c.conn.WaitForClientActivity(ctx); err != nil && !errors.Is(err, mysql.ErrClientWroteWhileBusy) {
-			cancel()
-		}
-	})
-	return func() {
-		stop()
-		if timer.Stop() {
-			close(done)
-		}
-		<-done
-	}
-}
-
-// spool sends the batches of a long result.
-type spool struct {
-	client *client
-	send   mysql.ResultSpoolFn
-	// stalled ends a client that stops reading, which would keep its transaction open for ever.
-	stalled *time.Timer
-	packets int
-}
-
-func (s *spool) started() bool { return s.stalled != nil }
-
-func (s *spool) sendBatch(batch *sqltypes.Result) error {
-	if c := s.client; !s.started() {
-		s.stalled = time.AfterFunc(c.server.options.Limits.MaxTransactionAge, c.conn.Close)
-		s.packets = 1 + len(batch.Fields)
-		if c.conn.Capabilities&mysql.CapabilityClientDeprecateEOF == 0 {
-			s.packets++
-		}
-	}
-	s.packets += len(batch.Rows) // too few after a row of 16 MiB; an error then shows only as a broken connection
-	return s.send(batch, false)
-}
-
-// finish tells the client why its rows stop, if they do and it may. vitess only hangs up.
-func (s *spool) finish(err error, mayWrite bool) {
-	if !s.started() {
+		c.server.options.Logger.Debug("SQL handshake failed", "client", c.socket.RemoteAddr(), "reason", err)
 		return
 	}
-	s.stalled.Stop()
-	if conn := s.client.conn; err != nil && mayWrite && conn.FlushBuffer() == nil {
-		cause := engine.MySQLError(err)
-		_, _ = conn.Conn.Write(errorPacket(uint8(s.packets+1), cause.Num, cause.State, cause.Message))
+	if err := c.acknowledge(c.logIn(login)); err != nil {
+		c.writeError(err)
+		return
 	}
+	for c.conn.Flush() == nil && !c.leaving {
+		c.releaseLarge()
+		if c.socket.busy.Store(false); c.socket.draining.Load() {
+			return
+		}
+		packet, err := c.conn.ReadCommand(c.server.options.Limits.MaxPacket + commandOverhead)
+		c.socket.busy.Store(true)
+		switch {
+		case errors.Is(err, wire.ErrTooLarge):
+			err = c.tooLarge()
+		case err != nil:
+			return
+		case c.socket.draining.Load():
+			err = mysql.NewSQLError(mysql.ERServerShutdown, mysql.SSServerShutdown, "Server shutdown in progress")
+		default:
+			err = c.obey(wire.NewParser(packet))
+		}
+		if err != nil {
+			c.server.failed.Add(1)
+			c.writeError(err)
+		}
+	}
+}
+
+// close is deferred by serve, so that a panic ends only this connection.
+func (c *client) close() {
+	if cause := recover(); cause != nil {
+		c.server.options.Logger.Error("a SQL connection panicked", "cause", cause, "stack", string(debug.Stack()))
+		c.socket.cut()
+	}
+	_ = c.conn.Close(farewellWait)
+	c.closeSession()
+	c.releaseLarge()
+}
+
+func (c *client) closeSession() {
+	c.prepared.closeAll()
+	if c.session != nil {
+		c.session.Close()
+	}
+}
+
+func (c *client) releaseLarge() {
+	if c.hasLarge.Swap(false) {
+		c.server.largeValues.release(c.socket)
+	}
+}
+
+// obey answers a command, unless it returns the error that is the answer.
+func (c *client) obey(p wire.Parser) error {
+	switch command := p.Byte(); command {
+	case mysql.ComQuery:
+		return c.query(string(p.Rest()))
+	case mysql.ComPrepare:
+		return c.prepare(string(p.Rest()))
+	case mysql.ComStmtExecute:
+		return c.execute(&p)
+	case mysql.ComStmtFetch:
+		return c.fetch(p.Uint32(), p.Uint32())
+	case mysql.ComStmtReset:
+		return c.acknowledge(c.prepared.reset(p.Uint32()))
+	case mysql.ComStmtSendLongData:
+		c.addPiece(&p)
+	case mysql.ComStmtClose:
+		c.prepared.close(p.Uint32())
+	case mysql.ComPing:
+		return c.acknowledge(nil)
+	case mysql.ComInitDB:
+		return c.acknowledge(c.use(string(p.Rest())))
+	case mysql.ComResetConnection:
+		c.prepared.closeAll()
+		c.session.Reset()
+		return c.acknowledge(c.session.AdoptCharset(c.collation))
+	case comChangeUser:
+		return c.acknowledge(c.changeUser(&p))
+	case mysql.ComSetOption:
+		return c.setOption(p.Uint16())
+	case mysql.ComFieldList:
+		return c.listFields(p.Terminated())
+	case mysql.ComQuit:
+		c.leaving = true
+	default:
+		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "Unknown command %d", command)
+	}
+	return nil
+}
+
+// acknowledge says OK, unless there is an error.
+func (c *client) acknowledge(err error) error {
+	if err == nil {
+		c.setStatus(false)
+		c.conn.WriteOK(&sqltypes.Result{}, 0)
+	}
+	return err
+}
+
+func (c *client) writeError(err error) {
+	refusal := *engine.MySQLError(err)
+	if c.session != nil {
+		refusal.Message = c.session.ForClient(refusal.Message)
+	}
+	c.conn.WriteError(&refusal)
+}
+
+func (c *client) tooLarge() error {
+	return mysql.NewSQLError(mysql.ERNetPacketTooLarge, mysql.SSUnknownSQLState,
+		"the statement is bigger than max_allowed_packet, %d bytes", c.server.options.Limits.MaxPacket)
+}
+
+func (c *client) setStatus(moreResults bool) {
+	c.conn.Status = 0
+	if c.session.Autocommit() {
+		c.conn.Status |= mysql.ServerStatusAutocommit
+	}
+	if c.session.InTransaction() {
+		c.conn.Status |= mysql.ServerInTransaction
+	}
+	if moreResults {
+		c.conn.Status |= mysql.ServerMoreResultsExists
+	}
+}
+
+func (c *client) use(database string) error {
+	database, _ = c.session.FromClient(database)
+	return c.session.Use(c.ctx, database)
+}
+
+// changeUser ends the connection if it fails, so that one connection cannot try many passwords.
+func (c *client) changeUser(p *wire.Parser) error {
+	_ = c.socket.SetDeadline(time.Now().Add(c.server.options.Limits.HandshakeTimeout))
+	login, err := wire.ParseChangeUser(p)
+	if err == nil {
+		err = c.logIn(login)
+	}
+	c.leaving = err != nil
+	return err
+}
+
+func (c *client) setOption(option uint16) error {
+	const multiStatementsOn, multiStatementsOff = 0, 1
+	switch option {
+	case multiStatementsOn:
+		c.conn.Capabilities |= mysql.CapabilityClientMultiStatements
+	case multiStatementsOff:
+		c.conn.Capabilities &^= mysql.CapabilityClientMultiStatements
+	default:
+		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "Unknown option %d", option)
+	}
+	c.setStatus(false)
+	c.conn.WriteEnd(0)
+	return nil
+}
+
+// listFields is how MySQL's command-line client learns the names that it completes.
+func (c *client) listFields(table string) error {
+	table, _ = c.session.FromClient(table)
+	statement, _, err := c.session.Parse("SELECT * FROM `"+strings.ReplaceAll(table, "`", "``")+"`", false)
+	if err != nil {
+		return err
+	}
+	fields, err := c.session.Describe(c.ctx, statement)
+	if err != nil {
+		return err
+	}
+	c.setStatus(false)
+	c.conn.WriteFieldList(fields)
+	return nil
+}
+
+// openFile asks the client for a file, which only the limits on transactions bound.
+func (c *client) openFile(name string) (io.ReadCloser, error) {
+	c.unwatch()
+	file, err := c.conn.RequestFile(c.session.ForClient(name))
+	if err != nil {
+		return nil, err
+	}
+	return upload{file, c.cutIfStalled()}, nil
+}
+
+// cutIfStalled ends a client that stops reading or sending, which would keep its transaction open for ever.
+func (c *client) cutIfStalled() *time.Timer {
+	return time.AfterFunc(c.server.options.Limits.MaxTransactionAge, c.socket.cut)
+}
+
+type upload struct {
+	io.ReadCloser
+	stalled *time.Timer
+}
+
+func (u upload) Close() error {
+	defer u.stalled.Stop()
+	return u.ReadCloser.Close()
 }

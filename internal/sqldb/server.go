@@ -1,8 +1,8 @@
 // Package sqldb serves a node's databases over the MySQL protocol.
 //
-// This package has the listener and the connections. Below it, engine runs statements, direct answers key lookups
-// without planning them, vcs keeps transactions and refs, table reads and writes rows, and bounds keeps a statement
-// from exhausting the node.
+// This package has the listener and the connections. Below it, wire has the protocol, engine runs statements, direct
+// answers key lookups without planning them, vcs keeps transactions and refs, table reads and writes rows, and bounds
+// keeps a statement from exhausting the node.
 package sqldb
 
 import (
@@ -18,8 +18,10 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/rawio"
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/sqldb/engine"
+	"github.com/relaychain/relaychain/internal/sqldb/wire"
 )
 
 // Defaults for Limits.
@@ -29,6 +31,11 @@ const (
 	DefaultMaxTransactionBytes = 64 << 30
 	DefaultMaxTransactionAge   = 30 * time.Minute
 	DefaultHandshakeTimeout    = 10 * time.Second
+)
+
+const (
+	acceptPause  = 50 * time.Millisecond
+	farewellWait = time.Second
 )
 
 // Limits bounds what clients may use. A zero field takes its default.
@@ -55,6 +62,8 @@ type Options struct {
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64
 	Logger     *slog.Logger
+	// TempDir takes the rows of large cursors; empty means the system's directory for temporary files.
+	TempDir string
 	// Version is shown in @@version_comment.
 	Version string
 
@@ -74,9 +83,10 @@ type Stats struct {
 
 // Server is the MySQL listener of one node.
 type Server struct {
-	options  Options
-	engine   *engine.Engine
-	listener *mysql.Listener
+	options     Options
+	engine      *engine.Engine
+	cursors     *wire.CursorSpace
+	largeValues largeValues
 
 	// ctx ends when a shutdown runs out of time, and cancels the statements that still run.
 	ctx    context.Context
@@ -104,6 +114,7 @@ func NewServer(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 
 	s := &Server{options: options, sockets: make(map[*socket]struct{})}
+	s.cursors = wire.NewCursorSpace(options.TempDir, maxCursorBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.engine = engine.New(engine.Config{
 		Node:                options.Node,
@@ -118,23 +129,29 @@ func NewServer(options Options) (*Server, error) {
 			"version_comment":    "RelayChain " + options.Version,
 		},
 	})
-	var err error
-	s.listener, err = mysql.NewListenerWithConfig(mysql.ListenerConfig{
-		Listener:           gate{options.Listener, s},
-		AuthServer:         authenticator{s},
-		Handler:            handler{s},
-		ConnReadBufferSize: socketBuffer,
-	})
-	if err != nil {
-		return nil, err
-	}
-	s.listener.TLSConfig = options.TLS
 	return s, nil
 }
 
-// Serve accepts connections until Shutdown, and then returns nil.
+// Serve accepts connections until Shutdown, and then returns nil. It outlasts errors such as running out of files.
 func (s *Server) Serve() error {
-	s.listener.Accept()
+	for id := uint32(1); ; id++ {
+		conn, err := s.options.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			break
+		}
+		if err != nil {
+			s.options.Logger.Warn("cannot accept a SQL connection", "error", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		socket := &socket{Conn: rawio.Wrap(conn)}
+		_ = socket.SetDeadline(time.Now().Add(s.options.Limits.HandshakeTimeout))
+		if s.admit(socket) {
+			go newClient(s, socket, id).serve()
+		} else {
+			s.turnAway(socket)
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.closing {
@@ -143,15 +160,22 @@ func (s *Server) Serve() error {
 	return nil
 }
 
+func (s *Server) turnAway(socket *socket) {
+	s.refused.Add(1)
+	conn := wire.NewConn(socket)
+	conn.Refuse(mysql.ERConCount, "Too many connections")
+	_ = conn.Close(farewellWait)
+}
+
 // Shutdown closes each connection once it has answered the command that it is running; open transactions roll back.
 // When ctx ends first, it cancels those commands and returns the context's error.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.cancel()
-	s.forEachSocket(func(socket *socket) { socket.drain() })
-	s.listener.Shutdown()
+	s.forEachSocket((*socket).drain)
+	_ = s.options.Listener.Close()
 	stop := context.AfterFunc(ctx, func() {
 		s.cancel()
-		s.forEachSocket(func(socket *socket) { _ = socket.Conn.Close() })
+		s.forEachSocket((*socket).cut)
 	})
 	s.open.Wait()
 	if !stop() {

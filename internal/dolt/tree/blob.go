@@ -19,6 +19,24 @@ const (
 	blobFanOut   = blobLeafSize / chunk.AddrSize
 )
 
+// BlobAdmission may delay or refuse the reading of a value of about size bytes.
+type BlobAdmission func(ctx context.Context, size int64) error
+
+type admissionKey struct{}
+
+// WithBlobAdmission makes ReadBlob ask admit before it takes memory for a value of more than one chunk.
+func WithBlobAdmission(ctx context.Context, admit BlobAdmission) context.Context {
+	return context.WithValue(ctx, admissionKey{}, admit)
+}
+
+func admitBlob(ctx context.Context, root serial.Node) error {
+	admit, found := ctx.Value(admissionKey{}).(BlobAdmission)
+	if !found {
+		return nil
+	}
+	return admit(ctx, int64(min(root.Total, MaxBlobSize/blobLeafSize))*blobLeafSize)
+}
+
 // ReadBlob returns the bytes, text or JSON document at addr. The zero address is the empty value.
 // Callers must not change the result.
 func ReadBlob(ctx context.Context, chunks chunk.Getter, addr chunk.Addr) ([]byte, error) {
@@ -50,6 +68,11 @@ func appendBlob(ctx context.Context, dst []byte, chunks chunk.Getter, addr chunk
 		return n.Values, nil // it has no spare capacity, so appending copies it
 	case n.Level == 0:
 		return append(dst, n.Values...), nil
+	}
+	if parentLevel == math.MaxInt {
+		if err := admitBlob(ctx, n); err != nil {
+			return nil, err
+		}
 	}
 	dst = slices.Grow(dst, min(len(n.Values)/chunk.AddrSize, blobFanOut)*blobLeafSize)
 	for child := range slices.Chunk(n.Values, chunk.AddrSize) {

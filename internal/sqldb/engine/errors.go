@@ -21,6 +21,10 @@ const (
 	erInternal         = 1815
 )
 
+// stateOutcomeUnknown is the SQL standard's "transaction resolution unknown". Drivers treat its class as they do a lost
+// connection, whereas they take class 40 for a rollback, and some take HY000 for a failure that is safe to repeat.
+const stateOutcomeUnknown = "08007"
+
 var (
 	errTooOld     = errors.New("the transaction reached the maximum age")
 	errPanic      = errors.New("internal error; the transaction was rolled back")
@@ -45,9 +49,9 @@ func MySQLError(err error) *mysql.SQLError {
 	}
 	switch {
 	case errors.Is(err, errAfterWrite):
-		return as(erDuringCommit, "40003", "")
+		return as(erDuringCommit, stateOutcomeUnknown, "")
 	case errors.Is(err, repo.ErrUnknownOutcome):
-		return as(erDuringCommit, "40003", "; check whether it happened before you send it again")
+		return as(erDuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again")
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable):
 		return as(erTemporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")
 	case is[*repo.ReadOnlyError](err), errors.Is(err, repo.ErrMirrored), errors.Is(err, vcs.ErrNotBranch):
@@ -62,18 +66,12 @@ func MySQLError(err error) *mysql.SQLError {
 		return as(mysql.ERDbCreateExists, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, vcs.ErrTooLarge):
 		return as(erTransactionLarge, mysql.SSUnknownSQLState, "")
-	case sql.ErrColumnNotFound.Is(err), sql.ErrTableColumnNotFound.Is(err):
-		return as(mysql.ERBadFieldError, mysql.SSBadFieldError, "")
-	case sql.ErrTableAlreadyExists.Is(err):
-		return as(mysql.ERTableExists, "42S01", "")
-	case sql.ErrNoDatabaseSelected.Is(err):
-		return as(mysql.ERNoDb, "3D000", "")
 	case errors.Is(err, context.Canceled):
 		return mysql.NewSQLError(mysql.ERQueryInterrupted, "70100", "Query execution was interrupted")
 	case errors.Is(err, errPanic):
 		return as(erInternal, mysql.SSUnknownSQLState, "")
 	}
-	return sql.CastSQLError(err)
+	return numbered(err)
 }
 
 // causeOf opens the wrappers of go-mysql-server that errors.Unwrap cannot.

@@ -27,7 +27,7 @@ type Cursor struct {
 	stored *bufio.Reader
 	rows   int
 	// space is shared by a server's cursors, and this one has taken size bytes of it.
-	space *semaphore.Weighted
+	space *CursorSpace
 	size  int64
 }
 
@@ -35,8 +35,19 @@ type Cursor struct {
 var ErrCursorSpace = mysql.NewSQLError(mysql.ERRecordFileFull, mysql.SSUnknownSQLState,
 	"the node's open cursors hold too many rows; read the result without a cursor, or close other cursors")
 
-// NewCursor returns an empty cursor, which must be closed.
-func NewCursor(space *semaphore.Weighted) *Cursor { return &Cursor{space: space} }
+// CursorSpace is where a server's cursors keep their rows.
+type CursorSpace struct {
+	dir  string
+	free *semaphore.Weighted
+}
+
+// NewCursorSpace allows size bytes in files under dir. An empty dir is the system's for temporary files.
+func NewCursorSpace(dir string, size int64) *CursorSpace {
+	return &CursorSpace{dir, semaphore.NewWeighted(size)}
+}
+
+// Open returns an empty cursor, which must be closed.
+func (s *CursorSpace) Open() *Cursor { return &Cursor{space: s} }
 
 // Add keeps the rows of a batch.
 func (k *Cursor) Add(batch *sqltypes.Result) error {
@@ -47,7 +58,7 @@ func (k *Cursor) Add(batch *sqltypes.Result) error {
 		}
 		header := binary.AppendUvarint(nil, uint64(row.size()))
 		size := int64(len(header) + row.size())
-		if !k.space.TryAcquire(size) {
+		if !k.space.free.TryAcquire(size) {
 			return ErrCursorSpace
 		}
 		k.size += size
@@ -66,7 +77,7 @@ func (k *Cursor) Add(batch *sqltypes.Result) error {
 
 func (k *Cursor) spill() (err error) {
 	if k.file == nil {
-		if k.file, err = os.CreateTemp("", "relaychain-cursor-"); err != nil {
+		if k.file, err = os.CreateTemp(k.space.dir, ".cursor-"); err != nil {
 			return err
 		}
 		// Without a name, the file is gone even if the node is killed.
@@ -81,7 +92,7 @@ func (k *Cursor) spill() (err error) {
 
 // Close frees the rows.
 func (k *Cursor) Close() {
-	k.space.Release(k.size)
+	k.space.free.Release(k.size)
 	if k.file != nil {
 		_ = k.file.Close()
 	}

@@ -1,0 +1,52 @@
+package engine
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// CountPlaceholders gives the number of a statement's parameters. It counts tokens, since a walk of the syntax tree
+// misses some clauses.
+func (s *Session) CountPlaceholders(statement Statement) (count int, err error) {
+	tokens := sqlparser.NewStringTokenizer(statement.Text)
+	if s.settings.parser.AnsiQuotes {
+		tokens = sqlparser.NewStringTokenizerForAnsiQuotes(statement.Text)
+	}
+	for {
+		switch kind, text := tokens.Scan(); kind {
+		case 0, sqlparser.LEX_ERROR:
+			return count, nil
+		case sqlparser.VALUE_ARG:
+			// The tokenizer gives each ? the next of the names :v1, :v2 and so on.
+			if count++; string(text) != ":v"+strconv.Itoa(count) {
+				return 0, mysql.NewSQLError(mysql.ERParseError, "42000", "a placeholder is written ?, not %s", text)
+			}
+		}
+	}
+}
+
+// IsQuery reports whether the statement is a SELECT that returns its rows.
+func (st Statement) IsQuery() bool {
+	query, isSelect := st.AST.(sqlparser.SelectStatement)
+	return isSelect && query.GetInto() == nil
+}
+
+// CheckAccess fails once the session's user has been removed.
+func (s *Session) CheckAccess() error {
+	if s.client.Rights() == NoAccess {
+		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError,
+			"Access denied for user '%s'", s.client.User)
+	}
+	return nil
+}
+
+// Undelivered is the error of a statement that succeeded, but whose result could not be sent.
+func (s *Session) Undelivered(cause error) error {
+	if s.current.wrote == "" {
+		return cause
+	}
+	return fmt.Errorf("%s, but %w: %s", s.current.wrote, errAfterWrite, cause.Error())
+}
