@@ -73,7 +73,8 @@ func (c *client) answer(r request) (rest string, err error) {
 		last = &reply.Result
 		defer reply.Recycle()
 	}
-	c.setStatus(rest != "")
+	c.leaving = c.session.Released()
+	c.setStatus(rest != "" && !c.leaving)
 	return rest, out.finish(last)
 }
 

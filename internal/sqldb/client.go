@@ -17,8 +17,11 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/wire"
 )
 
-// comChangeUser is a command that vitess has no name for.
-const comChangeUser = 0x11
+// vitess has no names for this command and this flag.
+const (
+	comChangeUser            = 0x11
+	statusNoBackslashEscapes = 0x0200
+)
 
 // commandOverhead is what a command may have besides its statement and parameters.
 const commandOverhead = 1 << 10
@@ -180,6 +183,9 @@ func (c *client) setStatus(moreResults bool) {
 	}
 	if c.session.InTransaction() {
 		c.conn.Status |= mysql.ServerInTransaction
+	}
+	if c.session.NoBackslashEscapes() {
+		c.conn.Status |= statusNoBackslashEscapes
 	}
 	if moreResults {
 		c.conn.Status |= mysql.ServerMoreResultsExists

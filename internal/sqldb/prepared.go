@@ -186,7 +186,7 @@ func (c *client) bind(statement *prepared, values []sqltypes.Value) (request, er
 	for i, value := range values {
 		size += value.Len()
 		if value.Type() == sqltypes.VarChar {
-			if text, recoded := c.session.FromClient(value.RawStr()); recoded {
+			if text, recoded := c.session.FromClient(value.ToString()); recoded {
 				value, r.recoded = sqltypes.NewVarChar(text), true
 			}
 		}

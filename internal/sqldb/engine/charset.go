@@ -152,6 +152,7 @@ func (s *Session) CheckRecoded(ctx context.Context, statement Statement, params 
 		return nil
 	}
 	return s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
+		s.current.incidental = !s.tx.active()
 		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST, statement.Text, nil)
 		if err == nil && dealsInBytes(ctx, node) {
 			return errRecodedBytes

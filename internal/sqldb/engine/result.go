@@ -2,9 +2,10 @@ package engine
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -19,6 +20,12 @@ import (
 
 // maxBatchBytes is the most that MySQL's protocol lets a client take in one row.
 const maxBatchBytes = 1 << 30
+
+// Clients round a binary value to the decimals of its column.
+const (
+	timePrecision = 6
+	anyDecimals   = 31
+)
 
 var errRowTooLarge = errors.New("a row of the result is larger than 1 GiB")
 
@@ -53,7 +60,10 @@ func bind(params Params) (Bindings, error) {
 		if err != nil {
 			return nil, err
 		}
-		if bindings[name], err = sqlparser.ExprFromValue(value); err != nil {
+		// Bytes that are not text stay bytes, whatever type the driver gave them.
+		if value.IsQuoted() && !utf8.Valid(value.Raw()) {
+			bindings[name] = sqlparser.NewHexVal(hex.AppendEncode(nil, value.Raw()))
+		} else if bindings[name], err = sqlparser.ExprFromValue(value); err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +124,7 @@ func (s *Session) encode(ctx *sql.Context, schema sql.Schema, rows sql.RowIter, 
 				if size += values[i].Len(); size > maxBatchBytes {
 					return nil, errRowTooLarge
 				}
-				if err := s.current.share.Claim(int64(values[i].Len())); err != nil {
+				if err := s.current.share.Holds(int64(values[i].Len())); err != nil {
 					return nil, err
 				}
 			}
@@ -132,8 +142,7 @@ func (s *Session) encode(ctx *sql.Context, schema sql.Schema, rows sql.RowIter, 
 func okResult(ok types.OkResult) *sqltypes.Result {
 	result := &sqltypes.Result{RowsAffected: ok.RowsAffected, InsertID: ok.InsertID}
 	if ok.Info != nil {
-		// vitess announces 35 bytes whatever follows, and MySQL's own client fails on fewer.
-		result.Info = fmt.Sprintf("%-35s", ok.Info.String())
+		result.Info = ok.Info.String()
 	}
 	return result
 }
@@ -142,23 +151,30 @@ func okResult(ok types.OkResult) *sqltypes.Result {
 func (s *Session) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 	fields := make([]*querypb.Field, len(schema))
 	for i, column := range schema {
+		name, source := s.ForClient(column.Name), s.ForClient(column.Source)
 		field := &querypb.Field{
-			Name: column.Name, OrgName: column.Name,
-			Table: column.Source, OrgTable: column.Source,
-			Database:     s.current.shownSpelling(column.DatabaseSource),
+			Name: name, OrgName: name,
+			Table: source, OrgTable: source,
+			Database:     s.ForClient(s.current.shownSpelling(column.DatabaseSource)),
 			Type:         column.Type.Type(),
 			Charset:      charsetOf(ctx, column.Type),
 			ColumnLength: column.Type.MaxTextResponseByteLength(ctx),
 			Flags: flag(!column.Nullable, querypb.MySqlFlag_NOT_NULL_FLAG) |
 				flag(column.AutoIncrement, querypb.MySqlFlag_AUTO_INCREMENT_FLAG) |
 				flag(column.PrimaryKey, querypb.MySqlFlag_PRI_KEY_FLAG) |
-				flag(types.IsUnsigned(column.Type), querypb.MySqlFlag_UNSIGNED_FLAG),
+				flag(types.IsUnsigned(column.Type), querypb.MySqlFlag_UNSIGNED_FLAG) |
+				flag(types.IsTextBlob(column.Type), querypb.MySqlFlag_BLOB_FLAG),
 		}
 		switch t := column.Type.(type) {
 		case sql.DecimalType:
 			field.Decimals = uint32(t.Scale())
 		case sql.DatetimeType:
 			field.Decimals = uint32(t.Precision())
+		case types.TimeType:
+			field.Decimals = timePrecision
+		}
+		if types.IsFloat(column.Type) {
+			field.Decimals = anyDecimals
 		}
 		fields[i] = field
 	}
@@ -173,7 +189,7 @@ func flag(set bool, bit querypb.MySqlFlag) uint32 {
 }
 
 func charsetOf(ctx *sql.Context, t sql.Type) uint32 {
-	if types.IsBinaryType(t) {
+	if types.IsBinaryType(t) || !types.IsTextOnly(t) && !types.IsEnum(t) && !types.IsSet(t) {
 		return uint32(sql.Collation_binary)
 	}
 	if results := ctx.GetCharacterSetResults(); results != sql.CharacterSet_Unspecified {
