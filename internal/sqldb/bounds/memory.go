@@ -103,7 +103,12 @@ func (s *Share) Gathers() {
 
 // Claim comes before work on a value of a size, which nothing can interrupt. It fails if the node lacks the room, or
 // has promised it to other statements.
-func (s *Share) Claim(size int64) error {
+func (s *Share) Claim(size int64) error { return s.reserve(size, expansion) }
+
+// Holds is Claim for a value that is only passed on, and so does not grow.
+func (s *Share) Holds(size int64) error { return s.reserve(size, 1) }
+
+func (s *Share) reserve(size, growth int64) error {
 	if s == nil || size < smallValue {
 		return nil
 	}
@@ -119,7 +124,7 @@ func (s *Share) Claim(size int64) error {
 	if _, running := m.running[s]; !running {
 		return nil
 	}
-	others, wanted := m.claimed-s.claim, max(s.claim, size*expansion)
+	others, wanted := m.claimed-s.claim, max(s.claim, size*growth)
 	if s.stopped || h.room() < size || others > 0 && wanted > s.claim && others+wanted > h.limit {
 		return ErrMemory
 	}
