@@ -110,7 +110,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	}
 	i.sql, err = sqldb.NewServer(sqldb.Options{
 		Node: i.replicator, Listener: listeners.sql, TLS: i.clientTLS, RequireTLS: cfg.Exposed(), Users: sqlUsers{i.users},
-		CacheBytes: cfg.CacheSize.Bytes, Logger: i.logger, Version: i.opts.Version,
+		CacheBytes: cfg.CacheSize.Bytes, TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
 		Limits: sqldb.Limits{
 			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
 			MaxTransactionBytes: cfg.MaxTransactionBytes.Bytes, MaxTransactionAge: cfg.MaxTransactionAge.Duration,

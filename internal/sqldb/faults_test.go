@@ -60,10 +60,12 @@ func TestStaleNodeAnswersNothing(t *testing.T) {
 
 func TestUnknownOutcomeIsNotRetried(t *testing.T) {
 	node := newNode(t)
-	c := serve(t, Options{Node: node}).withTable()
+	server := serve(t, Options{Node: node})
+	c := server.withTable()
 	node.SetFaults(repotest.Faults{AfterSubmit: repo.ErrUnknownOutcome})
-	c.refused("UPDATE t SET v = v + 1", 1180, "unknown")
-	c.refused("CALL dolt_branch('x')", 1180, "unknown")
+	// The driver closes a connection that has given this error, as it would a lost one.
+	server.connect("db").refused("UPDATE t SET v = v + 1", 1180, "unknown")
+	server.connect("db").refused("CALL dolt_branch('x')", 1180, "unknown")
 	node.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error { return repo.ErrUnavailable }})
 	c.refused("UPDATE t SET v = v + 1", 1297, "try again")
 	c.expect("SELECT v, relaychain_position() FROM t WHERE id = 1", "11,5")

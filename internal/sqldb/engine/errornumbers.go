@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -22,6 +23,7 @@ var kindsByNumber = map[int][]errorKind{
 	1051: {sql.ErrUnknownTable, sql.ErrViewDoesNotExist},
 	1052: {sql.ErrAmbiguousColumnName, sql.ErrAmbiguousColumnOrAliasName, sql.ErrAmbiguousColumnInOrderBy},
 	1054: {sql.ErrColumnNotFound, sql.ErrTableColumnNotFound, sql.ErrMisusedAlias},
+	1055: {analyzererrors.ErrValidationGroupBy},
 	1059: {sql.ErrIdentifierIsTooLong},
 	1060: {sql.ErrColumnExists, sql.ErrDuplicateColumn},
 	1061: {sql.ErrDuplicateKey},
@@ -82,6 +84,7 @@ var kindsByNumber = map[int][]errorKind{
 	3579: {sql.ErrUnknownWindowName},
 	3636: {sql.ErrCteRecursionLimitExceeded},
 	3643: {sql.ErrNotMatchingSRID, sql.ErrNotMatchingSRIDWithColName},
+	3691: {expression.ErrInvalidRegexp},
 	3819: {sql.ErrCheckConstraintViolated},
 	3822: {sql.ErrDuplicateCheckName},
 	3940: {sql.ErrUnknownConstraint},
@@ -90,7 +93,6 @@ var kindsByNumber = map[int][]errorKind{
 // numbersByState has MySQL's SQLSTATEs, by which drivers choose an exception. Any other number has HY000.
 var numbersByState = map[string][]int{
 	"01000": {1265},
-	"08S01": {1153},
 	"21000": {1222, 1241, 1242},
 	"21S01": {1136},
 	"22001": {1406},

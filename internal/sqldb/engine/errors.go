@@ -49,7 +49,7 @@ func MySQLError(err error) *mysql.SQLError {
 	}
 	switch {
 	case errors.Is(err, errAfterWrite):
-		return as(erDuringCommit, stateOutcomeUnknown, "")
+		return as(erDuringCommit, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, repo.ErrUnknownOutcome):
 		return as(erDuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again")
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable):

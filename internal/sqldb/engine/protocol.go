@@ -11,21 +11,16 @@ import (
 // CountPlaceholders gives the number of a statement's parameters. It counts tokens, since a walk of the syntax tree
 // misses some clauses.
 func (s *Session) CountPlaceholders(statement Statement) (count int, err error) {
-	tokens := sqlparser.NewStringTokenizer(statement.Text)
-	if s.settings.parser.AnsiQuotes {
-		tokens = sqlparser.NewStringTokenizerForAnsiQuotes(statement.Text)
-	}
-	for {
-		switch kind, text := tokens.Scan(); kind {
-		case 0, sqlparser.LEX_ERROR:
-			return count, nil
-		case sqlparser.VALUE_ARG:
-			// The tokenizer gives each ? the next of the names :v1, :v2 and so on.
-			if count++; string(text) != ":v"+strconv.Itoa(count) {
-				return 0, mysql.NewSQLError(mysql.ERParseError, "42000", "a placeholder is written ?, not %s", text)
-			}
+	for kind, text := range s.tokens(statement) {
+		if kind != sqlparser.VALUE_ARG {
+			continue
+		}
+		// The tokenizer gives each ? the next of the names :v1, :v2 and so on.
+		if count++; string(text) != ":v"+strconv.Itoa(count) {
+			return 0, mysql.NewSQLError(mysql.ERParseError, "42000", "a placeholder is written ?, not %s", text)
 		}
 	}
+	return count, nil
 }
 
 // IsQuery reports whether the statement is a SELECT that returns its rows.
