@@ -114,7 +114,8 @@ func (g *Group) otherMembers() (names []string) {
 // takeSnapshot replaces the store's refs and notes with another voter's, if those have reached a position.
 func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast ledger.Position) error {
 	before, epoch := g.store.Head().Position, g.consensusStatus().Group.Epoch
-	err := g.transfer.Snapshot(ctx, g.address(from), []string{noteApplied, noteGroup, noteRoster}, func(head ledger.Head) error {
+	notes := []string{noteApplied, noteGroup, noteRoster, noteCounters}
+	err := g.transfer.Snapshot(ctx, g.address(from), notes, func(head ledger.Head) error {
 		switch {
 		case head.Epoch.Number != epoch || head.Position < atLeast:
 			return fmt.Errorf("it is at position %d of epoch %d", head.Position, head.Epoch.Number)

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/protocol/roster"
+	"github.com/relaychain/relaychain/internal/repo"
 )
 
 // A command is a byte for its kind and version, and then:
@@ -47,6 +48,9 @@ type order struct {
 	Forget   string           `cbor:",omitempty"`
 	Readmit  string           `cbor:",omitempty"`
 	Mirror   *mirrorOrder     `cbor:",omitempty"`
+	// Reserve and DropCounter are about AUTO_INCREMENT values.
+	Reserve     *repo.Reservation `cbor:",omitempty"`
+	DropCounter *repo.Counter     `cbor:",omitempty"`
 	// Halt is why the group must take no more writes.
 	Halt string `cbor:",omitempty"`
 }

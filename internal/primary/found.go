@@ -66,7 +66,7 @@ func found(ctx context.Context, m *machine, disk vfs.FS, dir string, s *step, me
 	}
 	var first consensus.Record
 	s.checkpoint, first = consensus.Found(head.Epoch.Number, head.Hash[:], membership)
-	s.groupChanged = true
+	s.groupChanged, s.countersChanged = true, true
 	if err := errors.Join(m.commit(ctx, s, true), m.store.Sync(ctx)); err != nil {
 		return err
 	}

@@ -27,10 +27,11 @@ type machine struct {
 	state atomic.Pointer[shared]
 }
 
-// outcome is what a command came to: a position, a start number, or the reason why it did nothing.
+// outcome is what a command came to: a position, a start number or first value, or the reason why it did nothing.
 type outcome struct {
 	position ledger.Position
 	start    uint64
+	counter  repo.Counter
 	err      error
 }
 
@@ -78,8 +79,8 @@ type step struct {
 	shared
 	batch   store.Batch
 	outcome outcome
-	// groupChanged says that the note of that name must be written.
-	groupChanged bool
+	// These say that the notes of those names must be written.
+	groupChanged, countersChanged bool
 }
 
 // apply changes nothing if it fails, and may be called again. t, which may be nil, has the command unpacked.
@@ -124,10 +125,15 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 			return err
 		}
 	}
+	if s.countersChanged {
+		if s.batch.Notes[noteCounters], err = encodeNote(s.counters); err != nil {
+			return err
+		}
+	}
 	if err := m.store.Apply(ctx, s.batch); err != nil {
 		return err
 	}
-	if m.progress = s.progress; s.groupChanged || rosterChanged {
+	if m.progress = s.progress; s.groupChanged || s.countersChanged || rosterChanged {
 		m.state.Store(new(s.shared))
 	}
 	return nil
@@ -196,6 +202,10 @@ func (m *machine) planOrder(s *step, data []byte) error {
 		s.halted, s.groupChanged = o.Halt, true
 	case o.Mirror != nil:
 		s.outcome.err = s.setMirror(string(o.Mirror.Database), string(o.Mirror.Source))
+	case o.Reserve != nil:
+		s.reserve(*o.Reserve)
+	case o.DropCounter != nil:
+		s.counters, s.countersChanged = s.counters.Without(*o.DropCounter), true
 	case o.Join != nil:
 		s.roster = s.roster.Clone()
 		s.outcome.start, s.outcome.err = s.roster.Join(o.Join.Join, o.Join.AtLeast)

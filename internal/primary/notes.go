@@ -10,26 +10,30 @@ import (
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/protocol/roster"
+	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
 // The group's state is kept in the store's notes, which change atomically with the refs, so a copy of the store is a
 // Raft snapshot. Each note starts with a version byte.
 //
-//	applied: epoch group(8) term index log-bytes head-hash(8)   uvarints unless sized; written with every command
-//	group:   groupNote in CBOR
-//	roster:  roster.Roster in CBOR
+//	applied:  epoch group(8) term index log-bytes head-hash(8)   uvarints unless sized; written with every command
+//	group:    groupNote in CBOR
+//	roster:   roster.Roster in CBOR
+//	counters: repo.CounterList in CBOR
 const (
-	noteApplied = "primary.applied"
-	noteGroup   = "primary.group"
-	noteRoster  = "primary.roster"
-	noteVersion = 1
+	noteApplied  = "primary.applied"
+	noteGroup    = "primary.group"
+	noteRoster   = "primary.roster"
+	noteCounters = "primary.counters"
+	noteVersion  = 1
 )
 
 // shared is the replicated state besides the refs. It is never changed in place.
 type shared struct {
-	roster  *roster.Roster
-	mirrors map[string]string
+	roster   *roster.Roster
+	mirrors  map[string]string
+	counters repo.CounterList
 	// halted is why the group takes no writes, if it was contradicted.
 	halted string
 }
@@ -120,5 +124,5 @@ func readNotes(st *store.Store) (progress, *shared, error) {
 		return progress{}, state, nil
 	}
 	state.halted = group.Halted
-	return p, state, nil
+	return p, state, decodeNote(view, noteCounters, &state.counters)
 }

@@ -22,6 +22,8 @@ type Node interface {
 	// The targets must be whole, in stage (which may be nil, and stays open) or on the node; else: *chunk.MissingError.
 	// The errors of ledger.Next come back as they are. Only after ErrUnknownOutcome may a failed write have happened.
 	Submit(ctx context.Context, p *ledger.Proposal, stage Stage) (ledger.Position, error)
+	// Counters is nil on a follower.
+	Counters() Counters
 }
 
 // Need is how current a view must be, beyond the node's bound on staleness.

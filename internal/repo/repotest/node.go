@@ -21,6 +21,8 @@ type Node struct {
 	chunks sync.Map // chunk.Addr to []byte
 	open   atomic.Int64
 
+	counters counters
+
 	mu     sync.Mutex // orders writers
 	latest atomic.Pointer[snapshot]
 	faults atomic.Pointer[Faults]

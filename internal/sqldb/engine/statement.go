@@ -79,6 +79,7 @@ func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindin
 		return nil, nil, s.showGrants(ctx, grants, consume)
 	}
 	s.countLookups(ctx)
+	defer s.protectReads()()
 	if len(bindings) > 0 {
 		s.PrepareQuery(statement.Text, statement.AST)
 		defer s.UnprepareQuery(statement.Text)
@@ -211,7 +212,7 @@ func (s *Session) commitIfDue(ctx *sql.Context) error {
 	if s.tx.Finished() || !s.endsWithStatement() {
 		return nil
 	}
-	if s.tx.Edited() == nil {
+	if s.tx.Edited() == nil && (!s.spansStatements() || !s.tx.HoldsLocks()) {
 		s.tx.Finish()
 		return nil
 	}

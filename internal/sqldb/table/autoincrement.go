@@ -1,66 +1,179 @@
 package table
 
 import (
+	"context"
 	"math"
 	"strings"
-	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/tree"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
-// Counters hands out auto-increment values for one database, across its branches and concurrent transactions, so that
-// their rows rarely clash. Uniqueness does not depend on it: a table stores its own next value, and keys are checked.
-// The zero value is ready, and it is safe for concurrent use.
-type Counters struct {
-	mu   sync.Mutex
-	next map[string]uint64
+// Counters gives out the AUTO_INCREMENT values of one database. All tables of one name share a counter, on every branch.
+type Counters interface {
+	// Draw returns the first of some consecutive values that nobody else is given.
+	Draw(ctx context.Context, want Draw) (uint64, error)
+	// GiveBack returns the unused end of a draw.
+	GiveBack(table string, from, to uint64)
+	// Skip passes over the values below next, as a client has chosen one itself.
+	Skip(table string, next uint64)
+	// Peek gives the value that would probably be drawn next, or zero.
+	Peek(table string) uint64
+	// Restart is told of a new table, which may count from 1 if no branch has one of its name.
+	Restart(ctx context.Context, table string) error
 }
 
-// advance raises a table's counter to at least floor, returns it, and then moves it to what step says.
-func (c *Counters) advance(table string, floor uint64, step func(next uint64) uint64) uint64 {
-	if c == nil {
-		return floor
-	}
-	table = strings.ToLower(table)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.next == nil {
-		c.next = make(map[string]uint64)
-	}
-	next := max(c.next[table], floor)
-	c.next[table] = step(next)
-	return next
+// Draw asks for Count values, none below AtLeast. Limit is the largest that the column holds.
+type Draw struct {
+	Table                 string
+	AtLeast, Count, Limit uint64
 }
 
-func (c *Counters) peek(table string) uint64 {
-	if c == nil {
-		return 0
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.next[strings.ToLower(table)]
+const erAutoIncrementFailed = 1467
+
+// ErrCounterExhausted refuses a row for which there is no new value.
+var ErrCounterExhausted = mysql.NewSQLError(erAutoIncrementFailed, mysql.SSUnknownSQLState,
+	"the AUTO_INCREMENT column has used up its values, on this branch or another; give it a wider type")
+
+// drawn has the values that the statement under way has taken for a table.
+type drawn struct {
+	table     string
+	next, end uint64
+	// rows is how many to draw next.
+	rows uint64
+	// A value is offset plus a multiple of step, which is zero before the first draw.
+	step, offset uint64
 }
 
-func (c *Counters) forget(table string) {
-	if c == nil {
-		return
+// maxRowsAhead bounds a draw for a statement whose rows are not counted.
+const maxRowsAhead = 1 << 16
+
+// Drivers work out the keys of INSERT ... VALUES from the first, so its values must be consecutive, as in MySQL. The
+// engine asks for them one by one.
+func init() { compat.Register(compat.Correction{Name: "autoincrement", Node: countInsertedRows}) }
+
+func countInsertedRows(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	insert, ok := node.(*plan.InsertInto)
+	if !ok {
+		return node, transform.SameTree, nil
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.next, strings.ToLower(table))
+	destination, _ := plan.GetInsertable(insert.Destination)
+	source := insert.Source
+	for len(source.Children()) == 1 {
+		source = source.Children()[0]
+	}
+	values, listed := source.(*plan.Values)
+	if t, ours := destination.(*Table); ours && listed {
+		t.root.giveBack()
+		t.root.drawn = drawn{table: t.name, rows: uint64(len(values.ExpressionTuples))}
+	}
+	return node, transform.SameTree, nil
 }
 
-// successor stops at the largest value that the column holds, so that running out is a duplicate key, as in MySQL.
-func successor(l *layout.Layout, value uint64) uint64 {
-	if value == math.MaxUint64 || l.AutoIncrement >= 0 && value >= l.MaxAutoIncrement {
-		return value
+// giveBack ends a statement's draws.
+func (r *Root) giveBack() {
+	if d := r.drawn; d.next < d.end {
+		r.store.Counters.GiveBack(d.table, d.next, d.end)
 	}
-	return value + 1
+	r.drawn = drawn{}
 }
+
+func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
+	d := &t.root.drawn
+	if d.table != t.name {
+		t.root.giveBack()
+		d.table = t.name
+	}
+	if d.step == 0 {
+		d.step, d.offset = seriesOf(ctx)
+	}
+	limit := table.layout.MaxAutoIncrement
+	d.next = max(d.next, table.autoIncrement)
+	if d.next >= d.end || d.gap() >= d.end-d.next {
+		d.rows = max(d.rows, 1)
+		first, err := t.root.store.Counters.Draw(ctx, Draw{Table: t.name, AtLeast: d.next, Count: d.rows * d.step, Limit: limit})
+		if err != nil {
+			return 0, err
+		}
+		d.next, d.end, d.rows = first, first+d.rows*d.step, min(2*d.rows, maxRowsAhead)
+	}
+	value := d.next + d.gap()
+	if value > limit {
+		return 0, ErrCounterExhausted
+	}
+	d.next = value + 1
+	return value, nil
+}
+
+// gap is the distance from next to a value of the series.
+func (d *drawn) gap() uint64 { return (d.offset + d.step - d.next%d.step) % d.step }
+
+// seriesOf reads the session's settings. MySQL ignores an offset above the increment.
+func seriesOf(ctx *sql.Context) (step, offset uint64) {
+	setting := func(name string) uint64 {
+		value, _ := ctx.GetSessionVariable(ctx, name)
+		number, _ := value.(int64)
+		return uint64(max(number, 1))
+	}
+	step, offset = setting("auto_increment_increment"), setting("auto_increment_offset")
+	if offset > step {
+		offset = 0
+	}
+	return step, offset
+}
+
+// NextAutoIncrement is above the values that a table, named in any letter case, has had. It is zero if there is no such
+// table. It does not need the table's schema to be readable.
+func (c Commit) NextAutoIncrement(ctx context.Context, name string) (uint64, error) {
+	source := tree.Source{Chunks: c.Chunks, Cache: c.Cache.nodes}
+	head, err := commit.Load(ctx, c.Chunks, c.Addr)
+	if err != nil {
+		return 0, err
+	}
+	root, err := commit.LoadRoot(ctx, source, head.Root)
+	if err != nil {
+		return 0, err
+	}
+	addr, err := root.Tables.Addr(ctx, name)
+	if err == nil && addr.IsZero() {
+		for entry, err := range root.Tables.All(ctx) {
+			if err != nil {
+				return 0, err
+			}
+			if stored := string(entry.Key); strings.EqualFold(stored, name) {
+				return c.NextAutoIncrement(ctx, stored)
+			}
+		}
+	}
+	if err != nil || addr.IsZero() {
+		return 0, err
+	}
+	if table, found := c.Cache.tables.Get(addr); found {
+		return table.autoIncrement, nil
+	}
+	data, err := c.Chunks.Get(ctx, addr)
+	if err != nil {
+		return 0, err
+	}
+	message, err := serial.DecodeTable(data)
+	if err != nil {
+		return 0, err
+	}
+	return max(message.AutoIncrement, 1), nil
+}
+
+// successor may be beyond what the column holds, and then its values are used up.
+func successor(value uint64) uint64 { return min(value, math.MaxUint64-1) + 1 }
 
 // nextAfter is the lowest auto-increment value that may follow row.
 func nextAfter(l *layout.Layout, row layout.Row) uint64 {
@@ -72,11 +185,11 @@ func nextAfter(l *layout.Layout, row layout.Row) uint64 {
 	case field == nil:
 		return 1
 	case e == tuple.Float32 || e == tuple.Float64:
-		return successor(l, uint64(min(max(tuple.Float(field), 0), math.MaxInt64)))
+		return successor(uint64(min(max(tuple.Float(field), 0), math.MaxInt64)))
 	case e.IsSigned():
-		return successor(l, uint64(max(tuple.Int(field), 0)))
+		return successor(uint64(max(tuple.Int(field), 0)))
 	default:
-		return successor(l, tuple.Uint(field))
+		return successor(tuple.Uint(field))
 	}
 }
 
@@ -89,7 +202,7 @@ func (t *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
 	if table.layout.AutoIncrement < 0 {
 		return 0, sql.ErrNoAutoIncrementCol
 	}
-	return max(table.autoIncrement, t.root.store.Counters.peek(t.name)), nil
+	return min(max(table.autoIncrement, t.root.store.Counters.Peek(t.name)), table.layout.MaxAutoIncrement), nil
 }
 
 // GetNextAutoIncrementValue implements sql.AutoIncrementTable. With a given value, it only takes note of that.
@@ -101,9 +214,8 @@ func (t *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, 
 	} else if table, err = t.writable(ctx); err != nil {
 		return 0, err
 	}
-	counters := t.root.store.Counters
 	if given == nil {
-		return counters.advance(t.name, table.autoIncrement, func(next uint64) uint64 { return successor(table.layout, next) }), nil
+		return t.nextValue(ctx, table)
 	}
 	converted, _, err := types.Uint64.Convert(ctx, given)
 	if err != nil {
@@ -111,7 +223,7 @@ func (t *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, 
 	}
 	value := converted.(uint64)
 	if table.layout.AutoIncrement < 0 || value <= table.layout.MaxAutoIncrement { // else the row is about to be refused
-		counters.advance(t.name, table.autoIncrement, func(next uint64) uint64 { return max(next, successor(table.layout, value)) })
+		t.root.store.Counters.Skip(t.name, successor(value))
 	}
 	return value, nil
 }
@@ -123,25 +235,15 @@ func (t *Table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter {
 
 type autoIncrementSetter struct{ table *Table }
 
-// SetAutoIncrementValue never goes back to a value that a row has.
+// SetAutoIncrementValue never goes back, not even for TRUNCATE: another branch may have rows with the values given.
 func (s autoIncrementSetter) SetAutoIncrementValue(ctx *sql.Context, next uint64) error {
 	t := s.table
 	table, err := t.writable(ctx)
-	if err != nil {
+	if err != nil || next <= table.autoIncrement {
 		return err
 	}
-	if next < table.autoIncrement {
-		err := t.eachRow(ctx, func(row layout.Row) error {
-			next = max(next, nextAfter(table.layout, row))
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
 	table = table.copy()
-	table.autoIncrement = max(next, 1)
-	t.root.store.Counters.forget(t.name)
+	table.autoIncrement = next
 	t.root.set(t.name, table)
 	return nil
 }

@@ -58,7 +58,9 @@ func (r *Root) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeyS
 	if err != nil {
 		return err
 	}
-	r.store.Counters.forget(name)
+	if err := r.store.Counters.Restart(ctx, name); err != nil {
+		return err
+	}
 	r.set(name, emptyContents(l))
 	return nil
 }
@@ -113,7 +115,14 @@ func (r *Root) RenameTable(ctx *sql.Context, oldName, newName string) error {
 		r.version = before
 		return err
 	}
-	r.store.Counters.forget(newName)
+	if next := r.store.Counters.Peek(oldName); table.layout.AutoIncrement >= 0 && next > table.autoIncrement {
+		table = table.copy()
+		table.autoIncrement = next
+	}
+	if err := r.store.Counters.Restart(ctx, newName); err != nil {
+		r.version = before
+		return err
+	}
 	r.set(newName, table)
 	return nil
 }

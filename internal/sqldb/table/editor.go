@@ -55,7 +55,7 @@ func (t *Table) Truncate(ctx *sql.Context) (removed int, err error) {
 	}
 	t.root.LockTable(t.name)
 	empty := emptyContents(table.layout)
-	empty.autoIncrement = table.autoIncrement // the engine resets it for TRUNCATE, and not for DELETE
+	empty.autoIncrement = table.autoIncrement
 	t.root.set(t.name, empty)
 	return removed, nil
 }
@@ -134,6 +134,7 @@ func (e *editor) DiscardChanges(_ *sql.Context, cause error) error {
 }
 
 func (e *editor) Close(ctx *sql.Context) error {
+	e.table.root.giveBack()
 	w := e.release()
 	if w == nil {
 		return nil

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -31,9 +32,32 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	chunks := dolttest.NewMemory()
 	return &fixture{TB: t, chunks: chunks, store: Store{
-		Cache: NewCache(32 << 20), Chunks: chunks, Counters: &Counters{},
+		Cache: NewCache(32 << 20), Chunks: chunks, Counters: counters{},
 		Writable: func() (chunk.ReadWriter, error) { return chunks, nil },
 	}}
+}
+
+// counters are those of a lone node, for one goroutine.
+type counters map[string]uint64
+
+func (c counters) Draw(_ context.Context, want Draw) (uint64, error) {
+	first := max(c[want.Table], want.AtLeast)
+	c[want.Table] = first + want.Count
+	return first, nil
+}
+
+func (c counters) GiveBack(table string, from, to uint64) {
+	if c[table] == to {
+		c[table] = from
+	}
+}
+
+func (c counters) Skip(table string, next uint64) { c[table] = max(c[table], next) }
+func (c counters) Peek(table string) uint64       { return c[table] }
+
+func (c counters) Restart(_ context.Context, table string) error {
+	delete(c, table)
+	return nil
 }
 
 // session is one Root as the database db.

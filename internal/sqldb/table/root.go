@@ -31,8 +31,8 @@ type Store struct {
 	Chunks chunk.Getter
 	// Writable is called before the first change. Its error refuses the write; its result serves all later reads too.
 	Writable func() (chunk.ReadWriter, error)
-	// Counters may be nil if nothing is written.
-	Counters *Counters
+	// Counters may be nil unless tables are created or used through the engine.
+	Counters Counters
 	// ReadMode may change between statements. If it is nil, all reads are SnapshotReads.
 	ReadMode *ReadMode
 	// EditMemory is how many bytes of edits to one index wait in memory before they go into its tree.
@@ -46,6 +46,7 @@ type Root struct {
 	version
 	// writers have the edits of the statement under way. All of its editors for one table share one.
 	writers    map[string]*writer
+	drawn      drawn
 	protection protection
 }
 
@@ -221,6 +222,7 @@ func (r *Root) Rollback(to Savepoint) {
 	for _, w := range r.writers {
 		w.abandon()
 	}
+	r.giveBack()
 	r.writers, r.version = nil, to.version
 }
 

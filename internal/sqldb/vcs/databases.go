@@ -42,9 +42,6 @@ func (t *Tx) DropDatabase(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := t.submit(ctx, &ledger.Proposal{Database: name, Scope: ledger.DropDatabase}); err != nil {
-		return err
-	}
-	t.repo.counters.Delete(name)
-	return nil
+	_, err = t.submit(ctx, &ledger.Proposal{Database: name, Scope: ledger.DropDatabase})
+	return err
 }

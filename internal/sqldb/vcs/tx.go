@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/addrcache"
@@ -40,21 +39,13 @@ type Repo struct {
 	tables   *table.Cache
 	heads    *addrcache.Cache[*commit.Commit]
 	queues   queues
-	counters sync.Map // database name to *table.Counters
+	supplies supplies
 }
 
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
 func New(node repo.Node, maxBytes, cacheBytes int64) *Repo {
 	tables := table.NewCache(cacheBytes)
 	return &Repo{node: node, maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads()}
-}
-
-func (r *Repo) countersOf(database string) *table.Counters {
-	counters, found := r.counters.Load(database)
-	if !found {
-		counters, _ = r.counters.LoadOrStore(database, &table.Counters{})
-	}
-	return counters.(*table.Counters)
 }
 
 // Owner is the session that a transaction belongs to.
@@ -200,7 +191,7 @@ func (t *Tx) openRevision(ctx context.Context, revision Revision) (*Checkout, er
 func (t *Tx) store(database string) table.Store {
 	return table.Store{
 		Cache: t.repo.tables, Chunks: t.view, Writable: t.writable, ReadMode: &t.readMode,
-		Counters: t.repo.countersOf(database),
+		Counters: counters{t, database},
 	}
 }
 

@@ -1,0 +1,41 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// Counters implements repo.Node.
+func (g *Group) Counters() repo.Counters { return counters{g} }
+
+type counters struct{ group *Group }
+
+func (c counters) Counter(name repo.CounterName) repo.Counter {
+	return c.group.machine.state.Load().counters.Counter(name)
+}
+
+func (c counters) Reserve(ctx context.Context, r repo.Reservation) (uint64, repo.Counter, error) {
+	o := c.group.order(ctx, order{Reserve: &r})
+	return o.start, o.counter, harmless(o.err)
+}
+
+func (c counters) DropCounter(ctx context.Context, old repo.Counter) error {
+	return harmless(c.group.order(ctx, order{DropCounter: &old}).err)
+}
+
+// harmless is for a command that changes no data, so that the client may try again whether or not it was applied.
+func harmless(err error) error {
+	if errors.Is(err, repo.ErrUnknownOutcome) {
+		return fmt.Errorf("%w: it did not answer a request about AUTO_INCREMENT values", repo.ErrUnavailable)
+	}
+	return err
+}
+
+// reserve takes the index of its Raft entry for an era. Indexes start again only when every voter does.
+func (s *step) reserve(r repo.Reservation) {
+	s.counters, s.outcome.start = s.counters.Reserve(r, s.checkpoint.Applied.Index)
+	s.outcome.counter, s.countersChanged = s.counters.Counter(r.CounterName), true
+}
