@@ -71,17 +71,15 @@ func updateTargets(source *plan.UpdateSource, schema sql.Schema) (targets []upda
 			if t == nil {
 				continue
 			}
-			first := slices.IndexFunc(schema, func(c *sql.Column) bool { return strings.EqualFold(c.Source, alias) })
-			if first < 0 || first+len(t.currentLayout().Columns) > len(schema) {
+			first := column.Index() - columnNamed(t.currentLayout(), column.Name())
+			if first < 0 || first+len(t.layout.Columns) > len(schema) {
 				t.root.LockTable(t.name)
 				continue
 			}
 			coder := t.layout.NewCoder(t.name, &t.root.storage)
 			i, targets = len(targets), append(targets, updateTarget{alias: alias, table: t, coder: coder, first: first})
 		}
-		if position := columnNamed(targets[i].table.layout, column.Name()); position >= 0 {
-			targets[i].assigned = append(targets[i].assigned, targets[i].first+position)
-		}
+		targets[i].assigned = append(targets[i].assigned, column.Index())
 	}
 	return targets, nil
 }
