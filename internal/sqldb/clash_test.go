@@ -20,7 +20,7 @@ func TestRivals(t *testing.T) {
 		{"UPDATE r SET v = v WHERE k = 'a'", "DELETE FROM r WHERE id = 10", other},
 		{"UPDATE r x SET x.v = (id = 30) WHERE id + 0 < 40", change, other},
 		{"UPDATE t JOIN r ON r.id = t.v SET r.v = 0, t.v = 99 WHERE t.id = 1", change, other},
-		{"UPDATE t LEFT JOIN r x ON x.id = t.v SET x.v = 0", change, other},
+		{"UPDATE t LEFT JOIN r x ON x.id = t.v SET x.v = 0", change, "DELETE FROM bag"},
 		{"REPLACE INTO r VALUES (10, 'a', 0)", "DELETE FROM r WHERE id = 10", other},
 		{"INSERT INTO r VALUES (10, 'z', 0) ON DUPLICATE KEY UPDATE v = 0", change, other},
 		{"INSERT INTO r VALUES (10, 'z', 1), (10, 'z', 0) ON DUPLICATE KEY UPDATE v = VALUES(v)", change, other},
@@ -84,7 +84,7 @@ func TestLocksThatCannotBeKeptAreRefused(t *testing.T) {
 	a.refused("CREATE VIEW locking AS SELECT * FROM t FOR UPDATE", 1235, "view")
 	a.must("CREATE DATABASE far", "CREATE TABLE far.t (id INT)", "BEGIN", "SELECT * FROM t FOR UPDATE",
 		"INSERT INTO far.t VALUES (1)")
-	require.Contains(t, a.ask("COMMIT"), "protect rows of another")
+	a.refused("COMMIT", 1235, "protect rows of another")
 	a.expect("SELECT COUNT(*) FROM far.t", "0")
 }
 

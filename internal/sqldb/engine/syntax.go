@@ -60,6 +60,9 @@ func (s *Session) Parse(text string, multi bool) (statement Statement, rest stri
 		// The engine answers a statement that is only a comment with a warning.
 		return Statement{Text: first}, rest + unread, nil
 	}
+	if is[*mysql.SQLError](err) { // a correction has refused the statement
+		return Statement{}, "", err
+	}
 	if err != nil {
 		return Statement{}, "", mysql.NewSQLError(mysql.ERParseError, "42000", "%s", err.Error())
 	}

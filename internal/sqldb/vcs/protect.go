@@ -2,7 +2,6 @@ package vcs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,14 +11,17 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
 // Nothing here waits for a lock. A transaction gathers a table.Footprint for each branch, and its commit fails if
 // another has changed what lies in one.
 
-// ErrTwoDatabases refuses a commit that no single entry could make safe.
-var ErrTwoDatabases = errors.New("a transaction cannot write to one database and protect rows of another")
+// errTwoDatabases refuses a commit that no single entry could make safe.
+func errTwoDatabases(written, read string) error {
+	return compat.Unsupported("a transaction cannot write to one database (%s) and protect rows of another (%s)", written, read)
+}
 
 // Serializable protects all that the transaction reads from now on. That costs nothing at the commit of one that does
 // not write, since what it read was all so at its position.
@@ -36,6 +38,8 @@ func (t *Tx) LockReads() (stop func()) {
 func (t *Tx) HoldsLocks() bool {
 	return slices.ContainsFunc(t.checkouts, func(c *Checkout) bool { return c.Root.HoldsLocks() })
 }
+
+func (t *Tx) protectsReads() bool { return t.readMode != table.SnapshotReads || t.HoldsLocks() }
 
 // protected lists the branches that have a footprint. No other revision can be written.
 func (t *Tx) protected() (branches []*Checkout) {
@@ -61,7 +65,7 @@ func (t *Tx) checkOthers(ctx *sql.Context, written *Checkout) ([]ledger.Update, 
 	others := slices.DeleteFunc(t.protected(), func(c *Checkout) bool { return c == written })
 	for _, c := range others {
 		if c.Database != written.Database {
-			return nil, fmt.Errorf("%w: %s and %s", ErrTwoDatabases, written.Database, c.Database)
+			return nil, errTwoDatabases(written.Database, c.Database)
 		}
 	}
 	return t.checkBranches(ctx, others)

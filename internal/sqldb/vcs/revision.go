@@ -84,9 +84,9 @@ func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 }
 
 // Unedited finds the head of a branch without opening it. It reports false for all that needs Open: any other name, and
-// a transaction with edits.
+// a transaction that has edits or protects its reads.
 func (t *Tx) Unedited(ctx context.Context, name Name) (head table.Commit, found bool, err error) {
-	if _, err := t.View(ctx); err != nil || t.Edited() != nil {
+	if _, err := t.View(ctx); err != nil || t.Edited() != nil || t.protectsReads() {
 		return head, false, err
 	}
 	base, steps := splitSteps(name.Revision)
