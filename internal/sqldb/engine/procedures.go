@@ -256,7 +256,7 @@ func (c *call) switchTo(branch string) {
 func (c *call) commit() (sql.Row, error) {
 	const usage = "'-m', message, ['--author', 'Name <email>'], ['--date', time], ['--allow-empty'], ['--amend']"
 	meta, allowEmpty, amend := c.signing(), c.Bool("allow-empty", false, ""), c.Bool("amend", false, "")
-	// Every change is always staged, and an empty commit always skipped.
+	// Every change is always staged, and a commit with nothing to describe always skipped.
 	c.BoolP("all", "a", false, "")
 	c.BoolP("ALL", "A", false, "")
 	c.Bool("skip-empty", false, "")
@@ -283,9 +283,11 @@ func (c *call) commit() (sql.Row, error) {
 		}
 		options.Message = options.Branch.Commit.Message
 	}
+	// The writes that the message is meant for may be committed already. An empty commit then records it after them.
+	options.AllowEmpty = options.AllowEmpty || isUnnamed(options.Branch.Commit)
 	outcome, err := s.tx.Commit(c.ctx, options)
 	if err == nil && !outcome.Moved {
-		c.ctx.Warn(mysql.ERUnknownError, "nothing to commit: every transaction that writes is committed when it ends; to give the message, call dolt_commit after START TRANSACTION")
+		c.ctx.Warn(mysql.ERUnknownError, "nothing to commit")
 	}
 	return sql.Row{outcome.Head.String()}, err
 }
@@ -300,6 +302,9 @@ func (c *call) reset() (sql.Row, error) {
 		return nil, c.misuse("there is no working set, so only a hard reset is possible", usage)
 	}
 	s := c.session
+	if err := s.tx.StartWriting(); err != nil {
+		return nil, err
+	}
 	if edited := s.tx.Edited(); edited != nil {
 		current, err := s.open(c.ctx, s.current.callDatabase)
 		if err != nil {
@@ -312,6 +317,8 @@ func (c *call) reset() (sql.Row, error) {
 			return nil, err
 		}
 		s.restart()
+	} else if err := c.refuseIdleReset(); err != nil {
+		return nil, err
 	}
 	tx, err := c.tx()
 	if err != nil {

@@ -190,7 +190,7 @@ func (c *change) merge(ctx *sql.Context, ours, theirs *commit.Commit, options Me
 	case options.OnlyFastForward:
 		return Outcome{}, fmt.Errorf("%w: it is not a fast-forward", ErrMergeRefused)
 	}
-	root, err := table.Merge(ctx, c.store(c.proposal.Database), table.MergeBranches, base.Root, ours.Root, theirs.Root)
+	root, err := c.mergeRoots(ctx, ours, theirs)
 	if _, clash := errors.AsType[*table.ClashError](err); clash {
 		return Outcome{}, fmt.Errorf("%w: %w", ErrMergeRefused, err)
 	} else if err != nil {
