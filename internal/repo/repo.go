@@ -22,6 +22,8 @@ type Node interface {
 	// The targets must be whole, in stage (which may be nil, and stays open) or on the node; else: *chunk.MissingError.
 	// The errors of ledger.Next come back as they are. Only after ErrUnknownOutcome may a failed write have happened.
 	Submit(ctx context.Context, p *ledger.Proposal, stage Stage) (ledger.Position, error)
+	// Coordinates returns nil on the one node of the cluster that may keep locks. Elsewhere its error says where to go.
+	Coordinates() error
 	// Counters is nil on a follower.
 	Counters() Counters
 }

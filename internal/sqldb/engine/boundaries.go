@@ -51,9 +51,11 @@ func (s *Session) commitImplicitly(ctx *sql.Context) error {
 // startTransaction commits the transaction before, and fixes the position of the new one at once.
 func (s *Session) startTransaction(ctx *sql.Context, access string, snapshot bool) error {
 	if s.tx.active() || s.locks != nil {
+		inherited := s.traits // as in MySQL
 		if err := s.unlockTables(ctx); err != nil {
 			return err
 		}
+		s.traits = inherited
 	}
 	if _, err := s.tx.View(ctx); err != nil {
 		return err
@@ -75,7 +77,7 @@ func (s *Session) completeTransaction(statement Statement, end func() error) err
 	}
 	s.released = statement.release.or(s.settings.completion == "RELEASE")
 	if statement.chain.or(s.settings.completion == "CHAIN") {
-		s.dropLocks()
+		s.locks = nil
 		s.traits, s.tx.explicit, s.current.commit = ended, true, false
 	}
 	return nil

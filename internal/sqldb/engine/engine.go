@@ -57,6 +57,7 @@ type Engine struct {
 	repo   *vcs.Repo
 	shapes direct.Shapes
 	memory bounds.Memory
+	locks  namedLocks
 
 	mu       sync.Mutex
 	sessions map[uint32]*Session
@@ -65,6 +66,7 @@ type Engine struct {
 // New returns an engine without sessions.
 func New(config Config) *Engine {
 	configureProcess()
+	publishNodeVariables(config.Node)
 	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
 	a := compat.NewAnalyzer(analyzer.NewBuilder(provider{}), sql.EngineOverrides{
 		Builder:                         sql.BuilderOverrides{Parser: bounds.NewParser()},
@@ -109,8 +111,10 @@ func DeclareVariables() {
 			Type: types.NewSystemEnumType(varConsistency, "bounded", "latest"), Default: "bounded",
 		},
 	})
+	declareInnoDBVariables()
 	// No file lies under a device, which closes any way to the server's files that the gatekeeper does not know.
-	if err := sql.SystemVariables.AssignValues(map[string]any{"local_infile": 1, "secure_file_priv": "/dev/null/none"}); err != nil {
+	values := map[string]any{"local_infile": 1, "secure_file_priv": "/dev/null/none", "lc_time_names": "en_US"}
+	if err := sql.SystemVariables.AssignValues(values); err != nil {
 		panic(err)
 	}
 }

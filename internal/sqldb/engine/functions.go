@@ -31,7 +31,7 @@ func findFunction(name string) *function {
 		refuse := func(*Session, *sql.Context, []string) (any, error) { return nil, errServerFiles }
 		return &function{name: name, arity: 1, kind: types.LongBlob, eval: refuse}
 	}
-	return nil
+	return findLockFunction(name)
 }
 
 func (provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
@@ -89,6 +89,10 @@ func (f *function) String() string {
 	}
 	return fmt.Sprintf("%s(%s)", f.name, strings.Join(args, ", "))
 }
+
+// FunctionName and Description implement sql.FunctionExpression, by which the engine keeps it out of a CHECK.
+func (f *function) FunctionName() string { return f.name }
+func (f *function) Description() string  { return f.name }
 
 func (f *function) Type(*sql.Context) sql.Type   { return f.kind }
 func (f *function) IsNullable(*sql.Context) bool { return true }

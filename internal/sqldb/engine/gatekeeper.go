@@ -57,7 +57,10 @@ func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 		// SET must be able to lower the minimum again.
 		return nil
 	}
-	return s.checkPosition(ctx)
+	if err := s.checkPosition(ctx); err != nil {
+		return err
+	}
+	return s.holdLocks(ctx)
 }
 
 func (s *Session) admitDDL(statements ...*sqlparser.DDL) error {
@@ -113,6 +116,8 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		if err := s.checkSafeUpdate(ctx, node); err != nil {
 			return nil, err
 		}
+	case *plan.LockTables:
+		return s.lockTables(ctx, node)
 	case *plan.ShowDatabases:
 		s.current.mayList = true
 	case *plan.Kill:

@@ -50,7 +50,7 @@ func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Pa
 
 func (s *Session) match(text string, multi bool, params Params) (direct.Statement, bool) {
 	statement, matched := s.engine.shapes.Match(&s.scanner, text, params)
-	if !matched || !s.settings.ordinary {
+	if !matched || !s.settings.ordinary || s.locks != nil {
 		return statement, false
 	}
 	_, rest := statement.Text()

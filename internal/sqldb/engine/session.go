@@ -65,6 +65,8 @@ type Session struct {
 	traits traits
 	// locks is nil unless LOCK TABLES is in force.
 	locks *tableLocks
+	// namedLocks counts those of GET_LOCK that the session holds.
+	namedLocks int
 	// released is set by COMMIT RELEASE and ROLLBACK RELEASE.
 	released bool
 	// named has the statements of PREPARE.
@@ -171,7 +173,7 @@ func (s *Session) start() {
 	s.BaseSession = sql.NewBaseSessionWithClientServer("", identity, s.client.ID)
 	ctx := s.Context(context.Background())
 	for name, value := range s.engine.config.Variables {
-		// This fails only if an admin has set the variable globally, and then that value stands.
+		// This fails only for a value that the variable cannot hold, and then the default is shown.
 		_ = s.InitSessionVariable(ctx, name, value)
 	}
 	s.settings = settings{}
@@ -208,11 +210,13 @@ func (s *Session) Reset() {
 }
 
 func (s *Session) release() {
-	s.dropLocks()
+	s.locks = nil
 	s.endTransaction()
 	ctx := s.Context(context.Background())
 	s.countLookups(ctx)
-	_, _ = s.engine.gms.LS.ReleaseAll(ctx)
+	if s.namedLocks > 0 {
+		s.engine.locks.releaseAll(s)
+	}
 }
 
 // Context returns a context in which go-mysql-server finds this session.

@@ -57,17 +57,13 @@ func (s *Session) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowI
 		}
 		assignments = append(assignments, expression.NewSetField(variable, literal))
 	}
-	s.traits, commits = next, commits && s.tx.active()
 	if commits {
 		if err := s.commitEarlierWork(ctx); err != nil {
 			return nil, err
 		}
 	}
-	rows, err := s.engine.gms.Analyzer.ExecBuilder.Build(ctx, plan.NewSet(assignments), row)
-	if commits {
-		s.traits = s.settings.traits
-	}
-	return rows, err
+	s.traits = next
+	return s.engine.gms.Analyzer.ExecBuilder.Build(ctx, plan.NewSet(assignments), row)
 }
 
 func (s *Session) checkedValue(ctx *sql.Context, variable *expression.SystemVar, source sql.Expression, row sql.Row) (any, error) {

@@ -55,7 +55,7 @@ func setOf(names ...string) map[string]bool {
 
 // checkSetting refuses a value that would be ignored. A variable that is on neither list keeps the value that it has.
 func checkSetting(ctx *sql.Context, variable sql.SystemVariable, old, value any) error {
-	name, kind := variable.GetName(), variable.GetType()
+	name, kind := strings.ToLower(variable.GetName()), variable.GetType()
 	if _, err := variable.InitValue(ctx, value, false); err != nil {
 		return err
 	}
@@ -77,6 +77,8 @@ func checkSetting(ctx *sql.Context, variable sql.SystemVariable, old, value any)
 		if depth, _ := value.(int64); depth >= 1000 {
 			return nil
 		}
+	case name == "timestamp": // the engine shows a made-up value, which is not the time in force
+		old = nil
 	case effectiveVariables[name] || harmlessVariables[name] || strings.HasPrefix(name, ownPrefix):
 		return nil
 	}

@@ -156,7 +156,7 @@ func (s *Session) enter(statement Statement) error {
 
 // settle runs body, and then commits, undoes or keeps what it did.
 func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error {
-	err := s.catchUp(ctx)
+	err := s.isolate(ctx)
 	tx, before := s.tx, s.tx.Savepoint()
 	if err == nil {
 		err = s.complete(ctx, body)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
@@ -65,11 +66,18 @@ func (r rules) MayWrite() error {
 	if r.s.traits.readOnly {
 		return sql.ErrReadOnlyTransaction.New()
 	}
+	if r.s.locks.onlyRead() {
+		return errReadLocked
+	}
+	if err := r.s.checkNamedLocks(); err != nil {
+		return err
+	}
 	return r.s.require(ReadWrite, "writing")
 }
 
 func (r rules) Wrote(position ledger.Position) {
 	r.s.lastWrite, r.s.current.wrote = position, "the write happened"
+	r.s.locks.noteCommit()
 }
 
 // InTransaction reports whether the next statement continues a transaction.
@@ -80,7 +88,9 @@ func (s *Session) InTransaction() bool {
 }
 
 // spansStatements reports whether the transaction lasts until the client ends it.
-func (s *Session) spansStatements() bool { return s.tx.explicit || !s.settings.autocommit }
+func (s *Session) spansStatements() bool {
+	return s.tx.explicit || !s.settings.autocommit || s.locks.onlyRead()
+}
 
 // endsWithStatement reports whether the transaction ends when the present statement does.
 func (s *Session) endsWithStatement() bool { return !s.spansStatements() || s.current.commit }
@@ -96,6 +106,7 @@ func (s *Session) endTransaction() {
 	if s.tx.active() && !s.current.incidental {
 		s.traits = s.settings.traits
 	}
+	s.locks.leaveTransaction()
 	s.tx.Close()
 	s.tx = nil
 }
@@ -183,7 +194,7 @@ func (s *Session) CreateSavepoint(_ *sql.Context, _ sql.Transaction, name string
 func (s *Session) RollbackToSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
 	i := s.tx.findSavepoint(name)
 	if i < 0 {
-		return sql.ErrSavepointDoesNotExist.New(name)
+		return noSavepoint(name)
 	}
 	s.tx.Rollback(s.tx.savepoints[i].state)
 	s.tx.savepoints = s.tx.savepoints[:i+1]
@@ -194,10 +205,15 @@ func (s *Session) RollbackToSavepoint(_ *sql.Context, _ sql.Transaction, name st
 func (s *Session) ReleaseSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
 	i := s.tx.findSavepoint(name)
 	if i < 0 {
-		return sql.ErrSavepointDoesNotExist.New(name)
+		return noSavepoint(name)
 	}
 	s.tx.savepoints = s.tx.savepoints[:i]
 	return nil
+}
+
+func noSavepoint(name string) error {
+	const erDoesNotExist = 1305
+	return mysql.NewSQLError(erDoesNotExist, "42000", "SAVEPOINT %s does not exist", name)
 }
 
 func (t *transaction) findSavepoint(name string) int {

@@ -156,7 +156,7 @@ func (t *Tx) commitOn(ctx *sql.Context, c *Checkout, head ledger.State, root chu
 // replay checks a checkout's footprint against a later head of its branch, and applies there the edits that led to root.
 func (t *Tx) replay(ctx *sql.Context, c *Checkout, root chunk.Addr, head *commit.Commit) (chunk.Addr, error) {
 	store := t.store(c.Database)
-	store.Chunks = t.staged()
+	store.Chunks = either{t.stage, c.view}
 	err := c.Root.Footprint().Check(ctx, store, c.Commit.Root, head.Root)
 	if err == nil {
 		root, err = table.Merge(ctx, store, table.Replay, c.Commit.Root, head.Root, root)

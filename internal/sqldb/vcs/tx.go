@@ -66,6 +66,8 @@ type Tx struct {
 	stage     *meteredStage
 	checkouts []*Checkout
 	readMode  table.ReadMode
+	// earlier are views from before an Advance, which a checkout or a savepoint still reads.
+	earlier []repo.View
 	// turns are the branches that this transaction keeps the node's other writers off.
 	turns []*queue
 	// clashed is the branch on which Commit met a clash.
@@ -80,6 +82,7 @@ type Checkout struct {
 	Root *table.Root
 
 	names  []Name
+	view   repo.View
 	opened table.Savepoint
 }
 
@@ -101,7 +104,10 @@ func (t *Tx) forget() {
 	if t.view != nil {
 		t.view.Release()
 	}
-	t.view, t.checkouts = nil, nil
+	for _, view := range t.earlier {
+		view.Release()
+	}
+	t.view, t.earlier, t.checkouts = nil, nil, nil
 }
 
 // Started reports whether the transaction has a position.
@@ -185,7 +191,7 @@ func (t *Tx) openRevision(ctx context.Context, revision Revision) (*Checkout, er
 	if err != nil {
 		return nil, err
 	}
-	return &Checkout{Revision: revision, Root: root, opened: root.Savepoint()}, nil
+	return &Checkout{Revision: revision, Root: root, view: t.view, opened: root.Savepoint()}, nil
 }
 
 func (t *Tx) store(database string) table.Store {
@@ -233,29 +239,6 @@ func (t *Tx) CheckOneBranch() error {
 		}
 	}
 	return nil
-}
-
-// Savepoint is the state of a transaction's checkouts, in the order of their opening.
-type Savepoint []table.Savepoint
-
-// Savepoint records the present state.
-func (t *Tx) Savepoint() Savepoint {
-	state := make(Savepoint, len(t.checkouts))
-	for i, c := range t.checkouts {
-		state[i] = c.Root.Savepoint()
-	}
-	return state
-}
-
-// Rollback undoes the edits since a savepoint.
-func (t *Tx) Rollback(to Savepoint) {
-	for i, c := range t.checkouts {
-		if i < len(to) {
-			c.Root.Rollback(to[i])
-		} else {
-			c.Root.Rollback(c.opened)
-		}
-	}
 }
 
 // meteredStage enforces the limit on a transaction's size.

@@ -1,0 +1,40 @@
+package table
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/tree"
+)
+
+// Adopt makes the tables of another root value this Root's own edits. The two may differ only in their tables.
+func (r *Root) Adopt(ctx context.Context, addr chunk.Addr) error {
+	if err := r.makeWritable(); err != nil {
+		return err
+	}
+	edited, err := r.store.Cache.root(ctx, r.storage.Source, addr)
+	if err != nil {
+		return err
+	}
+	for difference, err := range tree.Diff(ctx, r.tablesOf(r.base), r.tablesOf(edited)) {
+		if err != nil {
+			return err
+		}
+		name := string(difference.To.Key)
+		if name == "" {
+			name = string(difference.From.Key)
+		}
+		table, err := r.getFrom(ctx, edited, name)
+		if err != nil {
+			return err
+		}
+		r.set(name, table)
+	}
+	return nil
+}
+
+// TableAddr identifies a table's schema and rows as they were when the Root was opened, or last flushed.
+// It is zero if there was no table of exactly this name.
+func (r *Root) TableAddr(ctx context.Context, name string) (chunk.Addr, error) {
+	return r.tablesOf(r.base).Addr(ctx, name)
+}
