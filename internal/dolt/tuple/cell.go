@@ -9,7 +9,8 @@ import (
 // the level, the log of the square's side. The rest is the low corner on a Z-order curve.
 type Cell [17]byte
 
-const maxLevel = 64
+// TopLevel is the level of the one cell that holds the whole plane.
+const TopLevel = 64
 
 // Box is a rectangle, edges included.
 type Box struct{ MinX, MinY, MaxX, MaxY float64 }
@@ -31,14 +32,14 @@ func (b Box) Cell() Cell {
 // NextCell returns the first cell, from the given one on, that touches the box. If there is none, ok is false.
 func (b Box) NextCell(from Cell) (next Cell, ok bool) {
 	level := int(from[0])
-	if level > maxLevel {
+	if level > TopLevel {
 		return Cell{}, false
 	}
 	low, high := b.withBothZeros().corners()
 	if at, ok := nextInside(from.corner(), low.truncate(level), high.truncate(level)); ok {
 		return at.cell(level), true
 	}
-	return low.truncate(level + 1).cell(level + 1), level < maxLevel
+	return low.truncate(level + 1).cell(level + 1), level < TopLevel
 }
 
 // withBothZeros widens an edge at zero, since -0 and +0 are equal coordinates but different cells.

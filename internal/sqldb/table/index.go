@@ -55,9 +55,12 @@ func (t *Table) PreciseMatch() bool { return true }
 func (t *Table) SkipIndexCosting() bool { return false }
 
 // LookupForExpressions implements sql.IndexSearchable. It spares the planner its costing when the filters fix the
-// whole primary key.
+// whole primary key, and it alone chooses a spatial index.
 func (t *Table) LookupForExpressions(ctx *sql.Context, filters ...sql.Expression) (_ sql.IndexLookup, _ *sql.FuncDepSet, rest sql.Expression, ok bool, _ error) {
 	l := t.currentLayout()
+	if lookup, found := t.spatialLookup(ctx, l, filters); found {
+		return lookup, nil, expression.JoinAnd(filters...), true, nil
+	}
 	key := l.Primary.Declared
 	if l.Keyless || len(filters) < len(key) {
 		return sql.IndexLookup{}, nil, nil, false, nil

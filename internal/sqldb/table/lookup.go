@@ -6,9 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/dolt/tuple"
 	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
@@ -42,7 +40,7 @@ func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, erro
 		}
 		read.rows.rechecked = wanted.Declared
 		if box, ok := boxOf(lookup, ranges); ok && wanted.Searchable {
-			read.rows.spans = []span{{box: &box}}
+			read.rows.spans = []span{{box: &cellSearch{box: box}}}
 		} else if !wanted.Searchable || wanted.Spatial {
 			position, read.rows.spans = 0, scanFor(lookup, ranges)
 		} else if read.rows.spans, err = spansOf(ctx, wanted, ranges); err != nil {
@@ -54,18 +52,6 @@ func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, erro
 		slices.Reverse(read.rows.spans)
 	}
 	return read, t.start(ctx, &read.rows, table, position, columns)
-}
-
-// boxOf recognises a search for the shapes that may touch a box. The engine tests each of them itself.
-func boxOf(lookup sql.IndexLookup, ranges []sql.MySQLRange) (box tuple.Box, ok bool) {
-	if !lookup.IsSpatialLookup || len(ranges) != 1 {
-		return box, false
-	}
-	from, _ := ranges[0][0].LowerBound.(sql.Below)
-	to, _ := ranges[0][0].UpperBound.(sql.Above)
-	low, hasLow := from.Key.(types.Point)
-	high, hasHigh := to.Key.(types.Point)
-	return tuple.Box{MinX: low.X, MinY: low.Y, MaxX: high.X, MaxY: high.Y}, hasLow && hasHigh
 }
 
 // scanFor answers a lookup from the rows alone.

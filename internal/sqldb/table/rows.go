@@ -132,7 +132,7 @@ func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error
 		r.seen, err = 0, r.seek(ctx, s.locate)
 	}
 	if err == nil && s.box != nil {
-		err = r.skipToBox(ctx, *s.box)
+		err = r.skipToBox(ctx, s.box)
 	}
 	for ; err == nil && r.cursor != nil && r.cursor.Valid(); err = r.step(ctx) {
 		r.seen++
@@ -168,13 +168,13 @@ func (r *Rows) seek(ctx *sql.Context, locate func(tuple.Tuple) int) error {
 }
 
 // skipToBox moves the cursor on until its cell touches box, jumping over the stretches of the curve that lie outside.
-func (r *Rows) skipToBox(ctx *sql.Context, box tuple.Box) error {
+func (r *Rows) skipToBox(ctx *sql.Context, box *cellSearch) error {
 	for r.cursor.Valid() {
 		field := tuple.Tuple(r.cursor.Key()).Field(0)
 		if len(field) != len(tuple.Cell{}) {
 			return fmt.Errorf("%w: index %s has an entry without a cell", tuple.ErrMalformed, r.index.Name)
 		}
-		next, ok := box.NextCell(tuple.Cell(field))
+		next, ok := box.next(tuple.Cell(field))
 		if !ok {
 			r.cursor = nil
 			return nil

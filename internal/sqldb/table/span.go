@@ -15,7 +15,7 @@ type span struct {
 	// contiguous is how many of the intervals decide where the span starts and ends. The others only filter.
 	contiguous int
 	// box, if not nil, selects the cells of a spatial index instead.
-	box *tuple.Box
+	box *cellSearch
 	// recheck, if not nil, says that the keys are only candidates: a row must also lie in one of these ranges.
 	recheck []sql.MySQLRange
 	// key is room for onlyKey.

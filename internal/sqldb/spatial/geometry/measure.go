@@ -1,0 +1,198 @@
+package geometry
+
+import (
+	"math"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/peterstace/simplefeatures/geom"
+)
+
+// Length adds up the lines and the rings.
+func (s *Shape) Length() (length float64) {
+	for path := range s.paths() {
+		for a, b := range edges(path) {
+			if s.geographic {
+				length += metresBetween(a, b)
+			} else {
+				length += math.Sqrt(float64(square(b.X-a.X)) + float64(square(b.Y-a.Y)))
+			}
+		}
+	}
+	return length
+}
+
+// Area adds up the polygons.
+func (s *Shape) Area() (area float64) {
+	if !s.geographic {
+		return s.planar().Area()
+	}
+	for _, polygon := range s.polygons {
+		area += ringArea(polygon.Lines[0].Points)
+		for _, hole := range polygon.Lines[1:] {
+			area -= ringArea(hole.Points)
+		}
+	}
+	return area
+}
+
+// zoneArea is the area between the equator and a latitude, for each radian of longitude.
+func zoneArea(latitude float64) float64 {
+	sin, e := math.Sin(latitude*degree), math.Sqrt(eccentricitySquared)
+	return square(EquatorialRadius) * (1 - e*e) / 2 * (sin/(1-square(e*sin)) + math.Atanh(e*sin)/e)
+}
+
+func ringArea(ring []types.Point) float64 {
+	var turn float64
+	for a, b := range edges(ring) {
+		turn += eastward(a.X, b.X)
+	}
+	area, hemisphere := math.Abs(areaToEquator(ring)), 2*math.Pi*zoneArea(90)
+	if math.Abs(turn) > 180 {
+		return math.Abs(hemisphere - area)
+	}
+	return area
+}
+
+// areaToEquator is the signed area between a path and the equator. It cuts the edges into pieces that are short enough
+// to be great circles on the sphere of equal area.
+func areaToEquator(path []types.Point) (area float64) {
+	const piecesPerRadian = 500
+	radiusSquared := zoneArea(90)
+	halfTangent := func(p types.Point) float64 {
+		return math.Tan(math.Asin(max(-1, min(1, zoneArea(p.Y)/radiusSquared))) / 2)
+	}
+	below := func(a, b types.Point) float64 {
+		p, q := halfTangent(a), halfTangent(b)
+		return 2 * radiusSquared * math.Atan(math.Tan(eastward(a.X, b.X)*degree/2)*(p+q)/(1+p*q))
+	}
+	for a, b := range edges(path) {
+		pieces := math.Ceil(CentralAngle(a, b) * piecesPerRadian)
+		if pieces <= 1 || a.X == b.X {
+			area += below(a, b)
+			continue
+		}
+		edge, sign := newGeodesic(a, b), math.Copysign(1, eastward(a.X, b.X))
+		for i := range int(pieces) {
+			area += sign * below(edge.at(float64(i)/pieces), edge.at(float64(i+1)/pieces))
+		}
+	}
+	return area
+}
+
+// maxPairs bounds the pairs of a vertex and an edge that a distance on the ellipsoid looks at.
+const maxPairs = 1e9
+
+// Distance is the length of the shortest way between two shapes that are not empty.
+func Distance(a, b *Shape) (float64, error) {
+	if !a.geographic {
+		if distance, ok := geom.Distance(a.planar(), b.planar()); ok {
+			return distance, nil
+		}
+		return math.Inf(1), nil // the squares of the coordinates overflow
+	}
+	if meet, err := Intersects(a, b); meet || err != nil {
+		return 0, err
+	}
+	first, second := a.pieces(), b.pieces()
+	if len(first)*len(second) > maxPairs {
+		return 0, ErrTooComplex
+	}
+	// Edges that do not cross are closest at an end of one of them. Looking at the nearest pair first lets the
+	// others be dismissed by their balls.
+	p, q := first[0], second[0]
+	for _, f := range first {
+		for _, s := range second {
+			if f.centre.chord(s.centre) < p.centre.chord(q.centre) {
+				p, q = f, s
+			}
+		}
+	}
+	best := p.distance(q)
+	for _, f := range first {
+		for _, s := range second {
+			if f.centre.chord(s.centre)*leastRadius-f.reach-s.reach < best {
+				best = min(best, f.distance(s))
+			}
+		}
+	}
+	return best, nil
+}
+
+// leastRadius is below the ellipsoid's radius of curvature everywhere.
+const leastRadius = 6_330_000
+
+// piece is a point or an edge, within a ball around its first end.
+type piece struct {
+	a, b   types.Point
+	centre vector
+	reach  float64
+}
+
+func (s *Shape) pieces() (all []piece) {
+	for path := range s.paths() {
+		if len(path) == 1 {
+			path = []types.Point{path[0], path[0]}
+		}
+		for a, b := range edges(path) {
+			all = append(all, piece{a, b, direction(a.X*degree, a.Y*degree), metresBetween(a, b)})
+		}
+	}
+	return all
+}
+
+func (p piece) distance(q piece) float64 {
+	return min(p.distanceTo(q.a), p.distanceTo(q.b), q.distanceTo(p.a), q.distanceTo(p.b))
+}
+
+// distanceTo finds the nearest place on the edge by a golden-section search.
+func (p piece) distanceTo(to types.Point) float64 {
+	ends := min(metresBetween(p.a, to), metresBetween(p.b, to))
+	if p.reach == 0 {
+		return ends
+	}
+	edge := newGeodesic(p.a, p.b)
+	from := func(fraction float64) float64 { return metresBetween(edge.at(fraction), to) }
+	outer, inner, far := 0.0, 2-math.Phi, 1.0
+	best := from(inner)
+	for math.Abs(far-outer)*p.reach > 1e-6 {
+		probe := inner + (far-inner)*(2-math.Phi)
+		if distance := from(probe); distance < best {
+			outer, inner, best = inner, probe, distance
+		} else {
+			outer, far = probe, outer
+		}
+	}
+	return min(best, ends)
+}
+
+// Centroid is the centre of mass of the parts with the highest dimension, on a plane.
+func (s *Shape) Centroid() (types.GeometryValue, error) {
+	for _, polygon := range s.polygons {
+		if libraryPolygon(polygon).Area() == 0 {
+			return nil, ErrInvalid
+		}
+	}
+	centroid := s.planar().Centroid()
+	if centroid.IsEmpty() { // lines of no length
+		return s.lines[0].Points[0], nil
+	}
+	return enginePoint(centroid), nil
+}
+
+// ConvexHull works on a plane. A polygon runs counterclockwise from its least vertex, and so does a line.
+func (s *Shape) ConvexHull() types.GeometryValue {
+	hull := FromLibrary(s.planar().ConvexHull().ForceCCW())
+	polygon, ok := hull.(types.Polygon)
+	if !ok {
+		return hull
+	}
+	ring, least := polygon.Lines[0].Points, 0
+	for i, p := range ring {
+		if p.X < ring[least].X || p.X == ring[least].X && p.Y < ring[least].Y {
+			least = i
+		}
+	}
+	polygon.Lines[0].Points = slices.Concat(ring[least:len(ring)-1], ring[:least+1])
+	return polygon
+}

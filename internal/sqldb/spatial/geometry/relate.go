@@ -1,0 +1,196 @@
+package geometry
+
+import (
+	"fmt"
+
+	"github.com/peterstace/simplefeatures/geom"
+)
+
+// The relations are those of the OGC's simple features. Both shapes must have the same SRID, and neither may be empty.
+
+// apart is a quick test that never errs when it says yes. Boxes that share only a pole do not look as if they meet.
+func apart(a, b *Shape) bool { return !a.box.Intersects(b.box) && !sharePole(a.box, b.box) }
+
+func sharePole(a, b Box) bool {
+	return a.Geographic && (a.North == 90 && b.North == 90 || a.South == -90 && b.South == -90)
+}
+
+// Intersects reports whether the shapes share a point. They need not be valid.
+func Intersects(a, b *Shape) (bool, error) {
+	if apart(a, b) {
+		return false, nil
+	}
+	if a.Dimension() > b.Dimension() {
+		a, b = b, a
+	}
+	if b.canLocate() {
+		for path := range a.paths() {
+			if b.locate(path[0]) != exterior || len(path) > 1 && b.locate(path[len(path)/2]) != exterior {
+				return true, nil
+			}
+		}
+		if a.Dimension() == 0 {
+			return false, nil
+		}
+	}
+	drawn, err := draw(a, b)
+	return err == nil && geom.Intersects(drawn[0], drawn[1]), err
+}
+
+// Within reports whether a lies in b, and not only on its boundary.
+func Within(a, b *Shape) (bool, error) {
+	if apart(a, b) || a.Dimension() > b.Dimension() || !a.geographic && !b.box.Covers(a.box) {
+		return false, nil
+	}
+	if b.holdsBox(a.box) {
+		return true, nil
+	}
+	if a.Dimension() > 0 || b.collection || !b.canLocate() {
+		return relate(a, b, func(m matrix) bool { return m.interiorsMeet() && !m.firstSticksOut() })
+	}
+	best := exterior
+	for _, p := range a.points {
+		where := b.locate(p)
+		if where == exterior {
+			return false, nil
+		}
+		best = max(best, where)
+	}
+	return best == interior, nil
+}
+
+// holdsBox is a quick test that never errs when it says yes: no edge of the polygons comes near the box, and a corner
+// of the box is inside them.
+func (s *Shape) holdsBox(box Box) bool {
+	if len(s.polygons) == 0 || box.West > box.East || box.West == box.East && box.South == box.North ||
+		s.geographic && (s.box.West > s.box.East || s.box.North == 90 || s.box.South == -90 || box.West == -180) {
+		return false
+	}
+	for path := range s.paths() {
+		for a, b := range edges(path) {
+			near := Box{West: min(a.X, b.X), South: min(a.Y, b.Y), East: max(a.X, b.X), North: max(a.Y, b.Y)}
+			if s.geographic {
+				sag := maxSag(a.X - b.X)
+				near.South, near.North = near.South-sag, near.North+sag
+			}
+			if near.Intersects(box) {
+				return false
+			}
+		}
+	}
+	for _, polygon := range s.polygons {
+		if s.locateInPolygon(box.corner(), polygon) == interior {
+			return true
+		}
+	}
+	return false
+}
+
+// Equals reports whether the shapes have the same points.
+func Equals(a, b *Shape) (bool, error) {
+	if a.Dimension() != b.Dimension() || !a.geographic && a.box != b.box {
+		return false, nil
+	}
+	return relate(a, b, func(m matrix) bool { return !m.firstSticksOut() && !m.secondSticksOut() })
+}
+
+// InteriorsMeet reports whether the shapes do more than touch.
+func InteriorsMeet(a, b *Shape) (bool, error) { return relate(a, b, matrix.interiorsMeet) }
+
+// Touches reports whether the shapes meet, but their interiors do not.
+func Touches(a, b *Shape) (bool, error) {
+	return relate(a, b, func(m matrix) bool { return !m.interiorsMeet() && m.any(1, 3, 4) })
+}
+
+// Crosses reports whether a passes through b, which must not have a lower dimension, and out of it.
+func Crosses(a, b *Shape) (bool, error) {
+	return relate(a, b, func(m matrix) bool {
+		if a.Dimension() == b.Dimension() {
+			return m[0] == '0'
+		}
+		return m.interiorsMeet() && m.firstSticksOut()
+	})
+}
+
+// Overlaps reports whether shapes of one dimension share a part of that dimension, and neither covers the other.
+func Overlaps(a, b *Shape) (bool, error) {
+	return relate(a, b, func(m matrix) bool {
+		return int(m[0]-'0') == a.Dimension() && m.firstSticksOut() && m.secondSticksOut()
+	})
+}
+
+// matrix is a DE-9IM: the dimensions in which the interior, boundary and exterior of one shape meet those of another.
+type matrix string
+
+func (m matrix) any(cells ...int) bool {
+	for _, cell := range cells {
+		if m[cell] != 'F' {
+			return true
+		}
+	}
+	return false
+}
+
+func (m matrix) interiorsMeet() bool   { return m.any(0) }
+func (m matrix) firstSticksOut() bool  { return m.any(2, 5) }
+func (m matrix) secondSticksOut() bool { return m.any(6, 7) }
+
+// relate decides a relation that never holds between shapes that are apart.
+func relate(a, b *Shape, holds func(matrix) bool) (bool, error) {
+	if apart(a, b) {
+		return false, nil
+	}
+	drawn, err := draw(a, b)
+	if err != nil {
+		return false, err
+	}
+	for i, g := range drawn {
+		if g.Validate() != nil {
+			return false, ErrInvalid
+		}
+		if drawn[i], err = mergePolygons(g); err != nil {
+			return false, fmt.Errorf("merging the polygons of a collection: %w", err)
+		}
+	}
+	cells, err := geom.Relate(drawn[0], drawn[1])
+	if err != nil {
+		return false, fmt.Errorf("relating the geometries: %w", err)
+	}
+	return holds(matrix(cells)), nil
+}
+
+// mergePolygons removes the boundaries between the polygons of a collection, which belong to its interior.
+func mergePolygons(g geom.Geometry) (geom.Geometry, error) {
+	if !g.IsGeometryCollection() {
+		return g, nil
+	}
+	var polygons, others []geom.Geometry
+	for _, part := range g.Dump() {
+		if part.IsPolygon() {
+			polygons = append(polygons, part)
+		} else {
+			others = append(others, part)
+		}
+	}
+	if len(polygons) < 2 {
+		return g, nil
+	}
+	merged, err := geom.UnionMany(polygons)
+	return geom.NewGeometryCollection(append(others, merged)).AsGeometry(), err
+}
+
+// IsValid reports whether the shape follows the OGC's rules: for example, rings do not cross.
+func (s *Shape) IsValid() (bool, error) {
+	drawn, err := draw(s)
+	return err == nil && drawn[0].Validate() == nil, err
+}
+
+// IsSimple reports whether points are distinct, and lines meet only at their ends. It is not for collections.
+func (s *Shape) IsSimple() (bool, error) {
+	drawn, err := draw(s)
+	if err != nil {
+		return false, err
+	}
+	simple, _ := drawn[0].IsSimple()
+	return simple, nil
+}

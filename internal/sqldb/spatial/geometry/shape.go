@@ -1,0 +1,145 @@
+// Package geometry relates and measures shapes, on a plane or on the WGS 84 ellipsoid.
+//
+// On the ellipsoid, X is the longitude and Y the latitude, in degrees. An edge is the shortest path between its ends,
+// and measures are in metres. A ring encloses the side without a pole, or its smaller side if each has one. Planar
+// topology is left to simplefeatures, and shapes on the ellipsoid are handed to it as a drawing with the same topology.
+package geometry
+
+import (
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// WGS84 is the SRID of shapes on the ellipsoid. Any other is taken for a plane.
+const WGS84 = types.GeoSpatialSRID
+
+// The reasons for which a question about shapes has no answer.
+var (
+	ErrInvalid    = errors.New("the geometry is not valid")
+	ErrBothPoles  = errors.New("the geometries reach both poles")
+	ErrTooComplex = errors.New("the geometries have too many edges side by side")
+)
+
+// Shape is a geometry taken apart by dimension. It does not change, so goroutines may share it.
+type Shape struct {
+	points   []types.Point
+	lines    []types.LineString
+	polygons []types.Polygon
+	// collection is true if the polygons may overlap.
+	collection bool
+	geographic bool
+	srid       uint32
+	box        Box
+}
+
+// New takes a geometry apart. If it is geographic, its coordinates must be in range.
+func New(value types.GeometryValue) *Shape {
+	s := &Shape{srid: value.GetSRID(), geographic: value.GetSRID() == WGS84}
+	s.add(value)
+	if s.geographic {
+		s.normalize()
+		s.box = s.geographicBox()
+	} else {
+		s.box.West, s.box.South, s.box.East, s.box.North = value.BBox()
+	}
+	return s
+}
+
+func (s *Shape) add(value types.GeometryValue) {
+	switch v := value.(type) {
+	case types.Point:
+		s.points = append(s.points, v)
+	case types.LineString:
+		s.lines = append(s.lines, v)
+	case types.Polygon:
+		s.polygons = append(s.polygons, v)
+	case types.MultiPoint:
+		s.points = append(s.points, v.Points...)
+	case types.MultiLineString:
+		s.lines = append(s.lines, v.Lines...)
+	case types.MultiPolygon:
+		s.polygons = append(s.polygons, v.Polygons...)
+	case types.GeomColl:
+		s.collection = true
+		for _, member := range v.Geoms {
+			s.add(member)
+		}
+	}
+}
+
+// Dimension is that of the highest part, or -1 for an empty shape.
+func (s *Shape) Dimension() int {
+	switch {
+	case len(s.polygons) > 0:
+		return 2
+	case len(s.lines) > 0:
+		return 1
+	case len(s.points) > 0:
+		return 0
+	}
+	return -1
+}
+
+// SRID names the reference system.
+func (s *Shape) SRID() uint32 { return s.srid }
+
+// IsEmpty reports whether the shape has no point at all.
+func (s *Shape) IsEmpty() bool { return s.Dimension() < 0 }
+
+// Box returns the smallest box around a shape that is not empty.
+func (s *Shape) Box() Box { return s.box }
+
+// paths yields the vertices of each connected part: a point, a line or a ring.
+func (s *Shape) paths() iter.Seq[[]types.Point] {
+	return func(yield func([]types.Point) bool) {
+		for i := range s.points {
+			if !yield(s.points[i : i+1]) {
+				return
+			}
+		}
+		for _, line := range s.lines {
+			if !yield(line.Points) {
+				return
+			}
+		}
+		for _, polygon := range s.polygons {
+			for _, ring := range polygon.Lines {
+				if !yield(ring.Points) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// withPaths returns a copy in which change has replaced each path.
+func (s *Shape) withPaths(change func([]types.Point) []types.Point) *Shape {
+	changeAll := func(lines []types.LineString) []types.LineString {
+		changed := make([]types.LineString, len(lines))
+		for i, line := range lines {
+			changed[i].Points = change(line.Points)
+		}
+		return changed
+	}
+	changed := *s
+	changed.points, changed.polygons = slices.Clone(s.points), slices.Clone(s.polygons)
+	for i := range s.points {
+		changed.points[i] = change(s.points[i : i+1])[0]
+	}
+	changed.lines = changeAll(s.lines)
+	for i, polygon := range s.polygons {
+		changed.polygons[i].Lines = changeAll(polygon.Lines)
+	}
+	return &changed
+}
+
+// edges yields the ends of each edge of a path.
+func edges(path []types.Point) iter.Seq2[types.Point, types.Point] {
+	return func(yield func(a, b types.Point) bool) {
+		for i := 1; i < len(path) && yield(path[i-1], path[i]); i++ {
+		}
+	}
+}
