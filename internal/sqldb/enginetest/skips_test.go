@@ -39,13 +39,20 @@ var skipped = map[string][]string{
 	"it expects the LIMIT of a union in parentheses to hold for the union around it": {
 		"order by k desc limit 1) union select", "order by k desc limit 2) union select", "order by j desc limit 1) union select",
 	},
-	"it expects 1 where MySQL has 1.0":            {"select coalesce(1, 0.0)"},
-	"it expects [] where MySQL has NULL":          {"JSON_ARRAYAGG on column with no rows"},
-	"there is no mysql database":                  {"SHOW DATABASES", "SHOW SCHEMAS"},
-	"the suite expects its own list of processes": {"processlist"},
-	"spatial reference systems cannot be added":   {"st_spatial_reference_systems can be modified"},
-	"JSON is stored as text, as in Dolt":          {"types survive round-trip into tables", "still unsigned after round-trip"},
-	"a row has at most 65,504 bytes, as in Dolt":  {"varbinary larger than max limit"},
+	"it expects GeoJSON in Go arrays, which no other JSON function can read": {"ST_ASGEOJSON("},
+	"it expects 0 where MySQL has NULL for an empty shape":                   {"st_intersects(st_srid(g, 0), point(1,2))"},
+	"it expects an empty shape where MySQL has an error": {
+		"'point empty'", "'linestring empty'", "'polygon empty'", "'multipoint empty'", "'multilinestring empty'", "'multipolygon empty'",
+	},
+	"it expects the engine's wording of an error":      {"axis-order=blah-blah", "0, 123))", "4326, 123))"},
+	"it expects a scan where we use the spatial index": {"st_intersects with Equals", "st_intersects with ANDs and ORs"},
+	"it expects 1 where MySQL has 1.0":                 {"select coalesce(1, 0.0)"},
+	"it expects [] where MySQL has NULL":               {"JSON_ARRAYAGG on column with no rows"},
+	"there is no mysql database":                       {"SHOW DATABASES", "SHOW SCHEMAS"},
+	"the suite expects its own list of processes":      {"processlist"},
+	"spatial reference systems cannot be added":        {"st_spatial_reference_systems can be modified"},
+	"JSON is stored as text, as in Dolt":               {"types survive round-trip into tables", "still unsigned after round-trip"},
+	"a row has at most 65,504 bytes, as in Dolt":       {"varbinary larger than max limit"},
 }
 
 // dropUnsupported removes the scripts of a list that the suite runs without asking the harness.

@@ -1,6 +1,7 @@
 package enginetest
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -92,6 +93,9 @@ func TestSuite(t *testing.T) {
 	}
 	dropUnsupported(&queries.OnUpdateExprScripts)
 	dropUnsupported(&queries.JsonScripts)
+	suite.SpatialIndexTests = slices.DeleteFunc(suite.SpatialIndexTests, func(test suite.SpatialIndexPlanTest) bool {
+		return (&skipper{}).SkipQueryTest(fmt.Sprint(test))
+	})
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		t.Run(name, func(t *testing.T) { parts[name](t, &harness{}) })
 	}

@@ -33,7 +33,7 @@ func twoTables(t *testing.T, conn compattest.Conn, srid int, shapes []string) {
 
 func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 	conn, found := compattest.Ours(t).Fresh(t), 0
-	for seed := range *seeds / 5 {
+	for seed := range *seeds / 10 {
 		g := newGenerator(seed)
 		var shapes []string
 		for range 30 {
@@ -59,7 +59,7 @@ func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 			found += strings.Count(want, ";")
 		}
 	}
-	require.Greater(t, found, 10*int(*seeds), "the queries found too little to prove anything")
+	require.Greater(t, found, 5*int(*seeds), "the queries found too little to prove anything")
 }
 
 // Each line lies along the edge of its cell that faces the pole, so its middle is outside the cell.

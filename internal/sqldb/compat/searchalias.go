@@ -1,0 +1,61 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// When a table chooses its own index, as ours do for spatial searches, the engine drops the table's alias from the
+// plan. Columns that are known only by the alias are then not found.
+func init() {
+	Register(Correction{
+		Name:  "searchalias",
+		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"optimizeJoins": keepSearchAliases},
+	})
+}
+
+func keepSearchAliases(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, before sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+		flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		after, same, err := chooseIndexes(ctx, a, before, scope, selector, flags)
+		if same == transform.NewTree && err == nil {
+			after, _, err = restoreAliases(ctx, before, after)
+		}
+		return after, same, err
+	}
+}
+
+// restoreAliases walks two plans in step, as far as they have the same form.
+func restoreAliases(ctx *sql.Context, before, after sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	alias, wasAliased := before.(*plan.TableAlias)
+	if _, isSearch := after.(*plan.IndexedTableAccess); wasAliased && isSearch {
+		restored, err := alias.WithChildren(ctx, after)
+		return restored, transform.NewTree, err
+	}
+	old, children := before.Children(), after.Children()
+	if _, isJoin := before.(*plan.JoinNode); isJoin || sql.IsOpaque(before) || len(old) != len(children) {
+		return after, transform.SameTree, nil
+	}
+	allSame := transform.SameTree
+	for i := range children {
+		child, same, err := restoreAliases(ctx, old[i], children[i])
+		if err != nil {
+			return nil, same, err
+		}
+		if same == transform.NewTree {
+			children, allSame = slices.Clone(children), same
+			children[i] = child
+		}
+	}
+	if allSame == transform.SameTree {
+		return after, allSame, nil
+	}
+	restored, err := after.WithChildren(ctx, children...)
+	return restored, allSame, err
+}

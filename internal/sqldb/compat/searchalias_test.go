@@ -1,0 +1,23 @@
+package compat_test
+
+import (
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/sqldb/compat/compattest"
+)
+
+func TestASpatialSearchKeepsTheAlias(t *testing.T) {
+	setup := []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, g POINT NOT NULL SRID 0, SPATIAL KEY (g))",
+		"INSERT INTO t VALUES (1, POINT(1, 1)), (2, POINT(2, 2))",
+	}
+	const near = " WHERE MBRIntersects(a.g, POINT(2, 2))"
+	compattest.Run(t, setup, []compattest.Case{
+		{Query: "SELECT id FROM (SELECT * FROM t) a" + near, Want: "2"},
+		{Query: "SELECT (SELECT MAX(id) FROM t WHERE id < a.id) FROM t a" + near, Want: "1"},
+		{Query: "SELECT id, (SELECT a.id FROM t a" + near + " AND a.id > t.id) FROM t ORDER BY id", Want: "1,2; 2,NULL"},
+		{Query: "SELECT t.id, a.id FROM t LEFT JOIN t a ON a.id > t.id" + near, Want: "1,2"},
+		{Setup: []string{"DELETE a FROM t a" + near}, Query: "SELECT id FROM t", Want: "1"},
+		{Setup: []string{"UPDATE t a SET a.g = POINT(3, 2)" + near}, Query: "SELECT SUM(ST_X(g)) FROM t", Want: "4"},
+	}...)
+}
