@@ -39,7 +39,7 @@ func TestRivals(t *testing.T) {
 		{"SELECT MAX(id) FROM r FOR UPDATE", "INSERT INTO r VALUES (60, 'q', 0)", "DELETE FROM t"},
 		{"SELECT (SELECT v FROM r WHERE id = 10 FOR UPDATE) UNION SELECT 1", change, other},
 		{"PREPARE p FROM 'SELECT v FROM r WHERE id = 10 FOR UPDATE'; EXECUTE p", change, other},
-		{"SELECT 1 FROM r WHERE id = 10 FOR UPDATE", "ALTER TABLE r ADD COLUMN w INT", "ALTER TABLE t ADD COLUMN w INT"},
+		{"SELECT 1 FROM r WHERE id = 10 FOR UPDATE", "ALTER TABLE r ADD w INT", "ALTER TABLE t ADD w INT"},
 		{"SELECT 1 FROM `db/side`.r WHERE id = 10 FOR UPDATE", "DELETE FROM `db/side`.r WHERE id = 10", change},
 		{"SELECT 1 FROM `db/side`.r FOR UPDATE", "CALL dolt_branch('-D', 'side')", change},
 		// Two holders of one lock meet in what they go on to read.
@@ -56,7 +56,7 @@ func TestRivals(t *testing.T) {
 	for _, c := range cases {
 		own, isSerializable := strings.CutPrefix(c.own, serializable)
 		for rival, want := range map[string]string{c.clashes: "^error 1213", c.passes: "^$"} {
-			for _, last := range []string{"INSERT INTO mark VALUES (1)", "DO 0"} {
+			for _, last := range []string{"INSERT INTO mark VALUES (1)", ""} {
 				a.must("CALL dolt_reset('--hard', 'start')", "CALL dolt_branch('-f', 'side')")
 				if isSerializable {
 					a.must(strings.TrimSuffix(serializable, "; "))
@@ -64,7 +64,7 @@ func TestRivals(t *testing.T) {
 				a.must("BEGIN")
 				a.must(strings.Split(own, "; ")...)
 				b.must(rival)
-				if last != "DO 0" {
+				if last != "" {
 					a.must(last)
 				} else if isSerializable { // what it read was all so at one position
 					assert.Empty(t, a.ask("COMMIT"))

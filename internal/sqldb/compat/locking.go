@@ -7,8 +7,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// The engine ignores a locking clause, and its parser lacks FOR SHARE. Here a lock is a check at commit, so the two kinds
-// are one, and there is no lock to skip or to wait for.
+// The engine ignores a locking clause, and its parser lacks FOR SHARE. Here a lock is a check at commit, so the two
+// kinds are one, and there is no lock to skip or to wait for.
 func init() {
 	Register(Correction{Name: "locking", Tokens: restateForShare, Syntax: refuseLockOptions})
 }
@@ -26,7 +26,8 @@ func refuseLockOptions(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	if ddl, ok := node.(*sqlparser.DDL); ok && ddl.ViewSpec != nil && HasLockingRead(ddl.ViewSpec.ViewExpr) {
 		return nil, Unsupported("a view cannot have a locking clause; put it on the query that reads the view")
 	}
-	if clause := lockingClause(node); strings.HasSuffix(clause, " nowait") || strings.HasSuffix(clause, " skip locked") {
+	clause := lockingClause(node)
+	if strings.HasSuffix(clause, " nowait") || strings.HasSuffix(clause, " skip locked") {
 		return nil, Unsupported("NOWAIT and SKIP LOCKED are not supported, since locks are checked at commit; " +
 			"leave them out, and run the transaction again after error 1213")
 	}

@@ -22,8 +22,11 @@ func (c *call) refuseIdleReset() error {
 	}
 	to, err := tx.Resolve(c.ctx, c.at.Relative(c.revision(0)))
 	head := current.Commit
-	if err != nil || current.Branch == "" || to.Source != current.Source || to.Commit.Addr != head.Addr || !isUnnamed(head) {
+	if err != nil || current.Branch == "" || !isUnnamed(head) {
 		return err
+	}
+	if to.Source != current.Source || to.Commit.Addr != head.Addr {
+		return nil
 	}
 	view, err := tx.View(c.ctx)
 	if err != nil {

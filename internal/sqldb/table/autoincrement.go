@@ -19,7 +19,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
-// Counters gives out the AUTO_INCREMENT values of one database. All tables of one name share a counter, on every branch.
+// Counters gives out the AUTO_INCREMENT values of one database. Tables of one name share a counter, on all branches.
 type Counters interface {
 	// Draw returns the first of some consecutive values that nobody else is given.
 	Draw(ctx context.Context, want Draw) (uint64, error)
@@ -101,7 +101,8 @@ func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
 	d.next = max(d.next, table.autoIncrement)
 	if d.next >= d.end || d.gap() >= d.end-d.next {
 		d.rows = max(d.rows, 1)
-		first, err := t.root.store.Counters.Draw(ctx, Draw{Table: t.name, AtLeast: d.next, Count: d.rows * d.step, Limit: limit})
+		want := Draw{Table: t.name, AtLeast: d.next, Count: d.rows * d.step, Limit: limit}
+		first, err := t.root.store.Counters.Draw(ctx, want)
 		if err != nil {
 			return 0, err
 		}

@@ -43,11 +43,18 @@ func (p *protection) add(table, index string, keys KeyRange) {
 	}
 	p.ranges[table][index] = append(p.ranges[table][index], keys)
 	if p.count++; p.count > max(maxRanges, 2*p.kept) {
-		if p.replaceAll(KeyRanges.tidied); p.count > maxRanges/2 {
-			p.replaceAll(KeyRanges.halved)
-		}
-		p.kept = p.count
+		p.thin()
 	}
+}
+
+// thin makes room for as many ranges again, as far as it can: each index keeps at least one.
+func (p *protection) thin() {
+	p.replaceAll(KeyRanges.tidied)
+	for p.kept = 0; p.count > maxRanges/2 && p.count != p.kept; {
+		p.kept = p.count
+		p.replaceAll(KeyRanges.halved)
+	}
+	p.kept = p.count
 }
 
 func (p *protection) replaceAll(replace func(KeyRanges) KeyRanges) {

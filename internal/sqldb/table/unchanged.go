@@ -13,8 +13,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
-// The engine tells a table nothing of a row that an UPDATE sets to the values that it had. Such a row is written all the
-// same, and must clash with another transaction's change.
+// The engine tells a table nothing of a row that an UPDATE sets to the values that it had. Such a row is written
+// all the same, and must clash with another transaction's change.
 func init() { compat.Register(compat.Correction{Name: "unchanged", Iterator: watchUnchanged}) }
 
 // watched is a key of the context that an update's source is built with, once it is being watched.

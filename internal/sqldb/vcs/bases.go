@@ -51,7 +51,9 @@ func (c *change) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Co
 }
 
 // mergeOnEach is for bases that clash with each other. It succeeds only if the choice among them makes no difference.
-func (c *change) mergeOnEach(ctx *sql.Context, bases []*commit.Commit, ours, theirs *commit.Commit) (chunk.Addr, error) {
+func (c *change) mergeOnEach(
+	ctx *sql.Context, bases []*commit.Commit, ours, theirs *commit.Commit,
+) (chunk.Addr, error) {
 	var agreed chunk.Addr
 	for i, base := range bases {
 		root, err := c.mergeOn(ctx, base, ours, theirs)

@@ -153,7 +153,7 @@ func (t *Tx) commitOn(ctx *sql.Context, c *Checkout, head ledger.State, root chu
 	return made.Addr, position, err
 }
 
-// replay checks a checkout's footprint against a later head of its branch, and applies there the edits that led to root.
+// replay checks a checkout's footprint against a later head, and applies there the edits that led to root.
 func (t *Tx) replay(ctx *sql.Context, c *Checkout, root chunk.Addr, head *commit.Commit) (chunk.Addr, error) {
 	store := t.store(c.Database)
 	store.Chunks = either{t.stage, c.view}

@@ -20,7 +20,8 @@ import (
 
 // errTwoDatabases refuses a commit that no single entry could make safe.
 func errTwoDatabases(written, read string) error {
-	return compat.Unsupported("a transaction cannot write to one database (%s) and protect rows of another (%s)", written, read)
+	return compat.Unsupported("a transaction cannot write to one database (%s) and protect rows of another (%s)",
+		written, read)
 }
 
 // Serializable protects all that the transaction reads from now on. That costs nothing at the commit of one that does
