@@ -20,6 +20,7 @@ type mirrorCmd struct {
 	Source         string `arg:"" optional:"" name:"source-url" help:"http(s)://[USER@]HOST:PORT/DATABASE, or a file:// remote on the primary's machine."`
 	Database       string `arg:"" optional:"" help:"Its name in the cluster."`
 	Follow         bool   `short:"f" help:"After the first copy, have the primary keep it equal to the source, and refuse other writes."`
+	Yes            bool   `help:"Go ahead although the copy deletes, forces or brings back refs. Without it they are listed, and nothing changes."`
 	Stop           string `placeholder:"DATABASE" help:"End a mirror. The database stays as it is, and takes writes again."`
 	SourcePassword string `env:"DOLT_REMOTE_PASSWORD" help:"The password of the user in the URL."`
 	output
@@ -64,7 +65,7 @@ func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
 	if err != nil {
 		return err
 	}
-	request := mirror.Request{Database: c.Database, Source: source, Follow: c.Follow}
+	request := mirror.Request{Database: c.Database, Source: source, Follow: c.Follow, Yes: c.Yes}
 	result, err := withBar("copying chunks", func(progress func(httpapi.Progress)) (mirror.Result, error) {
 		return httpapi.Operate[mirror.Result](ctx, client, "/v1/mirrors/copy", request, progress)
 	})
@@ -74,6 +75,9 @@ func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
 	return report(c.output, result, func(w io.Writer) {
 		fmt.Fprintf(w, "%s equals %s at position %d: %d refs changed and %d chunks were copied, in %s.\n",
 			result.Database, result.Source, result.Position, result.Changes, result.Chunks, result.Duration.Round(time.Millisecond))
+		if result.Withheld != "" {
+			fmt.Fprintf(w, "Except that %s.\n", result.Withheld)
+		}
 		if result.Following {
 			fmt.Fprintln(w, "The primary now follows the source, until `relaychain mirror --stop`.")
 		}

@@ -18,7 +18,10 @@ const FailingMirror status.ProblemKind = "mirror"
 
 // assembleDolt adds the Dolt remote and the mirrors.
 func (i *instance) assembleDolt(cfg config.Node) {
-	server := remote.NewServer(remote.Options{Node: i.replicator, Users: i.users, Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger})
+	server := remote.NewServer(remote.Options{
+		Node: i.replicator, Users: i.users, Cluster: i.credentials.Cluster,
+		Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger,
+	})
 	i.http.Divert(remote.Handles, server)
 	i.closers = append(i.closers, server.Close)
 	if i.group == nil {
@@ -28,7 +31,8 @@ func (i *instance) assembleDolt(cfg config.Node) {
 		return
 	}
 	i.assembleMirrors(mirror.NewRunner(mirror.Options{
-		Node: i.group, Mirrors: i.group, Secret: i.credentials.GroupSecret, Dir: filepath.Join(cfg.Data, "mirror"), Logger: i.logger,
+		Node: i.group, Mirrors: i.group, Cluster: i.credentials.Cluster, Secret: i.credentials.GroupSecret,
+		Dir: filepath.Join(cfg.Data, "mirror"), Logger: i.logger,
 		Configured: func() map[string]string { return i.Config().Mirrors },
 	}))
 }
@@ -54,7 +58,7 @@ func (i *instance) failingMirrors() (problems []status.Problem) {
 		return nil
 	}
 	for _, m := range i.mirrors.Statuses() {
-		if m.State == mirror.Failing {
+		if m.State == mirror.Failing || m.State == mirror.Paused {
 			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: m.Database + ": " + m.Error})
 		}
 	}

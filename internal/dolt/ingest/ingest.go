@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
+	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
@@ -52,6 +53,10 @@ type Write struct {
 	Source pull.Source
 	// Mirror is as in ledger.Proposal.
 	Mirror string
+	// Properties are given these texts in the same entry. An empty one is unset.
+	Properties map[property.Property]string
+	// Approve, if set, sees what the moves amount to once their chunks are here, and may refuse them.
+	Approve func([]ledger.Update) error
 	// Progress is as in pull.Walk.
 	Progress func(done, known uint64)
 }
@@ -115,6 +120,11 @@ func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (ledg
 	if err != nil {
 		return 0, err
 	}
+	if w.Approve != nil {
+		if err := w.Approve(proposal.Updates[:len(w.Moves)]); err != nil {
+			return 0, err
+		}
+	}
 	w.Since = view.Head().Position
 	for range maxTries {
 		// Zero would mean no guard, but nothing can be deleted before position 2.
@@ -147,7 +157,7 @@ func (w *Write) catchUp(ctx context.Context, node repo.Node) (ledger.Position, e
 	return position, err
 }
 
-// propose fills the stage.
+// propose fills the stage. The proposal's first updates are the moves.
 func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (*ledger.Proposal, error) {
 	exists, err := Exists(view, w.Database)
 	if err != nil {
@@ -172,9 +182,19 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 		}
 		p.Updates = append(p.Updates, ledger.Update{Name: move.Ref, Expect: state, Target: move.To})
 	}
-	moved := len(p.Updates)
 	if err := keepDefault(ctx, view, stage, p); err != nil {
 		return nil, err
+	}
+	for name, text := range w.Properties {
+		old, err := name.Read(ctx, view, w.Database)
+		if err != nil {
+			return nil, err
+		}
+		update, err := name.Change(ctx, stage, old, text)
+		if err != nil {
+			return nil, err
+		}
+		p.Updates = append(p.Updates, update)
 	}
 	walk := pull.Walk{
 		Source: w.Source, Progress: w.Progress,
@@ -189,7 +209,7 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 	if err := walk.Run(ctx, p.Targets()); err != nil {
 		return nil, err
 	}
-	return p, pull.InParallel(ctx, moved, func(ctx context.Context, first, last int) error {
+	return p, pull.InParallel(ctx, len(w.Moves), func(ctx context.Context, first, last int) error {
 		for i := first; i < last; i++ {
 			if err := classify(ctx, view, stage, &p.Updates[i]); err != nil {
 				return fmt.Errorf("%s: %w", p.Updates[i].Name, err)

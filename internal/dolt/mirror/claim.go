@@ -10,15 +10,21 @@ type claim struct {
 	source Source
 	// follow is false while a command copies, and true once the leader is to go on by itself.
 	follow bool
+	// pause is why a mirror that follows waits for an operator, or empty.
+	pause string
 }
 
 const (
 	oncePrefix   = "once "
 	followPrefix = "follow "
+	pausedPrefix = "paused "
 )
 
 // record includes the sealed password, which a new leader needs.
 func (c claim) record() string {
+	if c.pause != "" {
+		return pausedPrefix + c.source.url.String() + " " + c.pause
+	}
 	if c.follow {
 		return followPrefix + c.source.url.String()
 	}
@@ -27,9 +33,13 @@ func (c claim) record() string {
 
 func parseClaim(record string) (claim, error) {
 	text, follow := strings.CutPrefix(record, followPrefix)
+	pause := ""
+	if rest, paused := strings.CutPrefix(record, pausedPrefix); paused {
+		text, pause, follow = strings.Cut(rest, " ")
+	}
 	source, err := ParseSource(strings.TrimPrefix(text, oncePrefix))
 	if err != nil {
 		err = fmt.Errorf("another release recorded this mirror: %w", err)
 	}
-	return claim{source, follow}, err
+	return claim{source, follow, pause}, err
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -36,6 +37,7 @@ const (
 	addrsPerCall        = 2048
 	concurrentCalls     = 4
 	concurrentDownloads = 16
+	maxRedirects        = 10
 )
 
 // client reads a store through Dolt's remote protocol.
@@ -60,7 +62,7 @@ func dial(u url.URL) (*client, error) {
 		transport, port = credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS12}), "443"
 	}
 	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)),
-		grpc.WithTransportCredentials(transport), grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32<<20)),
+		grpc.WithTransportCredentials(transport), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32<<20)),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: pollTimeout}))
 	if err != nil {
 		return nil, err
@@ -69,8 +71,11 @@ func dial(u url.URL) (*client, error) {
 		conn: conn, rpc: remotesapi.NewChunkStoreServiceClient(conn), path: strings.Trim(u.Path, "/"),
 		idle: make(chan locator, concurrentCalls),
 		http: &http.Client{
-			Transport:     &http.Transport{MaxIdleConnsPerHost: concurrentDownloads, ResponseHeaderTimeout: callTimeout, IdleConnTimeout: 30 * time.Second},
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+			Transport: &http.Transport{
+				Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: concurrentDownloads,
+				ResponseHeaderTimeout: callTimeout, IdleConnTimeout: 30 * time.Second,
+			},
+			CheckRedirect: followRedirect,
 			Timeout:       downloadTimeout,
 		},
 	}
@@ -79,6 +84,15 @@ func dial(u url.URL) (*client, error) {
 		c.authorization = "Basic " + base64.StdEncoding.EncodeToString([]byte(u.User.Username()+":"+password))
 	}
 	return c, nil
+}
+
+// followRedirect keeps a download's URL, which is a credential, from the host that it leads to.
+func followRedirect(next *http.Request, before []*http.Request) error {
+	if len(before) > maxRedirects {
+		return http.ErrUseLastResponse
+	}
+	next.Header.Del("Referer")
+	return nil
 }
 
 func (c *client) Close() error {
@@ -95,10 +109,18 @@ func (c *client) authorized(ctx context.Context) context.Context {
 
 func callFailed(err error) error {
 	refusal := status.Convert(err)
-	return fmt.Errorf("%s: %.500s", refusal.Code(), refusal.Message())
+	err = fmt.Errorf("%s: %.500s", refusal.Code(), refusal.Message())
+	if refusal.Code() == codes.Unavailable || refusal.Code() == codes.ResourceExhausted {
+		return transient{err}
+	}
+	return err
 }
 
 func (c *client) Root(ctx context.Context) (chunk.Addr, error) {
+	return withRetries(ctx, func() (chunk.Addr, error) { return c.askRoot(ctx) })
+}
+
+func (c *client) askRoot(ctx context.Context) (chunk.Addr, error) {
 	c.retireLocators()
 	timeout := callTimeout
 	if c.formatChecked {
@@ -128,6 +150,41 @@ func (c *client) Root(ctx context.Context) (chunk.Addr, error) {
 	return chunk.Addr(reply.Root), nil
 }
 
+func (c *client) Lacks(ctx context.Context, addrs []chunk.Addr) (map[chunk.Addr]bool, error) {
+	absent := make(map[chunk.Addr]bool)
+	for part := range slices.Chunk(addrs, addrsPerCall) {
+		reply, err := withRetries(ctx, func() (*remotesapi.HasReply, error) { return c.askHas(ctx, part) })
+		if err != nil {
+			return nil, err
+		}
+		for _, i := range reply.Absent {
+			if i < 0 || int(i) >= len(part) {
+				return nil, fmt.Errorf("%w: chunk %d of %d is said to be absent", serial.ErrMalformed, i, len(part))
+			}
+			absent[part[i]] = true
+		}
+	}
+	return absent, nil
+}
+
+func (c *client) askHas(ctx context.Context, addrs []chunk.Addr) (*remotesapi.HasReply, error) {
+	ctx, cancel := context.WithTimeout(c.authorized(ctx), callTimeout)
+	defer cancel()
+	reply, err := c.rpc.HasChunks(ctx, &remotesapi.HasRequest{Path: c.path, Addrs: rawAddrs(addrs)})
+	if err != nil {
+		return nil, callFailed(err)
+	}
+	return reply, nil
+}
+
+func rawAddrs(addrs []chunk.Addr) [][]byte {
+	raw := make([][]byte, len(addrs))
+	for i := range addrs {
+		raw[i] = addrs[i][:]
+	}
+	return raw
+}
+
 func (c *client) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
 	downloads, downloading := errgroup.WithContext(ctx)
 	downloads.SetLimit(concurrentDownloads)
@@ -135,7 +192,7 @@ func (c *client) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(table
 	calls.SetLimit(concurrentCalls)
 	for part := range slices.Chunk(addrs, addrsPerCall) {
 		calls.Go(func() error {
-			reply, err := c.locate(calling, part)
+			reply, err := withRetries(calling, func() (*remotesapi.LocateReply, error) { return c.locate(calling, part) })
 			for _, download := range reply.GetDownloads() {
 				for _, span := range coalesce(download.GetFile().GetRanges()) {
 					downloads.Go(func() error { return c.download(downloading, download.File.Url, span, visit) })

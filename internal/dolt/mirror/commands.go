@@ -19,6 +19,8 @@ type Request struct {
 	Source   string `json:"source,omitempty"`
 	// Follow keeps the database equal to the source after the first copy, until Stop.
 	Follow bool `json:"follow,omitempty"`
+	// Yes lets the copy delete, force and bring back refs of a database that it does not follow yet, or has paused.
+	Yes bool `json:"yes,omitempty"`
 }
 
 // Result is the outcome of a Request.
@@ -43,7 +45,7 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	if before != "" && (owner.source.String() != source.String() || owner.follow && !request.Follow) {
 		return Result{}, fmt.Errorf("%s is a mirror of %s already: stop that first, with `relaychain mirror --stop %[1]s`", database, owner.source)
 	}
-	if err := r.refuseConfigured(database); err != nil {
+	if err := r.refuseConfigured(database); err != nil && owner.pause == "" {
 		return Result{}, err
 	}
 	once := claim{source: source}
@@ -52,6 +54,12 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 		return Result{}, err
 	}
 	defer r.end(j)
+	j.lasting = request.Follow
+	if request.Yes {
+		j.caution = refuseNothing
+	} else if !owner.follow || owner.pause != "" {
+		j.caution = refuseLosses
+	}
 	report := j.progress
 	j.progress = func(done, known uint64) { report(done, known); progress(done, known) }
 
@@ -61,7 +69,7 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	}
 	after := ""
 	if err == nil && request.Follow {
-		after = claim{source, true}.record()
+		after = claim{source: source, follow: true}.record()
 	} else if owner.follow {
 		after = before
 	}
@@ -105,6 +113,10 @@ func (r *Runner) Stop(ctx context.Context, database string) error {
 	}
 	_, statErr := os.Stat(r.spoolDir(database))
 	if r.opts.Mirrors.Mirrors()[database] == "" && statErr != nil {
+		// Origins outlast their mirror if an earlier Stop was cut short, or if a promotion ended it.
+		if had, err := forgetOrigins(ctx, r.opts.Node, database); had || err != nil {
+			return err
+		}
 		return fmt.Errorf("%.80q is not a mirror", database)
 	}
 	if err := r.opts.Mirrors.SetMirror(ctx, database, ""); err != nil {
@@ -113,7 +125,8 @@ func (r *Runner) Stop(ctx context.Context, database string) error {
 	if err := r.job(database).stop(ctx); err != nil {
 		return err
 	}
-	return os.RemoveAll(r.spoolDir(database))
+	_, err := forgetOrigins(ctx, r.opts.Node, database)
+	return errors.Join(err, os.RemoveAll(r.spoolDir(database)))
 }
 
 func (r *Runner) refuseConfigured(database string) error {

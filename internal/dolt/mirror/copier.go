@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/dolt/tree"
@@ -25,11 +27,27 @@ var (
 		"check its URL, or mirror it under another name, or stop the mirror and drop the database first")
 )
 
+// errBehind is the failure of a round that reached a lagging node of another cluster.
+var errBehind = errors.New("the source is behind what it gave before")
+
+// caution is what a copier refuses to do to the database's refs.
+type caution int
+
+const (
+	refuseRestores caution = iota // while following: only what a restored source would do
+	refuseLosses                  // a command: anything but moving forwards
+	refuseNothing                 // a command with the operator's consent
+)
+
 // copier makes one database equal to its source, a round at a time. It compares states rather than replaying
 // changes, so whatever a failed round missed, the next one finds.
 type copier struct {
 	node     repo.Node
+	cluster  string
 	database string
+	// lasting says that the database is to follow the source, and is not just copied once.
+	lasting  bool
+	caution  caution
 	claim    claim
 	secret   []byte
 	spoolDir string
@@ -49,6 +67,9 @@ type synced struct {
 	root     chunk.Addr
 	refs     tree.Tree
 	position ledger.Position
+	// stamp is zero unless the source is a node of a cluster.
+	stamp    ingest.Stamp
+	withheld []withheld
 }
 
 // Round is the outcome of bringing a database up to date once.
@@ -57,6 +78,8 @@ type Round struct {
 	Position ledger.Position `json:"position"`
 	Changes  int             `json:"changes"`
 	Chunks   uint64          `json:"chunks"`
+	// Withheld says which changes of the source were left out and why, if any were.
+	Withheld string `json:"withheld,omitempty"`
 }
 
 func (c *copier) close() {
@@ -93,21 +116,45 @@ func (c *copier) try(ctx context.Context) (Round, error) {
 		return Round{}, err
 	}
 	next.position = view.Head().Position
-	moves, err := c.moves(ctx, view, next.refs)
+	write, err := c.plan(ctx, view, next)
 	if err != nil {
 		return Round{}, err
 	}
-	round := Round{Position: next.position, Changes: len(moves)}
-	if len(moves) > 0 {
-		if err := checkRelated(ctx, view, c.database, c.store, moves); err != nil {
-			return Round{}, err
-		}
-		if round.Position, round.Chunks, err = c.submit(ctx, view, moves); err != nil {
+	round := Round{Position: next.position, Changes: len(write.Moves), Withheld: describeWithheld(next.withheld)}
+	if len(write.Moves) > 0 || len(write.Properties) > 0 {
+		if round.Position, round.Chunks, err = c.submit(ctx, view, write); err != nil {
 			return Round{}, err
 		}
 	}
 	c.synced = next
 	return round, c.compact(ctx)
+}
+
+// plan says what would make the database equal to the source, and notes in next what it withholds.
+func (c *copier) plan(ctx context.Context, view repo.View, next *synced) (write ingest.Write, _ error) {
+	origins, err := c.originsBehind(next.stamp)
+	if err != nil {
+		return write, err
+	}
+	if recorded, err := property.Origins.Read(ctx, view, c.database); err != nil {
+		return write, err
+	} else if recorded.Text != origins {
+		write.Properties = map[property.Property]string{property.Origins: origins}
+	}
+	moves, err := c.moves(ctx, view, next.refs)
+	if err != nil {
+		return write, err
+	}
+	if write.Moves, next.withheld, err = withhold(ctx, view, c.database, moves); err != nil || len(write.Moves) == 0 {
+		return write, err
+	}
+	switch c.caution {
+	case refuseRestores:
+		write.Approve = func(updates []ledger.Update) error { return c.checkRestored(ctx, view, next, updates) }
+	case refuseLosses:
+		write.Approve = func(updates []ledger.Update) error { return checkLosses(view, c.database, updates) }
+	}
+	return write, checkRelated(ctx, view, c.database, c.store, moves)
 }
 
 // look reads the source's refs.
@@ -127,11 +174,23 @@ func (c *copier) look(ctx context.Context) (*synced, error) {
 	if err != nil {
 		return nil, err
 	}
+	next := &synced{root: root, refs: refs}
+	if _, local := c.store.(fileStore); !local { // a backup may have a node's root, but it is no node
+		next.stamp, _ = ingest.StampOf(c.refMaps[root])
+	}
+	if c.synced != nil && isBehind(next.stamp, c.synced.stamp) {
+		return nil, fmt.Errorf("%w: at position %d, not %d", errBehind, next.stamp.Position, c.synced.stamp.Position)
+	}
 	first, err := refs.SeekKey(ctx, []byte(refname.BranchPrefix))
 	if err == nil && (!first.Valid() || !bytes.HasPrefix(first.Key(), []byte(refname.BranchPrefix))) {
 		err = ErrEmptySource
 	}
-	return &synced{root: root, refs: refs}, err
+	return next, err
+}
+
+func isBehind(now, was ingest.Stamp) bool {
+	sameCluster := now.Cluster != "" && now.Cluster == was.Cluster
+	return sameCluster && cmp.Or(cmp.Compare(now.Epoch.Number, was.Epoch.Number), cmp.Compare(now.Position, was.Position)) < 0
 }
 
 // moves compares just the refs that changed on either side since the last round, or all if that is not known.
@@ -165,6 +224,9 @@ func (c *copier) moves(ctx context.Context, view repo.View, theirs tree.Tree) (m
 func (c *copier) changedHere(view repo.View) (map[string]bool, tree.Tree, error) {
 	names := make(map[string]bool)
 	if c.synced != nil {
+		for _, held := range c.synced.withheld {
+			names[held.ref] = true
+		}
 		var failure error
 		for event, err := range ingest.Entries(view, c.synced.position) {
 			failure = err
@@ -189,13 +251,13 @@ func (c *copier) changedHere(view repo.View) (map[string]bool, tree.Tree, error)
 	return names, tree.Source{}.Empty(tree.Addresses()), nil
 }
 
-func (c *copier) submit(ctx context.Context, view repo.View, moves []ingest.Move) (position ledger.Position, chunks uint64, err error) {
-	write := ingest.Write{
-		Database: c.database, Mirror: c.claim.record(), Since: view.Head().Position, Moves: moves, Source: c.store,
-		Progress: func(done, known uint64) {
-			chunks = done
-			c.progress(done, known)
-		},
+func (c *copier) submit(
+	ctx context.Context, view repo.View, write ingest.Write,
+) (position ledger.Position, chunks uint64, err error) {
+	write.Database, write.Mirror, write.Since, write.Source = c.database, c.claim.record(), view.Head().Position, c.store
+	write.Progress = func(done, known uint64) {
+		chunks = done
+		c.progress(done, known)
 	}
 	rand.Read(write.Request[:])
 	if _, local := c.store.(fileStore); !local {

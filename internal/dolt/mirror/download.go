@@ -86,17 +86,25 @@ func (c *client) get(ctx context.Context, address string, start, end uint64) ([]
 		return nil, fmt.Errorf("%w: a download has no valid URL", serial.ErrMalformed)
 	}
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", start, end-1))
+	return withRetries(ctx, func() ([]byte, error) { return c.read(request, end-start) })
+}
+
+func (c *client) read(request *http.Request, size uint64) ([]byte, error) {
+	failed := func(cause error) error { return fmt.Errorf("download from %s: %w", request.URL.Host, cause) }
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, fmt.Errorf("download from %s: %w", request.URL.Host, errors.Unwrap(err))
+		return nil, transient{failed(errors.Unwrap(err))}
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusPartialContent && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("download from %s: HTTP status %d", request.URL.Host, response.StatusCode)
+	switch code := response.StatusCode; {
+	case code >= http.StatusInternalServerError, code == http.StatusTooManyRequests, code == http.StatusRequestTimeout:
+		return nil, transient{failed(fmt.Errorf("HTTP status %d", code))}
+	case code != http.StatusPartialContent && code != http.StatusOK:
+		return nil, failed(fmt.Errorf("HTTP status %d", code))
 	}
-	data := make([]byte, end-start)
+	data := make([]byte, size)
 	if _, err := io.ReadFull(response.Body, data); err != nil {
-		return nil, fmt.Errorf("download from %s: %w", request.URL.Host, err)
+		return nil, transient{failed(err)}
 	}
 	_, _ = response.Body.Read(make([]byte, 1)) // seeing the end frees the connection for the next request
 	return data, nil

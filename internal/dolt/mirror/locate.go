@@ -21,10 +21,7 @@ type locator struct {
 }
 
 func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (reply *remotesapi.LocateReply, err error) {
-	request := &remotesapi.LocateRequest{Path: c.path, Addrs: make([][]byte, len(addrs))}
-	for i := range addrs {
-		request.Addrs[i] = addrs[i][:]
-	}
+	request := &remotesapi.LocateRequest{Path: c.path, Addrs: rawAddrs(addrs)}
 	var l locator
 	var lasting context.Context
 	select {

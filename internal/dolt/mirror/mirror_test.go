@@ -40,6 +40,7 @@ type targets = map[string]chunk.Addr
 type group struct {
 	*repotest.Node
 	t      *testing.T
+	id     string
 	leader atomic.Pointer[voter]
 
 	mu      sync.Mutex
@@ -52,7 +53,7 @@ type voter struct {
 }
 
 func newGroup(t *testing.T) *group {
-	g := &group{Node: repotest.New(serial.Format{}), t: t, records: make(map[string]string)}
+	g := &group{Node: repotest.New(serial.Format{}), t: t, id: fmt.Sprint(rand.Uint64()), records: make(map[string]string)}
 	t.Cleanup(func() { require.Zero(t, g.Open(), "views or stages leaked") })
 	return g
 }
@@ -61,7 +62,7 @@ func newGroup(t *testing.T) *group {
 func (g *group) start(dir string, configured map[string]string) *voter {
 	v := &voter{group: g}
 	v.Runner = mirror.NewRunner(mirror.Options{
-		Node: g, Mirrors: v, Secret: []byte("of all voters"), Dir: dir, Logger: slog.New(slog.NewTextHandler(g.t.Output(), nil)),
+		Node: g, Mirrors: v, Cluster: g.id, Secret: []byte("of all voters"), Dir: dir, Logger: slog.New(slog.NewTextHandler(g.t.Output(), nil)),
 		Configured: func() map[string]string { return configured },
 	})
 	g.leader.Store(v)
@@ -89,7 +90,7 @@ func (g *group) SetMirror(_ context.Context, database, source string) error {
 }
 
 func (g *group) Submit(ctx context.Context, p *ledger.Proposal, stage repo.Stage) (ledger.Position, error) {
-	if g.Mirrors()[p.Database] != p.Mirror {
+	if g.Mirrors()[p.Database] != p.Mirror && !p.OnlyProperties() {
 		return 0, repo.ErrMirrored
 	}
 	return g.Node.Submit(ctx, p, stage)

@@ -6,6 +6,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -29,6 +31,8 @@ const (
 type Options struct {
 	Node    repo.Node
 	Mirrors repo.Mirrors
+	// Cluster is the ID of this cluster.
+	Cluster string
 	// Secret seals the sources' passwords. It is the same on every voter.
 	Secret []byte
 	// Dir holds the downloads of interrupted copies.
@@ -87,7 +91,7 @@ func (r *Runner) Run(ctx context.Context) {
 		}
 		r.mu.Unlock()
 		for database, record := range records {
-			if c, err := parseClaim(record); leading && err == nil && c.follow {
+			if c, err := parseClaim(record); leading && err == nil && c.follow && c.pause == "" {
 				if running, j := r.begin(ctx, database, c); j != nil {
 					following.Go(func() { r.follow(running, j) })
 				}
@@ -106,10 +110,16 @@ func wait(ctx context.Context, until <-chan time.Time) {
 func (r *Runner) recordConfigured(ctx context.Context) {
 	for database, text := range r.opts.Configured() {
 		source, err := parseSealed(text, r.opts.Secret) // Statuses reports an error
-		if record := (claim{source, true}).record(); err == nil && r.opts.Mirrors.Mirrors()[database] != record {
-			if err := r.opts.Mirrors.SetMirror(ctx, database, record); err != nil {
-				r.opts.Logger.Debug("cannot record a mirror yet", "database", database, "error", err)
-			}
+		if err != nil {
+			continue
+		}
+		// The setting neither ends a pause, nor takes the database from the command that is to end one.
+		owner, _ := parseClaim(r.opts.Mirrors.Mirrors()[database])
+		if owner.source.url.String() == source.url.String() && (owner.follow || r.job(database) != nil) {
+			continue
+		}
+		if err := r.opts.Mirrors.SetMirror(ctx, database, claim{source: source, follow: true}.record()); err != nil {
+			r.opts.Logger.Debug("cannot record a mirror yet", "database", database, "error", err)
 		}
 	}
 }
@@ -123,7 +133,8 @@ func (r *Runner) begin(ctx context.Context, database string, c claim) (context.C
 	}
 	j := &job{ended: make(chan struct{}), status: Status{Database: database, Source: c.source.String(), State: Copying}}
 	j.copier = copier{
-		node: r.opts.Node, database: database, claim: c, secret: r.opts.Secret, spoolDir: r.spoolDir(database), refMaps: make(refMaps),
+		node: r.opts.Node, cluster: r.opts.Cluster, database: database, claim: c, lasting: c.follow,
+		secret: r.opts.Secret, spoolDir: r.spoolDir(database), refMaps: make(refMaps),
 		progress: func(done, known uint64) { j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known }) },
 	}
 	ctx, j.cancel = context.WithCancel(ctx)
@@ -171,6 +182,13 @@ func (j *job) update(change func(*Status)) Status {
 	return j.status
 }
 
+// pause records why a mirror must not go on, so that it stays paused through restarts and changes of leader.
+func (r *Runner) pause(ctx context.Context, j *job, reason error) error {
+	paused := j.claim
+	paused.pause = fmt.Sprintf("%.2000s", reason)
+	return r.release(ctx, j.database, j.claim, paused.record())
+}
+
 func (r *Runner) follow(ctx context.Context, j *job) {
 	defer r.end(j)
 	logger := r.opts.Logger.With("database", j.database)
@@ -178,6 +196,10 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 	for {
 		round, err := j.round(ctx)
 		if ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, ErrRestored) && r.pause(ctx, j, err) == nil {
+			logger.Warn("a mirror has paused, and waits for an operator", "reason", err)
 			return
 		}
 		if err != nil {
@@ -195,6 +217,9 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		retryDelay = 0
 		j.update(func(s *Status) {
 			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position, Synced: time.Now()}
+			if round.Withheld != "" {
+				s.State, s.Error = Failing, round.Withheld
+			}
 		})
 		wait(ctx, ticks)
 	}

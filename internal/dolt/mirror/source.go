@@ -41,6 +41,8 @@ type store interface {
 	pull.Source
 	// Root is the address of the store root now. It must not be called during a Fetch.
 	Root(ctx context.Context) (chunk.Addr, error)
+	// Lacks picks the chunks that the source does not have.
+	Lacks(ctx context.Context, addrs []chunk.Addr) (map[chunk.Addr]bool, error)
 	Close() error
 }
 
@@ -67,6 +69,18 @@ type fileStore struct {
 func (f fileStore) Root(context.Context) (chunk.Addr, error) {
 	err := f.Reload()
 	return f.Dir.Root(), err
+}
+
+func (f fileStore) Lacks(ctx context.Context, addrs []chunk.Addr) (map[chunk.Addr]bool, error) {
+	absent := make(map[chunk.Addr]bool)
+	for _, addr := range addrs {
+		if _, err := f.Record(ctx, addr); chunk.IsMissing(err) {
+			absent[addr] = true
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return absent, nil
 }
 
 // oneByOne reads single chunks of a source, at a round trip each.

@@ -17,6 +17,8 @@ const (
 	Copying   State = "copying"
 	Following State = "following"
 	Failing   State = "failing"
+	// Paused is a continuous mirror that waits for an operator.
+	Paused State = "paused"
 	// OnLeader is the state of a continuous mirror on a voter that does not lead.
 	OnLeader State = "on the leader"
 	// Unfinished is a single copy that runs on another voter, or whose node died.
@@ -49,6 +51,10 @@ func (r *Runner) Statuses() []Status {
 		switch j := r.jobs[database]; {
 		case err != nil:
 			status.State, status.Error = Failing, err.Error()
+		case c.pause != "":
+			status.State = Paused
+			status.Error = fmt.Sprintf("%s. Mend the source and run `relaychain mirror --follow` again, add --yes to "+
+				"take the source as it is, or keep what is here with `relaychain mirror --stop %s`", c.pause, database)
 		case j != nil:
 			status = j.update(func(*Status) {})
 		case c.follow && r.opts.Mirrors.Leading():

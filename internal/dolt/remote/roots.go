@@ -3,7 +3,6 @@ package remote
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,25 +13,15 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/dolt/tree"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
 )
 
-const (
-	stampVersion = 1
-	// rootLifetime is how long a root stays readable for a client that has no claim on it.
-	rootLifetime = 15 * time.Minute
-)
-
-// stamp makes a root a version: without it, creating and deleting a branch would bring an earlier root back.
-// It is the trailer of the root's chunk, where no Dolt command sees it.
-type stamp struct {
-	Version  int    `json:"version"`
-	Database string `json:"database"`
-	ledger.Mark
-}
+// rootLifetime is how long a root stays readable for a client that has no claim on it.
+const rootLifetime = 15 * time.Minute
 
 // root is a database at one position, as Dolt sees it.
 type root struct {
@@ -44,7 +33,8 @@ type root struct {
 
 // roots makes each root from the one before and the log between them.
 type roots struct {
-	shelf *shelf
+	shelf   *shelf
+	cluster string
 
 	// mu keeps a sweep from seeing half a root.
 	mu     sync.Mutex
@@ -55,8 +45,8 @@ type roots struct {
 	discards uint64
 }
 
-func newRoots(shelf *shelf) *roots {
-	return &roots{shelf: shelf, latest: make(map[string]root), served: make(map[chunk.Addr]time.Time)}
+func newRoots(shelf *shelf, cluster string) *roots {
+	return &roots{shelf: shelf, cluster: cluster, latest: make(map[string]root), served: make(map[chunk.Addr]time.Time)}
 }
 
 // serve returns the root at a view that open gives, with that view. A writer gets a claim on the root.
@@ -111,7 +101,7 @@ func (r *roots) build(ctx context.Context, database string, view repo.View, keep
 			return root{}, err
 		}
 	}
-	text, err := json.Marshal(stamp{stampVersion, database, view.Head().Mark})
+	origins, err := property.Origins.Read(ctx, view, database)
 	if err != nil {
 		return root{}, err
 	}
@@ -120,7 +110,12 @@ func (r *roots) build(ctx context.Context, database string, view repo.View, keep
 		return root{}, fmt.Errorf("update the map of refs: %w", err)
 	}
 	next.refs.Source.Chunks = r.shelf
-	next.addr, err = out.Put(ctx, serial.WithTrailer(serial.EncodeStoreRoot(next.refs.Root.Bytes()), text))
+	stamp := ingest.Stamp{Database: database, Mark: view.Head().Mark, Cluster: r.cluster, Origins: origins.Text}
+	data, err := stamp.Attach(serial.EncodeStoreRoot(next.refs.Root.Bytes()))
+	if err != nil {
+		return root{}, err
+	}
+	next.addr, err = out.Put(ctx, data)
 	return next, err
 }
 
@@ -174,12 +169,13 @@ func copyHeads(ctx context.Context, view repo.View, refs map[string]chunk.Addr, 
 }
 
 // recall opens a root that this node served for the database. For any other it returns ingest.ErrUnseen.
-func (r *roots) recall(ctx context.Context, database string, addr chunk.Addr) (refs tree.Tree, at stamp, err error) {
+func (r *roots) recall(ctx context.Context, database string, addr chunk.Addr) (refs tree.Tree, at ingest.Stamp, err error) {
 	data, err := r.shelf.Get(ctx, addr)
 	if err != nil && !chunk.IsMissing(err) {
 		return refs, at, err
 	}
-	if err != nil || json.Unmarshal(serial.Trailer(data), &at) != nil || at.Version != stampVersion || at.Database != database {
+	at, stamped := ingest.StampOf(data)
+	if !stamped || at.Database != database {
 		return refs, at, ingest.ErrUnseen
 	}
 	refs, err = commit.LoadRefs(ctx, tree.Source{Chunks: r.shelf}, addr)

@@ -36,6 +36,8 @@ type Users interface {
 type Options struct {
 	Node  repo.Node
 	Users Users
+	// Cluster is the cluster's ID, by which a mirror knows its own data.
+	Cluster string
 	// Dir is the server's own directory. It is made when a client first calls.
 	Dir    string
 	Logger *slog.Logger
@@ -69,7 +71,7 @@ func NewServer(opts Options) *Server {
 		opts: opts, data: http.NewServeMux(), signer: newSigner(), shelf: newShelf(opts.Dir),
 		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(),
 	}
-	s.roots = newRoots(s.shelf)
+	s.roots = newRoots(s.shelf, opts.Cluster)
 	s.closing, s.stop = context.WithCancel(context.Background())
 	s.rpc = grpc.NewServer(
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (reply any, err error) {

@@ -41,9 +41,14 @@ type Remote struct {
 	server atomic.Pointer[remote.Server]
 }
 
-// Start serves node until the test ends.
-func Start(t testing.TB, node repo.Node) *Remote {
-	r := &Remote{opts: remote.Options{Node: node, Users: users{}, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}}
+// Start serves node until the test ends. Like Dolt, it names no cluster.
+func Start(t testing.TB, node repo.Node) *Remote { return StartIn(t, node, "") }
+
+// StartIn is Start for a node of a cluster.
+func StartIn(t testing.TB, node repo.Node, cluster string) *Remote {
+	r := &Remote{opts: remote.Options{
+		Node: node, Users: users{}, Cluster: cluster, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}}
 	r.server.Store(remote.NewServer(r.opts))
 	listener := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if intercept := r.Intercept.Load(); intercept == nil || (*intercept)(w, request) {

@@ -1,0 +1,38 @@
+package ingest
+
+import (
+	"encoding/json"
+
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+const stampVersion = 1
+
+// Stamp says where and when a node made a root for Dolt clients. It makes the root a version: without it, creating and
+// deleting a branch would bring an earlier root back. It is the trailer of the root's chunk, where no Dolt command sees it.
+type Stamp struct {
+	Version  int    `json:"version"`
+	Database string `json:"database"`
+	ledger.Mark
+	// Cluster is empty in the roots of earlier releases.
+	Cluster string `json:"cluster,omitempty"`
+	// Origins is the database's property of that name.
+	Origins string `json:"origins,omitempty"`
+}
+
+// Attach returns a root's chunk with the stamp.
+func (s Stamp) Attach(root []byte) ([]byte, error) {
+	s.Version = stampVersion
+	text, err := json.Marshal(s)
+	return serial.WithTrailer(root, text), err
+}
+
+// StampOf reads the stamp of a root's chunk. A root that Dolt made has none.
+func StampOf(root []byte) (_ Stamp, found bool) {
+	var s Stamp
+	if json.Unmarshal(serial.Trailer(root), &s) != nil || s.Version != stampVersion {
+		return Stamp{}, false
+	}
+	return s, true
+}
