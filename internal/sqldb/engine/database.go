@@ -32,6 +32,9 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 			return nil, err
 		}
 	}
+	if s.current.isShow() {
+		return described{database: database{name}}, nil
+	}
 	return database{name}, nil
 }
 
@@ -52,7 +55,7 @@ func (provider) HasDatabase(ctx *sql.Context, name string) bool {
 // AllDatabases lists no revision but the current one.
 func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	s := sessionOf(ctx)
-	// The planner asks for every table of every query, only to look for stored procedures, of which there are none.
+	// The planner asks for every table of every query, only to look for stored procedures, which it never runs.
 	if !s.current.mayList {
 		return nil
 	}
@@ -65,10 +68,10 @@ func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	s.failLater(err)
 	var all []sql.Database
 	for _, name := range names {
-		all = append(all, database{name})
+		all = append(all, described{database{name}, true})
 	}
 	if current := s.GetCurrentDatabase(); strings.Contains(current, "/") && p.HasDatabase(ctx, current) {
-		all = append(all, database{current})
+		all = append(all, described{database{current}, true})
 	}
 	return all
 }
@@ -158,6 +161,11 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf an
 func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (sql.Table, bool, error) {
 	if system := findSystemTable(name); system != nil {
 		return system.bind(d.name, checkout), true, nil
+	}
+	if sessionOf(ctx).current.isDrop() {
+		if unreadable, found := checkout.Root.FindUnreadable(ctx, name); found {
+			return unreadable, true, nil
+		}
 	}
 	t, found, err := checkout.Root.Table(ctx, d.name, name)
 	if !found {

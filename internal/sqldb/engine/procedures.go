@@ -57,6 +57,9 @@ func findProcedure(name string) (procedure, bool) {
 }
 
 func (p provider) ExternalStoredProcedures(ctx *sql.Context, name string) ([]sql.ExternalStoredProcedureDetails, error) {
+	if _, found := findProcedure(name); !found {
+		return nil, nil // SHOW CREATE PROCEDURE goes on to those that came from Dolt
+	}
 	details, err := p.ExternalStoredProcedure(ctx, name, 0)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package table
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -17,6 +16,7 @@ const (
 	fragmentTable   = "dolt_schemas"
 	viewFragment    = "view"
 	triggerFragment = "trigger"
+	eventFragment   = "event"
 )
 
 type fragment struct {
@@ -67,14 +67,7 @@ func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error
 	all, err := sql.RowIterToRows(ctx, rows)
 	var found []fragment
 	for _, row := range all {
-		text := func(column string) string {
-			i := slices.IndexFunc(table.layout.Columns, func(c layout.Column) bool { return c.Name == column })
-			if i < 0 {
-				return ""
-			}
-			value, _ := row[i].(string)
-			return value
-		}
+		text := func(column string) string { return valueOf[string](table.layout, row, column) }
 		if text("type") == kind && (name == "" || strings.EqualFold(text("name"), name)) {
 			found = append(found, fragment{name: text("name"), text: text("fragment"), sqlMode: text("sql_mode"), row: row})
 		}
