@@ -103,13 +103,12 @@ func (m *meter) add(value any, depth int, path int64) {
 		m.size += int64(len(v))
 	case []byte:
 		m.size += int64(len(v))
-	case types.JSONDocument:
-		m.add(v.Val, depth, path)
-	case *types.JSONDocument:
-		m.add(v.Val, depth, path)
 	case types.JSONBytes:
 		text, err := v.GetBytes(m.ctx)
 		m.size, m.err = m.size+int64(len(text)), err
+	case sql.JSONWrapper:
+		document, _ := v.ToInterface(m.ctx) // only a stored one can fail
+		m.add(document, depth, path)
 	case []any:
 		m.enter(depth, maxJSONDepth, errDeepJSON, len(v))
 		for i := 0; i < len(v) && !m.done(); i++ {

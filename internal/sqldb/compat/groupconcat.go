@@ -137,7 +137,7 @@ func textOf(ctx *sql.Context, value any, typ sql.Type) (string, error) {
 		text, _, err := types.ConvertToCollatedString(ctx, value, typ)
 		return text, err
 	}
-	text, err := typ.SQL(ctx, nil, value)
+	text, err := WireValue(ctx, typ, nil, value)
 	return text.ToString(), err
 }
 

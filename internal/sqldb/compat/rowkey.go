@@ -9,6 +9,9 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sqldb/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/jsondoc"
 )
 
 // keyer turns rows into bytes that are equal exactly if = holds, or both are NULL, for each column.
@@ -91,6 +94,9 @@ func appendKey(ctx *sql.Context, key []byte, value any, weight sql.CollationSort
 	case []byte:
 		return appendText(key, string(v), weight), nil
 	case time.Time:
+		if calendar.IsSecondPass(v) {
+			key = append(key, keyTime)
+		}
 		return binary.BigEndian.AppendUint64(append(key, keyTime), uint64(v.UnixMicro())), nil
 	case uint64:
 		return appendDecimal(key, types.DecimalFromUint64(v)), nil
@@ -107,8 +113,7 @@ func appendKey(ctx *sql.Context, key []byte, value any, weight sql.CollationSort
 		if err != nil {
 			return nil, err
 		}
-		text, err := types.MarshallJsonValue(document)
-		return appendSized(key, keyOther, string(text)), err
+		return appendSized(key, keyOther, string(jsondoc.Key(document))), nil
 	case sql.AnyWrapper:
 		inner, err := v.UnwrapAny(ctx)
 		if err != nil {

@@ -15,6 +15,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
 )
 
@@ -118,7 +119,7 @@ func (s *Session) encode(ctx *sql.Context, schema sql.Schema, rows sql.RowIter, 
 		values := make([]sqltypes.Value, len(schema))
 		for i, column := range schema {
 			if row[i] != nil {
-				if values[i], err = column.Type.SQL(ctx, nil, row[i]); err != nil {
+				if values[i], err = compat.WireValue(ctx, column.Type, nil, row[i]); err != nil {
 					return nil, err
 				}
 				if size += values[i].Len(); size > maxBatchBytes {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
 
 // Rows are the values for an INSERT, in the order of the statement's column list.
@@ -165,6 +166,10 @@ func convert(ctx *sql.Context, column *sql.Column, field any) (any, error) {
 		if err := bounds.CheckShape(field); err != nil {
 			return nil, fmt.Errorf("column %s: %w", column.Name, err)
 		}
+	}
+	field, err := compat.ForColumn(ctx, field, types.LongText, column.Type)
+	if err != nil {
+		return nil, fmt.Errorf("column %s: %w", column.Name, err)
 	}
 	value, fit, err := column.Type.Convert(ctx, field)
 	if err == nil && fit != sql.InRange {

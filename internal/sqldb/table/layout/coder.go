@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/calendar"
 )
 
 // Coder converts between one table's stored rows and the engine's. It is not safe for concurrent use.
@@ -34,11 +36,34 @@ func (l *Layout) NewCoder(table string, blobs Blobs) *Coder {
 
 // Encode returns a row's tuples, built in the memory of reuse. A keyless row comes out as one copy.
 func (c *Coder) Encode(ctx context.Context, values sql.Row, reuse Row) (Row, error) {
+	values, err := c.admitTimestamps(ctx, values)
+	if err != nil {
+		return Row{}, err
+	}
 	row, err := c.EncodeUnchecked(ctx, values, reuse)
 	if err != nil {
 		return Row{}, err
 	}
 	return row, c.checkNulls(values)
+}
+
+// admitTimestamps copies the row if it has to change it.
+func (c *Coder) admitTimestamps(ctx context.Context, values sql.Row) (_ sql.Row, err error) {
+	for i, value := range values[:min(len(values), len(c.layout.Columns))] {
+		wall, ok := value.(time.Time)
+		if !ok || !c.layout.Columns[i].Codec.isTimestamp() {
+			continue
+		}
+		admitted, err := calendar.ViewOf(ctx).Admit(wall)
+		if err != nil {
+			return nil, fmt.Errorf("column %s: %w", c.layout.Columns[i].Name, err)
+		}
+		if admitted.Location() != wall.Location() {
+			values = values.Copy()
+			values[i] = admitted
+		}
+	}
+	return values, nil
 }
 
 func (c *Coder) checkNulls(values sql.Row) error {
@@ -186,6 +211,10 @@ func (c *Coder) keyField(ctx *sql.Context, part KeyField, row Row) ([]byte, erro
 	column := &c.layout.Columns[part.Column]
 	field := row.At(column.Place)
 	if column.Virtual {
+		// An entry must be found again by a session in another time zone.
+		if !calendar.ViewOf(ctx).IsUTC() {
+			ctx = ctx.WithContext(calendar.WithView(ctx.Context, nil))
+		}
 		values, err := c.Decode(ctx, row)
 		if err != nil {
 			return nil, err

@@ -3,7 +3,6 @@ package layout
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -18,6 +17,8 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/jsondoc"
 )
 
 // Blobs keeps the values that are too long for their row.
@@ -160,6 +161,9 @@ func (c Codec) Decode(ctx context.Context, blobs Blobs, field []byte) (any, erro
 	case tuple.Time:
 		return types.Timespan(tuple.Int(field)), nil
 	case tuple.Datetime:
+		if c.isTimestamp() {
+			return calendar.ViewOf(ctx).Show(time.UnixMicro(tuple.Int(field))), nil
+		}
 		return time.UnixMicro(tuple.Int(field)).UTC(), nil
 	case tuple.Decimal:
 		return c.decodeDecimal(field)
@@ -167,6 +171,9 @@ func (c Codec) Decode(ctx context.Context, blobs Blobs, field []byte) (any, erro
 		return c.decodeContent(ctx, blobs, field)
 	}
 }
+
+// isTimestamp picks the columns that are stored in UTC, and that the engine sees in its session's zone.
+func (c Codec) isTimestamp() bool { return c.Type.Type() == sqltypes.Timestamp }
 
 func (c Codec) malformed(field []byte) error {
 	return fmt.Errorf("%w: %d bytes for a value of type %s", tuple.ErrMalformed, len(field), c.Type)
@@ -194,7 +201,7 @@ func (c Codec) decodeContent(ctx context.Context, blobs Blobs, field []byte) (an
 	case tuple.AdaptiveText:
 		return unsafe.String(unsafe.SliceData(content), len(content)), nil //nolint:gosec // chunks never change
 	case tuple.AdaptiveJSON:
-		return types.NewLazyJSONDocument(content), nil
+		return jsondoc.NewStored(content), nil
 	case tuple.AdaptiveGeometry:
 		if err := bounds.CheckShape(content); err != nil {
 			return nil, err
@@ -239,6 +246,9 @@ func (c Codec) Append(ctx context.Context, blobs Blobs, dst []byte, v any) ([]by
 
 // appendExact handles the Go type that the column's SQL type converts to.
 func (c Codec) appendExact(ctx context.Context, blobs Blobs, dst []byte, v any) (out []byte, ok bool, err error) {
+	if wall, ok := v.(time.Time); ok && c.isTimestamp() {
+		v = calendar.ViewOf(ctx).Instant(wall)
+	}
 	if bits, ok := c.fixedBits(v); ok {
 		return tuple.AppendUint(dst, bits, c.Encoding.Width()), true, nil
 	}
@@ -342,27 +352,5 @@ func marshalJSON(ctx context.Context, document sql.JSONWrapper) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	return types.MarshallJsonValue(withNumbers(value))
-}
-
-// withNumbers copies a document with its decimals as numbers. The engine's marshalling would turn them into strings.
-func withNumbers(value any) any {
-	switch value := value.(type) {
-	case *apd.Decimal:
-		return json.Number(value.Text('f'))
-	case []any:
-		array := make([]any, len(value))
-		for i, element := range value {
-			array[i] = withNumbers(element)
-		}
-		return array
-	case map[string]any:
-		object := make(map[string]any, len(value))
-		for key, member := range value {
-			object[key] = withNumbers(member)
-		}
-		return object
-	default:
-		return value
-	}
+	return jsondoc.Marshal(value)
 }
