@@ -18,7 +18,7 @@ import (
 func init() {
 	subtime := scalarFunction{name: "subtime", minArgs: 2, maxArgs: 2, typ: addTimeType, eval: addTime}
 	Register(Correction{
-		Name: "datearithmetic", Order: -1, Syntax: restateDateArithmetic,
+		Name: "datearithmetic", Order: -1, Tokens: quoteIntervalUnits, Syntax: restateDateArithmetic,
 		Functions: append(scalarFunctions(
 			subtime, subtime.named("addtime"),
 			scalarFunction{name: "timestamp", minArgs: 1, maxArgs: 2, typ: datetimeLike, eval: timestamp},
@@ -37,6 +37,19 @@ func init() {
 }
 
 const timestampDiffFunction = "relaychain_timestampdiff"
+
+// quoteIntervalUnits makes a name of a unit such as DAY_HOUR, since the parser takes that keyword only in EXTRACT.
+func quoteIntervalUnits(tokens []Token) (restated []Token, _ error) {
+	for i, token := range tokens {
+		units, ok := calendar.ParseUnits(token.Value)
+		if ok && len(units) > 1 && token.Is(token.Value) && i > 0 && tokens[i-1].Kind != '(' {
+			restated = append(restated, Tokens("`"+token.Value+"`")...)
+		} else {
+			restated = append(restated, token)
+		}
+	}
+	return restated, nil
+}
 
 // restateDateArithmetic makes calls of what the planner would build without asking for a function.
 func restateDateArithmetic(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
@@ -130,8 +143,8 @@ func (s intervalSum) eval(c *evaluation) (any, error) {
 		}
 		return types.Timespan(sum), nil
 	}
-	from, valid := c.args[0].dateOrZero(c.ctx)
-	if !valid || from.Date.Equal(calendar.Zero) {
+	from, valid := c.args[0].reading(c.ctx)
+	if !valid {
 		return nil, nil
 	}
 	sum, fits := calendar.Add(from.Date, interval)
@@ -224,7 +237,7 @@ func addTime(c *evaluation) (any, error) {
 		if date, ok := from.date(c.ctx); ok {
 			sum = fitDate(date.Add(step), types.DatetimeMaxPrecision)
 		}
-	} else if clock, ok := from.time(c.ctx); ok {
+	} else if clock, ok := from.time(c.ctx); ok && (types.IsText(c.typ) || (clock+step).Abs() <= calendar.MaxTime) {
 		sum = timeValue(clock + step)
 	}
 	if sum != nil && types.IsText(c.typ) {

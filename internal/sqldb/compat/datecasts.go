@@ -153,7 +153,8 @@ func wantedOperands(ctx *sql.Context, e sql.Expression) *scalarFunction {
 	switch e := e.(type) {
 	case *expression.Like, *function.Trim:
 		return &operandAsText
-	case expression.ArithmeticOp, *expression.UnaryMinus:
+	case *expression.Arithmetic, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.BitOp,
+		*expression.UnaryMinus:
 		return &operandAsNumber
 	case *expression.Convert:
 		if types.IsText(e.Type(ctx)) {

@@ -69,7 +69,11 @@ func planDatesOfExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, 
 		*expression.GreaterThan, *expression.GreaterThanOrEqual:
 		return compareAsDates(ctx, e, true)
 	}
-	return replaceNow(ctx, e) // whose type the engine gives six digits, whatever its argument
+	// These change types, which must be known before the columns of the result are.
+	if converted, same, err := convertOperands(ctx, e); same == transform.NewTree {
+		return converted, same, err
+	}
+	return replaceNow(ctx, e)
 }
 
 // compareAsDates converts the operands of a comparison. A strict one refuses a text that is no date, as MySQL does.
@@ -127,6 +131,9 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 			moment, other = other, moment
 		}
 		typ, otherType := (*moment).Type(ctx), (*other).Type(ctx)
+		if types.IsTimestampType(typ) && types.IsTimestampType(otherType) && repeatsHours(ctx) {
+			return instantOf.of(ctx, left), instantOf.of(ctx, right), transform.NewTree
+		}
 		if !isMoment(typ) || !types.IsText(otherType) && !types.IsNumber(otherType) || types.IsYear(otherType) {
 			return left, right, transform.SameTree
 		}
@@ -148,6 +155,12 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 		}
 		return left, right, transform.NewTree
 	}
+}
+
+// repeatsHours is for a zone whose clocks have been changed since 1970.
+func repeatsHours(ctx *sql.Context) bool {
+	changed, _ := ctx.QueryTime().In(calendar.ViewOf(ctx).Zone()).ZoneBounds()
+	return changed.Unix() > 0
 }
 
 // dateLiteral has the type of what it is compared with, if that holds it, so that an index needs no second look.

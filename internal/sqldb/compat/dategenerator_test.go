@@ -79,7 +79,7 @@ var dateGrammar = map[string]string{
 	"jsonexpr": `<edited> | <edited> | <edited> | JSON_EXTRACT(<doc>, <paths>) | JSON_EXTRACT(<doc>, <paths>, <paths>) | j->><paths>
 		JSON_VALUE(<doc>, <path>) | JSON_CONTAINS(<doc>, '<value>') | JSON_CONTAINS(<doc>, '<number>', <path>) | JSON_OVERLAPS(<doc>, '<value>')
 		JSON_CONTAINS_PATH(<doc>, 'one', <paths>, <paths>) | JSON_CONTAINS_PATH(<doc>, 'all', <paths>, <paths>) | JSON_KEYS(<doc>)
-		JSON_LENGTH(<doc>) | JSON_LENGTH(<doc>, <path>) | JSON_DEPTH(<doc>) | JSON_PRETTY(<doc>) | JSON_SEARCH(<doc>, 'all', '%a%')
+		JSON_LENGTH(<doc>) | JSON_LENGTH(<doc>, <path>) | JSON_DEPTH(<doc>) | JSON_PRETTY(<doc>) | JSON_SEARCH(<doc>, 'all', '%a%' COLLATE utf8mb4_bin)
 		JSON_TYPE(JSON_EXTRACT('<object>', <path>)) | CAST(j AS CHAR) | CONCAT(j, '') | LENGTH(j) | j->'$.n' <op> <number> | j-><path> = 'a'
 		j->'$.n' <op> CAST('<number>' AS JSON) | j = CAST('<object>' AS JSON) | j->'$.n' IN (1, <number>) | JSON_VALID('<value>')
 		CAST(JSON_EXTRACT('[1234567890123456789]', '$[0]') AS SIGNED) | JSON_EXTRACT('[2.5]', '$[0]') * n | JSON_QUOTE(s) | JSON_UNQUOTE('<scalar>')`,
@@ -119,13 +119,14 @@ func generateDateStatements(seed uint64) (setup, statements []string) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	indexes := []string{"", ", KEY (d), KEY (dt), KEY (dt3), KEY (ts), KEY (ts6), KEY (tm)"}[seed%2]
 	setup = []string{
-		"SET sql_mode = 'STRICT_TRANS_TABLES,NO_ZERO_DATE,NO_ZERO_IN_DATE'", expandDateGrammar(random, "SET time_zone = <zone>"),
+		"SET sql_mode = 'STRICT_TRANS_TABLES,NO_ZERO_DATE,NO_ZERO_IN_DATE'", "SET time_zone = '+00:00'",
 		"CREATE TABLE t (id INT PRIMARY KEY, d DATE, dt DATETIME, dt3 DATETIME(3), ts TIMESTAMP NULL, ts6 TIMESTAMP(6) NULL, " +
 			"tm TIME, s VARCHAR(40), n INT, j JSON" + indexes + ")",
 	}
 	for id := range 5 {
 		setup = append(setup, expandDateGrammar(random, fmt.Sprintf("INSERT INTO t VALUES (%d, <row>)", id)))
 	}
+	setup = append(setup, expandDateGrammar(random, "SET time_zone = <zone>"))
 	for range 60 {
 		statements = append(statements, expandDateGrammar(random, "<statement>"))
 	}

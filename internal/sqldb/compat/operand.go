@@ -1,7 +1,6 @@
 package compat
 
 import (
-	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -33,13 +32,19 @@ func isLiteralValue(e sql.Expression) bool {
 	return false
 }
 
-// WireValue gives a value as the text protocol sends it. The engine does not pad a year below 1000, and prints a stored
-// document otherwise than a computed one.
+// WireValue gives a value as the text protocol sends it. The engine does not pad a year below 1000, gives every TIME
+// a fraction, and prints a stored document otherwise than a computed one.
 func WireValue(ctx *sql.Context, typ sql.Type, dst []byte, value any) (sqltypes.Value, error) {
 	switch v := value.(type) {
 	case time.Time:
 		if types.IsTime(typ) {
 			return sqltypes.MakeTrusted(typ.Type(), appendDate(dst, v, typ)), nil
+		}
+		value = operand{v, typ}.text(ctx)
+	case types.Timespan:
+		if types.IsTimespan(typ) {
+			clock := v.AsTimeDuration()
+			return sqltypes.MakeTrusted(sqltypes.Time, calendar.AppendTime(dst, clock, digitsIfAny(clock))), nil
 		}
 		value = operand{v, typ}.text(ctx)
 	case sql.JSONWrapper:
@@ -78,6 +83,8 @@ func (o operand) text(ctx *sql.Context) string {
 		return string(v)
 	case time.Time:
 		return string(appendDate(nil, v, o.typ))
+	case types.Timespan:
+		return string(calendar.AppendTime(nil, v.AsTimeDuration(), digitsIfAny(v.AsTimeDuration())))
 	case *apd.Decimal:
 		return v.Text('f')
 	case float64:
@@ -195,8 +202,18 @@ func forbidsZeroDates(ctx *sql.Context) bool {
 
 // date reports false for anything but a day of the calendar.
 func (o operand) date(ctx *sql.Context) (time.Time, bool) {
+	r, ok := o.reading(ctx)
+	return r.Date, ok
+}
+
+// reading is date with all that is known of how it was written.
+func (o operand) reading(ctx *sql.Context) (calendar.Reading, bool) {
 	r, ok := o.dateOrZero(ctx)
-	return r.Date, ok && !r.Date.Equal(calendar.Zero)
+	if ok && r.Date.Equal(calendar.Zero) {
+		warnOfDate(ctx, "datetime", o.text(ctx))
+		return r, false
+	}
+	return r, ok
 }
 
 func (o operand) parseTime(ctx *sql.Context) (calendar.TimeReading, bool) {
@@ -287,5 +304,5 @@ func fitDate(t time.Time, typ sql.Type) any {
 }
 
 func errIncorrectValue(number int, kind, text string) error {
-	return mysql.NewSQLError(number, "22007", "%s", fmt.Sprintf("Incorrect %s value: '%.128s'", kind, text))
+	return mysql.NewSQLError(number, "22007", "Incorrect %s value: '%.128s'", kind, text)
 }

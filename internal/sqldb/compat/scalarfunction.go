@@ -19,6 +19,8 @@ type scalarFunction struct {
 	eval             func(call *evaluation) (any, error)
 	// takesNull is set where a NULL argument need not make the result NULL.
 	takesNull bool
+	// readsClock is set where the result depends on when the statement runs.
+	readsClock bool
 	// layout is the format of a call that is not written as name(a, b). Tables store their expressions as they print.
 	layout string
 }
@@ -59,6 +61,8 @@ func (c *scalarCall) Description() string          { return "" }
 func (c *scalarCall) Type(*sql.Context) sql.Type   { return c.typ }
 func (c *scalarCall) IsNullable(*sql.Context) bool { return true }
 func (c *scalarCall) Children() []sql.Expression   { return c.args }
+
+func (c *scalarCall) IsNonDeterministic() bool { return c.function.readsClock }
 
 func (c *scalarCall) Resolved() bool {
 	return !slices.ContainsFunc(c.args, func(arg sql.Expression) bool { return !arg.Resolved() })

@@ -23,15 +23,14 @@ func init() {
 	clockType, dateType := returns(types.Time), returns(types.Date)
 	Register(Correction{
 		Name: "timezone", Expression: replaceNow, Node: sortByInstants,
-		Functions: scalarFunctions(
+		Functions: append(scalarFunctions(
 			clockFunction("sysdate", clockDigitsType), clockFunction("utc_timestamp", clockDigitsType),
 			clockFunction("curtime", clockType), clockFunction("current_time", clockType), clockFunction("utc_time", clockType),
 			clockFunction("curdate", dateType), clockFunction("current_date", dateType), clockFunction("utc_date", dateType),
-			scalarFunction{name: "unix_timestamp", maxArgs: 1, typ: unixTimestampType, eval: unixTimestamp},
 			scalarFunction{name: "from_unixtime", minArgs: 1, maxArgs: 2, typ: fromUnixTimeType, eval: fromUnixTime},
 			scalarFunction{name: "convert_tz", minArgs: 3, maxArgs: 3, eval: convertZone,
 				typ: func(ctx *sql.Context, args []sql.Expression) sql.Type { return datetimeLike(ctx, args[:1]) }},
-		),
+		), sql.FunctionN{Name: "unix_timestamp", Fn: newUnixTimestamp}),
 	})
 }
 
@@ -86,7 +85,7 @@ func clockDigitsType(ctx *sql.Context, args []sql.Expression) sql.Type {
 
 func clockFunction(name string, typ func(*sql.Context, []sql.Expression) sql.Type) scalarFunction {
 	inUTC := slices.Contains([]string{"utc_timestamp", "utc_time", "utc_date"}, name)
-	return scalarFunction{name: name, maxArgs: 1, typ: typ, eval: func(c *evaluation) (any, error) {
+	return scalarFunction{name: name, maxArgs: 1, typ: typ, readsClock: true, eval: func(c *evaluation) (any, error) {
 		var digits int64
 		if len(c.args) > 0 {
 			digits = c.args[0].integer(c.ctx)
@@ -112,6 +111,12 @@ func clockFunction(name string, typ func(*sql.Context, []sql.Expression) sql.Typ
 const lastUnixTime = 32536771199
 
 func isUnixTime(t time.Time) bool { return t.Unix() >= 1 && t.Unix() <= lastUnixTime }
+
+func newUnixTimestamp(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
+	f := scalarFunction{name: "unix_timestamp", maxArgs: 1, typ: unixTimestampType, eval: unixTimestamp}
+	f.readsClock = len(args) == 0
+	return f.call(ctx, args...)
+}
 
 func unixTimestampType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	if digits := datetimeLike(ctx, args).(sql.DatetimeType).Precision(); digits > 0 {

@@ -182,6 +182,10 @@ const (
 
 // Week numbers the week of a date in one of the eight modes of WEEK.
 func Week(t time.Time, mode int) (year, week int) {
+	if t.Year() == 0 { // in MySQL it has no leap day, and so has the weeks of 2006
+		year, week = Week(t.AddDate(2006, 0, 0), mode)
+		return year - 2006, week
+	}
 	t, year = Midnight(t), t.Year()
 	if mode&WeekOfItsYear != 0 && t.Before(firstWeek(year, mode)) {
 		year--

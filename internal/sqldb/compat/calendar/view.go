@@ -90,6 +90,8 @@ func (v *View) Admit(wall time.Time) (time.Time, error) {
 	switch first, last := Instants(wall, v.Zone()); {
 	case first.Unix() < 1 || first.Unix() > math.MaxInt32:
 		return wall, fmt.Errorf("%s in time zone %s is outside the range of a TIMESTAMP", wall.Format(time.DateTime), v.Zone())
+	case !Wall(first, v.Zone()).Equal(wall):
+		return wall, fmt.Errorf("the clocks of time zone %s skip %s", v.Zone(), wall.Format(time.DateTime))
 	case first.Equal(last):
 	case time.Since(last).Abs() < recent: // CURRENT_TIMESTAMP, during the second pass
 		return wall.In(secondPass), nil
