@@ -110,7 +110,7 @@ func (s intervalSum) typ(ctx *sql.Context, args []sql.Expression) sql.Type {
 		return types.Time
 	case !types.IsTime(from) && !types.IsTimespan(from):
 		return types.LongText
-	case s.units.Last() == "MICROSECOND":
+	case s.units.Last() == "MICROSECOND", s.units[0] == "SECOND" && types.IsText(args[1].Type(ctx)):
 		return types.DatetimeMaxPrecision
 	case s.units[0] == "SECOND":
 		return datetimeLike(ctx, args)
@@ -197,10 +197,10 @@ func dateDiff(c *evaluation) (any, error) {
 // timeDiff is NULL for a date and a TIME, and for a DATE and a DATETIME.
 func timeDiff(c *evaluation) (any, error) {
 	a, b := c.args[0], c.args[1]
-	if a.hasDate(c.ctx) != b.hasDate(c.ctx) || types.IsDateType(a.typ) != types.IsDateType(b.typ) {
+	if a.mayBeDate(c.ctx) != b.mayBeDate(c.ctx) || types.IsDateType(a.typ) != types.IsDateType(b.typ) {
 		return nil, nil
 	}
-	if a.hasDate(c.ctx) {
+	if a.mayBeDate(c.ctx) {
 		if to, from, ok := c.twoDates(); ok {
 			return timeValue(to.Sub(from)), nil
 		}

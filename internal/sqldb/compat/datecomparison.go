@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sqldb/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/jsondoc"
 )
 
 // The engine misreads a text or a number that is compared with a date (see operand.go), so a range that ends on
@@ -65,7 +66,12 @@ func planDatesOfExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, 
 		return compareListAsDates(ctx, e)
 	case *expression.Between:
 		return compareAsDates(ctx, e, false)
-	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual,
+	case *expression.Equals:
+		if left, right := e.Left(), e.Right(); e.Resolved() && types.IsJSON(left.Type(ctx)) && types.IsJSON(right.Type(ctx)) {
+			return expression.NewEquals(documentKey.of(ctx, left), documentKey.of(ctx, right)), transform.NewTree, nil
+		}
+		return compareAsDates(ctx, e, true)
+	case *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual,
 		*expression.GreaterThan, *expression.GreaterThanOrEqual:
 		return compareAsDates(ctx, e, true)
 	}
@@ -157,6 +163,15 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 	}
 }
 
+// BoundType is the type that an index gives the planner for a column. The planner converts the ends of a range to it,
+// and would fail on a date that is too early or too late for a TIMESTAMP.
+func BoundType(column sql.Type) sql.Type {
+	if types.IsTimestampType(column) {
+		return datetimeType(column.(sql.DatetimeType).Precision())
+	}
+	return column
+}
+
 // repeatsHours is for a zone whose clocks have been changed since 1970.
 func repeatsHours(ctx *sql.Context) bool {
 	changed, _ := ctx.QueryTime().In(calendar.ViewOf(ctx).Zone()).ZoneBounds()
@@ -189,6 +204,14 @@ var (
 				return date, nil
 			}
 			return calendar.Zero, nil
+		},
+	}
+	// documentKey lets a join hash equal documents alike, such as 1 and 1.0.
+	documentKey = scalarFunction{
+		name: "json_key", minArgs: 1, maxArgs: 1, typ: returns(types.LongBlob),
+		eval: func(c *evaluation) (any, error) {
+			value, err := c.document(0)
+			return jsondoc.Key(value), err
 		},
 	}
 	operandAsTime = scalarFunction{

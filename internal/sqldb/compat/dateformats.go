@@ -58,14 +58,18 @@ func strToDate(c *evaluation) (any, error) {
 }
 
 func dateFormat(c *evaluation) (any, error) {
-	r, ok := c.args[0].dateOrZero(c.ctx)
-	if text, complete := calendar.Format(calendar.FieldsOf(r.Date), c.args[1].text(c.ctx)); ok && complete {
+	fields, ok := c.args[0].fields(c.ctx)
+	if text, complete := calendar.Format(fields, c.args[1].text(c.ctx)); ok && complete {
 		return text, nil
 	}
 	return nil, nil
 }
 
 func timeFormat(c *evaluation) (any, error) {
+	if c.args[0].mayBeDate(c.ctx) {
+		r, _ := c.args[0].parseDate(c.ctx)
+		c.args[0] = operand{r.Date, types.DatetimeMaxPrecision}
+	}
 	clock, ok := c.args[0].time(c.ctx)
 	if text, complete := calendar.Format(calendar.FieldsOfTime(clock), c.args[1].text(c.ctx)); ok && complete {
 		return text, nil

@@ -40,7 +40,7 @@ var dateGrammar = map[string]string{
 	"format": `'%Y-%m-%d' | '%d/%m/%Y %h:%i %p' | '%M %D, %y' | '%b %e %Y %r' | '%Y %j' | '%X %V %W' | '%x-%v-%a' | '%Y%m%d%H%i%s'
 		'%Y %U %w' | '%Y %u %a' | '%c.%e.%Y %T.%f' | '%Y-%m-%d %l%p' | '%d %m %Y %k'`,
 	"scanned": `'<anyday>/<month>/<year>', '%d/%m/%Y' | '<good> <small>:30 PM', '%Y-%m-%d %h:%i %p' | '<good> 12:05 am', '%Y-%m-%d %I:%i %p'
-		'<good>', '%Y-%m-%d %H:%i' | '<good> <clock>', '%Y-%m-%d' | '<clock>', '%T' | 'Feb <anyday> <year>', '%b %d %Y' | '<year>-<month>', '%Y-%m'
+		'<good>', '%Y-%m-%d %H:%i' | '<good> <clock>', '%Y-%m-%d' | 'Feb <anyday> <year>', '%b %d %Y' | '<year>-<month>', '%Y-%m'
 		'<good> <clock> PM', '%Y-%m-%d %H:%i:%s %p' | '<good> <clock> PM', '%Y-%m-%d %r' | 'ab;12 <good>', '%@%.%# %Y-%m-%d' | <datetext>, <format>`,
 	"op": "= | <> | < | <= | > | >= | <=>",
 	"dateexpr": `<part>(<date>) | <part>(<date>) | <timepart>(<time>) | <timepart>(<datecolumn>) | WEEK(<date>, <small>) | YEARWEEK(<date>, <small>)
@@ -57,7 +57,7 @@ var dateGrammar = map[string]string{
 		STR_TO_DATE(DATE_FORMAT(dt, '%Y %U %w'), '%Y %U %w') | STR_TO_DATE(DATE_FORMAT(dt, '%Y %u %w'), '%Y %u %w')
 		STR_TO_DATE(DATE_FORMAT(dt, '%Y %j %r'), '%Y %j %r') | STR_TO_DATE(DATE_FORMAT(dt3, '%D %M %y %l %p %f'), '%D %M %y %l %p %f')`,
 	"timeexpr": `TIMEDIFF(<time>, <time>) | TIMEDIFF(dt, <datecolumn>) | ADDTIME(tm, <timetext>) | SEC_TO_TIME(<count> * 50) | TIME(<datecolumn>)
-		MAKETIME(<count>, 30, 15) | CAST(<time> AS TIME) | TIME(<timetext>) | tm + INTERVAL <count> MINUTE`,
+		MAKETIME(<count>, 30, 15) | CAST(<time> AS TIME) | TIME(<timetext>) | STR_TO_DATE('<clock>', '%T') | tm + INTERVAL <count> MINUTE`,
 	"unix":  "0 | 1711846800 | 1729989000 | 1729992600 | 1700000000.25 | -1 | 4102444800 | n",
 	"bound": "'<good>' | '<recent>' | '2024-<month>-<anyday>' | '<good> <clock>' | 2024<month><day> | '2024-2-3' | DATE('<recent>')",
 	"condition": `<datecolumn> <op> <bound> | <bound> <op> <datecolumn> | <datecolumn> BETWEEN <bound> AND <bound> | tm <op> '<clock>'

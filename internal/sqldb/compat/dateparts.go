@@ -74,8 +74,8 @@ func ofTime(name string, part func(time.Duration) int64) scalarFunction {
 // fieldFunction gives 0 for the zero date.
 func fieldFunction(name, unit string) scalarFunction {
 	return scalarFunction{name: name, minArgs: 1, maxArgs: 1, typ: returns(types.Int32), eval: func(c *evaluation) (any, error) {
-		if r, ok := c.args[0].dateOrZero(c.ctx); ok {
-			return int32(calendar.Units{unit}.Extract(calendar.FieldsOf(r.Date))), nil
+		if fields, ok := c.args[0].fields(c.ctx); ok {
+			return int32(calendar.Units{unit}.Extract(fields)), nil
 		}
 		return nil, nil
 	}}
@@ -125,12 +125,12 @@ func newExtract(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error
 	}
 	f := scalarFunction{name: "extract", minArgs: 1, maxArgs: 1, layout: "EXTRACT(" + name + " FROM %s)"}
 	f.typ, f.eval = returns(types.Int64), func(c *evaluation) (any, error) {
-		if arg := c.args[0]; units.HasTime() && !arg.hasDate(c.ctx) {
+		if arg := c.args[0]; units.HasTime() && !arg.mayBeDate(c.ctx) {
 			if clock, ok := arg.time(c.ctx); ok {
 				return units.Extract(calendar.FieldsOfTime(clock)), nil
 			}
-		} else if r, ok := arg.dateOrZero(c.ctx); ok {
-			return units.Extract(calendar.FieldsOf(r.Date)), nil
+		} else if fields, ok := arg.fields(c.ctx); ok {
+			return units.Extract(fields), nil
 		}
 		return nil, nil
 	}

@@ -195,6 +195,15 @@ func (o operand) dateOrZero(ctx *sql.Context) (calendar.Reading, bool) {
 	return r, ok
 }
 
+// fields also takes the zero date, and a date whose month or day is 0.
+func (o operand) fields(ctx *sql.Context) (calendar.Fields, bool) {
+	r, ok := o.dateOrZero(ctx)
+	if r.Partial != nil {
+		return *r.Partial, true
+	}
+	return calendar.FieldsOf(r.Date), ok
+}
+
 func forbidsZeroDates(ctx *sql.Context) bool {
 	mode := sql.LoadSqlMode(ctx)
 	return mode.ModeEnabled("NO_ZERO_DATE") || mode.ModeEnabled("TRADITIONAL")
@@ -248,6 +257,12 @@ func (o operand) hasDate(ctx *sql.Context) bool {
 	}
 	_, ok := calendar.ParseDatetime(o.scalar(ctx).text(ctx))
 	return ok
+}
+
+// mayBeDate is hasDate for the functions that try a date first, and so take '101112' for a day in 2010.
+func (o operand) mayBeDate(ctx *sql.Context) bool {
+	_, isDate := calendar.ParseDate(o.text(ctx))
+	return o.hasDate(ctx) || o.isText() && isDate && !strings.Contains(o.text(ctx), ":")
 }
 
 // timeValue is the engine's form of a TIME, cut to the range of one.

@@ -103,6 +103,7 @@ func DeclareVariables() {
 	session := sql.GetMysqlScope(sql.SystemVariableScope_Session)
 	// An unsigned type would take -1 for a huge position.
 	position := func(name string) sql.Type { return types.NewSystemIntType(name, 0, math.MaxInt64, false) }
+	sql.SystemVariables.AddSystemVariables(compat.TimeZoneVariables())
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
 		&sql.MysqlSystemVariable{Name: varMinPosition, Scope: session, Dynamic: true, Type: position(varMinPosition), Default: int64(0)},
 		&sql.MysqlSystemVariable{Name: varLastWrite, Scope: session, Type: position(varLastWrite), Default: int64(0)},

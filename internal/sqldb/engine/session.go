@@ -15,6 +15,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
 )
@@ -50,6 +51,8 @@ type Session struct {
 	engine   *Engine
 	client   Client
 	activity activity
+	// times follows @@time_zone.
+	times calendar.View
 
 	// mu is held during a statement, and by the timer that ends an old transaction. It guards all below.
 	mu       sync.Mutex
@@ -221,7 +224,7 @@ func (s *Session) release() {
 
 // Context returns a context in which go-mysql-server finds this session.
 func (s *Session) Context(ctx context.Context) *sql.Context {
-	return sql.NewContext(ctx,
+	return sql.NewContext(calendar.WithView(ctx, &s.times),
 		sql.WithSession(s),
 		sql.WithQuery(s.current.text),
 		sql.WithMemoryManager(s.engine.gms.MemoryManager),
@@ -290,6 +293,8 @@ func (s *Session) readSettings(ctx *sql.Context) {
 	executionTime, _ := get("max_execution_time").(int64)
 	level, _ := get("transaction_isolation").(string)
 	completion, _ := get("completion_type").(string)
+	zone, _ := calendar.Zone(get("time_zone").(string))
+	s.times.SetZone(zone)
 	mode := sql.LoadSqlMode(ctx)
 	s.settings = settings{
 		autocommit:  autocommit,

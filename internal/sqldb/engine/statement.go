@@ -138,6 +138,7 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 // enter checks the user's rights, and makes sure that there is a transaction.
 func (s *Session) enter(statement Statement) error {
 	s.current = statementState{role: s.client.Rights(), text: statement.Text, meant: s.meant(statement)}
+	s.times.StartStatement()
 	if s.current.role == NoAccess {
 		s.endTransaction()
 		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", s.client.User)

@@ -144,9 +144,9 @@ func ToDays(t time.Time) int64 {
 	return days
 }
 
-// FromDays undoes ToDays from year 1 on, and gives Zero before.
+// FromDays undoes ToDays from year 1 on, and gives Zero before that or well after the last date.
 func FromDays(days int64) (time.Time, bool) {
-	if days <= 365 {
+	if days <= 365 || days >= 3_652_500 {
 		return Zero, true
 	}
 	interval, ok := Units{"DAY"}.Interval(days)

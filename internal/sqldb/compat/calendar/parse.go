@@ -35,6 +35,8 @@ type Reading struct {
 	Absolute bool
 	// Truncated marks a text that went on after the date.
 	Truncated bool
+	// Partial is set for a text that is no date only because its month or its day is 0.
+	Partial *Fields
 }
 
 // cursor is what is left of a text.
@@ -149,7 +151,15 @@ func ParseDate(text string) (r Reading, ok bool) {
 	}
 	day, ok := Date(fields[yearField], fields[monthField], fields[dayField])
 	r.Date = day.Add(Clock(fields[hourField], fields[minuteField], fields[secondField]) + part)
-	return r, ok && fields[hourField] < 24 && fields[minuteField] < 60 && fields[secondField] < 60 && InRange(r.Date)
+	if fields[hourField] > 23 || fields[minuteField] > 59 || fields[secondField] > 59 {
+		return r, false
+	}
+	if month, day := fields[monthField], fields[dayField]; month*day == 0 && month <= 12 && day <= 31 {
+		partial := FieldsOfTime(TimeOfDay(r.Date))
+		partial.Year, partial.Month, partial.Day = fields[yearField], month, day
+		r.Partial = &partial
+	}
+	return r, ok && InRange(r.Date)
 }
 
 // dateFields counts no fields if the text is malformed.

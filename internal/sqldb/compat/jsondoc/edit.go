@@ -90,6 +90,11 @@ func (p Path) ArrayInsert(document, value Value) Value {
 
 // Remove is JSON_REMOVE, for a path that is not empty.
 func (p Path) Remove(document Value) Value {
+	if parent, _ := p[:len(p)-1].Lookup(document); len(p) > 1 && p.EndsInCell() && rank(parent) != rank(Array{}) {
+		if _, found := p.Lookup(document); found { // anything but an array is its own first cell
+			return p[:len(p)-1].Remove(document)
+		}
+	}
 	return p.changeParent(document, func(parent Value, last leg) Value {
 		if object, ok := parent.(Object); ok && last.kind == memberLeg {
 			object = maps.Clone(object)
