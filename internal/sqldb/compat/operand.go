@@ -293,7 +293,9 @@ func fractionDigits(ctx *sql.Context, e sql.Expression) int {
 	}
 }
 
-func datetimeType(digits int) sql.Type { return types.MustCreateDatetimeType(sqltypes.Datetime, digits) }
+func datetimeType(digits int) sql.Type {
+	return types.MustCreateDatetimeType(sqltypes.Datetime, digits)
+}
 
 // datetimeLike is the type of a DATETIME with as many digits as any of the arguments.
 func datetimeLike(ctx *sql.Context, args []sql.Expression) sql.Type {

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -23,6 +24,8 @@ type scalarFunction struct {
 	readsClock bool
 	// layout is the format of a call that is not written as name(a, b). Tables store their expressions as they print.
 	layout string
+	// separator stands between the arguments, where the engine, and so Dolt, has no ", ".
+	separator string
 }
 
 const manyArgs = math.MaxInt
@@ -85,7 +88,7 @@ func (c *scalarCall) String() string {
 	if c.function.layout != "" {
 		return fmt.Sprintf(c.function.layout, values...)
 	}
-	return c.function.name + "(" + strings.Join(texts, ", ") + ")"
+	return c.function.name + "(" + strings.Join(texts, cmp.Or(c.function.separator, ", ")) + ")"
 }
 
 func (c *scalarCall) Eval(ctx *sql.Context, row sql.Row) (any, error) {

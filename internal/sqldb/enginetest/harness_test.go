@@ -133,6 +133,7 @@ func (h *harness) QueryWithBindings(ctx *sql.Context, query string, _ sqlparser.
 	if refusal, ok := errors.AsType[*mysql.SQLError](err); ok && refusal.Num == mysql.ERParseError {
 		err = sql.ErrSyntaxError.New(refusal.Message)
 	}
+	dateSumAsText(query, schema, rows)
 	if sumOrAverage.MatchString(query) {
 		schema = sumsAsFloats(schema, rows)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -27,7 +28,7 @@ func (t *Table) newIndex(l *layout.Layout, described *layout.Index) *index {
 	}
 	for i, position := range described.Declared {
 		ix.names[i] = t.name + "." + l.Columns[position].Name
-		ix.columns[i] = sql.ColumnExpressionType{Expression: ix.names[i], Type: l.Columns[position].Codec.Type}
+		ix.columns[i] = sql.ColumnExpressionType{Expression: ix.names[i], Type: compat.BoundType(l.Columns[position].Codec.Type)}
 	}
 	return ix
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/tree"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/edits"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
@@ -256,7 +257,7 @@ func (r *Rows) AppendText(ctx *sql.Context, dst []byte, i int) (out []byte, null
 	if err != nil {
 		return dst, false, err
 	}
-	text, err := codec.Type.SQL(ctx, dst[len(dst):], value)
+	text, err := compat.WireValue(ctx, codec.Type, dst[len(dst):], value)
 	return append(dst, text.Raw()...), false, err
 }
 

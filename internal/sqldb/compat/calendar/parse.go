@@ -208,7 +208,9 @@ func ParseNumber(digits string) (Reading, bool) {
 		if width > len("YYYYMMDD") {
 			whole += "." + part
 		}
-		return ParseDate(whole)
+		r, ok := ParseDate(whole)
+		r.Partial = nil
+		return r, ok
 	}
 	return Reading{}, false
 }
