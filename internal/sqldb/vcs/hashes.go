@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/relaychain/relaychain/internal/addrcache"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
@@ -15,9 +16,16 @@ import (
 )
 
 const (
+	homeCacheBytes = 1 << 20
+	homeBytes      = 128
 	// recentEntries is how much of the log's end is tried before all refs are. Most hashes come from the change feed.
 	recentEntries = 256
 )
+
+// newHomes returns a cache for the database that each commit was last found in.
+func newHomes() *addrcache.Cache[string] {
+	return addrcache.New(homeCacheBytes, homeBytes, func(database string) int { return homeBytes + len(database) })
+}
 
 // commitAt finds a commit by its hash. All databases share one store, so having the chunk is not enough: a ref of this
 // database must reach the commit, now or at some position that the node's log still has.
@@ -26,16 +34,16 @@ func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commi
 	if err != nil {
 		return nil, err
 	}
-	main, err := defaultbranch.Find(ctx, t.view, database)
-	if err != nil {
-		return nil, err
+	if home, _ := t.repo.homes.Get(c.Addr); home == database {
+		return c, nil
 	}
 	s := search{view: t.view, source: t.source(), database: database, wanted: c, tried: make(map[chunk.Addr]bool)}
-	if found, err := s.run(ctx, main.Target); err != nil {
+	if found, err := s.run(ctx); err != nil {
 		return nil, err
 	} else if !found {
 		return nil, noSuchRevision(hash)
 	}
+	t.repo.homes.Set(c.Addr, database)
 	return c, nil
 }
 
@@ -69,39 +77,61 @@ type search struct {
 	source   tree.Source
 	database string
 	wanted   *commit.Commit
-	// tried has the targets of live refs that do not reach it.
+	// tried has the targets that were looked under. Many refs share one.
 	tried map[chunk.Addr]bool
 }
 
 // run tries the cheap and likely places first.
-func (s search) run(ctx context.Context, likely chunk.Addr) (bool, error) {
-	if found, err := s.under(ctx, likely); found || err != nil {
+func (s search) run(ctx context.Context) (bool, error) {
+	main, err := defaultbranch.Find(ctx, s.view, s.database)
+	if err != nil {
+		return false, err
+	}
+	if found, err := s.under(ctx, main.Target); found || err != nil {
 		return found, err
 	}
-	if found, err := s.isRecentHead(); found || err != nil {
+	head, oldest := s.view.Head().Position, s.view.OldestEvent()
+	if found, err := s.inLog(ctx, max(oldest, head-min(head, recentEntries))); found || unlessPruned(err) != nil {
 		return found, err
 	}
-	live := 0
-	for ref, err := range s.view.Refs(s.database, "") {
+	for ref, err := range s.view.Refs(s.database, "refs/") {
 		if err != nil {
 			return false, err
-		}
-		if live++; ref.IsProperty() || s.tried[ref.Target] {
-			continue
 		}
 		if found, err := s.under(ctx, ref.Target); found || err != nil {
 			return found, err
 		}
-		s.tried[ref.Target] = true
 	}
-	return s.wasAbandoned(ctx, live)
+	return s.inLog(ctx, oldest)
+}
+
+// inLog reports whether an entry after a position gave a ref the commit, or left it behind by a delete or a forced move.
+func (s search) inLog(ctx context.Context, after ledger.Position) (bool, error) {
+	for event, err := range s.view.Events(after) {
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return false, err
+		}
+		for _, c := range event.Changes {
+			switch {
+			case c.Ref.Database != s.database || c.Ref.IsProperty():
+			case c.New == s.wanted.Addr:
+				return true, nil
+			case c.Kind != ledger.Move:
+				if found, err := s.under(ctx, c.Old); found || err != nil {
+					return found, err
+				}
+			}
+		}
+	}
+	return false, nil
 }
 
 // under reports whether a ref's target reaches the commit. One that is zero or was collected reaches nothing.
 func (s search) under(ctx context.Context, target chunk.Addr) (bool, error) {
-	if err := ctx.Err(); err != nil || target.IsZero() {
+	if err := ctx.Err(); err != nil || target.IsZero() || s.tried[target] {
 		return false, err
 	}
+	s.tried[target] = true
 	head, err := commit.Peel(ctx, s.view, target)
 	if err != nil {
 		return false, unlessMissing(err)
@@ -117,62 +147,9 @@ func unlessMissing(err error) error {
 	return err
 }
 
-// isRecentHead reports whether one of the last entries pointed a ref at the commit, and that ref still lives.
-func (s search) isRecentHead() (bool, error) {
-	head := s.view.Head().Position
-	for event, err := range s.view.Events(max(s.view.OldestEvent(), head-min(head, recentEntries))) {
-		if err != nil {
-			return false, unlessPruned(err)
-		}
-		for _, c := range event.Changes {
-			if c.New != s.wanted.Addr || c.Ref.Database != s.database || c.Ref.IsProperty() {
-				continue
-			}
-			if now, err := s.view.Ref(c.Ref); err != nil || now.Incarnation == c.Incarnation {
-				return err == nil, err
-			}
-		}
-	}
-	return false, nil
-}
-
 func unlessPruned(err error) error {
 	if _, pruned := errors.AsType[*ledger.PrunedError](err); pruned {
 		return nil
 	}
 	return err
-}
-
-// wasAbandoned reports whether a delete or a forced move in the log left the commit behind. What came before the
-// database last had no refs belongs to a namesake that was dropped. live is the number of its refs now.
-func (s search) wasAbandoned(ctx context.Context, live int) (bool, error) {
-	// gained counts refs from the start of the log. If the database was ever empty, it was so when gained was least.
-	var gained, least int
-	var leastAt, foundAt ledger.Position
-	for event, err := range s.view.Events(s.view.OldestEvent()) {
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return false, err
-		}
-		for _, c := range event.Changes {
-			if c.Ref.Database != s.database || c.Kind == ledger.Move {
-				continue
-			}
-			switch c.Kind {
-			case ledger.Create:
-				gained++
-			case ledger.Delete:
-				gained--
-			}
-			if found, err := s.under(ctx, c.Old); err != nil {
-				return false, err
-			} else if found && !c.Ref.IsProperty() {
-				foundAt = event.Position
-			}
-		}
-		if gained <= least {
-			least, leastAt = gained, event.Position
-		}
-	}
-	wasEmpty := live-gained+least == 0
-	return foundAt != 0 && (!wasEmpty || foundAt > leastAt), nil
 }

@@ -37,6 +37,7 @@ type Repo struct {
 	maxBytes int64
 	nodes    *tree.Cache
 	tables   *table.Cache
+	homes    *addrcache.Cache[string]
 	heads    *addrcache.Cache[*commit.Commit]
 	queues   queues
 	supplies supplies
@@ -45,7 +46,9 @@ type Repo struct {
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
 func New(node repo.Node, maxBytes, cacheBytes int64) *Repo {
 	tables := table.NewCache(cacheBytes)
-	return &Repo{node: node, maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads()}
+	return &Repo{
+		node: node, maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
+	}
 }
 
 // Owner is the session that a transaction belongs to.
