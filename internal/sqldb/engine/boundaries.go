@@ -25,8 +25,14 @@ func (s *Session) crossBoundary(ctx *sql.Context, statement Statement) error {
 	case *sqlparser.Use:
 		s.current.incidental = !s.tx.active()
 	}
-	if commitsImplicitly(statement.AST) {
-		return s.commitImplicitly(ctx)
+	if !commitsImplicitly(statement.AST) || s.locks.onlyRead() { // which has nothing to commit, and keeps its snapshot
+		return nil
+	}
+	if err := s.commitImplicitly(ctx); err != nil {
+		return err
+	}
+	if flush, ok := statement.AST.(*sqlparser.Flush); ok && flush.Option.ReadLock && s.locks == nil {
+		return s.lockEverything(ctx)
 	}
 	return nil
 }
@@ -69,14 +75,19 @@ func (s *Session) startTransaction(ctx *sql.Context, access string, snapshot boo
 
 // completeTransaction runs the end of a COMMIT or ROLLBACK, and then its AND CHAIN or RELEASE.
 func (s *Session) completeTransaction(statement Statement, end func() error) error {
+	chains := statement.chain.or(s.settings.completion == "CHAIN")
+	releases := statement.release.or(s.settings.completion == "RELEASE")
+	if s.locks.onlyRead() && !chains && !releases {
+		return nil
+	}
 	ended := s.traits
 	err := end()
 	s.traits = s.settings.traits
 	if err != nil {
 		return err
 	}
-	s.released = statement.release.or(s.settings.completion == "RELEASE")
-	if statement.chain.or(s.settings.completion == "CHAIN") {
+	s.released = releases
+	if chains {
 		s.locks = nil
 		s.traits, s.tx.explicit, s.current.commit = ended, true, false
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -127,8 +128,13 @@ func (s *Session) limitRows(rows sql.RowIter) sql.RowIter {
 	if limit >= noSelectLimit || !takesSelectLimit(s.current.meant.AST) {
 		return rows
 	}
-	return &firstRows{rows, limit}
+	query, _ := s.current.meant.AST.(*sqlparser.Select)
+	return &firstRows{RowIter: rows, left: limit, readsAll: query != nil && query.QueryOpts.SQLCalcFoundRows}
 }
+
+// limitedListings are the kinds of SHOW that MySQL runs as a SELECT.
+var limitedListings = setOf("charset", "collation", "columns", "databases", "fields", "index", "schemas", "status",
+	"table status", "tables", "variables")
 
 func takesSelectLimit(ast sqlparser.Statement) bool {
 	switch ast := ast.(type) {
@@ -138,6 +144,8 @@ func takesSelectLimit(ast sqlparser.Statement) bool {
 		return ast.Limit == nil
 	case *sqlparser.ParenSelect:
 		return takesSelectLimit(ast.Select)
+	case *sqlparser.Show:
+		return limitedListings[strings.ToLower(ast.Type)]
 	}
 	return false
 }
@@ -145,11 +153,18 @@ func takesSelectLimit(ast sqlparser.Statement) bool {
 type firstRows struct {
 	sql.RowIter
 	left int64
+	// readsAll has the other rows read too, for FOUND_ROWS() to count.
+	readsAll bool
 }
 
 func (f *firstRows) Next(ctx *sql.Context) (sql.Row, error) {
-	if f.left == 0 {
-		return nil, io.EOF
+	for f.left == 0 {
+		if !f.readsAll {
+			return nil, io.EOF
+		}
+		if _, err := f.RowIter.Next(ctx); err != nil {
+			return nil, err
+		}
 	}
 	f.left--
 	return f.RowIter.Next(ctx)

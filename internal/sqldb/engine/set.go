@@ -27,7 +27,11 @@ func (s *Session) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowI
 		field, _ := assignment.(*expression.SetField)
 		variable, isSystem := field.LeftChild.(*expression.SystemVar)
 		if !isSystem {
-			assignments = append(assignments, assignment)
+			value, err := field.RightChild.Eval(ctx, row)
+			if err != nil {
+				return nil, err
+			}
+			assignments = append(assignments, expression.NewSetField(field.LeftChild, literalOf(value)))
 			continue
 		}
 		name := strings.ToLower(variable.Name)
@@ -35,7 +39,7 @@ func (s *Session) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowI
 		if err != nil {
 			return nil, err
 		}
-		literal := expression.NewLiteral(value, types.ApproximateTypeFromValue(value))
+		literal := literalOf(value)
 		if synonym, isTrait := synonyms[name]; isTrait {
 			once := s.isForNextTransaction(name)
 			if once && s.tx.active() {
@@ -66,6 +70,10 @@ func (s *Session) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowI
 	return s.engine.gms.Analyzer.ExecBuilder.Build(ctx, plan.NewSet(assignments), row)
 }
 
+func literalOf(value any) sql.Expression {
+	return expression.NewLiteral(value, types.ApproximateTypeFromValue(value))
+}
+
 func (s *Session) checkedValue(ctx *sql.Context, variable *expression.SystemVar, source sql.Expression, row sql.Row) (any, error) {
 	name := strings.ToLower(variable.Name)
 	if !variable.Scope.IsSessionOnly() {
@@ -83,6 +91,14 @@ func (s *Session) checkedValue(ctx *sql.Context, variable *expression.SystemVar,
 	// Clients lift the limit with MySQL's default, which the engine's signed type would take for -1.
 	if limit, ok := value.(uint64); ok && name == "sql_select_limit" {
 		value = min(limit, math.MaxInt64)
+	}
+	if name == "sql_mode" {
+		if value, err = normalSetting(ctx, variable.Type(ctx), value); err != nil {
+			return nil, err
+		}
+		if flags, ok := value.(string); ok {
+			value = withImpliedModes(flags)
+		}
 	}
 	old, _ := variable.Eval(ctx, row)
 	definition, _, _ := sql.SystemVariables.GetGlobal(name)

@@ -17,6 +17,24 @@ var acceptedModes = setOf(
 	sql.IgnoreSpace, "NO_AUTO_CREATE_USER", sql.NoDirInCreate, sql.NoEngineSubstitution,
 )
 
+// impliedModes has the flags that stand for several.
+var impliedModes = map[string]string{
+	sql.ANSI: "REAL_AS_FLOAT,PIPES_AS_CONCAT,ANSI_QUOTES,IGNORE_SPACE,ONLY_FULL_GROUP_BY",
+	sql.Traditional: "STRICT_TRANS_TABLES,STRICT_ALL_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO," +
+		"NO_ENGINE_SUBSTITUTION",
+}
+
+// withImpliedModes spells those out, as clients that look for one flag in @@sql_mode expect.
+func withImpliedModes(flags string) string {
+	all := flags
+	for flag := range strings.SplitSeq(strings.ToUpper(flags), ",") {
+		if implied, found := impliedModes[flag]; found {
+			all += "," + implied
+		}
+	}
+	return all
+}
+
 func checkSQLMode(flags string) error {
 	for flag := range strings.SplitSeq(strings.ToUpper(flags), ",") {
 		if flag != "" && !acceptedModes[flag] {

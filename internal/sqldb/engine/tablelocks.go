@@ -14,7 +14,7 @@ import (
 )
 
 var errReadLocked = mysql.NewSQLError(mysql.ERTableNotLockedForWrite, mysql.SSUnknownSQLState,
-	"LOCK TABLES has locked no table for writing; UNLOCK TABLES first")
+	"this session holds only read locks; UNLOCK TABLES first")
 
 // tableLocks are those of LOCK TABLES. They keep nobody waiting. Instead, their holder never sees another's change to a
 // locked table, and never commits after one: with READ locks alone it keeps one snapshot, and otherwise it fails.
@@ -65,6 +65,15 @@ func (s *Session) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.Row
 	}
 	s.locks, s.current.commit = locks, false
 	return sql.RowsToRowIter(), nil
+}
+
+// lockEverything runs FLUSH TABLES WITH READ LOCK.
+func (s *Session) lockEverything(ctx *sql.Context) error {
+	if _, err := s.tx.View(ctx); err != nil {
+		return err
+	}
+	s.locks, s.current.commit = &tableLocks{}, false
+	return nil
 }
 
 // tablesRead lists the tables in a plan, those of its subqueries included.

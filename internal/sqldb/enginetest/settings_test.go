@@ -50,6 +50,7 @@ func TestSelectLimit(t *testing.T) {
 		{Query: "SELECT * FROM t", Want: "1,1,1"},
 		{Query: "SELECT DISTINCT v FROM t ORDER BY v DESC", Want: "3"},
 		{Query: "SELECT v FROM t GROUP BY v HAVING v > 1 ORDER BY v", Want: "2"},
+		{Setup: []string{"CREATE TABLE u (id INT)"}, Query: "SHOW TABLES", Want: "t"},
 		{Query: "SELECT 1 UNION SELECT 2", Want: "1"},
 		{Query: "SELECT id FROM t ORDER BY id LIMIT 2", Want: "1; 2"},
 		{Query: "SELECT id + 1 FROM t ORDER BY v LIMIT 2 OFFSET 1", Want: "3; 4"},
@@ -59,6 +60,18 @@ func TestSelectLimit(t *testing.T) {
 		{Setup: []string{"SET sql_select_limit = DEFAULT"}, Query: "SELECT id FROM t ORDER BY id", Want: "1; 2; 3"},
 		{Setup: []string{"SET sql_select_limit = 18446744073709551615"}, Query: "SELECT v FROM t", Want: "1; 2; 3"},
 	}...)...)
+}
+
+func TestSelectLimitLeavesRowsToBeCounted(t *testing.T) {
+	c := compattest.Ours(t).Fresh(t)
+	c.Must(t, settingsSetup...)
+	c.Must(t, "SET sql_select_limit = 1", "SELECT SQL_CALC_FOUND_ROWS * FROM t")
+	assert.Equal(t, "3", c.Ask("SELECT FOUND_ROWS()"))
+}
+
+func TestSetComputesAllValuesFirst(t *testing.T) {
+	swap := []string{"SET @a = 1, @b = 2", "SET @a = @b, @b = @a"}
+	compattest.Run(t, swap, compattest.Case{Query: "SELECT @a, @b", Want: "2,1"})
 }
 
 func TestMaxExecutionTime(t *testing.T) {
@@ -95,6 +108,7 @@ func TestSQLModes(t *testing.T) {
 		{Setup: []string{"SET sql_mode = 'TRADITIONAL'"}, Query: "UPDATE t SET v = 1 / 0", Want: "error: 1365"},
 		{Setup: []string{"SET sql_mode = 'TRADITIONAL'"}, Query: "INSERT INTO t VALUES (9, 1 % 0, 0)", Want: "error: 1365"},
 		{Setup: []string{"SET sql_mode = 'TRADITIONAL'"}, Query: "SELECT 1 / 0", Want: "NULL"},
+		{Setup: []string{"SET sql_mode = traditional"}, Query: "SELECT @@sql_mode LIKE '%STRICT_ALL%'", Want: "1"},
 	}...)
 }
 

@@ -1,0 +1,32 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// The parser lacks LOCK TABLE and UNLOCK TABLE in the singular, and a START TRANSACTION with two characteristics.
+func init() { Register(Correction{Name: "transactionsyntax", Tokens: restateTransactionSyntax}) }
+
+func restateTransactionSyntax(tokens []Token) ([]Token, error) {
+	if len(tokens) < 2 {
+		return tokens, nil
+	}
+	switch first := tokens[0].Kind; {
+	case (first == sqlparser.LOCK || first == sqlparser.UNLOCK) && tokens[1].Kind == sqlparser.TABLE:
+		return slices.Replace(tokens, 1, 2, Tokens("TABLES")...), nil
+	case first == sqlparser.START:
+		// Every START TRANSACTION takes a snapshot, so that can be left unsaid.
+		for _, snapshot := range []string{", WITH CONSISTENT SNAPSHOT", "WITH CONSISTENT SNAPSHOT ,"} {
+			words := Tokens(snapshot)
+			words = words[:len(words)-1] // the closing space
+			for i := 2; i+len(words) <= len(tokens); i++ {
+				if slices.EqualFunc(tokens[i:i+len(words)], words, func(a, b Token) bool { return a.Kind == b.Kind }) {
+					return slices.Delete(tokens, i, i+len(words)), nil
+				}
+			}
+		}
+	}
+	return tokens, nil
+}
