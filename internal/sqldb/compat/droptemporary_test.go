@@ -10,5 +10,7 @@ import (
 func TestDropTemporarySparesOtherTables(t *testing.T) {
 	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY)"},
 		compattest.Case{Query: "DROP TEMPORARY TABLE t", Want: "error: Unknown"},
-		compattest.Case{Setup: []string{"DROP TEMPORARY TABLE IF EXISTS t"}, Query: "SELECT COUNT(*) FROM t", Want: "0"})
+		compattest.Case{
+			Setup: []string{"DROP TEMPORARY TABLE IF EXISTS t"}, Query: "SELECT COUNT(*) FROM t", Want: "0",
+		})
 }

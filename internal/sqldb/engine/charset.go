@@ -30,7 +30,11 @@ var clientCharsets = []sql.CharacterSetID{
 }
 
 func checkClientCharset(name string) error {
-	if charset, err := sql.ParseCharacterSet(name); err != nil || !slices.Contains(clientCharsets, charset) {
+	charset, err := sql.ParseCharacterSet(name)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(clientCharsets, charset) {
 		return mysql.NewSQLError(mysql.ERUnknownCharacterSet, "42000",
 			"a connection cannot use the character set '%s'; use utf8mb4, utf8mb3, latin1, ascii or binary", name)
 	}

@@ -89,7 +89,8 @@ func (s *Session) checkGuards(ast sqlparser.Statement) error {
 			return unsupported("the hint SET_VAR is not supported; use SET")
 		}
 	}
-	if where, limit, isEdit := editClauses(ast); isEdit && s.settings.guards.safeUpdates && where == nil && limit == nil {
+	where, limit, isEdit := editClauses(ast)
+	if isEdit && s.settings.guards.safeUpdates && where == nil && limit == nil {
 		return errUnsafeUpdate
 	}
 	return nil

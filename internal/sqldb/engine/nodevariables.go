@@ -26,7 +26,7 @@ func declareInnoDBVariables() {
 }
 
 // publishNodeVariables sets the global variables that say whether the node takes writes.
-// go-mysql-server keeps those for the whole process, which runs one node. Proxies pick the writer by @@global.read_only.
+// Proxies pick the writer by them. go-mysql-server keeps them for the whole process, which runs one node.
 func publishNodeVariables(node repo.Node) {
 	stage, err := node.NewStage()
 	if err == nil {

@@ -28,7 +28,8 @@ func (s *Session) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prep
 		if err != nil {
 			return err
 		}
-		if text = "NULL"; value != nil {
+		text = "NULL"
+		if value != nil {
 			if text, _, err = types.ConvertToCollatedString(ctx, value, kind); err != nil {
 				return err
 			}
@@ -39,7 +40,8 @@ func (s *Session) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prep
 		return err
 	}
 	if !s.prepared.put(ast.Name, int64(len(text)), MaxPreparedBytes) {
-		return fmt.Errorf("a session's prepared statements may have %d bytes together; DEALLOCATE some", MaxPreparedBytes)
+		return fmt.Errorf("a session's prepared statements may have %d bytes together; DEALLOCATE some",
+			MaxPreparedBytes)
 	}
 	outer.AST, s.current.meant = &sqlparser.Prepare{Name: ast.Name, Expr: inner.Text}, inner
 	schema, rows, err := s.execute(ctx, outer, nil, consume)

@@ -74,7 +74,9 @@ func literalOf(value any) sql.Expression {
 	return expression.NewLiteral(value, types.ApproximateTypeFromValue(value))
 }
 
-func (s *Session) checkedValue(ctx *sql.Context, variable *expression.SystemVar, source sql.Expression, row sql.Row) (any, error) {
+func (s *Session) checkedValue(
+	ctx *sql.Context, variable *expression.SystemVar, source sql.Expression, row sql.Row,
+) (any, error) {
 	name := strings.ToLower(variable.Name)
 	if !variable.Scope.IsSessionOnly() {
 		if err := s.require(Admin, "setting @@global."+name); err != nil {

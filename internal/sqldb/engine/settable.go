@@ -28,9 +28,9 @@ var harmlessVariables = setOf(
 	"big_tables", "bulk_insert_buffer_size", "default_storage_engine", "default_tmp_storage_engine",
 	"eq_range_index_dive_limit", "information_schema_stats_expiry", "inmemory_joins", "internal_tmp_mem_storage_engine",
 	"join_buffer_size", "low_priority_updates", "max_heap_table_size", "max_length_for_sort_data", "max_seeks_for_key",
-	"max_sort_length", "myisam_sort_buffer_size", "net_buffer_length", "optimizer_prune_level", "optimizer_search_depth",
-	"query_cache_type", "range_optimizer_max_mem_size", "read_buffer_size", "read_rnd_buffer_size",
-	"sort_buffer_size", "sql_big_selects", "sql_buffer_result", "tmp_table_size",
+	"max_sort_length", "myisam_sort_buffer_size", "net_buffer_length", "optimizer_prune_level",
+	"optimizer_search_depth", "query_cache_type", "range_optimizer_max_mem_size", "read_buffer_size",
+	"read_rnd_buffer_size", "sort_buffer_size", "sql_big_selects", "sql_buffer_result", "tmp_table_size",
 	// These are about MySQL's logs. Its dumps set some of them.
 	"binlog_format", "binlog_row_image", "gtid_purged", "long_query_time", "min_examined_row_limit", "sql_log_bin",
 	"sql_log_off",
@@ -82,7 +82,8 @@ func checkSetting(ctx *sql.Context, variable sql.SystemVariable, old, value any)
 	case effectiveVariables[name] || harmlessVariables[name] || strings.HasPrefix(name, ownPrefix):
 		return nil
 	}
-	if old, err = normalSetting(ctx, kind, old); err == nil && old == value {
+	old, err = normalSetting(ctx, kind, old)
+	if err == nil && old == value {
 		return nil
 	}
 	return unsupported("setting %s to '%v' is not supported, as it would have no effect", name, value)

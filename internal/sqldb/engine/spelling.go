@@ -15,7 +15,8 @@ func (s *Session) spelling(name string) string {
 		return name
 	}
 	written, lowered := loweredDatabase(s.current.meant.AST)
-	if written = cmp.Or(written, s.GetCurrentDatabase()); lowered && strings.ToLower(written) == name {
+	written = cmp.Or(written, s.GetCurrentDatabase())
+	if lowered && strings.ToLower(written) == name {
 		return written
 	}
 	return name

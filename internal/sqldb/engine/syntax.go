@@ -27,6 +27,8 @@ type clauses struct {
 	unscoped []string
 }
 
+var errChainAndRelease = mysql.NewSQLError(mysql.ERParseError, "42000", "AND CHAIN and RELEASE exclude each other")
+
 // choice is a clause that may be given, negated, or left to a variable.
 type choice uint8
 
@@ -69,7 +71,7 @@ func (s *Session) Parse(text string, multi bool) (statement Statement, rest stri
 	statement = Statement{Text: first, AST: ast}
 	statement.clauses = s.clausesOf(statement)
 	if statement.chain == yes && statement.release == yes {
-		return Statement{}, "", mysql.NewSQLError(mysql.ERParseError, "42000", "AND CHAIN and RELEASE exclude each other")
+		return Statement{}, "", errChainAndRelease
 	}
 	return statement, rest + unread, s.applySQLMode(statement)
 }

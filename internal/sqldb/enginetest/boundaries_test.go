@@ -24,8 +24,10 @@ var boundarySetup = []string{
 
 // In these lists of statements, # stands for a number that no other step has. A list is picked first, then a statement.
 var (
-	writeSteps = []string{"INSERT INTO t VALUES (#)", "INSERT INTO t VALUES (#), (#)", "DELETE FROM t WHERE id % 7 = # % 7"}
-	readSteps  = []string{
+	writeSteps = []string{
+		"INSERT INTO t VALUES (#)", "INSERT INTO t VALUES (#), (#)", "DELETE FROM t WHERE id % 7 = # % 7",
+	}
+	readSteps = []string{
 		"SELECT COUNT(*) FROM t", "SELECT * FROM v", "SELECT * FROM w", "EXECUTE looks", "SELECT 1",
 		"SELECT COUNT(*) FROM theirs", "SELECT id FROM theirs WHERE id BETWEEN 0 AND 999 ORDER BY id",
 		"SELECT @@autocommit, @@transaction_isolation, @@transaction_read_only",
@@ -48,9 +50,11 @@ var (
 	}
 	savepointSteps = []string{"SAVEPOINT a", "SAVEPOINT b", "ROLLBACK TO a", "ROLLBACK TO b", "RELEASE SAVEPOINT a"}
 	otherSteps     = []string{
-		"CREATE TABLE n# (id INT)", "CREATE VIEW n# AS SELECT * FROM v", "ALTER TABLE spare ADD n# INT", "TRUNCATE spare",
+		"CREATE TABLE n# (id INT)", "CREATE VIEW n# AS SELECT * FROM v", "ALTER TABLE spare ADD n# INT",
+		"TRUNCATE spare",
 		"DROP TABLE IF EXISTS absent", "CREATE INDEX n# ON spare (id)", "CREATE DATABASE IF NOT EXISTS db",
-		"LOCK TABLES t WRITE, theirs READ, v READ, w READ", "UNLOCK TABLES", "USE db", "PREPARE other FROM 'SELECT * FROM v'",
+		"LOCK TABLES t WRITE, theirs READ, v READ, w READ", "UNLOCK TABLES", "USE db",
+		"PREPARE other FROM 'SELECT * FROM v'",
 	}
 	// The second connection writes to a table of its own, or looks at what the first has committed.
 	secondSteps = []string{"2: INSERT INTO theirs VALUES (#)", "2: INSERT INTO theirs VALUES (#)", "2: SELECT * FROM v"}

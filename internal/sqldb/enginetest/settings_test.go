@@ -11,7 +11,8 @@ import (
 )
 
 var settingsSetup = []string{
-	"CREATE TABLE t (id INT PRIMARY KEY, k INT, v INT, KEY (k))", "INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3)",
+	"CREATE TABLE t (id INT PRIMARY KEY, k INT, v INT, KEY (k))",
+	"INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3)",
 }
 
 // under gives each of the cases a setting.
@@ -78,7 +79,9 @@ func TestMaxExecutionTime(t *testing.T) {
 	const endless = "SELECT COUNT(*) FROM t WHERE SLEEP(3600) = 0"
 	compattest.Run(t, settingsSetup,
 		compattest.Case{Setup: []string{"SET max_execution_time = 20"}, Query: endless, Want: "error: 3024"},
-		compattest.Case{Query: strings.Replace(endless, " ", " /*+ max_execution_time(20) */ ", 1), Want: "error: 3024"},
+		compattest.Case{
+			Query: strings.Replace(endless, " ", " /*+ max_execution_time(20) */ ", 1), Want: "error: 3024",
+		},
 		compattest.Case{Setup: []string{"SET max_execution_time = 1"}, Query: "UPDATE t SET v = SLEEP(0.01)"})
 
 	c := compattest.Ours(t).Fresh(t)
@@ -90,23 +93,41 @@ func TestMaxExecutionTime(t *testing.T) {
 }
 
 func TestSQLModes(t *testing.T) {
-	stored := []string{`CREATE TABLE p (s VARCHAR(9) PRIMARY KEY, d VARCHAR(9) DEFAULT 'a\b')`, `INSERT INTO p (s) VALUES ('C:\new')`}
+	stored := []string{
+		`CREATE TABLE p (s VARCHAR(9) PRIMARY KEY, d VARCHAR(9) DEFAULT 'a\b')`,
+		`INSERT INTO p (s) VALUES ('C:\new')`,
+	}
 	compattest.Run(t, nil, under("sql_mode = 'NO_BACKSLASH_ESCAPES'", []compattest.Case{
 		{Query: `SELECT HEX('C:\new'), HEX("\"), 'it''s\' /* ' */, HEX('\0')`, Want: `433A5C6E6577,5C,it's\,5C30`},
 		{Query: "SELECT 1 AS `'`, LENGTH('\\n') -- '", Want: "1,2"},
-		{Query: `SELECT 'a\b' LIKE 'a\b', 'a\b' LIKE 'a\_', 'a_' LIKE 'a\_', 'a_' LIKE 'a|_' ESCAPE '|'`, Want: "1,1,0,1"},
+		{
+			Query: `SELECT 'a\b' LIKE 'a\b', 'a\b' LIKE 'a\_', 'a_' LIKE 'a\_', 'a_' LIKE 'a|_' ESCAPE '|'`,
+			Want:  "1,1,0,1",
+		},
 		{Setup: stored, Query: `SELECT s, d FROM p WHERE s = 'C:\new'`, Want: `C:\new,a\b`},
-		{Setup: []string{`CREATE VIEW v AS SELECT 'a\n' AS s`, "SET sql_mode = ''"}, Query: "SELECT s FROM v", Want: `a\n`},
+		{
+			Setup: []string{`CREATE VIEW v AS SELECT 'a\n' AS s`, "SET sql_mode = ''"},
+			Query: "SELECT s FROM v", Want: `a\n`,
+		},
 		{Setup: []string{`PREPARE p FROM 'SET @n = LENGTH(''\n'')'`, "EXECUTE p"}, Query: "SELECT @n", Want: "2"},
 		{Query: `CREATE VIEW v AS SELECT 'a' LIKE 'b'`, Want: "error: needs an ESCAPE", Refused: true},
 	}...)...)
 	compattest.Run(t, settingsSetup, []compattest.Case{
 		{Setup: []string{"SET sql_mode = 'ANSI_QUOTES'"}, Query: `SELECT "v" FROM "t" WHERE "id" = 2`, Want: "2"},
-		{Setup: []string{"SET sql_mode = 'ANSI_QUOTES'"}, Query: `SELECT v FROM t WHERE id = "k" AND id = 2`, Want: "2"},
+		{
+			Setup: []string{"SET sql_mode = 'ANSI_QUOTES'"},
+			Query: `SELECT v FROM t WHERE id = "k" AND id = 2`, Want: "2",
+		},
 		{Setup: []string{"SET sql_mode = 'ANSI'"}, Query: `SELECT "v" || 'x' FROM t WHERE id = 2`, Want: "2x"},
-		{Setup: []string{"SET sql_mode = 'ANSI'"}, Query: "CREATE TABLE u (r REAL)", Want: "error: REAL", Refused: true},
+		{
+			Setup: []string{"SET sql_mode = 'ANSI'"},
+			Query: "CREATE TABLE u (r REAL)", Want: "error: REAL", Refused: true,
+		},
 		{Setup: []string{"SET sql_mode = 'TRADITIONAL'"}, Query: "UPDATE t SET v = 1 / 0", Want: "error: 1365"},
-		{Setup: []string{"SET sql_mode = 'TRADITIONAL'"}, Query: "INSERT INTO t VALUES (9, 1 % 0, 0)", Want: "error: 1365"},
+		{
+			Setup: []string{"SET sql_mode = 'TRADITIONAL'"},
+			Query: "INSERT INTO t VALUES (9, 1 % 0, 0)", Want: "error: 1365",
+		},
 		{Setup: []string{"SET sql_mode = 'TRADITIONAL'"}, Query: "SELECT 1 / 0", Want: "NULL"},
 		{Setup: []string{"SET sql_mode = traditional"}, Query: "SELECT @@sql_mode LIKE '%STRICT_ALL%'", Want: "1"},
 	}...)
@@ -115,8 +136,10 @@ func TestSQLModes(t *testing.T) {
 func TestSettingsThatWouldBeIgnoredAreRefused(t *testing.T) {
 	c := compattest.Ours(t).Fresh(t)
 	for _, setting := range []string{
-		"sql_mode = 'HIGH_NOT_PRECEDENCE'", "sql_mode = CONCAT(@@sql_mode, ',pad_char_to_full_length')", "sql_mode = 64",
-		"GLOBAL sql_mode = 'ALLOW_INVALID_DATES'", "GLOBAL read_only = 1", "GLOBAL max_connections = 5", "timestamp = 1000",
+		"sql_mode = 'HIGH_NOT_PRECEDENCE'", "sql_mode = CONCAT(@@sql_mode, ',pad_char_to_full_length')",
+		"sql_mode = 64",
+		"GLOBAL sql_mode = 'ALLOW_INVALID_DATES'", "GLOBAL read_only = 1", "GLOBAL max_connections = 5",
+		"timestamp = 1000",
 		"insert_id = 5", "sql_auto_is_null = 1", "div_precision_increment = 8", "default_week_format = 1",
 		"lc_time_names = 'de_DE'", "sql_require_primary_key = ON", "cte_max_recursion_depth = 5", "max_join_size = 10",
 		"block_encryption_mode = 'aes-256-cbc'", "explicit_defaults_for_timestamp = 0", "sql_quote_show_create = 0",
