@@ -1,0 +1,23 @@
+package primary
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+// A Raft log that is replayed must give the entries that it gave when twins were allowed.
+func TestOnlyAWriteOfTheFirstKindMayCreateTwins(t *testing.T) {
+	data := (&write{Proposal: &ledger.Proposal{Database: "db"}}).encode()
+	current, err := decodeWrite(data)
+	require.NoError(t, err)
+	require.False(t, current.AllowTwins)
+
+	data[0] = 1
+	require.True(t, isWrite(data))
+	stored, err := decodeWrite(data)
+	require.NoError(t, err)
+	require.True(t, stored.AllowTwins)
+}
