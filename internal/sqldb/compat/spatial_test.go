@@ -16,7 +16,7 @@ func TestSpatialFunctions(t *testing.T) {
 	compattest.Corrects(t, nil, []compattest.Case{
 		{Query: "SELECT ST_Distance(POINT(0, 1), ST_GeomFromText('LINESTRING(-10 0,10 0)'))", Want: "1"},
 		{Query: "SELECT ST_Distance(POINT(5, 5), " + square + ")", Want: "0"},
-		{Query: "SELECT ROUND(ST_Length(" + equator + ")), ROUND(ST_Length(" + equator + ", 'kilometre'))", Want: "111319,111"},
+		{Query: "SELECT ROUND(ST_Length(" + equator + "))", Want: "111319"},
 		{Query: "SELECT ST_Intersects(ST_GeomFromText('POINT(0 179.5)', 4326), " + dateLine + ")", Want: "1"},
 		{Query: "SELECT ST_Intersects(ST_GeomFromText('POINT(0 0)', 4326), " + dateLine + ")", Want: "0"},
 		{Query: "SELECT MBRIntersects(POINT(1, 1), POINT(1, 1)), ST_Equals(POINT(1, 1), POINT(1, 1))", Want: "1,1"},

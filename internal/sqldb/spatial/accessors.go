@@ -12,7 +12,7 @@ import (
 // accessors has the functions that describe a geometry or pick a part of it.
 func accessors() map[string]function {
 	collections := []string{multiPointKind, multiLineKind, multiPolygonKind, collectionKind}
-	countHoles := ofParts(types.Int64, 1, func(_ *arguments, rings []value) any { return int64(len(rings) - 1) }, polygonKind)
+	countHoles := func(_ *arguments, rings []value) any { return int64(len(rings) - 1) }
 	count := func(_ *arguments, parts []value) any { return int64(len(parts)) }
 	first := func(_ *arguments, parts []value) any { return parts[0] }
 	last := func(_ *arguments, parts []value) any { return parts[len(parts)-1] }
@@ -22,8 +22,8 @@ func accessors() map[string]function {
 		"st_startpoint":       ofParts(typeOf[pointKind], 1, first, lineKind),
 		"st_endpoint":         ofParts(typeOf[pointKind], 1, last, lineKind),
 		"st_pointn":           ofParts(typeOf[pointKind], 2, nth, lineKind),
-		"st_numinteriorring":  countHoles,
-		"st_numinteriorrings": countHoles,
+		"st_numinteriorring":  ofParts(types.Int64, 1, countHoles, polygonKind),
+		"st_numinteriorrings": ofParts(types.Int64, 1, countHoles, polygonKind),
 		"st_exteriorring":     ofParts(typeOf[lineKind], 1, first, polygonKind),
 		"st_interiorringn":    ofParts(typeOf[lineKind], 2, hole, polygonKind),
 		"st_numgeometries":    ofParts(types.Int64, 1, count, collections...),
@@ -44,7 +44,9 @@ func accessors() map[string]function {
 func dimension(g value) int { return geometry.New(g.SetSRID(0)).Dimension() }
 
 func ofGeometry(result sql.Type, describe func(value) any) function {
-	return function{least: 1, most: 1, result: result, evaluate: func(a *arguments) any { return describe(a.unchecked(0)) }}
+	return function{least: 1, most: 1, result: result, evaluate: func(a *arguments) any {
+		return describe(a.unchecked(0))
+	}}
 }
 
 // ofParts makes a function that is NULL for other kinds of geometry than those given.

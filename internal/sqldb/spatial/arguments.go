@@ -2,12 +2,12 @@ package spatial
 
 import (
 	"math"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/spatial/geometry"
 )
 
@@ -17,8 +17,17 @@ type arguments struct {
 	ctx    *sql.Context
 	call   *call
 	values []any
-	room   [3]any
 	err    error
+	// scratch holds the shapes of the first two arguments, and keeps their memory from one row to the next.
+	scratch [2]geometry.Shape
+}
+
+var spareArguments = sync.Pool{New: func() any { return new(arguments) }}
+
+func newArguments(ctx *sql.Context, c *call) *arguments {
+	a := spareArguments.Get().(*arguments)
+	a.ctx, a.call, a.values, a.err = ctx, c, a.values[:0], nil
+	return a
 }
 
 func (a *arguments) has(i int) bool { return i < len(a.values) }
@@ -91,11 +100,7 @@ func (a *arguments) unchecked(i int) value {
 	case value:
 		return v
 	case string, []byte:
-		if bounds.CheckShape(v) != nil {
-			break
-		}
-		converted, _, err := types.GeometryType{}.Convert(a.ctx, v)
-		if g, ok := converted.(value); ok && err == nil && isWellFormed(g) && len(g.Serialize()) == len(a.text(i)) {
+		if g, ok := decode([]byte(a.text(i))); ok {
 			return g
 		}
 	}
@@ -133,11 +138,13 @@ func (a *arguments) shape(i int) *geometry.Shape {
 	}
 	g := a.geometry(i)
 	a.requireComputable(g.GetSRID())
-	shape := geometry.New(g)
 	if _, constant := a.call.args[i].(*expression.Literal); constant && a.err == nil {
+		shape := geometry.New(g)
 		a.call.prepared[i].Store(shape)
+		return shape
 	}
-	return shape
+	a.scratch[i].Reset(g)
+	return &a.scratch[i]
 }
 
 // shapes gives the first two arguments, which must be in one reference system, or false if they are unfit.

@@ -99,8 +99,8 @@ func (c *call) WithChildren(_ *sql.Context, args ...sql.Expression) (sql.Express
 }
 
 func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
-	a := arguments{ctx: ctx, call: c}
-	a.values = a.room[:0]
+	a := newArguments(ctx, c)
+	defer spareArguments.Put(a)
 	for _, arg := range c.args {
 		v, err := arg.Eval(ctx, row)
 		if err == nil {
@@ -111,7 +111,7 @@ func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 		}
 		a.values = append(a.values, v)
 	}
-	result := c.evaluate(&a)
+	result := c.evaluate(a)
 	switch {
 	case a.err == nil:
 		return result, nil

@@ -51,7 +51,7 @@ func (a *arguments) point(i int) types.Point {
 
 // coordinate makes a function that reads a coordinate of a point, or replaces it by a second argument.
 func coordinate(isY func(a *arguments, srid uint32) bool) function {
-	return function{least: 1, most: 2, result: types.Float64, withLast: typeOf[pointKind], evaluate: func(a *arguments) any {
+	evaluate := func(a *arguments) any {
 		p := a.point(0)
 		chosen := &p.X
 		if isY(a, p.SRID) {
@@ -62,7 +62,8 @@ func coordinate(isY func(a *arguments, srid uint32) bool) function {
 		}
 		*chosen = a.number(1)
 		return a.inRange(p)
-	}}
+	}
+	return function{least: 1, most: 2, result: types.Float64, withLast: typeOf[pointKind], evaluate: evaluate}
 }
 
 const webMercator = 3857

@@ -17,9 +17,13 @@ const (
 
 func geohashes() map[string]function {
 	return map[string]function{
-		"st_geohash":         {least: 2, most: 3, result: types.LongText, evaluate: encodeGeohash},
-		"st_longfromgeohash": {least: 1, most: 1, result: types.Float64, evaluate: func(a *arguments) any { return a.geohash().X }},
-		"st_latfromgeohash":  {least: 1, most: 1, result: types.Float64, evaluate: func(a *arguments) any { return a.geohash().Y }},
+		"st_geohash": {least: 2, most: 3, result: types.LongText, evaluate: encodeGeohash},
+		"st_longfromgeohash": {least: 1, most: 1, result: types.Float64, evaluate: func(a *arguments) any {
+			return a.geohash().X
+		}},
+		"st_latfromgeohash": {least: 1, most: 1, result: types.Float64, evaluate: func(a *arguments) any {
+			return a.geohash().Y
+		}},
 		"st_pointfromgeohash": {least: 2, most: 2, result: typeOf[pointKind], evaluate: func(a *arguments) any {
 			a.requireComputable(a.srid(1))
 			return a.geohash().SetSRID(a.srid(1))
@@ -64,7 +68,8 @@ func encodeGeohash(a *arguments) any {
 		return a.fail(erWrongArguments, "Function %s is only defined for SRID 0 and SRID 4326.")
 	}
 	a.checkPlace(place)
-	length, open, wanted := a.integerBetween(len(a.values)-1, 1, longestGeohash), wholeGlobe(), [2]float64{place.X, place.Y}
+	length := a.integerBetween(len(a.values)-1, 1, longestGeohash)
+	open, wanted := wholeGlobe(), [2]float64{place.X, place.Y}
 	var hash []byte
 	for position := range int(length) {
 		digit := 0

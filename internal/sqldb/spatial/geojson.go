@@ -216,7 +216,8 @@ func (r *geoJSONReader) readPosition(elements []any) value {
 	return types.Point{X: position[0], Y: position[1]}
 }
 
-var crsName = regexp.MustCompile(`(?i)^(?:(?:urn:ogc:def:crs:(?:EPSG|MySQL)::|EPSG:|MySQL:)([0-9]+)|urn:ogc:def:crs:OGC:1\.3:CRS84)$`)
+var crsName = regexp.MustCompile(
+	`(?i)^(?:(?:urn:ogc:def:crs:(?:EPSG|MySQL)::|EPSG:|MySQL:)([0-9]+)|urn:ogc:def:crs:OGC:1\.3:CRS84)$`)
 
 func (r *geoJSONReader) readCRS(node any) {
 	crs := membersOf(node)

@@ -49,7 +49,7 @@ func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 			return fmt.Sprintf(g.pick("%s(g,%s)", "%s(%s,g)"), g.pick(relations...), g.pick(g.shape(), g.pick(shapes...)))
 		}
 		for range 20 {
-			filter := g.pick(relation(), relation(), relation()+g.pick(" AND ", " OR ", " AND NOT ")+relation(), relation()+" = 1")
+			filter := relation() + g.pick("", "", " = 1", g.pick(" AND ", " OR ", " AND NOT ")+relation())
 			want := conn.Ask("SELECT id FROM plain WHERE " + filter + " ORDER BY id")
 			require.NotContains(t, want, "error", filter)
 			query, args := withParameters("id FROM indexed WHERE " + filter + " ORDER BY id")
@@ -90,5 +90,6 @@ func TestRelationsUseTheIndex(t *testing.T) {
 			assert.Equal(t, !strings.HasSuffix(name, "Disjoint"), strings.Contains(plan, "[indexed.g]"), plan)
 		}
 	}
-	assert.Contains(t, conn.Ask("EXPLAIN PLAN SELECT id FROM indexed WHERE MBRWithin(g, POINT(1,1)) AND id IN (1, 2)"), "[indexed.id]")
+	byKey := conn.Ask("EXPLAIN PLAN SELECT id FROM indexed WHERE MBRWithin(g, POINT(1,1)) AND id IN (1, 2)")
+	assert.Contains(t, byKey, "[indexed.id]")
 }

@@ -31,7 +31,9 @@ func measures() map[string]function {
 			}
 			return a.unchecked(0)
 		}),
-		"st_issimple": ofShape(types.Boolean, func(a *arguments, _ *geometry.Shape) any { return a.isSimple(a.geometry(0)) }),
+		"st_issimple": ofShape(types.Boolean, func(a *arguments, _ *geometry.Shape) any {
+			return a.isSimple(a.geometry(0))
+		}),
 		"st_envelope": ofPlanarShape(func(a *arguments, s *geometry.Shape) value {
 			if s.IsEmpty() {
 				return types.GeomColl{}
@@ -56,7 +58,9 @@ func measures() map[string]function {
 }
 
 func ofShape(result sql.Type, compute func(*arguments, *geometry.Shape) any) function {
-	return function{least: 1, most: 1, result: result, evaluate: func(a *arguments) any { return compute(a, a.shape(0)) }}
+	return function{least: 1, most: 1, result: result, evaluate: func(a *arguments) any {
+		return compute(a, a.shape(0))
+	}}
 }
 
 func ofPlanarShape(derive func(*arguments, *geometry.Shape) value) function {

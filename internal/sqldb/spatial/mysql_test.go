@@ -17,17 +17,20 @@ import (
 
 var (
 	seeds  = flag.Uint64("seeds", 160, "how many generated cases to try")
-	record = flag.Bool("record", false, "write the answers under testdata again, from the server in RELAYCHAIN_TEST_MYSQL")
+	record = flag.Bool("record", false, "write the answers under testdata again, from MySQL")
 )
 
 var number = regexp.MustCompile(`-?\b[0-9]+(\.[0-9]+)?(e[-+]?[0-9]+)?\b`)
+
+// computed matches the functions whose numbers are rounded, or are written differently in JSON.
+var computed = regexp.MustCompile(`Distance|Length|Area|Centroid|Transform|AsGeoJSON|ST_X`)
 
 // agree takes any two errors for the same answer, and lets computed numbers differ a little.
 func agree(expression, want, got string) bool {
 	if strings.HasPrefix(want, "error") || strings.HasPrefix(got, "error") {
 		return strings.HasPrefix(want, "error") && strings.HasPrefix(got, "error")
 	}
-	if want == got || !regexp.MustCompile(`Distance|Length|Area|Centroid|Transform|AsGeoJSON|ST_X`).MatchString(expression) {
+	if want == got || !computed.MatchString(expression) {
 		return want == got
 	}
 	relative, absolute := 1e-9, 1e-8
@@ -52,7 +55,7 @@ func agree(expression, want, got string) bool {
 	return true
 }
 
-// compare checks our answers, as text and prepared, against MySQL's: live ones if there is a server, or those in a file.
+// compare checks our answers, as text and prepared, against MySQL's: live if there is a server, or else recorded.
 func compare(t *testing.T, file string, expressions []string) {
 	var answers []string
 	if server := compattest.MySQL(t); server != nil {

@@ -2,19 +2,23 @@ package spatial
 
 import (
 	"math"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // The kinds of geometry, as ST_GeometryType names them.
 const (
-	pointKind          = "POINT"
-	lineKind           = "LINESTRING"
-	polygonKind        = "POLYGON"
-	multiPointKind     = "MULTIPOINT"
-	multiLineKind      = "MULTILINESTRING"
-	multiPolygonKind   = "MULTIPOLYGON"
-	collectionKind     = "GEOMCOLLECTION"
+	pointKind        = "POINT"
+	lineKind         = "LINESTRING"
+	polygonKind      = "POLYGON"
+	multiPointKind   = "MULTIPOINT"
+	multiLineKind    = "MULTILINESTRING"
+	multiPolygonKind = "MULTIPOLYGON"
+	collectionKind   = "GEOMCOLLECTION"
+)
+
+const (
 	leastPointsInARing = 4
 	leastPointsInALine = 2
 )
@@ -77,6 +81,12 @@ func eachVertex(g value, visit func(types.Point)) {
 		for _, p := range g.Points {
 			visit(p)
 		}
+	case types.Polygon:
+		for _, ring := range g.Lines {
+			for _, p := range ring.Points {
+				visit(p)
+			}
+		}
 	default:
 		for _, part := range partsOf(g) {
 			eachVertex(part, visit)
@@ -131,6 +141,10 @@ func allOf[Part value](values []value) (parts []Part, ok bool) {
 
 func isFinite(x float64) bool { return math.Abs(x) <= math.MaxFloat64 }
 
+func allFinite(points ...types.Point) bool {
+	return !slices.ContainsFunc(points, func(p types.Point) bool { return !isFinite(p.X) || !isFinite(p.Y) })
+}
+
 func isClosed(line types.LineString) bool {
 	first, last := line.Points[0], line.Points[len(line.Points)-1]
 	return first.X == last.X && first.Y == last.Y
@@ -140,20 +154,13 @@ func isClosed(line types.LineString) bool {
 func isWellFormed(g value) bool {
 	switch g := g.(type) {
 	case types.Point:
-		return isFinite(g.X) && isFinite(g.Y)
+		return allFinite(g)
 	case types.LineString:
-		for _, p := range g.Points {
-			if !isFinite(p.X) || !isFinite(p.Y) {
-				return false
-			}
-		}
-		return len(g.Points) >= leastPointsInALine
+		return len(g.Points) >= leastPointsInALine && allFinite(g.Points...)
 	case types.Polygon:
-		for _, ring := range g.Lines {
-			if len(ring.Points) < leastPointsInARing || !isClosed(ring) {
-				return false
-			}
-		}
+		return len(g.Lines) > 0 && !slices.ContainsFunc(g.Lines, func(ring types.LineString) bool {
+			return len(ring.Points) < leastPointsInARing || !isClosed(ring) || !allFinite(ring.Points...)
+		})
 	}
 	parts := partsOf(g)
 	for _, part := range parts {

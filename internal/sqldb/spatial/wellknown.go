@@ -1,16 +1,11 @@
 package spatial
 
 import (
-	"math"
-	"regexp"
-	"strconv"
-	"strings"
+	"context"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/peterstace/simplefeatures/geom"
 
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
-	"github.com/relaychain/relaychain/internal/sqldb/spatial/geometry"
 )
 
 // textAndBinary has the functions that read and write well-known text (WKT) and well-known binary (WKB).
@@ -44,7 +39,7 @@ func (a *arguments) written() value {
 }
 
 // reader makes a function that takes only geometries of one kind, unless that is empty.
-func reader(kind string, parse func(string) (geom.Geometry, bool)) function {
+func reader(kind string, parse func(string) (value, bool)) function {
 	result := typeOf[kind]
 	if kind == "" || kind == collectionKind {
 		result = anyGeometry
@@ -57,11 +52,10 @@ func reader(kind string, parse func(string) (geom.Geometry, bool)) function {
 		if _, isGeometry := a.values[0].(value); isGeometry {
 			return a.invalid()
 		}
-		parsed, ok := parse(a.text(0))
-		if !ok || parsed.CoordinatesType() != geom.DimXY || hasEmptyPoint(parsed) {
+		g, ok := parse(a.text(0))
+		if !ok {
 			return a.invalid()
 		}
-		g := geometry.FromLibrary(parsed)
 		if kind != "" && kind != kindOf(g) && (kind != collectionKind || !isCollection(g)) {
 			return a.fail(erUnexpectedType, "Unexpected geometry type in %s: %s.", kindOf(g))
 		}
@@ -72,85 +66,16 @@ func reader(kind string, parse func(string) (geom.Geometry, bool)) function {
 	}}
 }
 
-func hasEmptyPoint(g geom.Geometry) bool {
-	for _, part := range g.Dump() {
-		if part.IsPoint() && part.IsEmpty() {
-			return true
-		}
-	}
-	return false
+func parseBinary(data string) (value, bool) {
+	return decode(append(make([]byte, types.SRIDSize, types.SRIDSize+len(data)), data...))
 }
 
-var (
-	collectionWord = regexp.MustCompile(`GEOM(?:ETRY)?COLLECTION(\s*\(\s*\))?`)
-	// padding is a plus sign or zeros before a number.
-	padding = regexp.MustCompile(`([\s(,]-?)\+?0*([0-9.])`)
-)
-
-// parseText rewrites the spellings that MySQL has and the standard has not.
-func parseText(text string) (geom.Geometry, bool) {
-	if text = strings.ToUpper(text); strings.Contains(text, "C") {
-		text = collectionWord.ReplaceAllStringFunc(text, func(word string) string {
-			if strings.HasSuffix(word, ")") {
-				return "GEOMETRYCOLLECTION EMPTY"
-			}
-			return "GEOMETRYCOLLECTION"
-		})
-	}
-	// The library reads numbers as Go does, in hexadecimal and with underscores too.
-	if strings.ContainsAny(text, "X_") {
-		return geom.Geometry{}, false
-	}
-	g, err := geom.UnmarshalWKT(text, geom.NoValidate{})
-	if err != nil {
-		g, err = geom.UnmarshalWKT(padding.ReplaceAllString(text, "$1$2"), geom.NoValidate{})
-	}
-	return g, err == nil
-}
-
-func parseBinary(data string) (geom.Geometry, bool) {
-	stored := append(make([]byte, types.SRIDSize, types.SRIDSize+len(data)), data...)
+// decode reads the bytes of a stored geometry: its SRID, and then WKB.
+func decode(stored []byte) (value, bool) {
 	if bounds.CheckShape(stored) != nil {
-		return geom.Geometry{}, false
+		return nil, false
 	}
-	g, err := geom.UnmarshalWKB(stored[types.SRIDSize:], geom.NoValidate{})
-	return g, err == nil && len(g.AsBinary()) == len(data)
-}
-
-func appendText(text []byte, g value, named bool) []byte {
-	kind, parts := kindOf(g), partsOf(g)
-	switch {
-	case kind == collectionKind && len(parts) == 0:
-		return append(text, "GEOMETRYCOLLECTION EMPTY"...)
-	case kind == collectionKind:
-		text = append(text, "GEOMETRYCOLLECTION"...)
-	case named:
-		text = append(text, kind...)
-	}
-	text = append(text, '(')
-	if p, ok := g.(types.Point); ok {
-		parts = []value{p}
-	}
-	for i, part := range parts {
-		if i > 0 {
-			text = append(text, ',')
-		}
-		if p, ok := part.(types.Point); ok && !isCollection(g) {
-			text = appendNumber(append(appendNumber(text, p.X), ' '), p.Y)
-		} else {
-			text = appendText(text, part, kind == collectionKind)
-		}
-	}
-	return append(text, ')')
-}
-
-// appendNumber writes the shortest digits that read back exactly, with an exponent where MySQL has one.
-func appendNumber(text []byte, x float64) []byte {
-	size := math.Abs(x)
-	if x == 0 || size >= 1e-15 && (size < 1e15 || x != math.Trunc(x)) {
-		return strconv.AppendFloat(text, x, 'f', -1, 64)
-	}
-	digits, exponent, _ := strings.Cut(strconv.FormatFloat(x, 'e', -1, 64), "e")
-	power, _ := strconv.Atoi(exponent)
-	return strconv.AppendInt(append(append(text, digits...), 'e'), int64(power), 10)
+	decoded, _, err := types.GeometryType{}.Convert(context.Background(), stored)
+	g, ok := decoded.(value)
+	return g, err == nil && ok && isWellFormed(g) && len(g.Serialize()) == len(stored)
 }

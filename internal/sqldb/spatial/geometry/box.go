@@ -72,6 +72,10 @@ func (b Box) interiorsMeet(other Box) bool { return b.onBothAxes(interval.interi
 
 // geographicBox includes the bulges of the edges, and leaves out the widest gap between longitudes.
 func (s *Shape) geographicBox() Box {
+	if s.Dimension() == 0 && len(s.points) == 1 {
+		p := s.points[0]
+		return Box{West: p.X, South: p.Y, East: p.X, North: p.Y, Geographic: true}
+	}
 	box := Box{South: math.Inf(1), North: math.Inf(-1), Geographic: true}
 	include := func(latitude float64) { box.South, box.North = min(box.South, latitude), max(box.North, latitude) }
 	spans := make([]interval, 0, 4)
@@ -176,3 +180,9 @@ func (b Box) VertexBoxes(width float64) (boxes [2]Box, count int) {
 }
 
 func (b Box) corner() types.Point { return types.Point{X: b.West, Y: b.South} }
+func (b Box) height() float64     { return b.North - b.South }
+
+// isPlain reports whether a geographic box keeps off the date line and the poles.
+func (b Box) isPlain() bool {
+	return -180 < b.West && b.West <= b.East && b.East < 180 && -90 < b.South && b.North < 90
+}

@@ -45,48 +45,13 @@ func (s *Shape) planar() geom.Geometry {
 	return geom.NewGeometryCollection(parts).AsGeometry()
 }
 
-// FromLibrary converts a geometry of simplefeatures, to SRID 0. An empty point becomes an empty collection.
-func FromLibrary(g geom.Geometry) types.GeometryValue {
-	switch g.Type() {
-	case geom.TypePoint:
-		if xy, ok := g.MustAsPoint().XY(); ok {
-			return types.Point{X: xy.X, Y: xy.Y}
-		}
-		return types.GeomColl{}
-	case geom.TypeLineString:
-		return engineLine(g.MustAsLineString())
-	case geom.TypePolygon:
-		return enginePolygon(g.MustAsPolygon())
-	case geom.TypeMultiPoint:
-		return types.MultiPoint{Points: each(g.MustAsMultiPoint().Dump(), enginePoint)}
-	case geom.TypeMultiLineString:
-		return types.MultiLineString{Lines: each(g.MustAsMultiLineString().Dump(), engineLine)}
-	case geom.TypeMultiPolygon:
-		return types.MultiPolygon{Polygons: each(g.MustAsMultiPolygon().Dump(), enginePolygon)}
-	}
-	collection := g.MustAsGeometryCollection()
-	members := make([]types.GeometryValue, collection.NumGeometries())
-	for i := range members {
-		members[i] = FromLibrary(collection.GeometryN(i))
-	}
-	return types.GeomColl{Geoms: members}
-}
-
-func enginePoint(p geom.Point) types.Point {
-	xy, _ := p.XY()
-	return types.Point{X: xy.X, Y: xy.Y}
-}
-
-func engineLine(line geom.LineString) types.LineString {
-	coordinates := line.Coordinates()
+// vertices lists the coordinates of one of the library's geometries.
+func vertices(g geom.Geometry) []types.Point {
+	coordinates := g.DumpCoordinates()
 	points := make([]types.Point, coordinates.Length())
 	for i := range points {
 		xy := coordinates.GetXY(i)
 		points[i] = types.Point{X: xy.X, Y: xy.Y}
 	}
-	return types.LineString{Points: points}
-}
-
-func enginePolygon(p geom.Polygon) types.Polygon {
-	return types.Polygon{Lines: each(p.DumpRings(), engineLine)}
+	return points
 }

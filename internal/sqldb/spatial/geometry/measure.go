@@ -177,22 +177,22 @@ func (s *Shape) Centroid() (types.GeometryValue, error) {
 	if centroid.IsEmpty() { // lines of no length
 		return s.lines[0].Points[0], nil
 	}
-	return enginePoint(centroid), nil
+	return vertices(centroid.AsGeometry())[0], nil
 }
 
-// ConvexHull works on a plane. A polygon runs counterclockwise from its least vertex, and so does a line.
+// ConvexHull works on a plane. A polygon runs counterclockwise from its least vertex.
 func (s *Shape) ConvexHull() types.GeometryValue {
-	hull := FromLibrary(s.planar().ConvexHull().ForceCCW())
-	polygon, ok := hull.(types.Polygon)
-	if !ok {
-		return hull
+	ring, least := vertices(s.planar().ConvexHull().ForceCCW()), 0
+	switch len(ring) {
+	case 1:
+		return ring[0]
+	case 2:
+		return types.LineString{Points: ring}
 	}
-	ring, least := polygon.Lines[0].Points, 0
 	for i, p := range ring {
 		if p.X < ring[least].X || p.X == ring[least].X && p.Y < ring[least].Y {
 			least = i
 		}
 	}
-	polygon.Lines[0].Points = slices.Concat(ring[least:len(ring)-1], ring[:least+1])
-	return polygon
+	return types.Polygon{Lines: []types.LineString{{Points: slices.Concat(ring[least:len(ring)-1], ring[:least+1])}}}
 }

@@ -1,6 +1,7 @@
 package geometry
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/peterstace/simplefeatures/geom"
@@ -20,7 +21,8 @@ func Intersects(a, b *Shape) (bool, error) {
 	if apart(a, b) {
 		return false, nil
 	}
-	if a.Dimension() > b.Dimension() {
+	// The tests below are quickest if a is the smaller shape.
+	if cmp.Or(cmp.Compare(a.Dimension(), b.Dimension()), cmp.Compare(a.box.height(), b.box.height())) > 0 {
 		a, b = b, a
 	}
 	if b.canLocate() {
@@ -29,7 +31,7 @@ func Intersects(a, b *Shape) (bool, error) {
 				return true, nil
 			}
 		}
-		if a.Dimension() == 0 {
+		if a.Dimension() == 0 || b.staysClear(a.box) {
 			return false, nil
 		}
 	}
@@ -42,8 +44,8 @@ func Within(a, b *Shape) (bool, error) {
 	if apart(a, b) || a.Dimension() > b.Dimension() || !a.geographic && !b.box.Covers(a.box) {
 		return false, nil
 	}
-	if b.holdsBox(a.box) {
-		return true, nil
+	if a.Dimension() > 0 && b.staysClear(a.box) {
+		return b.locate(a.box.corner()) == interior, nil
 	}
 	if a.Dimension() > 0 || b.collection || !b.canLocate() {
 		return relate(a, b, func(m matrix) bool { return m.interiorsMeet() && !m.firstSticksOut() })
@@ -59,11 +61,10 @@ func Within(a, b *Shape) (bool, error) {
 	return best == interior, nil
 }
 
-// holdsBox is a quick test that never errs when it says yes: no edge of the polygons comes near the box, and a corner
-// of the box is inside them.
-func (s *Shape) holdsBox(box Box) bool {
-	if len(s.polygons) == 0 || box.West > box.East || box.West == box.East && box.South == box.North ||
-		s.geographic && (s.box.West > s.box.East || s.box.North == 90 || s.box.South == -90 || box.West == -180) {
+// staysClear is a quick test that never errs when it says yes: no point or edge of the shape comes near the box. The
+// box is then wholly inside the shape or wholly outside.
+func (s *Shape) staysClear(box Box) bool {
+	if len(s.points) > 0 || s.geographic && !(s.box.isPlain() && box.isPlain()) {
 		return false
 	}
 	for path := range s.paths() {
@@ -78,12 +79,7 @@ func (s *Shape) holdsBox(box Box) bool {
 			}
 		}
 	}
-	for _, polygon := range s.polygons {
-		if s.locateInPolygon(box.corner(), polygon) == interior {
-			return true
-		}
-	}
-	return false
+	return true
 }
 
 // Equals reports whether the shapes have the same points.

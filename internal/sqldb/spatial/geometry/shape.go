@@ -23,7 +23,7 @@ var (
 	ErrTooComplex = errors.New("the geometries have too many edges side by side")
 )
 
-// Shape is a geometry taken apart by dimension. It does not change, so goroutines may share it.
+// Shape is a geometry taken apart by dimension. Only Reset changes it, so goroutines may share it.
 type Shape struct {
 	points   []types.Point
 	lines    []types.LineString
@@ -37,7 +37,15 @@ type Shape struct {
 
 // New takes a geometry apart. If it is geographic, its coordinates must be in range.
 func New(value types.GeometryValue) *Shape {
-	s := &Shape{srid: value.GetSRID(), geographic: value.GetSRID() == WGS84}
+	s := new(Shape)
+	s.Reset(value)
+	return s
+}
+
+// Reset is New in the memory of an old shape.
+func (s *Shape) Reset(value types.GeometryValue) {
+	srid := value.GetSRID()
+	*s = Shape{points: s.points[:0], lines: s.lines[:0], polygons: s.polygons[:0], srid: srid, geographic: srid == WGS84}
 	s.add(value)
 	if s.geographic {
 		s.normalize()
@@ -45,7 +53,6 @@ func New(value types.GeometryValue) *Shape {
 	} else {
 		s.box.West, s.box.South, s.box.East, s.box.North = value.BBox()
 	}
-	return s
 }
 
 func (s *Shape) add(value types.GeometryValue) {
