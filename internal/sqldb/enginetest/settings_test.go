@@ -157,8 +157,8 @@ func TestUsualSettingsAreAccepted(t *testing.T) {
 		"SET AUTOCOMMIT = 0", "SET autocommit=1", "SET SQL_SELECT_LIMIT=DEFAULT", "SET net_write_timeout=600",
 		"SET SESSION TRANSACTION READ WRITE", "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED",
 		"SET SQL_AUTO_IS_NULL = 0", "SET default_storage_engine=INNODB", "SET time_zone='+00:00'",
-		"SET NAMES utf8mb4, @@SESSION.sql_mode = CONCAT(CONCAT(@@sql_mode, ',STRICT_ALL_TABLES'), ',NO_AUTO_VALUE_ON_ZERO'),"+
-			" @@SESSION.sql_auto_is_null = 0, @@SESSION.wait_timeout = 2147483",
+		"SET NAMES utf8mb4, @@SESSION.sql_mode = CONCAT(CONCAT(@@sql_mode, ',STRICT_ALL_TABLES'),"+
+			" ',NO_AUTO_VALUE_ON_ZERO'), @@SESSION.sql_auto_is_null = 0, @@SESSION.wait_timeout = 2147483",
 		"set sql_mode=CONCAT(@@sql_mode,',STRICT_TRANS_TABLES'), session_track_schema=1",
 		"set session sql_mode='ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,"+
 			"ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION'",
