@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/atomicfile"
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/provision"
 	"github.com/relaychain/relaychain/internal/status"
@@ -61,11 +62,14 @@ func (c *initCmd) Run(ctx context.Context) error {
 	}
 	dir := provision.Dir(c.Dir)
 	result := initialized{Created: !dir.Exists(), Configs: []string{}}
-	if result.Created {
-		result.RootPassword, err = c.create(ctx, dir, nodes)
-	} else {
-		nodes, err = dir.Add(nodes)
-	}
+	err = atomicfile.KeepOwner(c.Dir, func() (err error) {
+		if result.Created {
+			result.RootPassword, err = c.create(ctx, dir, nodes)
+		} else {
+			nodes, err = dir.Add(nodes)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}

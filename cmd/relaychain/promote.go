@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/relaychain/relaychain/internal/atomicfile"
 	"github.com/relaychain/relaychain/internal/console"
 	"github.com/relaychain/relaychain/internal/operate"
 	"github.com/relaychain/relaychain/internal/provision"
@@ -36,6 +37,13 @@ func (c *promoteCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if stopped, ok := candidate.(operate.Stopped); ok {
+		return atomicfile.KeepOwner(stopped.Node.Config().Data, func() error { return c.promote(ctx, candidate) })
+	}
+	return c.promote(ctx, candidate)
+}
+
+func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) error {
 	survivors, err := operate.Survey(ctx, provision.Dir(c.Dir), c.Survivor, c.login())
 	if err != nil {
 		return err

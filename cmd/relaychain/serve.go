@@ -12,6 +12,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/relaychain/relaychain/internal/atomicfile"
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/node"
 )
@@ -23,7 +24,7 @@ type serveCmd struct {
 }
 
 func (*serveCmd) Help() string {
-	return `Nodes may start in any order. One with an empty data directory copies the data from the others. Changes to the configuration and the users file are taken up within about a second, or on SIGHUP. SIGTERM drains the node.
+	return `Nodes may start in any order. One with an empty data directory copies the data from the others. Changes to the configuration, the users file and the client-facing certificate are taken up within about a second, or on SIGHUP. SIGTERM drains the node.
 
 Example:
 
@@ -51,7 +52,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err := mapProgramHuge(); err != nil {
 		slog.New(handler).Debug("the program stays in small pages", "error", err)
 	}
-	return n.Run(ctx)
+	return atomicfile.KeepOwner(n.Config().Data, func() error { return n.Run(ctx) })
 }
 
 func tuneRuntime(settings config.Live) {

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
 	"os"
 
+	"github.com/relaychain/relaychain/internal/atomicfile"
 	"github.com/relaychain/relaychain/internal/console"
 	"github.com/relaychain/relaychain/internal/httpapi"
 	"github.com/relaychain/relaychain/internal/node"
@@ -50,7 +52,12 @@ func (c *verifyCmd) verify(ctx context.Context, progress func(httpapi.Progress))
 		if err != nil {
 			return store.Verified{}, err
 		}
-		return n.VerifyStopped(ctx, c.Data, progress)
+		var verified store.Verified
+		err = atomicfile.KeepOwner(cmp.Or(c.Data, n.Config().Data), func() (err error) {
+			verified, err = n.VerifyStopped(ctx, c.Data, progress)
+			return err
+		})
+		return verified, err
 	}
 	if c.Data != "" {
 		return store.Verified{}, errors.New("--data needs --config, of any node in the same cluster")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"syscall"
 
@@ -69,10 +70,12 @@ func (f File) Write(path string) error {
 
 // Update changes the users file at path. Concurrent updates take turns.
 func Update(path string, change func(*File) error) error {
-	if _, err := os.Stat(path); err != nil {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
 		return err
 	}
-	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDONLY, 0o600)
+	// The lock is on the directory, since the file is replaced, and a lock file would belong to whoever came first.
+	lock, err := os.Open(filepath.Dir(target))
 	if err != nil {
 		return err
 	}

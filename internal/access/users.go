@@ -3,11 +3,16 @@ package access
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/crypto/bcrypt"
+
+	"github.com/relaychain/relaychain/internal/tomlfile"
 )
 
 const (
@@ -39,11 +44,40 @@ type account struct {
 func Open(path string, exposed bool) (*Users, error) {
 	u := &Users{path: path, exposed: exposed, hashing: make(chan struct{}, maxHashing)}
 	u.accounts.Store(&map[string]*account{})
-	return u, u.Reload()
+	return u, u.takeUp()
 }
 
-// Reload reads the file again. If it fails, the users stay as they were.
+// Reload reads the file again. A file that cannot be read may no longer have any of the users, so nobody gets in until
+// it can. One with a mistake in it adds and changes nobody, but those whom it plainly leaves out are removed.
 func (u *Users) Reload() error {
+	err := u.takeUp()
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+		u.accounts.Store(&map[string]*account{})
+		return fmt.Errorf("nobody can log in until the users file can be read: %w", err)
+	}
+	if err != nil {
+		u.dropUnlisted()
+	}
+	return err
+}
+
+// ShutOut reports whether the file has left nobody who can log in.
+func (u *Users) ShutOut() bool { return len(*u.accounts.Load()) == 0 }
+
+// dropUnlisted needs only the file's syntax to be right.
+func (u *Users) dropUnlisted() {
+	var document map[string]any
+	_ = tomlfile.Read(u.path, &document)
+	listed, _ := document["users"].(map[string]any)
+	if len(listed) == 0 {
+		return
+	}
+	accounts := maps.Clone(*u.accounts.Load())
+	maps.DeleteFunc(accounts, func(name string, _ *account) bool { return listed[name] == nil })
+	u.accounts.Store(&accounts)
+}
+
+func (u *Users) takeUp() error {
 	file, err := RootOnly("")
 	if u.path != "" {
 		file, err = ReadFile(u.path)

@@ -77,15 +77,38 @@ func TestABadFileChangesNothing(t *testing.T) {
 		"[users.root]\nrole = 'admin'": "has no password",
 		"[users.root]\nrole = 'boss'":  "is not a role",
 		"[users.root]\nhash = ''":      "set role",
-		"[users.root]\nrole = 'admin'\nhash = 'pw'": "not a bcrypt hash",
-		"[users.root]\npassword = 'pw'":             "unknown key",
-		"[users.'a:b']\nrole = 'admin'":             "a name is",
+		"[users.root]\nrole = 'admin'\nhash = 'pw'":                   "not a bcrypt hash",
+		"[users.root]\npassword = 'pw'":                               "unknown key",
+		"[users.'a:b']\nrole = 'admin'\n[users.root]\nrole = 'admin'": "a name is",
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		assert.ErrorContains(t, users.Reload(), want)
 		_, ok := users.Login(Root, "secret")
 		assert.True(t, ok)
 	}
+}
+
+func TestABadFileKeepsNoRemovedUserIn(t *testing.T) {
+	path := newFile(t, "secret")
+	require.NoError(t, Update(path, func(f *File) error { return f.Add("ann", ReadOnly, "first") }))
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+	users, err := Open(path, true)
+	require.NoError(t, err)
+	root, _ := users.Login(Root, "secret")
+	ann, _ := users.Login("ann", "first")
+
+	require.NoError(t, os.WriteFile(path, []byte("[users.root]\nrole = 'boss'"), 0o600))
+	require.Error(t, users.Reload())
+	assert.Equal(t, []Role{Admin, None}, []Role{root(), ann()})
+
+	require.NoError(t, os.Remove(path))
+	require.ErrorContains(t, users.Reload(), "nobody can log in")
+	assert.Equal(t, []Role{None, None}, []Role{root(), ann()})
+
+	require.NoError(t, os.WriteFile(path, whole, 0o600))
+	require.NoError(t, users.Reload())
+	assert.Equal(t, []Role{Admin, ReadOnly}, []Role{root(), ann()})
 }
 
 func TestRootNeedsNoPasswordOnlyOnLoopback(t *testing.T) {

@@ -8,14 +8,18 @@ import (
 	"path/filepath"
 )
 
-// Write is os.WriteFile by way of a temporary file, a sync and a rename.
+// Write is os.WriteFile by way of a temporary file, a sync and a rename. As there, a file that exists keeps its owner
+// and mode, and a symbolic link is followed.
 func Write(path string, data []byte, perm fs.FileMode) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	temp, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return err
 	}
 	_, err = temp.Write(data)
-	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err == nil {
+	if err = errors.Join(err, inherit(temp, path, perm), temp.Sync(), temp.Close()); err == nil {
 		err = os.Rename(temp.Name(), path)
 	}
 	if err != nil {
