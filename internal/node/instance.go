@@ -109,7 +109,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 		replication.Feed(i.peers, i.store, i.replicator)
 	}
 	i.sql, err = sqldb.NewServer(sqldb.Options{
-		Node: i.replicator, Listener: listeners.sql, TLS: i.clientTLS, RequireTLS: cfg.Exposed(), Users: sqlUsers{i.users},
+		Node: i.replicator, Listener: listeners.sql, TLS: i.clientTLS(), RequireTLS: cfg.Exposed(), Users: sqlUsers{i.users},
 		CacheBytes: cfg.CacheSize.Bytes, TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
 		Limits: sqldb.Limits{
 			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
@@ -120,7 +120,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 		return err
 	}
 	i.http = httpapi.NewServer(httpapi.Options{
-		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS, MaxConnections: cfg.MaxConnections, Logger: i.logger,
+		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS(), MaxConnections: cfg.MaxConnections, Logger: i.logger,
 	})
 	i.http.Handle("GET /metrics", access.ReadOnly, i.metrics())
 	i.handleOperations()

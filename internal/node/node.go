@@ -38,10 +38,11 @@ type Node struct {
 	opts        Options
 	logger      *slog.Logger
 	credentials *peer.Credentials
-	clientTLS   *tls.Config
 	users       *access.Users
 
 	config atomic.Pointer[config.Node]
+	// shown is the certificate that clients see.
+	shown atomic.Pointer[tls.Certificate]
 	// misread is why the files on disk are not what the node runs with, or nil.
 	misread atomic.Pointer[status.Problem]
 	// read is the state of the files when they were last read. Only one goroutine at a time uses it.
@@ -55,7 +56,7 @@ func Open(opts Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{opts: opts, logger: opts.Logger.With("node", cfg.Name), read: fileStamps{configStamp, stamp(cfg.Users)}}
+	n := &Node{opts: opts, logger: opts.Logger.With("node", cfg.Name), read: stampsOf(configStamp, cfg)}
 	n.config.Store(&cfg)
 	if n.users, err = access.Open(cfg.Users, cfg.Exposed()); err != nil {
 		return nil, fmt.Errorf("%s: users: %w", opts.Config, err)
@@ -81,14 +82,7 @@ func (n *Node) readCertificates(cfg config.Node) (err error) {
 		return fmt.Errorf("name, role: the file says %s %s, but %s is for %s %s; correct the file, or add a new node with `relaychain init`",
 			cfg.Role, cfg.Name, cfg.Cert, id.Role, id.Name)
 	}
-	shown := n.credentials.Certificate
-	if cfg.ClientCert != "" {
-		if shown, err = tls.LoadX509KeyPair(cfg.ClientCert, cfg.ClientKey); err != nil {
-			return fmt.Errorf("client_facing_cert, client_facing_key: %w", err)
-		}
-	}
-	n.clientTLS = &tls.Config{Certificates: []tls.Certificate{shown}, MinVersion: tls.VersionTLS12}
-	return nil
+	return n.readShownCertificate()
 }
 
 // Config is the configuration that the node runs with.

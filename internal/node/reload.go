@@ -23,7 +23,11 @@ const BadConfig status.ProblemKind = "config"
 // fileStamp tells versions of a file apart. It is zero for a file that is absent.
 type fileStamp struct{ modified, size int64 }
 
-type fileStamps struct{ config, users fileStamp }
+type fileStamps struct{ config, users, shownCert, shownKey fileStamp }
+
+func stampsOf(configStamp fileStamp, cfg config.Node) fileStamps {
+	return fileStamps{configStamp, stamp(cfg.Users), stamp(cfg.ClientCert), stamp(cfg.ClientKey)}
+}
 
 func stamp(path string) fileStamp {
 	info, err := os.Stat(path)
@@ -35,7 +39,7 @@ func stamp(path string) fileStamp {
 
 // watch takes up changes to the node's files, and ends the instance if its store is found damaged.
 func (i *instance) watch(ctx context.Context) {
-	stamps := func() fileStamps { return fileStamps{stamp(i.opts.Config), stamp(i.Config().Users)} }
+	stamps := func() fileStamps { return stampsOf(stamp(i.opts.Config), i.Config()) }
 	for ticks := time.Tick(watchInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -47,7 +51,8 @@ func (i *instance) watch(ctx context.Context) {
 				i.stop(damage)
 			}
 			i.dropKeptData()
-			if changed := stamps(); changed != i.read {
+			// A file can become readable without a change to its stamp.
+			if changed := stamps(); changed != i.read || i.users.ShutOut() {
 				if time.Sleep(settleTime); stamps() == changed {
 					i.reload(changed)
 				}
@@ -59,13 +64,13 @@ func (i *instance) watch(ctx context.Context) {
 // reload takes up each file that is good, so that a mistake in one does not keep a removed user in.
 func (i *instance) reload(stamps fileStamps) {
 	i.read = stamps
-	if err := errors.Join(i.users.Reload(), i.reloadConfig()); err != nil {
+	if err := errors.Join(i.users.Reload(), i.reloadConfig(), i.readShownCertificate()); err != nil {
 		i.misread.Store(&status.Problem{Kind: BadConfig, Detail: fmt.Sprintf("%s has not taken up a changed file: %v", i.Config().Name, err)})
 		i.logger.Error("a changed file was not taken up", "error", err)
 		return
 	}
 	i.misread.Store(nil)
-	i.logger.Info("reloaded the configuration and the users")
+	i.logger.Info("reloaded the configuration, the users and the certificate")
 }
 
 func (i *instance) reloadConfig() error {
