@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"syscall"
 
@@ -70,19 +69,11 @@ func (f File) Write(path string) error {
 
 // Update changes the users file at path. Concurrent updates take turns.
 func Update(path string, change func(*File) error) error {
-	target, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	// The lock is on the directory, since the file is replaced, and a lock file would belong to whoever came first.
-	lock, err := os.Open(filepath.Dir(target))
+	lock, err := lockFile(path)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return err
-	}
 	f, err := ReadFile(path)
 	if err != nil {
 		return err
@@ -91,6 +82,27 @@ func Update(path string, change func(*File) error) error {
 		return err
 	}
 	return f.Write(path)
+}
+
+// lockFile locks the file itself, since a lock file would belong to whoever came first. The last holder may have
+// replaced it, and then the new one is locked.
+func lockFile(path string) (*os.File, error) {
+	for {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		lockErr := syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
+		locked, lockedErr := file.Stat()
+		current, currentErr := os.Stat(path)
+		if err := errors.Join(lockErr, lockedErr, currentErr); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		if os.SameFile(locked, current) {
+			return file, nil
+		}
+		_ = file.Close()
+	}
 }
 
 // Add adds a user whose name is not taken.
