@@ -74,7 +74,9 @@ func bind(params Params) (Bindings, error) {
 // Describe checks a statement that is being prepared, and returns the columns of its result.
 func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*querypb.Field, err error) {
 	// go-mysql-server cannot plan without the revision. Clients take the columns from each result anyway.
-	if statement.AST == nil || s.hasRevisionParameter(statement) {
+	// Nor can it describe an EXECUTE.
+	_, executes := statement.AST.(*sqlparser.Execute)
+	if statement.AST == nil || executes || s.hasRevisionParameter(statement) {
 		return nil, nil
 	}
 	err = s.inTransaction(ctx, statement, func(ctx *sql.Context) error {

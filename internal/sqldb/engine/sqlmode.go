@@ -148,7 +148,7 @@ func firstPiece(text string) string {
 	switch {
 	case text[0] == '\'' || text[0] == '"' || text[0] == '`':
 		return through(1, text[:1])
-	case text[0] == '#' || strings.HasPrefix(text, "--") || strings.HasPrefix(text, "//"):
+	case text[0] == '#' || strings.HasPrefix(text, "--") && (len(text) == 2 || text[2] <= ' '):
 		return through(1, "\n")
 	case strings.HasPrefix(text, "/*") && !strings.HasPrefix(text, "/*!") && !strings.HasPrefix(text, "/*M!"):
 		return through(2, "*/")
