@@ -19,7 +19,7 @@ var ErrNotShape = errors.New("only a geometry can become a geometry here; ST_Geo
 func Gathers(node sql.Node) bool {
 	switch node.(type) {
 	case *plan.Sort, *plan.TopN, *plan.GroupBy, *plan.Window, *plan.Distinct, *plan.SetOp, *plan.RecursiveCte,
-		*plan.HashLookup, *plan.CachedResults, *plan.JSONTable:
+		*plan.HashLookup, *plan.CachedResults, *plan.JSONTable, interface{ GathersRows() }:
 		return true
 	}
 	return false
@@ -52,11 +52,6 @@ func isShapeColumn(column *sql.Column) bool { return types.IsGeometry(column.Typ
 
 // MayBeBytes reports whether a geometry type might decode the values of a type.
 func MayBeBytes(t sql.Type) bool { return !types.IsGeometry(t) && t != types.Null }
-
-func holdsShape(t sql.Type) bool {
-	tuple, _ := t.(types.TupleType)
-	return types.IsGeometry(t) || slices.ContainsFunc(tuple, holdsShape)
-}
 
 // guardInsert relies on the analyzer, which makes the source a projection with an expression for each column.
 func guardInsert(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, transform.TreeIdentity, error) {
@@ -92,13 +87,6 @@ func guardExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transf
 		}
 	case *sql.ColumnDefaultValue:
 		if e != nil && types.IsGeometry(e.OutType) {
-			return checkShapeIn(ctx, e, 0)
-		}
-	case *plan.InSubquery:
-		if holdsShape(e.RightChild.Type(ctx)) && !e.LeftChild.Type(ctx).Equals(e.RightChild.Type(ctx)) {
-			if _, tuple := e.LeftChild.(expression.Tuple); tuple {
-				return nil, transform.SameTree, ErrNotShape
-			}
 			return checkShapeIn(ctx, e, 0)
 		}
 	case *window.Lag:

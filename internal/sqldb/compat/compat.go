@@ -64,13 +64,11 @@ type Correction struct {
 
 // Most corrections have the Order 0. Each of these relies on the ones before it.
 const (
-	orderOfTargets = iota - 4
+	orderOfTargets = iota - 3
 	orderOfPlannedCollations
-	orderOfKeptSubqueries
 	orderOfKeptEqualities
 	_
 	orderOfInLists
-	orderOfInSubqueries
 	orderOfKinds
 	orderOfDigits
 	orderOfCollations

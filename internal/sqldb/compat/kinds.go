@@ -164,7 +164,7 @@ func mendPair(ctx *sql.Context, comparison expression.Comparer) (sql.Expression,
 func isConstant(ctx *sql.Context, e sql.Expression) bool {
 	return !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
 		switch e.(type) {
-		case *expression.GetField, *plan.Subquery:
+		case *expression.GetField, *plan.Subquery, *expression.BindVar:
 			return true
 		}
 		return false

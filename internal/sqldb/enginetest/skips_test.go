@@ -1,6 +1,7 @@
 package enginetest
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -44,15 +45,17 @@ var skipped = map[string][]string{
 	"it expects an empty shape where MySQL has an error": {
 		"'point empty'", "'linestring empty'", "'polygon empty'", "'multipoint empty'", "'multilinestring empty'", "'multipolygon empty'",
 	},
-	"it expects the engine's wording of an error":      {"axis-order=blah-blah", "0, 123))", "4326, 123))"},
-	"it expects a scan where we use the spatial index": {"st_intersects with Equals", "st_intersects with ANDs and ORs"},
-	"it expects 1 where MySQL has 1.0":                 {"select coalesce(1, 0.0)"},
-	"it expects [] where MySQL has NULL":               {"JSON_ARRAYAGG on column with no rows"},
-	"there is no mysql database":                       {"SHOW DATABASES", "SHOW SCHEMAS"},
-	"the suite expects its own list of processes":      {"processlist"},
-	"spatial reference systems cannot be added":        {"st_spatial_reference_systems can be modified"},
-	"JSON is stored as text, as in Dolt":               {"types survive round-trip into tables", "still unsigned after round-trip"},
-	"a row has at most 65,504 bytes, as in Dolt":       {"varbinary larger than max limit"},
+	"it expects the engine's wording of an error":                    {"axis-order=blah-blah", "0, 123))", "4326, 123))"},
+	"it expects a scan where we use the spatial index":               {"st_intersects with Equals", "st_intersects with ANDs and ORs"},
+	"it expects a join, where the subquery's value is looked up":     {"subqueries: scalar subquery RHS"},
+	"a FULL JOIN, which MySQL lacks, cannot refer to an outer query": {"full outer join ab ab3 on ab2.a = ab1.a"},
+	"it expects 1 where MySQL has 1.0":                               {"select coalesce(1, 0.0)"},
+	"it expects [] where MySQL has NULL":                             {"JSON_ARRAYAGG on column with no rows"},
+	"there is no mysql database":                                     {"SHOW DATABASES", "SHOW SCHEMAS"},
+	"the suite expects its own list of processes":                    {"processlist"},
+	"spatial reference systems cannot be added":                      {"st_spatial_reference_systems can be modified"},
+	"JSON is stored as text, as in Dolt":                             {"types survive round-trip into tables", "still unsigned after round-trip"},
+	"a row has at most 65,504 bytes, as in Dolt":                     {"varbinary larger than max limit"},
 }
 
 // dropUnsupported removes the scripts of a list that the suite runs without asking the harness.
@@ -75,4 +78,14 @@ func (s *skipper) SkipQueryTest(query string) bool {
 		}
 	}
 	return s.refused
+}
+
+// emptyComparison is expected to give a row. MySQL gives none, since a subquery without rows is NULL.
+const emptyComparison = "x = 1 and x != (select u from uv where u = 4)"
+
+// withoutSkipped drops the group that has that query, from a part of the suite that does not ask about queries.
+func withoutSkipped[Group any](groups []Group) []Group {
+	return slices.DeleteFunc(slices.Clone(groups), func(group Group) bool {
+		return strings.Contains(fmt.Sprint(group), emptyComparison)
+	})
 }

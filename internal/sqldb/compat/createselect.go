@@ -1,0 +1,42 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// CREATE TABLE AS copies its columns from the query's first plan, before any correction has said which of them may be
+// NULL, and what the types of a union are.
+func init() {
+	Register(Correction{Name: "createselect", Order: -200, Plan: copyCorrectedColumns}) // while that plan is still there
+}
+
+func copyCorrectedColumns(
+	ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+	flags *sql.QueryFlags,
+) (_ sql.Node, _ transform.TreeIdentity, err error) {
+	create, ok := root.(*plan.CreateTable)
+	if !ok || create.Select() == nil {
+		return root, transform.SameTree, nil
+	}
+	query, columns := create.Select(), create.PkSchema().Schema
+	copied := slices.EqualFunc(columns, query.Schema(ctx), func(a, b *sql.Column) bool {
+		return a.Name == b.Name && a.Type.Equals(b.Type) && a.Nullable == b.Nullable && a.PrimaryKey == b.PrimaryKey
+	})
+	if !copied {
+		return root, transform.SameTree, nil
+	}
+	for _, correct := range []analyzer.RuleFunc{carryCollations, allowJoinedNulls} {
+		if query, _, err = correct(ctx, a, query, scope, selector, flags); err != nil {
+			return nil, transform.SameTree, err
+		}
+	}
+	for i, corrected := range query.Schema(ctx) {
+		columns[i].Type, columns[i].Nullable = corrected.Type, corrected.Nullable
+	}
+	return root, transform.SameTree, nil
+}
