@@ -50,8 +50,6 @@ func isolateSubqueries(
 	switch root.(type) {
 	case *plan.CreateView, *plan.ShowCreateTable, *plan.ShowColumns:
 		in.runs = false
-	case *plan.LockTables: // which only looks for the tables of a view
-		return root, transform.SameTree, nil
 	default:
 		if plan.IsDDLNode(root) { // where the engine refuses a subquery, or plans the SELECT by itself
 			return root, transform.SameTree, nil
@@ -121,7 +119,7 @@ func (in isolator) expressions(ctx *sql.Context, node sql.Node) (sql.Node, error
 			if err != nil {
 				return nil, err
 			}
-			return newAnyCall(ctx, call, sought, test.operator)
+			return in.newAnyCall(ctx, call, sought, test.operator)
 		}
 		return valueCall{call, wholeRow}, nil
 	}
@@ -216,6 +214,17 @@ func isVolatileExpression(e sql.Expression) bool {
 		return slices.Contains([]string{"rand", "uuid", "uuid_short", "random_bytes", "sleep"}, e.FunctionName())
 	}
 	return false
+}
+
+// SubqueryPlan returns the plan of the subquery that an expression runs, or nil.
+func SubqueryPlan(e sql.Expression) sql.Node {
+	switch e := e.(type) {
+	case subqueryRunner:
+		return e.query().plan
+	case *plan.Subquery:
+		return e.Query
+	}
+	return nil
 }
 
 // subqueryRunner is an expression that has a subqueryCall.

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -50,7 +52,9 @@ var comparisons = map[string]func(left, right sql.Expression) sql.Expression{
 	">=": func(l, r sql.Expression) sql.Expression { return expression.NewGreaterThanOrEqual(l, r) },
 }
 
-func newAnyCall(ctx *sql.Context, call subqueryCall, sought sql.Expression, operator string) (sql.Expression, error) {
+func (in isolator) newAnyCall(
+	ctx *sql.Context, call subqueryCall, sought sql.Expression, operator string,
+) (sql.Expression, error) {
 	lefts, rights := partsOfRow(ctx, sought), partsOfRow(ctx, valueCall{call, wholeRow})
 	if len(lefts) != len(rights) {
 		return nil, sql.ErrInvalidOperandColumns.New(len(lefts), len(rights))
@@ -69,11 +73,18 @@ func newAnyCall(ctx *sql.Context, call subqueryCall, sought sql.Expression, oper
 		if types.IsGeometry(a) != types.IsGeometry(b) && a != types.Null && b != types.Null {
 			return nil, bounds.ErrNotShape
 		}
-		holds, err := correctedExpression(ctx, comparisons[operator](left, right))
+		holds, err := in.planned(ctx, comparisons[operator](left, right))
 		if err != nil {
 			return nil, err
 		}
-		leftKey, rightKey, ok := equalityKeys(ctx, left, right)
+		var leftKey, rightKey sql.Expression
+		equals, ok := holds.(*expression.Equals)
+		if ok {
+			leftKey, rightKey, ok = equalityKeys(ctx, equals.Left(), equals.Right())
+		}
+		if holds, err = correctedExpression(ctx, holds); err != nil {
+			return nil, err
+		}
 		test.holds, keyed = append(test.holds, holds), keyed && ok
 		test.leftKeys, test.rightKeys = append(test.leftKeys, leftKey), append(test.rightKeys, rightKey)
 		if operator != "=" && (types.IsNumber(a) && types.IsNumber(b) || types.IsTime(a) && types.IsTime(b)) {
@@ -84,6 +95,20 @@ func newAnyCall(ctx *sql.Context, call subqueryCall, sought sql.Expression, oper
 		test.leftKeys, test.rightKeys = nil, nil
 	}
 	return anyCall{call, lefts, test}, nil
+}
+
+// planned gives a condition the corrections that it would get in a WHERE.
+func (in isolator) planned(ctx *sql.Context, condition sql.Expression) (_ sql.Expression, err error) {
+	var node sql.Node = plan.NewFilter(ctx, condition, plan.NewResolvedDualTable())
+	for i := range corrections {
+		if correct := corrections[i].Plan; correct != nil && err == nil {
+			node, _, err = correct(ctx, in.analyzer, node, nil, analyzer.DefaultRuleSelector, &sql.QueryFlags{})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return node.(*plan.Filter).Expression, nil
 }
 
 // correctedExpression is for an expression that is not part of any node, where the hooks would find it.

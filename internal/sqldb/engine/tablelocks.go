@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
 )
@@ -85,8 +86,8 @@ func tablesRead(ctx *sql.Context, node sql.Node) (tables []sql.TableNode) {
 		if holder, ok := node.(sql.Expressioner); ok {
 			for _, expression := range holder.Expressions() {
 				sql.Inspect(ctx, expression, func(_ *sql.Context, e sql.Expression) bool {
-					if subquery, ok := e.(*plan.Subquery); ok {
-						tables = append(tables, tablesRead(ctx, subquery.Query)...)
+					if subquery := compat.SubqueryPlan(e); subquery != nil {
+						tables = append(tables, tablesRead(ctx, subquery)...)
 					}
 					return true
 				})
