@@ -7,10 +7,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"github.com/relaychain/relaychain/internal/sqldb/spatial"
 )
 
-// When a table chooses its own index, as ours do for spatial searches, the engine drops the table's alias from the
-// plan. Columns that are known only by the alias are then not found.
+// When a table chooses its own index, as ours do for spatial searches, the engine ignores the table's alias. The table
+// cannot tell its own columns from those of an outer query, and the alias is missing from the plan afterwards.
 func init() {
 	Register(Correction{
 		Name:  "searchalias",
@@ -23,12 +25,35 @@ func keepSearchAliases(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
 		ctx *sql.Context, a *analyzer.Analyzer, before sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
 		flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
+		confined := transform.SameTree
+		if !scope.IsEmpty() {
+			var err error
+			if before, confined, err = transform.Node(ctx, before, confineSearches); err != nil {
+				return nil, confined, err
+			}
+		}
 		after, same, err := chooseIndexes(ctx, a, before, scope, selector, flags)
 		if same == transform.NewTree && err == nil {
 			after, _, err = restoreAliases(ctx, before, after)
 		}
-		return after, same, err
+		return after, same && confined, err
 	}
+}
+
+func confineSearches(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	filter, ok := node.(*plan.Filter)
+	if !ok {
+		return node, transform.SameTree, nil
+	}
+	table, ok := filter.Child.(plan.TableIdNode)
+	if !ok {
+		return node, transform.SameTree, nil
+	}
+	return transform.OneNodeExpressions(ctx, filter,
+		func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			confined, same := spatial.ConfineSearch(e, table.Id())
+			return confined, same, nil
+		})
 }
 
 // restoreAliases walks two plans in step, as far as they have the same form.

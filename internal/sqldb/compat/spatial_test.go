@@ -34,5 +34,13 @@ func TestSpatialFunctions(t *testing.T) {
 			},
 			Query: "SELECT north FROM t", Want: "0.5",
 		},
+		{
+			Setup: []string{"CREATE TABLE t (g GEOMETRY SRID 4326)"},
+			Query: "INSERT INTO t VALUES (x'000000000101000000000000000000F03F0000000000000040')", Want: "error: SRID",
+		},
+		{
+			Setup: []string{"CREATE TABLE t (g POINT, KEY ((ST_X(g))))", "INSERT INTO t VALUES (POINT(1, 2))"},
+			Query: "SELECT COUNT(*) FROM t WHERE ST_Y(g) = 2", Want: "1",
+		},
 	}...)
 }

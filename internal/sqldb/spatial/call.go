@@ -68,6 +68,9 @@ func (c *call) Children() []sql.Expression   { return c.args }
 func (c *call) Resolved() bool               { return expression.ExpressionsResolved(c.args...) }
 func (c *call) IsNullable(*sql.Context) bool { return true }
 
+// Operator keeps the engine from taking an index on one function for an index on another.
+func (c *call) Operator() string { return c.name }
+
 func (c *call) Type(*sql.Context) sql.Type {
 	if c.withLast != nil && len(c.args) == c.most {
 		return c.withLast

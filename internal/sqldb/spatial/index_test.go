@@ -85,6 +85,8 @@ func TestRelationsUseTheIndex(t *testing.T) {
 		for _, query := range []string{
 			"SELECT id FROM indexed WHERE %s(g, POINT(1,1))", "SELECT id FROM indexed i WHERE %s(@place, i.g) = 1 AND id > 0",
 			"DELETE FROM indexed WHERE %s(g, POINT(1,1))",
+			"SELECT (SELECT SUM(i.id + p.id) FROM indexed i WHERE %s(i.g, POINT(1,1))) FROM plain p",
+			"SELECT p.id FROM plain p JOIN indexed i ON p.id = i.id + 1 WHERE %s(i.g, POINT(1,1))",
 		} {
 			plan := conn.Ask("EXPLAIN PLAN " + fmt.Sprintf(query, name))
 			assert.Equal(t, !strings.HasSuffix(name, "Disjoint"), strings.Contains(plan, "[indexed.g]"), plan)

@@ -23,7 +23,7 @@ var (
 var number = regexp.MustCompile(`-?\b[0-9]+(\.[0-9]+)?(e[-+]?[0-9]+)?\b`)
 
 // computed matches the functions whose numbers are rounded, or are written differently in JSON.
-var computed = regexp.MustCompile(`Distance|Length|Area|Centroid|Transform|AsGeoJSON|ST_X`)
+var computed = regexp.MustCompile(`Distance|Length|Area|Centroid|Transform|AsGeoJSON|ST_X|ST_Y|itude`)
 
 // agree takes any two errors for the same answer, and lets computed numbers differ a little.
 func agree(expression, want, got string) bool {
@@ -37,7 +37,7 @@ func agree(expression, want, got string) bool {
 	if strings.Contains(expression, ",4326)") && strings.HasPrefix(expression, "ST_Distance(") {
 		relative, absolute = 1e-2, 0.2 // MySQL only comes near the nearest place on an edge
 	} else if strings.Contains(expression, ",4326)") && strings.HasPrefix(expression, "ST_Area(") {
-		relative = 1e-4
+		relative = 5e-4 // MySQL gives mirror images areas that differ by this much
 	} else if strings.Contains(expression, ",4326)") && strings.HasPrefix(expression, "ST_Length(") {
 		relative = 1e-7
 	}

@@ -265,6 +265,12 @@ func (c Codec) appendExact(ctx context.Context, blobs Blobs, dst []byte, v any) 
 	case []byte:
 		content, ok = v, kind == tuple.AdaptiveBytes
 	case types.GeometryValue:
+		// The engine does not check the SRID of a shape that came as bytes, and a search by index relies on it.
+		if column, isSpatial := c.Type.(sql.SpatialColumnType); isSpatial {
+			if srid, defined := column.GetSpatialTypeSRID(); defined && srid != v.GetSRID() {
+				return nil, false, sql.ErrNotMatchingSRID.New(v.GetSRID(), srid)
+			}
+		}
 		content, ok = v.Serialize(), kind == tuple.AdaptiveGeometry
 	case sql.JSONWrapper:
 		content, err = marshalJSON(ctx, v)
