@@ -64,7 +64,9 @@ func restoreAliases(ctx *sql.Context, before, after sql.Node) (sql.Node, transfo
 		return restored, transform.NewTree, err
 	}
 	old, children := before.Children(), after.Children()
-	if _, isJoin := before.(*plan.JoinNode); isJoin || sql.IsOpaque(before) || len(old) != len(children) {
+	_, isJoin := before.(*plan.JoinNode)
+	_, hasAlias := after.(*plan.TableAlias)
+	if isJoin || hasAlias || sql.IsOpaque(before) || len(old) != len(children) {
 		return after, transform.SameTree, nil
 	}
 	allSame := transform.SameTree

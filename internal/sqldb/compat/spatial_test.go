@@ -39,7 +39,9 @@ func TestSpatialFunctions(t *testing.T) {
 			Query: "INSERT INTO t VALUES (x'000000000101000000000000000000F03F0000000000000040')", Want: "error: SRID",
 		},
 		{
-			Setup: []string{"CREATE TABLE t (g POINT, KEY ((ST_X(g))))", "INSERT INTO t VALUES (POINT(1, 2))"},
+			Setup: []string{
+				"CREATE TABLE t (g POINT)", "CREATE INDEX x ON t ((ST_X(g)))", "INSERT INTO t VALUES (POINT(1, 2))",
+			},
 			Query: "SELECT COUNT(*) FROM t WHERE ST_Y(g) = 2", Want: "1",
 		},
 	}...)
