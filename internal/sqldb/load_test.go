@@ -50,6 +50,58 @@ func TestLoadData(t *testing.T) {
 	}
 }
 
+func TestLoadDataJudgesWholeRows(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	const plain = "id INT PRIMARY KEY, pop SMALLINT, name VARCHAR(3) NOT NULL DEFAULT 'x'"
+	for _, load := range []struct{ table, file, lists, want string }{
+		{plain, "1,5\n2,70000\n", "(id, @p) SET pop = @p", "error: 1264: line 2 of the file: column pop"},
+		{plain, "1,5\n2,700\n", "(id, @p) SET pop = @p * 100", "error: line 2 of the file: column pop"},
+		{plain, "1,abcd\n", "(id, @p) SET name = UPPER(@p)", "error: 1406: line 1 of the file: column name"},
+		{plain, "1,\n", "(id, @p) SET name = NULLIF(@p, '')", "error: line 1 of the file: column name has no value"},
+		{plain, "1,5\n2\n", "(id, @p) SET pop = @p", "error: line 2 of the file has 1 fields, not 2"},
+		{plain, "1,5\n2,6,7\n", "(id, @p) SET pop = @p", "error: line 2 of the file has 3 fields, not 2"},
+		{plain, "1,5,a,b\n", "SET name = 'y'", "error: line 1 of the file has 4 fields, not 3"},
+		{plain, "1,5,a\n", "SET name = 'y'", "1,5,y"},
+		{plain, "1,5\n\n2,\n", "(id, @p) SET pop = @p", "1,5,x; 2,NULL,x"},
+		{plain, "1,5\n", "(id, @p) SET pop = @p / 3", "1,2,x"},
+		{plain, "a,4\n", "(name, id) SET pop = id * 2", "4,8,a"},
+		{plain, "4\n", "(id) SET name = CONCAT(name, id), pop = LENGTH(name)", "4,2,x4"},
+		{plain, "7,1\n", "(@a, @b) SET pop = @a, id = @b", "1,7,x"},
+		{plain, "a,b,1,c,9\n", "(@a, @a, id, @a, pop) SET pop = pop + 1", "1,10,x"},
+		{plain, "1,2\n", "(id, @k) SET pop = (SELECT v FROM t WHERE t.id = @k)", "error: cannot have a subquery"},
+		{plain + ", CHECK (pop > 0)", "1,5,a\n2,-1,b\n", "", "error: 3819: line 2 of the file"},
+		{plain + ", CHECK (pop > 0)", "1,5,a\n1,6,b\n2,\\N,c\n", "", "1,5,a; 2,NULL,c"},
+		{plain + ", CHECK (name <> 'x')", "1,5\n", "(id, pop)", "error: 3819: line 1 of the file"},
+		{plain + ", CHECK (pop > 0) NOT ENFORCED", "1,-5,a\n", "", "1,-5,a"},
+		{"id INT PRIMARY KEY, n INT NOT NULL", "1\n", "(id)", "error: n"},
+		{"id INT PRIMARY KEY, g TINYINT AS (id * 2) STORED", "1\n100\n", "(id)", "error: line 2 of the file"},
+		{"id INT PRIMARY KEY, g INT AS (id * 2) STORED, d INT DEFAULT (id + 1)", "4\n", "(@a) SET id = @a", "4,8,5"},
+		{"id INT PRIMARY KEY AUTO_INCREMENT, n INT", "4\n5\n", "(@a) SET n = @a", "1,4; 2,5"},
+		{"id INT PRIMARY KEY, p POINT SRID 4326", "1\n", "(id) SET p = POINT(1, 2)", "error: line 1 of the file: column p"},
+	} {
+		c.must("DROP TABLE IF EXISTS l", "CREATE TABLE l ("+load.table+")")
+		mysql.RegisterReaderHandler("rows", func() io.Reader { return strings.NewReader(load.file) })
+		answer := server.connect("db").ask("LOAD DATA LOCAL INFILE 'Reader::rows' INTO TABLE l FIELDS TERMINATED BY ',' " + load.lists)
+		rows := c.ask("SELECT * FROM l")
+		if cause, fails := strings.CutPrefix(load.want, "error: "); fails {
+			assert.Contains(t, answer, cause, load)
+			assert.Empty(t, rows, load)
+		} else {
+			assert.Equal(t, load.want, answer+rows, load)
+		}
+	}
+}
+
+func TestLoadDataReadsTimesInTheSessionsZone(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("CREATE TABLE l (a TIMESTAMP, b TIMESTAMP, c TIMESTAMP, d TIMESTAMP)", "SET time_zone = '+02:00'")
+	const noon = "2020-01-02 12:00:00"
+	mysql.RegisterReaderHandler("noon", func() io.Reader { return strings.NewReader(noon + "\t" + noon) })
+	c.must("LOAD DATA LOCAL INFILE 'Reader::noon' INTO TABLE l (a, @t) SET b = @t, c = CAST(@t AS DATETIME), d = a")
+	c.expect("SELECT * FROM l", noon+strings.Repeat(","+noon, 3))
+}
+
 type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }

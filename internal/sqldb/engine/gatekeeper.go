@@ -100,7 +100,11 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		if !node.Local {
 			return nil, errServerFiles
 		}
-		rows, err := loaddata.Open(ctx, node)
+		ast, ok := s.current.meant.AST.(*sqlparser.Load)
+		if !ok {
+			return nil, unsupported("LOAD DATA must be a statement of its own")
+		}
+		rows, err := loaddata.Open(ctx, node, ast)
 		if err != nil {
 			return nil, err
 		}

@@ -3,16 +3,20 @@
 package loaddata
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	trees "github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -26,15 +30,37 @@ type Rows struct {
 	node    *plan.LoadData
 	file    io.Closer
 	records *records
-	// columns are positions in the table's schema.
+	// targets says where each field of a line goes.
+	targets []target
+	// assignments are the SET clause, in its order.
+	assignments []assignment
+	// columns are the positions in the table's schema of the values that the INSERT takes.
 	columns []int
-	// width is the number of fields in a line, or 0 if the statement does not tell.
-	width  int
+	// unread are the positions that no field fills. The SET clause sees their constant defaults.
+	unread []int
 	fields []any
+	// whole is the row that is being made, in the order of the schema.
+	whole sql.Row
+	// ended is set once Next has returned an error, or io.EOF.
+	ended bool
 }
 
-// Open asks the client for the file.
-func Open(ctx *sql.Context, node *plan.LoadData) (*Rows, error) {
+// target is a user variable, or else a position in the table's schema.
+type target struct {
+	variable string
+	column   int
+	// assigned marks a column that the SET clause then replaces.
+	assigned bool
+}
+
+// assignment has an expression over a row in the order of the table's schema.
+type assignment struct {
+	column int
+	value  sql.Expression
+}
+
+// Open asks the client for the file. The plan does not keep the order of the statement's lists, so ast is needed too.
+func Open(ctx *sql.Context, node *plan.LoadData, ast *sqlparser.Load) (*Rows, error) {
 	var decoder transform.Transformer
 	switch strings.ToLower(node.Charset) {
 	case "", "utf8", "utf8mb3", "utf8mb4", "ascii":
@@ -55,13 +81,8 @@ func Open(ctx *sql.Context, node *plan.LoadData) (*Rows, error) {
 			r.columns = append(r.columns, i)
 		}
 	}
-	if node.SetExprs == nil {
-		for _, variable := range node.UserVars {
-			if variable != nil {
-				r.width++
-			}
-		}
-		r.width += len(r.columns)
+	if err := r.resolve(ctx, ast); err != nil {
+		return nil, err
 	}
 	file, err := ctx.LoadInfile(node.File)
 	if err != nil {
@@ -78,8 +99,80 @@ func Open(ctx *sql.Context, node *plan.LoadData) (*Rows, error) {
 	return r, nil
 }
 
+func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
+	schema := r.node.DestSch
+	for _, set := range ast.SetExprs {
+		column := schema.IndexOfColName(set.Name.Name.String())
+		if column < 0 || slices.ContainsFunc(r.assignments, func(a assignment) bool { return a.column == column }) {
+			return fmt.Errorf("LOAD DATA can SET each column of its table once, which rules out %s", set.Name.Name)
+		}
+		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema)
+		if err != nil {
+			return err
+		}
+		r.assignments = append(r.assignments, assignment{column, value})
+	}
+	addColumn := func(column int) {
+		r.targets = append(r.targets, target{column: column, assigned: r.node.SetExprs != nil && r.node.SetExprs[column] != nil})
+	}
+	for i, name := range ast.Columns {
+		if variable, ok := r.node.UserVars[i].(*expression.SetField); ok {
+			r.targets = append(r.targets, target{variable: variable.LeftChild.(*expression.UserVar).Name})
+		} else {
+			addColumn(schema.IndexOfColName(name.String()))
+		}
+	}
+	if len(ast.Columns) == 0 {
+		for column := range schema {
+			addColumn(column)
+		}
+	}
+	for column := range schema {
+		isRead := func(t target) bool { return t.variable == "" && t.column == column }
+		if len(r.assignments) > 0 && !slices.ContainsFunc(r.targets, isRead) {
+			r.unread = append(r.unread, column)
+		}
+	}
+	r.whole = make(sql.Row, len(schema))
+	return r.computeUnread(ctx)
+}
+
+// computeUnread is for a list that has only variables. The INSERT then takes every column, and computes none itself.
+func (r *Rows) computeUnread(ctx *sql.Context) error {
+	if len(r.node.ColNames) > 0 {
+		return nil
+	}
+	for _, position := range r.unread {
+		column := r.node.DestSch[position]
+		computed := cmp.Or(column.Generated, column.Default)
+		if computed == nil || r.node.SetExprs[position] != nil {
+			continue
+		}
+		value, err := inSchemaOrder(ctx, computed, r.node.DestSch)
+		if err != nil {
+			return err
+		}
+		r.assignments = append(r.assignments, assignment{position, value})
+	}
+	return nil
+}
+
+func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (sql.Expression, error) {
+	value, _, err := trees.Expr(ctx, value, func(_ *sql.Context, e sql.Expression) (sql.Expression, trees.TreeIdentity, error) {
+		switch e := e.(type) {
+		case *expression.GetField:
+			return e.WithIndex(schema.IndexOfColName(e.Name())), trees.NewTree, nil
+		case *plan.Subquery:
+			return nil, trees.SameTree, errors.New("the SET clause of LOAD DATA cannot have a subquery")
+		}
+		return e, trees.SameTree, nil
+	})
+	return value, err
+}
+
 // Next implements sql.RowIter.
 func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
+	defer func() { r.ended = err != nil }()
 	for {
 		if r.fields, err = r.records.next(r.fields[:0]); err != nil {
 			return nil, err
@@ -87,73 +180,81 @@ func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
 		if r.records.line == 1 && r.records.atEnd() && strings.Count(fmt.Sprint(r.fields...), "\r") > 1 && r.node.IgnoreNum > 0 {
 			return nil, errors.New(`the whole file is one ignored line; if its lines end in CR, say LINES TERMINATED BY '\r'`)
 		}
-		blank := len(r.fields) == 1 && r.fields[0] == "" && r.width != 1
+		blank := len(r.fields) == 1 && r.fields[0] == "" && len(r.targets) != 1
 		if int64(r.records.line) > r.node.IgnoreNum && !blank {
 			break
 		}
 	}
 	// MySQL would fill in or drop fields, and so load a whole file with the wrong separator.
-	if r.width != 0 && len(r.fields) != r.width {
+	if len(r.fields) != len(r.targets) {
 		return nil, fmt.Errorf("line %d of the file has %d fields, not %d; check FIELDS TERMINATED BY, ENCLOSED BY and the list of columns",
-			r.records.line, len(r.fields), r.width)
+			r.records.line, len(r.fields), len(r.targets))
 	}
 	row, err := r.assign(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("line %d of the file: %w", r.records.line, err)
+		return nil, r.atLine(err)
 	}
 	return row, nil
 }
 
+func (r *Rows) atLine(err error) error {
+	return fmt.Errorf("line %d of the file: %w", r.records.line, err)
+}
+
 // assign gives the fields to variables and columns, and then applies the SET clause.
-func (r *Rows) assign(ctx *sql.Context) (sql.Row, error) {
-	read := make(sql.Row, len(r.node.DestSch))
-	filled := 0
-	for i, variable := range r.node.UserVars {
-		var field any
-		if i < len(r.fields) {
-			field = r.fields[i]
-		}
-		if variable != nil {
-			name := variable.(*expression.SetField).LeftChild.(*expression.UserVar).Name
-			if err := ctx.SetUserVariable(ctx, name, field, types.ApproximateTypeFromValue(field)); err != nil {
-				return nil, err
-			}
-		} else if filled < len(r.columns) && i < len(r.fields) {
-			read[filled] = field
-			filled++
-		}
-	}
-	row := read
-	if r.node.SetExprs != nil {
-		row = read.Copy()
-	}
-	for i, position := range r.columns {
-		var err error
-		switch column := r.node.DestSch[position]; {
-		case r.node.SetExprs != nil && r.node.SetExprs[position] != nil:
-			row[i], err = r.node.SetExprs[position].Eval(ctx, read)
-		case i >= filled:
-			row[i], err = column.Default.Eval(ctx, row)
-		default:
-			row[i], err = convert(ctx, column, row[i])
-		}
-		if err != nil {
+func (r *Rows) assign(ctx *sql.Context) (_ sql.Row, err error) {
+	schema := r.node.DestSch
+	for i, target := range r.targets {
+		if err := r.take(ctx, target, r.fields[i]); err != nil {
 			return nil, err
 		}
 	}
+	for _, position := range r.unread {
+		r.whole[position] = nil
+		if initial := schema[position].Default; initial != nil && initial.IsLiteral() {
+			if r.whole[position], err = initial.Eval(ctx, nil); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, set := range r.assignments {
+		value, err := set.value.Eval(ctx, r.whole)
+		if err != nil {
+			return nil, err
+		}
+		if r.whole[set.column], err = convert(ctx, schema[set.column], value, set.value.Type(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	row := make(sql.Row, len(r.columns))
+	for i, position := range r.columns {
+		row[i] = r.whole[position]
+	}
 	return row, nil
+}
+
+func (r *Rows) take(ctx *sql.Context, target target, field any) error {
+	if target.variable != "" {
+		return ctx.SetUserVariable(ctx, target.variable, field, types.ApproximateTypeFromValue(field))
+	}
+	value, err := convert(ctx, r.node.DestSch[target.column], field, types.LongText)
+	if err != nil && target.assigned {
+		value, err = field, nil // the SET clause may make it fit
+	}
+	r.whole[target.column] = value
+	return err
 }
 
 func isNumeric(t sql.Type) bool { return types.IsNumber(t) && !types.IsBit(t) }
 
-// convert refuses a value that does not fit. LOCAL implies IGNORE, under which the INSERT would store another one.
-func convert(ctx *sql.Context, column *sql.Column, field any) (any, error) {
-	text, present := field.(string)
-	if !present || text == "" && !types.IsText(column.Type) || isNumeric(column.Type) && strings.TrimSpace(text) == "" {
-		if !column.Nullable && !column.AutoIncrement {
-			return nil, fmt.Errorf("column %s has no value, and cannot be NULL", column.Name)
-		}
-		return nil, nil
+// convert is fit, with the rules for text that comes from a file.
+func convert(ctx *sql.Context, column *sql.Column, field any, from sql.Type) (any, error) {
+	text, isText := field.(string)
+	if !isText {
+		return store(ctx, column, field, from)
+	}
+	if text == "" && !types.IsText(column.Type) || isNumeric(column.Type) && strings.TrimSpace(text) == "" {
+		return fit(ctx, column, nil)
 	}
 	if types.IsTextOnly(column.Type) && !utf8.ValidString(text) {
 		return nil, fmt.Errorf("column %s: %.40q is not UTF-8; name the file's encoding with CHARACTER SET", column.Name, text)
@@ -167,18 +268,15 @@ func convert(ctx *sql.Context, column *sql.Column, field any) (any, error) {
 			return nil, fmt.Errorf("column %s: %w", column.Name, err)
 		}
 	}
-	field, err := compat.ForColumn(ctx, field, types.LongText, column.Type)
+	return store(ctx, column, field, types.LongText)
+}
+
+func store(ctx *sql.Context, column *sql.Column, value any, from sql.Type) (any, error) {
+	value, err := compat.ForColumn(ctx, value, from, column.Type)
 	if err != nil {
 		return nil, fmt.Errorf("column %s: %w", column.Name, err)
 	}
-	value, fit, err := column.Type.Convert(ctx, field)
-	if err == nil && fit != sql.InRange {
-		err = sql.ErrValueOutOfRange.New(text, column.Type)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("column %s: %w", column.Name, err)
-	}
-	return value, nil
+	return fit(ctx, column, value)
 }
 
 // Close implements sql.RowIter. It waits until the client has sent all of the file.

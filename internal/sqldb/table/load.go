@@ -2,6 +2,7 @@ package table
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -9,11 +10,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sqldb/compat"
+	"github.com/relaychain/relaychain/internal/sqldb/loaddata"
 )
 
-// buildLoad speeds up a plain LOAD DATA, and returns no iterator for any other insert.
+// buildLoad runs LOAD DATA, and returns no iterator for any other insert.
 //
-// The file is parsed on another goroutine. Its values come out converted, so a row that fits goes straight to the
+// A plain file is parsed on another goroutine. Its values come out converted, so a row that fits goes straight to the
 // table's writer; the engine, which spends more on each value than the writer does on a row, sees only the others.
 func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.InsertInto, row sql.Row) (sql.RowIter, error) {
 	file := insert.Source
@@ -21,26 +23,22 @@ func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.Inse
 		file = project.Child
 	}
 	load, ok := file.(*plan.LoadData)
-	if !ok || load.SetExprs != nil || slices.ContainsFunc(load.UserVars, func(e sql.Expression) bool { return e != nil }) {
+	if !ok {
 		return nil, nil
 	}
 	destination, err := plan.GetInsertable(insert.Destination)
 	if err != nil {
 		return nil, err
 	}
-	source, _, err := transform.Node(ctx, insert.Source, func(_ *sql.Context, n sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		if n != file {
-			return n, transform.SameTree, nil
-		}
-		return compat.Wrap(n, executor, func(rows sql.RowIter) sql.RowIter { return readAhead(ctx, rows) }), transform.NewTree, nil
-	})
+	if !isPlain(insert, load) {
+		return buildStrictLoad(ctx, executor, insert, load, row)
+	}
+	source, err := wrapFile(ctx, executor, insert.Source, func(rows sql.RowIter) sql.RowIter { return readAhead(ctx, rows) })
 	if err != nil {
 		return nil, err
 	}
 	shortcut := &shortcut{}
-	// A spatial value has its reference system checked only by the engine.
-	if t, ok := destination.(*Table); ok && !insert.IsReplace && len(insert.Checks()) == 0 &&
-		!slices.ContainsFunc(t.Schema(ctx), func(c *sql.Column) bool { return types.IsGeometry(c.Type) }) {
+	if t, ok := destination.(*Table); ok && !insert.IsReplace {
 		shortcut.table = t
 	}
 	rows, err := executor.Build(ctx, insert.WithSource(compat.Wrap(source, executor, shortcut.over)), row)
@@ -48,6 +46,48 @@ func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.Inse
 		return nil, err
 	}
 	return &loadResult{rows, shortcut}, nil
+}
+
+// isPlain picks the loads in which a row fits its table once each of its fields fits its column.
+func isPlain(insert *plan.InsertInto, load *plan.LoadData) bool {
+	needsWholeRow := func(c *sql.Column) bool {
+		isLoaded := len(load.ColNames) == 0 ||
+			slices.ContainsFunc(load.ColNames, func(name string) bool { return strings.EqualFold(name, c.Name) })
+		if c.Generated != nil || types.IsGeometry(c.Type) {
+			return true
+		}
+		return !isLoaded && (c.Default == nil && !c.Nullable && !c.AutoIncrement || !c.Default.IsLiteral())
+	}
+	return load.SetExprs == nil && !slices.ContainsFunc(load.UserVars, func(e sql.Expression) bool { return e != nil }) &&
+		len(insert.Checks()) == 0 && !slices.ContainsFunc(load.DestSch, needsWholeRow)
+}
+
+// buildStrictLoad reads the file in step with the table, so that an error in a whole row can name its line.
+func buildStrictLoad(
+	ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.InsertInto, load *plan.LoadData, row sql.Row,
+) (sql.RowIter, error) {
+	strict := &loaddata.Strict{Schema: load.DestSch, Checks: insert.Checks()}
+	source, err := wrapFile(ctx, executor, insert.Source, func(rows sql.RowIter) sql.RowIter {
+		strict.File = rows.(*loaddata.Rows)
+		return rows
+	})
+	if err != nil {
+		return nil, err
+	}
+	return executor.Build(ctx, insert.WithSource(compat.Wrap(source, executor, func(rows sql.RowIter) sql.RowIter {
+		strict.RowIter = rows
+		return strict
+	})), row)
+}
+
+func wrapFile(ctx *sql.Context, executor sql.NodeExecBuilder, source sql.Node, wrap func(sql.RowIter) sql.RowIter) (sql.Node, error) {
+	source, _, err := transform.Node(ctx, source, func(_ *sql.Context, n sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if _, isFile := n.(*plan.LoadData); !isFile {
+			return n, transform.SameTree, nil
+		}
+		return compat.Wrap(n, executor, wrap), transform.NewTree, nil
+	})
+	return source, err
 }
 
 // shortcut inserts the rows that need no decision, and passes on the rest.
