@@ -142,6 +142,9 @@ func (f *limited) Description() string        { return "" }
 func (f *limited) Children() []sql.Expression { return f.args }
 func (f *limited) Dispose(ctx *sql.Context)   { sql.Dispose(ctx, f.Expression) }
 
+// Operator is what tells two functions apart when the planner looks for an index on an expression.
+func (f *limited) Operator() string { return f.FunctionName() }
+
 func (f *limited) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
 	return sql.GetCoercibility(ctx, f.Expression)
 }

@@ -38,19 +38,12 @@ func mendCollation(ctx *sql.Context, e sql.Expression) (sql.Expression, transfor
 // mendText is the part of mendCollation that hides no column from the planner.
 func mendText(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
-	case sql.WindowAdaptableExpression, sql.NonDeterministicExpression:
+	case sql.WindowAdaptableExpression, sql.NonDeterministicExpression, *formulaCall:
 	case *expression.Case:
-		var results []sql.Expression
-		for _, branch := range e.Branches {
-			results = append(results, branch.Value)
-		}
-		if e.Else != nil {
-			results = append(results, e.Else)
-		}
-		return inherit(ctx, e, results...)
+		return inherit(ctx, e, resultsOfCase(e)...)
 	case sql.FunctionExpression:
 		switch args := e.Children(); e.FunctionName() {
-		case "coalesce", "ifnull", "greatest", "least":
+		case "coalesce", "ifnull":
 			return inherit(ctx, e, args...)
 		case "if":
 			return inherit(ctx, e, args[1:]...)

@@ -1,9 +1,12 @@
 package compat
 
 import (
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sqldb/compat/coerce"
 )
 
 // common returns nil where the engine's choice stands.
@@ -51,26 +54,40 @@ func (c *cast) Type(*sql.Context) sql.Type { return c.typ }
 
 func (c *cast) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
 	collation, _ := c.typ.CollationCoercibility(ctx)
+	if from := c.Child.Type(ctx); !types.IsText(from) && !coerce.IsMember(from) {
+		return collation, ofNumber
+	}
 	return collation, ofColumn
 }
 
 func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	value, err := c.Child.Eval(ctx, row)
-	if _, text := value.(string); err != nil || text && types.IsTextOnly(c.typ) {
-		return value, err
+	if value == nil || err != nil {
+		return nil, err
 	}
-	if decimal, ok := c.typ.(sql.DecimalType); ok && value != nil {
+	return castValue(ctx, value, c.Child.Type(ctx), c.typ)
+}
+
+func castValue(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
+	switch {
+	case types.IsTextOnly(to):
+		return coerce.Text(ctx, value, from)
+	case types.IsText(to):
+		data, err := coerce.Bytes(ctx, value, from)
+		return []byte(data), err
+	case types.IsDecimal(to):
 		// The engine's type for a computed decimal may have too few places, so a value only ever gains some.
-		d, err := decimal.ConvertToDecimal(value)
-		if err != nil {
-			return nil, err
+		n, err := coerce.NumberOf(ctx, value, from)
+		d := n.Decimal(ctx)
+		if places, known := coerce.Places(to); known && places > -d.Exponent {
+			d = coerce.Round(d, places, apd.RoundHalfUp)
 		}
-		if places := int32(decimal.Scale()); places < types.DecimalTypeMaxScale && places > -d.Exponent { // the most means unknown
-			return sql.DecimalRound(d, places)
-		}
-		return d, nil
+		return d, err
+	case to == types.Float64:
+		n, err := coerce.NumberOf(ctx, value, from)
+		return n.Float(ctx), err
 	}
-	value, _, err = c.typ.Convert(ctx, value)
+	value, _, err := to.Convert(ctx, value)
 	return value, err
 }
 

@@ -89,6 +89,9 @@ func withAllDigits(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	if !hasScale(ctx, operand) {
 		return operand
 	}
+	if call, ok := operand.(*formulaCall); ok {
+		return unroundedCall{call}
+	}
 	row, ok := operand.(expression.Tuple)
 	if !ok {
 		return allDigits{operand}

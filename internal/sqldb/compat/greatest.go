@@ -1,64 +1,54 @@
 package compat
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
+// The engine's GREATEST and LEAST ignore collations, make a DOUBLE of any number but a small integer, and skip a text
+// that stands beside a number.
 func init() {
-	Register(Correction{Name: "greatest", Functions: []sql.Function{
-		sql.FunctionN{Name: "greatest", Fn: newGreatest}, sql.FunctionN{Name: "least", Fn: newLeast},
-	}})
+	Register(Correction{Name: "greatest", Functions: formulaFunctions(
+		formula{names: "greatest", fewest: 1, most: anyNumberOfArguments, result: extremeType, compute: extremeArgument(1)},
+		formula{names: "least", fewest: 1, most: anyNumberOfArguments, result: extremeType, compute: extremeArgument(-1)},
+	)})
 }
 
-// newGreatest is the engine's GREATEST, but chooses among texts by their collation.
-func newGreatest(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
-	e, err := function.NewGreatest(ctx, args...)
-	return extremeArgument{e, 1}, err
+func extremeType(ctx *sql.Context, args []sql.Expression) sql.Type {
+	if slices.ContainsFunc(args, func(e sql.Expression) bool { return isText(ctx, e) || types.IsJSON(e.Type(ctx)) }) {
+		return textFrom(0)(ctx, args)
+	}
+	return cmp.Or(typeOfChoice(ctx, args), args[0].Type(ctx))
 }
 
-// newLeast is the like for LEAST.
-func newLeast(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
-	e, err := function.NewLeast(ctx, args...)
-	return extremeArgument{e, -1}, err
+func extremeArgument(sign int) func(*formulaArgs) any {
+	return func(a *formulaArgs) (best any) {
+		typ, comparedAs := a.call.typ, a.call.typ
+		if types.IsText(typ) && slices.ContainsFunc(a.call.argTypes, types.IsTime) && a.areAllMoments() {
+			comparedAs = types.DatetimeMaxPrecision
+		}
+		for i := range a.values {
+			value, err := castValue(a.ctx, a.values[i], a.call.argTypes[i], typ)
+			if err != nil {
+				return a.fail(err)
+			}
+			order, err := comparedAs.Compare(a.ctx, value, best)
+			if a.fail(err); best == nil || order*sign > 0 || order == 0 && sign > 0 {
+				best = value
+			}
+		}
+		return best
+	}
 }
 
-type extremeArgument struct {
-	sql.Expression
-	sign int
-}
-
-func (e extremeArgument) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	return sql.GetCoercibility(ctx, e.Expression)
-}
-
-func (e extremeArgument) WithChildren(ctx *sql.Context, children ...sql.Expression) (_ sql.Expression, err error) {
-	e.Expression, err = e.Expression.WithChildren(ctx, children...)
-	return e, err
-}
-
-func (e extremeArgument) Eval(ctx *sql.Context, row sql.Row) (best any, _ error) {
-	args := e.Children()
-	for _, arg := range args {
-		if !isText(ctx, arg) {
-			return e.Expression.Eval(ctx, row)
+func (a *formulaArgs) areAllMoments() bool {
+	for i := range a.values {
+		if _, _, err := types.DatetimeMaxPrecision.Convert(a.ctx, a.text(i)); err != nil {
+			return false
 		}
 	}
-	collation, _ := resolve(ctx, args...)
-	typ := types.CreateLongText(collation)
-	for _, arg := range args {
-		value, err := arg.Eval(ctx, row)
-		if value == nil || err != nil {
-			return nil, err
-		}
-		order, err := typ.Compare(ctx, value, best)
-		if err != nil {
-			return nil, err
-		}
-		if best == nil || order*e.sign > 0 {
-			best = value
-		}
-	}
-	return sql.UnwrapAny(ctx, best)
+	return true
 }

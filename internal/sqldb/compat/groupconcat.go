@@ -13,6 +13,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/coerce"
 )
 
 const clausesFunction = "relaychain_concat_clauses"
@@ -120,7 +121,7 @@ func (c *concat) Update(ctx *sql.Context, row sql.Row) (err error) {
 		if value == nil || err != nil {
 			return err
 		}
-		text, err := textOf(ctx, value, part.Type(ctx))
+		text, err := coerce.Text(ctx, value, part.Type(ctx))
 		if err != nil {
 			return err
 		}
@@ -129,16 +130,6 @@ func (c *concat) Update(ctx *sql.Context, row sql.Row) (err error) {
 	item.sortedBy, err = evaluate(ctx, nil, c.order.exprs, row)
 	c.items = append(c.items, item)
 	return err
-}
-
-// textOf gives a value as a client would see it.
-func textOf(ctx *sql.Context, value any, typ sql.Type) (string, error) {
-	if types.IsText(typ) || types.IsEnum(typ) || types.IsSet(typ) || types.IsBit(typ) {
-		text, _, err := types.ConvertToCollatedString(ctx, value, typ)
-		return text, err
-	}
-	text, err := WireValue(ctx, typ, nil, value)
-	return text.ToString(), err
 }
 
 func (c *concat) Eval(ctx *sql.Context) (any, error) {

@@ -51,6 +51,10 @@ func (p correctedParser) ParseOneWithOptions(
 func parseCorrected(
 	text string, options sqlparser.ParserOptions, parse func(string) (sqlparser.Statement, error),
 ) (sqlparser.Statement, error) {
+	text, err := splitFalseComments(text, options)
+	if err != nil {
+		return nil, err
+	}
 	statement, err := parse(text)
 	if err != nil {
 		restated, refusal := restate(text, options)

@@ -32,10 +32,7 @@ func Tokens(text string) []Token {
 
 // tokenize reads the first statement of text, and returns what follows its last token.
 func tokenize(text string, options sqlparser.ParserOptions) (tokens []Token, rest string) {
-	scanner := sqlparser.NewStringTokenizer(text)
-	if options.AnsiQuotes {
-		scanner = sqlparser.NewStringTokenizerForAnsiQuotes(text)
-	}
+	scanner := newScanner(text, options)
 	start, scanned := 0, 0
 	for {
 		kind, value := scanner.Scan()
@@ -74,4 +71,11 @@ func restate(text string, options sqlparser.ParserOptions) (_ string, err error)
 		restated.WriteString(token.source)
 	}
 	return restated.String() + rest, nil
+}
+
+func newScanner(text string, options sqlparser.ParserOptions) *sqlparser.Tokenizer {
+	if options.AnsiQuotes {
+		return sqlparser.NewStringTokenizerForAnsiQuotes(text)
+	}
+	return sqlparser.NewStringTokenizer(text)
 }

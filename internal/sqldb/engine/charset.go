@@ -15,6 +15,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/text/encoding/charmap"
+
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
 
 const (
@@ -194,7 +196,7 @@ func isOfBytes(ctx *sql.Context, e sql.Expression) bool {
 	case *plan.Subquery:
 		return dealsInBytes(ctx, e.Query)
 	case sql.FunctionExpression:
-		return slices.Contains(byteFunctions, strings.ToLower(e.FunctionName()))
+		return slices.Contains(byteFunctions, strings.ToLower(e.FunctionName())) || compat.IsCast(e) && isBytes(e.Type(ctx))
 	case *expression.GetField, *expression.Literal, *expression.Convert, *expression.Binary:
 		return isBytes(e.Type(ctx))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
 
 // integer is an expression that is computed from stored fields, with the very result that the engine would get.
@@ -79,7 +80,7 @@ func (s sieveMaker) integers(a, b sql.Expression) (left, right integer, ok bool)
 	return left, right, ok
 }
 
-// integer leaves out BIGINT UNSIGNED, which the engine compares with signed numbers as a float.
+// integer leaves out BIGINT UNSIGNED, which an int64 does not hold.
 func (s sieveMaker) integer(e sql.Expression) (_ integer, ok bool) {
 	switch e := e.(type) {
 	case *expression.GetField:
@@ -88,17 +89,19 @@ func (s sieveMaker) integer(e sql.Expression) (_ integer, ok bool) {
 		if value, ok := s.constant(e); ok {
 			return integer{func(*Rows) (int64, bool) { return value, false }, bits.Len64(uint64(max(value, -value)))}, true
 		}
-	case *expression.Mod:
-		dividend, ok := s.integer(e.LeftChild)
-		if divisor, constant := s.constant(e.RightChild); ok && constant && divisor > 0 { // zero would raise a warning
+	}
+	switch operator, operands := compat.OperatorOf(e), e.Children(); operator {
+	case "%":
+		dividend, ok := s.integer(operands[0])
+		if divisor, constant := s.constant(operands[1]); ok && constant && divisor > 0 { // zero would raise a warning
 			return integer{func(r *Rows) (int64, bool) {
 				value, null := dividend.of(r)
 				return value % divisor, null
 			}, bits.Len64(uint64(divisor))}, true
 		}
-	case *expression.Arithmetic:
-		if left, right, ok := s.integers(e.LeftChild, e.RightChild); ok && types.IsSigned(e.Type(s.ctx)) {
-			return arithmetic(e.Op, left, right)
+	case "+", "-", "*":
+		if left, right, ok := s.integers(operands[0], operands[1]); ok && types.IsSigned(e.Type(s.ctx)) {
+			return arithmetic(operator, left, right)
 		}
 	}
 	return integer{}, false

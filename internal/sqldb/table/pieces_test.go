@@ -77,13 +77,18 @@ func TestLongReadsAnswerAsPlainOnesDo(t *testing.T) {
 	addr := twoCopies(f, a.Rand, rows)
 	f.store.Chunks, f.store.Cache = filling{f.chunks}, NewCache(256<<10)
 	s, found := f.open(addr), 0
-	for range 120 {
+	for compared := 0; compared < 120; {
 		from := a.IntN(rows) - 100
 		span := a.pick("TRUE", fmt.Sprintf("id BETWEEN %d AND %d", from, from+a.IntN(rows)), fmt.Sprintf("(id < 40 OR id > %d)", from),
 			fmt.Sprintf("tile > %d", from/9), fmt.Sprintf("tile BETWEEN 5 AND %d AND tiny < 100", from/9))
 		selected, where := a.pick("id, name, CRC32(note)", "id, tile, tiny", "id, big"), span+" AND "+a.condition(2)
 		want := s.ask(fmt.Sprintf("SELECT %s FROM plain WHERE IF(%s, 1, 0) ORDER BY id + 0", selected, where))
-		require.Equal(t, want, s.ask(fmt.Sprintf("SELECT %s FROM t WHERE %s ORDER BY id + 0", selected, where)), where)
+		got := s.ask(fmt.Sprintf("SELECT %s FROM t WHERE %s ORDER BY id + 0", selected, where))
+		if strings.Contains(want, "out of range") { // whether an overflow is met depends on the rows that a plan looks at
+			continue
+		}
+		require.Equal(t, want, got, where)
+		compared++
 		found += strings.Count(want, ";")
 	}
 	require.Greater(t, found, 10*rows, "the queries found too little to prove anything")
