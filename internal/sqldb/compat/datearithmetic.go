@@ -150,7 +150,6 @@ func (s intervalSum) eval(c *evaluation) (any, error) {
 	sum, fits := calendar.Add(from.Date, interval)
 	switch {
 	case !ok || !fits:
-		const erDatetimeFunctionOverflow = 1441
 		c.ctx.Warn(erDatetimeFunctionOverflow, "Datetime function: datetime field overflow")
 		return nil, nil
 	case types.IsTime(c.typ):
@@ -197,7 +196,8 @@ func dateDiff(c *evaluation) (any, error) {
 // timeDiff is NULL for a date and a TIME, and for a DATE and a DATETIME.
 func timeDiff(c *evaluation) (any, error) {
 	a, b := c.args[0], c.args[1]
-	if a.mayBeDate(c.ctx) != b.mayBeDate(c.ctx) || types.IsDateType(a.typ) != types.IsDateType(b.typ) {
+	if a.mayBeDate(c.ctx) != b.hasDate(c.ctx) && a.mayBeDate(c.ctx) != b.mayBeDate(c.ctx) ||
+		types.IsDateType(a.typ) != types.IsDateType(b.typ) {
 		return nil, nil
 	}
 	if a.mayBeDate(c.ctx) {

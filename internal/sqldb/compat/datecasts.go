@@ -159,6 +159,8 @@ func wantedOperands(ctx *sql.Context, e sql.Expression) *scalarFunction {
 	case *expression.Convert:
 		if types.IsText(e.Type(ctx)) {
 			return &operandAsText
+		} else if types.IsInteger(e.Type(ctx)) && types.IsTime(e.Child.Type(ctx)) {
+			return &operandAsInteger
 		} else if types.IsNumber(e.Type(ctx)) {
 			return &operandAsExactNumber
 		}
@@ -178,6 +180,16 @@ var (
 		eval: func(c *evaluation) (any, error) { return c.args[0].text(c.ctx), nil },
 	}
 	operandAsNumber = scalarFunction{name: "as_number", minArgs: 1, maxArgs: 1, typ: numberType, eval: numberValue}
+	// operandAsInteger rounds a date before it takes its digits, so that no minute has a 60th second.
+	operandAsInteger = scalarFunction{
+		name: "as_number", minArgs: 1, maxArgs: 1, typ: returns(types.Int64), layout: "%s",
+		eval: func(c *evaluation) (any, error) {
+			if types.IsTime(c.args[0].typ) && !types.IsDateType(c.args[0].typ) {
+				c.args[0].typ = types.Datetime
+			}
+			return numberValue(c)
+		},
+	}
 	// operandAsExactNumber keeps all the digits of a number in a document, which arithmetic does not.
 	operandAsExactNumber = scalarFunction{
 		name: "as_number", minArgs: 1, maxArgs: 1, typ: returns(types.InternalDecimalType), eval: numberValue,

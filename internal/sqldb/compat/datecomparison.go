@@ -64,6 +64,8 @@ func planDatesOfExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, 
 		return convertAssignment(ctx, e)
 	case *expression.InTuple:
 		return compareListAsDates(ctx, e)
+	case *expression.Case:
+		return compareCasesAsDates(ctx, e)
 	case *expression.Between:
 		return compareAsDates(ctx, e, false)
 	case *expression.Equals:
@@ -124,6 +126,22 @@ func compareListAsDates(ctx *sql.Context, in *expression.InTuple) (sql.Expressio
 	return expression.NewInTuple(in.Left(), converted), same, nil
 }
 
+// compareCasesAsDates spells out the comparisons of CASE date WHEN ....
+func compareCasesAsDates(ctx *sql.Context, c *expression.Case) (sql.Expression, transform.TreeIdentity, error) {
+	if c.Expr == nil || !c.Resolved() || !isMoment(c.Expr.Type(ctx)) {
+		return c, transform.SameTree, nil
+	}
+	branches := slices.Clone(c.Branches)
+	for i, branch := range branches {
+		equality, _, err := compareAsDates(ctx, expression.NewEquals(c.Expr, branch.Cond), false)
+		if err != nil {
+			return nil, transform.SameTree, err
+		}
+		branches[i].Cond = equality
+	}
+	return expression.NewCase(nil, branches, c.Else), transform.NewTree, nil
+}
+
 type pairChange = func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity)
 
 // datePair leaves its error in failure.
@@ -154,8 +172,10 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 			*failure = errIncorrectValue(erWrongValue, typ.Type().String(), constant.text(ctx))
 		case types.IsTimespan(typ):
 			*other = operandAsTime.of(ctx, *other)
-		case !isConstant(ctx, *other):
-			return left, right, transform.SameTree // which is left to the comparison of different kinds
+		case types.IsDateType(typ) && !isConstant(ctx, *other): // MySQL drops the time of a column's text
+			asDay := operandAsDate
+			asDay.typ = returns(types.Date)
+			*other = asDay.of(ctx, *other)
 		default:
 			*other = operandAsDate.of(ctx, *other)
 		}
@@ -201,7 +221,7 @@ var (
 		name: "as_date", minArgs: 1, maxArgs: 1, typ: returns(types.DatetimeMaxPrecision),
 		eval: func(c *evaluation) (any, error) {
 			if date, ok := c.args[0].date(c.ctx); ok {
-				return date, nil
+				return fitDate(date, c.typ), nil
 			}
 			return calendar.Zero, nil
 		},

@@ -52,7 +52,6 @@ func strToDate(c *evaluation) (any, error) {
 	if date, exists := calendar.Date(f.Year, f.Month, f.Day); ok && exists && f.Year > 0 {
 		return date.Add(clock), nil
 	}
-	const erWrongValueForType = 1411
 	c.ctx.Warn(erWrongValueForType, "Incorrect datetime value: '%.128s' for function str_to_date", text)
 	return nil, nil
 }

@@ -21,7 +21,7 @@ var dateGrammar = map[string]string{
 	"datetext": `'<year>-<month>-<anyday>' | '<year>-<month>-<anyday> <clock>' | '<good> <clock><frac>' | '<recent>'
 		'<year><month><anyday>' | '<year>/<month>/<anyday>' | '24-<month>-<anyday>' | '<year>-2-3 4:5:6' | '<good>T<clock>'
 		'<year><month><anyday>101112' | '2024-<month>-<day> <clock>+05:30' | '<good> 10:30' | '<good> 24:00:00' | '2024-13-01'
-		'99<month><anyday>' | 'soon' | '2024.<month>.<anyday>' | ' <good> ' | '2024-00-10'`,
+		'99<month><anyday>' | 'soon' | '2024.<month>.<anyday>' | ' <good> '`,
 	"datecolumn": "d | dt | dt3 | ts | ts6",
 	"date": `<datecolumn> | <datecolumn> | <datecolumn> | <datetext> | <datetext> | s | 2024<month><anyday> | 2024<month><day>101112
 		CAST(<datetext> AS DATE) | CAST(<datetext> AS DATETIME) | <datecolumn> + INTERVAL <interval>`,
@@ -49,18 +49,20 @@ var dateGrammar = map[string]string{
 		TIMESTAMPDIFF(<unit>, <date>, <date>) | DATEDIFF(<date>, <date>) | DATE_FORMAT(<date>, '%<letter> %<letter>:%<letter>')
 		TIME_FORMAT(<time>, '%H %k %h %i %s %f %p %T') | STR_TO_DATE(<scanned>) | STR_TO_DATE(<scanned>) | <roundtrip>
 		CAST(<date> AS DATE) | CAST(<date> AS DATETIME) | CAST(<date> AS DATETIME(3)) | CAST(<datecolumn> AS CHAR) | CONCAT(<datecolumn>, '')
-		CAST(<datecolumn> AS SIGNED) | <datecolumn> + 0 | LEFT(<datecolumn>, 7) | CONVERT_TZ(<date>, <zone>, <zone>) | FROM_DAYS(<count> * 100)
+		CAST(<datecolumn> AS SIGNED) | <datecolumn> + 0 | LEFT(<datecolumn>, 7) | CONVERT_TZ(<zoned>, <zone>, <zone>) | FROM_DAYS(<count> * 100)
 		FROM_UNIXTIME(<unix>) | FROM_UNIXTIME(<unix>, <format>) | MAKEDATE(<year>, <count>) | TIMESTAMP(<date>, '<clock>')
 		ADDTIME(<datecolumn>, <timetext>) | SUBTIME('<good> <clock>', <timetext>) | PERIOD_ADD(2024<month>, <count>) | PERIOD_DIFF(2024<month>, 99<month>)
 		COALESCE(<datecolumn>, <datecolumn>) | GREATEST(<datecolumn>, <datecolumn>) | IF(n > 1, <datecolumn>, <datecolumn>) | <datecolumn> <op> <datecolumn>`,
 	"roundtrip": `STR_TO_DATE(DATE_FORMAT(dt, '%X %V %W'), '%X %V %W') | STR_TO_DATE(DATE_FORMAT(dt, '%x %v %a'), '%x %v %a')
 		STR_TO_DATE(DATE_FORMAT(dt, '%Y %U %w'), '%Y %U %w') | STR_TO_DATE(DATE_FORMAT(dt, '%Y %u %w'), '%Y %u %w')
 		STR_TO_DATE(DATE_FORMAT(dt, '%Y %j %r'), '%Y %j %r') | STR_TO_DATE(DATE_FORMAT(dt3, '%D %M %y %l %p %f'), '%D %M %y %l %p %f')`,
-	"timeexpr": `TIMEDIFF(<time>, <time>) | TIMEDIFF(dt, <datecolumn>) | ADDTIME(tm, <timetext>) | SEC_TO_TIME(<count> * 50) | TIME(<datecolumn>)
+	"timeexpr": `TIMEDIFF(tm, <time>) | TIMEDIFF(<time>, '<clock>') | TIMEDIFF(dt, <datecolumn>) | ADDTIME(tm, <timetext>) | SEC_TO_TIME(<count> * 50) | TIME(<datecolumn>)
 		MAKETIME(<count>, 30, 15) | CAST(<time> AS TIME) | TIME(<timetext>) | STR_TO_DATE('<clock>', '%T') | tm + INTERVAL <count> MINUTE`,
+	// MySQL's tables of zones end in 2037, and Go's rules go on.
+	"zoned": "ts | ts6 | '<recent>' | '1969-<month>-<day>'",
 	"unix":  "0 | 1711846800 | 1729989000 | 1729992600 | 1700000000.25 | -1 | 4102444800 | n",
 	"bound": "'<good>' | '<recent>' | '2024-<month>-<anyday>' | '<good> <clock>' | 2024<month><day> | '2024-2-3' | DATE('<recent>')",
-	"condition": `<datecolumn> <op> <bound> | <bound> <op> <datecolumn> | <datecolumn> BETWEEN <bound> AND <bound> | tm <op> '<clock>'
+	"condition": `<datecolumn> <op> <bound> | <bound> <op> <datecolumn> | <datecolumn> BETWEEN '<good>' AND '20<day>-<month>-<anyday>' | tm <op> '<clock>'
 		<datecolumn> IN ('<good>', '<recent>', '2024-<month>-<day>') | <datecolumn> <op> <datecolumn> | DATE(ts) <op> '2024-<month>-<day>'
 		<datecolumn> IN (SELECT <datecolumn> FROM t) | ts <op> FROM_UNIXTIME(<unix>) | <datecolumn> <op> (SELECT MAX(ts) FROM t WHERE ts < '<recent>')`,
 

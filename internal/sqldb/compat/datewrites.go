@@ -2,6 +2,7 @@ package compat
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -10,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sqldb/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sqldb/compat/jsondoc"
@@ -18,7 +20,7 @@ import (
 // The engine converts a value to its column's type itself, and there it misreads dates (see operand.go) and rounds the
 // numbers in a JSON text. It gets values that are converted already.
 func init() {
-	Register(Correction{Name: "datewrites", Order: -1, Node: convertInsertedRows, Expression: convertDefault})
+	Register(Correction{Name: "datewrites", Order: -1, Node: convertWrites, Expression: convertDefault})
 }
 
 // ForColumn converts a value that is written to a column, if either of them is a date, a TIME or a document. Any other
@@ -126,49 +128,109 @@ func convertAssignment(ctx *sql.Context, set *expression.SetField) (sql.Expressi
 	return expression.NewSetField(set.LeftChild, value), transform.NewTree, nil
 }
 
-// convertDefault serves defaults and generated columns.
+// ConvertedDefault applies ForColumn to a default or a generated column.
+func ConvertedDefault(ctx *sql.Context, d *sql.ColumnDefaultValue) *sql.ColumnDefaultValue {
+	if d == nil || !d.Resolved() || !needsColumnValue(d.Expr, d.Expr.Type(ctx), d.OutType) {
+		return d
+	}
+	converted := *d
+	converted.Expr = &columnValue{Expression: d.Expr, from: d.Expr.Type(ctx), column: d.OutType}
+	return &converted
+}
+
 func convertDefault(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if d, ok := e.(*sql.ColumnDefaultValue); ok && d != nil && d.Resolved() {
-		if from := d.Expr.Type(ctx); needsColumnValue(d.Expr, from, d.OutType) {
-			converted := *d
-			converted.Expr = &columnValue{Expression: d.Expr, from: from, column: d.OutType}
-			return &converted, transform.NewTree, nil
+	if d, ok := e.(*sql.ColumnDefaultValue); ok {
+		if converted := ConvertedDefault(ctx, d); converted != d {
+			return converted, transform.NewTree, nil
 		}
 	}
 	return e, transform.SameTree, nil
 }
 
-// convertInsertedRows changes the projection with which the planner puts an INSERT's values in the table's order.
-func convertInsertedRows(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	insert, ok := node.(*plan.InsertInto)
-	if !ok {
-		return node, transform.SameTree, nil
+func convertWrites(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	switch n := node.(type) {
+	case *plan.AddColumn:
+		return transform.OneNodeExpressions(ctx, n, convertDefault)
+	case *plan.InsertInto:
+		return convertInsertedRows(ctx, n)
 	}
+	return node, transform.SameTree, nil
+}
+
+// convertInsertedRows changes the projection with which the planner puts an INSERT's values in the table's order.
+func convertInsertedRows(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, transform.TreeIdentity, error) {
 	project, ok := insert.Source.(*plan.Project)
 	if !ok {
-		return node, transform.SameTree, nil
+		return insert, transform.SameTree, nil
 	}
-	source, same := project.Child.Schema(ctx), transform.SameTree
-	projections := slices.Clone(project.Projections)
-	for i, projection := range projections {
+	converted, same := *project, transform.SameTree
+	convert := func(value sql.Expression, from, column sql.Type) sql.Expression {
+		if !needsColumnValue(value, from, column) {
+			return value
+		}
+		same = transform.NewTree
+		return &columnValue{value, from, column, insert.Ignore}
+	}
+	values, listed := project.Child.(*plan.Values)
+	if listed { // each row's value has a type of its own
+		copied := *values
+		copied.ExpressionTuples = slices.Clone(values.ExpressionTuples)
+		values, converted.Child = &copied, &copied
+	}
+	source := project.Child.Schema(ctx)
+	converted.Projections = slices.Clone(project.Projections)
+	for i, projection := range project.Projections {
 		field, ok := projection.(*expression.GetField)
-		if !ok {
+		if !ok || field.Index() < 0 || field.Index() >= len(source) {
 			continue
 		}
-		from := types.LongText.Promote()
-		if field.Index() >= 0 && field.Index() < len(source) {
-			from = source[field.Index()].Type
+		if !listed {
+			converted.Projections[i] = convert(field, source[field.Index()].Type, field.Type(ctx))
+			continue
 		}
-		if needsColumnValue(field, from, field.Type(ctx)) {
-			projections[i], same = &columnValue{field, from, field.Type(ctx), insert.Ignore}, transform.NewTree
+		for row, tuple := range values.ExpressionTuples {
+			value := tuple[field.Index()]
+			if _, isDefault := value.(*expression.Wrapper); !isDefault && needsColumnValue(value, value.Type(ctx), field.Type(ctx)) {
+				values.ExpressionTuples[row] = slices.Clone(tuple)
+				values.ExpressionTuples[row][field.Index()] = convert(value, value.Type(ctx), field.Type(ctx))
+			}
 		}
 	}
 	if same == transform.SameTree {
-		return node, same, nil
+		return insert, same, nil
 	}
-	converted, err := project.WithExpressions(ctx, projections...)
-	if err != nil {
-		return nil, same, err
-	}
-	return insert.WithSource(converted), same, nil
+	return insert.WithSource(&converted), same, nil
 }
+
+// StrictFailure gives the error of a write that has met a date which is wrong, and got NULL or zero for it. Only a
+// SELECT gets away with a warning.
+func StrictFailure(ctx *sql.Context, statement sqlparser.Statement) error {
+	switch s := statement.(type) {
+	case *sqlparser.Insert:
+		return strictFailure(ctx, s.Ignore)
+	case *sqlparser.Update:
+		return strictFailure(ctx, s.Ignore)
+	case *sqlparser.Delete:
+		return strictFailure(ctx, "")
+	}
+	return nil
+}
+
+func strictFailure(ctx *sql.Context, ignore string) error {
+	if ignore != "" || ctx.WarningCount() == 0 || !sql.LoadSqlMode(ctx).Strict() {
+		return nil
+	}
+	for _, warning := range ctx.Warnings() {
+		misread := warning.Code == mysql.ERTruncatedWrongValue && strings.HasPrefix(warning.Message, "Incorrect ")
+		if misread || warning.Code == erWrongValueForType || warning.Code == erDatetimeFunctionOverflow {
+			return mysql.NewSQLError(warning.Code, "22007", "%s", warning.Message)
+		}
+	}
+	return nil
+}
+
+// MySQL's numbers for warnings about dates.
+const (
+	erWrongValueForType        = 1411
+	erDatetimeFunctionOverflow = 1441
+)

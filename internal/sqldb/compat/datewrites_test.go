@@ -11,7 +11,8 @@ func TestDatesAndDocumentsAreWritten(t *testing.T) {
 	compattest.Corrects(t, []string{
 		"CREATE TABLE t (id INT PRIMARY KEY, d DATE, j JSON, s VARCHAR(40))", "INSERT INTO t (id) VALUES (1)",
 	}, []compattest.Case{
-		{Setup: []string{"UPDATE t SET j = '" + large + "', d = 250602"}, Query: "SELECT j, d FROM t", Want: large + ",2025-06-02"},
+		{Setup: []string{"UPDATE t SET j = '" + large + "'"}, Query: "SELECT j FROM t", Want: large},
+		{Setup: []string{"UPDATE t SET d = 250602"}, Query: "SELECT d FROM t", Want: "2025-06-02"},
 		{Setup: []string{"UPDATE t SET s = '" + large + "'", "REPLACE INTO t (id, j) SELECT id, s FROM t"}, Query: "SELECT j FROM t", Want: large},
 		{Setup: []string{"UPDATE t SET s = '" + large + "'", "ALTER TABLE t MODIFY s JSON"}, Query: "SELECT s FROM t", Want: large},
 		{Setup: []string{"UPDATE t SET j = '" + large + "'", "ALTER TABLE t MODIFY j TEXT"}, Query: "SELECT j FROM t", Want: large},
@@ -36,6 +37,13 @@ func TestDatesAndDocumentsAreWritten(t *testing.T) {
 			Setup: []string{"REPLACE INTO t (id, d) VALUES (1, DATE('2025-06-02')), (2, '25-6-3'), (3, 20250604)"},
 			Query: "SELECT d FROM t ORDER BY id", Want: "2025-06-02; 2025-06-03; 2025-06-04",
 		},
+		{Query: "UPDATE t SET d = STR_TO_DATE('31.6.2025', '%d.%c.%Y')", Want: "error: 1411"},
+		{Query: "INSERT INTO t (id, d) VALUES (2, CAST('2025-06-31' AS DATE))", Want: "error: 1292"},
+		{
+			Setup: []string{"UPDATE t SET d = '2025-01-01'"},
+			Query: "DELETE FROM t WHERE d BETWEEN '2025-06-31' AND '2025-07-31'", Want: "error: 1292",
+		},
+		{Setup: []string{"SELECT DATE('never')", "UPDATE t SET s = 'x' WHERE id > 0"}, Query: "SELECT s FROM t", Want: "x"},
 		{Query: "UPDATE t SET j = '{\"n\": 1} x'", Want: "error"},
 	}...)
 }

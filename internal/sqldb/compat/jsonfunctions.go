@@ -37,7 +37,9 @@ func init() {
 			jsonMeasure("json_pretty", types.LongText, func(v jsondoc.Value) any { return jsondoc.Pretty(v) }),
 			jsonMeasure("json_length", types.Int64, jsonLength), jsonMeasure("json_keys", types.JSON, jsonKeys),
 			scalarFunction{name: "json_array", maxArgs: manyArgs, typ: document, eval: jsonArray, takesNull: true},
-			scalarFunction{name: "json_object", maxArgs: manyArgs, typ: document, eval: jsonObject, takesNull: true, separator: ","},
+			scalarFunction{
+				name: "json_object", maxArgs: manyArgs, typ: document, eval: jsonObject, takesNull: true, separator: ",",
+			},
 			scalarFunction{name: "json_extract", minArgs: 2, maxArgs: manyArgs, typ: document, eval: jsonExtract},
 			scalarFunction{name: "json_value", minArgs: 2, maxArgs: 2, typ: text, eval: jsonValue},
 			scalarFunction{name: "json_remove", minArgs: 2, maxArgs: manyArgs, typ: document, eval: jsonRemove},

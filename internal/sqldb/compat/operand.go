@@ -276,7 +276,7 @@ func fractionDigits(ctx *sql.Context, e sql.Expression) int {
 		if date, ok := literal.parseDate(ctx); ok {
 			return date.Digits
 		}
-		if clock, ok := literal.parseTime(ctx); ok {
+		if clock, ok := literal.parseTime(ctx); ok && !clock.Truncated {
 			return clock.Digits
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/direct"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 	"github.com/relaychain/relaychain/internal/sqldb/vcs"
@@ -100,7 +101,7 @@ func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindin
 	for {
 		row, err := iter.Next(ctx)
 		if errors.Is(err, io.EOF) {
-			return schema, &rows, cmp.Or(s.current.failure, s.tx.CheckOneBranch())
+			return schema, &rows, cmp.Or(s.current.failure, compat.StrictFailure(ctx, s.current.meant.AST), s.tx.CheckOneBranch())
 		}
 		if err != nil {
 			return nil, nil, err

@@ -45,7 +45,7 @@ func (r *Root) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeyS
 	}
 	definition := &layout.Definition{Collation: collation, Comment: comment}
 	for _, column := range schema.Schema {
-		added, err := layout.NewColumn(column, definition.NewTag(name, column))
+		added, err := layout.NewColumn(ctx, column, definition.NewTag(name, column))
 		if err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ func keepsValues(old layout.Column, column *sql.Column) bool {
 // AddColumn implements sql.AlterableTable, for a column that is NULL in every row and comes last.
 func (t *Table) AddColumn(ctx *sql.Context, column *sql.Column, _ *sql.ColumnOrder) error {
 	return t.alter(ctx, func(d *layout.Definition) error {
-		added, err := layout.NewColumn(column, d.NewTag(t.name, column))
+		added, err := layout.NewColumn(ctx, column, d.NewTag(t.name, column))
 		d.Columns = append(d.Columns, added)
 		return err
 	})
@@ -58,7 +58,7 @@ func (t *Table) ModifyColumn(ctx *sql.Context, name string, column *sql.Column, 
 		if err := keepCheckedColumn(t.currentLayout(), name, column); err != nil {
 			return err
 		}
-		modified, err := layout.NewColumn(column, d.Columns[position].Tag)
+		modified, err := layout.NewColumn(ctx, column, d.Columns[position].Tag)
 		modified.Encoding = d.Columns[position].Encoding
 		d.Columns[position] = modified
 		return err
@@ -104,7 +104,7 @@ func (t *Table) RewriteInserter(ctx *sql.Context, before, after sql.PrimaryKeySc
 			definition.FitPrefixes(definition.Columns[position].Tag, newColumn.Type)
 		}
 	}
-	if err := t.redefineColumns(definition, after); err != nil {
+	if err := t.redefineColumns(ctx, definition, after); err != nil {
 		return nil, err
 	}
 	l, err := definition.Build(ctx)
@@ -119,14 +119,14 @@ func (t *Table) RewriteInserter(ctx *sql.Context, before, after sql.PrimaryKeySc
 }
 
 // redefineColumns takes the columns and the primary key from schema. Columns that keep their names keep their tags.
-func (t *Table) redefineColumns(d *layout.Definition, schema sql.PrimaryKeySchema) (err error) {
+func (t *Table) redefineColumns(ctx *sql.Context, d *layout.Definition, schema sql.PrimaryKeySchema) (err error) {
 	columns := make([]serial.Column, len(schema.Schema))
 	for i, column := range schema.Schema {
 		tag := d.NewTag(t.name, column)
 		if old := d.ColumnByName(column.Name); old >= 0 {
 			tag = d.Columns[old].Tag
 		}
-		if columns[i], err = layout.NewColumn(column, tag); err != nil {
+		if columns[i], err = layout.NewColumn(ctx, column, tag); err != nil {
 			return err
 		}
 	}

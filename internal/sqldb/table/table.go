@@ -84,10 +84,10 @@ func (t *Table) Collation() sql.CollationID { return t.currentLayout().Collation
 func (t *Table) Comment() string { return t.currentLayout().Message.Comment }
 
 // Schema implements sql.Table.
-func (t *Table) Schema(*sql.Context) sql.Schema {
+func (t *Table) Schema(ctx *sql.Context) sql.Schema {
 	l := t.currentLayout()
 	if t.schemaOf == l {
-		return t.schema
+		return layout.InSessionZone(ctx, t.schema)
 	}
 	schema := l.Schema(t.database, t.name)
 	if t.exact {
@@ -97,7 +97,7 @@ func (t *Table) Schema(*sql.Context) sql.Schema {
 		schema = project(schema, t.projection)
 	}
 	t.schema, t.schemaOf = slices.Clip(schema), l
-	return t.schema
+	return layout.InSessionZone(ctx, t.schema)
 }
 
 func project(schema sql.Schema, names []string) sql.Schema {
@@ -111,9 +111,10 @@ func project(schema sql.Schema, names []string) sql.Schema {
 }
 
 // PrimaryKeySchema implements sql.PrimaryKeyTable.
-func (t *Table) PrimaryKeySchema(*sql.Context) sql.PrimaryKeySchema {
+func (t *Table) PrimaryKeySchema(ctx *sql.Context) sql.PrimaryKeySchema {
 	l := t.currentLayout()
-	return sql.NewPrimaryKeySchema(l.Schema(t.database, t.name), slices.Clone(l.Primary.Declared)...)
+	schema := layout.InSessionZone(ctx, l.Schema(t.database, t.name))
+	return sql.NewPrimaryKeySchema(schema, slices.Clone(l.Primary.Declared)...)
 }
 
 // WithProjections implements sql.ProjectedTable.

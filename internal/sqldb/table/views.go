@@ -37,7 +37,7 @@ func fragmentLayout(ctx *sql.Context) (*layout.Layout, error) {
 		{Name: "extra", Type: types.JSON, Nullable: true},
 		{Name: "sql_mode", Type: varchar(256), Nullable: true},
 	}) {
-		added, err := layout.NewColumn(column, firstTag+uint64(i))
+		added, err := layout.NewColumn(ctx, column, firstTag+uint64(i))
 		if err != nil {
 			return nil, err
 		}

@@ -77,6 +77,10 @@ func Compare(a, b Value) int {
 		if b, ok := b.(int64); ok {
 			return cmp.Compare(a, b)
 		}
+	case uint64:
+		if b, ok := b.(uint64); ok {
+			return cmp.Compare(a, b)
+		}
 	case float64:
 		if b, ok := b.(float64); ok {
 			return cmp.Compare(a, b)

@@ -63,7 +63,7 @@ func readNumbers(value Value, number func(string) (Value, error)) (_ Value, err 
 
 func parseNumber(text string) (Value, error) {
 	if !strings.ContainsAny(text, ".eE") {
-		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil && n <= math.MaxUint32 { // MySQL calls the rest unsigned
 			return n, nil
 		}
 		if n, err := strconv.ParseUint(text, 10, 64); err == nil {

@@ -87,7 +87,7 @@ func (d *Definition) NewTag(table string, column *sql.Column) uint64 {
 }
 
 // NewColumn describes one of the engine's columns, in today's encoding for its type.
-func NewColumn(column *sql.Column, tag uint64) (serial.Column, error) {
+func NewColumn(ctx context.Context, column *sql.Column, tag uint64) (serial.Column, error) {
 	encoding, ok := encodingFor(column.Type)
 	if !ok {
 		return serial.Column{}, fmt.Errorf("column %s: type %s cannot be stored", column.Name, column.Type)
@@ -101,7 +101,7 @@ func NewColumn(column *sql.Column, tag uint64) (serial.Column, error) {
 	}
 	return serial.Column{
 		Name: column.Name, SQLType: typeString(column.Type), Tag: tag, Encoding: uint8(encoding), Comment: column.Comment,
-		Default: expression.String(), Generated: column.Generated != nil, OnUpdate: column.OnUpdate.String(),
+		Default: storedDefault(ctx, column), Generated: column.Generated != nil, OnUpdate: column.OnUpdate.String(),
 		Nullable: column.Nullable, AutoIncrement: column.AutoIncrement,
 		Virtual: column.Virtual, Hidden: column.Hidden, SystemHidden: column.HiddenSystem,
 	}, nil

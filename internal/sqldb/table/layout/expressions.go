@@ -28,7 +28,7 @@ func (c *Coder) resolved(ctx *sql.Context) (_ *expressions, err error) {
 			err = fmt.Errorf("cannot evaluate the expressions in the schema of %s: %v", c.table, cause)
 		}
 	}()
-	schema := c.layout.Schema("", c.table)
+	schema := InSessionZone(ctx, c.layout.Schema("", c.table))
 	for i, check := range c.layout.Message.Checks {
 		schema = append(schema, &sql.Column{
 			Name: sql.HiddenSystemColumnName("check", i), Source: c.table,
@@ -47,7 +47,7 @@ func (c *Coder) resolved(ctx *sql.Context) (_ *expressions, err error) {
 		if value == nil {
 			continue
 		}
-		if all[i], err = bindColumns(ctx, value, schema); err != nil {
+		if all[i], err = bindColumns(ctx, compat.ConvertedDefault(ctx, value), schema); err != nil {
 			return nil, err
 		}
 	}
