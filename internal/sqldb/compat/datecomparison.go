@@ -172,10 +172,8 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 			*failure = errIncorrectValue(erWrongValue, typ.Type().String(), constant.text(ctx))
 		case types.IsTimespan(typ):
 			*other = operandAsTime.of(ctx, *other)
-		case types.IsDateType(typ) && !isConstant(ctx, *other): // MySQL drops the time of a column's text
-			asDay := operandAsDate
-			asDay.typ = returns(types.Date)
-			*other = asDay.of(ctx, *other)
+		case !isConstant(ctx, *other):
+			return left, right, transform.SameTree // which is left to kinds.go
 		default:
 			*other = operandAsDate.of(ctx, *other)
 		}
@@ -221,7 +219,7 @@ var (
 		name: "as_date", minArgs: 1, maxArgs: 1, typ: returns(types.DatetimeMaxPrecision),
 		eval: func(c *evaluation) (any, error) {
 			if date, ok := c.args[0].date(c.ctx); ok {
-				return fitDate(date, c.typ), nil
+				return date, nil
 			}
 			return calendar.Zero, nil
 		},

@@ -211,10 +211,10 @@ func (c converted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	case types.IsDecimal(c.typ):
 		return besideIntegers(ctx, text)
 	}
-	if value, _, err = c.typ.Convert(ctx, text); value == nil || err != nil && !sql.ErrTruncatedIncorrect.Is(err) {
-		return types.ZeroTime, nil // as in MySQL, a text that is no date comes before all dates
+	if date, ok := (operand{text, types.LongText}).date(ctx); ok {
+		return fitDate(date, c.typ), nil
 	}
-	return value, nil
+	return types.ZeroTime, nil // as in MySQL, a text that is no date comes before all dates
 }
 
 func leadingNumber(ctx *sql.Context, text string) (any, error) {
