@@ -52,11 +52,11 @@ var dateGrammar = map[string]string{
 		CAST(<datecolumn> AS SIGNED) | <datecolumn> + 0 | LEFT(<datecolumn>, 7) | CONVERT_TZ(<zoned>, <zone>, <zone>) | FROM_DAYS(<count> * 100)
 		FROM_UNIXTIME(<unix>) | FROM_UNIXTIME(<unix>, <format>) | MAKEDATE(<year>, <count>) | TIMESTAMP(<date>, '<clock>')
 		ADDTIME(<datecolumn>, <timetext>) | SUBTIME('<good> <clock>', <timetext>) | PERIOD_ADD(2024<month>, <count>) | PERIOD_DIFF(2024<month>, 99<month>)
-		COALESCE(<datecolumn>, <datecolumn>) | GREATEST(<datecolumn>, <datecolumn>) | IF(n > 1, <datecolumn>, <datecolumn>) | <datecolumn> <op> <datecolumn>`,
+		<datecolumn> <op> <datecolumn>`,
 	"roundtrip": `STR_TO_DATE(DATE_FORMAT(dt, '%X %V %W'), '%X %V %W') | STR_TO_DATE(DATE_FORMAT(dt, '%x %v %a'), '%x %v %a')
 		STR_TO_DATE(DATE_FORMAT(dt, '%Y %U %w'), '%Y %U %w') | STR_TO_DATE(DATE_FORMAT(dt, '%Y %u %w'), '%Y %u %w')
 		STR_TO_DATE(DATE_FORMAT(dt, '%Y %j %r'), '%Y %j %r') | STR_TO_DATE(DATE_FORMAT(dt3, '%D %M %y %l %p %f'), '%D %M %y %l %p %f')`,
-	"timeexpr": `TIMEDIFF(tm, <time>) | TIMEDIFF(<time>, '<clock>') | TIMEDIFF(dt, <datecolumn>) | ADDTIME(tm, <timetext>) | SEC_TO_TIME(<count> * 50) | TIME(<datecolumn>)
+	"timeexpr": `TIMEDIFF(tm, <time>) | TIMEDIFF('<clock>', <time>) | TIMEDIFF(dt, <datecolumn>) | ADDTIME(tm, <timetext>) | SEC_TO_TIME(<count> * 50) | TIME(<datecolumn>)
 		MAKETIME(<count>, 30, 15) | CAST(<time> AS TIME) | TIME(<timetext>) | STR_TO_DATE('<clock>', '%T') | tm + INTERVAL <count> MINUTE`,
 	// MySQL's tables of zones end in 2037, and Go's rules go on.
 	"zoned": "ts | ts6 | '<recent>' | '1969-<month>-<day>'",

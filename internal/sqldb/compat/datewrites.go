@@ -65,10 +65,8 @@ func (o operand) forJSONColumn(ctx *sql.Context) (any, error) {
 
 func (o operand) forDateColumn(ctx *sql.Context, column sql.Type) (any, error) {
 	r, ok := o.parseDate(ctx)
-	if text := o.text(ctx); r.Truncated && o.isText() {
-		// The engine and Dolt take RFC 3339, so programs written for them send it. Its Z is an offset too.
-		instant, err := time.Parse(time.RFC3339Nano, text)
-		r.Date, ok = calendar.Wall(instant, calendar.ViewOf(ctx).Zone()), err == nil
+	if r.Truncated { // what is left over may only be a Z, which is an offset too
+		r.Date, ok = calendar.Wall(r.Date, calendar.ViewOf(ctx).Zone()), ok && isRFC3339(o.text(ctx))
 	}
 	if ok && r.Date.Equal(calendar.Zero) {
 		ok = !forbidsZeroDates(ctx)

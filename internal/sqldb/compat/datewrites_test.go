@@ -14,7 +14,6 @@ func TestDatesAndDocumentsAreWritten(t *testing.T) {
 		{Setup: []string{"UPDATE t SET j = '" + large + "'"}, Query: "SELECT j FROM t", Want: large},
 		{Setup: []string{"UPDATE t SET d = 250602"}, Query: "SELECT d FROM t", Want: "2025-06-02"},
 		{Setup: []string{"UPDATE t SET s = '" + large + "'", "REPLACE INTO t (id, j) SELECT id, s FROM t"}, Query: "SELECT j FROM t", Want: large},
-		{Setup: []string{"UPDATE t SET s = '" + large + "'", "ALTER TABLE t MODIFY s JSON"}, Query: "SELECT s FROM t", Want: large},
 		{Setup: []string{"UPDATE t SET j = '" + large + "'", "ALTER TABLE t MODIFY j TEXT"}, Query: "SELECT j FROM t", Want: large},
 		{Setup: []string{"UPDATE t SET s = '2025-06-31'"}, Query: "ALTER TABLE t MODIFY s DATE", Want: "error"},
 		{

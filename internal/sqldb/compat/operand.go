@@ -189,10 +189,16 @@ func (o operand) dateOrZero(ctx *sql.Context) (calendar.Reading, bool) {
 	if _, stored := o.value.(time.Time); ok && !stored && r.Date.Equal(calendar.Zero) {
 		ok = !forbidsZeroDates(ctx)
 	}
-	if !ok || r.Truncated {
+	if !ok || r.Truncated && !isRFC3339(o.text(ctx)) {
 		warnOfDate(ctx, "datetime", o.text(ctx))
 	}
 	return r, ok
+}
+
+// isRFC3339 is for a form that the engine and Dolt take, so that programs written for them send it.
+func isRFC3339(text string) bool {
+	_, err := time.Parse(time.RFC3339Nano, text)
+	return err == nil
 }
 
 // fields also takes the zero date, and a date whose month or day is 0.

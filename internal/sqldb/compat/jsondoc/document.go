@@ -37,7 +37,7 @@ func (d Document) ToInterface(context.Context) (any, error) { return d.Value, ni
 func (d Document) Clone(context.Context) sql.JSONWrapper { return d }
 
 // JsonType implements types.ComparableJSON.
-func (d Document) JsonType(context.Context) (string, error) { return TypeName(d.Value), nil } //nolint:revive,staticcheck // the engine's name
+func (d Document) JsonType(context.Context) (string, error) { return TypeName(d.Value), nil } //nolint:revive // the engine's name
 
 // Compare implements types.ComparableJSON.
 func (d Document) Compare(ctx context.Context, other any) (_ int, err error) {
@@ -70,7 +70,7 @@ func (s *Stored) ToInterface(context.Context) (any, error) { return s.value() }
 func (s *Stored) Clone(context.Context) sql.JSONWrapper { return s }
 
 // JsonType implements types.ComparableJSON.
-func (s *Stored) JsonType(context.Context) (string, error) { //nolint:revive,staticcheck // the engine's name
+func (s *Stored) JsonType(context.Context) (string, error) { //nolint:revive // the engine's name
 	value, err := s.value()
 	return TypeName(value), err
 }
