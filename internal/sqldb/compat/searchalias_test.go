@@ -3,6 +3,14 @@ package compat_test
 import (
 	"testing"
 
+	"github.com/dolthub/go-mysql-server/memory"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/stretchr/testify/require"
+
 	"github.com/relaychain/relaychain/internal/sqldb/compat/compattest"
 )
 
@@ -26,4 +34,36 @@ func TestASpatialSearchKeepsTheAlias(t *testing.T) {
 		{Setup: []string{"DELETE a FROM t a" + near}, Query: "SELECT id FROM t", Want: "1"},
 		{Setup: []string{"UPDATE t a SET a.g = POINT(3, 2)" + near}, Query: "SELECT SUM(ST_X(g)) FROM t", Want: "4"},
 	}...)
+}
+
+// selfSearching is a table that answers any filter from its first index.
+type selfSearching struct{ *memory.Table }
+
+func (selfSearching) SkipIndexCosting() bool { return true }
+
+func (s selfSearching) LookupForExpressions(
+	ctx *sql.Context, filters ...sql.Expression,
+) (sql.IndexLookup, *sql.FuncDepSet, sql.Expression, bool, error) {
+	indexes, err := s.GetIndexes(ctx)
+	everything := sql.MySQLRangeCollection{{sql.AllRangeColumnExpr(types.Int64)}}
+	return sql.IndexLookup{Index: indexes[0], Ranges: everything}, nil, filters[0], true, err
+}
+
+func TestTheEngineStillDropsTheAliasOfASearch(t *testing.T) {
+	database := memory.NewDatabase("db")
+	provider := memory.NewDBProvider(database)
+	ctx := sql.NewContext(t.Context(), sql.WithSession(memory.NewSession(sql.NewBaseSession(), provider)))
+	schema := sql.NewPrimaryKeySchema(sql.Schema{{Name: "id", Source: "t", Type: types.Int64, PrimaryKey: true}})
+	table := memory.NewTable(ctx, database, "t", schema, nil)
+	aliased := plan.NewTableAlias("a", plan.NewResolvedTable(selfSearching{table}, database, nil))
+	before := plan.NewFilter(ctx, expression.NewLiteral(true, types.Boolean), aliased)
+	var after sql.Node
+	for _, rule := range analyzer.OnceAfterDefault {
+		if rule.Id.String() == "optimizeJoins" {
+			var err error
+			after, _, err = rule.Apply(ctx, analyzer.NewDefault(provider), before, nil, analyzer.DefaultRuleSelector, nil)
+			require.NoError(t, err)
+		}
+	}
+	require.IsType(t, &plan.IndexedTableAccess{}, after.Children()[0], "the alias is kept: delete restoreAliases")
 }

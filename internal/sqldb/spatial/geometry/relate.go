@@ -3,6 +3,7 @@ package geometry
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 
 	"github.com/peterstace/simplefeatures/geom"
 )
@@ -44,8 +45,10 @@ func Within(a, b *Shape) (bool, error) {
 	if apart(a, b) || a.Dimension() > b.Dimension() || !a.geographic && !b.box.Covers(a.box) {
 		return false, nil
 	}
-	if a.Dimension() > 0 && b.staysClear(a.box) {
-		return b.locate(a.box.corner()) == interior, nil
+	for path := range a.paths() {
+		if a.Dimension() > 0 && b.canLocate() && b.locate(path[0]) == exterior {
+			return false, nil
+		}
 	}
 	if a.Dimension() > 0 || b.collection || !b.canLocate() {
 		return relate(a, b, func(m matrix) bool { return m.interiorsMeet() && !m.firstSticksOut() })
@@ -118,6 +121,10 @@ func Overlaps(a, b *Shape) (bool, error) {
 // matrix is a DE-9IM: the dimensions in which the interior, boundary and exterior of one shape meet those of another.
 type matrix string
 
+// firstInside and secondInside describe a shape deep inside a polygon, in the cells that the relations look at.
+func firstInside(dimension int) matrix  { return matrix(strconv.Itoa(dimension) + "FFFFF212") }
+func secondInside(dimension int) matrix { return matrix(strconv.Itoa(dimension) + "F2FF1FF2") }
+
 func (m matrix) any(cells ...int) bool {
 	for _, cell := range cells {
 		if m[cell] != 'F' {
@@ -133,8 +140,14 @@ func (m matrix) secondSticksOut() bool { return m.any(6, 7) }
 
 // relate decides a relation that never holds between shapes that are apart.
 func relate(a, b *Shape, holds func(matrix) bool) (bool, error) {
-	if apart(a, b) {
+	// Most rows lie well inside or well outside a large shape, whose topology is slow to build.
+	switch {
+	case apart(a, b):
 		return false, nil
+	case b.staysClear(a.box):
+		return b.locate(a.box.corner()) == interior && holds(firstInside(a.Dimension())), nil
+	case a.staysClear(b.box):
+		return a.locate(b.box.corner()) == interior && holds(secondInside(b.Dimension())), nil
 	}
 	drawn, err := draw(a, b)
 	if err != nil {
