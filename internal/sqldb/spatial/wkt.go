@@ -98,7 +98,10 @@ func (p *textParser) geometry(depth int) value {
 	case p.accept(multiPolygonKind):
 		return types.MultiPolygon{Polygons: listOf(p, p.polygon)}
 	case p.accept(multiPointKind):
-		if ahead := *p; ahead.accept("(") && ahead.accept("(") {
+		// The points may have parentheses of their own, inside those of the list.
+		ahead := *p
+		ahead.accept("(")
+		if ahead.accept("(") {
 			return types.MultiPoint{Points: listOf(p, p.point)}
 		}
 		return types.MultiPoint{Points: listOf(p, p.vertex)}
