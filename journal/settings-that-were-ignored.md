@@ -21,6 +21,7 @@ A generator makes sequences of some 40 statements on two connections, and compar
 | second | 33 of 200 | mostly a wrong guess: that every commit returns the isolation level and access mode to the session's. In MySQL, `START TRANSACTION` inside a transaction inherits them, and so does what follows `SET autocommit = 1` |
 | third | 0 of 400 | |
 | fourth | 10 of 3,000 | the two kinds below |
+| fifth, without those two kinds | 0 of 3,000 | |
 
 Both remain, and the generator now avoids them. In four sequences MySQL took a new snapshot after a rollback to a savepoint from before
 the first read, where we keep the promised one. In six we gave error 1213 and MySQL none: a transaction had deleted a row of its own,
