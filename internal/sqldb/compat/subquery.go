@@ -73,7 +73,7 @@ func (in isolator) node(ctx *sql.Context, node sql.Node) (_ sql.Node, err error)
 			node, err = isolateLateral(ctx, n)
 		}
 	case *plan.Filter:
-		node = semiJoins(ctx, n)
+		node = semiJoins(ctx, in.withListedKeys(ctx, n))
 	}
 	if err != nil {
 		return nil, err

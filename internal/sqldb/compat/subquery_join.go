@@ -18,16 +18,30 @@ func semiJoins(ctx *sql.Context, filter *plan.Filter) sql.Node {
 	if !isInnerJoinOfTables(ctx, filter.Child) || hasExpression(ctx, filter, isOfType[*parameter]) {
 		return filter
 	}
-	joined := filter.Child
+	joined, few := filter.Child, isOneRow(ctx, filter)
 	var rest []sql.Expression
 	for _, condition := range conjuncts(ctx, filter.Expression) {
-		if join := semiJoin(ctx, joined, condition); join != nil {
+		if few && isLookup(ctx, condition) { // for which the optimizer would read all of the inner table
+			rest = append(rest, condition)
+		} else if join := semiJoin(ctx, joined, condition); join != nil {
 			joined = join
 		} else {
 			rest = append(rest, condition)
 		}
 	}
 	return filteredBy(ctx, joined, rest)
+}
+
+// isOneRow reports whether a filter fixes a unique key of its only table.
+func isOneRow(ctx *sql.Context, filter *plan.Filter) bool {
+	index, keys := bestIndex(ctx, filter.Child, equalitiesOn(ctx, filter.Child, conjuncts(ctx, filter.Expression)))
+	return index != nil && isWholeKey(index, keys)
+}
+
+// isLookup picks an EXISTS, which runs with the outer row's values.
+func isLookup(ctx *sql.Context, condition sql.Expression) bool {
+	p, ok := plainSubqueryOf(ctx, condition)
+	return ok && p.exists
 }
 
 // allowingSemiJoins keeps the engine from asking which table of a join a DELETE of one table means.
@@ -72,52 +86,71 @@ func isInnerJoinOfTables(ctx *sql.Context, node sql.Node) bool {
 	})
 }
 
-// semiJoin returns nil unless the condition is of the plainest kind.
-func semiJoin(ctx *sql.Context, outer sql.Node, condition sql.Expression) sql.Node {
-	kind := plan.JoinTypeSemi
+// plainSubquery is an EXISTS, or an IN said as one, whose subquery only joins and filters stored tables.
+type plainSubquery struct {
+	negated, exists bool
+	tables          []sql.Node
+	columns         sql.ColSet
+	// local has the conditions on the subquery's own columns, and ties the others.
+	local, ties []sql.Expression
+}
+
+func plainSubqueryOf(ctx *sql.Context, condition sql.Expression) (p plainSubquery, ok bool) {
 	if not, ok := condition.(*expression.Not); ok {
-		kind, condition = plan.JoinTypeAntiIncludeNulls, not.Child
+		p.negated, condition = true, not.Child
 	}
 	query, test := subqueryOf(condition)
 	if query == nil || test == nil {
-		return nil
+		return p, false
 	}
-	project, ok := withoutNeedlessNodes(query.Query, isOfType[*plan.ExistsSubquery](test)).(*plan.Project)
+	p.exists = isOfType[*plan.ExistsSubquery](test)
+	project, ok := withoutNeedlessNodes(query.Query, p.exists).(*plan.Project)
 	if !ok || !isInnerJoinOfTables(ctx, project.Child) || isVolatile(ctx, project) ||
 		hasExpression(ctx, project, isOfType[*plan.Subquery]) {
-		return nil
+		return p, false
 	}
 	tables, conditions := innerJoinParts(ctx, project.Child)
 	if in, ok := test.(anyComparison); ok {
 		if in.operator != "=" || len(project.Projections) != 1 {
-			return nil
+			return p, false
 		}
 		result := project.Projections[0]
 		if alias, ok := result.(*expression.Alias); ok {
 			result = alias.Child
 		}
 		// With a NULL on either side, NOT IN is not NOT EXISTS.
-		if kind != plan.JoinTypeSemi && (in.sought.IsNullable(ctx) || result.IsNullable(ctx)) ||
-			!isOfType[*expression.GetField](in.sought) {
-			return nil
+		if p.negated && (in.sought.IsNullable(ctx) || result.IsNullable(ctx)) || !isOfType[*expression.GetField](in.sought) {
+			return p, false
 		}
 		conditions = append(conditions, expression.NewEquals(in.sought, result))
 	}
-	own := columnsGivenBy(project.Child)
-	local, ties := partition(conditions, func(e sql.Expression) bool { return columnsUsedBy(ctx, e).SubsetOf(own) })
-	if len(tables) != 1 || len(ties) == 0 || slices.ContainsFunc(ties, func(e sql.Expression) bool { return !isPlainTie(ctx, e, own) }) {
+	p.tables, p.columns = tables, columnsGivenBy(project.Child)
+	p.local, p.ties = partition(conditions, func(e sql.Expression) bool { return columnsUsedBy(ctx, e).SubsetOf(p.columns) })
+	return p, len(p.ties) > 0
+}
+
+// semiJoin returns nil unless the condition is of the plainest kind.
+func semiJoin(ctx *sql.Context, outer sql.Node, condition sql.Expression) sql.Node {
+	p, ok := plainSubqueryOf(ctx, condition)
+	if !ok || len(p.tables) != 1 ||
+		slices.ContainsFunc(p.ties, func(e sql.Expression) bool { return !isPlainTie(ctx, e, p.columns) }) {
 		return nil
 	}
-	table := tables[0].(plan.TableIdNode)
+	kind := plan.JoinTypeSemi
+	if p.negated {
+		kind = plan.JoinTypeAntiIncludeNulls
+	}
+	table := p.tables[0].(plan.TableIdNode)
 	name := fmt.Sprintf("%s#%d", table.Name(), table.Id()) // the optimizer tells tables apart by their names
 	rename := replacer(func(e sql.Expression) (sql.Expression, error) {
-		if field, ok := e.(*expression.GetField); ok && own.Contains(field.Id()) {
+		if field, ok := e.(*expression.GetField); ok && p.columns.Contains(field.Id()) {
 			return field.WithTable(name), nil
 		}
 		return nil, nil
 	})
 	inner := plan.NewTableAlias(name, storedTableOf(table)).WithId(table.Id()).WithColumns(table.Columns())
-	join, err := rename.inPlan(ctx, plan.NewJoin(ctx, outer, filteredBy(ctx, inner, local), kind, expression.JoinAnd(ties...)))
+	joined := plan.NewJoin(ctx, outer, filteredBy(ctx, inner, p.local), kind, expression.JoinAnd(p.ties...))
+	join, err := rename.inPlan(ctx, joined)
 	if err != nil {
 		return nil
 	}
@@ -153,77 +186,4 @@ func areExactlyComparable(a, b sql.Type) bool {
 		return a.(sql.StringType).Collation() == b.(sql.StringType).Collation() && !IsLenient(a)
 	}
 	return types.IsInteger(a) && types.IsInteger(b) || a.Equals(b) && (types.IsTime(a) || types.IsBinaryType(a))
-}
-
-// maxListedValues bounds the rows of a subquery that are written into a plan as a list.
-const maxListedValues = 2000
-
-// withSubqueryValues runs the uncorrelated subqueries that a filter compares a column with, and puts their values in
-// their place, so that the optimizer can search an index for them. One that fails is left to fail when it is needed.
-func withSubqueryValues(ctx *sql.Context, filter *plan.Filter) sql.Node {
-	conditions := conjuncts(ctx, filter.Expression)
-	for i, condition := range conditions {
-		switch e := condition.(type) {
-		case anyCall:
-			conditions[i] = e.asList(ctx)
-		case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan,
-			*expression.GreaterThanOrEqual:
-			conditions[i] = withScalarValue(ctx, e)
-		}
-	}
-	return plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child)
-}
-
-// mayBeWrittenOut reports whether a subquery's value compares with a column just as a literal of it does.
-func mayBeWrittenOut(ctx *sql.Context, call subqueryCall, column sql.Expression) bool {
-	if !call.isConstant() || columnsUsedBy(ctx, column).Empty() {
-		return false
-	}
-	return areExactlyComparable(column.Type(ctx), call.isolated.typ) || column.Type(ctx).Equals(call.isolated.typ) &&
-		IsLenient(call.isolated.typ)
-}
-
-func withScalarValue(ctx *sql.Context, comparison sql.Expression) sql.Expression {
-	sides := slices.Clone(comparison.Children())
-	for i, side := range sides {
-		call, ok := side.(valueCall)
-		if !ok || !mayBeWrittenOut(ctx, call.subqueryCall, sides[1-i]) {
-			continue
-		}
-		value, err := call.Eval(ctx, nil)
-		if value == nil || err != nil {
-			break
-		}
-		if sides[i] = literalOf(ctx, value, call.Type(ctx)); sides[i] == nil {
-			break
-		}
-		if written, err := comparison.WithChildren(ctx, sides...); err == nil {
-			return written
-		}
-	}
-	return comparison
-}
-
-// literalOf is nil for a value that cannot be read.
-func literalOf(ctx *sql.Context, value any, typ sql.Type) sql.Expression {
-	value, err := sql.UnwrapAny(ctx, value)
-	if err != nil {
-		return nil
-	}
-	return expression.NewLiteral(value, typ)
-}
-
-// asList is only for a condition that must be true, where a NULL in the list changes nothing.
-func (c anyCall) asList(ctx *sql.Context) sql.Expression {
-	if len(c.rightKeys) != 1 || !mayBeWrittenOut(ctx, c.subqueryCall, c.sought[0]) || c.keepRows(ctx) != nil ||
-		len(c.kept.keyed) == 0 || len(c.kept.keyed) > maxListedValues {
-		return c
-	}
-	list := make(expression.Tuple, len(c.kept.keyed))
-	for i, row := range c.kept.keyed {
-		if list[i] = literalOf(ctx, row[0], c.isolated.typ); list[i] == nil {
-			return c
-		}
-	}
-	return expression.NewInTuple(c.sought[0], list)
 }

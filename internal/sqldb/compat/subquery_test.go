@@ -141,10 +141,16 @@ func TestSubqueriesSearchIndexes(t *testing.T) {
 		"SELECT (SELECT COUNT(*) FROM c JOIN b ON b.id = c.id WHERE aid = a.id) FROM a":    "index: [c.id]",
 		"SELECT * FROM a LEFT JOIN LATERAL (SELECT id FROM b WHERE aid = a.id) l ON TRUE":  "index: [b.aid]",
 		"SELECT * FROM a WHERE id IN (SELECT aid FROM b GROUP BY aid HAVING COUNT(*) > 0)": "index: [a.id]",
+		"SELECT * FROM a WHERE EXISTS (SELECT 1 FROM b, c WHERE b.id = 10 AND aid = a.id)": "index: [a.id]",
 		"SELECT * FROM a WHERE id = (SELECT MAX(aid) FROM b)":                              "index: [a.id]",
 		"SELECT * FROM a WHERE EXISTS (SELECT 1 FROM b WHERE aid = a.id)":                  "Join",
 		"SELECT (SELECT COUNT(*) FROM b WHERE aid + 1 = a.id) FROM a":                      "Kept(by",
 	} {
 		assert.Contains(t, conn.Ask("EXPLAIN PLAN "+query), want, query)
 	}
+}
+
+func TestWhereStaysAboveAnOuterJoin(t *testing.T) {
+	compattest.Corrects(t, ownersAndParts,
+		compattest.Case{Query: "SELECT c.id FROM a CROSS JOIN b RIGHT JOIN c ON c.id = b.id WHERE a.id > b.id", Want: ""})
 }

@@ -1,0 +1,163 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+)
+
+// maxListedValues bounds the rows of a subquery that are written into a plan as a list.
+const maxListedValues = 2000
+
+// withSubqueryValues runs the uncorrelated subqueries that a filter compares a column with, and puts their values in
+// their place, so that the optimizer can search an index for them. One that fails is left to fail when it is needed.
+func withSubqueryValues(ctx *sql.Context, filter *plan.Filter) sql.Node {
+	conditions := conjuncts(ctx, filter.Expression)
+	for i, condition := range conditions {
+		switch e := condition.(type) {
+		case anyCall:
+			conditions[i] = e.asList(ctx)
+		case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan,
+			*expression.GreaterThanOrEqual:
+			conditions[i] = withScalarValue(ctx, e)
+		}
+	}
+	return plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child)
+}
+
+// mayBeWrittenOut reports whether a subquery's value compares with a column just as a literal of it does.
+func mayBeWrittenOut(ctx *sql.Context, call subqueryCall, column sql.Expression) bool {
+	if !call.isConstant() || columnsUsedBy(ctx, column).Empty() {
+		return false
+	}
+	return areExactlyComparable(column.Type(ctx), call.isolated.typ) || column.Type(ctx).Equals(call.isolated.typ) &&
+		IsLenient(call.isolated.typ)
+}
+
+func withScalarValue(ctx *sql.Context, comparison sql.Expression) sql.Expression {
+	sides := slices.Clone(comparison.Children())
+	for i, side := range sides {
+		call, ok := side.(valueCall)
+		if !ok || !mayBeWrittenOut(ctx, call.subqueryCall, sides[1-i]) {
+			continue
+		}
+		value, err := call.Eval(ctx, nil)
+		if value == nil || err != nil {
+			break
+		}
+		if sides[i] = literalOf(ctx, value, call.Type(ctx)); sides[i] == nil {
+			break
+		}
+		if written, err := comparison.WithChildren(ctx, sides...); err == nil {
+			return written
+		}
+	}
+	return comparison
+}
+
+// literalOf is nil for a value that cannot be read.
+func literalOf(ctx *sql.Context, value any, typ sql.Type) sql.Expression {
+	value, err := sql.UnwrapAny(ctx, value)
+	if err != nil {
+		return nil
+	}
+	return expression.NewLiteral(value, typ)
+}
+
+// asList is only for a condition that must be true, where a NULL in the list changes nothing.
+func (c anyCall) asList(ctx *sql.Context) sql.Expression {
+	if len(c.rightKeys) != 1 || !mayBeWrittenOut(ctx, c.subqueryCall, c.sought[0]) || c.keepRows(ctx) != nil ||
+		len(c.kept.keyed) == 0 || len(c.kept.keyed) > maxListedValues {
+		return c
+	}
+	list := make(expression.Tuple, len(c.kept.keyed))
+	for i, row := range c.kept.keyed {
+		if list[i] = literalOf(ctx, row[0], c.isolated.typ); list[i] == nil {
+			return c
+		}
+	}
+	return expression.NewInTuple(c.sought[0], list)
+}
+
+// withListedKeys lets a filter begin at a plain subquery that has few rows, where indexes serve both sides. It puts the
+// subquery's keys in its place, or before it if more than one condition ties it to the outer row.
+func (in isolator) withListedKeys(ctx *sql.Context, filter *plan.Filter) *plan.Filter {
+	if !in.runs || !hasPart(ctx, filter.Expression, isOfType[*plan.Subquery]) || isOneRow(ctx, filter) ||
+		hasExpression(ctx, filter, isOfType[*parameter]) {
+		return filter
+	}
+	var conditions []sql.Expression
+	for _, condition := range conjuncts(ctx, filter.Expression) {
+		var list sql.Expression
+		p, plain := plainSubqueryOf(ctx, condition)
+		if plain && !p.negated {
+			list = in.listedKeys(ctx, filter.Child, p)
+		}
+		if list != nil {
+			conditions = append(conditions, list)
+		}
+		if list == nil || len(p.ties) > 1 {
+			conditions = append(conditions, condition)
+		}
+	}
+	return plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child)
+}
+
+// listedKeys is nil if the keys may be many, or hard to find.
+func (in isolator) listedKeys(ctx *sql.Context, outer sql.Node, p plainSubquery) sql.Expression {
+	tie := slices.IndexFunc(p.ties, func(e sql.Expression) bool { return isPlainTie(ctx, e, p.columns) })
+	if tie < 0 {
+		return nil
+	}
+	sought, key := p.ties[tie].Children()[0], p.ties[tie].Children()[1]
+	if p.columns.Contains(columnID(sought)) {
+		sought, key = key, sought
+	}
+	source := p.tables[0]
+	for _, table := range p.tables[1:] {
+		source = plan.NewCrossJoin(ctx, source, table)
+	}
+	narrows := func(e sql.Expression) bool { return beginsIndex(ctx, source, columnsUsedBy(ctx, e)) }
+	if !beginsIndex(ctx, outer, columnsUsedBy(ctx, sought)) || !slices.ContainsFunc(p.local, narrows) {
+		return nil
+	}
+	body, err := in.optimize(ctx, plan.NewProject(ctx, []sql.Expression{key}, filteredBy(ctx, source, p.local)))
+	if err != nil {
+		return nil
+	}
+	var list expression.Tuple
+	query, read := isolatedQuery{plan: body, frame: &parameterFrame{}, executor: in.analyzer.ExecBuilder}, 0
+	err = query.each(ctx, nil, func(row sql.Row) (bool, error) {
+		if read++; row[0] != nil {
+			list = append(list, literalOf(ctx, row[0], key.Type(ctx)))
+		}
+		return read <= maxListedValues, nil
+	})
+	switch {
+	case err != nil || read > maxListedValues || slices.Contains(list, nil):
+		return nil
+	case len(list) == 0:
+		return expression.NewFalse()
+	}
+	return expression.NewInTuple(sought, list)
+}
+
+// beginsIndex reports whether the columns are just one, with which an index of a table in the plan begins.
+func beginsIndex(ctx *sql.Context, node sql.Node, columns sql.ColSet) bool {
+	table := storedTableOf(node)
+	if table == nil {
+		return !sql.IsOpaque(node) &&
+			slices.ContainsFunc(node.Children(), func(child sql.Node) bool { return beginsIndex(ctx, child, columns) })
+	}
+	id, _ := columns.Next(1)
+	first, _ := table.Columns().Next(1)
+	schema := table.Schema(ctx)
+	if columns.Len() != 1 || !table.Columns().Contains(id) || len(schema) != table.Columns().Len() {
+		return false
+	}
+	column := expression.NewGetField(int(id), schema[id-first].Type, schema[id-first].Name, true)
+	index, _ := bestIndex(ctx, table, []equality{{column, column}})
+	return index != nil
+}
