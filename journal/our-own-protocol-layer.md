@@ -13,7 +13,7 @@ reset with no status flags. We were already forging error packets beneath it, wi
 - Correct it in the handler. A bound time arrives as text of the same type as a client's string, and its declared type would
   let us pad it. But the cursor's lost error and the missing command are out of a handler's reach.
 - Rewrite packets beneath vitess. TLS is set up inside it, and the filter would have to parse the protocol anyway.
-- Write the server's side of the protocol. This is package `wire`, about 1,000 lines, and it replaced three workarounds: the
+- Write the server's side of the protocol. This is package `wire`, about 1,200 lines, and it replaced three workarounds: the
   buffering socket, the forged packets, and the probe that told the end of an uploaded file from the end of its connection.
 
 Only the last was built. vitess still supplies the parser, the value types and the constants.
@@ -29,7 +29,9 @@ failed, because Go's driver closes its connection after any state of class 08. T
 when the outcome is known, so those two cases have HY000.
 
 **latin1 is recoded or refused.** Recoding a whole statement is simple, but would silently change bytes that were meant for a
-`BLOB`. A recoded statement is therefore bound once more, and refused if it touches bytes.
+`BLOB`. A recoded statement is therefore bound once more, and refused if it touches bytes. At first a latin1 session also lost
+the direct path. We had guessed that such clients were rare, but MariaDB's C library logs in with latin1: `mariadb-slap` took
+7.6 to 9.0 s for 200,000 lookups, against 3.9 to 4.1 s before. Results are now made in UTF-8 and recoded as they are sent.
 
 **A large value waits before it is loaded.** Stopping a statement frees nothing while its write is blocked, so the wait is in the
 reader of blobs, which learns the size from the root chunk. Waiting alone would let a few stalled clients shut out all others,

@@ -161,13 +161,14 @@ func sizeOf(batch *sqltypes.Result) (size int64) {
 }
 
 func (r *results) write(batch *sqltypes.Result) error {
+	r.client.session.RecodeRows(batch)
 	if r.cursor != nil {
 		return r.cursor.Add(batch)
 	}
 	conn := r.client.conn
 	if !r.described {
 		r.described = true
-		conn.WriteColumns(batch.Fields)
+		conn.WriteColumns(r.client.session.FieldsForClient(batch.Fields))
 	}
 	if r.binary {
 		return conn.WriteBinaryRows(batch)
@@ -186,7 +187,7 @@ func (r *results) finish(last *sqltypes.Result) error {
 		return r.client.session.Undelivered(err)
 	}
 	if r.cursor != nil {
-		conn.WriteCursor(last.Fields, warnings)
+		conn.WriteCursor(r.client.session.FieldsForClient(last.Fields), warnings)
 	} else {
 		conn.WriteEnd(warnings)
 	}

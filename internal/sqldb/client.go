@@ -235,7 +235,7 @@ func (c *client) listFields(table string) error {
 		return err
 	}
 	c.setStatus(false)
-	c.conn.WriteFieldList(fields)
+	c.conn.WriteFieldList(c.session.FieldsForClient(fields))
 	return nil
 }
 

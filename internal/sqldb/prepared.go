@@ -128,7 +128,7 @@ func (c *client) prepare(text string) error {
 		return err
 	}
 	c.setStatus(false)
-	c.conn.WritePrepared(id, count, fields)
+	c.conn.WritePrepared(id, count, c.session.FieldsForClient(fields))
 	return nil
 }
 

@@ -256,6 +256,13 @@ func TestCharacterSets(t *testing.T) {
 		judge.expect("SELECT s FROM words ORDER BY s", "café€; ü")
 		judge.must("TRUNCATE words")
 	}
+	judge.must("CREATE TABLE names (id INT PRIMARY KEY, s VARCHAR(9), b VARBINARY(9))", "INSERT INTO names VALUES (1, 'é東', 'é')")
+	const lookup = "SELECT s, b FROM names WHERE id = 1"
+	before := server.Stats().Direct
+	assert.Equal(t, "\x02\xe9?\x02é", byLogin.query(lookup))
+	judge.expect(lookup, "é東,é")
+	assert.Equal(t, before+2, server.Stats().Direct)
+
 	_, answer := server.dialRaw(t, sjisCollation)
 	assert.Equal(t, "error 1115 42000", answer)
 }

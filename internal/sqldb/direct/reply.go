@@ -41,7 +41,7 @@ func (r *Reply) Recycle() {
 func (p *plan) newReply(database string, literals []literal) *Reply {
 	r, recycled := p.replies.Get().(*Reply)
 	if !recycled {
-		r = &Reply{Result: sqltypes.Result{Fields: copyFields(p.fields)}, plan: p}
+		r = &Reply{Result: sqltypes.Result{Fields: CopyFields(p.fields)}, plan: p}
 	}
 	for i, field := range r.Fields {
 		if field.Database != "" {
@@ -55,7 +55,8 @@ func (p *plan) newReply(database string, literals []literal) *Reply {
 	return r
 }
 
-func copyFields(originals []*querypb.Field) []*querypb.Field {
+// CopyFields returns fields that may be changed.
+func CopyFields(originals []*querypb.Field) []*querypb.Field {
 	copies, fields := make([]querypb.Field, len(originals)), make([]*querypb.Field, len(originals))
 	for i, f := range originals {
 		c := &copies[i]

@@ -13,8 +13,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/text/encoding/charmap"
+
+	"github.com/relaychain/relaychain/internal/sqldb/direct"
 
 	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
@@ -82,7 +86,7 @@ func (s *Session) AdoptCharset(collation uint16) error {
 	return nil
 }
 
-func isASCII(text string) bool {
+func isASCII[Text string | []byte](text Text) bool {
 	for i := range len(text) {
 		if text[i] >= utf8.RuneSelf {
 			return false
@@ -91,15 +95,15 @@ func isASCII(text string) bool {
 	return true
 }
 
-func (s *Session) isLatin1(variable string) bool {
-	value, _ := s.BaseSession.GetSessionVariable(nil, variable)
+func (s *Session) speaksLatin1() bool {
+	value, _ := s.BaseSession.GetSessionVariable(nil, varClientCharset)
 	name, _ := value.(string)
 	return strings.EqualFold(name, sql.CharacterSet_latin1.Name())
 }
 
 // FromClient gives a client's text as UTF-8, and reports whether that changed any byte.
 func (s *Session) FromClient(text string) (_ string, recoded bool) {
-	if isASCII(text) || !s.isLatin1(varClientCharset) {
+	if isASCII(text) || !s.speaksLatin1() {
 		return text, false
 	}
 	// MySQL's latin1 is Windows-1252, with the five unused bytes standing for the control characters of their numbers.
@@ -114,9 +118,55 @@ func (s *Session) FromClient(text string) (_ string, recoded bool) {
 	return decoded.String(), true
 }
 
+func (s *Session) wantsLatin1() bool {
+	return s.BaseSession.GetCharacterSetResults() == sql.CharacterSet_latin1
+}
+
+// GetCharacterSetResults implements sql.Session. Results for latin1 are made in UTF-8 and recoded afterwards, so that
+// such clients keep the direct path: latin1 is the default of MariaDB's C library.
+func (s *Session) GetCharacterSetResults() sql.CharacterSetID {
+	if s.wantsLatin1() {
+		return sql.CharacterSet_utf8mb4
+	}
+	return s.BaseSession.GetCharacterSetResults()
+}
+
+// RecodeRows puts a batch's text into the character set of the session's results.
+func (s *Session) RecodeRows(batch *sqltypes.Result) {
+	if !s.wantsLatin1() {
+		return
+	}
+	for _, row := range batch.Rows {
+		for i, value := range row {
+			if isTextField(batch.Fields[i]) && !isASCII(value.Raw()) {
+				row[i] = sqltypes.MakeTrusted(value.Type(), []byte(Latin1(value.ToString())))
+			}
+		}
+	}
+}
+
+func isTextField(field *querypb.Field) bool { return field.Charset == uint32(sql.CharacterSet_utf8mb4) }
+
+// FieldsForClient describes what RecodeRows gives. It leaves its argument as it is.
+func (s *Session) FieldsForClient(fields []*querypb.Field) []*querypb.Field {
+	if !s.wantsLatin1() {
+		return fields
+	}
+	recoded := direct.CopyFields(fields)
+	for _, field := range recoded {
+		for _, name := range []*string{&field.Name, &field.OrgName, &field.Table, &field.OrgTable, &field.Database} {
+			*name = s.ForClient(*name)
+		}
+		if isTextField(field) {
+			field.Charset = uint32(sql.CharacterSet_latin1)
+		}
+	}
+	return recoded
+}
+
 // ForClient gives a name or a message in the character set of the session's results.
 func (s *Session) ForClient(text string) string {
-	if isASCII(text) || !s.isLatin1(varResultsCharset) {
+	if isASCII(text) || !s.wantsLatin1() {
 		return text
 	}
 	return Latin1(text)

@@ -154,11 +154,10 @@ func okResult(ok types.OkResult) *sqltypes.Result {
 func (s *Session) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 	fields := make([]*querypb.Field, len(schema))
 	for i, column := range schema {
-		name, source := s.ForClient(column.Name), s.ForClient(column.Source)
 		field := &querypb.Field{
-			Name: name, OrgName: name,
-			Table: source, OrgTable: source,
-			Database:     s.ForClient(s.current.shownSpelling(column.DatabaseSource)),
+			Name: column.Name, OrgName: column.Name,
+			Table: column.Source, OrgTable: column.Source,
+			Database:     s.current.shownSpelling(column.DatabaseSource),
 			Type:         column.Type.Type(),
 			Charset:      charsetOf(ctx, column.Type),
 			ColumnLength: column.Type.MaxTextResponseByteLength(ctx),

@@ -307,7 +307,7 @@ func (s *Session) readSettings(ctx *sql.Context) {
 		latest:      get(varConsistency) == "latest",
 		parser:      mode.ParserOptions(),
 		ordinary: selectLimit >= noSelectLimit && executionTime == 0 && !mode.ModeEnabled(sql.NoBackslashEscapes) &&
-			get("character_set_results") == "utf8mb4" && get("character_set_connection") == "utf8mb4",
+			s.GetCharacterSetResults() == sql.CharacterSet_utf8mb4 && get("character_set_connection") == "utf8mb4",
 	}
 }
 
