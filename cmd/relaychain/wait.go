@@ -15,6 +15,7 @@ import (
 type waitCmd struct {
 	remote
 	Position *ledger.Position `arg:"" optional:"" help:"The default is the primary's position now."`
+	Whole    bool             `help:"Also wait until each node holds the data that it keeps, and no longer reads it from upstream."`
 	Timeout  time.Duration    `default:"5m" help:"How long to wait."`
 	output
 }
@@ -37,7 +38,7 @@ func (c *waitCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	spread, err := withBar("nodes that have it", func(progress func(httpapi.Progress)) (operate.Spread, error) {
-		return operate.Wait(ctx, client, c.Position, progress)
+		return operate.Wait(ctx, client, operate.Goal{Position: c.Position, Whole: c.Whole}, progress)
 	})
 	if err != nil {
 		return err

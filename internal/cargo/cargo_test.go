@@ -1,11 +1,14 @@
 package cargo_test
 
 import (
+	"bytes"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/cargo/cargotest"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -18,15 +21,16 @@ func pack(t testing.TB, graph *chunktest.Graph, old chunk.Addr, commit chunktest
 	if !old.IsZero() {
 		update.Expect = ledger.State{Incarnation: 1, Target: old}
 	}
-	packed, err := cargo.Pack(t.Context(), format, graph, &ledger.Proposal{Updates: []ledger.Update{update}}, commit.Chunks)
+	packed, fits, err := cargotest.Commit(graph, []ledger.Update{update}, commit.Chunks).Pack(t.Context())
 	require.NoError(t, err)
+	require.True(t, fits)
 	return packed
 }
 
 func TestChunksComeOutAsTheyWentIn(t *testing.T) {
 	for seed := range uint64(40) {
 		graph := chunktest.NewGraph(seed)
-		shape := chunktest.Shape{Depth: int(seed % 3), Fanout: 2 + int(seed%7), LeafSize: 1 + int(seed*seed*seed%9000)}
+		shape := chunktest.Shape{Depth: int(seed % 3), Fanout: 2 + int(seed%7), LeafSize: 1 + int(seed*seed*seed%5000)}
 		var old chunk.Addr
 		for _, next := range []func(chunk.Addr) chunktest.Commit{
 			func(chunk.Addr) chunktest.Commit { return graph.Tree(shape) }, graph.Edit, graph.Edit, graph.Amend,
@@ -35,7 +39,7 @@ func TestChunksComeOutAsTheyWentIn(t *testing.T) {
 			commit := next(old)
 			contents, err := cargo.Unpack(t.Context(), format, graph, pack(t, graph, old, commit))
 			require.NoError(t, err)
-			require.Equal(t, commit.Chunks, contents.Chunks)
+			require.ElementsMatch(t, commit.Chunks, contents.Chunks)
 			old = commit.Root
 		}
 	}
@@ -56,15 +60,57 @@ func TestAnEditLeansOnWhatItReplaces(t *testing.T) {
 		}
 	}
 
-	_, err = cargo.Unpack(t.Context(), format, chunktest.NewGraph(2), packed)
+	rest, err := cargo.Unpack(t.Context(), format, chunktest.NewGraph(2), cargo.Refer(packed, cargo.Reference{ID: 7, After: 3}))
 	require.True(t, chunk.IsMissing(err), "got %v", err)
+	require.NotEmpty(t, rest.Chunks)
+	require.Subset(t, contents.Chunks, rest.Chunks)
+	require.Equal(t, []cargo.Reference{{ID: 7, After: 3}}, rest.Shipments)
+}
+
+func TestALongStreamComesInPartsAndKeepsItsDeltas(t *testing.T) {
+	graph := chunktest.NewGraph(1)
+	tree := graph.Tree(chunktest.Shape{Depth: 2, Fanout: 60, LeafSize: 500})
+	edited := chunktest.Commit{Root: tree.Root}
+	for range 1500 {
+		next := graph.Amend(edited.Root)
+		edited = chunktest.Commit{Root: next.Root, Chunks: append(edited.Chunks, next.Chunks...)}
+	}
+	reached, err := chunktest.Walk(t.Context(), graph, edited.Root)
+	require.NoError(t, err)
+	want := map[chunk.Addr]int{}
+	for _, c := range reached {
+		want[c.Addr] = 1
+	}
+	for _, c := range tree.Chunks {
+		delete(want, c.Addr)
+	}
+	updates := []ledger.Update{{Expect: ledger.State{Incarnation: 1, Target: tree.Root}, Target: edited.Root}}
+	_, fits, err := cargotest.Commit(graph, updates, edited.Chunks).Pack(t.Context())
+	require.NoError(t, err)
+	require.False(t, fits)
+
+	var mu sync.Mutex
+	got, deltas := map[chunk.Addr]int{}, 0
+	require.NoError(t, cargotest.Commit(graph, updates, edited.Chunks).PackParts(t.Context(), func(part []byte) error {
+		contents, err := cargo.Unpack(t.Context(), format, graph, part)
+		mu.Lock()
+		defer mu.Unlock()
+		for i, c := range contents.Chunks {
+			if got[c.Addr]++; contents.Edits[i].Delta != nil {
+				deltas++
+			}
+		}
+		return err
+	}))
+	require.Equal(t, want, got)
+	require.GreaterOrEqual(t, deltas, 60, "each inner node is an edit")
 }
 
 func TestACargoCannotSwellPastItsLimit(t *testing.T) {
-	zeros := chunktest.New(make([]byte, cargo.MaxSize/2))
+	zeros := chunktest.New(make([]byte, 1<<20))
 	graph := chunktest.NewGraph(1)
-	packed := pack(t, graph, chunk.Addr{}, chunktest.Commit{Root: zeros.Addr, Chunks: []chunk.Chunk{zeros, zeros}})
-	_, err := cargo.Unpack(t.Context(), format, graph, packed)
+	one := pack(t, graph, chunk.Addr{}, chunktest.Commit{Root: zeros.Addr, Chunks: []chunk.Chunk{zeros}})
+	_, err := cargo.Unpack(t.Context(), format, graph, append(one[:1:1], bytes.Repeat(one[1:], cargo.MaxSize>>20+1)...))
 	require.ErrorContains(t, err, "over the limit")
 }
 

@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/cargo/cargotest"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/ledger"
 )
 
 func TestEmptyChunksCountTowardsTheLimit(t *testing.T) {
-	_, err := cargo.Unpack(t.Context(), format, nil, append([]byte{1}, bytes.Repeat([]byte{0, 1, 0}, cargo.MaxSize+1)...))
+	_, err := cargo.Unpack(t.Context(), format, nil, append([]byte{1}, bytes.Repeat([]byte{0, 1, 0}, 1<<20)...))
 	require.ErrorContains(t, err, "over the limit")
 }
 
@@ -30,12 +31,12 @@ func TestSmallDeltasCannotClaimManyLargeBases(t *testing.T) {
 		p.Updates = append(p.Updates, ledger.Update{Expect: ledger.State{Incarnation: 1, Target: base.Addr}, Target: c.Addr})
 	}
 
-	one, err := cargo.Pack(t.Context(), format, graph, &p, chunks[:1])
+	one, _, err := cargotest.Commit(graph, p.Updates, chunks[:1]).Pack(t.Context())
 	require.NoError(t, err)
 	_, err = cargo.Unpack(t.Context(), format, graph, append(one[:1:1], bytes.Repeat(one[1:], 20)...))
 	require.ErrorContains(t, err, "over the limit")
 
-	all, err := cargo.Pack(t.Context(), format, graph, &p, chunks)
+	all, _, err := cargotest.Commit(graph, p.Updates, chunks).Pack(t.Context())
 	require.NoError(t, err)
 	contents, err := cargo.Unpack(t.Context(), format, graph, all)
 	require.NoError(t, err)

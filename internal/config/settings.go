@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/tomlfile"
 )
 
@@ -23,6 +24,8 @@ type Settings struct {
 type Live struct {
 	MaxStaleness      Duration   `toml:"max_staleness" comment:"Reads fail once the node cannot prove that it was current this recently."`
 	ServeWithoutProof bool       `toml:"serve_without_proof" comment:"For emergencies: answer reads while stale, with a warning."`
+	Keep              []string   `toml:"keep" comment:"Followers: the branches and tags to hold whole, such as 'atlas/release/*'. The rest is read from upstream."`
+	DiskCache         Size       `toml:"disk_cache" comment:"Followers: the most disk for data that was read from upstream."`
 	Hold              Duration   `toml:"hold" comment:"Primaries: how long the log is kept for a node that is absent or stuck."`
 	MinHistory        Duration   `toml:"min_history" comment:"Primaries: the log is kept at least this long, so that a delete can be undone."`
 	MaxLogBytes       Size       `toml:"max_log_bytes" comment:"Primaries: past this much log, holds end early. 0 is no cap."`
@@ -49,6 +52,8 @@ func DefaultSettings() Settings {
 	return Settings{
 		Live{
 			MaxStaleness:      Duration{30 * time.Second},
+			Keep:              []string{"*"},
+			DiskCache:         Size{10 << 30},
 			Hold:              Duration{7 * day},
 			MinHistory:        Duration{day},
 			GCInterval:        Duration{10 * time.Minute},
@@ -67,7 +72,13 @@ func DefaultSettings() Settings {
 }
 
 func (s Settings) check() error {
+	_, keepErr := refname.Select(s.Keep)
+	if keepErr != nil {
+		keepErr = fmt.Errorf("keep: %w", keepErr)
+	}
 	return errors.Join(
+		keepErr,
+		within("disk_cache", s.DiskCache.Bytes, 1<<20, 1<<50),
 		within("max_staleness", s.MaxStaleness.Duration, 100*time.Millisecond, 3650*day),
 		within("hold", s.Hold.Duration, time.Second, 3650*day),
 		within("cpus", s.CPUs, 0, 1024),
@@ -108,7 +119,7 @@ func (o Overrides) Over(base Overrides) Overrides {
 	return merged
 }
 
-var unquoted = regexp.MustCompile(`^(true|false|-?[0-9][0-9_]*)$`)
+var unquoted = regexp.MustCompile(`^(true|false|-?[0-9][0-9_]*|\[.*\])$`)
 
 // Apply sets what o names, and checks the result.
 func (s *Settings) Apply(o Overrides) error {

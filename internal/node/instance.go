@@ -4,30 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/httpapi"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/primary"
-	"github.com/relaychain/relaychain/internal/replication"
-	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/sqldb"
 	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
-
-// replicator is what a primary.Group and a replication.Follower have in common.
-type replicator interface {
-	repo.Node
-	replication.Source
-	Run(ctx context.Context) error
-	Status() status.Node
-}
 
 // instance is a node from the opening of its data directory to the closing.
 type instance struct {
@@ -37,7 +24,7 @@ type instance struct {
 	// group and mirrors are nil on a follower.
 	group       *primary.Group
 	mirrors     *mirror.Runner
-	reconfigure func(config.Node)
+	reconfigure func(config.Node) error
 
 	peers *peer.Server
 	sql   *sqldb.Server
@@ -105,9 +92,6 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	if err := i.assembleReplicator(cfg); err != nil {
 		return err
 	}
-	if cfg.Role != status.Replica {
-		replication.Feed(i.peers, i.store, i.replicator)
-	}
 	i.sql, err = sqldb.NewServer(sqldb.Options{
 		Node: i.replicator, Listener: listeners.sql, TLS: i.clientTLS(), RequireTLS: cfg.Exposed(), Users: sqlUsers{i.users},
 		CacheBytes: cfg.CacheSize.Bytes, TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
@@ -127,46 +111,6 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	i.tasks = append(i.tasks, i.watch, i.collectRegularly)
 	i.assembleDolt(cfg)
 	return nil
-}
-
-func (i *instance) assembleReplicator(cfg config.Node) (err error) {
-	self := status.Self{Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, SQL: cfg.SQL(), HTTP: cfg.HTTP()}
-	if cfg.Role == status.Primary {
-		i.group, err = primary.Open(primary.Options{
-			Settings: voterSettings(cfg), Self: self, Credentials: i.credentials,
-			Store: i.store, Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Problems: i.problems,
-		}, i.peers)
-		i.replicator, i.reconfigure = i.group, func(cfg config.Node) { i.group.Reconfigure(voterSettings(cfg)) }
-		return err
-	}
-	place, err := replication.PlaceOf(cfg.Data)
-	if err != nil {
-		return err
-	}
-	follower := replication.NewFollower(replication.Options{
-		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials,
-		Store: i.store, Format: serial.Format{}, Place: place, Logger: i.logger, Problems: i.problems,
-	})
-	i.replicator, i.reconfigure = follower, func(cfg config.Node) { follower.Reconfigure(followerSettings(cfg)) }
-	return nil
-}
-
-func voterSettings(cfg config.Node) primary.Settings {
-	return primary.Settings{
-		Peers: votersOf(cfg), Writers: cfg.Name + " at " + cfg.SQL(),
-		Hold: cfg.Hold.Duration, MinHistory: cfg.MinHistory.Duration, MaxLogBytes: cfg.MaxLogBytes.Bytes,
-	}
-}
-
-func votersOf(cfg config.Node) (voters []primary.Voter) {
-	for _, name := range slices.Sorted(maps.Keys(cfg.Voters)) {
-		voters = append(voters, primary.Voter{Name: name, Address: cfg.Voters[name]})
-	}
-	return voters
-}
-
-func followerSettings(cfg config.Node) replication.Settings {
-	return replication.Settings{Upstreams: cfg.Upstreams, MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof}
 }
 
 // Changed implements httpapi.Node.

@@ -32,7 +32,7 @@ func TestWaitCountsAWriteThatTheLeaderHasYetToApply(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	spread, err := Wait(ctx, client, nil, func(httpapi.Progress) { cancel() })
+	spread, err := Wait(ctx, client, Goal{}, func(httpapi.Progress) { cancel() })
 	require.NoError(t, err)
 	assert.Equal(t, Spread{Position: 7, Lacking: []string{"replica-1"}}, spread)
 }

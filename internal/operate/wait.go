@@ -22,9 +22,16 @@ type Spread struct {
 	Lacking []string `json:"lacking"`
 }
 
-// Wait returns once every follower has position, or when ctx ends. A nil position is the primary's at the first look.
-// It fails only if it never saw the cluster.
-func Wait(ctx context.Context, client *httpapi.Client, position *ledger.Position, progress func(httpapi.Progress)) (Spread, error) {
+// Goal is what to wait for.
+type Goal struct {
+	// Position is nil for the primary's at the first look.
+	Position *ledger.Position
+	// Whole asks that each node also holds the data that it keeps, and does not only read it through.
+	Whole bool
+}
+
+// Wait returns once every follower has reached goal, or when ctx ends. It fails only if it never saw the cluster.
+func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(httpapi.Progress)) (Spread, error) {
 	var spread Spread
 	unseen := errors.New("the node gave no answer in time")
 	for ticks := time.Tick(pollInterval); ; {
@@ -32,10 +39,10 @@ func Wait(ctx context.Context, client *httpapi.Client, position *ledger.Position
 		case err != nil && !httpapi.Temporary(err):
 			return spread, err
 		case err == nil && s.Cluster != nil:
-			if position == nil {
-				position = new(latestIn(s))
+			if goal.Position == nil {
+				goal.Position = new(latestIn(s))
 			}
-			if spread, unseen = spreadOf(*position, s.Cluster), nil; spread.Done {
+			if spread, unseen = spreadOf(*goal.Position, goal.Whole, s.Cluster), nil; spread.Done {
 				return spread, nil
 			}
 			progress(httpapi.Progress{Done: uint64(spread.Reached), Total: uint64(spread.Reached + len(spread.Lacking))})
@@ -61,10 +68,12 @@ func latestIn(s httpapi.Status) ledger.Position {
 	return max(s.Node.Position, s.Cluster.Position)
 }
 
-func spreadOf(position ledger.Position, cluster *status.Cluster) Spread {
+func spreadOf(position ledger.Position, whole bool, cluster *status.Cluster) Spread {
 	spread := Spread{Position: position, Lacking: []string{}}
 	for _, member := range cluster.Nodes {
 		switch {
+		case whole && member.Role != status.Primary && member.Whole < position:
+			spread.Lacking = append(spread.Lacking, member.Name)
 		case member.Role == status.Primary: // a read there is always of the latest position
 		case member.Position >= position && member.Epoch == cluster.Epoch && member.State != status.Stopped:
 			spread.Reached++

@@ -72,7 +72,13 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 
 // applyEntry applies e, fetching what it lacks; or if the others have pruned that too, takes a snapshot beyond it.
 func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcome, resynced bool, err error) {
-	o, err = g.machine.apply(ctx, e, g.tickets.find(e.ID))
+	t := g.tickets.find(e.ID)
+	o, err = g.machine.apply(ctx, e, t)
+	if t != nil && o.position != 0 {
+		for _, shipment := range t.contents.Shipments {
+			g.transfer.Landed(shipment.ID, o.position)
+		}
+	}
 	if err == nil && e.Membership != nil {
 		// After a restart a voter waits for every member that its disk names. A failure shows in the store's own status.
 		_ = g.store.Sync(ctx)

@@ -219,7 +219,7 @@ func TestABigCommitWaitsForFollowersWhileSmallOnesPass(t *testing.T) {
 		route, _ = others[1].Route()
 		return len(route.Staging) == 1
 	})
-	require.Equal(t, commit.Root, route.Staging[0].Roots[0])
+	require.Equal(t, []ledger.Ref{{Database: database, Name: "import"}}, route.Staging[0].Refs)
 	leader.edit(main, 1)
 	follower.Staged = []uint64{route.Staging[0].ID}
 	follower.tell(leader)

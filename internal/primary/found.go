@@ -116,6 +116,9 @@ func (opts *PromoteOptions) plan() (plan Promotion, m *machine, log consensus.Re
 	if opts.FS == nil {
 		opts.FS = vfs.Default
 	}
+	if err := opts.Store.RequireAll(); err != nil {
+		return plan, nil, log, fmt.Errorf("%s cannot be promoted: %w", opts.Self.Name, err)
+	}
 	if m, err = loadMachine(opts.Store, opts.Format, opts.GroupSecret); err != nil {
 		return plan, nil, log, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -67,8 +68,9 @@ type Options struct {
 	Self        status.Self
 	Credentials *peer.Credentials
 	// Store must keep history, and have a SyncInterval.
-	Store  *store.Store
-	Format chunk.Format
+	Store    *store.Store
+	Exchange *transfer.Exchange
+	Format   chunk.Format
 	// Dir is the data directory. The Raft log is kept in its subdirectory "raft".
 	Dir string
 	// FS is nil for the real disk.
@@ -85,7 +87,7 @@ type Group struct {
 	opts     Options
 	name     string
 	store    *store.Store
-	transfer *transfer.Client
+	transfer *transfer.Exchange
 	log      *wal.Log
 	machine  *machine
 	tickets  tickets
@@ -115,7 +117,7 @@ type Group struct {
 	// provenAt is when the latest successful read barrier began.
 	provenAt time.Time
 	pulls    map[chunk.Addr]chan struct{}
-	stagings []protocol.Staging
+	stagings []cargo.Notice
 	// spooling counts the voters that are taking a snapshot from this one.
 	spooling int
 	// term is nil unless this voter leads.
@@ -144,12 +146,15 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	if len(opts.Credentials.GroupSecret) == 0 {
 		return nil, errNoSecret
 	}
+	if err := opts.Store.RequireAll(); err != nil {
+		return nil, fmt.Errorf("%w: it was a follower's, and %w", store.ErrCorrupt, err)
+	}
 	if opts.FS == nil {
 		opts.FS = vfs.Default
 	}
 	g := &Group{
 		opts: opts, name: opts.Self.Name, store: opts.Store, settings: opts.Settings, opened: time.Now(),
-		transfer: transfer.NewClient(opts.Credentials, opts.Store, opts.Format, true),
+		transfer: opts.Exchange,
 		tickets:  tickets{store: opts.Store, format: opts.Format, byID: map[consensus.ID]*ticket{}},
 		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), reports: make(chan []protocol.Report, reportQueue),
 		started: make(chan struct{}), complaints: rate.Sometimes{Interval: 10 * time.Second},
@@ -271,6 +276,7 @@ func (g *Group) keepTime(ctx context.Context) {
 			g.core.Tick()
 			if g.refresh(); tick%pingTicks == 0 {
 				g.pingMembers()
+				g.noteSources()
 			}
 		})
 		select {

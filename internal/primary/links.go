@@ -103,6 +103,21 @@ func (g *Group) reaches(name string) bool {
 func (g *Group) address(name string) string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.addressLocked(name)
+}
+
+// noteSources lets this voter ask the others for a chunk that a follower needs and it lacks. The caller holds mu.
+func (g *Group) noteSources() {
+	var addresses []string
+	for _, member := range g.core.Status().Members {
+		if member.Name != g.name {
+			addresses = append(addresses, g.addressLocked(member.Name))
+		}
+	}
+	g.transfer.SetSources(addresses)
+}
+
+func (g *Group) addressLocked(name string) string {
 	for _, voter := range g.settings.Peers {
 		if voter.Name == name {
 			return voter.Address

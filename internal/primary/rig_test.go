@@ -25,6 +25,7 @@ import (
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/transfer"
 )
 
 const (
@@ -190,9 +191,10 @@ func (n *node) start() {
 		r.configure(&opts)
 	}
 	server := peer.NewServer(n.credentials, slog.New(slog.DiscardHandler))
+	opts.Exchange = transfer.New(transfer.Options{Credentials: n.credentials, Store: st, Format: chunktest.Format{}})
 	g, err := Open(opts, server)
 	require.NoError(r, err)
-	replication.Feed(server, st, g)
+	replication.Feed(server, st, opts.Exchange, g)
 	l := &listener{conns: make(chan net.Conn), closed: make(chan struct{})}
 	n.accepted.Store(l)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -202,6 +204,7 @@ func (n *node) start() {
 	n.Group, n.stopRun = g, sync.OnceFunc(func() {
 		cancel()
 		parts.Wait()
+		opts.Exchange.Close()
 		next := n.copyDisk()
 		_ = st.Close()
 		n.disk = next
@@ -260,10 +263,13 @@ func (r *rig) roles() (leader *node, others []*node) {
 }
 
 func (n *node) submit(ctx context.Context, update ledger.Update, chunks []chunk.Chunk) (ledger.Position, error) {
-	stage := n.store.NewStage()
+	stage, err := n.NewStage()
+	if err != nil {
+		return 0, err
+	}
 	defer stage.Close()
 	for _, c := range chunks {
-		if err := stage.PutChunk(ctx, c); err != nil {
+		if err := stage.PutPacked(ctx, c, nil); err != nil {
 			return 0, err
 		}
 	}

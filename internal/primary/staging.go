@@ -2,24 +2,18 @@ package primary
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/codec"
+	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/peer"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/repo"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
-// The origin of a big commit sends each other voter id(8) and the roots. That voter pulls them from it, answers when
-// they are durable, and keeps and announces them until the connection ends.
-var stageService = peer.Service{Name: "relaychain.stage.1", Servers: peer.Voters, Callers: peer.Voters}
+// The origin of a shipment sends each other voter its notice. That voter takes the shipment, answers when the commit is
+// durable, and keeps and announces it until the connection ends.
+var stageService = peer.Service{Name: "relaychain.stage.2", Servers: peer.Voters, Callers: peer.Voters}
 
 const (
 	kindStage peer.Kind = iota + 1
@@ -27,76 +21,64 @@ const (
 )
 
 const (
-	// A commit under announceBytes costs followers less to fetch with its entry than the writer would lose by waiting.
-	announceBytes = 4 << 20
-	// maxAnnouncedRoots and maxAnnounced keep routes small.
-	maxAnnouncedRoots = 1024
-	maxAnnounced      = 16
+	// A writer waits for the followers only from awaitedBytes on. A smaller commit is there moments after its entry.
+	awaitedBytes = 32 << 20
+	// maxAnnounced keeps routes small. Shipments past it are pushed all the same.
+	maxAnnounced = 32
 
 	// Voters get votersPatience and a second for each patienceBytes; followers a second, and another for each followerBytes.
 	votersPatience = 30 * time.Second
 	followerBytes  = 16 << 20
 	maxStagingTime = 24 * time.Hour
-	stagingPoll    = 20 * time.Millisecond
+	stagingPoll    = 10 * time.Millisecond
 	// stagingGrace keeps a voter's copy after the origin has let go, since the entry may still be on its way.
 	stagingGrace = 2 * time.Second
 )
 
-// sendAhead gets a big commit onto a majority of the voters, and as far as it can onto the followers, while small
-// writes go on. The chunks stay leased and announced until withdraw is called.
-func (g *Group) sendAhead(ctx context.Context, stage *store.Stage, roots []chunk.Addr) (withdraw func(), err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	lease, err := stage.Admit(ctx, roots)
-	if err != nil {
-		return cancel, err
-	}
-	staging, size := protocol.Staging{Roots: roots}, stage.Size()
-	if size >= announceBytes && len(roots) <= maxAnnouncedRoots {
-		staging.ID = rand.Uint64() | 1
-	}
-	retract := g.announce(staging)
-	withdraw = func() {
-		cancel()
-		retract()
-		lease.Release()
-	}
-	if err := g.stageOnVoters(ctx, staging, size); err != nil {
-		return withdraw, fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
-	}
-	if staging.ID != 0 {
-		g.awaitFollowers(ctx, staging.ID, time.Second*time.Duration(1+size/followerBytes))
-	}
-	return withdraw, nil
-}
-
-// announce lists a staging in the route, unless its ID is zero.
-func (g *Group) announce(staging protocol.Staging) (retract func()) {
+// announce lists a shipment in the route, so that followers keep it until its entry comes.
+func (g *Group) announce(notice cargo.Notice) (retract func()) {
 	g.tell(func() {
-		if staging.ID != 0 && len(g.stagings) < maxAnnounced {
-			g.stagings = append(slices.Clip(g.stagings), staging)
+		if len(g.stagings) < maxAnnounced {
+			g.stagings = append(slices.Clip(g.stagings), notice)
 			g.refresh()
 		}
 	})
 	return func() {
 		g.tell(func() {
-			g.stagings = slices.DeleteFunc(slices.Clone(g.stagings), func(s protocol.Staging) bool { return s.ID == staging.ID })
+			g.stagings = slices.DeleteFunc(slices.Clone(g.stagings), func(n cargo.Notice) bool { return n.ID == notice.ID })
 			g.refresh()
 		})
 	}
 }
 
-// stageOnVoters returns when a majority of the voters have the chunks, and the leader has them or has failed to.
+// askedVoters are the other members while they take a shipment from this one.
+type askedVoters struct {
+	group   *Group
+	names   []string
+	answers chan voterAnswer
+	// dismiss ends their connections.
+	dismiss context.CancelFunc
+}
+
+type voterAnswer struct {
+	name string
+	err  error
+}
+
+func (g *Group) askVoters(notice cargo.Notice) *askedVoters {
+	ctx, dismiss := context.WithCancel(g.life)
+	names := g.otherMembers()
+	asked := &askedVoters{group: g, names: names, answers: make(chan voterAnswer, len(names)), dismiss: dismiss}
+	for _, name := range names {
+		go func() { asked.answers <- voterAnswer{name, g.stageOn(ctx, name, notice)} }()
+	}
+	return asked
+}
+
+// awaitMajority returns when a majority of the voters have the chunks, and the leader has them or has failed to.
 // This only keeps the Raft log moving: each voter checks again before it acknowledges the entry.
-func (g *Group) stageOnVoters(ctx context.Context, staging protocol.Staging, size int64) error {
-	type answer struct {
-		name string
-		err  error
-	}
-	others := g.otherMembers()
-	answers := make(chan answer, len(others))
-	for _, name := range others {
-		go func() { answers <- answer{name, g.stageOn(ctx, name, staging)} }()
-	}
+func (a *askedVoters) awaitMajority(ctx context.Context, size int64) error {
+	g := a.group
 	answered := map[string]error{g.name: g.store.SyncAdmitted(ctx)}
 	deadline := time.After(votersPatience + time.Duration(size/patienceBytes)*time.Second)
 	for {
@@ -111,15 +93,15 @@ func (g *Group) stageOnVoters(ctx context.Context, staging protocol.Staging, siz
 				have++
 			}
 		}
-		if _, ok := answered[s.Leader]; have > len(voters)/2 && (ok || !slices.Contains(others, s.Leader)) {
+		if _, ok := answered[s.Leader]; have > len(voters)/2 && (ok || !slices.Contains(a.names, s.Leader)) {
 			return nil
 		}
 		if len(voters)-len(failures) <= len(voters)/2 {
 			return errors.Join(append([]error{errors.New("no majority of the voters could copy the commit")}, failures...)...)
 		}
 		select {
-		case a := <-answers:
-			answered[a.name] = a.err
+		case answer := <-a.answers:
+			answered[answer.name] = answer.err
 		case <-time.After(retryInterval): // the leader may have changed
 		case <-deadline:
 			return errors.New("no majority of the voters copied the commit in time")
@@ -130,17 +112,13 @@ func (g *Group) stageOnVoters(ctx context.Context, staging protocol.Staging, siz
 }
 
 // stageOn leaves its connection open until ctx ends.
-func (g *Group) stageOn(ctx context.Context, name string, staging protocol.Staging) error {
+func (g *Group) stageOn(ctx context.Context, name string, notice cargo.Notice) error {
 	conn, err := g.dial(ctx, name, stageService)
 	if err != nil {
 		return err
 	}
 	conn.Patience = maxStagingTime
-	request := binary.LittleEndian.AppendUint64(nil, staging.ID)
-	for _, root := range staging.Roots {
-		request = append(request, root[:]...)
-	}
-	if err := conn.Send(kindStage, request); err != nil {
+	if err := peer.SendValue(conn, kindStage, notice); err != nil {
 		return err
 	}
 	_, _, err = conn.Receive()
@@ -148,30 +126,32 @@ func (g *Group) stageOn(ctx context.Context, name string, staging protocol.Stagi
 }
 
 func (g *Group) serveStage(ctx context.Context, conn *peer.Conn) error {
-	conn.Limit, conn.Patience = peer.MaxFrame, maxStagingTime
-	_, request, err := conn.Receive()
+	conn.Patience = maxStagingTime
+	notice, err := peer.ReceiveValue[cargo.Notice](conn, kindStage)
 	if err != nil {
 		return err
 	}
-	r := codec.NewReader(request)
-	staging := protocol.Staging{ID: r.Uint64(), Roots: make([]chunk.Addr, len(request)/chunk.AddrSize)}
-	for i := range staging.Roots {
-		r.Fill(staging.Roots[i][:])
+	shipment := g.transfer.Receive(notice, g.address(conn.Peer.Name))
+	if shipment == nil {
+		return fmt.Errorf("%s has too many commits under way", g.name)
 	}
-	if err := r.Close(); err != nil {
+	defer shipment.Release()
+	retract := g.announce(notice)
+	defer retract()
+	select {
+	case <-shipment.Unloaded():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	roots, err := shipment.Roots()
+	if err != nil {
 		return err
 	}
-	var lease *store.Lease
-	if staging.ID != 0 {
-		lease, err = g.prefetch(ctx, conn.Peer.Name, staging.Roots)
-	} else {
-		lease, err = g.pull(ctx, conn.Peer.Name, staging.Roots, nil)
-	}
+	lease, err := g.pull(ctx, conn.Peer.Name, roots, nil)
 	if err != nil {
 		return err
 	}
 	defer lease.Release()
-	retract := g.announce(staging)
 	if conn.Send(kindStaged) == nil {
 		_, _, _ = conn.Receive() // only the end of the connection comes
 	}
@@ -180,17 +160,21 @@ func (g *Group) serveStage(ctx context.Context, conn *peer.Conn) error {
 	return nil
 }
 
-// awaitFollowers waits until all live followers have a staging. Once most do, the rest get as long again.
-func (g *Group) awaitFollowers(ctx context.Context, id uint64, patience time.Duration) {
-	began := time.Now()
+// awaitFollowers waits until all live followers have a long shipment, so that it is warm when it shows. Once half do, the
+// rest get half as long again. Those that are still behind then read through.
+func (g *Group) awaitFollowers(ctx context.Context, id uint64, size int64) {
+	if size < awaitedBytes {
+		return
+	}
+	began, patience := time.Now(), time.Second*time.Duration(1+size/followerBytes)
 	for most := false; time.Since(began) < patience; {
 		count, err := stagedCall.ask(ctx, g, id)
 		if err != nil || count.Have == count.Live {
 			return
 		}
-		if !most && count.Have > count.Live/2 {
-			most, patience = true, min(patience, 2*time.Since(began))
+		if !most && 2*count.Have >= count.Live {
+			most, patience = true, min(patience, max(time.Since(began)*3/2, 10*stagingPoll))
 		}
-		sleep(ctx, max(stagingPoll, time.Since(began)/20))
+		sleep(ctx, max(stagingPoll, time.Since(began)/50))
 	}
 }

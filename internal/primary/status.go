@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/protocol/roster"
 	"github.com/relaychain/relaychain/internal/status"
@@ -112,7 +113,7 @@ func (g *Group) refresh() {
 	if time.Since(g.bulletin.at) < protocol.Silence {
 		route.Claims = g.bulletin.claims
 	}
-	sameStaging := func(a, b protocol.Staging) bool { return a.ID == b.ID }
+	sameStaging := func(a, b cargo.Notice) bool { return a.ID == b.ID }
 	if len(route.Path) != len(old.Path) || route.Writers != old.Writers || route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
 		!route.Claims.Equal(old.Claims) || !slices.EqualFunc(route.Staging, old.Staging, sameStaging) {
 		close(g.rerouted)
@@ -176,7 +177,7 @@ func (g *Group) Status() status.Node {
 func (g *Group) ownStatus() status.Node {
 	head, stats := g.store.Head(), g.store.Stats()
 	node := status.Node{
-		Self: g.opts.Self, State: status.Ready, Epoch: head.Epoch.Number, Position: head.Position,
+		Self: g.opts.Self, State: status.Ready, Epoch: head.Epoch.Number, Position: head.Position, Whole: head.Position,
 		Durable: g.store.Durable().Position, Oldest: g.store.Oldest(), Floor: g.machine.state.Load().roster.Rules.Floor,
 		Staleness: -1, Refs: stats.Refs, DiskBytes: stats.DiskBytes, BytesReceived: g.transfer.Received(),
 	}

@@ -182,20 +182,14 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command) (*s
 	if err != nil {
 		return nil, err
 	}
+	if err := g.transfer.Await(ctx, contents.Shipments); err != nil {
+		return nil, err
+	}
 	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
 }
 
 // pull makes what roots reach present and durable. It waits for another pull of the same commit rather than repeat it.
 func (g *Group) pull(ctx context.Context, from string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
-	return g.pullBy(ctx, from, roots, func(address string) (*store.Lease, error) { return g.transfer.Pull(ctx, address, roots, atHand) })
-}
-
-// prefetch is pull at a pace that leaves the disk to the Raft log.
-func (g *Group) prefetch(ctx context.Context, from string, roots []chunk.Addr) (*store.Lease, error) {
-	return g.pullBy(ctx, from, roots, func(address string) (*store.Lease, error) { return g.transfer.Prefetch(ctx, address, roots) })
-}
-
-func (g *Group) pullBy(ctx context.Context, from string, roots []chunk.Addr, fetch func(address string) (*store.Lease, error)) (*store.Lease, error) {
 	if len(roots) == 0 {
 		return nil, nil
 	}
@@ -218,7 +212,7 @@ func (g *Group) pullBy(ctx context.Context, from string, roots []chunk.Addr, fet
 			return nil, ctx.Err()
 		}
 	}
-	lease, err := fetch(g.address(from))
+	lease, err := g.transfer.Pull(ctx, g.address(from), roots, atHand)
 	if err == nil {
 		err = g.store.SyncAdmitted(ctx)
 	}

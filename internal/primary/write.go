@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/repo"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
 const (
@@ -23,16 +21,13 @@ const (
 	maxWaiters = 16384
 )
 
-// NewStage starts a write.
-func (g *Group) NewStage() (repo.Stage, error) { return g.store.NewStage(), nil }
-
 // Submit implements repo.Node. It works on any voter, and rides through an election.
-func (g *Group) Submit(ctx context.Context, p *ledger.Proposal, stage repo.Stage) (ledger.Position, error) {
+func (g *Group) Submit(ctx context.Context, p *ledger.Proposal, staged repo.Stage) (ledger.Position, error) {
 	if err := p.Validate(); err != nil {
 		return 0, err
 	}
-	own, isOwn := stage.(*store.Stage)
-	if stage != nil && !isOwn {
+	own, isOwn := staged.(*stage)
+	if staged != nil && !isOwn {
 		return 0, errors.New("the stage is not from this node")
 	}
 	position, err := g.submit(ctx, p, own)
@@ -52,13 +47,15 @@ func (g *Group) Submit(ctx context.Context, p *ledger.Proposal, stage repo.Stage
 	return g.submit(ctx, p, own)
 }
 
-func (g *Group) submit(ctx context.Context, p *ledger.Proposal, stage *store.Stage) (ledger.Position, error) {
-	w := &write{Proposal: p, time: time.Now()}
-	withdraw, err := g.load(ctx, w, stage)
-	defer withdraw()
-	if err != nil {
-		return 0, err
+func (g *Group) submit(ctx context.Context, p *ledger.Proposal, staged *stage) (_ ledger.Position, err error) {
+	w := &write{Proposal: p}
+	if staged != nil {
+		if w.cargo, err = staged.cargoFor(ctx, p); err != nil {
+			return 0, err
+		}
+		w.staged = staged.shippedBytes
 	}
+	w.time = time.Now()
 	data := w.encode()
 	if len(data) > ledger.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ledger.ErrInvalid, len(data), ledger.MaxEntrySize)
@@ -74,28 +71,6 @@ func (g *Group) submit(ctx context.Context, p *ledger.Proposal, stage *store.Sta
 		g.core.Submit(data)
 	})
 	return o.position, o.err
-}
-
-// load gives w its cargo, or else sends a big commit ahead until withdraw is called.
-func (g *Group) load(ctx context.Context, w *write, stage *store.Stage) (withdraw func(), err error) {
-	withdraw = func() {}
-	if stage == nil {
-		return withdraw, nil
-	}
-	chunks, fits, err := stage.Reached(ctx, w.Targets(), cargo.MaxSize)
-	if err != nil {
-		return withdraw, err
-	}
-	if !fits {
-		w.staged = stage.Size()
-		withdraw, err = g.sendAhead(ctx, stage, w.Targets())
-		w.time = time.Now()
-		return withdraw, err
-	}
-	view := g.store.View()
-	defer view.Release()
-	w.cargo, err = cargo.Pack(ctx, g.opts.Format, view, w.Proposal, chunks)
-	return withdraw, err
 }
 
 func (g *Group) order(ctx context.Context, o order) outcome {

@@ -112,7 +112,7 @@ func (f *Follower) choose() {
 		f.follow(rival)
 	case currentUse == useless:
 		f.follow(nil)
-	case current.fetching || f.jobs[Snapshot].running:
+	case f.jobs[Snapshot].running:
 		// Being behind is this node's own doing.
 	default:
 		if better := f.betterThan(current, currentUse); better != nil {
@@ -198,7 +198,7 @@ func (f *Follower) subscribe() {
 		return
 	}
 	stalled := u.offer.Oldest <= position && position < u.offer.Head.Position &&
-		!u.fetching && f.now-max(state.progressAt, u.aheadAt) >= stalledAfter<<state.stalls
+		f.now-max(state.progressAt, u.aheadAt) >= stalledAfter<<state.stalls
 	if stalled {
 		state.stalls = min(state.stalls+1, maxStallDoublings)
 	}

@@ -23,6 +23,7 @@ func (*idleHost) HashAt(ledger.Position) (ledger.Hash, bool) { return ledger.Has
 func (*idleHost) Send(string, Up)                            {}
 func (h *idleHost) Start(job Job)                            { h.jobs = append(h.jobs, job) }
 func (*idleHost) Describe(*status.Node)                      {}
+func (*idleHost) Needed() ledger.Position                    { return 0 }
 func (*idleHost) Copied() uint64                             { return 0 }
 
 func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {

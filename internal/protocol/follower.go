@@ -21,6 +21,8 @@ type Host interface {
 	Describe(node *status.Node)
 	// Copied counts the bytes of bulk copies.
 	Copied() uint64
+	// Needed is the durable position, or an earlier one that a query or a copy still reads through.
+	Needed() ledger.Position
 }
 
 // Config is what a Follower is told at its start.
@@ -164,13 +166,6 @@ func (f *Follower) Admit(now time.Duration, address string, e *ledger.Entry) boo
 	return e.Position == head.Position+1 && f.mayCopy() && !f.jobs[Snapshot].running
 }
 
-// Fetching says whether the host has stopped reading a link to fetch chunks for an entry, so that its silence means nothing.
-func (f *Follower) Fetching(now time.Duration, address string, fetching bool) {
-	if u := f.upstream(address); u != nil {
-		u.fetching, u.heardAt = fetching, now
-	}
-}
-
 // Applied says that the head moved. It reports whether the node's freshness changed with it.
 func (f *Follower) Applied(now time.Duration) bool {
 	f.now, f.following.progressAt, f.following.stalls = now, now, 0
@@ -182,23 +177,32 @@ func (f *Follower) Route() Route {
 	route := Route{Writers: f.writers, Rules: f.rules}
 	if u := f.wayUp(); u != nil && f.mayCopy() {
 		route.Path = append(slices.Clip(u.offer.Route.Path), f.config.Self.Name)
-		route.Claims = u.offer.Route.Claims
-		for _, staging := range u.offer.Route.Staging {
-			if slices.Contains(f.reports.staged, staging.ID) {
-				route.Staging = append(route.Staging, staging)
-			}
-		}
+		route.Claims, route.Staging = u.offer.Route.Claims, u.offer.Route.Staging
 	}
 	return route
 }
 
-// WayUp returns the address of the upstream through which the leader is reached, and the big commits that it offers.
-func (f *Follower) WayUp() (address string, staging []Staging, ok bool) {
+// WayUp returns the address of the upstream through which the leader is reached.
+func (f *Follower) WayUp() (address string, ok bool) {
 	u := f.wayUp()
 	if u == nil || !f.mayCopy() {
-		return "", nil, false
+		return "", false
 	}
-	return u.address, u.offer.Route.Staging, true
+	return u.address, true
+}
+
+// Sources lists the upstreams that chunks may be asked of: the followed one, and then the others that can be heard.
+// Any chunk is right if its hash is, so this only leaves out those that would cost time.
+func (f *Follower) Sources() (addresses []string) {
+	if u := f.following.upstream; u != nil && u.cycle == nil {
+		addresses = append(addresses, u.address)
+	}
+	for _, u := range f.upstreams {
+		if u != f.following.upstream && f.useOf(u) != useless && u.cycle == nil {
+			addresses = append(addresses, u.address)
+		}
+	}
+	return addresses
 }
 
 // step sets the clock, and returns what to do once the caller has recorded its event.

@@ -16,7 +16,7 @@ type JobKind int
 const (
 	// JoinCluster gets a start number.
 	JoinCluster JobKind = iota
-	// Snapshot replaces the node's refs with an upstream's, if AcceptSnapshot agrees.
+	// Snapshot replaces the node's refs with an upstream's, if AcceptSnapshot agrees. The chunks are filled in afterwards.
 	Snapshot
 	// Backfill extends the node's log back to the floor.
 	Backfill

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/status"
 )
@@ -27,8 +27,8 @@ type Route struct {
 	Writers string
 	Rules   Rules
 	Claims  Claims
-	// Staging lists big commits that wait for their position, oldest first.
-	Staging []Staging
+	// Staging lists the shipments that wait for their entries, oldest first.
+	Staging []cargo.Notice
 }
 
 // Claims is what the leader has to tell about names that more than one process has used lately. Both lists are in order.
@@ -70,12 +70,6 @@ func (r Rules) Forgets(name string) bool {
 	return found
 }
 
-// Staging asks followers to copy what Roots reach ahead of the entry that will need it. IDs are random and not zero.
-type Staging struct {
-	ID    uint64
-	Roots []chunk.Addr
-}
-
 // Process is one run of a node.
 type Process struct {
 	Name  string
@@ -115,14 +109,14 @@ var (
 type Report struct {
 	Process
 	Counter uint64
-	// Durable is the node's progress; the log above it must be kept.
+	// Durable is the node's progress, or an earlier position whose chunks it may yet ask for. The log above it must be kept.
 	Durable ledger.Position
 	// Shown is the node's head. A leader of the same epoch that has no such entry is contradicted, if the Seal is right.
 	Shown ledger.Mark
 	Seal  ledger.Seal
 	// Copied counts the bytes of bulk copies since Durable last changed. Getting further than before restarts the hold.
 	Copied uint64
-	// Staged lists the IDs in Route.Staging whose chunks the node has.
+	// Staged lists the IDs in Route.Staging that the node does not wait for.
 	Staged []uint64
 	// Rivals lists the instances that Route.Claims has under this node's name.
 	Rivals []uint64 `cbor:",omitempty"`

@@ -30,17 +30,23 @@ type reports struct {
 	flush   bool
 }
 
-// Relay takes reports from below.
+// Relay takes reports from below. They go up with the next tick, or at once if a writer may be waiting for them.
 func (f *Follower) Relay(below []Report) {
 	room := maxWaitingReports - len(f.reports.waiting)
 	f.reports.waiting = append(f.reports.waiting, below[:min(len(below), room)]...)
+	if slices.ContainsFunc(below, func(r Report) bool { return len(r.Staged) > 0 }) {
+		f.reports.flush = true
+		f.report()
+	}
 }
 
-// Staged says which big commits the node has copied ahead of their entries.
+// Staged says which of the listed shipments the node has, or has no use for.
 func (f *Follower) Staged(now time.Duration, ids []uint64) {
 	if !slices.Equal(ids, f.reports.staged) {
 		defer f.step(now)()
-		f.reports.staged, f.reports.due = ids, now
+		if f.reports.staged = ids; len(ids) > 0 {
+			f.reports.due = now
+		}
 	}
 }
 
@@ -92,7 +98,7 @@ func (f *Follower) forkedUpstream() *upstream {
 
 func (f *Follower) ownReport(via *upstream) Report {
 	state, copied := &f.reports, f.host.Copied()
-	if durable := f.host.Durable().Position; durable != state.durable {
+	if durable := f.host.Needed(); durable != state.durable {
 		state.durable, state.copiedBefore = durable, copied
 	}
 	state.counter++

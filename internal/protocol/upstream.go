@@ -16,9 +16,8 @@ type upstream struct {
 	failure status.Problem
 	downAt  time.Duration
 
-	offer    Offer
-	heardAt  time.Duration
-	fetching bool
+	offer   Offer
+	heardAt time.Duration
 	// fork says how its history differs from this node's.
 	fork string
 	// cycle is the last path that it offered, if that ran through this node.
@@ -62,5 +61,5 @@ func (u *upstream) compare(now time.Duration, position, momentAgo ledger.Positio
 // routed reports whether the leader can be reached through u. A path through this node does not count,
 // so no request goes round a cycle, and a ring that is cut off has no route at all.
 func (u *upstream) routed(now time.Duration) bool {
-	return len(u.offer.Route.Path) > 0 && u.cycle == nil && (u.fetching || now-u.heardAt < silentAfter)
+	return len(u.offer.Route.Path) > 0 && u.cycle == nil && now-u.heardAt < silentAfter
 }

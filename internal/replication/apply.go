@@ -21,7 +21,7 @@ func (f *Follower) receiveRecord(ctx context.Context, address string, record sto
 	if !admitted {
 		return nil
 	}
-	err := f.apply(ctx, address, record)
+	err := f.apply(ctx, record)
 	switch {
 	case errors.Is(err, ledger.ErrNotNext):
 		return nil // another link was quicker
@@ -44,29 +44,62 @@ func (f *Follower) receiveRecord(ctx context.Context, address string, record sto
 	return nil
 }
 
-func (f *Follower) apply(ctx context.Context, address string, record store.Record) error {
+// shipmentPatience is how long the log waits for a shipment, before its entry is shown without it.
+const shipmentPatience = 20 * time.Millisecond
+
+// apply shows an entry with its chunks if it can, and else without them. It never waits for another node.
+func (f *Follower) apply(ctx context.Context, record store.Record) error {
 	bases := f.store.Borrow()
+	defer bases.Release()
 	contents, err := cargo.Unpack(ctx, f.opts.Format, bases, record.Cargo)
-	if err == nil {
-		err = f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
-	}
-	bases.Release()
-	if !chunk.IsMissing(err) {
+	if err != nil && !chunk.IsMissing(err) && !errors.Is(err, store.ErrCorrupt) {
 		return err
 	}
-	// The entry is a big commit, or it reuses chunks that this node has pruned.
-	f.setFetching(address, true)
-	defer f.setFetching(address, false)
-	targets := record.Entry.Targets()
-	f.awaitStaging(ctx, targets)
-	lease, err := f.transfer.Pull(ctx, address, targets, contents.Chunks)
 	if err != nil {
-		return err
+		if contents, err = cargo.Unpack(ctx, f.opts.Format, f.transfer.Nearby(), record.Cargo); err != nil && !chunk.IsMissing(err) {
+			return err
+		}
 	}
-	defer lease.Release()
-	return f.store.Apply(ctx, store.Batch{Record: record})
+	f.expect(ctx, record.Entry, contents.Shipments)
+	if f.store.Keeps().Touches(record.Entry.Changes) {
+		err := f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
+		if !chunk.IsMissing(err) {
+			return err
+		}
+	}
+	// The entry is for refs that this node does not keep, or it needs chunks that have yet to come or were pruned.
+	f.cache(contents)
+	return f.store.Apply(ctx, store.Batch{Record: record, MayLack: true})
 }
 
-func (f *Follower) setFetching(address string, fetching bool) {
-	f.tell(func(now time.Duration) { f.core.Fetching(now, address, fetching) })
+// cache keeps chunks that cannot count as present, for queries and for the filling of the gap.
+func (f *Follower) cache(contents cargo.Contents) {
+	for i, c := range contents.Chunks {
+		packed := contents.Packed[i]
+		if packed == nil {
+			packed = chunk.Pack(c.Data)
+		}
+		f.opts.Cache.Put(c.Addr, packed)
+	}
+}
+
+// expect sends for the shipments of an entry, unless they are here or coming, and gives them a moment.
+func (f *Follower) expect(ctx context.Context, entry *ledger.Entry, shipments []cargo.Reference) {
+	if len(shipments) == 0 {
+		return
+	}
+	refs := make([]ledger.Ref, len(entry.Changes))
+	for i, change := range entry.Changes {
+		refs[i] = change.Ref
+	}
+	for _, reference := range shipments {
+		shipment := f.transfer.Receive(cargo.NewNotice(reference, refs), "")
+		f.transfer.Landed(reference.ID, entry.Position)
+		shipment.Release()
+	}
+	if !f.store.HasGap() {
+		ctx, cancel := context.WithTimeout(ctx, shipmentPatience)
+		defer cancel()
+		_ = f.transfer.Await(ctx, shipments) // the entry is shown either way
+	}
 }

@@ -25,12 +25,12 @@ const (
 )
 
 // Feed offers st to followers on server, bulk transfers included, and shuts forgotten nodes out of all its services.
-func Feed(server *peer.Server, st *store.Store, source Source) {
+func Feed(server *peer.Server, st *store.Store, exchange *transfer.Exchange, source Source) {
 	server.Admit = func(caller peer.Identity) error {
 		route, _ := source.Route()
 		return admit(route, caller)
 	}
-	transfer.Serve(server, st)
+	exchange.Serve(server)
 	server.Handle(followService, func(ctx context.Context, conn *peer.Conn) error {
 		conn.Patience = followerPatience
 		f := &feeder{

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/diskcache"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/rawio"
@@ -31,7 +32,10 @@ type Options struct {
 	Self        status.Self
 	Credentials *peer.Credentials
 	Store       *store.Store
-	Format      chunk.Format
+	Exchange    *transfer.Exchange
+	// Cache is that of Exchange.
+	Cache  *diskcache.Cache
+	Format chunk.Format
 	// Place is the result of PlaceOf for the data directory.
 	Place  string
 	Logger *slog.Logger
@@ -44,8 +48,14 @@ type Options struct {
 type Follower struct {
 	opts     Options
 	store    *store.Store
-	transfer *transfer.Client
+	transfer *transfer.Exchange
 	received atomic.Uint64
+	pins     pins
+	// localReads and remoteReads count the chunks that views have read while the store lacked data.
+	localReads, remoteReads atomic.Uint64
+	// fillFailure is why the gap cannot be filled, if the cause is on this node.
+	fillFailure   atomic.Pointer[error]
+	interruptFill atomic.Pointer[context.CancelFunc]
 	// complaints keeps a failure that repeats from filling the log.
 	complaints rate.Sometimes
 	// currentUntil is the uptime until which reads need not ask the core.
@@ -63,8 +73,9 @@ type Follower struct {
 	tick   *time.Timer
 	tickAt time.Duration
 
-	links        map[string]*link
-	stagings     map[uint64]*staging
+	links map[string]*link
+	// stagings holds the shipments that the route lists. It has nil for one that this node does not take.
+	stagings     map[uint64]*transfer.Shipment
 	route        protocol.Route
 	routeChanged signal
 	freshness    protocol.Freshness
@@ -75,8 +86,8 @@ type Follower struct {
 // NewFollower returns a follower that does nothing until Run.
 func NewFollower(opts Options) *Follower {
 	f := &Follower{
-		opts: opts, store: opts.Store, links: map[string]*link{}, stagings: map[uint64]*staging{},
-		transfer:   transfer.NewClient(opts.Credentials, opts.Store, opts.Format, opts.Self.Role == status.Relay),
+		opts: opts, store: opts.Store, links: map[string]*link{}, stagings: map[uint64]*transfer.Shipment{},
+		transfer:   opts.Exchange,
 		tick:       time.NewTimer(protocol.TickInterval),
 		complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -92,6 +103,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.tell(func(time.Duration) {
 		f.running, f.fail = running, fail
 		f.dialUpstreams()
+		f.spawn(f.fillGaps)
 	})
 	for ctx.Err() == nil && running.Err() == nil {
 		select {
@@ -152,6 +164,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	defer f.mu.Unlock()
 	now := rawio.Uptime()
 	event(now)
+	f.transfer.SetSources(f.core.Sources())
 	f.followStagings(now)
 	// A short wait must not be put off by each event, and a long one is meant to be.
 	if wait := f.core.NextTick(); f.tickAt == 0 || wait > protocol.TickInterval || now+wait < f.tickAt {

@@ -25,10 +25,19 @@ func (h host) Send(address string, m protocol.Up) {
 
 func (h host) Copied() uint64 { return h.f.transfer.Copied() }
 
+// Needed reads the durable position first. A view that is pinned after that is at least as late.
+func (h host) Needed() ledger.Position { return h.f.pins.lowest(h.Durable().Position) }
+
 func (h host) Describe(node *status.Node) {
 	stats := h.f.store.Stats()
 	node.Refs, node.DiskBytes = stats.Refs, stats.DiskBytes
 	node.BytesReceived = h.f.received.Load() + h.f.transfer.Received()
+	node.Whole, node.Partial = min(node.Position, h.f.store.WholeAt()), h.f.store.Keeps().Partial
+	node.CacheBytes, node.LocalReads, node.RemoteReads = h.f.opts.Cache.Size(), h.f.localReads.Load(), h.f.remoteReads.Load()
+	if failure := h.f.fillFailure.Load(); failure != nil && stats.Failure == nil {
+		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf(
+			"%s cannot store all its data, and reads the rest through; give it more room, or set keep: %v", node.Name, *failure)})
+	}
 	if stats.Failure != nil {
 		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf("%s cannot write: %v", node.Name, stats.Failure)})
 	}

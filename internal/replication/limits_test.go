@@ -32,7 +32,7 @@ func TestAFollowerFarFromThePrimaryJoins(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	server := peer.NewServer(o.cluster.Node(t, "origin", status.Primary), quiet)
-	replication.Feed(server, o.store, distant{o})
+	replication.Feed(server, o.store, o.exchange, distant{o})
 	address, _ := peertest.Serve(t, server)
 	o.start("leaf", status.Replica, address).requireCurrent()
 }
@@ -103,6 +103,7 @@ func (emptyHost) HashAt(p ledger.Position) (ledger.Hash, bool) { return ledger.H
 func (emptyHost) Send(string, protocol.Up)                     {}
 func (emptyHost) Start(protocol.Job)                           {}
 func (emptyHost) Describe(*status.Node)                        {}
+func (emptyHost) Needed() ledger.Position                      { return 0 }
 func (emptyHost) Copied() uint64                               { return 0 }
 
 // Whatever comes down a link, a node is ready only on a proof of the head that it has.

@@ -27,14 +27,14 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 	}
 	// The head only rises, so a view opened after the check is at least as current as the check found.
 	if rawio.Uptime() <= time.Duration(f.currentUntil.Load()) {
-		return f.store.View(), nil
+		return f.view(), nil
 	}
 	node := f.Status()
 	switch {
 	case node.State == status.Ready:
-		return f.store.View(), nil
+		return f.view(), nil
 	case node.State == status.Unproven:
-		return unproven{f.store.View()}, nil
+		return unproven{f.view()}, nil
 	case node.State == status.Stopped:
 		return nil, fmt.Errorf("%w: %s", repo.ErrStale, node.Problems[0].Detail)
 	case node.Staleness < 0:

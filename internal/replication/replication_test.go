@@ -4,18 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/status"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
 func TestChangesProofsAndReportsCrossThreeHops(t *testing.T) {
@@ -174,54 +171,6 @@ func TestForgottenNodeIsShutOut(t *testing.T) {
 	o.create("b", 1)
 	relay.requireCurrent()
 	require.Zero(t, leaf.store.Head().Position)
-}
-
-func TestBigCommitGoesAheadOfItsEntry(t *testing.T) {
-	o := newOrigin(t)
-	relay := o.start("relay", status.Relay, o.address)
-	leaf := o.start("leaf", status.Replica, relay.address)
-	big := o.graph.Tree(chunktest.Shape{Depth: 3, Fanout: 16, LeafSize: 2000})
-	require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: big.Chunks}))
-	o.steer(func(r *protocol.Route) { r.Staging = []protocol.Staging{{ID: 7, Roots: []chunk.Addr{big.Root}}} })
-	eventually(t, func() bool { return len(o.reportOf("leaf").Staged) == 1 }, "the leaf stages it")
-	collect(t, leaf.store, 0)
-
-	before := leaf.Status().BytesReceived
-	o.set("import", big.Root, nil)
-	leaf.requireCurrent()
-	require.Less(t, leaf.Status().BytesReceived-before, uint64(100_000))
-}
-
-func TestAStagingThatIsListedAgainIsReportedAgain(t *testing.T) {
-	o := newOrigin(t)
-	relay := o.start("relay", status.Relay, o.address)
-	o.start("leaf", status.Replica, relay.address)
-	var stagings []protocol.Staging
-	for id := range uint64(3) {
-		commit := o.graph.Tree(small)
-		require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
-		stagings = append(stagings, protocol.Staging{ID: id + 1, Roots: []chunk.Addr{commit.Root}})
-	}
-	// The last in each list is new, so whatever was copied before it must be in the same report.
-	for _, listed := range [][]protocol.Staging{stagings[:1], stagings[1:2], stagings} {
-		o.steer(func(r *protocol.Route) { r.Staging = listed })
-		eventually(t, func() bool { return slices.Contains(o.reportOf("leaf").Staged, listed[len(listed)-1].ID) }, "the leaf stages it")
-		require.Len(t, o.reportOf("leaf").Staged, len(listed))
-	}
-}
-
-func TestAStagingThatFailedIsCopiedFromTheNextUpstream(t *testing.T) {
-	o := newOrigin(t)
-	lacking := newOriginIn(t, o.cluster, 2)
-	commit := o.graph.Tree(small)
-	require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
-	for _, upstream := range []*origin{o, lacking} {
-		upstream.steer(func(r *protocol.Route) { r.Staging = []protocol.Staging{{ID: 7, Roots: []chunk.Addr{commit.Root}}} })
-	}
-	leaf := o.start("leaf", status.Replica, lacking.address)
-	eventually(t, func() bool { return lacking.reportOf("leaf").Counter > 2 }, "the leaf has tried")
-	leaf.Reconfigure(settings(o.address))
-	eventually(t, func() bool { return len(o.reportOf("leaf").Staged) == 1 }, "the leaf stages it")
 }
 
 func TestReadWaitsForAMinimumPosition(t *testing.T) {

@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/cargo/cargotest"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/diskcache"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/peer/peertest"
@@ -22,6 +24,7 @@ import (
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/transfer"
 )
 
 var (
@@ -46,12 +49,13 @@ func openStore(t testing.TB, role status.Role) *store.Store {
 
 // origin stands in for the primary group: a store that the test writes to, and a Source that the test steers.
 type origin struct {
-	t       testing.TB
-	cluster peertest.Cluster
-	graph   *chunktest.Graph
-	store   *store.Store
-	address string
-	stop    func()
+	t        testing.TB
+	cluster  peertest.Cluster
+	graph    *chunktest.Graph
+	store    *store.Store
+	exchange *transfer.Exchange
+	address  string
+	stop     func()
 
 	mu      sync.Mutex
 	route   protocol.Route
@@ -67,8 +71,11 @@ func newOriginIn(t testing.TB, cluster peertest.Cluster, seed uint64) *origin {
 		t: t, cluster: cluster, graph: chunktest.NewGraph(seed), store: openStore(t, status.Primary),
 		route: protocol.Route{Path: []string{"origin"}, Writers: "origin:3306"}, changed: make(chan struct{}), reports: map[string]protocol.Report{},
 	}
-	server := peer.NewServer(cluster.Node(t, "origin", status.Primary), quiet)
-	replication.Feed(server, o.store, o)
+	credentials := cluster.Node(t, "origin", status.Primary)
+	o.exchange = transfer.New(transfer.Options{Credentials: credentials, Store: o.store, Format: chunktest.Format{}})
+	t.Cleanup(o.exchange.Close)
+	server := peer.NewServer(credentials, quiet)
+	replication.Feed(server, o.store, o.exchange, o)
 	o.address, o.stop = peertest.Serve(t, server)
 	return o
 }
@@ -115,18 +122,43 @@ func (o *origin) steer(edit func(*protocol.Route)) {
 	o.changed = make(chan struct{})
 }
 
-// set points a branch at target, or deletes it, and sends chunks with the entry.
-func (o *origin) set(name string, target chunk.Addr, chunks []chunk.Chunk) {
+// set points a branch at target, or deletes it, and sends chunks with the entry, after references to shipments.
+func (o *origin) set(name string, target chunk.Addr, chunks []chunk.Chunk, shipped ...cargo.Reference) {
 	ctx, view := o.t.Context(), o.store.View()
+	defer view.Release()
+	p := &ledger.Proposal{Database: "db", Scope: ledger.AnyDatabase, Updates: o.update(name, target)}
+	entry, err := ledger.Next(view.Head(), view, p, time.Now())
+	require.NoError(o.t, err)
+	packed, fits, err := cargotest.Commit(view, p.Updates, chunks).Pack(ctx)
+	require.NoError(o.t, err)
+	require.True(o.t, fits)
+	record := store.Record{Entry: entry, Cargo: cargo.Refer(packed, shipped...)}
+	require.NoError(o.t, o.store.Apply(ctx, store.Batch{Record: record, Chunks: chunks}))
+	for _, shipment := range shipped {
+		o.exchange.Landed(shipment.ID, entry.Position)
+	}
+}
+
+func (o *origin) update(name string, target chunk.Addr) []ledger.Update {
+	view := o.store.View()
 	defer view.Release()
 	state, err := view.Ref(ledger.Ref{Database: "db", Name: name})
 	require.NoError(o.t, err)
-	p := &ledger.Proposal{Database: "db", Scope: ledger.AnyDatabase, Updates: []ledger.Update{{Name: name, Expect: state, Target: target}}}
-	entry, err := ledger.Next(view.Head(), view, p, time.Now())
-	require.NoError(o.t, err)
-	packed, err := cargo.Pack(ctx, chunktest.Format{}, view, p, chunks)
-	require.NoError(o.t, err)
-	require.NoError(o.t, o.store.Apply(ctx, store.Batch{Record: store.Record{Entry: entry, Cargo: packed}, Chunks: chunks}))
+	return []ledger.Update{{Name: name, Expect: state, Target: target}}
+}
+
+// notice describes a shipment for a branch.
+func (o *origin) notice(id uint64, name string) cargo.Notice {
+	return cargo.NewNotice(cargo.Reference{ID: 1<<63 | id, After: o.store.Head().Position}, []ledger.Ref{{Database: "db", Name: name}})
+}
+
+// ship puts a commit in the origin's store, and makes its shipment.
+func (o *origin) ship(notice cargo.Notice, commit chunktest.Commit) {
+	require.NoError(o.t, o.store.Apply(o.t.Context(), store.Batch{Chunks: commit.Chunks}))
+	shipment := o.exchange.Ship(notice)
+	o.t.Cleanup(shipment.Release)
+	updates := o.update(notice.Refs[0].Name, commit.Root)
+	require.NoError(o.t, shipment.Pack(o.t.Context(), cargotest.Commit(o.graph, updates, commit.Chunks)))
 }
 
 // create makes a branch with a tree of its own and some commits.
@@ -168,12 +200,14 @@ func settings(upstreams ...string) replication.Settings {
 
 func (n *node) run(upstreams ...string) {
 	t := n.origin.t
+	cache := diskcache.New(t.TempDir(), 1<<30)
+	exchange := transfer.New(transfer.Options{Credentials: n.credentials, Store: n.store, Format: chunktest.Format{}, Cache: cache})
 	follower := replication.NewFollower(replication.Options{
 		Settings: settings(upstreams...), Self: status.Self{Name: n.credentials.Name, Role: n.credentials.Role},
-		Credentials: n.credentials, Store: n.store, Format: chunktest.Format{}, Logger: quiet,
+		Credentials: n.credentials, Store: n.store, Exchange: exchange, Cache: cache, Format: chunktest.Format{}, Logger: quiet,
 	})
 	server := peer.NewServer(n.credentials, quiet)
-	replication.Feed(server, n.store, follower)
+	replication.Feed(server, n.store, exchange, follower)
 	address, stopServer := peertest.Serve(t, server)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
@@ -182,12 +216,22 @@ func (n *node) run(upstreams ...string) {
 		stopServer()
 		cancel()
 		assert.NoError(t, <-done)
+		exchange.Close()
+		cache.Clear()
 	})
 	t.Cleanup(n.stop)
 }
 
-// requireCurrent waits until the node shows what the origin does, and reads all of it.
+// requireCurrent is requireShown, and then waits until the node has all that it keeps.
 func (n *node) requireCurrent() {
+	n.origin.t.Helper()
+	n.requireShown()
+	eventually(n.origin.t, func() bool { return !n.store.HasGap() }, n.credentials.Name+" fills in")
+	n.requireShown()
+}
+
+// requireShown waits until the node shows what the origin does, and reads all of it.
+func (n *node) requireShown() {
 	t := n.origin.t
 	t.Helper()
 	head := n.origin.store.Head()

@@ -46,7 +46,7 @@ func (f *Follower) awaitProof(ctx context.Context, reached func(protocol.Freshne
 	return f.freshness, nil
 }
 
-// Report passes reports up with the next tick.
+// Report passes reports up.
 func (f *Follower) Report(reports []protocol.Report) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -75,7 +75,7 @@ func callUp[Request, Reply any](ctx context.Context, f *Follower, method peer.Me
 		return reply, fmt.Errorf("the leader is more than %d hops away", maxHops)
 	}
 	f.mu.Lock()
-	address, _, ok := f.core.WayUp()
+	address, ok := f.core.WayUp()
 	f.mu.Unlock()
 	if !ok {
 		return reply, errors.New(f.opts.Self.Name + " has no way to the leader")

@@ -35,7 +35,8 @@ type Need struct {
 	Latest bool
 }
 
-// View is the refs at one position. Every chunk that was present when it was opened stays readable until Release.
+// View is the refs at one position. Every chunk that they reach stays readable until Release. On a follower that lacks
+// data, a read may wait for an upstream, and fail with ErrStale if none has the chunk.
 // It is safe for concurrent use.
 type View interface {
 	Chunks
@@ -56,7 +57,7 @@ type View interface {
 type Chunks interface {
 	chunk.Getter
 	GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, error)
-	// Has reports whether the chunk, and so everything under it, is present.
+	// Has reports whether the chunk, and so everything under it, can be read.
 	Has(addr chunk.Addr) (bool, error)
 }
 
@@ -68,6 +69,11 @@ type Stage interface {
 	PutPacked(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error
 	// Holds reports whether the stage itself has the chunk. That says nothing of its children.
 	Holds(addr chunk.Addr) (bool, error)
+	// SendAhead starts the chunks that p's targets reach on their way to the other nodes, if they are many, and returns
+	// once the voters have them. A later Submit with this stage, of p or of a proposal that builds on its chunks, then
+	// costs only what was put since. Submit does this by itself; a writer calls it before it takes a turn that others
+	// wait for. Nothing else may use the stage meanwhile.
+	SendAhead(ctx context.Context, p *ledger.Proposal) error
 	Close()
 }
 

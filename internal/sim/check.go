@@ -95,8 +95,12 @@ func (p *process) read() {
 		w.see("read refused")
 		return
 	}
-	view := p.View()
+	view, unpin := p.View(), func() {}
+	if !view.HasAll() {
+		unpin = p.pin(view.Head().Position)
+	}
 	p.after(w.upTo(2*w.CollectGap), func() {
+		defer unpin()
 		defer view.Release()
 		p.checkView(view)
 		w.see("read")
@@ -115,8 +119,14 @@ func (p *process) checkView(view *store.View) {
 	if want := p.w.primary.truth.prefixes[position].refs; !slices.Equal(refs, want) {
 		p.w.fail("%s shows %v at position %d, and the primary had %v", p.name, refs, position, want)
 	}
-	_, err := chunktest.Walk(ctx, view, targets...)
-	p.w.must(err, p.name, "read all that it shows")
+	if view.HasAll() {
+		_, err := chunktest.Walk(ctx, view, targets...)
+		p.w.must(err, p.name, "read all that it shows")
+		return
+	}
+	_, err := chunktest.Walk(ctx, through{p, view}, targets...)
+	p.w.checkKept(p, position, err)
+	p.w.see("read through")
 }
 
 // checkResync allows a snapshot to skip entries only for a node that is empty or below the floor.
@@ -133,14 +143,16 @@ func (p *process) checkResync(from ledger.Position) {
 	}
 }
 
-// checkKept fails if an upstream could not give the chunks of an entry that it must keep.
-func (w *world) checkKept(address string, position ledger.Position, err error) {
+// checkKept fails if the primary has answered that it lacks a chunk of a position which a node still reads through.
+// Only the end of the node's hold excuses that.
+func (w *world) checkKept(p *process, position ledger.Position, err error) {
 	if !chunk.IsMissing(err) {
 		return
 	}
-	if log := w.feeders[address].serving(); position > log.Oldest() && position <= log.Head().Position {
-		w.fail("%s has entry %d and has pruned its chunks: %v", address, position, err)
+	if floor := w.primary.roster.Rules.Floor; position >= floor {
+		w.fail("%s needs position %d, and its chunks were pruned although the floor is %d: %v", p.name, position, floor, err)
 	}
+	w.see("chunks pruned past a hold")
 }
 
 const (
@@ -156,7 +168,7 @@ func (w *world) checkConvergence() {
 	head := w.primary.store.Head()
 	converged := func() bool {
 		return w.primary.roster.Rules.Floor == head.Position && !slices.ContainsFunc(w.nodes, func(n *node) bool {
-			return n.process.Head() != head || !n.process.wouldAnswer() || n.process.core.Route().Rules.Floor != head.Position
+			return n.process.Head() != head || n.process.HasGap() || !n.process.wouldAnswer() || n.process.core.Route().Rules.Floor != head.Position
 		})
 	}
 	lagging := w.now + min(w.LongestFault, 90*time.Second)

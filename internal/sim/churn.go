@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/cargo/cargotest"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -70,7 +70,7 @@ func (p *primary) commit(chunks []chunk.Chunk, updates ...ledger.Update) {
 	}
 	record := store.Record{Entry: entry}
 	if !w.chance(0.05) { // else like a big commit, which travels without cargo
-		record.Cargo, err = cargo.Pack(ctx, chunktest.Format{}, view, proposal, chunks)
+		record.Cargo, _, err = cargotest.Commit(view, proposal.Updates, chunks).Pack(ctx)
 		w.must(err, "the primary", "pack a cargo")
 	}
 	err = p.store.Apply(ctx, store.Batch{Record: record, Chunks: chunks})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -36,27 +37,11 @@ func (p *process) receive(c *connection, record store.Record) {
 	if err == nil {
 		err = p.apply(store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
 	}
-	if !chunk.IsMissing(err) {
-		w.must(err, p.name, "apply an entry")
-		return
+	if chunk.IsMissing(err) {
+		w.see("chunks fetched by hash")
+		err = p.apply(store.Batch{Record: record, MayLack: true})
 	}
-	w.see("chunks fetched by hash")
-	c.fetching = true
-	p.core.Fetching(p.clock(), c.address, true)
-	p.after(4*c.latency+w.upTo(time.Second), func() {
-		if lease, err := p.pull(c.wire, nil, record.Entry.Targets()); err != nil {
-			w.checkKept(c.address, record.Entry.Position, err)
-			c.close()
-		} else if err = p.apply(store.Batch{Record: record}); errors.Is(err, ledger.ErrNotNext) {
-			lease.Release()
-		} else {
-			lease.Release()
-			w.must(err, p.name, "apply an entry")
-		}
-		c.fetching = false
-		p.core.Fetching(p.clock(), c.address, false)
-		c.readInbox()
-	})
+	w.must(err, p.name, "apply an entry")
 }
 
 func (p *process) apply(batch store.Batch) error {
@@ -72,15 +57,89 @@ func (p *process) apply(batch store.Batch) error {
 	return nil
 }
 
-// pull copies what roots reach from an upstream: from a view that it has pinned, or else from what it has now.
-func (p *process) pull(l *wire, pinned *store.View, roots []chunk.Addr) (*store.Lease, error) {
-	if !l.open() {
+// fill closes the store's gap, after a time in which every hop may collect.
+func (p *process) fill() {
+	route := p.core.Route()
+	if p.filling || !p.HasGap() || len(route.Path) == 0 {
+		return
+	}
+	gap, err := p.Gap(route.Rules.Floor)
+	p.w.must(err, p.name, "list its gap")
+	needed := gap.Until
+	if p.role == status.Relay {
+		needed = min(needed, max(route.Rules.Floor, p.WholeAt()))
+	}
+	unpin := p.pin(needed)
+	p.filling = true
+	p.after(p.w.upTo(min(longestCopy, time.Duration(len(gap.Targets))*time.Second)), func() {
+		defer unpin()
+		p.filling = false
+		lease, err := p.pull(gap.Targets)
+		if err != nil {
+			p.w.checkKept(p, needed, err)
+			return
+		}
+		defer lease.Release()
+		p.w.must(p.CloseGap(gap), p.name, "close its gap")
+		p.w.see("gap filled")
+	})
+}
+
+func (p *process) pin(position ledger.Position) (unpin func()) {
+	p.pins = append(p.pins, position)
+	return func() {
+		at := slices.Index(p.pins, position)
+		p.pins = slices.Delete(p.pins, at, at+1)
+	}
+}
+
+func (p *process) Needed() ledger.Position {
+	return slices.Min(append([]ledger.Position{p.Durable().Position}, p.pins...))
+}
+
+// through reads a chunk from a view, or else from the node's sources, each of which asks the upstream that it follows.
+type through struct {
+	*process
+	view *store.View
+}
+
+func (t through) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	data, err := t.view.Get(ctx, addr)
+	if !chunk.IsMissing(err) {
+		return data, err
+	}
+	failure := errUnreachable
+	for _, address := range t.core.Sources() {
+		if data, err = t.wireTo(address).load(addr, 0); err == nil {
+			return data, nil
+		} else if chunk.IsMissing(err) {
+			failure = err
+		}
+	}
+	return nil, failure
+}
+
+func (l *wire) load(addr chunk.Addr, hops int) ([]byte, error) {
+	if !l.open() || hops > 32 {
 		return nil, errUnreachable
 	}
-	if pinned == nil {
-		pinned = l.upstream().serving().View()
-		defer pinned.Release()
+	view := l.upstream().serving().View()
+	defer view.Release()
+	data, err := view.Get(ctx, addr)
+	relay, isRelay := l.upstream().(*node)
+	if !isRelay || !chunk.IsMissing(err) {
+		return data, err
 	}
+	if sources := relay.process.core.Sources(); len(sources) > 0 {
+		return relay.wireTo(sources[0]).load(addr, hops+1)
+	}
+	return nil, errUnreachable
+}
+
+// pull copies what roots reach from the node's sources.
+func (p *process) pull(roots []chunk.Addr) (*store.Lease, error) {
+	view := p.View()
+	defer view.Release()
 	crawl, err := p.NewCrawl(ctx, roots, nil)
 	p.w.must(err, p.name, "start a crawl")
 	defer crawl.Close()
@@ -91,7 +150,7 @@ func (p *process) pull(l *wire, pinned *store.View, roots []chunk.Addr) (*store.
 			return crawl.Admit(ctx)
 		}
 		c := chunk.Chunk{Addr: crawler.Wanted()[0]}
-		if c.Data, err = pinned.Get(ctx, c.Addr); err != nil {
+		if c.Data, err = (through{p, view}).Get(ctx, c.Addr); err != nil {
 			return nil, err
 		}
 		p.copied += uint64(len(c.Data))
@@ -142,22 +201,15 @@ func (p *process) snapshot(l *wire, finish func(error)) {
 		finish(err)
 		return
 	}
-	p.after(w.upTo(longestCopy), func() {
+	p.after(w.upTo(longestCopy/10), func() {
 		defer view.Release()
 		if l.upstream().serving() != source || !l.open() {
 			finish(errUnreachable)
 			return
 		}
-		var targets []chunk.Addr
-		for live, err := range view.All() {
-			w.must(err, l.address, "list its refs")
-			targets = append(targets, live.Target)
-		}
-		lease, err := p.pull(l, view, targets)
-		w.must(err, p.name, "copy a snapshot")
-		defer lease.Release()
 		from := p.Head().Position
-		if err = p.Replace(ctx, view.Head(), view.All(), nil); !errors.Is(err, ledger.ErrNotNext) {
+		err := p.Replace(ctx, view.Head(), view.All(), nil, nil)
+		if !errors.Is(err, ledger.ErrNotNext) {
 			w.must(err, p.name, "install a snapshot")
 			p.checkResync(from)
 		}
@@ -181,16 +233,7 @@ func (p *process) backfill(l *wire, floor ledger.Position) error {
 		records = append(records, more...)
 	}
 	records = slices.Clone(records[:last-after])
-	if p.role == status.Relay {
-		var roots []chunk.Addr
-		for _, record := range records {
-			roots = append(append(roots, record.Entry.Targets()...), record.Entry.OldTargets()...)
-		}
-		lease, err := p.pull(l, nil, roots)
-		p.w.must(err, p.name, "copy what its upstream's log reaches")
-		defer lease.Release()
-	}
-	p.w.must(p.Prepend(ctx, records), p.name, "fill in its log")
+	p.w.must(p.Prepend(ctx, records, nil), p.name, "fill in its log")
 	p.w.see("log filled in")
 	return nil
 }

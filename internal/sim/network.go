@@ -90,9 +90,6 @@ type connection struct {
 	closed  bool
 	// offerPending spaces the offers to a follower that is not subscribed.
 	offerPending bool
-	// inbox holds what arrives while the follower is fetching chunks for an entry.
-	inbox    []func()
-	fetching bool
 }
 
 type connections []*connection
@@ -150,18 +147,11 @@ func (c *connection) sendUp(m protocol.Up) {
 func (c *connection) sendDown(receive func()) {
 	c.carry(c.cutDown, func() {
 		c.process.when(func() {
-			c.heardAt, c.inbox = c.w.now, append(c.inbox, receive)
-			c.readInbox()
+			if c.heardAt = c.w.now; !c.closed {
+				receive()
+			}
 		})
 	})
-}
-
-func (c *connection) readInbox() {
-	for len(c.inbox) > 0 && !c.fetching && !c.closed {
-		receive := c.inbox[0]
-		c.inbox = c.inbox[1:]
-		receive()
-	}
 }
 
 func (c *connection) heartbeat() {

@@ -71,6 +71,9 @@ type process struct {
 	lastRoute protocol.Route
 	waiters   []waiter
 	copied    uint64
+	filling   bool
+	// pins are the positions that views and fills read through.
+	pins []ledger.Position
 }
 
 // waiter wants a proof: for a follower below once it is answered, or for a read once it is settled.
@@ -132,6 +135,7 @@ func (p *process) when(do func()) {
 	default:
 		do()
 		p.passOn()
+		p.fill()
 		p.planTick()
 		p.check()
 	}
@@ -245,7 +249,7 @@ func (n *node) prove(answer func(ledger.Mark)) {
 }
 
 func (n *node) join(join protocol.Join, hops int, answer func(uint64, error)) {
-	if address, _, ok := n.process.core.WayUp(); ok && hops < 32 {
+	if address, ok := n.process.core.WayUp(); ok && hops < 32 {
 		n.wireTo(address).join(join, hops+1, answer)
 	} else {
 		answer(0, errUnreachable)

@@ -71,6 +71,15 @@ type Node struct {
 	Epoch    uint64          `json:"epoch"`
 	Position ledger.Position `json:"position"`
 	Durable  ledger.Position `json:"durable"`
+	// Whole is the latest position at which the node had all the data that it keeps. It reads the rest through.
+	Whole ledger.Position `json:"whole"`
+	// Partial says that the node keeps only some refs.
+	Partial bool `json:"partial"`
+	// CacheBytes is the disk that chunks take which were read through. While the node lacked data, queries found
+	// LocalReads chunks on it, and waited for RemoteReads.
+	CacheBytes  int64  `json:"cache_bytes"`
+	LocalReads  uint64 `json:"local_reads"`
+	RemoteReads uint64 `json:"remote_reads"`
 	// Oldest is the position after which the node has the log.
 	Oldest ledger.Position `json:"oldest"`
 	Floor  ledger.Position `json:"floor"`

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/pace"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
@@ -43,9 +41,8 @@ func (st *Stage) contents(ctx context.Context, roots []chunk.Addr) ([]chunk.Chun
 		return nil, nil, ErrClosed
 	}
 	if st.spill == nil && len(roots) <= manyAddrs {
-		r := reach{stage: st, room: math.MaxInt}
-		err := r.visit(ctx, roots)
-		return r.chunks, nil, err
+		chunks, err := st.reached(roots)
+		return chunks, nil, err
 	}
 	if st.spill == nil {
 		if err := st.moveToDisk(ctx); err != nil {
@@ -126,7 +123,7 @@ func (st *Stage) link(ctx context.Context, walk *admission, count uint64, entrie
 	if count > 0 {
 		var sealing errgroup.Group
 		sealing.Go(st.seal)
-		run, err := index.Write(ctx, s.dir, count, pace.Each(s.admissionPacer(count), entries))
+		run, err := index.Write(ctx, s.dir, count, entries)
 		if err == nil {
 			defer run.File.Release()
 			err = run.File.Sync()
@@ -134,21 +131,13 @@ func (st *Stage) link(ctx context.Context, walk *admission, count uint64, entrie
 		if err := errors.Join(err, sealing.Wait()); err != nil {
 			return nil, err
 		}
-		if err := walk.commit(ctx, run); err != nil {
+		if err := walk.commit(ctx, run, st.resumable); err != nil {
 			return nil, err
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.lease(roots), nil
-}
-
-// admissionPacer leaves a commit of a few thousand chunks alone: it is soon done, and its writer would notice.
-func (s *Store) admissionPacer(chunks uint64) *pace.Pacer {
-	if chunks <= manyAddrs || !s.Busy() {
-		return nil
-	}
-	return s.newPacer()
 }
 
 func (st *Stage) seal() error {
@@ -173,7 +162,6 @@ type admission struct {
 	live    map[uint32]int64
 	present []chunk.Addr
 	missing absentees
-	pacer   *pace.Pacer
 }
 
 func (s *Store) newAdmission(staged *spill) *admission {
@@ -186,7 +174,6 @@ func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) error {
 	var parts []*admission
 	for share := range slices.Chunk(roots, max(rootsPerWalker, len(roots)/runtime.GOMAXPROCS(0)+1)) {
 		part := &admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}}
-		part.pacer = a.view.store.admissionPacer(index.Count(a.staged.runs...))
 		parts = append(parts, part)
 		walkers.Go(func() error { return part.visit(ctx, share) })
 	}
@@ -208,7 +195,7 @@ func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
 		return ErrClosed
 	}
 	return a.marks.Walk(ctx, slices.Clone(roots), func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
-		if a.pacer.Step(); a.view.state.surelyHas(addr) {
+		if a.view.state.surelyHas(addr) {
 			a.buildOn(addr)
 			return stack, nil
 		}
@@ -273,7 +260,7 @@ func (a *admission) stillAbsent(entries iter.Seq2[index.Entry, error]) iter.Seq2
 }
 
 // commit adds the run of the reached chunks to the store, with their packs. All are durable.
-func (a *admission) commit(ctx context.Context, run *index.Run) (err error) {
+func (a *admission) commit(ctx context.Context, run *index.Run, resumable bool) (err error) {
 	if run.Count == 0 {
 		return nil
 	}
@@ -287,7 +274,10 @@ func (a *admission) commit(ctx context.Context, run *index.Run) (err error) {
 	}
 	return a.view.store.commit(ctx, func(next *catalog) {
 		run.After, run.Until = next.Head.Position, next.Head.Position
-		next.Index, next.Partial = append(next.Index, run), nil
+		next.Index = append(next.Index, run)
+		if resumable {
+			next.Partial = nil
+		}
 		for _, p := range packs {
 			next.addPack(p)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
 
@@ -20,10 +21,12 @@ type Batch struct {
 	Edits []chunk.Edit
 	// Notes are small named values that become durable with, and only with, this step. An empty value removes a note.
 	Notes map[string][]byte
+	// MayLack shows the entry even if kept targets are absent, and then leaves a gap. There must be no Chunks.
+	MayLack bool
 }
 
 // Apply shows b at once, without touching the disk unless too much is waiting for it. It fails, changing nothing, with
-// an error of ledger.Head.Extend, or a *chunk.MissingError if a target or a chunk's child would be absent.
+// an error of ledger.Head.Extend, or a *chunk.MissingError if a kept target or a chunk's child would be absent.
 func (s *Store) Apply(ctx context.Context, b Batch) error {
 	if err := s.waitForRoom(ctx); err != nil {
 		return err
@@ -45,13 +48,30 @@ func (s *Store) Apply(ctx context.Context, b Batch) error {
 		if p.head, err = now.head.Extend(b.Entry, now.refs); err != nil {
 			return s.noteDamage(err)
 		}
-		targets = b.Entry.Targets()
+		targets = keptTargets(b.Entry, s.Keeps())
 	}
-	if p.fresh, err = s.checkWhole(now, b.Chunks, b.Edits, targets); err != nil {
+	p.fresh, err = s.checkWhole(now, b.Chunks, b.Edits, targets)
+	if b.MayLack && chunk.IsMissing(err) {
+		s.lastLacking, err = p.head.Position, nil
+		if !now.hasGap() {
+			p.Notes = withNotes(p.Notes, map[string][]byte{noteGap: encodePosition(now.head.Position)})
+		}
+	}
+	if err != nil {
 		return err
 	}
 	s.enqueue(now, p)
 	return nil
+}
+
+func keptTargets(entry *ledger.Entry, keeps ledger.Selection) []chunk.Addr {
+	targets := make([]chunk.Addr, 0, len(entry.Changes))
+	for _, c := range entry.Changes {
+		if !c.New.IsZero() && keeps.Has(c.Ref) {
+			targets = append(targets, c.New)
+		}
+	}
+	return targets
 }
 
 func cloneNotes(notes map[string][]byte) map[string][]byte {

@@ -75,7 +75,8 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 			return result, err
 		}
 	}
-	result.Floor = min(opts.Floor, s.Durable().Position)
+	// The log says what a gap consists of.
+	result.Floor = min(opts.Floor, s.Durable().Position, s.WholeAt())
 	var pacer *pace.Pacer
 	if !opts.Hurry {
 		pacer = s.newPacer()
@@ -141,6 +142,9 @@ func (s *Store) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pac
 // few times, however often passes are asked for.
 func (s *Store) isRoutinePassDue(floor ledger.Position) bool {
 	now := s.state.Load()
+	if now.isUnanchored() {
+		return false
+	}
 	young := now.chunkCount() - index.Count(now.saved.Index[:now.saved.Old]...)
 	if !s.opts.KeepHistory || young <= s.limits.smallStore || floor >= now.head.Position {
 		return young > 0
@@ -172,6 +176,9 @@ func (s *Store) FullPassDue() bool {
 		restPerChunk = 10 * time.Millisecond
 	)
 	now := s.state.Load()
+	if now.isUnanchored() {
+		return false
+	}
 	var size, garbage int64
 	for _, p := range now.saved.Packs {
 		if size += p.Size; p.isMostlyGarbage() {

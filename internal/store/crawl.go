@@ -26,8 +26,8 @@ type Crawl struct {
 	sieve func() *chunk.Sieve
 	// claimed has the addresses in the crawlers' batches.
 	claimed claims
-	// resumable means that the crawl holds Store.resuming.
-	resumable, admitted bool
+	// resuming means that the crawl holds Store.resuming.
+	resuming, admitted bool
 	// inherited counts the chunks that an earlier crawl saved for this one.
 	inherited uint64
 
@@ -78,11 +78,14 @@ func (c *Crawl) start(ctx context.Context, atHand []chunk.Chunk) (_ *Crawl, err 
 // Close drops what was neither admitted nor saved.
 func (c *Crawl) Close() {
 	c.stage.Close()
-	if c.resumable {
-		c.resumable = false
+	if c.resuming {
+		c.resuming = false
 		c.stage.store.resuming.Release(1)
 	}
 }
+
+// Stage has the chunks that have come so far.
+func (c *Crawl) Stage() *Stage { return c.stage }
 
 // Backlog is about how many chunks are known to be needed, and are in no batch yet.
 func (c *Crawl) Backlog() int {
@@ -193,7 +196,7 @@ type Crawler struct {
 // NewCrawler returns a crawler that wants nothing yet.
 func (c *Crawl) NewCrawler() *Crawler { return &Crawler{crawl: c} }
 
-// Wanted lists the chunks to Put, in order. The list is valid until Next.
+// Wanted lists the chunks to Put. The list is valid until the next call of Put or Next.
 func (w *Crawler) Wanted() []chunk.Addr { return w.wanted }
 
 // Next hands in a finished batch, and waits for another of at most size chunks. It returns false once the crawl is over.
@@ -202,11 +205,11 @@ func (w *Crawler) Next(ctx context.Context, size int) (bool, error) {
 	if len(w.wanted) > 0 {
 		return true, nil
 	}
-	if err := errors.Join(c.stage.record(ctx, w.written), w.pushChildren()); err != nil {
+	if err := w.pushChildren(); err != nil {
 		return false, err
 	}
 	c.claimed.drop(w.batch)
-	for w.batch, w.written = w.batch[:0], w.written[:0]; len(w.batch) == 0; {
+	for w.batch = w.batch[:0]; len(w.batch) == 0; {
 		if w.busy = c.awaitWork(w.busy); !w.busy {
 			return false, nil
 		}
@@ -235,11 +238,14 @@ func (w *Crawler) fillBatch(size int) error {
 	return nil
 }
 
-// Put takes the first wanted chunk, which the caller has verified, in both forms. It keeps neither slice.
+// Put takes a wanted chunk, which the caller has verified, in both forms. It keeps neither slice.
+// The chunks of a batch can be read from the stage once the last of them is put.
 func (w *Crawler) Put(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error {
-	if len(w.wanted) == 0 || w.wanted[0] != c.Addr {
-		return fmt.Errorf("chunk %s is not the one that the crawl wants next", c.Addr)
+	at := slices.Index(w.wanted, c.Addr)
+	if at < 0 {
+		return fmt.Errorf("chunk %s is not one that the crawl wants now", c.Addr)
 	}
+	w.wanted[0], w.wanted[at] = w.wanted[at], w.wanted[0]
 	stage, earlier := w.crawl.stage, len(w.children)
 	children, err := stage.store.appendChildren(w.children, c)
 	if err != nil {
@@ -251,7 +257,14 @@ func (w *Crawler) Put(ctx context.Context, c chunk.Chunk, packed chunk.Packed) e
 	if found := children[earlier:]; len(found) > 0 && (w.crawl.met.Load() > siftAfter || w.crawl.met.Add(uint64(len(found))) > siftAfter) {
 		children = children[:earlier+len(w.crawl.sieve().Sift(found))]
 	}
-	if w.children, w.wanted = children, w.wanted[1:]; len(w.children) < manyAddrs {
+	w.children, w.wanted = children, w.wanted[1:]
+	if len(w.wanted) == 0 {
+		if err := stage.record(ctx, w.written); err != nil {
+			return err
+		}
+		w.written = w.written[:0]
+	}
+	if len(w.children) < manyAddrs {
 		return nil
 	}
 	return w.pushChildren()

@@ -121,7 +121,7 @@ func TestAnUnfinishedCrawlIsNotAdmitted(t *testing.T) {
 		w := crawl.NewCrawler()
 		_, err := feed(t.Context(), w, f.origin, len(tree.Chunks)-1)
 		require.NoError(t, err)
-		require.ErrorContains(t, w.Put(t.Context(), chunktest.New([]byte("unasked")), nil), "not the one")
+		require.ErrorContains(t, w.Put(t.Context(), chunktest.New([]byte("unasked")), nil), "not one that the crawl wants")
 		_, err = crawl.Admit(t.Context())
 		require.ErrorAs(t, err, new(*chunk.MissingError))
 		require.False(t, f.has(tree.Root))

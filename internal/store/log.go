@@ -154,18 +154,18 @@ func yieldSegments(segments []segment.Segment, after, last ledger.Position, yiel
 }
 
 // Prepend extends the log backwards with records, in rising order, the last of which is at Oldest and has its hash.
-// With KeepHistory their old and new targets must be present, or it fails with a *chunk.MissingError.
+// With KeepHistory it first calls obtain for their old and new targets; if that is nil, it leaves a gap instead.
 // Each call makes a file and a checkpoint, so give it megabytes at a time.
-func (s *Store) Prepend(ctx context.Context, records []Record) error {
+func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) error {
 	if len(records) == 0 {
 		return nil
 	}
-	if s.opts.KeepHistory {
+	if s.opts.KeepHistory && obtain != nil {
 		var targets []chunk.Addr
 		for _, r := range records {
-			targets = appendTargets(targets, r.Entry)
+			targets = append(append(targets, r.Entry.OldTargets()...), r.Entry.Targets()...)
 		}
-		lease, err := s.NewStage().Admit(ctx, targets)
+		lease, err := obtain(ctx, targets)
 		if err != nil {
 			return err
 		}
@@ -189,6 +189,11 @@ func (s *Store) Prepend(ctx context.Context, records []Record) error {
 		return err
 	}
 	defer earlier.File.Release()
+	if s.opts.KeepHistory && obtain == nil {
+		if err := s.openGap(nil); err != nil {
+			return err
+		}
+	}
 	earlier.After, earlier.Last = records[0].Entry.Position-1, records[len(records)-1].Entry.Position
 	return s.commit(ctx, func(next *catalog) { next.Log = slices.Insert(next.Log, 0, earlier) })
 }
@@ -223,16 +228,4 @@ func (s *Store) writeSegment(fill func(*segment.Writer)) (segment.Segment, error
 		return segment.Segment{}, err
 	}
 	return segment.Segment{File: w.File, Size: w.Offset(), Signs: &segment.Signs{}}, nil
-}
-
-// appendTargets adds the chunks that an entry holds while it is in the log: its old and new targets.
-func appendTargets(dst []chunk.Addr, entry *ledger.Entry) []chunk.Addr {
-	for _, c := range entry.Changes {
-		for _, target := range [...]chunk.Addr{c.Old, c.New} {
-			if !target.IsZero() {
-				dst = append(dst, target)
-			}
-		}
-	}
-	return dst
 }

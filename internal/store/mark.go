@@ -121,6 +121,9 @@ func (p *pass) markRoots(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := p.markGap(ctx); err != nil {
+		return err
+	}
 	return p.markRefs(ctx)
 }
 
@@ -146,14 +149,17 @@ func (p *pass) surveyYoung() error {
 	return nil
 }
 
-// markRefs leaves out refs that were set before the first young chunk was stored, since they cannot reach one.
+// markRefs leaves out refs that were set before the first young chunk was stored. They cannot reach one, unless a gap
+// was filled since.
 func (p *pass) markRefs(ctx context.Context) error {
-	changed := p.view.state.saved.Refs
-	if !p.result.Full {
+	now, keeps := p.view.state, p.store.Keeps()
+	changed := now.saved.Refs
+	filled := now.hasGap() || now.notes[noteFilled] != nil && decodePosition(now.notes[noteFilled]) >= p.runs[0].After
+	if !p.result.Full && !filled {
 		changed = slices.DeleteFunc(slices.Clone(changed), func(run *refs.Run) bool { return run.Until <= p.runs[0].After })
 	}
 	for ref, err := range paced(p, refs.NewSet(changed...).From(ledger.Ref{})) {
-		if err == nil {
+		if err == nil && keeps.Has(ref.Ref) {
 			err = p.mark(ctx, ref.Target)
 		}
 		if err != nil {
@@ -168,9 +174,27 @@ func (p *pass) markLog(ctx context.Context) error {
 	if p.result.DryRun {
 		after = max(after, p.result.Floor)
 	}
-	for item, err := range paced(p, p.view.state.entries(after)) {
+	for logged, err := range pace.Each(p.pacer, p.view.changesAfter(after, p.store.Keeps())) {
 		if err == nil {
-			err = p.mark(ctx, appendTargets(nil, item.Entry)...)
+			err = p.mark(ctx, logged.Old, logged.New)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markGap keeps the earlier targets of refs whose present ones have yet to come, since those share most of their chunks.
+func (p *pass) markGap(ctx context.Context) error {
+	now := p.view.state
+	for logged, err := range pace.Each(p.pacer, p.view.changesAfter(max(now.wholeAt(), now.saved.oldest()), p.store.Keeps())) {
+		if err != nil {
+			return err
+		}
+		current, err := p.view.Ref(logged.Ref)
+		if err == nil && current.Exists() && !now.surelyHas(current.Target) {
+			err = p.mark(ctx, logged.Old)
 		}
 		if err != nil {
 			return err

@@ -273,7 +273,7 @@ func (m *model) resync() {
 	}
 	if lease := m.admit(m.origin.refs.targets()); lease != nil {
 		defer lease.Release()
-		m.tolerate(m.Replace(m.t.Context(), m.origin.head(), m.origin.refs.all(), positionNote(m.origin.head().Position)))
+		m.tolerate(m.Replace(m.t.Context(), m.origin.head(), m.origin.refs.all(), positionNote(m.origin.head().Position), m.present))
 	}
 }
 
@@ -282,11 +282,11 @@ func (m *model) backfill() {
 	records := m.origin.records[max(0, oldest-m.random.IntN(6)):oldest]
 	var targets []chunk.Addr
 	for _, r := range records {
-		targets = appendTargets(targets, r.Entry)
+		targets = append(append(targets, r.Entry.OldTargets()...), r.Entry.Targets()...)
 	}
 	if lease := m.admit(targets); lease != nil {
 		defer lease.Release()
-		m.tolerate(m.Prepend(m.t.Context(), records))
+		m.tolerate(m.Prepend(m.t.Context(), records, m.present))
 	}
 }
 

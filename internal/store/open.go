@@ -29,9 +29,9 @@ func open(opts Options, limits limits) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		opts: opts, limits: limits, dir: dir, eagerness: 0.4 + 0.6*rand.Float64(), opened: time.Now(),
+		opts: opts, limits: limits, dir: dir, eagerness: 0.4 + 0.6*rand.Float64(),
 		resuming: semaphore.NewWeighted(1), collecting: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
-		guard: guard{leases: map[*Lease]struct{}{}},
+		gapOpened: make(chan struct{}, 1), guard: guard{leases: map[*Lease]struct{}{}},
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.lastFull.Store(new(time.Now()))
@@ -65,9 +65,17 @@ func (s *Store) recover() error {
 			return err
 		}
 	}
+	s.lastLacking = now.head.Position
+	if err := s.loadKeeps(); err != nil {
+		return err
+	}
 	if s.opts.KeepHistory && !saved.History {
 		// This log never kept its chunks, so followers cannot be served from it.
-		return s.commit(s.life, func(next *catalog) { next.prune(next.Head.Position) })
+		return s.commit(s.life, func(next *catalog) {
+			if next.prune(next.Head.Position); now.hasGap() {
+				next.Notes = withNotes(next.Notes, map[string][]byte{noteGap: encodePosition(0)})
+			}
+		})
 	}
 	// The replayed bytes may exist only in the page cache, so they count as durable once they are written again.
 	// If that fails now, the store still serves reads, and keeps trying.

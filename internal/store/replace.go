@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,17 +14,30 @@ import (
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
 
+// Obtain makes targets present, and leases them.
+type Obtain func(ctx context.Context, targets []chunk.Addr) (*Lease, error)
+
 // Replace swaps the whole ref set for live, which come in order and must match head's digest, in one durable step.
-// It never moves backwards: a head behind the store's is ledger.ErrNotNext. The targets must be present.
+// It never moves backwards: a head behind the store's is ledger.ErrNotNext. Once it has read the refs it calls obtain;
+// if that is nil, it leaves a gap instead.
 // Unless the store was empty, Events shows the jump as a resync. Notes that it does not name stay as they are.
-func (s *Store) Replace(ctx context.Context, head ledger.Head, live iter.Seq2[ledger.LiveRef, error], notes map[string][]byte) error {
+func (s *Store) Replace(
+	ctx context.Context, head ledger.Head, live iter.Seq2[ledger.LiveRef, error], notes map[string][]byte, obtain Obtain,
+) error {
 	run, err := refs.Write(ctx, s.dir, head.Position, matchingDigest(live, head.Digest))
 	if err != nil {
 		return err
 	}
 	defer run.File.Release()
+	if obtain != nil {
+		lease, err := obtainTargets(ctx, refs.NewSet(run), obtain)
+		if err != nil {
+			return err
+		}
+		defer lease.Release()
+	}
 	// A first copy becomes old at once, so that no routine pass reads it. Nothing else may be moving runs then.
-	firstCopy := s.Head().Position == 0
+	firstCopy := s.Head().Position == 0 && obtain != nil
 	if firstCopy {
 		if err := s.collecting.Acquire(ctx, 1); err != nil {
 			return err
@@ -31,10 +45,6 @@ func (s *Store) Replace(ctx context.Context, head ledger.Head, live iter.Seq2[le
 		defer s.collecting.Release(1)
 		s.merging.Lock()
 		defer s.merging.Unlock()
-	}
-	defer s.holdOffSweeps()()
-	if err := s.checkTargets(ctx, refs.NewSet(run)); err != nil {
-		return err
 	}
 	s.logStart.Lock()
 	defer s.logStart.Unlock()
@@ -59,9 +69,13 @@ func (s *Store) Replace(ctx context.Context, head ledger.Head, live iter.Seq2[le
 		}
 		defer jump.File.Release()
 	}
+	if obtain == nil {
+		if err := s.openGap(nil); err != nil {
+			return err
+		}
+	}
 	return s.commit(ctx, func(next *catalog) {
 		next.resync(jump)
-		next.Partial = nil
 		next.Head, next.Refs, next.RefCount = head, []*refs.Run{run}, run.Count
 		next.Notes = withNotes(next.Notes, cloneNotes(notes))
 		if firstCopy {
@@ -96,19 +110,15 @@ func (s *Store) writeResync(view *View, head ledger.Head, later refs.Set) (segme
 	return jump, err
 }
 
-// checkTargets must be called while sweeps are held off.
-func (s *Store) checkTargets(ctx context.Context, set refs.Set) error {
-	walk := s.newAdmission(s.newSpill())
-	defer walk.view.Release()
+func obtainTargets(ctx context.Context, set refs.Set, obtain Obtain) (*Lease, error) {
+	var targets []chunk.Addr
 	for ref, err := range set.From(ledger.Ref{}) {
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if err := walk.visit(ctx, []chunk.Addr{ref.Target}); err != nil {
-			return err
-		}
+		targets = append(targets, ref.Target)
 	}
-	return walk.finish()
+	return obtain(ctx, slices.Compact(targets))
 }
 
 // matchingDigest passes on refs, and fails if they are out of order or do not add up to want.

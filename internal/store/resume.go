@@ -14,7 +14,7 @@ import (
 //
 // It shares no file with the rest of the catalog: only one crawl at a time has its packs, and admitting them drops it.
 type partialCopy struct {
-	// From is the position of the store when it was saved. Once that moves, the copy is done or no longer needed.
+	// From is the position of the store when it was saved. Once the store is whole at another, the copy is no longer needed.
 	From  ledger.Position
 	Packs []packFile
 	Index []*index.Run
@@ -27,7 +27,7 @@ func (s *Store) ResumeCrawl(ctx context.Context, roots []chunk.Addr) (*Crawl, er
 		return nil, err
 	}
 	c := s.newCrawl(roots)
-	c.resumable = true
+	c.resuming, c.stage.resumable = true, true
 	view := s.View()
 	defer view.Release()
 	if partial := view.state.saved.Partial; partial != nil && !view.released.Load() {
@@ -50,7 +50,7 @@ func (p *partialCopy) reopen(s *Store) *spill {
 // Save makes what a resumable crawl has fetched so far outlast it, and the process. It may run beside crawlers, but not Admit.
 // It does nothing, and returns false, if there is no more than the crawl began with.
 func (c *Crawl) Save(ctx context.Context) (grown bool, err error) {
-	if !c.resumable || c.admitted {
+	if !c.resuming || c.admitted {
 		return false, errors.New("only a resumable crawl can be saved, and only until it is admitted")
 	}
 	onDisk, err := c.stage.durableSnapshot(ctx)
@@ -98,7 +98,11 @@ func (s *Store) DropSavedCrawl(ctx context.Context) error {
 }
 
 func (s *Store) dropOutdatedCrawl(ctx context.Context) error {
-	if now := s.state.Load(); now.saved.Partial == nil || now.saved.Partial.From == now.head.Position {
+	if !s.resuming.TryAcquire(1) {
+		return nil
+	}
+	defer s.resuming.Release(1)
+	if now := s.state.Load(); now.saved.Partial == nil || now.hasGap() || now.saved.Partial.From == now.head.Position {
 		return nil
 	}
 	return s.DropSavedCrawl(ctx)

@@ -25,6 +25,9 @@ func (s *Store) Seed(ctx context.Context, dir string) (head ledger.Head, err err
 		return head, err
 	}
 	defer pinned.release()
+	if err := requireAll(sealed.Notes); err != nil {
+		return head, fmt.Errorf("seed %s: %w", dir, err)
+	}
 	if err := copyInto(ctx, target, sealed); err != nil {
 		return head, errors.Join(fmt.Errorf("seed %s: %w", dir, err), empty(target))
 	}

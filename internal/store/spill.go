@@ -18,7 +18,7 @@ import (
 // snapshot, sync, seal and release need the stage's lock to themselves; the rest may run side by side.
 type spill struct {
 	store *Store
-	// firstCopy means that the store was empty, so no entry waits for the disk.
+	// firstCopy means that the store has never been whole, so that the copy matters more than the syncs of entries.
 	firstCopy bool
 	// One file takes writes from one core at a time, so puts that collide move on to another.
 	lanes [8]lane
@@ -39,7 +39,7 @@ type lane struct {
 }
 
 func (s *Store) newSpill() *spill {
-	return &spill{store: s, firstCopy: s.Head().Position == 0, packs: map[uint32]*files.File{}}
+	return &spill{store: s, firstCopy: s.WholeAt() == 0, packs: map[uint32]*files.File{}}
 }
 
 // add stores c, for which packed may be nil. It skips only recent repeats: one that is further apart wastes room,
@@ -186,6 +186,14 @@ func (sp *spill) get(addr chunk.Addr) (data []byte, held bool, err error) {
 }
 
 func (sp *spill) read(entry index.Entry) ([]byte, error) {
+	packed, err := sp.readPacked(entry)
+	if err != nil {
+		return nil, err
+	}
+	return packed.Unpack(nil)
+}
+
+func (sp *spill) readPacked(entry index.Entry) (chunk.Packed, error) {
 	sp.mu.RLock()
 	file := sp.packs[entry.Pack]
 	sp.mu.RUnlock()
@@ -196,10 +204,7 @@ func (sp *spill) read(entry index.Entry) ([]byte, error) {
 			record, err = pack.Read(file, entry.Addr, entry.Location, nil)
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return chunk.Packed(record.Block).Unpack(nil)
+	return record.Block, err
 }
 
 func (sp *spill) flush() (err error) {

@@ -9,25 +9,24 @@ import (
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/spare"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// Stage implements repo.Stage. Its chunks are in memory while they are few, and then in packs of its own.
+// Stage holds chunks that do not count as present: in memory while they are few, and then in packs of its own.
 type Stage struct {
 	store *Store
 	size  atomic.Int64
 	// spilled says, without the lock, that spill has been set.
 	spilled atomic.Bool
+	// resumable marks the one stage whose files the catalog may name as a partial copy.
+	resumable bool
 
 	mu     sync.RWMutex
 	small  map[chunk.Addr][]byte
 	spill  *spill
 	closed bool
 }
-
-var _ repo.Stage = (*Stage)(nil)
 
 // NewStage starts a set of chunks that do not count as present. A small one never touches the disk.
 func (s *Store) NewStage() *Stage { return &Stage{store: s} }
@@ -44,7 +43,7 @@ func (st *Stage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
 // PutChunk is Put for a chunk that the caller has verified.
 func (st *Stage) PutChunk(ctx context.Context, c chunk.Chunk) error { return st.put(ctx, c, nil, true) }
 
-// PutPacked implements repo.Stage.
+// PutPacked is PutChunk for a chunk that the caller has in both forms; packed may be nil. It keeps neither slice.
 func (st *Stage) PutPacked(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error {
 	return st.put(ctx, c, packed, false)
 }
@@ -172,19 +171,45 @@ func (st *Stage) moveToDisk(ctx context.Context) error {
 	return nil
 }
 
-// Holds implements repo.Stage.
+// Holds reports whether the stage itself has the chunk. That says nothing of its children.
 func (st *Stage) Holds(addr chunk.Addr) (bool, error) {
+	held, _, err := st.find(addr)
+	return held, err
+}
+
+// find knows a leaf only once the stage is on disk.
+func (st *Stage) find(addr chunk.Addr) (held, leaf bool, err error) {
 	st.mu.RLock()
 	defer st.mu.RUnlock()
 	if st.closed {
-		return false, ErrClosed
+		return false, false, ErrClosed
 	}
 	if st.spill != nil {
-		_, held, err := st.spill.locate(addr)
-		return held, err
+		entry, held, err := st.spill.locate(addr)
+		return held, entry.Leaf, err
 	}
-	_, held := st.small[addr]
-	return held, nil
+	_, held = st.small[addr]
+	return held, false, nil
+}
+
+// Peek returns a chunk of the stage itself, in the form that packs have.
+func (st *Stage) Peek(addr chunk.Addr) (packed chunk.Packed, held bool, err error) {
+	st.mu.RLock()
+	defer st.mu.RUnlock()
+	if st.closed {
+		return nil, false, ErrClosed
+	}
+	if st.spill == nil {
+		if data, held := st.small[addr]; held {
+			return chunk.Pack(data), true, nil
+		}
+		return nil, false, nil
+	}
+	entry, held, err := st.spill.locate(addr)
+	if held {
+		packed, err = st.spill.readPacked(entry)
+	}
+	return packed, held, err
 }
 
 // Get looks in the stage, and then in the store as it is now.
@@ -210,56 +235,28 @@ func (st *Stage) own(addr chunk.Addr) (data []byte, held bool, err error) {
 	return data, held, nil
 }
 
-// Reached returns the staged chunks that roots reach through staged chunks, children first, or false if they exceed maxBytes.
-func (st *Stage) Reached(ctx context.Context, roots []chunk.Addr, maxBytes int) ([]chunk.Chunk, bool, error) {
-	st.mu.RLock()
-	defer st.mu.RUnlock()
-	if st.closed {
-		return nil, false, ErrClosed
+// reached returns the chunks of a stage in memory that roots reach through it. The caller holds mu.
+func (st *Stage) reached(roots []chunk.Addr) (chunks []chunk.Chunk, err error) {
+	if len(st.small) == 0 {
+		return nil, nil
 	}
-	r := reach{stage: st, room: maxBytes}
-	if err := r.visit(ctx, roots); err != nil || r.room < 0 {
-		return nil, false, err
-	}
-	return r.chunks, true, nil
-}
-
-// reach is a walk within a stage, under its lock.
-type reach struct {
-	stage  *Stage
-	room   int
-	seen   map[chunk.Addr]bool
-	chunks []chunk.Chunk
-}
-
-func (r *reach) visit(ctx context.Context, addrs []chunk.Addr) (err error) {
-	for _, addr := range addrs {
-		data, held := r.stage.small[addr]
-		if r.stage.spill != nil && !r.seen[addr] {
-			if data, held, err = r.stage.spill.get(addr); err != nil {
-				return err
-			}
-		}
-		if !held || r.seen[addr] {
+	seen := make(map[chunk.Addr]bool, len(st.small))
+	for todo := slices.Clone(roots); len(todo) > 0; {
+		addr := todo[len(todo)-1]
+		todo = todo[:len(todo)-1]
+		data, held := st.small[addr]
+		if !held || seen[addr] {
 			continue
 		}
-		if r.room -= len(data); r.room < 0 {
-			return nil
+		seen[addr] = true
+		chunks = append(chunks, chunk.Chunk{Addr: addr, Data: data})
+		if todo, err = st.store.appendChildren(todo, chunks[len(chunks)-1]); err != nil {
+			return nil, err
 		}
-		if r.seen == nil {
-			r.seen = map[chunk.Addr]bool{}
-		}
-		r.seen[addr] = true
-		children, err := r.stage.store.appendChildren(nil, chunk.Chunk{Addr: addr, Data: data})
-		if err != nil {
-			return err
-		}
-		if err := r.visit(ctx, children); err != nil || r.room < 0 {
-			return err
-		}
-		r.chunks = append(r.chunks, chunk.Chunk{Addr: addr, Data: data})
 	}
-	return ctx.Err()
+	// Leaves then come in the order of their keys, and before their parents.
+	slices.Reverse(chunks)
+	return chunks, nil
 }
 
 // Close drops what was not admitted. It may be called more than once.

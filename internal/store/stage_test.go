@@ -52,21 +52,23 @@ func TestStageIsNotPresentUntilAdmitted(t *testing.T) {
 	})
 }
 
-func TestReached(t *testing.T) {
+func TestAMarkerMeetsEachStagedChunkOnce(t *testing.T) {
 	inMemoryAndOnDisk(t, func(t *testing.T, f *fixture) {
-		wanted := f.origin.Tree(smallTree)
-		stage := stageOf(t, f.Store, wanted.Chunks)
-		size := int(stage.Size())
-		_, err := stage.Put(t.Context(), chunktest.New([]byte("unreached")).Data)
+		f.limits.stageEntries = manyMarked / 4
+		tree := f.origin.Tree(chunktest.Shape{Depth: 2, Fanout: 140, LeafSize: 20})
+		require.Greater(t, len(tree.Chunks), manyMarked)
+		marker := stageOf(t, f.Store, tree.Chunks).NewMarker()
+		defer marker.Release()
+		for _, want := range []bool{true, false} {
+			for _, c := range tree.Chunks {
+				fresh, _, err := marker.Mark(t.Context(), c.Addr)
+				require.NoError(t, err)
+				require.Equal(t, want, fresh)
+			}
+		}
+		fresh, _, err := marker.Mark(t.Context(), chunktest.New([]byte("not staged")).Addr)
 		require.NoError(t, err)
-
-		chunks, ok, err := stage.Reached(t.Context(), []chunk.Addr{wanted.Root, wanted.Root}, size)
-		require.NoError(t, err)
-		require.True(t, ok)
-		require.Equal(t, wanted.Chunks, chunks)
-		_, ok, err = stage.Reached(t.Context(), []chunk.Addr{wanted.Root}, size-1)
-		require.NoError(t, err)
-		require.False(t, ok)
+		require.False(t, fresh)
 	})
 }
 

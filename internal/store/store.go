@@ -1,7 +1,7 @@
 // Package store is one node's data directory: chunks, refs and the log.
 //
 // Two invariants hold at every instant and through any crash: the refs are those of a whole prefix of the log,
-// and having a chunk means having everything under it.
+// and having a chunk means having everything under it. A follower may show a ref before it has its target; see gap.go.
 //
 // A change is a step, which is shown at once as a new immutable state. A flush later appends its chunks to a pack and
 // then the step to the log. A checkpoint writes what changed as runs of the index and the refs, and names all files in
@@ -92,27 +92,31 @@ type Store struct {
 	// eagerness is the share of its time and size limits at which this store flushes. Each draws its own, since nodes
 	// that share a disk get the same entries at the same moment, and flushing together stalls every writer on it.
 	eagerness float64
-	opened    time.Time
 	// life ends when Close begins.
 	life context.Context
 	end  context.CancelFunc
 
 	state   atomic.Pointer[state]
 	changed atomic.Pointer[chan struct{}]
-	// busyUntil counts from opened.
-	busyUntil atomic.Int64
-	repairs   atomic.Uint64
-	failure   atomic.Pointer[error]
-	damage    atomic.Pointer[error]
+	keeps   atomic.Pointer[ledger.Selection]
+	// gapsOpened counts the times that all kept targets became suspect. It changes under logStart.
+	gapsOpened atomic.Uint64
+	gapOpened  chan struct{}
+	repairs    atomic.Uint64
+	failure    atomic.Pointer[error]
+	damage     atomic.Pointer[error]
 
 	// The locks, in the order in which they are taken.
 	resuming   *semaphore.Weighted // one resumable crawl at a time
 	collecting *semaphore.Weighted // one pass at a time
 	merging    sync.Mutex          // held to replace runs, or to choose those that a pass will replace
-	logStart   sync.Mutex          // held to move the start of the log
+	logStart   sync.Mutex          // held to move the start of the log, or of a gap
 	logEnd     sync.Mutex          // held to move the head
 	writing    *semaphore.Weighted // guards tail, and every change of the catalog
 	mu         sync.Mutex          // held to publish a state, and guards guard and timer; never held over a write
+
+	// lastLacking is the latest entry that was applied without its targets. mu guards it.
+	lastLacking ledger.Position
 
 	tail     tail
 	guard    guard
@@ -162,17 +166,14 @@ func (s *Store) Await(ctx context.Context, position ledger.Position) error {
 	return nil
 }
 
-// lull is how long after an entry the store counts as busy.
-const lull = time.Second
-
-// Busy reports that entries are coming, to which work on a big commit should give way. If none is, they may be waiting for it.
-func (s *Store) Busy() bool { return time.Since(s.opened) < time.Duration(s.busyUntil.Load()) }
-
 // publish shows next. The caller holds mu.
 func (s *Store) publish(next *state) {
 	before := s.state.Swap(next)
-	if before.head != next.head {
-		s.busyUntil.Store(int64(time.Since(s.opened) + lull))
+	if !before.hasGap() && next.hasGap() {
+		select {
+		case s.gapOpened <- struct{}{}:
+		default:
+		}
 	}
 	if before.head == next.head && before.saved.oldest() == next.saved.oldest() {
 		return

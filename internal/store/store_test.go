@@ -162,6 +162,13 @@ func TestRecordsFromAnyPosition(t *testing.T) {
 	require.Equal(t, &ledger.PrunedError{After: 6, Oldest: 7}, err)
 }
 
+// present is an Obtain that fetches nothing.
+func (f *fixture) present(ctx context.Context, targets []chunk.Addr) (*Lease, error) {
+	stage := f.NewStage()
+	defer stage.Close()
+	return stage.Admit(ctx, targets)
+}
+
 func TestReplaceAndPrependRefuse(t *testing.T) {
 	opts := testOptions(vfs.NewMem())
 	opts.KeepHistory = true
@@ -173,11 +180,11 @@ func TestReplaceAndPrependRefuse(t *testing.T) {
 	o.set(t, branch("b"), last.Root)
 	o.set(t, branch("a"), chunk.Addr{})
 
-	requireMissing(t, f.Replace(ctx, o.head(), o.refs.all(), nil), last.Root)
+	requireMissing(t, f.Replace(ctx, o.head(), o.refs.all(), nil, f.present), last.Root)
 	require.NoError(t, f.Apply(ctx, Batch{Chunks: last.Chunks}))
-	require.ErrorIs(t, f.Replace(ctx, o.head(), o.refsAt(1).all(), nil), ledger.ErrMismatch)
-	require.NoError(t, f.Replace(ctx, o.head(), o.refs.all(), nil))
-	require.ErrorIs(t, f.Replace(ctx, o.heads[1], o.refsAt(1).all(), nil), ledger.ErrNotNext)
+	require.ErrorIs(t, f.Replace(ctx, o.head(), o.refsAt(1).all(), nil, f.present), ledger.ErrMismatch)
+	require.NoError(t, f.Replace(ctx, o.head(), o.refs.all(), nil, f.present))
+	require.ErrorIs(t, f.Replace(ctx, o.heads[1], o.refsAt(1).all(), nil, f.present), ledger.ErrNotNext)
 
 	view := f.View()
 	defer view.Release()
@@ -189,9 +196,9 @@ func TestReplaceAndPrependRefuse(t *testing.T) {
 		require.Equal(t, &ledger.PrunedError{After: 2, Oldest: 4}, err)
 	}
 
-	requireMissing(t, f.Prepend(ctx, o.records[2:]), skipped.Root)
-	require.ErrorIs(t, f.Prepend(ctx, o.records[:1]), ledger.ErrNotNext)
-	require.NoError(t, f.Prepend(ctx, o.records[3:]))
+	requireMissing(t, f.Prepend(ctx, o.records[2:], f.present), skipped.Root)
+	require.ErrorIs(t, f.Prepend(ctx, o.records[:1], f.present), ledger.ErrNotNext)
+	require.NoError(t, f.Prepend(ctx, o.records[3:], f.present))
 	require.EqualValues(t, 3, f.Oldest())
 	f.requireSound()
 }

@@ -15,11 +15,13 @@ import (
 // Verified is the result of Verify.
 type Verified struct {
 	Position ledger.Position `json:"position"`
-	Refs     uint64          `json:"refs"`
-	Entries  uint64          `json:"entries"`
-	Chunks   uint64          `json:"chunks"`
-	Bytes    int64           `json:"bytes"`
-	Repaired uint64          `json:"repaired"`
+	// Partial means that the node reads some data through from upstream, so the directory is no backup.
+	Partial  bool   `json:"partial"`
+	Refs     uint64 `json:"refs"`
+	Entries  uint64 `json:"entries"`
+	Chunks   uint64 `json:"chunks"`
+	Bytes    int64  `json:"bytes"`
+	Repaired uint64 `json:"repaired"`
 	// Problems are the first of those that remain.
 	Problems []string `json:"problems"`
 }
@@ -34,7 +36,7 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	repairs := s.repairs.Load()
 	view := s.View()
 	defer view.Release()
-	v := &verifier{view: view, progress: progress, result: Verified{Position: view.Head().Position, Problems: []string{}}}
+	v := &verifier{view: view, progress: progress, result: Verified{Position: view.Head().Position, Partial: !view.HasAll(), Problems: []string{}}}
 	if view.released.Load() {
 		return v.result, ErrClosed
 	}
@@ -92,6 +94,9 @@ func (v *verifier) checkRefs(ctx context.Context) {
 			return
 		}
 		v.result.Refs++
+		if v.view.state.hasGap() || !v.view.store.Keeps().Has(ref.Ref) {
+			continue
+		}
 		if err := v.absent(ref.Target); err != nil {
 			v.report(fmt.Errorf("ref %s: %w", ref.Ref, err))
 		}
@@ -117,8 +122,9 @@ func (v *verifier) checkLog(ctx context.Context) {
 		if v.result.Entries++; v.result.Entries > 1 && entry.Prev != last {
 			v.report(fmt.Errorf("entry %d does not follow the one before it", entry.Position))
 		}
-		if last = entry.Hash; v.view.store.opts.KeepHistory {
-			if err := v.absent(appendTargets(nil, entry)...); err != nil {
+		last = entry.Hash
+		if v.view.store.opts.KeepHistory && v.view.HasAll() {
+			if err := v.absent(append(entry.OldTargets(), entry.Targets()...)...); err != nil {
 				v.report(fmt.Errorf("entry %d: %w", entry.Position, err))
 			}
 		}

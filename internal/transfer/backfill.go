@@ -8,6 +8,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -25,15 +26,15 @@ const (
 	prependSize = 2 << 20
 )
 
-func (s *server) serveBackfill(_ context.Context, conn *peer.Conn) error {
+func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 	request, err := peer.ReceiveValue[backfillRequest](conn, kindRequest)
 	if err != nil {
 		return err
 	}
 	conn.Patience = idlePatience
-	for last := request.Last; last > max(request.Floor, s.store.Oldest()); {
-		after := max(request.Floor, s.store.Oldest(), last-min(last, readWindow))
-		records, err := s.recordsIn(after, last)
+	for last := request.Last; last > max(request.Floor, x.store.Oldest()); {
+		after := max(request.Floor, x.store.Oldest(), last-min(last, readWindow))
+		records, err := x.recordsIn(after, last)
 		if err != nil {
 			return err
 		}
@@ -51,9 +52,9 @@ func (s *server) serveBackfill(_ context.Context, conn *peer.Conn) error {
 }
 
 // recordsIn returns the records in (after, last].
-func (s *server) recordsIn(after, last ledger.Position) (records []store.Record, err error) {
+func (x *Exchange) recordsIn(after, last ledger.Position) (records []store.Record, err error) {
 	for after < last {
-		more, err := s.store.Records(after, 16<<10)
+		more, err := x.store.Records(after, 16<<10)
 		if err != nil {
 			return nil, err
 		}
@@ -67,13 +68,13 @@ func (s *server) recordsIn(after, last ledger.Position) (records []store.Record,
 }
 
 // Backfill extends the store's log back to floor, or as far as the node at address has it.
-func (c *Client) Backfill(ctx context.Context, address string, floor ledger.Position) error {
-	conn, err := c.credentials.Dial(ctx, address, backfillService)
+func (x *Exchange) Backfill(ctx context.Context, address string, floor ledger.Position) error {
+	conn, err := x.opts.Credentials.Dial(ctx, address, backfillService)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	request := backfillRequest{Floor: floor, Last: c.store.Oldest(), WithCargo: c.keepHistory}
+	request := backfillRequest{Floor: floor, Last: x.store.Oldest(), WithCargo: x.role() != status.Replica}
 	if err := peer.SendValue(conn, kindRequest, request); err != nil {
 		return err
 	}
@@ -84,16 +85,16 @@ func (c *Client) Backfill(ctx context.Context, address string, floor ledger.Posi
 			return err
 		}
 		if kind == kindEnd {
-			return c.prepend(ctx, address, records)
+			return x.prepend(ctx, address, records)
 		}
-		c.received.Add(uint64(len(body)))
+		x.received.Add(uint64(len(body)))
 		record, err := DecodeRecord(body)
 		if err != nil {
 			return err
 		}
 		records = append(records, record)
 		if size += len(body); size >= prependSize {
-			if err := c.prepend(ctx, address, records); err != nil {
+			if err := x.prepend(ctx, address, records); err != nil {
 				return err
 			}
 			records, size = nil, 0
@@ -101,22 +102,13 @@ func (c *Client) Backfill(ctx context.Context, address string, floor ledger.Posi
 	}
 }
 
-// prepend takes records in falling order.
-func (c *Client) prepend(ctx context.Context, address string, records []store.Record) error {
-	if len(records) == 0 {
-		return nil
-	}
+// prepend takes records in falling order. A relay fills in their chunks afterwards, and a voter first.
+func (x *Exchange) prepend(ctx context.Context, address string, records []store.Record) error {
 	slices.Reverse(records)
-	if c.keepHistory {
-		var roots []chunk.Addr
-		for _, record := range records {
-			roots = append(append(roots, record.Entry.Targets()...), record.Entry.OldTargets()...)
-		}
-		lease, err := c.Prefetch(ctx, address, roots)
-		if err != nil {
-			return err
-		}
-		defer lease.Release()
+	if x.role() != status.Primary {
+		return x.store.Prepend(ctx, records, nil)
 	}
-	return c.store.Prepend(ctx, records)
+	return x.store.Prepend(ctx, records, func(ctx context.Context, targets []chunk.Addr) (*store.Lease, error) {
+		return x.Pull(ctx, address, targets, nil)
+	})
 }

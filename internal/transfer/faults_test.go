@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/faultnet"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/peer/peertest"
@@ -52,9 +53,7 @@ func newVoter(t *testing.T, cluster peertest.Cluster, name string, c chunk.Chunk
 	t.Cleanup(func() { assert.NoError(t, st.Close()) })
 	require.NoError(t, st.Apply(t.Context(), store.Batch{Chunks: []chunk.Chunk{c}}))
 	require.NoError(t, st.Sync(t.Context()))
-	server := peer.NewServer(v.credentials, quiet)
-	transfer.Serve(server, st)
-	v.address, _ = peertest.Serve(t, server)
+	v.address = serve(t, v.credentials, st)
 	return v
 }
 
@@ -68,7 +67,7 @@ func TestDamageAtTheSourceIsNotTakenForDamageHere(t *testing.T) {
 	cluster, c := peertest.NewCluster(t), chunktest.New([]byte("rotten"))
 	source := newVoter(t, cluster, "source", c)
 	source.damage()
-	client := transfer.NewClient(cluster.Node(t, "sound", status.Primary), openStore(t, chunktest.Format{}), chunktest.Format{}, true)
+	client := newExchange(t, cluster.Node(t, "sound", status.Primary), openStore(t, chunktest.Format{}), chunktest.Format{})
 	_, err := client.Pull(t.Context(), source.address, []chunk.Addr{c.Addr}, nil)
 	require.ErrorContains(t, err, "damaged")
 	require.NotErrorIs(t, err, store.ErrCorrupt)
@@ -114,10 +113,33 @@ func TestALongPullOutlastsItsConnections(t *testing.T) {
 	p := newPair(t)
 	tree := p.graph.Tree(chunktest.Shape{Depth: 3, Fanout: 24, LeafSize: 500})
 	p.point(t, tree)
-	_, err := p.client.Prefetch(t.Context(), brittleLink(t, p.address, 700<<10), []chunk.Addr{tree.Root})
+	_, err := p.client.Pull(t.Context(), brittleLink(t, p.address, 700<<10), []chunk.Addr{tree.Root}, nil)
 	require.NoError(t, err)
 	require.Greater(t, p.client.Received(), uint64(3*700<<10), "no connection was broken")
 	p.requireWhole(t, tree.Root)
+}
+
+// A voter's copy once read the refs again at its end, over a connection that any reset on the way had broken.
+func TestASnapshotOutlastsAResetOfEveryConnection(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	tree := p.graph.Tree(chunktest.Shape{Depth: 3, Fanout: 24, LeafSize: 500})
+	p.point(t, tree)
+	var whole uint64
+	for _, c := range tree.Chunks {
+		whole += uint64(len(chunk.Pack(c.Data)))
+	}
+	link, err := faultnet.Listen(p.address)
+	require.NoError(t, err)
+	defer link.Close()
+	reset := func() {
+		link.Cut()
+		link.Heal()
+	}
+	client := newExchange(t, p.credentials, p.to, &countingFormat{limit: int64(len(tree.Chunks)) / 2, reached: reset})
+	require.NoError(t, client.Snapshot(t.Context(), link.Addr(), nil, func(ledger.Head) error { return nil }))
+	p.requireWhole(t, tree.Root)
+	require.Less(t, client.Received(), whole*21/20)
 }
 
 // countingFormat calls reached when it has hashed limit chunks.
@@ -148,7 +170,7 @@ func TestAnInterruptedSnapshotGoesOnWhereItStopped(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	format := &countingFormat{limit: int64(len(tree.Chunks)) * 2 / 3, reached: interrupt}
-	require.Error(t, transfer.NewClient(p.credentials, p.to, format, false).Snapshot(ctx, p.address, nil, accept))
+	require.Error(t, newExchange(t, p.credentials, p.to, format).Snapshot(ctx, p.address, nil, accept))
 	require.Zero(t, p.to.Stats().Chunks)
 
 	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, accept))

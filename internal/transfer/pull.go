@@ -3,94 +3,80 @@ package transfer
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/pace"
-	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// The most connections that one pull opens. Each has one batch in flight and hashes what it gets.
 const (
-	pullWorkers     = 16
-	prefetchWorkers = 2
-	// feederWorkers give the snapshot of a voter or a relay, which others wait for, a bigger share of a busy link.
-	feederWorkers = 64
+	// pullWorkers each have one request under way, and hash what it brings. Together they fill 1 Gbit/s at 250 ms.
+	pullWorkers = 32
+	// A pull that fails has to walk again all that it has fetched, or even loses it. So it bears an outage for as long as it
+	// had been running before, from minOutage to maxOutage.
+	minOutage = time.Second
+	maxOutage = 5 * time.Minute
+	// saveInterval is the most work that a crash takes from a resumable pull.
+	saveInterval = 30 * time.Second
 )
-
-// A pull that fails loses all that it has fetched, or has to walk it again. So it bears an outage for as long as it had been running before,
-// up to maxOutage: a short one soon makes way for another upstream, and a first copy outlasts a bad link.
-const (
-	maxOutage      = 5 * time.Minute
-	redialInterval = 100 * time.Millisecond
-)
-
-// A prefetch takes its first unpacedBytes at full speed, so that the writer of a commit that is not very big waits no longer.
-const unpacedBytes = 4 << 20
-
-// saveInterval is the most work that a crash takes from a snapshot.
-const saveInterval = 30 * time.Second
 
 // Pull makes all that roots reach present, starting from the chunks at hand and fetching the rest from the node at
 // address. It makes no connection if nothing is missing. If that node lacks a chunk too: *chunk.MissingError.
-func (c *Client) Pull(ctx context.Context, address string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
-	return (&pull{Client: c, address: address, maxWorkers: pullWorkers}).run(ctx, roots, atHand)
+func (x *Exchange) Pull(ctx context.Context, address string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
+	crawl, err := x.store.NewCrawl(ctx, roots, atHand)
+	if err != nil {
+		return nil, err
+	}
+	defer crawl.Close()
+	return (&pull{Exchange: x, address: address, crawl: crawl}).finish(ctx)
 }
 
-// Prefetch is Pull at a pace that leaves the processors, the disk and the link to live entries.
-func (c *Client) Prefetch(ctx context.Context, address string, roots []chunk.Addr) (*store.Lease, error) {
-	return (&pull{Client: c, address: address, maxWorkers: prefetchWorkers, givesWay: true}).run(ctx, roots, nil)
+// Fill is Pull from the sources, for one caller at a time. It goes on where the last call was interrupted, even by a restart.
+func (x *Exchange) Fill(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
+	return (&pull{Exchange: x}).resume(ctx, roots)
+}
+
+// IsOwnFault reports whether a pull failed because of this node's disk, and not of a link or another node.
+func IsOwnFault(err error) bool {
+	return err != nil && !errors.Is(err, errOutage) && !chunk.IsMissing(err) &&
+		!errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
 }
 
 // pull fetches what a crawl wants.
 type pull struct {
-	*Client
-	address    string
-	pin        pin
-	maxWorkers int
-	givesWay   bool
-	// resumable keeps the chunks of a pull that is interrupted for the next such pull.
+	*Exchange
+	// address is the only source, unless it is empty.
+	address   string
+	pin       pin
 	resumable bool
 
 	crawl   *store.Crawl
 	workers atomic.Int64
 	pulled  atomic.Uint64
 	began   time.Time
-	// worked is the time from began to the latest batch, and saved that to the latest save.
+	// worked is the time from began to the latest chunk, and saved that to the latest save.
 	worked, saved atomic.Int64
 }
 
-func (p *pull) run(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (_ *store.Lease, err error) {
-	p.began = time.Now()
-	if p.crawl, err = p.store.NewCrawl(ctx, roots, atHand); err != nil {
-		return nil, err
-	}
-	defer p.crawl.Close()
-	return p.finish(ctx)
-}
-
-// resume is run for a pull that goes on where the last such one was interrupted.
 func (p *pull) resume(ctx context.Context, roots []chunk.Addr) (lease *store.Lease, err error) {
-	p.began, p.resumable = time.Now(), true
 	if p.crawl, err = p.store.ResumeCrawl(ctx, roots); err != nil {
 		return nil, err
 	}
 	defer p.crawl.Close()
+	p.resumable = true
 	switch lease, err = p.finish(ctx); {
 	case err == nil:
-	case ctx.Err() == nil && !isOutage(err) && !chunk.IsMissing(err):
+	case IsOwnFault(err):
 		// This disk may be full, or what was saved damaged.
+		p.crawl.Close()
 		err = errors.Join(err, p.store.DropSavedCrawl(ctx))
 	case p.pulled.Load() > 0:
 		grown, saveErr := p.crawl.Save(context.WithoutCancel(ctx))
-		p.noteProgress(p.pulled.Load(), grown && saveErr == nil)
+		p.progress.note(p.pulled.Load(), grown && saveErr == nil)
 		err = errors.Join(err, saveErr)
 	}
 	return lease, err
@@ -106,6 +92,8 @@ func (p *pull) saveIfDue(ctx context.Context) error {
 }
 
 func (p *pull) finish(ctx context.Context) (*store.Lease, error) {
+	p.began = time.Now()
+	defer p.nearby.add(p.crawl.Stage())()
 	for {
 		group, working := errgroup.WithContext(ctx)
 		p.workers.Store(0)
@@ -115,7 +103,7 @@ func (p *pull) finish(ctx context.Context) (*store.Lease, error) {
 		}
 		lease, err := p.crawl.Admit(ctx)
 		if !chunk.IsMissing(err) {
-			p.noteProgress(p.pulled.Load(), err == nil)
+			p.progress.note(p.pulled.Load(), err == nil)
 			return lease, err
 		}
 		if err := ctx.Err(); err != nil {
@@ -126,13 +114,11 @@ func (p *pull) finish(ctx context.Context) (*store.Lease, error) {
 
 // addWorkers starts workers while there is work for more.
 func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
-	wanted := int64(min(p.maxWorkers, (p.crawl.Backlog()+batchSize-1)/batchSize))
+	wanted := int64(min(pullWorkers, (p.crawl.Backlog()+batchSize-1)/batchSize))
 	for n := p.workers.Load(); n < wanted; n = p.workers.Load() {
 		if p.workers.CompareAndSwap(n, n+1) {
 			group.Go(func() error {
-				w := &worker{pull: p, crawler: p.crawl.NewCrawler()}
-				defer w.hangUp()
-				err := w.work(ctx, group)
+				err := p.work(ctx, group)
 				if err != nil {
 					p.crawl.Abandon()
 				}
@@ -142,85 +128,44 @@ func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
 	}
 }
 
-// isOutage reports whether err is the fault of the link or of the other node.
-func isOutage(err error) bool {
-	_, network := errors.AsType[*net.OpError](err)
-	_, remote := errors.AsType[*peer.RemoteError](err)
-	return network || remote || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.DeadlineExceeded)
+func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
+	crawler := p.crawl.NewCrawler()
+	var size uint64
+	l := &load{Exchange: p.Exchange, urgency: bulk, pin: p.pin, patience: sessionPatience}
+	l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
+		size += uint64(len(packed))
+		return crawler.Put(ctx, c, packed)
+	}
+	for {
+		if more, err := crawler.Next(ctx, batchSize); !more {
+			return err
+		}
+		if err := p.saveIfDue(ctx); err != nil {
+			return err
+		}
+		p.addWorkers(ctx, group)
+		l.from, size = p.from(), 0
+		err := l.run(ctx, slices.Clone(crawler.Wanted()))
+		if size > 0 {
+			p.progress.note(p.pulled.Add(size), false)
+			p.worked.Store(int64(time.Since(p.began)))
+		}
+		if err != nil && !p.sitOut(ctx, err) {
+			return err
+		}
+	}
+}
+
+func (p *pull) from() []string {
+	if p.address != "" {
+		return []string{p.address}
+	}
+	return p.sources.Load().addresses
 }
 
 // sitOut pauses and returns true if err may pass, and the pull has come too far to be given up yet.
 func (p *pull) sitOut(ctx context.Context, err error) bool {
 	worked := time.Duration(p.worked.Load())
-	if outage := time.Since(p.began) - worked; !isOutage(err) || outage >= min(worked, maxOutage) {
-		return false
-	}
-	select {
-	case <-time.After(redialInterval):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// worker is one connection of a pull.
-type worker struct {
-	*pull
-	crawler *store.Crawler
-	conn    *chunkConn
-	data    []byte
-	pacer   pace.Pacer
-}
-
-func (w *worker) work(ctx context.Context, group *errgroup.Group) error {
-	for {
-		if more, err := w.crawler.Next(ctx, batchSize); !more {
-			return err
-		}
-		if err := w.saveIfDue(ctx); err != nil {
-			return err
-		}
-		w.addWorkers(ctx, group)
-		if err := w.fetch(ctx); err == nil {
-			w.worked.Store(int64(time.Since(w.began)))
-		} else if w.hangUp(); !w.sitOut(ctx, err) {
-			return err
-		}
-	}
-}
-
-func (w *worker) hangUp() {
-	if w.conn != nil {
-		w.conn.Close()
-		w.conn = nil
-	}
-}
-
-// fetch gets what is left of the crawler's batch.
-func (w *worker) fetch(ctx context.Context) (err error) {
-	if w.conn == nil {
-		if w.conn, err = dialChunks(ctx, w.credentials, w.address, w.pin); err != nil {
-			return err
-		}
-	}
-	var size uint64
-	err = w.conn.fetch(w.crawler.Wanted(), func(addr chunk.Addr, packed chunk.Packed) (err error) {
-		if size += uint64(len(packed)); w.givesWay && w.pulled.Load()+size > unpacedBytes && w.store.Busy() {
-			w.pacer.Step()
-		}
-		if w.data, err = packed.Unpack(w.data[:cap(w.data)]); err != nil {
-			return err
-		}
-		verified, err := chunk.Verify(w.format, addr, w.data)
-		if err != nil {
-			return err
-		}
-		return w.crawler.Put(ctx, verified, packed)
-	})
-	w.received.Add(size)
-	w.noteProgress(w.pulled.Add(size), false)
-	if err != nil {
-		return fmt.Errorf("pull from %s: %w", w.conn.Peer.Name, err)
-	}
-	return nil
+	outage := time.Since(p.began) - worked
+	return errors.Is(err, errOutage) && worked > 0 && outage < min(max(worked, minOutage), maxOutage) && pause(ctx, retryInterval)
 }

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/codec"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/peer"
@@ -14,8 +13,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A snapshot is a request and a header. Each further request is answered with all refs, in frames of data and an end.
-// The client reads them twice, for the targets to pull and then to install them, rather than keep them in memory.
+// A snapshot is a request and a header. A second request is answered with all refs, in frames of data and an end.
+// The view stays pinned while the connection lasts.
 type snapshotRequest struct {
 	Notes []string
 }
@@ -29,7 +28,7 @@ type snapshotHeader struct {
 // maxSnapshotTime bounds how long a follower can pin a view. TCP's keep-alive ends that of a dead one sooner.
 const maxSnapshotTime = 7 * 24 * time.Hour
 
-func (s *server) serveSnapshot(_ context.Context, conn *peer.Conn) error {
+func (x *Exchange) serveSnapshot(_ context.Context, conn *peer.Conn) error {
 	request, err := peer.ReceiveValue[snapshotRequest](conn, kindRequest)
 	if err != nil {
 		return err
@@ -37,9 +36,9 @@ func (s *server) serveSnapshot(_ context.Context, conn *peer.Conn) error {
 	if len(request.Notes) > 0 && conn.Peer.Role != status.Primary {
 		return fmt.Errorf("%s is a %s, and only a voter may have the group's notes", conn.Peer.Name, conn.Peer.Role)
 	}
-	view := s.store.View()
+	view := x.store.View()
 	defer view.Release()
-	id, drop := s.pins.hold(view)
+	id, drop := x.pins.hold(view)
 	defer drop()
 	header := snapshotHeader{Head: view.Head(), Notes: map[string][]byte{}, Pin: id}
 	for _, name := range request.Notes {
@@ -72,11 +71,11 @@ func sendRefs(conn *peer.Conn, view *store.View) error {
 	return conn.Send(kindEnd, frame)
 }
 
-// Snapshot replaces the store's refs, and the named notes, with those of the node at address, durably.
-// It fetches only the chunks that are missing, and that no interrupted call has fetched.
-// accept sees the head first, and may refuse it.
-func (c *Client) Snapshot(ctx context.Context, address string, notes []string, accept func(ledger.Head) error) error {
-	conn, err := c.credentials.Dial(ctx, address, snapshotService)
+// Snapshot replaces the store's refs, and the named notes, with those of the node at address, durably. accept sees the
+// head first, and may refuse it. A follower is left with a gap. A voter first fetches the chunks that are missing, and
+// that no interrupted call has fetched.
+func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string, accept func(ledger.Head) error) error {
+	conn, err := x.opts.Credentials.Dial(ctx, address, snapshotService)
 	if err != nil {
 		return err
 	}
@@ -91,28 +90,14 @@ func (c *Client) Snapshot(ctx context.Context, address string, notes []string, a
 	if err := accept(header.Head); err != nil {
 		return err
 	}
-	var targets []chunk.Addr
-	for live, err := range c.receiveRefs(conn) {
-		if err != nil {
-			return err
-		}
-		if len(targets) == 0 || targets[len(targets)-1] != live.Target {
-			targets = append(targets, live.Target)
-		}
+	var obtain store.Obtain
+	if x.role() == status.Primary {
+		obtain = (&pull{Exchange: x, address: address, pin: header.Pin}).resume
 	}
-	workers := pullWorkers
-	if c.keepHistory {
-		workers = feederWorkers
-	}
-	lease, err := (&pull{Client: c, address: address, pin: header.Pin, maxWorkers: workers}).resume(ctx, targets)
-	if err != nil {
-		return err
-	}
-	defer lease.Release()
-	return c.store.Replace(ctx, header.Head, c.receiveRefs(conn), header.Notes)
+	return x.store.Replace(ctx, header.Head, x.receiveRefs(conn), header.Notes, obtain)
 }
 
-func (c *Client) receiveRefs(conn *peer.Conn) iter.Seq2[ledger.LiveRef, error] {
+func (x *Exchange) receiveRefs(conn *peer.Conn) iter.Seq2[ledger.LiveRef, error] {
 	return func(yield func(ledger.LiveRef, error) bool) {
 		err := conn.Send(kindRequest)
 		var frame []byte
@@ -120,7 +105,7 @@ func (c *Client) receiveRefs(conn *peer.Conn) iter.Seq2[ledger.LiveRef, error] {
 			if kind, frame, err = conn.ReceiveInto(frame); err != nil {
 				break
 			}
-			c.received.Add(uint64(len(frame)))
+			x.received.Add(uint64(len(frame)))
 			r := codec.NewReader(frame)
 			for r.More() {
 				if !yield(ledger.ReadLiveRef(r), nil) {

@@ -26,9 +26,10 @@ var quiet = slog.New(slog.DiscardHandler)
 type pair struct {
 	graph       *chunktest.Graph
 	from, to    *store.Store
+	cluster     peertest.Cluster
 	address     string
 	credentials *peer.Credentials
-	client      *transfer.Client
+	client      *transfer.Exchange
 }
 
 func openStore(t *testing.T, format chunk.Format) *store.Store {
@@ -41,12 +42,23 @@ func openStore(t *testing.T, format chunk.Format) *store.Store {
 func newPair(t *testing.T) *pair {
 	cluster, format := peertest.NewCluster(t), chunktest.Format{}
 	p := &pair{graph: chunktest.NewGraph(1), from: openStore(t, format), to: openStore(t, format)}
-	server := peer.NewServer(cluster.Node(t, "relay", status.Relay), quiet)
-	transfer.Serve(server, p.from)
-	p.address, _ = peertest.Serve(t, server)
-	p.credentials = cluster.Node(t, "leaf", status.Replica)
-	p.client = transfer.NewClient(p.credentials, p.to, format, false)
+	p.cluster, p.credentials = cluster, cluster.Node(t, "learner", status.Primary)
+	p.address = serve(t, cluster.Node(t, "source", status.Primary), p.from)
+	p.client = newExchange(t, p.credentials, p.to, format)
 	return p
+}
+
+func newExchange(t *testing.T, credentials *peer.Credentials, st *store.Store, format chunk.Format) *transfer.Exchange {
+	exchange := transfer.New(transfer.Options{Credentials: credentials, Store: st, Format: format})
+	t.Cleanup(exchange.Close)
+	return exchange
+}
+
+func serve(t *testing.T, credentials *peer.Credentials, st *store.Store) (address string) {
+	server := peer.NewServer(credentials, quiet)
+	newExchange(t, credentials, st, chunktest.Format{}).Serve(server)
+	address, _ = peertest.Serve(t, server)
+	return address
 }
 
 // point makes the source's only branch point at a commit, or deletes it.
@@ -124,7 +136,8 @@ func TestASnapshotOutlastsCollectionAtItsSource(t *testing.T) {
 
 func TestNotesAreForVotersOnly(t *testing.T) {
 	p := newPair(t)
-	err := p.client.Snapshot(t.Context(), p.address, []string{"secrets"}, func(ledger.Head) error { return nil })
+	leaf := newExchange(t, p.cluster.Node(t, "leaf", status.Replica), p.to, chunktest.Format{})
+	err := leaf.Snapshot(t.Context(), p.address, []string{"secrets"}, func(ledger.Head) error { return nil })
 	require.ErrorContains(t, err, "only a voter")
 }
 

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -17,11 +18,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/faultnet"
 	"github.com/relaychain/relaychain/internal/history/workload"
+	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/transfer"
 )
 
 func chain(settings config.Overrides) config.Topology {
@@ -37,8 +43,28 @@ func (a *atlas) awaitCollected(hash string, n *localcluster.Node) {
 		a.collect(n)
 		var count int
 		err := db.QueryRowContext(ctx, "SELECT COUNT(*) FROM places AS OF ?", hash).Scan(&count)
-		return unless(errorCode(err) == codeMissing, "it answers with %d rows, or %v", count, err)
+		return errors.Join(unless(errorCode(err) == codeMissing, "it answers with %d rows, or %v", count, err), a.lacks(ctx, n, hash))
 	})
+}
+
+// lacks asks a voter or a relay for the chunk itself, since SQL also refuses a commit that is stored but no longer in the log.
+func (a *atlas) lacks(ctx context.Context, n *localcluster.Node, hash string) error {
+	if n.Role == status.Replica {
+		return nil
+	}
+	cfg, err := config.Load(n.Config)
+	require.NoError(a.t, err)
+	read := func(path string) []byte {
+		content, err := os.ReadFile(path)
+		require.NoError(a.t, err)
+		return content
+	}
+	credentials, err := peer.NewCredentials(read(cfg.Authority), read(cfg.Cert), read(cfg.Key))
+	require.NoError(a.t, err)
+	addr, err := chunk.ParseAddr(hash)
+	require.NoError(a.t, err)
+	_, err = transfer.Fetch(ctx, credentials, []string{n.Peer}, addr)
+	return unless(errors.Is(err, store.ErrNoCopy), "it still has the chunk, or %v", err)
 }
 
 func TestPrunedChunksComeBack(t *testing.T) {
@@ -83,7 +109,8 @@ func TestASlowFirstCopyOutlastsCollection(t *testing.T) {
 	a, hops := r.atlas(r.Node("p1")), r.Nodes()
 	kept, doomed := places{"kept", 1, sized(10_000, 200_000)}, places{"doomed", 2, sized(10_000, 200_000)}
 	a.load(kept)
-	r.reach(a.load(doomed), hops...)
+	loaded := a.load(doomed)
+	r.reach(loaded, hops...)
 
 	fresh := r.add(replica("fresh", "lower"))
 	line := r.link("fresh", "lower")
@@ -94,9 +121,15 @@ func TestASlowFirstCopyOutlastsCollection(t *testing.T) {
 	require.NoError(t, fresh.Start())
 	r.await("the copy has begun", func(context.Context) error { return unless(line.Bytes(faultnet.Down) > 100<<10, "not yet") })
 	dropped := a.drop(doomed)
-	require.NotEqual(t, status.Ready, r.status(fresh).State, "the copy was not slow")
+	require.Less(t, r.status(fresh).Whole, ledger.Position(loaded), "the copy was not slow")
 
+	// No query may help the copy along, or stand in for it.
+	r.await("the copy has ended", func(context.Context) error {
+		return unless(r.status(fresh).Whole >= ledger.Position(dropped), "not yet")
+	})
+	readThrough := r.status(fresh).RemoteReads
 	a.requireRows(kept, dropped, fresh)
+	require.Equal(t, readThrough, r.status(fresh).RemoteReads, "the copy lacks rows")
 	t.Logf("the copy took %v and %d bytes", time.Since(began).Round(time.Millisecond), line.Bytes(faultnet.Down))
 	require.ErrorContains(t, doomed.scan(r.ctx, r.sql(fresh, "")), "Error 1049")
 	stop()

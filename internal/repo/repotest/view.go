@@ -146,6 +146,8 @@ func (s *stage) Holds(addr chunk.Addr) (bool, error) {
 	return held, nil
 }
 
+func (s *stage) SendAhead(context.Context, *ledger.Proposal) error { return nil }
+
 func (s *stage) Close() {
 	if !s.closed.Swap(true) {
 		s.node.open.Add(-1)

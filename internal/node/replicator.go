@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/diskcache"
+	"github.com/relaychain/relaychain/internal/dolt/refname"
+	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/replication"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/transfer"
+)
+
+// replicator is what a primary.Group and a replication.Follower have in common.
+type replicator interface {
+	repo.Node
+	replication.Source
+	Run(ctx context.Context) error
+	Status() status.Node
+}
+
+func (i *instance) assembleReplicator(cfg config.Node) error {
+	self := status.Self{Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, SQL: cfg.SQL(), HTTP: cfg.HTTP()}
+	var cache *diskcache.Cache
+	if cfg.Role != status.Primary {
+		cache = diskcache.New(cfg.Data, cfg.DiskCache.Bytes)
+	}
+	exchange := transfer.New(transfer.Options{
+		Credentials: i.credentials, Store: i.store, Format: serial.Format{}, Cache: cache, Dir: cfg.Data,
+	})
+	i.closers = append(i.closers, func() error {
+		exchange.Close()
+		cache.Clear()
+		return nil
+	})
+	var err error
+	if cfg.Role == status.Primary {
+		err = i.assembleVoter(cfg, self, exchange)
+	} else {
+		err = i.assembleFollower(cfg, self, exchange, cache)
+	}
+	if err == nil && cfg.Role != status.Replica {
+		replication.Feed(i.peers, i.store, exchange, i.replicator)
+	}
+	return err
+}
+
+func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *transfer.Exchange) (err error) {
+	i.group, err = primary.Open(primary.Options{
+		Settings: voterSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
+		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Problems: i.problems,
+	}, i.peers)
+	i.replicator = i.group
+	i.reconfigure = func(cfg config.Node) error {
+		i.group.Reconfigure(voterSettings(cfg))
+		return nil
+	}
+	return err
+}
+
+func (i *instance) assembleFollower(cfg config.Node, self status.Self, exchange *transfer.Exchange, cache *diskcache.Cache) error {
+	place, err := replication.PlaceOf(cfg.Data)
+	if err != nil {
+		return err
+	}
+	follower := replication.NewFollower(replication.Options{
+		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange, Cache: cache,
+		Format: serial.Format{}, Place: place, Logger: i.logger, Problems: i.problems,
+	})
+	i.replicator = follower
+	i.reconfigure = func(cfg config.Node) error {
+		follower.Reconfigure(followerSettings(cfg))
+		cache.SetLimit(cfg.DiskCache.Bytes)
+		keeps, err := refname.Select(cfg.Keep)
+		if err != nil {
+			return err
+		}
+		return follower.Keep(context.Background(), keeps)
+	}
+	return i.reconfigure(cfg)
+}
+
+func voterSettings(cfg config.Node) primary.Settings {
+	return primary.Settings{
+		Peers: votersOf(cfg), Writers: cfg.Name + " at " + cfg.SQL(),
+		Hold: cfg.Hold.Duration, MinHistory: cfg.MinHistory.Duration, MaxLogBytes: cfg.MaxLogBytes.Bytes,
+	}
+}
+
+func votersOf(cfg config.Node) (voters []primary.Voter) {
+	for _, name := range slices.Sorted(maps.Keys(cfg.Voters)) {
+		voters = append(voters, primary.Voter{Name: name, Address: cfg.Voters[name]})
+	}
+	return voters
+}
+
+func followerSettings(cfg config.Node) replication.Settings {
+	return replication.Settings{Upstreams: cfg.Upstreams, MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof}
+}

@@ -1,0 +1,129 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// stage implements repo.Stage.
+type stage struct {
+	*store.Stage
+	group *Group
+	// shipped are the shipments that have gone ahead, and shippedBytes the size of the stage after the last.
+	shipped      []cargo.Reference
+	shippedBytes int64
+	// withdrawals let go of their chunks, here and on other nodes.
+	withdrawals []func()
+}
+
+// NewStage starts a write.
+func (g *Group) NewStage() (repo.Stage, error) {
+	return &stage{Stage: g.store.NewStage(), group: g}, nil
+}
+
+// Close implements repo.Stage.
+func (st *stage) Close() {
+	for _, withdraw := range st.withdrawals {
+		withdraw()
+	}
+	st.withdrawals = nil
+	st.Stage.Close()
+}
+
+// SendAhead implements repo.Stage.
+func (st *stage) SendAhead(ctx context.Context, p *ledger.Proposal) error {
+	_, err := st.cargoFor(ctx, p)
+	return err
+}
+
+// cargoFor returns what the record of p must carry, after shipping the chunks that are too many for it.
+func (st *stage) cargoFor(ctx context.Context, p *ledger.Proposal) ([]byte, error) {
+	view := st.group.store.View()
+	defer view.Release()
+	commit, release := st.unsent(view, p)
+	packed, fits, err := commit.Pack(ctx)
+	release()
+	if err == nil && !fits {
+		err = st.ship(ctx, view, p)
+	}
+	return cargo.Refer(packed, st.shipped...), err
+}
+
+// unsent describes the chunks of p that have not gone ahead, for one walk.
+func (st *stage) unsent(view *store.View, p *ledger.Proposal) (_ cargo.Commit, release func()) {
+	marker := st.NewMarker()
+	commit := cargo.Commit{Format: st.group.opts.Format, Updates: p.Updates, Fresh: marker, Old: view}
+	if len(st.shipped) > 0 {
+		commit.Fresh = absentOnly{marker, view}
+	}
+	return commit, marker.Release
+}
+
+// absentOnly passes over the chunks that are present, as those of a shipment are from then on.
+type absentOnly struct {
+	*store.Marker
+	view *store.View
+}
+
+func (a absentOnly) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool, err error) {
+	if fresh, leaf, err = a.Marker.Mark(ctx, addr); !fresh {
+		return false, false, err
+	}
+	present, err := a.view.Has(addr)
+	return !present, leaf, err
+}
+
+// ship gets the chunks of p onto a majority of the voters, and as far as it can onto the followers, while small writes go on.
+// This voter admits them, the others take them and the followers' copies cross the tree, all at the same time.
+func (st *stage) ship(ctx context.Context, view *store.View, p *ledger.Proposal) error {
+	g := st.group
+	refs := make([]ledger.Ref, len(p.Updates))
+	for i, u := range p.Updates {
+		refs[i] = ledger.Ref{Database: p.Database, Name: u.Name}
+	}
+	notice := cargo.NewNotice(cargo.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}, refs)
+	size := st.Size() - st.shippedBytes
+	shipment := g.transfer.Ship(notice)
+	retract := g.announce(notice)
+	others := g.askVoters(notice)
+	var lease *store.Lease
+	withdraw := func() {
+		others.dismiss()
+		retract()
+		shipment.Release()
+		lease.Release()
+	}
+	work, working := errgroup.WithContext(ctx)
+	work.Go(func() error {
+		commit, release := st.unsent(view, p)
+		defer release()
+		return shipment.Pack(working, commit)
+	})
+	work.Go(func() (err error) {
+		lease, err = st.Admit(working, p.Targets())
+		return err
+	})
+	err := work.Wait()
+	if err == nil {
+		if err = others.awaitMajority(ctx, size); err != nil {
+			err = fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
+		}
+	}
+	if err != nil {
+		withdraw()
+		return err
+	}
+	st.withdrawals = append(st.withdrawals, withdraw)
+	st.shipped, st.shippedBytes = append(st.shipped, notice.Reference), st.Size()
+	g.awaitFollowers(ctx, notice.ID, size)
+	return nil
+}

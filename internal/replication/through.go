@@ -1,0 +1,117 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// view opens the present state. If the store lacks data, the view reads through, and keeps the upstreams from pruning
+// what it may yet ask for.
+func (f *Follower) view() repo.View {
+	whole := f.store.View()
+	if whole.HasAll() {
+		return whole
+	}
+	whole.Release()
+	// The pin comes first, so that no report can pass the view's position unseen.
+	unpin := sync.OnceFunc(f.pins.hold(f.store.Head().Position))
+	stored := f.store.View()
+	return &throughView{View: stored, stored: stored, follower: f, unpin: unpin}
+}
+
+// throughView reads what the store lacks from elsewhere on this node, or else from upstream.
+type throughView struct {
+	repo.View
+	stored   *store.View
+	follower *Follower
+	unpin    func()
+}
+
+func (v *throughView) Release() {
+	v.stored.Release()
+	v.unpin()
+}
+
+func (v *throughView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	return v.GetInto(ctx, addr, nil)
+}
+
+// GetInto is Get, using buf if the chunk is in the store and fits.
+func (v *throughView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
+	f := v.follower
+	data, err := v.stored.GetInto(ctx, addr, buf)
+	var remote bool
+	if chunk.IsMissing(err) {
+		if data, remote, err = f.transfer.Read(ctx, addr); err != nil && ctx.Err() == nil {
+			err = fmt.Errorf("%w: %s lacks a chunk, and got it from no upstream: %w", repo.ErrStale, f.opts.Self.Name, err)
+		}
+	}
+	if remote {
+		f.remoteReads.Add(1)
+	} else {
+		f.localReads.Add(1)
+	}
+	return data, err
+}
+
+func (v *throughView) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+	if packed, err := v.stored.GetPacked(ctx, addr); !chunk.IsMissing(err) {
+		return packed, err
+	}
+	data, err := v.Get(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.Pack(data), nil
+}
+
+// Has cannot promise all that is under a chunk which no ref reaches, since nothing keeps that from being pruned upstream.
+// A read of such a chunk may then fail, but is never wrong.
+func (v *throughView) Has(addr chunk.Addr) (bool, error) {
+	if present, err := v.stored.Has(addr); present || err != nil {
+		return present, err
+	}
+	_, err := v.Get(context.Background(), addr)
+	if chunk.IsMissing(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// pins counts the positions whose chunks this node may yet ask its upstreams for.
+type pins struct {
+	mu      sync.Mutex
+	holders map[ledger.Position]int
+}
+
+func (p *pins) hold(position ledger.Position) (release func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.holders == nil {
+		p.holders = map[ledger.Position]int{}
+	}
+	p.holders[position]++
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.holders[position]--; p.holders[position] == 0 {
+			delete(p.holders, position)
+		}
+	}
+}
+
+// lowest returns the lowest pinned position, if that is below limit.
+func (p *pins) lowest(limit ledger.Position) ledger.Position {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for position := range p.holders {
+		limit = min(limit, position)
+	}
+	return limit
+}

@@ -1,0 +1,225 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+)
+
+// A follower's store may show refs whose targets it does not have. That never weakens Has: a chunk is still present
+// only with everything under it. There are two causes. A ref may be outside the selection that the store keeps, or
+// the store may have a gap: it was whole at an earlier position than it shows, and is filling in what came since.
+//
+// Notes record both, so they are durable together with the entries and chunks that they describe.
+const (
+	// noteGap exists while there is a gap, and has the position at which the store was last whole. That is zero if
+	// there is no such position in its log, as after a snapshot.
+	noteGap = "store.gap"
+	// noteFilled has the head at which the latest gap was closed. Chunks stored until then may be younger than their refs.
+	noteFilled = "store.filled"
+	// noteKeep has the selection as JSON, unless that is all refs.
+	noteKeep = "store.keep"
+)
+
+// ErrNotWhole refuses what needs all the data.
+var ErrNotWhole = errors.New("this node does not have all the data")
+
+func encodePosition(position ledger.Position) []byte {
+	return binary.AppendUvarint(nil, uint64(position))
+}
+
+func decodePosition(note []byte) ledger.Position {
+	position, _ := binary.Uvarint(note)
+	return ledger.Position(position)
+}
+
+func (st *state) hasGap() bool { return st.notes[noteGap] != nil }
+
+// wholeAt is the latest position at which the store had the targets of all refs that it keeps.
+func (st *state) wholeAt() ledger.Position {
+	if st.hasGap() {
+		return decodePosition(st.notes[noteGap])
+	}
+	return st.head.Position
+}
+
+// isUnanchored reports a gap that the log does not span. Any chunk may then be one that the refs are about to reach.
+func (st *state) isUnanchored() bool { return st.hasGap() && st.wholeAt() == 0 }
+
+// HasGap reports whether the store shows kept refs whose targets it may lack.
+func (s *Store) HasGap() bool { return s.state.Load().hasGap() }
+
+// GapOpened wakes one goroutine whenever HasGap has become true.
+func (s *Store) GapOpened() <-chan struct{} { return s.gapOpened }
+
+// WholeAt is the latest position at which the store had all that it keeps. It is zero during a first copy.
+func (s *Store) WholeAt() ledger.Position { return s.state.Load().wholeAt() }
+
+// HasAll reports whether the view has the target of every ref.
+func (v *View) HasAll() bool { return !v.state.hasGap() && v.state.notes[noteKeep] == nil }
+
+// RequireAll fails with ErrNotWhole, and the reason, unless the store has the target of every ref.
+func (s *Store) RequireAll() error { return requireAll(s.state.Load().notes) }
+
+func requireAll(notes map[string][]byte) error {
+	switch {
+	case notes[noteKeep] != nil:
+		return fmt.Errorf("%w: its setting keep names only some refs", ErrNotWhole)
+	case notes[noteGap] != nil:
+		return fmt.Errorf("%w: it is still filling in; see `relaychain wait --whole`", ErrNotWhole)
+	}
+	return nil
+}
+
+// Keeps returns the refs whose data the store holds.
+func (s *Store) Keeps() ledger.Selection { return *s.keeps.Load() }
+
+func (s *Store) loadKeeps() error {
+	var keeps ledger.Selection
+	s.keeps.Store(&keeps)
+	if note := s.Note(noteKeep); note != nil {
+		return json.Unmarshal(note, &keeps)
+	}
+	return nil
+}
+
+// Keep changes which refs the store holds the data of. What it now lacks becomes a gap, and what it no longer needs is
+// garbage for the next full pass.
+func (s *Store) Keep(ctx context.Context, keeps ledger.Selection) (err error) {
+	if keeps.Equal(s.Keeps()) {
+		return nil
+	}
+	var note []byte
+	if keeps.Partial {
+		if note, err = json.Marshal(keeps); err != nil {
+			return err
+		}
+	}
+	// A pass that marked by the old selection must not outlive the gap that makes up for it.
+	if err := s.collecting.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.collecting.Release(1)
+	s.logStart.Lock()
+	defer s.logStart.Unlock()
+	if err := s.openGap(map[string][]byte{noteKeep: note}); err != nil {
+		return err
+	}
+	s.keeps.Store(&keeps)
+	return s.commit(ctx, func(next *catalog) { next.Orphans += s.state.Load().chunkCount() })
+}
+
+// openGap makes every kept target suspect, and sets notes in the same step. The caller holds logStart.
+func (s *Store) openGap(notes map[string][]byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, err := s.writable()
+	if err != nil {
+		return err
+	}
+	s.gapsOpened.Add(1)
+	p := &step{}
+	p.Notes = map[string][]byte{noteGap: encodePosition(0)}
+	for name, value := range notes {
+		p.Notes[name] = value
+	}
+	s.enqueue(now, p)
+	return nil
+}
+
+// Gap is what a store needs in order to be whole at a position.
+type Gap struct {
+	Until ledger.Position
+	// Targets may have repeats, and chunks that are present.
+	Targets []chunk.Addr
+
+	opened uint64
+}
+
+// Gap lists the targets of the kept refs that have changed since the store was whole. With KeepHistory it adds those
+// of the log, as far as that is above floor.
+func (s *Store) Gap(floor ledger.Position) (Gap, error) {
+	s.logStart.Lock()
+	gap, keeps, view := Gap{opened: s.gapsOpened.Load()}, s.Keeps(), s.View()
+	s.logStart.Unlock()
+	defer view.Release()
+	now := view.state
+	gap.Until = now.head.Position
+	add := func(target chunk.Addr) {
+		if n := len(gap.Targets); !target.IsZero() && (n == 0 || gap.Targets[n-1] != target) {
+			gap.Targets = append(gap.Targets, target)
+		}
+	}
+	if now.isUnanchored() {
+		for live, err := range view.All() {
+			if err != nil {
+				return gap, err
+			}
+			if keeps.Has(live.Ref) {
+				add(live.Target)
+			}
+		}
+	}
+	for logged, err := range view.changesAfter(max(now.wholeAt(), now.saved.oldest()), keeps) {
+		if err != nil {
+			return gap, err
+		}
+		if s.opts.KeepHistory && logged.position > floor {
+			add(logged.Old)
+			add(logged.New)
+		} else if current, err := view.Ref(logged.Ref); err != nil {
+			return gap, err
+		} else if current.Target == logged.New {
+			add(logged.New)
+		}
+	}
+	return gap, nil
+}
+
+// CloseGap records that the store is whole at gap.Until. The caller holds a lease on gap.Targets.
+// It does nothing if a snapshot, an older log or a new selection has made more to fill in since.
+func (s *Store) CloseGap(gap Gap) error {
+	s.logStart.Lock()
+	defer s.logStart.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, err := s.writable()
+	if err != nil || !now.hasGap() || gap.opened != s.gapsOpened.Load() {
+		return err
+	}
+	p := &step{}
+	if p.Notes = map[string][]byte{noteGap: encodePosition(gap.Until)}; gap.Until >= s.lastLacking {
+		p.Notes = map[string][]byte{noteGap: nil, noteFilled: encodePosition(now.head.Position)}
+	}
+	s.guard.spare(gap.Targets...)
+	s.enqueue(now, p)
+	return nil
+}
+
+type loggedChange struct {
+	ledger.Change
+	position ledger.Position
+}
+
+// changesAfter yields the log's changes to selected refs.
+func (v *View) changesAfter(after ledger.Position, selected ledger.Selection) iter.Seq2[loggedChange, error] {
+	return func(yield func(loggedChange, error) bool) {
+		for item, err := range whileOpen(v, v.state.entries(after)) {
+			if err != nil {
+				yield(loggedChange{}, err)
+				return
+			}
+			for _, change := range item.Entry.Changes {
+				if selected.Has(change.Ref) && !yield(loggedChange{change, item.Entry.Position}, nil) {
+					return
+				}
+			}
+		}
+	}
+}

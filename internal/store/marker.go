@@ -1,0 +1,68 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// manyMarked is where a Marker goes from a map to a bit for each chunk, which takes some work to set up.
+const manyMarked = 1 << 14
+
+// Marker lets one walk over a stage meet each of its chunks once, in memory that hardly grows with them.
+type Marker struct {
+	stage *Stage
+	first map[chunk.Addr]struct{}
+	// later has the chunks that came after the first ones, among the runs of onDisk.
+	later  *index.Marks
+	onDisk *spill
+}
+
+// NewMarker returns a Marker, which must be released. Nothing may be put in the stage until then.
+func (st *Stage) NewMarker() *Marker {
+	return &Marker{stage: st, first: map[chunk.Addr]struct{}{}}
+}
+
+// Mark reports whether the stage holds a chunk that was not marked before, and if so whether it is known to be a leaf.
+func (m *Marker) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool, err error) {
+	if _, marked := m.first[addr]; marked {
+		return false, false, nil
+	}
+	if m.later == nil && len(m.first) >= manyMarked && m.stage.spilled.Load() {
+		if m.onDisk, err = m.stage.snapshot(ctx); err != nil {
+			return false, false, err
+		}
+		m.later = index.NewMarks(m.onDisk.runs)
+	}
+	if m.later != nil {
+		entry, outcome, err := m.later.Mark(addr)
+		return outcome == index.Marked, entry.Leaf, err
+	}
+	if fresh, leaf, err = m.stage.find(addr); fresh {
+		m.first[addr] = struct{}{}
+	}
+	return fresh, leaf, err
+}
+
+// Get reads a chunk as the stage does.
+func (m *Marker) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	return m.stage.Get(ctx, addr)
+}
+
+// GetPacked reads a chunk of the stage itself. It is safe beside any other call.
+func (m *Marker) GetPacked(addr chunk.Addr) (chunk.Packed, error) {
+	packed, held, err := m.stage.Peek(addr)
+	if !held {
+		return nil, errors.Join(err, chunk.Missing(addr))
+	}
+	return packed, err
+}
+
+// Release ends the walk.
+func (m *Marker) Release() {
+	if m.onDisk != nil {
+		m.onDisk.release()
+	}
+}

@@ -1,0 +1,170 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/codec"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/peer"
+)
+
+// stallPatience is how long a shipment may make no progress for want of a source.
+const stallPatience = 10 * time.Second
+
+var (
+	errGone     = errors.New("the source does not have the shipment")
+	errRerouted = errors.New("the sources have changed")
+)
+
+// Receive sees to it that a shipment comes, from one address or, if that is empty, from the sources, and that its chunks
+// go into the store. It returns the shipment held, or nil if this node has no use or no room for it.
+func (x *Exchange) Receive(notice cargo.Notice, from string) *Shipment {
+	// A first copy will reach the commit in its own time, and has none of the bases until then.
+	if x.store == nil || !notice.Concerns(x.store.Keeps()) || x.store.HasGap() && x.store.WholeAt() == 0 {
+		return nil
+	}
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	s := x.fetchShipment(notice, from)
+	if s != nil && s.unloading == nil {
+		s.unloading = s.startUnloading()
+	}
+	return s
+}
+
+// fetchShipment returns a held shipment that is here or on its way, or nil. The caller holds the depot's lock.
+func (x *Exchange) fetchShipment(notice cargo.Notice, from string) *Shipment {
+	if x.life.Err() != nil || notice.ID == 0 || x.depot.shipments[notice.ID] == nil && len(x.depot.shipments) >= maxShipments {
+		return nil
+	}
+	s, isNew := x.open(notice)
+	if isNew {
+		x.spawn(func() { s.spool.end(s.download(from)) })
+	}
+	return s
+}
+
+// download returns when the spool has ended, or with the reason to end it.
+func (s *Shipment) download(only string) error {
+	for progressAt := time.Now(); ; {
+		sources, before := s.x.sources.Load(), s.spool.extent().size
+		addresses, rerouted := sources.addresses, sources.replaced
+		if only != "" {
+			addresses, rerouted = []string{only}, nil
+		}
+		err, allGone := errOutage, len(addresses) > 0
+		for i := 0; i < len(addresses) && !errors.Is(err, errRerouted); i++ {
+			if err = s.downloadFrom(s.x.session(addresses[i], bulkService), rerouted); err == nil || s.life.Err() != nil {
+				return err
+			}
+			allGone = allGone && errors.Is(err, errGone)
+		}
+		if s.spool.extent().size > before {
+			progressAt = time.Now()
+		}
+		// Until its entry has come, a source that lacks the shipment may only be a moment behind, or be replaced by a better one.
+		if allGone && (only != "" || s.landedPosition() != 0) || time.Since(progressAt) >= stallPatience {
+			return err
+		}
+		if !errors.Is(err, errRerouted) && !pause(s.life, retryInterval) {
+			return err
+		}
+	}
+}
+
+func (s *Shipment) landedPosition() ledger.Position {
+	s.x.depot.mu.Lock()
+	defer s.x.depot.mu.Unlock()
+	return s.position
+}
+
+// downloadFrom asks for the rest, which the session's reader then puts in the spool.
+func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err error) {
+	if isClosed(s.spool.ended) {
+		return nil
+	}
+	_, c, leave := source.begin(s.ID)
+	if err := sendValue(s.life, source, kindWant, want{s.Notice, s.landedPosition(), s.spool.extent().size}); err != nil {
+		leave()
+		return err
+	}
+	select {
+	case <-s.spool.ended:
+	case <-c.frames:
+		err = errGone
+	case <-rerouted:
+		err = errRerouted
+	case <-source.life.Done():
+		err = source.failure()
+	}
+	source.answered(leave)
+	now := s.spool.extent()
+	if now.failure != nil || !now.ended {
+		_ = source.send(s.x.life, kindDrop, appendNumbers(nil, s.ID)) // without the session there is nothing to stop
+	}
+	if now.ended {
+		return nil
+	}
+	return err
+}
+
+// takePart gives a frame of a shipment to its spool. It ignores those of a shipment that is not wanted here.
+func (x *Exchange) takePart(kind peer.Kind, body []byte) error {
+	const header = 16
+	if len(body) < header {
+		return fmt.Errorf("part of a shipment: %w", codec.ErrMalformed)
+	}
+	r := codec.NewReader(body)
+	s, offset := x.depot.find(r.Uint64()), int64(r.Uint64())
+	switch {
+	case s == nil:
+	case kind == kindPart:
+		return s.spool.take(offset, body[header:])
+	case offset == s.spool.extent().size:
+		s.spool.end(nil)
+	}
+	return nil
+}
+
+// watch has the best source push its shipments as they begin, which saves a round trip at every hop.
+func (x *Exchange) watch() {
+	for x.life.Err() == nil {
+		sources := x.sources.Load()
+		if len(sources.addresses) == 0 {
+			select {
+			case <-sources.replaced:
+			case <-x.life.Done():
+			}
+			continue
+		}
+		x.watchSource(x.life, sources)
+	}
+}
+
+func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
+	source := x.session(sources.addresses[0], bulkService)
+	x.session(sources.addresses[0], urgentService) // so that the first cold read need not wait for a handshake
+	_ = sendValue(ctx, source, kindWatch, x.store.Keeps())
+	select {
+	case <-sources.replaced:
+		_ = sendValue(ctx, source, kindWatch, ledger.Selection{Partial: true})
+	case <-source.life.Done():
+		select {
+		case <-sources.replaced:
+		case <-ctx.Done():
+		case <-time.After(aliveInterval):
+		}
+	}
+}
+
+// Rewatch tells the source that the store keeps other refs now.
+func (x *Exchange) Rewatch() {
+	old := x.sources.Load()
+	if x.sources.CompareAndSwap(old, &sources{old.addresses, make(chan struct{})}) {
+		close(old.replaced)
+	}
+}

@@ -1,0 +1,34 @@
+package transfer
+
+import (
+	"context"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
+)
+
+// Ship starts a shipment at its origin, and returns it held. The caller must then call Pack.
+func (x *Exchange) Ship(notice cargo.Notice) *Shipment {
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	s, _ := x.open(notice)
+	return s
+}
+
+// Pack makes the stream of a commit. Other nodes take its first parts while the later ones are being made.
+func (s *Shipment) Pack(ctx context.Context, commit cargo.Commit) (err error) {
+	defer func() { s.spool.end(err) }()
+	var roots []chunk.Addr
+	for _, u := range commit.Updates {
+		if !u.Target.IsZero() {
+			roots = append(roots, u.Target)
+		}
+	}
+	for some := range slices.Chunk(roots, frameSize/chunk.AddrSize) {
+		if err := s.spool.add(partRoots, appendAddrs(nil, some)); err != nil {
+			return err
+		}
+	}
+	return commit.PackParts(ctx, func(part []byte) error { return s.spool.add(partChunks, part) })
+}

@@ -1,0 +1,246 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/codec"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/status"
+)
+
+const (
+	// headStart is how much of a shipment goes before the rest of a longer one, so that a small commit passes an import.
+	headStart = 8 << 20
+	// A request that comes within pushMemory of the end of a push has crossed it on the way, and needs no answer.
+	pushMemory = shipmentGrace / 2
+)
+
+// shipper sends shipments to one caller, a part at a time, and keeps only an offset for each.
+type shipper struct {
+	*caller
+	// more wakes run.
+	more chan struct{}
+
+	// mu comes after the depot's lock.
+	mu      sync.Mutex
+	watched ledger.Selection
+	sending map[uint64]*delivery
+	// pushed has the times at which the latest pushes ended.
+	pushed map[uint64]time.Time
+}
+
+// delivery is a shipment on its way to one caller. It holds the shipment.
+type delivery struct {
+	*Shipment
+	offset int64
+	// unasked marks a push, and unannounced one whose notice has yet to be sent.
+	unasked, unannounced bool
+	dropped              bool
+	stopWaking           func()
+}
+
+func newShipper(c *caller) *shipper {
+	sh := &shipper{
+		caller: c, more: make(chan struct{}, 1), watched: ledger.Selection{Partial: true},
+		sending: map[uint64]*delivery{}, pushed: map[uint64]time.Time{},
+	}
+	c.depot.mu.Lock()
+	defer c.depot.mu.Unlock()
+	c.depot.watchers[sh] = struct{}{}
+	return sh
+}
+
+// push offers a new shipment. The caller holds the depot's lock.
+func (sh *shipper) push(s *Shipment) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if s.Concerns(sh.watched) {
+		s.holds++
+		sh.add(&delivery{Shipment: s, unasked: true, unannounced: true})
+	}
+}
+
+func (sh *shipper) add(d *delivery) {
+	sh.sending[d.ID], d.stopWaking = d, d.spool.notify(sh.more)
+	sh.owe()
+	wake(sh.more)
+}
+
+// take handles the caller's frames about shipments.
+func (sh *shipper) take(kind peer.Kind, body []byte) error {
+	switch kind {
+	case kindWatch:
+		watched, err := peer.Decode[ledger.Selection](body)
+		sh.mu.Lock()
+		defer sh.mu.Unlock()
+		sh.watched = watched
+		return err
+	case kindDrop:
+		sh.mu.Lock()
+		defer sh.mu.Unlock()
+		if d := sh.sending[codec.NewReader(body).Uint64()]; d != nil {
+			d.dropped = true
+			wake(sh.more)
+		}
+		return nil
+	case kindWant:
+		request, err := peer.Decode[want](body)
+		if err != nil || request.Offset < 0 {
+			return fmt.Errorf("request for a shipment: %w", codec.ErrMalformed)
+		}
+		if !sh.start(request) {
+			return sh.conn.Send(kindGone, appendNumbers(nil, request.ID))
+		}
+		return nil
+	}
+	return sh.conn.Unexpected(kind)
+}
+
+// start returns false if the shipment cannot be sent.
+func (sh *shipper) start(request want) bool {
+	sh.depot.mu.Lock()
+	defer sh.depot.mu.Unlock()
+	if sh.depot.shipments[request.ID] == nil && !sh.mayPassUp(request) {
+		return false
+	}
+	// This may push the shipment to the caller, so it comes before the shipper's own lock.
+	s := sh.fetchShipment(request.Notice, "")
+	if s == nil {
+		return false
+	}
+	s.land(request.Position)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if d := sh.sending[s.ID]; d != nil {
+		if d.dropped || d.offset < request.Offset {
+			d.offset, d.dropped = request.Offset, false
+		}
+	} else if time.Since(sh.pushed[s.ID]) >= pushMemory {
+		sh.add(&delivery{Shipment: s, offset: request.Offset})
+		return true
+	}
+	s.holds, s.idleAt = s.holds-1, time.Now()
+	return sh.sending[s.ID] != nil
+}
+
+// mayPassUp reports whether this node should fetch a shipment for its caller. If it has the commit, loads by hash are nearer.
+func (sh *shipper) mayPassUp(request want) bool {
+	hasCommit := request.Position != 0 && request.Position <= sh.store.WholeAt() && request.Concerns(sh.store.Keeps())
+	return sh.role() == status.Relay && !hasCommit
+}
+
+func (sh *shipper) run(ctx context.Context) error {
+	var buffer []byte
+	for {
+		d, state := sh.next()
+		if d == nil {
+			buffer = nil
+			select {
+			case <-sh.more:
+				continue
+			case <-ctx.Done():
+				return nil
+			}
+		}
+		var err error
+		if buffer, err = sh.sendNext(d, state, buffer); err != nil {
+			return err
+		}
+	}
+}
+
+// close lets go of all shipments, once run and take have returned.
+func (sh *shipper) close() {
+	sh.depot.mu.Lock()
+	delete(sh.depot.watchers, sh)
+	sh.depot.mu.Unlock()
+	for _, d := range sh.sending {
+		d.stopWaking()
+		d.Release()
+	}
+}
+
+// next picks a delivery that has something to send, and returns it with a copy of its state. Older commits go first,
+// since newer ones lean on them.
+func (sh *shipper) next() (best *delivery, state delivery) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for _, d := range sh.sending {
+		now := d.spool.extent()
+		if !d.dropped && !d.unannounced && !now.ended && now.size <= d.offset {
+			continue
+		}
+		if d.dropped || d.unannounced || now.size <= d.offset {
+			best = d
+			break
+		}
+		if best == nil || d.goesBefore(best) {
+			best = d
+		}
+	}
+	if best != nil {
+		state = *best
+		best.unannounced = false
+	}
+	return best, state
+}
+
+func (d *delivery) goesBefore(other *delivery) bool {
+	if long, otherLong := d.offset >= headStart, other.offset >= headStart; long != otherLong {
+		return otherLong
+	}
+	return d.After < other.After || d.After == other.After && d.offset < other.offset
+}
+
+func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte, error) {
+	now := d.spool.extent()
+	switch {
+	case state.dropped:
+		sh.finish(d, state, false)
+		return buffer, nil
+	case state.unannounced:
+		return buffer, peer.SendValue(sh.conn, kindNotice, d.Notice)
+	case now.failure == nil && state.offset < now.size:
+		if part, err := d.spool.read(state.offset, buffer); err == nil {
+			sh.advance(d, state.offset, int64(len(part)))
+			return part, sh.conn.Send(kindPart, appendNumbers(nil, d.ID, uint64(state.offset)), part)
+		}
+	case now.failure == nil && state.offset == now.size:
+		sh.finish(d, state, true)
+		return buffer, sh.conn.Send(kindShipped, appendNumbers(nil, d.ID, uint64(now.size)))
+	}
+	sh.finish(d, state, false)
+	return buffer, sh.conn.Send(kindGone, appendNumbers(nil, d.ID))
+}
+
+// advance moves a delivery past a part, unless the caller has moved it meanwhile.
+func (sh *shipper) advance(d *delivery, from, by int64) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if d.offset == from {
+		d.offset += by
+	}
+}
+
+// finish ends a delivery, unless the caller has asked for it again since it was dropped.
+func (sh *shipper) finish(d *delivery, state delivery, complete bool) {
+	sh.mu.Lock()
+	if state.dropped && !d.dropped {
+		sh.mu.Unlock()
+		return
+	}
+	delete(sh.sending, d.ID)
+	maps.DeleteFunc(sh.pushed, func(_ uint64, at time.Time) bool { return time.Since(at) >= pushMemory })
+	if complete && d.unasked {
+		sh.pushed[d.ID] = time.Now()
+	}
+	sh.mu.Unlock()
+	sh.owed.Add(-1)
+	d.stopWaking()
+	d.Release()
+}
