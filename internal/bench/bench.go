@@ -34,6 +34,8 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 	switch {
 	case s.ownNodes && (o.Cluster != "" || o.System == dolt):
 		return nil, fmt.Errorf("the %s scenario needs a RelayChain cluster of its own: it works with neither --cluster nor --system dolt", s.name)
+	case s.positions && o.System == dolt:
+		return nil, fmt.Errorf("the %s scenario does not work with --system dolt", s.name)
 	case o.System == dolt && noDolt != nil:
 		return nil, noDolt
 	case o.Dir == "" && o.Cluster != "":
@@ -51,7 +53,7 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 			}
 			return testbed.OpenLocal(ctx, dir, o.Binary, layout, logger)
 		})
-		if err != nil || o.System == relayChain || noDolt != nil || s.ownNodes || o.Cluster != "" || o.RoundTrip > 0 {
+		if err != nil || o.System == relayChain || noDolt != nil || s.ownNodes || s.positions || o.Cluster != "" || o.slowLinks() {
 			return result, err
 		}
 	}
@@ -80,10 +82,14 @@ type trial struct {
 
 func newTrial(system string, s scenario, o Options, logger *slog.Logger) *trial {
 	t := &trial{Options: o, system: system, scenario: s, logger: logger.With("system", system), layout: testbed.Layout{
-		Primaries: o.Primaries, Relays: o.Relays, Replicas: o.Replicas, TwoUpstreams: o.TwoUpstreams, RoundTrip: o.RoundTrip, Settings: o.Set,
+		Primaries: o.Primaries, Relays: o.Relays, Replicas: o.Replicas, TwoUpstreams: o.TwoUpstreams, Settings: o.Set,
+		Links: testbed.Links{RoundTrip: o.RoundTrip, Rate: o.LinkRate.bytesPerSecond(), NodeRate: o.NodeRate.bytesPerSecond(), Queue: o.Queue},
 	}}
 	if s.shape != nil {
 		s.shape(t)
+	}
+	if o.Hops > 0 && system == relayChain {
+		t.layout.Chain, t.layout.Relays = true, o.Hops-1
 	}
 	return t
 }

@@ -48,6 +48,7 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 		{"mixed --audit", "bytes_per_change_per_hop"},
 		{"mixed --round-trip 80ms --branches 40", "lag"},
 		{"import", "import_to_last_replica_seconds"},
+		{"big-commit --hops 3 --link-rate 100Mbit --node-rate 1Gbit", "whole_over_one_link"},
 		{"restarts", "nodes_restarted"},
 		{"relay-killed", "event_lag"},
 		{"relay-silent", "event_lag"},

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/httpapi"
 )
@@ -28,13 +30,17 @@ type Options struct {
 	Replicas     int              `group:"Cluster" default:"240" help:"Each is a process."`
 	TwoUpstreams float64          `group:"Cluster" default:"0.25" help:"The share of replicas with a second relay."`
 	RoundTrip    time.Duration    `group:"Cluster" help:"Between regions. The primaries have one, and each relay with its replicas."`
+	Hops         int              `group:"Cluster" help:"In place of --relays: a chain with so many links from the primaries to each replica, and every node in a region of its own."`
+	LinkRate     BitRate          `group:"Cluster" placeholder:"RATE" help:"Caps each link between regions, each way, as in 100Mbit or 1Gbit."`
+	NodeRate     BitRate          `group:"Cluster" placeholder:"RATE" help:"Caps all that one node sends, and all that it receives, but for the traffic between primaries."`
+	Queue        time.Duration    `group:"Cluster" default:"100ms" help:"How much waits at a cap, in one line for all connections, before senders are held back."`
 	Set          config.Overrides `group:"Cluster" placeholder:"KEY=VALUE" mapsep:"none" help:"A setting for every node. May be repeated."`
 
 	Data           config.Size `group:"Data" default:"2GB" help:"The size of the rows, as text."`
 	Branches       int         `group:"Data" default:"40000" help:"Live branches."`
 	EditedBranches int         `group:"Data" default:"40000" help:"At most this many have commits of their own."`
 	History        int         `group:"Data" help:"One-row commits in the line that all branches descend from, rounded down to an even number."`
-	Import         config.Size `group:"Data" default:"500MB" help:"What the import and load scenarios load. Every node stores it."`
+	Import         config.Size `group:"Data" default:"500MB" help:"The biggest commit, as text. Every node stores it."`
 
 	Changes     Rate    `group:"Load" default:"3000/h" help:"Changes to branches, per s, m or h."`
 	OnlyEdits   bool    `group:"Load" help:"Make every change a one-row commit."`
@@ -71,10 +77,27 @@ func (r *Rate) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// BitRate is a number of bits a second, written as in "100Mbit".
+type BitRate float64
+
+// UnmarshalText takes a number of bit, kbit, Mbit or Gbit.
+func (r *BitRate) UnmarshalText(text []byte) error {
+	n, unit, err := humanize.ParseSI(strings.TrimSuffix(string(text), "/s"))
+	if err != nil || unit != "bit" || n < 8 {
+		return fmt.Errorf(`%q is not a link's rate: write one such as "100Mbit" or "1Gbit"`, text)
+	}
+	*r = BitRate(n)
+	return nil
+}
+
+func (r BitRate) bytesPerSecond() int64 { return int64(r / 8) }
+
 // mostChanges bounds a plan, which is held in memory.
 const mostChanges = 10_000_000
 
 func (o Options) changeCount() float64 { return float64(o.Changes) * o.Duration.Seconds() }
+
+func (o Options) slowLinks() bool { return o.RoundTrip > 0 || o.LinkRate > 0 || o.NodeRate > 0 }
 
 func (o Options) check() error {
 	settings := config.DefaultSettings()
@@ -87,6 +110,10 @@ func (o Options) check() error {
 		within("replicas", o.Replicas, 1, 5000),
 		within("two-upstreams", o.TwoUpstreams, 0, 1),
 		within("round-trip", o.RoundTrip, 0, 5*time.Second),
+		within("hops", o.Hops, 0, 100),
+		within("link-rate", o.LinkRate, 0, 1e12),
+		within("node-rate", o.NodeRate, 0, 1e12),
+		within("queue", o.Queue, time.Millisecond, 5*time.Second),
 		within("data", o.Data.Bytes, 1, 500e9),
 		within("branches", o.Branches, 1, 100_000_000),
 		within("edited-branches", o.EditedBranches, 0, 100_000_000),

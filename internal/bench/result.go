@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
@@ -35,8 +36,31 @@ type Result struct {
 	Usage          map[status.Role]testbed.Usage `json:"usage,omitempty"`
 	// Figures are those particular to the scenario.
 	Figures map[string]float64 `json:"figures,omitempty"`
+	// Commits are the transactions of the scenario, by size.
+	Commits []Commits `json:"commits,omitempty"`
+	// Links has the busiest first.
+	Links []LinkBytes `json:"links,omitempty"`
 	// Dolt is the same scenario on Dolt.
 	Dolt *Result `json:"dolt,omitempty"`
+}
+
+// Commits sums up one class of transactions. The stages are those of a drive.Passage.
+type Commits struct {
+	Class string `json:"class"`
+	// Rows is how many they wrote in all.
+	Rows      int64             `json:"rows"`
+	Confirmed drive.Percentiles `json:"confirmed"`
+	Shown     drive.Percentiles `json:"shown"`
+	Readable  drive.Percentiles `json:"readable"`
+	Whole     drive.Percentiles `json:"whole"`
+	// Limit is the links' delay, plus one link's time for the fewest bytes that can describe a transaction.
+	Limit drive.Percentiles `json:"limit"`
+}
+
+// LinkBytes is what one link carried in one direction.
+type LinkBytes struct {
+	testbed.Flow
+	Bytes int64 `json:"bytes"`
 }
 
 // Print writes the result for a person.
@@ -45,14 +69,16 @@ func (r *Result) Print(w io.Writer) {
 		r.System, r.Scenario, r.Replicas, r.Branches, humanize.Bytes(uint64(r.DataBytes)), r.Seconds, r.Cores, r.Seed)
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	r.printTimes(table)
+	r.printCommits(table)
 	r.printFigures(table)
+	r.printLinks(table)
 	fmt.Fprintln(table, "\nrole\tprocesses\tcores\tprivate MB, mean\tmost")
 	for _, role := range slices.Sorted(maps.Keys(r.Usage)) {
 		u := r.Usage[role]
 		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.0f\t%.0f\n", role, u.Processes, u.Cores, u.MeanPrivateMB, u.MaxPrivateMB)
 	}
 	_ = table.Flush()
-	fmt.Fprintf(w, "\n%d violations, %d failed statements\n", r.Violations, r.Failures)
+	fmt.Fprintf(w, "\n%d violations, %d failed statements, of which %d were refused reads\n", r.Violations, r.Failures, r.RefusedReads)
 	for _, example := range r.Examples {
 		fmt.Fprintln(w, " ", example)
 	}
@@ -76,6 +102,29 @@ func (r *Result) printTimes(w io.Writer) {
 			fmt.Fprintf(w, "%s%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%d\n", heading, row.name, row.P50, row.P90, row.P99, row.P999, row.Max, row.Samples)
 			heading = ""
 		}
+	}
+}
+
+func (r *Result) printCommits(w io.Writer) {
+	if len(r.Commits) > 0 {
+		fmt.Fprintln(w, "\nms from COMMIT, p50 / p99\tconfirmed\tshown\treadable\twhole\tlimit\tsamples")
+	}
+	for _, c := range r.Commits {
+		fmt.Fprint(w, c.Class)
+		for _, stage := range []drive.Percentiles{c.Confirmed, c.Shown, c.Readable, c.Whole, c.Limit} {
+			fmt.Fprintf(w, "\t%.1f / %.1f", stage.P50, stage.P99)
+		}
+		fmt.Fprintf(w, "\t%d\n", c.Whole.Samples)
+	}
+}
+
+func (r *Result) printLinks(w io.Writer) {
+	const busiest = 8
+	if len(r.Links) > 0 {
+		fmt.Fprintln(w, "\nthe busiest links\tMB")
+	}
+	for _, l := range r.Links[:min(busiest, len(r.Links))] {
+		fmt.Fprintf(w, "%s\t%.2f\n", strings.TrimSpace(l.From+" to "+l.To), float64(l.Bytes)/1e6)
 	}
 }
 

@@ -25,6 +25,8 @@ type scenario struct {
 	name, about string
 	// ownNodes says that it starts or stops nodes, and so needs a testbed.Local.
 	ownNodes bool
+	// positions says that it follows commits by their log positions, which Dolt lacks.
+	positions bool
 	// shape overrides the flags that the scenario has no use for. It may be nil.
 	shape func(*trial)
 	// settle, which may be nil, runs while only the primaries do; run, once all nodes do.
@@ -39,6 +41,7 @@ func scenarios() []scenario {
 	return []scenario{
 		{name: "mixed", about: "lag to the last replica under queries", run: (*trial).steady},
 		{name: "import", about: "mixed, with one big commit", run: (*trial).bigCommit},
+		{name: "big-commit", about: "mixed, timing --import of new rows to the last replica, with edits to the same branch", positions: true, run: (*trial).bigInsert},
 		{name: "collection", about: "mixed, while all nodes collect garbage every 4 s", ownNodes: true,
 			shape: (*trial).shapeCollection, settle: (*trial).collectPrepared, run: (*trial).collection},
 		{name: "restarts", about: "mixed, killing and restarting a relay and some replicas, with --audit", ownNodes: true, run: (*trial).restarts},
@@ -180,7 +183,7 @@ func (t *trial) outage(ctx context.Context, depth drive.Depth, nodes []*localclu
 			for _, n := range nodes {
 				err = errors.Join(err, down(n))
 			}
-			drive.Sleep(ctx, min(t.Duration/3, drive.Patience/4))
+			drive.Sleep(ctx, min(t.Duration/3, 30*time.Second))
 			for _, n := range nodes {
 				err = errors.Join(err, up(n))
 			}

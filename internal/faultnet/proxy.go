@@ -27,6 +27,11 @@ type Conditions struct {
 	Delay time.Duration
 	// BytesPerSecond caps the link, all its connections together; zero means no cap.
 	BytesPerSecond int64
+	// Shared are caps that the link has in common with others: those of the sending and of the receiving machine.
+	Shared [2]*Bottleneck
+	// Queue is how long bytes may wait at a cap, in one line for all connections, before their senders are held back.
+	// The delay comes after that wait.
+	Queue time.Duration
 	// Blackhole lets nothing arrive, not even a close. As with TCP over a dead route, connections that outlive it
 	// lose no bytes.
 	Blackhole bool
@@ -110,11 +115,15 @@ func (p *Proxy) accept() {
 		if err != nil {
 			return
 		}
-		p.mu.Lock()
-		ctx := p.open
-		p.mu.Unlock()
-		p.running.Go(func() { p.forward(ctx, dialler) })
+		p.adopt(dialler)
 	}
+}
+
+func (p *Proxy) adopt(dialler net.Conn) {
+	p.mu.Lock()
+	ctx := p.open
+	p.mu.Unlock()
+	p.running.Go(func() { p.forward(ctx, dialler) })
 }
 
 // forward carries one connection until either end closes it, or ctx ends.

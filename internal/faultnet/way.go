@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +25,7 @@ type way struct {
 	conditions Conditions
 	// changed is closed, and replaced, when the conditions change.
 	changed chan struct{}
-	// busyUntil is when a capped link will have sent all that it has been given.
-	busyUntil time.Time
+	own     *Bottleneck
 }
 
 // segment is one read from a sender. Without data it stands for the sender's close.
@@ -40,11 +40,12 @@ func (w *way) set(c Conditions) {
 	if w.changed != nil {
 		close(w.changed)
 	}
-	w.conditions, w.changed, w.busyUntil = c, make(chan struct{}), time.Time{}
+	w.conditions, w.changed, w.own = c, make(chan struct{}), NewBottleneck(c.BytesPerSecond)
 }
 
 // carry copies from one end to the other, and calls hangUp once a close has crossed.
-func (w *way) carry(ctx context.Context, hangUp func(), from io.Reader, to io.Writer) {
+func (w *way) carry(ctx context.Context, hangUp func(), from, to net.Conn) {
+	w.shrinkBuffer(from)
 	inFlight := make(chan segment, segmentsInFlight)
 	var reading sync.WaitGroup
 	reading.Go(func() { w.read(ctx, from, inFlight) })
@@ -69,13 +70,11 @@ func (w *way) read(ctx context.Context, from io.Reader, inFlight chan<- segment)
 	defer close(inFlight)
 	buffer := make([]byte, segmentSize)
 	for {
-		var s segment
 		n, _ := io.ReadAtLeast(from, buffer, 1)
+		s := segment{sent: time.Now()}
 		if n > 0 {
-			s.data = bytes.Clone(buffer[:n])
-			w.pace(ctx, n)
+			s.data, s.sent = bytes.Clone(buffer[:n]), w.enqueue(ctx, n)
 		}
-		s.sent = time.Now()
 		select {
 		case inFlight <- s:
 		case <-ctx.Done():
@@ -87,28 +86,39 @@ func (w *way) read(ctx context.Context, from io.Reader, inFlight chan<- segment)
 	}
 }
 
-// pace takes as long as the link needs to send n bytes.
-func (w *way) pace(ctx context.Context, n int) {
-	// A sender that oversleeps a little may make up for it, or the link would fall short of its rate.
-	const slack = 5 * time.Millisecond
+// shrinkBuffer keeps the kernel from adding megabytes of its own to a link's queue.
+func (w *way) shrinkBuffer(from net.Conn) {
 	w.mu.Lock()
-	rate, changed := w.conditions.BytesPerSecond, w.changed
-	if rate == 0 {
-		w.mu.Unlock()
-		return
+	defer w.mu.Unlock()
+	if socket, ok := from.(*net.TCPConn); ok && w.conditions.Queue > 0 {
+		_ = socket.SetReadBuffer(4 * segmentSize) // fails only if the connection has ended
 	}
-	if earliest := time.Now().Add(-slack); w.busyUntil.Before(earliest) {
-		w.busyUntil = earliest
-	}
-	w.busyUntil = w.busyUntil.Add(time.Duration(n) * time.Second / time.Duration(rate))
-	until := w.busyUntil
-	w.mu.Unlock()
+}
 
-	select {
-	case <-time.After(time.Until(until)):
-	case <-changed:
-	case <-ctx.Done():
+// enqueue waits until the queue has room for n bytes, and returns when they will have passed the slowest cap.
+func (w *way) enqueue(ctx context.Context, n int) time.Time {
+	w.mu.Lock()
+	conditions, changed, own := w.conditions, w.changed, w.own
+	w.mu.Unlock()
+	now := time.Now()
+	earliest := now
+	if conditions.Queue == 0 {
+		// A sender that oversleeps a little may make up for it, or the link would fall short of its rate.
+		earliest = now.Add(-5 * time.Millisecond)
 	}
+	sent := now
+	for _, bottleneck := range [...]*Bottleneck{own, conditions.Shared[0], conditions.Shared[1]} {
+		sent = later(sent, bottleneck.enqueue(earliest, n))
+	}
+	if wait := sent.Sub(now) - conditions.Queue; wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-changed:
+			return time.Now()
+		case <-ctx.Done():
+		}
+	}
+	return later(sent, time.Now())
 }
 
 // await returns true when something sent at the given time is due to arrive, and false if ctx ends first.

@@ -36,6 +36,8 @@ type Node struct {
 	Config, Data, Log string
 	// Client calls the node as root.
 	Client *httpapi.Client
+	// Env is added to the environment of the node's process. Set it before Start.
+	Env []string
 
 	cluster *Cluster
 	mu      sync.Mutex
@@ -86,8 +88,9 @@ func (n *Node) Start() error {
 	args := n.Command()
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env = append(os.Environ(), n.Env...)
 	if cfg.CPUs > 0 { // the runtime sizes itself before the node reads its file
-		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cfg.CPUs))
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", cfg.CPUs))
 	}
 	if err := n.cluster.spawner.start(cmd); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)

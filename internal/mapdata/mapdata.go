@@ -79,12 +79,17 @@ func (a Atlas) dice(t Table, key int64, stream uint64) dice {
 func (d *dice) below(n int64) int64 { return int64(d.Uint64() >> 1 % uint64(n)) }
 
 // Reader returns all of t, at revision 0, in the text that LOAD DATA reads by default.
-func (a Atlas) Reader(t Table) io.Reader { return &tableReader{atlas: a, table: t} }
+func (a Atlas) Reader(t Table) io.Reader { return a.Span(t, 0, a.Rows(t)) }
+
+// Span is Reader for count rows from the key first on. They may lie past the end of the table.
+func (a Atlas) Span(t Table, first, count int64) io.Reader {
+	return &tableReader{atlas: a, table: t, next: first, end: first + count}
+}
 
 type tableReader struct {
 	atlas       Atlas
 	table       Table
-	next        int64
+	next, end   int64
 	row, unread []byte
 }
 
@@ -92,7 +97,7 @@ func (r *tableReader) Read(p []byte) (int, error) {
 	n := 0
 	for n < len(p) {
 		if len(r.unread) == 0 {
-			if r.next == r.atlas.Rows(r.table) {
+			if r.next == r.end {
 				return n, io.EOF
 			}
 			r.row = r.atlas.AppendRow(r.row[:0], r.table, r.next, 0)

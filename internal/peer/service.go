@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 
@@ -60,7 +59,7 @@ func (c *Credentials) Dial(ctx context.Context, address string, service Service)
 func (c *Credentials) handshake(ctx context.Context, address string, service Service) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := dialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}

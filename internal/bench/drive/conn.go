@@ -38,10 +38,12 @@ type Target struct {
 	Login
 	// Dolt says that the servers are Dolt's, which have no log positions.
 	Dolt bool
+	// WaitWhole asks a node what SQL does not tell. It is nil for servers that have all the data that they show.
+	WaitWhole func(ctx context.Context, node string, position uint64) error
 }
 
 // Patience is how long a change may take to be confirmed, or to reach a replica, before the run fails.
-const Patience = 2 * time.Minute
+const Patience = 5 * time.Minute
 
 const retryPause = 20 * time.Millisecond
 

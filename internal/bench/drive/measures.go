@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -47,6 +48,8 @@ type Findings struct {
 	Violations int `json:"violations"`
 	// Failures counts statements that got an error, as they do while a node is down.
 	Failures int `json:"failures"`
+	// RefusedReads counts the failures that were queries to replicas.
+	RefusedReads int `json:"refused_reads"`
 	// Examples are the first few of each.
 	Examples []string `json:"examples,omitempty"`
 }
@@ -54,12 +57,16 @@ type Findings struct {
 // Add adds other to f.
 func (f *Findings) Add(other Findings) {
 	f.Violations, f.Failures, f.Examples = f.Violations+other.Violations, f.Failures+other.Failures, append(f.Examples, other.Examples...)
+	f.RefusedReads += other.RefusedReads
 }
 
-type findings struct{ violations, failures errorList }
+type findings struct {
+	violations, failures errorList
+	refusedReads         atomic.Int64
+}
 
 func (f *findings) sum() Findings {
-	sum := Findings{Violations: f.violations.count, Failures: f.failures.count}
+	sum := Findings{Violations: f.violations.count, Failures: f.failures.count, RefusedReads: int(f.refusedReads.Load())}
 	for _, err := range f.violations.first {
 		sum.Examples = append(sum.Examples, fmt.Sprint("violation: ", err))
 	}
@@ -123,6 +130,15 @@ func (t *tally) percentiles(s series) Percentiles {
 	h := t.of(s)
 	at := func(percentile float64) float64 { return float64(h.ValueAtPercentile(percentile)) / 1000 }
 	return Percentiles{h.TotalCount(), at(50), at(90), at(99), at(99.9), at(100)}
+}
+
+// Summarize returns the percentiles of some durations.
+func Summarize(times []time.Duration) Percentiles {
+	var t tally
+	for _, d := range times {
+		t.record(quietLag, d)
+	}
+	return t.percentiles(quietLag)
 }
 
 func (r *Run) measures() Measures {

@@ -46,10 +46,17 @@ func (t Target) LoadAtlas(ctx context.Context, catalog workload.Catalog) error {
 }
 
 func (c *conn) load(ctx context.Context, atlas mapdata.Atlas, table mapdata.Table, name string) error {
+	load, forget := loadStatement(atlas.Reader(table), name)
+	defer forget()
+	return c.exec(ctx, table.Create(name), load)
+}
+
+// loadStatement returns a statement that uploads rows to a table. It can be run once, until forget is called.
+func loadStatement(rows io.Reader, table string) (statement string, forget func()) {
 	source := rand.Text()
-	mysql.RegisterReaderHandler(source, func() io.Reader { return atlas.Reader(table) })
-	defer mysql.DeregisterReaderHandler(source)
-	return c.exec(ctx, table.Create(name), fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' INTO TABLE %s", source, name))
+	mysql.RegisterReaderHandler(source, func() io.Reader { return rows })
+	return fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' INTO TABLE %s", source, table),
+		func() { mysql.DeregisterReaderHandler(source) }
 }
 
 // BuildBranches makes each of the branches what the catalog says, over several connections.
@@ -121,15 +128,26 @@ func (t Target) Position(ctx context.Context) (uint64, error) {
 	return number(c.ask(ctx, "SELECT relaychain_position()"))
 }
 
-// CatchUp waits until every replica answers a read of a row at the primary's present position.
+// CatchUp waits until every replica answers a read at the primary's present position, and has all its data.
 func (t Target) CatchUp(ctx context.Context) error {
 	position, err := t.Position(ctx)
 	if err != nil {
 		return err
 	}
 	return t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
-		return c.reach(ctx, position)
+		if err := c.reach(ctx, position); err != nil {
+			return err
+		}
+		return t.AwaitWhole(ctx, c.server, position)
 	})
+}
+
+// AwaitWhole waits until a replica has all the data that it keeps of a position.
+func (t Target) AwaitWhole(ctx context.Context, replica Server, position uint64) error {
+	if t.WaitWhole == nil {
+		return nil
+	}
+	return t.WaitWhole(ctx, replica.Name, position)
 }
 
 func (c *conn) reach(ctx context.Context, position uint64) error {

@@ -41,6 +41,7 @@ func (r *Run) query(ctx context.Context, reader int) error {
 		}
 		if err != nil {
 			r.findings.failures.add(err)
+			r.findings.refusedReads.Add(1)
 			time.Sleep(retryPause / 10)
 			continue
 		}

@@ -177,6 +177,9 @@ func (d *Dolt) Received(context.Context) (bytes int64, err error) {
 	return bytes, err
 }
 
+// Traffic implements Bed. The servers do not talk to each other.
+func (*Dolt) Traffic(context.Context) (Traffic, error) { return Traffic{}, nil }
+
 // Close implements Bed.
 func (d *Dolt) Close() {
 	for _, server := range d.servers {

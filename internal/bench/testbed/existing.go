@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/bench/drive"
@@ -19,6 +20,9 @@ import (
 type Existing struct {
 	manifest func() localcluster.Manifest
 	login    httpapi.Login
+
+	mu      sync.Mutex
+	clients map[string]*httpapi.Client
 }
 
 // OpenExisting reads a cluster.json. Of each node it needs the name, the role and both addresses.
@@ -27,7 +31,7 @@ func OpenExisting(path string, login httpapi.Login) (*Existing, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Existing{manifest: func() localcluster.Manifest { return manifest }, login: login}
+	e := &Existing{manifest: func() localcluster.Manifest { return manifest }, login: login, clients: map[string]*httpapi.Client{}}
 	if len(e.nodes(status.Primary)) == 0 {
 		return nil, errors.New(path + " lists no primary")
 	}
@@ -59,6 +63,13 @@ func (e *Existing) targetFrom(ctx context.Context, informant localcluster.Listin
 		return drive.Target{}, err
 	}
 	target := drive.Target{Login: drive.Login{User: e.login.User, Password: e.login.Password, TLS: client.TLS()}}
+	target.WaitWhole = func(ctx context.Context, node string, position uint64) error {
+		client, err := e.client(node)
+		if err != nil {
+			return err
+		}
+		return awaitWhole(ctx, client, position)
+	}
 	if target.User == "" {
 		target.User = "root"
 	}
@@ -107,14 +118,52 @@ func (e *Existing) Received(ctx context.Context) (int64, error) {
 	if len(replicas) == 0 {
 		return 0, nil
 	}
-	client, err := httpapi.NewClient(replicas[len(replicas)-1].HTTP, e.login)
+	node, err := e.Progress(ctx, replicas[len(replicas)-1].Name)
+	return node.BytesReceived, err
+}
+
+// Traffic implements Bed, by each follower's own count.
+func (e *Existing) Traffic(ctx context.Context) (Traffic, error) {
+	traffic := Traffic{}
+	var mu sync.Mutex
+	followers := slices.Concat(e.nodes(status.Relay), e.nodes(status.Replica))
+	return traffic, Each(ctx, followers, func(ctx context.Context, n localcluster.Listing) error {
+		node, err := e.Progress(ctx, n.Name)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil { // one that is down has received nothing since it started
+			traffic[Flow{To: n.Name}] = node.BytesReceived
+		}
+		return ctx.Err()
+	})
+}
+
+// Progress asks the node of that name.
+func (e *Existing) Progress(ctx context.Context, name string) (Progress, error) {
+	client, err := e.client(name)
 	if err != nil {
-		return 0, err
+		return Progress{}, err
 	}
-	defer client.Close()
-	node, err := client.Node(ctx)
-	return int64(node.BytesReceived), err
+	return readProgress(ctx, client)
+}
+
+// client keeps one for each node, so that a poll costs no handshake.
+func (e *Existing) client(name string) (_ *httpapi.Client, err error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.clients[name] == nil {
+		nodes := e.manifest().Nodes
+		listing := nodes[slices.IndexFunc(nodes, func(n localcluster.Listing) bool { return n.Name == name })]
+		e.clients[name], err = httpapi.NewClient(listing.HTTP, e.login)
+	}
+	return e.clients[name], err
 }
 
 // Close implements Bed.
-func (*Existing) Close() {}
+func (e *Existing) Close() {
+	for _, client := range e.clients {
+		if client != nil {
+			client.Close()
+		}
+	}
+}

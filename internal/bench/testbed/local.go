@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/faultnet"
 	"github.com/relaychain/relaychain/internal/httpapi"
 	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
@@ -25,18 +25,16 @@ type Local struct {
 
 	layout    Layout
 	followers []config.Member
-	// regions maps each follower to the relay whose region it is in. The primaries' region is "".
-	regions  map[string]string
-	proxies  []*faultnet.Proxy
-	routeErr error
+	network   *network
 }
 
 // OpenLocal starts the primaries in dir, which it creates if need be. An empty binary means this process's own.
 func OpenLocal(ctx context.Context, dir, binary string, layout Layout, logger *slog.Logger) (_ *Local, err error) {
-	l := &Local{layout: layout, regions: map[string]string{}}
+	l := &Local{layout: layout, network: newNetwork(layout.Links)}
+	l.clients = map[string]*httpapi.Client{}
 	l.planFollowers()
 	l.Cluster, err = localcluster.Open(ctx, localcluster.Options{
-		Dir: dir, Binary: binary, Topology: config.Standard(layout.Primaries, 0, 0), Route: l.route,
+		Dir: dir, Binary: binary, Topology: config.Standard(layout.Primaries, 0, 0), Route: l.network.route,
 		OnExit: func(n *localcluster.Node, err error) {
 			logger.Error("a node died", "node", n.Name, "error", err, "log", n.LogTail(20))
 		},
@@ -54,16 +52,22 @@ func OpenLocal(ctx context.Context, dir, binary string, layout Layout, logger *s
 
 func (l *Local) planFollowers() {
 	l.followers = config.Standard(l.layout.Primaries, l.layout.Relays, l.layout.Replicas).Nodes[l.layout.Primaries:]
+	regions := l.network.regions
 	for i := range l.followers {
 		m := &l.followers[i]
-		m.Settings, l.regions[m.Name] = l.layout.Settings, m.Name
+		m.Settings, regions[m.Name] = l.layout.Settings, m.Name
+		if above := min(i, l.layout.Relays) - 1; l.layout.Chain && above >= 0 {
+			m.Upstreams = []string{l.followers[above].Name}
+		}
 		if m.Role != status.Replica {
 			continue
 		}
 		if l.layout.ReaderCPUs > 0 {
 			m.Settings = m.Settings.Over(config.Overrides{"cpus": config.Value(fmt.Sprint(l.layout.ReaderCPUs))})
 		}
-		l.regions[m.Name] = l.regions[m.Upstreams[0]]
+		if !l.layout.Chain {
+			regions[m.Name] = regions[m.Upstreams[0]]
+		}
 		// Multiples of the golden ratio spread evenly over [0, 1), and in step with no relay.
 		if _, place := math.Modf(float64(i) * math.Phi); l.layout.Relays > 0 && place >= l.layout.TwoUpstreams {
 			m.Upstreams = m.Upstreams[:1]
@@ -71,18 +75,20 @@ func (l *Local) planFollowers() {
 	}
 }
 
-func (l *Local) route(from, to, address string) string {
-	if l.layout.RoundTrip == 0 || l.regions[from] == l.regions[to] {
-		return address
+// openGateways makes the followers dial through the network, even to nodes that they were not told of.
+func (l *Local) openGateways(followers []*localcluster.Node) error {
+	names := map[string]string{}
+	for _, n := range l.Cluster.Nodes() {
+		names[n.Peer] = n.Name
 	}
-	proxy, err := faultnet.Listen(address)
-	if err != nil {
-		l.routeErr = err
-		return address
+	for _, n := range followers {
+		address, err := l.network.gateway(n.Name, names)
+		if err != nil {
+			return err
+		}
+		n.Env = []string{peer.ProxyVariable + "=" + address}
 	}
-	proxy.Set(faultnet.Conditions{Delay: l.layout.RoundTrip / 2})
-	l.proxies = append(l.proxies, proxy)
-	return proxy.Addr()
+	return nil
 }
 
 // startPrimaries also undoes what earlier runs left: their settings, their followers, and the holds of those on the log.
@@ -124,7 +130,10 @@ func (l *Local) removeFollowers() error {
 // Populate implements Bed. It seeds each follower by hard links.
 func (l *Local) Populate(ctx context.Context) error {
 	followers, err := l.Cluster.Add(l.followers...)
-	if err = errors.Join(err, l.routeErr); err != nil {
+	if err == nil && l.layout.capped() {
+		err = l.openGateways(followers)
+	}
+	if err = errors.Join(err, l.network.err); err != nil {
 		return err
 	}
 	source := l.Cluster.Nodes(status.Primary)[0]
@@ -143,13 +152,20 @@ func (l *Local) Populate(ctx context.Context) error {
 	return l.Cluster.WriteManifest()
 }
 
+// Traffic implements Bed. Where every link has a proxy, the proxies count.
+func (l *Local) Traffic(ctx context.Context) (Traffic, error) {
+	if l.layout.capped() {
+		return l.network.traffic(), nil
+	}
+	return l.Existing.Traffic(ctx)
+}
+
 // Close implements Bed.
 func (l *Local) Close() {
 	_ = l.removeFollowers() // the next run tries again
 	l.Cluster.Close()
-	for _, proxy := range l.proxies {
-		_ = proxy.Close()
-	}
+	l.network.close()
+	l.Existing.Close()
 }
 
 // Each calls do for all items, as many at once as there are cores, and stops at the first error.

@@ -3,7 +3,6 @@ package testbed
 
 import (
 	"context"
-	"time"
 
 	"github.com/relaychain/relaychain/internal/bench/drive"
 	"github.com/relaychain/relaychain/internal/config"
@@ -20,7 +19,18 @@ type Bed interface {
 	Processes() []Process
 	// Received counts the bytes that have crossed the last hop to the last replica.
 	Received(ctx context.Context) (int64, error)
+	// Traffic counts the bytes that have passed between nodes.
+	Traffic(ctx context.Context) (Traffic, error)
 	Close()
+}
+
+// Traffic has the bytes of each flow.
+type Traffic map[Flow]int64
+
+// Flow is one direction of a link. From is empty where only the receiver has counted.
+type Flow struct {
+	From string `json:"from"`
+	To   string `json:"to"`
 }
 
 // Process is a running node.
@@ -34,9 +44,20 @@ type Layout struct {
 	Primaries, Relays, Replicas int
 	// TwoUpstreams is the share of the replicas that list a second relay.
 	TwoUpstreams float64
-	// RoundTrip separates the regions. The primaries are in one, and each relay, with its replicas, in another.
-	RoundTrip time.Duration
+	// Chain puts the relays in a row, and all replicas under the last.
+	Chain bool
+	// Links separate the regions. The primaries are in one, and each relay, with its replicas, in another.
+	// In a chain, each replica has its own.
+	Links
 	// ReaderCPUs, unless 0, limits the cores of each node that answers queries.
 	ReaderCPUs int
 	Settings   config.Overrides
+}
+
+// Distance is the number of links between regions that the farthest replica is from the primaries.
+func (l Layout) Distance() int {
+	if l.Chain {
+		return l.Relays + 1
+	}
+	return min(l.Relays, 2)
 }

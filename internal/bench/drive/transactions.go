@@ -1,0 +1,223 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/bench/workload"
+	"github.com/relaychain/relaychain/internal/mapdata"
+)
+
+// Passage is how one transaction reached the replicas.
+type Passage struct {
+	*workload.Transaction
+	// Writing is how long its statements took, before COMMIT.
+	Writing time.Duration
+	// Committed is when COMMIT was sent, less any time by which the transaction started late.
+	Committed time.Time
+	// The rest count from then: until the primary confirmed it, and until the last replica showed its position,
+	// gave the right rows, and had all its data.
+	Confirmed, Shown, Readable, Whole time.Duration
+
+	mu          sync.Mutex
+	done        chan struct{}
+	confirmedAt time.Time
+}
+
+// Transactor runs transactions, and follows each to every replica.
+type Transactor struct {
+	target   Target
+	atlas    mapdata.Atlas
+	writers  pool
+	probers  []pool
+	findings findings
+}
+
+// probersEach is how many transactions may be read at once on one replica, so that a cold one holds up no other.
+const probersEach = 8
+
+// NewTransactor must be followed by Close.
+func NewTransactor(target Target, atlas mapdata.Atlas, writers int) *Transactor {
+	x := &Transactor{target: target, atlas: atlas}
+	x.writers = newPool(writers, func() *conn {
+		c := target.writer()
+		c.uploads = true
+		return c
+	})
+	for _, server := range target.Replicas {
+		x.probers = append(x.probers, newPool(probersEach, func() *conn { return target.reader(server) }))
+	}
+	return x
+}
+
+// Close returns what went wrong. No Play may be running.
+func (x *Transactor) Close() Findings {
+	for _, p := range append(x.probers, x.writers) {
+		for range cap(p) {
+			(<-p).close()
+		}
+	}
+	return x.findings.sum()
+}
+
+// Connect opens the sessions ahead of time. They last as long as ctx.
+func (x *Transactor) Connect(ctx context.Context) error {
+	var all errgroup.Group
+	for _, p := range append(x.probers, x.writers) {
+		all.Go(func() (err error) {
+			for i := 0; i < cap(p) && err == nil; i++ {
+				err = p.with(func(c *conn) error { return c.open(ctx) })
+			}
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+// Play starts the transactions' clock, and returns once all replicas have them all. It is safe for concurrent use.
+func (x *Transactor) Play(ctx context.Context, transactions []*workload.Transaction) ([]*Passage, error) {
+	start, passages := time.Now(), make([]*Passage, len(transactions))
+	byPlan := map[*workload.Transaction]*Passage{}
+	for i, t := range transactions {
+		passages[i] = &Passage{Transaction: t, done: make(chan struct{})}
+		byPlan[t] = passages[i]
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range passages {
+		group.Go(func() error {
+			due := start.Add(p.At)
+			if earlier := byPlan[p.After]; earlier != nil {
+				if err := await(ctx, earlier.done); err != nil {
+					return err
+				}
+				if earlier.confirmedAt.After(due) {
+					due = earlier.confirmedAt
+				}
+			}
+			if !Sleep(ctx, time.Until(due)) {
+				return ctx.Err()
+			}
+			return x.carry(ctx, p, due)
+		})
+	}
+	return passages, group.Wait()
+}
+
+func (x *Transactor) carry(ctx context.Context, p *Passage, due time.Time) error {
+	var position uint64
+	err := x.writers.with(func(c *conn) (err error) {
+		position, err = x.commit(ctx, c, p, due)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	close(p.done)
+	group, ctx := errgroup.WithContext(ctx)
+	for replica := range x.probers {
+		group.Go(func() error { return x.follow(ctx, replica, p, position) })
+	}
+	return group.Wait()
+}
+
+// commit repeats a transaction that fails, which is harmless: it writes the same rows again.
+func (x *Transactor) commit(ctx context.Context, c *conn, p *Passage, due time.Time) (position uint64, err error) {
+	const attempts = 5
+	for range attempts {
+		if position, err = x.attempt(ctx, c, p, due); err == nil || ctx.Err() != nil {
+			break
+		}
+		x.findings.failures.add(err)
+		c.failOver()
+		Sleep(ctx, silence/attempts)
+	}
+	return position, err
+}
+
+func (x *Transactor) attempt(ctx context.Context, c *conn, p *Passage, due time.Time) (uint64, error) {
+	statements := p.Statements
+	if p.Insert.Count > 0 {
+		load, forget := loadStatement(x.atlas.Span(mapdata.Roads, p.Insert.First, p.Insert.Count), mapdata.Roads.String())
+		defer forget()
+		statements = append([]string{load}, statements...)
+	}
+	began, use := time.Now(), "USE `"+workload.Database+"/"+p.Branch+"`"
+	// A transaction of one row, or a merge, commits by itself.
+	last := use + "; " + statements[0]
+	if p.Rows > 1 {
+		if err := c.exec(ctx, append([]string{use, "BEGIN"}, statements...)...); err != nil {
+			return 0, err
+		}
+		p.Writing, last = time.Since(began), "COMMIT"
+	}
+	p.Committed = due.Add(p.Writing)
+	if err := c.exec(ctx, last); err != nil {
+		return 0, err
+	}
+	p.confirmedAt = time.Now()
+	p.Confirmed = p.confirmedAt.Sub(p.Committed)
+	return number(c.query(ctx, "SELECT @@relaychain_last_write"))
+}
+
+func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, position uint64) error {
+	wait := fmt.Sprintf("SET @@relaychain_min_position = %d; ", position)
+	read := func(c *conn, statement string) (answer []byte, err error) {
+		err = persist(ctx, func() (err error) {
+			answer, err = c.query(ctx, wait+statement)
+			return err
+		})
+		return answer, err
+	}
+	err := x.probers[replica].with(func(c *conn) error {
+		if p.Rows != 1 { // one row is not worth a second round trip
+			if _, err := read(c, "SELECT relaychain_position()"); err != nil {
+				return err
+			}
+			p.mark(&p.Shown)
+		}
+		answer, err := read(c, p.ProofSQL())
+		if err != nil {
+			return err
+		}
+		if p.mark(&p.Readable); p.Rows == 1 {
+			p.mark(&p.Shown)
+		}
+		if err := p.Check(x.atlas, answer); err != nil {
+			x.findings.violations.add(fmt.Errorf("%s: %w", c.server.Name, err))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	defer p.mark(&p.Whole)
+	return x.target.AwaitWhole(ctx, x.target.Replicas[replica], position)
+}
+
+// mark notes that one more replica has reached a stage just now.
+func (p *Passage) mark(stage *time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	*stage = time.Since(p.Committed)
+}
+
+// pool holds the sessions that are free.
+type pool chan *conn
+
+func newPool(size int, connect func() *conn) pool {
+	p := make(pool, size)
+	for range size {
+		p <- connect()
+	}
+	return p
+}
+
+func (p pool) with(do func(*conn) error) error {
+	c := <-p
+	defer func() { p <- c }()
+	return do(c)
+}

@@ -1,0 +1,39 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"os"
+
+	"golang.org/x/net/proxy"
+)
+
+// ProxyVariable names the environment variable that may hold the host:port of a SOCKS5 proxy for all calls to peers.
+// The benchmark uses it to slow the links that a node makes by its own choice.
+const ProxyVariable = "RELAYCHAIN_PEER_PROXY"
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	gateway := os.Getenv(ProxyVariable)
+	if gateway == "" {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", gateway)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	// The dialer is handed the socket, since the connection that it returns would hide the socket's options.
+	socks, err := proxy.SOCKS5("tcp", gateway, nil, dialled{socket})
+	if err == nil {
+		_, err = socks.Dial("tcp", address)
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+type dialled struct{ net.Conn }
+
+func (d dialled) Dial(_, _ string) (net.Conn, error) { return d.Conn, nil }
