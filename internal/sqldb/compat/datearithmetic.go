@@ -237,7 +237,7 @@ func addTime(c *evaluation) (any, error) {
 	}
 	var sum any
 	if from := c.args[0]; from.hasDate(c.ctx) {
-		if date, ok := from.date(c.ctx); ok {
+		if date, ok := from.date(c.ctx); ok && date.Add(step).Year() > 0 {
 			sum = fitDate(date.Add(step), types.DatetimeMaxPrecision)
 		}
 	} else if clock, ok := from.time(c.ctx); ok && (types.IsText(c.typ) || (clock+step).Abs() <= calendar.MaxTime) {
@@ -315,7 +315,12 @@ func periods(c *evaluation) (any, error) {
 		result = (result+second)/12*100 + (result+second)%12 + 1
 	}
 	if !valid {
-		return nil, mysql.NewSQLError(mysql.ERWrongArguments, mysql.SSUnknownSQLState, "Incorrect arguments to %s", c.name)
+		return nil, mysql.NewSQLError(
+			mysql.ERWrongArguments,
+			mysql.SSUnknownSQLState,
+			"Incorrect arguments to %s",
+			c.name,
+		)
 	}
 	return result, nil
 }

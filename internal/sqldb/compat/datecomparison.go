@@ -107,7 +107,8 @@ func compareListAsDates(ctx *sql.Context, in *expression.InTuple) (sql.Expressio
 		return in, transform.SameTree, nil
 	}
 	special := func(e sql.Expression) bool { return isMoment(e.Type(ctx)) || types.IsJSON(e.Type(ctx)) }
-	if row, _ := in.Left().(expression.Tuple); !special(in.Left()) && !slices.ContainsFunc(slices.Concat(row, list), special) {
+	if row, _ := in.Left().(expression.Tuple); !special(in.Left()) &&
+		!slices.ContainsFunc(slices.Concat(row, list), special) {
 		return in, transform.SameTree, nil
 	}
 	typ, same := in.Left().Type(ctx), transform.SameTree

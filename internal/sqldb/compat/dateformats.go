@@ -21,7 +21,8 @@ func init() {
 
 func strToDateType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	format, known := constantOperand(ctx, args[1])
-	if call, ok := args[1].(sql.FunctionExpression); ok && call.FunctionName() == "get_format" && isConstant(ctx, call) {
+	if call, ok := args[1].(sql.FunctionExpression); ok && call.FunctionName() == "get_format" &&
+		isConstant(ctx, call) {
 		value, err := call.Eval(ctx, nil)
 		format, known = operand{value, types.LongText}, err == nil && value != nil
 	}

@@ -25,8 +25,11 @@ func init() {
 			return node, nil
 		},
 		Functions: append(scalarFunctions(
-			fieldFunction("year", "YEAR"), fieldFunction("quarter", "QUARTER"), fieldFunction("month", "MONTH"),
-			day, day.named("dayofmonth"),
+			fieldFunction("year", "YEAR"),
+			fieldFunction("quarter", "QUARTER"),
+			fieldFunction("month", "MONTH"),
+			day,
+			day.named("dayofmonth"),
 			ofTime("hour", func(d time.Duration) int64 { return int64(d.Abs() / time.Hour) }),
 			ofTime("minute", func(d time.Duration) int64 { return int64(d.Abs() / time.Minute % 60) }),
 			ofTime("second", func(d time.Duration) int64 { return int64(d.Abs() / time.Second % 60) }),
@@ -45,8 +48,22 @@ func init() {
 			ofDate("last_day", types.Date, func(t time.Time) time.Time {
 				return calendar.Midnight(t).AddDate(0, 0, calendar.DaysIn(t.Year(), t.Month())-t.Day())
 			}),
-			scalarFunction{name: "week", minArgs: 1, maxArgs: 2, typ: returns(types.Int32), eval: week, takesNull: true},
-			scalarFunction{name: "yearweek", minArgs: 1, maxArgs: 2, typ: returns(types.Int32), eval: week, takesNull: true},
+			scalarFunction{
+				name:      "week",
+				minArgs:   1,
+				maxArgs:   2,
+				typ:       returns(types.Int32),
+				eval:      week,
+				takesNull: true,
+			},
+			scalarFunction{
+				name:      "yearweek",
+				minArgs:   1,
+				maxArgs:   2,
+				typ:       returns(types.Int32),
+				eval:      week,
+				takesNull: true,
+			},
 		), sql.FunctionN{Name: extractFunction, Fn: newExtract}),
 	})
 }
@@ -54,31 +71,49 @@ func init() {
 const extractFunction = "relaychain_extract"
 
 func ofDate[T any](name string, typ sql.Type, part func(time.Time) T) scalarFunction {
-	return scalarFunction{name: name, minArgs: 1, maxArgs: 1, typ: returns(typ), eval: func(c *evaluation) (any, error) {
-		if date, ok := c.args[0].date(c.ctx); ok {
-			return part(date), nil
-		}
-		return nil, nil
-	}}
+	return scalarFunction{
+		name:    name,
+		minArgs: 1,
+		maxArgs: 1,
+		typ:     returns(typ),
+		eval: func(c *evaluation) (any, error) {
+			if date, ok := c.args[0].date(c.ctx); ok {
+				return part(date), nil
+			}
+			return nil, nil
+		},
+	}
 }
 
 func ofTime(name string, part func(time.Duration) int64) scalarFunction {
-	return scalarFunction{name: name, minArgs: 1, maxArgs: 1, typ: returns(types.Int32), eval: func(c *evaluation) (any, error) {
-		if clock, ok := c.args[0].time(c.ctx); ok {
-			return int32(part(clock)), nil
-		}
-		return nil, nil
-	}}
+	return scalarFunction{
+		name:    name,
+		minArgs: 1,
+		maxArgs: 1,
+		typ:     returns(types.Int32),
+		eval: func(c *evaluation) (any, error) {
+			if clock, ok := c.args[0].time(c.ctx); ok {
+				return int32(part(clock)), nil
+			}
+			return nil, nil
+		},
+	}
 }
 
 // fieldFunction gives 0 for the zero date.
 func fieldFunction(name, unit string) scalarFunction {
-	return scalarFunction{name: name, minArgs: 1, maxArgs: 1, typ: returns(types.Int32), eval: func(c *evaluation) (any, error) {
-		if fields, ok := c.args[0].fields(c.ctx); ok {
-			return int32(calendar.Units{unit}.Extract(fields)), nil
-		}
-		return nil, nil
-	}}
+	return scalarFunction{
+		name:    name,
+		minArgs: 1,
+		maxArgs: 1,
+		typ:     returns(types.Int32),
+		eval: func(c *evaluation) (any, error) {
+			if fields, ok := c.args[0].fields(c.ctx); ok {
+				return int32(calendar.Units{unit}.Extract(fields)), nil
+			}
+			return nil, nil
+		},
+	}
 }
 
 // week is WEEK, YEARWEEK and EXTRACT(WEEK ...).

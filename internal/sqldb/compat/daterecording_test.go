@@ -80,7 +80,14 @@ func TestDatesAndJSONAgainstMySQL(t *testing.T) {
 			got := answerDateStatements(t, ours, seed, prepared)
 			for i := range got {
 				if checksums[i] != dateChecksum(got[i]) {
-					t.Errorf("seed %d (prepared: %t): %s\nMySQL: %q\n ours: %q", seed, prepared, statements[i], want[i], got[i])
+					t.Errorf(
+						"seed %d (prepared: %t): %s\nMySQL: %q\n ours: %q",
+						seed,
+						prepared,
+						statements[i],
+						want[i],
+						got[i],
+					)
 					if !strings.HasPrefix(statements[i], "SELECT") {
 						break // since the tables may differ from here on
 					}

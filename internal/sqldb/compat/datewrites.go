@@ -119,7 +119,8 @@ func convertAssignment(ctx *sql.Context, set *expression.SetField) (sql.Expressi
 		return set, transform.SameTree, nil
 	}
 	from, column := set.RightChild.Type(ctx), set.LeftChild.Type(ctx)
-	if _, isDefault := set.RightChild.(*sql.ColumnDefaultValue); isDefault || !needsColumnValue(set.RightChild, from, column) {
+	if _, isDefault := set.RightChild.(*sql.ColumnDefaultValue); isDefault ||
+		!needsColumnValue(set.RightChild, from, column) {
 		return set, transform.SameTree, nil
 	}
 	value := &columnValue{Expression: set.RightChild, from: from, column: column}
@@ -188,7 +189,8 @@ func convertInsertedRows(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, t
 		}
 		for row, tuple := range values.ExpressionTuples {
 			value := tuple[field.Index()]
-			if _, isDefault := value.(*expression.Wrapper); !isDefault && needsColumnValue(value, value.Type(ctx), field.Type(ctx)) {
+			if _, isDefault := value.(*expression.Wrapper); !isDefault &&
+				needsColumnValue(value, value.Type(ctx), field.Type(ctx)) {
 				values.ExpressionTuples[row] = slices.Clone(tuple)
 				values.ExpressionTuples[row][field.Index()] = convert(value, value.Type(ctx), field.Type(ctx))
 			}

@@ -25,17 +25,28 @@ import (
 // by other rules than MySQL's.
 func init() {
 	document, text, number := returns(types.JSON), returns(types.LongText), returns(types.Int64)
-	merge := scalarFunction{name: "json_merge_preserve", minArgs: 2, maxArgs: manyArgs, typ: document, eval: jsonMergePreserve}
+	merge := scalarFunction{
+		name:    "json_merge_preserve",
+		minArgs: 2,
+		maxArgs: manyArgs,
+		typ:     document,
+		eval:    jsonMergePreserve,
+	}
 	Register(Correction{
 		Name: "jsonfunctions", Order: -1, Syntax: restateArrows, Node: parseTableDocument, Expression: convertAggregated,
 		Functions: scalarFunctions(
-			jsonEditor("json_set", jsondoc.Path.Set), jsonEditor("json_insert", jsondoc.Path.Insert),
-			jsonEditor("json_replace", jsondoc.Path.Replace), jsonEditor("json_array_append", jsondoc.Path.ArrayAppend),
-			jsonEditor("json_array_insert", jsondoc.Path.ArrayInsert), merge, merge.named("json_merge"),
+			jsonEditor("json_set", jsondoc.Path.Set),
+			jsonEditor("json_insert", jsondoc.Path.Insert),
+			jsonEditor("json_replace", jsondoc.Path.Replace),
+			jsonEditor("json_array_append", jsondoc.Path.ArrayAppend),
+			jsonEditor("json_array_insert", jsondoc.Path.ArrayInsert),
+			merge,
+			merge.named("json_merge"),
 			jsonMeasure("json_type", types.LongText, func(v jsondoc.Value) any { return jsondoc.TypeName(v) }),
 			jsonMeasure("json_depth", types.Int64, func(v jsondoc.Value) any { return int64(jsondoc.Depth(v)) }),
 			jsonMeasure("json_pretty", types.LongText, func(v jsondoc.Value) any { return jsondoc.Pretty(v) }),
-			jsonMeasure("json_length", types.Int64, jsonLength), jsonMeasure("json_keys", types.JSON, jsonKeys),
+			jsonMeasure("json_length", types.Int64, jsonLength),
+			jsonMeasure("json_keys", types.JSON, jsonKeys),
 			scalarFunction{name: "json_array", maxArgs: manyArgs, typ: document, eval: jsonArray, takesNull: true},
 			scalarFunction{
 				name: "json_object", maxArgs: manyArgs, typ: document, eval: jsonObject, takesNull: true, separator: ",",
@@ -46,10 +57,35 @@ func init() {
 			scalarFunction{
 				name: "json_merge_patch", minArgs: 2, maxArgs: manyArgs, typ: document, eval: jsonMergePatch, takesNull: true,
 			},
-			scalarFunction{name: "json_search", minArgs: 3, maxArgs: manyArgs, typ: document, eval: jsonSearch, takesNull: true},
-			scalarFunction{name: "json_contains", minArgs: 2, maxArgs: 3, typ: returns(types.Boolean), eval: jsonContains},
-			scalarFunction{name: "json_overlaps", minArgs: 2, maxArgs: 2, typ: returns(types.Boolean), eval: jsonContains},
-			scalarFunction{name: "json_contains_path", minArgs: 3, maxArgs: manyArgs, typ: number, eval: jsonContainsPath},
+			scalarFunction{
+				name:      "json_search",
+				minArgs:   3,
+				maxArgs:   manyArgs,
+				typ:       document,
+				eval:      jsonSearch,
+				takesNull: true,
+			},
+			scalarFunction{
+				name:    "json_contains",
+				minArgs: 2,
+				maxArgs: 3,
+				typ:     returns(types.Boolean),
+				eval:    jsonContains,
+			},
+			scalarFunction{
+				name:    "json_overlaps",
+				minArgs: 2,
+				maxArgs: 2,
+				typ:     returns(types.Boolean),
+				eval:    jsonContains,
+			},
+			scalarFunction{
+				name:    "json_contains_path",
+				minArgs: 3,
+				maxArgs: manyArgs,
+				typ:     number,
+				eval:    jsonContainsPath,
+			},
 			scalarFunction{name: "json_valid", minArgs: 1, maxArgs: 1, typ: returns(types.Boolean), eval: jsonValid},
 			scalarFunction{name: "json_quote", minArgs: 1, maxArgs: 1, typ: text, eval: jsonQuote},
 			scalarFunction{name: "json_unquote", minArgs: 1, maxArgs: 1, typ: text, eval: jsonUnquote},
@@ -90,8 +126,17 @@ func parseTableDocument(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tr
 		return node, transform.SameTree, nil
 	}
 	parsed := *table
-	parsed.DataExpr = scalarFunction{name: "json_table", minArgs: 1, maxArgs: 1, typ: returns(types.JSON), eval: castToJSON}.
-		of(ctx, table.DataExpr)
+	parsed.DataExpr = scalarFunction{
+		name:    "json_table",
+		minArgs: 1,
+		maxArgs: 1,
+		typ:     returns(types.JSON),
+		eval:    castToJSON,
+	}.
+		of(
+			ctx,
+			table.DataExpr,
+		)
 	return &parsed, transform.NewTree, nil
 }
 
@@ -106,7 +151,8 @@ func convertAggregated(ctx *sql.Context, e sql.Expression) (sql.Expression, tran
 	if _, hasKey := e.(*aggregation.JSONObjectAgg); hasKey {
 		last = 1
 	}
-	if typ := children[last].Type(ctx); !isMoment(typ) && !types.IsEnum(typ) && !types.IsSet(typ) && !types.IsBinaryType(typ) ||
+	if typ := children[last].Type(ctx); !isMoment(typ) && !types.IsEnum(typ) && !types.IsSet(typ) &&
+		!types.IsBinaryType(typ) ||
 		types.IsJSON(typ) {
 		return e, transform.SameTree, nil
 	}

@@ -48,6 +48,10 @@ func WireValue(ctx *sql.Context, typ sql.Type, dst []byte, value any) (sqltypes.
 		}
 		value = operand{v, typ}.text(ctx)
 	case sql.JSONWrapper:
+		if stored, ok := v.(*jsondoc.Stored); ok && types.IsJSON(typ) {
+			text, err := stored.AppendText(dst)
+			return sqltypes.MakeTrusted(sqltypes.TypeJSON, text), err
+		}
 		if types.IsJSON(typ) {
 			document, err := v.ToInterface(ctx)
 			return sqltypes.MakeTrusted(sqltypes.TypeJSON, jsondoc.Append(dst, document)), err
@@ -279,11 +283,11 @@ func timeValue(d time.Duration) types.Timespan {
 // fractionDigits says how many digits of a second an argument can have, when it is read as a date, a TIME or a number.
 func fractionDigits(ctx *sql.Context, e sql.Expression) int {
 	if literal, ok := constantOperand(ctx, e); ok && literal.isText() {
-		if date, ok := literal.parseDate(ctx); ok {
-			return date.Digits
-		}
 		if clock, ok := literal.parseTime(ctx); ok && !clock.Truncated {
 			return clock.Digits
+		}
+		if date, ok := literal.parseDate(ctx); ok {
+			return date.Digits
 		}
 	}
 	switch typ := e.Type(ctx).(type) {

@@ -65,6 +65,9 @@ func (c *scalarCall) Type(*sql.Context) sql.Type   { return c.typ }
 func (c *scalarCall) IsNullable(*sql.Context) bool { return true }
 func (c *scalarCall) Children() []sql.Expression   { return c.args }
 
+// Operator tells calls apart when the engine looks for an index on an expression, where it goes by their Go types.
+func (c *scalarCall) Operator() string { return c.function.name + c.function.layout }
+
 func (c *scalarCall) IsNonDeterministic() bool { return c.function.readsClock }
 
 func (c *scalarCall) Resolved() bool {

@@ -24,9 +24,20 @@ func init() {
 	Register(Correction{
 		Name: "timezone", Expression: replaceNow, Node: sortByInstants,
 		Functions: append(scalarFunctions(
-			clockFunction("sysdate", clockDigitsType), clockFunction("utc_timestamp", clockDigitsType),
-			clockFunction("curtime", clockType), clockFunction("current_time", clockType), clockFunction("utc_time", clockType),
-			clockFunction("curdate", dateType), clockFunction("current_date", dateType), clockFunction("utc_date", dateType),
+			clockFunction("sysdate", clockDigitsType),
+			clockFunction("utc_timestamp", clockDigitsType),
+			clockFunction(
+				"curtime",
+				clockType,
+			),
+			clockFunction("current_time", clockType),
+			clockFunction("utc_time", clockType),
+			clockFunction(
+				"curdate",
+				dateType,
+			),
+			clockFunction("current_date", dateType),
+			clockFunction("utc_date", dateType),
 			scalarFunction{name: "from_unixtime", minArgs: 1, maxArgs: 2, typ: fromUnixTimeType, eval: fromUnixTime},
 			scalarFunction{name: "convert_tz", minArgs: 3, maxArgs: 3, eval: convertZone,
 				typ: func(ctx *sql.Context, args []sql.Expression) sql.Type { return datetimeLike(ctx, args[:1]) }},
@@ -58,7 +69,12 @@ func (zoneType) Convert(_ context.Context, value any) (any, sql.ConvertInRange, 
 	switch zone, ok := calendar.Zone(name); {
 	case !ok:
 		const erUnknownTimeZone = 1298
-		return nil, sql.InRange, mysql.NewSQLError(erUnknownTimeZone, "HY000", "Unknown or incorrect time zone: '%.64s'", name)
+		return nil, sql.InRange, mysql.NewSQLError(
+			erUnknownTimeZone,
+			"HY000",
+			"Unknown or incorrect time zone: '%.64s'",
+			name,
+		)
 	case zone == time.UTC && name != "UTC":
 		return utcOffset, sql.InRange, nil
 	default:

@@ -94,7 +94,8 @@ func DaysIn(year int, month time.Month) int {
 
 // Date reports false for a day that the calendar lacks.
 func Date(year, month, day int) (time.Time, bool) {
-	exists := year >= 0 && year <= maxYear && month >= 1 && month <= 12 && day >= 1 && day <= DaysIn(year, time.Month(month))
+	exists := year >= 0 && year <= maxYear && month >= 1 && month <= 12 && day >= 1 &&
+		day <= DaysIn(year, time.Month(month))
 	return time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC), exists
 }
 

@@ -89,7 +89,11 @@ func (v *View) Admit(wall time.Time) (time.Time, error) {
 	const recent = time.Minute
 	switch first, last := Instants(wall, v.Zone()); {
 	case first.Unix() < 1 || first.Unix() > math.MaxInt32:
-		return wall, fmt.Errorf("%s in time zone %s is outside the range of a TIMESTAMP", wall.Format(time.DateTime), v.Zone())
+		return wall, fmt.Errorf(
+			"%s in time zone %s is outside the range of a TIMESTAMP",
+			wall.Format(time.DateTime),
+			v.Zone(),
+		)
 	case !Wall(first, v.Zone()).Equal(wall):
 		return wall, fmt.Errorf("the clocks of time zone %s skip %s", v.Zone(), wall.Format(time.DateTime))
 	case first.Equal(last):

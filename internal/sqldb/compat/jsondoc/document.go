@@ -37,7 +37,11 @@ func (d Document) ToInterface(context.Context) (any, error) { return d.Value, ni
 func (d Document) Clone(context.Context) sql.JSONWrapper { return d }
 
 // JsonType implements types.ComparableJSON.
-func (d Document) JsonType(context.Context) (string, error) { return TypeName(d.Value), nil } //nolint:revive // the engine's name
+func (d Document) JsonType(
+	context.Context,
+) (string, error) {
+	return TypeName(d.Value), nil
+} //nolint:revive // the engine's name
 
 // Compare implements types.ComparableJSON.
 func (d Document) Compare(ctx context.Context, other any) (_ int, err error) {

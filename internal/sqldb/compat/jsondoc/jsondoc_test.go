@@ -9,6 +9,7 @@ import (
 func FuzzDocumentsAndPaths(f *testing.F) {
 	f.Add(`{"a": [1.0, 18446744073709551615, -0.0, 1e21, 1e-7], "b c": "\u0001<"}`, `$.a[last-1]`)
 	f.Add(`[[1], {"a": {"a": null}}]`, `$**.a[0 to 2]`)
+	f.Add(`{"aa": {"zz": 1.0, "y": []}, "b": [{}, true, 2.50]}`, `$.*`)
 	f.Add(`{"a": 1}`, `$."a"[0][0]`)
 	f.Fuzz(func(t *testing.T, text, pathText string) {
 		value, err := Parse(text)
@@ -19,6 +20,11 @@ func FuzzDocumentsAndPaths(f *testing.F) {
 		stored, err := Marshal(value)
 		require.NoError(t, err)
 		require.Equal(t, printed, NewStored(stored).String())
+		reprinted, err := NewStored(stored).AppendText(nil)
+		require.NoError(t, err)
+		require.Equal(t, printed, string(reprinted))
+		_, err = NewStored([]byte(text)).AppendText(nil)
+		require.NoError(t, err)
 
 		path, err := ParsePath(pathText)
 		if err != nil {

@@ -63,7 +63,8 @@ func readNumbers(value Value, number func(string) (Value, error)) (_ Value, err 
 
 func parseNumber(text string) (Value, error) {
 	if !strings.ContainsAny(text, ".eE") {
-		if n, err := strconv.ParseInt(text, 10, 64); err == nil && n <= math.MaxUint32 { // MySQL calls the rest unsigned
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil &&
+			n <= math.MaxUint32 { // MySQL calls the rest unsigned
 			return n, nil
 		}
 		if n, err := strconv.ParseUint(text, 10, 64); err == nil {
@@ -81,7 +82,8 @@ func parseNumber(text string) (Value, error) {
 func storedNumber(text string) (Value, error) {
 	value, err := parseNumber(text)
 	f, isDouble := value.(float64)
-	if !isDouble || strings.ContainsAny(text, "eE") || strings.TrimSuffix(text, ".0") == strconv.FormatFloat(f, 'f', -1, 64) {
+	if !isDouble || strings.ContainsAny(text, "eE") ||
+		strings.TrimSuffix(text, ".0") == strconv.FormatFloat(f, 'f', -1, 64) {
 		return value, err
 	}
 	decimal, _, err := apd.NewFromString(text)
