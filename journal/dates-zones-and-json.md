@@ -47,7 +47,7 @@ Milliseconds for 160,000 rows through the `mysql` client, in three alternating r
 | a filter on `YEAR` and `+ INTERVAL` | 1422, 1384, 1358 | 390, 411, 365 |
 
 The old build sent a document's stored bytes. MySQL's form has spaces and another order of keys, and parsing for that cost over four times as much.
-So a stored text without escapes is now reprinted without being parsed. REPRINT
+So a stored text without escapes is now reprinted without being parsed. That takes 384, 413 and 370 ms, against 174, 204 and 215 for the old build.
 
 ## Dolt
 
