@@ -1,0 +1,67 @@
+package compat
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// An UPDATE or an upsert stores the nearest number that fits its column, and says nothing. That is right only for IGNORE.
+func init() {
+	Register(Correction{Name: "updaterange", Order: orderOfOperators + 1, Node: refuseOutOfRange})
+}
+
+func refuseOutOfRange(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	switch n := node.(type) {
+	case *plan.UpdateSource:
+		if !n.Ignore {
+			return transform.OneNodeExpressions(ctx, n, guardRange)
+		}
+	case *plan.InsertInto:
+		if !n.Ignore && n.OnDupExprs.HasUpdates() {
+			return transform.OneNodeExpressions(ctx, n, guardRange)
+		}
+	}
+	return node, transform.SameTree, nil
+}
+
+func guardRange(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	set, ok := e.(*expression.SetField)
+	if !ok {
+		return e, transform.SameTree, nil
+	}
+	column := set.LeftChild.Type(ctx)
+	isGuard := func(_ *sql.Context, e sql.Expression) bool {
+		_, guarded := e.(*valueInRange)
+		return guarded
+	}
+	if !types.IsInteger(column) && !types.IsFloat(column) || transform.InspectExpr(ctx, set.RightChild, isGuard) {
+		return e, transform.SameTree, nil
+	}
+	return expression.NewSetField(set.LeftChild, &valueInRange{set.RightChild, column}), transform.NewTree, nil
+}
+
+// valueInRange fails for a number that its column cannot hold, and leaves any other fault to the assignment.
+type valueInRange struct {
+	sql.Expression
+	column sql.Type
+}
+
+func (v *valueInRange) Children() []sql.Expression { return []sql.Expression{v.Expression} }
+
+func (v *valueInRange) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &valueInRange{children[0], v.column}, nil
+}
+
+func (v *valueInRange) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := v.Expression.Eval(ctx, row)
+	if value == nil || err != nil {
+		return nil, err
+	}
+	if _, fit, err := v.column.Convert(ctx, value); err == nil && fit != sql.InRange {
+		return nil, sql.ErrValueOutOfRange.New(value, v.column)
+	}
+	return value, nil
+}
