@@ -1,0 +1,177 @@
+package operations_test
+
+import (
+	"archive/tar"
+	"database/sql"
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/provision"
+)
+
+// The README there says what the data holds.
+const (
+	releaseData    = "testdata/1252a5d"
+	releaseCluster = "6tqxudyfj6hj"
+)
+
+func TestDataOfAnEarlierReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	c := openReleaseData(t)
+	nodes, primary := c.Nodes(), c.Node("primary-1")
+	firstPacks := readFirstPacks(t, nodes)
+	start(t, c, nodes...)
+	requireRecordedAnswers(t, nodes...)
+	require.Equal(t, firstPacks, readFirstPacks(t, nodes), "no node may discard its data and copy afresh")
+
+	// A new node copies the old data, and the old nodes collect and restart.
+	added, err := c.Add(config.Standard(1, 1, 2).Nodes[3])
+	require.NoError(t, err)
+	start(t, c, added...)
+	for _, n := range nodes {
+		_, err := n.Client.Collect(t.Context(), httpapi.CollectRequest{Full: true})
+		require.NoError(t, err)
+		require.NoError(t, n.Stop())
+	}
+	start(t, c, nodes...)
+	requireRecordedAnswers(t, c.Nodes()...)
+
+	db := connect(t, primary.DSN("atlas"))
+	_, err = db.Exec("INSERT INTO places VALUES (901, 'place 77', 0, 0, '', POINT(0, 0))")
+	require.ErrorContains(t, err, "1062")
+	for _, statement := range []string{
+		"INSERT INTO ledger.tickets (what) VALUES ('fifth')",
+		"INSERT INTO places VALUES (901, 'new place', 1, 2000, '', POINT(50, 50))",
+		"CALL dolt_merge('edit')",
+	} {
+		_, err := db.Exec(statement)
+		require.NoError(t, err, statement)
+	}
+	requireAnswers(t, []answer{
+		{"SELECT what FROM ledger.tickets WHERE id > 3 ORDER BY id", []string{"fourth", "fifth"}},
+		{"SELECT * FROM atlas.peaks WHERE height > 1500", []string{"901\t2000"}},
+		{"SELECT id FROM atlas.places WHERE ST_Intersects(spot, POINT(50, 50))", []string{"901"}},
+		{"SELECT height FROM atlas.places WHERE id = 2", []string{"75"}},
+	}, c.Nodes()...)
+}
+
+// openReleaseData gives the old data directories new certificates and ports.
+func openReleaseData(t *testing.T) *localcluster.Cluster {
+	c := localtest.Open(t, localcluster.Options{Topology: config.Standard(1, 1, 1)})
+	authority, err := peer.NewAuthority(releaseCluster)
+	require.NoError(t, err)
+	dir := string(c.Dir())
+	require.NoError(t, os.WriteFile(c.Dir().AuthorityCert(), authority.Cert, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "ca-key.pem"), authority.Key, 0o600))
+	for _, n := range c.Nodes() {
+		var written config.Node
+		require.NoError(t, n.Edit(func(cfg *config.Node) error { written = *cfg; return nil }))
+		require.NoError(t, provision.Install(authority, written, n.Config))
+		require.NoError(t, n.Wipe())
+	}
+	unpack(t, filepath.Join(releaseData, "data.tar.zst"), dir)
+	return c
+}
+
+func readFirstPacks(t *testing.T, nodes []*localcluster.Node) (contents [][]byte) {
+	for _, n := range nodes {
+		paths, err := filepath.Glob(filepath.Join(n.Data, "*.pack"))
+		require.NoError(t, err)
+		content, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		contents = append(contents, content)
+	}
+	return contents
+}
+
+func unpack(t *testing.T, path, dir string) {
+	compressed, err := os.Open(path)
+	require.NoError(t, err)
+	defer func() { _ = compressed.Close() }()
+	plain, err := zstd.NewReader(compressed)
+	require.NoError(t, err)
+	defer plain.Close()
+	root, err := os.OpenRoot(dir)
+	require.NoError(t, err)
+	defer func() { _ = root.Close() }()
+	archive := tar.NewReader(plain)
+	for header, err := archive.Next(); err != io.EOF; header, err = archive.Next() {
+		require.NoError(t, err)
+		if header.Typeflag == tar.TypeDir {
+			require.NoError(t, root.MkdirAll(header.Name, 0o750))
+			continue
+		}
+		content, err := io.ReadAll(archive)
+		require.NoError(t, err)
+		require.NoError(t, root.WriteFile(header.Name, content, 0o600))
+	}
+}
+
+// answer has each row as the mysql client prints it, with tabs between the values.
+type answer struct {
+	Query string
+	Rows  []string
+}
+
+func requireRecordedAnswers(t *testing.T, nodes ...*localcluster.Node) {
+	t.Helper()
+	recorded, err := os.ReadFile(filepath.Join(releaseData, "answers.json"))
+	require.NoError(t, err)
+	var answers []answer
+	require.NoError(t, json.Unmarshal(recorded, &answers))
+	requireAnswers(t, answers, nodes...)
+}
+
+// requireAnswers also verifies each node.
+func requireAnswers(t *testing.T, answers []answer, nodes ...*localcluster.Node) {
+	t.Helper()
+	for _, n := range nodes {
+		db := connect(t, n.DSN("atlas"))
+		eventually(t, func(c *assert.CollectT) {
+			for _, want := range answers {
+				assert.Equal(c, want.Rows, rowsAsText(c, db, want.Query), "%s: %s", n.Name, want.Query)
+			}
+		})
+		verified, err := n.Client.Verify(t.Context(), func(httpapi.Progress) {})
+		require.NoError(t, err)
+		require.Empty(t, verified.Problems, n.Name)
+		require.Zero(t, verified.Repaired, n.Name)
+	}
+}
+
+func rowsAsText(t require.TestingT, db *sql.DB, query string) (lines []string) {
+	rows, err := db.Query(query)
+	require.NoError(t, err, query)
+	defer func() { _ = rows.Close() }()
+	columns, err := rows.Columns()
+	require.NoError(t, err)
+	values, targets := make([]sql.NullString, len(columns)), make([]any, len(columns))
+	for i := range values {
+		targets[i] = &values[i]
+	}
+	for rows.Next() {
+		require.NoError(t, rows.Scan(targets...))
+		texts := make([]string, len(values))
+		for i, value := range values {
+			if texts[i] = value.String; !value.Valid {
+				texts[i] = "NULL"
+			}
+		}
+		lines = append(lines, strings.Join(texts, "\t"))
+	}
+	require.NoError(t, rows.Err(), query)
+	return lines
+}
