@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -91,7 +92,7 @@ func (t castTarget) conversion(ctx *sql.Context) (sql.Type, func(*formulaArgs) a
 	const floatBits = 24
 	switch {
 	case t.name == "signed":
-		return types.Int64, func(a *formulaArgs) any { return int64(a.bits(0)) }, nil //nolint:gosec // it wraps in MySQL
+		return types.Int64, toSigned, nil
 	case t.name == "unsigned":
 		return types.Uint64, toUnsigned, nil
 	case t.name == "float" && t.length <= floatBits:
@@ -116,7 +117,20 @@ func (t castTarget) conversion(ctx *sql.Context) (sql.Type, func(*formulaArgs) a
 	return types.CreateLongText(charset.DefaultCollation()), t.toText, nil
 }
 
+// roundDate comes before a date's digits are taken, so that no minute has a 60th second.
+func roundDate(a *formulaArgs) {
+	if date, ok := a.values[0].(time.Time); ok {
+		a.values[0] = date.Round(time.Second)
+	}
+}
+
+func toSigned(a *formulaArgs) any {
+	roundDate(a)
+	return int64(a.bits(0)) //nolint:gosec // it wraps in MySQL
+}
+
 func toUnsigned(a *formulaArgs) any {
+	roundDate(a)
 	if types.IsDecimal(a.call.argTypes[0]) && a.decimal(0).Sign() > 0 {
 		if n, fits := coerce.IntegerOf(coerce.Round(a.decimal(0), 0, apd.RoundHalfUp), true); fits {
 			return n

@@ -148,7 +148,7 @@ func (s intervalSum) eval(c *evaluation) (any, error) {
 		return nil, nil
 	}
 	sum, fits := calendar.Add(from.Date, interval)
-	if interval.Months == 0 && sum.Year() == 0 { // MySQL counts no days in that year
+	if interval.Months == 0 && sum.Year() == 0 && from.Date.Year() > 0 { // MySQL counts no days in that year
 		sum = calendar.Zero
 	}
 	switch {

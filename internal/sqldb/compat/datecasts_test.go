@@ -23,6 +23,7 @@ func TestDatesAndDocumentsAreConverted(t *testing.T) {
 			Want:  `9007199254740993,{"n": 9007199254740993}`,
 		},
 		{Query: "SELECT GROUP_CONCAT(d, j), MAX(d) LIKE '0001%' FROM t", Want: `0001-02-03{"n": 9007199254740993},1`},
+		{Query: "SELECT CAST(TIMESTAMP('2025-06-02 23:59:59.5') AS SIGNED)", Want: "20250603000000"},
 		{Query: "SELECT CAST('25' AS YEAR), CAST(d AS YEAR) FROM t", Want: "2025,NULL"},
 	}...)
 }
