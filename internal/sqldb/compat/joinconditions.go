@@ -10,8 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// When the optimizer moves an inner join below an outer one, it drops those of its conditions that need the outer
-// join's optional side. So such a condition is also tested where no new order can lose it.
+// When the optimizer moves an inner join below an outer one, it may drop conditions of the inner join. So those are also
+// tested where no new order can lose them. If one needs the outer join's optional side, the optimizer may drop that
+// join's conditions too, and the joins are run as loops instead.
 func init() {
 	Register(Correction{
 		Name:  "joinconditions",
@@ -40,6 +41,17 @@ func isLeftJoin(node sql.Node) bool {
 	return ok && join.Op.IsLeftOuter()
 }
 
+// hasUnsafeJoins does not enter derived tables, which are optimized by themselves.
+func hasUnsafeJoins(ctx *sql.Context, node sql.Node) bool {
+	if _, joins := node.(*plan.JoinNode); joins && hasNode(node, isLeftJoin) {
+		if tree, _ := examineJoins(ctx, node); tree.needsLoops {
+			return true
+		}
+	}
+	return !sql.IsOpaque(node) &&
+		slices.ContainsFunc(node.Children(), func(child sql.Node) bool { return hasUnsafeJoins(ctx, child) })
+}
+
 func repeatConditions(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 	if _, joins := node.(*plan.JoinNode); joins {
 		tree, err := examineJoins(ctx, node)
@@ -58,6 +70,8 @@ type examinedJoins struct {
 	optional sql.ColSet
 	// fragile has the conditions that may be lost. They hold for every row of the tree.
 	fragile []sql.Expression
+	// needsLoops is set if an inner join has a condition on an optional column.
+	needsLoops bool
 }
 
 func examineJoins(ctx *sql.Context, node sql.Node) (tree examinedJoins, err error) {
@@ -73,7 +87,7 @@ func examineJoins(ctx *sql.Context, node sql.Node) (tree examinedJoins, err erro
 	if err != nil {
 		return tree, err
 	}
-	tree.optional = left.optional.Union(right.optional)
+	tree.optional, tree.needsLoops = left.optional.Union(right.optional), left.needsLoops || right.needsLoops
 	switch {
 	case isLeftJoin(join):
 		tree.optional, tree.fragile = tree.optional.Union(columnsGivenBy(right.node)), left.fragile
@@ -82,8 +96,9 @@ func examineJoins(ctx *sql.Context, node sql.Node) (tree examinedJoins, err erro
 		}
 	case isInnerJoin(join):
 		own, _ := partition(conjuncts(ctx, join.Filter), func(e sql.Expression) bool {
-			return columnsUsedBy(ctx, e).Intersects(tree.optional) && !hasPart(ctx, e, isVolatileExpression)
+			return !tree.optional.Empty() && !hasPart(ctx, e, isVolatileExpression)
 		})
+		tree.needsLoops = tree.needsLoops || columnsUsedBy(ctx, join.Filter).Intersects(tree.optional)
 		tree.fragile = slices.Concat(left.fragile, right.fragile, own)
 	}
 	tree.node, err = join.WithChildren(ctx, left.node, right.node)

@@ -29,7 +29,9 @@ func withSearches(optimize analyzer.RuleFunc) analyzer.RuleFunc {
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
 		flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
-		if !flags.SubqueryIsSet() && !flags.JoinIsSet() || !isParameterized(ctx, root) {
+		_, updates := root.(*plan.Update) // which needs the engine's own joins
+		isOurs := func(node sql.Node) bool { return isParameterized(ctx, node) || !updates && hasUnsafeJoins(ctx, node) }
+		if !flags.SubqueryIsSet() && !flags.JoinIsSet() || !isOurs(root) {
 			return optimize(ctx, a, root, scope, selector, flags)
 		}
 		var planPart func(*sql.Context, sql.Node) (sql.Node, error)
@@ -37,7 +39,7 @@ func withSearches(optimize analyzer.RuleFunc) analyzer.RuleFunc {
 			if sql.IsOpaque(node) { // which the optimizer comes to by itself
 				return node, nil
 			}
-			if !isParameterized(ctx, node) {
+			if !isOurs(node) {
 				node, _, err = optimize(ctx, a, node, scope, selector, flags)
 				return node, err
 			}
@@ -242,7 +244,7 @@ func asSearch(ctx *sql.Context, filter *plan.Filter) (sql.Node, error) {
 	if inner, ok := source.(*plan.Filter); ok {
 		return asSearch(ctx, filteredBy(ctx, inner, conditions).(*plan.Filter))
 	}
-	if isParameterized(ctx, source) || isVolatile(ctx, source) || hasNode(source, isWorkingTable) {
+	if !isParameterized(ctx, filter) || isParameterized(ctx, source) || isVolatile(ctx, source) || hasNode(source, isWorkingTable) {
 		return filter, nil
 	}
 	hasParameter := func(e sql.Expression) bool { return hasPart(ctx, e, isOfType[*parameter]) }

@@ -107,7 +107,7 @@ func refuseValuesInSubquery(statement sqlparser.Statement) (_ sqlparser.Statemen
 	if insert, ok := statement.(*sqlparser.Insert); ok {
 		eachSyntaxNode(insert.OnDup, func(query *sqlparser.Subquery) {
 			eachSyntaxNode(query, func(*sqlparser.ValuesFuncExpr) {
-				err = Unsupported("VALUES() cannot be used in a subquery; give the new row an alias")
+				err = Unsupported("VALUES() cannot be used in a subquery; put the subquery in INSERT ... SELECT")
 			})
 		})
 	}

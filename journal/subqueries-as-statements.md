@@ -1,0 +1,60 @@
+# Subqueries as statements of their own
+
+## The problem
+
+Ten statements with subqueries were answered wrongly or refused, and two of them deleted the wrong rows. The engine's source showed three
+common causes. It runs a correlated subquery by putting the outer row before each inner row, and each kind of node has to count those columns.
+It turns `EXISTS` into a join after looking only at filters. And its planner finds aggregates by how they print.
+
+## Options
+
+- **Hide the unsafe shapes from the rules that unnest.** We already did so for `IN`. It leaves the counting of columns, which is what fails
+  beside windows, in `GROUP_CONCAT` and in lateral joins. Not built.
+- **Put the outer values in as literals, and plan again for each row.** That would use indexes for ranges too, but costs a planning for each row. Not built.
+- **Plan each subquery once, as a statement with parameters.** Chosen. The outer plan sees a function of some columns, which its rules handle well.
+  The price is that the optimizer cannot search for a parameter, and that its joins keep rows between runs, so we plan those parts ourselves.
+
+## Speed
+
+Two tables of 100,000 rows in memory, through the MySQL driver, on a busy 32-core machine. Each figure is one warm run, and repeats differed by
+up to a half, so only the large ratios mean anything. The middle column lacks the step that lists a subquery's keys.
+
+| Milliseconds | Before | First version | Now |
+|---|---|---|---|
+| `EXISTS` on an indexed key, all rows | 121 | 207 | 258 |
+| `IN` on an indexed key, all rows | 742 | 225 | 276 |
+| `EXISTS` for one outer row | 18 | 20 | 0.7 |
+| `EXISTS` that an index narrows to 100 rows | 76 | 56 | 1.5 |
+| `IN` that an index narrows to 100 rows | 2.1 | 58 | 2.7 |
+| `EXISTS` over a join, 100 rows | 6.7 | 1,560 | 3.9 |
+| `EXISTS` with a `>` besides its key | 528 | 843 | 1,058 |
+| `EXISTS` above a left join | 272 | 630 | 822 |
+| A correlated `COUNT(*)` on an index | 1,283 | 811 | 972 |
+| The same without an index, 100 outer rows | 3,709 | 51 | 66 |
+
+Running a subquery for each outer row was 200 times slower where the inner side is small, which is why its keys are now listed first.
+The two shapes that are no longer joins stay two to three times slower. We kept that, since the engine's join planner proved unsound around outer joins.
+
+## Wrong guesses
+
+- We meant to respell a subquery's aggregates and restore them after planning. The check of `ONLY_FULL_GROUP_BY` goes by the old spelling and
+  refused the result, so the tags now stay, and only where the statement has two aggregates of one name.
+- To let `HAVING SUM(b.x + 1)` find its column, we first added `FIRST(b.x)` to the clause. The planner notes only the first such column.
+  Passing the condition through `ORDER BY` works.
+- Giving `CREATE TABLE AS` an empty list of columns fixed their nullability, and broke defaults that are expressions.
+
+## What the generator found
+
+Of about 90,000 generated statements, those that differed showed faults that need no subquery: the join planner dropped conditions around
+outer joins (an inner join on an optional column now runs as a loop), `WHERE` was moved into the optional side of one, and `CREATE TABLE AS` made optional columns `NOT NULL`.
+
+MySQL 9.6 is an imperfect judge here. About one seed in 30 crashes it. It drops the `LIMIT` of an `EXISTS` from a view, gives rows for a correlated
+`INTERSECT` whose sides share none, and answers some views differently from their own queries. So the comparison takes only answers that
+MySQL gives both with and without its rewrites, and the generator avoids the first two. A long run still shows a few differences in 10,000, to be read one by one.
+For a text against a `DATE`, and an `ENUM` against an integer, MySQL's `IN` disagrees with its own `=`; ours follows `=`.
+
+To compare again, start a MySQL that is restarted when it ends, and run:
+
+```sh
+RELAYCHAIN_TEST_MYSQL=127.0.0.1:3306 go test -tags gms_pure_go ./internal/sqldb/compat -run SubqueriesAgainstMySQL -subquery-seeds 1000
+```
