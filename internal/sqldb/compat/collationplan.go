@@ -51,28 +51,33 @@ func (c computed) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform
 	return node, transform.SameTree, nil
 }
 
-// mendExpressions also keeps the ids of a node's results, some of which the engine drops when their arguments change.
 func (c computed) mendExpressions(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	before := node.(sql.Expressioner).Expressions()
-	after, same, err := transform.Exprs(ctx, before, c.mendExpression)
+	node, same, err := keepingIDs(ctx, node, c.mendExpression)
 	if err != nil {
 		return nil, same, err
 	}
-	for i, e := range before {
-		named, ok := e.(sql.IdExpression)
-		if !ok {
-			continue
-		}
-		c.note(named.Id(), computedText{after[i].Type(ctx), c.coercibility(ctx, after[i])})
-		if same == transform.NewTree {
-			after[i] = after[i].(sql.IdExpression).WithId(named.Id())
-		}
-		if alias, ok := e.(*expression.Alias); ok && same == transform.NewTree && alias.Unreferencable() {
-			after[i] = after[i].(*expression.Alias).AsUnreferencable()
+	for _, e := range node.(sql.Expressioner).Expressions() {
+		if named, ok := e.(sql.IdExpression); ok {
+			c.note(named.Id(), computedText{e.Type(ctx), c.coercibility(ctx, e)})
 		}
 	}
-	if same == transform.SameTree {
-		return node, same, nil
+	return node, same, nil
+}
+
+// keepingIDs rewrites a node's expressions. The engine drops the ids of some results when their arguments change.
+func keepingIDs(ctx *sql.Context, node sql.Node, rewrite transform.ExprFunc) (sql.Node, transform.TreeIdentity, error) {
+	before := node.(sql.Expressioner).Expressions()
+	after, same, err := transform.Exprs(ctx, before, rewrite)
+	if same == transform.SameTree || err != nil {
+		return node, same, err
+	}
+	for i, e := range before {
+		if named, ok := e.(sql.IdExpression); ok {
+			after[i] = after[i].(sql.IdExpression).WithId(named.Id())
+		}
+		if alias, ok := e.(*expression.Alias); ok && alias.Unreferencable() {
+			after[i] = after[i].(*expression.Alias).AsUnreferencable()
+		}
 	}
 	node, err = node.(sql.Expressioner).WithExpressions(ctx, after...)
 	return node, same, err

@@ -120,14 +120,8 @@ func castToJSON(c *evaluation) (any, error) {
 	return jsondoc.Document{Value: value}, err
 }
 
-// textFunctions read all their arguments as texts, but for counts and positions.
-var textFunctions = strings.Fields(`ascii bit_length char_length character_length concat concat_ws crc32 find_in_set
-	group_concat hex insert instr lcase left length locate lower lpad ltrim md5 mid octet_length quote regexp_instr
-	regexp_like regexp_replace regexp_substr repeat replace reverse right rpad rtrim sha sha1 sha2 strcmp substr substring
-	substring_index to_base64 trim ucase upper`)
-
-var numberFunctions = strings.Fields(`abs acos asin atan atan2 ceil ceiling cos degrees exp floor format ln log log10 log2
-	mod point pow power radians round sign sin sqrt tan truncate`)
+// textFunctions are those of the engine's that read their arguments as texts. A formula converts its own.
+var textFunctions = strings.Fields(`group_concat regexp_instr regexp_like regexp_replace regexp_substr`)
 
 // convertOperands spells out the conversion of a date or a document that stands where a text or a number is wanted.
 func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
@@ -151,23 +145,12 @@ func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transf
 
 func wantedOperands(ctx *sql.Context, e sql.Expression) *scalarFunction {
 	switch e := e.(type) {
-	case *expression.Like, *function.Trim:
+	case *expression.Like:
 		return &operandAsText
-	case *expression.Arithmetic, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.BitOp,
-		*expression.UnaryMinus:
-		return &operandAsNumber
-	case *expression.Convert:
-		if types.IsText(e.Type(ctx)) {
-			return &operandAsText
-		} else if types.IsInteger(e.Type(ctx)) && types.IsTime(e.Child.Type(ctx)) {
-			return &operandAsInteger
-		} else if types.IsNumber(e.Type(ctx)) {
-			return &operandAsExactNumber
-		}
 	case sql.FunctionExpression:
 		if slices.Contains(textFunctions, e.FunctionName()) {
 			return &operandAsText
-		} else if slices.Contains(numberFunctions, e.FunctionName()) {
+		} else if e.FunctionName() == "point" {
 			return &operandAsNumber
 		}
 	}
@@ -189,10 +172,6 @@ var (
 			}
 			return numberValue(c)
 		},
-	}
-	// operandAsExactNumber keeps all the digits of a number in a document, which arithmetic does not.
-	operandAsExactNumber = scalarFunction{
-		name: "as_number", minArgs: 1, maxArgs: 1, typ: returns(types.InternalDecimalType), eval: numberValue,
 	}
 )
 

@@ -110,3 +110,30 @@ func TestTwoDashesNeedASpaceToStartAComment(t *testing.T) {
 		compattest.Case{Query: "SELECT 6//2", Want: "error: 1064"},
 	)
 }
+
+func TestAnUpdateStaysInRange(t *testing.T) {
+	compattest.Corrects(t, []string{"CREATE TABLE t (id INT PRIMARY KEY, n TINYINT, u INT UNSIGNED)", "INSERT INTO t VALUES (1, 1, 1)"},
+		compattest.Case{Query: "UPDATE t SET n = 300", Want: "error: 1264"},
+		compattest.Case{Query: "UPDATE t SET n = 300 WHERE id = 1", Want: "error: 1264"},
+		compattest.Case{Query: "UPDATE t SET u = ? WHERE id = 1", Args: []any{-1}, Want: "error: 1264"},
+		compattest.Case{Query: "UPDATE t JOIN t o ON o.id = t.id SET t.n = o.n * 200", Want: "error: 1264"},
+		compattest.Case{Query: "INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE n = -300", Want: "error: 1264"},
+		compattest.Case{Setup: []string{"UPDATE IGNORE t SET n = 300, u = -1"}, Query: "SELECT n, u FROM t", Want: "127,0"},
+	)
+}
+
+func TestARecursionKeepsItsDates(t *testing.T) {
+	const days = "WITH RECURSIVE r AS (SELECT DATE('2024-01-01') d UNION ALL SELECT d + INTERVAL 1 DAY FROM r WHERE d < '2024-01-02') "
+	compattest.Corrects(t, nil,
+		compattest.Case{Query: days + "SELECT * FROM r", Want: "2024-01-01; 2024-01-02"},
+		compattest.Case{Query: days + "SELECT d, CONCAT(d) AS c, COUNT(*) FROM r GROUP BY d ORDER BY c LIMIT 1", Want: "2024-01-01,2024-01-01,1"},
+	)
+}
+
+func TestADroppedColumnLeavesItsIndexes(t *testing.T) {
+	setup := []string{"CREATE TABLE t (a INT, b INT, UNIQUE KEY (a, b))", "INSERT INTO t VALUES (1, 1)"}
+	compattest.Run(t, setup,
+		compattest.Case{Setup: []string{"ALTER TABLE t DROP COLUMN b"}, Query: "INSERT INTO t VALUES (1)", Want: "error: 1062"},
+		compattest.Case{Setup: []string{"INSERT INTO t VALUES (1, 2)"}, Query: "ALTER TABLE t DROP COLUMN b", Want: "error: 1062"},
+	)
+}

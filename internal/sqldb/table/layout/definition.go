@@ -204,11 +204,20 @@ func addKeylessColumns(message *serial.Schema) {
 	message.Clustered.ValueColumns = hidden(keylessCopies, SystemTags+5001, tuple.Uint64)
 }
 
-// DropColumn removes a column and, as Dolt does, every index that has it.
+// DropColumn removes a column, also from each index that has it. An index goes with its last column.
 func (d *Definition) DropColumn(position int) {
 	tag := d.Columns[position].Tag
 	d.Columns = slices.Delete(d.Columns, position, position+1)
-	d.Indexes = slices.DeleteFunc(d.Indexes, func(ix IndexDefinition) bool { return slices.Contains(ix.Tags, tag) })
+	for i := range d.Indexes {
+		index := &d.Indexes[i]
+		if at := slices.Index(index.Tags, tag); at >= 0 {
+			index.Tags = slices.Delete(slices.Clone(index.Tags), at, at+1)
+			if at < len(index.PrefixLengths) {
+				index.PrefixLengths = slices.Delete(slices.Clone(index.PrefixLengths), at, at+1)
+			}
+		}
+	}
+	d.Indexes = slices.DeleteFunc(d.Indexes, func(index IndexDefinition) bool { return len(index.Tags) == 0 })
 }
 
 // FitPrefixes drops the prefix lengths that no longer shorten a column whose type has changed.
