@@ -66,11 +66,11 @@ func resultsOfCase(c *expression.Case) (results []sql.Expression) {
 	return results
 }
 
-// asBranches is ofOneType, except that an integer beside a decimal is shown without places, as by MySQL's IF and CASE.
+// asBranches is ofOneType, except that a number is shown with its own places, as by MySQL's IF and CASE.
 func asBranches(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 	converted := ofOneType(ctx, results...)
 	for i, e := range converted {
-		if c, ok := e.(*cast); ok && types.IsDecimal(c.typ) && types.IsInteger(results[i].Type(ctx)) {
+		if c, ok := e.(*cast); ok && types.IsDecimal(c.typ) {
 			converted[i] = &cast{c.UnaryExpressionStub, types.InternalDecimalType}
 		}
 	}

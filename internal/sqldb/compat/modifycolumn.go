@@ -120,6 +120,10 @@ func (m *modifiedValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, sql.ErrInsertIntoNonNullableProvidedNull.New(m.column.Name)
 	case from.String() == m.column.Type.String() && from.Equals(m.column.Type) && !types.IsGeometry(from):
 		return value, nil
+	case isMoment(m.column.Type) && types.IsText(from) && value != nil:
+		if value, err = ForColumn(ctx, value, from, m.column.Type); err == nil {
+			value, err = coerce.ForColumn(ctx, value, m.column.Type, m.column.Type)
+		}
 	default:
 		value, err = coerce.ForColumn(ctx, value, from, m.column.Type)
 	}

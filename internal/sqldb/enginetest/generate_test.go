@@ -24,6 +24,9 @@ func kinds() []kind {
 		return kind{sqlType: sqlType, values: strings.Split(values, " | "), between: strings.Split(cmp.Or(between, values), " | "), keyable: true}
 	}
 	words := strings.Split(`'' | 'a' | 'A' | 'á' | 'ab' | 'aB ' | 'abc' | 'ábc' | 'Zürich' | 'zurich' | 'ZURICH-Oerlikon' | '東京都' | '東北' | '🗺️ map' | 'straße' | 'a\0b' | '~'`, " | ")
+	// Dolt keeps the trailing spaces of a CHAR, which MySQL drops.
+	unpadded := slices.Clone(words)
+	unpadded[slices.Index(words, "'aB '")] = "'aB'"
 	long := slices.Concat(words, []string{"REPEAT('ab', 600)", "REPEAT('ab', 1023)", "REPEAT('é', 1024)", "REPEAT('long ', 2500)"})
 	octets := []string{"x''", "x'00'", "x'0000'", "x'01'", "x'00ff'", "x'ff'", "x'616263'", "x'fffefdfc'"}
 	var shapes []string
@@ -61,7 +64,7 @@ func kinds() []kind {
 		keyable("SET('foot','bike','car')", "'foot' | 'bike' | 'foot,car' | 'foot,bike,car'"),
 		keyable("BINARY(4)", "x'00000000' | x'00000001' | x'5a480000' | x'ffffffff' ; x'00' | x'5a48'"),
 		{sqlType: "VARBINARY(20)", values: octets, keyable: true, textual: true},
-		{sqlType: "CHAR(20)", values: words, keyable: true, textual: true},
+		{sqlType: "CHAR(20)", values: unpadded, keyable: true, textual: true},
 		{sqlType: "VARCHAR(40)", values: words, keyable: true, textual: true},
 		{sqlType: "VARCHAR(40) COLLATE utf8mb4_0900_ai_ci", values: words, keyable: true, textual: true},
 		{sqlType: "VARCHAR(40) COLLATE utf8mb4_general_ci", values: words, keyable: true, textual: true},

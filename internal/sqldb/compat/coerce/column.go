@@ -84,6 +84,8 @@ func errUnfit(ctx *sql.Context, value any, from, to sql.Type) error {
 func prepare(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 	counted := types.IsNumber(from) || types.IsYear(from) || types.IsBit(from)
 	switch {
+	case types.IsDateType(to) && hasFraction(value):
+		return value.(time.Time).Round(time.Second), nil
 	case types.IsGeometry(to), types.IsJSON(from) && types.IsJSON(to), types.IsTime(from) && types.IsTime(to):
 		return value, nil
 	case types.IsBit(from) && types.IsText(to) && !types.IsTextBlob(to):
@@ -118,7 +120,7 @@ func prepare(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 		document, err := jsondoc.Parse(text)
 		return jsondoc.Document{Value: document}, err
 	}
-	if IsMember(to) && IsMember(from) && !hasMembers(ctx, to, text) {
+	if (types.IsSet(to) || types.IsEnum(to) && IsMember(from)) && !hasMembers(ctx, to, text) {
 		if _, numeral := prefix(leadingInteger, text); numeral { // which MySQL would take for the place of a member
 			return nil, errNotConverted(from, to)
 		}
@@ -145,7 +147,10 @@ func isTemporal(typ sql.Type) bool { return types.IsTime(typ) || types.IsTimespa
 func hasMembers(ctx *sql.Context, typ sql.Type, text string) bool {
 	names, members := []string{text}, typ.(interface{ Values() []string }).Values()
 	if types.IsSet(typ) {
-		names = strings.FieldsFunc(text, func(r rune) bool { return r == ',' })
+		if text = strings.TrimRight(text, " "); text == "" {
+			return true
+		}
+		names = strings.Split(text, ",")
 	}
 	comparer := types.CreateLongText(typ.(sql.TypeWithCollation).Collation())
 	for _, name := range names {
@@ -182,6 +187,9 @@ func prepareNumber(ctx *sql.Context, value any, from, to sql.Type) (any, error) 
 	whole, fits := IntegerOf(Round(n.Decimal(ctx), 0, apd.RoundHalfUp), ClassOf(to) != Signed)
 	if !fits {
 		return nil, errUnfit(ctx, value, from, to)
+	}
+	if name := fmt.Sprint(whole); types.IsEnum(to) && hasMembers(ctx, to, name) {
+		return name, nil
 	}
 	if types.IsEnum(to) && whole == int64(0) || types.IsEnum(to) && whole == uint64(0) { // MySQL stores a value that is no member
 		return nil, errNotConverted(from, to)
