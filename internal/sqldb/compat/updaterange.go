@@ -8,26 +8,31 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// An UPDATE or an upsert stores the nearest number that fits its column, and says nothing. That is right only for IGNORE.
+// An UPDATE or an upsert stores the nearest number that fits its column, and says nothing. That is right only for IGNORE,
+// and even then a negative number wraps around in an unsigned column.
 func init() {
 	Register(Correction{Name: "updaterange", Order: orderOfOperators + 1, Node: refuseOutOfRange})
 }
 
 func refuseOutOfRange(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	var ignore bool
 	switch n := node.(type) {
 	case *plan.UpdateSource:
-		if !n.Ignore {
-			return transform.OneNodeExpressions(ctx, n, guardRange)
-		}
+		ignore = n.Ignore
 	case *plan.InsertInto:
-		if !n.Ignore && n.OnDupExprs.HasUpdates() {
-			return transform.OneNodeExpressions(ctx, n, guardRange)
+		if ignore = n.Ignore; !n.OnDupExprs.HasUpdates() {
+			return node, transform.SameTree, nil
 		}
+	default:
+		return node, transform.SameTree, nil
 	}
-	return node, transform.SameTree, nil
+	return transform.OneNodeExpressions(ctx, node,
+		func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			return guardRange(ctx, e, ignore)
+		})
 }
 
-func guardRange(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+func guardRange(ctx *sql.Context, e sql.Expression, ignore bool) (sql.Expression, transform.TreeIdentity, error) {
 	set, ok := e.(*expression.SetField)
 	if !ok {
 		return e, transform.SameTree, nil
@@ -40,19 +45,20 @@ func guardRange(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.T
 	if !types.IsInteger(column) && !types.IsFloat(column) || transform.InspectExpr(ctx, set.RightChild, isGuard) {
 		return e, transform.SameTree, nil
 	}
-	return expression.NewSetField(set.LeftChild, &valueInRange{set.RightChild, column}), transform.NewTree, nil
+	return expression.NewSetField(set.LeftChild, &valueInRange{set.RightChild, column, ignore}), transform.NewTree, nil
 }
 
 // valueInRange fails for a number that its column cannot hold, and leaves any other fault to the assignment.
 type valueInRange struct {
 	sql.Expression
 	column sql.Type
+	ignore bool
 }
 
 func (v *valueInRange) Children() []sql.Expression { return []sql.Expression{v.Expression} }
 
 func (v *valueInRange) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &valueInRange{children[0], v.column}, nil
+	return &valueInRange{children[0], v.column, v.ignore}, nil
 }
 
 func (v *valueInRange) Eval(ctx *sql.Context, row sql.Row) (any, error) {
@@ -60,8 +66,12 @@ func (v *valueInRange) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if value == nil || err != nil {
 		return nil, err
 	}
-	if _, fit, err := v.column.Convert(ctx, value); err == nil && fit != sql.InRange {
+	switch _, fit, err := v.column.Convert(ctx, value); {
+	case err != nil || fit == sql.InRange:
+	case !v.ignore:
 		return nil, sql.ErrValueOutOfRange.New(value, v.column)
+	case fit == sql.Underflow && types.IsUnsigned(v.column):
+		return v.column.Zero(), nil
 	}
 	return value, nil
 }
