@@ -46,7 +46,8 @@ The two shapes that are no longer joins stay two to three times slower. We kept 
 ## What the generator found
 
 Of about 90,000 generated statements, those that differed showed faults that need no subquery: the join planner dropped conditions around
-outer joins (an inner join on an optional column now runs as a loop), `WHERE` was moved into the optional side of one, and `CREATE TABLE AS` made optional columns `NOT NULL`.
+outer joins (an inner join on an optional column now runs as a loop), `WHERE` was moved into the optional side of one, a filter took a constant alias for a column of its name,
+and `CREATE TABLE AS` made optional columns `NOT NULL`.
 
 MySQL 9.6 is an imperfect judge here. About one seed in 30 crashes it. It drops the `LIMIT` of an `EXISTS` from a view, gives rows for a correlated
 `INTERSECT` whose sides share none, and answers some views differently from their own queries. So the comparison takes only answers that

@@ -154,3 +154,9 @@ func TestWhereStaysAboveAnOuterJoin(t *testing.T) {
 	compattest.Corrects(t, ownersAndParts,
 		compattest.Case{Query: "SELECT c.id FROM a CROSS JOIN b RIGHT JOIN c ON c.id = b.id WHERE a.id > b.id", Want: ""})
 }
+
+func TestAFilterTellsAConstantFromAColumnOfItsName(t *testing.T) {
+	compattest.Corrects(t, ownersAndParts, compattest.Case{
+		Query: "SELECT y FROM (SELECT 2 AS x, t.x + 1 AS y FROM (SELECT id AS x FROM a) t) v WHERE y <> x", Want: "3",
+	})
+}
