@@ -3,7 +3,6 @@ package peer
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -42,7 +41,7 @@ type Conn struct {
 	// Patience bounds the silence that Receive, and the stall that a send, will bear. Set both before sharing the Conn.
 	Patience time.Duration
 
-	tls      *tls.Conn
+	stream   Stream
 	reader   *bufio.Reader
 	header   [headerSize]byte
 	unwatch  func() bool
@@ -52,19 +51,19 @@ type Conn struct {
 	writer  *bufio.Writer
 }
 
-// newConn wraps a connection whose handshake is done, and closes it when ctx ends.
-func newConn(ctx context.Context, conn *tls.Conn, limit int) *Conn {
-	c := &Conn{Peer: identityOf(conn.ConnectionState().PeerCertificates[0]), Limit: limit, Patience: defaultPatience, tls: conn}
+// newConn frames a stream, and closes it when ctx ends.
+func newConn(ctx context.Context, stream Stream, limit int) *Conn {
+	c := &Conn{Peer: stream.Peer, Limit: limit, Patience: defaultPatience, stream: stream}
 	c.reader = bufio.NewReaderSize(patient{c}, 4<<10)
 	c.writer = bufio.NewWriterSize(patient{c}, bufferSize)
-	c.unwatch = context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	c.unwatch = context.AfterFunc(ctx, func() { _ = stream.socket().Close() })
 	return c
 }
 
 // Close ends the connection at once, and with it any send or receive.
 func (c *Conn) Close() {
 	c.unwatch()
-	_ = c.tls.NetConn().Close() // TLS's own goodbye could block, and frames make it needless
+	_ = c.stream.socket().Close() // TLS's own goodbye could block, and frames make it needless
 }
 
 // Queue adds a frame, whose body is parts joined, to those that Flush will send.
@@ -164,18 +163,18 @@ func (c *Conn) Unexpected(kind Kind) error {
 type patient struct{ *Conn }
 
 func (p patient) Read(b []byte) (int, error) {
-	if err := p.tls.SetDeadline(time.Now().Add(p.Patience)); err != nil {
+	if err := p.stream.SetDeadline(time.Now().Add(p.Patience)); err != nil {
 		return 0, err
 	}
-	return p.tls.Read(b)
+	return p.stream.Read(b)
 }
 
 func (p patient) Write(b []byte) (written int, err error) {
 	for step := range slices.Chunk(b, 256<<10) {
-		if err := p.tls.SetWriteDeadline(time.Now().Add(p.Patience)); err != nil {
+		if err := p.stream.SetWriteDeadline(time.Now().Add(p.Patience)); err != nil {
 			return written, err
 		}
-		n, err := p.tls.Write(step)
+		n, err := p.stream.Write(step)
 		if written += n; err != nil {
 			return written, err
 		}

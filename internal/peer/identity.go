@@ -3,6 +3,7 @@
 package peer
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -36,6 +37,8 @@ type Credentials struct {
 	Roots       *x509.CertPool
 	// GroupSecret is known to the primaries alone.
 	GroupSecret []byte
+	// Connect is nil except in the simulator, where it takes the place of TCP and TLS.
+	Connect func(ctx context.Context, address, service string) (Stream, error)
 }
 
 // NewCredentials reads the cluster's authority and the node's certificate and key, all in PEM.

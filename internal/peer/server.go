@@ -107,15 +107,20 @@ func (s *Server) serve(ctx context.Context, raw *tls.Conn) {
 		_ = raw.NetConn().Close()
 		return
 	}
-	conn := newConn(ctx, raw, MaxRequest)
+	s.ServeStream(ctx, streamOf(raw))
+}
+
+// ServeStream holds the conversation on one stream, and then closes it.
+func (s *Server) ServeStream(ctx context.Context, stream Stream) {
+	conn := newConn(ctx, stream, MaxRequest)
 	defer conn.Close()
-	handler, ok := s.handlers[raw.ConnectionState().NegotiatedProtocol]
+	handler, ok := s.handlers[stream.Service]
 	if !ok {
 		return
 	}
 	if err := handler(ctx, conn); err != nil && conn.Send(kindError, []byte(err.Error())) == nil {
 		// Closing with unread input resets the connection, which could overtake the message.
-		_ = raw.SetReadDeadline(time.Now().Add(time.Second))
-		_, _ = io.Copy(io.Discard, raw.NetConn())
+		_ = stream.SetReadDeadline(time.Now().Add(time.Second))
+		_, _ = io.Copy(io.Discard, stream.socket())
 	}
 }

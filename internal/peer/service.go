@@ -43,11 +43,11 @@ func (e *RemoteError) Is(target error) bool {
 
 // Dial connects to a service. The connection closes when ctx ends.
 func (c *Credentials) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
-	secured, err := c.handshake(ctx, address, service)
+	stream, err := c.handshake(ctx, address, service)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s for %s: %w", address, service.Name, err)
 	}
-	conn := newConn(ctx, secured, MaxFrame)
+	conn := newConn(ctx, stream, MaxFrame)
 	conn.refusals = service.Refusals
 	if !slices.Contains(service.Servers, conn.Peer.Role) {
 		conn.Close()
@@ -56,19 +56,22 @@ func (c *Credentials) Dial(ctx context.Context, address string, service Service)
 	return conn, nil
 }
 
-func (c *Credentials) handshake(ctx context.Context, address string, service Service) (*tls.Conn, error) {
+func (c *Credentials) handshake(ctx context.Context, address string, service Service) (Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	if c.Connect != nil {
+		return c.Connect(ctx, address, service.Name)
+	}
 	raw, err := dialTCP(ctx, address)
 	if err != nil {
-		return nil, err
+		return Stream{}, err
 	}
 	secured := tls.Client(rawio.Wrap(raw), c.tlsConfig(service.Name))
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
-		return nil, err
+		return Stream{}, err
 	}
-	return secured, nil
+	return streamOf(secured), nil
 }
 
 // Method is a service of one request and one reply, on a connection of its own. It is for rare calls.

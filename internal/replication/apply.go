@@ -9,14 +9,13 @@ import (
 	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/rawio"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
 // receiveRecord is the live path. It runs on the goroutine that read the record, and touches no disk but to read.
 func (f *Follower) receiveRecord(ctx context.Context, address string, record store.Record) error {
 	f.mu.Lock()
-	admitted := f.core.Admit(rawio.Uptime(), address, record.Entry)
+	admitted := f.core.Admit(f.opts.Clock(), address, record.Entry)
 	f.mu.Unlock()
 	if !admitted {
 		return nil
@@ -38,7 +37,7 @@ func (f *Follower) receiveRecord(ctx context.Context, address string, record sto
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.core.Applied(rawio.Uptime()) {
+	if f.core.Applied(f.opts.Clock()) {
 		f.publishFreshness()
 	}
 	return nil

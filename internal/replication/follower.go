@@ -41,6 +41,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Problems, if not nil, adds to the status what other parts of the node know.
 	Problems func() []status.Problem
+	// Clock is the machine's uptime. It is nil except in the simulator.
+	Clock func() time.Duration
 }
 
 // Follower is a relay or a replica: it gives a protocol.Follower links, a store and a clock.
@@ -85,6 +87,9 @@ type Follower struct {
 
 // NewFollower returns a follower that does nothing until Run.
 func NewFollower(opts Options) *Follower {
+	if opts.Clock == nil {
+		opts.Clock = rawio.Uptime
+	}
 	f := &Follower{
 		opts: opts, store: opts.Store, links: map[string]*link{}, stagings: map[uint64]*transfer.Shipment{},
 		transfer:   opts.Exchange,
@@ -92,7 +97,7 @@ func NewFollower(opts Options) *Follower {
 		complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
-	f.core = protocol.NewFollower(rawio.Uptime(), config, host{opts.Store, f})
+	f.core = protocol.NewFollower(f.opts.Clock(), config, host{opts.Store, f})
 	return f
 }
 
@@ -128,7 +133,7 @@ func (f *Follower) Run(ctx context.Context) error {
 // leave says goodbye, so that a successor elsewhere need not wait for this process to fall silent.
 func (f *Follower) leave() {
 	f.mu.Lock()
-	f.core.Leave(rawio.Uptime())
+	f.core.Leave(f.opts.Clock())
 	f.running = nil
 	var links []*link
 	for _, l := range f.links {
@@ -155,14 +160,14 @@ func (f *Follower) Reconfigure(settings Settings) {
 func (f *Follower) Status() status.Node {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.core.Status(rawio.Uptime())
+	return f.core.Status(f.opts.Clock())
 }
 
 // tell gives the core an event, and passes on whatever that changed.
 func (f *Follower) tell(event func(now time.Duration)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	now := rawio.Uptime()
+	now := f.opts.Clock()
 	event(now)
 	f.transfer.SetSources(f.core.Sources())
 	f.followStagings(now)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/rawio"
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/status"
 )
@@ -26,7 +25,7 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 		}
 	}
 	// The head only rises, so a view opened after the check is at least as current as the check found.
-	if rawio.Uptime() <= time.Duration(f.currentUntil.Load()) {
+	if f.opts.Clock() <= time.Duration(f.currentUntil.Load()) {
 		return f.view(), nil
 	}
 	node := f.Status()

@@ -8,7 +8,6 @@ import (
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/rawio"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
@@ -31,7 +30,7 @@ func (f *Follower) Prove(ctx context.Context) (ledger.Mark, error) {
 // awaitProof asks for a new proof, and waits until reached has got that far.
 func (f *Follower) awaitProof(ctx context.Context, reached func(protocol.Freshness) protocol.Ticket) (protocol.Freshness, error) {
 	f.mu.Lock()
-	ticket := f.core.WantProof(rawio.Uptime())
+	ticket := f.core.WantProof(f.opts.Clock())
 	for reached(f.freshness) < ticket {
 		proved := f.proved.next()
 		f.mu.Unlock()
