@@ -49,11 +49,6 @@ func (s *rowSet) add(ctx *sql.Context, row sql.Row) error {
 	return err
 }
 
-func (s *rowSet) has(ctx *sql.Context, row sql.Row) (bool, error) {
-	key, err := s.keys.of(ctx, row)
-	return s.counts.get(key) > 0, err
-}
-
 // take removes one copy of a row, and reports whether there was one.
 func (s *rowSet) take(ctx *sql.Context, row sql.Row) (bool, error) {
 	key, err := s.keys.of(ctx, row)

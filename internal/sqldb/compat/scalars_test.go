@@ -137,3 +137,7 @@ func TestADroppedColumnLeavesItsIndexes(t *testing.T) {
 		compattest.Case{Setup: []string{"INSERT INTO t VALUES (1, 2)"}, Query: "ALTER TABLE t DROP COLUMN b", Want: "error: 1062"},
 	)
 }
+
+func TestATableHasOnePrimaryKey(t *testing.T) {
+	compattest.Corrects(t, nil, compattest.Case{Query: "CREATE TABLE t (a INT PRIMARY KEY, b INT PRIMARY KEY)", Want: "error: primary key"})
+}

@@ -1,0 +1,34 @@
+package compat
+
+import (
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// The engine makes one key of all the columns that say PRIMARY KEY, so that none of them is unique.
+func init() { Register(Correction{Name: "twoprimarykeys", Syntax: refuseTwoPrimaryKeys}) }
+
+// primaryKeyOption is the parser's value for those words after a column, for which it exports no name.
+var primaryKeyOption = sync.OnceValue(func() sqlparser.ColumnKeyOption {
+	statement, _ := sqlparser.Parse("CREATE TABLE t (id INT PRIMARY KEY)")
+	return statement.(*sqlparser.DDL).TableSpec.Columns[0].Type.KeyOpt
+})
+
+func refuseTwoPrimaryKeys(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	table, ok := node.(*sqlparser.TableSpec)
+	if !ok {
+		return node, nil
+	}
+	keys := 0
+	for _, column := range table.Columns {
+		if column.Type.KeyOpt == primaryKeyOption() {
+			keys++
+		}
+	}
+	if keys > 1 {
+		return nil, sql.ErrMultiplePrimaryKeysDefined.New()
+	}
+	return node, nil
+}
