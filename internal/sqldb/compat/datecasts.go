@@ -163,16 +163,6 @@ var (
 		eval: func(c *evaluation) (any, error) { return c.args[0].text(c.ctx), nil },
 	}
 	operandAsNumber = scalarFunction{name: "as_number", minArgs: 1, maxArgs: 1, typ: numberType, eval: numberValue}
-	// operandAsInteger rounds a date before it takes its digits, so that no minute has a 60th second.
-	operandAsInteger = scalarFunction{
-		name: "as_number", minArgs: 1, maxArgs: 1, typ: returns(types.Int64), layout: "%s",
-		eval: func(c *evaluation) (any, error) {
-			if types.IsTime(c.args[0].typ) && !types.IsDateType(c.args[0].typ) {
-				c.args[0].typ = types.Datetime
-			}
-			return numberValue(c)
-		},
-	}
 )
 
 func numberType(ctx *sql.Context, args []sql.Expression) sql.Type {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -278,8 +279,11 @@ func (a *formulaArgs) number(i int) coerce.Number {
 func (a *formulaArgs) float(i int) float64        { return a.number(i).Float(a.ctx) }
 func (a *formulaArgs) decimal(i int) *apd.Decimal { return a.number(i).Decimal(a.ctx) }
 
-// bits takes a negative number in two's complement.
+// bits takes a negative number in two's complement. It rounds a date first, so that no minute has a 60th second.
 func (a *formulaArgs) bits(i int) uint64 {
+	if moment, ok := a.values[i].(time.Time); ok {
+		a.values[i] = moment.Round(time.Second)
+	}
 	bits, _ := a.number(i).Integer(a.ctx)
 	return uint64(bits) //nolint:gosec // the bits are wanted
 }

@@ -46,6 +46,7 @@ func TestAnIndexOnAnExpressionServesOnlyThatExpression(t *testing.T) {
 func TestCastsHeedSizesAndCollations(t *testing.T) {
 	compattest.Corrects(t, mixedRow,
 		compattest.Case{Query: "SELECT CAST(s AS CHAR(2)), CAST(d AS SIGNED), CAST(10.5 AS DECIMAL) FROM t", Want: "hé,20240229,11"},
+		compattest.Case{Query: "SELECT CAST(TIMESTAMP('2024-02-29 23:59:59.75') AS SIGNED)", Want: "20240301000000"},
 		compattest.Case{
 			Setup: []string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "INSERT INTO t (id, s) VALUES (2, 'HELLO')"},
 			Query: "SELECT COUNT(*) FROM t GROUP BY CAST(s AS CHAR)", Want: "2",
