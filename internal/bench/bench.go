@@ -128,5 +128,8 @@ func (t *trial) populate(ctx context.Context) error {
 		return err
 	}
 	t.result.Replicas = len(target.Replicas)
+	if t.scenario.startsEmpty && t.Cluster != "" {
+		return nil
+	}
 	return target.CatchUp(ctx)
 }

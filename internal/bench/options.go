@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -43,8 +44,10 @@ type Options struct {
 	Import         config.Size `group:"Data" default:"500MB" help:"The biggest commit, as text. Every node stores it."`
 
 	Changes     Rate    `group:"Load" default:"3000/h" help:"Changes to branches, per s, m or h."`
+	Commits     Rate    `group:"Load" default:"5/s" help:"The scenario's own transactions, where it has such, per s, m or h."`
+	Rows        int64   `group:"Load" default:"300" help:"Rows in each transaction of the scattered and catch-up-big scenarios."`
 	OnlyEdits   bool    `group:"Load" help:"Make every change a one-row commit."`
-	Backlog     int     `group:"Load" default:"216000" help:"Changes in the writes and catch-up scenarios."`
+	Backlog     int     `group:"Load" default:"216000" help:"Changes in the writes, branch-writes and catch-up scenarios."`
 	Writers     int     `group:"Load" default:"64" help:"Connections that make changes."`
 	Queries     float64 `group:"Load" default:"50000" help:"Queries a second over all replicas, open loop."`
 	Readers     int     `group:"Load" default:"4" help:"Connections that query each replica."`
@@ -97,6 +100,8 @@ const mostChanges = 10_000_000
 
 func (o Options) changeCount() float64 { return float64(o.Changes) * o.Duration.Seconds() }
 
+func (o Options) commitCount() int { return int(math.Ceil(float64(o.Commits) * o.Duration.Seconds())) }
+
 func (o Options) slowLinks() bool { return o.RoundTrip > 0 || o.LinkRate > 0 || o.NodeRate > 0 }
 
 func (o Options) check() error {
@@ -120,6 +125,8 @@ func (o Options) check() error {
 		within("history", o.History, 0, 100_000_000),
 		within("import", o.Import.Bytes, 1, 500e9),
 		within("changes times --duration", o.changeCount(), 0, mostChanges),
+		within("commits times --duration", float64(o.Commits)*o.Duration.Seconds(), 0, mostChanges/10),
+		within("rows", o.Rows, 1, 10_000_000),
 		within("backlog", o.Backlog, 1, mostChanges),
 		within("writers", o.Writers, 1, 1000),
 		within("queries", o.Queries, 0, 1e8),

@@ -50,11 +50,11 @@ type Commits struct {
 	// Rows is how many they wrote in all.
 	Rows      int64             `json:"rows"`
 	Confirmed drive.Percentiles `json:"confirmed"`
-	Shown     drive.Percentiles `json:"shown"`
+	Shown     drive.Percentiles `json:"shown,omitzero"`
 	Readable  drive.Percentiles `json:"readable"`
-	Whole     drive.Percentiles `json:"whole"`
+	Whole     drive.Percentiles `json:"whole,omitzero"`
 	// Limit is the links' delay, plus one link's time for the fewest bytes that can describe a transaction.
-	Limit drive.Percentiles `json:"limit"`
+	Limit drive.Percentiles `json:"limit,omitzero"`
 }
 
 // LinkBytes is what one link carried in one direction.
@@ -112,9 +112,11 @@ func (r *Result) printCommits(w io.Writer) {
 	for _, c := range r.Commits {
 		fmt.Fprint(w, c.Class)
 		for _, stage := range []drive.Percentiles{c.Confirmed, c.Shown, c.Readable, c.Whole, c.Limit} {
-			fmt.Fprintf(w, "\t%.1f / %.1f", stage.P50, stage.P99)
+			if fmt.Fprint(w, "\t"); stage.Samples > 0 {
+				fmt.Fprintf(w, "%.1f / %.1f", stage.P50, stage.P99)
+			}
 		}
-		fmt.Fprintf(w, "\t%d\n", c.Whole.Samples)
+		fmt.Fprintf(w, "\t%d\n", c.Confirmed.Samples)
 	}
 }
 
@@ -136,7 +138,7 @@ func (r *Result) printFigures(w io.Writer) {
 	fmt.Fprintln(w)
 	for _, name := range slices.Sorted(maps.Keys(figures)) {
 		if figures[name] != 0 {
-			fmt.Fprintf(w, "%s\t%s\n", name, humanize.CommafWithDigits(figures[name], 2))
+			fmt.Fprintf(w, "%s\t%s\n", name, humanize.CommafWithDigits(figures[name], 3))
 		}
 	}
 }

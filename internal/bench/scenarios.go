@@ -27,6 +27,8 @@ type scenario struct {
 	ownNodes bool
 	// positions says that it follows commits by their log positions, which Dolt lacks.
 	positions bool
+	// startsEmpty says that the followers of a --cluster are not running yet.
+	startsEmpty bool
 	// shape overrides the flags that the scenario has no use for. It may be nil.
 	shape func(*trial)
 	// settle, which may be nil, runs while only the primaries do; run, once all nodes do.
@@ -41,7 +43,11 @@ func scenarios() []scenario {
 	return []scenario{
 		{name: "mixed", about: "lag to the last replica under queries", run: (*trial).steady},
 		{name: "import", about: "mixed, with one big commit", run: (*trial).bigCommit},
-		{name: "big-commit", about: "mixed, timing --import of new rows to the last replica, with edits to the same branch", positions: true, run: (*trial).bigInsert},
+		{name: "big-commit", about: "mixed, timing --import of new rows to the last replica, with --commits to the same branch", positions: true, run: (*trial).bigInsert},
+		{name: "editing", about: "mixed, with --commits of every size up to --import, and merges", positions: true, run: (*trial).editing},
+		{name: "scattered", about: "mixed, with --commits that each update --rows far apart", positions: true, run: (*trial).scattered},
+		{name: "branch-lag", about: "mixed, with --commits of one row to one branch", positions: true, run: (*trial).branchLag},
+		{name: "branch-writes", about: "--writers make a --backlog of one-row commits to one branch", positions: true, run: (*trial).branchWrites},
 		{name: "collection", about: "mixed, while all nodes collect garbage every 4 s", ownNodes: true,
 			shape: (*trial).shapeCollection, settle: (*trial).collectPrepared, run: (*trial).collection},
 		{name: "restarts", about: "mixed, killing and restarting a relay and some replicas, with --audit", ownNodes: true, run: (*trial).restarts},
@@ -51,7 +57,14 @@ func scenarios() []scenario {
 		{name: "load", about: "LOAD DATA at the primaries alone", shape: followers(0, 0), run: (*trial).bulkLoad},
 		{name: "reads", about: "point, range and index queries a second per core", shape: (*trial).shapeReads, run: (*trial).reads},
 		{name: "catch-up", about: "a replica returns after --backlog changes", ownNodes: true, shape: followers(1, 1), run: (*trial).catchUp},
-		{name: "new-replica", about: "an empty replica copies from a relay", ownNodes: true, shape: followers(1, 1), run: (*trial).newReplica},
+		{name: "catch-up-big", about: "the same after --import of new rows, in commits of --rows", ownNodes: true,
+			shape: followers(1, 1), run: (*trial).catchUpBig},
+		{name: "new-replica", about: "an empty replica copies from a relay", ownNodes: true, shape: followers(1, 1), run: (*trial).emptyReplicas},
+		{name: "empty-replicas", about: "all replicas start at once, empty", positions: true, startsEmpty: true, run: (*trial).emptyReplicas},
+		{name: "empty-tree", about: "all relays and replicas do", positions: true, startsEmpty: true, run: (*trial).emptyTree},
+		{name: "cache", about: "mixed, on a full replica and one that only caches a twentieth of the data", ownNodes: true,
+			shape: shapeCache(2), run: (*trial).cache},
+		{name: "cold", about: "point reads and a scan on a replica that holds nothing", ownNodes: true, shape: shapeCache(1), run: (*trial).cold},
 		{name: "own-copy", about: "new-replica, then mixed on its unshared files while it collects in full and verifies", ownNodes: true,
 			shape: followers(1, 1), run: (*trial).ownCopy},
 	}
@@ -61,7 +74,7 @@ func scenarios() []scenario {
 func Scenarios() string {
 	var list strings.Builder
 	for _, s := range scenarios() {
-		fmt.Fprintf(&list, "  %-13s %s\n", s.name, s.about)
+		fmt.Fprintf(&list, "  %-14s %s\n", s.name, s.about)
 	}
 	return list.String()
 }
@@ -74,7 +87,9 @@ func findScenario(name string) (scenario, error) {
 	return scenario{}, fmt.Errorf("there is no scenario %q; these are the ones:\n%s", name, Scenarios())
 }
 
-func (t *trial) cluster() *localcluster.Cluster { return t.bed.(*testbed.Local).Cluster }
+func (t *trial) cluster() *localcluster.Cluster { return t.local().Cluster }
+
+func (t *trial) local() *testbed.Local { return t.bed.(*testbed.Local) }
 
 func (t *trial) steady(ctx context.Context) error { return t.mixed(ctx, drive.RecentLog, nil) }
 
@@ -105,11 +120,11 @@ func (t *trial) bulkLoad(ctx context.Context) error {
 	if err := t.saveRecord(); err != nil {
 		return err
 	}
-	atlas, began, stopMeter := t.importAtlas(), time.Now(), testbed.Meter(t.bed)
+	atlas, stopMeter := t.importAtlas(), t.meter()
 	if err := target.Import(ctx, atlas); err != nil {
 		return err
 	}
-	t.result.Seconds, t.result.Usage = time.Since(began).Seconds(), stopMeter()
+	stopMeter()
 	t.result.Figures["load_rows_per_second"] = float64(atlas.Rows(mapdata.Roads)) / t.result.Seconds
 	t.result.Figures["load_mb_per_second"] = float64(t.Import.Bytes) / 1e6 / t.result.Seconds
 	target.Replicas = target.Primaries[:1]
@@ -276,39 +291,9 @@ func (t *trial) reads(ctx context.Context) error {
 	return nil
 }
 
-func (t *trial) catchUp(ctx context.Context) error {
-	replica := t.cluster().Nodes(status.Replica)[0]
-	if err := replica.Stop(); err != nil {
-		return err
-	}
-	target, p, err := t.backlog(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := t.timeReturn(ctx, target, replica); err != nil {
-		return err
-	}
-	return t.audit(ctx, target, p, drive.RecentLog)
-}
-
-func (t *trial) newReplica(ctx context.Context) error {
-	replica := t.cluster().Nodes(status.Replica)[0]
-	target, err := t.bed.Target(ctx)
-	if err = errors.Join(err, replica.Stop(), replica.Wipe()); err != nil {
-		return err
-	}
-	copied, err := t.timeReturn(ctx, target, replica)
-	if err != nil {
-		return err
-	}
-	t.result.Figures["copy_seconds"] = copied.Seconds()
-	t.result.Figures["copy_mb_per_second"] = t.result.Figures["received_mb"] / copied.Seconds()
-	return t.audit(ctx, target, played{plan: workload.NewPlan(t.catalog(), workload.Churn{})}, drive.Branches)
-}
-
 // ownCopy is for a replica under a memory cap. Seeded files would be in the page cache already, on another's account.
 func (t *trial) ownCopy(ctx context.Context) error {
-	if err := t.newReplica(ctx); err != nil {
+	if err := t.emptyReplicas(ctx); err != nil {
 		return err
 	}
 	replica := t.cluster().Nodes(status.Replica)[0].Client
@@ -324,31 +309,4 @@ func (t *trial) ownCopy(ctx context.Context) error {
 		t.result.Figures["collect_and_verify_seconds"] = took.Seconds()
 		return err
 	}))
-}
-
-// timeReturn starts a replica and times its first query at the primary's position.
-// It returns how long the replica took to report that position, which comes a little earlier.
-func (t *trial) timeReturn(ctx context.Context, target drive.Target, replica *localcluster.Node) (reached time.Duration, err error) {
-	head, err := target.Position(ctx)
-	if err != nil {
-		return 0, err
-	}
-	t.logger.Info("starting the replica")
-	began, stopMeter := time.Now(), testbed.Meter(t.bed)
-	if err := replica.Start(); err != nil {
-		return 0, err
-	}
-	for {
-		if node, err := replica.Client.Node(ctx); err == nil && uint64(node.Position) >= head {
-			reached, t.result.Figures["received_mb"] = time.Since(began), float64(node.BytesReceived)/1e6
-			break
-		}
-		if !drive.Sleep(ctx, 10*time.Millisecond) || replica.PID() == 0 {
-			return 0, replica.WaitReady(ctx) // which says why not
-		}
-	}
-	err = target.CatchUp(ctx)
-	t.result.Seconds, t.result.Usage = time.Since(began).Seconds(), stopMeter()
-	t.result.Figures["first_query_seconds"] = t.result.Seconds
-	return reached, err
 }

@@ -26,6 +26,9 @@ func (t *trial) editors(ctx context.Context, count int) ([]*workload.Editor, err
 			return nil, err
 		}
 	}
+	if err := target.Exec(ctx, workload.ResetMain); err != nil {
+		return nil, err
+	}
 	return editors, cmp.Or(t.saveRecord(), target.CatchUp(ctx))
 }
 
@@ -61,7 +64,7 @@ func (t *trial) bigInsert(ctx context.Context) error {
 		return err
 	}
 	big := editors[0].Insert(0, t.Import.Bytes)
-	small := editors[0].Bystanders(t.catalog(), int(t.changeCount()), t.Duration)
+	small := editors[0].Bystanders(t.catalog(), t.commitCount(), t.Duration)
 	var passage *drive.Passage
 	err = t.transact(ctx, func(ctx context.Context, run *drive.Run, x *drive.Transactor) ([]*drive.Passage, error) {
 		var bystanders []*drive.Passage
@@ -99,6 +102,7 @@ func (t *trial) bigInsert(ctx context.Context) error {
 	}
 	for name, took := range map[string]time.Duration{
 		"writing": passage.Writing, "confirmed": passage.Confirmed, "shown": passage.Shown, "readable": passage.Readable,
+		"start_to_readable": passage.Writing + passage.Readable,
 	} {
 		t.result.Figures[name+"_seconds"] = took.Seconds()
 	}
@@ -125,7 +129,7 @@ func (t *trial) sendingTime(bytes int64) (slowest time.Duration) {
 	return slowest
 }
 
-// noteTraffic reports the bytes that have moved since an earlier count. One copy is the least that any follower received.
+// noteTraffic reports the bytes that have moved since an earlier count. One copy is the least that a replica received.
 func (t *trial) noteTraffic(ctx context.Context, before testbed.Traffic) error {
 	after, err := t.bed.Traffic(ctx)
 	if err != nil {
@@ -143,6 +147,9 @@ func (t *trial) noteTraffic(ctx context.Context, before testbed.Traffic) error {
 		t.result.Links = append(t.result.Links, LinkBytes{flow, bytes})
 	}
 	slices.SortFunc(t.result.Links, func(a, b LinkBytes) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	if len(target.Replicas) == 0 {
+		return nil
+	}
 	least := slices.MinFunc(target.Replicas, func(a, b drive.Server) int { return cmp.Compare(received[a.Name], received[b.Name]) })
 	t.result.Figures["received_mb"] = float64(received[least.Name]) / 1e6
 	return nil
@@ -156,9 +163,11 @@ func (t *trial) classify(passages []*drive.Passage) (classes []Commits) {
 	}
 	for class, group := range groups {
 		of := func(stage func(*drive.Passage) time.Duration) drive.Percentiles {
-			times := make([]time.Duration, len(group))
-			for i, p := range group {
-				times[i] = stage(p)
+			var times []time.Duration
+			for _, p := range group {
+				if took := stage(p); took > 0 { // a stage that was not timed is zero
+					times = append(times, took)
+				}
 			}
 			return drive.Summarize(times)
 		}
@@ -178,7 +187,7 @@ func (t *trial) classify(passages []*drive.Passage) (classes []Commits) {
 		classes = append(classes, c)
 	}
 	slices.SortFunc(classes, func(a, b Commits) int {
-		return cmp.Or(cmp.Compare(a.Rows/a.Whole.Samples, b.Rows/b.Whole.Samples), cmp.Compare(a.Class, b.Class))
+		return cmp.Or(cmp.Compare(a.Rows/a.Confirmed.Samples, b.Rows/b.Confirmed.Samples), cmp.Compare(a.Class, b.Class))
 	})
 	return classes
 }

@@ -29,8 +29,13 @@ type Measures struct {
 
 	QueriesPerSecond float64 `json:"queries_per_second"`
 	ChangesPerSecond float64 `json:"changes_per_second"`
+	// ByReplica is in the order of the target's.
+	ByReplica []ReplicaMeasures `json:"-"`
 	Findings
 }
+
+// ReplicaMeasures is one replica's share of ReplicaLag and Query.
+type ReplicaMeasures struct{ Lag, Query Percentiles }
 
 // Percentiles sums up some durations, in milliseconds, to three digits.
 type Percentiles struct {
@@ -88,6 +93,13 @@ func (l *errorList) add(err error) {
 	defer l.mu.Unlock()
 	if l.count++; l.count <= examples {
 		l.first = append(l.first, err)
+	}
+}
+
+// note adds what a check found in a server's answer, if anything.
+func (l *errorList) note(c *conn, err error) {
+	if err != nil {
+		l.add(fmt.Errorf("%s: %w", c.server.Name, err))
 	}
 }
 
@@ -169,6 +181,10 @@ func (r *Run) measures() Measures {
 		Query: all.percentiles(quietQuery), EventQuery: all.percentiles(eventQuery), Confirm: all.percentiles(confirm),
 		ChangeDelay: all.percentiles(changeDelay), QueryDelay: all.percentiles(queryDelay),
 		Findings: r.findings.sum(),
+	}
+	for i := range r.replicas {
+		own := &r.replicas[i].tally
+		m.ByReplica = append(m.ByReplica, ReplicaMeasures{own.percentiles(replicaLag), own.percentiles(quietQuery)})
 	}
 	if elapsed > 0 {
 		m.ChangesPerSecond = float64(len(r.changes)) / elapsed.Seconds()

@@ -2,7 +2,6 @@ package drive
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -45,9 +44,7 @@ func (r *Run) query(ctx context.Context, reader int) error {
 			time.Sleep(retryPause / 10)
 			continue
 		}
-		if err := checker.Check(q, answer, seen); err != nil {
-			r.findings.violations.add(fmt.Errorf("%s: %w", c.server.Name, err))
-		}
+		r.findings.violations.note(c, checker.Check(q, answer, seen))
 		if due >= 0 {
 			replica.tally.record(kind, answered-due)
 			replica.tally.record(queryDelay, sent-max(due, free))

@@ -20,7 +20,7 @@ type Passage struct {
 	// Committed is when COMMIT was sent, less any time by which the transaction started late.
 	Committed time.Time
 	// The rest count from then: until the primary confirmed it, and until the last replica showed its position,
-	// gave the right rows, and had all its data.
+	// gave the right rows, and had all its data. Of one row, only Confirmed and Readable are timed.
 	Confirmed, Shown, Readable, Whole time.Duration
 
 	mu          sync.Mutex
@@ -145,11 +145,13 @@ func (x *Transactor) attempt(ctx context.Context, c *conn, p *Passage, due time.
 		defer forget()
 		statements = append([]string{load}, statements...)
 	}
-	began, use := time.Now(), "USE `"+workload.Database+"/"+p.Branch+"`"
+	if err := c.use(ctx, p.Branch); err != nil {
+		return 0, err
+	}
 	// A transaction of one row, or a merge, commits by itself.
-	last := use + "; " + statements[0]
+	began, last := time.Now(), statements[0]
 	if p.Rows > 1 {
-		if err := c.exec(ctx, append([]string{use, "BEGIN"}, statements...)...); err != nil {
+		if err := c.exec(ctx, append([]string{"BEGIN"}, statements...)...); err != nil {
 			return 0, err
 		}
 		p.Writing, last = time.Since(began), "COMMIT"
@@ -160,7 +162,20 @@ func (x *Transactor) attempt(ctx context.Context, c *conn, p *Passage, due time.
 	}
 	p.confirmedAt = time.Now()
 	p.Confirmed = p.confirmedAt.Sub(p.Committed)
+	if len(x.probers) == 0 {
+		return 0, nil
+	}
 	return number(c.query(ctx, "SELECT @@relaychain_last_write"))
+}
+
+// use moves the session to a branch, unless it is there.
+func (c *conn) use(ctx context.Context, branch string) error {
+	database := workload.Database + "/" + branch
+	if c.database == database {
+		return nil
+	}
+	c.database = database
+	return c.exec(ctx, "USE `"+database+"`")
 }
 
 func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, position uint64) error {
@@ -173,7 +188,7 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 		return answer, err
 	}
 	err := x.probers[replica].with(func(c *conn) error {
-		if p.Rows != 1 { // one row is not worth a second round trip
+		if p.Rows != 1 {
 			if _, err := read(c, "SELECT relaychain_position()"); err != nil {
 				return err
 			}
@@ -183,19 +198,31 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 		if err != nil {
 			return err
 		}
-		if p.mark(&p.Readable); p.Rows == 1 {
-			p.mark(&p.Shown)
-		}
-		if err := p.Check(x.atlas, answer); err != nil {
-			x.findings.violations.add(fmt.Errorf("%s: %w", c.server.Name, err))
-		}
+		p.mark(&p.Readable)
+		x.findings.violations.note(c, p.Check(x.atlas, answer))
 		return nil
 	})
-	if err != nil {
+	if err != nil || p.Rows == 1 {
 		return err
 	}
 	defer p.mark(&p.Whole)
 	return x.target.AwaitWhole(ctx, x.target.Replicas[replica], position)
+}
+
+// Review checks the rows of up to a thousand transactions, evenly spread, on replicas that have caught up.
+func (t Target) Review(ctx context.Context, atlas mapdata.Atlas, transactions []*workload.Transaction) (Findings, error) {
+	var found findings
+	err := t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
+		for i := len(transactions) - 1; i >= 0; i -= 1 + len(transactions)/1000 {
+			answer, err := c.query(ctx, transactions[i].ProofSQL())
+			if err != nil {
+				return err
+			}
+			found.violations.note(c, transactions[i].Check(atlas, answer))
+		}
+		return nil
+	})
+	return found.sum(), err
 }
 
 // mark notes that one more replica has reached a stage just now.

@@ -63,13 +63,7 @@ func (e *Existing) targetFrom(ctx context.Context, informant localcluster.Listin
 		return drive.Target{}, err
 	}
 	target := drive.Target{Login: drive.Login{User: e.login.User, Password: e.login.Password, TLS: client.TLS()}}
-	target.WaitWhole = func(ctx context.Context, node string, position uint64) error {
-		client, err := e.client(node)
-		if err != nil {
-			return err
-		}
-		return awaitWhole(ctx, client, position)
-	}
+	target.WaitWhole = e.WaitWhole
 	if target.User == "" {
 		target.User = "root"
 	}
@@ -138,15 +132,6 @@ func (e *Existing) Traffic(ctx context.Context) (Traffic, error) {
 	})
 }
 
-// Progress asks the node of that name.
-func (e *Existing) Progress(ctx context.Context, name string) (Progress, error) {
-	client, err := e.client(name)
-	if err != nil {
-		return Progress{}, err
-	}
-	return readProgress(ctx, client)
-}
-
 // client keeps one for each node, so that a poll costs no handshake.
 func (e *Existing) client(name string) (_ *httpapi.Client, err error) {
 	e.mu.Lock()
@@ -161,6 +146,8 @@ func (e *Existing) client(name string) (_ *httpapi.Client, err error) {
 
 // Close implements Bed.
 func (e *Existing) Close() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	for _, client := range e.clients {
 		if client != nil {
 			client.Close()

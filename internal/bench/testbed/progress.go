@@ -3,10 +3,12 @@ package testbed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/bench/drive"
 	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/status"
 )
 
 // Progress is what a node's status says of its copy, whichever build it runs.
@@ -20,20 +22,49 @@ type Progress struct {
 	CacheBytes    int64   `json:"cache_bytes"`
 }
 
-func readProgress(ctx context.Context, client *httpapi.Client) (Progress, error) {
+// Progress asks the node of that name.
+func (e *Existing) Progress(ctx context.Context, name string) (Progress, error) {
+	client, err := e.client(name)
+	if err != nil {
+		return Progress{}, err
+	}
 	return httpapi.Get[Progress](ctx, client, "/v1/node")
 }
 
-// awaitWhole polls until a node has all the data of a position.
-func awaitWhole(ctx context.Context, client *httpapi.Client, position uint64) error {
-	for began := time.Now(); ; {
-		node, err := readProgress(ctx, client)
+// WaitWhole polls until a node has all the data that it keeps of a position. It gives up on one that stays silent.
+func (e *Existing) WaitWhole(ctx context.Context, name string, position uint64) error {
+	for began, heard := time.Now(), time.Now(); ; {
+		node, err := e.Progress(ctx, name)
+		if err == nil {
+			heard = time.Now()
+		}
 		if err == nil && *cmp.Or(node.Whole, &node.Position) >= position {
 			return nil
 		}
 		// The pause adds at most a fiftieth to a long wait, and spares the nodes.
-		if !drive.Sleep(ctx, max(5*time.Millisecond, time.Since(began)/50)) {
+		if time.Since(heard) > drive.Patience || !drive.Sleep(ctx, max(5*time.Millisecond, time.Since(began)/50)) {
 			return cmp.Or(err, ctx.Err())
 		}
 	}
+}
+
+// AwaitReplica returns once any replica listens.
+func (e *Existing) AwaitReplica(ctx context.Context) error {
+	replicas := e.nodes(status.Replica)
+	if len(replicas) == 0 {
+		return errors.New("the cluster has no replica")
+	}
+	waiting, found := context.WithCancel(ctx)
+	defer found()
+	for _, n := range replicas {
+		go func() {
+			for drive.Sleep(waiting, 20*time.Millisecond) {
+				if _, err := e.Progress(waiting, n.Name); err == nil {
+					found()
+				}
+			}
+		}()
+	}
+	<-waiting.Done()
+	return ctx.Err()
 }

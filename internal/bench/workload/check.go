@@ -75,6 +75,15 @@ func (c *Checker) answer(q Query, s state) []byte {
 	return c.want
 }
 
+// LastWord returns a read that shows whether a node has all of the plan, or the last of the prepared branches.
+func (p *Plan) LastWord() Query {
+	if n := len(p.Changes); n > 0 {
+		return p.Changes[n-1].Probe
+	}
+	b := Branch(p.Branches - 1)
+	return p.first(b).probe(b)
+}
+
 // Review returns reads that cover what the plan leaves of a branch: each row that any of its commits edited,
 // and each that the plan's changes to it were probed by.
 func (p *Plan) Review(b Branch) []Query {

@@ -66,6 +66,9 @@ func (c Catalog) Editors(count int, run uint64) []*Editor {
 	return editors
 }
 
+// ResetMain undoes the editors' merges.
+const ResetMain = "CALL dolt_reset('--hard', '" + BaseTag + "')"
+
 // Reset returns the statement that puts the editor's branch at the base.
 func (e *Editor) Reset() string { return branchCall("-f", e.Branch, BaseTag) }
 
