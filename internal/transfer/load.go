@@ -21,7 +21,8 @@ const (
 	urgent urgency = iota
 	// ahead chunks are those that a query will want soon. They travel as bulk.
 	ahead
-	bulk
+	// background chunks are for a copy.
+	background
 )
 
 func (u urgency) service() peer.Service {
@@ -181,7 +182,7 @@ func (f *flights) join(u urgency, addrs []chunk.Addr, wanted []int) (own []int, 
 		f.forQueries, f.inBulk = map[chunk.Addr]chan struct{}{}, map[chunk.Addr]chan struct{}{}
 	}
 	table, landed := f.forQueries, make(chan struct{})
-	if u == bulk {
+	if u == background {
 		table = f.inBulk
 	}
 	for _, i := range wanted {

@@ -27,7 +27,8 @@ const (
 // caller is the server's end of a session.
 type caller struct {
 	*Exchange
-	conn    *peer.Conn
+	conn    carrier
+	peer    peer.Identity
 	urgency urgency
 	// owed counts the requests and shipments that are under way.
 	owed     atomic.Int64
@@ -35,9 +36,8 @@ type caller struct {
 	bursting sync.Mutex
 }
 
-func (x *Exchange) serve(ctx context.Context, conn *peer.Conn, u urgency) error {
-	conn.Patience = idlePatience
-	c := &caller{Exchange: x, conn: conn, urgency: u, owing: make(chan struct{}, 1)}
+func (x *Exchange) serve(ctx context.Context, conn carrier, from peer.Identity, u urgency) error {
+	c := &caller{Exchange: x, conn: conn, peer: from, urgency: u, owing: make(chan struct{}, 1)}
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks errgroup.Group
 	tasks.SetLimit(maxAnswering)
@@ -62,7 +62,7 @@ func (x *Exchange) serve(ctx context.Context, conn *peer.Conn, u urgency) error 
 
 func (c *caller) read(start func(func(context.Context) error), shipper *shipper) error {
 	for {
-		kind, body, err := c.conn.Receive()
+		kind, body, err := c.conn.ReceiveInto(nil)
 		if err != nil {
 			return err
 		}
@@ -152,7 +152,7 @@ func (c *caller) answerFromStore(ctx context.Context, request get, out *reply) (
 			lacking = append(lacking, i)
 			continue
 		} else if err != nil {
-			return nil, fmt.Errorf("read a chunk for %s: %w", c.conn.Peer.Name, err)
+			return nil, fmt.Errorf("read a chunk for %s: %w", c.peer.Name, err)
 		}
 		if err := out.add(i, packed); err != nil {
 			return nil, err
@@ -164,7 +164,7 @@ func (c *caller) answerFromStore(ctx context.Context, request get, out *reply) (
 
 func (c *caller) repair(ctx context.Context, view *store.View, addr chunk.Addr, damage error) (chunk.Packed, error) {
 	// The repair may ask the caller, whose own repair would then ask this node again, and so on without end.
-	if c.conn.Peer.Role != status.Replica {
+	if c.peer.Role != status.Replica {
 		if _, again := c.repairing.LoadOrStore(addr, nil); again {
 			return nil, fmt.Errorf("%w; a repair is under way", damage)
 		}
@@ -201,7 +201,7 @@ func (c *caller) answerFromElsewhere(ctx context.Context, request get, lacking [
 func (c *caller) above(hops byte) (addresses []string, mayAsk bool) {
 	addresses = c.sources.Load().addresses
 	if c.role() == status.Primary {
-		return addresses, hops < maxHops && len(addresses) > 0 && c.conn.Peer.Role != status.Primary
+		return addresses, hops < maxHops && len(addresses) > 0 && c.peer.Role != status.Primary
 	}
 	return addresses[:min(len(addresses), 1)], hops < maxHops
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/bulk"
 	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/codec"
@@ -94,18 +95,33 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 
 func (s *session) run(service peer.Service) error {
 	conversation, ctx := errgroup.WithContext(s.life)
-	conn, err := s.x.opts.Credentials.Dial(ctx, s.address, service)
+	conn, err := s.dial(ctx, service)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	conn.Patience, conn.Limit = idlePatience, maxPart+frameSize
 	conversation.Go(func() error { return s.write(ctx, conn) })
 	conversation.Go(func() error { return s.read(ctx, conn) })
 	return conversation.Wait()
 }
 
-func (s *session) write(ctx context.Context, conn *peer.Conn) error {
+func (s *session) dial(ctx context.Context, service peer.Service) (carrier, error) {
+	const limit = maxPart + frameSize
+	if service.Name == bulkService.Name {
+		link, err := bulk.Dial(ctx, s.x.opts.Credentials, s.address, service, idlePatience)
+		if err == nil {
+			link.Limit, link.Heard = limit, s.heard
+		}
+		return link, err
+	}
+	conn, err := s.x.opts.Credentials.Dial(ctx, s.address, service)
+	if err == nil {
+		conn.Patience, conn.Limit = idlePatience, limit
+	}
+	return conn, err
+}
+
+func (s *session) write(ctx context.Context, conn carrier) error {
 	for pings := time.Tick(idlePatience / 4); ; {
 		next := frame{kind: kindAlive}
 		select {
@@ -120,7 +136,7 @@ func (s *session) write(ctx context.Context, conn *peer.Conn) error {
 	}
 }
 
-func (s *session) read(ctx context.Context, conn *peer.Conn) error {
+func (s *session) read(ctx context.Context, conn carrier) error {
 	var buffer []byte
 	for {
 		kind, body, err := conn.ReceiveInto(buffer)
@@ -140,7 +156,7 @@ func (s *session) read(ctx context.Context, conn *peer.Conn) error {
 			s.deliver(ctx, frame{kind, body})
 			buffer = nil
 		default:
-			err = conn.Unexpected(kind)
+			err = unexpected(s.address, kind)
 		}
 		if err != nil {
 			return err

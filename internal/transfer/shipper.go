@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/relaychain/relaychain/internal/codec"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/peer"
@@ -98,7 +100,7 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 		}
 		return nil
 	}
-	return sh.conn.Unexpected(kind)
+	return unexpected(sh.peer.Name, kind)
 }
 
 // start returns false if the shipment cannot be sent.
@@ -204,7 +206,11 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 		sh.finish(d, state, false)
 		return buffer, nil
 	case state.unannounced:
-		return buffer, peer.SendValue(sh.conn, kindNotice, d.Notice)
+		notice, err := cbor.Marshal(d.Notice)
+		if err != nil {
+			return buffer, err
+		}
+		return buffer, sh.conn.Send(kindNotice, notice)
 	case now.failure == nil && state.offset < now.size:
 		if part, err := d.spool.read(state.offset, buffer); err == nil {
 			sh.advance(d, state.offset, int64(len(part)))

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/relaychain/relaychain/internal/bulk"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/diskcache"
 	"github.com/relaychain/relaychain/internal/peer"
@@ -99,8 +100,13 @@ func (x *Exchange) SetSources(addresses []string) {
 
 // Serve offers the node's chunks, shipments, refs and log on peers.
 func (x *Exchange) Serve(peers *peer.Server) {
-	peers.Handle(urgentService, func(ctx context.Context, conn *peer.Conn) error { return x.serve(ctx, conn, urgent) })
-	peers.Handle(bulkService, func(ctx context.Context, conn *peer.Conn) error { return x.serve(ctx, conn, bulk) })
+	peers.Handle(urgentService, func(ctx context.Context, conn *peer.Conn) error {
+		conn.Patience = idlePatience
+		return x.serve(ctx, conn, conn.Peer, urgent)
+	})
+	bulk.Handle(peers, bulkService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
+		return x.serve(ctx, link, link.Peer, background)
+	})
 	peers.Handle(snapshotService, x.serveSnapshot)
 	peers.Handle(backfillService, x.serveBackfill)
 }

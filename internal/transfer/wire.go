@@ -20,6 +20,17 @@ var (
 	backfillService = peer.Service{Name: "relaychain.backfill.1", Servers: peer.Feeders, Callers: peer.Everyone}
 )
 
+// carrier is the connection of a session: a plain one for urgent chunks, and a link of package bulk for the rest.
+type carrier interface {
+	Send(kind peer.Kind, parts ...[]byte) error
+	ReceiveInto(buf []byte) (peer.Kind, []byte, error)
+	Close()
+}
+
+func unexpected(from string, kind peer.Kind) error {
+	return fmt.Errorf("%s sent an unexpected message of kind %d", from, kind)
+}
+
 // The frames of a snapshot or a backfill.
 const (
 	kindRequest peer.Kind = iota + 1
