@@ -16,12 +16,20 @@ type Edit struct {
 }
 
 // Diff returns data as a delta, or nil if base is too short to be one.
-func Diff(base, data []byte) Delta {
-	dictionary := s2.MakeDict(base, nil)
-	if dictionary == nil {
+func Diff(base, data []byte) Delta { return NewDiffer(base).Diff(data) }
+
+// Differ makes deltas on one base, which it indexes only once.
+type Differ struct{ dictionary *s2.Dict }
+
+// NewDiffer may keep base.
+func NewDiffer(base []byte) Differ { return Differ{s2.MakeDict(base, nil)} }
+
+// Diff returns data as a delta, or nil if the base is too short to be one.
+func (d Differ) Diff(data []byte) Delta {
+	if d.dictionary == nil {
 		return nil
 	}
-	return dictionary.Encode(nil, data)
+	return d.dictionary.Encode(nil, data)
 }
 
 // Unpack is Packed.Unpack for a delta. It copies base unless that has 16 bytes of room to spare.

@@ -18,6 +18,9 @@ type collector struct{ passes, failures, bytesFreed atomic.Uint64 }
 
 var errNotCollecting = errors.New("a node collects only while it takes part in the cluster")
 
+// restOnFullDisk is the least time between two passes that a full disk brings forward.
+const restOnFullDisk = 2 * time.Second
+
 // collectRegularly varies each wait, so that nodes that started together do not all collect together.
 func (i *instance) collectRegularly(ctx context.Context) {
 	for last := time.Now(); ; {
@@ -31,6 +34,10 @@ func (i *instance) collectRegularly(ctx context.Context) {
 		case <-i.reloaded:
 			continue
 		case <-due:
+		case <-i.store.RoomWanted():
+			if due == nil || time.Since(last) < restOnFullDisk {
+				continue
+			}
 		}
 		_, err := i.runPass(ctx, store.CollectOptions{Full: i.store.FullPassDue()})
 		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotCollecting) {

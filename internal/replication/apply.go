@@ -60,13 +60,14 @@ func (f *Follower) apply(ctx context.Context, record store.Record) error {
 		}
 	}
 	f.expect(ctx, record.Entry, contents.Shipments)
-	if f.store.Keeps().Touches(record.Entry.Changes) {
+	if f.store.Keeps().Touches(record.Entry.Changes) && f.store.ClaimRoom(contents.Chunks) == nil {
 		err := f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
 		if !chunk.IsMissing(err) {
 			return err
 		}
 	}
-	// The entry is for refs that this node does not keep, or it needs chunks that have yet to come or were pruned.
+	// The entry is for refs that this node does not keep, or it needs chunks that have yet to come, were pruned or do
+	// not fit on the disk.
 	f.cache(contents)
 	return f.store.Apply(ctx, store.Batch{Record: record, MayLack: true})
 }

@@ -54,6 +54,12 @@ func (st *Stage) contents(ctx context.Context, roots []chunk.Addr) ([]chunk.Chun
 }
 
 func (s *Store) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []chunk.Addr) (*Lease, error) {
+	// A voter must store what its group has agreed on, but a gap can stay open.
+	if len(chunks) > 0 && s.HasGap() {
+		if err := s.ClaimRoom(chunks); err != nil {
+			return nil, err
+		}
+	}
 	if len(chunks) > 0 {
 		if err := s.waitForRoom(ctx); err != nil {
 			return nil, err

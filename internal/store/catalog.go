@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -41,6 +42,9 @@ type catalog struct {
 
 	// Orphans counts the targets that were dropped, and that no log holds, since the last full pass.
 	Orphans uint64
+	// Stakes has, by the ID of its file, each run that a pass has marked. They show the changes up to Reckoned.
+	Stakes   map[uint32]stakes `json:",omitempty"`
+	Reckoned ledger.Position   `json:",omitempty"`
 
 	// checkpointed is the position of the head in the manifest.
 	checkpointed ledger.Position
@@ -54,12 +58,17 @@ type packFile struct {
 	Size, Live int64
 }
 
-func (p packFile) isMostlyGarbage() bool { return 2*p.Live < p.Size }
+func (p packFile) garbage() int64 { return p.Size - files.HeaderSize - p.Live }
+
+// isWasteful reports that over a quarter of the pack is garbage.
+func (p packFile) isWasteful() bool { return 3*p.garbage() > p.Live }
 
 func (c *catalog) clone() *catalog {
 	next := *c
 	next.Packs, next.Index, next.Refs = slices.Clone(c.Packs), slices.Clone(c.Index), slices.Clone(c.Refs)
 	next.Log, next.Resynced = slices.Clone(c.Log), slices.Clone(c.Resynced)
+	next.Stakes = make(map[uint32]stakes, len(c.Stakes))
+	maps.Copy(next.Stakes, c.Stakes)
 	return &next
 }
 
@@ -88,10 +97,23 @@ func (c *catalog) files() iter.Seq2[*files.File, int64] {
 	}
 }
 
-// open opens the files of a catalog that was read from a manifest.
-func (c *catalog) open(dir *files.Dir, pinned *pins) error {
+// open opens the files of a catalog that was read from a manifest. Beyond so many, it leaves the smallest packs to be
+// opened for each read, so that a node with too many can start, and join them.
+func (c *catalog) open(dir *files.Dir, pinned *pins, most int) error {
+	for range c.files() {
+		most--
+	}
+	bySize := slices.SortedFunc(slices.Values(c.Packs), func(a, b packFile) int { return cmp.Compare(a.Size, b.Size) })
+	surplus := map[*files.File]bool{}
+	for _, p := range bySize[:min(max(-most, 0), len(bySize))] {
+		surplus[p.File] = true
+	}
 	for f, size := range c.files() {
-		if err := dir.Open(f); err != nil {
+		open := dir.Open
+		if surplus[f] {
+			open = dir.OpenOnDemand
+		}
+		if err := open(f); err != nil {
 			return err
 		}
 		pinned.files = append(pinned.files, f)
@@ -144,8 +166,14 @@ func (c *catalog) countStored(stored []index.Entry) {
 
 func (c *catalog) young() []*index.Run { return c.Index[c.Old:] }
 
-// replaceRuns puts by in the place of neighbouring runs, which are all shared, all otherwise old, or all young.
-func (c *catalog) replaceRuns(runs []*index.Run, by ...*index.Run) {
+// replaceRuns puts one run or none in the place of neighbouring runs, which are all shared, all otherwise old, or all young.
+func (c *catalog) replaceRuns(runs []*index.Run, held stakes, by ...*index.Run) {
+	for _, run := range runs {
+		delete(c.Stakes, run.File.ID)
+	}
+	for _, run := range by {
+		c.Stakes[run.File.ID] = held.sample()
+	}
 	start, growth := slices.Index(c.Index, runs[0]), len(by)-len(runs)
 	c.Index = slices.Replace(c.Index, start, start+len(runs), by...)
 	if start < c.Old {

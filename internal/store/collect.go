@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 type CollectOptions struct {
 	// Floor is the position up to which the log, and what only it reaches, may go.
 	Floor ledger.Position
-	// Full reads all data instead of the young generation.
+	// Full reads all data, instead of the young runs and those old ones in which much has died.
 	Full   bool
 	DryRun bool
 	// Hurry lets the pass keep a processor busy, which delays queries. Otherwise it works for a fifth of the time.
@@ -75,11 +76,18 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 			return result, err
 		}
 	}
-	// The log says what a gap consists of.
-	result.Floor = min(opts.Floor, s.Durable().Position, s.WholeAt())
+	// The log says what a gap consists of, so it stays, unless its chunks may be what leaves no room to fill the gap.
+	if result.Floor = min(opts.Floor, s.Durable().Position); !s.opts.KeepHistory || !s.isShortOfRoom() {
+		result.Floor = min(result.Floor, s.WholeAt())
+	}
 	var pacer *pace.Pacer
 	if !opts.Hurry {
 		pacer = s.newPacer()
+	}
+	if !opts.DryRun {
+		if err := s.reckonLosses(ctx, result.Floor, pacer); err != nil {
+			return result, err
+		}
 	}
 	if err := s.pruneLog(ctx, &result, pacer); err != nil {
 		return result, err
@@ -92,11 +100,17 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 	s.mu.Lock()
 	stamp := passStamp{done: true, events: s.guard.events, floor: result.Floor}
 	s.mu.Unlock()
-	if !opts.Full && (stamp == s.lastPass || !s.isRoutinePassDue(result.Floor)) {
+	saved := s.state.Load().saved
+	tail := s.dueTail(saved)
+	if !opts.Full && tail.first == saved.Old && (stamp == s.lastPass || !s.isRoutinePassDue(result.Floor)) {
 		return result, nil
 	}
-	p := &pass{store: s, result: &result, pacer: pacer}
+	p := &pass{store: s, result: &result, pacer: pacer, firstOf: func(saved *catalog) int { return s.dueTail(saved).first }}
+	started := time.Now()
 	err := p.run(ctx)
+	if !opts.DryRun && !opts.Full && 4*result.BytesFreed < tail.dead {
+		s.falseAlarm = falseAlarm{bytes: tail.bytes, until: time.Now().Add(restPerFalseAlarm * time.Since(started))}
+	}
 	s.tidy()
 	if err != nil || opts.DryRun {
 		return result, err
@@ -107,6 +121,27 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 		err = s.mergeAllRefs(ctx, pacer)
 	}
 	return result, err
+}
+
+// falseAlarm is the latest pass over old runs that found far less than was presumed dead, as when a deleted branch had
+// been merged. Passes of about its size wait, so that wrong estimates take a small share of the time at most.
+type falseAlarm struct {
+	bytes int64
+	until time.Time
+}
+
+const restPerFalseAlarm = 20
+
+// dueTail returns the runs for a pass that is not full. The caller holds collecting.
+func (s *Store) dueTail(saved *catalog) deadTail {
+	if s.state.Load().isUnanchored() {
+		return deadTail{first: saved.Old}
+	}
+	most := int64(math.MaxInt64)
+	if time.Now().Before(s.falseAlarm.until) {
+		most = s.falseAlarm.bytes / 2
+	}
+	return s.longestDeadTail(saved, most)
 }
 
 func (s *Store) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pacer) error {
@@ -166,26 +201,34 @@ func (s *Store) mergeAllRefs(ctx context.Context, pacer *pace.Pacer) error {
 	return s.noteDamage(s.mergeRefs(ctx, runs, true, pacer))
 }
 
-// FullPassDue reports whether enough has died in the old generation to make a full pass worth its cost.
+// FullPassDue reports whether there is reason to look for garbage that the stakes do not show, or the disk is full.
 func (s *Store) FullPassDue() bool {
 	const (
 		// chunksPerOrphan is about what a dropped target leaves behind, and a pass should find a fifth of all chunks dead.
 		chunksPerOrphan = 4
-		// restPerChunk spaces passes that have little evidence, since one tombstone can orphan any amount.
+		// restPerChunk spaces passes that have little evidence, since a tombstone can orphan any amount of unknown stake.
 		// They then take about a thousandth of the time.
 		restPerChunk = 10 * time.Millisecond
+		// smallPacksPerRun is more than joining leaves. Earlier releases left any number.
+		smallPacksPerRun = 32
 	)
 	now := s.state.Load()
-	if now.isUnanchored() {
-		return false
-	}
 	var size, garbage int64
+	small := 0
 	for _, p := range now.saved.Packs {
-		if size += p.Size; p.isMostlyGarbage() {
-			garbage += p.Size - p.Live
+		if size += p.Size; p.isWasteful() {
+			garbage += p.garbage()
+		}
+		if s.isSmall(p) {
+			small++
 		}
 	}
-	if garbage > smallPackBytes && 4*garbage > size {
+	switch {
+	case s.isShortOfRoom() && (now.saved.Orphans > 0 || 64*garbage > size):
+		return true
+	case now.isUnanchored():
+		return false
+	case garbage > 4*s.limits.deadBytes && 8*garbage > size, small > smallPacksPerRun*(len(now.saved.Index)+1):
 		return true
 	}
 	chunks, orphans := now.chunkCount(), now.saved.Orphans

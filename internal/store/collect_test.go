@@ -64,7 +64,7 @@ func TestLogHoldsOldTargetsUntilTheFloorPasses(t *testing.T) {
 	require.False(t, f.has(root))
 }
 
-func TestPackIsRewrittenOnlyWhenMostlyGarbage(t *testing.T) {
+func TestPackIsRewrittenOnlyWhenAQuarterIsGarbage(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), defaultLimits())
 	for i := range 5 {
 		f.push(fmt.Sprint(i), f.origin.Tree(smallTree))
@@ -78,8 +78,8 @@ func TestPackIsRewrittenOnlyWhenMostlyGarbage(t *testing.T) {
 		return f.state.Load().saved.Packs[0]
 	}
 	whole := packAfterDropping()
-	require.Equal(t, whole.File, packAfterDropping("0", "1").File)
-	require.Less(t, packAfterDropping("2").Size, whole.Size/2)
+	require.Equal(t, whole.File, packAfterDropping("0").File)
+	require.Less(t, packAfterDropping("1").Size, whole.Size*2/3)
 	f.requireSound()
 }
 

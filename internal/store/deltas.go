@@ -9,9 +9,10 @@ import (
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
 
-// A store with KeepDeltas keeps a chunk that arrived as a small edit in that form. Three rules make this safe:
+// A store with KeepDeltas keeps a chunk that arrived as a small edit as a delta. Its base is the latest version of the
+// chunk that is stored whole, so the versions that a line of commits makes share one base. Three rules make this safe:
 //
-//   - The base was present when the edit was applied, so it is in the same run or an older one, and a pass that was
+//   - The base was present when the delta was written, so it is in the same run or an older one, and a pass that was
 //     marking then has spared it.
 //   - The base is whole, so a read takes two records and never more.
 //   - A delta does not keep its base alive. The pass that removes the base stores the chunk whole, in the same step.
@@ -21,25 +22,114 @@ func (s *Store) isWorthKeeping(c chunk.Chunk, edit chunk.Edit) bool {
 	return s.opts.KeepDeltas && len(edit.Delta) > 0 && len(c.Data) >= s.limits.deltaBytes && 2*len(edit.Delta) <= len(c.Data)
 }
 
-// appendFresh adds a chunk of cut to the open pack.
-func (t *tail) appendFresh(cut *state, c freshChunk) index.Entry {
-	entry := index.Entry{Addr: c.Addr, Leaf: c.leaf, Mended: c.mended}
-	if c.delta != nil && cut.allowsDelta(c) {
-		entry.Location = pack.AppendDelta(t.pack, c.Addr, c.base, c.delta)
-		return entry
+// recordWriter chooses the form of each chunk of one flush.
+type recordWriter struct {
+	// cut is the state that is being flushed. Its files stay open while the flush holds Store.writing.
+	cut *View
+	// bases has, for each chunk of this flush that could be edited in it, the base for its edits.
+	bases   map[chunk.Addr]deltaBase
+	differs map[chunk.Addr]chunk.Differ
+}
+
+// deltaBase is a chunk that is stored whole, in a record of length bytes.
+type deltaBase struct {
+	addr   chunk.Addr
+	length uint32
+}
+
+// maxDiffers bounds the bases that a flush keeps ready, at about 40 kB each.
+const maxDiffers = 64
+
+func (s *Store) newRecordWriter(cut *state) *recordWriter {
+	return &recordWriter{
+		cut: &View{store: s, state: cut}, bases: map[chunk.Addr]deltaBase{}, differs: map[chunk.Addr]chunk.Differ{},
 	}
-	t.packed = pack.Compress(t.packed, c.Data)
-	entry.Location = pack.Append(t.pack, c.Addr, t.packed)
+}
+
+// append adds a chunk to the tail's pack.
+func (w *recordWriter) append(t *tail, c freshChunk) index.Entry {
+	entry := index.Entry{Addr: c.Addr, Leaf: c.leaf, Mended: c.mended}
+	base, delta := w.deltaFor(c)
+	if delta != nil {
+		entry.Location = pack.AppendDelta(t.pack, c.Addr, base.addr, delta)
+	} else {
+		t.packed = pack.Compress(t.packed, c.Data)
+		entry.Location = pack.Append(t.pack, c.Addr, t.packed)
+		base = deltaBase{c.Addr, entry.Length}
+	}
+	if s := w.cut.store; s.opts.KeepDeltas && len(c.Data) >= s.limits.deltaBytes {
+		w.bases[c.Addr] = base
+	}
 	return entry
 }
 
-// allowsDelta keeps bases whole. A second copy of a chunk is never a delta, since it would stand in for the first.
-func (st *state) allowsDelta(c freshChunk) bool {
-	if base, found, _ := st.locate(c.base, index.Checked); !found || base.IsDelta {
-		return false
+// deltaFor returns nil for a chunk that is better stored whole. So it does if anything cannot be read.
+func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
+	if c.delta == nil {
+		return deltaBase{}, nil
 	}
-	_, stored, err := st.locateAmong(nil, c.Addr, index.Checked)
-	return !stored && err == nil
+	// A second copy of a chunk is never a delta, since it would stand in for the first, which may be a base.
+	if _, stored, err := w.cut.state.locateAmong(nil, c.Addr, index.Checked); stored || err != nil {
+		return deltaBase{}, nil
+	}
+	base, found := w.bases[c.base]
+	if !found {
+		base, found = w.storedBase(c.base)
+	}
+	if !found {
+		return deltaBase{}, nil
+	}
+	if base.addr == c.base {
+		return base, c.delta
+	}
+	// Deltas on one base grow by about an edit each time. A new base is due when the next one would cost more than the
+	// versions on this base have on average, which is when its square reaches twice the base times an edit.
+	delta := w.diff(base.addr, c.Data)
+	if size := len(delta); size*size > 2*int(base.length)*len(c.delta) || 2*size > len(c.Data) {
+		return deltaBase{}, nil
+	}
+	return base, delta
+}
+
+// storedBase returns the base for edits of a chunk that an earlier flush stored: the chunk itself, or its own base.
+func (w *recordWriter) storedBase(edited chunk.Addr) (deltaBase, bool) {
+	s := w.cut.store
+	entry, found, _ := w.cut.state.locate(edited, index.Checked)
+	if !found || !entry.IsDelta {
+		return deltaBase{edited, entry.Length}, found
+	}
+	buf := s.buffers.get()
+	defer s.buffers.put(buf)
+	record, err := w.cut.readEntry(entry, buf[:])
+	if err != nil {
+		return deltaBase{}, false
+	}
+	// No writer has vouched for this one, so a pass may be removing it.
+	s.mu.Lock()
+	s.guard.spare(record.Base)
+	now := s.state.Load()
+	s.mu.Unlock()
+	entry, found, _ = now.locate(record.Base, index.Checked)
+	return deltaBase{record.Base, entry.Length}, found && !entry.IsDelta
+}
+
+func (w *recordWriter) diff(base chunk.Addr, data []byte) chunk.Delta {
+	differ, ready := w.differs[base]
+	if !ready {
+		baseData, found := w.cut.state.unflushed.Get(base)
+		if !found {
+			var err error
+			if baseData, err = w.cut.unpack(base, nil); err != nil {
+				return nil
+			}
+		}
+		if len(w.differs) == maxDiffers {
+			clear(w.differs)
+		}
+		differ = chunk.NewDiffer(baseData)
+		w.differs[base] = differ
+	}
+	return differ.Diff(data)
 }
 
 // rebuild returns the chunk that a delta record stands for, in buf if it fits.

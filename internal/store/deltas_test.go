@@ -37,14 +37,14 @@ func (f *fixture) entry(addr chunk.Addr) index.Entry {
 	return entry
 }
 
-func TestAnEditIsStoredAsADeltaOnlyOnAWholeBase(t *testing.T) {
+func TestEditsAreStoredAsDeltasOnAWholeBase(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
 	root, base, first := amended(f)
 	_, _, second := amend(f, root)
 	f.reopen()
 	require.True(t, f.entry(first).IsDelta)
 	require.Less(t, f.entry(first).Length, f.entry(base).Length/8)
-	require.False(t, f.entry(second).IsDelta)
+	require.Less(t, f.entry(second).Length, f.entry(base).Length/4)
 	f.requireSound()
 
 	view := f.View()
@@ -54,6 +54,29 @@ func TestAnEditIsStoredAsADeltaOnlyOnAWholeBase(t *testing.T) {
 	data, err := packed.Unpack(nil)
 	require.NoError(t, err)
 	require.Equal(t, first, chunktest.Format{}.Hash(data))
+}
+
+func TestALongLineOfEditsStaysSmallThroughCollection(t *testing.T) {
+	for _, flushEvery := range []int{1, 7, 1000} {
+		f := newFixture(t, testOptions(vfs.NewMem()), defaultLimits())
+		shape := chunktest.Shape{Depth: 1, Fanout: 200, LeafSize: 20}
+		root := f.push("main", f.origin.Tree(shape))
+		f.push("garbage", f.origin.Tree(chunktest.Shape{Depth: 2, Fanout: 80, LeafSize: 20}))
+		f.drop("garbage")
+		const edits = 300
+		for i := range edits {
+			if root = f.push("main", f.origin.Edit(root)); i%flushEvery == 0 {
+				require.NoError(t, f.Sync(t.Context()))
+			}
+		}
+		f.mustCollect(CollectOptions{Full: true})
+		var size int64
+		for _, p := range f.state.Load().saved.Packs {
+			size += p.Size
+		}
+		require.Less(t, size, int64(edits*shape.Fanout*chunk.AddrSize/5))
+		f.requireSound()
+	}
 }
 
 func TestADeltaOutlivesItsBase(t *testing.T) {
@@ -118,5 +141,22 @@ func BenchmarkGetEdited(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestADeltaNeverLeansOnABaseThatAPassRemoves(t *testing.T) {
+	for editAfter := range 4 {
+		f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+		root, _, _ := amended(f)
+		p := &pass{store: f.Store, result: &Collected{}}
+		for i, phase := range p.phases() {
+			require.NoError(t, phase(t.Context()))
+			if i == editAfter {
+				amend(f, root)
+			}
+		}
+		p.end()
+		f.reopen()
+		f.requireSound()
 	}
 }

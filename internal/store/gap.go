@@ -50,7 +50,9 @@ func (st *state) wholeAt() ledger.Position {
 }
 
 // isUnanchored reports a gap that the log does not span. Any chunk may then be one that the refs are about to reach.
-func (st *state) isUnanchored() bool { return st.hasGap() && st.wholeAt() == 0 }
+func (st *state) isUnanchored() bool {
+	return st.hasGap() && st.wholeAt() < max(1, st.saved.oldest())
+}
 
 // HasGap reports whether the store shows kept refs whose targets it may lack.
 func (s *Store) HasGap() bool { return s.state.Load().hasGap() }
@@ -140,6 +142,8 @@ type Gap struct {
 	Targets []chunk.Addr
 
 	opened uint64
+	// forgone is the last entry whose targets were left out for being below the floor.
+	forgone ledger.Position
 }
 
 // Gap lists the targets of the kept refs that have changed since the store was whole. With KeepHistory it adds those
@@ -173,7 +177,12 @@ func (s *Store) Gap(floor ledger.Position) (Gap, error) {
 		if s.opts.KeepHistory && logged.position > floor {
 			add(logged.Old)
 			add(logged.New)
-		} else if current, err := view.Ref(logged.Ref); err != nil {
+			continue
+		}
+		if s.opts.KeepHistory {
+			gap.forgone = logged.position
+		}
+		if current, err := view.Ref(logged.Ref); err != nil {
 			return gap, err
 		} else if current.Target == logged.New {
 			add(logged.New)
@@ -185,6 +194,12 @@ func (s *Store) Gap(floor ledger.Position) (Gap, error) {
 // CloseGap records that the store is whole at gap.Until. The caller holds a lease on gap.Targets.
 // It does nothing if a snapshot, an older log or a new selection has made more to fill in since.
 func (s *Store) CloseGap(gap Gap) error {
+	// A whole store has the targets of all its log, so the entries that it did not fill in go first.
+	if gap.forgone > 0 {
+		if err := s.pruneLog(s.life, &Collected{Floor: gap.forgone}, nil); err != nil {
+			return err
+		}
+	}
 	s.logStart.Lock()
 	defer s.logStart.Unlock()
 	s.mu.Lock()

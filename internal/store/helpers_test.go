@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"iter"
 	"log/slog"
 	"maps"
@@ -27,7 +28,7 @@ func tinyLimits() limits {
 		checkpointChunks: 40, checkpointRefs: 8, checkpointBytes: 4 << 10,
 		packBytes: 8 << 10, segmentBytes: 2 << 10,
 		stageBytes: 2 << 10, stageEntries: 4, crawlEdge: 32,
-		smallStore: 30, deltaBytes: 1,
+		smallStore: 30, deltaBytes: 1, deadBytes: 1, openFiles: 12,
 	}
 }
 
@@ -208,6 +209,15 @@ func requireShows(t testing.TB, view *View, o *origin) {
 		found, err := view.Ref(ref)
 		require.NoError(t, err)
 		require.Equal(t, state, found)
+	}
+	// A kept ref has all its data if the store has been whole since it was last set.
+	var keeps ledger.Selection
+	if note := view.Note(noteKeep); note != nil {
+		require.NoError(t, json.Unmarshal(note, &keeps))
+	}
+	maps.DeleteFunc(want, func(ref ledger.Ref, _ ledger.State) bool { return !keeps.Has(ref) })
+	for _, r := range o.records[min(view.state.wholeAt(), position):position] {
+		delete(want, r.Entry.Changes[0].Ref)
 	}
 	_, err := chunktest.Walk(t.Context(), view, want.targets()...)
 	require.NoError(t, err)

@@ -14,20 +14,25 @@ import (
 	"github.com/relaychain/relaychain/internal/store/refs"
 )
 
-// pass is one collection of some runs of the index: all of them, or the young ones. It marks what the roots reach in
-// those runs, hides the rest from writers, and then replaces the runs.
+// pass is one collection of the runs of the index from some run on. No older chunk points into those. It marks what the
+// roots reach in them, hides the rest from writers, and then replaces the runs.
 type pass struct {
 	store  *Store
 	result *Collected
 	// view was opened after a checkpoint, so its runs hold all that the durable refs need.
-	view   *View
+	view *View
+	// runs are those of the view from first on. stakes has what was marked in each.
 	runs   []*index.Run
-	marks  *index.Marks
-	marked int
-	// young is nil in a full pass. Otherwise it has the chunks of the runs, to rule out their children, nearly all of which are old.
-	young index.Filter
-	pacer *pace.Pacer
-	data  readBuffer
+	first  int
+	stakes []stakes
+	// firstOf, if not nil, chooses first for a pass that is not full. Otherwise that takes the young runs.
+	firstOf func(*catalog) int
+	marks   *index.Marks
+	marked  int
+	// inRuns is nil in a full pass. Otherwise it has the chunks of the runs, to rule out their children, most of which are older.
+	inRuns index.Filter
+	pacer  *pace.Pacer
+	data   readBuffer
 }
 
 // paced passes on a sequence that reads the pass's view.
@@ -64,11 +69,16 @@ func (p *pass) begin(ctx context.Context) error {
 	s.merging.Lock()
 	defer s.merging.Unlock()
 	var err error
-	if p.result.Full && !p.result.DryRun {
-		// A pack can be rewritten only once it is sealed.
-		err = s.commit(ctx, func(next *catalog) { next.Appending = false })
-	} else {
+	switch {
+	case p.result.DryRun:
 		err = s.checkpoint(ctx)
+	case p.result.Full:
+		err = s.commit(ctx, func(next *catalog) { next.Appending = false })
+	default:
+		// A pack can be rewritten only once it is sealed.
+		err = s.save(ctx, func(*catalog) { s.tail.pack = nil }, func(now *state) bool {
+			return !now.isCheckpointed() || now.saved.openPack != 0
+		})
 	}
 	if err != nil {
 		return err
@@ -78,7 +88,13 @@ func (p *pass) begin(ctx context.Context) error {
 		s.claimed = p.runs[len(p.runs)-1]
 	}
 	if !p.result.Full {
-		p.runs = p.view.state.saved.young()
+		if p.first = p.view.state.saved.Old; p.firstOf != nil {
+			p.first = p.firstOf(p.view.state.saved)
+		}
+		p.runs = p.runs[p.first:]
+	}
+	for range p.runs {
+		p.stakes = append(p.stakes, stakes{})
 	}
 	p.marks = index.NewMarks(p.runs)
 	p.result.ChunksExamined = index.Count(p.runs...)
@@ -112,31 +128,31 @@ func (p *pass) markRoots(ctx context.Context) error {
 		return nil
 	}
 	if !p.result.Full {
-		if err := p.surveyYoung(); err != nil {
+		if err := p.survey(); err != nil {
 			return err
 		}
+	}
+	if err := p.markRefs(ctx); err != nil {
+		return err
 	}
 	if p.store.opts.KeepHistory {
 		if err := p.markLog(ctx); err != nil {
 			return err
 		}
 	}
-	if err := p.markGap(ctx); err != nil {
-		return err
-	}
-	return p.markRefs(ctx)
+	return p.markGap(ctx)
 }
 
-// surveyYoung fills the filter, and marks the young copies that stand in for damaged old chunks. Their children are old.
-func (p *pass) surveyYoung() error {
+// survey fills the filter, and marks the copies that stand in for damaged chunks of older runs. Their children are older too.
+func (p *pass) survey() error {
 	saved := p.view.state.saved
-	p.young = index.NewFilter(index.Count(p.runs...))
+	p.inRuns = index.NewFilter(index.Count(p.runs...))
 	for _, run := range p.runs {
 		for entry, err := range paced(p, run.All()) {
-			p.young.Add(entry.Addr)
+			p.inRuns.Add(entry.Addr)
 			var old bool
 			if err == nil && entry.Mended {
-				_, old, err = index.Find(saved.Index[:saved.Old], nil, entry.Addr, index.Checked)
+				_, old, err = index.Find(saved.Index[:p.first], nil, entry.Addr, index.Checked)
 			}
 			if old {
 				_, _, err = p.marks.Mark(entry.Addr)
@@ -149,7 +165,7 @@ func (p *pass) surveyYoung() error {
 	return nil
 }
 
-// markRefs leaves out refs that were set before the first young chunk was stored. They cannot reach one, unless a gap
+// markRefs leaves out refs that were set before the first chunk of the runs was stored. They cannot reach one, unless a gap
 // was filled since.
 func (p *pass) markRefs(ctx context.Context) error {
 	now, keeps := p.view.state, p.store.Keeps()
@@ -158,11 +174,18 @@ func (p *pass) markRefs(ctx context.Context) error {
 	if !p.result.Full && !filled {
 		changed = slices.DeleteFunc(slices.Clone(changed), func(run *refs.Run) bool { return run.Until <= p.runs[0].After })
 	}
+	var roots []heldRoot
 	for ref, err := range paced(p, refs.NewSet(changed...).From(ledger.Ref{})) {
-		if err == nil && keeps.Has(ref.Ref) {
-			err = p.mark(ctx, ref.Target)
-		}
 		if err != nil {
+			return err
+		}
+		if keeps.Has(ref.Ref) {
+			roots = append(roots, heldRoot{ref.Target, holderOf(ref.Ref, ref.Incarnation), ref.Incarnation})
+		}
+	}
+	sortOldestFirst(roots)
+	for _, root := range roots {
+		if err := p.mark(ctx, root.holder, root.target); err != nil {
 			return err
 		}
 	}
@@ -176,7 +199,7 @@ func (p *pass) markLog(ctx context.Context) error {
 	}
 	for logged, err := range pace.Each(p.pacer, p.view.changesAfter(after, p.store.Keeps())) {
 		if err == nil {
-			err = p.mark(ctx, logged.Old, logged.New)
+			err = p.mark(ctx, holderOf(logged.Ref, logged.Incarnation), logged.Old, logged.New)
 		}
 		if err != nil {
 			return err
@@ -194,7 +217,7 @@ func (p *pass) markGap(ctx context.Context) error {
 		}
 		current, err := p.view.Ref(logged.Ref)
 		if err == nil && current.Exists() && !now.surelyHas(current.Target) {
-			err = p.mark(ctx, logged.Old)
+			err = p.mark(ctx, holderOf(logged.Ref, logged.Incarnation), logged.Old)
 		}
 		if err != nil {
 			return err
@@ -206,7 +229,7 @@ func (p *pass) markGap(ctx context.Context) error {
 // markSparedAndHide catches up with the writers, and at a moment when it has, hides from them all that is unmarked.
 func (p *pass) markSparedAndHide(ctx context.Context) error {
 	s := p.store
-	if err := p.mark(ctx, s.takeSpared()...); err != nil {
+	if err := p.mark(ctx, nobody, s.takeSpared()...); err != nil {
 		return err
 	}
 	// What is left is a race with the writers, which a paced pass could lose for ever.
@@ -225,7 +248,7 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 			return nil
 		}
 		s.mu.Unlock()
-		if err := p.mark(ctx, p.young.Keep(spared)...); err != nil {
+		if err := p.mark(ctx, nobody, p.inRuns.Keep(spared)...); err != nil {
 			return err
 		}
 		if !idle {
@@ -240,14 +263,17 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 // sparedPatience is how long a pass waits for long writers before it marks what has piled up meanwhile.
 const sparedPatience = 100 * time.Millisecond
 
-// mark marks what roots reach. It stops at a chunk outside the runs without reading it: that is old, or newer than the pass.
+// mark marks what roots reach, and credits it to h. It stops at a chunk outside the runs without reading it.
 // If anything cannot be read the pass fails, as there is no telling what that points at.
-func (p *pass) mark(ctx context.Context, roots ...chunk.Addr) error {
+func (p *pass) mark(ctx context.Context, h holder, roots ...chunk.Addr) error {
 	return p.marks.Walk(ctx, roots, func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
 		p.pacer.Step()
-		entry, outcome, err := p.marks.Mark(addr)
+		entry, which, outcome, err := p.marks.MarkInRun(addr)
 		if err != nil || outcome != index.Marked {
 			return stack, p.store.noteDamage(err)
+		}
+		if p.stakes[which][h] += int64(entry.Length); len(p.stakes[which]) > 64*keptStakes {
+			p.stakes[which] = p.stakes[which].sample()
 		}
 		if p.marked++; p.marked%markStride == 0 {
 			stack = append(stack, p.store.takeSpared()...)
@@ -261,7 +287,7 @@ func (p *pass) mark(ctx context.Context, roots ...chunk.Addr) error {
 		}
 		waiting := len(stack)
 		stack, err = p.store.opts.Format.Children(stack, data)
-		return stack[:waiting+len(p.young.Keep(stack[waiting:]))], err
+		return stack[:waiting+len(p.inRuns.Keep(stack[waiting:]))], err
 	})
 }
 

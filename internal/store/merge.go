@@ -56,31 +56,48 @@ func (s *Store) mergeOnce(ctx context.Context) (merged bool, err error) {
 	free := slices.Index(saved.Index, s.claimed) + 1
 	for _, generation := range [][]*index.Run{saved.Index[max(saved.Old, free):], saved.Index[min(max(saved.Shared, free), saved.Old):saved.Old]} {
 		if runs := sorted.Crowded(generation, func(r *index.Run) uint64 { return r.Count }); len(runs) > 0 {
-			return true, s.mergeIndex(ctx, runs)
+			return true, s.mergeIndex(ctx, saved, runs)
 		}
 	}
 	for _, run := range saved.Index[free:] {
 		if run.Scarred() {
-			return true, s.mergeIndex(ctx, []*index.Run{run})
+			return true, s.mergeIndex(ctx, saved, []*index.Run{run})
 		}
 	}
 	return false, nil
 }
 
-func (s *Store) mergeIndex(ctx context.Context, runs []*index.Run) error {
-	merged, err := index.Merge(ctx, s.dir, runs, s.newPacer())
+// mergeIndex also joins the small packs that only these runs name, so that the files grow with the data and not with
+// the number of stages and restarts.
+func (s *Store) mergeIndex(ctx context.Context, saved *catalog, runs []*index.Run) error {
+	out := s.newRepacker(runs, s.newPacer())
+	defer out.made.release()
+	for _, run := range runs {
+		for entry, err := range pace.Each(out.pacer, run.All()) {
+			if err != nil {
+				return err
+			}
+			out.gain[entry.Pack] -= int64(entry.Length)
+		}
+	}
+	joinable := slices.DeleteFunc(slices.Clone(saved.Packs), func(p packFile) bool {
+		return p.File.ID == saved.openPack || p.Live+out.gain[p.File.ID] != 0 || slices.Index(saved.Index, runs[0]) < saved.Shared
+	})
+	if err := out.join(ctx, joinable); err != nil {
+		return err
+	}
+	merged, err := out.writeRun(ctx, runs, index.Count(runs...), pace.Each(out.pacer, index.Entries(runs)))
 	if err != nil {
 		return err
 	}
-	defer merged.File.Release()
-	if err := merged.File.Sync(); err != nil {
-		return err
+	err = s.commit(ctx, func(next *catalog) {
+		next.replaceRuns(runs, next.stakesIn(runs...), merged)
+		out.updatePacks(next)
+	})
+	if err == nil {
+		s.countHealed(runs...)
 	}
-	if err := s.commit(ctx, func(next *catalog) { next.replaceRuns(runs, merged) }); err != nil {
-		return err
-	}
-	s.countHealed(runs...)
-	return nil
+	return err
 }
 
 // countHealed takes note of the damage in runs that have been replaced.

@@ -45,6 +45,9 @@ type model struct {
 	roots  []chunk.Addr
 	leases map[*Lease]chunk.Addr
 	views  []*View
+	// gaps lets the store show refs before their chunks. filling is the fill that is under way.
+	gaps    bool
+	filling *filling
 
 	// intercepting is held for each operation, as an admission writes two files at once.
 	intercepting sync.Mutex
@@ -57,12 +60,14 @@ type model struct {
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{fixture: &fixture{t: t, origin: newOrigin(seed)}, random: rand.New(rand.NewPCG(seed, 1))}
 	m.roots = []chunk.Addr{m.origin.Tree(smallTree).Root}
+	m.gaps = seed%3 > 0
 	m.start(vfs.NewCrashableMem(), seed%2 == 0)
 	return m
 }
 
 func (m *model) start(disk *vfs.MemFS, keepHistory bool) {
 	m.Store, m.disk, m.crashed, m.leases, m.views = nil, disk, nil, map[*Lease]chunk.Addr{}, nil
+	m.filling = nil
 	// A start can crash too.
 	m.faultIn, m.failFor = m.random.IntN(60), 0
 	opts := testOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(m.intercept)))
@@ -113,6 +118,12 @@ func (m *model) tolerate(err error) bool {
 }
 
 func (m *model) step() {
+	if m.gaps && m.random.IntN(25) == 0 {
+		m.keepAtRandom()
+	}
+	for m.gaps && m.random.IntN(5) < 2 {
+		m.fillStep()
+	}
 	switch n := m.random.IntN(100); {
 	case n < 50:
 		m.applyNext()
@@ -178,6 +189,7 @@ func (m *model) applyNext() {
 	}
 	record := m.origin.records[m.Head().Position]
 	batch := Batch{Record: record, Notes: positionNote(record.Entry.Position)}
+	batch.MayLack = m.gaps && m.random.IntN(8) == 0
 	if m.random.IntN(4) == 0 {
 		defer m.admit(record.Entry.Targets()).Release()
 	}
@@ -256,18 +268,29 @@ func (m *model) collectAtRandom() {
 		return
 	}
 	p := &pass{store: m.Store, result: &Collected{Full: opts.Full, Floor: opts.Floor}}
+	if m.random.IntN(2) == 0 {
+		p.firstOf = func(saved *catalog) int { return m.random.IntN(saved.Old + 1) }
+	}
 	defer p.end()
 	for _, phase := range p.phases() {
 		if !m.tolerate(phase(ctx)) {
 			return
 		}
 		for range m.random.IntN(4) {
-			[]func(){m.applyNext, m.applyNext, m.toggleLease, m.backfill, m.toggleView}[m.random.IntN(5)]()
+			writers := []func(){m.applyNext, m.applyNext, m.toggleLease, m.backfill, m.toggleView}
+			if m.gaps {
+				writers = append(writers, m.fillStep, m.fillStep, m.fillStep, m.resyncWithAGap)
+			}
+			writers[m.random.IntN(len(writers))]()
 		}
 	}
 }
 
 func (m *model) resync() {
+	if m.gaps && m.random.IntN(2) == 0 {
+		m.resyncWithAGap()
+		return
+	}
 	for range 1 + m.random.IntN(10) {
 		m.extendOrigin()
 	}
@@ -280,6 +303,10 @@ func (m *model) resync() {
 func (m *model) backfill() {
 	oldest := int(m.Oldest())
 	records := m.origin.records[max(0, oldest-m.random.IntN(6)):oldest]
+	if m.gaps && m.random.IntN(3) == 0 {
+		m.tolerate(m.Prepend(m.t.Context(), records, nil))
+		return
+	}
 	var targets []chunk.Addr
 	for _, r := range records {
 		targets = append(append(targets, r.Entry.OldTargets()...), r.Entry.Targets()...)
@@ -287,6 +314,45 @@ func (m *model) backfill() {
 	if lease := m.admit(targets); lease != nil {
 		defer lease.Release()
 		m.tolerate(m.Prepend(m.t.Context(), records, m.present))
+	}
+}
+
+func (m *model) resyncWithAGap() {
+	for range 1 + m.random.IntN(4) {
+		m.extendOrigin()
+	}
+	head := m.origin.head()
+	m.tolerate(m.Replace(m.t.Context(), head, m.origin.refs.all(), positionNote(head.Position), nil))
+}
+
+func (m *model) keepAtRandom() {
+	selections := []ledger.Selection{
+		{}, {}, {Partial: true},
+		{Partial: true, Patterns: []ledger.Pattern{{Database: "db0", Name: "*"}}},
+		{Partial: true, Patterns: []ledger.Pattern{{Database: "*", Name: "b1"}, {Database: "db1", Name: "*"}}},
+	}
+	m.tolerate(m.Keep(m.t.Context(), selections[m.random.IntN(len(selections))]))
+}
+
+// filling has a lease once the gap's targets have been admitted.
+type filling struct {
+	gap   Gap
+	lease *Lease
+}
+
+// fillStep takes the next step of a fill: it lists the gap, admits its targets, or closes it.
+func (m *model) fillStep() {
+	switch f := m.filling; {
+	case f == nil && m.HasGap():
+		gap, err := m.Gap(ledger.Position(max(0, int(m.Head().Position)-m.random.IntN(20))))
+		require.NoError(m.t, err)
+		m.filling = &filling{gap: gap}
+	case f != nil && f.lease == nil:
+		f.lease = m.admit(f.gap.Targets)
+	case f != nil:
+		m.tolerate(m.CloseGap(f.gap))
+		f.lease.Release()
+		m.filling = nil
 	}
 }
 
@@ -331,6 +397,12 @@ func (m *model) check() {
 
 // finish checks that a full pass leaves exactly what the refs reach, and no stray file.
 func (m *model) finish() {
+	m.check()
+	require.NoError(m.t, m.Keep(m.t.Context(), ledger.Selection{}))
+	for steps := 0; m.filling != nil || m.HasGap(); steps++ {
+		require.Less(m.t, steps, 6, "two fills must close any gap")
+		m.fillStep()
+	}
 	m.check()
 	for lease := range m.leases {
 		lease.Release()

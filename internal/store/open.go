@@ -31,7 +31,8 @@ func open(opts Options, limits limits) (*Store, error) {
 	s := &Store{
 		opts: opts, limits: limits, dir: dir, eagerness: 0.4 + 0.6*rand.Float64(),
 		resuming: semaphore.NewWeighted(1), collecting: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
-		gapOpened: make(chan struct{}, 1), guard: guard{leases: map[*Lease]struct{}{}},
+		gapOpened: make(chan struct{}, 1), roomWanted: make(chan struct{}, 1),
+		guard: guard{leases: map[*Lease]struct{}{}},
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.lastFull.Store(new(time.Now()))
@@ -54,7 +55,7 @@ func (s *Store) recover() error {
 	pinned.holders.Store(1)
 	now := stateOf(saved, pinned)
 	s.state.Store(now)
-	if err := saved.open(s.dir, pinned); err != nil {
+	if err := saved.open(s.dir, pinned, s.limits.openFiles); err != nil {
 		return err
 	}
 	if err := s.removeStrays(pinned); err != nil {

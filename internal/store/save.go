@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -125,6 +127,9 @@ func (s *Store) saveCut(cut *state, edit func(*catalog)) error {
 	next, err := s.write(cut, edit, &made)
 	if err != nil {
 		s.tail.pack, s.tail.log = nil, nil
+		if errors.Is(err, syscall.ENOSPC) {
+			s.askForRoom()
+		}
 		err = fmt.Errorf("write to %s: %w", s.opts.Dir, err)
 		if s.failure.Swap(&err) == nil {
 			s.opts.Logger.Error("the store cannot write, and will keep trying", "error", err)
@@ -180,14 +185,14 @@ func (s *Store) appendChunks(cut *state, saved *catalog, made *scratch) (stored 
 	if cut.unflushed.Len() == 0 {
 		return nil, nil
 	}
-	t := &s.tail
+	t, records := &s.tail, s.newRecordWriter(cut)
 	stored = make([]index.Entry, 0, cut.unflushed.Len())
 	for _, p := range cut.waiting {
 		for _, c := range p.fresh {
 			if t.pack, err = s.packWithRoom(t.pack, func(f *files.File) { made.add(f); saved.addPack(packFile{File: f}) }); err != nil {
 				return nil, err
 			}
-			stored = append(stored, t.appendFresh(cut, c))
+			stored = append(stored, records.append(t, c))
 		}
 	}
 	if cap(t.packed) > s.limits.flushBytes {

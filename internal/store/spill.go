@@ -91,6 +91,9 @@ func (sp *spill) record(ctx context.Context, entries ...index.Entry) error {
 }
 
 func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location, err error) {
+	if err := sp.store.claimBytes(len(packed) + index.EntrySize); err != nil {
+		return at, err
+	}
 	l := sp.lockLane(addr)
 	defer l.mu.Unlock()
 	l.open, err = sp.store.packWithRoom(l.open, func(f *files.File) {

@@ -72,6 +72,10 @@ type limits struct {
 	smallStore uint64
 	// deltaBytes is the smallest chunk that is kept as a delta.
 	deltaBytes int
+	// deadBytes is the least garbage for which old runs are marked again.
+	deadBytes int64
+	// openFiles is how many files a start keeps open.
+	openFiles int
 }
 
 func defaultLimits() limits {
@@ -80,7 +84,7 @@ func defaultLimits() limits {
 		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
 		stageBytes: 4 << 20, stageEntries: 48 << 10, crawlEdge: 128 << 10,
-		smallStore: 16 << 10, deltaBytes: 1 << 10,
+		smallStore: 16 << 10, deltaBytes: 1 << 10, deadBytes: 1 << 20, openFiles: files.OpenLimit() / 2,
 	}
 }
 
@@ -106,6 +110,12 @@ type Store struct {
 	failure    atomic.Pointer[error]
 	damage     atomic.Pointer[error]
 
+	// allowance is the bytes that may be claimed without a look at the disk.
+	allowance atomic.Int64
+	// refused is when a write last found the disk full, or nil.
+	refused    atomic.Pointer[time.Time]
+	roomWanted chan struct{}
+
 	// The locks, in the order in which they are taken.
 	resuming   *semaphore.Weighted // one resumable crawl at a time
 	collecting *semaphore.Weighted // one pass at a time
@@ -127,7 +137,10 @@ type Store struct {
 	lastPass passStamp // guarded by collecting
 	// noCopyPasses counts the latest passes that each ended in ErrNoCopy. collecting guards it.
 	noCopyPasses int
-	lastFull     atomic.Pointer[time.Time]
+	// reckoned is the position up to which losses are in the stakes. collecting guards it, and falseAlarm.
+	reckoned   ledger.Position
+	falseAlarm falseAlarm
+	lastFull   atomic.Pointer[time.Time]
 }
 
 // Head is the prefix that the store shows.

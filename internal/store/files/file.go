@@ -6,9 +6,11 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,7 +60,8 @@ func parseName(text string) (Name, bool) {
 // File is an open file. When its last holder releases it, it is closed and removed.
 type File struct {
 	Name
-	dir    *Dir
+	dir *Dir
+	// handle is nil for a file that is opened on demand.
 	handle vfs.File
 	mapped []byte
 	holds  atomic.Int32
@@ -77,6 +80,25 @@ func (d *Dir) Open(f *File) error {
 	return nil
 }
 
+// OpenOnDemand is Open for a file that takes a descriptor only during each ReadAt or Fill, and has no other use.
+func (d *Dir) OpenOnDemand(f *File) error {
+	if err := d.Open(f); err != nil {
+		return err
+	}
+	err := f.handle.Close()
+	f.handle = nil
+	return err
+}
+
+// OpenLimit is how many files the process may have open.
+func OpenLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
 // Hold keeps the file until a matching Release. The caller must know that it is held already.
 func (f *File) Hold() { f.holds.Add(1) }
 
@@ -87,7 +109,9 @@ func (f *File) Release() {
 	}
 	// Whatever fails here leaves a stray file at worst, which the next start removes.
 	f.unmap()
-	_ = f.handle.Close()
+	if f.handle != nil {
+		_ = f.handle.Close()
+	}
 	_ = f.dir.Remove(f.String())
 }
 
@@ -95,14 +119,24 @@ func (f *File) Release() {
 func (f *File) Sync() error { return f.handle.SyncData() }
 
 // ReadAt implements io.ReaderAt.
-func (f *File) ReadAt(p []byte, offset int64) (int, error) { return f.handle.ReadAt(p, offset) }
+func (f *File) ReadAt(p []byte, offset int64) (int, error) {
+	if f.handle != nil {
+		return f.handle.ReadAt(p, offset)
+	}
+	handle, err := f.dir.fs.Open(f.dir.join(f.String()))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = handle.Close() }()
+	return handle.ReadAt(p, offset)
+}
 
 // Fill reads bytes that must exist.
 func (f *File) Fill(p []byte, offset int64) error {
-	if fd := f.handle.Fd(); fd != vfs.InvalidFd && rawio.ReadCached(fd, p, offset) {
+	if f.handle != nil && f.handle.Fd() != vfs.InvalidFd && rawio.ReadCached(f.handle.Fd(), p, offset) {
 		return nil
 	}
-	n, err := f.handle.ReadAt(p, offset)
+	n, err := f.ReadAt(p, offset)
 	switch {
 	case n == len(p):
 		return nil

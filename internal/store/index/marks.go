@@ -37,7 +37,13 @@ const (
 )
 
 // Mark marks every copy of a chunk, and returns the entry of the newest. Its look-ups are Checked.
-func (m *Marks) Mark(addr chunk.Addr) (entry Entry, outcome Outcome, err error) {
+func (m *Marks) Mark(addr chunk.Addr) (Entry, Outcome, error) {
+	entry, _, outcome, err := m.MarkInRun(addr)
+	return entry, outcome, err
+}
+
+// MarkInRun is Mark, and also says which of the runs has the entry.
+func (m *Marks) MarkInRun(addr chunk.Addr) (entry Entry, which int, outcome Outcome, err error) {
 	err = files.Guard(func() error {
 		for i, run := range m.runs {
 			encoded, slot, err := run.find(&addr, Checked)
@@ -51,11 +57,11 @@ func (m *Marks) Mark(addr chunk.Addr) (entry Entry, outcome Outcome, err error) 
 				outcome = MarkedBefore
 				break
 			}
-			entry, outcome = DecodeEntry(encoded), Marked
+			entry, which, outcome = DecodeEntry(encoded), i, Marked
 		}
 		return nil
 	})
-	return entry, outcome, err
+	return entry, which, outcome, err
 }
 
 // Walk visits the addresses on a stack, depth first, and skips most that it was given before, in this call or another.

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/pace"
+	"github.com/relaychain/relaychain/internal/store/files"
+	"github.com/relaychain/relaychain/internal/store/index"
+	"github.com/relaychain/relaychain/internal/store/pack"
+	"github.com/relaychain/relaychain/internal/store/sorted"
+)
+
+// repacker moves records to new packs while runs are being rewritten, and keeps account of the live bytes of each pack.
+type repacker struct {
+	store *Store
+	pacer *pace.Pacer
+	made  scratch
+	open  *files.Writer
+	// room is the bytes that it may still copy without filling the disk.
+	room int64
+	// fresh are the new packs, without their live bytes.
+	fresh []packFile
+	// gain is the change of each pack's live bytes. Flushes and admissions may add to a pack meanwhile.
+	gain map[uint32]int64
+	// joined has the place at which the records of a small pack now start.
+	joined map[uint32]pack.Location
+}
+
+// newRepacker leaves room for rewriting runs. The caller must release its files.
+func (s *Store) newRepacker(runs []*index.Run, pacer *pace.Pacer) *repacker {
+	return &repacker{
+		store: s, pacer: pacer, room: s.freeBytes()*3/4 - indexBytes(runs),
+		gain: map[uint32]int64{}, joined: map[uint32]pack.Location{},
+	}
+}
+
+// takeRoom reports whether so many more bytes may be copied.
+func (r *repacker) takeRoom(bytes int64) bool {
+	if bytes > r.room {
+		return false
+	}
+	r.room -= bytes
+	return true
+}
+
+func (r *repacker) openPack() (err error) {
+	r.open, err = r.store.packWithRoom(r.open, func(f *files.File) {
+		r.made.add(f)
+		r.fresh = append(r.fresh, packFile{File: f})
+	})
+	return err
+}
+
+// seal makes the new packs durable. Later records go to another.
+func (r *repacker) seal() (err error) {
+	if r.open != nil {
+		err, r.open = r.open.Sync(), nil
+	}
+	return err
+}
+
+// put stores a record in a new pack.
+func (r *repacker) put(addr chunk.Addr, record pack.Record) (at pack.Location, err error) {
+	if err := r.openPack(); err != nil {
+		return at, err
+	}
+	if record.IsDelta() {
+		at = pack.AppendDelta(r.open, addr, record.Base, record.Block)
+	} else {
+		at = pack.Append(r.open, addr, record.Block)
+	}
+	r.fresh[len(r.fresh)-1].Size = r.open.Offset()
+	return at, nil
+}
+
+func (s *Store) isSmall(p packFile) bool { return p.Size < s.limits.packBytes/4 }
+
+// join copies the small ones of packs end to end, if that is worth it. They are sealed, and the runs that are being
+// rewritten name all their live records. A record's checksum does not depend on its place, so none is looked at, and
+// records that were written together stay together.
+func (r *repacker) join(ctx context.Context, packs []packFile) error {
+	packs = slices.DeleteFunc(packs, func(p packFile) bool { return !r.store.isSmall(p) })
+	slices.SortStableFunc(packs, func(a, b packFile) int { return cmp.Compare(b.Size, a.Size) })
+	packs = sorted.Crowded(packs, func(p packFile) uint64 { return uint64(p.Size) })
+	slices.SortFunc(packs, func(a, b packFile) int { return cmp.Compare(a.File.ID, b.File.ID) })
+	for _, p := range packs {
+		if !r.takeRoom(p.Size) {
+			continue
+		}
+		if err := r.copyPack(ctx, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyPack leaves a pack that cannot be read where it is, since its chunks are repaired one by one.
+func (r *repacker) copyPack(ctx context.Context, p packFile) error {
+	if err := r.openPack(); err != nil {
+		return err
+	}
+	buf := r.store.buffers.get()
+	defer r.store.buffers.put(buf)
+	start := pack.Location{Pack: r.open.ID, Offset: uint32(r.open.Offset())}
+	records := io.NewSectionReader(p.File, files.HeaderSize, p.Size-files.HeaderSize)
+	for ctx.Err() == nil && r.open.Err() == nil {
+		r.pacer.Step()
+		n, err := records.Read(buf[:])
+		if r.open.Append(buf[:n]); err != nil {
+			break
+		}
+	}
+	if r.open.Offset()-int64(start.Offset) == records.Size() {
+		r.joined[p.File.ID] = start
+	}
+	r.fresh[len(r.fresh)-1].Size = r.open.Offset()
+	return cmp.Or(ctx.Err(), r.open.Err())
+}
+
+// place returns an entry as a new run must have it, and counts it as live there.
+func (r *repacker) place(entry index.Entry) index.Entry {
+	if start, found := r.joined[entry.Pack]; found {
+		entry.Pack, entry.Offset = start.Pack, start.Offset+entry.Offset-files.HeaderSize
+	}
+	r.gain[entry.Pack] += int64(entry.Length)
+	return entry
+}
+
+func (r *repacker) placeAll(entries iter.Seq2[index.Entry, error]) iter.Seq2[index.Entry, error] {
+	return func(yield func(index.Entry, error) bool) {
+		for entry, err := range entries {
+			if !yield(r.place(entry), err) {
+				return
+			}
+		}
+	}
+}
+
+// writeRun makes the run that stands for neighbouring runs. It is durable, and so are the packs that it names.
+func (r *repacker) writeRun(
+	ctx context.Context, replaced []*index.Run, count uint64, entries iter.Seq2[index.Entry, error],
+) (*index.Run, error) {
+	run, err := index.Write(ctx, r.store.dir, count, r.placeAll(entries))
+	if err != nil {
+		return nil, err
+	}
+	r.made.add(run.File)
+	run.After, run.Until = replaced[0].After, replaced[len(replaced)-1].Until
+	if err := r.seal(); err != nil {
+		return nil, err
+	}
+	return run, run.File.Sync()
+}
+
+// updatePacks adds the new packs to a catalog, and drops those in which nothing lives any more.
+func (r *repacker) updatePacks(next *catalog) {
+	for _, p := range r.fresh {
+		next.addPack(p)
+	}
+	for id, gain := range r.gain {
+		if p := next.pack(id); p != nil {
+			p.Live += gain
+		}
+	}
+	next.Packs = slices.DeleteFunc(next.Packs, func(p packFile) bool { return p.Live == 0 })
+}

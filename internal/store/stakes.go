@@ -1,0 +1,240 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/pace"
+	"github.com/relaychain/relaychain/internal/store/files"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// Only a pass can tell what is garbage, so the store estimates where one would find some. As a pass marks a run, it
+// credits each chunk to the oldest ref that reaches it. That is the ref's stake in the run. When the ref is deleted, its
+// stakes are presumed dead. A wrong estimate costs time or space, and never data.
+
+// holder is the hash of a ref and its incarnation, or one of the constants.
+type holder uint32
+
+const (
+	// nobody holds what is presumed dead, and what a pass kept only for a lease or a writer.
+	nobody holder = iota
+	// unknown holds the runs that no pass has marked.
+	unknown
+)
+
+func holderOf(ref ledger.Ref, incarnation ledger.Position) holder {
+	return max(unknown+1, holder(files.Checksum(uint32(incarnation), []byte(ref.Database+"\x00"+ref.Name))))
+}
+
+// stakes has the bytes of each holder in one run. Once in a catalog it never changes.
+type stakes map[holder]int64
+
+// keptStakes is about how many holders the catalog names for a run.
+const keptStakes = 64
+
+func (s stakes) total() (total int64) {
+	for _, bytes := range s {
+		total += bytes
+	}
+	return total
+}
+
+// sample keeps the big stakes, and lets some small ones stand for all the others. The chance that one is chosen is in
+// proportion to its size, so the sum for any set of holders is right on average.
+func (s stakes) sample() stakes {
+	if len(s) <= keptStakes {
+		return s
+	}
+	unit := s.total()/keptStakes + 1
+	kept, carried := stakes{}, unit/2
+	for _, h := range slices.Sorted(maps.Keys(s)) {
+		if s[h] >= unit || h <= unknown {
+			kept[h] = s[h]
+		} else if carried += s[h]; carried >= unit {
+			kept[h], carried = unit, carried-unit
+		}
+	}
+	return kept
+}
+
+// stakesIn adds up the stakes in runs.
+func (c *catalog) stakesIn(runs ...*index.Run) stakes {
+	const usualChunkBytes = 4 << 10
+	sum := stakes{}
+	for _, run := range runs {
+		known, found := c.Stakes[run.File.ID]
+		if !found {
+			sum[unknown] += int64(run.Count) * usualChunkBytes
+		}
+		for h, bytes := range known {
+			sum[h] += bytes
+		}
+	}
+	return sum
+}
+
+// presumeDead gives up to so many of each holder's bytes in the old runs to nobody, the newest first.
+func (c *catalog) presumeDead(losses stakes) {
+	losses = maps.Clone(losses)
+	for _, run := range slices.Backward(c.Index[:c.Old]) {
+		after := c.stakesIn(run)
+		for h := range c.Stakes[run.File.ID] {
+			lost := min(losses[h], after[h])
+			losses[h], after[nobody], after[h] = losses[h]-lost, after[nobody]+lost, after[h]-lost
+		}
+		maps.DeleteFunc(after, func(_ holder, bytes int64) bool { return bytes == 0 })
+		c.Stakes[run.File.ID] = after
+	}
+}
+
+// deadTail is the runs from first on, with their bytes and how many of those are presumed dead.
+type deadTail struct {
+	first       int
+	bytes, dead int64
+}
+
+// longestDeadTail goes back as far into the old runs as an eighth of all bytes from there on is presumed dead.
+// So the work of a pass is in proportion to what it frees, and not to the size of the store.
+func (s *Store) longestDeadTail(saved *catalog, mostBytes int64) deadTail {
+	chosen := deadTail{first: saved.Old}
+	tail := deadTail{bytes: saved.stakesIn(saved.young()...).total()}
+	for i, run := range slices.Backward(saved.Index[:saved.Old]) {
+		held := saved.stakesIn(run)
+		tail = deadTail{first: i, bytes: tail.bytes + held.total(), dead: tail.dead + held[nobody]}
+		if tail.bytes > mostBytes {
+			break
+		}
+		// A run in which next to nothing has died is not worth adding, however much has in the later ones.
+		if 64*held[nobody] >= held.total() && 8*tail.dead >= tail.bytes && tail.dead >= s.limits.deadBytes {
+			chosen = tail
+		}
+	}
+	return chosen
+}
+
+// reckonLosses reads the changes that it has not seen yet, and presumes dead what they let go of. If the log holds its
+// targets, it stops at the floor.
+func (s *Store) reckonLosses(ctx context.Context, floor ledger.Position, pacer *pace.Pacer) error {
+	view := s.View()
+	defer view.Release()
+	saved, until := view.state.saved, view.Head().Position
+	if s.opts.KeepHistory {
+		until = floor
+	}
+	held, losses := saved.stakesIn(saved.Index[:saved.Old]...), stakes{}
+	reckoned := max(s.reckoned, saved.Reckoned, saved.oldestEvent())
+	for event, err := range pace.Each(pacer, view.Events(reckoned)) {
+		if _, skipped := errors.AsType[*ledger.PrunedError](err); skipped {
+			reckoned = saved.oldest()
+			break
+		} else if err != nil {
+			return err
+		}
+		if event.Position > until {
+			break
+		}
+		reckoned = event.Position
+		for _, change := range event.Changes {
+			h := holderOf(change.Ref, change.Incarnation)
+			if losses[h] < held[h] && (change.Kind == ledger.Delete || change.Kind == ledger.Force) {
+				losses[h] += view.bytesDropped(ctx, change, held[h], pacer)
+			}
+		}
+	}
+	if losses.total() > 0 {
+		err := s.commit(ctx, func(next *catalog) {
+			next.presumeDead(losses)
+			next.Reckoned = reckoned
+		})
+		if err != nil {
+			return err
+		}
+	}
+	s.reckoned = reckoned
+	return nil
+}
+
+// maxCompared bounds the addresses that are looked at for one forced move.
+const maxCompared = 1 << 16
+
+// bytesDropped estimates the bytes in old runs that a change lets go of, which are at most the ref's stake. Most forced
+// moves drop a commit or two of a long line. So it walks down from both targets, a level at a time, and leaves out what
+// the other side has met. If they differ too much for that, it presumes the worst.
+func (v *View) bytesDropped(ctx context.Context, change ledger.Change, stake int64, pacer *pace.Pacer) (dropped int64) {
+	if change.New.IsZero() {
+		return stake
+	}
+	saved := v.state.saved
+	before, after := newLevelWalk(change.Old), newLevelWalk(change.New)
+	for len(before.level) > 0 && dropped < stake {
+		before.leaveOut(after.met)
+		after.leaveOut(before.met)
+		for _, addr := range before.level {
+			if entry, old, _ := index.Find(saved.Index[:saved.Old], nil, addr, index.Quick); old {
+				dropped += int64(entry.Length)
+			}
+		}
+		if !before.descend(ctx, v, pacer) || !after.descend(ctx, v, pacer) {
+			return stake
+		}
+	}
+	return min(dropped, stake)
+}
+
+// levelWalk is a walk that goes breadth first.
+type levelWalk struct {
+	level []chunk.Addr
+	met   map[chunk.Addr]bool
+}
+
+func newLevelWalk(root chunk.Addr) *levelWalk {
+	return &levelWalk{level: []chunk.Addr{root}, met: map[chunk.Addr]bool{root: true}}
+}
+
+func (w *levelWalk) leaveOut(others map[chunk.Addr]bool) {
+	w.level = slices.DeleteFunc(w.level, func(addr chunk.Addr) bool { return others[addr] })
+}
+
+// descend goes to the next level, and returns false if that is too much. It passes over what it cannot read.
+func (w *levelWalk) descend(ctx context.Context, v *View, pacer *pace.Pacer) bool {
+	parents := w.level
+	w.level = nil
+	for _, addr := range parents {
+		pacer.Step()
+		if entry, _, _ := v.state.locate(addr, index.Quick); entry.Leaf {
+			continue
+		}
+		data, err := v.Get(ctx, addr)
+		var children []chunk.Addr
+		if err == nil {
+			children, _ = v.store.opts.Format.Children(nil, data)
+		}
+		for _, child := range children {
+			if !w.met[child] {
+				w.met[child], w.level = true, append(w.level, child)
+			}
+		}
+		if len(w.met) > maxCompared {
+			return false
+		}
+	}
+	return true
+}
+
+// heldRoot is a target with the holder to credit.
+type heldRoot struct {
+	target      chunk.Addr
+	holder      holder
+	incarnation ledger.Position
+}
+
+// sortOldestFirst makes what branches share the stake of the one that is likely to outlive the others.
+func sortOldestFirst(roots []heldRoot) {
+	slices.SortFunc(roots, func(a, b heldRoot) int { return cmp.Compare(a.incarnation, b.incarnation) })
+}
