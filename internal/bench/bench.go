@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"github.com/relaychain/relaychain/internal/bench/drive"
 	"github.com/relaychain/relaychain/internal/bench/testbed"
 )
 
@@ -30,6 +31,8 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 	if err = errors.Join(err, o.check()); err != nil {
 		return nil, err
 	}
+	ordinary := drive.Ordinary(o.System)
+	isOrdinary := ordinary == drive.PostgreSQL || ordinary == drive.MariaDB
 	doltBinary, noDolt := exec.LookPath(dolt)
 	switch {
 	case s.ownNodes && (o.Cluster != "" || o.System == dolt):
@@ -38,6 +41,8 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 		return nil, fmt.Errorf("the %s scenario does not work with --system dolt", s.name)
 	case o.System == dolt && noDolt != nil:
 		return nil, noDolt
+	case isOrdinary && (!s.oneBranch || o.Hops == 0 || o.Cluster != "" || o.slowLinks()):
+		return nil, fmt.Errorf("--system %s needs --hops, runs only on loopback, and has only the scenarios big-commit, scattered, branch-lag and branch-writes", o.System)
 	case o.Dir == "" && o.Cluster != "":
 		o.Dir = filepath.Dir(o.Cluster)
 	case o.Dir == "":
@@ -45,6 +50,12 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 			return nil, err
 		}
 		defer os.RemoveAll(o.Dir)
+	}
+	if isOrdinary {
+		o.Changes, o.Queries = 0, 0 // they need branches
+		return newTrial(o.System, s, o, logger).run(ctx, func(_ string, layout testbed.Layout) (testbed.Bed, error) {
+			return testbed.OpenOrdinary(ctx, ordinary, layout)
+		})
 	}
 	if o.System != dolt {
 		result, err = newTrial(relayChain, s, o, logger).run(ctx, func(dir string, layout testbed.Layout) (testbed.Bed, error) {
@@ -88,7 +99,7 @@ func newTrial(system string, s scenario, o Options, logger *slog.Logger) *trial 
 	if s.shape != nil {
 		s.shape(t)
 	}
-	if o.Hops > 0 && system == relayChain {
+	if o.Hops > 0 && system != dolt {
 		t.layout.Chain, t.layout.Relays = true, o.Hops-1
 	}
 	return t

@@ -150,12 +150,26 @@ func TestBadFlagsAreNamed(t *testing.T) {
 		"--changes 1e9/s":                   "--changes",
 		"--replicas 0":                      "--replicas must be from 1",
 		"--link-rate 100MB":                 "is not a link's rate",
+		"--system mariadb":                  "needs --hops",
 		"--ranges 2":                        "--ranges",
 		"--set hold=soon":                   "soon",
 		"--scenario catch-up --system dolt": "a RelayChain cluster of its own",
 	} {
 		_, err := run(t, flags)
 		require.ErrorContains(t, err, want, flags)
+	}
+}
+
+func TestOrdinaryDatabasesDoTheSameWork(t *testing.T) {
+	for system, program := range map[string]string{"postgresql": "initdb", "mariadb": "mariadbd"} {
+		t.Run(system, func(t *testing.T) {
+			if _, err := exec.LookPath(program); err != nil {
+				t.Skip(program, "is not on PATH")
+			}
+			result := clean(t, "--scenario big-commit --hops 2 --replicas 1 --system "+system)
+			require.Zero(t, result.Failures, result.Examples)
+			require.Positive(t, result.Figures["readable_seconds"])
+		})
 	}
 }
 

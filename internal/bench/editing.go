@@ -76,8 +76,8 @@ func (t *trial) branchWrites(ctx context.Context) error {
 	stopMeter()
 	t.result.Figures["commits_per_second"] = float64(len(plan)) / took.Seconds()
 	t.result.Figures["replicas_behind_seconds"] = time.Since(confirmed).Seconds()
-	if replicas := t.result.Usage[status.Replica]; replicas.Processes > 0 {
-		seconds := replicas.Cores * t.result.Seconds / float64(replicas.Processes)
+	if cores := t.result.Usage[status.Replica].Cores; cores > 0 {
+		seconds := cores * t.result.Seconds / float64(len(target.Replicas))
 		t.result.Figures["replica_microseconds_per_commit"] = seconds * 1e6 / float64(len(plan))
 	}
 	return t.review(ctx, target, plan)

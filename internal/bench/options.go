@@ -17,7 +17,7 @@ import (
 // Options are the flags of `relaychain bench`. The defaults are Ferngate Atlas, and want about 32 cores.
 type Options struct {
 	Scenario string        `default:"mixed" help:"What to measure; see the list above."`
-	System   string        `default:"both" enum:"both,relaychain,dolt" help:"What to measure it on: ${enum}. Dolt is part of \"both\" only if it is on PATH and has such a scenario."`
+	System   string        `default:"both" enum:"both,relaychain,dolt,postgresql,mariadb" help:"What to measure it on: ${enum}. Dolt is part of \"both\" only if it is on PATH and has such a scenario. The last two must be on PATH."`
 	Duration time.Duration `default:"5m" help:"How long the timed load runs."`
 	Warmup   time.Duration `default:"10s" help:"How long queries run before that."`
 	Seed     uint64        `default:"1" help:"Decides the data, the changes and the queries."`

@@ -91,6 +91,9 @@ func (t *trial) play(ctx context.Context, target drive.Target, churn workload.Ch
 }
 
 func (t *trial) audit(ctx context.Context, target drive.Target, p played, depth drive.Depth) error {
+	if target.Ordinary != "" { // it has played no plan
+		return nil
+	}
 	if t.Audit && depth == drive.RecentLog {
 		depth = drive.Everything
 	}

@@ -73,6 +73,9 @@ func (t *trial) prepare(ctx context.Context) error {
 		return err
 	}
 	catalog := t.catalog()
+	if target.Ordinary != "" {
+		return target.LoadOrdinary(ctx, catalog.Atlas)
+	}
 	if t.record.Atlas != catalog.Atlas {
 		t.logger.Info("loading the tables", "bytes", catalog.Bytes, "history", catalog.History)
 		if err := target.LoadAtlas(ctx, catalog); err != nil {

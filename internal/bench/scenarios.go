@@ -27,6 +27,8 @@ type scenario struct {
 	ownNodes bool
 	// positions says that it follows commits by their log positions, which Dolt lacks.
 	positions bool
+	// oneBranch says that its own transactions need no branches, so that an ordinary database can run them.
+	oneBranch bool
 	// startsEmpty says that the followers of a --cluster are not running yet.
 	startsEmpty bool
 	// shape overrides the flags that the scenario has no use for. It may be nil.
@@ -43,11 +45,15 @@ func scenarios() []scenario {
 	return []scenario{
 		{name: "mixed", about: "lag to the last replica under queries", run: (*trial).steady},
 		{name: "import", about: "mixed, with one big commit", run: (*trial).bigCommit},
-		{name: "big-commit", about: "mixed, timing --import of new rows to the last replica, with --commits to the same branch", positions: true, run: (*trial).bigInsert},
+		{name: "big-commit", about: "mixed, timing --import of new rows to the last replica, with --commits to the same branch",
+			positions: true, oneBranch: true, run: (*trial).bigInsert},
 		{name: "editing", about: "mixed, with --commits of every size up to --import, and merges", positions: true, run: (*trial).editing},
-		{name: "scattered", about: "mixed, with --commits that each update --rows far apart", positions: true, run: (*trial).scattered},
-		{name: "branch-lag", about: "mixed, with --commits of one row to one branch", positions: true, run: (*trial).branchLag},
-		{name: "branch-writes", about: "--writers make a --backlog of one-row commits to one branch", positions: true, run: (*trial).branchWrites},
+		{name: "scattered", about: "mixed, with --commits that each update --rows far apart",
+			positions: true, oneBranch: true, run: (*trial).scattered},
+		{name: "branch-lag", about: "mixed, with --commits of one row to one branch",
+			positions: true, oneBranch: true, run: (*trial).branchLag},
+		{name: "branch-writes", about: "--writers make a --backlog of one-row commits to one branch",
+			positions: true, oneBranch: true, run: (*trial).branchWrites},
 		{name: "collection", about: "mixed, while all nodes collect garbage every 4 s", ownNodes: true,
 			shape: (*trial).shapeCollection, settle: (*trial).collectPrepared, run: (*trial).collection},
 		{name: "restarts", about: "mixed, killing and restarting a relay and some replicas, with --audit", ownNodes: true, run: (*trial).restarts},

@@ -20,6 +20,9 @@ func (t *trial) editors(ctx context.Context, count int) ([]*workload.Editor, err
 		return nil, err
 	}
 	editors := t.catalog().Editors(count, t.record.Runs)
+	if target.Ordinary != "" {
+		return editors, nil
+	}
 	t.record.Runs++
 	for _, editor := range editors {
 		if err := target.Exec(ctx, editor.Reset()); err != nil {

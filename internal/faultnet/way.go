@@ -61,8 +61,9 @@ func (w *way) carry(ctx context.Context, hangUp func(), from, to net.Conn) {
 		}
 		// A failed write means that this end has gone. The other end learns it from the opposite direction, whose
 		// conditions apply to that news.
+		w.delivered.Add(int64(len(s.data))) // before the receiver can ask
 		n, _ := to.Write(s.data)
-		w.delivered.Add(int64(n))
+		w.delivered.Add(int64(n - len(s.data)))
 	}
 }
 

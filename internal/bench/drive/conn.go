@@ -38,6 +38,8 @@ type Target struct {
 	Login
 	// Dolt says that the servers are Dolt's, which have no log positions.
 	Dolt bool
+	// Ordinary is empty for RelayChain and Dolt.
+	Ordinary Ordinary
 	// WaitWhole asks a node what SQL does not tell. It is nil for servers that have all the data that they show.
 	WaitWhole func(ctx context.Context, node string, position uint64) error
 }
@@ -80,9 +82,11 @@ func (t Target) reader(server Server) *conn {
 // writer returns a session whose reads are current, and each of whose writes is a commit.
 func (t Target) writer() *conn {
 	c := t.reader(t.Primaries[0])
-	c.setup = []string{"SET @@relaychain_consistency = 'latest'"}
-	if t.Dolt {
+	switch {
+	case t.Dolt:
 		c.setup = []string{"SET @@dolt_transaction_commit = 1"}
+	case t.Ordinary == "":
+		c.setup = []string{"SET @@relaychain_consistency = 'latest'"}
 	}
 	return c
 }
@@ -91,19 +95,18 @@ func (c *conn) open(ctx context.Context) error {
 	if c.session != nil {
 		return nil
 	}
-	config := mysql.NewConfig()
-	config.Addr, config.DBName, config.Timeout, config.Logger = c.server.Address, c.database, silence, &mysql.NopLogger{}
-	config.User, config.Passwd, config.TLS = c.target.User, c.target.Password, c.target.TLS
-	config.MultiStatements = !c.target.Dolt
-	config.DialFunc = func(dialing context.Context, network, address string) (net.Conn, error) {
+	connect := c.mysqlConnector
+	if c.target.Ordinary == PostgreSQL {
+		connect = c.postgresConnector
+	}
+	connector, err := connect(func(dialing context.Context, network, address string) (net.Conn, error) {
 		socket, err := c.dialer().DialContext(dialing, network, address)
 		if err != nil {
 			return nil, err
 		}
 		c.unwatch = context.AfterFunc(ctx, func() { _ = socket.Close() })
 		return rawio.Wrap(socket), nil
-	}
-	connector, err := mysql.NewConnector(config)
+	})
 	if err != nil {
 		return err
 	}
@@ -117,6 +120,14 @@ func (c *conn) open(ctx context.Context) error {
 		c.close()
 	}
 	return err
+}
+
+func (c *conn) mysqlConnector(dial dialFunc) (driver.Connector, error) {
+	config := mysql.NewConfig()
+	config.Addr, config.DBName, config.Timeout, config.Logger = c.server.Address, c.database, silence, &mysql.NopLogger{}
+	config.User, config.Passwd, config.TLS = c.target.User, c.target.Password, c.target.TLS
+	config.MultiStatements, config.DialFunc = !c.target.Dolt, dial
+	return mysql.NewConnector(config)
 }
 
 // silence is how long a server's machine may acknowledge nothing before its connections fail. A slow statement is not silence.

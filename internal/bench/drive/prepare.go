@@ -46,17 +46,20 @@ func (t Target) LoadAtlas(ctx context.Context, catalog workload.Catalog) error {
 }
 
 func (c *conn) load(ctx context.Context, atlas mapdata.Atlas, table mapdata.Table, name string) error {
-	load, forget := loadStatement(atlas.Reader(table), name)
-	defer forget()
-	return c.exec(ctx, table.Create(name), load)
+	if err := c.exec(ctx, table.Create(name)); err != nil {
+		return err
+	}
+	return c.upload(ctx, atlas.Reader(table), name)
 }
 
-// loadStatement returns a statement that uploads rows to a table. It can be run once, until forget is called.
-func loadStatement(rows io.Reader, table string) (statement string, forget func()) {
+func (c *conn) upload(ctx context.Context, rows io.Reader, table string) error {
+	if c.target.Ordinary == PostgreSQL {
+		return c.copyIn(ctx, rows, table)
+	}
 	source := rand.Text()
 	mysql.RegisterReaderHandler(source, func() io.Reader { return rows })
-	return fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' INTO TABLE %s", source, table),
-		func() { mysql.DeregisterReaderHandler(source) }
+	defer mysql.DeregisterReaderHandler(source)
+	return c.exec(ctx, fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' INTO TABLE %s", source, table))
 }
 
 // BuildBranches makes each of the branches what the catalog says, over several connections.
@@ -118,9 +121,9 @@ func (t Target) CheckImport(ctx context.Context, atlas mapdata.Atlas) error {
 	})
 }
 
-// Position returns the position of the primary's log, or 0 for Dolt.
+// Position returns the position of the primary's log, or 0 for another database.
 func (t Target) Position(ctx context.Context) (uint64, error) {
-	if t.Dolt {
+	if t.Dolt || t.Ordinary != "" {
 		return 0, nil
 	}
 	c := t.writer()
@@ -130,6 +133,9 @@ func (t Target) Position(ctx context.Context) (uint64, error) {
 
 // CatchUp waits until every replica answers a read at the primary's present position, and has all its data.
 func (t Target) CatchUp(ctx context.Context) error {
+	if t.Ordinary != "" {
+		return t.catchUpOrdinary(ctx)
+	}
 	position, err := t.Position(ctx)
 	if err != nil {
 		return err

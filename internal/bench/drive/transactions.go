@@ -2,7 +2,6 @@ package drive
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -139,39 +138,46 @@ func (x *Transactor) commit(ctx context.Context, c *conn, p *Passage, due time.T
 }
 
 func (x *Transactor) attempt(ctx context.Context, c *conn, p *Passage, due time.Time) (uint64, error) {
-	statements := p.Statements
-	if p.Insert.Count > 0 {
-		load, forget := loadStatement(x.atlas.Span(mapdata.Roads, p.Insert.First, p.Insert.Count), mapdata.Roads.String())
-		defer forget()
-		statements = append([]string{load}, statements...)
-	}
 	if err := c.use(ctx, p.Branch); err != nil {
 		return 0, err
 	}
+	write := func() error {
+		if p.Insert.Count > 0 {
+			if err := c.upload(ctx, x.atlas.Span(mapdata.Roads, p.Insert.First, p.Insert.Count), mapdata.Roads.String()); err != nil {
+				return err
+			}
+		}
+		return c.exec(ctx, p.Statements...)
+	}
 	// A transaction of one row, or a merge, commits by itself.
-	began, last := time.Now(), statements[0]
+	finish := write
 	if p.Rows > 1 {
-		if err := c.exec(ctx, append([]string{"BEGIN"}, statements...)...); err != nil {
+		began := time.Now()
+		if err := c.exec(ctx, "BEGIN"); err != nil {
 			return 0, err
 		}
-		p.Writing, last = time.Since(began), "COMMIT"
+		if err := write(); err != nil {
+			return 0, err
+		}
+		p.Writing, finish = time.Since(began), func() error { return c.exec(ctx, "COMMIT") }
 	}
 	p.Committed = due.Add(p.Writing)
-	if err := c.exec(ctx, last); err != nil {
+	if err := finish(); err != nil {
 		return 0, err
 	}
 	p.confirmedAt = time.Now()
 	p.Confirmed = p.confirmedAt.Sub(p.Committed)
-	if len(x.probers) == 0 {
+	ask := x.target.Ordinary.lastWrite()
+	if len(x.probers) == 0 || ask == "" {
 		return 0, nil
 	}
-	return number(c.query(ctx, "SELECT @@relaychain_last_write"))
+	return number(c.query(ctx, ask))
 }
 
 // use moves the session to a branch, unless it is there.
 func (c *conn) use(ctx context.Context, branch string) error {
 	database := workload.Database + "/" + branch
-	if c.database == database {
+	if c.database == database || c.target.Ordinary != "" {
 		return nil
 	}
 	c.database = database
@@ -179,22 +185,25 @@ func (c *conn) use(ctx context.Context, branch string) error {
 }
 
 func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, position uint64) error {
-	wait := fmt.Sprintf("SET @@relaychain_min_position = %d; ", position)
+	ordinary := x.target.Ordinary
 	read := func(c *conn, statement string) (answer []byte, err error) {
+		if ordinary == PostgreSQL {
+			return c.poll(ctx, statement, func(answer []byte) bool { return p.Check(x.atlas, answer) == nil })
+		}
 		err = persist(ctx, func() (err error) {
-			answer, err = c.query(ctx, wait+statement)
+			answer, err = c.query(ctx, ordinary.waitFor(position)+statement)
 			return err
 		})
 		return answer, err
 	}
 	err := x.probers[replica].with(func(c *conn) error {
-		if p.Rows != 1 {
+		if p.Rows != 1 && ordinary == "" {
 			if _, err := read(c, "SELECT relaychain_position()"); err != nil {
 				return err
 			}
 			p.mark(&p.Shown)
 		}
-		answer, err := read(c, p.ProofSQL())
+		answer, err := read(c, p.ProofSQL(ordinary == ""))
 		if err != nil {
 			return err
 		}
@@ -214,7 +223,7 @@ func (t Target) Review(ctx context.Context, atlas mapdata.Atlas, transactions []
 	var found findings
 	err := t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
 		for i := len(transactions) - 1; i >= 0; i -= 1 + len(transactions)/1000 {
-			answer, err := c.query(ctx, transactions[i].ProofSQL())
+			answer, err := c.query(ctx, transactions[i].ProofSQL(t.Ordinary == ""))
 			if err != nil {
 				return err
 			}

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/relaychain/relaychain/internal/bench/drive"
 	"github.com/relaychain/relaychain/internal/bench/workload"
@@ -23,13 +21,7 @@ type Dolt struct {
 	binary, dir string
 	layout      Layout
 	// servers has the primary first.
-	servers []*doltServer
-}
-
-type doltServer struct {
-	drive.Server
-	process *os.Process
-	ended   chan struct{}
+	servers []*server
 }
 
 const (
@@ -63,48 +55,22 @@ func OpenDolt(ctx context.Context, dir, binary string, layout Layout) (_ *Dolt, 
 func (d *Dolt) path(parts ...string) string { return filepath.Join(d.dir, filepath.Join(parts...)) }
 
 func (d *Dolt) start(ctx context.Context, name, variables string, cpus int) error {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
+	port, err := freePort()
+	configPath := d.path(name + ".yaml")
+	if err = errors.Join(err, os.WriteFile(configPath, fmt.Appendf(nil, doltConfig, port, variables), 0o600)); err != nil {
 		return err
 	}
-	address, configPath, logPath := free.Addr().(*net.TCPAddr), d.path(name+".yaml"), d.path(name+".log")
-	if err := errors.Join(free.Close(), os.WriteFile(configPath, fmt.Appendf(nil, doltConfig, address.Port, variables), 0o600)); err != nil {
-		return err
-	}
-	log, err := os.Create(logPath)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
 	cmd := exec.Command(d.binary, "sql-server", "--config", configPath)
-	cmd.Dir, cmd.Stdout, cmd.Stderr = d.path(name), log, log
+	cmd.Dir = d.path(name)
 	cmd.Env = append(os.Environ(), "HOME="+d.dir, "DOLT_ROOT_PATH="+d.dir, "DOLT_DISABLE_EVENT_FLUSH=1")
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if cpus > 0 {
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", cpus))
 	}
-	if err := cmd.Start(); err != nil {
-		return err
+	started, err := startServer(ctx, "dolt "+name, port, cmd, d.path(name+".log"))
+	if err == nil {
+		d.servers = append(d.servers, started)
 	}
-	server := &doltServer{drive.Server{Name: "dolt " + name, Address: address.String()}, cmd.Process, make(chan struct{})}
-	d.servers = append(d.servers, server)
-	go func() {
-		_ = cmd.Wait() // its log says why
-		close(server.ended)
-	}()
-	for {
-		if probe, err := net.Dial("tcp", server.Address); err == nil {
-			return probe.Close()
-		}
-		select {
-		case <-server.ended:
-			text, _ := os.ReadFile(logPath)
-			return fmt.Errorf("%s ended: %s", server.Name, text)
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(20 * time.Millisecond):
-		}
-	}
+	return err
 }
 
 // Target implements Bed.
@@ -183,10 +149,7 @@ func (*Dolt) Traffic(context.Context) (Traffic, error) { return Traffic{}, nil }
 // Close implements Bed.
 func (d *Dolt) Close() {
 	for _, server := range d.servers {
-		_ = server.process.Signal(syscall.SIGTERM) // fails only if it has ended
-		kill := time.AfterFunc(time.Minute, func() { _ = server.process.Kill() })
-		<-server.ended
-		kill.Stop()
+		server.stop(syscall.SIGTERM)
 	}
 	d.servers = nil
 	_ = os.RemoveAll(d.path("replicas"))

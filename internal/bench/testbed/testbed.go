@@ -1,4 +1,4 @@
-// Package testbed provides the clusters that a benchmark runs on: one of local processes, one that runs already, and Dolt's.
+// Package testbed provides the clusters that a benchmark runs on: one of local processes, one that runs already, and other databases'.
 package testbed
 
 import (

@@ -168,16 +168,20 @@ func rename(table mapdata.Table, revision mapdata.Revision, where string) string
 	return fmt.Sprintf("UPDATE %s SET revision = %d, name = LEFT(MD5(CONCAT(id, '-%[2]d')), 16) WHERE %s", table, revision, where)
 }
 
-// ProofSQL reads the rows of the proof.
-func (t *Transaction) ProofSQL() string {
-	return fmt.Sprintf("SELECT * FROM `%s/%s`.%s WHERE %s ORDER BY id", Database, t.Branch, t.Proof.Table, among(t.Proof.Keys))
+// ProofSQL reads the rows of the proof, from the transaction's branch if the database has branches.
+func (t *Transaction) ProofSQL(hasBranches bool) string {
+	table := t.Proof.Table.String()
+	if hasBranches {
+		table = fmt.Sprintf("`%s/%s`.%s", Database, t.Branch, table)
+	}
+	return fmt.Sprintf("SELECT * FROM %s WHERE %s ORDER BY id", table, among(t.Proof.Keys))
 }
 
 // Check returns an error unless answer has each row of the proof, as this transaction or a later one left it.
 func (t *Transaction) Check(atlas mapdata.Atlas, answer []byte) error {
 	rows := slices.Collect(bytes.Lines(answer))
 	if len(rows) != len(t.Proof.Keys) {
-		return fmt.Errorf("%s: got %d rows, want %d", t.ProofSQL(), len(rows), len(t.Proof.Keys))
+		return fmt.Errorf("%s: got %d rows, want %d", t.ProofSQL(true), len(rows), len(t.Proof.Keys))
 	}
 	for i, key := range t.Proof.Keys {
 		var gotKey int64
@@ -189,7 +193,7 @@ func (t *Transaction) Check(atlas mapdata.Atlas, answer []byte) error {
 			want = fmt.Appendf(nil, "%d\t%d\t%x\t%s", key, revision, name[:8], bytes.SplitN(want, []byte{'\t'}, 4)[3])
 		}
 		if !bytes.Equal(rows[i], want) {
-			return fmt.Errorf("%s: got %.200q, want %.200q or a later revision", t.ProofSQL(), rows[i], want)
+			return fmt.Errorf("%s: got %.200q, want %.200q or a later revision", t.ProofSQL(true), rows[i], want)
 		}
 	}
 	return nil
