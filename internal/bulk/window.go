@@ -3,8 +3,10 @@ package bulk
 import "time"
 
 const (
-	// targetDelay is the queue that bulk may keep at the link's bottleneck. Entries wait that long at each busy hop.
-	targetDelay = 5 * time.Millisecond
+	// Bulk may keep a queue of leastTarget at the link's bottleneck, and entries wait that long at each busy hop.
+	// A long link varies more by itself, and gets a part of its round trip on top.
+	leastTarget    = 5 * time.Millisecond
+	tripsPerTarget = 16
 
 	// A window is never below minWindow. It starts at firstRate, or at firstWindow on a short link.
 	minWindow   = 4 << 10
@@ -25,7 +27,7 @@ const (
 	fullBoost = 1 << 10
 )
 
-// window decides when a sender may send. It keeps as much in flight as the link holds plus targetDelay, which it finds
+// window decides when a sender may send. It keeps as much in flight as the link holds plus a short queue, which it finds
 // from the time that acknowledgements take beyond the shortest seen. It has no I/O or clock, and is not safe for concurrent use.
 type window struct {
 	size float64
@@ -59,6 +61,9 @@ func newWindow() *window {
 	return &window{size: firstWindow, roundSize: firstWindow, boost: fullBoost, roundCalm: true}
 }
 
+// target is the delay that the window aims at.
+func (w *window) target() time.Duration { return leastTarget + w.baseTrip/tripsPerTarget }
+
 // room returns the most that may be sent now. If that is nothing, the sender must wait so long, or if that is zero too,
 // for an acknowledgement.
 func (w *window) room(now time.Duration) (size int, wait time.Duration) {
@@ -77,7 +82,7 @@ func (w *window) room(now time.Duration) (size int, wait time.Duration) {
 // send spreads the window over a round trip, since a burst of it would be a queue as long as the trip.
 func (w *window) send(now time.Duration, size int) {
 	w.sent += uint64(size)
-	held := w.heldAt != 0 && now-w.heldAt <= max(w.lastTrip, targetDelay)
+	held := w.heldAt != 0 && now-w.heldAt <= max(w.lastTrip, w.target())
 	w.inFlight = append(w.inFlight, segment{w.sent, now, w.sent - w.acknowledged, held})
 	w.nextSend = max(w.nextSend, now-paceSlack) + time.Duration(float64(w.baseTrip)*float64(size)/w.size)
 }
@@ -100,18 +105,18 @@ func (w *window) acknowledge(now time.Duration, total uint64) {
 		w.baseTrip = w.lastTrip
 	}
 	delay := w.lastTrip - w.baseTrip
-	if delay <= targetDelay {
+	if delay <= w.target() {
 		w.lateSince, w.starvedSince = 0, 0
 	}
 	switch {
 	case !latest.held:
-	case delay <= targetDelay:
-		growth := w.boost * float64(targetDelay-delay) / float64(w.lastTrip)
+	case delay <= w.target():
+		growth := w.boost * float64(w.target()-delay) / float64(w.lastTrip)
 		w.size = min(w.size+float64(arrived)*min(growth, 1), maxWindow)
 	default:
 		w.shrink(now, latest)
 	}
-	w.roundCalm = w.roundCalm && delay <= targetDelay/2
+	w.roundCalm = w.roundCalm && delay <= w.target()/2
 	if w.acknowledged >= w.roundEnd {
 		if w.roundCalm && latest.held {
 			w.boost = min(2*w.boost, fullBoost)
@@ -126,10 +131,10 @@ func (w *window) shrink(now time.Duration, late segment) {
 	if w.lateSince == 0 {
 		w.lateSince = now
 	}
-	if now-w.lateSince < targetDelay {
+	if now-w.lateSince < w.target() {
 		return
 	}
-	fitting := float64(late.inFlight) * float64(w.baseTrip+targetDelay) / float64(w.lastTrip)
+	fitting := float64(late.inFlight) * float64(w.baseTrip+w.target()) / float64(w.lastTrip)
 	w.size, w.boost = max(min(w.size, fitting), w.roundSize/4, minWindow), 1
 	switch {
 	case late.inFlight > 2*minWindow:

@@ -70,7 +70,7 @@ func TestAWindowFillsTheLinkAndNotItsQueue(t *testing.T) {
 				used, queue := link.run(10 * time.Second)
 				assert.Greater(t, used, 0.95, name)
 				smallest := time.Duration(float64(senders*3*minWindow) / link.bytesPerSecond * 1e9)
-				assert.Less(t, queue, 3*targetDelay+smallest+trip/20, name)
+				assert.Less(t, queue, 3*link.windows[0].target()+smallest, name)
 			}
 		}
 	}
