@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/bench/drive"
 	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/localcluster"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
@@ -48,11 +49,20 @@ func (e *Existing) WaitWhole(ctx context.Context, name string, position uint64) 
 	}
 }
 
-// AwaitReplica returns once any replica listens.
+// AwaitReplica returns once any replica listens. None may do so yet, or the time from then on would mean nothing.
 func (e *Existing) AwaitReplica(ctx context.Context) error {
 	replicas := e.nodes(status.Replica)
 	if len(replicas) == 0 {
 		return errors.New("the cluster has no replica")
+	}
+	err := Each(ctx, replicas, func(ctx context.Context, n localcluster.Listing) error {
+		if _, silent := e.Progress(ctx, n.Name); silent == nil {
+			return errors.New(n.Name + " is running: stop and wipe the nodes first, and start them once the benchmark waits")
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	waiting, found := context.WithCancel(ctx)
 	defer found()
