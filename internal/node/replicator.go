@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/config"
@@ -16,6 +18,9 @@ import (
 	"github.com/relaychain/relaychain/internal/transfer"
 )
 
+// cacheName is the disk cache's place in the data directory.
+const cacheName = "cache"
+
 // replicator is what a primary.Group and a replication.Follower have in common.
 type replicator interface {
 	repo.Node
@@ -27,15 +32,17 @@ type replicator interface {
 func (i *instance) assembleReplicator(cfg config.Node) error {
 	self := status.Self{Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, SQL: cfg.SQL(), HTTP: cfg.HTTP()}
 	var cache *diskcache.Cache
-	if cfg.Role != status.Primary {
-		cache = diskcache.New(cfg.Data, cfg.DiskCache.Bytes)
+	if dir := filepath.Join(cfg.Data, cacheName); cfg.Role != status.Primary {
+		cache = diskcache.New(dir, cfg.DiskCache.Bytes)
+	} else if err := os.RemoveAll(dir); err != nil {
+		i.logger.Warn("cannot remove the cache that this node had as a follower", "error", err)
 	}
 	exchange := transfer.New(transfer.Options{
 		Credentials: i.credentials, Store: i.store, Format: serial.Format{}, Cache: cache, Dir: cfg.Data,
 	})
 	i.closers = append(i.closers, func() error {
 		exchange.Close()
-		cache.Clear()
+		cache.Close()
 		return nil
 	})
 	var err error

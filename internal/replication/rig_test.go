@@ -217,7 +217,7 @@ func (n *node) run(upstreams ...string) {
 		cancel()
 		assert.NoError(t, <-done)
 		exchange.Close()
-		cache.Clear()
+		cache.Close()
 	})
 	t.Cleanup(n.stop)
 }
