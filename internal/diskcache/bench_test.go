@@ -10,24 +10,22 @@ import (
 // BenchmarkHitRate reads 20 times as many chunks as fit, by Zipf's law, with or without a scan now and then.
 func BenchmarkHitRate(b *testing.B) {
 	const reads, scanEvery = 100 * held, 10 * held
-	for _, oneQueue = range []bool{true, false} {
-		for _, skew := range []float64{1.01, 1.3, 1.8} {
-			for _, scan := range []int{0, 4 * held} {
-				b.Run(fmt.Sprintf("clock=%v/skew=%v/scan=%d", oneQueue, skew, scan), func(b *testing.B) {
-					c := start(b, b.TempDir(), limit)
-					zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), skew, 1, 20*held)
-					var misses int
-					for i := range 2 * reads {
-						if i%scanEvery == 0 {
-							hits(b, c, reads+i, reads+i+scan)
-						}
-						if !visit(b, c, int(zipf.Uint64())) && i >= reads {
-							misses++
-						}
+	for _, skew := range []float64{1.01, 1.3, 1.8} {
+		for _, scan := range []int{0, 4 * held} {
+			b.Run(fmt.Sprintf("skew=%v/scan=%d", skew, scan), func(b *testing.B) {
+				c := start(b, b.TempDir(), limit)
+				zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), skew, 1, 20*held)
+				var misses int
+				for i := range 2 * reads {
+					if i%scanEvery == 0 {
+						hits(b, c, reads+i, reads+i+scan)
 					}
-					b.ReportMetric(100*float64(misses)/reads, "miss%")
-				})
-			}
+					if !visit(b, c, int(zipf.Uint64())) && i >= reads {
+						misses++
+					}
+				}
+				b.ReportMetric(100*float64(misses)/reads, "miss%")
+			})
 		}
 	}
 }

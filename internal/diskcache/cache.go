@@ -129,13 +129,11 @@ func (c *Cache) Put(addr chunk.Addr, packed chunk.Packed) {
 		return
 	}
 	kind := trial
-	if oneQueue || c.ghosts.Load().has(addr) {
+	if c.ghosts.Load().has(addr) {
 		kind = main
 	}
 	c.write(kind, addr, packed, 0, false)
 }
-
-var oneQueue bool
 
 // write appends a chunk to a queue. One that is moving may use the room that is kept free for that.
 func (c *Cache) write(kind queueKind, addr chunk.Addr, packed chunk.Packed, uses uint32, moving bool) {
