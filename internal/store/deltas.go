@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/chunk"
@@ -82,13 +83,22 @@ func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
 	if base.addr == c.base {
 		return base, c.delta
 	}
-	// Deltas on one base grow by about an edit each time. A new base is due when the next one would cost more than the
-	// versions on this base have on average, which is when its square reaches twice the base times an edit.
 	delta := w.diff(base.addr, c.Data)
-	if size := len(delta); size*size > 2*int(base.length)*len(c.delta) || 2*size > len(c.Data) {
+	if 2*len(delta) > len(c.Data) || isNewBaseDue(c, len(delta), int(base.length)) {
 		return deltaBase{}, nil
 	}
 	return base, delta
+}
+
+// isNewBaseDue weighs storing a chunk whole against the deltas that the versions after it would need.
+func isNewBaseDue(c freshChunk, deltaBytes, baseBytes int) bool {
+	// If each version adds an edit to the delta, the cost of a version is least when the base changes at this size.
+	if deltaBytes*deltaBytes > 2*baseBytes*len(c.delta) {
+		return true
+	}
+	// If the edits are all in one place, the delta stops growing. Then the chunk's address draws lots, and the base changes
+	// once the excess over the edits has added up to about four of it.
+	return int(binary.LittleEndian.Uint32(c.Addr[:]))%(4*baseBytes) < deltaBytes-len(c.delta)
 }
 
 // storedBase returns the base for edits of a chunk that an earlier flush stored: the chunk itself, or its own base.

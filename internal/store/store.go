@@ -84,7 +84,7 @@ func defaultLimits() limits {
 		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
 		stageBytes: 4 << 20, stageEntries: 48 << 10, crawlEdge: 128 << 10,
-		smallStore: 16 << 10, deltaBytes: 1 << 10, deadBytes: 1 << 20, openFiles: files.OpenLimit() / 2,
+		smallStore: 16 << 10, deltaBytes: 512, deadBytes: 1 << 20, openFiles: files.OpenLimit() / 2,
 	}
 }
 
