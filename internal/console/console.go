@@ -38,7 +38,11 @@ func Verified(w io.Writer, v store.Verified) {
 	for _, problem := range v.Problems {
 		fmt.Fprintln(w, "PROBLEM", plain(problem))
 	}
-	if len(v.Problems) == 0 {
+	switch {
+	case len(v.Problems) > 0:
+	case v.Partial:
+		fmt.Fprintln(w, "What this node holds is sound, but it reads some data from upstream.")
+	default:
 		fmt.Fprintln(w, "The data is whole.")
 	}
 }

@@ -42,6 +42,10 @@ func (f *Follower) fillGaps(ctx context.Context) {
 		began := time.Now()
 		attempt, interrupt := context.WithCancel(ctx)
 		f.interruptFill.Store(&interrupt)
+		if diskPause > 0 {
+			// What was read through may be taking the room that the same data needs in the store.
+			f.opts.Cache.Clear()
+		}
 		err := f.fill(attempt)
 		wait := min(max(2*pause, shortestPause), longestPause)
 		switch {
