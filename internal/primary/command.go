@@ -8,6 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/codec"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/protocol"
@@ -19,6 +20,7 @@ import (
 //
 //	write: unix-microseconds(8) staged request(16) database scope(1) no-tombstone-since mirror
 //	       count (name incarnation old(20) new(20) force(1))...  count (name incarnation)...  cargo
+//	chained write: the same, and then  term  count borrowed(20)...
 //	order: CBOR
 //
 // Numbers are uvarints, and names and the cargo have their length in front.
@@ -27,6 +29,7 @@ const (
 	commandTwinWrite = iota + 1
 	commandOrder
 	commandWrite
+	commandChainedWrite
 )
 
 // errLaterRelease holds a voter up: to skip a command that others apply would fork the history.
@@ -39,6 +42,11 @@ type write struct {
 	cargo []byte
 	// staged is the size of a big commit, whose chunks went ahead.
 	staged int64
+	// A chained write needs only the borrowed chunks, besides its cargo and what its old target reaches.
+	chained  bool
+	borrowed []chunk.Addr
+	// term, if not zero, is the only one in which a chained write makes an entry.
+	term uint64
 }
 
 // order is any other command. One field is set.
@@ -76,6 +84,9 @@ func (w *write) encode() []byte {
 	if w.AllowTwins {
 		b[0] = commandTwinWrite
 	}
+	if w.chained {
+		b[0] = commandChainedWrite
+	}
 	b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, uint64(w.time.UnixMicro())), uint64(w.staged))
 	b = append(codec.AppendBytes(append(b, w.Request[:]...), w.Database), byte(w.Scope))
 	b = codec.AppendBytes(binary.AppendUvarint(b, uint64(w.NoTombstoneSince)), w.Mirror)
@@ -90,11 +101,18 @@ func (w *write) encode() []byte {
 	for _, guard := range w.Guards {
 		b = binary.AppendUvarint(codec.AppendBytes(b, guard.Name), uint64(guard.Incarnation))
 	}
-	return codec.AppendBytes(b, w.cargo)
+	if b = codec.AppendBytes(b, w.cargo); !w.chained {
+		return b
+	}
+	b = binary.AppendUvarint(binary.AppendUvarint(b, w.term), uint64(len(w.borrowed)))
+	for _, addr := range w.borrowed {
+		b = append(b, addr[:]...)
+	}
+	return b
 }
 
 func isWrite(data []byte) bool {
-	return len(data) > 0 && (data[0] == commandWrite || data[0] == commandTwinWrite)
+	return len(data) > 0 && (data[0] == commandWrite || data[0] == commandTwinWrite || data[0] == commandChainedWrite)
 }
 
 // decodeWrite keeps data.
@@ -118,7 +136,12 @@ func decodeWrite(data []byte) (*write, error) {
 	for i := range w.Guards {
 		w.Guards[i] = ledger.Guard{Name: string(r.Bytes()), Incarnation: ledger.Position(r.Uvarint())}
 	}
-	w.cargo = r.Bytes()
+	if w.cargo, w.chained = r.Bytes(), data[0] == commandChainedWrite; w.chained {
+		w.term, w.borrowed = r.Uvarint(), make([]chunk.Addr, r.Count(chunk.AddrSize))
+		for i := range w.borrowed {
+			r.Fill(w.borrowed[i][:])
+		}
+	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("decode a write: %w", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,6 +93,8 @@ type Group struct {
 	machine  *machine
 	tickets  tickets
 	opened   time.Time
+	contests contests
+	answerer atomic.Pointer[repo.Answerer]
 
 	// writes and jobs have room for the one of each that the core hands out at a time.
 	writes  chan consensus.Record
@@ -110,6 +113,7 @@ type Group struct {
 	core     *consensus.Core
 	settings Settings
 	links    map[linkKey]*link
+	asker    *asker
 	// introduced has the addresses that voters gave for themselves.
 	introduced map[string]string
 	waiters    map[consensus.ID]chan<- outcome
@@ -186,6 +190,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	g.refresh()
 	server.Handle(linkService, g.serveLink)
 	server.Handle(stageService, g.serveStage)
+	server.Handle(askService, g.serveAsker)
 	server.Handle(spoolService, g.serveSpool)
 	joinCall.handle(g, server)
 	clusterCall.handle(g, server)

@@ -25,6 +25,7 @@ const (
 	kindReports  // to the leader: []protocol.Report
 	kindStatus   // to the leader: status.Node
 	kindBulletin // from the leader: protocol.Claims
+	kindContest  // a database and the name of a ref
 )
 
 const (
@@ -275,6 +276,8 @@ func (g *Group) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, bo
 		node, err := peer.Decode[status.Node](body)
 		g.tell(func() { g.noteVoter(from, node) })
 		return err
+	case kindContest:
+		return g.contests.receive(body)
 	case kindBulletin:
 		claims, err := peer.Decode[protocol.Claims](body)
 		g.tell(func() { g.bulletin = bulletin{claims: claims, at: time.Now()} })

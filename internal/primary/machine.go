@@ -140,12 +140,16 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 }
 
 func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket) (err error) {
-	unpacked := t != nil
+	unpacked := t != nil && !t.chained
 	if !unpacked {
 		t = &ticket{}
 		if t.write, err = decodeWrite(data); err != nil {
 			return err
 		}
+	}
+	if t.term != 0 && t.term != s.checkpoint.Applied.Term {
+		s.outcome.err = fmt.Errorf("%w: the leader has changed", repo.ErrUnavailable)
+		return nil
 	}
 	view := m.store.View()
 	defer view.Release()

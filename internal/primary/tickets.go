@@ -14,7 +14,7 @@ import (
 
 // ticket is a write that this voter could apply: its cargo is unpacked, and all else that it needs is leased.
 // The cargo's chunks enter the store only when the write is applied, so nothing can come to rest on an entry that
-// Raft later takes back.
+// Raft later takes back. The cargo of a chained write is not unpacked until then.
 type ticket struct {
 	*write
 	contents cargo.Contents
@@ -46,12 +46,14 @@ func (ts *tickets) issue(ctx context.Context, data []byte) (t *ticket, err error
 	if t.write, err = decodeWrite(data); err != nil {
 		return nil, err
 	}
-	if t.contents, err = ts.unpack(ctx, t.write); err != nil {
-		return nil, err
-	}
-	needs, err := t.needs(ts.format)
-	if err != nil {
-		return nil, err
+	needs := t.borrowed
+	if !t.chained {
+		if t.contents, err = ts.unpack(ctx, t.write); err != nil {
+			return nil, err
+		}
+		if needs, err = t.needs(ts.format); err != nil {
+			return nil, err
+		}
 	}
 	stage := ts.store.NewStage()
 	defer stage.Close()
@@ -152,7 +154,7 @@ func (ts *tickets) find(id consensus.ID) *ticket {
 // fetchForCore implements consensus.Host.Fetch.
 func (g *Group) fetchForCore(from string, c consensus.Command) {
 	g.spawn(func(ctx context.Context) {
-		lease, err := g.fetch(ctx, from, c)
+		lease, err := g.fetchNeeds(ctx, from, c)
 		defer lease.Release()
 		if err != nil {
 			g.complain("cannot get the chunks of a write", err)
@@ -160,6 +162,16 @@ func (g *Group) fetchForCore(from string, c consensus.Command) {
 		}
 		g.tell(func() { g.core.Fetched(c.ID, err == nil) })
 	})
+}
+
+// fetchNeeds gets what a ticket needs. The old target of a chained write may be on no voter yet.
+func (g *Group) fetchNeeds(ctx context.Context, from string, c consensus.Command) (*store.Lease, error) {
+	if isWrite(c.Data) {
+		if w, err := decodeWrite(c.Data); err == nil && w.chained {
+			return g.pull(ctx, from, w.borrowed, nil)
+		}
+	}
+	return g.fetch(ctx, from, c)
 }
 
 // fetch gets all that a write needs from another voter.

@@ -55,6 +55,11 @@ func (g *Group) submit(ctx context.Context, p *ledger.Proposal, staged *stage) (
 		}
 		w.staged = staged.shippedBytes
 	}
+	return g.submitWrite(ctx, w, func() {})
+}
+
+// submitWrite calls placed once the core has the command.
+func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (ledger.Position, error) {
 	w.time = time.Now()
 	data := w.encode()
 	if len(data) > ledger.MaxEntrySize {
@@ -69,6 +74,7 @@ func (g *Group) submit(ctx context.Context, p *ledger.Proposal, staged *stage) (
 	o := g.execute(ctx, len(data), func(id consensus.ID) {
 		release = g.tickets.share(id, t)
 		g.core.Submit(data)
+		placed()
 	})
 	return o.position, o.err
 }

@@ -26,6 +26,8 @@ type Node interface {
 	Coordinates() error
 	// Counters is nil on a follower.
 	Counters() Counters
+	// Sequencer is nil on a follower.
+	Sequencer() Sequencer
 }
 
 // Need is how current a view must be, beyond the node's bound on staleness.

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -121,7 +122,7 @@ func (r *Root) checkRanges(ctx *sql.Context, name string, ranges map[string]KeyR
 	}
 	coder := l.NewCoder(name, &r.storage)
 	for difference, err := range tree.Diff(ctx, before, after) {
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		for _, entry := range []tree.Entry{difference.From, difference.To} {

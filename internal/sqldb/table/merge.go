@@ -41,7 +41,8 @@ func (e *ClashError) Error() string {
 }
 
 // Merge applies to ours what theirs changed since base, and returns the new root value or a *ClashError.
-// It costs in proportion to the change from base to theirs: to replay, pass the transaction as theirs.
+// To replay, pass the transaction as theirs. A table that one side left alone costs nothing. Any other costs in
+// proportion to the smaller of the two changes, unless a side changed its schema.
 func Merge(ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr) (chunk.Addr, error) {
 	root, err := Open(ctx, store, chunk.Addr{})
 	if err != nil {

@@ -18,6 +18,10 @@ type rowMerger struct {
 	name               string
 	base, ours, theirs *contents
 	writer             *writer
+	// swapped says that ours and theirs have changed places, so that in a replay ours is the transaction.
+	swapped bool
+	// few has their differences if those are not many, and is otherwise nil.
+	few []tree.Difference
 	// coders has one for each layout of base and theirs that is not that of ours.
 	coders map[*layout.Layout]*layout.Coder
 }
@@ -41,7 +45,12 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 	if !extends(base.layout, theirs.layout) {
 		return m.clash("table %s: both sides rewrote it", name)
 	}
-	r := &rowMerger{merger: m, name: name, base: base, ours: ours, theirs: theirs, writer: m.root.newWriter(name, ours)}
+	r := &rowMerger{merger: m, name: name, base: base, ours: ours, theirs: theirs}
+	if err := r.editLargerChange(ctx); err != nil {
+		return err
+	}
+	ours, theirs = r.ours, r.theirs
+	r.writer = m.root.newWriter(name, ours)
 	defer r.writer.abandon()
 	r.coders = map[*layout.Layout]*layout.Coder{}
 	for _, l := range []*layout.Layout{base.layout, theirs.layout} {
@@ -59,6 +68,78 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 	merged.autoIncrement = max(merged.autoIncrement, theirs.autoIncrement)
 	m.root.set(name, merged)
 	return m.root.limitPending(ctx)
+}
+
+// fewDifferences are applied without asking whether the other side has fewer.
+const fewDifferences = 16
+
+// editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through both
+// changes together, so it costs what the smaller does.
+func (r *rowMerger) editLargerChange(ctx *sql.Context) error {
+	theirs, err := r.differ(ctx, r.theirs)
+	if err != nil {
+		return err
+	}
+	few := make([]tree.Difference, 0, 1)
+	for len(few) <= fewDifferences {
+		difference, found, err := theirs.Next(ctx)
+		if !found {
+			r.few = few
+			return err
+		}
+		few = append(few, difference)
+	}
+	if r.ours.layout.Addr != r.base.layout.Addr || r.theirs.layout.Addr != r.base.layout.Addr {
+		return nil
+	}
+	ours, err := r.differ(ctx, r.ours)
+	if err != nil {
+		return err
+	}
+	for {
+		if _, found, err := ours.Next(ctx); !found {
+			r.ours, r.theirs, r.swapped = r.theirs, r.ours, true
+			return err
+		}
+		if _, found, err := theirs.Next(ctx); !found {
+			return err
+		}
+	}
+}
+
+// differ compares the rows of base with those of a side.
+func (r *rowMerger) differ(ctx *sql.Context, side *contents) (*tree.Differ, error) {
+	from, err := r.base.maps[0].Tree(ctx, &r.root.storage, r.base.layout.Primary)
+	if err != nil {
+		return nil, err
+	}
+	to, err := side.maps[0].Tree(ctx, &r.root.storage, side.layout.Primary)
+	if err != nil {
+		return nil, err
+	}
+	return tree.NewDiffer(from, to), nil
+}
+
+// theirDifferences yields what theirs changed.
+func (r *rowMerger) theirDifferences(ctx *sql.Context, yield func(tree.Difference) error) error {
+	if r.few != nil {
+		for _, difference := range r.few {
+			if err := yield(difference); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	differ, err := r.differ(ctx, r.theirs)
+	for err == nil {
+		var difference tree.Difference
+		var found bool
+		if difference, found, err = differ.Next(ctx); !found {
+			break
+		}
+		err = yield(difference)
+	}
+	return err
 }
 
 // convertible reports whether rows of one layout keep their identity and their values in another.
@@ -107,18 +188,7 @@ func (r *rowMerger) apply(ctx *sql.Context) error {
 
 // eachChange visits each row that the merge changes in ours, and records the clashes.
 func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout.Row) error) error {
-	from, err := r.base.maps[0].Tree(ctx, &r.root.storage, r.base.layout.Primary)
-	if err != nil {
-		return err
-	}
-	to, err := r.theirs.maps[0].Tree(ctx, &r.root.storage, r.theirs.layout.Primary)
-	if err != nil {
-		return err
-	}
-	for difference, err := range tree.Diff(ctx, from, to) {
-		if err != nil {
-			return err
-		}
+	return r.theirDifferences(ctx, func(difference tree.Difference) error {
 		base := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
 		theirs := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
 		before, after, err := r.resolve(ctx, base, theirs)
@@ -128,11 +198,8 @@ func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout
 		if isRowClash(err) {
 			err = r.clash("table %s, row %s: %v", r.name, r.describe(ctx, base, theirs), err)
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return err
+	})
 }
 
 func isRowClash(err error) bool {
@@ -177,13 +244,17 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	if ours, err = r.ours.maps[0].Find(ctx, &r.root.storage, r.ours.layout.Primary, key); err != nil {
 		return ours, merged, err
 	}
+	replayed := theirs
+	if r.swapped {
+		replayed = ours
+	}
 	switch {
 	case sameRow(theirs, base):
 		return ours, ours, nil
 	case sameRow(ours, base):
 		merged = theirs
-	case r.ours.layout.Keyless && r.mode == Replay && tuple.Copies(theirs.Value) > tuple.Copies(base.Value):
-		merged = withCopies(theirs, tuple.Copies(ours.Value)+tuple.Copies(theirs.Value)-tuple.Copies(base.Value))
+	case r.ours.layout.Keyless && r.mode == Replay && tuple.Copies(replayed.Value) > tuple.Copies(base.Value):
+		merged = withCopies(replayed, tuple.Copies(ours.Value)+tuple.Copies(theirs.Value)-tuple.Copies(base.Value))
 	case r.ours.layout.Keyless || r.mode == Replay:
 		return ours, merged, rowClash("both sides changed it")
 	case sameRow(ours, theirs):

@@ -72,10 +72,11 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 	if root, err = c.Root.Flush(ctx); err != nil {
 		return nil, err
 	}
-	if root, err = t.replay(ctx, c, root, next.Commit); err != nil {
+	d := t.draft(c, root)
+	if err := t.repo.replay(ctx, &d, next.Commit); err != nil {
 		return nil, err
 	}
-	return next, next.Root.Adopt(ctx, root)
+	return next, next.Root.Adopt(ctx, d.Root)
 }
 
 // Savepoint is the state of a transaction between two statements, when it has edits in at most one checkout.

@@ -24,7 +24,7 @@ type change struct {
 // It gives up rather than change a later incarnation of a ref that it first saw.
 func (t *Tx) apply(ctx context.Context, database string, decide func(*change) error) error {
 	t.finished = true
-	defer t.leaveQueues()
+	defer t.releaseTurns()
 	if err := t.StartWriting(); err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 			return err
 		}
 		t.forget()
-		if _, err := t.takeTurn(ctx, conflict.Ref); err != nil {
+		if _, err := t.holdTurn(ctx, conflict.Ref); err != nil {
 			return err
 		}
 	}

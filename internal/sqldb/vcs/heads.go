@@ -22,6 +22,6 @@ func newHeads() *addrcache.Cache[*commit.Commit] {
 	})
 }
 
-func (t *Tx) head(ctx context.Context, addr chunk.Addr) (*commit.Commit, error) {
-	return t.repo.heads.Load(addr, func() (*commit.Commit, error) { return commit.Load(ctx, t.view, addr) })
+func (r *Repo) head(ctx context.Context, chunks chunk.Getter, addr chunk.Addr) (*commit.Commit, error) {
+	return r.heads.Load(addr, func() (*commit.Commit, error) { return commit.Load(ctx, chunks, addr) })
 }

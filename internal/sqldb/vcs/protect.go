@@ -52,6 +52,10 @@ func (t *Tx) protected() (branches []*Checkout) {
 	return branches
 }
 
+func (t *Tx) othersProtected(written *Checkout) []*Checkout {
+	return slices.DeleteFunc(t.protected(), func(c *Checkout) bool { return c == written })
+}
+
 // checkLocks is all that there is to the commit of a transaction that changes nothing.
 func (t *Tx) checkLocks(ctx *sql.Context) error {
 	if !t.HoldsLocks() {
@@ -63,7 +67,7 @@ func (t *Tx) checkLocks(ctx *sql.Context) error {
 
 // checkOthers checks the branches besides the one written, and returns what keeps them so until the commit's entry.
 func (t *Tx) checkOthers(ctx *sql.Context, written *Checkout) ([]ledger.Update, error) {
-	others := slices.DeleteFunc(t.protected(), func(c *Checkout) bool { return c == written })
+	others := t.othersProtected(written)
 	for _, c := range others {
 		if c.Database != written.Database {
 			return nil, errTwoDatabases(written.Database, c.Database)

@@ -73,7 +73,7 @@ func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 		if steps == "" {
 			revision.Branch = branch
 		}
-		revision.Commit, err = t.head(ctx, source.Target)
+		revision.Commit, err = t.repo.head(ctx, t.view, source.Target)
 	} else {
 		revision.Commit, err = commit.Peel(ctx, t.view, source.Target)
 	}

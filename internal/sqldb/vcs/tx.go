@@ -33,22 +33,29 @@ func IsNotFound(err error) bool {
 
 // Repo is what all transactions on a node share.
 type Repo struct {
-	node     repo.Node
-	maxBytes int64
-	nodes    *tree.Cache
-	tables   *table.Cache
-	homes    *addrcache.Cache[string]
-	heads    *addrcache.Cache[*commit.Commit]
-	queues   queues
-	supplies supplies
+	node repo.Node
+	// sequencer is nil on a follower, where no write gets as far as using it.
+	sequencer repo.Sequencer
+	maxBytes  int64
+	nodes     *tree.Cache
+	tables    *table.Cache
+	homes     *addrcache.Cache[string]
+	heads     *addrcache.Cache[*commit.Commit]
+	queues    queues
+	supplies  supplies
 }
 
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
 func New(node repo.Node, maxBytes, cacheBytes int64) *Repo {
 	tables := table.NewCache(cacheBytes)
-	return &Repo{
+	r := &Repo{
 		node: node, maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
+		sequencer: node.Sequencer(),
 	}
+	if r.sequencer != nil {
+		r.sequencer.Serve(r.answer)
+	}
+	return r
 }
 
 // Owner is the session that a transaction belongs to.
@@ -69,10 +76,10 @@ type Tx struct {
 	stage     *meteredStage
 	checkouts []*Checkout
 	readMode  table.ReadMode
-	// earlier are views from before an Advance, which a checkout or a savepoint still reads.
+	// earlier are views at other positions, which a checkout, a savepoint or a draft still reads.
 	earlier []repo.View
-	// turns are the branches that this transaction keeps the node's other writers off.
-	turns []*queue
+	// turns are the branches that this transaction keeps other writers off.
+	turns []heldTurn
 	// clashed is the branch on which Commit met a clash.
 	clashed  ledger.LiveRef
 	finished bool
@@ -94,7 +101,7 @@ func (r *Repo) Begin(owner Owner) *Tx { return &Tx{repo: r, owner: owner} }
 
 // Close drops what was not committed.
 func (t *Tx) Close() {
-	t.leaveQueues()
+	t.releaseTurns()
 	t.forget()
 	if t.stage != nil {
 		t.stage.Close()

@@ -1,0 +1,296 @@
+package primary
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/codec"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// A voter has one connection to the leader of a term, for all of its questions. Each frame starts with a uvarint, which
+// is the number of its question or else the term. Either side pings, and the leader lets go of everything when the
+// connection ends.
+var askService = peer.Service{Name: "relaychain.ask.1", Servers: peer.Voters, Callers: peer.Voters}
+
+const (
+	kindTerm     peer.Kind = iota + 1 // the first frame, and the ping
+	kindQuestion                      // position body cargo
+	kindEnd                           // the asker needs no answer, or no longer what was kept for it
+	kindAnswer                        // body
+	kindKept                          // body, of an answer that waits for kindEnd
+	kindDeclined                      // the leader has done nothing
+)
+
+const (
+	askPing = 2 * consensus.TickInterval
+	// askPatience ends a silent connection. It is about how long a paused voter can keep a branch's turn.
+	askPatience = time.Second
+	// maxQuestionBody leaves room for a cargo within peer.MaxRequest.
+	maxQuestionBody = 1 << 20
+)
+
+// asker is the connection to one term's leader.
+type asker struct {
+	term uint64
+	// ready is closed when the dial has ended. conn is nil if it failed.
+	ready chan struct{}
+	conn  *peer.Conn
+	life  context.Context
+
+	mu      sync.Mutex
+	last    uint64
+	waiting map[uint64]chan<- reply
+}
+
+type reply struct {
+	kind peer.Kind
+	body []byte
+}
+
+// leaderAsker returns nil unless another voter leads and can be reached.
+func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
+	g.tell(func() {
+		s := g.core.Status()
+		if s.Leader == "" || s.Leader == g.name {
+			return
+		}
+		if g.asker == nil || g.asker.term != s.Term || g.asker.life.Err() != nil {
+			next := &asker{term: s.Term, ready: make(chan struct{}), waiting: map[uint64]chan<- reply{}}
+			life, end := context.WithCancelCause(g.life)
+			next.life = life
+			if !g.spawn(func(context.Context) { end(g.runAsker(next, s.Leader, end)) }) {
+				end(errStopping)
+				return
+			}
+			g.asker = next
+		}
+		a = g.asker
+	})
+	if a == nil {
+		return nil
+	}
+	select {
+	case <-a.ready:
+		if a.conn != nil && a.life.Err() == nil {
+			return a
+		}
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// runAsker dials, and hands out replies until the connection ends.
+func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) error {
+	timeout := time.AfterFunc(askPatience, func() { end(context.DeadlineExceeded) })
+	conn, err := g.dial(a.life, leader, askService)
+	if timeout.Stop(); err == nil {
+		conn.Patience = askPatience
+		err = sendNumbered(conn, kindTerm, a.term)
+	}
+	if err != nil {
+		close(a.ready)
+		sleep(a.life, retryInterval) // meanwhile nobody dials again
+		return err
+	}
+	a.conn = conn
+	close(a.ready)
+	g.tasks.Go(func() { end(g.pingInTerm(a.life, conn, a.term)) })
+	for {
+		kind, number, body, err := receiveNumbered(conn)
+		if err != nil {
+			return err
+		}
+		if kind != kindTerm {
+			a.settle(number, reply{kind, body})
+		}
+	}
+}
+
+// pingInTerm returns when the connection is of no more use.
+func (g *Group) pingInTerm(ctx context.Context, conn *peer.Conn, term uint64) error {
+	for sleep(ctx, askPing) {
+		if g.consensusStatus().Term != term {
+			return errors.New("its term has ended")
+		}
+		if err := sendNumbered(conn, kindTerm, term); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (a *asker) expect(replies chan<- reply) (number uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.last++
+	a.waiting[a.last] = replies
+	return a.last
+}
+
+func (a *asker) settle(number uint64, r reply) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if replies, ok := a.waiting[number]; ok {
+		delete(a.waiting, number)
+		replies <- r
+	}
+}
+
+// AskLeader implements repo.Sequencer.
+func (g sequencer) AskLeader(
+	ctx context.Context, q repo.Question, staged repo.Stage, moves ...ledger.Update,
+) (repo.Answer, error) {
+	a := g.leaderAsker(ctx)
+	if a == nil || len(q.Body) > maxQuestionBody {
+		return repo.Answer{}, repo.ErrNotAsked
+	}
+	var packed []byte
+	if staged != nil {
+		marker := staged.(*stage).NewMarker()
+		var fits bool
+		// Whatever stops the packing will stop this voter's own try too, and be reported then.
+		packed, fits, _ = cargo.Commit{Format: g.opts.Format, Updates: moves, Fresh: marker, Old: staged}.Pack(ctx)
+		if marker.Release(); !fits {
+			return repo.Answer{}, repo.ErrNotAsked
+		}
+	}
+	replies := make(chan reply, 1)
+	number := a.expect(replies)
+	defer a.settle(number, reply{})
+	end := func() { _ = sendNumbered(a.conn, kindEnd, number) } // a broken connection ends everything
+	head := codec.AppendBytes(binary.AppendUvarint(nil, uint64(q.Position)), q.Body)
+	cause := sendNumbered(a.conn, kindQuestion, number, head, codec.AppendBytes(nil, packed))
+	// After an end the leader answers at once, and so says whether it has acted.
+	for interrupted, patience := ctx.Done(), (<-chan time.Time)(nil); cause == nil; {
+		select {
+		case r := <-replies:
+			answer := repo.Answer{Body: r.body, Term: a.term, End: func() {}, Lost: a.life.Done()}
+			if r.kind == kindDeclined {
+				return repo.Answer{}, repo.ErrNotAsked
+			} else if r.kind == kindKept {
+				answer.End = end
+			}
+			return answer, nil
+		case <-a.life.Done():
+			cause = context.Cause(a.life)
+		case <-interrupted:
+			end()
+			interrupted, patience = nil, time.After(askPatience)
+		case <-patience:
+			cause = ctx.Err()
+		}
+	}
+	return repo.Answer{}, &repo.UnansweredError{Term: a.term, Cause: cause}
+}
+
+// Serve implements repo.Sequencer.
+func (g sequencer) Serve(answerer repo.Answerer) { g.answerer.Store(&answerer) }
+
+func (g *Group) serveAsker(ctx context.Context, conn *peer.Conn) error {
+	conn.Patience = askPatience
+	kind, term, _, err := receiveNumbered(conn)
+	if err != nil {
+		return err
+	} else if kind != kindTerm || term == 0 {
+		return conn.Unexpected(kind)
+	}
+	var work sync.WaitGroup
+	defer work.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	work.Go(func() {
+		_ = g.pingInTerm(ctx, conn, term)
+		conn.Close()
+	})
+	var mu sync.Mutex
+	open := map[uint64]context.CancelFunc{}
+	for {
+		kind, number, body, err := receiveNumbered(conn)
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		if end := open[number]; kind == kindEnd && end != nil {
+			end()
+		} else if kind == kindQuestion && len(open) >= maxWaiters {
+			err = fmt.Errorf("%s has asked more than %d questions at once", conn.Peer.Name, maxWaiters)
+		} else if kind == kindQuestion {
+			asked, end := context.WithCancel(ctx)
+			open[number] = end
+			work.Go(func() {
+				g.answer(asked, conn, term, number, body)
+				mu.Lock()
+				defer mu.Unlock()
+				end()
+				delete(open, number)
+			})
+		}
+		if mu.Unlock(); err != nil {
+			return err
+		}
+	}
+}
+
+// answer ignores a failure to send, since the asker then sees the connection end.
+func (g *Group) answer(ctx context.Context, conn *peer.Conn, term, number uint64, question []byte) {
+	staged := &stage{Stage: g.store.NewStage(), group: g, term: term}
+	defer staged.Close()
+	q, err := g.unpackQuestion(ctx, question, staged)
+	answerer := g.answerer.Load()
+	if err != nil || answerer == nil {
+		_ = sendNumbered(conn, kindDeclined, number)
+		return
+	}
+	body, release := (*answerer)(ctx, q, staged)
+	if release == nil {
+		_ = sendNumbered(conn, kindAnswer, number, body)
+		return
+	}
+	defer release()
+	_ = sendNumbered(conn, kindKept, number, body)
+	<-ctx.Done()
+}
+
+func (g *Group) unpackQuestion(ctx context.Context, data []byte, into *stage) (repo.Question, error) {
+	r := codec.NewReader(data)
+	q := repo.Question{Position: ledger.Position(r.Uvarint()), Body: r.Bytes()}
+	packed := r.Bytes()
+	if err := r.Close(); err != nil {
+		return q, err
+	}
+	view, err := sequencer{g}.Applied(ctx, q.Position)
+	if err != nil {
+		return q, err
+	}
+	defer view.Release()
+	contents, err := cargo.Unpack(ctx, g.opts.Format, view, packed)
+	for _, c := range contents.Chunks {
+		err = errors.Join(err, into.PutChunk(ctx, c))
+	}
+	return q, err
+}
+
+func sendNumbered(conn *peer.Conn, kind peer.Kind, number uint64, parts ...[]byte) error {
+	return conn.Send(kind, append([][]byte{binary.AppendUvarint(nil, number)}, parts...)...)
+}
+
+func receiveNumbered(conn *peer.Conn) (_ peer.Kind, number uint64, rest []byte, _ error) {
+	kind, body, err := conn.Receive()
+	if err != nil {
+		return 0, 0, nil, err
+	}
+	number, size := binary.Uvarint(body)
+	if size <= 0 {
+		return 0, 0, nil, codec.ErrMalformed
+	}
+	return kind, number, body[size:], nil
+}

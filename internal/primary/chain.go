@@ -1,0 +1,155 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// A voter acknowledges an ordinary write only when it has all that the write builds on, so a write that builds on
+// another waits a whole round for it. A chained write does not. It makes an entry only if its ref is at the old target,
+// and then every voter has all that the old target reaches. So it lists just the chunks that it takes from elsewhere,
+// and a voter needs no more than those to acknowledge it.
+
+// maxBorrowed keeps the list short. A write that would need a longer one is not chained.
+const maxBorrowed = 4096
+
+// chainLink implements repo.Link.
+type chainLink struct {
+	proposal *ledger.Proposal
+	stage    *stage
+	// earlier is nil once this link has landed, and so have all before it.
+	earlier atomic.Pointer[chainLink]
+	landed  atomic.Bool
+	// placed is closed when the command has gone to the core or never will, and ended when its writer has an outcome.
+	placed, ended chan struct{}
+	// carried has the chunks of the cargo. It may be read once placed is closed.
+	carried map[chunk.Addr]bool
+}
+
+// Chain implements repo.Sequencer.
+func (g sequencer) Chain(p *ledger.Proposal, staged repo.Stage, earlier repo.Link) repo.Link {
+	l := &chainLink{proposal: p, stage: staged.(*stage), placed: make(chan struct{}), ended: make(chan struct{})}
+	if earlier != nil {
+		l.earlier.Store(earlier.(*chainLink))
+	}
+	return l
+}
+
+// Get implements repo.Link. A stage that was closed is passed over, since its chunks have landed or never will.
+func (l *chainLink) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	for ; l != nil && !l.landed.Load(); l = l.earlier.Load() {
+		if held, _ := l.stage.Holds(addr); held {
+			if data, err := l.stage.Get(ctx, addr); err == nil {
+				return data, nil
+			}
+		}
+	}
+	return nil, chunk.Missing(addr)
+}
+
+// carries reports whether the chunk is in the cargo of a link up to this one, all of which have been placed.
+func (l *chainLink) carries(addr chunk.Addr) bool {
+	for ; l != nil && !l.landed.Load(); l = l.earlier.Load() {
+		if l.carried[addr] {
+			return true
+		}
+	}
+	return false
+}
+
+// Submit implements repo.Link.
+func (l *chainLink) Submit(ctx context.Context) (position ledger.Position, err error) {
+	place := sync.OnceFunc(func() { close(l.placed) })
+	earlier := l.earlier.Load()
+	defer func() {
+		if position != 0 {
+			l.landed.Store(true)
+			l.earlier.Store(nil)
+		}
+		if earlier != nil {
+			<-earlier.placed
+		}
+		place()
+		close(l.ended)
+	}()
+	if err := l.proposal.Validate(); err != nil {
+		return 0, err
+	}
+	g := l.stage.group
+	w, fits, err := l.pack(ctx, earlier)
+	if fits {
+		position, err = g.submitWrite(ctx, w, place)
+	}
+	if !chunk.IsMissing(err) && (fits || err != nil) {
+		return position, err
+	}
+	if l.stage.term != 0 {
+		return 0, fmt.Errorf("%w: the write cannot be made for another voter", repo.ErrUnavailable)
+	}
+	if earlier != nil {
+		<-earlier.ended
+	}
+	return g.Submit(ctx, l.proposal, l.stage)
+}
+
+// pack makes the chained write, if the commit is small enough, and then waits until earlier is placed.
+func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fits bool, err error) {
+	if len(l.stage.shipped) > 0 {
+		return nil, false, nil
+	}
+	g := l.stage.group
+	marker := l.stage.NewMarker()
+	defer marker.Release()
+	walk := &borrowing{Fresh: marker, carried: make(map[chunk.Addr]bool)}
+	commit := cargo.Commit{Format: g.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: chainOrStore{earlier, l.stage}}
+	w := &write{Proposal: l.proposal, chained: true, term: l.stage.term}
+	if w.cargo, fits, err = commit.Pack(ctx); !fits {
+		return nil, false, err
+	}
+	if earlier != nil {
+		<-earlier.placed
+	}
+	w.borrowed = slices.DeleteFunc(walk.others, func(addr chunk.Addr) bool {
+		return addr == l.proposal.Updates[0].Expect.Target || earlier.carries(addr)
+	})
+	l.carried = walk.carried
+	return w, len(w.borrowed) <= maxBorrowed, nil
+}
+
+// borrowing notes what a cargo's walk meets. The walk passes over only those children that a chunk shares with its
+// base, which the old target reaches.
+type borrowing struct {
+	cargo.Fresh
+	carried map[chunk.Addr]bool
+	others  []chunk.Addr
+}
+
+func (b *borrowing) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool, err error) {
+	if fresh, leaf, err = b.Fresh.Mark(ctx, addr); fresh {
+		b.carried[addr] = true
+	} else if !b.carried[addr] {
+		b.others = append(b.others, addr)
+	}
+	return fresh, leaf, err
+}
+
+// chainOrStore reads the store only after the chain, so that it cannot miss a chunk that lands meanwhile.
+type chainOrStore struct {
+	chain *chainLink
+	store chunk.Getter
+}
+
+func (c chainOrStore) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if data, err := c.chain.Get(ctx, addr); err == nil {
+		return data, nil
+	}
+	return c.store.Get(ctx, addr)
+}

@@ -1,0 +1,85 @@
+package primary
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/codec"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+const (
+	// contestedFor is how long a ref stays contested. The other voters are told again after a third of that.
+	contestedFor = 3 * time.Second
+	maxContested = 4096
+)
+
+// Sequencer implements repo.Node.
+func (g *Group) Sequencer() repo.Sequencer { return sequencer{g} }
+
+type sequencer struct{ *Group }
+
+func (g sequencer) Applied(ctx context.Context, atLeast ledger.Position) (repo.View, error) {
+	if g.store.Head().Position < atLeast {
+		if err := g.awaitPosition(ctx, atLeast); err != nil {
+			return nil, err
+		}
+	}
+	return g.store.View(), nil
+}
+
+func (g sequencer) TermOver(term uint64) bool { return g.consensusStatus().Applied.Term > term }
+
+func (g sequencer) Contested(ref ledger.Ref) bool { return g.contests.age(ref) < contestedFor }
+
+func (g sequencer) Contest(ref ledger.Ref) {
+	if g.contests.age(ref) < contestedFor/3 {
+		return
+	}
+	g.contests.note(ref)
+	notice := frame{kind: kindContest, body: codec.AppendBytes(codec.AppendBytes(nil, ref.Database), ref.Name)}
+	g.tell(func() {
+		for _, member := range g.core.Status().Members {
+			if member.Name != g.name {
+				g.post(linkKey{name: member.Name}, notice)
+			}
+		}
+	})
+}
+
+// contests has the time at which each ref was last said to be contested.
+type contests struct {
+	mu    sync.Mutex
+	noted map[ledger.Ref]time.Time
+}
+
+func (c *contests) age(ref ledger.Ref) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.noted[ref])
+}
+
+func (c *contests) note(ref ledger.Ref) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.noted) >= maxContested {
+		maps.DeleteFunc(c.noted, func(_ ledger.Ref, at time.Time) bool { return time.Since(at) > contestedFor })
+	}
+	if c.noted == nil || len(c.noted) >= maxContested {
+		c.noted = make(map[ledger.Ref]time.Time)
+	}
+	c.noted[ref] = time.Now()
+}
+
+func (c *contests) receive(body []byte) error {
+	r := codec.NewReader(body)
+	ref := ledger.Ref{Database: string(r.Bytes()), Name: string(r.Bytes())}
+	err := r.Close()
+	if err == nil {
+		c.note(ref)
+	}
+	return err
+}

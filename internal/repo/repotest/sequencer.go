@@ -1,0 +1,63 @@
+package repotest
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// Sequencer implements repo.Node, as a voter that leads.
+func (n *Node) Sequencer() repo.Sequencer { return sequencer{n} }
+
+type sequencer struct{ node *Node }
+
+func (s sequencer) Applied(context.Context, ledger.Position) (repo.View, error) {
+	s.node.open.Add(1)
+	return &view{snapshot: s.node.latest.Load(), node: s.node}, nil
+}
+
+func (s sequencer) Chain(p *ledger.Proposal, stage repo.Stage, earlier repo.Link) repo.Link {
+	l := &link{node: s.node, proposal: p, stage: stage, done: make(chan struct{})}
+	if earlier != nil {
+		l.earlier.Store(earlier.(*link))
+	}
+	return l
+}
+
+func (sequencer) Contest(ledger.Ref)        {}
+func (sequencer) Contested(ledger.Ref) bool { return false }
+func (sequencer) Serve(repo.Answerer)       {}
+func (sequencer) TermOver(uint64) bool      { return false }
+
+func (sequencer) AskLeader(context.Context, repo.Question, repo.Stage, ...ledger.Update) (repo.Answer, error) {
+	return repo.Answer{}, repo.ErrNotAsked
+}
+
+type link struct {
+	node     *Node
+	proposal *ledger.Proposal
+	stage    repo.Stage
+	earlier  atomic.Pointer[link]
+	done     chan struct{}
+}
+
+func (l *link) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	for ; l != nil; l = l.earlier.Load() {
+		if data, err := l.stage.Get(ctx, addr); err == nil {
+			return data, nil
+		}
+	}
+	return nil, chunk.Missing(addr)
+}
+
+func (l *link) Submit(ctx context.Context) (ledger.Position, error) {
+	defer close(l.done)
+	if earlier := l.earlier.Load(); earlier != nil {
+		<-earlier.done
+		l.earlier.Store(nil)
+	}
+	return l.node.Submit(ctx, l.proposal, l.stage)
+}
