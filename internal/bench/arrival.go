@@ -66,7 +66,7 @@ func (t *trial) emptyTree(ctx context.Context) error {
 	return t.fromEmpty(ctx, status.Relay, status.Replica)
 }
 
-// fromEmpty wipes the nodes of some roles and starts them all at once. In a cluster that it was given, someone else does.
+// fromEmpty wipes the nodes of some roles and starts them all at once. With --cluster, the user does.
 func (t *trial) fromEmpty(ctx context.Context, roles ...status.Role) error {
 	var nodes []*localcluster.Node
 	if t.Cluster == "" {
@@ -89,10 +89,14 @@ func stop(ctx context.Context, nodes []*localcluster.Node) error {
 }
 
 func wipe(ctx context.Context, nodes []*localcluster.Node) error {
-	return testbed.Each(ctx, nodes, func(_ context.Context, n *localcluster.Node) error { return errors.Join(n.Stop(), n.Wipe()) })
+	return testbed.Each(
+		ctx,
+		nodes,
+		func(_ context.Context, n *localcluster.Node) error { return errors.Join(n.Stop(), n.Wipe()) },
+	)
 }
 
-// timeArrival starts nodes, and times the last replica's first right answer at the primary's position, and its whole copy.
+// timeArrival starts nodes, and times the last replica's first right answer and its whole copy.
 func (t *trial) timeArrival(ctx context.Context, plan *workload.Plan, nodes []*localcluster.Node) error {
 	target, err := t.bed.Target(ctx)
 	if err != nil {
@@ -124,8 +128,12 @@ func (t *trial) timeArrival(ctx context.Context, plan *workload.Plan, nodes []*l
 }
 
 // settledTraffic is the count from which an arrival is measured. It first lets the relays that run get all the data.
-// A cluster that the benchmark was given has its nodes started by someone else, so there it waits for the first replica.
-func (t *trial) settledTraffic(ctx context.Context, head uint64, stopped []*localcluster.Node) (testbed.Traffic, error) {
+// With --cluster, the user starts the nodes, so it waits for the first replica.
+func (t *trial) settledTraffic(
+	ctx context.Context,
+	head uint64,
+	stopped []*localcluster.Node,
+) (testbed.Traffic, error) {
 	if existing, isGiven := t.bed.(*testbed.Existing); isGiven {
 		t.logger.Info("waiting for the empty nodes to be started")
 		return testbed.Traffic{}, existing.AwaitReplica(ctx)

@@ -12,8 +12,8 @@ import (
 	"github.com/relaychain/relaychain/internal/status"
 )
 
-// makeCache starts the first replica again, empty. Unless --set says otherwise, it keeps no branch, and has a disk cache
-// of a twentieth of the data. Any other replica keeps everything.
+// makeCache starts the first replica again, empty. Unless --set says otherwise, it keeps no branch, and has a disk
+// cache of a twentieth of the data. Any other replica keeps everything.
 func (t *trial) makeCache(ctx context.Context) (*localcluster.Node, error) {
 	replica := t.cluster().Nodes(status.Replica)[0]
 	defaults := config.Overrides{"keep": "[]", "disk_cache": config.Value(fmt.Sprint(max(1<<20, t.Data.Bytes/20), "B"))}
@@ -48,7 +48,8 @@ func (t *trial) cache(ctx context.Context) error {
 		after, err := t.local().Progress(ctx, replica.Name)
 		local, remote := float64(after.LocalReads-before.LocalReads), float64(after.RemoteReads-before.RemoteReads)
 		figures["remote_reads"], figures["chunk_hit_percent"] = remote, 100*local/max(1, local+remote)
-		figures["cache_mb"], figures["received_mb"] = float64(after.CacheBytes)/1e6, float64(after.BytesReceived-before.BytesReceived)/1e6
+		figures["cache_mb"] = float64(after.CacheBytes) / 1e6
+		figures["received_mb"] = float64(after.BytesReceived-before.BytesReceived) / 1e6
 		return err
 	})
 	if err != nil {

@@ -84,7 +84,11 @@ func (t *trial) branchWrites(ctx context.Context) error {
 }
 
 // commitAll runs transactions without following them to the replicas, and returns how long that took.
-func (t *trial) commitAll(ctx context.Context, target drive.Target, plan []*workload.Transaction) (time.Duration, error) {
+func (t *trial) commitAll(
+	ctx context.Context,
+	target drive.Target,
+	plan []*workload.Transaction,
+) (time.Duration, error) {
 	target.Replicas = nil
 	transactor := drive.NewTransactor(target, t.catalog().Atlas, t.Writers)
 	defer func() { t.result.Add(transactor.Close()) }()

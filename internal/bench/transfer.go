@@ -36,7 +36,10 @@ func (t *trial) editors(ctx context.Context, count int) ([]*workload.Editor, err
 }
 
 // transact runs a scenario's transactions beside the mixed load, and reports their passages and the traffic.
-func (t *trial) transact(ctx context.Context, play func(context.Context, *drive.Run, *drive.Transactor) ([]*drive.Passage, error)) error {
+func (t *trial) transact(
+	ctx context.Context,
+	play func(context.Context, *drive.Run, *drive.Transactor) ([]*drive.Passage, error),
+) error {
 	target, err := t.bed.Target(ctx)
 	if err != nil {
 		return err
@@ -153,7 +156,10 @@ func (t *trial) noteTraffic(ctx context.Context, before testbed.Traffic) error {
 	if len(target.Replicas) == 0 {
 		return nil
 	}
-	least := slices.MinFunc(target.Replicas, func(a, b drive.Server) int { return cmp.Compare(received[a.Name], received[b.Name]) })
+	least := slices.MinFunc(
+		target.Replicas,
+		func(a, b drive.Server) int { return cmp.Compare(received[a.Name], received[b.Name]) },
+	)
 	t.result.Figures["received_mb"] = float64(received[least.Name]) / 1e6
 	return nil
 }
@@ -190,7 +196,10 @@ func (t *trial) classify(passages []*drive.Passage) (classes []Commits) {
 		classes = append(classes, c)
 	}
 	slices.SortFunc(classes, func(a, b Commits) int {
-		return cmp.Or(cmp.Compare(a.Rows/a.Confirmed.Samples, b.Rows/b.Confirmed.Samples), cmp.Compare(a.Class, b.Class))
+		return cmp.Or(
+			cmp.Compare(a.Rows/a.Confirmed.Samples, b.Rows/b.Confirmed.Samples),
+			cmp.Compare(a.Class, b.Class),
+		)
 	})
 	return classes
 }

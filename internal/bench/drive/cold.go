@@ -14,7 +14,11 @@ import (
 
 // Arrive waits for replicas that are starting, after a plan was played up to a position. It returns when the last of
 // them first answered a read there, and when the last had all its data.
-func (t Target) Arrive(ctx context.Context, plan *workload.Plan, position uint64) (answered, whole time.Time, _ Findings, err error) {
+func (t Target) Arrive(
+	ctx context.Context,
+	plan *workload.Plan,
+	position uint64,
+) (answered, whole time.Time, _ Findings, err error) {
 	var found findings
 	answers, copies := make([]time.Time, len(t.Replicas)), make([]time.Time, len(t.Replicas))
 	err = t.onReplicas(ctx, func(ctx context.Context, c *conn, replica int) error {
@@ -45,7 +49,11 @@ func (t Target) Arrive(ctx context.Context, plan *workload.Plan, position uint64
 }
 
 // TimePoints reads places that lie far apart, one after another, on the first replica.
-func (t Target) TimePoints(ctx context.Context, plan *workload.Plan, count int64) (times []time.Duration, _ Findings, err error) {
+func (t Target) TimePoints(
+	ctx context.Context,
+	plan *workload.Plan,
+	count int64,
+) (times []time.Duration, _ Findings, err error) {
 	var found findings
 	c, checker := t.reader(t.Replicas[0]), workload.Checker{Plan: plan}
 	defer c.close()
@@ -53,7 +61,10 @@ func (t Target) TimePoints(ctx context.Context, plan *workload.Plan, count int64
 		return nil, Findings{}, err
 	}
 	for i := range count {
-		q := workload.Query{Shape: workload.Point, Row: workload.Row{Key: mapdata.Scatter(i, plan.Rows(mapdata.Places))}}
+		q := workload.Query{
+			Shape: workload.Point,
+			Row:   workload.Row{Key: mapdata.Scatter(i, plan.Rows(mapdata.Places))},
+		}
 		began := time.Now()
 		answer, err := c.read(ctx, plan.Catalog, q, 0)
 		if err != nil {

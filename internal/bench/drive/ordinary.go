@@ -80,7 +80,11 @@ func (t Target) catchUpOrdinary(ctx context.Context) error {
 		return err
 	}
 	return t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
-		answer, err := c.poll(ctx, fmt.Sprint("SELECT id FROM marks WHERE id = ", mark), func(row []byte) bool { return len(row) > 0 })
+		answer, err := c.poll(
+			ctx,
+			fmt.Sprint("SELECT id FROM marks WHERE id = ", mark),
+			func(row []byte) bool { return len(row) > 0 },
+		)
 		if err == nil && len(answer) == 0 {
 			return fmt.Errorf("%s did not catch up", c.server.Name)
 		}
@@ -89,7 +93,9 @@ func (t Target) catchUpOrdinary(ctx context.Context) error {
 }
 
 func (c *conn) postgresConnector(dial dialFunc) (driver.Connector, error) {
-	connector, err := pq.NewConnector(fmt.Sprintf("postgres://%s@%s/postgres?sslmode=disable", c.target.User, c.server.Address))
+	connector, err := pq.NewConnector(
+		fmt.Sprintf("postgres://%s@%s/postgres?sslmode=disable", c.target.User, c.server.Address),
+	)
 	if err == nil {
 		connector.Dialer(dial)
 	}

@@ -219,7 +219,11 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 }
 
 // Review checks the rows of up to a thousand transactions, evenly spread, on replicas that have caught up.
-func (t Target) Review(ctx context.Context, atlas mapdata.Atlas, transactions []*workload.Transaction) (Findings, error) {
+func (t Target) Review(
+	ctx context.Context,
+	atlas mapdata.Atlas,
+	transactions []*workload.Transaction,
+) (Findings, error) {
 	var found findings
 	err := t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
 		for i := len(transactions) - 1; i >= 0; i -= 1 + len(transactions)/1000 {

@@ -39,7 +39,12 @@ type link struct{ dialler, target string }
 type port struct{ out, in *faultnet.Bottleneck }
 
 func newNetwork(links Links) *network {
-	return &network{Links: links, regions: map[string]string{}, proxies: map[link]*faultnet.Proxy{}, ports: map[string]port{}}
+	return &network{
+		Links:   links,
+		regions: map[string]string{},
+		proxies: map[link]*faultnet.Proxy{},
+		ports:   map[string]port{},
+	}
 }
 
 // route is a localcluster.Options.Route.

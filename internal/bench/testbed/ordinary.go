@@ -16,7 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/status"
 )
 
-// Ordinary is a chain of PostgreSQL or MariaDB servers from PATH, on loopback, with their files in a temporary directory.
+// Ordinary is a chain of PostgreSQL or MariaDB servers from PATH, on loopback and in a temporary directory.
 // The primary syncs each commit. The others get their best case, and never sync.
 type Ordinary struct {
 	kind   drive.Ordinary
@@ -67,12 +67,21 @@ func (o *Ordinary) startAll(ctx context.Context) error {
 		if i > 0 {
 			_, upstreamPort, _ = strings.Cut(o.servers[min(i-1, o.layout.Relays)].Address, ":")
 		}
-		configure := map[drive.Ordinary]func(string, int, string) ([]string, error){drive.PostgreSQL: postgres, drive.MariaDB: mariadb}[o.kind]
+		configure := postgres
+		if o.kind == drive.MariaDB {
+			configure = mariadb
+		}
 		args, err := configure(dir, port, upstreamPort)
 		if err != nil {
 			return err
 		}
-		s, err := startServer(ctx, fmt.Sprint(o.kind, " ", i), port, o.command(context.WithoutCancel(ctx), args), dir+".log")
+		s, err := startServer(
+			ctx,
+			fmt.Sprint(o.kind, " ", i),
+			port,
+			o.command(context.WithoutCancel(ctx), args),
+			dir+".log",
+		)
 		if err != nil {
 			return err
 		}
@@ -83,12 +92,14 @@ func (o *Ordinary) startAll(ctx context.Context) error {
 
 // postgres returns the command of one server. The primary has no upstream.
 func postgres(dir string, port int, upstreamPort string) ([]string, error) {
-	args := []string{"postgres", "-D", dir, "-p", strconv.Itoa(port), "--listen_addresses=127.0.0.1", "--unix_socket_directories=",
-		"--shared_buffers=512MB", "--max_wal_size=4GB", "--wal_keep_size=4GB", "--max_wal_senders=300", "--max_connections=1100"}
+	args := []string{"postgres", "-D", dir, "-p", strconv.Itoa(port), "--listen_addresses=127.0.0.1",
+		"--unix_socket_directories=", "--shared_buffers=512MB", "--max_wal_size=4GB",
+		"--wal_keep_size=4GB", "--max_wal_senders=300", "--max_connections=1100"}
 	if upstreamPort == "" {
 		return args, nil
 	}
-	args = append(args, "--fsync=off", "--wal_retrieve_retry_interval=100ms", "--primary_conninfo=host=127.0.0.1 user=root port="+upstreamPort)
+	args = append(args, "--fsync=off", "--wal_retrieve_retry_interval=100ms",
+		"--primary_conninfo=host=127.0.0.1 user=root port="+upstreamPort)
 	return args, os.WriteFile(filepath.Join(dir, "standby.signal"), nil, 0o644)
 }
 
@@ -96,13 +107,15 @@ func postgres(dir string, port int, upstreamPort string) ([]string, error) {
 func mariadb(dir string, port int, upstreamPort string) ([]string, error) {
 	args := []string{"mariadbd", "--no-defaults", "--datadir=" + dir, "--tmpdir=" + dir, "--socket=socket",
 		"--bind-address=127.0.0.1", fmt.Sprint("--port=", port),
-		"--skip-name-resolve", "--innodb-buffer-pool-size=512M", "--max-connections=1100", "--log-bin=log", "--binlog-format=row", "--log-slave-updates"}
+		"--skip-name-resolve", "--innodb-buffer-pool-size=512M", "--max-connections=1100",
+		"--log-bin=log", "--binlog-format=row", "--log-slave-updates"}
 	if upstreamPort == "" {
 		return append(args, "--server-id=1", "--sync-binlog=1"), nil
 	}
 	follow := filepath.Join(dir, "follow.sql")
 	args = append(args, fmt.Sprint("--server-id=", port), "--innodb-flush-log-at-trx-commit=0", "--init-file="+follow)
-	const statements = "CHANGE MASTER TO master_host='127.0.0.1', master_user='root', master_port=%s, master_use_gtid=slave_pos;\nSTART SLAVE;\n"
+	const statements = "CHANGE MASTER TO master_host='127.0.0.1', master_user='root', master_port=%s, " +
+		"master_use_gtid=slave_pos;\nSTART SLAVE;\n"
 	return args, os.WriteFile(follow, fmt.Appendf(nil, statements, upstreamPort), 0o644)
 }
 
@@ -124,7 +137,11 @@ func (o *Ordinary) run(ctx context.Context, args ...string) error {
 
 // Target implements Bed.
 func (o *Ordinary) Target(context.Context) (drive.Target, error) {
-	target := drive.Target{Ordinary: o.kind, Login: drive.Login{User: "root"}, Primaries: []drive.Server{o.servers[0].Server}}
+	target := drive.Target{
+		Ordinary:  o.kind,
+		Login:     drive.Login{User: "root"},
+		Primaries: []drive.Server{o.servers[0].Server},
+	}
 	for _, s := range o.servers[1+o.layout.Relays:] {
 		target.Replicas = append(target.Replicas, s.Server)
 	}

@@ -57,7 +57,7 @@ func (e *Existing) AwaitReplica(ctx context.Context) error {
 	}
 	err := Each(ctx, replicas, func(ctx context.Context, n localcluster.Listing) error {
 		if _, silent := e.Progress(ctx, n.Name); silent == nil {
-			return errors.New(n.Name + " is running: stop and wipe the nodes first, and start them once the benchmark waits")
+			return errors.New(n.Name + " is running: stop and wipe it, and start it once the benchmark waits")
 		}
 		return nil
 	})

@@ -60,7 +60,10 @@ func (c Catalog) Editors(count int, run uint64) []*Editor {
 	for i := range editors {
 		editors[i] = &Editor{
 			Branch: fmt.Sprint("editor", i), rand: rand.New(rand.NewPCG(c.Seed+uint64(i), run)),
-			roads: Span{int64(i) * share, share}, nextKey: int64(run+1)<<42 + int64(i)<<32, revision: mapdata.Revision(run+1) << 32,
+			roads: Span{
+				int64(i) * share,
+				share,
+			}, nextKey: int64(run+1)<<42 + int64(i)<<32, revision: mapdata.Revision(run+1) << 32,
 		}
 	}
 	return editors
@@ -124,11 +127,12 @@ func (e *Editor) Update(at time.Duration, rows int64, statements int, scattered 
 func (e *Editor) Merge(at time.Duration) *Transaction {
 	proof := e.last.Proof
 	t := e.begin(at, 0, 0)
-	t.Class, t.Branch, t.Statements, t.Proof = "merge to main", "main", []string{"CALL dolt_merge('" + e.Branch + "')"}, proof
+	t.Class, t.Branch, t.Proof = "merge to main", "main", proof
+	t.Statements = []string{"CALL dolt_merge('" + e.Branch + "')"}
 	return t
 }
 
-// Bystanders returns one-row commits to the places of the editor's branch. They are evenly spaced, and wait for nothing.
+// Bystanders returns one-row commits to the places of the editor's branch. They are evenly spaced.
 func (e *Editor) Bystanders(c Catalog, count int, over time.Duration) []*Transaction {
 	all, places := make([]*Transaction, count), c.Rows(mapdata.Places)
 	for i := range all {
@@ -165,7 +169,12 @@ func among(keys []int64) string {
 }
 
 func rename(table mapdata.Table, revision mapdata.Revision, where string) string {
-	return fmt.Sprintf("UPDATE %s SET revision = %d, name = LEFT(MD5(CONCAT(id, '-%[2]d')), 16) WHERE %s", table, revision, where)
+	return fmt.Sprintf(
+		"UPDATE %s SET revision = %d, name = LEFT(MD5(CONCAT(id, '-%[2]d')), 16) WHERE %s",
+		table,
+		revision,
+		where,
+	)
 }
 
 // ProofSQL reads the rows of the proof, from the transaction's branch if the database has branches.
