@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/cargo/cargotest"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
@@ -12,21 +13,32 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// Few names, so that each is deleted and created again many times.
-const branchNames = 8
+const (
+	database = "db"
+	// Few names, so that each is deleted and created again many times.
+	branchNames = 8
+)
 
 var shape = chunktest.Shape{Depth: 1, Fanout: 3, LeafSize: 24}
 
-// churn remembers recent targets, most of them orphaned by now.
 type churn struct {
-	targets []chunk.Addr
+	// targets are recent ones, most of them orphaned by now. abandoned are those of shipments that never landed.
+	targets, abandoned []chunk.Addr
 }
+
+func branch(name string) ledger.Ref { return ledger.Ref{Database: database, Name: name} }
+
+func (p *primary) randomBranch() string { return fmt.Sprint("b", p.w.IntN(branchNames)) }
 
 // change makes one entry, or a burst.
 func (p *primary) change() {
 	w := p.w
 	for p.tracker != nil {
-		p.changeBranch(fmt.Sprint("b", w.random.IntN(branchNames)))
+		if origin := pick(w.dice, p.voters); origin.program != nil && w.chance(w.Shipping) {
+			p.shipAtRandom(origin, p.randomBranch())
+		} else {
+			p.changeBranch(p.randomBranch())
+		}
 		if !w.chance(0.2) {
 			return
 		}
@@ -34,51 +46,78 @@ func (p *primary) change() {
 }
 
 func (p *primary) changeBranch(name string) {
-	w := p.w
-	state := p.truth.refs[ledger.Ref{Database: "db", Name: name}]
-	set := func(commit chunktest.Commit) {
-		p.commit(commit.Chunks, ledger.Update{Name: name, Expect: p.truth.refs[ledger.Ref{Database: "db", Name: name}], Target: commit.Root})
-	}
-	switch roll := w.random.IntN(10); {
+	w, state := p.w, p.truth.refs[branch(name)]
+	switch roll := w.IntN(10); {
 	case roll < 2 && len(p.churn.targets) > 0:
 		// At an old commit, whose chunks are not sent again: those below may have pruned them.
-		set(chunktest.Commit{Root: pick(w, p.churn.targets)})
+		p.set(name, chunktest.Commit{Root: pick(w.dice, p.churn.targets)})
 	case !state.Exists() || roll == 2:
-		set(w.graph.Tree(shape))
+		p.set(name, w.graph.Tree(shape))
 	case roll == 3:
-		set(chunktest.Commit{})
+		p.set(name, chunktest.Commit{})
 	case roll == 4:
-		set(chunktest.Commit{})
-		set(chunktest.Commit{Root: state.Target})
+		p.set(name, chunktest.Commit{})
+		p.set(name, chunktest.Commit{Root: state.Target})
 	case roll == 5:
-		p.commit(nil, ledger.Update{Name: name, Expect: state}, ledger.Update{Name: fmt.Sprint("b", w.random.IntN(branchNames)), Target: state.Target})
+		p.propose(nil, nil, p.move(name, chunk.Addr{}), ledger.Update{Name: p.randomBranch(), Target: state.Target})
 	case roll == 6:
-		set(w.graph.Amend(state.Target))
+		p.set(name, w.graph.Amend(state.Target))
 	default:
-		set(w.graph.Edit(state.Target))
+		p.set(name, w.graph.Edit(state.Target))
 	}
 }
 
-func (p *primary) commit(chunks []chunk.Chunk, updates ...ledger.Update) {
+func (p *primary) shipAtRandom(origin *voter, name string) {
+	w, state := p.w, p.truth.refs[branch(name)]
+	var commit chunktest.Commit
+	if state.Exists() && w.chance(0.6) {
+		commit = w.graph.Edit(state.Target)
+	} else {
+		commit = w.graph.Tree(pick(w.dice, []chunktest.Shape{shape, shape, long}))
+	}
+	s, breaks := p.beginShipping(origin, name, commit), w.chance(0.15)
+	end := s.land
+	if breaks || w.chance(0.15) {
+		end = s.rollBack
+	}
+	w.after(w.upTo(w.upTo(2*time.Second)), func() {
+		s.pack(breaks)
+		w.after(w.upTo(w.upTo(3*time.Second)), end)
+	})
+}
+
+func (p *primary) move(name string, target chunk.Addr) ledger.Update {
+	return ledger.Update{Name: name, Expect: p.truth.refs[branch(name)], Target: target}
+}
+
+// set points a branch at a commit, or deletes it if that is zero.
+func (p *primary) set(name string, commit chunktest.Commit) bool {
+	return p.propose(commit.Chunks, nil, p.move(name, commit.Root))
+}
+
+// propose makes an entry, and returns false if the primary refuses it. Its chunks go with it, unless they were shipped.
+func (p *primary) propose(chunks []chunk.Chunk, shipped *cargo.Reference, updates ...ledger.Update) bool {
 	w, view := p.w, p.store.View()
 	defer view.Release()
-	proposal := &ledger.Proposal{Database: "db", Scope: ledger.AnyDatabase, Updates: updates}
+	proposal := &ledger.Proposal{Database: database, Scope: ledger.AnyDatabase, Updates: updates}
 	// The wall clock is for display only, so it may say anything.
-	entry, err := ledger.Next(view.Head(), view, proposal, time.UnixMicro(w.random.Int64N(1<<52)))
+	entry, err := ledger.Next(view.Head(), view, proposal, time.UnixMicro(w.Int64N(1<<52)))
 	if err != nil {
-		return // a rename onto a live name, or a move to where the branch is
+		return false // a rename onto a live name, a move to where the branch is, or one from where it was
 	}
 	record := store.Record{Entry: entry}
-	if !w.chance(0.05) { // else like a big commit, which travels without cargo
+	if shipped != nil {
+		record.Cargo = cargo.Refer(nil, *shipped)
+	} else if !w.chance(0.05) { // else all its chunks must be loaded by hash
 		record.Cargo, _, err = cargotest.Commit(view, proposal.Updates, chunks).Pack(ctx)
 		w.must(err, "the primary", "pack a cargo")
 	}
 	err = p.store.Apply(ctx, store.Batch{Record: record, Chunks: chunks})
 	if chunk.IsMissing(err) && len(chunks) == 0 {
-		return
+		return false
 	}
 	w.must(err, "the primary", "apply an entry")
 	p.record(entry)
 	p.churn.targets = append(slices.Clone(p.churn.targets[max(0, len(p.churn.targets)-60):]), entry.Targets()...)
-	p.eachConnection((*connection).pump)
+	return true
 }

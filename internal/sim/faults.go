@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -9,55 +10,66 @@ import (
 
 // injectFault starts one fault, and arranges its end.
 func (w *world) injectFault() {
-	n, p := pick(w, w.nodes), w.primary
-	if w.chance(0.3) {
-		n = w.nodes[w.random.IntN(w.Relays)]
+	n, p := pick(w.plan, w.nodes), w.primary
+	if w.plan.chance(0.3) {
+		n = w.nodes[w.plan.IntN(w.Relays)]
 	}
-	l, v := pick(w, n.wires), pick(w, p.voters)
-	fault := pick(w, []struct {
+	l, v, keeps := pick(w.plan, n.wires), pick(w.plan, p.voters), w.randomKeeps()
+	nothing := func() {}
+	fault := pick(w.plan, []struct {
 		name       string
 		begin, end func()
 	}{
 		{"kill", func() { n.crash(false) }, n.start},
 		{"power loss", func() { n.crash(true) }, n.start},
-		{"wipe", func() { n.swapDisk(vfs.NewCrashableMem()) }, n.start},
+		{"kill while filling in", func() { n.killIn = 1 + w.IntN(12) }, func() { n.killIn = 0; n.start() }},
+		{"wipe", n.wipe, n.start},
 		{"quick restarts", func() { n.restartQuickly(4) }, n.start},
 		{"old disk", n.restoreOrBackUp, n.start},
 		{"pause", n.pause, n.resume},
-		{"cut", func() { l.cutUp, l.cutDown = true, true }, l.mend},
-		{"cut upwards", func() { l.cutUp = true }, l.mend},
-		{"cut downwards", func() { l.cutDown = true }, l.mend},
-		{"lag", func() { l.lag = w.upTo(90 * time.Second) }, l.mend},
-		{"reset", l.reset, func() {}},
-		{"clock jump", n.jumpClock, func() {}},
-		{"leader's clock jump", func() { p.offset += w.upTo(1000 * time.Hour) }, func() {}},
-		{"voter down", func() { v.down = true; v.below.each((*connection).close) }, func() { v.down = false }},
+		{"cut", l.cut, l.mend},
+		{"cut upwards", func() { l.up.cut = true }, l.mend},
+		{"cut downwards", func() { l.down.cut = true }, l.mend},
+		{"lag", func() { l.setLag(w.upTo(90 * time.Second)) }, l.mend},
+		{"garble", func() { l.garbled = true }, l.mend},
+		{"reset", l.reset, nothing},
+		{"clock jump", n.jumpClock, nothing},
+		{"leader's clock jump", func() { p.offset += w.upTo(1000 * time.Hour) }, nothing},
+		{"voter down", v.stop, v.start},
 		{"no leader", p.depose, p.elect},
+		{"change of keep", func() { n.keep(keeps) }, nothing},
+		{"spoilt cache", func() { n.spoilCache(pick(w.dice, cacheFaults)) }, nothing},
 	})
-	w.see(fault.name)
-	fault.begin()
 	// Most faults are short, and a few outlast the hold.
-	w.after(w.upTo(w.upTo(w.LongestFault)), fault.end)
+	length := w.plan.upTo(w.plan.upTo(w.LongestFault))
+	w.see(fault.name)
+	w.result.Faults = append(w.result.Faults, fmt.Sprintf("%s: %s (%s, %s, %s) for %s",
+		w.now.Round(time.Millisecond), fault.name, n.Name, l.to, v.name, length.Round(time.Millisecond)))
+	fault.begin()
+	w.after(length, fault.end)
 }
 
 func (w *world) heal() {
 	w.healed = true
 	w.primary.elect()
 	for _, v := range w.primary.voters {
-		v.down = false
+		v.start()
+	}
+	for _, l := range w.network.wires {
+		l.mend()
 	}
 	for _, n := range w.nodes {
+		n.killIn = 0
 		n.start()
 		n.resume()
-		for _, l := range n.wires {
-			l.mend()
-		}
 	}
 }
 
 func (n *node) copyOfDisk() *vfs.MemFS {
 	return n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 }
+
+func (n *node) wipe() { n.swapDisk(vfs.NewCrashableMem()) }
 
 func (n *node) swapDisk(disk *vfs.MemFS) {
 	n.crash(false)
@@ -75,10 +87,10 @@ func (n *node) restartQuickly(times int) {
 		n.swapDisk(n.disk)
 	}
 	n.start()
-	l := pick(w, n.wires)
+	l := pick(w.dice, n.wires)
 	w.after(w.upTo(time.Second), func() {
-		if l.lag == 0 && !w.healed {
-			l.lag = w.upTo(3 * time.Second)
+		if l.lagging() == 0 && !w.healed {
+			l.setLag(w.upTo(3 * time.Second))
 		}
 		w.after(w.upTo(2*time.Second), func() {
 			l.mend()
@@ -97,24 +109,18 @@ func (n *node) restoreOrBackUp() {
 }
 
 func (n *node) pause() {
-	if n.process != nil {
-		n.process.paused = true
+	if p := n.process; p != nil {
+		p.freeze()
+		p.paused.Store(true)
 	}
 }
 
 func (n *node) resume() {
-	if n.process != nil {
-		n.process.resume()
+	if p := n.process; p != nil {
+		p.frozenAt.Store(0)
+		p.program.resume()
 	}
 }
 
 // jumpClock is a forward jump: the boot clock makes no other kind.
-func (n *node) jumpClock() { n.offset += n.w.upTo(n.w.upTo(100 * time.Hour)) }
-
-func (l *wire) mend() { l.cutUp, l.cutDown, l.lag = false, false, 0 }
-
-func (l *wire) reset() {
-	if l.connection != nil {
-		l.connection.close()
-	}
-}
+func (n *node) jumpClock() { n.offset.Add(int64(n.w.upTo(n.w.upTo(100 * time.Hour)))) }

@@ -79,13 +79,14 @@ func (p *primary) checkFloor(before ledger.Position) {
 		w.fail("the floor is at entry %d, which is only %s old", floor, age)
 	}
 	for _, n := range w.nodes {
-		m := p.holds[n.name]
+		m := p.holds[n.Name]
 		if m == nil || m.durable >= floor {
 			continue
 		}
 		if stuck := w.now - p.stuckSince(m); stuck < w.Limits.Hold-slack {
-			w.fail("the floor rose to %d, past %s at %d, which has been stuck for only %s", floor, n.name, m.durable, stuck)
+			w.fail("the floor rose to %d, past %s at %d, which has been stuck for only %s", floor, n.Name, m.durable, stuck)
 		}
+		n.overrun = floor
 		w.see("hold ran out")
 	}
 	w.see("floor rose")

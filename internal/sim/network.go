@@ -1,186 +1,113 @@
 package sim
 
 import (
+	"context"
+	"errors"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/status"
-	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/peer"
 )
 
 const (
 	maxLatency = 40 * time.Millisecond
-	redial     = 500 * time.Millisecond
-	// patience is the silence after which a follower dials afresh.
-	patience = 10 * time.Second
+	// resendAfter is how soon a sender finds that a cut has been mended.
+	resendAfter = 500 * time.Millisecond
 )
 
-// feeder is a voter or a relay, as its followers' connections see it.
-type feeder interface {
-	// serving returns the store of a running node, or nil.
-	serving() *store.Store
-	// when calls do now, or once the node is no longer paused, or never if it crashes first.
-	when(do func())
-	downstream() *connections
-	route() protocol.Route
-	prove(answer func(ledger.Mark))
-	report(reports []protocol.Report)
-	join(join protocol.Join, hops int, answer func(start uint64, err error))
+var errUnreachable = errors.New("unreachable")
+
+// network lets any program dial any other by its name.
+type network struct {
+	listening map[string]*program
+	wires     map[[2]string]*wire
 }
 
-// wire is the path from a follower to one of its upstreams. It outlasts connections and processes.
+func newNetwork() network {
+	return network{listening: map[string]*program{}, wires: map[[2]string]*wire{}}
+}
+
+// wire is the path from a node to one that it dials. It outlasts connections and programs.
 type wire struct {
-	w        *world
-	follower *node
-	address  string
+	from, to string
 	latency  time.Duration
-	// The faults in force.
-	lag               time.Duration
-	cutUp, cutDown    bool
-	connection        *connection
+	// rate is in bytes a second each way, and all connections share it.
+	rate     float64
+	up, down way
+	// sockets are the callers' ends.
+	sockets []*socket
+	// lag delays every frame. garbled spoils chunks on their way down, as a source with bad memory would.
+	lag     atomic.Int64
+	garbled bool
+
 	messages, records int
 }
 
-func (l *wire) upstream() feeder { return l.w.feeders[l.address] }
+// way is one direction of a wire.
+type way struct {
+	cut       bool
+	busyUntil time.Duration
+}
 
-func (l *wire) open() bool { return !l.cutUp && !l.cutDown && l.upstream().serving() != nil }
+// wire draws from the plan for the links that are configured, since those are made first and in order.
+func (w *world) wire(d dice, from, to string) *wire {
+	key := [2]string{from, to}
+	if w.network.wires[key] == nil {
+		rate := float64(w.Rate) * math.Pow(100, d.Float64())
+		w.network.wires[key] = &wire{from: from, to: to, latency: d.upTo(maxLatency), rate: rate}
+	}
+	return w.network.wires[key]
+}
 
-// carry delivers a message zero or more times, and not always in order.
-func (l *wire) carry(cut bool, deliver func()) {
-	w := l.w
-	l.messages++
-	if cut || !w.healed && w.chance(w.Loss) {
-		return
-	}
-	delay := l.latency + l.lag
-	if !w.healed && w.chance(w.Reordering) {
-		delay += w.upTo(300 * time.Millisecond)
-	}
-	w.after(delay, deliver)
-	if !w.healed && w.chance(w.Duplication) {
-		w.after(delay+w.upTo(3*time.Second), deliver)
+func (l *wire) cut() { l.up.cut, l.down.cut = true, true }
+
+func (l *wire) setLag(lag time.Duration) { l.lag.Store(int64(lag)) }
+
+func (l *wire) lagging() time.Duration { return time.Duration(l.lag.Load()) }
+
+func (l *wire) mend() {
+	l.up.cut, l.down.cut, l.garbled = false, false, false
+	l.setLag(0)
+}
+
+// reset ends all connections, and loses what they have in flight.
+func (l *wire) reset() {
+	for _, s := range slices.Clone(l.sockets) {
+		s.abort(false)
+		s.other.abort(false)
 	}
 }
 
-// dial keeps a connection up for as long as p runs.
-func (l *wire) dial(p *process) {
-	p.after(l.w.upTo(redial), func() {
-		if c := l.connection; c != nil && l.w.now-c.heardAt > patience+2*l.lag {
-			c.close()
+// connect is the program's peer.Credentials.Connect. It takes the two round trips of TCP and TLS.
+func (p *program) connect(dialling context.Context, address, service string) (peer.Stream, error) {
+	w := p.w
+	return ask(dialling, w, func(answer func(peer.Stream, error)) {
+		l := w.wire(w.dice, p.credentials.Name, address)
+		var try func()
+		try = func() {
+			switch server := w.network.listening[address]; {
+			case dialling.Err() != nil || p.dead():
+			case l.up.cut || l.down.cut || p.paused.Load() || server != nil && server.paused.Load():
+				w.after(resendAfter, try)
+			case server == nil:
+				answer(peer.Stream{}, errUnreachable)
+			default:
+				answer(peer.Stream{Conn: l.open(p, server, service), Peer: server.credentials.Identity, Service: service}, nil)
+			}
 		}
-		if l.connection == nil && l.open() {
-			c := &connection{wire: l, process: p, feed: protocol.Feed{Name: p.name, Role: p.role}, heardAt: l.w.now}
-			l.connection = c
-			*l.upstream().downstream() = append(*l.upstream().downstream(), c)
-			p.core.Connected(p.clock(), l.address, l.address)
-			c.heartbeat()
-		}
-		p.after(redial, func() { l.dial(p) })
+		w.after(4*l.latency, try)
 	})
 }
 
-// connection joins two processes. What is in flight when it closes is lost.
-type connection struct {
-	*wire
-	process *process
-	feed    protocol.Feed
-	heardAt time.Duration
-	closed  bool
-	// offerPending spaces the offers to a follower that is not subscribed.
-	offerPending bool
-}
-
-type connections []*connection
-
-func (cs *connections) each(do func(*connection)) {
-	for _, c := range slices.Clone(*cs) {
-		do(c)
-	}
-}
-
-func (c *connection) close() {
-	if c.closed {
-		return
-	}
-	c.closed, c.connection = true, nil
-	all := c.upstream().downstream()
-	*all = slices.DeleteFunc(*all, func(other *connection) bool { return other == c })
-	c.process.when(func() {
-		if c.connection == nil {
-			c.process.core.Disconnected(c.process.clock(), c.address, status.Problem{Kind: status.Unreachable})
-		}
+// open makes a connection, has the server take its end, and returns the caller's.
+func (l *wire) open(caller, server *program, service string) *socket {
+	near, far := newSocket(caller, l, &l.up, service), newSocket(server, l, &l.down, service)
+	near.other, far.other = far, near
+	l.sockets = append(l.sockets, near)
+	server.tasks.Go(func() {
+		server.server.ServeStream(server.life, peer.Stream{Conn: far, Peer: caller.credentials.Identity, Service: service})
 	})
-}
-
-func (c *connection) atUpstream(do func()) {
-	if !c.closed {
-		c.upstream().when(func() {
-			if !c.closed {
-				do()
-			}
-		})
-	}
-}
-
-func (c *connection) sendUp(m protocol.Up) {
-	c.carry(c.cutUp, func() {
-		c.atUpstream(func() {
-			c.w.must(c.feed.Receive(m), c.address, "take a message")
-			if len(m.Reports) > 0 {
-				c.upstream().report(m.Reports)
-			}
-			if m.Ask != nil {
-				c.upstream().prove(func(head ledger.Mark) {
-					c.sendDown(func() { c.process.core.Proved(c.process.clock(), c.address, protocol.Proof{Ask: *m.Ask, Head: head}) })
-				})
-			}
-			if m.Subscribe != nil {
-				c.pump()
-				c.offer()
-			}
-		})
-	})
-}
-
-func (c *connection) sendDown(receive func()) {
-	c.carry(c.cutDown, func() {
-		c.process.when(func() {
-			if c.heardAt = c.w.now; !c.closed {
-				receive()
-			}
-		})
-	})
-}
-
-func (c *connection) heartbeat() {
-	c.atUpstream(func() {
-		c.offer()
-		c.w.after(protocol.HeartbeatInterval, c.heartbeat)
-	})
-}
-
-func (c *connection) offer() {
-	offer := c.feed.Offer(c.upstream().serving(), c.upstream().route())
-	c.sendDown(func() { c.process.core.Offered(c.process.clock(), c.address, offer) })
-}
-
-// pump sends what the follower is owed after the upstream's log has changed.
-func (c *connection) pump() {
-	log := c.upstream().serving()
-	after, subscribed := c.feed.Cursor()
-	if !subscribed && !c.offerPending {
-		c.offerPending = true
-		c.w.after(protocol.OfferSpacing, func() { c.atUpstream(func() { c.offerPending = false; c.offer() }) })
-	}
-	for ; subscribed && log.Oldest() <= after && after < log.Head().Position; after, _ = c.feed.Cursor() {
-		records, err := log.Records(after, 1<<20)
-		c.w.must(err, c.address, "read its log")
-		for _, record := range records {
-			c.records++
-			c.sendDown(func() { c.process.receive(c, record) })
-		}
-		c.feed.Sent(after, after+ledger.Position(len(records)))
-	}
+	return near
 }

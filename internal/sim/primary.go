@@ -1,15 +1,14 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/protocol"
+	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/protocol/roster"
+	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -23,6 +22,8 @@ type primary struct {
 	tracker *roster.Tracker
 	// offset makes the leader's clock jump.
 	offset time.Duration
+	// staging lists the shipments that wait for their entries.
+	staging []cargo.Notice
 
 	truth truth
 	holds holdWatch
@@ -32,15 +33,13 @@ type primary struct {
 func newPrimary(w *world) *primary {
 	p := &primary{w: w, store: w.openStore("the primary", vfs.NewMem(), true), truth: newTruth(), holds: holdWatch{}}
 	for i := range w.Voters {
-		v := &voter{primary: p, name: fmt.Sprint("voter", i)}
-		p.voters, w.feeders[v.name] = append(p.voters, v), v
+		v := &voter{primary: p, name: fmt.Sprint("voter", i), rerouted: make(chan struct{})}
+		p.voters = append(p.voters, v)
+		v.start()
 	}
 	p.elect()
 	p.every(w.Limits.Interval(), p.progress)
-	p.every(w.CollectGap, func() {
-		_, err := p.store.Collect(ctx, store.CollectOptions{Floor: p.roster.Rules.Floor, Full: w.chance(0.3)})
-		w.must(err, "the primary", "collect")
-	})
+	p.every(w.CollectGap, func() { p.collect(w.chance(0.3)) })
 	return p
 }
 
@@ -53,9 +52,15 @@ func (p *primary) every(interval time.Duration, do func()) {
 	})
 }
 
-func (p *primary) eachConnection(do func(*connection)) {
+func (p *primary) collect(full bool) {
+	_, err := p.store.Collect(ctx, store.CollectOptions{Floor: p.roster.Rules.Floor, Full: full})
+	p.w.must(err, "the primary", "collect")
+	p.w.checkStore("the primary", p.store, status.Primary)
+}
+
+func (p *primary) publishRoutes() {
 	for _, v := range p.voters {
-		v.below.each(do)
+		v.publishRoute()
 	}
 }
 
@@ -63,14 +68,14 @@ func (p *primary) eachConnection(do func(*connection)) {
 func (p *primary) depose() {
 	p.tracker = nil
 	p.holds.deposed()
-	p.eachConnection((*connection).offer)
+	p.publishRoutes()
 }
 
 func (p *primary) elect() {
 	if p.tracker == nil {
 		p.offset = p.w.upTo(1000 * time.Hour)
 		p.tracker = roster.NewTracker(p.clock())
-		p.eachConnection((*connection).offer)
+		p.publishRoutes()
 	}
 }
 
@@ -78,6 +83,7 @@ func (p *primary) progress() {
 	if p.tracker == nil {
 		return
 	}
+	defer p.publishRoutes()
 	if names := p.tracker.Duplicates(p.clock()); len(names) > 0 {
 		p.w.fail("the leader takes %v for duplicates", names)
 	}
@@ -90,72 +96,5 @@ func (p *primary) progress() {
 	p.holds.committed(head, p.w.now)
 	if p.roster.Rules.Floor != before {
 		p.checkFloor(before)
-		p.eachConnection((*connection).offer)
 	}
-}
-
-// voter is one way in to the primary.
-type voter struct {
-	*primary
-	name  string
-	down  bool
-	below connections
-}
-
-func (v *voter) serving() *store.Store {
-	if v.down {
-		return nil
-	}
-	return v.store
-}
-
-func (v *voter) when(do func()) {
-	if !v.down {
-		do()
-	}
-}
-
-func (v *voter) downstream() *connections { return &v.below }
-
-func (v *voter) route() protocol.Route {
-	route := protocol.Route{Rules: v.roster.Rules}
-	if v.tracker != nil {
-		route.Path, route.Claims = []string{v.name}, v.tracker.Claims(v.clock())
-	}
-	return route
-}
-
-func (v *voter) prove(answer func(ledger.Mark)) {
-	if v.tracker != nil {
-		answer(v.store.Head().Mark)
-	}
-}
-
-func (v *voter) report(reports []protocol.Report) {
-	for _, report := range reports {
-		if why := roster.Contradiction(v.store, report.Name, report.Shown); why != "" {
-			v.w.fail("a sound primary was contradicted: %s", why)
-		}
-		if v.tracker != nil {
-			v.tracker.Observe(&v.roster, report, v.clock())
-			v.holds.heard(report)
-		}
-	}
-}
-
-func (v *voter) join(join protocol.Join, _ int, answer func(uint64, error)) {
-	if v.tracker == nil {
-		answer(0, errUnreachable)
-		return
-	}
-	if err := v.tracker.Admit(&v.roster, join, v.clock()); err != nil {
-		if errors.Is(err, protocol.ErrTaken) {
-			v.w.see("join refused")
-		}
-		answer(0, err)
-		return
-	}
-	start, err := v.roster.Join(join, 0)
-	v.joined(protocol.Process{Name: join.Name, Start: start})
-	answer(start, err)
 }

@@ -1,26 +1,32 @@
-// Package sim runs a whole cluster in one goroutine from a seed. The followers' decisions (protocol), the floor
-// (roster), the log (ledger) and the stores with their collection (store) are production code; the clock, the network
-// and the disks are simulated. The primary group is one reliable log behind several voters: its own simulation is in
-// package consensus.
+// Package sim runs a whole cluster in simulated time. Its relays and replicas are production code from the sockets
+// inwards: replication, transfer, the cache and the store. The clock, the network and the stores' disks are simulated.
+// The primary group is one reliable log behind several voters: its own simulation is in package consensus.
 //
 // A run has faults under churn, then heals, and must converge and fall quiet. The promises are checked at every step.
+//
+// One goroutine, the director, owns the world. It delivers one frame at a time, waits until every other goroutine is
+// blocked, and checks the node. The others reach the world only by posting to it. A seed fixes the topology and the
+// faults, but not the order in which Go runs a node's goroutines, so a failure may take several runs to come again.
+//
+// To add a kind of fault, add a line to injectFault. To add a scripted case, follow those in pruning_test.go.
 package sim
 
 import (
 	"fmt"
-	"hash/fnv"
 	"math/rand/v2"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/protocol/roster"
-	"github.com/relaychain/relaychain/internal/sim/agenda"
+	"github.com/relaychain/relaychain/internal/status"
 )
 
-// Scenario fixes a run completely.
+// Scenario describes a run.
 type Scenario struct {
-	Seed                     uint64
+	Seed uint64
+	// Relays and Replicas are linked at random, unless Nodes lays them out.
 	Voters, Relays, Replicas int
+	Nodes                    []Placement
 	// Duration is how long faults and churn last.
 	Duration     time.Duration
 	Limits       roster.Limits
@@ -29,20 +35,33 @@ type Scenario struct {
 	ChangeGap, FaultGap, CollectGap time.Duration
 	// LongestFault bounds how long a fault lasts.
 	LongestFault time.Duration
-	// Loss, Duplication and Reordering are each a message's chance of that, until the cluster heals.
+	// Loss, Duplication and Reordering are the chances of that for each message of the protocol, until the cluster heals.
 	Loss, Duplication, Reordering float64
+	// Rate is that of the slowest link, in bytes a second. Others are up to a hundred times as fast.
+	Rate int
+	// Shipping is the share of changes whose chunks go ahead of the entry.
+	Shipping float64
+}
+
+// Placement is a follower. Its name is also its address, and the voters are voter0, voter1 and so on.
+type Placement struct {
+	Name      string
+	Role      status.Role
+	Upstreams []string
+	Keeps     ledger.Selection
 }
 
 // Random returns a small scenario of a few simulated minutes, in which holds run out.
 func Random(seed uint64) Scenario {
 	r := rand.New(rand.NewPCG(seed, 0))
 	seconds := func(from, to int) time.Duration { return time.Duration(from+r.IntN(to-from)) * time.Second }
-	rate := func() float64 { return []float64{0, 0, 0.01, 0.1}[r.IntN(4)] }
+	share := func() float64 { return []float64{0, 0, 0.01, 0.1}[r.IntN(4)] }
 	return Scenario{
 		Seed: seed, Voters: 1 + 2*r.IntN(2), Relays: 1 + r.IntN(5), Replicas: 1 + r.IntN(6),
-		Duration: seconds(120, 400), Limits: roster.Limits{Hold: seconds(5, 120), MinHistory: seconds(1, 20)}, MaxStaleness: seconds(2, 40),
-		ChangeGap: seconds(2, 20) / 10, FaultGap: seconds(3, 20), CollectGap: seconds(3, 30), LongestFault: seconds(10, 150),
-		Loss: rate(), Duplication: rate(), Reordering: rate(),
+		Duration: seconds(120, 400), Limits: roster.Limits{Hold: seconds(5, 120), MinHistory: seconds(1, 20)},
+		MaxStaleness: seconds(2, 40), ChangeGap: seconds(2, 20) / 10, FaultGap: seconds(2, 15), CollectGap: seconds(3, 30),
+		LongestFault: seconds(10, 150), Loss: share(), Duplication: share(), Reordering: share(),
+		Rate: 50_000 << r.IntN(6), Shipping: 0.1,
 	}
 }
 
@@ -51,8 +70,8 @@ type Result struct {
 	Steps uint64
 	// Seen counts notable events by name, so that a test can tell that the rare paths ran.
 	Seen map[string]int
-	// Trace is a hash of the run: the same scenario gives the same one.
-	Trace uint64
+	// Faults lists them with their times and places. The same scenario gives the same list.
+	Faults []string
 }
 
 // Violation is a broken promise.
@@ -60,98 +79,12 @@ type Violation struct {
 	Seed   uint64
 	At     time.Duration
 	Detail string
+	// Faults are those of Result.
+	Faults []string
 }
 
-func (v *Violation) Error() string { return fmt.Sprintf("seed %d at %s: %s", v.Seed, v.At, v.Detail) }
-
-type world struct {
-	Scenario
-	random *rand.Rand
-	// now is true time, which no node can read.
-	now    time.Duration
-	events agenda.Agenda
-	// healed ends faults, churn and message loss.
-	healed bool
-
-	graph   *chunktest.Graph
-	primary *primary
-	nodes   []*node
-	feeders map[string]feeder
-
-	result Result
-}
-
-// Run plays a scenario. Its error is a *Violation.
-func Run(scenario Scenario) (result Result, err error) {
-	w := &world{
-		Scenario: scenario, random: rand.New(rand.NewPCG(scenario.Seed, 1)), graph: chunktest.NewGraph(scenario.Seed),
-		feeders: map[string]feeder{}, result: Result{Seen: map[string]int{}},
-	}
-	defer func() {
-		if failure := recover(); failure != nil {
-			violation, ok := failure.(*Violation)
-			if !ok {
-				panic(failure)
-			}
-			err = violation
-		}
-	}()
-	w.primary = newPrimary(w)
-	w.buildTopology()
-	w.repeat(w.ChangeGap, w.primary.change)
-	w.repeat(w.FaultGap, w.injectFault)
-	w.runUntil(w.Duration)
-	w.heal()
-	w.checkConvergence()
-	return w.result, nil
-}
-
-// fail ends the run.
-func (w *world) fail(format string, args ...any) {
-	panic(&Violation{Seed: w.Seed, At: w.now, Detail: fmt.Sprintf(format, args...)})
-}
-
-// must ends the run on an error that no simulated fault can cause.
-func (w *world) must(err error, who, doing string) {
-	if err != nil {
-		w.fail("%s cannot %s: %v", who, doing, err)
-	}
-}
-
-// see counts an event, and adds it to the trace.
-func (w *world) see(what string) {
-	w.result.Seen[what]++
-	trace := fnv.New64a()
-	_, _ = fmt.Fprint(trace, w.result.Trace, w.now, what)
-	w.result.Trace = trace.Sum64()
-}
-
-func (w *world) chance(p float64) bool { return w.random.Float64() < p }
-
-func (w *world) upTo(d time.Duration) time.Duration {
-	return time.Duration(w.random.Int64N(int64(d) + 1))
-}
-
-func pick[T any](w *world, from []T) T { return from[w.random.IntN(len(from))] }
-
-func (w *world) after(delay time.Duration, do func()) { w.events.Add(w.now+delay, do) }
-
-// repeat calls do at uneven intervals until the cluster heals.
-func (w *world) repeat(meanGap time.Duration, do func()) {
-	w.after(time.Duration(w.random.ExpFloat64()*float64(meanGap)), func() {
-		if !w.healed {
-			do()
-			w.repeat(meanGap, do)
-		}
-	})
-}
-
-func (w *world) runUntil(end time.Duration) {
-	for w.events.Due(end) {
-		at, do := w.events.Take()
-		w.now = at
-		w.result.Steps++
-		do()
-	}
-	w.now = end
+func (v *Violation) Error() string {
+	const shown = 12
+	latest := v.Faults[max(0, len(v.Faults)-shown):]
+	return fmt.Sprintf("seed %d at %s: %s; the latest faults were %q", v.Seed, v.At, v.Detail, latest)
 }

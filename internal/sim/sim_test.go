@@ -2,14 +2,13 @@ package sim_test
 
 import (
 	"flag"
-	"runtime"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/protocol/roster"
 	"github.com/relaychain/relaychain/internal/sim"
@@ -22,44 +21,46 @@ var (
 )
 
 func TestRandomClustersKeepEveryPromise(t *testing.T) {
-	var runs errgroup.Group
-	runs.SetLimit(runtime.GOMAXPROCS(0))
 	var mu sync.Mutex
 	var steps uint64
 	seen := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		runs.Go(func() error {
-			result, err := sim.Run(sim.Random(seed))
-			assert.NoError(t, err)
-			mu.Lock()
-			defer mu.Unlock()
-			steps += result.Steps
-			for what, count := range result.Seen {
-				seen[what] += count
-			}
-			return nil
-		})
-	}
-	require.NoError(t, runs.Wait())
+	t.Run("seed", func(t *testing.T) {
+		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				result, err := sim.Run(t, sim.Random(seed))
+				assert.NoError(t, err)
+				mu.Lock()
+				defer mu.Unlock()
+				steps += result.Steps
+				for what, count := range result.Seen {
+					seen[what] += count
+				}
+			})
+		}
+	})
 	t.Logf("%d seeds, %d steps: %v", *seeds, steps, seen)
 	if *seeds < 100 || t.Failed() {
 		return
 	}
 	for _, rare := range []string{
 		"resync", "first copy", "log filled in", "hold ran out", "chunks fetched by hash", "chunks collected", "log pruned",
-		"entry dropped", "cycle named", "restored", "join refused", "latest read", "read refused",
+		"entry dropped", "cycle named", "restored", "join refused", "latest read", "read refused", "gap filled",
+		"read through", "chunks pruned past a hold", "shipment landed", "shipment rolled back", "frame garbled",
+		"cached file spoilt", "killed while filling in",
 	} {
 		assert.Positive(t, seen[rare], "no seed reached: %s", rare)
 	}
 }
 
-func TestASeedReplaysExactly(t *testing.T) {
+func TestASeedFixesTheFaults(t *testing.T) {
 	for seed := range uint64(3) {
-		first, err := sim.Run(sim.Random(seed))
+		first, err := sim.Run(t, sim.Random(seed))
 		require.NoError(t, err)
-		second, err := sim.Run(sim.Random(seed))
+		second, err := sim.Run(t, sim.Random(seed))
 		require.NoError(t, err)
-		require.Equal(t, first, second)
+		require.NotEmpty(t, first.Faults)
+		require.Equal(t, first.Faults, second.Faults)
 	}
 }
 
@@ -69,12 +70,12 @@ func TestAThousandReplicas(t *testing.T) {
 		Seed: *firstSeed, Voters: 3, Relays: 40, Replicas: 1000, Duration: 20 * time.Second,
 		Limits: roster.Limits{Hold: 8 * time.Second, MinHistory: 2 * time.Second}, MaxStaleness: 30 * time.Second,
 		ChangeGap: time.Second, FaultGap: 200 * time.Millisecond, CollectGap: 30 * time.Second, LongestFault: 15 * time.Second,
-		Loss: 0.01, Duplication: 0.01, Reordering: 0.01,
+		Loss: 0.01, Duplication: 0.01, Reordering: 0.01, Rate: 10 << 20, Shipping: 0.1,
 	}
 	if *long {
 		scenario.Duration, scenario.Limits.Hold, scenario.LongestFault = 10*time.Minute, time.Minute, 3*time.Minute
 	}
-	result, err := sim.Run(scenario)
+	result, err := sim.Run(t, scenario)
 	require.NoError(t, err)
 	t.Logf("%d steps: %v", result.Steps, result.Seen)
 }
@@ -85,11 +86,11 @@ func TestDaysPass(t *testing.T) {
 	if *long {
 		day = 24 * time.Hour
 	}
-	result, err := sim.Run(sim.Scenario{
+	result, err := sim.Run(t, sim.Scenario{
 		Seed: *firstSeed, Voters: 3, Relays: 3, Replicas: 4, Duration: 4 * day,
 		Limits: roster.Limits{Hold: day / 2, MinHistory: day / 24}, MaxStaleness: 30 * time.Second,
 		ChangeGap: day / 1000, FaultGap: day / 12, CollectGap: day / 100, LongestFault: 2 * day,
-		Loss: 0.001, Duplication: 0.001, Reordering: 0.001,
+		Loss: 0.001, Duplication: 0.001, Reordering: 0.001, Rate: 1 << 20, Shipping: 0.02,
 	})
 	require.NoError(t, err)
 	t.Logf("%d steps: %v", result.Steps, result.Seen)

@@ -4,42 +4,62 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
-// buildTopology gives every node a way to the primary, and then adds links at random: diamonds, cycles and self-loops.
 func (w *world) buildTopology() {
+	for _, placement := range w.Nodes {
+		w.addNode(placement).start()
+	}
+	for _, placement := range w.randomPlacements() {
+		// Some start late, into a cluster that has already pruned.
+		latest := maxLatency
+		if w.plan.chance(0.2) {
+			latest = w.Duration
+		}
+		w.after(w.plan.upTo(latest), w.addNode(placement).start)
+	}
+}
+
+// randomPlacements gives every node a way to the primary, and then adds links at random: diamonds, cycles and self-loops.
+func (w *world) randomPlacements() (placements []Placement) {
 	var voters, relays []string
 	for _, v := range w.primary.voters {
 		voters = append(voters, v.name)
 	}
 	for i := range w.Relays + w.Replicas {
-		role, upstreams := status.Replica, slices.Clone(voters)
-		if len(relays) > 0 && (i >= w.Relays || w.chance(0.7)) {
-			upstreams = []string{pick(w, relays)}
+		p := Placement{Role: status.Replica, Upstreams: slices.Clone(voters), Keeps: w.randomKeeps()}
+		if len(relays) > 0 && (i >= w.Relays || w.plan.chance(0.7)) {
+			p.Upstreams = []string{pick(w.plan, relays)}
 		}
 		if i < w.Relays {
-			role = status.Relay
+			p.Role = status.Relay
 		}
-		n := newNode(w, fmt.Sprintf("%s%d", role, i), role, upstreams)
-		if w.nodes = append(w.nodes, n); role == status.Relay {
-			relays, w.feeders[n.name] = append(relays, n.name), n
+		if p.Name = fmt.Sprint(p.Role, i); p.Role == status.Relay {
+			relays = append(relays, p.Name)
 		}
+		placements = append(placements, p)
 	}
-	for _, n := range w.nodes {
-		for len(relays) > 0 && w.chance(0.4) {
-			if extra := pick(w, relays); !slices.Contains(n.upstreams, extra) {
-				n.upstreams = slices.Insert(n.upstreams, w.random.IntN(len(n.upstreams)+1), extra)
+	for i := range placements {
+		for p := &placements[i]; len(relays) > 0 && w.plan.chance(0.4); {
+			if extra := pick(w.plan, relays); !slices.Contains(p.Upstreams, extra) {
+				p.Upstreams = slices.Insert(p.Upstreams, w.plan.IntN(len(p.Upstreams)+1), extra)
 			}
 		}
-		for _, address := range n.upstreams {
-			n.wires = append(n.wires, &wire{w: w, follower: n, address: address, latency: w.upTo(maxLatency)})
-		}
-		// Some start late, into a cluster that has already pruned.
-		if w.chance(0.8) {
-			w.after(w.upTo(maxLatency), n.start)
-		} else {
-			w.after(w.upTo(w.Duration), n.start)
-		}
 	}
+	return placements
+}
+
+func (w *world) randomKeeps() ledger.Selection {
+	return pick(w.plan, []ledger.Selection{{}, {}, {}, {}, only(), only("b0", "b1", "b2"), only("b2", "b3")})
+}
+
+// only selects some branches.
+func only(names ...string) ledger.Selection {
+	keeps := ledger.Selection{Partial: true}
+	for _, name := range names {
+		keeps.Patterns = append(keeps.Patterns, ledger.Pattern{Database: database, Name: name})
+	}
+	return keeps
 }

@@ -24,6 +24,14 @@ func (a *Agenda) Added() uint64 { return a.added }
 // Due reports whether anything is scheduled at or before a time.
 func (a *Agenda) Due(by time.Duration) bool { return len(a.events) > 0 && a.events[0].at <= by }
 
+// Next is the time of the earliest event, or latest if none is due by then.
+func (a *Agenda) Next(latest time.Duration) time.Duration {
+	if a.Due(latest) {
+		return a.events[0].at
+	}
+	return latest
+}
+
 // Take removes the earliest event. There must be one.
 func (a *Agenda) Take() (at time.Duration, do func()) {
 	next := heap.Pop(&a.events).(event)

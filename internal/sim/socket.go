@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// socket is one end of a connection. A write never blocks: package synctest stops the clock while a goroutine waits for
+// a mutex, and senders hold one. Its frames wait for their share of the wire in outgoing instead.
+type socket struct {
+	// net.Conn is nil, and stands for the methods that no node calls.
+	net.Conn
+	owner   *program
+	other   *socket
+	wire    *wire
+	service string
+
+	readable chan struct{}
+	mu       sync.Mutex
+	arrived  bytes.Buffer
+	// ended says that nothing more will arrive, and closed that this end is done.
+	ended, closed bool
+	deadline      time.Time
+
+	// The rest is the director's.
+	outgoing
+}
+
+func newSocket(owner *program, l *wire, direction *way, service string) *socket {
+	s := &socket{owner: owner, wire: l, service: service, readable: make(chan struct{}, 1), outgoing: outgoing{way: direction}}
+	owner.sockets = append(owner.sockets, s)
+	return s
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	for {
+		n, patience, err := s.tryRead(b)
+		if n > 0 || err != nil {
+			return n, err
+		}
+		timer := time.NewTimer(patience)
+		select {
+		case <-s.readable:
+		case <-timer.C:
+		}
+		timer.Stop()
+	}
+}
+
+func (s *socket) tryRead(b []byte) (n int, patience time.Duration, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A connection outlasts any lag, so that nodes get messages which are very old.
+	patience = time.Until(s.deadline) + 2*s.wire.lagging()
+	switch {
+	case s.closed:
+		err = net.ErrClosed
+	case s.arrived.Len() > 0:
+		n, err = s.arrived.Read(b)
+	case s.owner.paused.Load() || s.deadline.IsZero():
+		patience = time.Hour
+	case s.ended:
+		err = io.EOF
+	case patience <= 0:
+		err = os.ErrDeadlineExceeded
+	}
+	return n, patience, err
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	if s.isClosed() {
+		return 0, net.ErrClosed
+	}
+	written := bytes.Clone(b)
+	s.owner.w.post(func() { s.owner.whenAwake(func() { s.send(written) }) })
+	return len(b), nil
+}
+
+func (s *socket) Close() error {
+	if !s.isClosed() {
+		s.change(func() { s.closed = true })
+		s.owner.w.post(func() { s.owner.whenAwake(s.finish) })
+	}
+	return nil
+}
+
+func (s *socket) SetDeadline(deadline time.Time) error { return s.SetReadDeadline(deadline) }
+
+func (s *socket) SetWriteDeadline(time.Time) error { return nil }
+
+func (s *socket) SetReadDeadline(deadline time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deadline = deadline
+	return nil
+}
+
+func (s *socket) isClosed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.closed
+}
+
+func (s *socket) change(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+	wake(s.readable)
+}
+
+// abort closes the socket from outside. Unless its machine sends what is left, that is lost.
+func (s *socket) abort(sendsRest bool) {
+	s.change(func() { s.closed = true })
+	if !sendsRest {
+		s.queue, s.finished = nil, true
+	}
+	s.finish()
+}
+
+// finish forgets a closed socket, and sends the end of its stream.
+func (s *socket) finish() {
+	isThis := func(other *socket) bool { return other == s }
+	s.owner.sockets, s.wire.sockets = slices.DeleteFunc(s.owner.sockets, isThis), slices.DeleteFunc(s.wire.sockets, isThis)
+	if !s.finished {
+		s.queue, s.finished = append(s.queue, nil), true
+		s.pump()
+	}
+}
