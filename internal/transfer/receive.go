@@ -48,26 +48,25 @@ func (x *Exchange) fetchShipment(notice cargo.Notice, from string) *Shipment {
 	return s
 }
 
-// download returns when the spool has ended, or with the reason to end it.
+// download returns when the spool has ended, or with the reason to end it. It asks only the best source: two relays that
+// are each other's spare would otherwise wait for each other's copy for ever, once the origin's is gone.
 func (s *Shipment) download(only string) error {
 	for progressAt := time.Now(); ; {
 		sources, before := s.x.sources.Load(), s.spool.extent().size
-		addresses, rerouted := sources.addresses, sources.replaced
+		err := errOutage
 		if only != "" {
-			addresses, rerouted = []string{only}, nil
+			err = s.downloadFrom(s.x.session(only, bulkService), nil)
+		} else if len(sources.addresses) > 0 {
+			err = s.downloadFrom(s.x.session(sources.addresses[0], bulkService), sources.replaced)
 		}
-		err, allGone := errOutage, len(addresses) > 0
-		for i := 0; i < len(addresses) && !errors.Is(err, errRerouted); i++ {
-			if err = s.downloadFrom(s.x.session(addresses[i], bulkService), rerouted); err == nil || s.life.Err() != nil {
-				return err
-			}
-			allGone = allGone && errors.Is(err, errGone)
+		if err == nil || s.life.Err() != nil {
+			return err
 		}
 		if s.spool.extent().size > before {
 			progressAt = time.Now()
 		}
 		// Until its entry has come, a source that lacks the shipment may only be a moment behind, or be replaced by a better one.
-		if allGone && (only != "" || s.landedPosition() != 0) || time.Since(progressAt) >= stallPatience {
+		if errors.Is(err, errGone) && (only != "" || s.landedPosition() != 0) || time.Since(progressAt) >= stallPatience {
 			return err
 		}
 		if !errors.Is(err, errRerouted) && !pause(s.life, retryInterval) {
