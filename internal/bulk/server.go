@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/relaychain/relaychain/internal/peer"
 )
 
@@ -29,7 +31,7 @@ type Server struct {
 	began    time.Time
 
 	// sending is held for a whole frame, and guards next and scratch.
-	sending sync.Mutex
+	sending *semaphore.Weighted
 	next    int
 	scratch [][]byte
 
@@ -89,6 +91,7 @@ func (f *forming) join(ctx context.Context, conn *peer.Conn, greeting hello) (*S
 	}
 	if s == nil {
 		s = &Server{Peer: conn.Peer, complete: make(chan struct{}), began: time.Now(), window: newWindow(), opened: make(chan struct{}, 1)}
+		s.sending = semaphore.NewWeighted(1)
 		s.life, s.close = context.WithCancel(ctx)
 		f.links[key] = s
 	}
@@ -139,8 +142,10 @@ func (s *Server) ReceiveInto(buf []byte) (peer.Kind, []byte, error) {
 
 // Send returns once the last of a frame, whose body is parts joined, is on its way.
 func (s *Server) Send(kind peer.Kind, parts ...[]byte) error {
-	s.sending.Lock()
-	defer s.sending.Unlock()
+	if s.sending.Acquire(s.life, 1) != nil {
+		return net.ErrClosed
+	}
+	defer s.sending.Release(1)
 	var rest int
 	for _, part := range parts {
 		rest += len(part)

@@ -30,7 +30,7 @@ func (w *world) injectFault() {
 		{"cut", l.cut, l.mend},
 		{"cut upwards", func() { l.up.cut = true }, l.mend},
 		{"cut downwards", func() { l.down.cut = true }, l.mend},
-		{"lag", func() { l.setLag(w.upTo(90 * time.Second)) }, l.mend},
+		{"lag", func() { l.lag = w.upTo(90 * time.Second) }, l.mend},
 		{"garble", func() { l.garbled = true }, l.mend},
 		{"reset", l.reset, nothing},
 		{"clock jump", n.jumpClock, nothing},
@@ -89,8 +89,8 @@ func (n *node) restartQuickly(times int) {
 	n.start()
 	l := pick(w.dice, n.wires)
 	w.after(w.upTo(time.Second), func() {
-		if l.lagging() == 0 && !w.healed {
-			l.setLag(w.upTo(3 * time.Second))
+		if l.lag == 0 && !w.healed {
+			l.lag = w.upTo(3 * time.Second)
 		}
 		w.after(w.upTo(2*time.Second), func() {
 			l.mend()
@@ -111,7 +111,7 @@ func (n *node) restoreOrBackUp() {
 func (n *node) pause() {
 	if p := n.process; p != nil {
 		p.freeze()
-		p.paused.Store(true)
+		p.paused = true
 	}
 }
 

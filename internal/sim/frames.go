@@ -63,7 +63,7 @@ func (s *socket) pump() {
 		s.queue = s.queue[1:]
 		s.freeAt = max(w.now, s.way.busyUntil) + time.Duration(float64(len(frame))/s.wire.rate*float64(time.Second))
 		s.way.busyUntil = s.freeAt
-		s.carry(frame, s.freeAt+s.wire.latency+s.wire.lagging())
+		s.carry(frame, s.freeAt+s.wire.latency+s.wire.lag)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/peer"
@@ -39,7 +38,7 @@ type wire struct {
 	// sockets are the callers' ends.
 	sockets []*socket
 	// lag delays every frame. garbled spoils chunks on their way down, as a source with bad memory would.
-	lag     atomic.Int64
+	lag     time.Duration
 	garbled bool
 
 	messages, records int
@@ -63,14 +62,7 @@ func (w *world) wire(d dice, from, to string) *wire {
 
 func (l *wire) cut() { l.up.cut, l.down.cut = true, true }
 
-func (l *wire) setLag(lag time.Duration) { l.lag.Store(int64(lag)) }
-
-func (l *wire) lagging() time.Duration { return time.Duration(l.lag.Load()) }
-
-func (l *wire) mend() {
-	l.up.cut, l.down.cut, l.garbled = false, false, false
-	l.setLag(0)
-}
+func (l *wire) mend() { l.up.cut, l.down.cut, l.garbled, l.lag = false, false, false, 0 }
 
 // reset ends all connections, and loses what they have in flight.
 func (l *wire) reset() {
@@ -89,7 +81,7 @@ func (p *program) connect(dialling context.Context, address, service string) (pe
 		try = func() {
 			switch server := w.network.listening[address]; {
 			case dialling.Err() != nil || p.dead():
-			case l.up.cut || l.down.cut || p.paused.Load() || server != nil && server.paused.Load():
+			case l.up.cut || l.down.cut || p.paused || server != nil && server.paused:
 				w.after(resendAfter, try)
 			case server == nil:
 				answer(peer.Stream{}, errUnreachable)

@@ -112,7 +112,6 @@ func (n *node) start() {
 		err := p.follower.Run(p.life)
 		w.post(func() { w.must(err, n.Name, "follow") })
 	})
-	p.every(checkInterval, func() {})
 	p.every(time.Second, func() { w.must(p.store.Sync(ctx), n.Name, "sync") })
 	p.every(w.CollectGap, func() { p.collect(w.chance(0.3)) })
 	p.every(w.CollectGap, p.readAtRandom)

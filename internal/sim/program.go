@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing/synctest"
 	"time"
 
@@ -34,7 +33,7 @@ type program struct {
 	onEntry   func(ledger.Position)
 
 	// A goroutine cannot be stopped, so a paused program is one that hears nothing, says nothing, and sees no time pass.
-	paused   atomic.Bool
+	paused   bool
 	deferred []func()
 }
 
@@ -44,6 +43,11 @@ func (w *world) newProgram(name string, role status.Role) *program {
 	p.credentials = &peer.Credentials{Identity: peer.Identity{Cluster: cluster, Name: name, Role: role}, Connect: p.connect}
 	p.server = peer.NewServer(p.credentials, silent)
 	w.network.listening[name] = p
+	p.every(checkInterval, func() {
+		for _, s := range p.sockets {
+			s.expire()
+		}
+	})
 	return p
 }
 
@@ -68,7 +72,7 @@ func (p *program) kill(machineLost bool) {
 func (p *program) whenAwake(do func()) {
 	switch {
 	case p.dead():
-	case p.paused.Load():
+	case p.paused:
 		p.deferred = append(p.deferred, do)
 	default:
 		do()
@@ -99,14 +103,10 @@ func (p *program) every(interval time.Duration, do func()) {
 
 func (p *program) resume() {
 	deferred := p.deferred
-	p.deferred = nil
-	p.paused.Store(false)
+	p.paused, p.deferred = false, nil
 	// A query may be the first thing to run after a pause.
 	p.afterStep()
 	for _, do := range deferred {
 		p.whenAwake(do)
-	}
-	for _, s := range p.sockets {
-		wake(s.readable)
 	}
 }

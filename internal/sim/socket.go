@@ -26,6 +26,7 @@ type socket struct {
 	// ended says that nothing more will arrive, and closed that this end is done.
 	ended, closed bool
 	deadline      time.Time
+	expired       bool
 
 	// The rest is the director's.
 	outgoing
@@ -39,37 +40,38 @@ func newSocket(owner *program, l *wire, direction *way, service string) *socket 
 
 func (s *socket) Read(b []byte) (int, error) {
 	for {
-		n, patience, err := s.tryRead(b)
-		if n > 0 || err != nil {
+		if n, err := s.tryRead(b); n > 0 || err != nil {
 			return n, err
 		}
-		timer := time.NewTimer(patience)
-		select {
-		case <-s.readable:
-		case <-timer.C:
-		}
-		timer.Stop()
+		<-s.readable
 	}
 }
 
-func (s *socket) tryRead(b []byte) (n int, patience time.Duration, err error) {
+func (s *socket) tryRead(b []byte) (n int, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// A connection outlasts any lag, so that nodes get messages which are very old.
-	patience = time.Until(s.deadline) + 2*s.wire.lagging()
 	switch {
 	case s.closed:
 		err = net.ErrClosed
 	case s.arrived.Len() > 0:
 		n, err = s.arrived.Read(b)
-	case s.owner.paused.Load() || s.deadline.IsZero():
-		patience = time.Hour
 	case s.ended:
 		err = io.EOF
-	case patience <= 0:
+	case s.expired:
 		err = os.ErrDeadlineExceeded
 	}
-	return n, patience, err
+	return n, err
+}
+
+// expire ends a read that is past its deadline. Timers would do it sooner, but thousands of them slow the clock down.
+func (s *socket) expire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A connection outlasts any lag, so that nodes get messages which are very old.
+	if !s.deadline.IsZero() && time.Since(s.deadline) >= 2*s.wire.lag {
+		s.expired = true
+		wake(s.readable)
+	}
 }
 
 func (s *socket) Write(b []byte) (int, error) {
@@ -96,7 +98,7 @@ func (s *socket) SetWriteDeadline(time.Time) error { return nil }
 func (s *socket) SetReadDeadline(deadline time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.deadline = deadline
+	s.deadline, s.expired = deadline, false
 	return nil
 }
 

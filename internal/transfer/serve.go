@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -31,13 +30,14 @@ type caller struct {
 	peer    peer.Identity
 	urgency urgency
 	// owed counts the requests and shipments that are under way.
-	owed     atomic.Int64
-	owing    chan struct{}
-	bursting sync.Mutex
+	owed  atomic.Int64
+	owing chan struct{}
+	// bursting has a token while a burst goes out.
+	bursting chan struct{}
 }
 
 func (x *Exchange) serve(ctx context.Context, conn carrier, from peer.Identity, u urgency) error {
-	c := &caller{Exchange: x, conn: conn, peer: from, urgency: u, owing: make(chan struct{}, 1)}
+	c := &caller{Exchange: x, conn: conn, peer: from, urgency: u, owing: make(chan struct{}, 1), bursting: make(chan struct{}, 1)}
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks errgroup.Group
 	tasks.SetLimit(maxAnswering)
@@ -241,8 +241,8 @@ func (r *reply) flush() error {
 	frames := r.frames
 	r.frames, r.last, r.size = nil, nil, 0
 	if len(frames) > 1 {
-		r.bursting.Lock()
-		defer r.bursting.Unlock()
+		r.bursting <- struct{}{}
+		defer func() { <-r.bursting }()
 	}
 	for _, body := range frames {
 		if err := r.conn.Send(kindChunks, body); err != nil {
