@@ -203,40 +203,79 @@ func (g *Group) serveAsker(ctx context.Context, conn *peer.Conn) error {
 	} else if kind != kindTerm || term == 0 {
 		return conn.Unexpected(kind)
 	}
-	var work sync.WaitGroup
-	defer work.Wait()
 	ctx, cancel := context.WithCancel(ctx)
+	s := &askSession{group: g, conn: conn, term: term, idle: make(chan func()), open: map[uint64]context.CancelFunc{}}
+	defer s.work.Wait()
 	defer cancel()
-	work.Go(func() {
+	s.work.Go(func() {
 		_ = g.pingInTerm(ctx, conn, term)
 		conn.Close()
 	})
-	var mu sync.Mutex
-	open := map[uint64]context.CancelFunc{}
 	for {
 		kind, number, body, err := receiveNumbered(conn)
+		if err == nil && kind == kindQuestion {
+			err = s.start(ctx, number, body)
+		} else if err == nil && kind == kindEnd {
+			s.end(number)
+		}
 		if err != nil {
 			return err
 		}
-		mu.Lock()
-		if end := open[number]; kind == kindEnd && end != nil {
-			end()
-		} else if kind == kindQuestion && len(open) >= maxWaiters {
-			err = fmt.Errorf("%s has asked more than %d questions at once", conn.Peer.Name, maxWaiters)
-		} else if kind == kindQuestion {
-			asked, end := context.WithCancel(ctx)
-			open[number] = end
-			work.Go(func() {
-				g.answer(asked, conn, term, number, body)
-				mu.Lock()
-				defer mu.Unlock()
-				end()
-				delete(open, number)
-			})
+	}
+}
+
+// askSession is the leader's side of one connection.
+type askSession struct {
+	group *Group
+	conn  *peer.Conn
+	term  uint64
+	work  sync.WaitGroup
+	// idle leads to the goroutines that have answered before. A new one would spend long growing its stack.
+	idle chan func()
+
+	mu   sync.Mutex
+	open map[uint64]context.CancelFunc
+}
+
+func (s *askSession) start(ctx context.Context, number uint64, question []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.open) >= maxWaiters {
+		return fmt.Errorf("%s has asked more than %d questions at once", s.conn.Peer.Name, maxWaiters)
+	}
+	asked, end := context.WithCancel(ctx)
+	s.open[number] = end
+	task := func() {
+		defer s.end(number)
+		s.group.answer(asked, s.conn, s.term, number, question)
+	}
+	select {
+	case s.idle <- task:
+	default:
+		s.work.Go(func() { s.keepWorking(ctx, task) })
+	}
+	return nil
+}
+
+func (s *askSession) keepWorking(ctx context.Context, task func()) {
+	for {
+		task()
+		select {
+		case task = <-s.idle:
+		case <-time.After(askPatience):
+			return
+		case <-ctx.Done():
+			return
 		}
-		if mu.Unlock(); err != nil {
-			return err
-		}
+	}
+}
+
+func (s *askSession) end(number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if end := s.open[number]; end != nil {
+		end()
+		delete(s.open, number)
 	}
 }
 

@@ -119,6 +119,9 @@ func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
 			continue
 		}
 		err := r.findStop(reached)
+		if err == nil {
+			e.copyInStep(r)
+		}
 		rightmost := r.rightmost && r.index == n.count-1
 		switch i := r.index; {
 		case err != nil || n.level == 0 && i == r.stop:
@@ -136,6 +139,21 @@ func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
 		}
 	}
 	return nil
+}
+
+// copyInStep moves at once the entries that cannot end a node. Where the open node is as far along as the old one was,
+// the same entries draw the same lots, and none before the old node's last drew a boundary.
+func (e *Editor) copyInStep(r *remainder) {
+	n, end := r.node, min(r.stop, r.node.count-1)
+	if r.index >= end || !e.closedBelow(int(n.level)) {
+		return
+	}
+	o := e.openAt(int(n.level))
+	if o.count != r.index || o.size() != n.keys.start(r.index)+n.values.start(r.index) {
+		return
+	}
+	o.addRun(n, r.index, end, e.old.Layout.valueAddrs)
+	r.index = end
 }
 
 func (r *remainder) findStop(reached Predicate) error {

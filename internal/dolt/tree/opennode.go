@@ -4,6 +4,7 @@ import (
 	"crypto/sha512"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,9 +34,17 @@ type openNode struct {
 	ended float64
 }
 
+// salts has the seed of each level's lots.
+var salts = func() (salts [math.MaxUint8 + 1]uint64) {
+	for level := range salts {
+		sum := sha512.Sum512([]byte{byte(level + 1)})
+		salts[level] = binary.LittleEndian.Uint64(sum[:])
+	}
+	return salts
+}()
+
 func newOpenNode(kind serial.Kind, level uint8) *openNode {
-	sum := sha512.Sum512([]byte{level + 1})
-	o := &openNode{raw: serial.Node{Kind: kind, Level: level}, salt: binary.LittleEndian.Uint64(sum[:])}
+	o := &openNode{raw: serial.Node{Kind: kind, Level: level}, salt: salts[level]}
 	o.reset()
 	return o
 }
@@ -68,6 +77,64 @@ func (o *openNode) add(key, value []byte, under uint64, addrs []int) bool {
 	o.count++
 	o.lastKey, o.lastUnder = raw.Keys[len(raw.Keys)-len(key):], under
 	return o.crossesBoundary(before) && (raw.Level == 0 || o.count > 1)
+}
+
+// addRun takes the entries of n from first up to end, none of which ends the node. valueAddrs may be nil.
+func (o *openNode) addRun(n *Node, first, end int, valueAddrs func([]int, []byte) []int) {
+	raw := &o.raw
+	if valueAddrs != nil && raw.Level == 0 {
+		var addrs []int
+		for i, shift := first, len(raw.Values)-n.values.start(first); i < end; i++ {
+			addrs = valueAddrs(addrs[:0], n.values.at(i))
+			for _, at := range addrs {
+				raw.ValueAddrs = binary.LittleEndian.AppendUint16(raw.ValueAddrs, uint16(shift+n.values.start(i)+at))
+			}
+		}
+	}
+	raw.KeyOffsets = n.keys.appendEnds(raw.KeyOffsets, len(raw.Keys), first, end)
+	o.lastUnder = o.countRun(n, first, end)
+	raw.Keys, raw.Values = n.keys.appendRun(raw.Keys, first, end), n.values.appendRun(raw.Values, first, end)
+	raw.Total += n.before(end) - n.before(first)
+	o.count += end - first
+	o.lastKey, o.ended = raw.Keys[len(raw.Keys)-len(n.keys.at(end-1)):], 0
+}
+
+// countRun adds the values' offsets in a leaf and the subtrees' counts above, and returns what the last entry stands for.
+func (o *openNode) countRun(n *Node, first, end int) (lastUnder uint64) {
+	raw := &o.raw
+	if raw.Level == 0 {
+		raw.ValueOffsets = n.values.appendEnds(raw.ValueOffsets, len(raw.Values), first, end)
+		return 1
+	}
+	raw.Counts, lastUnder = slices.Grow(raw.Counts, 2*(n.count-first)), o.lastUnder
+	for i := first; i < end; i++ {
+		under := n.under(i)
+		raw.Counts, lastUnder = binary.AppendVarint(raw.Counts, int64(under-lastUnder)), under
+	}
+	return lastUnder
+}
+
+// start is where item i begins, or for the count where the last one ends.
+func (it *items) start(i int) int {
+	if it.offsets == nil {
+		return i * it.width
+	}
+	return int(binary.LittleEndian.Uint16(it.offsets[2*i:]))
+}
+
+// appendRun also makes room for the rest of the items and one more, which mostly follow.
+func (it *items) appendRun(dst []byte, first, end int) []byte {
+	dst = slices.Grow(dst, len(it.data)-it.start(first)+len(it.at(first)))
+	return append(dst, it.data[it.start(first):it.start(end)]...)
+}
+
+// appendEnds adds the offsets at which the items from first up to end would end, if the first began at base.
+func (it *items) appendEnds(dst []byte, base, first, end int) []byte {
+	dst, base = slices.Grow(dst, max(len(it.offsets), 2*(end-first+2))), base-it.start(first)
+	for i := first; i < end; i++ {
+		dst = binary.LittleEndian.AppendUint16(dst, uint16(base+it.start(i+1)))
+	}
+	return dst
 }
 
 // crossesBoundary draws from the last key's hash, so that sizes of nodes follow a Weibull distribution.

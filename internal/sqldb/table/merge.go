@@ -44,6 +44,13 @@ func (e *ClashError) Error() string {
 // To replay, pass the transaction as theirs. A table that one side left alone costs nothing. Any other costs in
 // proportion to the smaller of the two changes, unless a side changed its schema.
 func Merge(ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr) (chunk.Addr, error) {
+	return RowChanges(nil).Merge(ctx, store, mode, base, ours, theirs)
+}
+
+// Merge is like the function, and does not look again for the changes that are listed.
+func (listed RowChanges) Merge(
+	ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr,
+) (chunk.Addr, error) {
 	root, err := Open(ctx, store, chunk.Addr{})
 	if err != nil {
 		return chunk.Addr{}, err
@@ -51,7 +58,7 @@ func Merge(ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chu
 	if err := root.makeWritable(); err != nil {
 		return chunk.Addr{}, err
 	}
-	m := &merger{root: root, mode: mode}
+	m := &merger{root: root, mode: mode, listed: listed}
 	var errs [3]error
 	m.base, errs[0] = store.Cache.root(ctx, root.storage.Source, base)
 	m.ours, errs[1] = store.Cache.root(ctx, root.storage.Source, ours)
@@ -74,6 +81,7 @@ type merger struct {
 	root               *Root
 	mode               MergeMode
 	base, ours, theirs *rootValue
+	listed             RowChanges
 	clashes            []string
 }
 

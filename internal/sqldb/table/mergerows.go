@@ -70,29 +70,23 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 	return m.root.limitPending(ctx)
 }
 
-// fewDifferences are applied without asking whether the other side has fewer.
-const fewDifferences = 16
-
 // editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through both
 // changes together, so it costs what the smaller does.
-func (r *rowMerger) editLargerChange(ctx *sql.Context) error {
-	theirs, err := r.differ(ctx, r.theirs)
+func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
+	if r.few = r.listed[versions{r.base.addr, r.theirs.addr}]; r.few != nil {
+		return nil
+	}
+	theirs, err := r.root.differ(ctx, r.base, r.theirs)
 	if err != nil {
 		return err
 	}
-	few := make([]tree.Difference, 0, 1)
-	for len(few) <= fewDifferences {
-		difference, found, err := theirs.Next(ctx)
-		if !found {
-			r.few = few
-			return err
-		}
-		few = append(few, difference)
+	if r.few, err = listFew(ctx, theirs); r.few != nil || err != nil {
+		return err
 	}
 	if r.ours.layout.Addr != r.base.layout.Addr || r.theirs.layout.Addr != r.base.layout.Addr {
 		return nil
 	}
-	ours, err := r.differ(ctx, r.ours)
+	ours, err := r.root.differ(ctx, r.base, r.ours)
 	if err != nil {
 		return err
 	}
@@ -107,19 +101,6 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) error {
 	}
 }
 
-// differ compares the rows of base with those of a side.
-func (r *rowMerger) differ(ctx *sql.Context, side *contents) (*tree.Differ, error) {
-	from, err := r.base.maps[0].Tree(ctx, &r.root.storage, r.base.layout.Primary)
-	if err != nil {
-		return nil, err
-	}
-	to, err := side.maps[0].Tree(ctx, &r.root.storage, side.layout.Primary)
-	if err != nil {
-		return nil, err
-	}
-	return tree.NewDiffer(from, to), nil
-}
-
 // theirDifferences yields what theirs changed.
 func (r *rowMerger) theirDifferences(ctx *sql.Context, yield func(tree.Difference) error) error {
 	if r.few != nil {
@@ -130,7 +111,7 @@ func (r *rowMerger) theirDifferences(ctx *sql.Context, yield func(tree.Differenc
 		}
 		return nil
 	}
-	differ, err := r.differ(ctx, r.theirs)
+	differ, err := r.root.differ(ctx, r.base, r.theirs)
 	for err == nil {
 		var difference tree.Difference
 		var found bool

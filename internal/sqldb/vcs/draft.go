@@ -31,6 +31,8 @@ type draft struct {
 	stage *meteredStage
 	// chunks reads the stage, and all that Base and Root reach.
 	chunks chunk.Getter
+	// rows may list the edits, to shorten a replay.
+	rows table.RowChanges
 }
 
 // landing is where a draft ended up.
@@ -99,7 +101,7 @@ func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
 	if err := d.Footprint.Check(ctx, store, d.Base, head.Root); err != nil {
 		return d.changedSince(err)
 	}
-	root, err := table.Merge(ctx, store, table.Replay, d.Base, head.Root, d.Root)
+	root, err := d.rows.Merge(ctx, store, table.Replay, d.Base, head.Root, d.Root)
 	if err != nil {
 		return d.changedSince(err)
 	}

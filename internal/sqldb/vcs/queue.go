@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
 // The writers of a branch take turns, first come first served. In its turn a small transaction replays its edits on the
@@ -127,6 +128,10 @@ func (c *queuedCommit) await(ctx context.Context) error {
 func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 	q := r.queues.join(d.Ref)
 	defer r.queues.leave(q)
+	if q.members.Load() > 1 {
+		// If this fails, the replay does too, and says why.
+		d.rows, _ = table.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunks}, d.Base, d.Root)
+	}
 	if err := q.take(ctx); err != nil {
 		return landing{}, err
 	}
