@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -48,6 +49,8 @@ type View interface {
 	Databases() ([]string, error)
 	// OldestEvent is the lowest position that Events can start after.
 	OldestEvent() ledger.Position
+	// PrunedUntil is the time of the entry at OldestEvent, or zero if the node has not kept that.
+	PrunedUntil() time.Time
 	// Events yields the log from after up to the view's position, or a *ledger.PrunedError.
 	Events(after ledger.Position) iter.Seq2[ledger.Event, error]
 	// Unproven reports that an operator told the node to serve without proof, and that this view needed it.

@@ -36,6 +36,8 @@ type catalog struct {
 	Appending bool
 	// Resynced is the history up to and including the last resync, for the change feed. It ends within Log.
 	Resynced []segment.Segment
+	// LastPruned is the newest event that was pruned. The log may have come to start elsewhere since.
+	LastPruned prunedEvent `json:",omitzero"`
 
 	// Partial is nil unless a copy is under way, or was interrupted.
 	Partial *partialCopy `json:",omitempty"`

@@ -167,8 +167,10 @@ func (s *Store) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pac
 			orphans += countOrphans(item.Entry.Changes)
 		}
 	}
+	last := view.eventAt(pruned.oldestEvent())
 	return s.commit(ctx, func(next *catalog) {
 		next.prune(floor)
+		next.LastPruned = last
 		next.Orphans += orphans
 	})
 }

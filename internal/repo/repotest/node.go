@@ -113,6 +113,15 @@ func (n *Node) Load(ctx context.Context, source chunk.Getter, database string, r
 	return err
 }
 
+// Prune drops all events.
+func (n *Node) Prune() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	next := *n.latest.Load()
+	next.events, next.oldest, next.prunedUntil = nil, next.head.Position, next.events[len(next.events)-1].Time
+	n.latest.Store(&next)
+}
+
 // Resync rewrites the log so that one resync stands for all that follows after, and drops the events up to pruned.
 func (n *Node) Resync(pruned, after ledger.Position) {
 	n.mu.Lock()
@@ -148,7 +157,8 @@ func (n *Node) commit(ctx context.Context, p *ledger.Proposal, source chunk.Gett
 	if err != nil {
 		return 0, err
 	}
-	next := &snapshot{head: head, refs: latest.refs.Clone(), oldest: latest.oldest, events: append(latest.events, entry.Event())}
+	next := &snapshot{head: head, refs: latest.refs.Clone(), events: append(latest.events, entry.Event())}
+	next.oldest, next.prunedUntil = latest.oldest, latest.prunedUntil
 	for _, c := range entry.Changes {
 		if c.Kind == ledger.Delete {
 			next.refs.Delete(c.Ref)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/RaduBerinde/btreemap"
 
@@ -20,14 +21,16 @@ var errReleased = errors.New("the view or stage was used after its release")
 
 // snapshot is the refs and the log at one position. It never changes.
 type snapshot struct {
-	head   ledger.Head
-	refs   *btreemap.BTreeMap[ledger.Ref, ledger.State]
-	oldest ledger.Position
-	events []ledger.Event
+	head        ledger.Head
+	refs        *btreemap.BTreeMap[ledger.Ref, ledger.State]
+	oldest      ledger.Position
+	prunedUntil time.Time
+	events      []ledger.Event
 }
 
 func (s *snapshot) Head() ledger.Head            { return s.head }
 func (s *snapshot) OldestEvent() ledger.Position { return s.oldest }
+func (s *snapshot) PrunedUntil() time.Time       { return s.prunedUntil }
 
 func (s *snapshot) Ref(ref ledger.Ref) (ledger.State, error) {
 	_, state, _ := s.refs.Get(ref)

@@ -17,11 +17,13 @@ import (
 // it, and was taken before the wait for a leader.
 const maxDisorder = time.Minute
 
+var errSkipped = errors.New("a resync skipped the changes of the branch")
+
 // AsOf returns the commit that a revision had at a time.
 //
 // Commits cannot tell that: a fast-forward gives a branch commits that are older than the move, and a reset takes
-// some away. So the log answers for a branch. Only for a time before the node's log has the branch, and for a revision
-// that is no branch, do the dates of first parents stand in.
+// some away. So the log answers for a branch, and a time that it no longer has is refused. The dates of first parents
+// stand in only for a time before the branch was created, and for a revision that is no branch.
 func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (*commit.Commit, error) {
 	if revision.Branch == "" {
 		return t.firstParentAt(ctx, revision.Commit, when)
@@ -30,15 +32,19 @@ func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (*comm
 	if err != nil {
 		return nil, err
 	}
-	held, exact, err := t.heldAt(ctx, revision.Source, start, when)
-	if err != nil {
+	held, existed, err := t.heldAt(ctx, revision.Source, start, when)
+	if errors.Is(err, errSkipped) || err == nil && existed && !covered {
+		return nil, fmt.Errorf("%s as of %s UTC %w: this node's log does not go back that far; "+
+			"`%s/%[1]s~0` AS OF that time goes by the dates of its commits instead",
+			revision.Branch, when.UTC().Format(time.DateTime), ErrNotFound, revision.Database)
+	} else if err != nil {
 		return nil, err
 	}
 	head, err := commit.Load(ctx, t.view, held)
 	if chunk.IsMissing(err) {
 		return nil, fmt.Errorf("commit %s %w: %s has left it since, and it was collected", held, ErrNotFound, revision.Branch)
 	}
-	if err != nil || covered && exact {
+	if err != nil || existed {
 		return head, err
 	}
 	return t.firstParentAt(ctx, head, when)
@@ -56,8 +62,12 @@ func (t *Tx) logBefore(when time.Time) (start ledger.Position, covered bool, err
 		return failure != nil || next.After(early)
 	})
 	start = oldest + ledger.Position(max(n-1, 0))
-	if err != nil || oldest == 0 || count == 0 {
-		return start, oldest == 0, err
+	pruned := t.view.PrunedUntil()
+	if covered = oldest == 0 || !pruned.IsZero() && !pruned.After(when); err != nil || covered {
+		return start, covered, err
+	}
+	if count == 0 { // a node that has just been copied knows only the present, which NOW() gives to the second
+		return start, pruned.IsZero() && time.Since(when) < time.Second, nil
 	}
 	first, err := t.timeAfter(oldest)
 	return start, !first.After(when), err
@@ -71,11 +81,11 @@ func (t *Tx) timeAfter(position ledger.Position) (time.Time, error) {
 	return time.Time{}, nil
 }
 
-// heldAt finds the branch's first change after a time, and returns the commit that it held until then. If the log does
-// not say which that was, it returns the earliest that the log knows after that time, and false.
+// heldAt finds the branch's first change after a time, and returns the commit that it held until then. If the branch was
+// created later, it returns the earliest commit that the log knows of it, and false.
 func (t *Tx) heldAt(
 	ctx context.Context, branch ledger.LiveRef, start ledger.Position, when time.Time,
-) (_ chunk.Addr, exact bool, _ error) {
+) (_ chunk.Addr, existed bool, _ error) {
 	// elsewhere has the commits that other refs were given since that time.
 	elsewhere := make(map[chunk.Addr]bool)
 	for event, err := range t.view.Events(start) {
@@ -94,7 +104,9 @@ func (t *Tx) heldAt(
 			case c.Kind != ledger.Create && c.Incarnation != branch.Incarnation:
 				return chunk.Addr{}, false, fmt.Errorf("%s as of %s UTC %w: it was deleted and created again since",
 					c.Ref, when.UTC().Format(time.DateTime), ErrNotFound)
-			case c.Kind == ledger.Create && c.Incarnation != branch.Incarnation, event.Resync:
+			case event.Resync:
+				return chunk.Addr{}, false, errSkipped
+			case c.Kind == ledger.Create && c.Incarnation != branch.Incarnation:
 				return branch.Target, false, nil
 			case c.Kind == ledger.Create:
 				return c.New, false, nil
