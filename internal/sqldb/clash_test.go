@@ -47,6 +47,10 @@ func TestRivals(t *testing.T) {
 		{"UPDATE t SET v = v WHERE id = 1; SELECT SUM(v) FROM r WHERE id < 20", change, other},
 		{serializable + "SELECT SUM(v) FROM r", other, "DELETE FROM t"},
 		{serializable + "SELECT v FROM r WHERE id = 10", change, other},
+		{serializable + "UPDATE r SET k = 'z' WHERE v = 7", other, "DELETE FROM t"},
+		{serializable + "UPDATE r SET v = 1 WHERE id = 11", "INSERT INTO r VALUES (11, 'q', 0)", other},
+		{serializable + "DELETE FROM r WHERE id < 20 AND v = 7", change, other},
+		{serializable + "DELETE FROM r WHERE k = 'c' AND v = 0", "INSERT INTO r VALUES (5, 'c', 0)", other},
 	}
 	server := serve(t, Options{Node: newNode(t)})
 	a, b := server.withTable(), server.connect("db")
@@ -66,7 +70,7 @@ func TestRivals(t *testing.T) {
 				b.must(rival)
 				if last != "" {
 					a.must(last)
-				} else if isSerializable { // what it read was all so at one position
+				} else if isSerializable && strings.HasPrefix(own, "SELECT") { // what it read was all so at one position
 					assert.Empty(t, a.ask("COMMIT"))
 					continue
 				}

@@ -2,7 +2,6 @@ package compat
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -202,8 +201,8 @@ func convertInsertedRows(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, t
 	return insert.WithSource(&converted), same, nil
 }
 
-// StrictFailure gives the error of a write that has met a date which is wrong, and got NULL or zero for it. Only a
-// SELECT gets away with a warning.
+// StrictFailure gives the error of a write that has met a date or a number which is wrong, and got another value for
+// it. Only a SELECT gets away with a warning.
 func StrictFailure(ctx *sql.Context, statement sqlparser.Statement) error {
 	switch s := statement.(type) {
 	case *sqlparser.Insert:
@@ -221,8 +220,8 @@ func strictFailure(ctx *sql.Context, ignore string) error {
 		return nil
 	}
 	for _, warning := range ctx.Warnings() {
-		misread := warning.Code == mysql.ERTruncatedWrongValue && strings.HasPrefix(warning.Message, "Incorrect ")
-		if misread || warning.Code == erWrongValueForType || warning.Code == erDatetimeFunctionOverflow {
+		switch warning.Code {
+		case mysql.ERTruncatedWrongValue, erWrongValueForType, erDatetimeFunctionOverflow:
 			return mysql.NewSQLError(warning.Code, "22007", "%s", warning.Message)
 		}
 	}

@@ -52,6 +52,9 @@ func parseCorrected(
 	text string, options sqlparser.ParserOptions, parse func(string) (sqlparser.Statement, error),
 ) (sqlparser.Statement, error) {
 	text, err := splitFalseComments(text, options)
+	if err == nil {
+		text, err = castDateLiterals(text, options)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
@@ -33,7 +32,7 @@ func init() {
 		eval:    jsonMergePreserve,
 	}
 	Register(Correction{
-		Name: "jsonfunctions", Order: -1, Syntax: restateArrows, Node: parseTableDocument, Expression: convertAggregated,
+		Name: "jsonfunctions", Order: -1, Syntax: restateArrows, Expression: convertAggregated,
 		Functions: scalarFunctions(
 			jsonEditor("json_set", jsondoc.Path.Set),
 			jsonEditor("json_insert", jsondoc.Path.Insert),
@@ -117,27 +116,6 @@ func restateArrows(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		return apply("json_unquote", apply("json_extract", n.Left, n.Right)), nil
 	}
 	return node, nil
-}
-
-// parseTableDocument hands JSON_TABLE a document, since it would parse a text itself.
-func parseTableDocument(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	table, ok := node.(*plan.JSONTable)
-	if !ok || !types.IsText(table.DataExpr.Type(ctx)) {
-		return node, transform.SameTree, nil
-	}
-	parsed := *table
-	parsed.DataExpr = scalarFunction{
-		name:    "json_table",
-		minArgs: 1,
-		maxArgs: 1,
-		typ:     returns(types.JSON),
-		eval:    castToJSON,
-	}.
-		of(
-			ctx,
-			table.DataExpr,
-		)
-	return &parsed, transform.NewTree, nil
 }
 
 // convertAggregated converts what JSON_ARRAYAGG and JSON_OBJECTAGG collect, if it is no plain text or number.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -12,8 +13,9 @@ import (
 )
 
 // The engine drops the WHERE of SHOW INDEX and a LIKE with an empty pattern, and minds the case of a column's name.
+// It gives the WHERE of SHOW VARIABLES no value to look at.
 func init() {
-	Register(Correction{Name: "showfilters", Statement: keepShowFilter, Iterator: runShowIndexes})
+	Register(Correction{Name: "showfilters", Statement: keepShowFilter, Node: filterVariables, Iterator: runShowIndexes})
 }
 
 func keepShowFilter(statement sqlparser.Statement) (sqlparser.Statement, error) {
@@ -41,6 +43,18 @@ func keepShowFilter(statement sqlparser.Statement) (sqlparser.Statement, error) 
 		return show, rewriteSyntax(&filter.Filter, ignoringCaseOf("Field"))
 	}
 	return show, nil
+}
+
+func filterVariables(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	show, ok := node.(*plan.ShowVariables)
+	readsValue := func(_ *sql.Context, e sql.Expression) bool {
+		field, ok := e.(*expression.GetField)
+		return ok && strings.EqualFold(field.Name(), "value")
+	}
+	if !ok || show.Filter == nil || !transform.InspectExpr(ctx, show.Filter, readsValue) {
+		return node, transform.SameTree, nil
+	}
+	return plan.NewFilter(ctx, show.Filter, plan.NewShowVariables(nil, show.Global)), transform.NewTree, nil
 }
 
 func ignoringCaseOf(columns ...string) syntaxRewrite {

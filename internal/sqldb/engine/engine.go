@@ -46,7 +46,7 @@ type Config struct {
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64
 	Logger     *slog.Logger
-	// Variables are the first values of system variables in each session.
+	// Variables are the global values of system variables, and their first values in each session.
 	Variables map[string]any
 }
 
@@ -66,7 +66,7 @@ type Engine struct {
 // New returns an engine without sessions.
 func New(config Config) *Engine {
 	configureProcess()
-	publishNodeVariables(config.Node)
+	publishNodeVariables(config.Node, config.Variables)
 	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
 	a := compat.NewAnalyzer(analyzer.NewBuilder(provider{}), sql.EngineOverrides{
 		Builder:                         sql.BuilderOverrides{Parser: bounds.NewParser()},
@@ -113,6 +113,7 @@ func DeclareVariables() {
 		},
 	})
 	declareInnoDBVariables()
+	declareSQLMode()
 	// No file lies under a device, which closes any way to the server's files that the gatekeeper does not know.
 	values := map[string]any{"local_infile": 1, "secure_file_priv": "/dev/null/none", "lc_time_names": "en_US"}
 	if err := sql.SystemVariables.AssignValues(values); err != nil {

@@ -25,9 +25,24 @@ func declareInnoDBVariables() {
 	})
 }
 
-// publishNodeVariables sets the global variables that say whether the node takes writes.
-// Proxies pick the writer by them. go-mysql-server keeps them for the whole process, which runs one node.
-func publishNodeVariables(node repo.Node) {
+// defaultSQLMode is MySQL's. The engine's own lets zero dates and divisions by zero be stored.
+const defaultSQLMode = "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION,NO_ZERO_DATE,NO_ZERO_IN_DATE," +
+	"ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES"
+
+func declareSQLMode() {
+	variable, _, _ := sql.SystemVariables.GetGlobal(sql.SqlModeSessionVar)
+	mode := *variable.(*sql.MysqlSystemVariable)
+	mode.Default = defaultSQLMode
+	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&mode})
+}
+
+// publishNodeVariables sets the global variables that give the node's limits, and say whether it takes writes.
+// Proxies pick the writer by those. go-mysql-server keeps them for the whole process, which runs one node.
+func publishNodeVariables(node repo.Node, settings map[string]any) {
+	for name, value := range settings {
+		// This fails only for a value that the variable cannot hold, and then the default is shown.
+		_ = sql.SystemVariables.AssignValues(map[string]any{name: value})
+	}
 	stage, err := node.NewStage()
 	if err == nil {
 		stage.Close()

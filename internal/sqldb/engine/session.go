@@ -177,7 +177,9 @@ func (s *Session) start() {
 	ctx := s.Context(context.Background())
 	for name, value := range s.engine.config.Variables {
 		// This fails only for a value that the variable cannot hold, and then the default is shown.
-		_ = s.InitSessionVariable(ctx, name, value)
+		if s.InitSessionVariable(ctx, name, value) != nil { // which it refuses once there is a global value
+			_ = s.BaseSession.SetSessionVariable(ctx, name, value)
+		}
 	}
 	s.settings = settings{}
 	s.readSettings(ctx)

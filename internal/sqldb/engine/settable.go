@@ -31,6 +31,8 @@ var harmlessVariables = setOf(
 	"max_sort_length", "myisam_sort_buffer_size", "net_buffer_length", "optimizer_prune_level",
 	"optimizer_search_depth", "query_cache_type", "range_optimizer_max_mem_size", "read_buffer_size",
 	"read_rnd_buffer_size", "sort_buffer_size", "sql_big_selects", "sql_buffer_result", "tmp_table_size",
+	// This refuses a query by a guess of its cost, and a client's --safe-updates sets it.
+	"max_join_size",
 	// These are about MySQL's logs. Its dumps set some of them.
 	"binlog_format", "binlog_row_image", "gtid_purged", "long_query_time", "min_examined_row_limit", "sql_log_bin",
 	"sql_log_off",

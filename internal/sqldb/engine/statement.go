@@ -85,7 +85,7 @@ func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindin
 		s.PrepareQuery(statement.Text, statement.AST)
 		defer s.UnprepareQuery(statement.Text)
 	}
-	schema, iter, _, err := s.engine.gms.QueryWithBindings(ctx, statement.Text, statement.AST, bindings, nil)
+	schema, iter, err := s.run(ctx, statement, bindings)
 	if err != nil {
 		return nil, nil, err
 	}

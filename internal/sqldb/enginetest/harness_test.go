@@ -92,6 +92,12 @@ func (h *harness) NewEngine(t *testing.T) (suite.QueryEngine, error) {
 	*h = harness{database: newDatabase(t), t: t, scripts: h.scripts}
 	variables.InitSystemVariables() // some scripts change global ones
 	engine.DeclareVariables()
+	// The suite's answers are for the engine's own mode, which lets zero dates be stored.
+	ours, _, _ := sql.SystemVariables.GetGlobal(sql.SqlModeSessionVar)
+	mode := *ours.(*sql.MysqlSystemVariable)
+	mode.Default = sql.DefaultSqlMode
+	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&mode})
+	t.Cleanup(engine.DeclareVariables)
 	h.session = h.newSession()
 	if len(h.scripts) == 0 {
 		h.scripts = setup.MydbData

@@ -16,6 +16,11 @@ func init() {
 		"it expects a text beside a number to be read as a number": {
 			`GREATEST(1, 2, "`, "GREATEST(i, s)", `LEAST(1, 2, "`, "LEAST(i, s)",
 		},
-		"it expects the engine's wording of an overflow": {"SELECT -t0.c0 FROM t0"},
+		"it expects the engine's own error, where we give another": {
+			"rename column v3 to v5, drop column v5", "RENAME COLUMN i TO iX, RENAME COLUMN iX TO i2",
+			"DEFAULT 'def' ON ERROR", `'{"c1":"abc"}', '$' COLUMNS(c1 INT PATH '$.c1' ERROR ON ERROR)`,
+		},
+		"it expects a JSON number where MySQL has a JSON text": {"rowid FOR ORDINALITY, ac VARCHAR(100)"},
+		"it expects the engine's wording of an overflow":       {"SELECT -t0.c0 FROM t0"},
 	})
 }

@@ -98,8 +98,15 @@ func (r *Root) take(ctx *sql.Context, name string) (*contents, error) {
 	return table, nil
 }
 
-// DropTable implements sql.TableDropper.
+// DropTable implements sql.TableDropper. The table's definition need not be readable.
 func (r *Root) DropTable(ctx *sql.Context, name string) error {
+	if stored, _, err := r.find(ctx, name); isBadDefinition(err) {
+		if err := r.checkWritable(ctx, stored, nil); err != nil {
+			return err
+		}
+		r.set(stored, nil)
+		return nil
+	}
 	_, err := r.take(ctx, name)
 	return err
 }

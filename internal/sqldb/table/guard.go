@@ -30,8 +30,10 @@ func (r *Root) checkWritable(ctx *sql.Context, name string, table *contents) err
 }
 
 func (r *Root) unwritable(ctx *sql.Context, name string, table *contents) (reason string, err error) {
-	if reason, err := r.unmergeable(ctx, table); reason != "" || err != nil {
-		return reason, err
+	if table != nil { // one that cannot be read can only be dropped, which what lies in it does not hinder
+		if reason, err := r.unmergeable(ctx, table); reason != "" || err != nil {
+			return reason, err
+		}
 	}
 	keys, err := r.loadForeignKeys(ctx, r.foreignKeys)
 	if err != nil {

@@ -133,6 +133,11 @@ func Widens(from, to sql.Type) bool {
 
 // Build turns the definition into a layout, and refuses one whose rows could not be written.
 func (d *Definition) Build(ctx context.Context) (*Layout, error) {
+	for i, column := range d.Columns {
+		if d.ColumnByName(column.Name) != i {
+			return nil, sql.ErrColumnExists.New(column.Name)
+		}
+	}
 	message := &serial.Schema{
 		Columns: slices.Clone(d.Columns), Checks: d.Checks, Collation: uint16(d.Collation),
 		Comment: d.Comment, TargetRowSize: d.TargetRowSize,
