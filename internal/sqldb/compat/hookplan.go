@@ -32,12 +32,22 @@ func NewAnalyzer(builder *analyzer.Builder, overrides sql.EngineOverrides) *anal
 }
 
 func wrapRule(a *analyzer.Analyzer, name string, wrap func(analyzer.RuleFunc) analyzer.RuleFunc) {
+	batch, i := findRule(a, name)
+	batch.Rules = slices.Clone(batch.Rules) // which all analyzers shared
+	batch.Rules[i].Apply = wrap(batch.Rules[i].Apply)
+}
+
+// ruleCalled returns a rule of the optimizer, with the corrections that wrap it.
+func ruleCalled(a *analyzer.Analyzer, name string) analyzer.RuleFunc {
+	batch, i := findRule(a, name)
+	return batch.Rules[i].Apply
+}
+
+func findRule(a *analyzer.Analyzer, name string) (batch *analyzer.Batch, position int) {
 	for _, batch := range a.Batches {
 		i := slices.IndexFunc(batch.Rules, func(rule analyzer.Rule) bool { return rule.Id.String() == name })
 		if i >= 0 {
-			batch.Rules = slices.Clone(batch.Rules) // which all analyzers shared
-			batch.Rules[i].Apply = wrap(batch.Rules[i].Apply)
-			return
+			return batch, i
 		}
 	}
 	panic(fmt.Sprintf("the engine has no rule called %s", name))
@@ -60,9 +70,18 @@ func planSimpleWrite(
 				if err != nil {
 					return nil, same, err
 				}
-				node, allSame = rewritten, allSame && same
+				node, allSame = stillSimple(node, rewritten), allSame && same
 			}
 		}
 	}
 	return node, allSame, nil
+}
+
+// stillSimple restores the mark of a simple DELETE, which the engine drops when it gives one another child.
+func stillSimple(before, after sql.Node) sql.Node {
+	old, wasDelete := before.(*plan.DeleteFrom)
+	if rewritten, isDelete := after.(*plan.DeleteFrom); wasDelete && isDelete {
+		rewritten.RefsSingleRel = old.RefsSingleRel
+	}
+	return after
 }

@@ -1,0 +1,99 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// The engine hurries an UPDATE or a DELETE of one table past the rules that turn BETWEEN, LIKE and NOT into ranges, and
+// ORDER BY into the order of an index. It then reads the whole table where a SELECT would search it.
+func init() {
+	Register(Correction{
+		Name:  "writesearch",
+		Order: 200, // after all corrections of the conditions, as the engine's rules are
+		Plan:  searchLikeSelect, PlansSimpleWrites: true,
+		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"replaceIdxSort": reachingUpdatedRows},
+	})
+}
+
+func searchLikeSelect(
+	ctx *sql.Context, a *analyzer.Analyzer, write sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+	flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	allSame := transform.SameTree
+	for _, rule := range skippedRules(ctx, a, write) {
+		planned, same, err := rule(ctx, a, write, scope, selector, flags)
+		if err != nil {
+			return nil, same, err
+		}
+		write, allSame = planned, allSame && same
+	}
+	return write, allSame, nil
+}
+
+// skippedRules lists the rules that a statement needs and will not get.
+func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []analyzer.RuleFunc {
+	update, isUpdate := statement.(*plan.Update)
+	deletion, isDelete := statement.(*plan.DeleteFrom)
+	hurried := isUpdate && update.HasSingleRel && !update.IsJoin ||
+		isDelete && deletion.RefsSingleRel && !deletion.HasExplicitTargets()
+	if !hurried {
+		return nil
+	}
+	var sorts, involved bool
+	transform.Inspect(statement, func(node sql.Node) bool {
+		sorts = sorts || takesFirstInOrder(node)
+		involved = involved || slices.ContainsFunc(conditionsOf(ctx, node), isInvolved)
+		return true
+	})
+	if !sorts && !involved {
+		return nil
+	}
+	// Simplifying evaluates constants, so their collations and kinds must be mended first.
+	rules := []analyzer.RuleFunc{
+		carryCollations, keepEqualities, ruleCalled(a, "simplifyFilters"), ruleCalled(a, "pushNotFilters"),
+	}
+	if sorts {
+		rules = append(rules,
+			ruleCalled(a, "optimizeJoins"), ruleCalled(a, "replaceIdxSort"), ruleCalled(a, "insertTopNNodes"))
+	}
+	return rules
+}
+
+// takesFirstInOrder picks ORDER BY ... LIMIT. A write without a limit reads all its rows anyway.
+func takesFirstInOrder(node sql.Node) bool {
+	limit, limited := node.(*plan.Limit)
+	return limited && hasNode(limit.Child, func(node sql.Node) bool {
+		_, sorts := node.(*plan.Sort)
+		return sorts
+	})
+}
+
+// isInvolved is false for `column = literal`, the usual condition, which no rule would change.
+func isInvolved(condition sql.Expression) bool {
+	equals, ok := condition.(*expression.Equals)
+	return !ok || !isOfType[*expression.GetField](equals.Left()) || !isOfType[*expression.Literal](equals.Right())
+}
+
+// reachingUpdatedRows applies a rule that stops at an UPDATE to the rows that the UPDATE reads.
+func reachingUpdatedRows(rule analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+		flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		if update, ok := root.(*plan.Update); !ok || update.IsJoin {
+			return rule(ctx, a, root, scope, selector, flags)
+		}
+		return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			if source, ok := node.(*plan.UpdateSource); !ok || !takesFirstInOrder(source.Child) {
+				return node, transform.SameTree, nil
+			}
+			return rule(ctx, a, node, scope, selector, flags)
+		})
+	}
+}
