@@ -1,0 +1,163 @@
+package primary
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+func (n *node) stageOf(commit chunktest.Commit) repo.Stage {
+	stage, err := n.NewStage()
+	require.NoError(n.rig, err)
+	n.rig.Cleanup(stage.Close)
+	for _, c := range commit.Chunks {
+		require.NoError(n.rig, stage.PutPacked(n.rig.Context(), c, nil))
+	}
+	return stage
+}
+
+func moveOf(b *branch, to chunk.Addr) *ledger.Proposal {
+	return &ledger.Proposal{Database: database, Updates: []ledger.Update{{Name: b.name, Expect: b.state, Target: to}}}
+}
+
+// edits returns commits that each follow the one before.
+func (r *rig) edits(from chunk.Addr, count int) (commits []chunktest.Commit) {
+	for range count {
+		commits = append(commits, r.graph.Edit(from))
+		from = commits[len(commits)-1].Root
+	}
+	return commits
+}
+
+// chain submits all the commits at once, and moves b to the last that was confirmed.
+func (n *node) chain(b *branch, commits []chunktest.Commit) (errs []error) {
+	errs = make([]error, len(commits))
+	var writers sync.WaitGroup
+	var earlier repo.Link
+	tip := *b
+	for i, commit := range commits {
+		link := n.Sequencer().Chain(moveOf(&tip, commit.Root), n.stageOf(commit), earlier)
+		earlier, tip.state.Target = link, commit.Root
+		writers.Go(func() { _, errs[i] = link.Submit(n.rig.Context()) })
+	}
+	writers.Wait()
+	for i, err := range errs {
+		if err == nil {
+			b.state.Target = commits[i].Root
+		}
+	}
+	return errs
+}
+
+func TestEachLinkOfAChainIsOneEntry(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main := leader.create("main", small)
+	for _, n := range []*node{leader, others[0]} {
+		n.shows(main)
+		before := n.store.Head().Position
+		require.Equal(t, make([]error, 50), n.chain(main, r.edits(main.state.Target, 50)))
+		require.Equal(t, before+50, n.store.Head().Position)
+		r.agree(main)
+	}
+
+	// A voter whose store has none of it must make the same entries from its Raft log.
+	disk := others[1].copyDisk()
+	others[1].stop()
+	others[1].restartFrom(disk)
+	r.agree(main)
+}
+
+func TestAChainEndsAtItsFirstFailure(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	_, others := r.roles()
+	n := others[0]
+	main := n.create("main", small)
+	commits := r.edits(main.state.Target, 10)
+	commits[4].Chunks = commits[4].Chunks[1:]
+	errs := n.chain(main, commits)
+	require.Equal(t, make([]error, 4), errs[:4])
+	require.True(t, chunk.IsMissing(errs[4]), errs[4])
+	for _, err := range errs[5:] {
+		require.ErrorAs(t, err, new(*ledger.ConflictError))
+	}
+	r.agree(main)
+}
+
+func TestVotersFetchWhatAChainedWriteBorrows(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	_, others := r.roles()
+	n := others[0]
+	main := n.create("main", small)
+	private, own := r.graph.Tree(small), n.store.NewStage()
+	defer own.Close()
+	for _, c := range private.Chunks {
+		require.NoError(t, own.PutChunk(t.Context(), c))
+	}
+	lease, err := own.Admit(t.Context(), []chunk.Addr{private.Root})
+	require.NoError(t, err)
+	defer lease.Release()
+
+	top := chunktest.New([]byte("borrower"), main.state.Target, private.Root)
+	require.Equal(t, []error{nil}, n.chain(main, []chunktest.Commit{{Root: top.Addr, Chunks: []chunk.Chunk{top}}}))
+	n.stop()
+	r.agree(main)
+}
+
+func TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main := others[0].create("main", small)
+	commit := r.graph.Edit(main.state.Target)
+	p := moveOf(main, commit.Root)
+
+	late := leader.stageOf(commit).(*stage)
+	late.term = leader.consensusStatus().Term - 1
+	_, err := leader.Sequencer().Chain(p, late, nil).Submit(t.Context())
+	require.ErrorIs(t, err, repo.ErrUnavailable)
+	r.agree(main)
+
+	released := make(chan struct{})
+	leader.Sequencer().Serve(func(ctx context.Context, q repo.Question, stage repo.Stage) ([]byte, func()) {
+		if _, err := leader.Sequencer().Chain(p, stage, nil).Submit(ctx); err != nil {
+			return []byte(err.Error()), nil
+		}
+		return q.Body, func() { close(released) }
+	})
+	asker := others[0].Sequencer()
+	question := repo.Question{Position: others[0].store.Head().Position, Body: []byte("done")}
+	answer, err := asker.AskLeader(t.Context(), question, others[0].stageOf(commit), p.Updates...)
+	require.NoError(t, err)
+	require.Equal(t, "done", string(answer.Body))
+	main.state.Target = commit.Root
+	r.agree(main)
+	require.False(t, asker.TermOver(answer.Term))
+
+	leader.stop()
+	<-released
+	<-answer.Lost
+	r.await("the term is over", func() bool { return asker.TermOver(answer.Term) })
+}
+
+func TestAllVotersLearnThatARefIsContested(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	ref := ledger.Ref{Database: database, Name: "main"}
+	r.await("they have heard", func() bool {
+		others[0].Sequencer().Contest(ref)
+		return leader.Sequencer().Contested(ref) && others[1].Sequencer().Contested(ref)
+	})
+	require.False(t, leader.Sequencer().Contested(ledger.Ref{Database: database, Name: "other"}))
+}
