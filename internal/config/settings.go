@@ -24,6 +24,7 @@ type Settings struct {
 type Live struct {
 	MaxStaleness      Duration   `toml:"max_staleness" comment:"Reads fail once the node cannot prove that it was current this recently."`
 	ServeWithoutProof bool       `toml:"serve_without_proof" comment:"For emergencies: answer reads while stale, with a warning."`
+	Discover          bool       `toml:"discover" comment:"Followers: borrow another relay while none of the upstreams is sound."`
 	Keep              []string   `toml:"keep" comment:"Followers: the branches and tags to hold whole, such as 'atlas/release/*'. The rest is read from upstream."`
 	DiskCache         Size       `toml:"disk_cache" comment:"Followers: the most disk for data that was read from upstream."`
 	Hold              Duration   `toml:"hold" comment:"Primaries: how long the log is kept for a node that is absent or stuck."`
@@ -52,6 +53,7 @@ func DefaultSettings() Settings {
 	return Settings{
 		Live{
 			MaxStaleness:      Duration{30 * time.Second},
+			Discover:          true,
 			Keep:              []string{"*"},
 			DiskCache:         Size{10 << 30},
 			Hold:              Duration{7 * day},

@@ -30,7 +30,7 @@ type replicator interface {
 }
 
 func (i *instance) assembleReplicator(cfg config.Node) error {
-	self := status.Self{Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, SQL: cfg.SQL(), HTTP: cfg.HTTP()}
+	self := status.Self{Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, Peer: cfg.Peer(), SQL: cfg.SQL(), HTTP: cfg.HTTP()}
 	var cache *diskcache.Cache
 	if dir := filepath.Join(cfg.Data, cacheName); cfg.Role != status.Primary {
 		cache = diskcache.New(dir, cfg.DiskCache.Bytes)
@@ -107,5 +107,7 @@ func votersOf(cfg config.Node) (voters []primary.Voter) {
 }
 
 func followerSettings(cfg config.Node) replication.Settings {
-	return replication.Settings{Upstreams: cfg.Upstreams, MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof}
+	return replication.Settings{
+		Upstreams: cfg.Upstreams, Discover: cfg.Discover, MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof,
+	}
 }

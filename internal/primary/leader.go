@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,8 +35,30 @@ type voterStatus struct {
 
 // bulletin is what the leader last told the other voters to add to their routes.
 type bulletin struct {
-	claims protocol.Claims
-	at     time.Time
+	protocol.Claims
+	Feeders []protocol.Feeder
+	at      time.Time
+}
+
+// maxFeeders keeps routes small.
+const maxFeeders = 256
+
+// feeders lists the voters and relays that followers may borrow. The caller holds mu, and leads.
+func (g *Group) feeders(t *term, now time.Duration) []protocol.Feeder {
+	feeders, known := t.tracker.Relays(now)
+	for _, earlier := range g.bulletin.Feeders {
+		sameName := func(f protocol.Feeder) bool { return f.Name == earlier.Name }
+		if !known && earlier.Role == status.Relay && !slices.ContainsFunc(feeders, sameName) {
+			feeders = append(feeders, earlier)
+		}
+	}
+	for _, member := range g.core.Status().Members {
+		feeders = append(feeders, protocol.Feeder{Name: member.Name, Address: member.Address, Role: status.Primary})
+	}
+	slices.SortFunc(feeders, func(a, b protocol.Feeder) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
+	})
+	return feeders[:min(len(feeders), maxFeeders)]
 }
 
 var errNotLeader = errors.New("this voter does not lead the group")

@@ -24,7 +24,7 @@ const (
 	kindMessage
 	kindReports  // to the leader: []protocol.Report
 	kindStatus   // to the leader: status.Node
-	kindBulletin // from the leader: protocol.Claims
+	kindBulletin // from the leader: a bulletin
 	kindContest  // a database and the name of a ref
 )
 
@@ -279,8 +279,9 @@ func (g *Group) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, bo
 	case kindContest:
 		return g.contests.receive(body)
 	case kindBulletin:
-		claims, err := peer.Decode[protocol.Claims](body)
-		g.tell(func() { g.bulletin = bulletin{claims: claims, at: time.Now()} })
+		news, err := peer.Decode[bulletin](body)
+		news.at = time.Now()
+		g.tell(func() { g.bulletin = news })
 		return err
 	}
 	return conn.Unexpected(kind)

@@ -111,11 +111,13 @@ func (g *Group) refresh() {
 		route.Path, route.Staging = []string{g.name}, g.stagings
 	}
 	if time.Since(g.bulletin.at) < protocol.Silence {
-		route.Claims = g.bulletin.claims
+		route.Claims = g.bulletin.Claims
 	}
+	route.Feeders = g.bulletin.Feeders
 	sameStaging := func(a, b cargo.Notice) bool { return a.ID == b.ID }
 	if len(route.Path) != len(old.Path) || route.Writers != old.Writers || route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
-		!route.Claims.Equal(old.Claims) || !slices.EqualFunc(route.Staging, old.Staging, sameStaging) {
+		!route.Claims.Equal(old.Claims) || !slices.Equal(route.Feeders, old.Feeders) ||
+		!slices.EqualFunc(route.Staging, old.Staging, sameStaging) {
 		close(g.rerouted)
 		g.route, g.rerouted = route, make(chan struct{})
 	}
@@ -134,10 +136,10 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		attempt, cancel := context.WithTimeout(ctx, checkInterval)
 		_ = g.barrier(attempt) // a late success counts too
 		g.tell(g.refresh)
-		var claims protocol.Claims
+		var news bulletin
 		err := g.leading(func(t *term, _ *roster.Roster, now time.Duration) {
-			claims = t.tracker.Claims(now)
-			g.bulletin = bulletin{claims: claims, at: time.Now()}
+			news = bulletin{Claims: t.tracker.Claims(now), Feeders: g.feeders(t, now), at: time.Now()}
+			g.bulletin = news
 			duplicates := t.tracker.Duplicates(now)
 			for _, name := range duplicates {
 				if !slices.Contains(t.duplicates, name) {
@@ -148,9 +150,9 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		})
 		if leader := g.consensusStatus().Leader; err != nil && leader != "" && leader != g.name {
 			postValue(g, leader, kindStatus, g.Status())
-		} else if !claims.Equal(protocol.Claims{}) {
+		} else if err == nil {
 			for _, name := range g.otherMembers() {
-				postValue(g, name, kindBulletin, claims)
+				postValue(g, name, kindBulletin, news)
 			}
 		}
 		<-attempt.Done()

@@ -140,7 +140,7 @@ func (f *Follower) bestRival() (best *upstream) {
 func (f *Follower) betterThan(current *upstream, currentUse use) *upstream {
 	position := f.position()
 	patience := outpacedAfter
-	if current.offer.Head.Position <= position {
+	if current.offer.Head.Position <= position || current.isLate() {
 		patience = overtakenAfter
 	}
 	preferred := true
@@ -150,6 +150,9 @@ func (f *Follower) betterThan(current *upstream, currentUse use) *upstream {
 			preferred = false
 		case f.useOf(u) != currentUse:
 		case u.aheadOf > position && f.now-max(u.aheadAt, f.following.since) >= patience:
+			f.shun(current)
+			return u
+		case current.isLate() && f.isSound(u) && f.now-f.following.since >= overtakenAfter:
 			f.shun(current)
 			return u
 		case preferred && currentUse >= forRequests && f.now >= u.shunnedUntil && f.now-u.behindAt >= steadyFor:

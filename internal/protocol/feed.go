@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -25,6 +26,9 @@ type Feed struct {
 	subscribed bool
 	sent       ledger.Position
 	offers     uint64
+	echo       time.Duration
+	// feeders is the last list that the follower was sent.
+	feeders []Feeder
 }
 
 // Receive takes the follower's subscription from m. It refuses a replica that reports for another node,
@@ -44,6 +48,7 @@ func (f *Feed) Receive(m Up) error {
 	if m.Subscribe != nil {
 		f.subscribed, f.sent = true, *m.Subscribe
 	}
+	f.echo = max(f.echo, m.Probe)
 	if m.Unsubscribe {
 		f.subscribed = false
 	}
@@ -68,8 +73,13 @@ func (f *Feed) Sent(after, last ledger.Position) {
 	}
 }
 
-// Offer makes the next heartbeat.
+// Offer makes the next heartbeat, but for its At.
 func (f *Feed) Offer(log Log, route Route) Offer {
 	f.offers++
-	return Offer{Sequence: f.offers, Oldest: log.Oldest(), Head: log.Head().Mark, Subscribed: f.subscribed, Route: route}
+	if slices.Equal(route.Feeders, f.feeders) {
+		route.Feeders = nil
+	} else {
+		f.feeders = route.Feeders
+	}
+	return Offer{Sequence: f.offers, Echo: f.echo, Oldest: log.Oldest(), Head: log.Head().Mark, Subscribed: f.subscribed, Route: route}
 }

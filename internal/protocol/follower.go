@@ -32,6 +32,8 @@ type Config struct {
 	Instance uint64
 	Place    string
 	Settings Settings
+	// Feeders is the last list that an earlier process had.
+	Feeders []Feeder
 }
 
 // Settings are what an operator may change while a follower runs.
@@ -41,6 +43,8 @@ type Settings struct {
 	MaxStaleness time.Duration
 	// ServeUnproven lets a stale node answer reads, with a warning.
 	ServeUnproven bool
+	// Discover lets the node borrow an upstream that it does not list.
+	Discover bool
 }
 
 // Follower is the mind of a relay or a replica. Links are named by their upstream's address.
@@ -69,11 +73,13 @@ type Follower struct {
 	jobs      [jobKinds]jobState
 	freshness freshness
 	reports   reports
+	borrowing borrowing
 }
 
 // NewFollower returns a follower with no link up. The caller has locked the data directory, and its clock is the machine's uptime.
 func NewFollower(now time.Duration, config Config, host Host) *Follower {
 	f := &Follower{config: config, host: host, began: now}
+	f.borrowing = borrowing{feeders: config.Feeders, restingUntil: map[string]time.Duration{}}
 	f.Reconfigure(now, config.Settings)
 	return f
 }
@@ -85,6 +91,12 @@ func (f *Follower) Reconfigure(now time.Duration, settings Settings) {
 	for i, address := range settings.Upstreams {
 		if upstreams[i] = f.upstream(address); upstreams[i] == nil {
 			upstreams[i] = &upstream{address: address, downAt: now}
+		}
+		upstreams[i].borrowed = false
+	}
+	for _, u := range f.upstreams {
+		if u.borrowed {
+			upstreams = append(upstreams, u)
 		}
 	}
 	if !slices.Contains(upstreams, f.following.upstream) {
@@ -103,11 +115,18 @@ func (f *Follower) Tick(now time.Duration) {
 // from its upstream's heartbeats, since hundreds of idle nodes on one machine would otherwise keep it busy.
 func (f *Follower) NextTick() time.Duration {
 	position := f.position()
-	if f.config.Self.Role == status.Relay || f.freshness.Settled == 0 ||
+	if f.config.Self.Role == status.Relay || f.freshness.Settled == 0 || f.isUneasy() ||
 		slices.ContainsFunc(f.upstreams, func(u *upstream) bool { return u.aheadOf > position }) {
 		return TickInterval
 	}
 	return max(TickInterval, min(f.askInterval(), HeartbeatInterval+2*TickInterval))
+}
+
+// isUneasy reports whether the followed upstream has missed a heartbeat, or the node has had to borrow.
+func (f *Follower) isUneasy() bool {
+	u := f.following.upstream
+	return u == nil || f.now-u.heardAt > HeartbeatInterval || f.borrowing.neededSince < f.now ||
+		len(f.upstreams) > len(f.config.Settings.Upstreams)
 }
 
 // Connected says that a link is up, to the node called name.
@@ -116,6 +135,9 @@ func (f *Follower) Connected(now time.Duration, address, name string) {
 		defer f.step(now)()
 		f.reset(u)
 		u.name, u.connected, u.heardAt = name, true, now
+		if u.borrowed && u.distance == 0 {
+			u.distance = now - u.dialledAt
+		}
 	}
 }
 
@@ -143,6 +165,9 @@ func (f *Follower) Offered(now time.Duration, address string, offer Offer) {
 	u.compare(now, f.position(), f.recent.momentAgo)
 	if offer.Subscribed && u != f.following.upstream {
 		f.host.Send(address, Up{Unsubscribe: true})
+	}
+	if u.delay >= lateAfter {
+		f.host.Send(address, Up{Probe: now})
 	}
 	f.learn(offer.Route)
 }
@@ -174,7 +199,7 @@ func (f *Follower) Applied(now time.Duration) bool {
 
 // Route is what this node passes down. Its path is empty unless the node could pass requests up.
 func (f *Follower) Route() Route {
-	route := Route{Writers: f.writers, Rules: f.rules}
+	route := Route{Writers: f.writers, Rules: f.rules, Feeders: f.borrowing.feeders, Lagging: f.isLagging()}
 	if u := f.wayUp(); u != nil && f.mayCopy() {
 		route.Path = append(slices.Clip(u.offer.Route.Path), f.config.Self.Name)
 		route.Claims, route.Staging = u.offer.Route.Claims, u.offer.Route.Staging
@@ -213,7 +238,11 @@ func (f *Follower) step(now time.Duration) func() {
 
 func (f *Follower) decide() {
 	f.recent.note(f.now, f.position())
+	f.borrow()
 	f.choose()
+	if u := f.wayUp(); u != nil && u.offer.Route.Feeders != nil {
+		f.borrowing.feeders = u.offer.Route.Feeders
+	}
 	f.startJobs()
 	f.subscribe()
 	f.ask()
@@ -254,7 +283,7 @@ func (f *Follower) reset(u *upstream) {
 	if u.heard() {
 		u.downAt = f.now
 	}
-	*u = upstream{address: u.address, name: u.name, downAt: u.downAt, failure: u.failure, shunnedUntil: u.shunnedUntil}
+	*u = upstream{address: u.address, name: u.name, downAt: u.downAt, failure: u.failure, shunnedUntil: u.shunnedUntil, loan: u.loan}
 	if f.following.upstream == u {
 		f.following = following{}
 	}

@@ -23,6 +23,8 @@ type Up struct {
 	Unsubscribe bool             `cbor:",omitempty"`
 	Ask         *Ask             `cbor:",omitempty"`
 	Reports     []Report         `cbor:",omitempty"`
+	// Probe is the follower's clock. Its echo tells a link that is late from an upstream whose clock has stood still.
+	Probe time.Duration `cbor:",omitempty"`
 }
 
 // Ask requests a proof. It comes back unchanged in the answer, so the asker keeps no record of it.
@@ -43,7 +45,11 @@ type Proof struct {
 // Offer is an upstream's heartbeat. It is all that a follower hears from an upstream that it is not following.
 type Offer struct {
 	// Sequence rises with each offer on a link.
-	Sequence   uint64
+	Sequence uint64
+	// At is the sender's clock. Only its rate matters: it shows how much later than usual the offer arrives.
+	At time.Duration `cbor:",omitempty"`
+	// Echo is the latest Probe.
+	Echo       time.Duration `cbor:",omitempty"`
 	Head       ledger.Mark
 	Oldest     ledger.Position
 	Subscribed bool

@@ -1,6 +1,6 @@
 // Package protocol holds the decisions of replication: whom to follow, what to apply, when a node is current.
 // It has no I/O, goroutines or clock, so a simulator drives the same code as production.
-// Times are readings of the calling node's own clock, and are never compared with another machine's.
+// Times are readings of the calling node's own clock, and no promise rests on comparing them with another machine's.
 package protocol
 
 import (
@@ -27,6 +27,10 @@ type Route struct {
 	Writers string
 	Rules   Rules
 	Claims  Claims
+	// Feeders lists the voters and then the relays, in order of name. An offer has it only if it has changed.
+	Feeders []Feeder `cbor:",omitempty"`
+	// Lagging says that changes reach the sender late.
+	Lagging bool `cbor:",omitempty"`
 	// Staging lists the shipments that wait for their entries, oldest first.
 	Staging []cargo.Notice
 }

@@ -125,7 +125,7 @@ func (r *Report) size() int {
 	const fixed, perItem = 768, 80
 	node := &r.Status
 	size := fixed + perItem*(len(r.Staged)+len(r.Rivals)+len(node.Upstreams)+len(node.Problems)) +
-		len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) + len(node.SQL) + len(node.HTTP) + len(node.State)
+		len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) + len(node.Peer) + len(node.SQL) + len(node.HTTP) + len(node.State)
 	for _, u := range node.Upstreams {
 		size += len(u.Address) + len(u.Name)
 	}

@@ -29,6 +29,7 @@ func (f *Follower) Status(now time.Duration) status.Node {
 	for _, u := range f.upstreams {
 		node.Upstreams = append(node.Upstreams, status.Upstream{
 			Address: u.address, Name: u.name, Connected: u.heard(), Following: u == f.following.upstream, Position: u.offer.Head.Position,
+			Borrowed: u.borrowed,
 		})
 	}
 	f.host.Describe(&node)
@@ -74,6 +75,9 @@ func (f *Follower) Problems(now time.Duration) []status.Problem {
 func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.Problem, found bool) {
 	self := f.config.Self.Name
 	switch {
+	case u.borrowed:
+		return status.Problem{Kind: status.Borrowed, Detail: fmt.Sprintf(
+			"%s follows %s, which it does not list, until one of its own upstreams has recovered", self, u.name)}, u == f.following.upstream
 	case !u.heard():
 		return u.failure, u.failure.Kind != "" && (u.failure.Kind != status.Unreachable || now-u.downAt >= unreachableAfter)
 	case u.fork != "":

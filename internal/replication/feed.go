@@ -34,7 +34,7 @@ func Feed(server *peer.Server, st *store.Store, exchange *transfer.Exchange, sou
 	server.Handle(followService, func(ctx context.Context, conn *peer.Conn) error {
 		conn.Patience = followerPatience
 		f := &feeder{
-			conn: conn, store: st, source: source,
+			conn: conn, began: time.Now(), store: st, source: source,
 			feed:  protocol.Feed{Name: conn.Peer.Name, Role: conn.Peer.Role},
 			moved: make(chan struct{}, 1),
 		}
@@ -67,6 +67,7 @@ type feeder struct {
 	conn   *peer.Conn
 	store  *store.Store
 	source Source
+	began  time.Time
 	// moved wakes the sender when the subscription changes.
 	moved chan struct{}
 
@@ -207,5 +208,6 @@ func (f *feeder) offer() (protocol.Offer, <-chan struct{}, error) {
 	f.mu.Lock()
 	offer := f.feed.Offer(f.store, route)
 	f.mu.Unlock()
+	offer.At = time.Since(f.began) + 1
 	return offer, changed, peer.SendValue(f.conn, kindOffer, offer)
 }

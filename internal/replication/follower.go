@@ -97,6 +97,7 @@ func NewFollower(opts Options) *Follower {
 		complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
+	config.Feeders = knownFeeders(opts.Store)
 	f.core = protocol.NewFollower(f.opts.Clock(), config, host{opts.Store, f})
 	return f
 }
@@ -107,8 +108,8 @@ func (f *Follower) Run(ctx context.Context) error {
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	f.tell(func(time.Duration) {
 		f.running, f.fail = running, fail
-		f.dialUpstreams()
 		f.spawn(f.fillGaps)
+		f.spawn(f.noteFeeders)
 	})
 	for ctx.Err() == nil && running.Err() == nil {
 		select {
@@ -152,7 +153,6 @@ func (f *Follower) Reconfigure(settings Settings) {
 	f.tell(func(now time.Duration) {
 		f.opts.Settings = settings
 		f.core.Reconfigure(now, settings)
-		f.dialUpstreams()
 	})
 }
 
@@ -169,6 +169,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	defer f.mu.Unlock()
 	now := f.opts.Clock()
 	event(now)
+	f.dialUpstreams()
 	f.transfer.SetSources(f.core.Sources())
 	f.followStagings(now)
 	// A short wait must not be put off by each event, and a long one is meant to be.

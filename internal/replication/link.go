@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/peer"
@@ -16,10 +17,11 @@ import (
 )
 
 const (
-	// upstreamPatience is the silence after which a link is dialled afresh. The core stops relying on it much sooner.
-	upstreamPatience = 10 * time.Second
-	minRedial        = 20 * time.Millisecond
-	maxRedial        = 500 * time.Millisecond
+	// redialAfter is the silence after which a link is dialled afresh. The core stops relying on it much sooner. The old
+	// connection may only be late, so it stays until a new one is up, or for followerPatience.
+	redialAfter = 10 * time.Second
+	minRedial   = 20 * time.Millisecond
+	maxRedial   = 500 * time.Millisecond
 	// outboxSize bounds the messages that wait for a link. More are dropped, which the protocol bears.
 	outboxSize = 256
 )
@@ -30,6 +32,8 @@ type link struct {
 	address string
 	stop    context.CancelFunc
 	outbox  chan outgoing
+	// heard counts the frames of the present connection.
+	heard atomic.Uint64
 }
 
 type outgoing struct {
@@ -38,15 +42,16 @@ type outgoing struct {
 	sent chan struct{}
 }
 
-// dialUpstreams makes the links match the settings. The caller holds the lock.
+// dialUpstreams makes the links match those that the core wants. The caller holds the lock.
 func (f *Follower) dialUpstreams() {
+	wanted := f.core.Addresses()
 	for address, l := range f.links {
-		if !slices.Contains(f.opts.Upstreams, address) {
+		if !slices.Contains(wanted, address) {
 			l.stop()
 			delete(f.links, address)
 		}
 	}
-	for _, address := range f.opts.Upstreams {
+	for _, address := range wanted {
 		if f.links[address] == nil && f.running != nil {
 			ctx, stop := context.WithCancel(f.running)
 			l := &link{f: f, address: address, stop: stop, outbox: make(chan outgoing, outboxSize)}
@@ -77,9 +82,16 @@ func (l *link) drain(ctx context.Context) {
 }
 
 func (l *link) run(ctx context.Context) {
+	var conn *peer.Conn
 	for wait := minRedial; ; wait = min(2*wait, maxRedial) {
 		began := time.Now()
-		err := l.converse(ctx)
+		var err error
+		if conn == nil {
+			conn, err = l.dial(ctx)
+		}
+		if err == nil {
+			conn, err = l.converse(ctx, conn)
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -110,21 +122,58 @@ func (l *link) problem(err error) status.Problem {
 	return status.Problem{Kind: status.Unreachable, Detail: fmt.Sprintf("%s cannot follow %s: %v", self, l.address, err)}
 }
 
-func (l *link) converse(ctx context.Context) error {
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	conn, err := l.f.opts.Credentials.Dial(ctx, l.address, followService)
-	if err != nil {
-		return err
+func (l *link) dial(ctx context.Context) (*peer.Conn, error) {
+	return l.f.opts.Credentials.Dial(ctx, l.address, followService)
+}
+
+// converse returns when the connection ends, with its successor if one was made.
+func (l *link) converse(ctx context.Context, conn *peer.Conn) (successor *peer.Conn, err error) {
+	conn.Patience = followerPatience
+	l.heard.Store(0)
+	talking, hangUp := context.WithCancel(ctx)
+	context.AfterFunc(talking, conn.Close)
+	var helpers sync.WaitGroup
+	var replacement *peer.Conn
+	helpers.Go(func() {
+		defer hangUp()
+		replacement = l.replaceIfSilent(ctx, talking)
+	})
+	err = l.talk(talking, conn, &helpers, hangUp)
+	hangUp()
+	helpers.Wait()
+	return replacement, err
+}
+
+// replaceIfSilent returns a new connection once the present one is silent and that is not, or nil when talking ends.
+func (l *link) replaceIfSilent(ctx, talking context.Context) *peer.Conn {
+	for heard, silence := uint64(0), time.Duration(0); ; {
+		const interval = redialAfter / 5
+		select {
+		case <-time.After(interval):
+		case <-talking.Done():
+			return nil
+		}
+		if now := l.heard.Load(); now != heard {
+			heard, silence = now, 0
+		} else if silence += interval; silence >= redialAfter {
+			// The new connection must outlive talking, but an attempt that hangs must not.
+			dialling, giveUp := context.WithCancel(ctx)
+			keep := context.AfterFunc(talking, giveUp)
+			conn, err := l.dial(dialling)
+			if keep() && err == nil && l.heard.Load() == heard {
+				return conn
+			}
+			giveUp()
+		}
 	}
-	conn.Patience = upstreamPatience
+}
+
+func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGroup, hangUp func()) error {
 	for len(l.outbox) > 0 {
 		<-l.outbox // meant for the last connection
 	}
-	sender.Go(func() {
-		defer cancel()
+	helpers.Go(func() {
+		defer hangUp()
 		l.send(ctx, conn)
 	})
 	l.f.tell(func(now time.Duration) { l.f.core.Connected(now, l.address, conn.Peer.Name) })
@@ -133,6 +182,7 @@ func (l *link) converse(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		l.heard.Add(1)
 		l.f.received.Add(uint64(len(body)))
 		if err := l.handle(ctx, conn, kind, body); err != nil {
 			return err

@@ -41,6 +41,7 @@ const (
 	Duplicate    ProblemKind = "duplicate_identity"
 	Forgotten    ProblemKind = "forgotten"
 	Unreachable  ProblemKind = "unreachable"
+	Borrowed     ProblemKind = "borrowed_upstream"
 	Resynced     ProblemKind = "resync"
 	Disk         ProblemKind = "disk"
 	Silent       ProblemKind = "silent"
@@ -60,6 +61,7 @@ type Self struct {
 	Name    string `json:"name"`
 	Role    Role   `json:"role"`
 	Version string `json:"version"`
+	Peer    string `json:"peer"`
 	SQL     string `json:"sql"`
 	HTTP    string `json:"http"`
 }
@@ -97,10 +99,12 @@ type Node struct {
 type Upstream struct {
 	Address string `json:"address"`
 	// Name is empty until the link has been up.
-	Name      string          `json:"name"`
-	Connected bool            `json:"connected"`
-	Following bool            `json:"following"`
-	Position  ledger.Position `json:"position"`
+	Name      string `json:"name"`
+	Connected bool   `json:"connected"`
+	Following bool   `json:"following"`
+	// Borrowed marks one that the node does not list, and has found by itself.
+	Borrowed bool            `json:"borrowed"`
+	Position ledger.Position `json:"position"`
 }
 
 // Member is a node as the leader sees it.

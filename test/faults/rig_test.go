@@ -27,6 +27,8 @@ import (
 // pruning keeps every hop pruning throughout a test.
 var pruning = config.Overrides{
 	"max_staleness": "3s", "hold": "1h", "min_history": "4s", "gc_interval": "500ms", "cpus": "2", "cache_size": "1MiB",
+	// A borrowed upstream would go round the proxies, and so round the faults. The tests of healing turn it on.
+	"discover": "false",
 }
 
 var threeVoters = []string{"p1", "p2", "p3"}

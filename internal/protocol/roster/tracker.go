@@ -183,6 +183,16 @@ func (t *Tracker) Staged(id uint64, now time.Duration) (have, live int) {
 	return have, live
 }
 
+// Relays lists those that have reported in this term, in no order. It returns false until all have had time to.
+func (t *Tracker) Relays(now time.Duration) (relays []protocol.Feeder, known bool) {
+	for name, last := range t.latest {
+		if last.Status.Role == status.Relay && last.Status.Peer != "" {
+			relays = append(relays, protocol.Feeder{Name: name, Address: last.Status.Peer, Role: status.Relay})
+		}
+	}
+	return relays, now-t.since >= protocol.Silence
+}
+
 // Describe returns the members as the leader sees them, in order of name, and the problems that it has with them.
 func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members []status.Member, problems []status.Problem) {
 	for _, m := range r.Members {
