@@ -78,6 +78,17 @@ func (c *Cache[V]) Get(addr chunk.Addr) (value V, found bool) {
 	return value, false
 }
 
+// Has reports whether the value at addr is kept. That does not count as a use.
+func (c *Cache[V]) Has(addr chunk.Addr) bool {
+	s, _ := c.place(addr)
+	for way := range ways {
+		if e := s.entries[way].Load(); e != nil && e.addr == addr {
+			return true
+		}
+	}
+	return false
+}
+
 // Load returns the value at addr, from load if it is not kept. Callers do not share a load, since another's could fail
 // for reasons of its own.
 func (c *Cache[V]) Load(addr chunk.Addr, load func() (V, error)) (V, error) {

@@ -130,3 +130,16 @@ func (p *childPairs) appendNew(items []item) []item {
 	}
 	return items
 }
+
+// Replacement is a chunk, and the one that probably took its place.
+type Replacement struct{ Old, New chunk.Addr }
+
+// Replacements lines up the children of two versions of a chunk, as the making of deltas does.
+func Replacements(before, after []chunk.Addr) (replaced []Replacement) {
+	for _, it := range (&childPairs{before, after}).appendNew(nil) {
+		if !it.base.Addr.IsZero() {
+			replaced = append(replaced, Replacement{Old: it.base.Addr, New: it.Addr})
+		}
+	}
+	return replaced
+}

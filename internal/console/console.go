@@ -41,7 +41,7 @@ func Verified(w io.Writer, v store.Verified) {
 	switch {
 	case len(v.Problems) > 0:
 	case v.Partial:
-		fmt.Fprintln(w, "What this node holds is sound, but it reads some data from upstream.")
+		fmt.Fprintln(w, "What this node holds is sound, but it reads some data from upstream, so it is no backup.")
 	default:
 		fmt.Fprintln(w, "The data is whole.")
 	}

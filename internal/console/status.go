@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -33,7 +34,7 @@ func Status(w io.Writer, s httpapi.Status, all bool) {
 	for _, m := range members {
 		t.below[parent(m)] = append(t.below[parent(m)], m)
 	}
-	fmt.Fprintln(t.out, "NODE\tSTATE\tPOSITION\tSTALENESS\tDISK\tVERSION\tHTTP")
+	fmt.Fprintln(t.out, "NODE\tSTATE\tPOSITION\tWHOLE\tHITS\tSTALENESS\tDISK\tVERSION\tHTTP")
 	for _, m := range members {
 		if m.Role == status.Primary {
 			t.node(m, "", "")
@@ -112,8 +113,8 @@ type tree struct {
 
 func (t tree) node(m status.Member, branch, indent string) {
 	t.shown[m.Name] = true
-	fmt.Fprintf(t.out, "%s%s\t%s\t%d\t%s\t%s\t%s\t%s\n", branch, plain(m.Name), plain(strings.TrimSuffix(state(m)+", "+m.Suffrage, ", ")),
-		m.Position, staleness(m), size(m.DiskBytes), plain(m.Version), plain(m.HTTP))
+	fmt.Fprintf(t.out, "%s%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", branch, plain(m.Name), plain(strings.TrimSuffix(state(m)+", "+m.Suffrage, ", ")),
+		m.Position, wholeness(m), hits(m.LocalReads, m.RemoteReads), staleness(m), size(m.DiskBytes+m.CacheBytes), plain(m.Version), plain(m.HTTP))
 	t.children(t.below[m.Name], indent)
 }
 
@@ -122,7 +123,7 @@ func (t tree) children(members []status.Member, indent string) {
 	var kinds []string
 	alike := map[string][]status.Member{}
 	for _, m := range members {
-		if kind := state(m) + " " + m.Version; m.Role == status.Replica && !t.shown[m.Name] {
+		if kind := fmt.Sprint(state(m), m.Version, m.Partial, m.Whole < m.Position); m.Role == status.Replica && !t.shown[m.Name] {
 			if alike[kind] = append(alike[kind], m); len(alike[kind]) == 1 {
 				kinds = append(kinds, kind)
 			}
@@ -155,14 +156,43 @@ func (t tree) children(members []status.Member, indent string) {
 // summary shows the worst of each figure.
 func (t tree) summary(replicas []status.Member, branch string) {
 	worst, disk := replicas[0], int64(0)
-	lowest := worst.Position
+	lowest, leastWhole := worst.Position, worst
+	var local, remote uint64
 	for _, m := range replicas {
-		t.shown[m.Name], lowest, disk = true, min(lowest, m.Position), max(disk, m.DiskBytes)
+		local, remote = local+m.LocalReads, remote+m.RemoteReads
+		if m.Whole < leastWhole.Whole {
+			leastWhole = m
+		}
+		t.shown[m.Name], lowest, disk = true, min(lowest, m.Position), max(disk, m.DiskBytes+m.CacheBytes)
 		if m.Staleness < 0 || worst.Staleness >= 0 && m.Staleness+m.Age > worst.Staleness+worst.Age {
 			worst = m
 		}
 	}
-	fmt.Fprintf(t.out, "%s%d replicas\t%s\t≥ %d\t≤ %s\t≤ %s\t%s\t-\n", branch, len(replicas), plain(state(worst)), lowest, staleness(worst), size(disk), plain(worst.Version))
+	fmt.Fprintf(t.out, "%s%d replicas\t%s\t≥ %d\t%s\t%s\t≤ %s\t≤ %s\t%s\t-\n", branch, len(replicas), plain(state(worst)), lowest,
+		wholeness(leastWhole), hits(local, remote), staleness(worst), size(disk), plain(worst.Version))
+}
+
+// wholeness says whether a node has all the data, or all that it keeps, or else when it last had that.
+func wholeness(m status.Member) string {
+	switch {
+	case m.Whole == 0 && m.Position > 0:
+		return "filling"
+	case m.Whole < m.Position:
+		return fmt.Sprint("at ", m.Whole)
+	case m.Partial:
+		return "kept refs"
+	case m.Position == 0:
+		return "-"
+	}
+	return "yes"
+}
+
+// hits is the share of chunks that queries found on the node while it lacked data. It is rounded down.
+func hits(local, remote uint64) string {
+	if local+remote == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.2f%%", math.Floor(1e4*float64(local)/float64(local+remote))/100)
 }
 
 // state does not repeat the last words of a node that has fallen silent.

@@ -19,7 +19,8 @@ func show(topology config.Topology, all bool, spoil func(*status.Member)) string
 	cluster := status.Cluster{ID: "c", Position: 9, Floor: 4, Leader: "primary-1", FloorHeldBy: "replica-1"}
 	for _, m := range topology.Nodes {
 		member := status.Member{Held: time.Minute, Node: status.Node{
-			Self: status.Self{Name: m.Name, Role: m.Role, Version: "v1", HTTP: "h:1"}, State: status.Ready, Position: 9, Staleness: time.Second,
+			Self: status.Self{Name: m.Name, Role: m.Role, Version: "v1", HTTP: "h:1"}, State: status.Ready, Position: 9, Whole: 9,
+			Staleness: time.Second,
 		}}
 		for i, upstream := range m.Upstreams {
 			member.Upstreams = append(member.Upstreams, status.Upstream{Name: upstream, Following: i == 0})
@@ -39,17 +40,19 @@ Floor 4, held by replica-1, which has used 1m0s of its hold
 PROBLEM [not_ready] replica-1 is stale: it refuses reads until it has a new proof from the primary
 note    [resync] clear  [2J
 
-NODE                 STATE  POSITION  STALENESS  DISK   VERSION  HTTP
-primary-1            ready  9         1s         0 B    v1       h:1
-└─ relay-1           ready  9         1s         0 B    v1       h:1
-   ├─ replica-1      stale  4         1m0s       0 B    v1       h:1
-   ├─ 5 replicas     ready  ≥ 9       ≤ 1s       ≤ 0 B  v1       -
-   └─ relay-2        ready  9         1s         0 B    v1       h:1
-      └─ 6 replicas  ready  ≥ 9       ≤ 1s       ≤ 0 B  v1       -
+NODE                 STATE  POSITION  WHOLE      HITS    STALENESS  DISK   VERSION  HTTP
+primary-1            ready  9         yes        -       1s         0 B    v1       h:1
+└─ relay-1           ready  9         yes        -       1s         0 B    v1       h:1
+   ├─ replica-1      stale  4         at 3       -       1m0s       0 B    v1       h:1
+   ├─ 5 replicas     ready  ≥ 9       yes        -       ≤ 1s       ≤ 0 B  v1       -
+   └─ relay-2        ready  9         kept refs  99.99%  1s         0 B    v1       h:1
+      └─ 6 replicas  ready  ≥ 9       yes        -       ≤ 1s       ≤ 0 B  v1       -
 `, show(config.Standard(1, 2, 12), false, func(m *status.Member) {
 		switch m.Name {
 		case "replica-1":
-			m.State, m.Position, m.Staleness = status.Stale, 4, time.Minute
+			m.State, m.Position, m.Whole, m.Staleness = status.Stale, 4, 3, time.Minute
+		case "relay-2":
+			m.Partial, m.LocalReads, m.RemoteReads = true, 999_999, 1
 		case "relay-1":
 			m.Problems = []status.Problem{{Kind: status.Resynced, Detail: "clear \x1b[2J"}}
 		}

@@ -69,6 +69,7 @@ func (f *Follower) apply(ctx context.Context, record store.Record) error {
 	// The entry is for refs that this node does not keep, or it needs chunks that have yet to come, were pruned or do
 	// not fit on the disk.
 	f.cache(contents)
+	f.rewarm(record.Entry)
 	return f.store.Apply(ctx, store.Batch{Record: record, MayLack: true})
 }
 

@@ -103,7 +103,13 @@ func (f *Follower) fill(ctx context.Context) error {
 		return err
 	}
 	defer lease.Release()
-	return f.store.CloseGap(gap)
+	if err := f.store.CloseGap(gap); err != nil {
+		return err
+	}
+	if f.store.RequireAll() == nil {
+		f.opts.Cache.Clear() // the store has it all now
+	}
+	return nil
 }
 
 // neededToFill is the position whose chunks the upstreams must keep meanwhile. Only a relay fills in the past.

@@ -53,6 +53,7 @@ type Follower struct {
 	transfer *transfer.Exchange
 	received atomic.Uint64
 	pins     pins
+	warmer   *warmer
 	// localReads and remoteReads count the chunks that views have read while the store lacked data.
 	localReads, remoteReads atomic.Uint64
 	// fillFailure is why the gap cannot be filled, if the cause is on this node.
@@ -93,6 +94,7 @@ func NewFollower(opts Options) *Follower {
 	f := &Follower{
 		opts: opts, store: opts.Store, links: map[string]*link{}, stagings: map[uint64]*transfer.Shipment{},
 		transfer:   opts.Exchange,
+		warmer:     newWarmer(),
 		tick:       time.NewTimer(protocol.TickInterval),
 		complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -110,6 +112,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		f.running, f.fail = running, fail
 		f.spawn(f.fillGaps)
 		f.spawn(f.noteFeeders)
+		f.spawn(f.keepWarm)
 	})
 	for ctx.Err() == nil && running.Err() == nil {
 		select {

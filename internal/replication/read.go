@@ -33,7 +33,7 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 	case node.State == status.Ready:
 		return f.view(), nil
 	case node.State == status.Unproven:
-		return unproven{f.view()}, nil
+		return markUnproven(f.view()), nil
 	case node.State == status.Stopped:
 		return nil, fmt.Errorf("%w: %s", repo.ErrStale, node.Problems[0].Detail)
 	case node.Staleness < 0:
@@ -55,6 +55,14 @@ func (f *Follower) await(ctx context.Context, need repo.Need) error {
 		return fmt.Errorf("%w: %s is at position %d, and the read needs %d: %w", repo.ErrStale, f.opts.Self.Name, f.store.Head().Position, need.MinPosition, err)
 	}
 	return nil
+}
+
+func markUnproven(view repo.View) repo.View {
+	if through, ok := view.(*throughView); ok {
+		through.unproven = true // a wrapper would hide that it is a chunk.Remote
+		return through
+	}
+	return unproven{view}
 }
 
 type unproven struct{ repo.View }

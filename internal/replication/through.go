@@ -4,12 +4,24 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/store"
 )
+
+var (
+	_ repo.Caching    = (*Follower)(nil)
+	_ repo.RemoteView = (*throughView)(nil)
+)
+
+// ReadsThrough implements repo.Caching.
+func (f *Follower) ReadsThrough() bool { return f.store.HasGap() || f.store.Keeps().Partial }
+
+// Consult implements repo.Caching.
+func (f *Follower) Consult(inUse func(chunk.Addr) bool) { f.opts.Cache.Consult(inUse) }
 
 // view opens the present state. If the store lacks data, the view reads through, and keeps the upstreams from pruning
 // what it may yet ask for.
@@ -25,12 +37,14 @@ func (f *Follower) view() repo.View {
 	return &throughView{View: stored, stored: stored, follower: f, unpin: unpin}
 }
 
-// throughView reads what the store lacks from elsewhere on this node, or else from upstream.
+// throughView reads what the store lacks from elsewhere on this node, or else from upstream. Its Has is the store's.
 type throughView struct {
 	repo.View
 	stored   *store.View
 	follower *Follower
 	unpin    func()
+	unproven bool
+	cold     atomic.Bool
 }
 
 func (v *throughView) Release() {
@@ -53,6 +67,7 @@ func (v *throughView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) 
 		}
 	}
 	if remote {
+		v.cold.Store(true)
 		f.remoteReads.Add(1)
 	} else {
 		f.localReads.Add(1)
@@ -71,18 +86,22 @@ func (v *throughView) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Pac
 	return chunk.Pack(data), nil
 }
 
-// Has cannot promise all that is under a chunk which no ref reaches, since nothing keeps that from being pruned upstream.
-// A read of such a chunk may then fail, but is never wrong.
-func (v *throughView) Has(addr chunk.Addr) (bool, error) {
-	if present, err := v.stored.Has(addr); present || err != nil {
-		return present, err
+// IsCold implements chunk.Remote.
+func (v *throughView) IsCold() bool { return v.cold.Load() }
+
+// Prefetch implements chunk.Remote.
+func (v *throughView) Prefetch(addrs []chunk.Addr) {
+	if len(addrs) > 0 {
+		v.follower.transfer.Prefetch(addrs)
 	}
-	_, err := v.Get(context.Background(), addr)
-	if chunk.IsMissing(err) {
-		return false, nil
-	}
-	return err == nil, err
 }
+
+func (v *throughView) Ref(ref ledger.Ref) (ledger.State, error) {
+	v.follower.warmer.noteRead(v.follower.opts.Clock(), ref)
+	return v.stored.Ref(ref)
+}
+
+func (v *throughView) Unproven() bool { return v.unproven }
 
 // pins counts the positions whose chunks this node may yet ask its upstreams for.
 type pins struct {

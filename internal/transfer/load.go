@@ -73,6 +73,9 @@ func (l *load) run(ctx context.Context, addrs []chunk.Addr) error {
 		return err
 	}
 	patience := time.After(sharePatience)
+	if l.urgency == urgent {
+		patience = time.After(firstPatience) // the other load may be reading ahead, behind much bulk
+	}
 	for i, waiting := 0, true; i < len(others) && waiting; i++ {
 		select {
 		case <-others[i]:
@@ -207,6 +210,10 @@ func (f *flights) join(u urgency, addrs []chunk.Addr, wanted []int) (own []int, 
 // Read returns a chunk that a view of the store lacks, and says whether it had to come from another node. It waits up to
 // ReadPatience for a source, and fails with a *chunk.MissingError if none has the chunk.
 func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remote bool, err error) {
+	if packed := x.nearby.arrivals.get(addr); packed != nil {
+		data, err = packed.Unpack(nil)
+		return data, true, err
+	}
 	if data, err := x.nearby.Get(ctx, addr); err == nil {
 		return data, false, nil
 	}
@@ -227,17 +234,6 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 		}
 		if !pause(limited, retryInterval) {
 			return nil, true, errors.Join(ctx.Err(), cause)
-		}
-	}
-}
-
-// Prefetch brings chunks that a query will soon read into the cache. Nothing depends on its success.
-func (x *Exchange) Prefetch(ctx context.Context, addrs []chunk.Addr) {
-	for batch := range slices.Chunk(addrs, batchSize) {
-		l := &load{Exchange: x, urgency: ahead, from: x.sources.Load().addresses, patience: sessionPatience, cached: true}
-		l.take = func(int, chunk.Chunk, chunk.Packed) error { return nil }
-		if l.run(ctx, batch) != nil {
-			return
 		}
 	}
 }

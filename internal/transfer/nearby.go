@@ -13,8 +13,9 @@ import (
 // nearby finds the chunks that are on this node, whether or not they count as present: in the stages of transfers under
 // way, in the cache, or in the store as it is now.
 type nearby struct {
-	store *store.Store
-	cache *diskcache.Cache
+	store    *store.Store
+	cache    *diskcache.Cache
+	arrivals arrivals
 
 	mu sync.Mutex
 	// stages is replaced, and never changed in place.
@@ -35,6 +36,9 @@ func (n *nearby) add(stage *store.Stage) (remove func()) {
 
 // peek returns nil for a chunk that it cannot read. The store comes last, since that is where a stage's chunks go.
 func (n *nearby) peek(addr chunk.Addr) chunk.Packed {
+	if packed := n.arrivals.get(addr); packed != nil {
+		return packed
+	}
 	if packed := n.cache.Get(addr); packed != nil {
 		return packed
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/tree"
 )
 
 // Log yields the heads and all their ancestors once each, in Dolt's order: the highest first, then the latest.
@@ -20,10 +21,15 @@ func Log(ctx context.Context, chunks chunk.Getter, heads ...*Commit) iter.Seq2[*
 		for _, head := range heads {
 			waiting = waiting.with(head)
 		}
+		var ahead logAhead
 		for len(waiting) > 0 {
 			c := waiting[len(waiting)-1]
 			waiting = waiting[:len(waiting)-1]
 			if !yield(c, nil) {
+				return
+			}
+			if err := ahead.pass(ctx, chunks, c); err != nil {
+				yield(nil, err)
 				return
 			}
 			for _, addr := range c.Parents {
@@ -39,6 +45,42 @@ func Log(ctx context.Context, chunks chunk.Getter, heads ...*Commit) iter.Seq2[*
 			}
 		}
 	}
+}
+
+// logAhead sends for the ancestors that a log is coming to, more each time, where they come from another node.
+type logAhead struct {
+	// ancestors goes down the closure of the first commit that was cold.
+	ancestors *tree.Cursor
+	// left is how many of those that were sent for have not been passed.
+	left, step int
+}
+
+func (a *logAhead) pass(ctx context.Context, chunks chunk.Getter, c *Commit) error {
+	const firstStep, maxStep = 16, 4096
+	remote := chunk.Cold(chunks)
+	if a.left = max(a.left-1, 0); remote == nil || a.left > 0 {
+		return nil
+	}
+	if a.ancestors == nil {
+		closure, err := tree.Source{Chunks: chunks}.Load(ctx, tree.Closure(), c.Closure)
+		if err != nil {
+			return err
+		}
+		if a.ancestors, err = closure.Last(ctx); err != nil {
+			return err
+		}
+	}
+	a.step = min(max(4*a.step, firstStep), maxStep)
+	var addrs []chunk.Addr
+	for len(addrs) < a.step && a.ancestors.Valid() {
+		addrs = append(addrs, chunk.Addr(a.ancestors.Key()[serial.ClosureKeySize-chunk.AddrSize:]))
+		if err := a.ancestors.Prev(ctx); err != nil {
+			return err
+		}
+	}
+	remote.Prefetch(addrs)
+	a.left = len(addrs)
+	return nil
 }
 
 // frontier is a sorted set with the next commit last. All children of a commit leave before it, so none comes back.

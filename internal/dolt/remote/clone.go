@@ -18,6 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+	"github.com/relaychain/relaychain/internal/repo"
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 	maxFiles         = 64
 	// concurrentListings keeps walks of whole databases from crowding out queries.
 	concurrentListings = 2
+	// cloneAhead is how many chunks of a file a node that reads through sends for at a time.
+	cloneAhead = 1024
 )
 
 // clones limits the listings of a server.
@@ -119,16 +122,7 @@ func (l *listing) fill(ctx context.Context, session *session, shelf *shelf) erro
 	var mu sync.RWMutex
 	seen := make(map[chunk.Addr]bool)
 	return pull.Walk{
-		Source: pull.Local(func(ctx context.Context, addr chunk.Addr) (tablefile.Record, error) {
-			var data []byte
-			present, err := session.view.Has(addr)
-			if present {
-				data, err = session.view.Get(ctx, addr)
-			} else if err == nil {
-				data, err = shelf.Get(ctx, addr)
-			}
-			return tablefile.Record{Chunk: chunk.Chunk{Addr: addr, Data: data}}, err
-		}),
+		Source: listedChunks{session.view, shelf},
 		Skip: func(addr chunk.Addr) (bool, error) {
 			mu.RLock()
 			defer mu.RUnlock()
@@ -144,6 +138,29 @@ func (l *listing) fill(ctx context.Context, session *session, shelf *shelf) erro
 			return nil
 		},
 	}.Run(ctx, []chunk.Addr{session.root.addr})
+}
+
+// listedChunks is the pull.Source of a listing.
+type listedChunks struct {
+	view  repo.View
+	shelf *shelf
+}
+
+func (c listedChunks) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
+	prefetch(c.view, addrs)
+	return pull.Local(c.read).Fetch(ctx, addrs, visit)
+}
+
+func (c listedChunks) read(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {
+	record.Addr = addr
+	present, err := c.view.Has(addr)
+	if !present && err == nil {
+		record.Data, err = c.shelf.Get(ctx, addr)
+	}
+	if _, remote := c.view.(chunk.Remote); present || remote && chunk.IsMissing(err) {
+		record.Data, err = c.view.Get(ctx, addr)
+	}
+	return record, err
 }
 
 func (s *Server) serveFile(t *transfer, r *http.Request) error {
@@ -163,7 +180,12 @@ func (s *Server) serveFile(t *transfer, r *http.Request) error {
 	defer leave()
 	out := bufio.NewWriterSize(t, 256<<10)
 	file := tablefile.NewWriter(out)
-	for _, addr := range l.files()[number] {
+	addrs := l.files()[number]
+	finder.prefetch(addrs[:min(cloneAhead, len(addrs))])
+	for i, addr := range addrs {
+		if i%cloneAhead == 0 {
+			finder.prefetch(addrs[min(i+cloneAhead, len(addrs)):min(i+2*cloneAhead, len(addrs))])
+		}
 		packed, err := finder.find(r.Context(), addr)
 		if err == nil {
 			err = file.Add(addr, packed)

@@ -44,12 +44,18 @@ func (s *Server) newFinder(database string, root chunk.Addr) (f *finder, done fu
 
 func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 	if f.session != nil {
+		if present, _ := f.session.view.Has(addr); present {
+			return f.session.view.GetPacked(ctx, addr)
+		}
+	}
+	// The shelf's chunks exist on no other node, so it comes before any reading through.
+	if data, err := f.server.shelf.Get(ctx, addr); !chunk.IsMissing(err) {
+		return chunk.Pack(data), err
+	}
+	if f.session != nil {
 		if packed, err := packedIn(ctx, f.session.view, addr); !chunk.IsMissing(err) {
 			return packed, err
 		}
-	}
-	if data, err := f.server.shelf.Get(ctx, addr); !chunk.IsMissing(err) {
-		return chunk.Pack(data), err
 	}
 	// An upload is dropped only after its chunks have reached the store, so look at them in that order.
 	if record, err := f.server.uploads.added(f.database).record(addr); !chunk.IsMissing(err) {
@@ -75,9 +81,22 @@ func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error
 	return packed, err
 }
 
+// prefetch sends for chunks that are about to be found, if the node may lack them.
+func (f *finder) prefetch(addrs []chunk.Addr) {
+	if f.session != nil {
+		prefetch(f.session.view, addrs)
+	}
+}
+
+func prefetch(view repo.View, addrs []chunk.Addr) {
+	if remote, ok := view.(chunk.Remote); ok {
+		remote.Prefetch(addrs)
+	}
+}
+
 // packedIn asks first, since reading a chunk that is absent would start a repair.
 func packedIn(ctx context.Context, view repo.View, addr chunk.Addr) (chunk.Packed, error) {
-	if present, err := view.Has(addr); err != nil {
+	if present, err := repo.Finds(ctx, view, addr); err != nil {
 		return nil, err
 	} else if !present {
 		return nil, chunk.Missing(addr)
@@ -112,6 +131,7 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) 
 	root := s.sessions.rootOf(c.on(request.Path))
 	finder, done := s.newFinder(request.Path, root)
 	defer done()
+	finder.prefetch(addrs)
 	reply := new(remotesapi.LocateReply)
 	for len(addrs) > 0 {
 		file := new(remotesapi.RangedFile)
@@ -134,9 +154,14 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) 
 func (s *Server) serveChunks(t *transfer, r *http.Request) error {
 	finder, done := s.newFinder(pathPart(r, "database"), pathAddr(r, "root"))
 	defer done()
-	var file []byte
+	var addrs []chunk.Addr
 	for addr := range slices.Chunk([]byte(pathPart(r, "addrs")), chunk.AddrSize) {
-		packed, err := finder.find(r.Context(), chunk.Addr(addr))
+		addrs = append(addrs, chunk.Addr(addr))
+	}
+	finder.prefetch(addrs)
+	var file []byte
+	for _, addr := range addrs {
+		packed, err := finder.find(r.Context(), addr)
 		if err != nil {
 			return err
 		}

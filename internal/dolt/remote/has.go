@@ -12,6 +12,7 @@ import (
 )
 
 // HasChunks reports a chunk only if everything under it is there too, because Dolt sends nothing below such a chunk.
+// A follower, which takes no push, also reports what it can read through.
 func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) (*remotesapi.HasReply, error) {
 	c, addrs, err := authorizeChunks(ctx, request.Addrs)
 	if err != nil {
@@ -24,6 +25,7 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) 
 	}
 	defer view.Release()
 	present, collected := make([]bool, len(addrs)), make(map[chunk.Addr]bool)
+	prefetch(view, addrs)
 	for i, addr := range addrs {
 		if present[i], err = has(view, files, addr); err != nil {
 			return nil, err
@@ -35,6 +37,12 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) 
 				collected[addr] = false
 			} else {
 				present[i] = true
+				continue
+			}
+		}
+		if _, remote := view.(chunk.Remote); remote {
+			if present[i], err = repo.Finds(ctx, view, addr); err != nil {
+				return nil, err
 			}
 		}
 	}

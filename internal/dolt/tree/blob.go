@@ -17,6 +17,8 @@ const (
 
 	blobLeafSize = 4000
 	blobFanOut   = blobLeafSize / chunk.AddrSize
+	// blobsAhead is how many full inner nodes have their leaves sent for together.
+	blobsAhead = maxWindow / 2 / blobFanOut
 )
 
 // BlobAdmission may delay or refuse the reading of a value of about size bytes.
@@ -75,12 +77,53 @@ func appendBlob(ctx context.Context, dst []byte, chunks chunk.Getter, addr chunk
 		}
 	}
 	dst = slices.Grow(dst, min(len(n.Values)/chunk.AddrSize, blobFanOut)*blobLeafSize)
-	for child := range slices.Chunk(n.Values, chunk.AddrSize) {
-		if dst, err = appendBlob(ctx, dst, chunks, chunk.Addr(child), int(n.Level)); err != nil {
+	children := blobChildren(nil, n)
+	for i, prefetched := 0, 0; i < len(children); i++ {
+		// Inner nodes are taken a few at a time, with their leaves, and before those of the last few have run out.
+		if remote := chunk.Cold(chunks); remote != nil && n.Level == 1 && prefetched == 0 {
+			remote.Prefetch(children[i:])
+			prefetched = len(children)
+		} else if remote != nil && n.Level > 1 && prefetched <= i+blobsAhead {
+			remote.Prefetch(children[i:])
+			from := max(prefetched, i)
+			prefetched = min(from+blobsAhead, len(children))
+			if err := PrefetchBlobs(ctx, chunks, children[from:prefetched]); err != nil {
+				return nil, err
+			}
+		}
+		if dst, err = appendBlob(ctx, dst, chunks, children[i], int(n.Level)); err != nil {
 			return nil, err
 		}
 	}
 	return dst, nil
+}
+
+func blobChildren(dst []chunk.Addr, n serial.Node) []chunk.Addr {
+	for child := range slices.Chunk(n.Values, chunk.AddrSize) {
+		dst = append(dst, chunk.Addr(child))
+	}
+	return dst
+}
+
+// PrefetchBlobs sends for the top two levels of some blobs, as far as a window goes. It waits for the first level.
+func PrefetchBlobs(ctx context.Context, chunks chunk.Getter, blobs []chunk.Addr) error {
+	remote := chunk.Cold(chunks)
+	if remote == nil {
+		return nil
+	}
+	remote.Prefetch(blobs)
+	var children []chunk.Addr
+	for i := 0; i < len(blobs) && len(children) < maxWindow/2; i++ {
+		data, err := chunks.Get(ctx, blobs[i])
+		if err != nil {
+			return err
+		}
+		if n, err := serial.DecodeNode(data); err == nil && n.Level > 0 {
+			children = blobChildren(children, n)
+		}
+	}
+	remote.Prefetch(children)
+	return nil
 }
 
 // WriteBlob stores data, which it does not keep. The empty value has the zero address.

@@ -39,6 +39,11 @@ func (c *Cache) get(addr chunk.Addr, leaf bool) *Node {
 	return n
 }
 
+// Holds reports whether a node is kept.
+func (c *Cache) Holds(addr chunk.Addr) bool {
+	return c != nil && (c.inner.Has(addr) || c.leaves.Has(addr))
+}
+
 // Source is where nodes come from.
 type Source struct {
 	Chunks chunk.Getter

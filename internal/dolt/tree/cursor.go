@@ -15,6 +15,9 @@ type Cursor struct {
 	path   []frame // from the root to a leaf
 	leaf   *frame
 	inline [5]frame
+	// ahead is nil until the cursor leaves a leaf, and stays so if all chunks are on this node.
+	ahead   *Ahead
+	unaided bool
 }
 
 // frame is a place in a node.
@@ -117,6 +120,13 @@ func (c *Cursor) step(ctx context.Context, direction int) error {
 	if turn < 0 {
 		c.leaf.index = min(max(c.leaf.index, -1), c.leaf.node.count)
 		return nil
+	}
+	if !c.unaided {
+		if ahead := c.ReadAhead(direction < 0); ahead != nil {
+			if err := ahead.Reach(ctx, c.Ordinal()-uint64(max(-direction, 0))); err != nil {
+				return err
+			}
+		}
 	}
 	c.path[turn].index += direction
 	for ; turn < len(c.path)-1; turn++ {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"iter"
+
+	"github.com/relaychain/relaychain/internal/chunk"
 )
 
 // Difference is a key whose entry is not the same in two trees. From.Key is nil if it was added, To.Key if it was removed.
@@ -22,6 +24,8 @@ func (d Difference) Key() []byte {
 type Differ struct {
 	compare  Compare
 	from, to side
+	// prefetched are the nodes whose children were last sent for.
+	prefetched [2]*Node
 }
 
 // side is the unvisited part of a tree: in each node of a path from the root, the entries from index on.
@@ -44,6 +48,11 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 	for {
 		from, fromLevel := d.from.head()
 		to, toLevel := d.to.head()
+		if fromLevel > 0 || toLevel > 0 {
+			if remote := chunk.Cold(d.to.source.Chunks); remote != nil {
+				d.prefetchUnshared(remote)
+			}
+		}
 		var err error
 		switch {
 		case fromLevel < 0 && toLevel < 0:

@@ -39,6 +39,11 @@ func NewCache(maxBytes int64) *Cache {
 // Nodes is the part that keeps tree nodes, for others that read trees.
 func (c *Cache) Nodes() *tree.Cache { return c.nodes }
 
+// Holds reports whether something that was decoded from a chunk is kept.
+func (c *Cache) Holds(addr chunk.Addr) bool {
+	return c.nodes.Holds(addr) || c.roots.Has(addr) || c.tables.Has(addr) || c.layouts.Has(addr)
+}
+
 // rootValue is a commit.Root without its store.
 type rootValue struct {
 	addr        chunk.Addr

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/spare"
 	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
@@ -117,7 +118,11 @@ func (j *lookupJoin) startProbes(ctx *sql.Context) {
 		}
 	}
 	j.size = maxProbes
-	if err := spare.Each(len(j.probes), func(i int) error { j.probes[i].begin(ctx); return nil }); err != nil {
+	each := spare.Each
+	if chunk.Cold(j.table.root.storage.Source.Chunks) != nil {
+		each = spare.AllAtOnce
+	}
+	if err := each(len(j.probes), func(i int) error { j.probes[i].begin(ctx); return nil }); err != nil {
 		j.probes, j.err = nil, err
 	}
 }
@@ -145,7 +150,7 @@ func (p *probe) begin(ctx *sql.Context) {
 	if r == nil {
 		return
 	}
-	if r.position > 0 || len(r.spans) != 1 || r.spans[0].onlyKey(len(r.index.Fields)) == nil {
+	if r.position > 0 || len(r.spans) != 1 || r.spans[0].onlyKey(len(r.index.Fields)) == nil || r.isCold() {
 		p.begun, p.err = r.Advance(ctx)
 		return
 	}

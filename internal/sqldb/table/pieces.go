@@ -38,6 +38,9 @@ type pieces struct {
 	// size is how many pieces the next round has. round is those of the last that are not used up.
 	size  int
 	round []piece
+	// ahead may be nil. scouted is the entry up to which a scout has been.
+	ahead   *tree.Ahead
+	scouted uint64
 }
 
 // piece has the rows that it has read, and after them either an error or the entries from next to end.
@@ -62,8 +65,14 @@ func (r *Rows) cut(ctx *sql.Context) (_ *pieces, err error) {
 	if r.findsRows() {
 		p.size = firstLookupRound
 	}
-	r.spans, r.cursor = r.spans[1:], nil
+	if p.ahead = r.readAhead(&p.span); p.ahead != nil && ctx.Value(underLimit{}) == nil {
+		p.ahead.Least = tree.LongWindow
+	}
+	r.spans, r.cursor, r.scouted = r.spans[1:], nil, 0
 	if p.tree, err = r.table.maps[r.position].Tree(ctx, r.storage, r.index); err != nil {
+		return nil, err
+	}
+	if err := p.ahead.Reach(ctx, p.next); err != nil {
 		return nil, err
 	}
 	end, err := p.tree.Seek(ctx, func(key []byte) (bool, error) { return p.span.locate(key) == above, nil })
@@ -107,7 +116,14 @@ func (p *pieces) readRound(ctx *sql.Context) error {
 	if p.read.findsRows() {
 		entries = pieceLookups
 	}
-	for ; len(p.round) < p.size && p.next < p.end; p.next += entries {
+	if err := p.readAhead(ctx, p.next); err != nil {
+		return err
+	}
+	size := p.size
+	if p.read.isCold() {
+		size = min(size, p.sentFor(entries))
+	}
+	for ; len(p.round) < size && p.next < p.end; p.next += entries {
 		p.round = append(p.round, piece{next: p.next, end: min(p.next+entries, p.end)})
 	}
 	p.size = min(2*p.size, maxRound)
@@ -124,6 +140,10 @@ func (p *pieces) fill(ctx *sql.Context, piece *piece, due bool) error {
 	t := p.tree
 	t.Source = r.storage.Source
 	cursor, err := t.SeekOrdinal(ctx, piece.next)
+	if err != nil {
+		return err
+	}
+	cursor.Unaided()
 	var kept keeper
 	for size := 0; err == nil && size < pieceBytes; err = cursor.Next(ctx) {
 		if key := cursor.Key(); p.span.admits(key) {

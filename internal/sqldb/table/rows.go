@@ -41,7 +41,9 @@ type Rows struct {
 	// seen counts the entries that the cursor has been on. Next hands the rest of a long span to pieces.
 	seen   int
 	pieces *pieces
-	row    layout.Row
+	// scouted is how many of the coming entries a scout has seen, and scouting how far it last went.
+	scouted, scouting int
+	row               layout.Row
 	// repeats is how many more copies of a keyless row are due.
 	repeats uint64
 	rowKey  tuple.Tuple
@@ -103,6 +105,9 @@ func (r *Rows) try(ctx *sql.Context) (bool, error) {
 		r.repeats--
 		return true, nil
 	}
+	if err := r.scoutIfDue(ctx); err != nil {
+		return false, err
+	}
 	current := &r.spans[0]
 	entry, err := r.nextEntry(ctx, current)
 	if err != nil || !entry.Exists() {
@@ -130,7 +135,9 @@ func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error
 		r.spans = r.spans[1:]
 		return r.table.maps[0].Find(ctx, r.storage, r.index, key)
 	} else {
-		r.seen, err = 0, r.seek(ctx, s.locate)
+		if r.seen, err = 0, r.seek(ctx, s.locate); err == nil {
+			r.readAhead(s)
+		}
 	}
 	if err == nil && s.box != nil {
 		err = r.skipToBox(ctx, s.box)

@@ -52,7 +52,7 @@ func (t *Tx) storedCommit(ctx context.Context, hash string) (*commit.Commit, err
 	if err != nil {
 		return nil, noSuchRevision(hash)
 	}
-	if present, err := t.view.Has(addr); err != nil {
+	if present, err := repo.Finds(probing(ctx), t.view, addr); err != nil {
 		return nil, err
 	} else if !present {
 		return nil, noSuchRevision(hash)
@@ -117,7 +117,8 @@ func (s search) inLog(ctx context.Context, after ledger.Position) (bool, error) 
 			case c.New == s.wanted.Addr:
 				return true, nil
 			case c.Kind != ledger.Move:
-				if found, err := s.under(ctx, c.Old); found || err != nil {
+				// What a ref has left may have been collected.
+				if found, err := s.under(probing(ctx), c.Old); found || unlessMissing(err) != nil {
 					return found, err
 				}
 			}
@@ -126,18 +127,18 @@ func (s search) inLog(ctx context.Context, after ledger.Position) (bool, error) 
 	return false, nil
 }
 
-// under reports whether a ref's target reaches the commit. One that is zero or was collected reaches nothing.
+// under reports whether a ref's target reaches the commit. One that is zero reaches nothing.
 func (s search) under(ctx context.Context, target chunk.Addr) (bool, error) {
 	if err := ctx.Err(); err != nil || target.IsZero() || s.tried[target] {
 		return false, err
 	}
-	s.tried[target] = true
 	head, err := commit.Peel(ctx, s.view, target)
 	if err != nil {
-		return false, unlessMissing(err)
+		return false, err
 	}
 	found, err := commit.IsAncestor(ctx, s.source, s.wanted, head)
-	return found, unlessMissing(err)
+	s.tried[target] = err == nil
+	return found, err
 }
 
 func unlessMissing(err error) error {

@@ -33,7 +33,9 @@ func IsNotFound(err error) bool {
 
 // Repo is what all transactions on a node share.
 type Repo struct {
-	node repo.Node
+	// caching is node if that is a follower, and else nil.
+	caching repo.Caching
+	node    repo.Node
 	// sequencer is nil on a follower, where no write gets as far as using it.
 	sequencer repo.Sequencer
 	maxBytes  int64
@@ -48,8 +50,13 @@ type Repo struct {
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
 func New(node repo.Node, maxBytes, cacheBytes int64) *Repo {
 	tables := table.NewCache(cacheBytes)
+	caching, _ := node.(repo.Caching)
+	if caching != nil {
+		caching.Consult(tables.Holds)
+	}
 	r := &Repo{
-		node: node, maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
+		node: node, caching: caching,
+		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
 		sequencer: node.Sequencer(),
 	}
 	if r.sequencer != nil {
@@ -139,7 +146,7 @@ func (t *Tx) View(ctx context.Context) (repo.View, error) {
 		if err != nil {
 			return nil, err
 		}
-		t.view = view
+		t.view = watch(view)
 	}
 	return t.view, nil
 }

@@ -1,0 +1,136 @@
+package sqldb
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// farNode has no chunks of its own, like a follower that keeps nothing.
+type farNode struct {
+	repo.Node
+	// await runs before a read of a chunk that was not sent for, which is given its number.
+	await func(ctx context.Context, number int) error
+
+	mu sync.Mutex
+	// here has true for the chunks that have come, and false for those on their way.
+	here       map[chunk.Addr]bool
+	roundTrips int
+}
+
+func (n *farNode) Consult(func(chunk.Addr) bool) {}
+func (n *farNode) ReadsThrough() bool            { return true }
+
+func (n *farNode) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	view, err := n.Node.Read(ctx, need)
+	return &farView{View: view, node: n}, err
+}
+
+type farView struct {
+	repo.View
+	node *farNode
+	cold atomic.Bool
+}
+
+func (v *farView) Has(chunk.Addr) (bool, error) { return false, nil }
+func (v *farView) IsCold() bool                 { return v.cold.Load() }
+
+func (v *farView) Prefetch(addrs []chunk.Addr) {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	for _, addr := range addrs {
+		if !v.node.here[addr] {
+			v.node.here[addr] = false
+		}
+	}
+}
+
+func (v *farView) GetInto(ctx context.Context, addr chunk.Addr, _ []byte) ([]byte, error) {
+	return v.Get(ctx, addr)
+}
+
+// Get counts a round trip for a chunk that has not come. All that is on its way comes with it.
+func (v *farView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	n := v.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.here[addr] {
+		v.cold.Store(true)
+		if n.roundTrips++; n.await != nil {
+			if err := n.await(ctx, n.roundTrips); err != nil {
+				return nil, err
+			}
+		}
+		for coming := range n.here {
+			n.here[coming] = true
+		}
+		n.here[addr] = true
+	}
+	return v.View.Get(ctx, addr)
+}
+
+func serveFar(t *testing.T, whole repo.Node, await func(context.Context, int) error) (*farNode, testServer) {
+	far := &farNode{Node: whole, await: await, here: map[chunk.Addr]bool{}}
+	return far, serve(t, Options{Node: far})
+}
+
+func fillPlaces(c testClient, rows int) {
+	c.must("CREATE DATABASE db", "USE db",
+		"CREATE TABLE p (id INT PRIMARY KEY, kind INT, other INT, name VARCHAR(300), KEY (kind))",
+		"CREATE TABLE notes (id INT PRIMARY KEY, body LONGTEXT)")
+	var values []string
+	for id := range rows {
+		values = append(values, fmt.Sprintf("(%d, %d, %d, REPEAT(MD5(%[1]d), 6))", id, id%97, id*7919%rows))
+	}
+	c.must("INSERT INTO p VALUES " + strings.Join(values, ","))
+}
+
+func TestColdReadsTakeFewRoundTripsAndLittleElse(t *testing.T) {
+	whole := newNode(t)
+	c := serve(t, Options{Node: whole}).connect("")
+	fillPlaces(c, 30_000)
+	c.must("INSERT INTO notes SELECT id, REPEAT(name, 60) FROM p WHERE id < 200", "SET group_concat_max_len = 10000000",
+		"INSERT INTO notes SELECT 1000, GROUP_CONCAT(name) FROM p")
+	for i := range 100 {
+		c.must(fmt.Sprintf("UPDATE p SET other = 1 WHERE id = %d", i*300))
+	}
+	var listed []string
+	for i := range 200 {
+		listed = append(listed, fmt.Sprint(i*149))
+	}
+	const all = 10_000
+	for _, want := range []struct {
+		query              string
+		roundTrips, chunks int
+	}{
+		{"SELECT name FROM p WHERE id = 12345", 6, 6},
+		{"SELECT * FROM p LIMIT 10", 8, 15},
+		{"SELECT * FROM p ORDER BY id DESC LIMIT 10", 8, 15},
+		{"SELECT name FROM p WHERE id BETWEEN 5000 AND 5200", 10, 25},
+		{"SELECT name FROM p WHERE id BETWEEN 5000 AND 5200 ORDER BY id DESC", 10, 25},
+		{"SELECT name FROM p WHERE kind = 5 LIMIT 3", 11, 50},
+		{"SELECT SUM(CRC32(name)) FROM p", 18, all},
+		{"SELECT id, name FROM p WHERE id > 5 ORDER BY id DESC", 22, all},
+		{"SELECT id, name FROM p WHERE kind = 5", 18, 400},
+		{"SELECT SUM(CRC32(name)) FROM p WHERE kind < 4", 22, all},
+		{"SELECT name FROM p WHERE id IN (" + strings.Join(listed, ",") + ")", 14, 250},
+		{"SELECT MD5(body) FROM notes WHERE id < 200", 20, all},
+		{"SELECT MD5(body) FROM notes WHERE id = 1000", 10, all},
+		{"SELECT commit_hash FROM dolt_log", 10, 120},
+	} {
+		far, server := serveFar(t, whole, nil)
+		require.Equal(t, c.ask(want.query), server.connect("db").ask(want.query), want.query)
+		t.Logf("%.70s: %d round trips, %d chunks", want.query, far.roundTrips, len(far.here))
+		assert.LessOrEqual(t, far.roundTrips, want.roundTrips, "%.70s", want.query)
+		assert.LessOrEqual(t, len(far.here), want.chunks, "%.70s", want.query)
+	}
+}

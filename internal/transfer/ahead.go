@@ -1,0 +1,114 @@
+package transfer
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+)
+
+const (
+	// aheadBatch is small, since a query that needs one chunk of a batch waits for all of it.
+	aheadBatch = 128
+	// maxAheadBatches bounds what all queries of a node have sent for and not yet got.
+	maxAheadBatches = 256
+	// A generation of arrivals ends at this size or age, and is dropped when the next one ends.
+	generationBytes = 32 << 20
+	generationAge   = 2 * time.Second
+)
+
+// arrivals has in memory what was read ahead a moment ago. So a scan works with a disk cache of any size, and the
+// cache does not take the scan's one read of a chunk for a second use.
+type arrivals struct {
+	mu           sync.RWMutex
+	young, older map[chunk.Addr]chunk.Packed
+	youngBytes   int
+	timer        *time.Timer
+	// batches counts those that are under way.
+	batches atomic.Int64
+}
+
+func (a *arrivals) get(addr chunk.Addr) chunk.Packed {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if packed := a.young[addr]; packed != nil {
+		return packed
+	}
+	return a.older[addr]
+}
+
+func (a *arrivals) add(addr chunk.Addr, packed chunk.Packed) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.young == nil {
+		a.young = map[chunk.Addr]chunk.Packed{}
+	}
+	if a.young[addr], a.youngBytes = packed, a.youngBytes+len(packed); a.youngBytes >= generationBytes {
+		a.older, a.young, a.youngBytes = a.young, nil, 0
+	}
+	if a.timer == nil {
+		a.timer = time.AfterFunc(generationAge, a.age)
+	}
+}
+
+func (a *arrivals) age() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.older, a.young, a.youngBytes = a.young, nil, 0; a.older == nil {
+		a.timer = nil
+	} else {
+		a.timer.Reset(generationAge)
+	}
+}
+
+// Prefetch sends for chunks that a query will soon read. It does not wait, and nothing depends on its success.
+func (x *Exchange) Prefetch(addrs []chunk.Addr) {
+	arrivals, view := &x.nearby.arrivals, x.store.View()
+	lacking := slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
+		if x.opts.Cache.Has(addr) || arrivals.get(addr) != nil {
+			return true
+		}
+		present, _ := view.Has(addr)
+		return present
+	})
+	view.Release()
+	for batch := range slices.Chunk(lacking, aheadBatch) {
+		if arrivals.batches.Add(1) > maxAheadBatches {
+			arrivals.batches.Add(-1)
+			return
+		}
+		l := &load{Exchange: x, urgency: ahead, from: x.sources.Load().addresses, patience: sessionPatience, cached: true}
+		l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
+			arrivals.add(c.Addr, slices.Clone(packed))
+			return nil
+		}
+		// The flight begins here, so that a query which goes on at once does not ask for the same chunks one by one.
+		l.addrs, l.taken = batch, make([]bool, len(batch))
+		own, _, land := x.flights.join(ahead, batch, l.lacking())
+		finish := func() {
+			land()
+			arrivals.batches.Add(-1)
+		}
+		if !x.begin(func() {
+			defer finish()
+			if l.takeNearby() == nil {
+				_ = l.fetch(x.life, slices.DeleteFunc(own, func(i int) bool { return l.taken[i] }))
+			}
+		}) {
+			finish()
+		}
+	}
+}
+
+// begin runs a task unless the Exchange is closed.
+func (x *Exchange) begin(task func()) bool {
+	x.sessions.mu.Lock()
+	defer x.sessions.mu.Unlock()
+	if x.life.Err() != nil {
+		return false
+	}
+	x.tasks.Go(task)
+	return true
+}
