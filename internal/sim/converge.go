@@ -2,7 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
@@ -124,6 +127,17 @@ func (w *world) checkNothingIsLeft() {
 	w.checkNoOpenFiles(w.shipmentsDir())
 	w.collectEverywhere()
 	w.checkNoNodeHas(w.primary.churn.abandoned...)
+}
+
+// checkNoOpenFiles looks at the descriptors of this process, since that is the only way to files without names.
+func (w *world) checkNoOpenFiles(dir string) {
+	descriptors, err := filepath.Glob("/proc/self/fd/*")
+	w.must(err, "the simulator", "list its files")
+	for _, descriptor := range descriptors {
+		if target, err := os.Readlink(descriptor); err == nil && strings.HasPrefix(target, dir+"/") {
+			w.fail("%s is left open", target)
+		}
+	}
 }
 
 func (w *world) checkNoNodeHas(roots ...chunk.Addr) {

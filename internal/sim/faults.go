@@ -69,7 +69,10 @@ func (n *node) copyOfDisk() *vfs.MemFS {
 	return n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 }
 
-func (n *node) wipe() { n.swapDisk(vfs.NewCrashableMem()) }
+func (n *node) wipe() {
+	n.swapDisk(vfs.NewCrashableMem())
+	n.newCacheDir()
+}
 
 func (n *node) swapDisk(disk *vfs.MemFS) {
 	n.crash(false)

@@ -26,8 +26,10 @@ type node struct {
 
 	disk *vfs.MemFS
 	// backup is an old copy of the disk, and place counts the disks and boots that the node has had.
-	backup    *vfs.MemFS
-	place     int
+	backup *vfs.MemFS
+	place  int
+	// cacheDir is real. Each process gets a copy, since a killed one takes a moment to let go of its own.
+	cacheDir  string
 	cacheSize int64
 	// offset makes its clock unlike any other.
 	offset  atomic.Int64
@@ -46,6 +48,7 @@ func (w *world) addNode(placement Placement) *node {
 	for _, address := range n.Upstreams {
 		n.wires = append(n.wires, w.wire(w.plan, n.Name, address))
 	}
+	n.newCacheDir()
 	n.boot()
 	w.nodes = append(w.nodes, n)
 	return n
@@ -92,11 +95,11 @@ func (n *node) start() {
 	}
 	w := n.w
 	p := &process{node: n, w: w, program: w.newProgram(n.Name, n.Role), store: w.openStore(n.Name, n.disk, n.Role == status.Relay)}
-	cache := diskcache.New(n.cacheDir(), n.cacheSize)
+	cache := diskcache.New(n.cacheDir, n.cacheSize)
 	exchange := transfer.New(transfer.Options{
 		Credentials: p.credentials, Store: p.store, Format: chunktest.Format{}, Cache: cache, Dir: w.shipmentsDir(),
 	})
-	p.closers = append(p.closers, func() { _ = p.store.Close() }, p.releaseViews, cache.Clear, exchange.Close)
+	p.closers = append(p.closers, func() { _ = p.store.Close() }, p.releaseViews, cache.Close, exchange.Close)
 	p.follower = replication.NewFollower(replication.Options{
 		Settings: replication.Settings{Upstreams: n.Upstreams, MaxStaleness: w.MaxStaleness},
 		Self:     status.Self{Name: n.Name, Role: n.Role}, Credentials: p.credentials, Store: p.store, Exchange: exchange,
@@ -123,8 +126,6 @@ func (p *process) releaseViews() {
 	}
 }
 
-func (n *node) cacheDir() string { return n.w.subdir("caches", n.Name) }
-
 func (w *world) shipmentsDir() string { return w.subdir("shipments") }
 
 // keep changes the node's setting.
@@ -147,6 +148,7 @@ func (n *node) crash(powerLoss bool) {
 		n.disk = n.copyOfDisk()
 	}
 	n.process = nil
+	n.copyCache()
 	p.freeze()
 	p.kill(powerLoss)
 	if powerLoss {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/cargo"
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -163,7 +164,7 @@ func TestABranchIsCreatedAgainAtAnOrphan(t *testing.T) {
 }
 
 func TestASpoiltCacheCostsOnlyTime(t *testing.T) {
-	for name, fault := range map[string]cacheFault{"flipped": flipBits, "truncated": truncate, "wiped": empty} {
+	for name, fault := range map[string]cacheFault{"flipped": flipBits, "truncated": truncate, "wiped": remove} {
 		t.Run(name, func(t *testing.T) {
 			result := script(t, []Placement{caching(relay("relay", "voter0")), caching(replica("reader", "relay"))}, func(w *world) {
 				w.create("main", deep)
@@ -172,6 +173,13 @@ func TestASpoiltCacheCostsOnlyTime(t *testing.T) {
 				for _, n := range w.nodes {
 					n.spoilCache(fault)
 				}
+				w.checkReads(w.last())
+				for _, n := range w.nodes {
+					n.crash(false)
+					n.spoilCache(fault)
+					n.start()
+				}
+				w.awaitCurrent(w.nodes...)
 				w.checkReads(w.last())
 			})
 			require.GreaterOrEqual(t, result.Seen["cached file spoilt"], 2)
@@ -251,5 +259,34 @@ func TestKeepChangesUnderATransaction(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestASlowFirstCopyKeepsItsHold(t *testing.T) {
+	for _, way := range []string{"as a shipment", "by hash"} {
+		t.Run(way, func(t *testing.T) {
+			result := script(t, []Placement{relay("relay", "voter0"), replica("fresh", "relay")}, func(w *world) {
+				n := w.last()
+				n.wipe()
+				if large := (chunktest.Shape{Depth: 2, Fanout: 100, LeafSize: 600}); way == "by hash" {
+					commit := w.graph.Tree(large)
+					w.primary.propose(commit.Chunks, &cargo.Reference{ID: 1 << 63}, w.primary.move("doomed", commit.Root))
+				} else {
+					w.create("doomed", large)
+				}
+				w.Limits.Hold = 30 * time.Second
+				w.nodes[0].wires[0].rate = 10 << 20
+				w.awaitCurrent(w.nodes[0])
+				n.wires[0].rate = 50_000
+				n.start()
+				w.runFor(10 * time.Second)
+				w.delete("doomed")
+				w.churnFor(w.Limits.Hold + 10*time.Second)
+				if !n.process.store.HasGap() {
+					w.fail("the copy was not slow")
+				}
+			})
+			require.Zero(t, result.Seen["hold ran out"])
+		})
 	}
 }

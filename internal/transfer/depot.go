@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -50,6 +51,8 @@ type Shipment struct {
 	// life ends when the shipment is dropped.
 	life context.Context
 	drop context.CancelFunc
+	// fillsGap says that the node is not whole without it, so that its bytes are progress.
+	fillsGap atomic.Bool
 
 	// The depot's lock guards the rest.
 	holds  int
@@ -142,7 +145,11 @@ func (d *depot) awaitUnloaded(ctx context.Context, matches func(*Shipment) bool)
 
 // AwaitLanded returns once the shipments of the entries up to a position have brought all that they will.
 func (x *Exchange) AwaitLanded(ctx context.Context, until ledger.Position) error {
-	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })
+	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool {
+		awaited := s.position != 0 && s.position <= until
+		s.fillsGap.Store(awaited)
+		return awaited
+	})
 }
 
 // Await is AwaitLanded for some shipments, as far as they are here.

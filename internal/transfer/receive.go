@@ -122,6 +122,9 @@ func (x *Exchange) takePart(kind peer.Kind, body []byte) error {
 	switch {
 	case s == nil:
 	case kind == kindPart:
+		if s.fillsGap.Load() {
+			x.progress.add(uint64(len(body)))
+		}
 		return s.spool.take(offset, body[header:])
 	case offset == s.spool.extent().size:
 		s.spool.end(nil)

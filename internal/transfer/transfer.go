@@ -123,8 +123,14 @@ func (x *Exchange) Copied() uint64 {
 
 type progress struct {
 	mu sync.Mutex
-	// kept counts the bytes of finished pulls, and furthest the most that any pull has reached since the last.
+	// kept counts the bytes of shipments and finished pulls, and furthest the most that any pull has reached since.
 	kept, furthest uint64
+}
+
+func (p *progress) add(shipped uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.kept += shipped
 }
 
 func (p *progress) note(pulled uint64, finished bool) {
