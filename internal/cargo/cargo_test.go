@@ -129,3 +129,26 @@ func FuzzUnpack(f *testing.F) {
 		require.LessOrEqual(t, size, cargo.MaxSize)
 	})
 }
+
+func TestAStreamOfLargeChunksComesOutWithParentsFirst(t *testing.T) {
+	for seed := range uint64(40) {
+		graph := chunktest.NewGraph(seed)
+		tree := graph.Tree(chunktest.Shape{Depth: int(seed % 3), Fanout: 2 + int(seed%7), LeafSize: 1 + int(seed*seed*seed%9000)})
+		var chunks []chunk.Chunk
+		// The tree is one task, so its parts come in order.
+		commit := cargotest.Commit(graph, []ledger.Update{{Target: tree.Root}}, tree.Chunks)
+		require.NoError(t, commit.PackParts(t.Context(), func(part []byte) error {
+			contents, err := cargo.Unpack(t.Context(), format, graph, bytes.Clone(part))
+			chunks = append(chunks, contents.Chunks...)
+			return err
+		}))
+		require.ElementsMatch(t, tree.Chunks, chunks)
+		known := []chunk.Addr{tree.Root}
+		for _, c := range chunks {
+			require.Contains(t, known, c.Addr)
+			children, err := format.Children(nil, c.Data)
+			require.NoError(t, err)
+			known = append(known, children...)
+		}
+	}
+}

@@ -177,3 +177,29 @@ func TestAnInterruptedSnapshotGoesOnWhereItStopped(t *testing.T) {
 	p.requireWhole(t, tree.Root)
 	require.Less(t, p.client.Received(), whole*2/3)
 }
+
+func TestAFollowersInterruptedFillGoesOnWhereItStopped(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	tree := p.graph.Tree(chunktest.Shape{Depth: 3, Fanout: 32, LeafSize: 1000})
+	p.point(t, tree)
+	var whole uint64
+	for _, c := range tree.Chunks {
+		whole += uint64(len(chunk.Pack(c.Data)))
+	}
+	leaf := p.cluster.Node(t, "leaf", status.Replica)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	first := newExchange(t, leaf, p.to, &countingFormat{limit: int64(len(tree.Chunks)) * 2 / 3, reached: interrupt})
+	first.SetSources([]string{p.address})
+	_, err := first.Fill(ctx, []chunk.Addr{tree.Root})
+	require.Error(t, err)
+	require.Zero(t, p.to.Stats().Chunks)
+
+	second := newExchange(t, leaf, p.to, chunktest.Format{})
+	second.SetSources([]string{p.address})
+	_, err = second.Fill(t.Context(), []chunk.Addr{tree.Root})
+	require.NoError(t, err)
+	p.requireWhole(t, tree.Root)
+	require.Less(t, second.Received(), whole*2/3)
+}

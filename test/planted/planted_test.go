@@ -25,40 +25,78 @@ const root = "../.."
 // edit replaces the only occurrence of some text in a file under internal.
 type edit struct{ file, old, planted string }
 
+const random = "TestRandomClusters"
+
 // A bug that two layers guard against is planted in both.
 var bugs = []struct {
 	name  string
 	edits []edit
-	// scenario names the fault tests that should notice.
-	scenario string
+	// sim and faults name the tests of each kind that should notice, if any should.
+	sim, faults string
 }{
 	{"ignore the hold", []edit{
 		{"protocol/roster/floor.go", "m.Durable < floor && !limits.Expired(m)", "false"},
-	}, "TestReplicasReturnAfterThreeDaysOfChurn"},
+	}, random, "TestReplicasReturnAfterThreeDaysOfChurn"},
 	{"merge a snapshot", []edit{
 		{"store/replace.go", "head, []*refs.Run{run}, run.Count", "head, append(next.Refs, run), run.Count"},
-	}, "TestFollowersPastTheirHoldAreResynced"},
+	}, random, "TestFollowersPastTheirHoldAreResynced"},
 	{"skip the child check", []edit{
 		{"store/whole.go", "return fresh, s.checkPresent(now, needed)", "return fresh, nil"},
-	}, "TestPrunedChunksComeBack"},
+	}, random, "TestPrunedChunksComeBack"},
 	{"apply a duplicate", []edit{
 		{"protocol/follower.go", "return e.Position == head.Position+1 &&", "return e.Position <= head.Position+1 &&"},
 		{"ledger/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
-	}, "TestNemesis"},
+	}, random, "TestNemesis"},
 	{"answer before the first proof", []edit{
 		{"protocol/freshness.go", "f.Settled != 0 && now-f.CurrentAt <= bound", "f.Settled == 0 || now-f.CurrentAt <= bound"},
-	}, "TestAFollowerRecoversByItself"},
+	}, random, "TestAFollowerRecoversByItself"},
 	{"reuse an incarnation", []edit{
 		{"ledger/propose.go", "change.Incarnation = head.Position + 1", "change.Incarnation = 1"},
 		{"ledger/encoding.go", "(c.Kind == Create) == (c.Incarnation == position)", "true"},
-	}, "TestDeleteAndRecreateBehindALaggingRelay"},
+	}, random, "TestDeleteAndRecreateBehindALaggingRelay"},
 	{"pass on an old proof", []edit{
 		{"protocol/freshness.go", "ticket := Ticket(f.freshness.last.ID + 1)", "ticket := max(f.freshness.Answered, 1)"},
-	}, "TestARingFallsToHeartbeats"},
+	}, random, "TestARingFallsToHeartbeats"},
 	{"collect what only the log reaches", []edit{
 		{"store/mark.go", "if p.store.opts.KeepHistory {", "if false {"},
-	}, "TestReplicasReturnAfterThreeDaysOfChurn"},
+	}, random, "TestReplicasReturnAfterThreeDaysOfChurn"},
+	{"let a transaction hold nothing", []edit{unpinned}, "TestALongTransaction/on_a_caching_replica", ""},
+	{"let a transaction hold nothing, at random", []edit{unpinned}, random, ""},
+	{"answer only from a caching relay's own store", []edit{noPassingUp}, "TestALongTransaction/below", ""},
+	{"answer only from a wiped relay's own store", []edit{noPassingUp}, "TestATransactionMovesToARelay", ""},
+	{"take an orphan for present", []edit{
+		{"store/whole.go", "return fresh, s.checkPresent(now, needed)", "return fresh, nil"},
+	}, "TestABranchIsCreatedAgainAtAnOrphan", ""},
+	{"trust the cache", []edit{
+		{"diskcache/segment.go", "checksum(addr, packed) == binary.LittleEndian.Uint64(record[4:])", "true"},
+	}, "TestASpoiltCache", ""},
+	{"forget a gap at a start", []edit{
+		{"store/gap.go", "loadKeeps() error {", "loadKeeps() error { delete(s.state.Load().notes, noteGap)"},
+	}, "TestAKillAtEveryStep", ""},
+	{"end the hold after a third of it", []edit{
+		{"protocol/roster/floor.go", "m.Held > l.Hold", "m.Held > l.Hold/3"},
+	}, "TestNodesReturnAfterALongAbsence", ""},
+	{"take a copy for no progress", []edit{
+		{"protocol/roster/floor.go", "a.Durable > m.Reached || a.Copied > m.Copied", "a.Durable > m.Reached"},
+	}, "TestASlowFirstCopyKeepsItsHold", ""},
+	{"change keep without a gap", []edit{
+		{"store/gap.go", "{noteKeep: note}", "{noteKeep: note, noteGap: nil}"},
+	}, "TestKeepChanges", ""},
+	{"keep the file of a shipment", []edit{
+		{"transfer/depot.go", "s.drop()", ""},
+	}, "TestASpoiltShipment/cut_and_rolled_back", ""},
+	{"keep the chunks of a shipment that was rolled back", []edit{
+		{"transfer/unload.go", "defer lease.Release()", "_ = lease"},
+	}, "TestASpoiltShipment/undisturbed_and_rolled_back", ""},
+	{"trust a source", []edit{
+		{"transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)", "chunk.Chunk{Addr: l.addrs[i], Data: l.data}, nil"},
+	}, "TestASpoiltShipment/corrupted", ""},
 }
+
+var (
+	unpinned    = edit{"replication/host.go", "h.f.pins.lowest(h.Durable().Position)", "h.Durable().Position"}
+	noPassingUp = edit{"transfer/serve.go", "addresses[:min(len(addresses), 1)], hops < maxHops", "nil, false"}
+)
 
 // overlay writes the edited files and returns the compiler's list of them.
 func overlay(t *testing.T, edits []edit) string {
@@ -84,15 +122,15 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			// Even without -plant, this checks that the edits still fit the code.
 			flags := "GOFLAGS=-buildvcs=false -tags=gms_pure_go -overlay=" + overlay(t, bug.edits)
-			for check, args := range map[string][]string{
-				"sim":    {"./internal/sim", "-run", "TestRandomClusters"},
-				"faults": {"./test/faults", "-run", bug.scenario},
+			for check, tests := range map[string]struct{ dir, pattern string }{
+				"sim":    {"./internal/sim", bug.sim},
+				"faults": {"./test/faults", bug.faults},
 			} {
-				if !slices.Contains(strings.Split(*plant, ","), check) {
+				if tests.pattern == "" || !slices.Contains(strings.Split(*plant, ","), check) {
 					continue
 				}
 				t.Run(check, func(t *testing.T) {
-					test := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-count=1"}, args...)...)
+					test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", tests.dir, "-run", tests.pattern)
 					test.Dir, test.Env = root, append(os.Environ(), flags)
 					output, _ := test.CombinedOutput()
 					t.Logf("%s", output)
