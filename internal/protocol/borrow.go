@@ -16,6 +16,9 @@ const (
 	quietAfter = 2*HeartbeatInterval + TickInterval
 	// unlinkedAfter lets a link that was reset, or a node that has just started, connect first.
 	unlinkedAfter = 3 * TickInterval
+	// troubledAfter lets an upstream that still talks mend its own way up. Otherwise every election would set all
+	// followers dialling.
+	troubledAfter = 7 * TickInterval
 	// maxBorrowed bounds the feeders that are tried at once.
 	maxBorrowed = 6
 	// A replica leaves the voters alone, unless the relays have been no use for votersAfter.
@@ -67,21 +70,35 @@ func (f *Follower) isLagging() bool {
 
 func (f *Follower) borrow() {
 	state := &f.borrowing
-	var listedSound, anySound, anyHeard bool
+	var listedSound, anySound bool
 	for _, u := range f.upstreams {
 		if f.isSound(u) {
 			u.soundAt, anySound, listedSound = f.now, true, listedSound || !u.borrowed
 		}
-		anyHeard = anyHeard || u.heard()
 	}
 	if anySound {
 		state.neededSince = f.now
 	}
 	f.dropBorrowed(listedSound)
-	waited := f.now - max(state.neededSince, f.began)
-	if !anySound && f.config.Settings.Discover && f.outlived == nil && (anyHeard || waited >= unlinkedAfter) {
-		f.dialFeeders(f.config.Self.Role == status.Relay || waited >= votersAfter)
+	overdue := f.now - max(state.neededSince, f.began) - f.patience()
+	if !anySound && f.config.Settings.Discover && f.outlived == nil && overdue >= 0 {
+		f.dialFeeders(f.config.Self.Role == status.Relay || overdue >= votersAfter)
 	}
+}
+
+// patience is how long the node goes without a sound upstream before it dials others. One that is silent has had its time.
+func (f *Follower) patience() time.Duration {
+	patience := unlinkedAfter
+	for _, u := range f.upstreams {
+		switch {
+		case u.borrowed || !u.heard():
+		case f.now-u.heardAt < quietAfter:
+			return troubledAfter
+		default:
+			patience = 0
+		}
+	}
+	return patience
 }
 
 // dropBorrowed lets go of those that failed their trial, and of all spare ones once the node has settled.
