@@ -31,10 +31,12 @@ const (
 // The kinds of frame that a link keeps for itself. A service must use others.
 const (
 	kindHello peer.Kind = 255 - iota // a hello as CBOR, first on each lane
-	kindAck                          // how much the caller has read(8)
+	kindAck                          // how much the caller has read(8), and when(8) by its clock
 	kindMore                         // a segment that is not the last of its frame
 	kindProbe                        // nothing; its acknowledgement times the empty link
 )
+
+const ackSize = 16
 
 // segmentOverhead counts for each segment, so that an empty one can be acknowledged too.
 const segmentOverhead = 32
@@ -85,13 +87,14 @@ func Dial(ctx context.Context, credentials *peer.Credentials, address string, se
 // acknowledge tells of all that was read since its last call, so it sends less often the faster data comes.
 func (c *Caller) acknowledge(ctx context.Context) {
 	defer c.close()
-	for {
+	for began := time.Now(); ; {
 		select {
 		case <-c.unacked:
 		case <-ctx.Done():
 			return
 		}
-		if c.lanes[ackLane].Send(kindAck, binary.LittleEndian.AppendUint64(nil, c.received.Load())) != nil {
+		ack := binary.LittleEndian.AppendUint64(make([]byte, 0, ackSize), c.received.Load())
+		if c.lanes[ackLane].Send(kindAck, binary.LittleEndian.AppendUint64(ack, uint64(time.Since(began)))) != nil {
 			return
 		}
 	}

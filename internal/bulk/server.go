@@ -116,7 +116,7 @@ func (f *forming) join(ctx context.Context, conn *peer.Conn, greeting hello) (*S
 }
 
 func (s *Server) readAcks(conn *peer.Conn) error {
-	var buffer [8]byte
+	var buffer [ackSize]byte
 	for {
 		kind, body, err := conn.ReceiveInto(buffer[:])
 		if err != nil {
@@ -125,8 +125,9 @@ func (s *Server) readAcks(conn *peer.Conn) error {
 		if kind != kindAck || len(body) != len(buffer) {
 			return conn.Unexpected(kind)
 		}
+		total, readAt := binary.LittleEndian.Uint64(body), time.Duration(binary.LittleEndian.Uint64(body[8:]))
 		s.mu.Lock()
-		s.window.acknowledge(time.Since(s.began), binary.LittleEndian.Uint64(body))
+		s.window.acknowledge(time.Since(s.began), total, readAt)
 		s.mu.Unlock()
 		select {
 		case s.opened <- struct{}{}:

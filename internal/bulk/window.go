@@ -28,11 +28,13 @@ const (
 )
 
 // window decides when a sender may send. It keeps as much in flight as the link holds plus a short queue, which it finds
-// from the time that acknowledgements take beyond the shortest seen. It has no I/O or clock, and is not safe for concurrent use.
+// from the time that segments take beyond the shortest seen. It has no I/O or clock, and is not safe for concurrent use.
 type window struct {
 	size float64
 	// baseTrip is the round trip of the empty link, and zero until it is known. lastTrip is the latest.
 	baseTrip, lastTrip time.Duration
+	// baseWay is the way to the receiver over the empty link, plus the unknown difference between the two clocks.
+	baseWay time.Duration
 
 	sent, acknowledged uint64
 	inFlight           []segment
@@ -87,8 +89,8 @@ func (w *window) send(now time.Duration, size int) {
 	w.nextSend = max(w.nextSend, now-paceSlack) + time.Duration(float64(w.baseTrip)*float64(size)/w.size)
 }
 
-// acknowledge says that the receiver has read total bytes.
-func (w *window) acknowledge(now time.Duration, total uint64) {
+// acknowledge says that the receiver had read total bytes at readAt, by its own clock.
+func (w *window) acknowledge(now time.Duration, total uint64, readAt time.Duration) {
 	var latest segment
 	for len(w.inFlight) > 0 && w.inFlight[0].end <= total {
 		latest, w.inFlight = w.inFlight[0], w.inFlight[1:]
@@ -104,7 +106,11 @@ func (w *window) acknowledge(now time.Duration, total uint64) {
 	if w.baseTrip == 0 || w.lastTrip < w.baseTrip {
 		w.baseTrip = w.lastTrip
 	}
-	delay := w.lastTrip - w.baseTrip
+	// Only the queue on the way out is this sender's. The one on the way back is often full, since a node that passes
+	// bulk on sends and receives at once. The round trip bounds the result, so clocks that drift do no harm.
+	way := readAt - latest.sentAt
+	delay := min(max(way-w.baseWay, 0), w.lastTrip-w.baseTrip)
+	w.baseWay = way - delay
 	if delay <= w.target() {
 		w.lateSince, w.starvedSince = 0, 0
 	}
@@ -114,7 +120,7 @@ func (w *window) acknowledge(now time.Duration, total uint64) {
 		growth := w.boost * float64(w.target()-delay) / float64(w.lastTrip)
 		w.size = min(w.size+float64(arrived)*min(growth, 1), maxWindow)
 	default:
-		w.shrink(now, latest)
+		w.shrink(now, latest, delay)
 	}
 	w.roundCalm = w.roundCalm && delay <= w.target()/2
 	if w.acknowledged >= w.roundEnd {
@@ -127,14 +133,14 @@ func (w *window) acknowledge(now time.Duration, total uint64) {
 
 // shrink sets the window to what would have met the target when a late segment was sent. A delay that is over in a
 // moment is more likely a busy processor than a queue.
-func (w *window) shrink(now time.Duration, late segment) {
+func (w *window) shrink(now time.Duration, late segment, delay time.Duration) {
 	if w.lateSince == 0 {
 		w.lateSince = now
 	}
 	if now-w.lateSince < w.target() {
 		return
 	}
-	fitting := float64(late.inFlight) * float64(w.baseTrip+w.target()) / float64(w.lastTrip)
+	fitting := float64(late.inFlight) * float64(w.lastTrip-delay+w.target()) / float64(w.lastTrip)
 	w.size, w.boost = max(min(w.size, fitting), w.roundSize/4, minWindow), 1
 	switch {
 	case late.inFlight > 2*minWindow:

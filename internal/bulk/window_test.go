@@ -13,10 +13,15 @@ import (
 type bottleneck struct {
 	bytesPerSecond float64
 	trip           time.Duration
+	// queueBack is what the acknowledgements wait behind somebody else's data.
+	queueBack      time.Duration
 	now, busyUntil time.Duration
 	windows        []*window
 	acks           []dueAck
 }
+
+// clockOffset is how far the receivers' clocks are ahead.
+const clockOffset = time.Hour
 
 type dueAck struct {
 	at     time.Duration
@@ -29,7 +34,7 @@ func newBottleneck(megabits float64, trip time.Duration, senders int) *bottlenec
 	for range senders {
 		w := newWindow()
 		w.send(b.now, segmentOverhead)
-		w.acknowledge(b.now+trip, w.sent)
+		w.acknowledge(b.now+trip, w.sent, b.now+trip+clockOffset)
 		b.windows = append(b.windows, w)
 	}
 	b.now += trip
@@ -43,13 +48,13 @@ func (b *bottleneck) run(duration time.Duration) (used float64, queue time.Durat
 	var busy int
 	for end := b.now + duration; b.now < end; b.now += step {
 		for ; len(b.acks) > 0 && b.acks[0].at <= b.now; b.acks = b.acks[1:] {
-			b.acks[0].window.acknowledge(b.now, b.acks[0].total)
+			b.acks[0].window.acknowledge(b.now, b.acks[0].total, b.now-b.queueBack+clockOffset)
 		}
 		for _, w := range b.windows {
 			for size, _ := w.room(b.now); size > 0; size, _ = w.room(b.now) {
 				w.send(b.now, size)
 				b.busyUntil = max(b.busyUntil, b.now) + time.Duration(float64(size)/b.bytesPerSecond*1e9)
-				b.acks = append(b.acks, dueAck{b.busyUntil + b.trip, w, w.sent})
+				b.acks = append(b.acks, dueAck{b.busyUntil + b.trip + b.queueBack, w, w.sent})
 			}
 		}
 		if b.busyUntil > b.now {
@@ -78,10 +83,11 @@ func TestAWindowFillsTheLinkAndNotItsQueue(t *testing.T) {
 
 func TestAWindowFollowsALinkThatChanges(t *testing.T) {
 	for name, change := range map[string]func(*bottleneck){
-		"slower":  func(b *bottleneck) { b.bytesPerSecond /= 10 },
-		"faster":  func(b *bottleneck) { b.bytesPerSecond *= 10 },
-		"longer":  func(b *bottleneck) { b.trip *= 3 },
-		"shorter": func(b *bottleneck) { b.trip /= 4 },
+		"slower":             func(b *bottleneck) { b.bytesPerSecond /= 10 },
+		"faster":             func(b *bottleneck) { b.bytesPerSecond *= 10 },
+		"longer":             func(b *bottleneck) { b.trip *= 3 },
+		"busy the other way": func(b *bottleneck) { b.queueBack = 50 * time.Millisecond },
+		"shorter":            func(b *bottleneck) { b.trip /= 4 },
 	} {
 		link := newBottleneck(100, 40*time.Millisecond, 1)
 		link.run(3 * time.Second)
