@@ -42,7 +42,7 @@ type instance struct {
 
 func (n *Node) runInstance(ctx context.Context) error {
 	cfg := n.Config()
-	listeners, err := listen(cfg.Address, cfg.Role)
+	listeners, err := listen(cfg.Address, cfg.Role, n.logger)
 	defer listeners.close()
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.opts.Config, err)
@@ -89,7 +89,7 @@ var (
 )
 
 func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
-	if err := i.assembleReplicator(cfg); err != nil {
+	if err := i.assembleReplicator(cfg, listeners); err != nil {
 		return err
 	}
 	i.sql, err = sqldb.NewServer(sqldb.Options{

@@ -29,7 +29,7 @@ type replicator interface {
 	Status() status.Node
 }
 
-func (i *instance) assembleReplicator(cfg config.Node) error {
+func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) error {
 	self := status.Self{Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, Peer: cfg.Peer(), SQL: cfg.SQL(), HTTP: cfg.HTTP()}
 	var cache *diskcache.Cache
 	if dir := filepath.Join(cfg.Data, cacheName); cfg.Role != status.Primary {
@@ -37,8 +37,13 @@ func (i *instance) assembleReplicator(cfg config.Node) error {
 	} else if err := os.RemoveAll(dir); err != nil {
 		i.logger.Warn("cannot remove the cache that this node had as a follower", "error", err)
 	}
+	var siblingAddress string
+	if cfg.Role == status.Replica && listeners.peer != nil {
+		siblingAddress = cfg.Peer()
+	}
 	exchange := transfer.New(transfer.Options{
 		Credentials: i.credentials, Store: i.store, Format: serial.Format{}, Cache: cache, Dir: cfg.Data,
+		SiblingAddress: siblingAddress,
 	})
 	i.closers = append(i.closers, func() error {
 		exchange.Close()
@@ -51,10 +56,15 @@ func (i *instance) assembleReplicator(cfg config.Node) error {
 	} else {
 		err = i.assembleFollower(cfg, self, exchange, cache)
 	}
-	if err == nil && cfg.Role != status.Replica {
+	if err != nil {
+		return err
+	}
+	if cfg.Role == status.Replica {
+		replication.Share(i.peers, exchange, i.replicator)
+	} else {
 		replication.Feed(i.peers, i.store, exchange, i.replicator)
 	}
-	return err
+	return nil
 }
 
 func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *transfer.Exchange) (err error) {

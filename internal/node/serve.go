@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"sync"
 
@@ -14,7 +15,7 @@ import (
 
 type listeners struct{ peer, sql, http net.Listener }
 
-func listen(a config.Address, role status.Role) (l listeners, err error) {
+func listen(a config.Address, role status.Role, logger *slog.Logger) (l listeners, err error) {
 	open := func(key string, port int) net.Listener {
 		listener, failure := net.Listen("tcp", a.Local(port))
 		if failure != nil && err == nil {
@@ -25,6 +26,13 @@ func listen(a config.Address, role status.Role) (l listeners, err error) {
 	l.sql, l.http = open("sql_port", a.SQLPort), open("http_port", a.HTTPPort)
 	if role != status.Replica {
 		l.peer = open("peer_port", a.PeerPort)
+	} else if err == nil {
+		// A replica listens only for its siblings, and works without.
+		if listener, failure := net.Listen("tcp", a.Local(a.PeerPort)); failure == nil {
+			l.peer = listener
+		} else {
+			logger.Warn("cannot listen on peer_port, so this replica will not share big commits with others", "error", failure)
+		}
 	}
 	return l, err
 }

@@ -25,6 +25,7 @@ type Service struct {
 var (
 	Voters   = []status.Role{status.Primary}
 	Feeders  = []status.Role{status.Primary, status.Relay}
+	Replicas = []status.Role{status.Replica}
 	Everyone = []status.Role{status.Primary, status.Relay, status.Replica}
 )
 

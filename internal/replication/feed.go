@@ -26,10 +26,7 @@ const (
 
 // Feed offers st to followers on server, bulk transfers included, and shuts forgotten nodes out of all its services.
 func Feed(server *peer.Server, st *store.Store, exchange *transfer.Exchange, source Source) {
-	server.Admit = func(caller peer.Identity) error {
-		route, _ := source.Route()
-		return admit(route, caller)
-	}
+	shutOutForgotten(server, source)
 	exchange.Serve(server)
 	server.Handle(followService, func(ctx context.Context, conn *peer.Conn) error {
 		conn.Patience = followerPatience
@@ -53,6 +50,19 @@ func Feed(server *peer.Server, st *store.Store, exchange *transfer.Exchange, sou
 	clusterMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call upward[struct{}]) (status.Cluster, error) {
 		return source.Cluster(withHops(ctx, call.Hops))
 	})
+}
+
+// Share is Feed for a replica, which serves only chunks, and only to other replicas.
+func Share(server *peer.Server, exchange *transfer.Exchange, source Source) {
+	shutOutForgotten(server, source)
+	exchange.ServeSiblings(server)
+}
+
+func shutOutForgotten(server *peer.Server, source Source) {
+	server.Admit = func(caller peer.Identity) error {
+		route, _ := source.Route()
+		return admit(route, caller)
+	}
 }
 
 func admit(route protocol.Route, caller peer.Identity) error {

@@ -48,6 +48,8 @@ type Shipment struct {
 	cargo.Notice
 	x     *Exchange
 	spool *spool
+	// openedAt is when this node first heard of it.
+	openedAt time.Time
 	// life ends when the shipment is dropped.
 	life context.Context
 	drop context.CancelFunc
@@ -62,6 +64,8 @@ type Shipment struct {
 	landedAt time.Time
 	// unloading is nil on a node that only passes the shipment on.
 	unloading *unloading
+	// referring is set while a referrer runs.
+	referring bool
 }
 
 // open returns a held shipment, and whether it is new. The caller holds the lock.
@@ -71,7 +75,7 @@ func (x *Exchange) open(notice cargo.Notice) (s *Shipment, isNew bool) {
 		s.holds++
 		return s, false
 	}
-	s = &Shipment{Notice: notice, x: x, spool: newSpool(x.opts.Dir), holds: 1}
+	s = &Shipment{Notice: notice, x: x, spool: newSpool(x.opts.Dir), openedAt: time.Now(), holds: 1}
 	s.life, s.drop = context.WithCancel(x.life)
 	context.AfterFunc(s.life, s.spool.close)
 	d.shipments[notice.ID] = s

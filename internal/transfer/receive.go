@@ -87,22 +87,32 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err 
 		return nil
 	}
 	_, c, leave := source.begin(s.ID)
-	if err := sendValue(s.life, source, kindWant, want{s.Notice, s.landedPosition(), s.spool.extent().size}); err != nil {
+	if err := s.ask(s.life, source); err != nil {
 		leave()
 		return err
 	}
-	select {
-	case <-s.spool.ended:
-	case <-c.frames:
-		err = errGone
-	case <-rerouted:
-		err = errRerouted
-	case <-source.life.Done():
-		err = source.failure()
+	detour := &detour{Shipment: s, upstream: source, stop: func() {}}
+	for err == nil && !isClosed(s.spool.ended) {
+		select {
+		case <-s.spool.ended:
+		case f := <-c.frames:
+			var to referral
+			if to, err = referralIn(f); err == nil {
+				detour.follow(to)
+			}
+		case <-rerouted:
+			err = errRerouted
+		case <-source.life.Done():
+			err = source.failure()
+		}
 	}
+	detour.stop()
 	source.answered(leave)
 	now := s.spool.extent()
-	if now.failure != nil || !now.ended {
+	if detour.taken {
+		_ = source.send(s.x.life, kindReached, s.reached())
+	}
+	if now.failure != nil || !now.ended || detour.taken {
 		_ = source.send(s.x.life, kindDrop, appendNumbers(nil, s.ID)) // without the session there is nothing to stop
 	}
 	if now.ended {
@@ -111,25 +121,38 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err 
 	return err
 }
 
-// takePart gives a frame of a shipment to its spool. It ignores those of a shipment that is not wanted here.
-func (x *Exchange) takePart(kind peer.Kind, body []byte) error {
+func (s *Shipment) ask(ctx context.Context, source *session) error {
+	return sendValue(ctx, source, kindWant, want{s.Notice, s.landedPosition(), s.spool.extent().size})
+}
+
+// referralIn reads what a source says of a shipment that it does not send.
+func referralIn(f frame) (referral, error) {
+	if f.kind != kindRefer {
+		return referral{}, errGone
+	}
+	return peer.Decode[referral](f.body[idSize:])
+}
+
+// takePart gives a part to its spool. It ignores those of a shipment that is not wanted here.
+func (s *session) takePart(body []byte) error {
 	const header = 16
 	if len(body) < header {
 		return fmt.Errorf("part of a shipment: %w", codec.ErrMalformed)
 	}
 	r := codec.NewReader(body)
-	s, offset := x.depot.find(r.Uint64()), int64(r.Uint64())
-	switch {
-	case s == nil:
-	case kind == kindPart:
-		if s.fillsGap.Load() {
-			x.progress.add(uint64(len(body)))
-		}
-		return s.spool.take(offset, body[header:])
-	case offset == s.spool.extent().size:
-		s.spool.end(nil)
+	shipment, offset := s.x.depot.find(r.Uint64()), int64(r.Uint64())
+	if shipment == nil {
+		return nil
 	}
-	return nil
+	if s.toSibling {
+		if err := shipment.spool.authenticate(offset, body[header:]); err != nil {
+			return err
+		}
+	}
+	if shipment.fillsGap.Load() {
+		s.x.progress.add(uint64(len(body)))
+	}
+	return shipment.spool.take(offset, body[header:])
 }
 
 // watch has the best source push its shipments as they begin, which saves a round trip at every hop.
@@ -150,7 +173,12 @@ func (x *Exchange) watch() {
 func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
 	source := x.session(sources.addresses[0], bulkService)
 	x.session(sources.addresses[0], urgentService) // so that the first cold read need not wait for a handshake
-	_ = sendValue(ctx, source, kindWatch, x.store.Keeps())
+	keeps, address := x.store.Keeps(), x.opts.SiblingAddress
+	if keeps.Partial {
+		address = ""
+	}
+	_ = source.send(ctx, kindShare, []byte(address))
+	_ = sendValue(ctx, source, kindWatch, keeps)
 	select {
 	case <-sources.replaced:
 		_ = sendValue(ctx, source, kindWatch, ledger.Selection{Partial: true})

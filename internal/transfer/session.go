@@ -39,6 +39,8 @@ type sessionKey struct{ address, service string }
 type session struct {
 	x       *Exchange
 	address string
+	// toSibling marks a server that is not trusted.
+	toSibling bool
 	// life ends, with the cause, when the connection does.
 	life   context.Context
 	end    context.CancelCauseFunc
@@ -79,6 +81,7 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 		return s
 	}
 	s := &session{x: x, address: address, outbox: make(chan frame, outboxSize), calls: map[uint64]*call{}}
+	s.toSibling = service.Name == siblingService.Name
 	s.life, s.end = context.WithCancelCause(x.life)
 	s.watchdog = time.AfterFunc(idlePatience, s.checkSilence)
 	if x.sessions.open == nil {
@@ -107,7 +110,7 @@ func (s *session) run(service peer.Service) error {
 
 func (s *session) dial(ctx context.Context, service peer.Service) (carrier, error) {
 	const limit = maxPart + frameSize
-	if service.Name == bulkService.Name {
+	if service.Name != urgentService.Name {
 		link, err := bulk.Dial(ctx, s.x.opts.Credentials, s.address, service, idlePatience)
 		if err == nil {
 			link.Limit, link.Heard = limit, s.heard
@@ -122,7 +125,11 @@ func (s *session) dial(ctx context.Context, service peer.Service) (carrier, erro
 }
 
 func (s *session) write(ctx context.Context, conn carrier) error {
-	for pings := time.Tick(idlePatience / 4); ; {
+	pings := time.Tick(idlePatience / 4)
+	if s.toSibling {
+		pings = nil // chains change, so a connection that is no longer used must end
+	}
+	for {
 		next := frame{kind: kindAlive}
 		select {
 		case next = <-s.outbox:
@@ -150,9 +157,9 @@ func (s *session) read(ctx context.Context, conn carrier) error {
 		case kindAlive:
 		case kindNotice:
 			err = s.takeNotice(ctx, body)
-		case kindPart, kindShipped:
-			err = s.x.takePart(kind, body)
-		case kindChunks, kindDone, kindGone:
+		case kindPart:
+			err = s.takePart(body)
+		case kindChunks, kindDone, kindGone, kindRefer:
 			s.deliver(ctx, frame{kind, body})
 			buffer = nil
 		default:
@@ -165,6 +172,9 @@ func (s *session) read(ctx context.Context, conn carrier) error {
 }
 
 func (s *session) takeNotice(ctx context.Context, body []byte) error {
+	if s.toSibling {
+		return unexpected(s.address, kindNotice)
+	}
 	notice, err := peer.Decode[cargo.Notice](body)
 	if err != nil {
 		return err
@@ -312,7 +322,6 @@ func (s *session) next(ctx context.Context, c *call, patience time.Duration) (fr
 }
 
 func (s *session) takeAnswer(f frame, asked int, take func(int, chunk.Packed) error) (done bool, err error) {
-	const idSize = 8
 	body := f.body[idSize:]
 	if f.kind != kindChunks {
 		if len(body) > 0 {

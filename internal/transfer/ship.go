@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/cargo"
@@ -19,6 +20,13 @@ func (x *Exchange) Ship(notice cargo.Notice) *Shipment {
 // Pack makes the stream of a commit. Other nodes take its first parts while the later ones are being made.
 func (s *Shipment) Pack(ctx context.Context, commit cargo.Commit) (err error) {
 	defer func() { s.spool.end(err) }()
+	key, secret, err := ed25519.GenerateKey(nil)
+	if err == nil {
+		err = s.spool.add(secret, partKey, key)
+	}
+	if err != nil {
+		return err
+	}
 	var roots []chunk.Addr
 	for _, u := range commit.Updates {
 		if !u.Target.IsZero() {
@@ -26,9 +34,12 @@ func (s *Shipment) Pack(ctx context.Context, commit cargo.Commit) (err error) {
 		}
 	}
 	for some := range slices.Chunk(roots, frameSize/chunk.AddrSize) {
-		if err := s.spool.add(partRoots, appendAddrs(nil, some)); err != nil {
+		if err := s.spool.add(secret, partRoots, appendAddrs(nil, some)); err != nil {
 			return err
 		}
 	}
-	return commit.PackParts(ctx, func(part []byte) error { return s.spool.add(partChunks, part) })
+	if err := commit.PackParts(ctx, func(body []byte) error { return s.spool.add(secret, partChunks, body) }); err != nil {
+		return err
+	}
+	return s.spool.add(secret, partEnd, nil)
 }

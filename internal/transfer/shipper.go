@@ -26,7 +26,8 @@ const (
 type shipper struct {
 	*caller
 	// more wakes run.
-	more chan struct{}
+	more    chan struct{}
+	sibling sibling
 
 	// mu comes after the depot's lock.
 	mu      sync.Mutex
@@ -34,6 +35,8 @@ type shipper struct {
 	sending map[uint64]*delivery
 	// pushed has the times at which the latest pushes ended.
 	pushed map[uint64]time.Time
+	// moved counts the bytes by which all deliveries have advanced.
+	moved int64
 }
 
 // delivery is a shipment on its way to one caller. It holds the shipment.
@@ -44,6 +47,11 @@ type delivery struct {
 	unasked, unannounced bool
 	dropped              bool
 	stopWaking           func()
+	// referral is the latest for the caller, and unreferred says that it has yet to be sent.
+	referral   referral
+	unreferred bool
+	// detoured is set while the caller takes from a sibling, and refused when it could not.
+	detoured, refused bool
 }
 
 func newShipper(c *caller) *shipper {
@@ -67,7 +75,11 @@ func (sh *shipper) push(s *Shipment) {
 	}
 }
 
+// add is called under the depot's lock and the shipper's.
 func (sh *shipper) add(d *delivery) {
+	if sh.sibling.address != "" {
+		d.startReferring()
+	}
 	sh.sending[d.ID], d.stopWaking = d, d.spool.notify(sh.more)
 	sh.owe()
 	wake(sh.more)
@@ -82,13 +94,10 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 		defer sh.mu.Unlock()
 		sh.watched = watched
 		return err
-	case kindDrop:
-		sh.mu.Lock()
-		defer sh.mu.Unlock()
-		if d := sh.sending[codec.NewReader(body).Uint64()]; d != nil {
-			d.dropped = true
-			wake(sh.more)
-		}
+	case kindShare:
+		return sh.share(string(body))
+	case kindDrop, kindReached, kindRefused:
+		sh.note(kind, codec.NewReader(body))
 		return nil
 	case kindWant:
 		request, err := peer.Decode[want](body)
@@ -101,6 +110,39 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 		return nil
 	}
 	return unexpected(sh.peer.Name, kind)
+}
+
+// share makes the caller a candidate for chains, or ends that.
+func (sh *shipper) share(address string) error {
+	if len(address) > maxAddress || address != "" && sh.peer.Role != status.Replica {
+		return fmt.Errorf("offer to share: %w", codec.ErrMalformed)
+	}
+	sh.depot.mu.Lock()
+	defer sh.depot.mu.Unlock()
+	if sh.role() != status.Replica && address != sh.sibling.address {
+		sh.sibling.address = address
+		sh.sibling.goLast()
+	}
+	return nil
+}
+
+// note takes what the caller says of one delivery.
+func (sh *shipper) note(kind peer.Kind, body *codec.Reader) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	d := sh.sending[body.Uint64()]
+	switch {
+	case d == nil:
+	case kind == kindDrop:
+		d.dropped = true
+		wake(sh.more)
+	case kind == kindRefused:
+		d.refused, d.referral = true, referral{}
+	default:
+		offset := int64(min(body.Uint64(), uint64(d.spool.extent().size)))
+		sh.moved += max(0, offset-d.offset)
+		d.offset, d.detoured = offset, true
+	}
 }
 
 // start returns false if the shipment cannot be sent.
@@ -119,9 +161,11 @@ func (sh *shipper) start(request want) bool {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if d := sh.sending[s.ID]; d != nil {
-		if d.dropped || d.offset < request.Offset {
-			d.offset, d.dropped = request.Offset, false
+		if d.dropped || d.detoured || d.offset < request.Offset {
+			d.offset, d.dropped, d.detoured = request.Offset, false, false
 		}
+		d.referral = referral{} // the caller follows none now
+		wake(sh.more)
 	} else if time.Since(sh.pushed[s.ID]) >= pushMemory {
 		sh.add(&delivery{Shipment: s, offset: request.Offset})
 		return true
@@ -174,12 +218,12 @@ func (sh *shipper) next() (best *delivery, state delivery) {
 	defer sh.mu.Unlock()
 	for _, d := range sh.sending {
 		now := d.spool.extent()
-		if !d.dropped && !d.unannounced && !now.ended && now.size <= d.offset {
-			continue
-		}
-		if d.dropped || d.unannounced || now.size <= d.offset {
+		if d.dropped || d.unannounced || d.unreferred || now.failure != nil || now.ended && now.size <= d.offset {
 			best = d
 			break
+		}
+		if d.detoured || now.size <= d.offset {
+			continue
 		}
 		if best == nil || d.goesBefore(best) {
 			best = d
@@ -187,7 +231,7 @@ func (sh *shipper) next() (best *delivery, state delivery) {
 	}
 	if best != nil {
 		state = *best
-		best.unannounced = false
+		best.unannounced, best.unreferred = false, false
 	}
 	return best, state
 }
@@ -211,6 +255,12 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 			return buffer, err
 		}
 		return buffer, sh.conn.Send(kindNotice, notice)
+	case state.unreferred:
+		to, err := cbor.Marshal(state.referral)
+		if err != nil {
+			return buffer, err
+		}
+		return buffer, sh.conn.Send(kindRefer, appendNumbers(nil, d.ID), to)
 	case now.failure == nil && state.offset < now.size:
 		if part, err := d.spool.read(state.offset, buffer); err == nil {
 			sh.advance(d, state.offset, int64(len(part)))
@@ -218,7 +268,7 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 		}
 	case now.failure == nil && state.offset == now.size:
 		sh.finish(d, state, true)
-		return buffer, sh.conn.Send(kindShipped, appendNumbers(nil, d.ID, uint64(now.size)))
+		return buffer, nil
 	}
 	sh.finish(d, state, false)
 	return buffer, sh.conn.Send(kindGone, appendNumbers(nil, d.ID))
@@ -230,6 +280,7 @@ func (sh *shipper) advance(d *delivery, from, by int64) {
 	defer sh.mu.Unlock()
 	if d.offset == from {
 		d.offset += by
+		sh.moved += by
 	}
 }
 

@@ -2,6 +2,8 @@ package transfer
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,16 +19,26 @@ import (
 
 // A shipment is a series of parts, with the same bytes and offsets on every node, so any node can go on where another stopped:
 //
-//	part  checksum(8) length(4) kind(1) body
+//	part  checksum(8) length(4) kind(1) signature(64) body
 //
 // The checksum covers the rest of the part and is seeded with its offset. It only saves time: chunks are known by their hashes.
 const (
-	partHeader = 13
+	kindAt     = 12
+	partHeader = kindAt + 1 + ed25519.SignatureSize
 	maxPart    = partHeader + 2*cargo.MaxSize
 
 	partRoots  = 1 // addresses of the commit's targets
 	partChunks = 2 // a cargo
+	partKey    = 3 // the first part: the public key for the signatures
+	partEnd    = 4 // the last part, with no body
 )
+
+// part is at least a header.
+type part []byte
+
+func (p part) kind() byte        { return p[kindAt] }
+func (p part) signature() []byte { return p[kindAt+1 : partHeader] }
+func (p part) body() []byte      { return p[partHeader:] }
 
 var errBadPart = errors.New("a part of a shipment is damaged")
 
@@ -45,6 +57,7 @@ type spool struct {
 	mu   sync.Mutex
 	file *os.File
 	size int64
+	key  ed25519.PublicKey
 	// ended is closed when no more will come, and failure then says why, unless the shipment is complete.
 	ended   chan struct{}
 	failure error
@@ -55,13 +68,15 @@ type spool struct {
 func newSpool(dir string) *spool { return &spool{dir: dir, ended: make(chan struct{})} }
 
 // add makes a part of body. It is for the origin.
-func (sp *spool) add(kind byte, body []byte) error {
-	part := binary.LittleEndian.AppendUint32(make([]byte, 8, partHeader+len(body)), uint32(len(body)))
-	part = append(append(part, kind), body...)
+func (sp *spool) add(secret ed25519.PrivateKey, kind byte, body []byte) error {
+	p, digest := part(append(make([]byte, partHeader, partHeader+len(body)), body...)), sha256.Sum256(body)
+	binary.LittleEndian.PutUint32(p[8:], uint32(len(body)))
+	p[kindAt] = kind
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	binary.LittleEndian.PutUint64(part, xxh3.HashSeed(part[8:], uint64(sp.size)))
-	return sp.write(part)
+	copy(p.signature(), ed25519.Sign(secret, statement(sp.size, kind, digest)))
+	binary.LittleEndian.PutUint64(p, xxh3.HashSeed(p[8:], uint64(sp.size)))
+	return sp.write(p)
 }
 
 // take adds a part that came from another node, if it is the next one. A failure of this node's disk ends the spool.
@@ -77,7 +92,7 @@ func (sp *spool) take(offset int64, part []byte) error {
 	return nil
 }
 
-func (sp *spool) write(part []byte) (err error) {
+func (sp *spool) write(p part) (err error) {
 	if isClosed(sp.ended) {
 		return errors.Join(errors.New("the shipment has ended"), sp.failure)
 	}
@@ -85,13 +100,18 @@ func (sp *spool) write(part []byte) (err error) {
 		sp.file, err = atomicfile.Anonymous(sp.dir)
 	}
 	if err == nil {
-		_, err = sp.file.WriteAt(part, sp.size)
+		_, err = sp.file.WriteAt(p, sp.size)
 	}
 	if err != nil {
 		sp.endLocked(fmt.Errorf("keep a shipment: %w", err))
 		return sp.failure
 	}
-	sp.size += int64(len(part))
+	if sp.size == 0 && p.kind() == partKey && len(p.body()) == ed25519.PublicKeySize {
+		sp.key = slices.Clone(p.body())
+	}
+	if sp.size += int64(len(p)); p.kind() == partEnd {
+		sp.endLocked(nil)
+	}
 	sp.wakeReaders()
 	return nil
 }
@@ -160,7 +180,7 @@ func (sp *spool) await(ctx context.Context, offset int64) (extent, error) {
 }
 
 // read returns the part at an offset below the size, in buf if it fits.
-func (sp *spool) read(offset int64, buf []byte) ([]byte, error) {
+func (sp *spool) read(offset int64, buf []byte) (part, error) {
 	var header [partHeader]byte
 	if _, err := sp.file.ReadAt(header[:], offset); err != nil {
 		return nil, err
@@ -169,11 +189,11 @@ func (sp *spool) read(offset int64, buf []byte) ([]byte, error) {
 	if size > maxPart {
 		return nil, errBadPart
 	}
-	part := slices.Grow(buf[:0], size)[:size]
-	if _, err := sp.file.ReadAt(part, offset); err != nil {
+	p := slices.Grow(buf[:0], size)[:size]
+	if _, err := sp.file.ReadAt(p, offset); err != nil {
 		return nil, err
 	}
-	return part, checkPart(part, offset)
+	return p, checkPart(p, offset)
 }
 
 // close gives the space back. Reads fail from then on.

@@ -35,6 +35,8 @@ type Options struct {
 	Cache *diskcache.Cache
 	// Dir is where shipments are kept, in files without names. Empty means the system's temporary directory.
 	Dir string
+	// SiblingAddress is where a replica serves ServeSiblings. Empty means that it does not share.
+	SiblingAddress string
 }
 
 // Exchange is one node's end of all transfers, in both directions. It is safe for concurrent use.
@@ -104,11 +106,18 @@ func (x *Exchange) Serve(peers *peer.Server) {
 		conn.Patience = idlePatience
 		return x.serve(ctx, conn, conn.Peer, urgent)
 	})
-	bulk.Handle(peers, bulkService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
-		return x.serve(ctx, link, link.Peer, background)
-	})
+	bulk.Handle(peers, bulkService, idlePatience, x.serveBulk)
 	peers.Handle(snapshotService, x.serveSnapshot)
 	peers.Handle(backfillService, x.serveBackfill)
+}
+
+// ServeSiblings lets other replicas take from this one, when their upstream refers them to it.
+func (x *Exchange) ServeSiblings(peers *peer.Server) {
+	bulk.Handle(peers, siblingService, idlePatience, x.serveBulk)
+}
+
+func (x *Exchange) serveBulk(ctx context.Context, link *bulk.Server) error {
+	return x.serve(ctx, link, link.Peer, background)
 }
 
 // Received counts all bytes of data received.

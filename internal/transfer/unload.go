@@ -108,15 +108,16 @@ func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chun
 			}
 			break
 		}
-		var part []byte
-		if part, err = s.spool.read(offset, nil); err != nil {
+		var p part
+		if p, err = s.spool.read(offset, nil); err != nil {
 			break
 		}
-		offset += int64(len(part))
-		if body := part[partHeader:]; part[partHeader-1] == partRoots {
-			roots = readAddrs(roots, codec.NewReader(body))
-		} else {
-			unpackers.Go(func() error { return s.x.unpackPart(ctx, stage, body) })
+		offset += int64(len(p))
+		switch p.kind() {
+		case partRoots:
+			roots = readAddrs(roots, codec.NewReader(p.body()))
+		case partChunks:
+			unpackers.Go(func() error { return s.x.unpackPart(ctx, stage, p.body()) })
 		}
 	}
 	if failure := unpackers.Wait(); failure != nil {

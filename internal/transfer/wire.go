@@ -14,8 +14,10 @@ import (
 
 // The two services for chunks speak alike. They are two so that a query's chunks never queue behind bulk.
 var (
-	urgentService   = peer.Service{Name: "relaychain.read.1", Servers: peer.Feeders, Callers: peer.Everyone}
-	bulkService     = peer.Service{Name: "relaychain.bulk.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	urgentService = peer.Service{Name: "relaychain.read.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	bulkService   = peer.Service{Name: "relaychain.bulk.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	// A replica serves bulk to its siblings under a name of its own, so that it is never taken for an upstream.
+	siblingService  = peer.Service{Name: "relaychain.sibling.1", Servers: peer.Replicas, Callers: peer.Replicas}
 	snapshotService = peer.Service{Name: "relaychain.snapshot.1", Servers: peer.Feeders, Callers: peer.Everyone}
 	backfillService = peer.Service{Name: "relaychain.backfill.1", Servers: peer.Feeders, Callers: peer.Everyone}
 )
@@ -47,17 +49,26 @@ const (
 	kindWant                       // a want as CBOR
 	kindDrop                       // shipment(8): send no more of it
 	// From the server:
-	kindChunks  // request(8), and for each chunk its index in the request, its length and its packed bytes
-	kindDone    // request(8) and an error's text. Without one, the chunks that were not sent exist nowhere above.
-	kindNotice  // a cargo.Notice as CBOR, whose parts follow
-	kindPart    // shipment(8) offset(8) part
-	kindShipped // shipment(8) size(8)
-	kindGone    // shipment(8): the server cannot give the rest
+	kindChunks // request(8), and for each chunk its index in the request, its length and its packed bytes
+	kindDone   // request(8) and an error's text. Without one, the chunks that were not sent exist nowhere above.
+	kindNotice // a cargo.Notice as CBOR, whose parts follow
+	kindPart   // shipment(8) offset(8) part
+	kindGone   // shipment(8): the server cannot give the rest
 	// From either, with no body. A server answers it, and also sends it while it owes an answer.
 	kindAlive
+	// From a replica to its upstream:
+	kindShare   // the address at which its siblings can reach it, or nothing if they may not
+	kindReached // shipment(8) offset(8): a sibling has brought it so far. Send none of it until the next kindWant.
+	kindRefused // shipment(8): the sibling could not give it
+	// From the upstream:
+	kindRefer // shipment(8) and a referral as CBOR
 )
 
 const (
+	// idSize is that of the number of a request or a shipment, with which the server's frames begin.
+	idSize = 8
+	// maxAddress has room for any host name and port.
+	maxAddress = 300
 	// batchSize bounds the addresses in a request.
 	batchSize = 512
 	// frameSize is the size past which a sender starts a new frame of data.
@@ -100,6 +111,14 @@ type want struct {
 	// Position is that of its entry, or zero if the caller has yet to see that.
 	Position ledger.Position
 	Offset   int64
+}
+
+// referral tells a replica from whom to take the rest of a shipment.
+type referral struct {
+	// Address is a sibling's, or empty for the upstream itself.
+	Address string
+	// Hops is the length of the chain.
+	Hops int
 }
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {

@@ -1,0 +1,187 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// hopCost is the delay that each link of a chain is taken to add.
+	hopCost = 10 * time.Millisecond
+	// judgingPeriod is the time over which a link's progress is measured.
+	judgingPeriod = 400 * time.Millisecond
+	// Only a successor can show that a replica receives slowly, and the head has nobody before it to be compared with. So
+	// the head goes to the end after firstTerm, and each later one after termGrowth times as long.
+	firstTerm  = time.Second
+	termGrowth = 4
+	// leastToCome is the guess at the rest of a shipment that has only just begun.
+	leastToCome = 1 << 20
+)
+
+// fanOut is how many members take from one.
+const fanOut = 1
+
+// chain decides from whom each replica of one upstream takes one shipment. It has no I/O or clock.
+//
+// At first the upstream sends to all. Once that would take longer than passing the rest along, it sends to the head of
+// the chain alone, and each other member takes from the one before it. Either end of a slow link may be to blame, so
+// both go to the end, where they hold up nobody else.
+type chain struct {
+	members []*member
+	formed  bool
+	// judgedAt is the start of the present period, and pace what a sound link carries in one.
+	judgedAt time.Duration
+	pace     int64
+	// The head's term began at termFrom.
+	termFrom, term time.Duration
+}
+
+// member is one replica in a chain.
+type member struct {
+	*sibling
+	// The upstream keeps these two up to date.
+	headway
+	// refused says that it could not take from its source. The chain clears it.
+	refused bool
+
+	// source is nil for the upstream.
+	source *member
+	// joined and before are its headway when it joined, and at the start of the period.
+	joined, before headway
+}
+
+// headway is how far a member has come.
+type headway struct {
+	offset int64
+	// moved counts the bytes of all shipments, since one may wait behind another on a sound link.
+	moved int64
+	// detoured is set while the upstream sends it nothing.
+	detoured bool
+	complete bool
+}
+
+// add puts a replica at the end.
+func (c *chain) add(s *sibling, now headway) *member {
+	m := &member{sibling: s, headway: now, joined: now, before: now}
+	c.members = append(c.members, m)
+	return m
+}
+
+func (c *chain) remove(m *member) {
+	c.members = slices.DeleteFunc(c.members, func(other *member) bool { return other == m })
+}
+
+// update sets each member's source. now counts from the making of the chain, and spooled is what the upstream has.
+func (c *chain) update(now time.Duration, spooled extent) {
+	size := spooled.size
+	if !c.formed {
+		if c.formed = c.pays(now, spooled); !c.formed {
+			return
+		}
+		c.termFrom, c.term = now, firstTerm
+		c.beginPeriod(now)
+	}
+	judging := now-c.judgedAt >= judgingPeriod
+	if judging {
+		c.measurePace()
+	}
+	for _, m := range slices.Clone(c.members) {
+		if m.refused || judging && c.lags(m, size) {
+			c.demote(m)
+			if m.refused || m.detoured {
+				c.demote(m.source)
+			}
+		}
+		m.refused = false
+	}
+	if now-c.termFrom >= c.term {
+		c.rotate(size)
+		c.termFrom, c.term = now, c.term*termGrowth
+	}
+	if c.link() || judging {
+		c.beginPeriod(now)
+	}
+}
+
+// pays compares what a chain would save, at the rate seen so far, with the delay of its links.
+func (c *chain) pays(now time.Duration, spooled extent) bool {
+	// Sending to all can slow what the upstream receives so much that nothing is ever owed. So a shipment that has not
+	// ended is taken to be half done at most.
+	size := spooled.size
+	if !spooled.ended {
+		size += max(size, leastToCome)
+	}
+	var sent, owed, waiting float64
+	for _, m := range c.members {
+		if sent += float64(m.moved - m.joined.moved); !m.complete {
+			owed, waiting = owed+float64(size-m.offset), waiting+1
+		}
+	}
+	if sent == 0 || waiting < 2 {
+		return false
+	}
+	saved := now.Seconds() * (owed - owed/waiting) / sent
+	return saved > waiting*hopCost.Seconds()
+}
+
+func (c *chain) measurePace() {
+	c.pace -= c.pace / 4
+	for _, m := range c.members {
+		c.pace = max(c.pace, m.moved-m.before.moved)
+	}
+}
+
+// lags reports whether a member got little in a period, although its source had more for it all that time. Those that
+// the upstream sends to divide its link, so they lag only if they get nothing.
+func (c *chain) lags(m *member, size int64) bool {
+	gain := m.moved - m.before.moved
+	switch {
+	case m.complete || m.detoured != m.before.detoured:
+		return false
+	case m.detoured && m.source != nil:
+		return m.offset < m.source.before.offset && gain <= c.pace/2
+	}
+	return m.offset < size && gain == 0 && c.pace > 0 && m.source == nil
+}
+
+func (c *chain) demote(m *member) {
+	if m != nil && slices.Contains(c.members, m) {
+		m.strike()
+		c.remove(m)
+		c.members = append(c.members, m)
+	}
+}
+
+// rotate ends the term of the head, unless that keeps up with the upstream.
+func (c *chain) rotate(size int64) {
+	at := slices.IndexFunc(c.members, func(m *member) bool { return !m.isOut() })
+	if at >= 0 && size-c.members[at].offset > c.pace {
+		head := c.members[at]
+		head.goLast()
+		c.members = append(slices.Delete(c.members, at, at+1), head)
+	}
+}
+
+// link gives each member the one before it, and reports whether anything changed.
+func (c *chain) link() (changed bool) {
+	var in []*member
+	for _, m := range c.members {
+		var source *member
+		if !m.isOut() {
+			if len(in) > 0 {
+				source = in[(len(in)-1)/fanOut]
+			}
+			in = append(in, m)
+		}
+		changed = changed || source != m.source && !m.complete
+		m.source = source
+	}
+	return changed
+}
+
+func (c *chain) beginPeriod(now time.Duration) {
+	c.judgedAt = now
+	for _, m := range c.members {
+		m.before = m.headway
+	}
+}

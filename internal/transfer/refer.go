@@ -1,0 +1,130 @@
+package transfer
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	referInterval = 20 * time.Millisecond
+	// A replica with maxStrikes takes no part in chains, until it has had none for strikeMemory.
+	maxStrikes   = 3
+	strikeMemory = time.Minute
+)
+
+// sibling is what an upstream knows of a replica that shares. The depot's lock guards it.
+type sibling struct {
+	// address is where the replica listens, and empty if it does not share.
+	address string
+	// since orders new chains, which therefore use the connections that earlier ones made.
+	since time.Time
+	// strikes counts the slow links that it was an end of.
+	strikes  int
+	struckAt time.Time
+}
+
+func (s *sibling) goLast() { s.since = time.Now() }
+
+func (s *sibling) strike() {
+	if time.Since(s.struckAt) >= strikeMemory {
+		s.strikes = 0
+	}
+	s.strikes, s.struckAt = s.strikes+1, time.Now()
+	s.goLast()
+}
+
+func (s *sibling) isOut() bool {
+	return s.strikes >= maxStrikes && time.Since(s.struckAt) < strikeMemory
+}
+
+// referrer keeps the chain of one shipment, and tells its members from whom to take.
+type referrer struct {
+	*Shipment
+	chain chain
+	// seats has the members by their connections.
+	seats map[*shipper]seat
+}
+
+type seat struct {
+	*member
+	delivery *delivery
+}
+
+// startReferring is called under the depot's lock, whenever the shipment is to go to a replica that shares.
+func (s *Shipment) startReferring() {
+	if s.referring {
+		return
+	}
+	s.referring = true
+	r := &referrer{Shipment: s, seats: map[*shipper]seat{}}
+	s.x.spawn(func() {
+		for began := time.Now(); r.step(time.Since(began)) && pause(s.life, referInterval); {
+		}
+	})
+}
+
+// step returns false once all members have the shipment.
+func (r *referrer) step(now time.Duration) bool {
+	r.x.depot.mu.Lock()
+	defer r.x.depot.mu.Unlock()
+	r.seatNewcomers()
+	extent := r.spool.extent()
+	r.referring = false
+	for sh, s := range r.seats {
+		if _, connected := r.x.depot.watchers[sh]; !connected || !sh.observe(s, extent) {
+			r.chain.remove(s.member)
+			delete(r.seats, sh)
+		} else if !s.complete {
+			r.referring = true
+		}
+	}
+	r.chain.update(now, extent)
+	for sh, s := range r.seats {
+		var to referral
+		if s.source != nil {
+			to = referral{Address: s.source.address, Hops: len(r.seats)}
+		}
+		sh.refer(s.delivery, to)
+	}
+	return r.referring
+}
+
+func (r *referrer) seatNewcomers() {
+	newcomers := map[*shipper]*delivery{}
+	for sh := range r.x.depot.watchers {
+		if _, seated := r.seats[sh]; !seated && sh.sibling.address != "" {
+			sh.mu.Lock()
+			if d := sh.sending[r.ID]; d != nil {
+				newcomers[sh] = d
+			}
+			sh.mu.Unlock()
+		}
+	}
+	earlier := func(a, b *shipper) int { return a.sibling.since.Compare(b.sibling.since) }
+	for _, sh := range slices.SortedFunc(maps.Keys(newcomers), earlier) {
+		sh.mu.Lock()
+		r.seats[sh] = seat{r.chain.add(&sh.sibling, headway{moved: sh.moved}), newcomers[sh]}
+		sh.mu.Unlock()
+	}
+}
+
+// observe brings a member up to date. It returns false if the replica neither has nor wants the shipment.
+func (sh *shipper) observe(s seat, now extent) bool {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	d := s.delivery
+	s.headway = headway{offset: d.offset, moved: sh.moved, detoured: d.detoured, complete: now.ended && d.offset >= now.size}
+	s.refused, d.refused = d.refused, false
+	return s.address != "" && (s.complete || sh.sending[d.ID] == d)
+}
+
+// refer has a referral sent, unless the caller knows of it. The first part goes before, since it has the origin's key.
+func (sh *shipper) refer(d *delivery, to referral) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if d.referral.Address != to.Address && d.offset > 0 {
+		d.referral, d.unreferred = to, true
+		wake(sh.more)
+	}
+}
