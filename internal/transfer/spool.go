@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -40,7 +41,10 @@ func (p part) kind() byte        { return p[kindAt] }
 func (p part) signature() []byte { return p[kindAt+1 : partHeader] }
 func (p part) body() []byte      { return p[partHeader:] }
 
-var errBadPart = errors.New("a part of a shipment is damaged")
+var (
+	errBadPart = errors.New("a part of a shipment is damaged")
+	errEnded   = errors.New("the shipment has ended")
+)
 
 func checkPart(part []byte, offset int64) error {
 	if len(part) < partHeader || int(binary.LittleEndian.Uint32(part[8:])) != len(part)-partHeader ||
@@ -53,6 +57,9 @@ func checkPart(part []byte, offset int64) error {
 // spool is the bytes of a shipment so far, in a file. Each reader has its own offset, so a slow one costs no memory.
 type spool struct {
 	dir string
+	// appending is held while a part is made and written. It is apart from mu, so that readers do not wait for that.
+	// Changes to file and size need both.
+	appending sync.Mutex
 
 	mu   sync.Mutex
 	file *os.File
@@ -72,8 +79,8 @@ func (sp *spool) add(secret ed25519.PrivateKey, kind byte, body []byte) error {
 	p, digest := part(append(make([]byte, partHeader, partHeader+len(body)), body...)), sha256.Sum256(body)
 	binary.LittleEndian.PutUint32(p[8:], uint32(len(body)))
 	p[kindAt] = kind
-	sp.mu.Lock()
-	defer sp.mu.Unlock()
+	sp.appending.Lock()
+	defer sp.appending.Unlock()
 	copy(p.signature(), ed25519.Sign(secret, statement(sp.size, kind, digest)))
 	binary.LittleEndian.PutUint64(p, xxh3.HashSeed(p[8:], uint64(sp.size)))
 	return sp.write(p)
@@ -84,8 +91,8 @@ func (sp *spool) take(offset int64, part []byte) error {
 	if err := checkPart(part, offset); err != nil {
 		return err
 	}
-	sp.mu.Lock()
-	defer sp.mu.Unlock()
+	sp.appending.Lock()
+	defer sp.appending.Unlock()
 	if offset == sp.size {
 		_ = sp.write(part)
 	}
@@ -93,18 +100,16 @@ func (sp *spool) take(offset int64, part []byte) error {
 }
 
 func (sp *spool) write(p part) (err error) {
-	if isClosed(sp.ended) {
-		return errors.Join(errors.New("the shipment has ended"), sp.failure)
-	}
-	if sp.file == nil {
-		sp.file, err = atomicfile.Anonymous(sp.dir)
-	}
-	if err == nil {
+	if err = sp.open(); err == nil {
 		_, err = sp.file.WriteAt(p, sp.size)
 	}
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
 	if err != nil {
 		sp.endLocked(fmt.Errorf("keep a shipment: %w", err))
-		return sp.failure
+	}
+	if isClosed(sp.ended) {
+		return cmp.Or(sp.failure, errEnded)
 	}
 	if sp.size == 0 && p.kind() == partKey && len(p.body()) == ed25519.PublicKeySize {
 		sp.key = slices.Clone(p.body())
@@ -114,6 +119,19 @@ func (sp *spool) write(p part) (err error) {
 	}
 	sp.wakeReaders()
 	return nil
+}
+
+// open makes the file for the first part.
+func (sp *spool) open() (err error) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if isClosed(sp.ended) {
+		return errEnded
+	}
+	if sp.file == nil {
+		sp.file, err = atomicfile.Anonymous(sp.dir)
+	}
+	return err
 }
 
 // end says that the shipment is complete, or else why it never will be. Only the first call counts.
