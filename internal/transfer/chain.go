@@ -8,6 +8,8 @@ import (
 const (
 	// hopCost is the delay that each link of a chain is taken to add.
 	hopCost = 10 * time.Millisecond
+	// chainRate is the most bytes a second that a chain is taken to carry, since each member checks all signatures in turn.
+	chainRate = 128 << 20
 	// judgingPeriod is the time over which a link's progress is measured.
 	judgingPeriod = 400 * time.Millisecond
 	// Only a successor can show that a replica receives slowly, and the head has nobody before it to be compared with. So
@@ -103,7 +105,7 @@ func (c *chain) update(now time.Duration, spooled extent) {
 	}
 }
 
-// pays compares what a chain would save, at the rate seen so far, with the delay of its links.
+// pays reports whether a chain would end sooner, at the rate that the upstream has shown so far.
 func (c *chain) pays(now time.Duration, spooled extent) bool {
 	// Sending to all can slow what the upstream receives so much that nothing is ever owed. So a shipment that has not
 	// ended is taken to be half done at most.
@@ -120,8 +122,8 @@ func (c *chain) pays(now time.Duration, spooled extent) bool {
 	if sent == 0 || waiting < 2 {
 		return false
 	}
-	saved := now.Seconds() * (owed - owed/waiting) / sent
-	return saved > waiting*hopCost.Seconds()
+	rate := sent / now.Seconds()
+	return owed/rate > owed/waiting/min(rate, chainRate)+waiting*hopCost.Seconds()
 }
 
 func (c *chain) measurePace() {
