@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"crypto/ed25519"
 	"io"
 	"log/slog"
 	"testing"
@@ -72,7 +73,9 @@ func encoded[T any](f *testing.F, value T) []byte {
 // Whatever a caller sends, the server ends with the connection and keeps no shipment for it.
 func FuzzCallersFrames(f *testing.F) {
 	input := appendFrame(nil, kindWatch, encoded(f, ledger.Selection{}))
+	input = appendFrame(input, kindShare, []byte("address"))
 	input = appendFrame(input, kindWant, encoded(f, want{Notice: cargo.Notice{Reference: cargo.Reference{ID: fuzzedShipment}}}))
+	input = appendFrame(input, kindReached, appendNumbers(nil, fuzzedShipment, 1))
 	input = appendFrame(input, kindGet, get{id: 1, addrs: make([]chunk.Addr, 2)}.encode())
 	f.Add(appendFrame(appendFrame(input, kindDrop, appendNumbers(nil, fuzzedShipment)), kindAlive, nil))
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -91,7 +94,7 @@ func FuzzServersFrames(f *testing.F) {
 	c := chunktest.New([]byte("wanted"))
 	input := appendFrame(nil, kindNotice, encoded(f, cargo.Notice{Reference: cargo.Reference{ID: fuzzedShipment}}))
 	input = appendFrame(input, kindPart, appendNumbers(nil, fuzzedShipment, 0, 0, 0))
-	f.Add(appendFrame(input, kindShipped, appendNumbers(nil, fuzzedShipment, 0)))
+	f.Add(appendFrame(input, kindRefer, append(appendNumbers(nil, fuzzedShipment), encoded(f, referral{"sibling", 2})...)))
 	input = appendFrame(nil, kindChunks, codec.AppendBytes(append(appendNumbers(nil, 1), 0), chunk.Pack(c.Data)))
 	f.Add(appendFrame(appendFrame(input, kindDone, appendNumbers(nil, 1)), kindGone, appendNumbers(nil, 1)))
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -117,8 +120,9 @@ func FuzzParts(f *testing.F) {
 		onARelay(t, func(t *testing.T, x *Exchange) {
 			notice := cargo.Notice{Reference: cargo.Reference{ID: fuzzedShipment}}
 			shipment := x.Ship(notice)
-			for parts := codec.NewReader(input); parts.More(); {
-				require.NoError(t, shipment.spool.add(parts.Byte(), parts.Bytes()))
+			secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+			for parts := codec.NewReader(input); parts.More() && !isClosed(shipment.spool.ended); {
+				require.NoError(t, shipment.spool.add(secret, parts.Byte(), parts.Bytes()))
 			}
 			shipment.spool.end(nil)
 			if <-x.Receive(notice, "").Unloaded(); shipment.unloading.err == nil {
