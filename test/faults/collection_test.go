@@ -142,7 +142,11 @@ func TestLongQueriesOutlastTheirBranch(t *testing.T) {
 	r := start(t, chain(nil))
 	a := r.atlas(r.Node("p1"))
 	p := places{"doomed", 1, 20_000}
-	r.reach(a.load(p), r.Nodes()...)
+	// A reader on a node that is not yet whole would hold the floor, and then nothing would be pruned under it.
+	loaded := ledger.Position(a.load(p))
+	for _, n := range r.Nodes() {
+		r.awaitStatus(n, "is whole", func(s status.Node) bool { return s.Whole >= loaded })
+	}
 	orphan := a.head(p)
 
 	// On every hop, a transaction that has read one row, and a query whose answer is far too big for the socket's buffers.
