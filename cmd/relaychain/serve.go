@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -9,8 +8,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"syscall"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/relaychain/relaychain/internal/atomicfile"
 	"github.com/relaychain/relaychain/internal/config"
@@ -62,16 +59,5 @@ func tuneRuntime(settings config.Live) {
 		runtime.SetDefaultGOMAXPROCS()
 	}
 	debug.SetGCPercent(settings.HeapGrowthPercent)
-	debug.SetMemoryLimit(cmp.Or(settings.MemoryLimit.Bytes, defaultMemoryLimit()))
-}
-
-const maxDefaultMemory = 8 << 30
-
-// defaultMemoryLimit is half of the container's or the machine's memory, since the system's page cache needs the rest.
-func defaultMemoryLimit() int64 {
-	available, _ := memlimit.FromSystem()
-	if container, err := memlimit.FromCgroup(); err == nil && (container < available || available == 0) {
-		available = container
-	}
-	return int64(min(cmp.Or(available/2, maxDefaultMemory), maxDefaultMemory))
+	debug.SetMemoryLimit(settings.MemoryBytes())
 }

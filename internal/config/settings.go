@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,6 +24,7 @@ type Settings struct {
 // Live are the settings that a running node takes up when its file changes.
 type Live struct {
 	MaxStaleness      Duration   `toml:"max_staleness" comment:"Reads fail once the node cannot prove that it was current this recently."`
+	MaxStalenessCap   Duration   `toml:"max_staleness_cap" comment:"The most staleness that a connection may accept, or a read by hash. 0 is no cap."`
 	ServeWithoutProof bool       `toml:"serve_without_proof" comment:"For emergencies: answer reads while stale, with a warning."`
 	Discover          bool       `toml:"discover" comment:"Followers: borrow another relay while none of the upstreams is sound."`
 	Keep              []string   `toml:"keep" comment:"Followers: the branches and tags to hold whole, such as 'atlas/release/*'. The rest is read from upstream."`
@@ -40,7 +42,7 @@ type Live struct {
 
 // Fixed are the settings that need a restart.
 type Fixed struct {
-	CacheSize           Size     `toml:"cache_size" comment:"Memory for decoded table data. The system's page cache holds the rest."`
+	CacheSize           Size     `toml:"cache_size" comment:"Memory for decoded table data. 0 is an eighth of memory_limit."`
 	SyncInterval        Duration `toml:"sync_interval" comment:"How long an applied change may wait for the disk. It is safe at the primary meanwhile."`
 	MaxConnections      int      `toml:"max_connections" comment:"For SQL and for HTTP, each."`
 	MaxPacket           Size     `toml:"max_packet" comment:"The largest SQL statement."`
@@ -63,7 +65,6 @@ func DefaultSettings() Settings {
 			HeapGrowthPercent: 200,
 		},
 		Fixed{
-			CacheSize:           Size{16 << 20},
 			SyncInterval:        Duration{time.Second},
 			MaxConnections:      2000,
 			MaxPacket:           Size{64 << 20},
@@ -85,7 +86,8 @@ func (s Settings) check() error {
 		within("hold", s.Hold.Duration, time.Second, 3650*day),
 		within("cpus", s.CPUs, 0, 1024),
 		within("heap_growth_percent", s.HeapGrowthPercent, 10, 10_000),
-		within("cache_size", s.CacheSize.Bytes, 1<<20, 1<<44),
+		within("cache_size", cmp.Or(s.CacheSize.Bytes, leastCacheBytes), leastCacheBytes, 1<<44),
+		within("max_staleness_cap", cmp.Or(s.MaxStalenessCap, s.MaxStaleness).Duration, s.MaxStaleness.Duration, 3650*day),
 		within("sync_interval", s.SyncInterval.Duration, time.Millisecond, time.Minute),
 		within("max_connections", s.MaxConnections, 1, 1_000_000),
 		within("max_packet", s.MaxPacket.Bytes, 1<<10, 1<<30),

@@ -163,6 +163,9 @@ func (c *Cluster) grow(settings config.Overrides, members []config.Member) (conf
 			return nil, err
 		}
 		share := shareOfMachine(m.Role, len(grown.Nodes))
+		if settings["memory_limit"] == "" { // from which the node sizes its cache
+			share["cache_size"] = shareOfCache(len(grown.Nodes))
+		}
 		maps.DeleteFunc(share, func(key string, _ config.Value) bool { return settings[key] != "" })
 		m.Settings = m.Settings.Over(share)
 	}
@@ -176,13 +179,25 @@ func (c *Cluster) grow(settings config.Overrides, members []config.Member) (conf
 	return configs, nil
 }
 
+// shareOfCache divides the cache that one node would take on this machine.
+func shareOfCache(nodes int) config.Value {
+	const leastMiB = 16
+	if nodes > crowd {
+		return config.Value(fmt.Sprint(leastMiB, "MiB"))
+	}
+	return config.Value(fmt.Sprint(max(leastMiB, config.DefaultSettings().CacheBytes()>>20/int64(nodes)), "MiB"))
+}
+
+// crowd is the most nodes that share a machine without holding back.
+const crowd = 16
+
 // shareOfMachine keeps hundreds of processes from each sizing itself for the whole machine.
 func shareOfMachine(role status.Role, nodes int) config.Overrides {
 	cpus := func(least int) config.Value {
 		return config.Value(fmt.Sprint(min(runtime.NumCPU(), max(least, 8*runtime.NumCPU()/nodes))))
 	}
 	switch {
-	case nodes <= 16 || role == status.Primary:
+	case nodes <= crowd || role == status.Primary:
 		return config.Overrides{}
 	case role == status.Relay:
 		return config.Overrides{"cpus": cpus(4)}

@@ -74,10 +74,20 @@ func (g *Group) expireRounds() {
 	}
 }
 
-// Read implements repo.Node. Every read is of the latest position.
+// Read implements repo.Node. While the voter has a majority, every read is of the latest position.
 func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if need.MaxStaleness > 0 && g.isCutOff() && g.meets(need, need.MaxStaleness) {
+		return g.store.View(), nil
+	}
 	if err := g.barrier(ctx); err != nil {
-		return nil, fmt.Errorf("%w: %w", repo.ErrStale, err)
+		err = fmt.Errorf("%w: %w", repo.ErrStale, err)
+		switch {
+		case g.meets(need, need.MaxStaleness):
+			return g.store.View(), nil
+		case g.meets(need, need.MaxOutdated):
+			return repo.Outdate(g.store.View(), err), nil
+		}
+		return nil, err
 	}
 	if need.MinPosition > 0 {
 		if err := g.awaitPosition(ctx, need.MinPosition); err != nil {
@@ -85,6 +95,25 @@ func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 		}
 	}
 	return g.store.View(), nil
+}
+
+func (g *Group) isCutOff() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.current()
+}
+
+// meets reports whether the voter can answer by itself, within a bound on staleness. It applies only what a majority
+// confirmed, so it shows a true earlier state, which had all that was confirmed before its last barrier began.
+func (g *Group) meets(need repo.Need, bound time.Duration) bool {
+	if bound == 0 || need.Latest || need.MinPosition > g.store.Head().Position {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	// The monotonic clock stands still while the machine is suspended, and the wall clock may be set back.
+	age := max(time.Since(g.provenAt), time.Since(g.provenAt.Round(0)))
+	return !g.provenAt.IsZero() && age <= bound && g.refusal() == nil && g.life.Err() == nil
 }
 
 func (g *Group) awaitPosition(ctx context.Context, position ledger.Position) error {

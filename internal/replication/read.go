@@ -17,30 +17,33 @@ var _ repo.Node = (*Follower)(nil)
 // maxReadWait bounds the wait for a minimum position or for a new proof.
 const maxReadWait = 10 * time.Second
 
-// Read opens a view if the node can prove that it meets need.
-func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-	if need.Latest || need.MinPosition > 0 && need.MinPosition > f.store.Head().Position {
-		if err := f.await(ctx, need); err != nil {
-			return nil, err
-		}
-	}
+// readWithinOwnBound applies max_staleness.
+func (f *Follower) readWithinOwnBound() (repo.View, error) {
 	// The head only rises, so a view opened after the check is at least as current as the check found.
 	if f.opts.Clock() <= time.Duration(f.currentUntil.Load()) {
 		return f.view(), nil
 	}
 	node := f.Status()
-	switch {
-	case node.State == status.Ready:
+	switch node.State {
+	case status.Ready:
 		return f.view(), nil
-	case node.State == status.Unproven:
+	case status.Unproven:
 		return markUnproven(f.view()), nil
-	case node.State == status.Stopped:
-		return nil, fmt.Errorf("%w: %s", repo.ErrStale, node.Problems[0].Detail)
-	case node.Staleness < 0:
-		return nil, fmt.Errorf("%w: %s is %s, and has had no proof since it started", repo.ErrStale, node.Name, node.State)
+	default:
+		return nil, refusal(node, "max_staleness")
 	}
-	return nil, fmt.Errorf("%w: %s is stale: it was last known to be current %s ago, which is over max_staleness",
-		repo.ErrStale, node.Name, node.Staleness.Round(100*time.Millisecond))
+}
+
+// refusal says why a node does not meet a bound on staleness.
+func refusal(node status.Node, bound string) error {
+	switch {
+	case node.State == status.Stopped:
+		return fmt.Errorf("%w: %s", repo.ErrStale, node.Problems[0].Detail)
+	case node.Staleness < 0:
+		return fmt.Errorf("%w: %s is %s, and has had no proof since it started", repo.ErrStale, node.Name, node.State)
+	}
+	return fmt.Errorf("%w: %s is stale: it was last known to be current %s ago, which is over %s",
+		repo.ErrStale, node.Name, node.Staleness.Round(100*time.Millisecond), bound)
 }
 
 func (f *Follower) await(ctx context.Context, need repo.Need) error {

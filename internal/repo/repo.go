@@ -15,7 +15,7 @@ import (
 // Node is a running node of any role.
 type Node interface {
 	// Read opens a view once the node can prove that it meets need; otherwise it fails with ErrStale.
-	// On a follower that is current it takes no round trip and almost no time. On a primary every read is Latest.
+	// On a follower that is current it takes no round trip and almost no time. A primary with a majority makes it Latest.
 	Read(ctx context.Context, need Need) (View, error)
 	// NewStage starts a write. A follower returns a *ReadOnlyError.
 	NewStage() (Stage, error)
@@ -36,6 +36,10 @@ type Need struct {
 	MinPosition ledger.Position
 	// Latest asks for every change that was confirmed before the read began.
 	Latest bool
+	// MaxStaleness, unless it is zero, takes the place of the node's bound.
+	MaxStaleness time.Duration
+	// MaxOutdated, unless it is zero, accepts an Outdated view from a node that is too stale, but no staler than this.
+	MaxOutdated time.Duration
 }
 
 // View is the refs at one position. Every chunk that they reach stays readable until Release. On a follower that lacks

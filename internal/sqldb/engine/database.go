@@ -28,7 +28,7 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 	name = s.spelling(name)
 	// Most statements ask for the current database. They must work without it, or a session could not leave a deleted branch.
 	if name != s.GetCurrentDatabase() {
-		if _, err := s.open(ctx, name); err != nil {
+		if _, err := s.open(ctx, name); s.unlessOutdated(err) != nil {
 			return nil, err
 		}
 	}
@@ -155,7 +155,11 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf an
 	if err != nil {
 		return nil, false, err
 	}
-	return d.table(ctx, checkout, name)
+	t, found, err := d.table(ctx, checkout, name)
+	if !found && err == nil {
+		err = sessionOf(ctx).tx.Outdated() // the name may be that of a view at the head
+	}
+	return t, found, err
 }
 
 func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (sql.Table, bool, error) {
@@ -259,7 +263,7 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (view sql.Vie
 			return view, false, fmt.Errorf("the statement uses more than %d views; perhaps %s contains itself", maxViews, name)
 		}
 	}
-	return view, found, err
+	return view, found, sessionOf(ctx).unlessOutdated(err)
 }
 
 func (d database) AllViews(ctx *sql.Context) (views []sql.ViewDefinition, err error) {

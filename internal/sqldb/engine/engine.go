@@ -111,6 +111,9 @@ func DeclareVariables() {
 			Name: varConsistency, Scope: session, Dynamic: true,
 			Type: types.NewSystemEnumType(varConsistency, "bounded", "latest"), Default: "bounded",
 		},
+		&sql.MysqlSystemVariable{
+			Name: varMaxStaleness, Scope: session, Dynamic: true, Type: types.NewSystemStringType(varMaxStaleness), Default: "",
+		},
 	})
 	declareInnoDBVariables()
 	declareSQLMode()

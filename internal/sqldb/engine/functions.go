@@ -70,7 +70,7 @@ func (s *Session) position(ctx *sql.Context, _ []string) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return uint64(view.Head().Position), nil
+	return uint64(view.Head().Position), s.tx.Outdated()
 }
 
 func (f *function) Resolved() bool {

@@ -113,6 +113,9 @@ func (l lookupSource) Open(ctx *sql.Context, reader *table.Reader, name string, 
 	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
 		return err
 	}
+	if asOf != nil && l.s.tx.Outdated() != nil {
+		return direct.ErrDeclined
+	}
 	return l.openInCheckout(ctx, reader, name, asOf, tableName)
 }
 

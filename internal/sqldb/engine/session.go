@@ -145,12 +145,14 @@ type settings struct {
 	// minPosition is kept only here, since some clients set it before every read.
 	minPosition ledger.Position
 	latest      bool
-	traits      traits
-	completion  string
-	guards      guards
-	notes       bool
-	mode        sqlMode
-	parser      sqlparser.ParserOptions
+	// maxStaleness is zero where the node's bound applies.
+	maxStaleness time.Duration
+	traits       traits
+	completion   string
+	guards       guards
+	notes        bool
+	mode         sqlMode
+	parser       sqlparser.ParserOptions
 	// ordinary means that nothing is set which would make the engine's answer differ from the direct path's.
 	ordinary bool
 }
@@ -298,16 +300,18 @@ func (s *Session) readSettings(ctx *sql.Context) {
 	zone, _ := calendar.Zone(get("time_zone").(string))
 	s.times.SetZone(zone)
 	mode := sql.LoadSqlMode(ctx)
+	maxStaleness, _ := parseMaxStaleness(get(varMaxStaleness))
 	s.settings = settings{
-		autocommit:  autocommit,
-		traits:      traits{isolation: isolation(level), readOnly: readOnly},
-		completion:  completion,
-		guards:      guards{get("sql_safe_updates") == int8(1), selectLimit, milliseconds(executionTime)},
-		notes:       get("sql_notes") == int8(1),
-		mode:        sqlModeOf(mode),
-		minPosition: s.settings.minPosition,
-		latest:      get(varConsistency) == "latest",
-		parser:      mode.ParserOptions(),
+		maxStaleness: maxStaleness,
+		autocommit:   autocommit,
+		traits:       traits{isolation: isolation(level), readOnly: readOnly},
+		completion:   completion,
+		guards:       guards{get("sql_safe_updates") == int8(1), selectLimit, milliseconds(executionTime)},
+		notes:        get("sql_notes") == int8(1),
+		mode:         sqlModeOf(mode),
+		minPosition:  s.settings.minPosition,
+		latest:       get(varConsistency) == "latest",
+		parser:       mode.ParserOptions(),
 		ordinary: selectLimit >= noSelectLimit && executionTime == 0 && !mode.ModeEnabled(sql.NoBackslashEscapes) &&
 			s.GetCharacterSetResults() == sql.CharacterSet_utf8mb4 && get("character_set_connection") == "utf8mb4",
 	}
@@ -317,7 +321,7 @@ func (s *Session) readSettings(ctx *sql.Context) {
 func (s *Session) UseDatabase(ctx *sql.Context, db sql.Database) error {
 	if db, ours := db.(database); ours {
 		_, err := s.open(ctx, db.name)
-		return err
+		return s.unlessOutdated(err)
 	}
 	return nil
 }

@@ -102,6 +102,11 @@ func (s *Session) checkedValue(
 			value = withImpliedModes(flags)
 		}
 	}
+	if name == varMaxStaleness {
+		if _, err := parseMaxStaleness(value); err != nil {
+			return nil, err
+		}
+	}
 	old, _ := variable.Eval(ctx, row)
 	definition, _, _ := sql.SystemVariables.GetGlobal(name)
 	return value, checkSetting(ctx, definition, old, value)

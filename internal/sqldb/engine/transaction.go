@@ -56,7 +56,14 @@ func (s *Session) begin() {
 type rules struct{ s *Session }
 
 func (r rules) Need() repo.Need {
-	return repo.Need{MinPosition: max(r.s.settings.minPosition, r.s.lastWrite), Latest: r.s.settings.latest}
+	settings := &r.s.settings
+	need := repo.Need{
+		MinPosition: max(settings.minPosition, r.s.lastWrite), Latest: settings.latest, MaxStaleness: settings.maxStaleness,
+	}
+	if r.s.mayReadOutdated() {
+		need.MaxOutdated = repo.AnyAge
+	}
+	return need
 }
 
 func (r rules) MayWrite() error {
@@ -114,6 +121,7 @@ func (s *Session) endTransaction() {
 // keepTransaction lets the transaction wait for the next statement, until its maximum age.
 func (s *Session) keepTransaction() {
 	tx := s.tx
+	tx.ForgetOutdated()
 	if !tx.active() && len(tx.savepoints) == 0 {
 		s.endTransaction()
 		return

@@ -11,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
@@ -54,6 +55,9 @@ type Revision struct {
 func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 	if _, err := t.View(ctx); err != nil {
 		return Revision{}, err
+	}
+	if view, outdated := t.view.(repo.Outdated); outdated {
+		return t.resolveOutdated(ctx, view, name)
 	}
 	base, steps := splitSteps(name.Revision)
 	source, err := t.findRef(ctx, name.Database, base)
