@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
@@ -11,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/httpapi"
 	"github.com/relaychain/relaychain/internal/peer"
 	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/sqldb"
 	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
@@ -92,9 +94,10 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	if err := i.assembleReplicator(cfg, listeners); err != nil {
 		return err
 	}
+	capped := repo.CapStaleness(i.replicator, func() time.Duration { return i.config.Load().MaxStalenessCap.Duration })
 	i.sql, err = sqldb.NewServer(sqldb.Options{
-		Node: i.replicator, Listener: listeners.sql, TLS: i.clientTLS(), RequireTLS: cfg.Exposed(), Users: sqlUsers{i.users},
-		CacheBytes: cfg.CacheSize.Bytes, TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
+		Node: capped, Listener: listeners.sql, TLS: i.clientTLS(), RequireTLS: cfg.Exposed(), Users: sqlUsers{i.users},
+		CacheBytes: cfg.CacheBytes(), TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
 		Limits: sqldb.Limits{
 			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
 			MaxTransactionBytes: cfg.MaxTransactionBytes.Bytes, MaxTransactionAge: cfg.MaxTransactionAge.Duration,
