@@ -53,6 +53,7 @@ type Options struct {
 	Readers     int     `group:"Load" default:"4" help:"Connections that query each replica."`
 	Ranges      float64 `group:"Load" default:"0.1" help:"The share of queries that are ranges. The rest are points."`
 	RangeLength int64   `group:"Load" default:"20" help:"Rows in a range."`
+	Skew        float64 `group:"Load" default:"1.01" help:"The exponent of Zipf's law, above 1. The higher, the smaller the hot set."`
 	Uniform     bool    `group:"Load" help:"Pick branches and keys evenly, not by Zipf's law."`
 
 	DoltData     config.Size `group:"Dolt" default:"200MB" help:"The most data that Dolt is given."`

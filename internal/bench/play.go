@@ -55,7 +55,7 @@ func (t *trial) mixed(ctx context.Context, depth drive.Depth, happen event) erro
 func (t *trial) load() drive.Load {
 	return drive.Load{
 		Warmup: t.Warmup, Duration: t.Duration, Writers: t.Writers, Readers: t.Readers, QueryRate: t.Queries,
-		Mix: workload.Mix{Ranges: t.Ranges, RangeLength: t.RangeLength, Uniform: t.Uniform},
+		Mix: workload.Mix{Ranges: t.Ranges, RangeLength: t.RangeLength, Skew: t.Skew, Uniform: t.Uniform},
 	}
 }
 

@@ -14,9 +14,10 @@ const (
 	aheadBatch = 128
 	// maxAheadBatches bounds what all queries of a node have sent for and not yet got.
 	maxAheadBatches = 256
-	// A generation of arrivals ends at this size or age, and is dropped when the next one ends.
-	generationBytes = 32 << 20
-	generationAge   = 2 * time.Second
+	// A generation of arrivals ends at this size, and is dropped when the next one ends.
+	generationBytes = 40 << 20
+	// All are dropped once none has come for this long.
+	arrivalsIdle = 3 * time.Second
 )
 
 // arrivals has in memory what was read ahead a moment ago. So a scan works with a disk cache of any size, and the
@@ -49,27 +50,25 @@ func (a *arrivals) add(addr chunk.Addr, packed chunk.Packed) {
 		a.older, a.young, a.youngBytes = a.young, nil, 0
 	}
 	if a.timer == nil {
-		a.timer = time.AfterFunc(generationAge, a.age)
+		a.timer = time.AfterFunc(arrivalsIdle, a.drop)
 	}
+	a.timer.Reset(arrivalsIdle)
 }
 
-func (a *arrivals) age() {
+func (a *arrivals) drop() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.older, a.young, a.youngBytes = a.young, nil, 0; a.older == nil {
-		a.timer = nil
-	} else {
-		a.timer.Reset(generationAge)
-	}
+	a.older, a.young, a.youngBytes = nil, nil, 0
 }
 
 // Prefetch sends for chunks that a query will soon read. It does not wait, and nothing depends on its success.
 func (x *Exchange) Prefetch(addrs []chunk.Addr) {
 	arrivals, view := &x.nearby.arrivals, x.store.View()
 	lacking := slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
-		if x.opts.Cache.Has(addr) || arrivals.get(addr) != nil {
+		if arrivals.get(addr) != nil || x.flights.carries(addr) {
 			return true
 		}
+		// What the cache has is taken out now, since the scan itself may evict it before it gets there.
 		present, _ := view.Has(addr)
 		return present
 	})
@@ -100,6 +99,13 @@ func (x *Exchange) Prefetch(addrs []chunk.Addr) {
 			finish()
 		}
 	}
+}
+
+// carries reports whether a chunk is on its way for a query.
+func (f *flights) carries(addr chunk.Addr) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.forQueries[addr] != nil
 }
 
 // begin runs a task unless the Exchange is closed.

@@ -53,6 +53,8 @@ type Mix struct {
 	// Ranges and Indexes are shares of all queries; the rest are points.
 	Ranges, Indexes float64
 	RangeLength     int64
+	// Skew is the exponent of Zipf's law. One that is not above 1 stands for defaultSkew.
+	Skew float64
 	// Uniform makes all branches and keys equally likely, in place of Zipf's law.
 	Uniform bool
 }
@@ -72,9 +74,9 @@ type Queries struct {
 
 // Queries returns a stream that draws from r.
 func (p *Plan) Queries(mix Mix, r *rand.Rand) *Queries {
-	s := &Queries{plan: p, mix: mix, rand: r, branches: newZipf(r, int64(p.Branches))}
+	s := &Queries{plan: p, mix: mix, rand: r, branches: newZipf(r, mix.Skew, int64(p.Branches))}
 	for _, table := range mapdata.Tables() {
-		s.keys = append(s.keys, newZipf(r, p.Rows(table)))
+		s.keys = append(s.keys, newZipf(r, mix.Skew, p.Rows(table)))
 	}
 	return s
 }
@@ -103,12 +105,19 @@ func (s *Queries) draw(z zipf) int64 {
 	return z.rank()
 }
 
-// zipf draws from [0, n), rank k about 1/(k+1) as often as rank 0.
+// zipf draws from [0, n), rank k 1/(k+1)^skew as often as rank 0.
 type zipf struct {
 	source *rand.Zipf
 	n      int64
 }
 
-func newZipf(r *rand.Rand, n int64) zipf { return zipf{rand.NewZipf(r, 1.01, 1, uint64(n-1)), n} }
+const defaultSkew = 1.01
+
+func newZipf(r *rand.Rand, skew float64, n int64) zipf {
+	if skew <= 1 {
+		skew = defaultSkew
+	}
+	return zipf{rand.NewZipf(r, skew, 1, uint64(n-1)), n}
+}
 
 func (z zipf) rank() int64 { return int64(z.source.Uint64()) }

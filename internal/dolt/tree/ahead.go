@@ -14,11 +14,14 @@ import (
 const (
 	firstWindow = 4
 	// LongWindow is where a scan that is sure to go on may begin.
-	LongWindow = 256
+	LongWindow = 512
 	// maxWindow is about twice what a link of 1 Gbit/s and 80 ms holds.
 	maxWindow    = 8192
 	windowGrowth = 4
 	aheadTime    = 600 * time.Millisecond
+	paceTime     = 100 * time.Millisecond
+	// The whole window is sent for again this often, in case some of it was lost, or dropped while the scan paused.
+	recheckTime = time.Second
 	// Inner nodes are sent for this many times as far ahead as the level below, so they are here when that needs them.
 	innerLead = 6
 )
@@ -37,7 +40,14 @@ type Ahead struct {
 	start   uint64
 	asked   []uint64
 	perLeaf uint64
-	began   time.Time
+	// The pace is measured from the earlier of two marks, which are at least paceTime apart.
+	earlier, later mark
+	checked        time.Time
+}
+
+type mark struct {
+	place uint64
+	at    time.Time
 }
 
 // ReadAhead returns the read-ahead of a scan that goes on from c, and makes it c's own. It is nil if all is on this node.
@@ -72,11 +82,15 @@ func (a *Ahead) Reach(ctx context.Context, ordinal uint64) error {
 		place = total - 1 - ordinal
 	}
 	if a.asked == nil {
-		a.start, a.began, a.asked = place, time.Now(), make([]uint64, a.root.level)
+		a.start, a.asked = place, make([]uint64, a.root.level)
+		a.earlier = mark{place, time.Now()}
+		a.later = a.earlier
 	}
-	read := float64((place - min(a.start, place)) / a.perLeaf)
-	growth := min(windowGrowth, float64(aheadTime)/float64(time.Since(a.began)+1))
-	window := min(max(uint64(read*growth), a.Least), maxWindow) * a.perLeaf
+	if time.Since(a.checked) >= recheckTime {
+		clear(a.asked)
+		a.checked = time.Now()
+	}
+	window := a.window(place)
 	if a.asked[0] >= min(total, place+window-window/8) {
 		return nil
 	}
@@ -97,12 +111,24 @@ func (a *Ahead) Reach(ctx context.Context, ordinal uint64) error {
 	return nil
 }
 
-// Until is the ordinal up to which a forward scan has been sent for.
-func (a *Ahead) Until() uint64 {
+// window is how many entries past place should be on their way.
+func (a *Ahead) window(place uint64) uint64 {
+	now := time.Now()
+	if now.Sub(a.later.at) >= paceTime {
+		a.earlier, a.later = a.later, mark{place, now}
+	}
+	paced := (place - min(a.earlier.place, place)) * uint64(aheadTime) / uint64(max(now.Sub(a.earlier.at), paceTime))
+	grown := (place - min(a.start, place)) * windowGrowth
+	return min(max(min(paced, grown), a.Least*a.perLeaf), maxWindow*a.perLeaf)
+}
+
+// Stride is how many entries a forward scan may read from ordinal on before it calls Reach again. If it read all that
+// was sent for, the link would then stand idle for a round trip.
+func (a *Ahead) Stride(ordinal uint64) uint64 {
 	if a == nil || a.asked == nil {
 		return math.MaxUint64
 	}
-	return a.asked[0]
+	return (a.asked[0] - min(ordinal, a.asked[0])) / 8
 }
 
 // list appends the nodes of a level that have the places from up to to, and are under n, which begins at base.

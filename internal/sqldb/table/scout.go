@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/tree"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/spare"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -158,9 +159,9 @@ func (p *pieces) readAhead(ctx *sql.Context, first uint64) error {
 
 // sentFor is how many pieces of a size lie within what was sent for. A round that went further would wait for each leaf.
 func (p *pieces) sentFor(entries uint64) int {
-	until := p.ahead.Until()
-	if p.scouted > 0 {
-		until = min(until, p.scouted)
+	stride := p.ahead.Stride(p.next)
+	if p.scouted > p.next {
+		stride = min(stride, p.scouted-p.next)
 	}
-	return int(min(max((until-min(p.next, until))/entries, 1), maxRound))
+	return int(min(max(stride/entries, uint64(spare.Ways())), maxRound))
 }
