@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -46,6 +47,7 @@ type Conn struct {
 	header   [headerSize]byte
 	unwatch  func() bool
 	refusals []error
+	received atomic.Uint64
 
 	sending sync.Mutex
 	writer  *bufio.Writer
@@ -99,6 +101,9 @@ func (c *Conn) Send(kind Kind, parts ...[]byte) error {
 	}
 	return c.Flush()
 }
+
+// Received counts the bytes that have been read, those of an unfinished frame included.
+func (c *Conn) Received() uint64 { return c.received.Load() }
 
 // Receive returns the next frame in memory of its own. The error that a peer's handler ended with is a *RemoteError.
 func (c *Conn) Receive() (Kind, []byte, error) { return c.ReceiveInto(nil) }
@@ -166,7 +171,9 @@ func (p patient) Read(b []byte) (int, error) {
 	if err := p.stream.SetDeadline(time.Now().Add(p.Patience)); err != nil {
 		return 0, err
 	}
-	return p.stream.Read(b)
+	n, err := p.stream.Read(b)
+	p.received.Add(uint64(n))
+	return n, err
 }
 
 func (p patient) Write(b []byte) (written int, err error) {

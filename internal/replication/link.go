@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/peer"
@@ -32,8 +31,6 @@ type link struct {
 	address string
 	stop    context.CancelFunc
 	outbox  chan outgoing
-	// heard counts the frames of the present connection.
-	heard atomic.Uint64
 }
 
 type outgoing struct {
@@ -129,14 +126,13 @@ func (l *link) dial(ctx context.Context) (*peer.Conn, error) {
 // converse returns when the connection ends, with its successor if one was made.
 func (l *link) converse(ctx context.Context, conn *peer.Conn) (successor *peer.Conn, err error) {
 	conn.Patience = followerPatience
-	l.heard.Store(0)
 	talking, hangUp := context.WithCancel(ctx)
 	context.AfterFunc(talking, conn.Close)
 	var helpers sync.WaitGroup
 	var replacement *peer.Conn
 	helpers.Go(func() {
 		defer hangUp()
-		replacement = l.replaceIfSilent(ctx, talking)
+		replacement = l.replaceIfSilent(ctx, talking, conn)
 	})
 	err = l.talk(talking, conn, &helpers, hangUp)
 	hangUp()
@@ -145,7 +141,8 @@ func (l *link) converse(ctx context.Context, conn *peer.Conn) (successor *peer.C
 }
 
 // replaceIfSilent returns a new connection once the present one is silent and that is not, or nil when talking ends.
-func (l *link) replaceIfSilent(ctx, talking context.Context) *peer.Conn {
+// It counts bytes, since one record may take longer than redialAfter.
+func (l *link) replaceIfSilent(ctx, talking context.Context, present *peer.Conn) *peer.Conn {
 	for heard, silence := uint64(0), time.Duration(0); ; {
 		const interval = redialAfter / 5
 		select {
@@ -153,14 +150,14 @@ func (l *link) replaceIfSilent(ctx, talking context.Context) *peer.Conn {
 		case <-talking.Done():
 			return nil
 		}
-		if now := l.heard.Load(); now != heard {
+		if now := present.Received(); now != heard {
 			heard, silence = now, 0
 		} else if silence += interval; silence >= redialAfter {
 			// The new connection must outlive talking, but an attempt that hangs must not.
 			dialling, giveUp := context.WithCancel(ctx)
 			keep := context.AfterFunc(talking, giveUp)
 			conn, err := l.dial(dialling)
-			if keep() && err == nil && l.heard.Load() == heard {
+			if keep() && err == nil && present.Received() == heard {
 				return conn
 			}
 			giveUp()
@@ -182,7 +179,6 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 		if err != nil {
 			return err
 		}
-		l.heard.Add(1)
 		l.f.received.Add(uint64(len(body)))
 		if err := l.handle(ctx, conn, kind, body); err != nil {
 			return err
