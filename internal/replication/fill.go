@@ -90,7 +90,7 @@ func (f *Follower) awaitGap(ctx context.Context) bool {
 // fill makes the store whole at the position that it shows now.
 func (f *Follower) fill(ctx context.Context) error {
 	route, _ := f.Route()
-	defer f.pins.hold(f.neededToFill(route.Rules.Floor))()
+	defer f.fillPins.hold(f.neededToFill(route.Rules.Floor))()
 	gap, err := f.store.Gap(route.Rules.Floor)
 	if err != nil {
 		return err

@@ -52,8 +52,9 @@ type Follower struct {
 	store    *store.Store
 	transfer *transfer.Exchange
 	received atomic.Uint64
-	pins     pins
-	warmer   *warmer
+	// pins are those of views, and fillPins those of the filling of a gap.
+	pins, fillPins pins
+	warmer         *warmer
 	// localReads and remoteReads count the chunks that views have read while the store lacked data.
 	localReads, remoteReads atomic.Uint64
 	// fillFailure is why the gap cannot be filled, if the cause is on this node.
@@ -68,6 +69,8 @@ type Follower struct {
 
 	mu   sync.Mutex
 	core *protocol.Follower
+	// copied is the progress that the core was last told of.
+	copied uint64
 	// running is the context of Run, and nil outside it. Goroutines start only within it, and count in tasks.
 	running context.Context
 	fail    context.CancelCauseFunc

@@ -23,10 +23,19 @@ func (h host) Send(address string, m protocol.Up) {
 	}
 }
 
-func (h host) Copied() uint64 { return h.f.transfer.Copied() }
+// Copied stands still while a view needs an earlier position than any copy. Copies renew the hold, and a forgotten
+// transaction would otherwise keep the floor down for ever.
+func (h host) Copied() uint64 {
+	if needed := h.neededWithoutViews(); h.f.pins.lowest(needed) == needed {
+		h.f.copied = h.f.transfer.Copied()
+	}
+	return h.f.copied
+}
 
 // Needed reads the durable position first. A view that is pinned after that is at least as late.
-func (h host) Needed() ledger.Position { return h.f.pins.lowest(h.Durable().Position) }
+func (h host) Needed() ledger.Position { return h.f.pins.lowest(h.neededWithoutViews()) }
+
+func (h host) neededWithoutViews() ledger.Position { return h.f.fillPins.lowest(h.Durable().Position) }
 
 func (h host) Describe(node *status.Node) {
 	stats := h.f.store.Stats()

@@ -108,7 +108,7 @@ func (p *primary) propose(chunks []chunk.Chunk, shipped *cargo.Reference, update
 	record := store.Record{Entry: entry}
 	if shipped != nil {
 		record.Cargo = cargo.Refer(nil, *shipped)
-	} else if !w.chance(0.05) { // else all its chunks must be loaded by hash
+	} else if !w.chance(w.Bare) {
 		record.Cargo, _, err = cargotest.Commit(view, proposal.Updates, chunks).Pack(ctx)
 		w.must(err, "the primary", "pack a cargo")
 	}

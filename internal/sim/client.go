@@ -16,6 +16,9 @@ func (p *process) readAtRandom() {
 	if w.chance(0.5) {
 		p.readLatest()
 	}
+	if p.borrows() {
+		w.see("upstream borrowed")
+	}
 	if w.hushed {
 		return
 	}

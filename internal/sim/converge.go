@@ -55,14 +55,41 @@ func (w *world) await(what string, patience time.Duration, holds func() bool) {
 	}
 }
 
-// stragglers describes the running nodes that are not ready, whole and at the floor.
+// stragglers describes the running nodes that are not ready, whole, at the floor and on their own upstreams.
 func (w *world) stragglers() (nodes []string) {
 	for _, n := range w.nodes {
-		if p := n.process; p != nil && (!n.isCurrent() || p.floor() != w.primary.roster.Rules.Floor) {
+		if p := n.process; p != nil && (!n.isCurrent() || p.borrows() || p.floor() != w.primary.roster.Rules.Floor) {
 			nodes = append(nodes, fmt.Sprintf("%+v", p.follower.Status()))
 		}
 	}
 	return nodes
+}
+
+func (p *process) borrows() bool {
+	return slices.ContainsFunc(p.follower.Status().Upstreams, func(u status.Upstream) bool { return u.Borrowed })
+}
+
+func (p *process) followed() string {
+	for _, u := range p.follower.Status().Upstreams {
+		if u.Following {
+			return u.Address
+		}
+	}
+	return ""
+}
+
+// runSteadily runs the world, in which a node may only move to an upstream that it lists earlier than its present one.
+func (w *world) runSteadily(d time.Duration) {
+	ranks := map[*node]int{}
+	for end := w.now + d; w.now < end; w.runFor(time.Second) {
+		for _, n := range w.nodes {
+			rank := slices.Index(n.Upstreams, n.process.followed())
+			if earlier, known := ranks[n]; rank < 0 || known && rank > earlier || n.process.borrows() {
+				w.fail("%s has left its upstream for no reason: %+v", n.Name, n.process.follower.Status())
+			}
+			ranks[n] = rank
+		}
+	}
 }
 
 // isCurrent reports whether the node answers at the primary's head, and has all that it keeps.
@@ -110,7 +137,7 @@ func (w *world) checkQuiet() {
 	for _, l := range w.network.wires {
 		l.messages, l.records = 0, 0
 	}
-	w.runFor(quiet)
+	w.runSteadily(quiet)
 	// Each node's asks and answers cross every link above it, and relays pass reports on at each tick.
 	asks := 2 * len(w.nodes) * int(quiet/min(w.MaxStaleness/5, 2*time.Second)+1)
 	limit := int(quiet.Seconds())*heartbeatsPerSecond + int(quiet/protocol.TickInterval) + asks

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +24,8 @@ type outgoing struct {
 	waiting bool
 	// lastArrival keeps the frames in order.
 	lastArrival time.Duration
+	// trickledAt is when the latest frame that went in pieces is complete.
+	trickledAt time.Duration
 }
 
 func (s *socket) serves(name string) bool {
@@ -61,7 +64,7 @@ func (s *socket) pump() {
 			return
 		}
 		s.queue = s.queue[1:]
-		s.freeAt = max(w.now, s.way.busyUntil) + time.Duration(float64(len(frame))/s.wire.rate*float64(time.Second))
+		s.freeAt = max(w.now, s.way.busyUntil) + s.wire.timeFor(frame)
 		s.way.busyUntil = s.freeAt
 		s.carry(frame, s.freeAt+s.wire.latency+s.wire.lag)
 	}
@@ -82,6 +85,12 @@ func (s *socket) carry(frame []byte, arrival time.Duration) {
 	if !w.healed && w.chance(w.Reordering) {
 		arrival += w.upTo(300 * time.Millisecond)
 	}
+	// A doubled frame could land between the pieces of another.
+	if took := s.wire.timeFor(frame); took > time.Second && w.Duplication == 0 {
+		s.trickle(frame, arrival-took, took)
+		return
+	}
+	arrival = max(arrival, s.trickledAt)
 	s.lastArrival = max(s.lastArrival, arrival)
 	w.events.Add(arrival, deliver)
 	if w.healed || !w.chance(w.Duplication) {
@@ -91,6 +100,17 @@ func (s *socket) carry(frame []byte, arrival time.Duration) {
 		deliver = func() { s.callAgain(frame) }
 	}
 	w.events.Add(arrival+w.upTo(3*time.Second), deliver)
+}
+
+// trickle delivers a long frame in pieces, so that its receiver can tell that the link is alive.
+func (s *socket) trickle(frame []byte, from, took time.Duration) {
+	pieces := int(took/time.Second) + 1
+	for piece := range slices.Chunk(frame, len(frame)/pieces+1) {
+		from += took / time.Duration(pieces)
+		s.lastArrival = max(s.lastArrival, from)
+		s.owner.w.events.Add(s.lastArrival, func() { s.other.receive(piece) })
+	}
+	s.trickledAt = s.lastArrival
 }
 
 // callAgain repeats a request on a connection of its own, whose answer nobody hears.
@@ -133,7 +153,7 @@ func (s *socket) receive(frame []byte) {
 }
 
 func (s *socket) countRecord(frame []byte) {
-	if frame == nil || s.goesDown() || !s.serves("follow") {
+	if len(frame) < frameHeader || s.goesDown() || !s.serves("follow") {
 		return
 	}
 	if record, err := transfer.DecodeRecord(frame[frameHeader:]); err == nil {

@@ -60,6 +60,10 @@ func (w *world) wire(d dice, from, to string) *wire {
 	return w.network.wires[key]
 }
 
+func (l *wire) timeFor(frame []byte) time.Duration {
+	return time.Duration(float64(len(frame)) / l.rate * float64(time.Second))
+}
+
 func (l *wire) cut() { l.up.cut, l.down.cut = true, true }
 
 func (l *wire) mend() { l.up.cut, l.down.cut, l.garbled, l.lag = false, false, false, 0 }

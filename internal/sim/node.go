@@ -101,8 +101,9 @@ func (n *node) start() {
 	})
 	p.closers = append(p.closers, func() { _ = p.store.Close() }, p.releaseViews, cache.Close, exchange.Close)
 	p.follower = replication.NewFollower(replication.Options{
-		Settings: replication.Settings{Upstreams: n.Upstreams, MaxStaleness: w.MaxStaleness},
-		Self:     status.Self{Name: n.Name, Role: n.Role}, Credentials: p.credentials, Store: p.store, Exchange: exchange,
+		Settings:    replication.Settings{Upstreams: n.Upstreams, MaxStaleness: w.MaxStaleness, Discover: w.Discover},
+		Self:        status.Self{Name: n.Name, Role: n.Role, Peer: n.Name},
+		Credentials: p.credentials, Store: p.store, Exchange: exchange,
 		Cache: cache, Format: chunktest.Format{}, Place: fmt.Sprint(n.Name, n.place), Logger: silent, Clock: p.clock,
 	})
 	if n.Role != status.Replica {

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/protocol/roster"
 	"github.com/relaychain/relaychain/internal/status"
 	"github.com/relaychain/relaychain/internal/store"
@@ -24,6 +27,7 @@ type primary struct {
 	offset time.Duration
 	// staging lists the shipments that wait for their entries.
 	staging []cargo.Notice
+	feeders []protocol.Feeder
 
 	truth truth
 	holds holdWatch
@@ -64,6 +68,20 @@ func (p *primary) publishRoutes() {
 	}
 }
 
+// listFeeders keeps the last leader's list until every relay has had time to report.
+func (p *primary) listFeeders() {
+	relays, known := p.tracker.Relays(p.clock())
+	if !known {
+		return
+	}
+	slices.SortFunc(relays, func(a, b protocol.Feeder) int { return strings.Compare(a.Name, b.Name) })
+	p.feeders = nil
+	for _, v := range p.voters {
+		p.feeders = append(p.feeders, protocol.Feeder{Name: v.name, Address: v.name, Role: status.Primary})
+	}
+	p.feeders = append(p.feeders, relays...)
+}
+
 // depose loses all that the leader had heard and not committed.
 func (p *primary) depose() {
 	p.tracker = nil
@@ -84,6 +102,7 @@ func (p *primary) progress() {
 		return
 	}
 	defer p.publishRoutes()
+	p.listFeeders()
 	if names := p.tracker.Duplicates(p.clock()); len(names) > 0 {
 		p.w.fail("the leader takes %v for duplicates", names)
 	}

@@ -64,6 +64,13 @@ func (w *world) create(name string, shape chunktest.Shape) chunk.Addr {
 	return commit.Root
 }
 
+// createUnshipped makes a branch whose chunks must be loaded by hash.
+func (w *world) createUnshipped(name string, shape chunktest.Shape) chunk.Addr {
+	commit := w.graph.Tree(shape)
+	w.primary.propose(commit.Chunks, &cargo.Reference{ID: 1<<63 | w.Uint64()}, w.primary.move(name, commit.Root))
+	return commit.Root
+}
+
 func (w *world) delete(name string) { w.primary.set(name, chunktest.Commit{}) }
 
 // churnFor makes a change and has every hop collect, every few seconds.
@@ -118,6 +125,19 @@ func TestATransactionPastTheHoldGetsARetryableError(t *testing.T) {
 	result := script(t, []Placement{relay("relay", "voter0"), caching(replica("reader", "relay"))}, func(w *world) {
 		tx, _ := w.beginOnDoomed()
 		w.churnFor(hold + 30*time.Second)
+		w.finish(tx)
+	})
+	require.Equal(t, 1, result.Seen["chunks pruned past a hold"])
+}
+
+func TestFillingOtherGapsDoesNotProlongATransactionsHold(t *testing.T) {
+	reader := replica("reader", "voter0")
+	reader.Keeps = only("main")
+	result := script(t, []Placement{reader}, func(w *world) {
+		tx, _ := w.beginOnDoomed()
+		for end := w.now + hold + 30*time.Second; w.now < end; w.churnFor(5 * time.Second) {
+			w.createUnshipped("main", shape)
+		}
 		w.finish(tx)
 	})
 	require.Equal(t, 1, result.Seen["chunks pruned past a hold"])
@@ -263,17 +283,14 @@ func TestKeepChangesUnderATransaction(t *testing.T) {
 }
 
 func TestASlowFirstCopyKeepsItsHold(t *testing.T) {
-	for _, way := range []string{"as a shipment", "by hash"} {
+	for way, create := range map[string]func(*world, string, chunktest.Shape) chunk.Addr{
+		"as a shipment": (*world).create, "by hash": (*world).createUnshipped,
+	} {
 		t.Run(way, func(t *testing.T) {
 			result := script(t, []Placement{relay("relay", "voter0"), replica("fresh", "relay")}, func(w *world) {
 				n := w.last()
 				n.wipe()
-				if large := (chunktest.Shape{Depth: 2, Fanout: 100, LeafSize: 600}); way == "by hash" {
-					commit := w.graph.Tree(large)
-					w.primary.propose(commit.Chunks, &cargo.Reference{ID: 1 << 63}, w.primary.move("doomed", commit.Root))
-				} else {
-					w.create("doomed", large)
-				}
+				create(w, "doomed", chunktest.Shape{Depth: 2, Fanout: 100, LeafSize: 600})
 				w.Limits.Hold = 30 * time.Second
 				w.nodes[0].wires[0].rate = 10 << 20
 				w.awaitCurrent(w.nodes[0])

@@ -39,8 +39,10 @@ type Scenario struct {
 	Loss, Duplication, Reordering float64
 	// Rate is that of the slowest link, in bytes a second. Others are up to a hundred times as fast.
 	Rate int
-	// Shipping is the share of changes whose chunks go ahead of the entry.
-	Shipping float64
+	// Shipping is the share of changes whose chunks go ahead of the entry, and Bare that of entries which bring none.
+	Shipping, Bare float64
+	// Discover lets followers borrow upstreams.
+	Discover bool
 }
 
 // Placement is a follower. Its name is also its address, and the voters are voter0, voter1 and so on.
@@ -61,7 +63,7 @@ func Random(seed uint64) Scenario {
 		Duration: seconds(120, 400), Limits: roster.Limits{Hold: seconds(5, 120), MinHistory: seconds(1, 20)},
 		MaxStaleness: seconds(2, 40), ChangeGap: seconds(2, 20) / 10, FaultGap: seconds(2, 15), CollectGap: seconds(3, 30),
 		LongestFault: seconds(10, 150), Loss: share(), Duplication: share(), Reordering: share(),
-		Rate: 50_000 << r.IntN(6), Shipping: 0.1,
+		Rate: 50_000 << r.IntN(6), Shipping: 0.1, Bare: 0.05, Discover: r.IntN(2) == 0,
 	}
 }
 

@@ -50,7 +50,7 @@ func TestRandomClustersKeepEveryPromise(t *testing.T) {
 		"resync", "first copy", "log filled in", "hold ran out", "chunks fetched by hash", "chunks collected", "log pruned",
 		"entry dropped", "cycle named", "restored", "join refused", "latest read", "read refused", "gap filled",
 		"read through", "shipment landed", "shipment rolled back", "frame garbled",
-		"cached file spoilt", "killed while filling in",
+		"cached file spoilt", "killed while filling in", "upstream borrowed",
 	} {
 		assert.Positive(t, seen[rare], "no seed reached: %s", rare)
 	}
@@ -75,7 +75,8 @@ func TestManyReplicas(t *testing.T) {
 		Seed: *firstSeed, Voters: 3, Relays: 8, Replicas: 100, Duration: 20 * time.Second,
 		Limits: roster.Limits{Hold: 8 * time.Second, MinHistory: 2 * time.Second}, MaxStaleness: 30 * time.Second,
 		ChangeGap: time.Second, FaultGap: 200 * time.Millisecond, CollectGap: 30 * time.Second, LongestFault: 15 * time.Second,
-		Loss: 0.01, Duplication: 0.01, Reordering: 0.01, Rate: 10 << 20, Shipping: 0.1,
+		Loss: 0.01, Duplication: 0.01, Reordering: 0.01,
+		Rate: 10 << 20, Discover: true, Shipping: 0.1, Bare: 0.05,
 	}
 	if *long {
 		scenario.Relays, scenario.Replicas = 40, 1000
@@ -96,7 +97,8 @@ func TestDaysPass(t *testing.T) {
 		Seed: *firstSeed, Voters: 3, Relays: 3, Replicas: 4, Duration: 4 * day,
 		Limits: roster.Limits{Hold: day / 2, MinHistory: day / 24}, MaxStaleness: 30 * time.Second,
 		ChangeGap: day / 1000, FaultGap: day / 12, CollectGap: day / 100, LongestFault: 2 * day,
-		Loss: 0.001, Duplication: 0.001, Reordering: 0.001, Rate: 1 << 20, Shipping: 0.02,
+		Loss: 0.001, Duplication: 0.001, Reordering: 0.001,
+		Rate: 1 << 20, Shipping: 0.02, Bare: 0.05,
 	})
 	require.NoError(t, err)
 	t.Logf("%d steps: %v", result.Steps, result.Seen)

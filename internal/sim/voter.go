@@ -48,7 +48,7 @@ func (v *voter) stop() {
 }
 
 func (v *voter) publishRoute() {
-	route := protocol.Route{Rules: v.roster.Rules, Staging: v.staging}
+	route := protocol.Route{Rules: v.roster.Rules, Staging: v.staging, Feeders: v.feeders}
 	if v.tracker != nil {
 		route.Path, route.Claims = []string{v.name}, v.tracker.Claims(v.clock())
 	}

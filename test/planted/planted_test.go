@@ -94,7 +94,7 @@ var bugs = []struct {
 }
 
 var (
-	unpinned    = edit{"replication/host.go", "h.f.pins.lowest(h.Durable().Position)", "h.Durable().Position"}
+	unpinned    = edit{"replication/host.go", "h.f.pins.lowest(h.neededWithoutViews())", "h.neededWithoutViews()"}
 	noPassingUp = edit{"transfer/serve.go", "addresses[:min(len(addresses), 1)], hops < maxHops", "nil, false"}
 )
 

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/chunk/chunktest"
+)
+
+func TestARecordMayTakeLongerThanASilentLinkIsBorne(t *testing.T) {
+	script(t, []Placement{replica("replica", "voter0")}, func(w *world) {
+		n := w.last()
+		n.wires[0].rate = 8_000
+		w.primary.set("main", w.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 10, LeafSize: 32 << 10}))
+		w.await("the record has come", 2*time.Minute, func() bool { return n.process.store.Head().Position == 1 })
+		n.wires[0].rate = 1 << 20
+	})
+}
+
+func TestAReplicaBorrowsWhileItsRelayIsAwayAndThenReturns(t *testing.T) {
+	for name, fault := range map[string]func(relay *node){
+		"killed":  func(relay *node) { relay.crash(true) },
+		"paused":  (*node).pause,
+		"cut off": func(relay *node) { relay.w.isolate(relay) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := []Placement{relay("own", "voter0"), relay("other", "voter0"), caching(replica("reader", "own"))}
+			script(t, nodes, func(w *world) {
+				w.Discover = true
+				w.last().crash(false)
+				w.last().start()
+				w.churnFor(15 * time.Second)
+				tx, _ := w.beginOnDoomed()
+				fault(w.nodes[0])
+				w.churnFor(time.Minute)
+				w.awaitCurrent(w.last())
+				w.requireReads(tx)
+			})
+		})
+	}
+}
+
+// isolate cuts a node from all those above it.
+func (w *world) isolate(n *node) {
+	for _, l := range n.wires {
+		l.cut()
+	}
+}
