@@ -81,8 +81,26 @@ func (p *process) noteProgress() {
 }
 
 func (p *process) countEntry(position ledger.Position) {
-	if position != p.store.Head().Position+1 {
+	head := p.store.Head().Position
+	if position != head+1 {
 		p.w.see("entry dropped")
+	}
+	if position == head {
+		p.after(0, func() { p.checkLoggedOnce(position) })
+	}
+}
+
+// checkLoggedOnce finds a repeat of the latest entry, which would leave the head where it was.
+func (p *process) checkLoggedOnce(position ledger.Position) {
+	if position <= p.store.Oldest() {
+		return
+	}
+	records, err := p.store.Records(position-1, 1<<20)
+	p.w.must(err, p.Name, "read its log")
+	for i, record := range records {
+		if want := position + ledger.Position(i); record.Entry.Position != want {
+			p.w.fail("%s applied entry %d at position %d", p.Name, record.Entry.Position, want-1)
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/relaychain/relaychain/internal/chunk/chunktest"
 )
 
@@ -45,4 +47,25 @@ func (w *world) isolate(n *node) {
 	for _, l := range n.wires {
 		l.cut()
 	}
+}
+
+func TestAnEntryThatComesTwiceIsAppliedOnce(t *testing.T) {
+	result := script(t, []Placement{replica("replica", "voter0")}, func(w *world) {
+		w.Duplication = 1
+		w.churnFor(time.Minute)
+	})
+	require.Positive(t, result.Seen["entry dropped"])
+}
+
+func TestASourceThatSendsBadChunksCostsOnlyTime(t *testing.T) {
+	nodes := []Placement{relay("relay", "voter0"), replica("whole", "relay"), caching(replica("reader", "relay"))}
+	result := script(t, nodes, func(w *world) {
+		for _, l := range w.network.wires {
+			l.garbled = true
+		}
+		w.createUnshipped("main", chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 1000})
+		w.awaitCurrent(w.nodes...)
+		w.finish(w.last().process.begin())
+	})
+	require.Positive(t, result.Seen["frame garbled"])
 }

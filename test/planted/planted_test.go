@@ -46,7 +46,7 @@ var bugs = []struct {
 	{"apply a duplicate", []edit{
 		{"protocol/follower.go", "return e.Position == head.Position+1 &&", "return e.Position <= head.Position+1 &&"},
 		{"ledger/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
-	}, random, "TestNemesis"},
+	}, "TestAnEntryThatComesTwice", "TestNemesis"},
 	{"answer before the first proof", []edit{
 		{"protocol/freshness.go", "f.Settled != 0 && now-f.CurrentAt <= bound", "f.Settled == 0 || now-f.CurrentAt <= bound"},
 	}, random, "TestAFollowerRecoversByItself"},
@@ -90,7 +90,7 @@ var bugs = []struct {
 	}, "TestASpoiltShipment/undisturbed_and_rolled_back", ""},
 	{"trust a source", []edit{
 		{"transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)", "chunk.Chunk{Addr: l.addrs[i], Data: l.data}, nil"},
-	}, "TestASpoiltShipment/corrupted", ""},
+	}, "TestASourceThatSendsBadChunks", ""},
 }
 
 var (
