@@ -79,6 +79,7 @@ func (f *Follower) borrow() {
 	if anySound {
 		state.neededSince = f.now
 	}
+	f.avoidBorrowedRoutes()
 	f.dropBorrowed(listedSound)
 	overdue := f.now - max(state.neededSince, f.began) - f.patience()
 	if !anySound && f.config.Settings.Discover && f.outlived == nil && overdue >= 0 {
@@ -99,6 +100,26 @@ func (f *Follower) patience() time.Duration {
 		}
 	}
 	return patience
+}
+
+// avoidBorrowedRoutes has a relay prefer a listed upstream whose route has no borrowed link. A relay that followed one of
+// its own followers would otherwise be no use to it, and that one would borrow for ever.
+func (f *Follower) avoidBorrowedRoutes() {
+	if f.config.Self.Role != status.Relay || f.jobs[Snapshot].running {
+		return
+	}
+	direct := slices.IndexFunc(f.upstreams, func(u *upstream) bool {
+		return !u.borrowed && !u.offer.Route.Borrowed && f.isSound(u) && f.useOf(u) == forEverything &&
+			f.now >= u.shunnedUntil && f.now-u.behindAt >= steadyFor
+	})
+	for _, u := range f.upstreams {
+		if direct >= 0 && u.offer.Route.Borrowed {
+			u.behindAt = f.now // so that it is not returned to
+			if u == f.following.upstream {
+				f.follow(f.upstreams[direct])
+			}
+		}
+	}
 }
 
 // dropBorrowed lets go of those that failed their trial, and of all spare ones once the node has settled.

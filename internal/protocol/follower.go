@@ -202,6 +202,7 @@ func (f *Follower) Route() Route {
 	route := Route{Writers: f.writers, Rules: f.rules, Feeders: f.borrowing.feeders, Lagging: f.isLagging()}
 	if u := f.wayUp(); u != nil && f.mayCopy() {
 		route.Path = append(slices.Clip(u.offer.Route.Path), f.config.Self.Name)
+		route.Borrowed = u.borrowed || u.offer.Route.Borrowed
 		route.Claims, route.Staging = u.offer.Route.Claims, u.offer.Route.Staging
 	}
 	return route

@@ -31,6 +31,8 @@ type Route struct {
 	Feeders []Feeder `cbor:",omitempty"`
 	// Lagging says that changes reach the sender late.
 	Lagging bool `cbor:",omitempty"`
+	// Borrowed says that some link of Path is.
+	Borrowed bool `cbor:",omitempty"`
 	// Staging lists the shipments that wait for their entries, oldest first.
 	Staging []cargo.Notice
 }

@@ -92,14 +92,12 @@ func (p *process) countEntry(position ledger.Position) {
 
 // checkLoggedOnce finds a repeat of the latest entry, which would leave the head where it was.
 func (p *process) checkLoggedOnce(position ledger.Position) {
-	if position <= p.store.Oldest() {
-		return
-	}
-	records, err := p.store.Records(position-1, 1<<20)
+	after := max(p.store.Oldest(), position-min(position, 2))
+	records, err := p.store.Records(after, 1<<20)
 	p.w.must(err, p.Name, "read its log")
 	for i, record := range records {
-		if want := position + ledger.Position(i); record.Entry.Position != want {
-			p.w.fail("%s applied entry %d at position %d", p.Name, record.Entry.Position, want-1)
+		if at := after + ledger.Position(i); record.Entry.Position != at+1 {
+			p.w.fail("%s has logged entry %d after position %d", p.Name, record.Entry.Position, at)
 		}
 	}
 }

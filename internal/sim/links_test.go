@@ -69,3 +69,19 @@ func TestASourceThatSendsBadChunksCostsOnlyTime(t *testing.T) {
 	})
 	require.Positive(t, result.Seen["frame garbled"])
 }
+
+func TestARelayThatBorrowsGetsItsOwnUpstreamBack(t *testing.T) {
+	// The upper relay prefers the lower one, which has a way of its own to the primary only while it borrows.
+	script(t, []Placement{relay("upper", "lower", "voter0"), relay("lower", "upper")}, func(w *world) {
+		w.Discover = true
+		lower := w.last()
+		lower.crash(false)
+		lower.start()
+		w.churnFor(15 * time.Second)
+		w.nodes[0].crash(false)
+		w.churnFor(15 * time.Second)
+		if !lower.process.borrows() {
+			w.fail("the lower relay has not borrowed")
+		}
+	})
+}
