@@ -81,24 +81,8 @@ func (p *process) noteProgress() {
 }
 
 func (p *process) countEntry(position ledger.Position) {
-	head := p.store.Head().Position
-	if position != head+1 {
+	if position != p.store.Head().Position+1 {
 		p.w.see("entry dropped")
-	}
-	if position == head {
-		p.after(0, func() { p.checkLoggedOnce(position) })
-	}
-}
-
-// checkLoggedOnce finds a repeat of the latest entry, which would leave the head where it was.
-func (p *process) checkLoggedOnce(position ledger.Position) {
-	after := max(p.store.Oldest(), position-min(position, 2))
-	records, err := p.store.Records(after, 1<<20)
-	p.w.must(err, p.Name, "read its log")
-	for i, record := range records {
-		if at := after + ledger.Position(i); record.Entry.Position != at+1 {
-			p.w.fail("%s has logged entry %d after position %d", p.Name, record.Entry.Position, at)
-		}
 	}
 }
 
@@ -143,6 +127,10 @@ func (w *world) checkStore(name string, st *store.Store, role status.Role) {
 	view := st.View()
 	defer view.Release()
 	targets := w.checkRefs(name, view, st.Keeps())
+	// An entry that is applied twice in a row leaves the head and the refs as they were, but not their count.
+	if count, want := st.Stats().Refs, len(w.primary.truth.prefixes[view.Head().Position].refs); count != uint64(want) {
+		w.fail("%s counts %d refs at position %d, and has %d", name, count, view.Head().Position, want)
+	}
 	if st.HasGap() {
 		return
 	}

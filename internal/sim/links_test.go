@@ -52,7 +52,10 @@ func (w *world) isolate(n *node) {
 func TestAnEntryThatComesTwiceIsAppliedOnce(t *testing.T) {
 	result := script(t, []Placement{replica("replica", "voter0")}, func(w *world) {
 		w.Duplication = 1
-		w.churnFor(time.Minute)
+		for range 50 {
+			w.primary.set("main", w.graph.Tree(shape))
+			w.runFor(w.upTo(time.Second))
+		}
 	})
 	require.Positive(t, result.Seen["entry dropped"])
 }
