@@ -11,16 +11,27 @@ import (
 // maxHelpers is for one call. More would seldom shorten it, as each takes some microseconds to wake.
 const maxHelpers = 3
 
+// maxBulkHelpers is for a call whose pieces each take milliseconds or more.
+const maxBulkHelpers = 11
+
 // helpers counts those of all calls, since they share the process's cores.
 var helpers atomic.Int64
 
 // Ways is the most goroutines that one call of Each uses.
 func Ways() int { return min(runtime.GOMAXPROCS(0), 1+maxHelpers) }
 
+// BulkWays is the most goroutines that one call of EachInBulk uses.
+func BulkWays() int { return min(runtime.GOMAXPROCS(0), 1+maxBulkHelpers) }
+
 // Each calls do for 0 to n-1, in any order and perhaps several at once, and returns one of its errors or panics.
 // The caller works too, and waits only for calls that have begun: where no core is free it does all of them itself.
-func Each(n int, do func(i int) error) error {
-	j := &job{n: int64(n), do: do}
+func Each(n int, do func(i int) error) error { return each(n, maxHelpers, do) }
+
+// EachInBulk is Each on more cores, for calls that take long.
+func EachInBulk(n int, do func(i int) error) error { return each(n, maxBulkHelpers, do) }
+
+func each(n int, mostHelpers int64, do func(i int) error) error {
+	j := &job{n: int64(n), mostHelpers: mostHelpers, do: do}
 	j.unfinished.Add(n)
 	j.recruit()
 	for j.next() {
@@ -39,13 +50,13 @@ type job struct {
 	taken      atomic.Int64
 	unfinished sync.WaitGroup
 	failure    atomic.Pointer[error]
-	// recruited is how many helpers the caller has started.
-	recruited int64
+	// recruited is how many helpers the caller has started, up to mostHelpers.
+	recruited, mostHelpers int64
 }
 
 // recruit starts helpers, as far as there are cores and calls left for them.
 func (j *job) recruit() {
-	for ; j.recruited < min(j.n-j.taken.Load()-1, maxHelpers); j.recruited++ {
+	for ; j.recruited < min(j.n-j.taken.Load()-1, j.mostHelpers); j.recruited++ {
 		if helpers.Add(1) >= int64(runtime.GOMAXPROCS(0)) {
 			helpers.Add(-1)
 			return

@@ -58,25 +58,6 @@ func sameEntries(oldLayout *layout.Layout, old *layout.Index, l *layout.Layout, 
 	})
 }
 
-func (t *Table) buildIndex(ctx *sql.Context, table *contents, index *layout.Index) (edits.Map, error) {
-	rowsOnly := *table
-	rowsOnly.maps = make([]edits.Map, 1+len(table.layout.Indexes))
-	rowsOnly.maps[0] = table.maps[0]
-	w := t.root.newWriter(t.name, &rowsOnly)
-	defer w.abandon()
-	ix := w.indexes[slices.Index(table.layout.Indexes, index)]
-	err := t.eachRow(ctx, func(row layout.Row) error {
-		if err := w.prepare(ctx, ix, layout.Row{}, row); err != nil {
-			return err
-		}
-		return ix.apply(ctx)
-	})
-	if err != nil {
-		return edits.Map{}, err
-	}
-	return ix.Finish()
-}
-
 // CreateIndex implements sql.IndexAlterableTable.
 func (t *Table) CreateIndex(ctx *sql.Context, wanted sql.IndexDef) error {
 	return t.alter(ctx, func(d *layout.Definition) error {

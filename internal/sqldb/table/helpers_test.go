@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/sqldb/compat"
+	"github.com/relaychain/relaychain/internal/sqldb/table/edits"
 )
 
 func TestMain(m *testing.M) {
@@ -31,8 +32,10 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	chunks := dolttest.NewMemory()
+	files := &edits.Files{Dir: t.TempDir()}
+	t.Cleanup(files.Close)
 	return &fixture{TB: t, chunks: chunks, store: Store{
-		Cache: NewCache(32 << 20), Chunks: chunks, Counters: counters{},
+		Cache: NewCache(32 << 20), Chunks: chunks, Counters: counters{}, Files: files,
 		Writable: func() (chunk.ReadWriter, error) { return chunks, nil },
 	}}
 }

@@ -35,8 +35,10 @@ type Store struct {
 	Counters Counters
 	// ReadMode may change between statements. If it is nil, all reads are SnapshotReads.
 	ReadMode *ReadMode
-	// EditMemory is how many bytes of edits to one index wait in memory before they go into its tree.
+	// EditMemory is how many bytes of edits to one index wait in memory before they go into its tree or to Files.
 	EditMemory int
+	// Files must stay open for as long as the Root is used. It may be nil if Writable is.
+	Files *edits.Files
 }
 
 // Root is a transaction's private working copy of one root value. It is not safe for concurrent use.
@@ -66,6 +68,7 @@ func Open(ctx context.Context, store Store, addr chunk.Addr) (*Root, error) {
 		store.EditMemory = DefaultEditMemory
 	}
 	r := &Root{store: store, storage: edits.Storage{Source: tree.Source{Chunks: store.Chunks, Cache: store.Cache.nodes}}}
+	r.storage.Files = store.Files
 	base, err := store.Cache.root(ctx, r.storage.Source, addr)
 	if err != nil {
 		return nil, err

@@ -233,13 +233,17 @@ func (ix *indexWriter) apply(ctx *sql.Context) error {
 	return ix.Put(ctx, ix.after, noValue())
 }
 
-// duplicate returns the error that REPLACE and upserts act on, which carries the row that is in the way.
 func (w *writer) duplicate(ctx *sql.Context, index *layout.Index, rival layout.Row) error {
-	values, err := w.coder.Decode(ctx, rival)
+	return errDuplicate(ctx, w.coder, w.table.layout, index, rival)
+}
+
+// errDuplicate is the error that REPLACE and upserts act on, which carries the row that is in the way.
+func errDuplicate(ctx *sql.Context, coder *layout.Coder, l *layout.Layout, index *layout.Index, rival layout.Row) error {
+	values, err := coder.Decode(ctx, rival)
 	if err != nil {
 		return err
 	}
-	return sql.NewUniqueKeyErr(describeKey(ctx, w.table.layout, index.Declared, values), index.Primary, values)
+	return sql.NewUniqueKeyErr(describeKey(ctx, l, index.Declared, values), index.Primary, values)
 }
 
 func describeKey(ctx *sql.Context, l *layout.Layout, columns []int, values sql.Row) string {

@@ -19,6 +19,8 @@ type batch struct {
 	entries []entry
 	// unsorted is false while the sort keys rise strictly.
 	unsorted bool
+	// scattered remembers, after a sort, that the edits did not come in order.
+	scattered bool
 }
 
 type entry struct {
@@ -47,6 +49,11 @@ func (b *batch) endsBefore(sortKey []byte) bool {
 
 func (b *batch) add(sortKey []byte, edit tree.Edit) {
 	b.unsorted = !b.endsBefore(sortKey)
+	b.addLast(sortKey, edit)
+}
+
+// addLast is add for an edit that is known to sort after the others.
+func (b *batch) addLast(sortKey []byte, edit tree.Edit) {
 	b.data = withRoom(b.data, len(sortKey)+len(edit.Key)+len(edit.Value))
 	b.entries = append(withRoom(b.entries, 1), entry{
 		at: uint32(len(b.data)), sortSize: uint32(len(sortKey)),
@@ -77,9 +84,7 @@ func (b *batch) sort() {
 	}
 	shared := b.sharedPrefix()
 	for i, e := range b.entries {
-		var head [8]byte
-		copy(head[:], b.sortKey(e)[shared:])
-		b.entries[i].head = binary.BigEndian.Uint64(head[:])
+		b.entries[i].head = headOf(b.sortKey(e)[shared:])
 	}
 	byKey := func(x, y entry) int {
 		if x.head != y.head {
@@ -87,9 +92,24 @@ func (b *batch) sort() {
 		}
 		return bytes.Compare(b.sortKey(x), b.sortKey(y))
 	}
-	slices.SortFunc(b.entries, func(x, y entry) int { return cmp.Or(byKey(x, y), cmp.Compare(y.at, x.at)) })
+	slices.SortFunc(b.entries, func(x, y entry) int {
+		if order := byKey(x, y); order != 0 {
+			return order
+		}
+		return cmp.Compare(y.at, x.at)
+	})
 	b.entries = slices.CompactFunc(b.entries, func(x, y entry) bool { return byKey(x, y) == 0 })
-	b.unsorted = false
+	b.unsorted, b.scattered = false, true
+}
+
+// headOf orders as the first eight bytes of a sort key do.
+func headOf(sortKey []byte) uint64 {
+	if len(sortKey) >= 8 {
+		return binary.BigEndian.Uint64(sortKey)
+	}
+	var head [8]byte
+	copy(head[:], sortKey)
+	return binary.BigEndian.Uint64(head[:])
 }
 
 func (b *batch) sharedPrefix() int {
@@ -102,10 +122,14 @@ func (b *batch) sharedPrefix() int {
 	return len(prefix)
 }
 
+// search returns the position of the first edit at or after sortKey, in a sorted batch.
+func (b *batch) search(sortKey []byte) int {
+	return sort.Search(len(b.entries), func(i int) bool { return bytes.Compare(b.sortKey(b.entries[i]), sortKey) >= 0 })
+}
+
 // find looks in a sorted batch for the edit that decides whether a key with this prefix exists: a put, if there is one.
 func (b *batch) find(prefix []byte) (edit tree.Edit, found bool) {
-	first := sort.Search(len(b.entries), func(i int) bool { return bytes.Compare(b.sortKey(b.entries[i]), prefix) >= 0 })
-	for _, e := range b.entries[first:] {
+	for _, e := range b.entries[b.search(prefix):] {
 		if !bytes.HasPrefix(b.sortKey(e), prefix) {
 			break
 		}
@@ -119,8 +143,9 @@ func (b *batch) find(prefix []byte) (edit tree.Edit, found bool) {
 // merge joins two sorted batches into a new one.
 func merge(older, newer *batch) *batch {
 	merged := &batch{
-		data:    make([]byte, 0, len(older.data)+len(newer.data)),
-		entries: make([]entry, 0, len(older.entries)+len(newer.entries)),
+		data:      make([]byte, 0, len(older.data)+len(newer.data)),
+		entries:   make([]entry, 0, len(older.entries)+len(newer.entries)),
+		scattered: older.scattered || newer.scattered || !older.endsBefore(newer.sortKey(newer.entries[0])),
 	}
 	rest := older.entries
 	for _, e := range newer.entries {
@@ -129,13 +154,13 @@ func merge(older, newer *batch) *batch {
 			if order > 0 {
 				break
 			} else if order < 0 {
-				merged.add(older.sortKey(rest[0]), older.edit(rest[0]))
+				merged.addLast(older.sortKey(rest[0]), older.edit(rest[0]))
 			}
 		}
-		merged.add(newer.sortKey(e), newer.edit(e))
+		merged.addLast(newer.sortKey(e), newer.edit(e))
 	}
 	for _, e := range rest {
-		merged.add(older.sortKey(e), older.edit(e))
+		merged.addLast(older.sortKey(e), older.edit(e))
 	}
 	return merged
 }

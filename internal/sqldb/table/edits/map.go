@@ -1,5 +1,6 @@
 // Package edits holds back the changes to a tree, so that they reach it sorted and in large batches: a transaction
 // then rewrites each node about once, however many statements it has and in whatever order their keys come.
+// Scattered edits that outgrow memory wait in temporary files, as in an external merge sort.
 package edits
 
 import (
@@ -18,6 +19,8 @@ type Storage struct {
 	Source tree.Source
 	// Out is nil until something is to be written.
 	Out chunk.ReadWriter
+	// Files takes the edits that outgrow memory.
+	Files *Files
 }
 
 // ReadBlob implements layout.Blobs.
@@ -36,8 +39,8 @@ type Map struct {
 	// The tree's root is known as a node, or as the address of a stored one, or both.
 	root *tree.Node
 	addr chunk.Addr
-	// runs are sorted, oldest first, and each is at least twice the size of the next.
-	runs []*batch
+	// Between statements, each of the runs in memory is at least twice the size of the next.
+	pending
 }
 
 // FromRoot returns the map whose root was embedded in another message.
@@ -46,13 +49,8 @@ func FromRoot(root *tree.Node) Map { return Map{root: root} }
 // FromAddr returns the map whose root is stored at addr.
 func FromAddr(addr chunk.Addr) Map { return Map{addr: addr} }
 
-// Pending is how many bytes of edits the map holds in memory.
-func (m Map) Pending() (size int) {
-	for _, run := range m.runs {
-		size += run.size()
-	}
-	return size
-}
+// Pending is how many bytes of memory the map's edits take. It is zero only if the tree has them all.
+func (m Map) Pending() int { return m.memory() }
 
 // Tree opens the tree, which lacks any pending edits.
 func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
@@ -62,51 +60,71 @@ func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (t
 	return storage.Source.Load(ctx, index.TreeLayout(storage), m.addr)
 }
 
-// Settle returns the same entries with no pending edits.
+// Settle returns the same entries with no pending edits. It cuts many edits into parts, applies each to the old tree on
+// a spare core, and splices the results.
 func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) (Map, error) {
-	return m.settle(ctx, storage, index, spare.Ways())
-}
-
-// settle works in at most so many parts at once.
-func (m Map) settle(ctx context.Context, storage *Storage, index *layout.Index, ways int) (Map, error) {
-	if len(m.runs) == 0 {
+	const worthAPart, worthABulkPart = 128, 8192
+	if m.isEmpty() {
 		return m, nil
 	}
-	all := m.runs[len(m.runs)-1]
-	for _, older := range slices.Backward(m.runs[:len(m.runs)-1]) {
-		all = merge(older, all)
-	}
-	before, err := m.Tree(ctx, storage, index)
+	old, err := m.Tree(ctx, storage, index)
 	if err != nil {
 		return Map{}, err
 	}
-	after, err := apply(ctx, storage.Out, before, all, ways)
-	return Map{root: after.Root}, err
-}
-
-// apply cuts many edits into parts, applies each to the old tree on a spare core, and splices the results.
-func apply(ctx context.Context, out chunk.ReadWriter, old tree.Tree, edits *batch, ways int) (tree.Tree, error) {
-	const worthAPart = 128
-	count := len(edits.entries)
-	parts := make([]tree.Tree, max(min(count/worthAPart, ways), 1))
-	var seams [][]byte
-	for i := 1; i < len(parts); i++ {
-		seams = append(seams, edits.edit(edits.entries[i*count/len(parts)]).Key)
-	}
-	err := spare.Each(len(parts), func(i int) (err error) {
-		parts[i], err = old.Apply(ctx, out, func(yield func(tree.Edit, error) bool) {
-			for _, e := range edits.entries[i*count/len(parts) : (i+1)*count/len(parts)] {
-				if !yield(edits.edit(e), nil) {
-					return
-				}
-			}
-		})
+	count := m.count()
+	bounds := m.cut(max(min(count/worthAPart, spare.Ways()), min(count/worthABulkPart, spare.BulkWays())))
+	parts, seams := make([]tree.Tree, len(bounds)-1), make([][]byte, len(bounds)-1)
+	err = spare.EachInBulk(len(parts), func(i int) (err error) {
+		parts[i], seams[i], err = m.apply(ctx, old.Edit(storage.Out), bounds[i], bounds[i+1])
 		return err
 	})
 	if err != nil {
-		return tree.Tree{}, err
+		return Map{}, err
 	}
-	return tree.Splice(ctx, out, parts, seams)
+	// Each part but the first has a seam, since its lower bound is the sort key of an edit.
+	after, err := tree.Splice(ctx, storage.Out, parts, seams[1:])
+	return Map{root: after.Root}, err
+}
+
+// apply gives an editor the edits from low on and below high. It also returns the key of the first.
+func (m Map) apply(ctx context.Context, editor *tree.Editor, low, high []byte) (_ tree.Tree, first []byte, _ error) {
+	err := m.each(ctx, low, high, func(_ []byte, edit tree.Edit) error {
+		if first == nil {
+			first = slices.Clone(edit.Key)
+		}
+		if edit.Delete {
+			return editor.Delete(ctx, edit.Key)
+		}
+		return editor.Put(ctx, edit.Key, edit.Value)
+	})
+	if err != nil {
+		return tree.Tree{}, nil, err
+	}
+	after, err := editor.Finish(ctx)
+	return after, first, err
+}
+
+// settlesCheaply reports whether the edits came in order, and lie close together in the tree. Settling them then
+// rewrites little else, and the next ones are likely to fall elsewhere.
+func (m Map) settlesCheaply(ctx context.Context, storage *Storage, index *layout.Index) (bool, error) {
+	const mostEntriesAnEdit = 4
+	if !m.cameInOrder() {
+		return false, nil
+	}
+	t, err := m.Tree(ctx, storage, index)
+	if err != nil {
+		return false, err
+	}
+	oldest, newest := m.runs[0], m.runs[len(m.runs)-1]
+	first, err := t.SeekKey(ctx, oldest.edit(oldest.entries[0]).Key)
+	if err != nil {
+		return false, err
+	}
+	last, err := t.SeekKey(ctx, newest.edit(newest.entries[len(newest.entries)-1]).Key)
+	if err != nil {
+		return false, err
+	}
+	return last.Ordinal()-first.Ordinal() <= uint64(mostEntriesAnEdit*m.count()), nil
 }
 
 // Store returns the address of the root of a settled map, and writes it if need be.
@@ -123,10 +141,10 @@ func (m Map) Store(ctx context.Context, storage *Storage, index *layout.Index) (
 
 // Find returns the entry of a unique index whose declared columns equal those of key, or the zero Row.
 func (m Map) Find(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (layout.Row, error) {
-	fields := identifying(index)
-	if len(m.runs) > 0 {
-		if edit, found := m.findPending(index.Order[:fields].AppendSortKey(nil, key)); found {
-			return rowAfter(edit), nil
+	if !m.isEmpty() {
+		edit, found, err := m.find(index.Order[:identifying(index)].AppendSortKey(nil, key))
+		if found || err != nil {
+			return rowAfter(edit), err
 		}
 	}
 	return m.findSettled(ctx, storage, index, key)
@@ -138,16 +156,6 @@ func identifying(index *layout.Index) int {
 		return len(index.Fields)
 	}
 	return len(index.Declared)
-}
-
-// findPending relies on uniqueness: the newest run that has any edit with the prefix also has the last word on it.
-func (m Map) findPending(prefix []byte) (tree.Edit, bool) {
-	for _, run := range slices.Backward(m.runs) {
-		if edit, found := run.find(prefix); found {
-			return edit, true
-		}
-	}
-	return tree.Edit{}, false
 }
 
 func (m Map) findSettled(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (layout.Row, error) {

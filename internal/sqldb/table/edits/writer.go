@@ -10,40 +10,48 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
-// Writer makes a new Map from an old one. Whenever its edits outgrow a limit, it settles them in the background while
-// it takes the next ones, so it holds at most twice the limit. It is not safe for concurrent use.
+// Writer makes a new Map from an old one. Whenever its edits outgrow a limit, it moves them to the tree or to a file in
+// the background while it takes the next ones. It is not safe for concurrent use.
 type Writer struct {
 	storage *Storage
 	index   *layout.Index
 	limit   int
 
-	// base and then recent make up the entries. While settling is not nil, base is also on its way into the tree.
-	base     Map
-	recent   *batch
-	room     int
-	settling chan settled
+	// base and then recent make up the entries. While moving is not nil, base is also on its way out of memory.
+	base   Map
+	recent *batch
+	room   int
+	moving chan moved
+	// inherited are the spilled runs that other versions may read. The Writer closes its own once it has replaced them.
+	inherited []*spilledRun
 
-	// latest maps the identifying part of a sort key to its last edit, among the first indexed entries of recent.
-	// It stays empty while keys come in order.
-	latest  map[string]int32
-	indexed int
+	// latest searches recent. It stays empty while keys come in order.
+	latest latest
 
 	// highest is a sort key that no entry lies above, once it is known. It spares keys that come in order any search.
 	highest []byte
-	// err is the failure of a settling, after which the entries are unknown.
+	// err is the failure of a move, after which the entries are unknown.
 	err error
 
 	sortKey []byte
 }
 
-type settled struct {
-	entries Map
-	err     error
+type moved struct {
+	entries  Map
+	replaced []*spilledRun
+	err      error
 }
 
-// NewWriter starts from base, and holds back up to limit bytes of edits. Finish or Abandon must follow.
+// spilledMemory bounds, in units of a Writer's limit, the filters and fences of its spilled runs. Once they reach it,
+// all edits go into the tree.
+const spilledMemory = 16
+
+// NewWriter starts from base, and fills batches of limit bytes. Finish or Abandon must follow.
 func NewWriter(storage *Storage, index *layout.Index, base Map, limit int) *Writer {
-	return &Writer{storage: storage, index: index, limit: limit, base: base, recent: &batch{}, room: limit - base.Pending()}
+	return &Writer{
+		storage: storage, index: index, limit: limit,
+		base: base, recent: &batch{}, room: limit - base.unspilled(), inherited: base.spilled,
+	}
 }
 
 // Put adds an entry, or replaces an equal one. In a unique index, a rival entry must have been deleted first.
@@ -74,24 +82,46 @@ func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 		full.sort() // now, as Find goes on reading it
 	}
 	w.base.runs = append(slices.Clip(w.base.runs), full)
-	w.settling = make(chan settled, 1)
-	go func(base Map, done chan<- settled) {
+	w.moving = make(chan moved, 1)
+	go func(base Map, done chan<- moved) {
 		full.sort()
-		entries, err := base.settle(ctx, w.storage, w.index, 1) // the statement is still at work beside it
-		done <- settled{entries, err}
-	}(w.base, w.settling)
+		done <- w.move(ctx, base)
+	}(w.base, w.moving)
 
-	w.recent, w.room, w.latest, w.indexed = next, w.limit, nil, 0
+	w.recent, w.room = next, w.limit
+	w.latest.reset()
 	return nil
 }
 
+// move takes the edits out of memory. It reads only what never changes in the Writer.
+func (w *Writer) move(ctx context.Context, m Map) moved {
+	cheap, err := m.settlesCheaply(ctx, w.storage, w.index)
+	if err != nil {
+		return moved{err: err}
+	}
+	if cheap || m.memory()-m.unspilled() > spilledMemory*w.limit {
+		settled, err := m.Settle(ctx, w.storage, w.index)
+		return moved{settled, m.spilled, err}
+	}
+	var replaced []*spilledRun
+	m.pending, replaced, err = spiller{w.storage.Files, w.index, w.index.Unique}.spill(ctx, m.pending)
+	return moved{m, replaced, err}
+}
+
 func (w *Writer) await() error {
-	if w.settling == nil {
+	if w.moving == nil {
 		return w.err
 	}
-	result := <-w.settling
-	w.base, w.err, w.settling = result.entries, result.err, nil
+	result := <-w.moving
+	if w.moving, w.err = nil, result.err; w.err == nil {
+		w.base = result.entries
+		w.closeOwn(result.replaced)
+	}
 	return w.err
+}
+
+func (w *Writer) closeOwn(runs []*spilledRun) {
+	closeRuns(slices.DeleteFunc(slices.Clone(runs), func(r *spilledRun) bool { return slices.Contains(w.inherited, r) }))
 }
 
 // Find is Map.Find, on the entries as they are now.
@@ -108,8 +138,8 @@ func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) 
 	if edit, found := w.findRecent(w.sortKey); found {
 		return rowAfter(edit), nil
 	}
-	if edit, found := w.base.findPending(w.sortKey); found {
-		return rowAfter(edit), nil
+	if edit, found, err := w.base.find(w.sortKey); found || err != nil {
+		return rowAfter(edit), err
 	}
 	return w.base.findSettled(ctx, w.storage, w.index, key)
 }
@@ -125,12 +155,9 @@ func (w *Writer) findHighest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var candidates [][]byte
+	candidates := w.base.lastKeys()
 	if last.Valid() {
 		candidates = append(candidates, w.index.Order.AppendSortKey(nil, last.Key()))
-	}
-	for _, run := range w.base.runs {
-		candidates = append(candidates, run.sortKey(run.entries[len(run.entries)-1]))
 	}
 	for _, e := range w.recent.entries {
 		candidates = append(candidates, w.recent.sortKey(e))
@@ -143,28 +170,23 @@ func (w *Writer) findRecent(prefix []byte) (tree.Edit, bool) {
 	if w.recent.endsBefore(prefix) {
 		return tree.Edit{}, false
 	}
-	if w.latest == nil {
-		w.latest = make(map[string]int32)
-	}
-	var scratch []byte
-	for ; w.indexed < len(w.recent.entries); w.indexed++ {
-		scratch = w.index.Order[:identifying(w.index)].AppendSortKey(scratch[:0], w.recent.edit(w.recent.entries[w.indexed]).Key)
-		w.latest[string(scratch)] = int32(w.indexed)
-	}
-	if i, found := w.latest[string(prefix)]; found {
-		return w.recent.edit(w.recent.entries[i]), true
-	}
-	return tree.Edit{}, false
+	return w.latest.find(w.recent, w.index.Order[:identifying(w.index)], prefix)
 }
 
-// Finish returns the new map, with less than the limit pending.
+// Finish returns the new map, with less than the limit of its edits in memory.
 func (w *Writer) Finish() (Map, error) {
-	if err := w.await(); err != nil || len(w.recent.entries) == 0 {
-		return w.base, err
+	if err := w.await(); err != nil {
+		return Map{}, err
+	}
+	if w.inherited = w.base.spilled; len(w.recent.entries) == 0 {
+		return w.base, nil
 	}
 	w.recent.sort()
 	return w.base.with(w.recent), nil
 }
 
-// Abandon drops the edits, once nothing is being written any more.
-func (w *Writer) Abandon() { _ = w.await() }
+// Abandon drops the edits, once nothing is being written any more. After Finish it does nothing.
+func (w *Writer) Abandon() {
+	_ = w.await()
+	w.closeOwn(w.base.spilled)
+}
