@@ -62,7 +62,7 @@ type Options struct {
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64
 	Logger     *slog.Logger
-	// TempDir takes the rows of large cursors; empty means the system's directory for temporary files.
+	// TempDir takes large cursors and sorted edits; empty means the system's directory for temporary files.
 	TempDir string
 	// Version is shown in @@version_comment.
 	Version string
@@ -122,6 +122,7 @@ func NewServer(options Options) (*Server, error) {
 		MaxTransactionAge:   limits.MaxTransactionAge,
 		MaxValueBytes:       int64(limits.MaxPacket),
 		CacheBytes:          options.CacheBytes,
+		TempDir:             options.TempDir,
 		Logger:              options.Logger,
 		Variables: map[string]any{
 			"max_allowed_packet": limits.MaxPacket,

@@ -3,6 +3,7 @@
 package loaddata
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -38,9 +39,8 @@ type Rows struct {
 	columns []int
 	// unread are the positions that no field fills. The SET clause sees their constant defaults.
 	unread []int
-	fields []any
-	// whole is the row that is being made, in the order of the schema.
-	whole sql.Row
+	// line is where Next reads, or the last page, by which the next one is sized.
+	line sheet
 	// ended is set once Next has returned an error, or io.EOF.
 	ended bool
 }
@@ -51,6 +51,8 @@ type target struct {
 	column   int
 	// assigned marks a column that the SET clause then replaces.
 	assigned bool
+	// shortcut may be nil.
+	shortcut shortcut
 }
 
 // assignment has an expression over a row in the order of the table's schema.
@@ -113,7 +115,10 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 		r.assignments = append(r.assignments, assignment{column, value})
 	}
 	addColumn := func(column int) {
-		r.targets = append(r.targets, target{column: column, assigned: r.node.SetExprs != nil && r.node.SetExprs[column] != nil})
+		r.targets = append(r.targets, target{
+			column: column, assigned: r.node.SetExprs != nil && r.node.SetExprs[column] != nil,
+			shortcut: shortcutFor(schema[column].Type),
+		})
 	}
 	for i, name := range ast.Columns {
 		if variable, ok := r.node.UserVars[i].(*expression.SetField); ok {
@@ -133,7 +138,6 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 			r.unread = append(r.unread, column)
 		}
 	}
-	r.whole = make(sql.Row, len(schema))
 	return r.computeUnread(ctx)
 }
 
@@ -173,75 +177,91 @@ func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (s
 // Next implements sql.RowIter.
 func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
 	defer func() { r.ended = err != nil }()
-	for {
-		if r.fields, err = r.records.next(r.fields[:0]); err != nil {
-			return nil, err
-		}
-		if r.records.line == 1 && r.records.atEnd() && strings.Count(fmt.Sprint(r.fields...), "\r") > 1 && r.node.IgnoreNum > 0 {
-			return nil, errors.New(`the whole file is one ignored line; if its lines end in CR, say LINES TERMINATED BY '\r'`)
-		}
-		blank := len(r.fields) == 1 && r.fields[0] == "" && len(r.targets) != 1
-		if int64(r.records.line) > r.node.IgnoreNum && !blank {
-			break
-		}
+	r.line = sheet{r.line.text[:0], r.line.fields[:0]}
+	if err := r.readLine(&r.line); err != nil {
+		return nil, err
 	}
-	// MySQL would fill in or drop fields, and so load a whole file with the wrong separator.
-	if len(r.fields) != len(r.targets) {
-		return nil, fmt.Errorf("line %d of the file has %d fields, not %d; check FIELDS TERMINATED BY, ENCLOSED BY and the list of columns",
-			r.records.line, len(r.fields), len(r.targets))
-	}
-	row, err := r.assign(ctx)
-	if err != nil {
+	whole, row := make(sql.Row, len(r.node.DestSch)), make(sql.Row, len(r.columns))
+	if err := r.assign(ctx, string(r.line.text), r.line.fields, whole, row); err != nil {
 		return nil, r.atLine(err)
 	}
 	return row, nil
 }
 
-func (r *Rows) atLine(err error) error {
-	return fmt.Errorf("line %d of the file: %w", r.records.line, err)
+// readLine appends the next line that is to be loaded, which has a field for each target.
+func (r *Rows) readLine(s *sheet) error {
+	for textBefore, fieldsBefore := len(s.text), len(s.fields); ; {
+		if err := r.records.next(s); err != nil {
+			return err
+		}
+		fields := s.fields[fieldsBefore:]
+		if r.records.line == 1 && r.node.IgnoreNum > 0 && bytes.Count(s.text, []byte{'\r'}) > 1 && r.records.atEnd() {
+			return errors.New(`the whole file is one ignored line; if its lines end in CR, say LINES TERMINATED BY '\r'`)
+		}
+		blank := len(fields) == 1 && !fields[0].null && len(s.bytes(fields[0])) == 0 && len(r.targets) != 1
+		switch {
+		case int64(r.records.line) <= r.node.IgnoreNum || blank:
+			s.text, s.fields = s.text[:textBefore], s.fields[:fieldsBefore]
+		case len(fields) != len(r.targets):
+			// MySQL would fill in or drop fields, and so load a whole file with the wrong separator.
+			return fmt.Errorf(
+				"line %d of the file has %d fields, not %d; check FIELDS TERMINATED BY, ENCLOSED BY and the list of columns",
+				r.records.line, len(fields), len(r.targets))
+		default:
+			return nil
+		}
+	}
 }
 
-// assign gives the fields to variables and columns, and then applies the SET clause.
-func (r *Rows) assign(ctx *sql.Context) (_ sql.Row, err error) {
+func (r *Rows) atLine(err error) error { return errAtLine(r.records.line, err) }
+
+func errAtLine(line int, err error) error { return fmt.Errorf("line %d of the file: %w", line, err) }
+
+// assign gives the fields of a line to variables and columns, applies the SET clause, and fills in row.
+// It works in whole, which has the order of the schema.
+func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole, row sql.Row) (err error) {
 	schema := r.node.DestSch
 	for i, target := range r.targets {
-		if err := r.take(ctx, target, r.fields[i]); err != nil {
-			return nil, err
+		if err := r.take(ctx, target, text, fields[i], whole); err != nil {
+			return err
 		}
 	}
 	for _, position := range r.unread {
-		r.whole[position] = nil
+		whole[position] = nil
 		if initial := schema[position].Default; initial != nil && initial.IsLiteral() {
-			if r.whole[position], err = initial.Eval(ctx, nil); err != nil {
-				return nil, err
+			if whole[position], err = initial.Eval(ctx, nil); err != nil {
+				return err
 			}
 		}
 	}
 	for _, set := range r.assignments {
-		value, err := set.value.Eval(ctx, r.whole)
+		value, err := set.value.Eval(ctx, whole)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if r.whole[set.column], err = convert(ctx, schema[set.column], value, set.value.Type(ctx)); err != nil {
-			return nil, err
+		if whole[set.column], err = convert(ctx, schema[set.column], value, set.value.Type(ctx)); err != nil {
+			return err
 		}
 	}
-	row := make(sql.Row, len(r.columns))
 	for i, position := range r.columns {
-		row[i] = r.whole[position]
+		row[i] = whole[position]
 	}
-	return row, nil
+	return nil
 }
 
-func (r *Rows) take(ctx *sql.Context, target target, field any) error {
+func (r *Rows) take(ctx *sql.Context, target target, text string, f field, whole sql.Row) (err error) {
 	if target.variable != "" {
-		return ctx.SetUserVariable(ctx, target.variable, field, types.ApproximateTypeFromValue(field))
+		return ctx.SetUserVariable(ctx, target.variable, f.value(text), types.ApproximateTypeFromValue(f.value(text)))
 	}
-	value, err := convert(ctx, r.node.DestSch[target.column], field, types.LongText)
+	if target.shortcut != nil && !f.null {
+		if whole[target.column] = target.shortcut(text[f.start:f.end]); whole[target.column] != nil {
+			return nil
+		}
+	}
+	whole[target.column], err = convert(ctx, r.node.DestSch[target.column], f.value(text), types.LongText)
 	if err != nil && target.assigned {
-		value, err = field, nil // the SET clause may make it fit
+		whole[target.column], err = f.value(text), nil // the SET clause may make it fit
 	}
-	r.whole[target.column] = value
 	return err
 }
 

@@ -2,9 +2,11 @@ package loaddata
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 )
 
 // maxRecord bounds one line of a file, so that a missing terminator or an open quote cannot fill memory.
@@ -23,9 +25,32 @@ type records struct {
 	// line counts the records begun.
 	line int
 
-	text    []byte
 	size    int
 	special [256]bool
+	// ordinary reports that the format lets splitLine do most of the work.
+	ordinary bool
+}
+
+// sheet is the fields of some records, in flat memory.
+type sheet struct {
+	text   []byte
+	fields []field
+}
+
+// field is a part of a sheet's text, or NULL.
+type field struct {
+	start, end int32
+	null       bool
+}
+
+func (s *sheet) bytes(f field) []byte { return s.text[f.start:f.end] }
+
+// value gives a string or nil. text is the sheet's.
+func (f field) value(text string) any {
+	if f.null {
+		return nil
+	}
+	return text[f.start:f.end]
 }
 
 func newRecords(in io.Reader, f format) (*records, error) {
@@ -44,82 +69,122 @@ func newRecords(in io.Reader, f format) (*records, error) {
 			r.special[mark[0]] = true
 		}
 	}
+	r.ordinary = f.lineEnd == "\n" && len(f.fieldEnd) == 1 && !strings.ContainsAny(f.fieldEnd, "\r\n"+f.quote+f.escape) &&
+		!strings.ContainsAny(f.quote+f.escape, "\r\n")
 	return r, nil
 }
 
-// next appends the fields of a record, each a string or nil. It returns io.EOF after the last.
-func (r *records) next(fields []any) ([]any, error) {
+// next appends the fields of a record. It returns io.EOF after the last.
+func (r *records) next(s *sheet) error {
 	for r.lineStart != "" && !r.skip(r.lineStart) {
 		if _, err := r.in.ReadByte(); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if _, err := r.in.Peek(1); err != nil {
-		return nil, err
+		return err
 	}
 	r.line++
-	r.size = 0
-	for {
-		value, last, err := r.field()
+	if r.ordinary && r.splitLine(s) {
+		return nil
+	}
+	for r.size = 0; ; {
+		start := len(s.text)
+		null, last, err := r.field(s)
 		if err != nil {
-			return nil, fmt.Errorf("line %d of the file: %w", r.line, err)
+			return fmt.Errorf("line %d of the file: %w", r.line, err)
 		}
-		if fields = append(fields, value); last {
-			return fields, nil
+		if s.fields = append(s.fields, field{int32(start), int32(len(s.text)), null}); last {
+			return nil
 		}
 	}
 }
 
-func (r *records) field() (value any, last bool, err error) {
-	r.text = r.text[:0]
+// splitLine is a shortcut for a record that is one line in the buffer, and has no escapes or doubled quotes.
+// It leaves any other alone.
+func (r *records) splitLine(s *sheet) bool {
+	buffered, _ := r.in.Peek(r.in.Buffered())
+	length := bytes.IndexByte(buffered, '\n')
+	if length < 0 {
+		return false
+	}
+	line := bytes.TrimSuffix(buffered[:length], []byte{'\r'})
+	if r.escape != "" && bytes.IndexByte(line, r.escape[0]) >= 0 {
+		return false
+	}
+	fields, separator := s.fields, r.fieldEnd[0]
+	for at := 0; at <= len(line); {
+		rest, start := line[at:], int32(len(s.text)+at)
+		if r.quote != "" && len(rest) > 0 && rest[0] == r.quote[0] {
+			size := bytes.IndexByte(rest[1:], r.quote[0])
+			if size < 0 || size+2 < len(rest) && rest[size+2] != separator {
+				return false
+			}
+			fields, at = append(fields, field{start: start + 1, end: start + 1 + int32(size)}), at+size+3
+			continue
+		}
+		size := bytes.IndexByte(rest, separator)
+		if size < 0 {
+			size = len(rest)
+		}
+		fields, at = append(fields, field{start, start + int32(size), r.isNullWord(rest[:size])}), at+size+1
+	}
+	s.text, s.fields = append(s.text, line...), fields
+	_, _ = r.in.Discard(length + 1)
+	return true
+}
+
+// isNullWord is for a field without quotes.
+func (r *records) isNullWord(text []byte) bool { return r.quote != "" && string(text) == "NULL" }
+
+// field appends the text of one field.
+func (r *records) field(s *sheet) (null, last bool, err error) {
+	start := len(s.text)
 	quoted := r.skip(r.quote)
-	open, null := quoted, false
-	for {
-		if r.size += 1 + r.copyOrdinary(); r.size > maxRecord {
-			return nil, false, fmt.Errorf("it is longer than %d bytes", maxRecord)
+	for open := quoted; ; {
+		if r.size += 1 + r.copyOrdinary(s); r.size > maxRecord {
+			return false, false, fmt.Errorf("it is longer than %d bytes", maxRecord)
 		}
 		closing := open && r.skip(r.quote)
 		if closing && r.skip(r.quote) {
-			r.text = append(r.text, r.quote[0])
+			s.text = append(s.text, r.quote[0])
 			continue
 		}
 		if closing || !open {
 			if ended, last := r.skipEnd(); ended {
 				r.size += 16 // so that the limit also bounds the number of fields
-				if null && len(r.text) == 1 || !quoted && r.quote != "" && string(r.text) == "NULL" {
-					return nil, last, nil
-				}
-				return string(r.text), last, nil
+				text := s.text[start:]
+				return null && len(text) == 1 || !quoted && r.isNullWord(text), last, nil
 			}
 		}
 		if closing {
-			r.text = append(r.text, r.quote[0])
+			s.text = append(s.text, r.quote[0])
 			continue
 		}
 		escaped := r.skip(r.escape)
 		b, err := r.in.ReadByte()
 		switch {
 		case errors.Is(err, io.EOF) && open:
-			return nil, false, errors.New("a quoted field is never closed")
+			return false, false, errors.New("a quoted field is never closed")
 		case errors.Is(err, io.EOF):
 			b = r.escape[0]
 		case err != nil:
-			return nil, false, err
+			return false, false, err
 		case escaped:
 			b, null = unescape(b), b == 'N'
 		}
-		r.text = append(r.text, b)
+		s.text = append(s.text, b)
 	}
 }
 
 // copyOrdinary takes the buffered bytes that cannot begin a mark.
-func (r *records) copyOrdinary() int {
+func (r *records) copyOrdinary(s *sheet) int {
 	buffered, _ := r.in.Peek(r.in.Buffered())
 	n := 0
 	for n < len(buffered) && !r.special[buffered[n]] {
 		n++
 	}
-	r.text = append(r.text, buffered[:n]...)
+	s.text = append(s.text, buffered[:n]...)
 	_, _ = r.in.Discard(n)
 	return n
 }

@@ -15,9 +15,13 @@ func readAll(t *testing.T, in io.Reader, f format) (all [][]any, err error) {
 	r, err := newRecords(in, f)
 	require.NoError(t, err)
 	for {
-		fields, err := r.next(nil)
-		if err != nil {
+		var record sheet
+		if err := r.next(&record); err != nil {
 			return all, err
+		}
+		var fields []any
+		for _, f := range record.fields {
+			fields = append(fields, f.value(string(record.text)))
 		}
 		all = append(all, fields)
 	}
@@ -44,6 +48,7 @@ func FuzzReadsWhatCSVWrites(f *testing.F) {
 func FuzzAnyFile(f *testing.F) {
 	f.Add("x>'a''b'::\\N::\\\r\n>'open", "::", ">")
 	f.Add("a,\\", ",", "")
+	f.Add("'a,b',NULL,'NULL',\r\n\n'',c'd,'e'f','g\r'\n'h\r\n',\r\r\n", ",", "")
 	f.Fuzz(func(t *testing.T, file, fieldEnd, lineStart string) {
 		if fieldEnd == "" || len(fieldEnd)+len(lineStart) > 255 {
 			t.Skip("not a format")

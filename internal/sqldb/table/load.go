@@ -15,8 +15,8 @@ import (
 
 // buildLoad runs LOAD DATA, and returns no iterator for any other insert.
 //
-// A plain file is parsed on another goroutine. Its values come out converted, so a row that fits goes straight to the
-// table's writer; the engine, which spends more on each value than the writer does on a row, sees only the others.
+// A plain file is parsed and converted on other goroutines, so a row that fits goes straight to the table's writer.
+// The engine, which spends more on each value than the writer does on a row, sees only the others.
 func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.InsertInto, row sql.Row) (sql.RowIter, error) {
 	file := insert.Source
 	if project, ok := file.(*plan.Project); ok {
@@ -33,13 +33,20 @@ func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.Inse
 	if !isPlain(insert, load) {
 		return buildStrictLoad(ctx, executor, insert, load, row)
 	}
-	source, err := wrapFile(ctx, executor, insert.Source, func(rows sql.RowIter) sql.RowIter { return readAhead(ctx, rows) })
-	if err != nil {
-		return nil, err
-	}
 	shortcut := &shortcut{}
+	var encoder *loadEncoder
 	if t, ok := destination.(*Table); ok && !insert.IsReplace {
 		shortcut.table = t
+		if encoder, err = t.newLoadEncoder(ctx, insert.Source); err != nil {
+			return nil, err
+		}
+	}
+	source, err := wrapFile(ctx, executor, insert.Source, func(rows sql.RowIter) sql.RowIter {
+		shortcut.file = readAhead(ctx, rows.(*loaddata.Rows), encoder)
+		return shortcut.file
+	})
+	if err != nil {
+		return nil, err
 	}
 	rows, err := executor.Build(ctx, insert.WithSource(compat.Wrap(source, executor, shortcut.over)), row)
 	if err != nil {
@@ -94,7 +101,9 @@ func wrapFile(ctx *sql.Context, executor sql.NodeExecBuilder, source sql.Node, w
 type shortcut struct {
 	sql.RowIter
 	// table is nil if the engine must see every row.
-	table    *Table
+	table *Table
+	// file is what the RowIter reads.
+	file     *ahead
 	inserted uint64
 }
 
@@ -109,6 +118,11 @@ func (s *shortcut) Next(ctx *sql.Context) (sql.Row, error) {
 		w = s.table.root.writers[s.table.name] // nil until the engine's editor has opened it, and so will also end it
 	}
 	for {
+		if w != nil {
+			if err := s.insertEncoded(ctx, w); err != nil {
+				return nil, err
+			}
+		}
 		row, err := s.RowIter.Next(ctx)
 		if err != nil || w == nil {
 			return row, err
@@ -116,12 +130,31 @@ func (s *shortcut) Next(ctx *sql.Context) (sql.Row, error) {
 		switch err := w.insert(ctx, row); {
 		case err == nil:
 			s.inserted++
-		case sql.ErrPrimaryKeyViolation.Is(err), sql.ErrUniqueKeyViolation.Is(err), sql.ErrInsertIntoNonNullableProvidedNull.Is(err):
+		case needsDecision(err):
 			return row, nil
 		default:
 			return nil, err
 		}
 	}
+}
+
+// insertEncoded takes rows from the file for as long as they come encoded and fit.
+func (s *shortcut) insertEncoded(ctx *sql.Context, w *writer) error {
+	for row := s.file.peekEncoded(); row.Exists(); row = s.file.peekEncoded() {
+		if err := w.insertEncoded(ctx, row); needsDecision(err) {
+			break
+		} else if err != nil {
+			return err
+		}
+		s.file.skip()
+		s.inserted++
+	}
+	return nil
+}
+
+func needsDecision(err error) bool {
+	return err != nil && (sql.ErrPrimaryKeyViolation.Is(err) || sql.ErrUniqueKeyViolation.Is(err) ||
+		sql.ErrInsertIntoNonNullableProvidedNull.Is(err))
 }
 
 // loadResult adds the shortcut's rows to the engine's count.

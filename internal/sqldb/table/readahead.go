@@ -4,99 +4,126 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/relaychain/relaychain/internal/spare"
+	"github.com/relaychain/relaychain/internal/sqldb/loaddata"
+	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
-// What a read-ahead holds: a few batches, each ended by its rows or by their text.
-const (
-	aheadBatches = 4
-	aheadRows    = 512
-	aheadBytes   = 1 << 20
-)
+// aheadBytes bounds the text of the pages that are being converted or waiting. A larger page goes alone.
+const aheadBytes = 8 << 20
 
-// ahead runs an iterator, which must not touch the session, on a goroutine of its own.
+// ahead gives the rows of a file in order. One goroutine splits the file into pages, and each page is converted on
+// another. None of them may change the session.
 type ahead struct {
-	source  sql.RowIter
-	batches chan rowBatch
+	file    *loaddata.Rows
+	encoder *loadEncoder
+	// batches has a channel for each page, in which its rows will come.
+	batches chan chan rowBatch
+	room    *semaphore.Weighted
+	ctx     *sql.Context
 	stop    context.CancelFunc
+	running sync.WaitGroup
+
 	current rowBatch
+	// at is the next row of current.
+	at int
 }
 
 // rowBatch is some rows, and then perhaps the error that ended them.
 type rowBatch struct {
 	rows []sql.Row
-	err  error
+	// encoded is nil, or has each row as it is stored. The zero Row stands for one that could not be encoded.
+	encoded []layout.Row
+	err     error
+	// room is what the batch has taken of its reader's.
+	room int64
 }
 
-func readAhead(ctx *sql.Context, source sql.RowIter) *ahead {
-	ctx, stop := ctx.NewSubContext()
-	a := &ahead{source: source, batches: make(chan rowBatch, aheadBatches), stop: stop}
-	go func() {
-		defer close(a.batches)
-		for batch := (rowBatch{}); batch.err == nil && ctx.Err() == nil; {
-			batch = a.read(ctx)
-			select {
-			case a.batches <- batch:
-			case <-ctx.Done():
-			}
-		}
-	}()
+// readAhead also encodes the rows, unless encoder is nil.
+func readAhead(ctx *sql.Context, file *loaddata.Rows, encoder *loadEncoder) *ahead {
+	a := &ahead{
+		file: file, encoder: encoder,
+		batches: make(chan chan rowBatch, 2*spare.BulkWays()), room: semaphore.NewWeighted(aheadBytes),
+	}
+	a.ctx, a.stop = ctx.NewSubContext()
+	a.running.Go(a.split)
 	return a
 }
 
-func (a *ahead) read(ctx *sql.Context) (batch rowBatch) {
-	defer func() { // on the statement's own goroutine, a panic in the engine would fail only the statement
-		if cause := recover(); cause != nil {
-			batch.err = fmt.Errorf("reading rows: %v", cause)
-		}
-	}()
-	batch.rows = make([]sql.Row, 0, aheadRows)
-	for size := 0; len(batch.rows) < aheadRows && size < aheadBytes; {
-		row, err := a.source.Next(ctx)
-		if err != nil {
-			return rowBatch{batch.rows, err}
-		}
-		batch.rows = append(batch.rows, row)
-		size += roughSize(row)
+func (a *ahead) split() {
+	defer close(a.batches)
+	for last := false; !last && a.ctx.Err() == nil; {
+		result := make(chan rowBatch, 1)
+		a.batches <- result
+		last = a.startPage(result)
 	}
-	return batch
 }
 
-func roughSize(row sql.Row) (size int) {
-	const documentOrShape = 4 << 10
-	for _, value := range row {
-		switch value := value.(type) {
-		case string:
-			size += len(value)
-		case []byte:
-			size += len(value)
-		case sql.JSONWrapper, types.GeometryValue:
-			size += documentOrShape
-		}
+// startPage sees to it that result gets a batch.
+func (a *ahead) startPage(result chan<- rowBatch) (last bool) {
+	last = true // after a panic
+	defer reportPanic(result)
+	page, ended := a.file.NextPage()
+	room := int64(min(page.Size(), aheadBytes))
+	if err := a.room.Acquire(a.ctx, room); err != nil {
+		result <- rowBatch{err: err}
+		return true
 	}
-	return size
+	a.running.Go(func() {
+		defer reportPanic(result)
+		rows, err := page.Rows(a.ctx)
+		result <- rowBatch{rows, a.encoder.encode(a.ctx, rows, page.Size()), err, room}
+	})
+	return ended
 }
 
-func (a *ahead) Next(ctx *sql.Context) (sql.Row, error) {
-	for len(a.current.rows) == 0 {
-		if a.current.err != nil {
-			return nil, a.current.err
-		}
-		var open bool
-		if a.current, open = <-a.batches; !open {
-			return nil, cmp.Or(ctx.Err(), context.Canceled)
+// reportPanic makes a panic in the engine fail only the statement, as it would on the statement's own goroutine.
+func reportPanic(result chan<- rowBatch) {
+	if cause := recover(); cause != nil {
+		result <- rowBatch{err: fmt.Errorf("reading rows: %v", cause)}
+	}
+}
+
+// hasRow waits for the next row. If there is none, the current batch has an error.
+func (a *ahead) hasRow() bool {
+	for a.at == len(a.current.rows) && a.current.err == nil {
+		a.room.Release(a.current.room)
+		if result, open := <-a.batches; open {
+			a.current, a.at = <-result, 0
+		} else {
+			a.current, a.at = rowBatch{err: cmp.Or(a.ctx.Err(), context.Canceled)}, 0
 		}
 	}
-	row := a.current.rows[0]
-	a.current.rows = a.current.rows[1:]
-	return row, nil
+	return a.at < len(a.current.rows)
+}
+
+// peekEncoded gives the row that Next would, or the zero Row if that has not been encoded.
+func (a *ahead) peekEncoded() layout.Row {
+	if !a.hasRow() || a.current.encoded == nil {
+		return layout.Row{}
+	}
+	return a.current.encoded[a.at]
+}
+
+func (a *ahead) skip() { a.at++ }
+
+func (a *ahead) Next(*sql.Context) (sql.Row, error) {
+	if !a.hasRow() {
+		return nil, a.current.err
+	}
+	a.skip()
+	return a.current.rows[a.at-1], nil
 }
 
 func (a *ahead) Close(ctx *sql.Context) error {
 	a.stop()
-	for range a.batches { //nolint:revive // waits for the goroutine
+	for range a.batches { //nolint:revive // lets split end
 	}
-	return a.source.Close(ctx)
+	a.running.Wait()
+	return a.file.Close(ctx)
 }

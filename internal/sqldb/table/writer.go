@@ -73,12 +73,16 @@ func (w *writer) insert(ctx *sql.Context, values sql.Row) (err error) {
 	if w.row, err = w.coder.Encode(ctx, values, w.row); err != nil {
 		return err
 	}
-	existing, err := w.rows.Find(ctx, w.row.Key)
+	return w.insertEncoded(ctx, w.row)
+}
+
+func (w *writer) insertEncoded(ctx *sql.Context, row layout.Row) error {
+	existing, err := w.rows.Find(ctx, row.Key)
 	switch {
 	case err != nil:
 		return err
 	case !existing.Exists():
-		return w.replace(ctx, existing, w.row)
+		return w.replace(ctx, existing, row)
 	case w.table.layout.Keyless:
 		return w.replace(ctx, existing, withCopies(existing, tuple.Copies(existing.Value)+1))
 	default:

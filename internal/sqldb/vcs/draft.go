@@ -97,7 +97,8 @@ func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
 		return nil
 	}
 	writable := func() (chunk.ReadWriter, error) { return d.staged(), nil }
-	store := table.Store{Cache: r.tables, Chunks: d.chunks, Writable: writable}
+	store := table.Store{Cache: r.tables, Chunks: d.chunks, Writable: writable, Files: r.newFiles()}
+	defer store.Files.Close()
 	if err := d.Footprint.Check(ctx, store, d.Base, head.Root); err != nil {
 		return d.changedSince(err)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
 	"github.com/relaychain/relaychain/internal/sqldb/table"
+	"github.com/relaychain/relaychain/internal/sqldb/table/edits"
 )
 
 // Errors that callers act on. Each comes wrapped.
@@ -39,6 +40,7 @@ type Repo struct {
 	// sequencer is nil on a follower, where no write gets as far as using it.
 	sequencer repo.Sequencer
 	maxBytes  int64
+	tempDir   string
 	nodes     *tree.Cache
 	tables    *table.Cache
 	homes     *addrcache.Cache[string]
@@ -48,7 +50,8 @@ type Repo struct {
 }
 
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
-func New(node repo.Node, maxBytes, cacheBytes int64) *Repo {
+// Each may also have maxBytes of temporary files in tempDir.
+func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 	tables := table.NewCache(cacheBytes)
 	caching, _ := node.(repo.Caching)
 	if caching != nil {
@@ -57,7 +60,7 @@ func New(node repo.Node, maxBytes, cacheBytes int64) *Repo {
 	r := &Repo{
 		node: node, caching: caching,
 		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
-		sequencer: node.Sequencer(),
+		sequencer: node.Sequencer(), tempDir: tempDir,
 	}
 	if r.sequencer != nil {
 		r.sequencer.Serve(r.answer)
@@ -83,6 +86,7 @@ type Tx struct {
 	stage     *meteredStage
 	checkouts []*Checkout
 	readMode  table.ReadMode
+	files     *edits.Files
 	// earlier are views at other positions, which a checkout, a savepoint or a draft still reads.
 	earlier []repo.View
 	// turns are the branches that this transaction keeps other writers off.
@@ -104,12 +108,18 @@ type Checkout struct {
 }
 
 // Begin starts a transaction, which must be closed.
-func (r *Repo) Begin(owner Owner) *Tx { return &Tx{repo: r, owner: owner} }
+func (r *Repo) Begin(owner Owner) *Tx { return &Tx{repo: r, owner: owner, files: r.newFiles()} }
+
+// newFiles makes room for the edits that a transaction sorts outside memory.
+func (r *Repo) newFiles() *edits.Files {
+	return &edits.Files{Dir: r.tempDir, MaxBytes: r.maxBytes, ErrTooLarge: ErrTooLarge}
+}
 
 // Close drops what was not committed.
 func (t *Tx) Close() {
 	t.releaseTurns()
 	t.forget()
+	t.files.Close()
 	if t.stage != nil {
 		t.stage.Close()
 		t.stage = nil
@@ -214,7 +224,7 @@ func (t *Tx) openRevision(ctx context.Context, revision Revision) (*Checkout, er
 func (t *Tx) store(database string) table.Store {
 	return table.Store{
 		Cache: t.repo.tables, Chunks: t.view, Writable: t.writable, ReadMode: &t.readMode,
-		Counters: counters{t, database},
+		Counters: counters{t, database}, Files: t.files,
 	}
 }
 

@@ -1,6 +1,7 @@
 package edits
 
 import (
+	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -13,8 +14,9 @@ import (
 type Files struct {
 	// Dir is where they take up room. Empty means the system's directory for temporary files.
 	Dir string
-	// Admit, if not nil, may refuse to let them grow to a total size.
-	Admit func(total int64) error
+	// MaxBytes, if not zero, bounds their total size. A write beyond it fails with an error that wraps ErrTooLarge.
+	MaxBytes    int64
+	ErrTooLarge error
 
 	total atomic.Int64
 	mu    sync.Mutex
@@ -61,10 +63,8 @@ func (f *Files) Close() {
 func (f *file) Write(data []byte) (int, error) {
 	f.size += int64(len(data))
 	total := f.owner.total.Add(int64(len(data)))
-	if f.owner.Admit != nil {
-		if err := f.owner.Admit(total); err != nil {
-			return 0, err
-		}
+	if limit := f.owner.MaxBytes; limit > 0 && total > limit {
+		return 0, fmt.Errorf("%w: the limit is %d bytes of temporary files", f.owner.ErrTooLarge, limit)
 	}
 	return f.disk.Write(data)
 }
