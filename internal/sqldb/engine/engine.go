@@ -45,7 +45,9 @@ type Config struct {
 	MaxValueBytes int64
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64
-	Logger     *slog.Logger
+	// TempDir takes the edits that are sorted outside memory.
+	TempDir string
+	Logger  *slog.Logger
 	// Variables are the global values of system variables, and their first values in each session.
 	Variables map[string]any
 }
@@ -80,7 +82,7 @@ func New(config Config) *Engine {
 	return &Engine{
 		config:   config,
 		gms:      gms.New(a, nil),
-		repo:     vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes)),
+		repo:     vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes), config.TempDir),
 		sessions: make(map[uint32]*Session),
 	}
 }
