@@ -188,3 +188,35 @@ func TestWritesSearchTheIndexesThatReadsDo(t *testing.T) {
 	check(0, "INSERT INTO few SELECT 3, 3 WHERE NOT EXISTS (SELECT 1 FROM t WHERE name = ?)", "n1x")
 	check(0, "UPDATE few SET ref = (SELECT a FROM t WHERE t.id = few.ref) WHERE id = ?", 1)
 }
+
+func TestWritesLeaveAloneTheBlobsThatTheyDoNotMention(t *testing.T) {
+	const (
+		// Each large value has 500 chunks.
+		mostChunks = 60
+		lengths    = "SELECT n, LENGTH(b), LENGTH(s), JSON_LENGTH(j) FROM t"
+	)
+	m := newMeter(t,
+		"CREATE TABLE t (id INT PRIMARY KEY, n INT, b LONGBLOB NOT NULL, s LONGTEXT, j JSON, KEY (s(9)), KEY (n))",
+		"INSERT INTO t VALUES (1, 0, REPEAT('b', 2e6), REPEAT('s', 2e6), JSON_ARRAY(REPEAT('j', 2e6), 1))")
+	for write, want := range map[string]string{
+		"UPDATE t SET n = 1 WHERE id = 1":                               "1,2000000,2000000,2",
+		"UPDATE t AS x SET x.n = n + 2 WHERE n < 5 ORDER BY -n LIMIT 1": "2,2000000,2000000,2",
+		"UPDATE IGNORE t SET n = (SELECT 3)":                            "3,2000000,2000000,2",
+	} {
+		chunks, got := m.measure(lengths, write)
+		assert.Equal(t, want, got, write)
+		assert.Less(t, chunks, int64(mostChunks), write)
+	}
+	for write, want := range map[string]string{
+		"UPDATE t SET s = NULL":                                     "0,2000000,NULL,2",
+		"UPDATE t SET n = LENGTH(b), id = 2":                        "2000000,2000000,2000000,2",
+		"UPDATE t SET n = (SELECT LENGTH(t.s) FROM (SELECT 1) one)": "2000000,2000000,2000000,2",
+		"UPDATE t SET n = 1 WHERE j IS NULL":                        "0,2000000,2000000,2",
+		"DELETE FROM t WHERE s IS NULL":                             "0,2000000,2000000,2",
+		"DELETE FROM t WHERE id = 1":                                "",
+		"INSERT INTO t VALUES (1, 1, '', '', NULL) ON DUPLICATE KEY UPDATE n = 7, s = VALUES(s)": "7,2000000,0,2",
+	} {
+		_, got := m.measure(lengths, write)
+		assert.Equal(t, want, got, write)
+	}
+}

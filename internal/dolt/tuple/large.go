@@ -1,6 +1,7 @@
 package tuple
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -62,6 +63,17 @@ func Spill(fields [][]byte, encodings []Encoding, target int, store func(content
 		}
 	}
 	return nil
+}
+
+// MustSpill reports whether an adaptive field refers to a value that Spill would move to a blob in any row.
+// Spill treats the other fields of a row alike whether it is given the reference or the value.
+func MustSpill(field []byte, target int) bool {
+	if len(field) <= chunk.AddrSize || field[0] == InlineMarker {
+		return false
+	}
+	// These varints order as their values do.
+	size := field[:len(field)-chunk.AddrSize]
+	return bytes.Compare(size, appendVarint(nil, uint64(max(target, chunk.AddrSize+1)))) >= 0
 }
 
 // appendVarint writes SQLite4's varint.

@@ -106,7 +106,11 @@ func (r *records) splitLine(s *sheet) bool {
 	buffered, _ := r.in.Peek(r.in.Buffered())
 	length := bytes.IndexByte(buffered, '\n')
 	if length < 0 {
-		return false
+		_, _ = r.in.Peek(len(buffered) + 1) // which reads what has come since
+		buffered, _ = r.in.Peek(r.in.Buffered())
+		if length = bytes.IndexByte(buffered, '\n'); length < 0 {
+			return false
+		}
 	}
 	line := bytes.TrimSuffix(buffered[:length], []byte{'\r'})
 	if r.escape != "" && bytes.IndexByte(line, r.escape[0]) >= 0 {

@@ -51,7 +51,13 @@ func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, erro
 		read.rows.reverse = !read.rows.reverse
 		slices.Reverse(read.rows.spans)
 	}
-	return read, t.start(ctx, &read.rows, table, position, columns)
+	if err := t.start(ctx, &read.rows, table, position, columns); err != nil {
+		return nil, err
+	}
+	for _, column := range t.unread {
+		read.rows.outputs[column].place = nowhere
+	}
+	return read, nil
 }
 
 // scanFor answers a lookup from the rows alone.

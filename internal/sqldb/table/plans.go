@@ -21,6 +21,14 @@ func pushDown(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity
 	case *plan.Filter:
 		sieved, same := addSieve(ctx, n)
 		return sieved, same, nil
+	case *plan.Update:
+		if len(n.Returning) == 0 {
+			return leaveBlobsUnread(ctx, n)
+		}
+	case *plan.DeleteFrom:
+		if len(n.Returning) == 0 {
+			return leaveBlobsUnread(ctx, n)
+		}
 	case *plan.GroupBy:
 		narrowed := readExtremeOnly(ctx, n)
 		return narrowed, transform.TreeIdentity(narrowed == node), nil

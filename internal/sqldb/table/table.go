@@ -24,6 +24,8 @@ type Table struct {
 	sieve []test
 	// backwards turns every read round: see readExtremeOnly.
 	backwards bool
+	// unread are the columns that read as NULL: see leaveBlobsUnread.
+	unread []int
 
 	schema   sql.Schema
 	schemaOf *layout.Layout
@@ -92,6 +94,9 @@ func (t *Table) Schema(ctx *sql.Context) sql.Schema {
 	schema := l.Schema(t.database, t.name)
 	if t.exact {
 		compareExactly(schema)
+	}
+	for _, position := range t.unread {
+		schema[position].Nullable = true
 	}
 	if t.projection != nil {
 		schema = project(schema, t.projection)

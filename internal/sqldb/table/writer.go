@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -139,7 +140,11 @@ func (w *writer) update(ctx *sql.Context, before, after sql.Row) error {
 	if err != nil {
 		return err
 	}
-	if w.row, err = w.coder.Encode(ctx, after, w.row); err != nil {
+	kept := layout.Kept{From: existing}
+	if existing.Exists() {
+		kept.Columns = sameLargeValues(l, before, after)
+	}
+	if w.row, err = w.coder.EncodeKeeping(ctx, after, kept, w.row); err != nil {
 		return err
 	}
 	if l.Primary.Order.Compare(w.key, w.row.Key) != 0 {
@@ -189,6 +194,9 @@ func (w *writer) replace(ctx *sql.Context, before, after layout.Row) error {
 // prepare works out a change's effect on an index, and refuses it if it breaks uniqueness.
 func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout.Row) (err error) {
 	ix.before, ix.after = ix.before[:0], ix.after[:0]
+	if keepsEntry(w.table.layout, ix.index, before, after) {
+		return nil
+	}
 	if before.Exists() {
 		if ix.before, err = w.coder.IndexKey(ctx, ix.index, before, ix.before); err != nil {
 			return err
@@ -220,6 +228,16 @@ func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout
 		return errDanglingEntry(w.name, ix.index)
 	}
 	return w.duplicate(ctx, ix.index, rival)
+}
+
+// keepsEntry reports that a change surely leaves an index alone. It reads no blob.
+func keepsEntry(l *layout.Layout, index *layout.Index, before, after layout.Row) bool {
+	if !before.Exists() || l.Keyless || l.HasVirtual || !bytes.Equal(before.Key, after.Key) {
+		return false
+	}
+	return !slices.ContainsFunc(index.Declared, func(column int) bool {
+		return !bytes.Equal(before.At(l.Columns[column].Place), after.At(l.Columns[column].Place))
+	})
 }
 
 func (ix *indexWriter) apply(ctx *sql.Context) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -36,16 +37,30 @@ func (l *Layout) NewCoder(table string, blobs Blobs) *Coder {
 
 // Encode returns a row's tuples, built in the memory of reuse. A keyless row comes out as one copy.
 func (c *Coder) Encode(ctx context.Context, values sql.Row, reuse Row) (Row, error) {
+	return c.EncodeKeeping(ctx, values, Kept{}, reuse)
+}
+
+// Kept is some columns outside the key that a new row takes from a stored one, so that their blobs are left alone.
+type Kept struct {
+	Columns []int
+	From    Row
+}
+
+// EncodeKeeping is Encode, but for the kept columns, whose values it ignores.
+func (c *Coder) EncodeKeeping(ctx context.Context, values sql.Row, kept Kept, reuse Row) (Row, error) {
 	values, err := c.admitTimestamps(ctx, values)
 	if err != nil {
 		return Row{}, err
 	}
-	row, err := c.EncodeUnchecked(ctx, values, reuse)
+	row, err := c.encode(ctx, values, kept, reuse)
 	if err != nil {
 		return Row{}, err
 	}
-	return row, c.checkNulls(values)
+	return row, c.checkNulls(values, kept)
 }
+
+// MayBeLarge reports whether the column's values can be in blobs, and so are worth keeping.
+func (c *Column) MayBeLarge() bool { return isLarge(c.Codec.Encoding) && !c.Place.InKey && !c.Virtual }
 
 // admitTimestamps copies the row if it has to change it.
 func (c *Coder) admitTimestamps(ctx context.Context, values sql.Row) (_ sql.Row, err error) {
@@ -66,9 +81,9 @@ func (c *Coder) admitTimestamps(ctx context.Context, values sql.Row) (_ sql.Row,
 	return values, nil
 }
 
-func (c *Coder) checkNulls(values sql.Row) error {
+func (c *Coder) checkNulls(values sql.Row, kept Kept) error {
 	for i, value := range values {
-		if value != nil {
+		if value != nil || slices.Contains(kept.Columns, i) {
 			continue
 		}
 		if column := &c.layout.Columns[i]; !column.Virtual && (column.Place.InKey || !column.Nullable) {
@@ -79,10 +94,24 @@ func (c *Coder) checkNulls(values sql.Row) error {
 }
 
 // EncodeUnchecked is Encode for a row that is only to be compared, and may have NULL anywhere.
-func (c *Coder) EncodeUnchecked(ctx context.Context, values sql.Row, reuse Row) (row Row, err error) {
+func (c *Coder) EncodeUnchecked(ctx context.Context, values sql.Row, reuse Row) (Row, error) {
+	return c.encode(ctx, values, Kept{}, reuse)
+}
+
+func (c *Coder) encode(ctx context.Context, values sql.Row, kept Kept, reuse Row) (row Row, err error) {
 	l := c.layout
-	if err := c.encodeFields(ctx, values, false, len(l.valueEncodings)); err != nil {
+	if err := c.encodeFields(ctx, values, false, len(l.valueEncodings), kept.Columns); err != nil {
 		return Row{}, err
+	}
+	for _, position := range kept.Columns {
+		column := &l.Columns[position]
+		field := kept.From.At(column.Place)
+		if !tuple.MustSpill(field, l.TargetRowSize()) { // then its place depends on the rest of the row
+			if field, err = column.Codec.inline(ctx, c.blobs, field); err != nil {
+				return Row{}, err
+			}
+		}
+		c.fields[column.Place.Field] = field
 	}
 	if l.Keyless {
 		c.fields[0] = tuple.AppendUint(nil, 1, tuple.CopiesSize)
@@ -115,20 +144,20 @@ func (c *Coder) EncodeKey(ctx context.Context, values sql.Row, reuse tuple.Tuple
 }
 
 func (c *Coder) encodeKey(ctx context.Context, values sql.Row, reuse tuple.Tuple) (tuple.Tuple, error) {
-	if err := c.encodeFields(ctx, values, true, len(c.layout.Primary.Fields)); err != nil {
+	if err := c.encodeFields(ctx, values, true, len(c.layout.Primary.Fields), nil); err != nil {
 		return nil, err
 	}
 	return c.finishKey(reuse)
 }
 
-func (c *Coder) encodeFields(ctx context.Context, values sql.Row, inKey bool, count int) (err error) {
+func (c *Coder) encodeFields(ctx context.Context, values sql.Row, inKey bool, count int, skipped []int) (err error) {
 	if len(values) != len(c.layout.Columns) {
 		return fmt.Errorf("a row of %d values does not fit the %d columns of %s", len(values), len(c.layout.Columns), c.table)
 	}
 	c.bytes, c.fields = c.bytes[:0], append(c.fields[:0], make([][]byte, count)...)
 	for i := range c.layout.Columns {
 		column := &c.layout.Columns[i]
-		if column.Place.InKey != inKey || column.Virtual {
+		if column.Place.InKey != inKey || column.Virtual || slices.Contains(skipped, i) {
 			continue
 		}
 		start := len(c.bytes)

@@ -98,7 +98,7 @@ func (c *Coder) Default(ctx *sql.Context, position int, values sql.Row) (any, er
 
 // Check refuses a row that fails an enforced check, or has a NULL where none may be.
 func (c *Coder) Check(ctx *sql.Context, values sql.Row) error {
-	if err := c.checkNulls(values); err != nil {
+	if err := c.checkNulls(values, Kept{}); err != nil {
 		return err
 	}
 	for i, check := range c.layout.Message.Checks {
