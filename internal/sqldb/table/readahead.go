@@ -57,29 +57,28 @@ func readAhead(ctx *sql.Context, file *loaddata.Rows, encoder *loadEncoder) *ahe
 
 func (a *ahead) split() {
 	defer close(a.batches)
-	for last := false; !last && a.ctx.Err() == nil; {
+	for more := true; more && a.ctx.Err() == nil; {
 		result := make(chan rowBatch, 1)
 		a.batches <- result
-		last = a.startPage(result)
+		more = a.startPage(result)
 	}
 }
 
-// startPage sees to it that result gets a batch.
-func (a *ahead) startPage(result chan<- rowBatch) (last bool) {
-	last = true // after a panic
+// startPage sees to it that result gets a batch, and reports whether more pages follow.
+func (a *ahead) startPage(result chan<- rowBatch) (more bool) {
 	defer reportPanic(result)
-	page, ended := a.file.NextPage()
+	page, last := a.file.NextPage()
 	room := int64(min(page.Size(), aheadBytes))
 	if err := a.room.Acquire(a.ctx, room); err != nil {
 		result <- rowBatch{err: err}
-		return true
+		return false
 	}
 	a.running.Go(func() {
 		defer reportPanic(result)
 		rows, err := page.Rows(a.ctx)
 		result <- rowBatch{rows, a.encoder.encode(a.ctx, rows, page.Size()), err, room}
 	})
-	return ended
+	return !last
 }
 
 // reportPanic makes a panic in the engine fail only the statement, as it would on the statement's own goroutine.
