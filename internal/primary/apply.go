@@ -46,6 +46,7 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 	outcomes := make([]outcome, 0, len(entries))
 	finish := func(next func()) {
 		g.tell(func() {
+			delete(g.troubles, troubleApply)
 			for i, o := range outcomes {
 				g.settle(entries[i].ID, o)
 			}
@@ -56,7 +57,8 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 	for len(outcomes) < len(entries) {
 		o, resynced, err := g.applyEntry(ctx, entries[len(outcomes)])
 		switch {
-		case g.failed(troubleApply, status.Disk, err):
+		case err != nil:
+			g.failed(troubleApply, status.Disk, err)
 			if !sleep(ctx, retryInterval) {
 				return
 			}

@@ -159,8 +159,10 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	g := &Group{
 		opts: opts, name: opts.Self.Name, store: opts.Store, settings: opts.Settings, opened: time.Now(),
 		transfer: opts.Exchange,
-		tickets:  tickets{store: opts.Store, format: opts.Format, byID: map[consensus.ID]*ticket{}},
-		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), reports: make(chan []protocol.Report, reportQueue),
+		tickets: tickets{
+			store: opts.Store, format: opts.Format, byID: map[consensus.ID]*ticket{}, toUnpack: make(chan *ticket, unpackQueue),
+		},
+		writes: make(chan consensus.Record, 1), jobs: make(chan job, 1), reports: make(chan []protocol.Report, reportQueue),
 		started: make(chan struct{}), complaints: rate.Sometimes{Interval: 10 * time.Second},
 		links: map[linkKey]*link{}, introduced: map[string]string{}, waiters: map[consensus.ID]chan<- outcome{},
 		pulls: map[chunk.Addr]chan struct{}{}, rerouted: make(chan struct{}), troubles: map[trouble]status.Problem{},
@@ -223,6 +225,7 @@ func (g *Group) Run(ctx context.Context) error {
 	close(g.started)
 	for _, task := range []func(context.Context){
 		g.keepTime, g.writeLog, g.tidyLog, g.runMachine, g.backfill, g.keepCurrent, g.takeReports, g.keepFloor,
+		g.tickets.unpackAhead,
 	} {
 		g.spawn(task)
 	}

@@ -140,8 +140,10 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 }
 
 func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket) (err error) {
-	unpacked := t != nil && !t.chained
-	if !unpacked {
+	var contents *cargo.Contents
+	if t != nil {
+		contents = t.unpacked()
+	} else {
 		t = &ticket{}
 		if t.write, err = decodeWrite(data); err != nil {
 			return err
@@ -160,10 +162,11 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 	} else if err != nil {
 		return err
 	}
-	if !unpacked {
-		t.contents, err = cargo.Unpack(ctx, m.format, view, t.cargo)
+	if contents == nil {
+		contents = new(cargo.Contents)
+		*contents, err = cargo.Unpack(ctx, m.format, view, t.cargo)
 	}
-	s.batch = store.Batch{Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: t.contents.Chunks, Edits: t.contents.Edits}
+	s.batch = store.Batch{Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: contents.Chunks, Edits: contents.Edits}
 	s.outcome.position = entry.Position
 	s.logBytes += int64(len(entry.Bytes())+len(t.cargo)) + t.staged
 	return err

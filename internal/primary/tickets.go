@@ -14,12 +14,15 @@ import (
 
 // ticket is a write that this voter could apply: its cargo is unpacked, and all else that it needs is leased.
 // The cargo's chunks enter the store only when the write is applied, so nothing can come to rest on an entry that
-// Raft later takes back. The cargo of a chained write is not unpacked until then.
+// Raft later takes back. A chained write has its ticket before its cargo is unpacked.
 type ticket struct {
 	*write
 	contents cargo.Contents
 	leases   []*store.Lease
 	users    int
+	// ahead may have the contents of a chained write, once unpacking is done.
+	unpacking sync.Once
+	ahead     *cargo.Contents
 }
 
 func (t *ticket) releaseLeases() {
@@ -30,8 +33,9 @@ func (t *ticket) releaseLeases() {
 
 // tickets shares one ticket among the writer, the link and the core, so a cargo is unpacked once, outside the core's lock.
 type tickets struct {
-	store  *store.Store
-	format chunk.Format
+	store    *store.Store
+	format   chunk.Format
+	toUnpack chan *ticket
 
 	mu   sync.Mutex
 	byID map[consensus.ID]*ticket
@@ -131,6 +135,12 @@ func (ts *tickets) share(id consensus.ID, fresh *ticket) (release func()) {
 		return nil
 	case t == nil:
 		t, ts.byID[id] = fresh, fresh
+		if t.chained {
+			select {
+			case ts.toUnpack <- t:
+			default:
+			}
+		}
 	case fresh != nil:
 		fresh.releaseLeases()
 	}

@@ -82,7 +82,8 @@ func (e *Editor) Delete(ctx context.Context, key []byte) error {
 	return err
 }
 
-// Finish returns the new tree, which reads from out. Its root is not stored: embed Root.Bytes(), or Put them.
+// Finish ends the Editor, and returns the new tree, which reads from out.
+// Its root is not stored: embed Root.Bytes(), or Put them.
 func (e *Editor) Finish(ctx context.Context) (Tree, error) {
 	t := e.old
 	t.Source.Chunks = e.out
@@ -99,6 +100,10 @@ func (e *Editor) Finish(ctx context.Context) (Tree, error) {
 		return Tree{}, err
 	}
 	t.Root, err = ParseNode(e.openAt(e.top()).encode())
+	for _, o := range e.open {
+		spareNodes.Put(o)
+	}
+	e.open = nil
 	for err == nil && t.Root.level > 0 && t.Root.count == 1 {
 		t.Root, err = t.Source.child(ctx, t.Root, 0)
 	}

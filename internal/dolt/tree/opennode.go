@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -43,8 +44,12 @@ var salts = func() (salts [math.MaxUint8 + 1]uint64) {
 	return salts
 }()
 
+// spareNodes keep their buffers, which would otherwise be most of the garbage of a small edit.
+var spareNodes = sync.Pool{New: func() any { return new(openNode) }}
+
 func newOpenNode(kind serial.Kind, level uint8) *openNode {
-	o := &openNode{raw: serial.Node{Kind: kind, Level: level}, salt: salts[level]}
+	o := spareNodes.Get().(*openNode)
+	o.raw.Kind, o.raw.Level, o.salt = kind, level, salts[level]
 	o.reset()
 	return o
 }

@@ -62,7 +62,9 @@ type Tree struct {
 
 // Empty returns a tree without entries.
 func (s Source) Empty(layout Layout) Tree {
-	root := &Node{kind: layout.kind, data: newOpenNode(layout.kind, 0).encode()}
+	empty := newOpenNode(layout.kind, 0)
+	defer spareNodes.Put(empty)
+	root := &Node{kind: layout.kind, data: empty.encode()}
 	return Tree{Source: s, Layout: layout, Root: root}
 }
 

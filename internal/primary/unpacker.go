@@ -1,0 +1,73 @@
+package primary
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/cargo"
+	"github.com/relaychain/relaychain/internal/chunk"
+)
+
+const (
+	// unpackQueue bounds the chained writes that wait to be unpacked ahead. The state machine unpacks any others.
+	unpackQueue = 256
+	// recentBytes is the size of each of the two generations of a recentChunks.
+	recentBytes = 2 << 20
+)
+
+// unpackAhead unpacks chained writes while they wait for the disk, in the order in which they came. That is half the
+// work of applying them.
+func (ts *tickets) unpackAhead(ctx context.Context) {
+	var recent recentChunks
+	for {
+		select {
+		case t := <-ts.toUnpack:
+			t.unpacking.Do(func() {
+				view := ts.store.View()
+				defer view.Release()
+				recent.store = view
+				if contents, err := cargo.Unpack(ctx, ts.format, &recent, t.cargo); err == nil {
+					t.ahead = &contents
+					recent.add(contents.Chunks)
+				}
+			})
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// unpacked returns the contents of the ticket's cargo, or nil if the caller must unpack it.
+func (t *ticket) unpacked() *cargo.Contents {
+	if !t.chained {
+		return &t.contents
+	}
+	t.unpacking.Do(func() {})
+	return t.ahead
+}
+
+// recentChunks has the bases that the next writes of a chain need, and that the store does not have yet.
+type recentChunks struct {
+	newer, older map[chunk.Addr][]byte
+	newerBytes   int
+	store        chunk.Getter
+}
+
+func (r *recentChunks) add(chunks []chunk.Chunk) {
+	if r.newer == nil || r.newerBytes > recentBytes {
+		r.older, r.newer, r.newerBytes = r.newer, make(map[chunk.Addr][]byte, len(r.newer)), 0
+	}
+	for _, c := range chunks {
+		r.newer[c.Addr] = c.Data
+		r.newerBytes += len(c.Data)
+	}
+}
+
+func (r *recentChunks) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if data, ok := r.newer[addr]; ok {
+		return data, nil
+	}
+	if data, ok := r.older[addr]; ok {
+		return data, nil
+	}
+	return r.store.Get(ctx, addr)
+}
