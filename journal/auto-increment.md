@@ -38,3 +38,17 @@ In return, values rise in the order of commits that do not overlap, whichever pr
 
 `TRUNCATE` no longer resets the count, unlike MySQL. A new table does, if no branch has one of its name: otherwise one huge explicit
 value would spoil that name for good.
+
+## A ceiling in the log
+
+The counters are in the group's notes, which a promoted follower lacks, and only 4,096 are kept. A lost counter started above the
+existing branches, so a value that was rolled back, or only on a deleted branch, could return.
+
+- **Carry a ceiling in the commit that uses the values.** It needs no entry of its own, but misses a transaction that is still open or
+  rolls back, and every path of a commit would have to know of it. Not built.
+- **Write a counter to the log as it is dropped for room.** That does nothing for a promotion. Not built.
+- **A ceiling among the database's properties, raised before a value is given.** It reaches every follower with the refs. It is raised
+  by up to 2^20, or a 64th of the column's room, so it costs one entry at a table's first value and seldom another. A lost counter leaves
+  a gap of that size.
+
+The last was built. Its cost to the rate of inserts was not measured.

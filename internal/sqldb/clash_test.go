@@ -155,6 +155,22 @@ func TestNoValueIsGivenTwice(t *testing.T) {
 	}
 }
 
+func TestALostCounterRepeatsNoValueThatNoBranchHas(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	const create = "CREATE TABLE n (id INT PRIMARY KEY AUTO_INCREMENT)"
+	c.must(create, "CALL dolt_branch('gone')", "INSERT INTO `db/gone`.n VALUES (NULL), (NULL)",
+		"CALL dolt_branch('-D', 'gone')", "BEGIN", "INSERT INTO n VALUES (NULL)", "ROLLBACK")
+	node.LoseCounters()
+	c = serve(t, Options{Node: node}).connect("db")
+	c.must("INSERT INTO n VALUES (NULL)")
+	c.expect("SELECT id > 3 FROM n", "1")
+
+	node.LoseCounters()
+	c.must("DROP TABLE n", create, "INSERT INTO n VALUES (NULL)")
+	c.expect("SELECT id FROM n", "1")
+}
+
 func TestALoneClientSeldomReserves(t *testing.T) {
 	node := newNode(t)
 	a := serve(t, Options{Node: node}).withTable()

@@ -2,6 +2,7 @@ package vcs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -103,6 +104,13 @@ func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if counter.Era == 0 {
+		start, err := c.startOfLostCounter(ctx, want.Table)
+		if err != nil {
+			return 0, err
+		}
+		stored = max(stored, start)
+	}
 
 	s.mu.Lock()
 	s.skipTo(max(stored, want.AtLeast))
@@ -122,6 +130,12 @@ func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 	}
 	if counter.Next-first < want.Count {
 		return 0, table.ErrCounterExhausted
+	}
+	// The transaction's own view nearly always shows that the ceiling is high enough. It falls only with its counter.
+	if ceiling, _, _ := c.readCeiling(ctx, c.tx.view, want.Table); ceiling < counter.Next || counter.Era != reservation.Era {
+		if err := c.raiseCeiling(ctx, want.Table, counter.Next, want.Limit); err != nil {
+			return 0, err
+		}
 	}
 	s, _ = c.lock(want.Table)
 	defer s.mu.Unlock()
@@ -174,7 +188,11 @@ func (c counters) Peek(table string) uint64 {
 func (c counters) Restart(ctx context.Context, name string) error {
 	group := c.tx.repo.node.Counters()
 	counter := group.Counter(c.name(name))
-	if counter.Era != 0 {
+	_, ceiling, err := c.readCeiling(ctx, c.tx.view, name)
+	if err != nil {
+		return err
+	}
+	if counter.Era != 0 || ceiling.State.Exists() {
 		view, err := c.tx.repo.node.Read(ctx, repo.Need{Latest: true})
 		if err != nil {
 			return err
@@ -188,12 +206,29 @@ func (c counters) Restart(ctx context.Context, name string) error {
 				return err
 			}
 		}
-		if err := group.DropCounter(ctx, counter); err != nil {
+		if err := c.drop(ctx, view, name, counter); err != nil {
 			return err
 		}
 	}
 	c.tx.repo.supplies.forget(c.name(name))
 	return nil
+}
+
+// drop removes a counter and then its ceiling, unless a statement has drawn from it since the view.
+func (c counters) drop(ctx context.Context, view repo.View, name string, counter repo.Counter) error {
+	group := c.tx.repo.node.Counters()
+	if err := group.DropCounter(ctx, counter); err != nil {
+		return err
+	}
+	_, ceiling, err := c.readCeiling(ctx, view, name)
+	if err != nil || !ceiling.State.Exists() || group.Counter(c.name(name)).Era != 0 {
+		return err
+	}
+	err = c.writeCeiling(ctx, name, ceiling, "")
+	if _, raced := errors.AsType[*ledger.ConflictError](err); raced {
+		return nil
+	}
+	return err
 }
 
 // nextStored is above the values that a table has had on any branch that has moved since a position.
