@@ -1,12 +1,15 @@
 package access
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -64,18 +67,25 @@ func (u *Users) Reload() error {
 // ShutOut reports whether the file has left nobody who can log in.
 func (u *Users) ShutOut() bool { return len(*u.accounts.Load()) == 0 }
 
-// dropUnlisted needs only the file's syntax to be right.
+// dropUnlisted goes by the file's names if its syntax is right, and otherwise by its hashes.
 func (u *Users) dropUnlisted() {
 	var document map[string]any
-	_ = tomlfile.Read(u.path, &document)
+	syntaxErr := tomlfile.Read(u.path, &document)
 	listed, _ := document["users"].(map[string]any)
-	if len(listed) == 0 {
-		return
-	}
 	accounts := maps.Clone(*u.accounts.Load())
-	maps.DeleteFunc(accounts, func(name string, _ *account) bool { return listed[name] == nil })
+	if len(listed) > 0 {
+		maps.DeleteFunc(accounts, func(name string, _ *account) bool { return listed[name] == nil })
+	} else if syntaxErr != nil {
+		text, _ := os.ReadFile(u.path) // if it cannot be read either, nobody stays
+		text = tomlComment.ReplaceAll(text, nil)
+		maps.DeleteFunc(accounts, func(name string, a *account) bool {
+			return !bytes.Contains(text, []byte(name)) || !bytes.Contains(text, []byte(a.Hash))
+		})
+	}
 	u.accounts.Store(&accounts)
 }
+
+var tomlComment = regexp.MustCompile(`(?m)^\s*#.*$`)
 
 func (u *Users) takeUp() error {
 	file, err := RootOnly("")

@@ -102,6 +102,13 @@ func TestABadFileKeepsNoRemovedUserIn(t *testing.T) {
 	require.Error(t, users.Reload())
 	assert.Equal(t, []Role{Admin, None}, []Role{root(), ann()})
 
+	require.NoError(t, os.WriteFile(path, whole, 0o600))
+	require.NoError(t, users.Reload())
+	mistyped := strings.Replace(string(whole), "[users.ann]", "# [users.ann]", 1) + "\n[oops"
+	require.NoError(t, os.WriteFile(path, []byte(mistyped), 0o600))
+	require.Error(t, users.Reload())
+	assert.Equal(t, []Role{Admin, None}, []Role{root(), ann()})
+
 	require.NoError(t, os.Remove(path))
 	require.ErrorContains(t, users.Reload(), "nobody can log in")
 	assert.Equal(t, []Role{None, None}, []Role{root(), ann()})
