@@ -53,3 +53,29 @@ Every assertion that was removed or changed, and every new skip, was judged in t
 | The nemesis's imports and scans became releases | Stricter: they add merges, tags, amends and Dolt's client, and a test shows that one wrong row is noticed |
 | A wipe ends a node's excuse of a damaged disk; only error 1049 counts as "pruned" | Stricter |
 | `dolt_branch` of a name that exists, in a transaction that has written, must now fail with 1180 and not 1007 | Follows the new rule, and is stricter. The message must name both the commit and the cause, and the row must still be there. A transaction that has only read must still get 1007, and a failing `BEGIN` was added |
+
+## The changes to SQL's tests since `1252a5d`
+
+Every expectation that was removed or altered under `internal/sqldb`, `internal/dolt` and `internal/ledger` up to `9388131` was read.
+The verdicts are model-labelled. One group of checks had been lost.
+
+| Change | Verdict |
+|---|---|
+| The suite's "empty join tests" were dropped for one query that MySQL answers otherwise | **Lost three sound queries.** The group is back, and that one query is restated with `<=>` |
+| New skips of the suite about dates, JSON, numbers and empty shapes | Mostly sound. Of the skipped queries without a table, 31 were run on MySQL 9.6 and on a node, and 26 agreed. The rest differ: `JSON_TYPE` of a date, a datetime and a year; `EXTRACT(WEEK FROM 0)`; and `WHERE 0 = IF('', 1, CHAR(''))`, **which is still wrong**. Skipped queries that need a table were not run |
+| Skips of plans and of the wording of errors | Weaker only about the engine's own plans and words |
+| `refname`'s test of twins is gone | As strict: the rule moved to `ledger`, with a property test of its own |
+| Two clients that race to delete the last two branches | Follows the new rule: the default cannot be deleted at all. New cases race a delete against a change of the default |
+| Beside Dolt, a `CHAR` gets no value with a trailing space | Sound: MySQL drops the space, and Dolt keeps it |
+| The test of pieces passes over a condition whose plain form overflows | Slightly weaker for those conditions. It still compares 120, and an error on the fast side alone still fails |
+| A full `AUTO_INCREMENT` column has its own error, and `TRUNCATE` keeps the counter | Follows the new rule, which is not MySQL's |
+| A decimal in JSON is a `DECIMAL`; DDL ends a transaction | Follows MySQL. The second now also checks that `START TRANSACTION` commits |
+| Error 1180 is provoked on a new connection each time | As strict: the driver now closes the connection |
+
+The changes that came with this reading have not been judged by anyone else:
+
+| Change | Reason |
+|---|---|
+| The suite runs under the engine's own `sql_mode` | Its answers store zero dates. Package `compat` tests the new default against MySQL |
+| Five more skips: two `ALTER`s and two `JSON_TABLE`s that fail with another error, and one that expects `3` for `"3"` | Package `compat` tests such cases against MySQL |
+| `max_error_count` replaces `max_join_size` as a setting that must be refused | The client's `--safe-updates` sets the latter |

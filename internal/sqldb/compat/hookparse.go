@@ -53,6 +53,9 @@ func parseCorrected(
 ) (sqlparser.Statement, error) {
 	text, err := splitFalseComments(text, options)
 	if err == nil {
+		text, err = keepWildcardEscapes(text, options)
+	}
+	if err == nil {
 		text, err = castDateLiterals(text, options)
 	}
 	if err != nil {

@@ -30,6 +30,9 @@ func withSearches(optimize analyzer.RuleFunc) analyzer.RuleFunc {
 		flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
 		_, updates := root.(*plan.Update) // which needs the engine's own joins
+		if updates && !isParameterized(ctx, root) && hasUnsafeJoins(ctx, root) {
+			return asWrittenJoins(ctx, root)
+		}
 		isOurs := func(node sql.Node) bool { return isParameterized(ctx, node) || !updates && hasUnsafeJoins(ctx, node) }
 		if !flags.SubqueryIsSet() && !flags.JoinIsSet() || !isOurs(root) {
 			return optimize(ctx, a, root, scope, selector, flags)
@@ -378,4 +381,14 @@ func (t *keptTable) keep(ctx *sql.Context, executor sql.NodeExecBuilder) (err er
 		groups[position-1] = append(groups[position-1], row.Copy())
 	}
 	return nil
+}
+
+// asWrittenJoins leaves joins to run as nested loops in their written order, for which each needs a condition.
+func asWrittenJoins(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	return transform.Node(ctx, root, func(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if join, ok := node.(*plan.JoinNode); ok && join.Filter == nil && !join.Op.IsCross() {
+			return join.WithFilter(expression.NewLiteral(true, types.Boolean)), transform.NewTree, nil
+		}
+		return node, transform.SameTree, nil
+	})
 }

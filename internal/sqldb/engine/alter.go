@@ -25,5 +25,5 @@ func (s *Session) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 		}
 	}
 	schema, rows, _, err := s.engine.gms.QueryWithBindings(ctx, statement.Text, statement.AST, bindings, nil)
-	return schema, rows, err
+	return schema, rows, asDropError(s.current.meant.AST, err)
 }

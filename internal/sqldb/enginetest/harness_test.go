@@ -131,7 +131,7 @@ func (h *harness) QueryWithBindings(ctx *sql.Context, query string, _ sqlparser.
 	h.between("COMMIT")
 	defer h.between("START TRANSACTION")
 	var rows []sql.Row
-	err = run(ctx.Session.(*engine.Session), query, bindings, func(ctx *sql.Context, s sql.Schema, iter sql.RowIter) (err error) {
+	err = run(ctx.Session.(*engine.Session), withMySQLsMeaning(query), bindings, func(ctx *sql.Context, s sql.Schema, iter sql.RowIter) (err error) {
 		schema = s
 		rows, err = sql.RowIterToRows(ctx, unclosed{iter})
 		return err

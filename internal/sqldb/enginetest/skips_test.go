@@ -1,7 +1,6 @@
 package enginetest
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -81,12 +80,8 @@ func (s *skipper) SkipQueryTest(query string) bool {
 	return s.refused
 }
 
-// emptyComparison is expected to give a row. MySQL gives none, since a subquery without rows is NULL.
-const emptyComparison = "x = 1 and x != (select u from uv where u = 4)"
-
-// withoutSkipped drops the group that has that query, from a part of the suite that does not ask about queries.
-func withoutSkipped[Group any](groups []Group) []Group {
-	return slices.DeleteFunc(slices.Clone(groups), func(group Group) bool {
-		return strings.Contains(fmt.Sprint(group), emptyComparison)
-	})
+// withMySQLsMeaning restates one query that the suite cannot skip. It expects a row from a comparison with a subquery
+// that has none. That is NULL in MySQL, so only the opposite of <=> gives the row.
+func withMySQLsMeaning(query string) string {
+	return strings.Replace(query, "x != (select u from uv where u = 4)", "not x <=> (select u from uv where u = 4)", 1)
 }

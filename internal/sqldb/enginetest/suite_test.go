@@ -88,7 +88,7 @@ func TestSuite(t *testing.T) {
 		"WindowRowFrames":           suite.TestWindowRowFrames,
 		"NamedWindows":              suite.TestNamedWindows,
 
-		"JoinOps":     func(t *testing.T, h suite.Harness) { suite.TestJoinOps(t, h, withoutSkipped(suite.DefaultJoinOpTests)) },
+		"JoinOps":     func(t *testing.T, h suite.Harness) { suite.TestJoinOps(t, h, suite.DefaultJoinOpTests) },
 		"JSONScripts": func(t *testing.T, h suite.Harness) { suite.TestJsonScripts(t, h, nil) },
 	}
 	dropUnsupported(&queries.OnUpdateExprScripts)

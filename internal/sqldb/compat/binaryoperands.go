@@ -1,0 +1,60 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// The engine compares a column with BINARY 'text' under the column's collation. MySQL compares their bytes.
+// This is mended before an index is chosen, since that is in the collation's order.
+func init() {
+	Register(Correction{Name: "binaryoperands", Plan: compareAsBytes, PlansSimpleWrites: true})
+}
+
+func compareAsBytes(
+	ctx *sql.Context, _ *analyzer.Analyzer, node sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	return transform.NodeExprsWithOpaque(ctx, node, castOperandsToBytes)
+}
+
+func castOperandsToBytes(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	_, isLike := e.(*expression.Like)
+	if !isLike && !isOfType[expression.Comparer](e) && !isOfType[*expression.Between](e) || !e.Resolved() {
+		return e, transform.SameTree, nil
+	}
+	operands := e.Children()
+	if !slices.ContainsFunc(operands, func(operand sql.Expression) bool { return forcesBytes(ctx, operand) }) {
+		return e, transform.SameTree, nil
+	}
+	operands, same := slices.Clone(operands), transform.SameTree
+	for i, operand := range operands {
+		typ := operand.Type(ctx)
+		if _, claim := sql.GetCoercibility(ctx, operand); claim == ofColumn && types.IsTextOnly(typ) &&
+			(isLike || IsLenient(typ)) {
+			operands[i], same = expression.NewBinary(operand), transform.NewTree
+		}
+	}
+	if same == transform.SameTree {
+		return e, same, nil
+	}
+	cast, err := e.WithChildren(ctx, operands...)
+	return cast, same, err
+}
+
+// forcesBytes is false for a constant such as x'41', which takes the collation of the column beside it.
+func forcesBytes(ctx *sql.Context, e sql.Expression) bool {
+	switch e := e.(type) {
+	case *expression.Literal, *expression.BindVar:
+		return false
+	case expression.Tuple:
+		return slices.ContainsFunc(e, func(member sql.Expression) bool { return forcesBytes(ctx, member) })
+	}
+	typ := e.Type(ctx)
+	return typ != nil && types.IsText(typ) && types.IsBinaryType(typ)
+}
