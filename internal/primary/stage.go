@@ -25,7 +25,6 @@ type stage struct {
 	shippedBytes int64
 	// withdrawals let go of their chunks, here and on other nodes.
 	withdrawals []func()
-	early       early
 }
 
 // NewStage starts a write.
@@ -35,10 +34,6 @@ func (g *Group) NewStage() (repo.Stage, error) {
 
 // Close implements repo.Stage.
 func (st *stage) Close() {
-	if stream := st.early.take(); stream != nil {
-		stream.Abandon()
-		stream.Release()
-	}
 	for _, withdraw := range st.withdrawals {
 		withdraw()
 	}
@@ -99,11 +94,6 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *ledger.Proposal)
 	}
 	notice := cargo.NewNotice(cargo.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}, refs)
 	size := st.Size() - st.shippedBytes
-	stream := st.early.take()
-	if stream != nil {
-		notice = stream.Notice
-		defer stream.Release()
-	}
 	shipment := g.transfer.Ship(notice)
 	retract := g.announce(notice)
 	others := g.askVoters(notice)
@@ -116,9 +106,6 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *ledger.Proposal)
 	}
 	work, working := errgroup.WithContext(ctx)
 	work.Go(func() error {
-		if stream != nil {
-			return stream.Finish(p.Targets())
-		}
 		commit, release := st.unsent(view, p)
 		defer release()
 		return shipment.Pack(working, commit)
