@@ -136,6 +136,13 @@ func (s *Server) readAcks(conn *peer.Conn) error {
 	}
 }
 
+// AllowQueue lets the link keep a longer queue than others do, which bridges longer stalls of either end.
+func (s *Server) AllowQueue(queue time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.window.allowed = queue
+}
+
 // ReceiveInto returns the caller's next frame, in buf if it fits.
 func (s *Server) ReceiveInto(buf []byte) (peer.Kind, []byte, error) {
 	return s.lanes[requestLane].ReceiveInto(buf)

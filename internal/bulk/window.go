@@ -31,6 +31,8 @@ const (
 // from the time that segments take beyond the shortest seen. It has no I/O or clock, and is not safe for concurrent use.
 type window struct {
 	size float64
+	// allowed is the queue that it may keep on the shortest link.
+	allowed time.Duration
 	// baseTrip is the round trip of the empty link, and zero until it is known. lastTrip is the latest.
 	baseTrip, lastTrip time.Duration
 	// baseWay is the way to the receiver over the empty link, plus the unknown difference between the two clocks.
@@ -60,11 +62,11 @@ type segment struct {
 }
 
 func newWindow() *window {
-	return &window{size: firstWindow, roundSize: firstWindow, boost: fullBoost, roundCalm: true}
+	return &window{size: firstWindow, allowed: leastTarget, roundSize: firstWindow, boost: fullBoost, roundCalm: true}
 }
 
 // target is the delay that the window aims at.
-func (w *window) target() time.Duration { return leastTarget + w.baseTrip/tripsPerTarget }
+func (w *window) target() time.Duration { return w.allowed + w.baseTrip/tripsPerTarget }
 
 // room returns the most that may be sent now. If that is nothing, the sender must wait so long, or if that is zero too,
 // for an acknowledgement.

@@ -13,6 +13,9 @@ const (
 	reachedInterval = 50 * time.Millisecond
 	// siblingPatience is how long a sibling may take to connect and answer.
 	siblingPatience = time.Second
+	// siblingQueue is longer than the queue that bulk keeps elsewhere. A chain loses what any of its links loses by
+	// standing idle, while an entry waits in just one of their queues.
+	siblingQueue = 25 * time.Millisecond
 )
 
 // detour takes a shipment from a sibling, on the referral of the upstream that would otherwise send it.

@@ -106,18 +106,19 @@ func (x *Exchange) Serve(peers *peer.Server) {
 		conn.Patience = idlePatience
 		return x.serve(ctx, conn, conn.Peer, urgent)
 	})
-	bulk.Handle(peers, bulkService, idlePatience, x.serveBulk)
+	bulk.Handle(peers, bulkService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
+		return x.serve(ctx, link, link.Peer, background)
+	})
 	peers.Handle(snapshotService, x.serveSnapshot)
 	peers.Handle(backfillService, x.serveBackfill)
 }
 
 // ServeSiblings lets other replicas take from this one, when their upstream refers them to it.
 func (x *Exchange) ServeSiblings(peers *peer.Server) {
-	bulk.Handle(peers, siblingService, idlePatience, x.serveBulk)
-}
-
-func (x *Exchange) serveBulk(ctx context.Context, link *bulk.Server) error {
-	return x.serve(ctx, link, link.Peer, background)
+	bulk.Handle(peers, siblingService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
+		link.AllowQueue(siblingQueue)
+		return x.serve(ctx, link, link.Peer, background)
+	})
 }
 
 // Received counts all bytes of data received.
