@@ -126,7 +126,8 @@ func (s *socket) callAgain(request []byte) {
 func (s *socket) garble(frame []byte) {
 	const shortest, header = 200, 32
 	w := s.owner.w
-	if s.wire.garbled && s.goesDown() && len(frame) > shortest && (s.serves("bulk") || s.serves("read")) && w.chance(0.5) {
+	hasChunks := s.serves("bulk") || s.serves("read") || s.serves("sibling")
+	if s.wire.garbled && s.goesDown() && len(frame) > shortest && hasChunks && w.chance(0.5) {
 		frame[header+w.IntN(len(frame)-header)] ^= 1 << w.IntN(8)
 		w.see("frame garbled")
 	}

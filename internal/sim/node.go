@@ -96,9 +96,13 @@ func (n *node) start() {
 	w := n.w
 	p := &process{node: n, w: w, program: w.newProgram(n.Name, n.Role), store: w.openStore(n.Name, n.disk, n.Role == status.Relay)}
 	cache := diskcache.New(n.cacheDir, n.cacheSize)
-	exchange := transfer.New(transfer.Options{
+	opts := transfer.Options{
 		Credentials: p.credentials, Store: p.store, Format: chunktest.Format{}, Cache: cache, Dir: w.shipmentsDir(),
-	})
+	}
+	if n.Role == status.Replica {
+		opts.SiblingAddress = n.Name
+	}
+	exchange := transfer.New(opts)
 	p.closers = append(p.closers, func() { _ = p.store.Close() }, p.releaseViews, cache.Close, exchange.Close)
 	p.follower = replication.NewFollower(replication.Options{
 		Settings:    replication.Settings{Upstreams: n.Upstreams, MaxStaleness: w.MaxStaleness, Discover: w.Discover},
@@ -106,7 +110,9 @@ func (n *node) start() {
 		Credentials: p.credentials, Store: p.store, Exchange: exchange,
 		Cache: cache, Format: chunktest.Format{}, Place: fmt.Sprint(n.Name, n.place), Logger: silent, Clock: p.clock,
 	})
-	if n.Role != status.Replica {
+	if n.Role == status.Replica {
+		replication.Share(p.server, exchange, p.follower)
+	} else {
 		replication.Feed(p.server, p.store, exchange, p.follower)
 	}
 	n.process, p.afterStep, p.onEntry = p, p.check, p.countEntry
