@@ -19,6 +19,9 @@ const (
 	// A hop passes on a part only once it has all of it. A part ends at partBytes, or at partSize uncompressed.
 	partBytes = 64 << 10
 	partSize  = 1 << 20
+	// The first tasks make parts of firstPartBytes, so that a short shipment is quick over many hops, and an upstream that
+	// begins to send to all its followers can soon stop.
+	firstPartBytes = partBytes / 4
 	// itemsPerTask is enough for a few parts of ordinary chunks.
 	itemsPerTask = 128
 	maxPackers   = 8
@@ -43,10 +46,13 @@ func (c Commit) PackParts(ctx context.Context, emit func(part []byte) error) err
 	packers, ctx := errgroup.WithContext(ctx)
 	packers.SetLimit(min(runtime.GOMAXPROCS(0), maxPackers))
 	var task []item
-	var size int
+	var size, tasks int
 	start := func() {
-		items := task
-		packers.Go(func() error { return c.packItems(ctx, items, emit) })
+		items, limit := task, partBytes
+		if tasks++; tasks <= maxPackers {
+			limit = firstPartBytes
+		}
+		packers.Go(func() error { return c.packItems(ctx, items, limit, emit) })
 		task, size = nil, 0
 	}
 	for it, err := range c.walk(ctx) {
@@ -66,13 +72,13 @@ func (c Commit) PackParts(ctx context.Context, emit func(part []byte) error) err
 	return packers.Wait()
 }
 
-func (c Commit) packItems(ctx context.Context, items []item, emit func([]byte) error) error {
+func (c Commit) packItems(ctx context.Context, items []item, limit int, emit func([]byte) error) error {
 	p := packer{Commit: c, cargo: make([]byte, 0, partBytes+partBytes/2)}
 	for i, it := range items {
 		if err := p.add(ctx, it); err != nil {
 			return err
 		}
-		if len(p.cargo) >= partBytes || p.size >= partSize || i == len(items)-1 {
+		if len(p.cargo) >= limit || p.size >= partSize || i == len(items)-1 {
 			if err := emit(p.cargo); err != nil {
 				return err
 			}

@@ -125,6 +125,8 @@ func (sh *shipper) refer(d *delivery, to referral) {
 	defer sh.mu.Unlock()
 	if d.referral.Address != to.Address && d.offset > 0 {
 		d.referral, d.unreferred = to, true
-		wake(sh.more)
+	}
+	if d.unreferred || d.referral.Address != "" && !d.detoured {
+		wake(sh.more) // also for the end of its time to switch
 	}
 }

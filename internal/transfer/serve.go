@@ -197,13 +197,13 @@ func (c *caller) answerFromElsewhere(ctx context.Context, request get, lacking [
 }
 
 // above lists whom to ask on the caller's behalf. A relay asks only the upstream that it follows, and a voter asks the
-// others only for a follower, so no request comes back to a node that has passed it on.
+// others only for a follower, so no request comes back to a node that has passed it on. A replica asks nobody.
 func (c *caller) above(hops byte) (addresses []string, mayAsk bool) {
 	addresses = c.sources.Load().addresses
 	if c.role() == status.Primary {
 		return addresses, hops < maxHops && len(addresses) > 0 && c.peer.Role != status.Primary
 	}
-	return addresses[:min(len(addresses), 1)], hops < maxHops
+	return addresses[:min(len(addresses), 1)], hops < maxHops && c.role() == status.Relay
 }
 
 // reply gathers the chunks of one answer into frames.

@@ -50,6 +50,7 @@ type delivery struct {
 	// referral is the latest for the caller, and unreferred says that it has yet to be sent.
 	referral   referral
 	unreferred bool
+	referredAt time.Time
 	// detoured is set while the caller takes from a sibling, and refused when it could not.
 	detoured, refused bool
 }
@@ -138,6 +139,7 @@ func (sh *shipper) note(kind peer.Kind, body *codec.Reader) {
 		wake(sh.more)
 	case kind == kindRefused:
 		d.refused, d.referral = true, referral{}
+		wake(sh.more)
 	default:
 		offset := int64(min(body.Uint64(), uint64(d.spool.extent().size)))
 		sh.moved += max(0, offset-d.offset)
@@ -222,7 +224,7 @@ func (sh *shipper) next() (best *delivery, state delivery) {
 			best = d
 			break
 		}
-		if d.detoured || now.size <= d.offset {
+		if d.detoured || d.isSwitching() || now.size <= d.offset {
 			continue
 		}
 		if best == nil || d.goesBefore(best) {
@@ -231,9 +233,17 @@ func (sh *shipper) next() (best *delivery, state delivery) {
 	}
 	if best != nil {
 		state = *best
+		if best.unreferred {
+			best.referredAt = time.Now()
+		}
 		best.unannounced, best.unreferred = false, false
 	}
 	return best, state
+}
+
+// isSwitching leaves the link to the head of a chain, for the moment that a caller needs to reach its sibling.
+func (d *delivery) isSwitching() bool {
+	return time.Since(d.referredAt) < time.Duration(d.referral.Hops)*hopCost/2
 }
 
 func (d *delivery) goesBefore(other *delivery) bool {
