@@ -21,7 +21,7 @@ const (
 )
 
 // fanOut is how many members take from one.
-const fanOut = 1
+const fanOut = 2
 
 // chain decides from whom each replica of one upstream takes one shipment. It has no I/O or clock.
 //
