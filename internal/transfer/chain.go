@@ -20,9 +20,6 @@ const (
 	leastToCome = 1 << 20
 )
 
-// fanOut is how many members take from one.
-const fanOut = 2
-
 // chain decides from whom each replica of one upstream takes one shipment. It has no I/O or clock.
 //
 // At first the upstream sends to all. Once that would take longer than passing the rest along, it sends to the head of
@@ -166,14 +163,11 @@ func (c *chain) rotate(size int64) {
 
 // link gives each member the one before it, and reports whether anything changed.
 func (c *chain) link() (changed bool) {
-	var in []*member
+	var last *member
 	for _, m := range c.members {
 		var source *member
 		if !m.isOut() {
-			if len(in) > 0 {
-				source = in[(len(in)-1)/fanOut]
-			}
-			in = append(in, m)
+			source, last = last, m
 		}
 		changed = changed || source != m.source && !m.complete
 		m.source = source
