@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -132,5 +133,96 @@ func TestColdReadsTakeFewRoundTripsAndLittleElse(t *testing.T) {
 		t.Logf("%.70s: %d round trips, %d chunks", want.query, far.roundTrips, len(far.here))
 		assert.LessOrEqual(t, far.roundTrips, want.roundTrips, "%.70s", want.query)
 		assert.LessOrEqual(t, len(far.here), want.chunks, "%.70s", want.query)
+	}
+}
+
+// askEach gives the first error of some statements, or else the last answer.
+func (c testClient) askEach(queries string) (answer string) {
+	for query := range strings.SplitSeq(queries, "; ") {
+		if answer = c.ask(query); strings.HasPrefix(answer, "error") {
+			break
+		}
+	}
+	return answer
+}
+
+// The engine passes over some errors, so each statement is tried with each of its reads failing in turn.
+func TestAFailedReadThroughIsError1297AndIsNotRemembered(t *testing.T) {
+	whole := newNode(t)
+	c := serve(t, Options{Node: whole}).connect("")
+	fillPlaces(c, 300)
+	hash := c.ask("SELECT HASHOF('main')")
+	c.must("CREATE VIEW few AS SELECT id FROM db.p WHERE id < 3", "INSERT INTO notes SELECT id, REPEAT(name, 60) FROM p WHERE id < 2",
+		"CALL dolt_branch('other')", "CALL dolt_tag('v1')", "UPDATE p SET kind = 1 WHERE id = 0")
+	for _, query := range []string{
+		"SELECT name FROM db.p WHERE id = 7",
+		"SELECT COUNT(*), MAX(id) FROM db.p",
+		"SELECT SUM(CRC32(name)) FROM db.p WHERE kind < 3",
+		"SELECT a.id FROM db.p a LEFT JOIN db.p b ON b.id = a.other WHERE a.id < 3 AND b.kind > 0",
+		"SELECT id FROM db.p WHERE id < 3 AND EXISTS (SELECT 1 FROM db.notes n WHERE n.id = p.id AND body LIKE '%a%')",
+		"SELECT MD5(body) FROM db.notes",
+		"USE db; SELECT * FROM few",
+		"SELECT kind FROM `db/other`.p WHERE id = 0",
+		"SELECT kind FROM `db/v1`.p WHERE id = 0",
+		"SELECT kind FROM `db/" + hash + "`.p WHERE id = 0",
+		"SELECT kind FROM db.p AS OF '" + hash + "' WHERE id = 0",
+		"SELECT kind FROM db.p AS OF 'HEAD~1' WHERE id = 0",
+		"SELECT commit_hash FROM db.dolt_log",
+		"SELECT name, hash FROM db.dolt_branches",
+		"SELECT tag_name FROM db.dolt_tags",
+		"USE `db/" + hash + "`",
+		"SHOW FULL TABLES FROM db",
+		"SHOW CREATE TABLE db.p",
+		"SHOW CREATE VIEW db.few",
+		"SHOW INDEX FROM db.p",
+		"SHOW TRIGGERS FROM db",
+		"USE db; DESCRIBE few",
+		"SELECT table_name, table_rows FROM information_schema.tables WHERE table_schema = 'db' ORDER BY 1",
+		"SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'db' ORDER BY 1, 2",
+		"SELECT table_name FROM information_schema.views",
+		"SELECT index_name FROM information_schema.statistics WHERE table_schema = 'db' ORDER BY 1",
+	} {
+		want := serve(t, Options{Node: whole}).connect("").askEach(query)
+		require.NotRegexp(t, "^error", want, query)
+		for failing, reached := 1, true; reached; failing++ {
+			far, server := serveFar(t, whole, func(_ context.Context, number int) error {
+				if number == failing {
+					return fmt.Errorf("%w: no upstream", repo.ErrStale)
+				}
+				return nil
+			})
+			client := server.connect("")
+			if got := client.askEach(query); got != want {
+				assert.Regexp(t, "^error 1297", got, "read %d of %s", failing, query)
+			}
+			assert.LessOrEqual(t, far.roundTrips, failing, "it waited again: %s", query)
+			reached = far.roundTrips >= failing
+			assert.Equal(t, want, client.askEach(query), "after read %d of %s", failing, query)
+		}
+	}
+}
+
+func TestAReadThatWaitsCanBeEnded(t *testing.T) {
+	whole := newNode(t)
+	serve(t, Options{Node: whole}).withTable()
+	for _, query := range []string{"SELECT v FROM db.t WHERE id = 1", "SELECT SUM(v + 1) FROM db.t"} {
+		waiting := make(chan struct{}, 100)
+		_, server := serveFar(t, whole, func(ctx context.Context, _ int) error {
+			waiting <- struct{}{}
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(10 * time.Second):
+				return repo.ErrStale
+			}
+		})
+		reader, answer := server.connect(""), make(chan string)
+		id := reader.ask("SELECT CONNECTION_ID()")
+		go func() { answer <- reader.ask(query) }()
+		<-waiting
+		server.connect("").must("SHOW PROCESSLIST", "KILL QUERY "+id)
+		assert.Regexp(t, "^error 1317", <-answer, query)
+		reader.must("SET max_execution_time = 20")
+		reader.refused(query, 3024, "")
 	}
 }

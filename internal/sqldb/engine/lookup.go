@@ -28,6 +28,14 @@ func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Pa
 	if err := s.enter(Statement{Text: text}); err != nil {
 		return nil, "", err
 	}
+	// A lookup is over too soon to be listed or killed, unless it may wait for another node.
+	if s.engine.repo.MayWait() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		s.activity.begin(strings.Clone(text), s.GetCurrentDatabase(), cancel)
+		defer s.activity.begin("", s.GetCurrentDatabase(), nil)
+	}
 	if s.lookupContext == nil || s.lookupContext.Context != ctx {
 		s.lookupContext = s.Context(ctx)
 	}

@@ -203,7 +203,7 @@ func (s *Session) complete(ctx *sql.Context, body func(*sql.Context) error) (err
 	if err = body(ctx); mayHaveWritten(err) {
 		return err
 	}
-	if err = cmp.Or(s.current.failure, err); err != nil {
+	if err = cmp.Or(s.tx.EndReads(ctx), s.current.failure, err); err != nil {
 		return err
 	}
 	return s.commitIfDue(ctx)

@@ -9,9 +9,9 @@ import (
 	"github.com/relaychain/relaychain/internal/repo"
 )
 
-// watchedView is a view that reads through, and remembers a read that failed until the statement ends. The engine takes
-// many an error for "no such table" or passes over it, which would make a wrong answer of an outage. It also tries
-// again several times, and each try would wait in full.
+// watchedView is a view that reads through, and remembers a read that failed until the statement ends. The engine and
+// the direct path pass over some errors and then try another way. Each try would wait in full, and an outage must never
+// read as "no such table".
 type watchedView struct {
 	repo.RemoteView
 	failure     atomic.Pointer[error]
