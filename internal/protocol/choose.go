@@ -23,12 +23,13 @@ const (
 	// A preferred upstream is returned to once it has kept up for steadyFor, but not within shunFor of letting the node down.
 	steadyFor = 2 * time.Second
 	shunFor   = time.Minute
-	// awaitPreferredFor is how long an empty node waits for a preferred upstream to finish its own first copy.
-	// Relays that start together finish seconds apart, and the first would otherwise get the followers of all.
-	awaitPreferredFor = 10 * time.Second
+	// awaitPreferredFor is how long an empty node waits for a preferred upstream to get its own snapshot.
+	// Of relays that start together, the first would otherwise get the followers of all.
+	awaitPreferredFor = time.Second
 
-	// replayLimit is the longest log that an empty node replays rather than take a first copy.
-	replayLimit = 1024
+	// replayLimit is the longest log that an empty node replays rather than take a snapshot. It answers nothing until
+	// it has replayed all, and each entry may bring 256 KiB.
+	replayLimit = 32
 )
 
 // following is the one link that entries, proofs and reports use.

@@ -23,6 +23,7 @@ const (
 	// The whole window is sent for again this often, in case some of it was lost, or dropped while the scan paused.
 	recheckTime = time.Second
 	// Inner nodes are sent for this many times as far ahead as the level below, so they are here when that needs them.
+	// Their lead is at most half of maxWindow, or the leaves that come meanwhile would push them out of memory.
 	innerLead = 6
 )
 
@@ -97,7 +98,7 @@ func (a *Ahead) Reach(ctx context.Context, ordinal uint64) error {
 	for level := len(a.asked) - 1; level >= 0; level-- {
 		lead := window
 		for range level {
-			lead = min(lead*innerLead, total)
+			lead = min(lead*innerLead, lead+maxWindow*a.perLeaf/2)
 		}
 		if from, to := max(a.asked[level], place), min(place+lead, total); from < to {
 			addrs, err := a.list(ctx, nil, a.root, 0, uint8(level), from, to)

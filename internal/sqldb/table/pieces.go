@@ -75,11 +75,10 @@ func (r *Rows) cut(ctx *sql.Context) (_ *pieces, err error) {
 	if err := p.ahead.Reach(ctx, p.next); err != nil {
 		return nil, err
 	}
-	end, err := p.tree.Seek(ctx, func(key []byte) (bool, error) { return p.span.locate(key) == above, nil })
+	p.end, err = p.tree.Rank(ctx, func(key []byte) (bool, error) { return p.span.locate(key) == above, nil })
 	if err != nil {
 		return nil, err
 	}
-	p.end = end.Ordinal()
 	return p, nil
 }
 
