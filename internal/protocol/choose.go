@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -23,9 +22,6 @@ const (
 	// A preferred upstream is returned to once it has kept up for steadyFor, but not within shunFor of letting the node down.
 	steadyFor = 2 * time.Second
 	shunFor   = time.Minute
-	// awaitPreferredFor is how long an empty node waits for a preferred upstream to get its own snapshot.
-	// Of relays that start together, the first would otherwise get the followers of all.
-	awaitPreferredFor = time.Second
 
 	// replayLimit is the longest log that an empty node replays rather than take a snapshot. It answers nothing until
 	// it has replayed all, and each entry may bring 256 KiB.
@@ -91,12 +87,6 @@ func (f *Follower) wayUp() *upstream {
 		return u
 	}
 	return nil
-}
-
-// awaitsPreferred reports whether a first copy from u should wait for an upstream that is listed before it.
-func (f *Follower) awaitsPreferred(u *upstream) bool {
-	return f.position() == 0 && f.now-f.following.since < awaitPreferredFor &&
-		slices.ContainsFunc(f.upstreams[:slices.Index(f.upstreams, u)], func(preferred *upstream) bool { return f.useOf(preferred) == forRequests })
 }
 
 func (f *Follower) choose() {

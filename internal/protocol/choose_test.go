@@ -36,8 +36,8 @@ func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {
 		at                   time.Duration
 	}{
 		"the spare is empty":                {spareAt: never, from: "preferred"},
-		"the preferred is a little later":   {preferredAt: TickInterval, from: "preferred", at: TickInterval},
-		"the preferred is much later":       {preferredAt: never, from: "spare", at: awaitPreferredFor},
+		"the preferred is later":            {preferredAt: 3 * time.Second, from: "spare"},
+		"both are empty at first":           {preferredAt: 3 * time.Second, spareAt: 5 * time.Second, from: "preferred", at: 3 * time.Second},
 		"a resync, and the spare is empty":  {position: 5, floor: 50, spareAt: never, from: "preferred"},
 		"a resync, and only a spare has it": {position: 5, floor: 50, preferredAt: never, from: "spare"},
 	} {

@@ -54,9 +54,7 @@ func (f *Follower) startJobs() {
 	case f.start == 0:
 		f.startJob(JoinCluster, u)
 	case f.useOf(u) == forSnapshot:
-		if !f.awaitsPreferred(u) {
-			f.startJob(Snapshot, u)
-		}
+		f.startJob(Snapshot, u)
 	case !f.jobs[Snapshot].running && f.host.Oldest() > f.rules.Floor:
 		for _, source := range append([]*upstream{u}, f.upstreams...) {
 			if f.useOf(source) != useless && source.offer.Oldest < f.host.Oldest() && source.offer.Head.Position >= f.host.Oldest() {

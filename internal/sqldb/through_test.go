@@ -158,7 +158,7 @@ func TestAFailedReadThroughIsError1297AndIsNotRemembered(t *testing.T) {
 		"SELECT name FROM db.p WHERE id = 7",
 		"SELECT COUNT(*), MAX(id) FROM db.p",
 		"SELECT SUM(CRC32(name)) FROM db.p WHERE kind < 3",
-		"SELECT a.id FROM db.p a LEFT JOIN db.p b ON b.id = a.other WHERE a.id < 3 AND b.kind > 0",
+		"SELECT a.id FROM db.p a LEFT JOIN db.p b ON b.id = a.other WHERE a.id > 298 AND b.kind >= 0",
 		"SELECT id FROM db.p WHERE id < 3 AND EXISTS (SELECT 1 FROM db.notes n WHERE n.id = p.id AND body LIKE '%a%')",
 		"SELECT MD5(body) FROM db.notes",
 		"USE db; SELECT * FROM few",
