@@ -109,9 +109,12 @@ type Overrides map[string]Value
 // Value is a setting as text, without quotes.
 type Value string
 
-// UnmarshalText takes any TOML scalar.
-func (v *Value) UnmarshalText(text []byte) error {
-	*v = Value(text)
+// UnmarshalTOML takes a string's content, and any other value as it is written.
+func (v *Value) UnmarshalTOML(literal []byte) error {
+	var quoted struct{ Text string }
+	if *v = Value(literal); tomlfile.Decode(append([]byte("Text="), literal...), &quoted) == nil {
+		*v = Value(quoted.Text)
+	}
 	return nil
 }
 
@@ -123,7 +126,7 @@ func (o Overrides) Over(base Overrides) Overrides {
 	return merged
 }
 
-var unquoted = regexp.MustCompile(`^(true|false|-?[0-9][0-9_]*|\[.*\])$`)
+var unquoted = regexp.MustCompile(`(?s)^(true|false|-?[0-9][0-9_]*|\[.*\])$`)
 
 // Apply sets what o names, and checks the result.
 func (s *Settings) Apply(o Overrides) error {
@@ -132,7 +135,10 @@ func (s *Settings) Apply(o Overrides) error {
 		if !unquoted.MatchString(literal) {
 			literal = strconv.Quote(literal)
 		}
-		if err := tomlfile.Decode([]byte(strconv.Quote(key)+"="+literal), s); err != nil {
+		err := tomlfile.Decode([]byte(strconv.Quote(key)+"="+literal), s)
+		if err != nil && key == "keep" {
+			return fmt.Errorf(`keep: %s is no list of quoted patterns; write it like ["atlas/main", "atlas/release/*"]`, o[key])
+		} else if err != nil {
 			return err
 		}
 	}

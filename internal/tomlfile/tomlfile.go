@@ -98,7 +98,7 @@ func Decode[T any](text []byte, into *T) error {
 }
 
 func decode[T any](text []byte, into *T) error {
-	return toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	return toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(into)
 }
 
 // Write replaces the file at path.
