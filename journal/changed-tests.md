@@ -62,7 +62,7 @@ The verdicts are model-labelled. One group of checks had been lost.
 | Change | Verdict |
 |---|---|
 | The suite's "empty join tests" were dropped for one query that MySQL answers otherwise | **Lost three sound queries.** The group is back, and that one query is restated with `<=>` |
-| New skips of the suite about dates, JSON, numbers and empty shapes | Mostly sound. Of the skipped queries without a table, 31 were run on MySQL 9.6 and on a node, and 26 agreed. The rest differ: `JSON_TYPE` of a date, a datetime and a year; `EXTRACT(WEEK FROM 0)`; and `WHERE 0 = IF('', 1, CHAR(''))`, **which is still wrong**. Skipped queries that need a table were not run |
+| New skips of the suite about dates, JSON, numbers and empty shapes | Mostly sound. Of the skipped queries without a table, 31 were run on MySQL 9.6 and on a node, and 26 agreed. The rest differ: `JSON_TYPE` of a date, a datetime and a year; `EXTRACT(WEEK FROM 0)`; and `WHERE 0 = IF('', 1, CHAR(''))`, **which was a wrong answer**: it is mended, and no longer skipped. Skipped queries that need a table were not run |
 | Skips of plans and of the wording of errors | Weaker only about the engine's own plans and words |
 | `refname`'s test of twins is gone | As strict: the rule moved to `ledger`, with a property test of its own |
 | Two clients that race to delete the last two branches | Follows the new rule: the default cannot be deleted at all. New cases race a delete against a change of the default |

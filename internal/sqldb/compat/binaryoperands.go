@@ -33,8 +33,13 @@ func castOperandsToBytes(ctx *sql.Context, e sql.Expression) (sql.Expression, tr
 		return e, transform.SameTree, nil
 	}
 	operands, same := slices.Clone(operands), transform.SameTree
+	hasNumber := slices.ContainsFunc(operands, func(operand sql.Expression) bool { return types.IsNumber(operand.Type(ctx)) })
 	for i, operand := range operands {
 		typ := operand.Type(ctx)
+		if _, computed := operand.(sql.FunctionExpression); computed && hasNumber && forcesBytes(ctx, operand) {
+			// The planner would fold it into a constant, whose bytes are read as those of x'31' are.
+			operands[i], same = expression.NewConvert(operand, expression.ConvertToChar), transform.NewTree
+		}
 		if _, claim := sql.GetCoercibility(ctx, operand); claim == ofColumn && types.IsTextOnly(typ) &&
 			(isLike || IsLenient(typ)) {
 			operands[i], same = expression.NewBinary(operand), transform.NewTree

@@ -25,6 +25,8 @@ func TestABinaryOperandComparesBytes(t *testing.T) {
 		idsWhere("s LIKE BINARY 'e%'", ""),
 		idsWhere("s NOT LIKE CAST('E%' AS BINARY)", "1; 2; 4"),
 		idsWhere("s = b", "2"),
+		idsWhere("id = CHAR(49)", "1"),
+		idsWhere("id = 2 AND 0 = IF('', 1, CHAR(''))", "2"),
 		idsWhere("s = x'415842'", "2"),
 		idsWhere("id IN (SELECT id FROM (SELECT id FROM t WHERE s = BINARY 'AXB') d)", ""),
 		compattest.Case{Query: "SELECT id FROM t WHERE s LIKE BINARY ?", Args: []any{"A%"}, Want: ""},
