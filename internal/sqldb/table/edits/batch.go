@@ -92,14 +92,56 @@ func (b *batch) sort() {
 		}
 		return bytes.Compare(b.sortKey(x), b.sortKey(y))
 	}
-	slices.SortFunc(b.entries, func(x, y entry) int {
+	byKeyNewestFirst := func(x, y entry) int {
 		if order := byKey(x, y); order != 0 {
 			return order
 		}
 		return cmp.Compare(y.at, x.at)
-	})
+	}
+	if len(b.entries) < worthRadixSort {
+		slices.SortFunc(b.entries, byKeyNewestFirst)
+	} else {
+		b.entries = sortByHead(b.entries)
+		for first, end := 0, 1; first < len(b.entries); first, end = end, end+1 {
+			for end < len(b.entries) && b.entries[end].head == b.entries[first].head {
+				end++
+			}
+			slices.SortFunc(b.entries[first:end], byKeyNewestFirst)
+		}
+	}
 	b.entries = slices.CompactFunc(b.entries, func(x, y entry) bool { return byKey(x, y) == 0 })
 	b.unsorted, b.scattered = false, true
+}
+
+const worthRadixSort = 512
+
+// sortByHead is a stable radix sort, which skips the bytes that all heads share. It may return other memory.
+func sortByHead(entries []entry) []entry {
+	var differing uint64
+	for _, e := range entries {
+		differing |= e.head ^ entries[0].head
+	}
+	sorted := make([]entry, len(entries))
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differing>>shift) == 0 {
+			continue
+		}
+		var starts [256]int
+		for _, e := range entries {
+			starts[byte(e.head>>shift)]++
+		}
+		total := 0
+		for digit, count := range starts {
+			starts[digit], total = total, total+count
+		}
+		for _, e := range entries {
+			start := &starts[byte(e.head>>shift)]
+			sorted[*start] = e
+			*start++
+		}
+		entries, sorted = sorted, entries
+	}
+	return entries
 }
 
 // headOf orders as the first eight bytes of a sort key do.

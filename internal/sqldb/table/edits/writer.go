@@ -17,16 +17,14 @@ type Writer struct {
 	index   *layout.Index
 	limit   int
 
-	// base and then recent make up the entries. While moving is not nil, base is also on its way out of memory.
-	base   Map
-	recent *batch
-	room   int
-	moving chan moved
+	// base, leaving and recent make up the entries, oldest first. While moving is not nil, the first two are on their
+	// way out of memory; otherwise leaving is nil.
+	base            Map
+	leaving, recent *hashedBatch
+	room            int
+	moving          chan moved
 	// inherited are the spilled runs that other versions may read. The Writer closes its own once it has replaced them.
 	inherited []*spilledRun
-
-	// latest searches recent. It stays empty while keys come in order.
-	latest latest
 
 	// highest is a sort key that no entry lies above, once it is known. It spares keys that come in order any search.
 	highest []byte
@@ -50,7 +48,7 @@ const spilledMemory = 16
 func NewWriter(storage *Storage, index *layout.Index, base Map, limit int) *Writer {
 	return &Writer{
 		storage: storage, index: index, limit: limit,
-		base: base, recent: &batch{}, room: limit - base.unspilled(), inherited: base.spilled,
+		base: base, recent: &hashedBatch{}, room: limit - base.unspilled(), inherited: base.spilled,
 	}
 }
 
@@ -76,20 +74,16 @@ func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 	if err := w.await(); err != nil {
 		return err
 	}
-	full := w.recent
-	next := &batch{data: make([]byte, 0, len(full.data)*9/8), entries: make([]entry, 0, len(full.entries)*9/8)}
-	if w.index.Unique {
-		full.sort() // now, as Find goes on reading it
-	}
-	w.base.runs = append(slices.Clip(w.base.runs), full)
+	w.leaving, w.recent, w.room = w.recent, w.recent.successor(), w.limit
 	w.moving = make(chan moved, 1)
-	go func(base Map, done chan<- moved) {
+	go func(base Map, full batch, done chan<- moved) {
+		if full.unsorted && w.index.Unique {
+			full.entries = slices.Clone(full.entries) // as Find goes on reading them
+		}
 		full.sort()
+		base.runs = append(slices.Clip(base.runs), &full)
 		done <- w.move(ctx, base)
-	}(w.base, w.moving)
-
-	w.recent, w.room = next, w.limit
-	w.latest.reset()
+	}(w.base, w.leaving.batch, w.moving)
 	return nil
 }
 
@@ -113,7 +107,7 @@ func (w *Writer) await() error {
 		return w.err
 	}
 	result := <-w.moving
-	if w.moving, w.err = nil, result.err; w.err == nil {
+	if w.moving, w.leaving, w.err = nil, nil, result.err; w.err == nil {
 		w.base = result.entries
 		w.closeOwn(result.replaced)
 	}
@@ -126,22 +120,46 @@ func (w *Writer) closeOwn(runs []*spilledRun) {
 
 // Find is Map.Find, on the entries as they are now.
 func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) {
-	w.sortKey = w.index.Order[:identifying(w.index)].AppendSortKey(w.sortKey[:0], key)
-	if w.highest == nil && len(w.recent.entries) >= worthKnowingHighest && !w.index.HasLargeField {
-		if err := w.findHighest(ctx); err != nil {
-			return layout.Row{}, err
-		}
+	identity := w.index.Order[:identifying(w.index)]
+	w.sortKey = identity.AppendSortKey(w.sortKey[:0], key)
+	if err := w.readyToSearch(ctx); err != nil {
+		return layout.Row{}, err
 	}
 	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
 		return layout.Row{}, nil
 	}
-	if edit, found := w.findRecent(w.sortKey); found {
+	edit, found := w.recent.findLast(identity, w.sortKey)
+	if !found && w.leaving != nil {
+		edit, found = w.leaving.findLast(identity, w.sortKey)
+	}
+	if found {
 		return rowAfter(edit), nil
 	}
 	if edit, found, err := w.base.find(w.sortKey); found || err != nil {
 		return rowAfter(edit), err
 	}
 	return w.base.findSettled(ctx, w.storage, w.index, key)
+}
+
+// readyToSearch does what makes this search and later ones shorter.
+func (w *Writer) readyToSearch(ctx context.Context) error {
+	needsHighest := w.highest == nil && len(w.recent.entries) >= worthKnowingHighest && !w.index.HasLargeField
+	if hasMoved := len(w.moving) > 0; hasMoved || needsHighest {
+		if err := w.await(); err != nil {
+			return err
+		}
+	}
+	if w.base.root == nil {
+		t, err := w.base.Tree(ctx, w.storage, w.index)
+		if err != nil {
+			return err
+		}
+		w.base.root = t.Root
+	}
+	if needsHighest {
+		return w.findHighest(ctx)
+	}
+	return w.err
 }
 
 const worthKnowingHighest = 16
@@ -166,13 +184,6 @@ func (w *Writer) findHighest(ctx context.Context) error {
 	return nil
 }
 
-func (w *Writer) findRecent(prefix []byte) (tree.Edit, bool) {
-	if w.recent.endsBefore(prefix) {
-		return tree.Edit{}, false
-	}
-	return w.latest.find(w.recent, w.index.Order[:identifying(w.index)], prefix)
-}
-
 // Finish returns the new map, with less than the limit of its edits in memory.
 func (w *Writer) Finish() (Map, error) {
 	if err := w.await(); err != nil {
@@ -181,8 +192,9 @@ func (w *Writer) Finish() (Map, error) {
 	if w.inherited = w.base.spilled; len(w.recent.entries) == 0 {
 		return w.base, nil
 	}
-	w.recent.sort()
-	return w.base.with(w.recent), nil
+	last := w.recent.batch
+	last.sort()
+	return w.base.with(&last), nil
 }
 
 // Abandon drops the edits, once nothing is being written any more. After Finish it does nothing.
