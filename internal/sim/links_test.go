@@ -88,3 +88,23 @@ func TestARelayThatBorrowsGetsItsOwnUpstreamBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAPausedFollowerHoldsUpNoOtherThatLoadsThroughItsRelay(t *testing.T) {
+	nodes := []Placement{caching(relay("relay", "voter0")), replica("paused", "relay"), replica("other", "relay")}
+	script(t, nodes, func(w *world) {
+		paused, other := w.nodes[1], w.nodes[2]
+		for _, l := range w.network.wires {
+			l.rate = 2 << 20
+		}
+		w.nodes[0].crash(false)
+		w.nodes[0].cacheSize = 1 << 30
+		w.nodes[0].start()
+		w.awaitCurrent(w.nodes...)
+		other.pause()
+		w.createUnshipped("main", chunktest.Shape{Depth: 1, Fanout: 500, LeafSize: 16 << 10})
+		w.await("the load is under way", time.Minute, func() bool { return paused.process.follower.Status().BytesReceived > 200_000 })
+		paused.pause()
+		other.resume()
+		w.await("the other is whole", 10*time.Second, other.isCurrent)
+	})
+}

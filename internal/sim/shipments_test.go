@@ -77,3 +77,18 @@ func TestALinkHasItsRate(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerThatTakesNothingKeepsNoShipmentUpstream(t *testing.T) {
+	script(t, []Placement{relay("relay", "voter0"), replica("stalled", "relay")}, func(w *world) {
+		w.runFor(time.Second)
+		w.last().pause()
+		for range 3 {
+			s := w.primary.beginShipping(w.primary.voters[0], "import", w.graph.Tree(several))
+			s.pack(false)
+			w.runFor(20 * time.Second)
+			s.rollBack()
+		}
+		w.runFor(30 * time.Second)
+		w.checkNothingIsLeft()
+	})
+}

@@ -106,6 +106,13 @@ func (s *Shipment) Release() {
 	s.holds, s.idleAt = s.holds-1, time.Now()
 }
 
+// touch keeps a shipment for another shipmentGrace.
+func (s *Shipment) touch() {
+	s.x.depot.mu.Lock()
+	defer s.x.depot.mu.Unlock()
+	s.idleAt = time.Now()
+}
+
 // Landed says that the entry at a position refers to a shipment.
 func (x *Exchange) Landed(id uint64, position ledger.Position) {
 	x.depot.mu.Lock()
@@ -184,7 +191,7 @@ func (x *Exchange) sweep(diskIsFull bool) {
 	var size int64
 	latestFirst := func(a, b *Shipment) int { return cmp.Compare(b.position, a.position) }
 	for _, s := range slices.SortedFunc(maps.Values(d.shipments), latestFirst) {
-		idle := s.holds == 0 && (diskIsFull || time.Since(s.idleAt) >= shipmentGrace)
+		idle := s.holds == 0 && !s.spool.isAwaited() && (diskIsFull || time.Since(s.idleAt) >= shipmentGrace)
 		if u := s.unloading; s.position != 0 && u != nil && u.life.Err() == nil {
 			if !isClosed(u.done) {
 				continue

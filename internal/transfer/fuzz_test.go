@@ -64,9 +64,9 @@ func onARelay(t *testing.T, test func(t *testing.T, x *Exchange)) {
 	})
 }
 
-func encoded[T any](f *testing.F, value T) []byte {
+func encoded[T any](t testing.TB, value T) []byte {
 	body, err := cbor.Marshal(value)
-	require.NoError(f, err)
+	require.NoError(t, err)
 	return body
 }
 

@@ -175,37 +175,6 @@ func (c *caller) repair(ctx context.Context, view *store.View, addr chunk.Addr, 
 	return view.GetPacked(ctx, addr)
 }
 
-// answerFromElsewhere looks among the chunks that are on their way into the store, and passes the request up for the rest.
-func (c *caller) answerFromElsewhere(ctx context.Context, request get, lacking []int, out *reply) error {
-	l := &load{Exchange: c.Exchange, urgency: c.urgency, hops: request.hops + 1, patience: sessionPatience, cached: true}
-	l.take = func(at int, _ chunk.Chunk, packed chunk.Packed) error {
-		if err := out.add(lacking[at], packed); err != nil || len(out.frames) == 0 {
-			return err
-		}
-		return out.flush()
-	}
-	addrs := make([]chunk.Addr, len(lacking))
-	for at, i := range lacking {
-		addrs[at] = request.addrs[i]
-	}
-	var mayAsk bool
-	if l.from, mayAsk = c.above(request.hops); mayAsk {
-		return l.run(ctx, addrs)
-	}
-	l.addrs, l.taken = addrs, make([]bool, len(addrs))
-	return l.takeNearby()
-}
-
-// above lists whom to ask on the caller's behalf. A relay asks only the upstream that it follows, and a voter asks the
-// others only for a follower, so no request comes back to a node that has passed it on. A replica asks nobody.
-func (c *caller) above(hops byte) (addresses []string, mayAsk bool) {
-	addresses = c.sources.Load().addresses
-	if c.role() == status.Primary {
-		return addresses, hops < maxHops && len(addresses) > 0 && c.peer.Role != status.Primary
-	}
-	return addresses[:min(len(addresses), 1)], hops < maxHops && c.role() == status.Relay
-}
-
 // reply gathers the chunks of one answer into frames.
 type reply struct {
 	*caller
@@ -230,6 +199,14 @@ func (r *reply) add(index int, packed chunk.Packed) error {
 	}
 	if r.size < burstSize {
 		return nil
+	}
+	return r.flush()
+}
+
+// addAndSend is add for chunks that come slowly: it sends each frame as soon as it is full.
+func (r *reply) addAndSend(index int, packed chunk.Packed) error {
+	if err := r.add(index, packed); err != nil || len(r.frames) == 0 {
+		return err
 	}
 	return r.flush()
 }

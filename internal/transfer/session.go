@@ -180,7 +180,8 @@ func (s *session) takeNotice(ctx context.Context, body []byte) error {
 		return err
 	}
 	shipment := s.x.Receive(notice, "")
-	if shipment == nil {
+	// A relay may have no use for it, and yet have asked for it on behalf of a follower.
+	if shipment == nil && s.x.depot.find(notice.ID) == nil {
 		return s.send(ctx, kindDrop, appendNumbers(nil, notice.ID))
 	}
 	shipment.Release()
@@ -275,10 +276,14 @@ func (s *session) silence() time.Duration {
 }
 
 func (s *session) checkSilence() {
-	if silence := s.silence(); silence >= sessionPatience {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch left := sessionPatience - time.Since(s.owedSince); {
+	case s.owedSince.IsZero():
+	case left > 0:
+		s.watchdog.Reset(left)
+	default:
 		s.end(errSilent)
-	} else if silence > 0 {
-		s.watchdog.Reset(sessionPatience - silence)
 	}
 }
 

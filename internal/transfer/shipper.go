@@ -39,7 +39,8 @@ type shipper struct {
 	moved int64
 }
 
-// delivery is a shipment on its way to one caller. It holds the shipment.
+// delivery is a shipment on its way to one caller. It keeps the shipment only while it moves, or waits for more of it:
+// a caller that takes nothing would otherwise fill the depot. One that is too late is told that it is gone.
 type delivery struct {
 	*Shipment
 	offset int64
@@ -70,8 +71,7 @@ func newShipper(c *caller) *shipper {
 func (sh *shipper) push(s *Shipment) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if s.Concerns(sh.watched) {
-		s.holds++
+	if s.Concerns(sh.watched) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
 		sh.add(&delivery{Shipment: s, unasked: true, unannounced: true})
 	}
 }
@@ -160,6 +160,7 @@ func (sh *shipper) start(request want) bool {
 		return false
 	}
 	s.land(request.Position)
+	s.holds, s.idleAt = s.holds-1, time.Now()
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if d := sh.sending[s.ID]; d != nil {
@@ -170,9 +171,7 @@ func (sh *shipper) start(request want) bool {
 		wake(sh.more)
 	} else if time.Since(sh.pushed[s.ID]) >= pushMemory {
 		sh.add(&delivery{Shipment: s, offset: request.Offset})
-		return true
 	}
-	s.holds, s.idleAt = s.holds-1, time.Now()
 	return sh.sending[s.ID] != nil
 }
 
@@ -202,14 +201,13 @@ func (sh *shipper) run(ctx context.Context) error {
 	}
 }
 
-// close lets go of all shipments, once run and take have returned.
+// close ends all deliveries, once run and take have returned.
 func (sh *shipper) close() {
 	sh.depot.mu.Lock()
 	delete(sh.depot.watchers, sh)
 	sh.depot.mu.Unlock()
 	for _, d := range sh.sending {
 		d.stopWaking()
-		d.Release()
 	}
 }
 
@@ -257,8 +255,7 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 	now := d.spool.extent()
 	switch {
 	case state.dropped:
-		sh.finish(d, state, false)
-		return buffer, nil
+		// The caller may have asked again just before its drop, and must not wait in vain.
 	case state.unannounced:
 		notice, err := cbor.Marshal(d.Notice)
 		if err != nil {
@@ -273,6 +270,7 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 		return buffer, sh.conn.Send(kindRefer, appendNumbers(nil, d.ID), to)
 	case now.failure == nil && state.offset < now.size:
 		if part, err := d.spool.read(state.offset, buffer); err == nil {
+			d.touch()
 			sh.advance(d, state.offset, int64(len(part)))
 			return part, sh.conn.Send(kindPart, appendNumbers(nil, d.ID, uint64(state.offset)), part)
 		}
@@ -280,7 +278,9 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 		sh.finish(d, state, true)
 		return buffer, nil
 	}
-	sh.finish(d, state, false)
+	if !sh.finish(d, state, false) {
+		return buffer, nil
+	}
 	return buffer, sh.conn.Send(kindGone, appendNumbers(nil, d.ID))
 }
 
@@ -294,12 +294,12 @@ func (sh *shipper) advance(d *delivery, from, by int64) {
 	}
 }
 
-// finish ends a delivery, unless the caller has asked for it again since it was dropped.
-func (sh *shipper) finish(d *delivery, state delivery, complete bool) {
+// finish ends a delivery, unless the caller has asked for it again meanwhile.
+func (sh *shipper) finish(d *delivery, state delivery, complete bool) (finished bool) {
 	sh.mu.Lock()
-	if state.dropped && !d.dropped {
+	if state.dropped && !d.dropped || complete && d.offset < state.offset {
 		sh.mu.Unlock()
-		return
+		return false
 	}
 	delete(sh.sending, d.ID)
 	maps.DeleteFunc(sh.pushed, func(_ uint64, at time.Time) bool { return time.Since(at) >= pushMemory })
@@ -309,5 +309,5 @@ func (sh *shipper) finish(d *delivery, state delivery, complete bool) {
 	sh.mu.Unlock()
 	sh.owed.Add(-1)
 	d.stopWaking()
-	d.Release()
+	return true
 }

@@ -168,6 +168,13 @@ func (sp *spool) notify(reader chan<- struct{}) (stop func()) {
 	}
 }
 
+// isAwaited reports whether more may come, and a reader wants to know.
+func (sp *spool) isAwaited() bool {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return len(sp.readers) > 0 && !isClosed(sp.ended)
+}
+
 // extent is how far a spool has come.
 type extent struct {
 	size    int64

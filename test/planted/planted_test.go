@@ -95,7 +95,7 @@ var bugs = []struct {
 
 var (
 	unpinned    = edit{"replication/host.go", "h.f.pins.lowest(h.neededWithoutViews())", "h.neededWithoutViews()"}
-	noPassingUp = edit{"transfer/serve.go", "addresses[:min(len(addresses), 1)], hops < maxHops", "nil, false"}
+	noPassingUp = edit{"transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops", "nil, false"}
 )
 
 // overlay writes the edited files and returns the compiler's list of them.
