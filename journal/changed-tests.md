@@ -79,3 +79,22 @@ The changes that came with this reading have not been judged by anyone else:
 | The suite runs under the engine's own `sql_mode` | Its answers store zero dates. Package `compat` tests the new default against MySQL |
 | Five more skips: two `ALTER`s and two `JSON_TABLE`s that fail with another error, and one that expects `3` for `"3"` | Package `compat` tests such cases against MySQL |
 | `max_error_count` replaces `max_join_size` as a setting that must be refused | The client's `--safe-updates` sets the latter |
+
+## Shipments, reads through and borrowing (`6e96d63`, `8cf0561`)
+
+These were judged by reading each change against the test before it.
+
+| Change | Verdict |
+|---|---|
+| `awaitCollected` also asks a voter or a relay for the chunk | Stricter. On a replica it is as before, and SQL's refusal there does not show that the chunk is gone. The simulator looks in replicas' stores |
+| A slow first copy is told by `Whole`, and no query may read through afterwards | As strict: the copy must end while every hop collects, and alone give all the rows. Neither version shows that the hold was kept. A simulated case now does, and found that it was not kept for a shipment |
+| The tests of `transfer` copy as a voter, not as a replica | **Weaker.** A follower's copy is now `Fill`, and nothing showed that it resumes. A new test does, with the same bound on bytes |
+| A cargo's round trip has leaves up to 5,000 bytes, not 9,000, and accepts any order | **Weaker.** A new test sends the old sizes as a stream, and demands the new order, parents first |
+| The two limits of a cargo | As strict or stricter: each is now passed by less |
+| A big commit goes ahead; a failed staging is copied from the next upstream | Stricter: they now bound the bytes, and count the chunks |
+| A staging that is listed again is awaited, not demanded in the first report | A little weaker in time, as shipments now unpack side by side. It still fails if one is never reported again, and now compares the IDs |
+| A route's staging is compared by its refs, not its roots | Follows the new notice, which has no roots |
+| The older fault tests set `discover = false` | Sound: with it, a follower would go round the proxies and meet no fault. But the default is then not what they test, so half of the simulator's seeds have it on. They found a relay that borrowed for ever |
+
+The new simulator changed three tests of its own, which another reader should judge. A seed must give the same faults, and no longer the same
+run. CI has 32 seeds, not 100, and 100 replicas, not 1,000. [The reasons](the-simulator-runs-the-real-follower.md) are time and goroutines.

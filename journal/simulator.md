@@ -1,5 +1,7 @@
 # The simulator, and whether it can fail
 
+This is the first simulator. [The present one](the-simulator-runs-the-real-follower.md) also runs the code that moves data.
+
 **Problem.** The three failures that matter (a delete racing a re-create behind a lagging relay, pruning under an absent follower, a
 cycle) need rare orderings, and days of time.
 
