@@ -31,6 +31,9 @@ type chain struct {
 	// judgedAt is the start of the present period, and pace what a sound link carries in one.
 	judgedAt time.Duration
 	pace     int64
+	// moved is the sum for the incomplete members, which last changed at movedAt.
+	moved   int64
+	movedAt time.Duration
 	// The head's term began at termFrom.
 	termFrom, term time.Duration
 }
@@ -71,15 +74,29 @@ func (c *chain) remove(m *member) {
 }
 
 // update sets each member's source. now counts from the making of the chain, and spooled is what the upstream has.
-func (c *chain) update(now time.Duration, spooled extent) {
-	size := spooled.size
-	if !c.formed {
-		if c.formed = c.pays(now, spooled); !c.formed {
-			return
+// It returns false once all members are complete, or those that are not have stopped taking.
+func (c *chain) update(now time.Duration, spooled extent) (useful bool) {
+	var moved int64
+	for _, m := range c.members {
+		if !m.complete {
+			moved, useful = moved+m.moved, true
 		}
-		c.termFrom, c.term = now, firstTerm
+	}
+	if moved != c.moved || !spooled.ended {
+		c.moved, c.movedAt = moved, now
+	}
+	if !c.formed && c.pays(now, spooled) {
+		c.formed, c.termFrom, c.term = true, now, firstTerm
 		c.beginPeriod(now)
 	}
+	if c.formed {
+		c.mend(now, spooled.size)
+	}
+	return useful && len(c.members) > 1 && now-c.movedAt < stallPatience
+}
+
+// mend moves the members that hold others up to the end.
+func (c *chain) mend(now time.Duration, size int64) {
 	judging := now-c.judgedAt >= judgingPeriod
 	if judging {
 		c.measurePace()

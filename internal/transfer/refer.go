@@ -64,25 +64,22 @@ func (s *Shipment) startReferring() {
 	})
 }
 
-// step returns false once all members have the shipment.
+// step returns false once the chain is of no more use, and has then referred all members to this node.
 func (r *referrer) step(now time.Duration) bool {
 	r.x.depot.mu.Lock()
 	defer r.x.depot.mu.Unlock()
 	r.seatNewcomers()
 	extent := r.spool.extent()
-	r.referring = false
 	for sh, s := range r.seats {
 		if _, connected := r.x.depot.watchers[sh]; !connected || !sh.observe(s, extent) {
 			r.chain.remove(s.member)
 			delete(r.seats, sh)
-		} else if !s.complete {
-			r.referring = true
 		}
 	}
-	r.chain.update(now, extent)
+	r.referring = r.chain.update(now, extent)
 	for sh, s := range r.seats {
 		var to referral
-		if s.source != nil {
+		if s.source != nil && r.referring {
 			to = referral{Address: s.source.address, Hops: len(r.seats)}
 		}
 		sh.refer(s.delivery, to)
