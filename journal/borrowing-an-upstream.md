@@ -39,6 +39,13 @@ One run each of the tests in `test/faults/healing_test.go`, on a busy machine: t
 | is paused | 1.3 s |
 | gets its entries 90 s late, and may not borrow | 1.0 s |
 
+On 50 virtual machines at efbb8c5, with 240 replicas that each listed one relay, 80 ms between sites and 50,000 queries a second, one relay was paused
+and another killed. The worst lag of 700 changes was 1.3 s, and no read was refused.
+
+That cluster also showed a wrong guess. Twenty seconds after the leader's machine had been cut off and had come back, 164 replicas were still on borrowed
+relays, many in the other site: whoever had seen its relay answer late shunned it for the usual minute. A node that leaves for a borrowed upstream now stays
+away for 4 s, and twice as long each time that happens again soon.
+
 ## What is left
 
 A late link is kept, but a node that restarts cannot make a new one over it, since a handshake gets 10 s. Bulk connections give up after 5 s of silence,

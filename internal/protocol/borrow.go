@@ -42,8 +42,10 @@ type borrowing struct {
 	// feeders is the latest list from the leader.
 	feeders []Feeder
 	// neededSince is when the node last had a sound upstream.
-	neededSince  time.Duration
-	restingUntil map[string]time.Duration
+	neededSince time.Duration
+	// leftAt is when the node last left a listed upstream for a borrowed one, and awayFor how long it had to stay away.
+	leftAt, awayFor time.Duration
+	restingUntil    map[string]time.Duration
 }
 
 // Addresses lists the upstreams that the host should keep links to.

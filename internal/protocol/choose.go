@@ -20,8 +20,9 @@ const (
 	stalledAfter      = time.Second
 	maxStallDoublings = 5
 	// A preferred upstream is returned to once it has kept up for steadyFor, but not within shunFor of letting the node down.
-	steadyFor = 2 * time.Second
-	shunFor   = time.Minute
+	steadyFor    = 2 * time.Second
+	shunFor      = time.Minute
+	firstAwayFor = 4 * time.Second
 
 	// replayLimit is the longest log that an empty node replays rather than take a snapshot. It answers nothing until
 	// it has replayed all, and each entry may bring 256 KiB.
@@ -141,18 +142,15 @@ func (f *Follower) betterThan(current *upstream, currentUse use) *upstream {
 			preferred = false
 		case f.useOf(u) != currentUse:
 		case u.aheadOf > position && f.now-max(u.aheadAt, f.following.since) >= patience:
-			f.shun(current)
-			return u
+			return f.leave(current, u)
 		case current.isLate() && f.isSound(u) && f.now-f.following.since >= overtakenAfter:
-			f.shun(current)
-			return u
+			return f.leave(current, u)
 		case preferred && currentUse >= forRequests && f.now >= u.shunnedUntil && f.now-u.behindAt >= steadyFor:
 			return u
 		}
 	}
 	if rival := f.bestRival(); rival != nil && f.useOf(rival) == currentUse && f.letDownBy(current) {
-		f.shun(current)
-		return rival
+		return f.leave(current, rival)
 	}
 	return nil
 }
@@ -161,6 +159,21 @@ func (f *Follower) betterThan(current *upstream, currentUse use) *upstream {
 func (f *Follower) letDownBy(current *upstream) bool {
 	failedJob := current.shunnedUntil-shunFor > f.following.since
 	return failedJob || f.freshness.unanswered() && f.now-max(f.freshness.waitingSince, f.following.since) >= unprovenAfter
+}
+
+// leave shuns current for a rival, which it returns. A borrowed rival may be far away, and one election can send many
+// followers there. So they go back soon, unless this keeps happening.
+func (f *Follower) leave(current, rival *upstream) *upstream {
+	f.shun(current)
+	if rival.borrowed && !current.borrowed {
+		state := &f.borrowing
+		if f.now-state.leftAt > 2*shunFor {
+			state.awayFor = 0
+		}
+		state.leftAt, state.awayFor = f.now, min(max(2*state.awayFor, firstAwayFor), shunFor)
+		current.shunnedUntil = f.now + state.awayFor
+	}
+	return rival
 }
 
 func (f *Follower) shun(u *upstream) { u.shunnedUntil = f.now + shunFor }
