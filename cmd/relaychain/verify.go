@@ -25,7 +25,7 @@ type verifyCmd struct {
 func (*verifyCmd) Help() string {
 	return `Checks every chunk against its hash, that nothing is missing, the log's chain and the digest of the refs. A damaged chunk is fetched again from the node's upstreams.
 
-Exit code: 0 if the data is whole, 2 if damage remains, 1 if it could not be checked.
+Exit code: 0 if the data is whole, 2 if damage remains or the directory of --data lacks data, 1 if it could not be checked.
 
 Examples:
 
@@ -39,6 +39,9 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		verified.Problems = append(verified.Problems, err.Error())
 	} else if err != nil {
 		return err
+	}
+	if c.Data != "" && verified.Partial {
+		verified.Problems = append(verified.Problems, c.Data+" is no backup: its node kept only some refs, or was still filling in")
 	}
 	if err := report(c.output, verified, func(w io.Writer) { console.Verified(w, verified) }); err != nil || len(verified.Problems) == 0 {
 		return err

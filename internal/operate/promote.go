@@ -76,7 +76,13 @@ func (p Promotion) Objection() error {
 	case p.Leader != "":
 		return fmt.Errorf("the primary group still works, led by %s; stop it first, or use --force", p.Leader)
 	case len(p.Ahead) > 0:
-		return fmt.Errorf("%s has more of the log; promote it instead, or use --force", p.Ahead[0])
+		for _, s := range p.Survivors {
+			if !s.Lacking && slices.Contains(p.Ahead, s.Name) {
+				return fmt.Errorf("%s has more of the log; promote it instead, or use --force", s.Name)
+			}
+		}
+		return fmt.Errorf("%s has more of the log, but not all of its data, and cannot be promoted; "+
+			"bring back a node that has it, or use --force to give it up", p.Ahead[0])
 	}
 	if s, found := p.Unasked(); found {
 		return fmt.Errorf("%s may be running, and could not be asked what it has (%s); correct that, or use --force", s.Name, s.Error)

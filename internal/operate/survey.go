@@ -17,6 +17,8 @@ const surveyPatience = 10 * time.Second
 
 // Survivor is what another node has, as far as it would say.
 type Survivor struct {
+	// Lacking means that it reads some data through, and so cannot be promoted.
+	Lacking bool `json:"lacking,omitempty"`
 	// Name is the address or path that was asked, if the node did not answer.
 	Name     string          `json:"name"`
 	Epoch    uint64          `json:"epoch"`
@@ -74,6 +76,7 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 
 func survivorOf(answer httpapi.Status) Survivor {
 	s := Survivor{Name: answer.Node.Name, Epoch: answer.Node.Epoch, Position: answer.Node.Position}
+	s.Lacking = answer.Node.Partial || answer.Node.Whole < answer.Node.Position
 	broken := func(f httpapi.Finding) bool { return f.Kind == status.Contradicted || f.Kind == status.NoQuorum }
 	if answer.Cluster != nil && !slices.ContainsFunc(answer.Findings, broken) {
 		s.Leader = answer.Cluster.Leader

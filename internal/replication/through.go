@@ -12,10 +12,10 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-var (
-	_ repo.Caching    = (*Follower)(nil)
-	_ repo.RemoteView = (*throughView)(nil)
-)
+var _ repo.RemoteView = (*throughView)(nil)
+
+// Caching implements repo.Node.
+func (f *Follower) Caching() repo.Caching { return f }
 
 // ReadsThrough implements repo.Caching.
 func (f *Follower) ReadsThrough() bool { return f.store.HasGap() || f.store.Keeps().Partial }

@@ -84,7 +84,7 @@ func (f *Follower) warmLevel(ctx context.Context, level []cargo.Replacement) (be
 	for _, r := range level {
 		addrs = append(addrs, r.New, r.Old) // the old one may be in memory only
 	}
-	f.transfer.Prefetch(slices.DeleteFunc(addrs, f.opts.Cache.Has))
+	f.transfer.Warm(slices.DeleteFunc(addrs, f.opts.Cache.Has))
 	// followed has the new chunks of the next level, which a later move may have replaced in turn.
 	followed := map[chunk.Addr]bool{}
 	for _, r := range level {

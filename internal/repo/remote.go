@@ -27,7 +27,7 @@ func Finds(ctx context.Context, chunks Chunks, addr chunk.Addr) (bool, error) {
 	return err == nil, err
 }
 
-// Caching is a Node that keeps on disk what it has read through.
+// Caching is the side of a follower that keeps on disk what it has read through.
 type Caching interface {
 	// ReadsThrough reports whether a view that is opened now would be a RemoteView.
 	ReadsThrough() bool

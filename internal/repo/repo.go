@@ -25,6 +25,8 @@ type Node interface {
 	Submit(ctx context.Context, p *ledger.Proposal, stage Stage) (ledger.Position, error)
 	// Coordinates returns nil on the one node of the cluster that may keep locks. Elsewhere its error says where to go.
 	Coordinates() error
+	// Caching is nil on a primary.
+	Caching() Caching
 	// Counters is nil on a follower.
 	Counters() Counters
 	// Sequencer is nil on a follower.

@@ -28,6 +28,7 @@ type farNode struct {
 	roundTrips int
 }
 
+func (n *farNode) Caching() repo.Caching         { return n }
 func (n *farNode) Consult(func(chunk.Addr) bool) {}
 func (n *farNode) ReadsThrough() bool            { return true }
 

@@ -24,29 +24,36 @@ const (
 // cache does not take the scan's one read of a chunk for a second use.
 type arrivals struct {
 	mu           sync.RWMutex
-	young, older map[chunk.Addr]chunk.Packed
+	young, older map[chunk.Addr]arrival
 	youngBytes   int
 	timer        *time.Timer
 	// batches counts those that are under way.
 	batches atomic.Int64
 }
 
-func (a *arrivals) get(addr chunk.Addr) chunk.Packed {
+type arrival struct {
+	packed chunk.Packed
+	// remote is set if it came from another node for a query, and so counts as that query's miss.
+	remote bool
+}
+
+func (a *arrivals) get(addr chunk.Addr) arrival {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	if packed := a.young[addr]; packed != nil {
-		return packed
+	if found := a.young[addr]; found.packed != nil {
+		return found
 	}
 	return a.older[addr]
 }
 
-func (a *arrivals) add(addr chunk.Addr, packed chunk.Packed) {
+func (a *arrivals) add(addr chunk.Addr, arrived arrival) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.young == nil {
-		a.young = map[chunk.Addr]chunk.Packed{}
+		a.young = map[chunk.Addr]arrival{}
 	}
-	if a.young[addr], a.youngBytes = packed, a.youngBytes+len(packed); a.youngBytes >= generationBytes {
+	a.young[addr], a.youngBytes = arrived, a.youngBytes+len(arrived.packed)
+	if a.youngBytes >= generationBytes {
 		a.older, a.young, a.youngBytes = a.young, nil, 0
 	}
 	if a.timer == nil {
@@ -62,10 +69,15 @@ func (a *arrivals) drop() {
 }
 
 // Prefetch sends for chunks that a query will soon read. It does not wait, and nothing depends on its success.
-func (x *Exchange) Prefetch(addrs []chunk.Addr) {
+func (x *Exchange) Prefetch(addrs []chunk.Addr) { x.prefetch(addrs, true) }
+
+// Warm is Prefetch for chunks that no query has asked for yet.
+func (x *Exchange) Warm(addrs []chunk.Addr) { x.prefetch(addrs, false) }
+
+func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
 	arrivals, view := &x.nearby.arrivals, x.store.View()
 	lacking := slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
-		if arrivals.get(addr) != nil || x.flights.carries(addr) {
+		if arrivals.get(addr).packed != nil || x.flights.carries(addr) {
 			return true
 		}
 		// What the cache has is taken out now, since the scan itself may evict it before it gets there.
@@ -79,8 +91,9 @@ func (x *Exchange) Prefetch(addrs []chunk.Addr) {
 			return
 		}
 		l := &load{Exchange: x, urgency: ahead, from: x.sources.Load().addresses, patience: sessionPatience, cached: true}
+		var remote bool
 		l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
-			arrivals.add(c.Addr, slices.Clone(packed))
+			arrivals.add(c.Addr, arrival{slices.Clone(packed), remote})
 			return nil
 		}
 		// The flight begins here, so that a query which goes on at once does not ask for the same chunks one by one.
@@ -93,6 +106,7 @@ func (x *Exchange) Prefetch(addrs []chunk.Addr) {
 		if !x.begin(func() {
 			defer finish()
 			if l.takeNearby() == nil {
+				remote = forQuery
 				_ = l.fetch(x.life, slices.DeleteFunc(own, func(i int) bool { return l.taken[i] }))
 			}
 		}) {

@@ -210,9 +210,9 @@ func (f *flights) join(u urgency, addrs []chunk.Addr, wanted []int) (own []int, 
 // Read returns a chunk that a view of the store lacks, and says whether it had to come from another node. It waits up to
 // ReadPatience for a source, and fails with a *chunk.MissingError if none has the chunk.
 func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remote bool, err error) {
-	if packed := x.nearby.arrivals.get(addr); packed != nil {
-		data, err = packed.Unpack(nil)
-		return data, true, err
+	if arrived := x.nearby.arrivals.get(addr); arrived.packed != nil {
+		data, err = arrived.packed.Unpack(nil)
+		return data, arrived.remote, err
 	}
 	if data, err := x.nearby.Get(ctx, addr); err == nil {
 		return data, false, nil

@@ -36,7 +36,7 @@ func (n *nearby) add(stage *store.Stage) (remove func()) {
 
 // peek returns nil for a chunk that it cannot read. The store comes last, since that is where a stage's chunks go.
 func (n *nearby) peek(addr chunk.Addr) chunk.Packed {
-	if packed := n.arrivals.get(addr); packed != nil {
+	if packed := n.arrivals.get(addr).packed; packed != nil {
 		return packed
 	}
 	if packed := n.cache.Get(addr); packed != nil {

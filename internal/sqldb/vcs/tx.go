@@ -34,7 +34,7 @@ func IsNotFound(err error) bool {
 
 // Repo is what all transactions on a node share.
 type Repo struct {
-	// caching is node if that is a follower, and else nil.
+	// caching is nil on a primary.
 	caching repo.Caching
 	node    repo.Node
 	// sequencer is nil on a follower, where no write gets as far as using it.
@@ -53,7 +53,7 @@ type Repo struct {
 // Each may also have maxBytes of temporary files in tempDir.
 func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 	tables := table.NewCache(cacheBytes)
-	caching, _ := node.(repo.Caching)
+	caching := node.Caching()
 	if caching != nil {
 		caching.Consult(tables.Holds)
 	}

@@ -1,0 +1,6 @@
+package primary
+
+import "github.com/relaychain/relaychain/internal/repo"
+
+// Caching implements repo.Node. A primary has all the data.
+func (*Group) Caching() repo.Caching { return nil }
