@@ -164,6 +164,7 @@ func TestWritesSearchTheIndexesThatReadsDo(t *testing.T) {
 		{"WHERE id = (SELECT ref FROM few WHERE id = ?)", []any{2}, 20},
 		{"WHERE id IN (SELECT ref FROM few WHERE id > ?)", []any{0}, 30},
 		{"WHERE id IN (SELECT ref FROM few) ORDER BY id DESC LIMIT ?", []any{1}, 20},
+		{"WHERE (a, b) IN (SELECT ref, id FROM few WHERE id > ?)", []any{0}, 123},
 		{"WHERE id IN (SELECT id FROM (SELECT id FROM t ORDER BY id LIMIT ?) AS batch)", []any{3}, 6},
 		{"WHERE EXISTS (SELECT 1 FROM few WHERE few.ref = t.id AND few.id > ?)", []any{0}, 30},
 		{"WHERE id BETWEEN ? AND 12 AND NOT EXISTS (SELECT 1 FROM few WHERE few.ref = t.id)", []any{10}, 23},

@@ -18,29 +18,30 @@ func withSubqueryValues(ctx *sql.Context, filter *plan.Filter) sql.Node {
 	for i, condition := range conditions {
 		switch e := condition.(type) {
 		case anyCall:
-			conditions[i] = e.asList(ctx)
+			conditions[i] = e.withList(ctx, filter.Child)
 		case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan,
 			*expression.GreaterThanOrEqual:
 			conditions[i] = withScalarValue(ctx, e)
 		}
 	}
+	// The engine needs a conjunction to lean left.
+	conditions = conjuncts(ctx, expression.JoinAnd(conditions...))
 	return plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child)
 }
 
 // mayBeWrittenOut reports whether a subquery's value compares with a column just as a literal of it does.
-func mayBeWrittenOut(ctx *sql.Context, call subqueryCall, column sql.Expression) bool {
+func mayBeWrittenOut(ctx *sql.Context, call subqueryCall, typ sql.Type, column sql.Expression) bool {
 	if !call.isConstant() || columnsUsedBy(ctx, column).Empty() {
 		return false
 	}
-	return areExactlyComparable(column.Type(ctx), call.isolated.typ) || column.Type(ctx).Equals(call.isolated.typ) &&
-		IsLenient(call.isolated.typ)
+	return areExactlyComparable(column.Type(ctx), typ) || column.Type(ctx).Equals(typ) && IsLenient(typ)
 }
 
 func withScalarValue(ctx *sql.Context, comparison sql.Expression) sql.Expression {
 	sides := slices.Clone(comparison.Children())
 	for i, side := range sides {
 		call, ok := side.(valueCall)
-		if !ok || !mayBeWrittenOut(ctx, call.subqueryCall, sides[1-i]) {
+		if !ok || !mayBeWrittenOut(ctx, call.subqueryCall, call.isolated.typ, sides[1-i]) {
 			continue
 		}
 		value, err := call.Eval(ctx, nil)
@@ -66,19 +67,38 @@ func literalOf(ctx *sql.Context, value any, typ sql.Type) sql.Expression {
 	return expression.NewLiteral(value, typ)
 }
 
-// asList is only for a condition that must be true, where a NULL in the list changes nothing.
-func (c anyCall) asList(ctx *sql.Context) sql.Expression {
-	if len(c.rightKeys) != 1 || !mayBeWrittenOut(ctx, c.subqueryCall, c.sought[0]) || c.keepRows(ctx) != nil ||
+// withList is only for a condition that must be true, where a NULL in the list changes nothing. A single value is
+// sought in a list instead. A row is still tested, after one of its values that an index of the source begins with.
+func (c anyCall) withList(ctx *sql.Context, source sql.Node) sql.Expression {
+	for i, sought := range c.sought {
+		if len(c.sought) > 1 && !beginsIndex(ctx, source, columnsUsedBy(ctx, sought)) {
+			continue
+		}
+		switch list := c.listFor(ctx, i); {
+		case list == nil:
+		case len(c.sought) == 1:
+			return list
+		default:
+			return expression.NewAnd(list, c)
+		}
+	}
+	return c
+}
+
+// listFor returns the condition that a sought value is among those of its column of the subquery, or nil.
+func (c anyCall) listFor(ctx *sql.Context, column int) sql.Expression {
+	typ := partsOfRow(ctx, valueCall{c.subqueryCall, wholeRow})[column].Type(ctx)
+	if c.rightKeys == nil || !mayBeWrittenOut(ctx, c.subqueryCall, typ, c.sought[column]) || c.keepRows(ctx) != nil ||
 		len(c.kept.keyed) == 0 || len(c.kept.keyed) > maxListedValues {
-		return c
+		return nil
 	}
 	list := make(expression.Tuple, len(c.kept.keyed))
 	for i, row := range c.kept.keyed {
-		if list[i] = literalOf(ctx, row[0], c.isolated.typ); list[i] == nil {
-			return c
+		if list[i] = literalOf(ctx, row[column], typ); list[i] == nil {
+			return nil
 		}
 	}
-	return expression.NewInTuple(c.sought[0], list)
+	return expression.NewInTuple(c.sought[column], list)
 }
 
 // withListedKeys lets a filter begin at a plain subquery that has few rows, where indexes serve both sides. It puts the

@@ -20,8 +20,11 @@ func TestLoadShortcutAgreesWithTheEngine(t *testing.T) {
 	require.NoError(t, os.WriteFile(file, []byte(text.String()), 0o600))
 	require.NoError(t, os.WriteFile(broken, []byte(text.String()+"too few fields\n"), 0o600))
 	const columns = `u INT UNIQUE, name VARCHAR(20), fee DECIMAL(8, 2), at DATETIME, tags JSON, kind ENUM('road', 'poi'),
-		loud VARCHAR(20) AS (UPPER(name)) STORED, lanes INT NOT NULL DEFAULT 2`
-	for _, key := range []string{"id INT PRIMARY KEY", "id INT", "id INT, serial INT PRIMARY KEY AUTO_INCREMENT"} {
+		lanes INT NOT NULL DEFAULT 2, note TEXT, sign CHAR(4) DEFAULT 'stop'`
+	for _, key := range []string{
+		"id INT PRIMARY KEY", "id INT", "id INT, serial INT PRIMARY KEY AUTO_INCREMENT",
+		"id INT PRIMARY KEY, since DATE DEFAULT '2020-02-02'", "id INT PRIMARY KEY, twice INT AS (2 * id) STORED",
+	} {
 		var results [][]string
 		for _, check := range []string{"", ", CHECK (lanes > 0)"} {
 			d := newAtlas(t)
