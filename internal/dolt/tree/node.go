@@ -20,14 +20,14 @@ type Node struct {
 	data []byte
 }
 
-// items are byte strings back to back, with offsets or all of one width.
+// items are byte strings back to back, with offsets, or all of one width, or both.
 type items struct {
 	data, offsets []byte
 	width         int
 }
 
 func (it *items) at(i int) []byte {
-	if it.offsets == nil {
+	if it.width > 0 || it.offsets == nil {
 		return it.data[i*it.width : (i+1)*it.width : (i+1)*it.width]
 	}
 	bounds := binary.LittleEndian.Uint32(it.offsets[2*i:])
@@ -48,6 +48,20 @@ func (it *items) holds(n int) bool {
 		previous = offset
 	}
 	return len(it.offsets) == 2*(n+1) && int(previous) == len(it.data)
+}
+
+// noteWidth lets at do without the offsets, which are in another part of memory, if the n items are equally long.
+func (it *items) noteWidth(n int) {
+	if it.offsets == nil || n == 0 || len(it.data)%n != 0 {
+		return
+	}
+	width := len(it.data) / n
+	for i := range n {
+		if int(binary.LittleEndian.Uint16(it.offsets[2*i:])) != i*width {
+			return
+		}
+	}
+	it.width = width
 }
 
 // ParseNode checks a TUPM, ADRM or CMCL message, and keeps data.
@@ -80,6 +94,8 @@ func (n *Node) parse(data []byte) error {
 		raw.Level > 0 && !n.readCounts(raw.Counts) {
 		return fmt.Errorf("%w: the parts of a %s node disagree", serial.ErrMalformed, raw.Kind)
 	}
+	n.keys.noteWidth(n.count)
+	n.values.noteWidth(n.count)
 	return nil
 }
 
@@ -114,7 +130,12 @@ func (n *Node) under(i int) uint64 { return n.before(i+1) - n.before(i) }
 
 // search returns the first entry from low on whose key has reached the goal, or the count.
 func (n *Node) search(low int, reached Predicate) (int, error) {
-	for high := n.count; low < high; {
+	return n.searchBetween(low, n.count, reached)
+}
+
+// searchBetween returns high if no key before it has reached the goal.
+func (n *Node) searchBetween(low, high int, reached Predicate) (int, error) {
+	for low < high {
 		middle := int(uint(low+high) >> 1)
 		yes, err := reached(n.keys.at(middle))
 		if err != nil {

@@ -27,6 +27,8 @@ type Layout struct {
 	kind       serial.Kind
 	compare    Compare
 	valueAddrs ValueAddrs
+	// number may be nil.
+	number Number
 }
 
 // Tuples is the layout of rows and indexes. valueAddrs may be nil if values hold no addresses.
@@ -113,8 +115,12 @@ func (t Tree) Get(ctx context.Context, key []byte) (value []byte, found bool, er
 
 // Find is Get that also returns the key as stored, which under a collation may differ from the one asked for.
 func (t Tree) Find(ctx context.Context, key []byte) (stored, value []byte, found bool, err error) {
+	g := guesser{number: t.Layout.number}
+	if g.number != nil {
+		g.goal = g.number(key)
+	}
 	for n := t.Root; ; {
-		i, err := n.search(0, func(k []byte) (bool, error) {
+		i, err := g.search(n, func(k []byte) (bool, error) {
 			order, err := t.Layout.compare(ctx, k, key)
 			found = found || order == 0 && n.level == 0
 			return order >= 0, err

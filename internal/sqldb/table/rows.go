@@ -169,8 +169,13 @@ func (r *Rows) seek(ctx *sql.Context, locate func(tuple.Tuple) int) error {
 	}
 	if r.reverse {
 		r.cursor, err = t.SeekBefore(ctx, func(key []byte) (bool, error) { return locate(key) == above, nil })
+		return err
+	}
+	reached := func(key []byte) (bool, error) { return locate(key) != below, nil }
+	if fields := r.spans[0].fields; len(fields) > 0 && fields[0].order.IsInteger() {
+		r.cursor, err = t.SeekNear(ctx, fields[0].order.Number(fields[0].low.field), reached)
 	} else {
-		r.cursor, err = t.Seek(ctx, func(key []byte) (bool, error) { return locate(key) != below, nil })
+		r.cursor, err = t.Seek(ctx, reached)
 	}
 	return err
 }

@@ -122,6 +122,9 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 	index.tree = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) {
 		return index.Order.Compare(a, b), nil
 	}, index.valueAddrs)
+	if len(index.Order) > 0 && index.Order[0].IsInteger() {
+		index.tree = index.tree.Numbered(func(key []byte) int64 { return index.Order[0].Number(tuple.Tuple(key).Field(0)) })
+	}
 	return nil
 }
 
