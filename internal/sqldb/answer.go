@@ -87,13 +87,6 @@ func (c *client) runWatched(r request, out *results) (last *sqltypes.Result, res
 	defer cancel()
 	c.unwatch = c.watch(cancel)
 	defer c.unwatch()
-	if c.mayGoDirect(r) {
-		last, rest, err = c.session.UpdateRow(ctx, r.text, r.multi, r.params)
-		if !errors.Is(err, direct.ErrDeclined) {
-			c.server.direct.Add(1)
-			return last, rest, err
-		}
-	}
 	var statement engine.Statement
 	if r.prepared != nil {
 		statement = *r.prepared

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,25 +67,72 @@ func TestACrowdOnOneBranchOutlivesItsLeader(t *testing.T) {
 	r.finish()
 }
 
+// The voters pass each other's ranges, and so come to draw from the leader's.
+func TestVotersThatInsertAtOnceGiveNoValueTwice(t *testing.T) {
+	const inserts = 60
+	r := open(t, shape(nil, voters(threeVoters...)))
+	leader, _ := r.roles()
+	r.must(r.connect(leader, ""), "CREATE DATABASE db", "CREATE TABLE db.t (id INT PRIMARY KEY AUTO_INCREMENT)")
+	var clients []*sql.DB
+	for i, n := range r.Nodes() {
+		r.must(r.connect(leader, "db"), fmt.Sprintf("CALL dolt_branch('b%d')", i))
+		clients = append(clients, r.connect(n, url.PathEscape(fmt.Sprint("db/b", i))))
+	}
+	var given sync.Map
+	insert := func(db *sql.DB) (id int64) {
+		result, err := db.Exec("INSERT INTO t VALUES (NULL), (NULL)")
+		if assert.NoError(t, err) {
+			id, _ = result.LastInsertId()
+			for _, value := range []int64{id, id + 1} {
+				_, twice := given.LoadOrStore(value, true)
+				assert.False(t, twice, "%d was given twice", value)
+			}
+		}
+		return id
+	}
+	var highest int64
+	for i := range inserts {
+		if i%7 == 6 {
+			highest += 3
+			r.must(clients[i%2], fmt.Sprintf("INSERT INTO t VALUES (%d)", highest))
+		}
+		id := insert(clients[i%3])
+		require.Greater(t, id, highest)
+		highest = id + 1
+	}
+	var inserting sync.WaitGroup
+	for _, db := range append(clients, clients...) {
+		inserting.Go(func() {
+			for range inserts {
+				assert.Greater(t, insert(db), highest)
+			}
+		})
+	}
+	inserting.Wait()
+}
+
+func (r *rig) connect(n *localcluster.Node, database string) *sql.DB {
+	db, err := sql.Open("mysql", n.DSN(database))
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { _ = db.Close() })
+	return db
+}
+
+func (r *rig) must(db *sql.DB, statements ...string) {
+	for _, statement := range statements {
+		ctx, cancel := context.WithTimeout(r.ctx, *patience)
+		_, err := db.ExecContext(ctx, statement)
+		cancel()
+		require.NoError(r.t, err, "%.80s", statement)
+	}
+}
+
 // Each long statement clashes with the small writers, or loses the race to them, until it holds the turn of the group.
 func TestLongStatementsFinishBesideWritersOnOtherVoters(t *testing.T) {
 	const rows = 60_000
 	r := open(t, shape(nil, voters(threeVoters...)))
 	leader, others := r.roles()
-	connect := func(n *localcluster.Node, database string) *sql.DB {
-		db, err := sql.Open("mysql", n.DSN(database))
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = db.Close() })
-		return db
-	}
-	must := func(db *sql.DB, statements ...string) {
-		for _, statement := range statements {
-			ctx, cancel := context.WithTimeout(r.ctx, *patience)
-			_, err := db.ExecContext(ctx, statement)
-			cancel()
-			require.NoError(t, err, "%.80s", statement)
-		}
-	}
+	connect, must := r.connect, r.must
 	values := make([]string, rows)
 	for id := range values {
 		values[id] = fmt.Sprintf("(%d, 0, 0)", id)

@@ -1,4 +1,4 @@
-// Package direct answers key lookups, key ranges and updates of one row without parsing or planning them again.
+// Package direct answers key lookups and key ranges without parsing or planning them again.
 //
 // A statement is reduced to its shape, which is the text without literals or branch. Each shape is parsed once into a
 // template, and fitted once to each table schema, at which point the engine itself checks it and describes its result.
@@ -206,7 +206,7 @@ func (s Statement) planFor(ctx *sql.Context, session Session, t *table.Reader) (
 		} else {
 			p = s.fit(t.Schema(), t.Keys())
 		}
-		if p != nil && !s.IsUpdate() {
+		if p != nil {
 			var err error
 			if p.fields, err = session.Describe(ctx); err != nil {
 				return nil, err

@@ -34,7 +34,6 @@ type plan struct {
 	index        string
 	equal        []operand
 	lower, upper *operand
-	assignments  []operand
 
 	replies sync.Pool
 }
@@ -82,9 +81,6 @@ func (t *template) fit(schema sql.Schema, keys []table.Key) *plan {
 		return nil
 	}
 	key := usable[0]
-	if t.assignments != nil && !t.fitAssignments(p, schema, key) {
-		return nil
-	}
 	p.index = key.Name
 	slices.SortFunc(p.equal, func(a, b operand) int {
 		return slices.Index(key.Columns, a.column) - slices.Index(key.Columns, b.column)

@@ -20,8 +20,6 @@ const noSlot slot = -1
 type template struct {
 	// setMinPosition is for SET @@relaychain_min_position, which has nothing else.
 	setMinPosition bool
-	// assignments are nil unless this is an UPDATE.
-	assignments []assignment
 
 	// A select list has either items or totals.
 	items    []item
@@ -72,10 +70,6 @@ func parse(shape string) *template {
 	switch ast := ast.(type) {
 	case *sqlparser.Set:
 		if t.setMinPosition = len(ast.Exprs) == 1 && setsMinPosition(ast.Exprs[0]); t.setMinPosition {
-			return t
-		}
-	case *sqlparser.Update:
-		if t.readUpdate(ast) {
 			return t
 		}
 	case *sqlparser.Select:

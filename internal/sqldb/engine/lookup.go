@@ -19,7 +19,7 @@ import (
 // direct.ErrDeclined, and keeps any view that it opened for Run; Rest must follow.
 func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error) (last *direct.Reply, rest string, err error) {
 	statement, matched := s.match(text, multi, params)
-	if !matched || statement.IsUpdate() {
+	if !matched {
 		return nil, "", direct.ErrDeclined
 	}
 	text, rest = statement.Text()

@@ -108,11 +108,3 @@ func (r *Reader) Keys() []Key { return keysOf(r.contents.layout) }
 func (r *Reader) Select(ctx *sql.Context, q Query) (*Rows, error) {
 	return r.selection.start(ctx, &r.table, r.contents, q)
 }
-
-// HasChecks reports whether the table has constraints that only the engine enforces.
-func (r *Reader) HasChecks() bool {
-	return len(r.contents.layout.Message.Checks) > 0
-}
-
-// Updater changes rows of a table that came from Use.
-func (r *Reader) Updater(ctx *sql.Context) sql.RowUpdater { return r.table.Updater(ctx) }
