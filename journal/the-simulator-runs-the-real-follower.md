@@ -18,6 +18,7 @@ freezes the node's clock and its sockets; its timers still fire, which a real pa
 |---|---|---|
 | Determinism | a seed replayed exactly | a seed fixes the topology and the faults. Go's scheduler, `select` and maps decide the rest. Two failures came again in about 1 run of 10, and 1 of 50 |
 | Processor time for a seed | about 0.3 s | about 1.2 s |
+| All its tests | 12 s on 32 cores | 69 s on two threads of a busy machine |
 | Seeds in CI | 100 | 32, and some 60 scripted runs |
 | The large cluster in CI | 1,000 replicas, 5 s | 100 replicas, 6 s. 1,000 did not end in 100 s, and are now under `-long` |
 
@@ -42,6 +43,9 @@ Each has a test that failed before its fix. The first 200 random seeds passed wi
 | A record that took over 10 s had its link replaced each time, and never arrived | reading | silence is counted in bytes |
 | A relay followed its own follower once that had borrowed a way up, so that one borrowed for ever | seed 22 | relays prefer a route with no borrowed link |
 
+After the fixes 498 of 500 new seeds passed. The other two were the simulator's own fault: it counted entries that an old lag delivered during
+the final quiet, where the first simulator counted them when they were sent. It does so again, and both pass.
+
 Fuzzing the frames of both ends of a session and the parts of a shipment, about 100,000 inputs each, found nothing. Nor did the race detector.
 
 ## Pruned chunks
@@ -49,6 +53,7 @@ Fuzzing the frames of both ends of a session and the parts of a shipment, about 
 The old check excused a missing chunk whenever the floor had passed the read's position, which is exactly what a lost hold causes. Now the
 floor must have passed it at a moment when that node's own hold had run out, by the second opinion in true time.
 
-`test/planted` has 13 more bugs for these cases, and the simulator catches all 21. Two needed new cases. A source that is trusted went
+`test/planted` has 13 more bugs for these cases, and the simulator catches all 21. Three needed a second try. A file that was never closed went unnoticed once, probably
+because Go's collector closed it, so that bug now keeps the whole shipment. A source that is trusted went
 unnoticed while corruption only hit shipments, which have checksums of their own. With a duplicate applied, a relay's feeder spun and the run
 hung instead of failing, so that bug is now aimed at a lone replica.

@@ -39,7 +39,8 @@ func (w *world) checkConvergence() {
 	w.checkQuiet()
 	w.checkNothingIsLeft()
 	for _, n := range w.nodes {
-		if slices.ContainsFunc(n.process.follower.Status().Problems, func(p status.Problem) bool { return p.Kind == status.Cycle }) {
+		problems := n.process.follower.Status().Problems
+		if slices.ContainsFunc(problems, func(p status.Problem) bool { return p.Kind == status.Cycle }) {
 			w.see("cycle named")
 		}
 	}
@@ -95,7 +96,8 @@ func (w *world) runSteadily(d time.Duration) {
 // isCurrent reports whether the node answers at the primary's head, and has all that it keeps.
 func (n *node) isCurrent() bool {
 	p := n.process
-	return p != nil && p.store.Head() == n.w.primary.store.Head() && !p.store.HasGap() && p.follower.Status().State == status.Ready
+	return p != nil && p.store.Head() == n.w.primary.store.Head() && !p.store.HasGap() &&
+		p.follower.Status().State == status.Ready
 }
 
 // checkReads demands that each of the nodes can read all that it shows.

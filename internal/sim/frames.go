@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/transfer"
 )
 
@@ -73,6 +74,9 @@ func (s *socket) pump() {
 func (s *socket) carry(frame []byte, arrival time.Duration) {
 	w, deliver := s.owner.w, func() { s.other.receive(frame) }
 	s.wire.messages++
+	if s.entryIn(frame) != 0 {
+		s.wire.records++
+	}
 	if frame == nil || !s.unreliable() {
 		s.garble(frame)
 		s.lastArrival = max(s.lastArrival, arrival)
@@ -137,7 +141,9 @@ func (s *socket) receive(frame []byte) {
 	switch {
 	case !s.isClosed():
 		s.owner.step(func() {
-			s.countRecord(frame)
+			if position := s.entryIn(frame); position != 0 {
+				s.owner.onEntry(position)
+			}
 			s.change(func() {
 				s.arrived.Write(frame)
 				s.ended = s.ended || frame == nil
@@ -153,12 +159,14 @@ func (s *socket) receive(frame []byte) {
 	}
 }
 
-func (s *socket) countRecord(frame []byte) {
-	if len(frame) < frameHeader || s.goesDown() || !s.serves("follow") {
-		return
+// entryIn returns the position of the entry that a frame has, or zero.
+func (s *socket) entryIn(frame []byte) ledger.Position {
+	if len(frame) < frameHeader || !s.serves("follow") {
+		return 0
 	}
-	if record, err := transfer.DecodeRecord(frame[frameHeader:]); err == nil {
-		s.wire.records++
-		s.owner.onEntry(record.Entry.Position)
+	record, err := transfer.DecodeRecord(frame[frameHeader:])
+	if err != nil {
+		return 0
 	}
+	return record.Entry.Position
 }

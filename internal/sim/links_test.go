@@ -102,7 +102,9 @@ func TestAPausedFollowerHoldsUpNoOtherThatLoadsThroughItsRelay(t *testing.T) {
 		w.awaitCurrent(w.nodes...)
 		other.pause()
 		w.createUnshipped("main", chunktest.Shape{Depth: 1, Fanout: 500, LeafSize: 16 << 10})
-		w.await("the load is under way", time.Minute, func() bool { return paused.process.follower.Status().BytesReceived > 200_000 })
+		w.await("the load is under way", time.Minute, func() bool {
+			return paused.process.follower.Status().BytesReceived > 200_000
+		})
 		paused.pause()
 		other.resume()
 		w.await("the other is whole", 10*time.Second, other.isCurrent)

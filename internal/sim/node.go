@@ -94,7 +94,8 @@ func (n *node) start() {
 		return
 	}
 	w := n.w
-	p := &process{node: n, w: w, program: w.newProgram(n.Name, n.Role), store: w.openStore(n.Name, n.disk, n.Role == status.Relay)}
+	p := &process{node: n, w: w, program: w.newProgram(n.Name, n.Role)}
+	p.store = w.openStore(n.Name, n.disk, n.Role == status.Relay)
 	cache := diskcache.New(n.cacheDir, n.cacheSize)
 	opts := transfer.Options{
 		Credentials: p.credentials, Store: p.store, Format: chunktest.Format{}, Cache: cache, Dir: w.shipmentsDir(),

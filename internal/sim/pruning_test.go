@@ -20,8 +20,10 @@ const hold = 2 * time.Minute
 var deep = chunktest.Shape{Depth: 3, Fanout: 3, LeafSize: 100}
 
 // script plays a case on one voter and some followers, with no faults or changes but its own.
+// It makes the test parallel.
 func script(t *testing.T, nodes []Placement, do func(w *world)) Result {
 	t.Helper()
+	t.Parallel()
 	result, err := play(t, Scenario{
 		Seed: 1, Voters: 1, Nodes: nodes, Limits: roster.Limits{Hold: hold, MinHistory: time.Second},
 		MaxStaleness: 30 * time.Second, CollectGap: 5 * time.Second, Rate: 100_000,

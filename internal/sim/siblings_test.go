@@ -39,7 +39,6 @@ func TestAFaultySiblingCostsTheOthersAMoment(t *testing.T) {
 		// The first replica is the head of the chain.
 		for _, victim := range []int{1, replicas / 2} {
 			t.Run(fmt.Sprint(name, " ", victim), func(t *testing.T) {
-				t.Parallel()
 				script(t, family, func(w *world) {
 					for _, from := range w.nodes {
 						for _, to := range w.nodes {

@@ -57,6 +57,7 @@ func TestRandomClustersKeepEveryPromise(t *testing.T) {
 }
 
 func TestASeedFixesTheFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		scenario := sim.Random(seed)
 		scenario.Duration, scenario.LongestFault = time.Minute, 10*time.Second

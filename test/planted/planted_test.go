@@ -83,7 +83,7 @@ var bugs = []struct {
 		{"store/gap.go", "{noteKeep: note}", "{noteKeep: note, noteGap: nil}"},
 	}, "TestKeepChanges", ""},
 	{"keep the file of a shipment", []edit{
-		{"transfer/depot.go", "s.drop()", ""},
+		{"transfer/depot.go", "if idle && (", "if false && idle && ("},
 	}, "TestASpoiltShipment/cut_and_rolled_back", ""},
 	{"keep the chunks of a shipment that was rolled back", []edit{
 		{"transfer/unload.go", "defer lease.Release()", "_ = lease"},
