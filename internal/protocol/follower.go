@@ -241,6 +241,11 @@ func (f *Follower) decide() {
 	f.recent.note(f.now, f.position())
 	f.borrow()
 	f.choose()
+	// Each voter names itself. Heeding the spares too would change the route at their every offer, and a change of route
+	// wakes every node below.
+	if u := f.following.upstream; u != nil && u.offer.Route.Writers != "" {
+		f.writers = u.offer.Route.Writers
+	}
 	if u := f.wayUp(); u != nil && u.offer.Route.Feeders != nil {
 		f.borrowing.feeders = u.offer.Route.Feeders
 	}
@@ -254,9 +259,6 @@ func (f *Follower) decide() {
 func (f *Follower) learn(route Route) {
 	if route.Rules.Newer(f.rules) {
 		f.rules = route.Rules
-	}
-	if route.Writers != "" {
-		f.writers = route.Writers
 	}
 	if f.start != 0 && slices.Contains(route.Claims.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
 		f.start = 0 // the next join tells a live twin from a dead predecessor whose own join came late

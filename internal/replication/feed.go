@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -154,10 +155,11 @@ func (f *feeder) send(ctx context.Context) error {
 			return err
 		}
 		if offerDue || f.store.Oldest() < offered.Oldest {
+			earlierRoute := routeChanged
 			if offered, routeChanged, err = f.offer(); err != nil {
 				return err
 			}
-			heartbeat.Reset(protocol.HeartbeatInterval)
+			heartbeat.Reset(untilHeartbeat(routeChanged != earlierRoute))
 		}
 		if !subscribed && spacing == nil && f.store.Head().Position != offered.Head.Position {
 			spacing = time.After(protocol.OfferSpacing)
@@ -183,6 +185,15 @@ func (f *feeder) send(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// untilHeartbeat draws lots after a new route, which all followers are sent at one moment. Their heartbeats, and the
+// reports and asks that answer those, would otherwise stay in step, and each such rush would hold up the entries in it.
+func untilHeartbeat(rerouted bool) time.Duration {
+	if rerouted {
+		return protocol.HeartbeatInterval - rand.N(protocol.HeartbeatInterval-protocol.OfferSpacing)
+	}
+	return protocol.HeartbeatInterval
 }
 
 // sendRecords sends one window of what the follower is owed.
