@@ -47,7 +47,7 @@ func (t *trial) cache(ctx context.Context) error {
 		drive.Sleep(ctx, run.Left())
 		after, err := t.local().Progress(ctx, replica.Name)
 		local, remote := float64(after.LocalReads-before.LocalReads), float64(after.RemoteReads-before.RemoteReads)
-		figures["remote_reads"], figures["chunk_hit_percent"] = remote, 100*local/max(1, local+remote)
+		figures["remote_reads"], figures["query_hit_percent"] = remote, 100*local/max(1, local+remote)
 		figures["cache_mb"] = float64(after.CacheBytes) / 1e6
 		figures["received_mb"] = float64(after.BytesReceived-before.BytesReceived) / 1e6
 		return err
@@ -56,8 +56,6 @@ func (t *trial) cache(ctx context.Context) error {
 		return err
 	}
 	caching, full := t.result.ByReplica[0], t.result.ByReplica[1]
-	// A query that waited did so for at least one chunk.
-	figures["least_query_hit_percent"] = max(0, 100-100*figures["remote_reads"]/float64(max(1, caching.Query.Samples)))
 	figures["caching_query_p99_ms"], figures["full_query_p99_ms"] = caching.Query.P99, full.Query.P99
 	figures["caching_lag_p99_ms"], figures["full_lag_p99_ms"] = caching.Lag.P99, full.Lag.P99
 	return nil
@@ -93,7 +91,7 @@ func (t *trial) cold(ctx context.Context) error {
 	figures, bytes := t.result.Figures, scanned.BytesReceived-pointed.BytesReceived
 	t.result.Query = drive.Summarize(times[1:])
 	figures["first_point_ms"] = float64(times[0]) / float64(time.Millisecond)
-	figures["remote_reads_per_point"] = float64(pointed.RemoteReads) / coldPoints
+	figures["remote_reads_per_point"] = float64(pointed.RemoteChunks) / coldPoints
 	figures["scan_seconds"], figures["scan_mb"] = took.Seconds(), float64(bytes)/1e6
 	figures["scan_percent_of_link_rate"] = 100 * t.sendingTime(bytes).Seconds() / took.Seconds()
 	return err

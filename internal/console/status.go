@@ -187,7 +187,7 @@ func wholeness(m status.Member) string {
 	return "yes"
 }
 
-// hits is the share of chunks that queries found on the node while it lacked data. It is rounded down.
+// hits is the share of transactions that needed no upstream while the node lacked data. It is rounded down.
 func hits(local, remote uint64) string {
 	if local+remote == 0 {
 		return "-"

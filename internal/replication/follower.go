@@ -55,8 +55,8 @@ type Follower struct {
 	// pins are those of views, and fillPins those of the filling of a gap.
 	pins, fillPins pins
 	warmer         *warmer
-	// localReads and remoteReads count the chunks that views have read while the store lacked data.
-	localReads, remoteReads atomic.Uint64
+	// localReads and remoteReads count the views that could read through, by whether they had to.
+	localReads, remoteReads, remoteChunks atomic.Uint64
 	// fillFailure is why the gap cannot be filled, if the cause is on this node.
 	fillFailure   atomic.Pointer[error]
 	interruptFill atomic.Pointer[context.CancelFunc]

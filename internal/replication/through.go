@@ -50,6 +50,11 @@ type throughView struct {
 func (v *throughView) Release() {
 	v.stored.Release()
 	v.unpin()
+	if v.IsCold() {
+		v.follower.remoteReads.Add(1)
+	} else {
+		v.follower.localReads.Add(1)
+	}
 }
 
 func (v *throughView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
@@ -68,9 +73,7 @@ func (v *throughView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) 
 	}
 	if remote {
 		v.cold.Store(true)
-		f.remoteReads.Add(1)
-	} else {
-		f.localReads.Add(1)
+		f.remoteChunks.Add(1)
 	}
 	return data, err
 }

@@ -42,6 +42,6 @@ func TestWhatReplacesACachedChunkIsFetchedUnasked(t *testing.T) {
 	eventually(t, func() bool { return leaf.Status().CacheBytes > warm.CacheBytes*199/100 }, "the replacements come")
 	_, err = chunktest.Walk(t.Context(), view, second)
 	require.NoError(t, err)
-	require.Less(t, leaf.Status().RemoteReads, warm.RemoteReads*102/100)
+	require.Less(t, leaf.Status().RemoteChunks, warm.RemoteChunks*102/100)
 	require.Less(t, leaf.Status().CacheBytes, warm.CacheBytes*21/10, "nothing came for the branch that nobody reads")
 }

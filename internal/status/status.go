@@ -77,11 +77,12 @@ type Node struct {
 	Whole ledger.Position `json:"whole"`
 	// Partial says that the node keeps only some refs.
 	Partial bool `json:"partial"`
-	// CacheBytes is the disk that chunks take which were read through. While the node lacked data, queries found
-	// LocalReads chunks on it, and waited for RemoteReads.
-	CacheBytes  int64  `json:"cache_bytes"`
-	LocalReads  uint64 `json:"local_reads"`
-	RemoteReads uint64 `json:"remote_reads"`
+	// CacheBytes is the disk that chunks take which were read through. While the node lacked data, LocalReads
+	// transactions found all that they read on it, and RemoteReads did not: they got RemoteChunks from upstream.
+	CacheBytes   int64  `json:"cache_bytes"`
+	LocalReads   uint64 `json:"local_reads"`
+	RemoteReads  uint64 `json:"remote_reads"`
+	RemoteChunks uint64 `json:"remote_chunks"`
 	// Oldest is the position after which the node has the log.
 	Oldest ledger.Position `json:"oldest"`
 	Floor  ledger.Position `json:"floor"`

@@ -20,6 +20,7 @@ type Progress struct {
 	BytesReceived int64   `json:"bytes_received"`
 	LocalReads    uint64  `json:"local_reads"`
 	RemoteReads   uint64  `json:"remote_reads"`
+	RemoteChunks  uint64  `json:"remote_chunks"`
 	CacheBytes    int64   `json:"cache_bytes"`
 }
 
