@@ -20,7 +20,7 @@ freezes the node's clock and its sockets; its timers still fire, which a real pa
 | Processor time for a seed | about 0.3 s | about 1.2 s |
 | All its tests | 12 s on 32 cores | 69 s on two threads of a busy machine |
 | Seeds in CI | 100 | 32, and some 60 scripted runs |
-| The large cluster in CI | 1,000 replicas, 5 s | 100 replicas, 6 s. 1,000 did not end in 100 s, and are now under `-long` |
+| The large cluster in CI | 1,000 replicas, 5 s | 100 replicas, 6 s. 1,000 did not end in 400 s on a busy machine. They are under `-long`, which has not been run to its end |
 
 The loss of replay hurt less than I feared, because a seed runs in a second, and each failure could be turned into a short test that fails every time.
 
