@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
@@ -17,7 +18,8 @@ import (
 
 // AUTO_INCREMENT values come from ranges that this node reserves in the primary group, so that no two nodes give the
 // same. Values also reach tables in other ways: from a client, a push, a mirror or an earlier release. So before it
-// draws, the node looks at the branches that the log has moved, and skips whatever they have.
+// draws, the node looks at the branches that the log has moved, and skips whatever they have. Voters that insert
+// into one table at once would so spoil each other's ranges again and again. They draw from the leader's instead.
 
 const (
 	// maxSpare bounds the values that are reserved ahead, and so those that a restart leaves unused.
@@ -26,6 +28,10 @@ const (
 	spareShare = 64
 	// maxSupplies bounds what a node remembers.
 	maxSupplies = 4096
+	// shortLog is how many entries are read rather than looking for a shorter way.
+	shortLog = 64
+	// sharedFor is how long a node draws from the leader's supply after another node's rows have passed its own.
+	sharedFor = time.Second
 )
 
 // supplies has this node's unused values.
@@ -45,6 +51,10 @@ type supply struct {
 	drawn uint64
 	// seen is a position at which next was above the values of every branch.
 	seen ledger.Position
+	// passed is when values from elsewhere were last found beyond next.
+	passed time.Time
+	// reserved is closed when the latest reservation has ended. One made beside it would pass its range, and spoil it.
+	reserved chan struct{}
 }
 
 func (s *supplies) of(name repo.CounterName) *supply {
@@ -93,9 +103,9 @@ func (c counters) lock(table string) (*supply, repo.Counter) {
 
 func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 	s, counter := c.lock(want.Table)
-	reservation := repo.Reservation{CounterName: c.name(want.Table), Era: s.era}
 	seen := s.seen
-	if s.end <= s.next { // a new range starts above the counter, which may have been checked more recently
+	// A new range starts above the counter, which may have been checked much more recently.
+	if s.end <= s.next && (seen == 0 || counter.Seen > seen+shortLog) {
 		seen = max(seen, counter.Seen)
 		s.next = max(s.next, counter.Next)
 	}
@@ -113,17 +123,66 @@ func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 	}
 
 	s.mu.Lock()
-	s.skipTo(max(stored, want.AtLeast))
-	s.seen = max(seen, s.seen, c.tx.view.Head().Position)
-	if first, enough := s.take(want.Count); enough {
-		s.mu.Unlock()
-		return first, nil
+	if seen != 0 && stored > s.next {
+		s.passed = time.Now()
 	}
+	s.skipTo(max(stored, want.AtLeast))
+	s.seen, want.AtLeast = max(seen, s.seen, c.tx.view.Head().Position), s.next
+	asked := drawRequest{Database: c.database, Draw: want, Seen: s.seen}
+	shared := s.end <= s.next && time.Since(s.passed) < sharedFor
+	s.mu.Unlock()
+	if shared {
+		if first, given := c.tx.repo.drawAtLeader(ctx, asked, c.tx.view.Head().Position); given {
+			c.Skip(want.Table, first+want.Count)
+			return first, nil
+		}
+	}
+	return c.drawHere(ctx, asked)
+}
+
+// drawRequest is a draw whose AtLeast was above the values of every branch at the position Seen.
+type drawRequest struct {
+	Database string
+	table.Draw
+	Seen ledger.Position
+}
+
+// drawHere takes values from this node's supply, and reserves more if it must.
+func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error) {
+	for {
+		s, _ := c.lock(want.Table)
+		if want.AtLeast > s.next {
+			s.skipTo(want.AtLeast)
+		}
+		s.seen = max(s.seen, want.Seen)
+		if first, enough := s.take(want.Count); enough {
+			s.mu.Unlock()
+			return first, nil
+		}
+		reserved := s.reserved
+		if reserved == nil || isClosed(reserved) {
+			return c.reserve(ctx, s, want.Draw)
+		}
+		s.mu.Unlock()
+		select {
+		case <-reserved:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// reserve unlocks s, and draws from a new range.
+func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint64, error) {
+	s.reserved = make(chan struct{})
+	defer close(s.reserved)
 	spare := min(2*s.drawn, maxSpare, (max(want.Limit, s.next)-s.next)/spareShare)
-	reservation.AtLeast, reservation.Count, reservation.Seen, s.drawn = s.next, want.Count+spare, s.seen, 0
+	reservation := repo.Reservation{
+		CounterName: c.name(want.Table), Era: s.era, AtLeast: s.next, Count: want.Count + spare, Seen: s.seen,
+	}
+	s.drawn = 0
 	s.mu.Unlock()
 
-	// Statements that find the supply empty reserve side by side, and share the group's rounds.
 	first, counter, err := c.tx.repo.node.Counters().Reserve(ctx, reservation)
 	if err != nil {
 		return 0, err
@@ -258,7 +317,6 @@ func (c counters) nextAt(ctx context.Context, view repo.View, head chunk.Addr, n
 // headsMoved finds at least the heads of the branches that have moved since a position. It reads the log or else all
 // branches, whichever is the shorter.
 func (c counters) headsMoved(ctx context.Context, since ledger.Position) (map[chunk.Addr]bool, error) {
-	const shortLog = 64
 	view := c.tx.view
 	if since >= view.Head().Position {
 		return nil, nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
-// This file has both sides of what a voter asks of the leader's queue.
+// This file has both sides of what a voter asks of the leader.
 
 const (
 	// outcomePatience is how long a voter looks for the outcome of a draft that the leader did not answer for.
@@ -25,8 +27,9 @@ const (
 
 // request has one of its fields set.
 type request struct {
-	Land *draft      `cbor:",omitempty"`
-	Hold *ledger.Ref `cbor:",omitempty"`
+	Land *draft       `cbor:",omitempty"`
+	Hold *ledger.Ref  `cbor:",omitempty"`
+	Draw *drawRequest `cbor:",omitempty"`
 }
 
 // response has at most one of its fields set. With none the leader has done nothing, and the voter tries by itself, which
@@ -36,6 +39,7 @@ type response struct {
 	Clash   *table.ClashError `cbor:",omitempty"`
 	Unknown bool              `cbor:",omitempty"`
 	HeldAt  *ledger.Position  `cbor:",omitempty"`
+	Drawn   *uint64           `cbor:",omitempty"`
 }
 
 // These options are valid, so there is no error. Messages and the values of rows need not be UTF-8.
@@ -106,53 +110,90 @@ func (r *Repo) searchLog(ctx context.Context, d draft) (_ landing, searched ledg
 	return landing{}, view.Head().Position, true
 }
 
+// askLeader is for requests that do no harm if their answer is lost. The response is then empty.
+func (r *Repo) askLeader(ctx context.Context, asked request, at ledger.Position) (said response, _ repo.Answer) {
+	unanswered := repo.Answer{End: func() {}}
+	body, err := encoding.Marshal(asked)
+	if err != nil {
+		return response{}, unanswered
+	}
+	answer, err := r.sequencer.AskLeader(ctx, repo.Question{Position: at, Body: body}, nil)
+	if err != nil {
+		return response{}, unanswered
+	}
+	if decoding.Unmarshal(answer.Body, &said) != nil {
+		return response{}, answer
+	}
+	return said, answer
+}
+
 // holdAtLeader waits for the turn in the leader's queue, unless this voter leads or cannot reach the leader.
 func (r *Repo) holdAtLeader(ctx context.Context, ref ledger.Ref) (_ heldTurn, given bool) {
-	body, err := encoding.Marshal(request{Hold: &ref})
-	if err != nil {
-		return heldTurn{}, false
-	}
-	answer, err := r.sequencer.AskLeader(ctx, repo.Question{Body: body}, nil)
-	if err != nil {
-		return heldTurn{}, false
-	}
-	var said response
-	if decoding.Unmarshal(answer.Body, &said) != nil || said.HeldAt == nil {
+	said, answer := r.askLeader(ctx, request{Hold: &ref}, 0)
+	if said.HeldAt == nil {
 		answer.End()
 		return heldTurn{}, false
 	}
 	return heldTurn{ref: ref, position: *said.HeldAt, release: answer.End, lost: answer.Lost}, true
 }
 
+// drawAtLeader takes AUTO_INCREMENT values from the leader's supply, for a transaction at a position.
+func (r *Repo) drawAtLeader(ctx context.Context, want drawRequest, at ledger.Position) (first uint64, given bool) {
+	said, answer := r.askLeader(ctx, request{Draw: &want}, at)
+	answer.End()
+	if said.Drawn == nil {
+		return 0, false
+	}
+	return *said.Drawn, true
+}
+
 // answer is the leader's side, a repo.Answerer.
 func (r *Repo) answer(ctx context.Context, q repo.Question, stage repo.Stage) (body []byte, release func()) {
 	var asked request
 	var said response
+	defer func() {
+		if cause := recover(); cause != nil { // as in a statement, a panic fails one transaction
+			slog.Error("a request of another voter panicked", "cause", cause, "stack", string(debug.Stack()))
+			said = response{Unknown: true}
+		}
+		body, _ = encoding.Marshal(said) // an empty body also reads as an unknown outcome
+	}()
 	switch err := decoding.Unmarshal(q.Body, &asked); {
 	case err != nil:
 	case asked.Land != nil:
 		said = r.landForwarded(ctx, *asked.Land, stage)
+	case asked.Draw != nil:
+		said = r.drawForwarded(ctx, *asked.Draw)
 	case asked.Hold != nil:
 		if turn, err := r.holdHere(ctx, *asked.Hold); err == nil {
 			said.HeldAt, release = &turn.position, turn.release
 		}
 	}
-	body, _ = encoding.Marshal(said) // an empty body reads as an unknown outcome
-	return body, release
+	return nil, release
+}
+
+func (r *Repo) drawForwarded(ctx context.Context, want drawRequest) response {
+	view, err := r.sequencer.Applied(ctx, 0)
+	if err != nil {
+		return response{}
+	}
+	t := r.Begin(nil) // it only reads its view, and so needs no owner
+	t.view = view
+	defer t.Close()
+	first, err := counters{t, want.Database}.drawHere(ctx, want)
+	if err != nil {
+		return response{}
+	}
+	return response{Drawn: &first}
 }
 
 // replaySessions stand in for the sessions of other voters. They are slow to make.
 var replaySessions = sync.Pool{New: func() any { return sql.NewBaseSession() }}
 
-func (r *Repo) landForwarded(ctx context.Context, d draft, stage repo.Stage) (said response) {
+func (r *Repo) landForwarded(ctx context.Context, d draft, stage repo.Stage) response {
 	session := replaySessions.Get().(*sql.BaseSession)
-	defer func() {
-		if recover() != nil { // as in a statement, a panic fails one transaction
-			said = response{Unknown: true}
-		}
-		session.ClearWarnings()
-		replaySessions.Put(session)
-	}()
+	defer replaySessions.Put(session)
+	defer session.ClearWarnings()
 	d.stage, d.chunks = &meteredStage{Stage: stage, limit: r.maxBytes}, stage
 	replayCtx := sql.NewContext(ctx, sql.WithSession(session))
 	for range maxQueuedTries {
