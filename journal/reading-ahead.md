@@ -10,13 +10,13 @@ A test that counts round trips passed from the start. A real link did not agree.
 |---|---|
 | The first version | 32 |
 | A round of pieces reads an eighth of the window, the pace is that of the last 0.2 s, and arrivals are dropped by size alone | 4.5 to 5.4 |
-| Inner nodes lead by at most half of the largest window | 4.5, then 2.8 and 3.0 |
+| Inner nodes lead by at most half of the largest window | 4.5, 2.8, 3.0, 4.4, 2.8 and 3.8, on a busy machine |
 
 - Each round of pieces had read all that was sent for, so the link stood idle for a round trip in each.
 - A timer and a size both ended generations of arrivals, and together dropped leaves that were yet to be read. Each then cost a round trip.
 - Inner nodes were sent for six windows ahead, and 80 MB of leaves pushed them out before their turn: 14 round trips in a row, twice in the scan.
 
-The link is now full after about a second, which goes to opening the table and to the growing window. So this scan gets 60% of 1 Gbit/s
+The link is now full after about a second, which goes to opening the table and to the growing window. So this scan gets at best 62% of 1 Gbit/s
 and 94% of 100 Mbit/s. By extrapolation 80% of 1 Gbit/s takes a scan of 500 MB.
 
 ## A read that fails
