@@ -1,5 +1,7 @@
 # Many writers on one branch
 
+The turns described here were replaced by [one queue for a branch](one-queue-for-a-branch.md).
+
 **Problem.** Every transaction is a commit on the branch's head, and the log takes it only if the head has not moved. With N
 writers and nothing else, each round has one winner and N-1 wasted replays, and `SET n = n + 1` fails with 1213 in autocommit, which no MySQL client expects.
 
