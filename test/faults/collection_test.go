@@ -127,9 +127,9 @@ func TestASlowFirstCopyOutlastsCollection(t *testing.T) {
 	r.await("the copy has ended", func(context.Context) error {
 		return unless(r.status(fresh).Whole >= ledger.Position(dropped), "not yet")
 	})
-	readThrough := r.status(fresh).RemoteReads
+	readThrough := r.status(fresh).RemoteChunks
 	a.requireRows(kept, dropped, fresh)
-	require.Equal(t, readThrough, r.status(fresh).RemoteReads, "the copy lacks rows")
+	require.Equal(t, readThrough, r.status(fresh).RemoteChunks, "the copy lacks rows")
 	t.Logf("the copy took %v and %d bytes", time.Since(began).Round(time.Millisecond), line.Bytes(faultnet.Down))
 	require.ErrorContains(t, doomed.scan(r.ctx, r.sql(fresh, "")), "Error 1049")
 	stop()
