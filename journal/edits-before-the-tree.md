@@ -37,7 +37,7 @@ size; an external sort would cure that, and was not built, since the sorting run
 
 At 20 GB it is. The benchmark's `CREATE INDEX` on 62.5 million rows ran into the limit of 64 GiB of chunks, some minutes in, for an index
 of perhaps 1 GB. Half as many rows passed. The cure that I would build: put each full batch into a tree of its own, and merge those trees with cursors at the end,
-which writes the index twice. A unique index would also have to look for rivals in that merge. It is not built; the limit is in the docs.
+which writes the index twice. A unique index would also have to look for rivals in that merge. [Sorting outside memory](sorting-outside-memory.md) later cured it another way.
 
 ## Loading
 
