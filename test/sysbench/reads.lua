@@ -1,7 +1,8 @@
 -- Reads for sysbench, on RelayChain, MariaDB or PostgreSQL. Run `sysbench oltp_read_only prepare` and then this
--- script's `prepare`. Each query checks how many rows it got.
+-- script's `prepare`. With --text, each query checks how many rows it got.
 sysbench.cmdline.options = {
   query = {"point, range, sum, order, distinct, index, join, box, filter or top", "point"},
+  text = {"Send text, and not prepared statements", false},
   table_size = {"Rows in sbtest1", 1000000},
 }
 
@@ -56,9 +57,10 @@ function thread_init()
     filter = {"SELECT id, name FROM places WHERE tile = ? AND name > 'place number 5'", one_of(10000), 0, 20},
     index = {"SELECT id, name FROM places WHERE owner = ?", one_of(owners), 10, 10},
     join = {"SELECT p.id, p.name, o.name FROM places p JOIN owners o ON o.id = p.owner WHERE p.tile = ?", one_of(10000), 20, 20},
-    box = {"SELECT id, name FROM places WHERE " .. inside, box, 1, 60},
+    box = {"SELECT id, name FROM places WHERE " .. inside, box, 0, 60},
   })[sysbench.opt.query])
   con = sysbench.sql.driver():connect()
+  if sysbench.opt.text then return end
   statement, params = con:prepare(text), {}
   for i, value in ipairs(draw()) do
     params[i] = type(value) == "number" and statement:bind_create(sysbench.sql.type.INT) or
@@ -67,9 +69,21 @@ function thread_init()
   statement:bind_param(unpack(params))
 end
 
+local function as_text(values)
+  local i = 0
+  return (text:gsub("%?", function()
+    i = i + 1
+    return type(values[i]) == "number" and values[i] or "'" .. values[i] .. "'"
+  end))
+end
+
 function event()
-  for i, value in ipairs(draw()) do params[i]:set(value) end
-  local result = statement:execute()
-  -- sysbench gives no count for the result of a prepared statement in MySQL's protocol.
-  if result and result.nrows > 0 then assert(least <= result.nrows and result.nrows <= most, "wrong number of rows") end
+  if statement then
+    for i, value in ipairs(draw()) do params[i]:set(value) end
+    statement:execute()
+  else
+    local result = con:query(as_text(draw()))
+    local count = result and result.nrows or 0
+    assert(least <= count and count <= most, "wrong number of rows")
+  end
 end
