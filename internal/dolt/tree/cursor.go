@@ -106,6 +106,16 @@ func (c *Cursor) Value() []byte { return c.leaf.node.values.at(c.leaf.index) }
 // Next moves to the following entry, or off the end.
 func (c *Cursor) Next(ctx context.Context) error { return c.step(ctx, 1) }
 
+// SkipInLeaf moves on to the first entry for which reached is true, and reports false if its leaf has none.
+func (c *Cursor) SkipInLeaf(reached Predicate) (bool, error) {
+	i, err := c.leaf.node.search(c.leaf.index, reached)
+	if err != nil || i == c.leaf.node.count {
+		return false, err
+	}
+	c.leaf.index = i
+	return true, nil
+}
+
 // Prev moves to the preceding entry, or off the start.
 func (c *Cursor) Prev(ctx context.Context) error { return c.step(ctx, -1) }
 

@@ -1,8 +1,9 @@
-// Package direct answers key lookups and key ranges without parsing or planning them again.
+// Package direct answers common queries from stored fields, without parsing or planning them again.
 //
 // A statement is reduced to its shape, which is the text without literals or branch. Each shape is parsed once into a
-// template, and fitted once to each table schema, at which point the engine itself checks it and describes its result.
-// Whatever might be answered differently from the engine is declined, and left to the engine.
+// template. That is fitted once to each set of schemas, which gives a plan: a chain of a few operators, which search an
+// index, filter, join, sort, drop duplicates and total. At that point the engine itself checks the statement and
+// describes its result. Whatever might be answered differently from the engine is declined, and left to the engine.
 package direct
 
 import (
@@ -17,6 +18,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/sqldb/table"
+	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
 // The session variables that this package knows.
@@ -118,57 +120,48 @@ func (s Statement) count(at slot, most int64) (int64, bool) {
 	return n, l.number && err == nil && n >= 0 && n <= most
 }
 
-var readers = sync.Pool{New: func() any { return new(table.Reader) }}
+// window reads the LIMIT.
+func (s Statement) window() (offset, limit int64, ok bool) {
+	if s.limit == noSlot {
+		return 0, math.MaxInt64, true
+	}
+	if limit, ok = s.count(s.limit, math.MaxInt32); ok && s.offset != noSlot {
+		offset, ok = s.count(s.offset, math.MaxInt32)
+	}
+	return offset, limit, ok && limit > 0
+}
 
 func (s Statement) runSelect(ctx *sql.Context, session Session, send func(*sqltypes.Result) error) (*Reply, int64, error) {
-	limit := int64(math.MaxInt64)
-	if s.limit != noSlot {
-		var ok bool
-		if limit, ok = s.count(s.limit, math.MaxInt32); !ok || limit == 0 {
-			return nil, 0, ErrDeclined
-		}
-	}
-	reader := readers.Get().(*table.Reader)
-	defer readers.Put(reader)
-	defer reader.Reset()
-	database, err := s.open(ctx, session, reader)
-	if err != nil {
-		return nil, 0, err
-	}
-	p, err := s.planFor(ctx, session, reader)
-	if err != nil {
-		return nil, 0, err
-	}
-	query, ok := p.query(ctx, s.scanner)
+	offset, limit, ok := s.window()
 	if !ok {
 		return nil, 0, ErrDeclined
 	}
-	constants, err := s.constants(ctx, session, p)
+	r := runs.Get().(*run)
+	defer r.end(len(s.sources))
+	r.ctx, r.literals, r.offset, r.limit, r.send = ctx, s.scanner.literals, offset, limit, send
+	database, err := s.open(ctx, session, r)
 	if err != nil {
 		return nil, 0, err
 	}
-	reply := p.newReply(database, s.scanner.literals)
-	if s.table == nil {
-		return reply, 1, reply.addRow(ctx, nil, constants)
-	}
-	query.Reverse = s.descending
-	rows, err := reader.Select(ctx, query)
-	if err != nil {
+	if r.plan, err = s.planFor(ctx, session, r.inputs[:len(s.sources)]); err != nil {
 		return nil, 0, err
 	}
-	if p.totals != nil {
-		if err := reply.addTotals(ctx, rows); err != nil {
-			return nil, 0, err
-		}
-		return reply, 1, nil
+	if !r.loadOperands() {
+		return nil, 0, ErrDeclined
 	}
-	count, err := reply.fill(ctx, rows, limit, constants, send)
-	return reply, count, err
+	if r.constants, err = s.constants(ctx, session, r.plan); err != nil {
+		return nil, 0, err
+	}
+	r.reply = r.plan.newReply(database, r.literals)
+	if err := r.execute(); err != nil {
+		return nil, 0, err
+	}
+	return r.reply, r.shown, nil
 }
 
-// open turns reader to the statement's table, if it has one.
-func (s Statement) open(ctx *sql.Context, session Session, reader *table.Reader) (database string, err error) {
-	if s.table == nil {
+// open turns the run's readers to the statement's tables.
+func (s Statement) open(ctx *sql.Context, session Session, r *run) (database string, err error) {
+	if len(s.sources) == 0 {
 		return "", nil
 	}
 	database = s.database
@@ -182,38 +175,32 @@ func (s Statement) open(ctx *sql.Context, session Session, reader *table.Reader)
 	if database == "" || !strings.Contains(database, "/") && strings.ToLower(database) != database {
 		return "", ErrDeclined
 	}
-	var asOf *string
-	if s.asOf != noSlot {
-		l := &s.scanner.literals[s.asOf]
-		if asOf = &l.text; l.number {
-			return "", ErrDeclined
+	for i, source := range s.sources {
+		var asOf *string
+		if source.asOf != noSlot {
+			l := &s.scanner.literals[source.asOf]
+			if asOf = &l.text; l.number {
+				return "", ErrDeclined
+			}
+		}
+		if err := session.Open(ctx, &r.inputs[i].reader, database, asOf, source.table); err != nil {
+			return "", err
 		}
 	}
-	return database, session.Open(ctx, reader, database, asOf, s.table)
+	return database, nil
 }
 
-func (s Statement) planFor(ctx *sql.Context, session Session, t *table.Reader) (*plan, error) {
+func (s Statement) planFor(ctx *sql.Context, session Session, inputs []input) (p *plan, err error) {
 	var key planKey
-	if s.table != nil {
-		key = planKey{t.SchemaAddr(), t.Name()}
+	for i := range inputs {
+		key[i].schema, key[i].name = inputs[i].reader.Layout().Addr, inputs[i].reader.Name()
 	}
 	s.mu.RLock()
 	p, known := s.plans[key]
 	s.mu.RUnlock()
 	if !known {
-		if s.table == nil {
-			p = s.fit(nil, nil)
-		} else {
-			p = s.fit(t.Schema(), t.Keys())
-		}
-		if p != nil {
-			var err error
-			if p.fields, err = session.Describe(ctx); err != nil {
-				return nil, err
-			}
-			if len(p.fields) != len(p.outputs) {
-				p = nil
-			}
+		if p, err = s.newPlan(ctx, session, inputs); err != nil {
+			return nil, err
 		}
 		s.mu.Lock()
 		if s.plans == nil || len(s.plans) >= maxPlans {
@@ -228,9 +215,24 @@ func (s Statement) planFor(ctx *sql.Context, session Session, t *table.Reader) (
 	return p, nil
 }
 
+// newPlan returns nil, and no error, if no statement of this shape can be answered from these tables.
+func (s Statement) newPlan(ctx *sql.Context, session Session, inputs []input) (p *plan, err error) {
+	var layouts []*layout.Layout
+	for i := range inputs {
+		layouts = append(layouts, inputs[i].reader.Layout())
+	}
+	if p = s.fit(layouts); p == nil {
+		return nil, nil
+	}
+	if p.fields, err = session.Describe(ctx); err != nil || len(p.fields) != len(p.outputs) {
+		return nil, err
+	}
+	return p, nil
+}
+
 // constants is a row with the values that do not come from the table, or nil if all do.
 func (s Statement) constants(ctx *sql.Context, session Session, p *plan) ([]sqltypes.Value, error) {
-	if len(p.columns) == len(p.outputs) {
+	if !p.hasConstants {
 		return nil, nil
 	}
 	row := make([]sqltypes.Value, len(p.outputs))

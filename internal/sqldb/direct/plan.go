@@ -2,187 +2,271 @@ package direct
 
 import (
 	"slices"
-	"strconv"
+	"strings"
 	"sync"
-	"unicode/utf8"
+	"sync/atomic"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/sqldb/table"
+	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
-// planKey is all that a plan knows of a table, so one plan serves every branch that has it.
-type planKey struct {
+// planKey is all that a plan knows of its tables, so one plan serves every branch that has them.
+type planKey [maxSources]struct {
 	schema chunk.Addr
 	name   string
 }
 
-// plan is a template fitted to a table.
+// plan is a template fitted to its tables.
 type plan struct {
-	// fields are the engine's own description of the result.
-	fields []*querypb.Field
-	// outputs has an item for each field. The column items among them are read from columns, in order.
-	outputs []item
-	columns []int
-	// totals, if there are any, turn the columns into one row.
-	totals []table.Total
+	// fields are the engine's own description of the result, with one of the outputs for each.
+	fields  []*querypb.Field
+	outputs []output
+	// hasConstants is set if some output does not come from a table.
+	hasConstants bool
+	operands     []operand
+	registers    int
+	// first is nil for a SELECT of functions alone.
+	first operator
+	// streams marks a plan that shows each row as it reads it. Any other sends nothing until it has read all.
+	streams bool
+	// openOrder marks a join without ORDER BY, whose rows the engine may give in another order.
+	openOrder bool
 
-	index        string
-	equal        []operand
-	lower, upper *operand
-
+	// resting counts the coming statements that go straight to the engine, since a recent one did so too late.
+	resting atomic.Int32
 	replies sync.Pool
 }
 
-// operand is a literal that is compared with a column, or assigned to it.
-type operand struct {
-	slot      slot
-	column    int
-	kind      sql.Type
-	inclusive bool
+// register is a place in the current row. It has a stored field or an encoded literal, or nil for NULL.
+type register int
+
+// column is a position in the schema of one of the sources.
+type column struct{ source, position int }
+
+// output is an item for one column of the result.
+type output struct {
+	item
+	from     column
+	register register
 }
 
-// fit returns nil unless one range of one index holds exactly the rows asked for, in the order asked for.
-func (t *template) fit(schema sql.Schema, keys []table.Key) *plan {
-	p := &plan{}
-	for _, it := range t.items {
-		switch it.kind {
-		case starItem:
-			for i := range schema {
-				p.outputs, p.columns = append(p.outputs, item{kind: columnItem}), append(p.columns, i)
+// planner fits a template to the schemas of its sources.
+type planner struct {
+	*template
+	plan    *plan
+	layouts []*layout.Layout
+	// loaded has the registers of the columns that are read.
+	loaded map[column]register
+	// pending are the conditions that no operator applies yet.
+	pending []term
+	sortBy  []sortColumn
+}
+
+type sortColumn struct {
+	column
+	descending bool
+}
+
+// term is a condition whose columns are known.
+type term struct {
+	*condition
+	left column
+	// right is the same as left unless two columns are compared.
+	right column
+}
+
+// fit returns nil unless operators can give the rows that the engine would.
+func (t *template) fit(layouts []*layout.Layout) *plan {
+	p := &planner{template: t, plan: &plan{}, layouts: layouts, loaded: make(map[column]register)}
+	if slices.ContainsFunc(layouts, needsEngine) || !p.bindItems() || !p.bindOrder() {
+		return nil
+	}
+	if len(layouts) == 0 {
+		return p.plan
+	}
+	// The registers so far are those that a held row needs.
+	width := p.plan.registers
+	if !p.bindConditions() {
+		return nil
+	}
+	paths := p.choosePaths()
+	if paths == nil {
+		return nil
+	}
+	last := p.ending(paths, width)
+	if last == nil {
+		return nil
+	}
+	p.plan.first = p.chain(paths, last)
+	return p.plan
+}
+
+func needsEngine(l *layout.Layout) bool { return l.Keyless || l.HasVirtual || !l.Primary.IsOrdered() }
+
+func (p *planner) describe(c column) *layout.Column { return &p.layouts[c.source].Columns[c.position] }
+
+// find reports false unless exactly one column has the name.
+func (p *planner) find(name columnName) (found column, ok bool) {
+	count := 0
+	for _, c := range p.columnsOf(name.qualifier) {
+		if strings.EqualFold(p.describe(c).Name, name.name) {
+			found = c
+			count++
+		}
+	}
+	return found, count == 1
+}
+
+// columnsOf lists the columns of the source with an alias, or of all if that is empty.
+func (p *planner) columnsOf(alias string) (columns []column) {
+	for i, s := range p.sources {
+		if alias == "" || strings.EqualFold(alias, s.alias) {
+			for position := range p.layouts[i].Columns {
+				columns = append(columns, column{i, position})
 			}
-		case columnItem:
-			p.outputs, p.columns = append(p.outputs, item{kind: columnItem}), append(p.columns, schema.IndexOfColName(it.name))
-		default:
-			p.outputs = append(p.outputs, it)
 		}
 	}
-	if t.table == nil {
-		return p
-	}
-	if len(keys) == 0 || !t.fitTotals(p, schema) || slices.Contains(p.columns, -1) || !p.readConditions(t.conditions, schema) {
-		return nil
-	}
-	if len(t.conditions) == 0 {
-		keys = keys[:1]
-	}
-	var usable []table.Key
-	for _, key := range keys {
-		if p.covers(key) {
-			usable = append(usable, key)
-		}
-	}
-	// Among several indexes the engine might choose another, which shows unless there is only one row.
-	if len(usable) == 0 || len(usable) > 1 && (!usable[0].Unique || len(p.equal) < len(usable[0].Columns)) {
-		return nil
-	}
-	key := usable[0]
-	p.index = key.Name
-	slices.SortFunc(p.equal, func(a, b operand) int {
-		return slices.Index(key.Columns, a.column) - slices.Index(key.Columns, b.column)
-	})
-	var order []int
-	for _, name := range t.order {
-		order = append(order, schema.IndexOfColName(name))
-	}
-	// The order must leave no ties, which the engine might break differently.
-	if len(order) > 0 && !slices.Equal(p.varying(order), p.varying(slices.Concat(key.Columns, keys[0].Columns))) {
-		return nil
-	}
-	return p
+	return columns
 }
 
-func (p *plan) readConditions(conditions []condition, schema sql.Schema) bool {
-	for _, c := range conditions {
-		column := schema.IndexOfColName(c.column)
-		if column < 0 || !isPlainKey(schema[column].Type) {
-			return false
-		}
-		value := operand{slot: c.value, column: column, kind: schema[column].Type, inclusive: len(c.operator) == 2}
+func (p *planner) newRegister() register {
+	p.plan.registers++
+	return register(p.plan.registers - 1)
+}
+
+// load has a column read into a register.
+func (p *planner) load(c column) register {
+	if _, known := p.loaded[c]; !known {
+		p.loaded[c] = p.newRegister()
+	}
+	return p.loaded[c]
+}
+
+func (p *planner) bindItems() bool {
+	show := func(it item, c column) { p.plan.outputs = append(p.plan.outputs, output{it, c, p.load(c)}) }
+	for _, it := range p.items {
 		switch {
-		case c.operator == "=" && !p.fixes(column):
-			p.equal = append(p.equal, value)
-		case c.operator[0] == '>' && p.lower == nil:
-			p.lower = &value
-		case c.operator[0] == '<' && p.upper == nil:
-			p.upper = &value
+		case it.kind == starItem:
+			for _, c := range p.columnsOf(it.column.qualifier) {
+				show(item{kind: columnItem}, c)
+			}
+		case it.column.name != "":
+			c, ok := p.find(it.column)
+			if !ok {
+				return false
+			}
+			show(it, c)
 		default:
-			return false
+			p.plan.outputs = append(p.plan.outputs, output{item: it})
+			p.plan.hasConstants = p.plan.hasConstants || it.kind != totalItem
 		}
 	}
 	return true
 }
 
-// isPlainKey picks the types whose comparison with a literal of their own kind involves no conversion.
-func isPlainKey(t sql.Type) bool {
-	text, isText := t.(sql.StringType)
-	return types.IsInteger(t) || isText && t.Type() == sqltypes.VarChar && text.CharacterSet() == sql.CharacterSet_utf8mb4
-}
-
-func (p *plan) fixes(column int) bool {
-	return slices.ContainsFunc(p.equal, func(o operand) bool { return o.column == column })
-}
-
-// covers reports whether key begins with the fixed columns, and then has the bounded one.
-func (p *plan) covers(key table.Key) bool {
-	n := len(p.equal)
-	if n > len(key.Columns) || len(p.varying(key.Columns[:n])) > 0 {
-		return false
+func (p *planner) bindOrder() bool {
+	for _, by := range p.order {
+		c, ok := p.find(by.column)
+		if _, shown := p.loaded[c]; !ok || p.distinct && !shown || pads(p.describe(c).Codec) {
+			return false
+		}
+		p.load(c)
+		p.sortBy = append(p.sortBy, sortColumn{c, by.descending})
 	}
-	next := func(bound *operand) bool {
-		return bound == nil || n < len(key.Columns) && key.Columns[n] == bound.column
-	}
-	return next(p.lower) && next(p.upper)
+	return true
 }
 
-// varying drops fixed columns and repeats.
-func (p *plan) varying(columns []int) []int {
-	var kept []int
-	for _, column := range columns {
-		if !p.fixes(column) && !slices.Contains(kept, column) {
-			kept = append(kept, column)
+func (p *planner) bindConditions() bool {
+	for i := range p.conditions {
+		c := &p.conditions[i]
+		left, ok := p.find(c.column)
+		right := left
+		switch {
+		case !ok:
+		case c.other.name != "":
+			right, ok = p.find(c.other)
+			ok = ok && left.source != right.source && p.areAlike(left, right)
+		case c.values != nil:
+			ok = isComparable(p.describe(left).Codec)
+		}
+		if !ok {
+			return false
+		}
+		p.pending = append(p.pending, term{c, left, right})
+	}
+	return true
+}
+
+// areAlike reports whether the fields of one column can stand for those of another.
+func (p *planner) areAlike(a, b column) bool {
+	first, second := p.describe(a).Codec, p.describe(b).Codec
+	return isComparable(first) && isComparable(second) && first.Encoding == second.Encoding &&
+		collationOf(first) == collationOf(second)
+}
+
+// rightSide gives the registers that a term compares one of its columns with.
+func (p *planner) rightSide(t term, c column) (registers []register) {
+	switch c {
+	case t.right:
+		if t.left != c {
+			return []register{p.load(t.left)}
+		}
+	case t.left:
+		return []register{p.load(t.right)}
+	}
+	for _, value := range t.values {
+		registers = append(registers, p.newRegister())
+		p.plan.operands = append(p.plan.operands, operand{value, registers[len(registers)-1], p.describe(c).Codec})
+	}
+	return registers
+}
+
+func (p *planner) tests(terms []term) (tests []test) {
+	for _, t := range terms {
+		tests = append(tests, test{p.load(t.left), t.comparison, p.rightSide(t, t.left), p.describe(t.left).Order})
+	}
+	return tests
+}
+
+// chain makes the operators that read the paths, one inside the other, and pass each row to last.
+func (p *planner) chain(paths []*path, last operator) operator {
+	lookups := make([]*lookup, len(paths))
+	for i, path := range slices.Backward(paths) {
+		if len(path.after) > 0 {
+			last = &filter{p.tests(path.after), last}
+		}
+		lookups[i] = p.newLookup(path, last)
+		last = lookups[i]
+	}
+	// Only now is it known which columns the later operators need.
+	for _, l := range lookups {
+		for _, c := range p.columnsOf("") {
+			if register, needed := p.loaded[c]; needed && c.source == l.source {
+				l.columns, l.registers = append(l.columns, c.position), append(l.registers, register)
+			}
 		}
 	}
-	return kept
+	return last
 }
 
-// query fills in the literals. It reports false for one that is not a value of its column's type.
-func (p *plan) query(ctx *sql.Context, s *Scanner) (q table.Query, ok bool) {
-	s.equal = slices.Grow(s.equal[:0], len(p.equal))
-	q, ok = table.Query{Index: p.index, Columns: p.columns, Equal: s.equal[:len(p.equal)]}, true
-	bound := func(o *operand) table.Bound {
-		if o == nil {
-			return table.Bound{}
-		}
-		value := o.value(ctx, s.literals[o.slot])
-		ok = ok && value != nil
-		return table.Bound{Value: value, Inclusive: o.inclusive}
+// ending returns the operator that takes the joined rows, or nil if the result would depend on the order in which
+// they come, and that might not be the engine's.
+func (p *planner) ending(paths []*path, width int) operator {
+	sameOrder := len(paths) == 1 && paths[0].certain
+	if p.countItems(totalItem) > 0 {
+		return p.newTotals(sameOrder)
 	}
-	for i := range p.equal {
-		q.Equal[i] = bound(&p.equal[i]).Value
-	}
-	q.Lower, q.Upper = bound(p.lower), bound(p.upper)
-	return q, ok
-}
-
-func (o *operand) value(ctx *sql.Context, l literal) any {
-	if text, isText := o.kind.(sql.StringType); isText {
-		if l.number || !utf8.ValidString(l.text) || int64(len(l.text)) > text.MaxCharacterLength() {
+	if len(p.order) == 0 && !sameOrder {
+		if p.plan.openOrder = true; len(paths) == 1 || p.limit != noSlot {
 			return nil
 		}
-		return l.text
 	}
-	n, err := strconv.ParseInt(l.text, 10, 64)
-	if !l.number || err != nil {
-		return nil
+	inOrder := p.readsInOrder(paths)
+	if inOrder && len(paths) == 1 && paths[0].isOneRange() && !p.distinct && p.offset == noSlot {
+		p.plan.streams = true
+		return show{}
 	}
-	value, fit, err := o.kind.Convert(ctx, n)
-	if err != nil || fit != sql.InRange {
-		return nil
-	}
-	return value
+	return p.newHold(width, inOrder, sameOrder)
 }

@@ -3,11 +3,8 @@ package direct
 import (
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
-
-	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
 
 // A result goes out in batches of about this size. A smaller one is held until the statement has succeeded.
@@ -47,8 +44,8 @@ func (p *plan) newReply(database string, literals []literal) *Reply {
 		if field.Database != "" {
 			field.Database = database
 		}
-		if output := &p.outputs[i]; output.name != "" {
-			field.Name = strings.Replace(output.name, "?", literals[output.arg].written, 1)
+		if output := &p.outputs[i]; output.title != "" {
+			field.Name = strings.Replace(output.title, "?", literals[output.arg].written, 1)
 			field.OrgName = field.Name
 		}
 	}
@@ -67,42 +64,13 @@ func CopyFields(originals []*querypb.Field) []*querypb.Field {
 	return fields
 }
 
-// fill adds up to limit rows, and counts them. It passes each full batch to send, which may keep it.
-func (r *Reply) fill(ctx *sql.Context, rows *table.Rows, limit int64, constants []sqltypes.Value, send func(*sqltypes.Result) error) (count int64, err error) {
-	for ; count < limit; count++ {
-		if more, err := rows.Advance(ctx); !more || err != nil {
-			return count, err
-		}
-		if err := r.addRow(ctx, rows, constants); err != nil {
-			return 0, err
-		}
-		if len(r.text) >= BatchBytes || len(r.Rows) >= BatchRows {
-			if err := send(&sqltypes.Result{Fields: r.Fields, Rows: r.Rows}); err != nil {
-				return 0, err
-			}
-			r.Rows, r.values, r.text = make([][]sqltypes.Value, 0, len(r.Rows)), make([]sqltypes.Value, 0, len(r.values)), make([]byte, 0, 2*BatchBytes)
-		}
+// sendIfFull passes a full batch to send, which may keep it.
+func (r *Reply) sendIfFull(send func(*sqltypes.Result) error) error {
+	if len(r.text) < BatchBytes && len(r.Rows) < BatchRows {
+		return nil
 	}
-	return count, nil
-}
-
-func (r *Reply) addRow(ctx *sql.Context, rows *table.Rows, constants []sqltypes.Value) error {
-	first, column := len(r.values), 0
-	for i, field := range r.Fields {
-		if r.plan.outputs[i].kind != columnItem {
-			r.values = append(r.values, constants[i])
-			continue
-		}
-		text, null, err := rows.AppendText(ctx, r.text, column)
-		if err != nil {
-			return err
-		}
-		value := sqltypes.NULL
-		if !null {
-			value = sqltypes.MakeTrusted(field.Type, text[len(r.text):])
-		}
-		r.values, r.text, column = append(r.values, value), text, column+1
-	}
-	r.Rows = append(r.Rows, r.values[first:])
-	return nil
+	err := send(&sqltypes.Result{Fields: r.Fields, Rows: r.Rows})
+	r.Rows, r.values = make([][]sqltypes.Value, 0, len(r.Rows)), make([]sqltypes.Value, 0, len(r.values))
+	r.text = make([]byte, 0, 2*BatchBytes)
+	return err
 }

@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"bytes"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -30,18 +31,16 @@ type Scanner struct {
 	revision string
 	// first is the statement scanned, and rest is those that follow it.
 	first, rest string
-	// equal is room for the values of a table.Query.
-	equal []any
 }
 
-// scan replaces each integer, string and parameter with ?, and one qualified name with anyRevision. It knows only the
+// scan replaces each number, string and parameter with ?, and one qualified name with anyRevision. It knows only the
 // plainest tokens and gives up at any other, so that a shape parses the way that its statement does.
 func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) bool {
 	text = strings.TrimLeft(text, " \t\r\n")
-	if len(text) < 3 || len(text) > maxText || !strings.EqualFold(text[:2], "se") && !strings.EqualFold(text[:2], "up") {
+	if len(text) < 3 || len(text) > maxText || !strings.EqualFold(text[:2], "se") {
 		return false
 	}
-	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], first: text, equal: s.equal}
+	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], first: text}
 	used := 0
 	for i := 0; i < len(text); {
 		c, n := text[i], 1
@@ -54,7 +53,7 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 		case c == ';':
 			s.first, s.rest = text[:i], strings.TrimRight(text[i+1:], "; \t\r\n")
 			return used == len(params)
-		case strings.IndexByte(" \t\r\n,()*=<>.", c) >= 0:
+		case strings.IndexByte(" \t\r\n,()*=<>.!", c) >= 0:
 			s.shape = append(s.shape, c)
 		case i > 0 && (isWord(text[i-1]) || text[i-1] == '.'):
 			return false
@@ -64,7 +63,7 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 		case c == '\'':
 			n = s.quotedText(text[i:])
 		default:
-			n = s.integer(text[i:])
+			n = s.number(text[i:])
 		}
 		if n == 0 {
 			return false
@@ -83,7 +82,7 @@ func (s *Scanner) quotedName(text string) int {
 	}
 	name := text[1 : n-1]
 	if strings.Contains(name, "/") {
-		if s.revision != "" || !strings.HasPrefix(text[n:], ".") {
+		if s.revision != "" && s.revision != name || !strings.HasPrefix(text[n:], ".") {
 			return 0
 		}
 		s.revision, name = name, anyRevision
@@ -101,11 +100,16 @@ func (s *Scanner) quotedText(text string) int {
 	return n
 }
 
-func (s *Scanner) integer(text string) int {
+// number takes an integer, or a decimal with digits on both sides of its point.
+func (s *Scanner) number(text string) int {
 	digits := strings.TrimPrefix(text, "-")
-	length := span(digits, isDigit)
-	n := len(text) - len(digits) + length
-	if length == 0 || digits[0] == '0' && n > 1 || n < len(text) && (isWord(text[n]) || text[n] == '.') {
+	whole := span(digits, isDigit)
+	n := len(text) - len(digits) + whole
+	if n+1 < len(text) && text[n] == '.' && isDigit(text[n+1]) {
+		n += 1 + span(text[n+1:], isDigit)
+	}
+	padded := whole > 1 && digits[0] == '0' || text[:n] == "-0"
+	if whole == 0 || padded || n < len(text) && (isWord(text[n]) || text[n] == '.') {
 		return 0
 	}
 	s.add(literal{text: text[:n], number: true, written: text[:n]})
@@ -114,6 +118,8 @@ func (s *Scanner) integer(text string) int {
 
 func (s *Scanner) parameter(param *querypb.BindVariable) int {
 	number := sqltypes.IsIntegral(param.GetType())
+	// A float that looks like an integer must not be taken for one, since it compares with less precision.
+	number = number || sqltypes.IsFloat(param.GetType()) && bytes.ContainsRune(param.Value, '.')
 	if !number && !sqltypes.IsQuoted(param.GetType()) {
 		return 0
 	}

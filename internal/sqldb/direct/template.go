@@ -2,6 +2,7 @@ package direct
 
 import (
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sqldb/table"
 )
+
+// maxSources is the most tables that one statement may join.
+const maxSources = 4
 
 // slot is the index of a literal in its statement.
 type slot int
@@ -21,27 +25,39 @@ type template struct {
 	// setMinPosition is for SET @@relaychain_min_position, which has nothing else.
 	setMinPosition bool
 
-	// A select list has either items or totals.
 	items    []item
-	totals   []total
-	database string
-	// table is nil for a SELECT of functions alone.
-	table       *table.Name
-	conditions  []condition
-	order       []string
-	descending  bool
-	asOf, limit slot
+	distinct bool
+	// database is that of all the sources. A SELECT of functions alone has none of those.
+	database      string
+	sources       []source
+	conditions    []condition
+	order         []ordering
+	limit, offset slot
 
 	mu sync.RWMutex
-	// plans has nil for a table that needs the engine.
+	// plans has nil for tables that need the engine.
 	plans map[planKey]*plan
 }
+
+// source is a table of the FROM clause.
+type source struct {
+	table *table.Name
+	// alias is the name that qualifies its columns.
+	alias string
+	asOf  slot
+	// optional marks the right side of a LEFT JOIN.
+	optional bool
+}
+
+// columnName is a column as it was written. The qualifier may be empty.
+type columnName struct{ qualifier, name string }
 
 type itemKind uint8
 
 const (
 	columnItem itemKind = iota
 	starItem
+	totalItem
 	positionItem
 	hashItem
 	lastWriteItem
@@ -50,14 +66,18 @@ const (
 // item is one expression of the select list.
 type item struct {
 	kind itemKind
-	// name is a column's, or else the text that names the result if it depends on arg.
-	name string
-	arg  slot
+	// column has only a qualifier for a star, and nothing for COUNT(*).
+	column columnName
+	total  totalKind
+	alias  string
+	// title is the text that names the result, if that depends on arg.
+	title string
+	arg   slot
 }
 
-type condition struct {
-	column, operator string
-	value            slot
+type ordering struct {
+	column     columnName
+	descending bool
 }
 
 // parse returns nil for a shape that needs the engine.
@@ -66,7 +86,7 @@ func parse(shape string) *template {
 	if err != nil {
 		return nil
 	}
-	t := &template{asOf: noSlot, limit: noSlot}
+	t := &template{limit: noSlot, offset: noSlot}
 	switch ast := ast.(type) {
 	case *sqlparser.Set:
 		if t.setMinPosition = len(ast.Exprs) == 1 && setsMinPosition(ast.Exprs[0]); t.setMinPosition {
@@ -102,122 +122,171 @@ func (t *template) readSelect(ast *sqlparser.Select) bool {
 	if ast.Lock != nil && only(ast.Lock, "") {
 		ast.Lock = nil
 	}
-	if !only(ast, "SelectExprs From Where OrderBy Limit") || !t.readFrom(ast.From) {
+	if !only(ast, "QueryOpts SelectExprs From Where OrderBy Limit") || !only(&ast.QueryOpts, "Distinct") {
 		return false
 	}
-	if t.table != nil && t.readTotals(ast.SelectExprs) {
-		return only(ast, "SelectExprs From Where") && ast.Where != nil && t.readCondition(ast.Where.Expr)
-	}
-	aliased := false
+	t.distinct = ast.QueryOpts.Distinct
 	for _, expr := range ast.SelectExprs {
-		item, alias, ok := readItem(expr)
-		if !ok || t.table == nil && item.kind <= starItem {
+		item, ok := readItem(expr)
+		if !ok {
 			return false
 		}
-		t.items, aliased = append(t.items, item), aliased || alias
+		t.items = append(t.items, item)
 	}
-	if t.table == nil {
-		return only(ast, "SelectExprs")
+	if len(ast.From) == 0 {
+		return only(ast, "SelectExprs") && t.countItems(columnItem, starItem, totalItem) == 0
 	}
-	if ast.Where != nil && !t.readCondition(ast.Where.Expr) {
+	for i, from := range ast.From {
+		// A comma binds less tightly than JOIN, which matters only for what comes after it.
+		if _, isJoin := from.(*sqlparser.JoinTableExpr); isJoin && i > 0 || !t.readFrom(from) {
+			return false
+		}
+	}
+	if ast.Where != nil && !t.readCondition(ast.Where.Expr, inWhere) {
 		return false
 	}
-	for i, order := range ast.OrderBy {
-		name, descending := columnOf(order.Expr), order.Direction == sqlparser.DescScr
-		if name == "" || aliased || i > 0 && descending != t.descending {
+	if t.countItems(totalItem) > 0 {
+		return only(ast, "SelectExprs From Where") && t.suitsTotals()
+	}
+	if t.distinct && t.countItems(columnItem, starItem) < len(t.items) {
+		return false
+	}
+	return t.readOrder(ast.OrderBy) && t.readLimit(ast.Limit)
+}
+
+func (t *template) countItems(kinds ...itemKind) (count int) {
+	for _, it := range t.items {
+		if slices.Contains(kinds, it.kind) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *template) readFrom(from sqlparser.TableExpr) bool {
+	join, isJoin := from.(*sqlparser.JoinTableExpr)
+	if !isJoin {
+		return t.readSource(from, false)
+	}
+	optional := join.Join == sqlparser.LeftJoinStr
+	if !optional && join.Join != sqlparser.JoinStr || join.Condition.On == nil || !only(&join.Condition, "On") {
+		return false
+	}
+	if !t.readFrom(join.LeftExpr) || !t.readSource(join.RightExpr, optional) {
+		return false
+	}
+	if optional {
+		return t.readCondition(join.Condition.On, len(t.sources)-1)
+	}
+	return t.readCondition(join.Condition.On, inWhere)
+}
+
+func (t *template) readSource(from sqlparser.TableExpr, optional bool) bool {
+	aliased, ok := from.(*sqlparser.AliasedTableExpr)
+	if !ok || !only(aliased, "Expr As AsOf Auth") || len(t.sources) == maxSources {
+		return false
+	}
+	name, ok := aliased.Expr.(sqlparser.TableName)
+	if !ok || !only(&name, "Name DbQualifier") || strings.EqualFold(name.Name.String(), "dual") {
+		return false
+	}
+	if len(t.sources) > 0 && name.DbQualifier.String() != t.database {
+		return false
+	}
+	s := source{table: table.NewName(name.Name.String()), alias: name.Name.String(), asOf: noSlot, optional: optional}
+	if !aliased.As.IsEmpty() {
+		s.alias = aliased.As.String()
+	}
+	if aliased.AsOf != nil {
+		if s.asOf = slotOf(aliased.AsOf.Time); s.asOf == noSlot || !only(aliased.AsOf, "Time") {
 			return false
 		}
-		t.order, t.descending = append(t.order, name), descending
 	}
-	if ast.Limit != nil {
-		t.limit = slotOf(ast.Limit.Rowcount)
-		return t.limit != noSlot && ast.Limit.Offset == nil
+	t.database, t.sources = name.DbQualifier.String(), append(t.sources, s)
+	return true
+}
+
+func (t *template) readOrder(order sqlparser.OrderBy) bool {
+	for _, by := range order {
+		column, ok := columnOf(by.Expr)
+		isAlias := func(it item) bool { return strings.EqualFold(it.alias, column.name) }
+		if !ok || slices.ContainsFunc(t.items, isAlias) {
+			return false
+		}
+		t.order = append(t.order, ordering{column, by.Direction == sqlparser.DescScr})
 	}
 	return true
 }
 
-func (t *template) readFrom(from sqlparser.TableExprs) bool {
-	if len(from) != 1 {
-		return len(from) == 0
+func (t *template) readLimit(limit *sqlparser.Limit) bool {
+	if limit == nil {
+		return true
 	}
-	source, ok := from[0].(*sqlparser.AliasedTableExpr)
-	if !ok || !only(source, "Expr AsOf Auth") {
-		return false
-	}
-	name, ok := source.Expr.(sqlparser.TableName)
-	if !ok || !only(&name, "Name DbQualifier") {
-		return false
-	}
-	t.database, t.table = name.DbQualifier.String(), table.NewName(name.Name.String())
-	if source.AsOf != nil {
-		t.asOf = slotOf(source.AsOf.Time)
-		return t.asOf != noSlot && only(source.AsOf, "Time")
-	}
-	return !strings.EqualFold(t.table.String(), "dual")
+	t.limit, t.offset = slotOf(limit.Rowcount), slotOf(limit.Offset)
+	return t.limit != noSlot && (t.offset != noSlot || limit.Offset == nil)
 }
 
-func readItem(expr sqlparser.SelectExpr) (_ item, aliased, ok bool) {
+func readItem(expr sqlparser.SelectExpr) (_ item, ok bool) {
 	if star, isStar := expr.(*sqlparser.StarExpr); isStar {
-		return item{kind: starItem}, false, star.TableName.IsEmpty()
+		return item{kind: starItem, column: columnName{qualifier: star.TableName.Name.String()}}, only(&star.TableName, "Name")
 	}
 	named, ok := expr.(*sqlparser.AliasedExpr)
 	if !ok {
-		return item{}, false, false
+		return item{}, false
 	}
-	aliased = !named.As.IsEmpty()
-	if name := columnOf(named.Expr); name != "" {
-		return item{kind: columnItem, name: name}, aliased, true
+	it := item{alias: named.As.String()}
+	if it.column, ok = columnOf(named.Expr); ok {
+		return it, true
 	}
 	switch expr := named.Expr.(type) {
 	case *sqlparser.ColName:
-		return item{kind: lastWriteItem}, aliased, expr.EqualString("@@" + LastWriteVariable)
+		it.kind = lastWriteItem
+		return it, expr.EqualString("@@" + LastWriteVariable)
 	case *sqlparser.FuncExpr:
-		if !only(expr, "Name Exprs Auth") {
-			break
-		}
-		if expr.Name.EqualString("relaychain_position") {
-			return item{kind: positionItem}, aliased, len(expr.Exprs) == 0
-		}
-		if len(expr.Exprs) != 1 || !expr.Name.EqualString("hashof") && !expr.Name.EqualString("dolt_hashof") {
-			break
-		}
-		if arg, ok := expr.Exprs[0].(*sqlparser.AliasedExpr); ok && arg.As.IsEmpty() {
-			hash := item{kind: hashItem, arg: slotOf(arg.Expr)}
-			if !aliased {
-				hash.name = named.InputExpression
-			}
-			return hash, aliased, hash.arg != noSlot
+		ok = only(expr, "Name Exprs Auth") && it.readCall(expr)
+		if it.kind == hashItem && it.alias == "" {
+			it.title = named.InputExpression
 		}
 	}
-	return item{}, false, false
+	return it, ok
 }
 
-func (t *template) readCondition(expr sqlparser.Expr) bool {
-	add := func(column sqlparser.Expr, operator string, value sqlparser.Expr) bool {
-		c := condition{columnOf(column), operator, slotOf(value)}
-		t.conditions = append(t.conditions, c)
-		return c.column != "" && c.value != noSlot
-	}
-	switch expr := expr.(type) {
-	case *sqlparser.AndExpr:
-		return t.readCondition(expr.Left) && t.readCondition(expr.Right)
-	case *sqlparser.RangeCond:
-		return expr.Operator == sqlparser.BetweenStr && add(expr.Left, ">=", expr.From) && add(expr.Left, "<=", expr.To)
-	case *sqlparser.ComparisonExpr:
-		switch expr.Operator {
-		case "=", "<", "<=", ">", ">=":
-			return add(expr.Left, expr.Operator, expr.Right)
+func (it *item) readCall(call *sqlparser.FuncExpr) bool {
+	switch call.Name.Lowered() {
+	case "relaychain_position":
+		it.kind = positionItem
+		return len(call.Exprs) == 0
+	case "hashof", "dolt_hashof":
+		args := argumentsOf(call)
+		if len(args) != 1 {
+			return false
 		}
+		it.kind, it.arg = hashItem, slotOf(args[0])
+		return it.arg != noSlot
 	}
-	return false
+	return it.readTotal(call)
 }
 
-// columnOf returns the name of a plain column, or else nothing.
-func columnOf(expr sqlparser.Expr) string {
-	if column, ok := expr.(*sqlparser.ColName); ok && only(column, "Name") && !strings.HasPrefix(column.Name.String(), "@") {
-		return column.Name.String()
+// argumentsOf returns nothing unless the call and all its arguments are plain.
+func argumentsOf(call *sqlparser.FuncExpr) (args []sqlparser.Expr) {
+	for _, expr := range call.Exprs {
+		arg, ok := expr.(*sqlparser.AliasedExpr)
+		if !ok || !arg.As.IsEmpty() || !only(call, "Name Exprs Auth") {
+			return nil
+		}
+		args = append(args, arg.Expr)
 	}
-	return ""
+	return args
+}
+
+// columnOf reads the name of a plain column.
+func columnOf(expr sqlparser.Expr) (columnName, bool) {
+	column, ok := expr.(*sqlparser.ColName)
+	if !ok || !only(column, "Name Qualifier") || !only(&column.Qualifier, "Name") {
+		return columnName{}, false
+	}
+	name := columnName{column.Qualifier.Name.String(), column.Name.String()}
+	return name, !strings.HasPrefix(name.name, "@") && !strings.HasPrefix(name.qualifier, "@")
 }
 
 func slotOf(expr sqlparser.Expr) slot {

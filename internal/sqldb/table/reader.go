@@ -4,12 +4,16 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/tree"
+	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
+	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
 // Name is a table's name, prepared for Reader.Open.
@@ -47,7 +51,7 @@ type Reader struct {
 	contents *contents
 	// root stands in for the Root of a table that was opened without one. It has only its storage.
 	root      Root
-	selection selection
+	searching searching
 	scratch   tree.Scratch
 }
 
@@ -95,16 +99,46 @@ func (r *Reader) locate(ctx context.Context, at Commit, name *Name) (chunk.Addr,
 // Name is the table's name as it is stored.
 func (r *Reader) Name() string { return r.table.name }
 
-// SchemaAddr identifies the table's schema, so that a plan can be cached by it.
-func (r *Reader) SchemaAddr() chunk.Addr { return r.contents.layout.Addr }
+// Layout is the table's schema.
+func (r *Reader) Layout() *layout.Layout { return r.contents.layout }
 
-// Schema lists the table's columns.
-func (r *Reader) Schema() sql.Schema { return r.contents.layout.Schema("", r.table.name) }
+// Count is the number of rows.
+func (r *Reader) Count() uint64 { return r.contents.count }
 
-// Keys lists the indexes that Select can use, the primary key first. It is empty if the table needs the engine.
-func (r *Reader) Keys() []Key { return keysOf(r.contents.layout) }
+// IsCold reports whether the statement has had to wait for another node.
+func (r *Reader) IsCold() bool { return chunk.Cold(r.table.root.storage.Source.Chunks) != nil }
 
-// Select is Table.Select.
-func (r *Reader) Select(ctx *sql.Context, q Query) (*Rows, error) {
-	return r.selection.start(ctx, &r.table, r.contents, q)
+// Select is Table.Select. It ends the rows of the one before, whose fields stay valid.
+func (r *Reader) Select(ctx *sql.Context, q *Search) (*Rows, error) {
+	rows, err := r.searching.start(ctx, &r.table, r.contents, q)
+	if err == nil {
+		r.contents = rows.table // pending edits are put into the trees only once
+	}
+	return rows, err
+}
+
+// Decode gives the engine's value for a field of a column.
+func (r *Reader) Decode(ctx context.Context, column int, field []byte) (any, error) {
+	return r.contents.layout.Columns[column].Codec.Decode(ctx, &r.table.root.storage, field)
+}
+
+// AppendText appends a field that is not NULL as the text protocol sends it in utf8mb4.
+func (r *Reader) AppendText(ctx *sql.Context, dst []byte, column int, field []byte) ([]byte, error) {
+	codec := &r.contents.layout.Columns[column].Codec
+	switch e := codec.Encoding; {
+	case e == tuple.Text, e == tuple.AdaptiveText, e == tuple.TextAddr:
+		content, err := codec.Content(ctx, &r.table.root.storage, field)
+		return append(dst, content...), err
+	case len(field) != e.Width():
+	case e == tuple.Int8, e == tuple.Int16, e == tuple.Int32, e == tuple.Int64:
+		return strconv.AppendInt(dst, tuple.Int(field), 10), nil
+	case e == tuple.Uint8, e == tuple.Uint16, e == tuple.Uint32:
+		return strconv.AppendUint(dst, tuple.Uint(field), 10), nil
+	}
+	value, err := r.Decode(ctx, column, field)
+	if err != nil {
+		return dst, err
+	}
+	text, err := compat.WireValue(ctx, codec.Type, dst[len(dst):], value)
+	return append(dst, text.Raw()...), err
 }

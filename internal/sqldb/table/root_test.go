@@ -179,25 +179,28 @@ func TestRefusedWritesChangeNothing(t *testing.T) {
 func TestSelect(t *testing.T) {
 	f := newFixture(t)
 	s := f.open(f.commit(chunk.Addr{}, createThings, "INSERT INTO t VALUES (1, 30, 'a'), (2, 20, NULL), (3, 10, 'a'), (4, -5, 'b')"))
-	for want, query := range map[string]Query{
-		"2,NULL;":      {Equal: []any{int32(2)}},
-		"3,a;2,NULL;":  {Lower: Bound{Value: int32(1)}, Upper: Bound{Value: int32(3), Inclusive: true}, Reverse: true},
-		"1,a;3,a;":     {Index: "by_name", Equal: []any{"a"}},
-		"1,a;3,a;4,b;": {Index: "by_name", Upper: Bound{Value: "z"}},
-		"":             {Index: "by_name", Equal: []any{nil}},
+	number := func(n byte) []byte { return []byte{n, 0, 0, 0} }
+	for want, query := range map[string]Search{
+		"2,NULL;":      {Equal: [][]byte{number(2)}},
+		"3,a;2,NULL;":  {Lower: SearchBound{Field: number(1)}, Upper: SearchBound{Field: number(3), Inclusive: true}, Reverse: true},
+		"1,a;3,a;":     {Index: "by_name", Equal: [][]byte{[]byte("a\x00")}},
+		"1,a;3,a;4,b;": {Index: "by_name", Upper: SearchBound{Field: []byte("z\x00")}},
+		"":             {Index: "by_name", Equal: [][]byte{nil}},
 	} {
 		query.Columns = []int{0, 2}
-		rows, err := s.table("t").Select(s.ctx, query)
+		var reader Reader
+		require.NoError(t, reader.Use(s.ctx, s.table("t")))
+		rows, err := reader.Select(s.ctx, &query)
 		require.NoError(t, err)
 		var got []byte
 		for more, err := rows.Advance(s.ctx); more; more, err = rows.Advance(s.ctx) {
 			require.NoError(t, err)
 			for i, end := range ",;" {
-				var null bool
-				got, null, err = rows.AppendText(s.ctx, got, i)
-				require.NoError(t, err)
-				if null {
+				if field := rows.Field(i); field == nil {
 					got = append(got, "NULL"...)
+				} else {
+					got, err = reader.AppendText(s.ctx, got, query.Columns[i], field)
+					require.NoError(t, err)
 				}
 				got = append(got, byte(end))
 			}

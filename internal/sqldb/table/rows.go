@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/tree"
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
-	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/edits"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
@@ -79,7 +77,7 @@ func (t *Table) start(ctx *sql.Context, rows *Rows, table *contents, position in
 	rows.storage, rows.name, rows.table, rows.position, rows.index = &t.root.storage, t.name, table, position, index
 	rows.covering = position > 0 && !table.layout.Keyless && !index.HasPrefix &&
 		!slices.ContainsFunc(columns, func(column int) bool { return index.FieldOf(column) < 0 })
-	rows.outputs = make([]output, len(columns))
+	rows.outputs = slices.Grow(rows.outputs[:0], len(columns))[:len(columns)]
 	for i, column := range columns {
 		rows.outputs[i] = output{table.layout.Columns[column].Codec, table.layout.Columns[column].Place}
 		if rows.covering {
@@ -194,7 +192,12 @@ func (r *Rows) skipToBox(ctx *sql.Context, box *cellSearch) error {
 		} else if next == tuple.Cell(field) {
 			return nil
 		}
-		if err := r.seek(ctx, func(key tuple.Tuple) int { return r.index.Order[0].Compare(key.Field(0), next[:]) }); err != nil {
+		locate := func(key tuple.Tuple) int { return r.index.Order[0].Compare(key.Field(0), next[:]) }
+		skipped, err := r.cursor.SkipInLeaf(func(key []byte) (bool, error) { return locate(key) != below, nil })
+		if !skipped && err == nil {
+			err = r.seek(ctx, locate)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -242,36 +245,10 @@ func (r *Rows) recheck(ctx *sql.Context, ranges []sql.MySQLRange) (bool, error) 
 	return false, nil
 }
 
-// Value gives the i-th selected column of the current row, as the engine would see it.
-func (r *Rows) Value(ctx *sql.Context, i int) (any, error) {
-	return r.outputs[i].codec.Decode(ctx, r.storage, r.field(i))
-}
+// Field gives the i-th selected column of the current row as it is stored, or nil for NULL.
+func (r *Rows) Field(i int) []byte { return r.field(i) }
 
 func (r *Rows) field(i int) []byte { return r.row.At(r.outputs[i].place) }
-
-// AppendText appends the i-th selected column as the text protocol sends it in utf8mb4, or reports NULL.
-func (r *Rows) AppendText(ctx *sql.Context, dst []byte, i int) (out []byte, null bool, err error) {
-	codec, field := &r.outputs[i].codec, r.field(i)
-	if field == nil {
-		return dst, true, nil
-	}
-	switch e := codec.Encoding; {
-	case e == tuple.Text, e == tuple.AdaptiveText, e == tuple.TextAddr:
-		content, err := codec.Content(ctx, r.storage, field)
-		return append(dst, content...), false, err
-	case len(field) != e.Width():
-	case e == tuple.Int8, e == tuple.Int16, e == tuple.Int32, e == tuple.Int64:
-		return strconv.AppendInt(dst, tuple.Int(field), 10), false, nil
-	case e == tuple.Uint8, e == tuple.Uint16, e == tuple.Uint32:
-		return strconv.AppendUint(dst, tuple.Uint(field), 10), false, nil
-	}
-	value, err := codec.Decode(ctx, r.storage, field)
-	if err != nil {
-		return dst, false, err
-	}
-	text, err := compat.WireValue(ctx, codec.Type, dst[len(dst):], value)
-	return append(dst, text.Raw()...), false, err
-}
 
 // Next implements sql.RowIter. It leaves virtual columns to the engine.
 func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {

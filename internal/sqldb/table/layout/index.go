@@ -36,6 +36,9 @@ type Index struct {
 	tree          tree.Layout
 }
 
+// IsOrdered reports whether the index's entries come in the order of its columns' values.
+func (ix *Index) IsOrdered() bool { return ix.Searchable && !ix.HasPrefix && !ix.Spatial }
+
 // KeyField is one field of an index's keys.
 type KeyField struct {
 	// Column is a position, or -1 for the hash that identifies a keyless row.
