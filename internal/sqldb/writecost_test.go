@@ -200,7 +200,7 @@ func TestWritesLeaveAloneTheBlobsThatTheyDoNotMention(t *testing.T) {
 		"CREATE TABLE t (id INT PRIMARY KEY, n INT, b LONGBLOB NOT NULL, s LONGTEXT, j JSON, KEY (s(9)), KEY (n))",
 		"INSERT INTO t VALUES (1, 0, REPEAT('b', 2e6), REPEAT('s', 2e6), JSON_ARRAY(REPEAT('j', 2e6), 1))")
 	for write, want := range map[string]string{
-		"UPDATE t SET n = n + 1 WHERE id = 1":                           "1,2000000,2000000,2",
+		"UPDATE t SET n = 1 WHERE id = 1":                               "1,2000000,2000000,2",
 		"UPDATE t AS x SET x.n = n + 2 WHERE n < 5 ORDER BY -n LIMIT 1": "2,2000000,2000000,2",
 		"UPDATE IGNORE t SET n = (SELECT 3)":                            "3,2000000,2000000,2",
 	} {
