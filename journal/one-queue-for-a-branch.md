@@ -54,6 +54,7 @@ and a replica on one machine of 32 cores:
 | An idle machine, at `412c8d6`, before unpacking ahead | 619, 499, 566 | 3,377, 3,393, 3,523 | not run |
 | The voters' CPU for each, in ms | 4.2, 5.2, 4.5 | 2.7, 2.5, 2.4 | |
 | A machine with a load of 60 to 70, at `ad6e4f6` | 342, 336, 396 | 1,324, 2,390, 2,933 | 10,081, 14,539, 16,077 |
+| The same, at a load of 24 to 37 | 423, 439, 418 | 3,078, 3,811, 2,255 | 19,429, 20,342, 12,051 |
 
 The best single runs, on that second machine at a load of 20 to 27, made 4,700 and 4,970. The replica was at most 20 ms behind at the end of any run.
 
@@ -65,8 +66,13 @@ These are single runs on the shared machine, with a million rows, and ten small 
 | A full `UPDATE` | 2,772 | 2,821 (8) | 5,323 (2,591) |
 | `dolt_merge` | 1,153 | 1,591 (695) | 1,845 (890) |
 
+A second run, at `ad6e4f6`, took at most 1.5, 1.8 and 2.5 times as long as alone.
+
 While 300 MB was written and committed, 50 one-row edits a second on that branch had a p99 of 26 ms in the benchmark's `big-commit`, and of
 29 ms when they went to other rows of the same table through another voter.
+
+In these runs the leader grew to 1.2 GB. It was about 0.2 GB before the cache was sized from the machine's memory, and the likely cause is
+that replays fill it with nodes of commits that nobody reads again.
 
 32 writers of one row still take a round each: 346 a second, with a p99 of 125 ms.
 
