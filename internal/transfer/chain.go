@@ -8,12 +8,13 @@ import (
 const (
 	// hopCost is the delay that each link of a chain is taken to add.
 	hopCost = 10 * time.Millisecond
-	// chainRate is the most bytes a second that a chain is taken to carry, since each member checks all signatures in turn.
+	// chainRate is the most bytes a second that a chain is taken to carry, since each member checks all signatures in
+	// turn.
 	chainRate = 128 << 20
 	// judgingPeriod is the time over which a link's progress is measured.
 	judgingPeriod = 400 * time.Millisecond
-	// Only a successor can show that a replica receives slowly, and the head has nobody before it to be compared with. So
-	// the head goes to the end after firstTerm, and each later one after termGrowth times as long.
+	// Only a successor can show that a replica receives slowly, and the head has nobody before it to be compared with.
+	// So the head goes to the end after firstTerm, and each later one after termGrowth times as long.
 	firstTerm  = time.Second
 	termGrowth = 4
 	// leastToCome is the guess at the rest of a shipment that has only just begun.

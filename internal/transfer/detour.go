@@ -49,8 +49,8 @@ func (d *detour) follow(to referral) {
 	}()
 }
 
-// takeFrom returns nil when the spool has ended. The upstream is told to stop only once the sibling has answered, so one
-// that cannot be reached costs little.
+// takeFrom returns nil when the spool has ended. The upstream is told to stop only once the sibling has answered, so
+// one that cannot be reached costs little.
 func (d *detour) takeFrom(ctx context.Context, to referral) error {
 	sibling := d.x.session(to.Address, siblingService)
 	trip, err := sibling.roundTrip(ctx)

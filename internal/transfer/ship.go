@@ -38,7 +38,8 @@ func (s *Shipment) Pack(ctx context.Context, commit cargo.Commit) (err error) {
 			return err
 		}
 	}
-	if err := commit.PackParts(ctx, func(body []byte) error { return s.spool.add(secret, partChunks, body) }); err != nil {
+	emit := func(body []byte) error { return s.spool.add(secret, partChunks, body) }
+	if err := commit.PackParts(ctx, emit); err != nil {
 		return err
 	}
 	return s.spool.add(secret, partEnd, nil)

@@ -59,11 +59,13 @@ func newFamily(t *testing.T) *family {
 
 func (f *family) exchange(name string, role status.Role, siblingAddress string) *Exchange {
 	st, err := store.Open(store.Options{
-		Dir: "data", FS: vfs.NewMem(), Cluster: "test", Format: chunktest.Format{}, Logger: slog.New(slog.DiscardHandler),
+		Dir: "data", FS: vfs.NewMem(), Cluster: "test", Format: chunktest.Format{},
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f, err)
 	x := New(Options{
-		Credentials: f.cluster.Node(f, name, role), Store: st, Format: chunktest.Format{}, SiblingAddress: siblingAddress,
+		Credentials: f.cluster.Node(f, name, role), Store: st, Format: chunktest.Format{},
+		SiblingAddress: siblingAddress,
 	})
 	f.Cleanup(func() {
 		x.Close()
@@ -128,13 +130,15 @@ func (f *family) ship(meanwhile func(), lost ...int) (copies float64) {
 		shipments = append(shipments, r.Receive(notice, ""))
 	}
 	size := origin.spool.extent().size
-	require.Eventually(f, func() bool { return shipments[familySize-1].spool.extent().size > size/4 }, time.Minute, time.Millisecond)
+	underWay := func() bool { return shipments[familySize-1].spool.extent().size > size/4 }
+	require.Eventually(f, underWay, time.Minute, time.Millisecond)
 	meanwhile()
 	for i, s := range shipments {
 		if len(lost) > 0 && i == lost[0] {
 			continue
 		}
-		require.Eventually(f, func() bool { return isClosed(s.Unloaded()) }, time.Minute, time.Millisecond, "replica %d", i)
+		unloaded := func() bool { return isClosed(s.Unloaded()) }
+		require.Eventually(f, unloaded, time.Minute, time.Millisecond, "replica %d", i)
 		require.NoError(f, s.unloading.err)
 		require.Equal(f, size, s.spool.extent().size)
 		require.EqualValues(f, len(f.commit.Chunks), s.x.store.Stats().Chunks)
