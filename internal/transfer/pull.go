@@ -114,7 +114,7 @@ func (p *pull) finish(ctx context.Context) (*store.Lease, error) {
 
 // addWorkers starts workers while there is work for more.
 func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
-	wanted := int64(min(pullWorkers, (p.crawl.Backlog()+batchSize-1)/batchSize))
+	wanted := int64(min(pullWorkers, (p.crawl.Backlog()+firstBatch-1)/firstBatch))
 	for n := p.workers.Load(); n < wanted; n = p.workers.Load() {
 		if p.workers.CompareAndSwap(n, n+1) {
 			group.Go(func() error {
@@ -136,8 +136,8 @@ func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
 		size += uint64(len(packed))
 		return crawler.Put(ctx, c, packed)
 	}
-	for {
-		if more, err := crawler.Next(ctx, batchSize); !more {
+	for batch := (batching{size: firstBatch}); ; {
+		if more, err := crawler.Next(ctx, batch.size); !more {
 			return err
 		}
 		if err := p.saveIfDue(ctx); err != nil {
@@ -145,7 +145,9 @@ func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
 		}
 		p.addWorkers(ctx, group)
 		l.from, size = p.from(), 0
+		asked := time.Now()
 		err := l.run(ctx, slices.Clone(crawler.Wanted()))
+		batch.adapt(time.Since(asked))
 		if size > 0 {
 			p.progress.note(p.pulled.Add(size), false)
 			p.worked.Store(int64(time.Since(p.began)))
@@ -153,6 +155,30 @@ func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
 		if err != nil && !p.sitOut(ctx, err) {
 			return err
 		}
+	}
+}
+
+// batching keeps a worker's requests as small as will still fill the link. The node below may be waiting for any of their
+// chunks, and trails this one by as long as they queue.
+type batching struct {
+	size     int
+	quickest time.Duration
+}
+
+const (
+	smallestBatch = 16
+	firstBatch    = 128
+	batchQueueing = 150 * time.Millisecond
+)
+
+func (b *batching) adapt(took time.Duration) {
+	if b.quickest == 0 || took < b.quickest {
+		b.quickest = took
+	}
+	if took > min(b.quickest, time.Second/4)+batchQueueing {
+		b.size = max(b.size/2, smallestBatch)
+	} else {
+		b.size = min(b.size*3/2, batchSize)
 	}
 }
 
