@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/relaychain/relaychain/internal/chunk"
@@ -26,22 +27,54 @@ type Differ struct {
 	from, to side
 	// prefetched are the nodes whose children were last sent for.
 	prefetched [2]*Node
+	// exhaustive makes equal entries count as differences.
+	exhaustive bool
 }
 
 // side is the unvisited part of a tree: in each node of a path from the root, the entries from index on.
 type side struct {
 	source Source
 	path   []frame
+	// passed counts the leaf entries before that part.
+	passed uint64
 }
 
 // NewDiffer starts before the first difference.
 func NewDiffer(from, to Tree) *Differ {
 	return &Differ{
 		compare: to.Layout.compare,
-		from:    side{from.Source, []frame{{node: from.Root}}},
-		to:      side{to.Source, []frame{{node: to.Root}}},
+		from:    side{source: from.Source, path: []frame{{node: from.Root}}},
+		to:      side{source: to.Source, path: []frame{{node: to.Root}}},
 	}
 }
+
+// Likeness says how far the bytes of one tree mean the same in another.
+type Likeness int
+
+const (
+	// SameEntries are trees in which equal bytes are equal entries.
+	SameEntries Likeness = iota
+	// SameKeys are trees whose values cannot be compared. Every key is then a difference.
+	SameKeys
+	// Unrelated are trees whose keys cannot be compared. All of one is removed, and then all of the other is added.
+	Unrelated
+)
+
+// Progress is how many entries of each tree a Differ has passed.
+type Progress struct{ From, To uint64 }
+
+// ResumeDiffer starts where a Differ of the same trees had got to. The zero Progress is the start.
+func ResumeDiffer(ctx context.Context, from, to Tree, likeness Likeness, at Progress) (*Differ, error) {
+	d := NewDiffer(from, to)
+	d.exhaustive = likeness != SameEntries
+	if likeness == Unrelated {
+		d.compare = func(context.Context, []byte, []byte) (int, error) { return -1, nil }
+	}
+	return d, errors.Join(d.from.pass(ctx, at.From), d.to.pass(ctx, at.To))
+}
+
+// Progress counts up to the difference that Next last returned, and includes it.
+func (d *Differ) Progress() Progress { return Progress{d.from.passed, d.to.passed} }
 
 // Next returns the next difference, or false after the last.
 func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
@@ -57,7 +90,7 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 		switch {
 		case fromLevel < 0 && toLevel < 0:
 			return Difference{}, false, nil
-		case fromLevel == toLevel && bytes.Equal(from.Value, to.Value) && bytes.Equal(from.Key, to.Key):
+		case !d.exhaustive && fromLevel == toLevel && bytes.Equal(from.Value, to.Value) && bytes.Equal(from.Key, to.Key):
 			d.from.skip()
 			d.to.skip()
 		case fromLevel > 0 && fromLevel >= toLevel:
@@ -110,13 +143,37 @@ func (s *side) head() (Entry, int) {
 	return Entry{}, -1
 }
 
-func (s *side) skip() { s.path[len(s.path)-1].index++ }
+// weight counts the leaf entries under the head.
+func (s *side) weight() uint64 {
+	f := s.path[len(s.path)-1]
+	return f.node.under(f.index)
+}
+
+func (s *side) skip() {
+	s.passed += s.weight()
+	s.path[len(s.path)-1].index++
+}
+
+// pass skips the first count leaf entries, and reads only the nodes on the way to the next.
+func (s *side) pass(ctx context.Context, count uint64) error {
+	for s.passed < count {
+		if _, level := s.head(); level < 0 {
+			return nil
+		}
+		if s.passed+s.weight() <= count {
+			s.skip()
+		} else if err := s.descend(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 func (s *side) descend(ctx context.Context) error {
 	f := s.path[len(s.path)-1]
 	n, err := s.source.child(ctx, f.node, f.index)
 	if err == nil {
-		s.skip()
+		s.path[len(s.path)-1].index++
 		s.path = append(s.path, frame{node: n})
 	}
 	return err
