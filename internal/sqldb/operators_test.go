@@ -36,12 +36,24 @@ func compareOperators(t *testing.T, seed uint64) {
 	full := serve(t, Options{Node: node, engineOnly: true})
 	g := queryGenerator{generator: generator{Rand: rand.New(rand.NewPCG(seed, 7))}}
 	setup := g.tables()
-	fast.withTable().must(setup...)
+	c := fast.withTable()
+	c.must(setup...)
+	c.must("CALL dolt_branch('Old')", "DELETE FROM `db/Old`.t0 WHERE id % 3 = 0", "ALTER TABLE `db/Old`.t1 ADD KEY (tile)")
 	judge := judgeWith(t, setup)
 	a, fromFast := record(fast)
 	b, fromFull := record(full)
 	const statements = 1500
-	for range statements {
+	for i := range statements {
+		if i%100 == 0 {
+			edits := g.edits()
+			a.must(edits...)
+			b.must(edits...)
+			if judge != nil {
+				judge.must(edits...)
+			}
+			fromFull.take()
+			fromFast.take()
+		}
 		query, args := g.query()
 		direct := fast.Stats().Direct
 		want, got := b.ask(query, args...), a.ask(query, args...)
@@ -60,8 +72,8 @@ func compareOperators(t *testing.T, seed uint64) {
 	require.Greater(t, fast.Stats().Direct, uint64(statements/4))
 }
 
-// differsInMySQL matches a LIMIT, which may keep other rows there, and a table's name in another letter case.
-var differsInMySQL = regexp.MustCompile(`LIMIT|\b(A|T\d)\.`)
+// differsInMySQL matches a LIMIT, which may keep other rows there, a branch, and a table's name in another letter case.
+var differsInMySQL = regexp.MustCompile(`LIMIT|Old|\b(A|T\d)\.`)
 
 // judgeWith returns nil unless there is a MySQL to compare with.
 func judgeWith(t *testing.T, setup []string) *testClient {
@@ -122,6 +134,17 @@ func (g *queryGenerator) tables() (setup []string) {
 		setup = append(setup, fmt.Sprintf("INSERT IGNORE INTO t%d VALUES %s", table, strings.Join(rows, ", ")))
 	}
 	return setup
+}
+
+// edits ends the transaction, and may begin one whose changes the next queries must see.
+func (g *queryGenerator) edits() []string {
+	if g.IntN(2) == 0 {
+		return []string{"ROLLBACK"}
+	}
+	return []string{
+		"ROLLBACK", "BEGIN", fmt.Sprintf("UPDATE t0 SET tile = tile + 1 WHERE id > %d", g.IntN(30)),
+		fmt.Sprintf("DELETE FROM t1 WHERE tile = %d", g.IntN(7)), "UPDATE t2 SET id = id + 100 WHERE tile = 3",
+	}
 }
 
 func (g *queryGenerator) decimal() string { return fmt.Sprint(float64(g.IntN(60)-15) / 10) }
@@ -186,11 +209,12 @@ func (g *queryGenerator) relation() string {
 }
 
 func (g *queryGenerator) from() string {
-	table := func() string { return g.pick("t0", "t1", "t2") }
 	if g.IntN(3) == 0 {
-		g.aliases = []string{table()}
+		g.aliases = []string{g.pick("t0", "t1", "t2")}
 		return g.aliases[0]
 	}
+	database := g.mostly("", "db.", "`db/Old`.")
+	table := func() string { return database + g.pick("t0", "t1", "t2") + g.mostly("", "", " AS OF 'Old'") }
 	g.aliases = []string{"a"}
 	from := table() + " a"
 	for _, alias := range []string{"b", "c"}[:g.IntN(2)+g.IntN(4)/3] {

@@ -47,8 +47,8 @@ func (r *reprinter) value(depth int) bool {
 	if end < 0 {
 		end = len(r.rest)
 	}
-	switch word := r.take(end); string(word) {
-	case "true", "false", "null":
+	switch word := r.take(end); {
+	case string(word) == "true", string(word) == "false", string(word) == "null", printsAsStored(word):
 		r.out = append(r.out, word...)
 		return true
 	default:
@@ -56,6 +56,21 @@ func (r *reprinter) value(depth int) bool {
 		r.out = Append(r.out, number)
 		return err == nil
 	}
+}
+
+// printsAsStored picks the short integers, and the fractions that are neither tiny nor end in a zero.
+func printsAsStored(number []byte) bool {
+	const mostDigits = 18
+	digits := bytes.TrimPrefix(number, []byte("-"))
+	for _, c := range digits {
+		if c != '.' && (c < '0' || c > '9') {
+			return false
+		}
+	}
+	if bytes.IndexByte(digits, '.') < 0 {
+		return len(digits) <= mostDigits && string(number) != "-0"
+	}
+	return len(digits) <= 2*mostDigits && digits[len(digits)-1] != '0' && !bytes.HasPrefix(digits, []byte("0.0000000000"))
 }
 
 func (r *reprinter) array(depth int) bool {
