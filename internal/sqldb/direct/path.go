@@ -103,7 +103,7 @@ func (p *planner) termsFor(source int, read []bool) (terms []term) {
 func (p *planner) pathTo(source int, read []bool) *path {
 	terms, l := p.termsFor(source, read), p.layouts[source]
 	var best *path
-	// tempting are the indexes that the engine might search, and exact those that would leave it nothing to test.
+	// tempting are the indexes that the engine might search, and exact those that it prefers, as they leave nothing to test.
 	var tempting, exact []*layout.Index
 	for _, index := range append([]*layout.Index{l.Primary}, l.Indexes...) {
 		if mentions(terms, source, index) {
@@ -113,7 +113,7 @@ func (p *planner) pathTo(source int, read []bool) *path {
 		if a == nil {
 			continue
 		}
-		if a.isOneRange() && a.rank() > 0 {
+		if a.isOneRange() && (len(a.equal) > 0 || a.rank() > 0 && index == l.Primary) {
 			exact = append(exact, index)
 		}
 		if best == nil || p.prefers(a, best) {

@@ -1,0 +1,25 @@
+package compat_test
+
+import (
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/sqldb/compat/compattest"
+)
+
+func TestASortOverAJoinIsKept(t *testing.T) {
+	const numbers = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 40)"
+	compattest.Corrects(t, []string{
+		"CREATE TABLE a (id INT PRIMARY KEY, other INT, KEY (other))", "CREATE TABLE b (id INT PRIMARY KEY)",
+		"INSERT INTO a " + numbers + " SELECT i, 41 - i FROM n", "INSERT INTO b " + numbers + " SELECT i FROM n WHERE i <> 3",
+	},
+		compattest.Case{
+			Query: "SELECT GROUP_CONCAT(id) FROM (SELECT x.id FROM a x LEFT JOIN a y ON y.id = x.other ORDER BY x.id LIMIT 3) s",
+			Want:  "1,2,3",
+		},
+		compattest.Case{Query: "SELECT x.id + 0 FROM a x JOIN a y ON y.id = x.other ORDER BY x.id LIMIT 3", Want: "1; 2; 3"},
+		compattest.Case{Query: "SELECT x.id + 0 FROM a x JOIN a y ON y.id = x.other ORDER BY y.other LIMIT 3", Want: "1; 2; 3"},
+		compattest.Case{Query: "SELECT b.id + 0 FROM a LEFT JOIN b ON b.id = a.id ORDER BY b.id LIMIT 3", Want: "NULL; 1; 2"},
+		compattest.Case{Query: "SELECT b.id + 0 FROM b RIGHT JOIN a ON b.id = a.id ORDER BY b.id LIMIT 3", Want: "NULL; 1; 2"},
+		compattest.Case{Query: "SELECT b.id + 0 FROM a LEFT JOIN b ON b.id = a.id ORDER BY a.id LIMIT 3", Want: "1; 2; NULL"},
+	)
+}
