@@ -11,6 +11,7 @@ import (
 
 // The engine drops a sort over a join if either side is read in that order. It knows a side only by its table's name, so
 // it mistakes one side of a self-join for the other. And it forgets the NULLs that an outer join puts among the rows.
+// An outer merge join that runs backwards also makes up a row when it comes to NULL keys.
 func init() {
 	Register(Correction{
 		Name: "joinorder", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"replaceIdxSort": keepingSortsOfJoins},
@@ -33,7 +34,7 @@ func isSortThatJoinSpoils(node sql.Node) bool {
 	sort, ok := node.(*plan.Sort)
 	return ok && hasNode(sort.Child, func(node sql.Node) bool {
 		join, ok := node.(*plan.JoinNode)
-		return ok && (readsOneTableTwice(join) || join.JoinType().IsLeftOuter() && !sortsBySide(sort, join.Left()))
+		return ok && (readsOneTableTwice(join) || join.JoinType().IsLeftOuter() && !risesBySide(sort, join.Left()))
 	})
 }
 
@@ -51,10 +52,10 @@ func readsOneTableTwice(join *plan.JoinNode) bool {
 	})
 }
 
-// sortsBySide reports whether a sort begins with a column of one of a side's tables.
-func sortsBySide(sort *plan.Sort, side sql.Node) bool {
+// risesBySide reports whether a sort begins with a column of one of a side's tables, in ascending order.
+func risesBySide(sort *plan.Sort, side sql.Node) bool {
 	column, ok := sort.SortConditions[0].Expr.(interface{ TableId() sql.TableId })
-	return ok && hasNode(side, func(node sql.Node) bool {
+	return ok && sort.SortConditions[0].Order == sql.Ascending && hasNode(side, func(node sql.Node) bool {
 		table, ok := node.(plan.TableIdNode)
 		return ok && table.Id() == column.TableId()
 	})

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
 
 // RangeFilter restates the conditions that the engine would turn into wrong index ranges. It belongs in
@@ -50,6 +52,12 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 	case *expression.InTuple:
 		if comparesColumn(e, func(typ sql.Type) bool { return typ.Type() == sqltypes.Float32 }) {
 			return append(dst, expression.NewIsTrue(e)), true
+		}
+		// The engine sorts a lone list by its bytes, so that 'a' and 'A' would each find the rows of both.
+		if list, ok := e.Right().(expression.Tuple); ok && len(list) > 1 && comparesColumn(e, compat.IsLenient) {
+			half := len(list) / 2
+			either := expression.NewOr(expression.NewInTuple(e.Left(), list[:half]), expression.NewInTuple(e.Left(), list[half:]))
+			return append(dst, either), true
 		}
 	case *expression.Not:
 		if comparison, ok := e.Child.(expression.Comparer); ok && (comparesColumn(comparison, rounds) || comparesColumn(comparison, types.IsFloat)) {
