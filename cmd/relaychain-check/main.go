@@ -49,6 +49,8 @@ type runCommand struct {
 	Reads        int           `default:"1000" help:"Reads a second, over all nodes."`
 	Consumers    int           `default:"4" help:"Feed consumers that move between nodes."`
 	Releases     time.Duration `help:"Also import, merge and tag large tables, with this pause between two. The user must be an admin."`
+	Tellers      int           `help:"Clients that write to one branch at once, with counters, locks and generated keys."`
+	LargestMiB   int           `name:"largest-mib" help:"Also make commits of every size up to this many MiB."`
 	Seed         uint64        `default:"1"`
 	output
 }
@@ -68,6 +70,7 @@ func (c *runCommand) Run() error {
 		Nodes: manifest.Nodes, Login: httpapi.Login{User: c.User, Password: c.Password, Authority: c.CA},
 		Record: c.Record, MaxStaleness: c.MaxStaleness, Branches: c.Branches,
 		WritesPerSecond: c.Writes, ReadsPerSecond: c.Reads, Consumers: c.Consumers, Releases: releases, Seed: c.Seed,
+		Tellers: c.Tellers, LargestCommit: c.LargestMiB << 20, OwnBounds: true,
 	})
 	if err != nil {
 		return err

@@ -46,6 +46,8 @@ type Proxy struct {
 
 	mu    sync.Mutex
 	isCut bool
+	// normal has the conditions of each direction when nothing is wrong.
+	normal [2]Conditions
 	// open ends at the next cut, and takes the connections made since the last one with it.
 	open    context.Context
 	dropAll context.CancelFunc
@@ -84,11 +86,20 @@ func (p *Proxy) Cut() {
 	p.dropAll()
 }
 
-// Heal ends a cut and removes all conditions.
-func (p *Proxy) Heal() {
-	p.Set(Conditions{})
+// SetNormal is SetOneWay, for the conditions that Heal goes back to. At first there are none.
+func (p *Proxy) SetNormal(d Direction, c Conditions) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.normal[d] = c
+	p.SetOneWay(d, c)
+}
+
+// Heal ends a cut and brings back the normal conditions.
+func (p *Proxy) Heal() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.SetOneWay(Up, p.normal[Up])
+	p.SetOneWay(Down, p.normal[Down])
 	if p.isCut {
 		p.isCut = false
 		p.open, p.dropAll = context.WithCancel(context.Background())

@@ -40,6 +40,8 @@ type Header struct {
 	RootIncarnation Position `json:"root_incarnation"`
 	// MaxStaleness is the highest max_staleness of any node.
 	MaxStaleness time.Duration `json:"max_staleness"`
+	// Availability is set if the record has every outage, so that refused reads can be judged.
+	Availability *Availability `json:"availability,omitempty"`
 }
 
 // Event is one line of a record. Exactly one of its pointers is set.
@@ -56,6 +58,7 @@ type Event struct {
 	Step     *Step     `json:"step,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Final    *Final    `json:"final,omitempty"`
+	Outage   *Outage   `json:"outage,omitempty"`
 }
 
 // Outcome is what a client was told.
@@ -108,6 +111,8 @@ type Read struct {
 	Count       int      `json:"count,omitempty"`
 	Latest      bool     `json:"latest,omitempty"`
 	MinPosition Position `json:"min_position,omitempty"`
+	// MaxStaleness is the session's own bound, if it chose one.
+	MaxStaleness time.Duration `json:"max_staleness,omitempty"`
 	// OwnWrite is the position of a write that the same session has just had confirmed.
 	OwnWrite Position `json:"own_write,omitempty"`
 	// Bare marks a query for nothing but columns, as an application sends it. It learns no Hash.

@@ -27,6 +27,8 @@ type judge struct {
 	registers map[string][]registerOp
 	// damagedUntil has the time before which a read must have been sent for its node to be allowed to fail it.
 	damagedUntil map[string]Time
+	// outages has the times at which each node was struck, and excuses those at which it may refuse reads.
+	outages, excuses map[string][]period
 }
 
 // Judge checks a record against every promise. It ranges over events twice: first to learn the log and the content of
@@ -36,6 +38,7 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 		Report: newReport(), header: header,
 		shown: map[string]*staircase{}, delivered: map[Position]*Event{}, rows: map[string]*rows{header.Root: {}},
 		tokens: map[Token]*Write{}, registers: map[string][]registerOp{}, damagedUntil: map[string]Time{},
+		outages: map[string][]period{}, excuses: map[string][]period{},
 	}
 	for e := range events {
 		j.learn(&e)
@@ -46,6 +49,7 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 		switch {
 		case e.Read != nil:
 			j.checkRead(&e)
+			j.checkAvailable(&e)
 		case e.Delivery != nil:
 			j.checkDelivery(&e)
 		case e.Step != nil:
@@ -75,6 +79,8 @@ func (j *judge) learn(e *Event) {
 	case e.Read != nil:
 		j.Reads[e.Read.Outcome]++
 		j.show(e, max(e.Read.Position, e.Read.AtMost))
+	case e.Outage != nil:
+		j.outages[e.Node] = append(j.outages[e.Node], period{e.Call, e.Return})
 	case e.Delivery != nil:
 		d := e.Delivery
 		j.show(e, d.Position)

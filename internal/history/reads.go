@@ -1,5 +1,7 @@
 package history
 
+import "cmp"
+
 // bound is a position that a promise forbids a read to fall below.
 type bound struct {
 	promise  Promise
@@ -9,7 +11,7 @@ type bound struct {
 func (j *judge) bounds(e *Event) []bound {
 	bounds := []bound{
 		{NeverBackwards, j.shown[e.Node].before(e.Call)},
-		{BoundedStaleness, j.known.before(e.Call - j.header.MaxStaleness)},
+		{BoundedStaleness, j.known.before(e.Call - cmp.Or(e.Read.MaxStaleness, j.header.MaxStaleness))},
 	}
 	if e.Read.MinPosition != 0 {
 		bounds = append(bounds, bound{MinPosition, e.Read.MinPosition})

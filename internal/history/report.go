@@ -31,6 +31,13 @@ const (
 	BoundedStaleness    Promise = "bounded staleness"
 	Linearizable        Promise = "linearizable"
 	Recovers            Promise = "recovers"
+	Available           Promise = "available"
+	Queued              Promise = "writers take turns"
+	Locks               Promise = "locks"
+	Snapshots           Promise = "a transaction reads one position"
+	AutoIncrement       Promise = "no value is generated twice"
+	DefaultBranch       Promise = "the default branch"
+	BigCommits          Promise = "big commits"
 	// Conclusive is asked of the record itself: what cannot be judged does not pass.
 	Conclusive Promise = "record is conclusive"
 )

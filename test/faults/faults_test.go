@@ -19,6 +19,8 @@ type fault struct {
 	// losesData faults may hit only a minority of the voters at a time.
 	losesData                              bool
 	needsVolume, needsClock, followersOnly bool
+	// harmless faults may cost their victim time, but no read.
+	harmless bool
 	// strike injects the fault, calls during while it is in force, and undoes it. It may leave the node down.
 	strike func(r *rig, n *localcluster.Node, random *rand.Rand, during func())
 }
@@ -121,9 +123,8 @@ var faults = []fault{
 func linkFault(name string, spoil func(p *faultnet.Proxy, out faultnet.Direction)) fault {
 	return fault{name: name, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
 		r.note(n.Name, name)
-		r.links(n.Name, nil, spoil)
+		defer r.spoil(n.Name, nil, spoil)()
 		during()
-		r.links(n.Name, nil, func(p *faultnet.Proxy, _ faultnet.Direction) { p.Heal() })
 	}}
 }
 

@@ -3,9 +3,12 @@ package faults
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"flag"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
@@ -24,8 +28,8 @@ import (
 var (
 	seed     = flag.Uint64("seed", 1, "chooses the faults, their victims and their lengths")
 	duration = flag.Duration("duration", 40*time.Second, "how long the nemesis strikes")
-	relays   = flag.Int("relays", 4, "the nemesis's relays")
-	replicas = flag.Int("replicas", 4, "the nemesis's replicas")
+	relays   = flag.Int("relays", 0, "the nemesis's relays, if not the test's own number")
+	replicas = flag.Int("replicas", 0, "the nemesis's replicas, if not the test's own number")
 	branches = flag.Int("branches", 200, "the nemesis's branches")
 	writes   = flag.Int("writes", 40, "the nemesis's writes a second")
 	reads    = flag.Int("reads", 400, "the nemesis's reads a second")
@@ -42,15 +46,29 @@ type nemesis struct {
 	voterDisk sync.Mutex
 	// strikes counts each kind of fault on each role. It is guarded by mu.
 	strikes map[string]map[status.Role]int
+	// began is the start of the faults, and schedule takes each as it is struck. It is guarded by mu.
+	began    time.Time
+	schedule *json.Encoder
 }
 
 func TestNemesis(t *testing.T) {
-	topology := config.Standard(3, *relays, *replicas)
+	topology := config.Standard(3, cmp.Or(*relays, 4), cmp.Or(*replicas, 4))
 	topology.Settings = config.Overrides{"hold": "5s"}.Over(pruning) // some faults outlast the hold, and some do not
 	n := &nemesis{rig: open(t, topology), strikes: map[string]map[status.Role]int{}}
 	n.churn(workload.Options{
 		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, Consumers: 4, Releases: n.releases(), Seed: *seed,
 	})
+	// The second lane on the voters rests more, so that a majority is down now and then but not most of the time.
+	lanes := []lane{{status.Primary, 2 * time.Second}, {status.Primary, 15 * time.Second}, {status.Relay, time.Second}, {status.Relay, 8 * time.Second}}
+	for range 1 + *replicas/30 {
+		lanes = append(lanes, lane{status.Replica, time.Second})
+	}
+	n.rage(faults, lanes)
+}
+
+// rage draws from the faults in each lane, or repeats a schedule, and then judges the record.
+func (n *nemesis) rage(faults []fault, lanes []lane) {
+	t := n.t
 	n.reach(n.advance(1), n.Nodes()...)
 	noVolumes := n.volumesWork()
 	if noVolumes != nil {
@@ -60,16 +78,21 @@ func TestNemesis(t *testing.T) {
 		return f.needsVolume && noVolumes != nil || f.needsClock && !*clocks || slices.Contains(strings.Split(*spare, ";"), f.name)
 	})
 
-	// The second lane on the voters rests more, so that a majority is down now and then but not most of the time.
-	lanes := []lane{{status.Primary, 2 * time.Second}, {status.Primary, 15 * time.Second}, {status.Relay, time.Second}, {status.Relay, 8 * time.Second}}
-	for range 1 + *replicas/30 {
-		lanes = append(lanes, lane{status.Replica, time.Second})
-	}
+	schedule, err := os.Create(filepath.Join(n.dir, "schedule.jsonl"))
+	require.NoError(t, err)
+	defer schedule.Close()
+	n.began, n.schedule = time.Now(), json.NewEncoder(schedule)
 	ctx, cancel := context.WithTimeout(n.ctx, *duration)
 	defer cancel()
 	var striking sync.WaitGroup
-	for i, l := range lanes {
-		striking.Go(func() { n.work(ctx, l, rand.New(rand.NewPCG(*seed, uint64(i)))) })
+	if *repeat != "" {
+		for _, blows := range n.readSchedule(*repeat) {
+			striking.Go(func() { n.repeat(blows) })
+		}
+	} else {
+		for i, l := range lanes {
+			striking.Go(func() { n.work(ctx, i, l, rand.New(rand.NewPCG(*seed, uint64(i)))) })
+		}
 	}
 	striking.Wait()
 	t.Log("strikes:", n.strikes)
@@ -85,7 +108,7 @@ type lane struct {
 	rest time.Duration
 }
 
-func (n *nemesis) work(ctx context.Context, l lane, random *rand.Rand) {
+func (n *nemesis) work(ctx context.Context, number int, l lane, random *rand.Rand) {
 	upTo := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
 	for nodes := n.Nodes(l.role); len(nodes) > 0 && !n.t.Failed(); {
 		victim, f := nodes[random.IntN(len(nodes))], n.faults[random.IntN(len(n.faults))]
@@ -100,7 +123,7 @@ func (n *nemesis) work(ctx context.Context, l lane, random *rand.Rand) {
 			victim = cmp.Or(n.leader(ctx, victim), victim)
 		}
 		n.supervise()
-		n.strike(f, victim, length, rand.New(rand.NewPCG(random.Uint64(), 0)))
+		n.strike(f, blow{Lane: number, Victim: victim.Name, Fault: f.name, Length: length, Seed: random.Uint64()})
 	}
 }
 
@@ -125,7 +148,8 @@ func (n *nemesis) leader(ctx context.Context, voter *localcluster.Node) *localcl
 	return nil
 }
 
-func (n *nemesis) strike(f fault, victim *localcluster.Node, length time.Duration, random *rand.Rand) {
+func (n *nemesis) strike(f fault, b blow) {
+	victim := n.Node(b.Victim)
 	if f.followersOnly && victim.Role == status.Primary {
 		return
 	}
@@ -141,9 +165,12 @@ func (n *nemesis) strike(f fault, victim *localcluster.Node, length time.Duratio
 	}
 	defer n.busy.Delete(victim)
 
-	n.t.Logf("%s %s: %s for %v", time.Now().Format("15:04:05.000"), victim.Name, f.name, length.Round(time.Millisecond))
-	n.count(f, victim.Role)
-	f.strike(n.rig, victim, random, func() { time.Sleep(length) })
+	n.t.Logf("%s %s: %s for %v", time.Now().Format("15:04:05.000"), victim.Name, f.name, b.Length.Round(time.Millisecond))
+	n.count(b, victim.Role)
+	if !f.harmless {
+		defer n.run.Outage(victim.Name, f.name)()
+	}
+	f.strike(n.rig, victim, rand.New(rand.NewPCG(b.Seed, 0)), func() { time.Sleep(b.Length) })
 	err := n.revive(victim)
 	if err == nil && losesVoter {
 		err = n.eventually(func(ctx context.Context) error { return whole(ctx, victim) })
@@ -151,13 +178,15 @@ func (n *nemesis) strike(f fault, victim *localcluster.Node, length time.Duratio
 	assert.NoError(n.t, err, "%s after %s", victim.Name, f.name)
 }
 
-func (n *nemesis) count(f fault, role status.Role) {
+func (n *nemesis) count(b blow, role status.Role) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.strikes[f.name] == nil {
-		n.strikes[f.name] = map[status.Role]int{}
+	if n.strikes[b.Fault] == nil {
+		n.strikes[b.Fault] = map[status.Role]int{}
 	}
-	n.strikes[f.name][role]++
+	n.strikes[b.Fault][role]++
+	b.At = time.Since(n.began)
+	assert.NoError(n.t, n.schedule.Encode(b))
 }
 
 // whole returns nil once a voter has a sound disk and its vote.

@@ -63,7 +63,10 @@ type rig struct {
 
 	mu      sync.Mutex
 	proxies map[link]*faultnet.Proxy
-	volumes map[string]*volume
+	// spoilt has the faults that are in force on links, which also apply to those that are made meanwhile.
+	spoilt   map[string]spoiler
+	gateways []*faultnet.Gateway
+	volumes  map[string]*volume
 	// abused has the nodes whose disk was damaged or filled since it was last wiped. They may exit, and are started again as a supervisor would.
 	abused map[string]bool
 	// gone has the nodes that are not expected back.
@@ -82,6 +85,14 @@ func start(t *testing.T, topology config.Topology) *rig {
 
 // open returns a ready cluster, once it is the test's turn.
 func open(t *testing.T, topology config.Topology) *rig {
+	r := newRig(t, topology)
+	r.provision(topology, r.route)
+	r.up(r.Nodes()...)
+	return r
+}
+
+// newRig waits for the test's turn.
+func newRig(t *testing.T, topology config.Topology) *rig {
 	t.Parallel()
 	clusters <- struct{}{}
 	t.Cleanup(func() { <-clusters })
@@ -89,6 +100,7 @@ func open(t *testing.T, topology config.Topology) *rig {
 	r := &rig{
 		t: t, ctx: t.Context(), dir: t.TempDir(), settings: config.DefaultSettings(),
 		proxies: map[link]*faultnet.Proxy{}, volumes: map[string]*volume{}, abused: map[string]bool{},
+		spoilt: map[string]spoiler{},
 	}
 	if *keep != "" {
 		var err error
@@ -97,11 +109,13 @@ func open(t *testing.T, topology config.Topology) *rig {
 	}
 	require.NoError(t, r.settings.Apply(topology.Settings))
 	t.Cleanup(r.release)
-	r.Cluster = localtest.Open(t, localcluster.Options{
-		Dir: filepath.Join(r.dir, "cluster"), Topology: topology, Route: r.route, OnExit: r.exited,
-	})
-	r.up(r.Nodes()...)
 	return r
+}
+
+func (r *rig) provision(topology config.Topology, route func(from, to, address string) string) {
+	r.Cluster = localtest.Open(r.t, localcluster.Options{
+		Dir: filepath.Join(r.dir, "cluster"), Topology: topology, Route: route, OnExit: r.exited,
+	})
 }
 
 func (r *rig) churn(opts workload.Options) {
@@ -117,6 +131,9 @@ func (r *rig) churn(opts workload.Options) {
 
 // release runs after the nodes have ended.
 func (r *rig) release() {
+	for _, gateway := range r.gateways {
+		assert.NoError(r.t, gateway.Close())
+	}
 	for _, proxy := range r.proxies {
 		assert.NoError(r.t, proxy.Close())
 	}
@@ -159,8 +176,7 @@ func (r *rig) links(name string, others []string, use func(proxy *faultnet.Proxy
 // isolate silences the links between a node and the others (all, if none is named), and returns what heals them.
 func (r *rig) isolate(name string, others ...string) (heal func()) {
 	r.note(name, "partition")
-	r.links(name, others, func(proxy *faultnet.Proxy, _ faultnet.Direction) { proxy.Set(faultnet.Conditions{Blackhole: true}) })
-	return func() { r.links(name, others, func(proxy *faultnet.Proxy, _ faultnet.Direction) { proxy.Heal() }) }
+	return r.spoil(name, others, silence)
 }
 
 func (r *rig) note(name, fault string) { r.run.Fault(name, history.Fault{Kind: fault}) }
@@ -224,6 +240,8 @@ func (r *rig) exited(n *localcluster.Node, err error) {
 		r.t.Errorf("%s ended by itself: %v\n%s", n.Name, err, log)
 	} else if r.ctx.Err() == nil {
 		r.run.Fault(n.Name, history.Fault{Kind: "(exit on a bad disk)"})
+		defer r.run.Outage(n.Name, "exit on a bad disk")()
+		_ = r.eventually(n.Client.Ready) // one that stays down fails the final check
 	}
 }
 

@@ -119,7 +119,11 @@ type session struct {
 
 // session runs use on a connection. It returns only an error of connecting, or the one that use returns.
 func (n *node) session(ctx context.Context, use func(*session) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	return n.sessionWithin(ctx, callTimeout, use)
+}
+
+func (n *node) sessionWithin(ctx context.Context, limit time.Duration, use func(*session) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	conn, err := n.db.Conn(ctx)
 	if err != nil {

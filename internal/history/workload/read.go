@@ -99,6 +99,9 @@ func (r *Run) recordRead(n *node, call history.Time, q history.Read, err error) 
 // require sets the session's demands on freshness.
 func (s *session) require(q history.Read) error {
 	switch {
+	case q.MaxStaleness != 0:
+		s.undo = append(s.undo, "SET @@relaychain_max_staleness = DEFAULT")
+		return s.exec("SET @@relaychain_max_staleness = ?", q.MaxStaleness.String())
 	case q.Latest:
 		s.undo = append(s.undo, "SET @@relaychain_consistency = 'bounded'")
 		return s.exec("SET @@relaychain_consistency = 'latest'")

@@ -58,6 +58,9 @@ func (r *Run) startReleases(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("make the first release: %w", err)
 	}
+	r.lastChecks = append(r.lastChecks, func(ctx context.Context, n *node) error {
+		return r.lasting.checkAt(ctx, n, "kept", r.random(0))
+	})
 	r.traffic.start(func(ctx context.Context) {
 		// held was made under faults, and has to outlast later ones.
 		var held *release
@@ -101,16 +104,8 @@ func (l *release) publish(ctx context.Context, random *rand.Rand) error {
 }
 
 // send makes one write at a voter.
-func (l *release) send(ctx context.Context, voter *node, write func(*session) error) (outcome history.Outcome, at history.Position, err error) {
-	outcome = history.Refused // until it is sent
-	err = voter.session(ctx, func(s *session) error {
-		err := write(s)
-		if outcome = writeOutcome(err); err == nil {
-			at, _ = s.position(lastWrite)
-		}
-		return err
-	})
-	return outcome, at, err
+func (l *release) send(ctx context.Context, voter *node, write func(*session) error) (history.Outcome, history.Position, error) {
+	return voter.send(ctx, callTimeout, write)
 }
 
 // take sends a step again for as long as it is refused. Had a refused one landed, the next check would see two.
@@ -199,30 +194,16 @@ func (l *release) anywhere(ctx context.Context, random *rand.Rand, try func(*nod
 
 // inspect runs look on a session that sees the last step, and records the result.
 func (l *release) inspect(ctx context.Context, n *node, name string, promise history.Promise, look func(*session) error) error {
-	call, q := l.run.recorder.Now(), l.freshness()
-	err := n.session(ctx, func(s *session) error {
-		if err := s.require(q); err != nil {
-			return err
-		}
-		return look(s)
-	})
-	if errorCode(err) == codeMissing {
-		err = fmt.Errorf("%w: %w", errWrong, err)
-	}
-	if err == nil || errors.Is(err, errWrong) {
-		l.note(n, name, promise, err)
-	} else {
-		l.run.recordRead(n, call, q, err)
-	}
-	return err
+	return l.run.inspect(ctx, n, l.inspection(name, promise), look)
+}
+
+func (l *release) inspection(name string, promise history.Promise) inspection {
+	subject := fmt.Sprintf("%s from position %d", l.database, l.position)
+	return inspection{name: name, promise: promise, subject: subject, freshness: l.freshness()}
 }
 
 func (l *release) note(n *node, name string, promise history.Promise, violation error) {
-	s := &history.Step{Name: name, Promise: promise}
-	if violation != nil {
-		s.Violation = fmt.Sprintf("%s from position %d: %v", l.database, l.position, violation)
-	}
-	l.run.recorder.Add(history.Event{Node: n.Name, Call: l.run.recorder.Now(), Step: s})
+	l.run.note(n, l.inspection(name, promise), violation)
 }
 
 // drop removes the database, however far its steps have come.

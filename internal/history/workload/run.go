@@ -38,7 +38,15 @@ type Options struct {
 	Consumers int
 	// Releases, if set, adds large tables with imports, merges and tags. Login must then be allowed to drop databases.
 	Releases *Releases
-	Seed     uint64
+	// Tellers is how many clients write to one branch at once, with counters, locks and generated keys.
+	Tellers int
+	// LargestCommit, if set, adds commits of every size up to that many bytes.
+	LargestCommit int
+	// OwnBounds adds a tenth as many reads, by sessions that choose their own bound on staleness.
+	OwnBounds bool
+	// Availability, if set, has refused reads judged. The caller must then report each fault with Outage.
+	Availability *history.Availability
+	Seed         uint64
 }
 
 // Run is a workload in progress. It is safe for concurrent use.
@@ -49,6 +57,8 @@ type Run struct {
 	branches *branches
 	// lasting is a release that stays for the whole run, if there are any.
 	lasting *release
+	// lastChecks are made on each node, once the churn has ended.
+	lastChecks []func(context.Context, *node) error
 
 	nodes   atomic.Pointer[[]*node]
 	watched atomic.Pointer[[]string]
@@ -64,6 +74,7 @@ type Run struct {
 func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 	r := &Run{opts: opts, traffic: newCrew(ctx), feeds: newCrew(ctx)}
 	r.header = history.Header{Database: "check_" + strings.ToLower(rand.Text()[:8]), MaxStaleness: opts.MaxStaleness}
+	r.header.Availability = opts.Availability
 	r.nodes.Store(new([]*node))
 	r.Watch()
 	defer func() {
@@ -94,11 +105,24 @@ func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 			return nil, err
 		}
 	}
+	if opts.Tellers > 0 {
+		if err := r.startBank(ctx); err != nil {
+			return nil, fmt.Errorf("open the bank: %w", err)
+		}
+	}
+	if opts.LargestCommit > 0 {
+		if err := r.startFreight(ctx); err != nil {
+			return nil, fmt.Errorf("prepare for big commits: %w", err)
+		}
+	}
 	for i := range opts.Consumers {
 		r.feeds.start(func(ctx context.Context) { r.roam(ctx, r.random(i)) })
 	}
 	r.traffic.start(func(ctx context.Context) { r.offerWrites(ctx, r.random(-1)) })
 	r.traffic.start(func(ctx context.Context) { r.offerReads(ctx, r.random(-2)) })
+	if opts.OwnBounds {
+		r.traffic.start(func(ctx context.Context) { r.offerBoundedReads(ctx, r.random(-5)) })
+	}
 	return r, nil
 }
 
@@ -125,6 +149,12 @@ func (r *Run) Fault(node string, fault history.Fault) {
 	r.recorder.Add(history.Event{Node: node, Call: r.recorder.Now(), Fault: &fault})
 }
 
+// Outage notes that a node is struck, until end is called.
+func (r *Run) Outage(node, cause string) (end func()) {
+	call := r.recorder.Now()
+	return func() { r.recorder.Add(history.Event{Node: node, Call: call, Outage: &history.Outage{Cause: cause}}) }
+}
+
 // Add lets the clients use one more node.
 func (r *Run) Add(listing localcluster.Listing) error {
 	n, err := r.connect(listing)
@@ -137,7 +167,9 @@ func (r *Run) Add(listing localcluster.Listing) error {
 // Finish stops the churn and judges the record. Each node but those that are gone must reach the end of the log, and serve
 // it, before ctx ends.
 func (r *Run) Finish(ctx context.Context, gone ...string) (*history.Report, error) {
+	stopped := r.Outage(history.Clients, "the churn ends")
 	r.traffic.stop()
+	stopped()
 	last, err := r.mark(ctx)
 	if err != nil {
 		r.recorder.Add(history.Event{Node: "the primary group", Final: &history.Final{Error: err.Error()}})
@@ -213,9 +245,12 @@ func (r *Run) audit(ctx context.Context, n *node, last history.Position) {
 			break
 		}
 	}
-	if r.lasting != nil && final.Error == "" {
+	for _, check := range r.lastChecks {
+		if final.Error != "" {
+			break
+		}
 		err := retry(ctx, func(int) error {
-			if err := r.lasting.checkAt(context.WithoutCancel(ctx), n, "kept", r.random(0)); !errors.Is(err, errWrong) {
+			if err := check(context.WithoutCancel(ctx), n); !errors.Is(err, errWrong) {
 				return err
 			}
 			return nil // it is in the record

@@ -114,6 +114,15 @@ func (r *Run) offerReads(ctx context.Context, random *rand.Rand) {
 	})
 }
 
+func (r *Run) offerBoundedReads(ctx context.Context, random *rand.Rand) {
+	bounds := []time.Duration{50 * time.Millisecond, time.Second, 2 * r.opts.MaxStaleness}
+	pace(ctx, random, r.opts.ReadsPerSecond/10, func() {
+		n, q, how := r.pickNode(random), r.planRead(random), randomStyle(random)
+		q.Latest, q.MinPosition, q.MaxStaleness = false, 0, bounds[random.IntN(len(bounds))]
+		r.offer(n.reading, func(ctx context.Context) { r.read(ctx, n, q, how) })
+	})
+}
+
 func (r *Run) planRead(random *rand.Rand) history.Read {
 	q := history.Read{Branch: r.branches.toRead(random), First: random.IntN(history.Cells), Count: 1}
 	switch random.IntN(8) {
