@@ -85,6 +85,8 @@ type origin struct {
 	records []Record
 	// replaces has the chunk that each edited one was made from.
 	replaces map[chunk.Addr]chunk.Addr
+	// mayLack is set by a test that leaves gaps in its store. In any other, the store's word for a gap is not taken.
+	mayLack bool
 }
 
 func newOrigin(seed uint64) *origin {
@@ -218,6 +220,9 @@ func requireShows(t testing.TB, view *View, o *origin) {
 	maps.DeleteFunc(want, func(ref ledger.Ref, _ ledger.State) bool { return !keeps.Has(ref) })
 	for _, r := range o.records[min(view.state.wholeAt(), position):position] {
 		delete(want, r.Entry.Changes[0].Ref)
+	}
+	if !o.mayLack {
+		require.Len(t, want, len(o.refsAt(position)), "the store says that it lacks data")
 	}
 	_, err := chunktest.Walk(t.Context(), view, want.targets()...)
 	require.NoError(t, err)

@@ -61,6 +61,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	m := &model{fixture: &fixture{t: t, origin: newOrigin(seed)}, random: rand.New(rand.NewPCG(seed, 1))}
 	m.roots = []chunk.Addr{m.origin.Tree(smallTree).Root}
 	m.gaps = seed%3 > 0
+	m.origin.mayLack = m.gaps
 	m.start(vfs.NewCrashableMem(), seed%2 == 0)
 	return m
 }
