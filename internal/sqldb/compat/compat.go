@@ -72,6 +72,7 @@ const (
 	orderOfKinds
 	orderOfDigits
 	orderOfCollations
+	orderOfPadding
 	orderOfTags
 	// OrderOfSpeedUps is for hooks that change no answer, and so must see the nodes as they will run.
 	OrderOfSpeedUps

@@ -183,12 +183,12 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 }
 
 // BoundType is the type that an index gives the planner for a column. The planner converts the ends of a range to it,
-// and would fail on a date that is too early or too late for a TIMESTAMP.
+// and would fail on a date that is too early or too late for a TIMESTAMP. It also orders ranges by it.
 func BoundType(column sql.Type) sql.Type {
 	if types.IsTimestampType(column) {
 		return datetimeType(column.(sql.DatetimeType).Precision())
 	}
-	return column
+	return comparing(column)
 }
 
 // repeatsHours is for a zone whose clocks have been changed since 1970.

@@ -37,7 +37,7 @@ func makeExact(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentit
 		swapped, same := SwapTable(n, Table.ComparingExactly)
 		return swapped, same, nil
 	case *plan.InsertDestination:
-		if !slices.ContainsFunc(n.Sch, func(c *sql.Column) bool { return IsLenient(c.Type) }) {
+		if !slices.ContainsFunc(n.Sch, func(c *sql.Column) bool { return weighsAlike(c.Type) }) {
 			break
 		}
 		destination := *n
@@ -61,7 +61,7 @@ func makeExact(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentit
 // CompareExactly changes a schema so that its texts compare by code point.
 func CompareExactly(schema sql.Schema) {
 	for _, column := range schema {
-		if text, ok := column.Type.(types.StringType); ok && IsLenient(text) {
+		if text, ok := column.Type.(types.StringType); ok && weighsAlike(text) {
 			column.Type = types.MustCreateString(text.Type(), text.Length(), text.CharacterSet().BinaryCollation())
 		}
 	}

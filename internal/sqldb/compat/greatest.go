@@ -35,7 +35,7 @@ func extremeArgument(sign int) func(*formulaArgs) any {
 			if err != nil {
 				return a.fail(err)
 			}
-			order, err := comparedAs.Compare(a.ctx, value, best)
+			order, err := comparing(comparedAs).Compare(a.ctx, value, best)
 			if a.fail(err); best == nil || order*sign > 0 || order == 0 && sign > 0 {
 				best = value
 			}

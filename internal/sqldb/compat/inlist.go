@@ -39,9 +39,5 @@ func holdsLenient(typ sql.Type) bool {
 }
 
 func anyEqual(left sql.Expression, list []sql.Expression) sql.Expression {
-	equalities := make([]sql.Expression, len(list))
-	for i := range list {
-		equalities[i] = expression.NewEquals(left, list[i])
-	}
-	return anyOf(equalities...)
+	return anyOf(equalities(left, list)...)
 }

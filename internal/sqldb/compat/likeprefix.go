@@ -69,9 +69,11 @@ func literalText(e sql.Expression) (text string, ok bool) {
 }
 
 // spellOutEscape gives an ESCAPE clause to a pattern that may need it, since the engine then leaves the LIKE alone.
-func spellOutEscape(_ *sql.Context, like *expression.Like) sql.Expression {
+// LIKE never pads, so it is also kept from becoming a comparison that does.
+func spellOutEscape(ctx *sql.Context, like *expression.Like) sql.Expression {
 	pattern, known := literalText(like.RightChild)
-	if like.Escape != nil || known && !strings.Contains(pattern, likeEscape) {
+	pads := Pads(like.LeftChild.Type(ctx)) || Pads(like.RightChild.Type(ctx))
+	if like.Escape != nil || known && !strings.Contains(pattern, likeEscape) && !pads {
 		return like
 	}
 	return expression.NewLike(like.LeftChild, like.RightChild, expression.NewLiteral(likeEscape, types.LongText))
@@ -86,7 +88,7 @@ func withinPrefix(ctx *sql.Context, like *expression.Like) sql.Expression {
 	}
 	column, isText := like.LeftChild.Type(ctx).(sql.StringType)
 	if !known || len(escape) != 1 || !utf8.ValidString(pattern) || !isText ||
-		!isOfType[*expression.GetField](like.LeftChild) || column.CharacterSet() != sql.CharacterSet_utf8mb4 {
+		!isOfType[*expression.GetField](like.LeftChild) || column.CharacterSet() != sql.CharacterSet_utf8mb4 && !(Pads(column) && isASCII(pattern)) {
 		return like
 	}
 	prefix := likePrefix(pattern, rune(escape[0]))
@@ -94,12 +96,21 @@ func withinPrefix(ctx *sql.Context, like *expression.Like) sql.Expression {
 		return like
 	}
 	bound := func(text string) sql.Expression { return expression.NewLiteral(text, like.RightChild.Type(ctx)) }
-	conditions := []sql.Expression{expression.NewGreaterThanOrEqual(like.LeftChild, bound(string(prefix)))}
-	if end, found := textAfter(prefix, column.Collation().Sorter()); found {
+	var conditions []sql.Expression
+	start, found := string(prefix), true
+	if Pads(column) { // the prefix itself comes after the matches that go on with a tab
+		start, found = textBeside(prefix, column.Collation().Sorter(), -1)
+	}
+	if found {
+		conditions = append(conditions, expression.NewGreaterThanOrEqual(like.LeftChild, bound(start)))
+	}
+	if end, found := textBeside(prefix, column.Collation().Sorter(), 1); found {
 		conditions = append(conditions, expression.NewLessThan(like.LeftChild, bound(end)))
 	}
 	return expression.JoinAnd(append(conditions, like)...)
 }
+
+func isASCII(text string) bool { return len(text) == utf8.RuneCountInString(text) }
 
 // likePrefix gives the characters that every match begins with.
 func likePrefix(pattern string, escape rune) (prefix []rune) {
@@ -117,13 +128,14 @@ func likePrefix(pattern string, escape rune) (prefix []rune) {
 	return prefix
 }
 
-// textAfter finds a text that sorts closely after all that begin with prefix. Texts compare by their characters'
-// weights, so it raises the last character that has a heavier one among its neighbours or in ASCII.
-func textAfter(prefix []rune, weight sql.CollationSorter) (text string, found bool) {
+// textBeside finds a text that sorts closely after all that begin with prefix, or with the direction -1 before them.
+// It changes the last character that has a heavier or lighter one among its neighbours or in ASCII.
+func textBeside(prefix []rune, sorter sql.CollationSorter, direction int32) (text string, found bool) {
 	const neighbours = 16
-	for i := len(prefix) - 1; i >= 0 && weight != nil; i-- {
+	weight := func(r rune) int32 { return direction * sorter(r) }
+	for i := len(prefix) - 1; i >= 0 && sorter != nil; i-- {
 		var next rune
-		for _, span := range [][2]rune{{'!', utf8.RuneSelf}, {prefix[i], prefix[i] + neighbours}} {
+		for _, span := range [][2]rune{{'!', utf8.RuneSelf}, {prefix[i] - neighbours, prefix[i] + neighbours}} {
 			for r := span[0]; r < span[1] && utf8.ValidRune(r); r++ {
 				if weight(r) > weight(prefix[i]) && (next == 0 || weight(r) < weight(next)) {
 					next = r

@@ -45,7 +45,7 @@ func compareValues(ctx *sql.Context, typ sql.Type, a, b any) (int, error) {
 	if _, text := a.(string); text && a == b { // as most are within a partition, and far cheaper than by weights
 		return 0, nil
 	}
-	return typ.Compare(ctx, a, b)
+	return comparing(typ).Compare(ctx, a, b)
 }
 
 func sortStably[T any](ctx *sql.Context, o ordering, items []T, valuesOf func(T) sql.Row) (failure error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sqldb/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sqldb/compat/jsondoc"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/padspace"
 )
 
 // keyer turns rows into bytes that are equal exactly if = holds, or both are NULL, for each column.
@@ -25,6 +26,8 @@ type keyer struct {
 type keyColumn struct {
 	// weight is nil where only identical texts are equal.
 	weight sql.CollationSorter
+	// padding is set where trailing spaces do not count.
+	padding *padspace.Order
 	// timeType is set for a time, which some functions give as text.
 	timeType sql.Type
 }
@@ -62,6 +65,9 @@ func (k *keyer) add(typ sql.Type) {
 	} else if types.IsTime(typ) {
 		column.timeType = typ
 	}
+	if Pads(typ) {
+		column.padding = new(padspace.Of(typ.(sql.StringType).Collation()))
+	}
 	k.columns = append(k.columns, column)
 }
 
@@ -74,6 +80,13 @@ func (k *keyer) of(ctx *sql.Context, row sql.Row) (_ []byte, err error) {
 			if value, _, err = column.timeType.Convert(ctx, value); err != nil {
 				return nil, err
 			}
+		}
+		if value != nil && column.padding != nil {
+			text, err := types.ConvertToString(ctx, value, types.LongText, nil)
+			if err != nil {
+				return nil, err
+			}
+			value = column.padding.Trim(text)
 		}
 		if k.key, err = appendKey(ctx, k.key, value, column.weight); err != nil {
 			return nil, err

@@ -43,7 +43,8 @@ func keepEqualities(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *pl
 func mixesCollations(ctx *sql.Context, equals *expression.Equals) bool {
 	_, leftIsColumn := equals.Left().(*expression.GetField)
 	_, rightIsColumn := equals.Right().(*expression.GetField)
-	return leftIsColumn && rightIsColumn && IsLenient(equals.Left().Type(ctx)) != IsLenient(equals.Right().Type(ctx))
+	a, b := equals.Left().Type(ctx), equals.Right().Type(ctx)
+	return leftIsColumn && rightIsColumn && (weighsAlike(a) != weighsAlike(b) || Pads(a) != Pads(b))
 }
 
 // conditionsOf splits a WHERE or an ON.

@@ -311,7 +311,7 @@ func (k *keptRows) addIfExtreme(ctx *sql.Context, typ sql.Type, row sql.Row) err
 		k.others = []sql.Row{row.Copy(), row.Copy()}
 	}
 	for i, beyond := range []int{-1, 1} {
-		order, err := typ.Compare(ctx, row[0], k.others[i][0])
+		order, err := comparing(typ).Compare(ctx, row[0], k.others[i][0])
 		if err != nil {
 			return err
 		}

@@ -156,9 +156,9 @@ func (x *extreme) compare(ctx *sql.Context, a, b any) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		return types.CreateLongText(collation).Compare(ctx, left, right)
+		return comparing(types.CreateLongText(collation)).Compare(ctx, left, right)
 	}
-	return x.typ.Compare(ctx, a, b)
+	return comparing(x.typ).Compare(ctx, a, b)
 }
 
 func (x *extreme) Eval(*sql.Context) (any, error) { return x.value, nil }

@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/padspace"
 )
 
 // Many of the engine's functions on texts count bytes for characters, ignore the collation, or fail for an argument that
@@ -381,6 +382,9 @@ func locating(sought, within int) func(*formulaArgs) any {
 
 func (a *formulaArgs) compare(x, y string) int {
 	collation, _ := sharedCollation(a.ctx, a.call.args)
+	if padspace.Applies(collation) {
+		return padspace.Of(collation).Compare(x, y)
+	}
 	return slices.Compare(weightsOf(x, collation), weightsOf(y, collation))
 }
 

@@ -8,10 +8,15 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sqldb/compat/padspace"
 )
 
 // IsLenient reports whether different texts may be equal under the type.
-func IsLenient(typ sql.Type) bool {
+func IsLenient(typ sql.Type) bool { return weighsAlike(typ) || Pads(typ) }
+
+// weighsAlike reports whether different characters may be equal under the type.
+func weighsAlike(typ sql.Type) bool {
 	text, ok := typ.(sql.StringType)
 	return ok && types.IsTextOnly(typ) && !strings.HasSuffix(text.Collation().Name(), "_bin")
 }
@@ -34,13 +39,17 @@ func byWeights(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expressio
 			return left, right, transform.SameTree
 		}
 		collation, _ := resolve(ctx, left, right)
-		return &weights{left, collation.Sorter()}, &weights{right, collation.Sorter()}, transform.NewTree
+		return &weights{left, collation}, &weights{right, collation}, transform.NewTree
 	})
 }
 
 type weights struct {
 	sql.Expression
-	of sql.CollationSorter
+	of sql.CollationID
+}
+
+func (w *weights) CollationCoercibility(*sql.Context) (sql.CollationID, byte) {
+	return sql.Collation_binary, ofColumn
 }
 
 func (w *weights) Type(*sql.Context) sql.Type { return types.LongBlob }
@@ -56,9 +65,12 @@ func (w *weights) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	text, err := types.ConvertToString(ctx, value, types.LongText, nil)
-	key := make([]byte, 0, 4*len(text))
+	key, weight := make([]byte, 0, 5*len(text)+1), w.of.Sorter()
+	if padspace.Applies(w.of) {
+		return padspace.Of(w.of).AppendKey(key, text), err
+	}
 	for _, r := range text {
-		key = binary.BigEndian.AppendUint32(key, uint32(w.of(r)))
+		key = binary.BigEndian.AppendUint32(key, uint32(weight(r)))
 	}
 	return key, err
 }

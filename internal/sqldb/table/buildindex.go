@@ -90,7 +90,26 @@ func (b *indexBuilder) checkUnique(ctx *sql.Context, entries edits.Map) error {
 		})
 		return nil
 	})
-	return cmp.Or(err, cmp.Or(errs...))
+	if err := cmp.Or(err, cmp.Or(errs...)); err != nil || !hasPadding(b.index) {
+		return err
+	}
+	return b.checkTwins(ctx, entries, sorted)
+}
+
+// checkTwins reports keys that differ only in trailing spaces. Those need not be neighbours.
+func (b *indexBuilder) checkTwins(ctx *sql.Context, entries edits.Map, sorted tree.Tree) error {
+	finder := edits.NewWriter(b.storage, b.index, entries, 0)
+	defer finder.Abandon()
+	return eachEntry(ctx, sorted, 0, sorted.Count(), func(entry layout.Row) error {
+		if b.index.HasNull(entry.Key) {
+			return nil
+		}
+		twin, err := finder.FindTwin(ctx, entry.Key, nil)
+		if twin.Exists() {
+			return b.duplicate(ctx, twin.Key)
+		}
+		return err
+	})
 }
 
 func (b *indexBuilder) duplicate(ctx *sql.Context, entry tuple.Tuple) error {

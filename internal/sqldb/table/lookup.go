@@ -106,8 +106,17 @@ func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]
 				return nil, err
 			}
 			fields[i] = interval{order: index.Order[i], low: low, high: high, runes: -1}
-			if index.Fields[i].Prefix > 0 {
-				fields[i].widenToPrefix(index.Fields[i])
+		}
+		if hasPadding(index) {
+			for _, s := range paddedSpans(index, fields) {
+				s.recheck = []sql.MySQLRange{r.Copy()}
+				spans = append(spans, s)
+			}
+			continue
+		}
+		for i, field := range index.Fields[:len(fields)] {
+			if field.Prefix > 0 {
+				fields[i].widenToPrefix(field)
 			}
 		}
 		s := newSpan(fields)
@@ -133,6 +142,9 @@ func edgeOf(ctx *sql.Context, codec layout.Codec, cut sql.MySQLRangeCut, isLow b
 }
 
 func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (edge, error) {
+	if text, ok := value.(string); ok && compat.Pads(codec.Type) { // which may be too long for the column
+		return edge{field: textEdge(text).field, set: true, inclusive: inclusive}, nil
+	}
 	field, err := codec.Append(ctx, nil, nil, value)
 	return edge{field: field, set: true, inclusive: inclusive}, err
 }

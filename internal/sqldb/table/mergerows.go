@@ -155,7 +155,8 @@ func extends(from, to *layout.Layout) bool {
 
 func (r *rowMerger) apply(ctx *sql.Context) error {
 	put := func(before, after layout.Row) error { return r.writer.replace(ctx, before, after) }
-	if !slices.ContainsFunc(r.ours.layout.Indexes, func(ix *layout.Index) bool { return ix.Unique }) {
+	isUnique := func(ix *layout.Index) bool { return ix.Unique }
+	if !slices.ContainsFunc(r.ours.layout.Indexes, isUnique) && !hasPadding(r.ours.layout.Primary) {
 		return r.eachChange(ctx, put)
 	}
 	// Rows may have swapped unique values. So all the old ones go before the first new one comes.

@@ -159,6 +159,13 @@ func (w *writer) update(ctx *sql.Context, before, after sql.Row) error {
 
 // replace swaps a stored row for another whose primary key is the same or free. Either may be the zero Row.
 func (w *writer) replace(ctx *sql.Context, before, after layout.Row) error {
+	if after.Exists() && !bytes.Equal(before.Key, after.Key) {
+		if twin, err := w.rows.FindTwin(ctx, after.Key, before.Key); err != nil {
+			return err
+		} else if twin.Exists() {
+			return w.duplicate(ctx, w.table.layout.Primary, twin)
+		}
+	}
 	for _, index := range w.indexes {
 		if err := w.prepare(ctx, index, before, after); err != nil {
 			return err
@@ -218,6 +225,9 @@ func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout
 		return nil
 	}
 	entry, err := ix.Find(ctx, ix.after)
+	if err == nil && !entry.Exists() {
+		entry, err = ix.FindTwin(ctx, ix.after, ix.before)
+	}
 	if err != nil || !entry.Exists() {
 		return err
 	}

@@ -31,6 +31,10 @@ type Writer struct {
 	// err is the failure of a move, after which the entries are unknown.
 	err error
 
+	// padded is nil if the index cannot have twins. paddings is as in a Map.
+	padded   []paddedField
+	paddings []padding
+
 	sortKey []byte
 }
 
@@ -49,11 +53,15 @@ func NewWriter(storage *Storage, index *layout.Index, base Map, limit int) *Writ
 	return &Writer{
 		storage: storage, index: index, limit: limit,
 		base: base, recent: &hashedBatch{}, room: limit - base.unspilled(), inherited: base.spilled,
+		padded: paddedFields(index), paddings: base.paddings,
 	}
 }
 
 // Put adds an entry, or replaces an equal one. In a unique index, a rival entry must have been deleted first.
 func (w *Writer) Put(ctx context.Context, key, value tuple.Tuple) error {
+	if w.padded != nil {
+		w.notePadding(key)
+	}
 	return w.add(ctx, tree.Edit{Key: key, Value: value})
 }
 
@@ -189,6 +197,7 @@ func (w *Writer) Finish() (Map, error) {
 	if err := w.await(); err != nil {
 		return Map{}, err
 	}
+	w.base.paddings = w.paddings
 	if w.inherited = w.base.spilled; len(w.recent.entries) == 0 {
 		return w.base, nil
 	}

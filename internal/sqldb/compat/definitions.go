@@ -1,0 +1,89 @@
+package compat
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+const (
+	operandFunction    = "relaychain_operand"
+	comparisonFunction = "relaychain_comparison"
+)
+
+func init() {
+	Register(Correction{
+		Name: "definitions", Order: orderOfDigits, Definition: mendDefinition,
+		Functions: []sql.Function{
+			sql.Function1{Name: operandFunction, Fn: withAllDigits},
+			sql.Function1{Name: comparisonFunction, Fn: asDefinedComparison},
+		},
+	})
+}
+
+// Checks, defaults and generated columns are evaluated outside the nodes of a plan, where nothing corrects them later.
+// No index serves them either, so their comparisons are mended while they are built.
+
+// mendDefinition passes each comparison through asDefinedComparison, and keeps its DECIMAL operands from rounding the
+// others.
+func mendDefinition(definition sqlparser.SQLNode) {
+	_ = rewriteSyntax(&definition, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+		switch n := node.(type) {
+		case *sqlparser.ComparisonExpr:
+			n.Left, n.Right = asOperand(n.Left), asOperand(n.Right)
+		case *sqlparser.RangeCond:
+			n.Left, n.From, n.To = asOperand(n.Left), asOperand(n.From), asOperand(n.To)
+		case *sqlparser.CaseExpr:
+			n.Expr = asOperand(n.Expr)
+		default:
+			return node, nil
+		}
+		return apply(comparisonFunction, node.(sqlparser.Expr)), nil
+	})
+}
+
+// definedComparison is stored as it was written, and evaluated as corrected.
+type definedComparison struct {
+	sql.Expression
+	corrected sql.Expression
+}
+
+func asDefinedComparison(ctx *sql.Context, written sql.Expression) sql.Expression {
+	if !written.Resolved() {
+		return written
+	}
+	corrected := written
+	for _, correct := range []transform.ExprFunc{castOperandsToBytes, exactIn, mendCollation, comparePadded} {
+		next, _, err := transform.Expr(ctx, corrected, correct)
+		if err != nil {
+			return written
+		}
+		corrected = next
+	}
+	return &definedComparison{written, corrected}
+}
+
+func (c *definedComparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	return c.corrected.Eval(ctx, row)
+}
+
+func (c *definedComparison) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	written, err := c.Expression.WithChildren(ctx, children...)
+	if err != nil {
+		return nil, err
+	}
+	return asDefinedComparison(ctx, written), nil
+}
+
+func asOperand(e sqlparser.Expr) sqlparser.Expr {
+	switch e := e.(type) {
+	case nil, *sqlparser.Subquery:
+		return e
+	case sqlparser.ValTuple:
+		for i := range e {
+			e[i] = asOperand(e[i])
+		}
+		return e
+	}
+	return apply(operandFunction, e)
+}
