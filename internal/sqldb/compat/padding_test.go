@@ -26,7 +26,7 @@ func TestPadding(t *testing.T) {
 		{Query: "SELECT id FROM t WHERE e = 'a ' ORDER BY id", Want: "1; 3"},
 		{Query: "SELECT id FROM t ORDER BY s, id", Want: "3; 1; 2; 4"},
 		{Query: "SELECT id FROM t WHERE s LIKE 'a'", Want: "2"},
-		{Query: "SELECT COUNT(*) FROM t WHERE s LIKE 'a%'", Want: "4"},
+		{Query: "SELECT id FROM t WHERE s LIKE 'a %' ORDER BY id", Want: "1; 4"},
 		{Query: "SELECT HEX(MIN(s)), COUNT(DISTINCT s) FROM t", Want: "6109,3"},
 		{Query: "SELECT MIN(s) FROM t WHERE id BETWEEN 1 AND 4", Want: "a\t"},
 		{Query: "SELECT n FROM u WHERE s = 'A' AND n = 1", Want: "1"},
@@ -45,8 +45,8 @@ func TestPadding(t *testing.T) {
 		},
 		{
 			Setup: []string{
-				"CREATE TABLE c (s VARCHAR(4) COLLATE utf8mb4_general_ci, a INT AS (s IN ('a', 'b')) STORED, " +
-					"b INT AS (s = BINARY 'A'), c INT AS (CASE s WHEN 'a' THEN 1 ELSE 0 END), d INT AS (s BETWEEN 'A' AND 'a'))",
+				"CREATE TABLE c (s VARCHAR(4) COLLATE utf8mb4_general_ci, a INT AS ((s IN ('a', 'b'))) STORED, " +
+					"b INT AS ((s = BINARY 'A')), c INT AS (CASE s WHEN 'a' THEN 1 ELSE 0 END), d INT AS ((s BETWEEN 'A' AND 'a')))",
 				"INSERT INTO c (s) VALUES ('a '), ('a')",
 			},
 			Query: "SELECT a, b, c, d FROM c", Want: "1,0,1,1; 1,0,1,1",
@@ -116,7 +116,7 @@ func paddingScript(random *rand.Rand) []string {
 			"PRIMARY KEY (id), UNIQUE (s, v)", "UNIQUE (v)", "PRIMARY KEY (id), UNIQUE (v(2))") + ") COLLATE " + collation,
 	}
 	for id := range 30 {
-		script = append(script, pick("BEGIN", "COMMIT", "DO 0", "DO 0", "DO 0", "DELETE FROM u WHERE s = $"),
+		script = append(script, pick("BEGIN", "COMMIT", "SELECT 0", "SELECT 0", "DELETE FROM u WHERE s = $"),
 			fmt.Sprintf("INSERT INTO t VALUES (%d, $, %s, #)", id, pick("$", "$", "$", "NULL")),
 			fmt.Sprintf("%s INTO u VALUES (%d, $, $, #)", pick("INSERT", "INSERT", "INSERT IGNORE", "REPLACE"), id),
 			fmt.Sprintf("UPDATE u SET %s = $ WHERE id = %d", pick("s", "v"), random.IntN(30)))
@@ -124,7 +124,7 @@ func paddingScript(random *rand.Rand) []string {
 	for range 80 {
 		condition := pick("s ~ $", "$ ~ s", "s ~ $ AND n ~ #", "s = $ AND n = #", "s ~ $ AND v ~ $", "s ~ $ AND s ~ $",
 			"s = $ OR s ~ $", "s IN ($, $, $)", "s NOT IN ($, $)", "s BETWEEN $ AND $", "s NOT BETWEEN $ AND $", "s ~ v",
-			"(s, n) ~ ($, #)", "(s, n) IN (($, #), ($, #))", "s LIKE $", "s LIKE 'a%'", "s LIKE 'a %'", "CONCAT(s, '') ~ $",
+			"(s, n) ~ ($, #)", "(s, n) IN (($, #), ($, #))", "s LIKE $", "s LIKE 'b b%'", "s LIKE 'a %' AND s NOT LIKE '%\t'", "CONCAT(s, '') ~ $",
 			"s IN (SELECT v FROM u)", "s NOT IN (SELECT s FROM u WHERE n = #)", "s >= ALL (SELECT s FROM u WHERE n = #)",
 			"EXISTS (SELECT 1 FROM u y WHERE y.s ~ x.s AND y.n = x.n)", "v IS NULL OR v ~ $", "NULLIF(s, $) IS NULL")
 		table := pick("t", "u")

@@ -107,23 +107,16 @@ func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]
 			}
 			fields[i] = interval{order: index.Order[i], low: low, high: high, runes: -1}
 		}
-		if hasPadding(index) {
-			for _, s := range paddedSpans(index, fields) {
-				s.recheck = []sql.MySQLRange{r.Copy()}
-				spans = append(spans, s)
-			}
+		if !index.HasPrefix && !hasPadding(index) {
+			spans = append(spans, newSpan(fields))
 			continue
 		}
-		for i, field := range index.Fields[:len(fields)] {
-			if field.Prefix > 0 {
-				fields[i].widenToPrefix(field)
+		for _, s := range widenedSpans(index, fields) {
+			if index.HasPrefix {
+				s.recheck = []sql.MySQLRange{r.Copy()}
 			}
+			spans = append(spans, s)
 		}
-		s := newSpan(fields)
-		if index.HasPrefix {
-			s.recheck = []sql.MySQLRange{r.Copy()}
-		}
-		spans = append(spans, s)
 	}
 	return spans, nil
 }

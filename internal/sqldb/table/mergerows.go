@@ -187,7 +187,7 @@ func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout
 func isRowClash(err error) bool {
 	_, ok := errors.AsType[rowClash](err)
 	return ok || sql.ErrUniqueKeyViolation.Is(err) || sql.ErrCheckConstraintViolated.Is(err) ||
-		sql.ErrInsertIntoNonNullableProvidedNull.Is(err)
+		sql.ErrInsertIntoNonNullableProvidedNull.Is(err) || sql.ErrPrimaryKeyViolation.Is(err)
 }
 
 func (r *rowMerger) describe(ctx *sql.Context, base, theirs layout.Row) string {

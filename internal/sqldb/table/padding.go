@@ -11,7 +11,7 @@ import (
 )
 
 // Keys are stored in Dolt's order, in which trailing spaces always count. Where a column's collation ignores them, a
-// search covers more keys than its range, and tests their rows.
+// search covers more keys than its range, and tests each.
 
 // hasPadding reports whether SQL ignores trailing spaces in a declared column, and so orders the entries otherwise.
 func hasPadding(index *layout.Index) bool {
@@ -20,17 +20,18 @@ func hasPadding(index *layout.Index) bool {
 	})
 }
 
-// paddedSpans returns spans that hold all keys whose fields lie in the intervals if texts are padded.
+// widenedSpans returns spans that hold the keys of all rows in the intervals, where an index pads texts or cuts them.
 //
 // A text among the leading points gives two: the text alone, after which the next field still narrows the search, and
 // the few keys that add spaces to it.
-func paddedSpans(index *layout.Index, fields []interval) (spans []span) {
+func widenedSpans(index *layout.Index, fields []interval) (spans []span) {
 	wide, leading := slices.Clone(fields), !index.HasPrefix
 	for i, field := range index.Fields[:len(fields)] {
 		if compat.Pads(field.Codec.Type) {
 			wide[i].widenForPadding(paddingOf(field))
 		}
 		if field.Prefix > 0 {
+			wide[i].padded = nil // the rows are tested instead
 			wide[i].widenToPrefix(field)
 		}
 	}
@@ -54,7 +55,30 @@ func paddingOf(field layout.KeyField) padspace.Order {
 	return padspace.Of(field.Codec.Type.(sql.StringType).Collation())
 }
 
+// paddedInterval is a range of texts in the order that pads them.
+type paddedInterval struct {
+	order     padspace.Order
+	low, high edge
+}
+
+// holds is true for NULL, which the widened interval has judged.
+func (p *paddedInterval) holds(field []byte) bool {
+	if field == nil {
+		return true
+	}
+	text := edge{field: field}.text()
+	within := func(e edge, side int) bool {
+		if e.field == nil {
+			return true
+		}
+		order := p.order.Compare(text, e.text())
+		return order == side || order == 0 && e.inclusive
+	}
+	return within(p.low, above) && within(p.high, below)
+}
+
 func (iv *interval) widenForPadding(order padspace.Order) {
+	iv.padded = &paddedInterval{order, iv.low, iv.high}
 	if iv.low.field != nil {
 		iv.low = textEdge(order.Floor(iv.low.text()))
 	}

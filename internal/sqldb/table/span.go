@@ -28,6 +28,8 @@ type interval struct {
 	low, high edge
 	// runes, if not negative, is how much of a text field to compare.
 	runes int
+	// padded, if not nil, says that the interval has been widened from this one, which a text must also lie in.
+	padded *paddedInterval
 }
 
 // edge is an end of an interval. The zero edge is open; one that is set with no field is NULL.
@@ -97,8 +99,9 @@ func (s *span) locate(key tuple.Tuple) int {
 
 // admits finishes the test of a key that locate found inside.
 func (s *span) admits(key tuple.Tuple) bool {
-	for i := s.contiguous; i < len(s.fields); i++ {
-		if s.fields[i].locate(key.Field(i)) != inside {
+	for i := range s.fields {
+		iv := &s.fields[i]
+		if i >= s.contiguous && iv.locate(key.Field(i)) != inside || iv.padded != nil && !iv.padded.holds(key.Field(i)) {
 			return false
 		}
 	}
