@@ -39,12 +39,12 @@ type Key struct {
 }
 
 func keysOf(l *layout.Layout) []Key {
-	if l.Keyless || l.HasVirtual || !isOrdered(l.Primary) {
+	if l.Keyless || l.HasVirtual || !isOrdered(l.Primary) || hasPadding(l.Primary) {
 		return nil
 	}
 	keys := []Key{{Columns: l.Primary.Declared, Unique: true}}
 	for _, index := range l.Indexes {
-		if isOrdered(index) {
+		if isOrdered(index) && !hasPadding(index) {
 			keys = append(keys, Key{Name: index.Name, Columns: index.Declared, Unique: index.Unique})
 		}
 	}

@@ -119,7 +119,8 @@ func intervalOf(ctx *sql.Context, column *layout.Column, comparison expression.C
 // exactValue converts a literal if both are integers or both are text, where that loses nothing.
 func exactValue(ctx *sql.Context, typ sql.Type, literal *expression.Literal) (value any, ok bool) {
 	given := literal.Type(ctx)
-	if alike := types.IsInteger(typ) && types.IsInteger(given) || types.IsTextOnly(typ) && types.IsTextOnly(given); !alike {
+	if alike := types.IsInteger(typ) && types.IsInteger(given) || types.IsTextOnly(typ) && types.IsTextOnly(given); !alike ||
+		compat.Pads(typ) {
 		return nil, false
 	}
 	value, inRange, err := typ.Convert(ctx, literal.Value())

@@ -34,7 +34,8 @@ func (t Total) Takes(typ sql.Type) bool {
 	case Sum, Average:
 		return types.IsInteger(typ) && !typ.Equals(types.Uint64)
 	case Least, Greatest:
-		return types.IsInteger(typ) || typ.Type() == sqltypes.VarChar && typ.(sql.StringType).CharacterSet() == sql.CharacterSet_utf8mb4
+		return types.IsInteger(typ) || typ.Type() == sqltypes.VarChar && !compat.Pads(typ) &&
+			typ.(sql.StringType).CharacterSet() == sql.CharacterSet_utf8mb4
 	default:
 		return true
 	}
