@@ -101,8 +101,9 @@ func (a arguments) number(i int) float64 {
 // replacements counts the matches only if one at every place would be too many.
 func (a arguments) replacements() (float64, error) {
 	each, limit := a.length(2), float64(maxValue(a.ctx))
+	groups := float64(strings.Count(a.text(2), "$")) * a.length(0)
 	if most := (a.length(0) + 1) * each; most <= limit || a.number(4) > 0 {
-		return 0, nil
+		return groups, nil
 	}
 	var matches int
 	for _, flags := range []string{"", "(?i)", "(?m)", "(?s)", "(?ims)"} {
@@ -110,7 +111,7 @@ func (a arguments) replacements() (float64, error) {
 			matches = max(matches, len(pattern.FindAllStringIndex(a.text(0), int(limit/each)+1)))
 		}
 	}
-	return float64(matches) * each, nil
+	return float64(matches)*each + groups, nil
 }
 
 func (a arguments) paths() (float64, error) {

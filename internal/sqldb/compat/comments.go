@@ -7,7 +7,10 @@ import (
 )
 
 // The parser takes any two dashes or slashes for the start of a comment, so 5--3 is 5. In MySQL only two dashes before a
-// space or a control character start one. Such a statement parses, and so reaches no hook: the parser calls this first.
+// space or a control character start one.
+func init() {
+	Register(Correction{Name: "comments", Text: splitFalseComments})
+}
 
 func isTrueComment(comment string) bool {
 	return comment[:2] == "--" && (len(comment) == 2 || comment[2] <= ' ')

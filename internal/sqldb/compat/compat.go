@@ -1,8 +1,8 @@
 // Package compat corrects what go-mysql-server, called the engine here, answers differently from MySQL.
 //
 // Each fault has one file, which registers a Correction, and one test, which fails once the engine no longer needs it
-// (see package compattest). A correction either gives MySQL's answer or refuses the statement. It never searches the
-// text of a statement, and never reads the engine's private fields.
+// (see package compattest). A correction either gives MySQL's answer or refuses the statement. It never takes
+// the text of a statement for its meaning, and never reads the engine's private fields.
 //
 // The files whose names begin with "hook" are the mechanism.
 package compat
@@ -29,6 +29,9 @@ type Correction struct {
 	// Order ranks the corrections that use the same hook, lowest first. Those of one rank go by name.
 	Order int
 
+	// Text restates what the parser would take without an error, but misread. It sees every statement, so it must rule
+	// most out cheaply, and then go by the tokens of the first.
+	Text func(text string, options sqlparser.ParserOptions) (string, error)
 	// Tokens restates syntax that the parser lacks. It is called only for a statement that did not parse, and returns
 	// its argument if it finds nothing.
 	Tokens func(tokens []Token) ([]Token, error)
@@ -82,7 +85,7 @@ const (
 var (
 	corrections []Correction
 	// hooks has, for each hook on a hot path, only the corrections that use it.
-	hooks struct{ syntax, expression, node, iterator []*Correction }
+	hooks struct{ text, syntax, expression, node, iterator []*Correction }
 )
 
 // Register adds a correction. It is for init functions.
@@ -100,6 +103,7 @@ var install = sync.OnceFunc(func() {
 	slices.SortFunc(corrections, func(a, b Correction) int {
 		return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.Name, b.Name))
 	})
+	hooks.text = using(func(c *Correction) bool { return c.Text != nil })
 	hooks.syntax = using(func(c *Correction) bool { return c.Syntax != nil })
 	hooks.expression = using(func(c *Correction) bool { return c.Expression != nil })
 	hooks.node = using(func(c *Correction) bool { return c.Node != nil })

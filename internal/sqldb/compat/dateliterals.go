@@ -11,8 +11,10 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/compat/calendar"
 )
 
-// The parser drops the keyword of DATE '2024-04-03', and so leaves a text, which as a number is 2024. Such a statement
-// parses, and so reaches no hook: the parser calls castDateLiterals first.
+// The parser drops the keyword of DATE '2024-04-03', and so leaves a text, which as a number is 2024.
+func init() {
+	Register(Correction{Name: "dateliterals", Text: castDateLiterals})
+}
 
 // mayHaveDateLiteral spares other statements a second scan.
 func mayHaveDateLiteral(text string) bool {

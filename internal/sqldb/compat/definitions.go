@@ -53,7 +53,7 @@ func asDefinedComparison(ctx *sql.Context, written sql.Expression) sql.Expressio
 		return written
 	}
 	corrected := written
-	for _, correct := range []transform.ExprFunc{castOperandsToBytes, exactIn, mendCollation, comparePadded} {
+	for _, correct := range []transform.ExprFunc{castOperandsToBytes, fitConstants, exactIn, mendCollation, comparePadded} {
 		next, _, err := transform.Expr(ctx, corrected, correct)
 		if err != nil {
 			return written

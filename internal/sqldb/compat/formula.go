@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
@@ -14,6 +15,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/sqldb/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sqldb/compat/icu"
 )
 
 // formula defines one of our functions of texts and numbers. Its arguments may be of any type, and are converted as in MySQL.
@@ -67,6 +69,8 @@ type formulaCall struct {
 	// typ and argTypes are nil until the arguments are resolved.
 	typ      sql.Type
 	argTypes []sql.Type
+	// pattern is the regular expression of the last row, which the next need not compile again.
+	pattern atomic.Pointer[icu.Pattern]
 }
 
 func (c *formulaCall) WithChildren(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {

@@ -51,15 +51,12 @@ func (p correctedParser) ParseOneWithOptions(
 func parseCorrected(
 	text string, options sqlparser.ParserOptions, parse func(string) (sqlparser.Statement, error),
 ) (sqlparser.Statement, error) {
-	text, err := splitFalseComments(text, options)
-	if err == nil {
-		text, err = keepWildcardEscapes(text, options)
-	}
-	if err == nil {
-		text, err = castDateLiterals(text, options)
-	}
-	if err != nil {
-		return nil, err
+	for _, c := range hooks.text {
+		restated, err := c.Text(text, options)
+		if err != nil {
+			return nil, err
+		}
+		text = restated
 	}
 	statement, err := parse(text)
 	if err != nil {

@@ -97,34 +97,13 @@ func mendKinds(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tr
 	case *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual:
 		return mendOrder(ctx, e.(expression.Comparer))
 	case *expression.Between:
-		return mendParts(ctx, e, expression.JoinAnd, expression.NewGreaterThanOrEqual(e.Val, e.Lower), expression.NewLessThanOrEqual(e.Val, e.Upper))
+		return byParts(ctx, e, mendKinds, allOf, boundsOf(e))
 	case *expression.InTuple:
 		if list, _ := e.Right().(expression.Tuple); !isConstant(ctx, list) {
-			parts := make([]sql.Expression, len(list))
-			for i := range list {
-				parts[i] = expression.NewEquals(e.Left(), list[i])
-			}
-			return mendParts(ctx, e, anyOf, parts...)
+			return byParts(ctx, e, mendKinds, anyOf, equalities(e.Left(), list))
 		}
 	}
 	return e, transform.SameTree, nil
-}
-
-// mendParts replaces a condition by the comparisons that it is made of, if one of them needs a conversion.
-func mendParts(ctx *sql.Context, whole sql.Expression, join func(...sql.Expression) sql.Expression, parts ...sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	parts, same, err := transform.Exprs(ctx, parts, mendKinds)
-	if same == transform.SameTree || err != nil {
-		return whole, transform.SameTree, err
-	}
-	return join(parts...), same, nil
-}
-
-// anyOf builds a balanced tree of ORs, so that a long list needs no deep stack.
-func anyOf(conditions ...sql.Expression) sql.Expression {
-	if len(conditions) == 1 {
-		return conditions[0]
-	}
-	return expression.NewOr(anyOf(conditions[:len(conditions)/2]...), anyOf(conditions[len(conditions)/2:]...))
 }
 
 // mendOrder puts an ENUM or a SET before or after a text, or one of its own type, by its name. The engine goes by its number.

@@ -12,7 +12,7 @@ func init() {
 	Register(Correction{Name: "nullif", Functions: []sql.Function{sql.Function2{Name: "nullif", Fn: newNullIf}}})
 }
 
-// nullIf is the engine's, but does not round one argument to the scale of the other, and pads texts.
+// nullIf is the engine's, but does not round one argument to the scale of the other, and compares texts and years as = does.
 type nullIf struct{ *function.NullIf }
 
 func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
@@ -24,7 +24,11 @@ func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.
 }
 
 func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	if left, right, same := paddedPairs(ctx, n.LeftChild, n.RightChild); same == transform.NewTree {
+	left, right, same := paddedPairs(ctx, n.LeftChild, n.RightChild)
+	if same == transform.SameTree {
+		left, right, same = fitPair(ctx)(left, right)
+	}
+	if same == transform.NewTree {
 		return function.NewIf(ctx, expression.NewEquals(left, right), expression.NewLiteral(nil, types.Null), n.LeftChild).
 			Eval(ctx, row)
 	}

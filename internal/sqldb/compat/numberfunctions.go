@@ -29,6 +29,9 @@ func init() {
 		{names: "truncate", fewest: 2, most: 2, result: roundedType, compute: toPlaces(math.Trunc, apd.RoundDown)},
 		{names: "pow power", fewest: 2, most: 2, result: doubles, compute: power, format: spaced("power")},
 		{names: "log", fewest: 1, most: 2, result: doubles, compute: logarithm},
+		{names: "ln", fewest: 1, most: 1, result: doubles, compute: ofPositive(math.Log)},
+		{names: "log2", fewest: 1, most: 1, result: doubles, compute: ofPositive(math.Log2)},
+		{names: "log10", fewest: 1, most: 1, result: doubles, compute: ofPositive(commonLogarithm)},
 		{names: "bit_count", fewest: 1, most: 1, result: alwaysOf(types.Int32), compute: countBits},
 		{names: "bin", fewest: 1, most: 1, result: plainText, compute: func(a *formulaArgs) any { return a.rebase(10, 2) }},
 		{names: "oct", fewest: 1, most: 1, result: plainText, compute: func(a *formulaArgs) any { return a.rebase(10, 8) }},
@@ -45,7 +48,6 @@ func init() {
 // realFunctions give NaN outside their domains.
 var realFunctions = map[string]func(float64) float64{
 	"sqrt": math.Sqrt, "exp": math.Exp,
-	"ln": ofPositive(math.Log), "log2": ofPositive(math.Log2), "log10": ofPositive(commonLogarithm),
 	"sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos,
 	"cot":     func(x float64) float64 { return 1 / math.Tan(x) },
 	"degrees": func(x float64) float64 { return x * (180 / math.Pi) },
@@ -60,12 +62,20 @@ func commonLogarithm(x float64) float64 {
 	return math.Log10(x)
 }
 
-func ofPositive(f func(float64) float64) func(float64) float64 {
-	return func(x float64) float64 {
-		if x <= 0 {
-			return math.NaN()
+// ErInvalidLogarithm is the warning for a logarithm that does not exist, which fails a strict write.
+const ErInvalidLogarithm = 3020
+
+func (a *formulaArgs) invalidLogarithm() any {
+	a.ctx.Warn(ErInvalidLogarithm, "Invalid argument for logarithm")
+	return nil
+}
+
+func ofPositive(f func(float64) float64) func(*formulaArgs) any {
+	return func(a *formulaArgs) any {
+		if x := a.float(0); x > 0 {
+			return f(x)
 		}
-		return f(x)
+		return a.invalidLogarithm()
 	}
 }
 
@@ -110,12 +120,12 @@ func arcTangent(a *formulaArgs) any {
 
 func logarithm(a *formulaArgs) any {
 	if len(a.values) == 1 {
-		return ofReal(realFunctions["ln"])(a)
+		return ofPositive(math.Log)(a)
 	}
 	if base, x := a.float(0), a.float(1); base > 0 && base != 1 && x > 0 {
 		return math.Log(x) / math.Log(base)
 	}
-	return nil
+	return a.invalidLogarithm()
 }
 
 // classInFunction differs from an operator's in that a time is a DOUBLE.

@@ -30,9 +30,9 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 		return castChildren(ctx, e, 2, isMisspelt, types.LongText)
 	case sql.FunctionExpression:
 		switch e.FunctionName() {
-		case "regexp_like", "regexp_instr", "regexp_substr", "regexp_replace", "soundex", "from_base64", "compress":
-			return castChildren(ctx, e, min(len(e.Children()), 2), isMisspelt, types.LongText)
-		case "is_ipv4", "is_ipv6", "is_uuid", "inet_aton", "inet6_aton":
+		case "compress":
+			return castChildren(ctx, e, 1, func(typ sql.Type) bool { return isMisspelt(typ) || isMoment(typ) }, types.LongText)
+		case "is_ipv6", "is_uuid":
 			return castChildren(ctx, e, 1, func(typ sql.Type) bool { return isMisspelt(typ) || coerce.IsBinary(typ) }, types.LongText)
 		}
 	case *plan.InSubquery, *expression.InTuple, *expression.HashInTuple:

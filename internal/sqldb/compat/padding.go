@@ -71,13 +71,11 @@ func comparePadded(ctx *sql.Context, e sql.Expression) (sql.Expression, transfor
 			return padded, same, err
 		}
 	case *expression.Between:
-		return padParts(ctx, e, func(parts []sql.Expression) sql.Expression { return expression.JoinAnd(parts...) },
-			expression.NewGreaterThanOrEqual(e.Val, e.Lower), expression.NewLessThanOrEqual(e.Val, e.Upper))
+		return byParts(ctx, e, comparePadded, allOf, boundsOf(e))
 	case *expression.InTuple, *expression.HashInTuple:
 		in := e.(expression.Comparer)
 		if list, _ := in.Right().(expression.Tuple); mayHoldText(ctx, in.Left()) {
-			return padParts(ctx, e, func(parts []sql.Expression) sql.Expression { return anyOf(parts...) },
-				equalities(in.Left(), list)...)
+			return byParts(ctx, e, comparePadded, anyOf, equalities(in.Left(), list))
 		}
 	case *expression.Case:
 		if e.Expr != nil {
@@ -92,44 +90,18 @@ func mayHoldText(ctx *sql.Context, e sql.Expression) bool {
 	return types.IsTextOnly(typ) || types.IsTuple(typ) || coerce.IsMember(typ)
 }
 
-func equalities(left sql.Expression, list []sql.Expression) []sql.Expression {
-	parts := make([]sql.Expression, len(list))
-	for i := range list {
-		parts[i] = expression.NewEquals(left, list[i])
-	}
-	return parts
-}
-
-// padParts replaces an expression by the comparisons that it is made of, if one of them pads.
-func padParts(
-	ctx *sql.Context, whole sql.Expression, join func([]sql.Expression) sql.Expression, parts ...sql.Expression,
-) (sql.Expression, transform.TreeIdentity, error) {
-	allSame := transform.SameTree
-	for i, part := range parts {
-		padded, same, err := comparePadded(ctx, part)
-		if err != nil {
-			return nil, same, err
-		}
-		parts[i], allSame = padded, allSame && same
-	}
-	if allSame == transform.SameTree {
-		return whole, allSame, nil
-	}
-	return join(parts), allSame, nil
-}
-
 func padCase(ctx *sql.Context, c *expression.Case) (sql.Expression, transform.TreeIdentity, error) {
 	values := make([]sql.Expression, len(c.Branches))
 	for i, branch := range c.Branches {
 		values[i] = branch.Cond
 	}
-	return padParts(ctx, c, func(conditions []sql.Expression) sql.Expression {
+	return byParts(ctx, c, comparePadded, func(conditions ...sql.Expression) sql.Expression {
 		branches := slices.Clone(c.Branches)
 		for i := range branches {
 			branches[i].Cond = conditions[i]
 		}
 		return expression.NewCase(nil, branches, c.Else)
-	}, equalities(c.Expr, values)...)
+	}, equalities(c.Expr, values))
 }
 
 // paddedPairs is byWeights for just those texts that are compared under a collation that pads.

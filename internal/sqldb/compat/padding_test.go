@@ -143,7 +143,7 @@ func paddingScript(random *rand.Rand) []string {
 		))
 	}
 	script = append(script, "DELETE FROM t WHERE s ~ $", "UPDATE t SET n = 9 WHERE s IN ($, $)",
-		"SELECT id, n FROM t ORDER BY id", "ALTER TABLE t ADD UNIQUE (s, v, n)", "COMMIT")
+		"SELECT id, n FROM t ORDER BY id", "COMMIT", "ALTER TABLE t ADD UNIQUE (s, v, n)")
 	for i, pattern := range script {
 		script[i] = ""
 		for _, r := range pattern {

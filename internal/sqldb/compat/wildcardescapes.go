@@ -6,8 +6,10 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// The parser drops the backslash of '\_' and '\%', which makes wildcards of them in a LIKE. MySQL keeps it. Such a
-// statement parses, and so reaches no hook: the parser calls keepWildcardEscapes first.
+// The parser drops the backslash of '\_' and '\%', which makes wildcards of them in a LIKE. MySQL keeps it.
+func init() {
+	Register(Correction{Name: "wildcardescapes", Text: keepWildcardEscapes})
+}
 
 var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
 

@@ -148,6 +148,14 @@ func (s *sorted) computer(ctx *sql.Context, e sql.WindowAdaptableExpression) (co
 		start := starterOf(ctx, e)
 		return s.overFrames(ctx, func() frameFunction { return (&slider{start: start, rows: s.rows}).moveTo })
 	}
+	switch e.(type) {
+	case *window.Rank:
+		return s.ranking(ctx, func(before, _, _ int) any { return uint64(before + 1) }), nil //nolint:gosec // a count
+	case *window.DenseRank:
+		return s.ranking(ctx, func(_, groups, _ int) any { return uint64(groups) }), nil //nolint:gosec // a count
+	case *window.PercentRank:
+		return s.ranking(ctx, func(before, _, all int) any { return float64(before) / float64(max(all-1, 1)) }), nil
+	}
 	function, err := e.NewWindowFunction(ctx)
 	if err != nil {
 		return nil, err
@@ -159,7 +167,7 @@ func (s *sorted) computer(ctx *sql.Context, e sql.WindowAdaptableExpression) (co
 	case *window.FirstValue, *window.LastValue:
 		return s.overFrames(ctx, func() frameFunction { return compute })
 	}
-	// Ranks and offsets ignore the frame, and have a framer of their own.
+	// Numbers and offsets ignore the frame, and have a framer of their own.
 	return func(partition sql.WindowInterval) (func(int) (any, error), error) {
 		framer, err := function.DefaultFramer().NewFramer(partition)
 		return func(int) (any, error) {
@@ -170,6 +178,20 @@ func (s *sorted) computer(ctx *sql.Context, e sql.WindowAdaptableExpression) (co
 			return compute(ctx, frame)
 		}, cmp.Or(err, function.StartPartition(ctx, partition, s.rows))
 	}, nil
+}
+
+// ranking gives a row's rank by the rows before its peers, the groups of peers up to its own, and all rows.
+func (s *sorted) ranking(ctx *sql.Context, rank func(before, groups, all int) any) computer {
+	return func(partition sql.WindowInterval) (func(int) (any, error), error) {
+		peers, groups := sql.WindowInterval{End: partition.Start}, 0
+		return func(row int) (_ any, err error) {
+			if row == peers.End {
+				peers, err = s.run(ctx, row, len(s.order.exprs))
+				groups++
+			}
+			return rank(peers.Start-partition.Start, groups, partition.End-partition.Start), err
+		}, nil
+	}
 }
 
 // frameFunction is given frames whose ends never move back.

@@ -120,6 +120,10 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		if err := s.checkSafeUpdate(ctx, node); err != nil {
 			return nil, err
 		}
+	case *plan.JoinNode:
+		if err := s.checkJoinSize(ctx, node); err != nil {
+			return nil, err
+		}
 	case *plan.LockTables:
 		return s.lockTables(ctx, node)
 	case *plan.ShowDatabases:

@@ -15,6 +15,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 )
 
 // guards are the variables by which a client limits its own statements.
@@ -22,9 +24,12 @@ type guards struct {
 	safeUpdates      bool
 	selectLimit      int64
 	maxExecutionTime time.Duration
+	// maxJoinSize is 0 if there is no limit.
+	maxJoinSize uint64
 }
 
 const (
+	erTooBigSelect = 1104
 	erUnsafeUpdate = 1175
 	erQueryTimeout = 3024
 	// noSelectLimit is the default of @@sql_select_limit.
@@ -34,6 +39,8 @@ const (
 var (
 	errUnsafeUpdate = mysql.NewSQLError(erUnsafeUpdate, mysql.SSUnknownSQLState,
 		"sql_safe_updates is on, and this statement has neither a LIMIT nor a WHERE that uses a key")
+	errJoinSize = mysql.NewSQLError(erTooBigSelect, "42000",
+		"the join would examine more than max_join_size rows; narrow it, or SET sql_big_selects = 1")
 	errExecutionTime = mysql.NewSQLError(erQueryTimeout, mysql.SSUnknownSQLState,
 		"the query was interrupted, as it ran for longer than max_execution_time")
 )
@@ -114,13 +121,59 @@ func (s *Session) checkSafeUpdate(ctx *sql.Context, source sql.Node) error {
 	}
 	var err error
 	transform.InspectWithOpaque(ctx, source, func(_ *sql.Context, node sql.Node) bool {
-		if _, scans := node.(*plan.ResolvedTable); scans {
+		if _, scans := node.(*plan.ResolvedTable); scans || searchesAllRows(ctx, node) {
 			err = errUnsafeUpdate
 		}
 		_, derived := node.(*plan.SubqueryAlias)
 		return !derived
 	})
 	return err
+}
+
+// searchesAllRows holds for IS NOT NULL on the first column of an index, where that cannot be NULL.
+func searchesAllRows(ctx *sql.Context, node sql.Node) bool {
+	search, ok := node.(*plan.IndexedTableAccess)
+	if !ok || !search.IsStatic() {
+		return false
+	}
+	lookup, _, _ := search.GetLookup(ctx, nil)
+	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	if len(ranges) != 1 || len(ranges[0]) == 0 || ranges[0][0].UpperBound != (sql.AboveAll{}) {
+		return false
+	}
+	_, name, _ := strings.Cut(search.Index().Expressions()[0], ".")
+	schema := search.Schema(ctx)
+	_, skipsOnlyNull := ranges[0][0].LowerBound.(sql.AboveNull)
+	column := schema.IndexOfColName(name)
+	return skipsOnlyNull && column >= 0 && !schema[column].Nullable
+}
+
+// checkJoinSize applies @@max_join_size.
+func (s *Session) checkJoinSize(ctx *sql.Context, join *plan.JoinNode) error {
+	if limit := s.settings.guards.maxJoinSize; limit > 0 && examinedRows(ctx, join) > float64(limit) {
+		return errJoinSize
+	}
+	return nil
+}
+
+// examinedRows is a guess, as MySQL's is. A search of an index counts as one row.
+func examinedRows(ctx *sql.Context, node sql.Node) float64 {
+	switch node := node.(type) {
+	case *plan.ResolvedTable:
+		if table, ok := compat.TableOf(node).(sql.StatisticsTable); ok {
+			count, _, _ := table.RowCount(ctx)
+			return float64(count)
+		}
+	case *plan.JoinNode:
+		if !node.Op.IsHash() && !node.Op.IsMerge() {
+			return examinedRows(ctx, node.Left()) * examinedRows(ctx, node.Right())
+		}
+	}
+	rows := 1.0
+	for _, child := range node.Children() {
+		rows = max(rows, examinedRows(ctx, child))
+	}
+	return rows
 }
 
 // limitRows applies @@sql_select_limit to a statement's result. The engine does so for some shapes of plan only.
@@ -173,7 +226,8 @@ func (f *firstRows) Next(ctx *sql.Context) (sql.Row, error) {
 
 // failsStatement reports whether @@sql_mode makes an error of a warning.
 func (s *Session) failsStatement(warning *sql.Warning) bool {
-	if warning.Code != expression.ERDivisionByZero || !s.settings.mode.divisionByZeroFails {
+	undefined := warning.Code == expression.ERDivisionByZero || warning.Code == compat.ErInvalidLogarithm
+	if !undefined || !s.settings.mode.divisionByZeroFails {
 		return false
 	}
 	switch ast := s.current.meant.AST.(type) {

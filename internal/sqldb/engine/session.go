@@ -295,6 +295,10 @@ func (s *Session) readSettings(ctx *sql.Context) {
 	readOnly, _ := sql.ConvertToBool(ctx, get("transaction_read_only"))
 	selectLimit, _ := get("sql_select_limit").(int64)
 	executionTime, _ := get("max_execution_time").(int64)
+	joinSize, _ := get("max_join_size").(uint64)
+	if get("sql_big_selects") == int8(1) {
+		joinSize = 0
+	}
 	level, _ := get("transaction_isolation").(string)
 	completion, _ := get("completion_type").(string)
 	zone, _ := calendar.Zone(get("time_zone").(string))
@@ -306,7 +310,7 @@ func (s *Session) readSettings(ctx *sql.Context) {
 		autocommit:   autocommit,
 		traits:       traits{isolation: isolation(level), readOnly: readOnly},
 		completion:   completion,
-		guards:       guards{get("sql_safe_updates") == int8(1), selectLimit, milliseconds(executionTime)},
+		guards:       guards{get("sql_safe_updates") == int8(1), selectLimit, milliseconds(executionTime), joinSize},
 		notes:        get("sql_notes") == int8(1),
 		mode:         sqlModeOf(mode),
 		minPosition:  s.settings.minPosition,

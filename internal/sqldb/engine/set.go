@@ -59,6 +59,11 @@ func (s *Session) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowI
 			on, _ := normalSetting(ctx, variable.Type(ctx), value)
 			commits = commits || on == int8(1)
 		}
+		if name == "max_join_size" { // as in MySQL, setting the limit turns it on
+			unlimited := literalOf(value == uint64(math.MaxUint64))
+			other := expression.NewSystemVar("sql_big_selects", variable.Scope, variable.SpecifiedScope)
+			assignments = append(assignments, expression.NewSetField(other, unlimited))
+		}
 		assignments = append(assignments, expression.NewSetField(variable, literal))
 	}
 	if commits {

@@ -11,7 +11,8 @@ var effectiveVariables = setOf(
 	"auto_increment_increment", "auto_increment_offset", "autocommit", "character_set_client",
 	"character_set_connection", "character_set_results", "character_set_server", "collation_connection",
 	"collation_server", "completion_type", "disable_merge_join", "group_concat_max_len", "lock_warnings",
-	"max_execution_time", "sql_mode", "sql_notes", "sql_safe_updates", "sql_select_limit", "strict_mysql_compatibility",
+	"max_execution_time", "max_join_size", "sql_big_selects",
+	"sql_mode", "sql_notes", "sql_safe_updates", "sql_select_limit", "strict_mysql_compatibility",
 	"time_zone", "transaction_isolation", "transaction_read_only", "tx_isolation", "tx_read_only",
 )
 
@@ -30,9 +31,7 @@ var harmlessVariables = setOf(
 	"join_buffer_size", "low_priority_updates", "max_heap_table_size", "max_length_for_sort_data", "max_seeks_for_key",
 	"max_sort_length", "myisam_sort_buffer_size", "net_buffer_length", "optimizer_prune_level",
 	"optimizer_search_depth", "query_cache_type", "range_optimizer_max_mem_size", "read_buffer_size",
-	"read_rnd_buffer_size", "sort_buffer_size", "sql_big_selects", "sql_buffer_result", "tmp_table_size",
-	// This refuses a query by a guess of its cost, and a client's --safe-updates sets it.
-	"max_join_size",
+	"read_rnd_buffer_size", "sort_buffer_size", "sql_buffer_result", "tmp_table_size",
 	// These are about MySQL's logs. Its dumps set some of them.
 	"binlog_format", "binlog_row_image", "gtid_purged", "long_query_time", "min_examined_row_limit", "sql_log_bin",
 	"sql_log_off",

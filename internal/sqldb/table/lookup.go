@@ -89,7 +89,12 @@ func isEmptyRange(r sql.MySQLRange) bool {
 	return false
 }
 
-func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]span, error) {
+func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) (_ []span, err error) {
+	if len(ranges) > 1 && hasPadding(index) { // the engine takes 'a' and 'a ' in a list for different points
+		if ranges, err = sql.RemoveOverlappingRanges(ctx, ranges...); err != nil {
+			return nil, err
+		}
+	}
 	spans := make([]span, 0, len(ranges))
 	for _, r := range ranges {
 		if isEmptyRange(r) {

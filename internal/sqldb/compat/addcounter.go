@@ -1,0 +1,22 @@
+package compat
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// The engine fills a new AUTO_INCREMENT column with 1, 2, 3, whatever step the session has asked for.
+func init() {
+	Register(Correction{Name: "addcounter", Node: refuseSteppedCounter})
+}
+
+func refuseSteppedCounter(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if add, ok := node.(*plan.AddColumn); ok && add.Column().AutoIncrement {
+		value, _ := ctx.GetSessionVariable(ctx, "auto_increment_increment")
+		if step, _ := smallInteger(value); step > 1 {
+			return nil, transform.SameTree, Unsupported("set auto_increment_increment to 1 to add an AUTO_INCREMENT column")
+		}
+	}
+	return node, transform.SameTree, nil
+}

@@ -1,0 +1,50 @@
+package compat
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// byParts replaces an expression by the comparisons that it is made of, if a correction changes one of them.
+func byParts(
+	ctx *sql.Context, whole sql.Expression, correct transform.ExprFunc, join func(...sql.Expression) sql.Expression,
+	parts []sql.Expression,
+) (sql.Expression, transform.TreeIdentity, error) {
+	allSame := transform.SameTree
+	for i, part := range parts {
+		corrected, same, err := correct(ctx, part)
+		if err != nil {
+			return nil, same, err
+		}
+		parts[i], allSame = corrected, allSame && same
+	}
+	if allSame == transform.SameTree {
+		return whole, allSame, nil
+	}
+	return join(parts...), allSame, nil
+}
+
+func equalities(left sql.Expression, list []sql.Expression) []sql.Expression {
+	parts := make([]sql.Expression, len(list))
+	for i := range list {
+		parts[i] = expression.NewEquals(left, list[i])
+	}
+	return parts
+}
+
+func boundsOf(e *expression.Between) []sql.Expression {
+	return []sql.Expression{
+		expression.NewGreaterThanOrEqual(e.Val, e.Lower), expression.NewLessThanOrEqual(e.Val, e.Upper),
+	}
+}
+
+func allOf(conditions ...sql.Expression) sql.Expression { return expression.JoinAnd(conditions...) }
+
+// anyOf builds a balanced tree of ORs, so that a long list needs no deep stack.
+func anyOf(conditions ...sql.Expression) sql.Expression {
+	if len(conditions) == 1 {
+		return conditions[0]
+	}
+	return expression.NewOr(anyOf(conditions[:len(conditions)/2]...), anyOf(conditions[len(conditions)/2:]...))
+}

@@ -1,0 +1,116 @@
+// Package icu restates the regular expressions of MySQL, which are ICU's, for Go's package regexp. What that lacks,
+// such as backreferences and lookarounds, is an error.
+package icu
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// Pattern is a compiled expression.
+type Pattern struct {
+	*regexp.Regexp
+	Source, Flags string
+	// HasWordBoundary marks one that is right only for ASCII text.
+	HasWordBoundary bool
+	// LooksBehind marks one that depends on the text before a match.
+	LooksBehind bool
+}
+
+const (
+	wordMembers  = `\pL\pM\p{Nl}\p{Nd}\p{Pc}`
+	spaceMembers = `\t-\r\x{85}\pZ`
+)
+
+// classes has the members of those that go beyond ASCII in ICU.
+var classes = map[string]string{
+	`\w`: wordMembers, `\d`: `\p{Nd}`, `\s`: spaceMembers, `\h`: `\t\p{Zs}`, `\v`: `\n-\r\x{85}\x{2028}\x{2029}`,
+	"[:word:]": wordMembers, "[:digit:]": `\p{Nd}`, "[:space:]": spaceMembers, "[:blank:]": `\t\p{Zs}`,
+	"[:alpha:]": `\pL\p{Nl}`, "[:alnum:]": `\pL\p{Nl}\p{Nd}`, "[:upper:]": `\p{Lu}`, "[:lower:]": `\p{Ll}`,
+	"[:punct:]": `\pP`, "[:cntrl:]": `\p{Cc}`, "[:graph:]": `\pL\pM\pN\pP\pS`, "[:print:]": `\pL\pM\pN\pP\pS\p{Zs}`,
+	"[:xdigit:]": `\p{Nd}a-fA-F`,
+}
+
+// pieces are quotations, escapes, named classes, the start of a set, operators on sets, and single characters.
+var pieces = regexp.MustCompile(`(?s)\\Q.*?(?:\\E|\z)|\\u[[:xdigit:]]{4}|\\.|\[:[a-z]+:\]|\[\^?\]?|&&|--|.`)
+
+// Compile takes the letters of MySQL's match_type as flags.
+func Compile(source, flags string) (*Pattern, error) {
+	if source == "" {
+		return nil, errors.New("a regular expression cannot be empty")
+	}
+	modes, err := modesOf(flags)
+	if err != nil {
+		return nil, err
+	}
+	pattern, inSet := &Pattern{Source: source, Flags: flags}, false
+	restated := pieces.ReplaceAllStringFunc(source, func(piece string) string {
+		members, opposite := classes[piece], classes[strings.ToLower(piece)]
+		switch {
+		case members != "" && inSet:
+			return members
+		case members != "":
+			return "[" + members + "]"
+		case opposite != "" && !inSet:
+			return "[^" + opposite + "]"
+		case piece == `\D`:
+			return `\P{Nd}`
+		case inSet && (opposite != "" || piece == "&&" || piece == "--" || piece[0] == '['):
+			err = fmt.Errorf("%s is not supported inside the brackets of a regular expression", piece)
+		case strings.HasPrefix(piece, `\u`):
+			return `\x{` + piece[2:] + "}"
+		case piece[0] == '[':
+			inSet = true
+		case piece == "]":
+			inSet = false
+		case !inSet && (piece == `\b` || piece == `\B`):
+			pattern.HasWordBoundary, pattern.LooksBehind = true, true
+		case !inSet && (piece == "^" || piece == `\A`):
+			pattern.LooksBehind = true
+		}
+		return piece
+	})
+	if err == nil {
+		pattern.Regexp, err = regexp.Compile(modes + restated)
+	}
+	return pattern, err
+}
+
+func modesOf(flags string) (modes string, _ error) {
+	for _, flag := range flags {
+		mode, known := map[rune]string{'i': "(?i)", 'c': "(?-i)", 'm': "(?m)", 'n': "(?s)", 'u': ""}[flag]
+		if !known {
+			return "", fmt.Errorf("%q is not a match type of regular expressions", flag)
+		}
+		modes += mode
+	}
+	return modes, nil
+}
+
+// Template restates a replacement for Regexp.Expand. A group's number has as many digits as still name a group.
+func Template(replacement string, groups int) (string, error) {
+	var template strings.Builder
+	isDigitAt := func(i int) bool { return i < len(replacement) && '0' <= replacement[i] && replacement[i] <= '9' }
+	for i := 0; i < len(replacement); i++ {
+		switch replacement[i] {
+		case '\\':
+			if i++; i < len(replacement) {
+				template.WriteString(strings.ReplaceAll(replacement[i:i+1], "$", "$$"))
+			}
+		case '$':
+			group, start := 0, i
+			for ; isDigitAt(i+1) && group*10+int(replacement[i+1]-'0') <= groups; i++ {
+				group = group*10 + int(replacement[i+1]-'0')
+			}
+			if i == start {
+				return "", errors.New(`in a replacement, $ must come before the number of a group; write \$ for the sign`)
+			}
+			fmt.Fprintf(&template, "${%d}", group)
+		default:
+			template.WriteByte(replacement[i])
+		}
+	}
+	return template.String(), nil
+}

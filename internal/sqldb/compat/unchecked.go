@@ -1,0 +1,51 @@
+package compat
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// A function of the engine's is used only if its answers have been compared with MySQL's. Any other is refused when it
+// is evaluated, and not before, so that a table whose definition names one still opens.
+func init() {
+	Register(Correction{Name: "unchecked", WrapFunction: refuseUnchecked})
+}
+
+// checkedFunctions are the engine's own that answer as MySQL's do.
+var checkedFunctions = strings.Fields(`
+	any_value bin_to_uuid bit_and bit_or bit_xor char charset coercibility collation compress connection_id
+	current_timestamp current_user database dense_rank extract first_value found_rows get_format group_concat
+	inet6_ntoa is_ipv4_compat is_ipv4_mapped is_ipv6 is_uuid isnull json_arrayagg json_objectagg json_table lag
+	last_insert_id last_value lead localtime localtimestamp now percent_rank pi random_bytes rank row_count
+	row_number schema sleep timestampdiff user uuid uuid_short uuid_to_bin values
+`)
+
+func refuseUnchecked(f sql.Function) sql.Function {
+	name := f.FunctionName()
+	defines := func(c Correction) bool {
+		return slices.ContainsFunc(c.Functions, func(own sql.Function) bool { return own.FunctionName() == name })
+	}
+	if slices.Contains(checkedFunctions, name) || slices.ContainsFunc(corrections, defines) {
+		return f
+	}
+	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
+		call, err := f.NewInstance(ctx, args)
+		return refusedCall{call, name}, err
+	}}
+}
+
+type refusedCall struct {
+	sql.Expression
+	name string
+}
+
+func (c refusedCall) Eval(*sql.Context, sql.Row) (any, error) {
+	return nil, Unsupported("the function %s is not supported", strings.ToUpper(c.name))
+}
+
+func (c refusedCall) WithChildren(ctx *sql.Context, children ...sql.Expression) (_ sql.Expression, err error) {
+	c.Expression, err = c.Expression.WithChildren(ctx, children...)
+	return c, err
+}
