@@ -52,13 +52,16 @@ func asDefinedComparison(ctx *sql.Context, written sql.Expression) sql.Expressio
 	if !written.Resolved() {
 		return written
 	}
-	corrected := written
+	corrected, allSame := written, transform.SameTree
 	for _, correct := range []transform.ExprFunc{castOperandsToBytes, fitConstants, exactIn, mendCollation, comparePadded} {
-		next, _, err := transform.Expr(ctx, corrected, correct)
+		next, same, err := transform.Expr(ctx, corrected, correct)
 		if err != nil {
 			return written
 		}
-		corrected = next
+		corrected, allSame = next, allSame && same
+	}
+	if allSame == transform.SameTree {
+		return written
 	}
 	return &definedComparison{written, corrected}
 }
@@ -67,23 +70,8 @@ func (c *definedComparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return c.corrected.Eval(ctx, row)
 }
 
-func (c *definedComparison) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	written, err := c.Expression.WithChildren(ctx, children...)
-	if err != nil {
-		return nil, err
-	}
-	return asDefinedComparison(ctx, written), nil
-}
+func (c *definedComparison) Children() []sql.Expression { return []sql.Expression{c.Expression} }
 
-func asOperand(e sqlparser.Expr) sqlparser.Expr {
-	switch e := e.(type) {
-	case nil, *sqlparser.Subquery:
-		return e
-	case sqlparser.ValTuple:
-		for i := range e {
-			e[i] = asOperand(e[i])
-		}
-		return e
-	}
-	return apply(operandFunction, e)
+func (c *definedComparison) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return asDefinedComparison(ctx, children[0]), nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sqldb/compat/coerce"
 )
@@ -32,6 +33,7 @@ func init() {
 		{names: "ln", fewest: 1, most: 1, result: doubles, compute: ofPositive(math.Log)},
 		{names: "log2", fewest: 1, most: 1, result: doubles, compute: ofPositive(math.Log2)},
 		{names: "log10", fewest: 1, most: 1, result: doubles, compute: ofPositive(commonLogarithm)},
+		{names: "atan atan2", fewest: 1, most: 2, result: doubles, compute: arcTangent},
 		{names: "bit_count", fewest: 1, most: 1, result: alwaysOf(types.Int32), compute: countBits},
 		{names: "bin", fewest: 1, most: 1, result: plainText, compute: func(a *formulaArgs) any { return a.rebase(10, 2) }},
 		{names: "oct", fewest: 1, most: 1, result: plainText, compute: func(a *formulaArgs) any { return a.rebase(10, 8) }},
@@ -41,8 +43,25 @@ func init() {
 	for name, f := range realFunctions {
 		definitions = append(definitions, formula{names: name, fewest: 1, most: 1, result: doubles, compute: ofReal(f)})
 	}
-	Register(Correction{Name: "numberfunctions", Functions: formulaFunctions(append(definitions,
-		formula{names: "atan atan2", fewest: 1, most: 2, result: doubles, compute: arcTangent})...)})
+	Register(Correction{
+		Name: "numberfunctions", Syntax: passHexAsNumbers, Functions: formulaFunctions(definitions...),
+	})
+}
+
+// takesNumbers has the functions, besides the realFunctions, all of whose arguments are numbers.
+var takesNumbers = strings.Fields(`abs sign ceil ceiling floor round truncate pow power log ln log2 log10 atan atan2
+	bit_count format inet_ntoa rand space`)
+
+func passHexAsNumbers(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	call, ok := node.(*sqlparser.FuncExpr)
+	if ok && (realFunctions[call.Name.Lowered()] != nil || slices.Contains(takesNumbers, call.Name.Lowered())) {
+		for _, argument := range call.Exprs {
+			if argument, ok := argument.(*sqlparser.AliasedExpr); ok {
+				argument.Expr = hexAsNumber(argument.Expr)
+			}
+		}
+	}
+	return node, nil
 }
 
 // realFunctions give NaN outside their domains.

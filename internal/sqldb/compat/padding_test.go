@@ -65,7 +65,7 @@ func TestTwinsOfTwoTransactionsClash(t *testing.T) {
 var paddingSeeds = flag.Int("padding-seeds", 12, "how many scripts about trailing spaces to compare with MySQL")
 
 // mysqlsPaddingDigest is of MySQL 9.6's answers to the scripts of the first 12 seeds.
-const mysqlsPaddingDigest = "DIGEST"
+const mysqlsPaddingDigest = "e32fbdff296c9742"
 
 func TestPaddingAgainstMySQL(t *testing.T) {
 	ours, judge, digest := compattest.Ours(t), compattest.MySQL(t), sha256.New()

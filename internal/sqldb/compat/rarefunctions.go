@@ -13,6 +13,8 @@ import (
 	"unicode"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sqldb/compat/coerce"
 )
 
 // The engine's functions on addresses and encodings accept other texts than MySQL's do, fail where those give NULL,
@@ -74,14 +76,16 @@ func addressBytes(a *formulaArgs) any {
 }
 
 func isShortAddress(a *formulaArgs) any {
-	if address, _ := addressBytes(a).([]byte); len(address) == 4 {
-		return 1
-	}
-	return 0
+	address, _ := addressBytes(a).([]byte)
+	return len(address) == 4
 }
 
 func fromBase64(a *formulaArgs) any {
-	data, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(a.bytes(0)), ""))
+	text, err := coerce.Text(a.ctx, a.values[0], a.call.argTypes[0])
+	if err != nil {
+		return nil
+	}
+	data, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(text), ""))
 	if err != nil {
 		return nil
 	}

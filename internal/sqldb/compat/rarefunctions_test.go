@@ -13,6 +13,7 @@ func TestRareFunctions(t *testing.T) {
 			Query: "SELECT INET_NTOA(-1), INET_NTOA(16909060), HEX(INET6_ATON('01.2.3.4')), INET6_ATON(12)",
 			Want:  "NULL,1.2.3.4,01020304,NULL",
 		},
+		{Query: "SELECT ABS(x'31'), INET_NTOA(0x01020304)", Want: "49,1.2.3.4"},
 		{Query: "SELECT IS_IPV4('::ffff:1.2.3.4'), IS_IPV4('1.2.3.04')", Want: "0,1"},
 		{Query: "SELECT FROM_BASE64('12'), FROM_BASE64('YW Jj')", Want: "NULL,abc"},
 		{

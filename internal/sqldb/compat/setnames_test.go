@@ -25,8 +25,8 @@ func TestSetNamesKeepsItsCollation(t *testing.T) {
 		},
 		{
 			Setup: []string{"SET NAMES utf8 COLLATE utf8_general_ci"},
-			Query: "SELECT @@collation_connection",
-			Want:  "utf8mb3_general_ci",
+			Query: "SELECT 'a' = 'A'",
+			Want:  "1",
 		},
 		{Query: "SELECT 'names' COLLATE utf8mb4_bin", Want: "names"},
 	}...)

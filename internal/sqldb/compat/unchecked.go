@@ -20,6 +20,13 @@ var checkedFunctions = strings.Fields(`
 	inet6_ntoa is_ipv4_compat is_ipv4_mapped is_ipv6 is_uuid isnull json_arrayagg json_objectagg json_table lag
 	last_insert_id last_value lead localtime localtimestamp now percent_rank pi random_bytes rank row_count
 	row_number schema sleep timestampdiff user uuid uuid_short uuid_to_bin values
+	string_to_vector to_vector
+`)
+
+// extensions are functions that MySQL lacks. The engine's suite or Dolt's recorded answers check them.
+var extensions = strings.Fields(`
+	datetime first last distance vec_distance vec_distance_cosine vec_distance_euclidean vec_distance_l2_squared
+	vec_fromtext vec_totext
 `)
 
 func refuseUnchecked(f sql.Function) sql.Function {
@@ -27,7 +34,8 @@ func refuseUnchecked(f sql.Function) sql.Function {
 	defines := func(c Correction) bool {
 		return slices.ContainsFunc(c.Functions, func(own sql.Function) bool { return own.FunctionName() == name })
 	}
-	if slices.Contains(checkedFunctions, name) || slices.ContainsFunc(corrections, defines) {
+	if slices.Contains(checkedFunctions, name) || slices.Contains(extensions, name) ||
+		slices.ContainsFunc(corrections, defines) {
 		return f
 	}
 	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {

@@ -8,6 +8,7 @@ func init() {
 		"it expects the remainder of integers to be a DECIMAL": {
 			"SELECT 1 % true", "%s') % 12345", "select mod(pk2, 2)", "SELECT MOD(i, 2)", "information_schema.columns for view",
 		},
+		"it expects Go's random numbers, where MySQL has its own": {"SELECT RAND(100)", "SELECT RAND(i)"},
 		"it expects a BIGINT, which not every such value fits":    {"select ceil(i + 0.5)", "select floor(i + 0.5)"},
 		"it expects a half of a DOUBLE to be rounded up":          {"round(5e29, -30)"},
 		"it expects a text where MySQL has bytes":                 {"select if('', 1, char(''))"},
