@@ -75,3 +75,16 @@ func (c *definedComparison) Children() []sql.Expression { return []sql.Expressio
 func (c *definedComparison) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	return asDefinedComparison(ctx, children[0]), nil
 }
+
+func asOperand(e sqlparser.Expr) sqlparser.Expr {
+	switch e := e.(type) {
+	case nil, *sqlparser.Subquery:
+		return e
+	case sqlparser.ValTuple:
+		for i := range e {
+			e[i] = asOperand(e[i])
+		}
+		return e
+	}
+	return apply(operandFunction, e)
+}
