@@ -16,20 +16,20 @@ import (
 // The engine's sums and differences of dates misread their arguments (see operand.go), lose fractions of a second,
 // overflow after 292 years and have the wrong types. It lacks several of the functions.
 func init() {
-	subtime := scalarFunction{name: "subtime", minArgs: 2, maxArgs: 2, typ: addTimeType, eval: addTime}
+	subtime := formula{names: "subtime addtime", fewest: 2, most: 2, result: addTimeType, evaluate: addTime}
 	Register(Correction{
 		Name: "datearithmetic", Order: -1, Tokens: quoteIntervalUnits, Syntax: restateDateArithmetic,
-		Functions: append(scalarFunctions(
-			subtime, subtime.named("addtime"),
-			scalarFunction{name: "timestamp", minArgs: 1, maxArgs: 2, typ: datetimeLike, eval: timestamp},
-			scalarFunction{name: "timediff", minArgs: 2, maxArgs: 2, typ: returns(types.Time), eval: timeDiff},
-			scalarFunction{name: "datediff", minArgs: 2, maxArgs: 2, typ: returns(types.Int64), eval: dateDiff},
-			scalarFunction{name: "from_days", minArgs: 1, maxArgs: 1, typ: returns(types.Date), eval: fromDays},
-			scalarFunction{name: "makedate", minArgs: 2, maxArgs: 2, typ: returns(types.Date), eval: makeDate},
-			scalarFunction{name: "maketime", minArgs: 3, maxArgs: 3, typ: returns(types.Time), eval: makeTime},
-			scalarFunction{name: "sec_to_time", minArgs: 1, maxArgs: 1, typ: returns(types.Time), eval: secToTime},
-			scalarFunction{name: "period_add", minArgs: 2, maxArgs: 2, typ: returns(types.Int64), eval: periods},
-			scalarFunction{name: "period_diff", minArgs: 2, maxArgs: 2, typ: returns(types.Int64), eval: periods},
+		Functions: append(formulaFunctions(
+			subtime,
+			formula{names: "timestamp", fewest: 1, most: 2, result: datetimeLike, evaluate: timestamp},
+			formula{names: "timediff", fewest: 2, most: 2, result: alwaysOf(types.Time), evaluate: timeDiff},
+			formula{names: "datediff", fewest: 2, most: 2, result: alwaysOf(types.Int64), evaluate: dateDiff},
+			formula{names: "from_days", fewest: 1, most: 1, result: alwaysOf(types.Date), evaluate: fromDays},
+			formula{names: "makedate", fewest: 2, most: 2, result: alwaysOf(types.Date), evaluate: makeDate},
+			formula{names: "maketime", fewest: 3, most: 3, result: alwaysOf(types.Time), evaluate: makeTime},
+			formula{names: "sec_to_time", fewest: 1, most: 1, result: alwaysOf(types.Time), evaluate: secToTime},
+			formula{names: "period_add", fewest: 2, most: 2, result: alwaysOf(types.Int64), evaluate: periods},
+			formula{names: "period_diff", fewest: 2, most: 2, result: alwaysOf(types.Int64), evaluate: periods},
 		), intervalFunction("date_add", "date_add"), intervalFunction("adddate", "date_add"),
 			intervalFunction("date_sub", "date_sub"), intervalFunction("subdate", "date_sub"),
 			sql.FunctionN{Name: timestampDiffFunction, Fn: newTimestampDiff}),
@@ -92,7 +92,7 @@ func intervalFunction(name, meaning string) sql.Function {
 		}
 		sum := intervalSum{units, meaning == "date_sub"}
 		layout := strings.ToUpper(meaning) + "(%s, INTERVAL %s " + unit + ")"
-		f := scalarFunction{name: meaning, minArgs: 2, maxArgs: 2, typ: sum.typ, eval: sum.eval, layout: layout}
+		f := formula{names: meaning, fewest: 2, most: 2, result: sum.typ, evaluate: sum.eval, format: laidOut(layout)}
 		return f.call(ctx, args[0], count)
 	}}
 }
@@ -171,10 +171,10 @@ func newTimestampDiff(ctx *sql.Context, args ...sql.Expression) (sql.Expression,
 	if len(units) > 1 {
 		return nil, Unsupported("TIMESTAMPDIFF cannot count in %s", name)
 	}
-	return scalarFunction{
-		name: "timestampdiff", minArgs: 2, maxArgs: 2, typ: returns(types.Int64),
-		layout: "TIMESTAMPDIFF(" + name + ", %s, %s)",
-		eval: func(c *evaluation) (any, error) {
+	return formula{
+		names: "timestampdiff", fewest: 2, most: 2, result: alwaysOf(types.Int64),
+		format: laidOut("TIMESTAMPDIFF(" + name + ", %s, %s)"),
+		evaluate: func(c *evaluation) (any, error) {
 			if from, to, ok := c.twoDates(); ok {
 				return units.Between(from, to), nil
 			}

@@ -22,9 +22,9 @@ import (
 func init() {
 	Register(Correction{
 		Name: "datecasts", Order: -1, Syntax: restateCast, Expression: convertOperands,
-		Functions: append(scalarFunctions(
-			scalarFunction{name: "date", minArgs: 1, maxArgs: 1, typ: returns(types.Date), eval: castToDate},
-			scalarFunction{name: "time", minArgs: 1, maxArgs: 1, typ: returns(types.Time), eval: castToTime(calendar.MaxDigits)},
+		Functions: append(formulaFunctions(
+			formula{names: "date", fewest: 1, most: 1, result: alwaysOf(types.Date), evaluate: castToDate},
+			formula{names: "time", fewest: 1, most: 1, result: alwaysOf(types.Time), evaluate: castToTime(calendar.MaxDigits)},
 		), sql.Function3{Name: castFunction, Fn: newCast}),
 	})
 }
@@ -53,30 +53,29 @@ func newCast(ctx *sql.Context, value, target, length sql.Expression) sql.Express
 	named, _ := constantOperand(ctx, target)
 	datetime := clockDigitsType(ctx, []sql.Expression{length})
 	name, digits := named.text(ctx), datetime.(sql.DatetimeType).Precision()
-	f := scalarFunction{name: "convert", minArgs: 1, maxArgs: 1}
+	f := formula{names: "convert", fewest: 1, most: 1}
 	switch name {
 	case "date":
-		f.typ, f.eval = returns(types.Date), castToDate
+		f.result, f.evaluate = alwaysOf(types.Date), castToDate
 	case "time":
-		f.typ, f.eval = returns(types.Time), castToTime(digits)
+		f.result, f.evaluate = alwaysOf(types.Time), castToTime(digits)
 	case "year":
-		f.typ, f.eval = returns(types.Year), castToYear
+		f.result, f.evaluate = alwaysOf(types.Year), castToYear
 	case "json":
-		f.typ, f.eval = returns(types.JSON), castToJSON
+		f.result, f.evaluate = alwaysOf(types.JSON), castToJSON
 	default:
-		name, f.typ, f.eval = "datetime", returns(datetime), castToDate
+		name, f.result, f.evaluate = "datetime", alwaysOf(datetime), castToDate
 	}
 	if digits > 0 {
 		name += fmt.Sprintf("(%d)", digits)
 	}
-	f.layout = "convert(%s, " + name + ")"
+	f.format = laidOut("convert(%s, " + name + ")")
 	return f.of(ctx, value)
 }
 
 // of is call for a function that takes one argument.
-func (f scalarFunction) of(ctx *sql.Context, arg sql.Expression) sql.Expression {
-	args := []sql.Expression{arg}
-	return &scalarCall{&f, args, f.typ(ctx, args)}
+func (f formula) of(ctx *sql.Context, arg sql.Expression) sql.Expression {
+	return f.callOf(ctx, f.names, []sql.Expression{arg})
 }
 
 func castToDate(c *evaluation) (any, error) {
@@ -143,7 +142,7 @@ func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transf
 	return converted, transform.NewTree, err
 }
 
-func wantedOperands(ctx *sql.Context, e sql.Expression) *scalarFunction {
+func wantedOperands(ctx *sql.Context, e sql.Expression) *formula {
 	switch e := e.(type) {
 	case *expression.Like:
 		return &operandAsText
@@ -158,11 +157,11 @@ func wantedOperands(ctx *sql.Context, e sql.Expression) *scalarFunction {
 }
 
 var (
-	operandAsText = scalarFunction{
-		name: "as_text", minArgs: 1, maxArgs: 1, typ: returns(types.LongText), layout: "%s",
-		eval: func(c *evaluation) (any, error) { return c.args[0].text(c.ctx), nil },
+	operandAsText = formula{
+		names: "as_text", fewest: 1, most: 1, result: alwaysOf(types.LongText), format: laidOut("%s"),
+		evaluate: func(c *evaluation) (any, error) { return c.args[0].text(c.ctx), nil },
 	}
-	operandAsNumber = scalarFunction{name: "as_number", minArgs: 1, maxArgs: 1, typ: numberType, eval: numberValue}
+	operandAsNumber = formula{names: "as_number", fewest: 1, most: 1, result: numberType, evaluate: numberValue}
 )
 
 func numberType(ctx *sql.Context, args []sql.Expression) sql.Type {

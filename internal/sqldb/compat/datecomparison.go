@@ -216,9 +216,9 @@ func dateLiteral(ctx *sql.Context, constant operand, typ sql.Type) (sql.Expressi
 
 var (
 	// operandAsDate puts a text that is no date before all dates.
-	operandAsDate = scalarFunction{
-		name: "as_date", minArgs: 1, maxArgs: 1, typ: returns(types.DatetimeMaxPrecision),
-		eval: func(c *evaluation) (any, error) {
+	operandAsDate = formula{
+		names: "as_date", fewest: 1, most: 1, result: alwaysOf(types.DatetimeMaxPrecision),
+		evaluate: func(c *evaluation) (any, error) {
 			if date, ok := c.args[0].date(c.ctx); ok {
 				return date, nil
 			}
@@ -226,14 +226,14 @@ var (
 		},
 	}
 	// documentKey lets a join hash equal documents alike, such as 1 and 1.0.
-	documentKey = scalarFunction{
-		name: "json_key", minArgs: 1, maxArgs: 1, typ: returns(types.LongBlob),
-		eval: func(c *evaluation) (any, error) {
+	documentKey = formula{
+		names: "json_key", fewest: 1, most: 1, result: alwaysOf(types.LongBlob),
+		evaluate: func(c *evaluation) (any, error) {
 			value, err := c.document(0)
 			return jsondoc.Key(value), err
 		},
 	}
-	operandAsTime = scalarFunction{
-		name: "as_time", minArgs: 1, maxArgs: 1, typ: returns(types.Time), eval: castToTime(calendar.MaxDigits),
+	operandAsTime = formula{
+		names: "as_time", fewest: 1, most: 1, result: alwaysOf(types.Time), evaluate: castToTime(calendar.MaxDigits),
 	}
 )

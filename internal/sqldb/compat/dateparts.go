@@ -15,7 +15,7 @@ import (
 
 // The engine's functions that take a date apart misread their argument (see operand.go), and miscount weeks.
 func init() {
-	day := fieldFunction("day", "DAY")
+	day := fieldFunction("day dayofmonth", "DAY")
 	Register(Correction{
 		Name: "dateparts",
 		Syntax: func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
@@ -24,12 +24,11 @@ func init() {
 			}
 			return node, nil
 		},
-		Functions: append(scalarFunctions(
+		Functions: append(formulaFunctions(
 			fieldFunction("year", "YEAR"),
 			fieldFunction("quarter", "QUARTER"),
 			fieldFunction("month", "MONTH"),
 			day,
-			day.named("dayofmonth"),
 			ofTime("hour", func(d time.Duration) int64 { return int64(d.Abs() / time.Hour) }),
 			ofTime("minute", func(d time.Duration) int64 { return int64(d.Abs() / time.Minute % 60) }),
 			ofTime("second", func(d time.Duration) int64 { return int64(d.Abs() / time.Second % 60) }),
@@ -48,20 +47,20 @@ func init() {
 			ofDate("last_day", types.Date, func(t time.Time) time.Time {
 				return calendar.Midnight(t).AddDate(0, 0, calendar.DaysIn(t.Year(), t.Month())-t.Day())
 			}),
-			scalarFunction{
-				name:      "week",
-				minArgs:   1,
-				maxArgs:   2,
-				typ:       returns(types.Int32),
-				eval:      week,
+			formula{
+				names:     "week",
+				fewest:    1,
+				most:      2,
+				result:    alwaysOf(types.Int32),
+				evaluate:  week,
 				takesNull: true,
 			},
-			scalarFunction{
-				name:      "yearweek",
-				minArgs:   1,
-				maxArgs:   2,
-				typ:       returns(types.Int32),
-				eval:      week,
+			formula{
+				names:     "yearweek",
+				fewest:    1,
+				most:      2,
+				result:    alwaysOf(types.Int32),
+				evaluate:  week,
 				takesNull: true,
 			},
 		), sql.FunctionN{Name: extractFunction, Fn: newExtract}),
@@ -70,13 +69,13 @@ func init() {
 
 const extractFunction = "relaychain_extract"
 
-func ofDate[T any](name string, typ sql.Type, part func(time.Time) T) scalarFunction {
-	return scalarFunction{
-		name:    name,
-		minArgs: 1,
-		maxArgs: 1,
-		typ:     returns(typ),
-		eval: func(c *evaluation) (any, error) {
+func ofDate[T any](name string, typ sql.Type, part func(time.Time) T) formula {
+	return formula{
+		names:  name,
+		fewest: 1,
+		most:   1,
+		result: alwaysOf(typ),
+		evaluate: func(c *evaluation) (any, error) {
 			if date, ok := c.args[0].date(c.ctx); ok {
 				return part(date), nil
 			}
@@ -85,13 +84,13 @@ func ofDate[T any](name string, typ sql.Type, part func(time.Time) T) scalarFunc
 	}
 }
 
-func ofTime(name string, part func(time.Duration) int64) scalarFunction {
-	return scalarFunction{
-		name:    name,
-		minArgs: 1,
-		maxArgs: 1,
-		typ:     returns(types.Int32),
-		eval: func(c *evaluation) (any, error) {
+func ofTime(name string, part func(time.Duration) int64) formula {
+	return formula{
+		names:  name,
+		fewest: 1,
+		most:   1,
+		result: alwaysOf(types.Int32),
+		evaluate: func(c *evaluation) (any, error) {
 			if clock, ok := c.args[0].time(c.ctx); ok {
 				return int32(part(clock)), nil
 			}
@@ -101,13 +100,13 @@ func ofTime(name string, part func(time.Duration) int64) scalarFunction {
 }
 
 // fieldFunction gives 0 for the zero date.
-func fieldFunction(name, unit string) scalarFunction {
-	return scalarFunction{
-		name:    name,
-		minArgs: 1,
-		maxArgs: 1,
-		typ:     returns(types.Int32),
-		eval: func(c *evaluation) (any, error) {
+func fieldFunction(name, unit string) formula {
+	return formula{
+		names:  name,
+		fewest: 1,
+		most:   1,
+		result: alwaysOf(types.Int32),
+		evaluate: func(c *evaluation) (any, error) {
 			if fields, ok := c.args[0].fields(c.ctx); ok {
 				return int32(calendar.Units{unit}.Extract(fields)), nil
 			}
@@ -158,8 +157,8 @@ func newExtract(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error
 	if err != nil {
 		return nil, err
 	}
-	f := scalarFunction{name: "extract", minArgs: 1, maxArgs: 1, layout: "EXTRACT(" + name + " FROM %s)"}
-	f.typ, f.eval = returns(types.Int64), func(c *evaluation) (any, error) {
+	f := formula{names: "extract", fewest: 1, most: 1, format: laidOut("EXTRACT(" + name + " FROM %s)")}
+	f.result, f.evaluate = alwaysOf(types.Int64), func(c *evaluation) (any, error) {
 		if arg := c.args[0]; units.HasTime() && !arg.mayBeDate(c.ctx) {
 			if clock, ok := arg.time(c.ctx); ok {
 				return units.Extract(calendar.FieldsOfTime(clock)), nil
@@ -170,7 +169,7 @@ func newExtract(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error
 		return nil, nil
 	}
 	if name == "WEEK" {
-		f.typ, f.eval = returns(types.Int32), week
+		f.result, f.evaluate = alwaysOf(types.Int32), week
 	}
 	return f.call(ctx, args[1:]...)
 }

@@ -2,6 +2,7 @@ package compat
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sqldb/compat/icu"
 )
 
-// formula defines one of our functions of texts and numbers. Its arguments may be of any type, and are converted as in MySQL.
+// formula defines one of our functions. Its arguments may be of any type, and are converted as in MySQL.
 type formula struct {
 	// names has the function's name, and then its synonyms.
 	names string
@@ -29,7 +30,11 @@ type formula struct {
 	takesNull bool
 	// neverNull marks one that is NULL only if an argument is.
 	neverNull bool
-	compute   func(*formulaArgs) any
+	// readsClock marks one whose result depends on when the statement runs.
+	readsClock bool
+	// A formula has compute if it reads its arguments as texts and numbers, and evaluate if as dates and documents.
+	compute  func(*formulaArgs) any
+	evaluate func(*evaluation) (any, error)
 	// format is for what is not written as a call. A table's definition is stored as it prints.
 	format func(args []string) string
 }
@@ -50,6 +55,45 @@ func alwaysOf(typ sql.Type) resultType {
 func spaced(name string) func([]string) string {
 	return func(args []string) string { return name + "(" + strings.Join(args, ", ") + ")" }
 }
+
+func unspaced(name string) func([]string) string {
+	return func(args []string) string { return name + "(" + strings.Join(args, ",") + ")" }
+}
+
+// laidOut prints a call by a format that has a %s for each argument.
+func laidOut(layout string) func([]string) string {
+	return func(args []string) string {
+		values := make([]any, len(args))
+		for i, arg := range args {
+			values[i] = arg
+		}
+		return fmt.Sprintf(layout, values...)
+	}
+}
+
+// call is for a formula with one name.
+func (f formula) call(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
+	return (&formulaCall{formula: &f, name: f.names}).WithChildren(ctx, args...)
+}
+
+func (f *formula) callOf(ctx *sql.Context, name string, args []sql.Expression) sql.Expression {
+	call := &formulaCall{formula: f, name: name, args: slices.Clone(args)}
+	if expression.ExpressionsResolved(args...) {
+		for _, arg := range args {
+			call.argTypes = append(call.argTypes, operandType(ctx, arg))
+		}
+		call.typ = f.result(ctx, args)
+	}
+	if f.readsClock {
+		return clockCall{call}
+	}
+	return call
+}
+
+// clockCall is a type of its own, since the planner distrusts any that has this method.
+type clockCall struct{ *formulaCall }
+
+func (clockCall) IsNonDeterministic() bool { return true }
 
 func formulaFunctions(definitions ...formula) (functions []sql.Function) {
 	for _, definition := range definitions {
@@ -77,19 +121,12 @@ func (c *formulaCall) WithChildren(ctx *sql.Context, args ...sql.Expression) (sq
 	if len(args) < c.fewest || len(args) > c.most {
 		return nil, sql.ErrInvalidArgumentNumber.New(c.name, min(max(len(args), c.fewest), c.most), len(args))
 	}
-	call := &formulaCall{formula: c.formula, name: c.name, args: slices.Clone(args)}
-	if !expression.ExpressionsResolved(args...) {
-		return call, nil
-	}
 	for _, arg := range args {
-		typ := operandType(ctx, arg)
-		if types.IsTuple(typ) {
-			return nil, sql.ErrInvalidOperandColumns.New(1, types.NumColumns(typ))
+		if arg.Resolved() && types.IsTuple(arg.Type(ctx)) {
+			return nil, sql.ErrInvalidOperandColumns.New(1, types.NumColumns(arg.Type(ctx)))
 		}
-		call.argTypes = append(call.argTypes, typ)
 	}
-	call.typ = c.result(ctx, args)
-	return call, nil
+	return c.callOf(ctx, c.name, args), nil
 }
 
 // operandType gives a decimal literal the places that it was written with.
@@ -151,10 +188,16 @@ func (c *formulaCall) print(args []string) string {
 	if c.format != nil {
 		return c.format(args)
 	}
-	return c.name + "(" + strings.Join(args, ",") + ")"
+	if c.evaluate != nil {
+		return spaced(c.name)(args)
+	}
+	return unspaced(c.name)(args)
 }
 
 func (c *formulaCall) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	if c.evaluate != nil {
+		return c.Type(ctx).CollationCoercibility(ctx)
+	}
 	text, ok := c.typ.(sql.StringType)
 	if !ok {
 		return sql.Collation_binary, ofNumber
@@ -168,7 +211,7 @@ func (c *formulaCall) CollationCoercibility(ctx *sql.Context) (sql.CollationID, 
 // Eval rounds a decimal to the places of its type.
 func (c *formulaCall) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	value, err := c.unrounded(ctx, row)
-	if d, ok := value.(*apd.Decimal); ok {
+	if d, ok := value.(*apd.Decimal); ok && c.compute != nil {
 		places, known := coerce.Places(c.typ)
 		if !known {
 			places = min(max(-d.Exponent, 0), places)
@@ -186,7 +229,8 @@ func (c *formulaCall) unrounded(ctx *sql.Context, row sql.Row) (_ any, err error
 	a.values = a.room[:0]
 	for _, arg := range c.args {
 		var value any
-		if inner, ok := arg.(*formulaCall); ok && (types.IsDecimal(c.typ) || types.IsInteger(c.typ)) && types.IsDecimal(inner.typ) {
+		if inner, ok := arg.(*formulaCall); ok && c.compute != nil && types.IsDecimal(inner.typ) &&
+			(types.IsDecimal(c.typ) || types.IsInteger(c.typ)) {
 			value, err = inner.unrounded(ctx, row)
 		} else {
 			value, err = arg.Eval(ctx, row)
@@ -195,6 +239,9 @@ func (c *formulaCall) unrounded(ctx *sql.Context, row sql.Row) (_ any, err error
 			return nil, err
 		}
 		a.values = append(a.values, value)
+	}
+	if c.evaluate != nil {
+		return c.overOperands(ctx, a.values)
 	}
 	result := c.compute(a)
 	if a.err != nil {
@@ -217,6 +264,25 @@ func (c *formulaCall) unrounded(ctx *sql.Context, row sql.Row) (_ any, err error
 		}
 	}
 	return result, nil
+}
+
+// evaluation is one call of a formula on dates or documents.
+type evaluation struct {
+	ctx  *sql.Context
+	name string
+	// typ is that of the result.
+	typ  sql.Type
+	args []operand
+}
+
+func (c *formulaCall) overOperands(ctx *sql.Context, values []any) (_ any, err error) {
+	call := &evaluation{ctx: ctx, name: c.name, typ: c.typ, args: make([]operand, len(values))}
+	for i, value := range values {
+		if call.args[i], err = newOperand(ctx, value, c.args[i].Type(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	return c.evaluate(call)
 }
 
 func resultOfType(ctx *sql.Context, typ sql.Type, n int) (any, error) {

@@ -23,71 +23,70 @@ import (
 // The engine reads every number in a JSON text as a double, loses decimals when it copies a document, and follows paths
 // by other rules than MySQL's.
 func init() {
-	document, text, number := returns(types.JSON), returns(types.LongText), returns(types.Int64)
-	merge := scalarFunction{
-		name:    "json_merge_preserve",
-		minArgs: 2,
-		maxArgs: manyArgs,
-		typ:     document,
-		eval:    jsonMergePreserve,
+	document, text, number := alwaysOf(types.JSON), alwaysOf(types.LongText), alwaysOf(types.Int64)
+	merge := formula{
+		names:    "json_merge_preserve json_merge",
+		fewest:   2,
+		most:     anyNumberOfArguments,
+		result:   document,
+		evaluate: jsonMergePreserve,
 	}
 	Register(Correction{
 		Name: "jsonfunctions", Order: -1, Syntax: restateArrows, Expression: convertAggregated,
-		Functions: scalarFunctions(
+		Functions: formulaFunctions(
 			jsonEditor("json_set", jsondoc.Path.Set),
 			jsonEditor("json_insert", jsondoc.Path.Insert),
 			jsonEditor("json_replace", jsondoc.Path.Replace),
 			jsonEditor("json_array_append", jsondoc.Path.ArrayAppend),
 			jsonEditor("json_array_insert", jsondoc.Path.ArrayInsert),
 			merge,
-			merge.named("json_merge"),
 			jsonMeasure("json_type", types.LongText, func(v jsondoc.Value) any { return jsondoc.TypeName(v) }),
 			jsonMeasure("json_depth", types.Int64, func(v jsondoc.Value) any { return int64(jsondoc.Depth(v)) }),
 			jsonMeasure("json_pretty", types.LongText, func(v jsondoc.Value) any { return jsondoc.Pretty(v) }),
 			jsonMeasure("json_length", types.Int64, jsonLength),
 			jsonMeasure("json_keys", types.JSON, jsonKeys),
-			scalarFunction{name: "json_array", maxArgs: manyArgs, typ: document, eval: jsonArray, takesNull: true},
-			scalarFunction{
-				name: "json_object", maxArgs: manyArgs, typ: document, eval: jsonObject, takesNull: true, separator: ",",
+			formula{names: "json_array", most: anyNumberOfArguments, result: document, evaluate: jsonArray, takesNull: true},
+			formula{
+				names: "json_object", most: anyNumberOfArguments, result: document, evaluate: jsonObject, takesNull: true, format: unspaced("json_object"),
 			},
-			scalarFunction{name: "json_extract", minArgs: 2, maxArgs: manyArgs, typ: document, eval: jsonExtract},
-			scalarFunction{name: "json_value", minArgs: 2, maxArgs: 2, typ: text, eval: jsonValue},
-			scalarFunction{name: "json_remove", minArgs: 2, maxArgs: manyArgs, typ: document, eval: jsonRemove},
-			scalarFunction{
-				name: "json_merge_patch", minArgs: 2, maxArgs: manyArgs, typ: document, eval: jsonMergePatch, takesNull: true,
+			formula{names: "json_extract", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonExtract},
+			formula{names: "json_value", fewest: 2, most: 2, result: text, evaluate: jsonValue},
+			formula{names: "json_remove", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonRemove},
+			formula{
+				names: "json_merge_patch", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonMergePatch, takesNull: true,
 			},
-			scalarFunction{
-				name:      "json_search",
-				minArgs:   3,
-				maxArgs:   manyArgs,
-				typ:       document,
-				eval:      jsonSearch,
+			formula{
+				names:     "json_search",
+				fewest:    3,
+				most:      anyNumberOfArguments,
+				result:    document,
+				evaluate:  jsonSearch,
 				takesNull: true,
 			},
-			scalarFunction{
-				name:    "json_contains",
-				minArgs: 2,
-				maxArgs: 3,
-				typ:     returns(types.Boolean),
-				eval:    jsonContains,
+			formula{
+				names:    "json_contains",
+				fewest:   2,
+				most:     3,
+				result:   alwaysOf(types.Boolean),
+				evaluate: jsonContains,
 			},
-			scalarFunction{
-				name:    "json_overlaps",
-				minArgs: 2,
-				maxArgs: 2,
-				typ:     returns(types.Boolean),
-				eval:    jsonContains,
+			formula{
+				names:    "json_overlaps",
+				fewest:   2,
+				most:     2,
+				result:   alwaysOf(types.Boolean),
+				evaluate: jsonContains,
 			},
-			scalarFunction{
-				name:    "json_contains_path",
-				minArgs: 3,
-				maxArgs: manyArgs,
-				typ:     number,
-				eval:    jsonContainsPath,
+			formula{
+				names:    "json_contains_path",
+				fewest:   3,
+				most:     anyNumberOfArguments,
+				result:   number,
+				evaluate: jsonContainsPath,
 			},
-			scalarFunction{name: "json_valid", minArgs: 1, maxArgs: 1, typ: returns(types.Boolean), eval: jsonValid},
-			scalarFunction{name: "json_quote", minArgs: 1, maxArgs: 1, typ: text, eval: jsonQuote},
-			scalarFunction{name: "json_unquote", minArgs: 1, maxArgs: 1, typ: text, eval: jsonUnquote},
+			formula{names: "json_valid", fewest: 1, most: 1, result: alwaysOf(types.Boolean), evaluate: jsonValid},
+			formula{names: "json_quote", fewest: 1, most: 1, result: text, evaluate: jsonQuote},
+			formula{names: "json_unquote", fewest: 1, most: 1, result: text, evaluate: jsonUnquote},
 		),
 	})
 }
@@ -134,8 +133,8 @@ func convertAggregated(ctx *sql.Context, e sql.Expression) (sql.Expression, tran
 		types.IsJSON(typ) {
 		return e, transform.SameTree, nil
 	}
-	children[last] = scalarFunction{name: "as_json", minArgs: 1, maxArgs: 1, typ: returns(types.JSON), layout: "%s",
-		eval: func(c *evaluation) (any, error) { return asDocument(c.args[0].jsonScalar(c.ctx)) },
+	children[last] = formula{names: "as_json", fewest: 1, most: 1, result: alwaysOf(types.JSON), format: laidOut("%s"),
+		evaluate: func(c *evaluation) (any, error) { return asDocument(c.args[0].jsonScalar(c.ctx)) },
 	}.of(ctx, children[last])
 	converted, err := e.WithChildren(ctx, children...)
 	return converted, transform.NewTree, err
@@ -218,9 +217,9 @@ func (c *evaluation) part(i int) (value jsondoc.Value, found bool, err error) {
 	return value, found && err == nil, err
 }
 
-func jsonEditor(name string, edit func(path jsondoc.Path, document, value jsondoc.Value) jsondoc.Value) scalarFunction {
-	f := scalarFunction{name: name, minArgs: 3, maxArgs: manyArgs, typ: returns(types.JSON), takesNull: true}
-	f.eval = func(c *evaluation) (any, error) {
+func jsonEditor(name string, edit func(path jsondoc.Path, document, value jsondoc.Value) jsondoc.Value) formula {
+	f := formula{names: name, fewest: 3, most: anyNumberOfArguments, result: alwaysOf(types.JSON), takesNull: true}
+	f.evaluate = func(c *evaluation) (any, error) {
 		if len(c.args)%2 == 0 {
 			return nil, sql.ErrInvalidArgumentNumber.New(name, "an odd number of", len(c.args))
 		}
@@ -264,8 +263,8 @@ func jsonRemove(c *evaluation) (any, error) {
 }
 
 // jsonMeasure defines a function of a document. JSON_LENGTH and JSON_KEYS also take a path.
-func jsonMeasure(name string, typ sql.Type, measure func(jsondoc.Value) any) scalarFunction {
-	f := scalarFunction{name: name, minArgs: 1, maxArgs: 1, typ: returns(typ), eval: func(c *evaluation) (any, error) {
+func jsonMeasure(name string, typ sql.Type, measure func(jsondoc.Value) any) formula {
+	f := formula{names: name, fewest: 1, most: 1, result: alwaysOf(typ), evaluate: func(c *evaluation) (any, error) {
 		value, found, err := c.part(1)
 		if !found {
 			return nil, err
@@ -273,7 +272,7 @@ func jsonMeasure(name string, typ sql.Type, measure func(jsondoc.Value) any) sca
 		return measure(value), nil
 	}}
 	if name == "json_length" || name == "json_keys" {
-		f.maxArgs = 2
+		f.most = 2
 	}
 	return f
 }

@@ -333,3 +333,28 @@ func fitDate(t time.Time, typ sql.Type) any {
 func errIncorrectValue(number int, kind, text string) error {
 	return mysql.NewSQLError(number, "22007", "Incorrect %s value: '%.128s'", kind, text)
 }
+
+// operand is a value, and the type of the expression that gave it.
+type operand struct {
+	value any
+	typ   sql.Type
+}
+
+// newOperand loads a large value, and gives the name of an ENUM or a SET for its number.
+func newOperand(ctx *sql.Context, value any, typ sql.Type) (_ operand, err error) {
+	if value != nil && (types.IsEnum(typ) || types.IsSet(typ)) {
+		value, _, err = types.ConvertToCollatedString(ctx, value, typ)
+		return operand{value, types.LongText}, err
+	}
+	value, err = sql.UnwrapAny(ctx, value)
+	return operand{value, typ}, err
+}
+
+// constantOperand reports false for an expression that is not a literal, or a negated one.
+func constantOperand(ctx *sql.Context, e sql.Expression) (operand, bool) {
+	if !e.Resolved() || !isLiteralValue(e) {
+		return operand{}, false
+	}
+	value, err := e.Eval(ctx, nil)
+	return operand{value, e.Type(ctx)}, err == nil && value != nil
+}

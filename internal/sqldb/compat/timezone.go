@@ -20,10 +20,10 @@ import (
 // The engine takes the machine's zone for the default, and gets the offset wrong near a change of the clocks. It has no
 // notion of a TIMESTAMP being an instant: the tables convert those, through the session's calendar.View.
 func init() {
-	clockType, dateType := returns(types.Time), returns(types.Date)
+	clockType, dateType := alwaysOf(types.Time), alwaysOf(types.Date)
 	Register(Correction{
 		Name: "timezone", Expression: replaceNow, Node: sortByInstants,
-		Functions: append(scalarFunctions(
+		Functions: append(formulaFunctions(
 			clockFunction("sysdate", clockDigitsType),
 			clockFunction("utc_timestamp", clockDigitsType),
 			clockFunction(
@@ -38,9 +38,9 @@ func init() {
 			),
 			clockFunction("current_date", dateType),
 			clockFunction("utc_date", dateType),
-			scalarFunction{name: "from_unixtime", minArgs: 1, maxArgs: 2, typ: fromUnixTimeType, eval: fromUnixTime},
-			scalarFunction{name: "convert_tz", minArgs: 3, maxArgs: 3, eval: convertZone,
-				typ: func(ctx *sql.Context, args []sql.Expression) sql.Type { return datetimeLike(ctx, args[:1]) }},
+			formula{names: "from_unixtime", fewest: 1, most: 2, result: fromUnixTimeType, evaluate: fromUnixTime},
+			formula{names: "convert_tz", fewest: 3, most: 3, evaluate: convertZone,
+				result: func(ctx *sql.Context, args []sql.Expression) sql.Type { return datetimeLike(ctx, args[:1]) }},
 		), sql.FunctionN{Name: "unix_timestamp", Fn: newUnixTimestamp}),
 	})
 }
@@ -99,9 +99,9 @@ func clockDigitsType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	return datetimeType(int(min(max(digits.integer(ctx), 0), calendar.MaxDigits)))
 }
 
-func clockFunction(name string, typ func(*sql.Context, []sql.Expression) sql.Type) scalarFunction {
+func clockFunction(name string, typ func(*sql.Context, []sql.Expression) sql.Type) formula {
 	inUTC := slices.Contains([]string{"utc_timestamp", "utc_time", "utc_date"}, name)
-	return scalarFunction{name: name, maxArgs: 1, typ: typ, readsClock: true, eval: func(c *evaluation) (any, error) {
+	return formula{names: name, most: 1, result: typ, readsClock: true, evaluate: func(c *evaluation) (any, error) {
 		var digits int64
 		if len(c.args) > 0 {
 			digits = c.args[0].integer(c.ctx)
@@ -129,7 +129,7 @@ const lastUnixTime = 32536771199
 func isUnixTime(t time.Time) bool { return t.Unix() >= 1 && t.Unix() <= lastUnixTime }
 
 func newUnixTimestamp(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
-	f := scalarFunction{name: "unix_timestamp", maxArgs: 1, typ: unixTimestampType, eval: unixTimestamp}
+	f := formula{names: "unix_timestamp", most: 1, result: unixTimestampType, evaluate: unixTimestamp}
 	f.readsClock = len(args) == 0
 	return f.call(ctx, args...)
 }
@@ -193,9 +193,9 @@ func convertZone(c *evaluation) (any, error) {
 }
 
 // instantOf gives a TIMESTAMP in UTC.
-var instantOf = scalarFunction{
-	name: "instant", minArgs: 1, maxArgs: 1, typ: returns(types.DatetimeMaxPrecision),
-	eval: func(c *evaluation) (any, error) {
+var instantOf = formula{
+	names: "instant", fewest: 1, most: 1, result: alwaysOf(types.DatetimeMaxPrecision),
+	evaluate: func(c *evaluation) (any, error) {
 		r, _ := c.args[0].parseDate(c.ctx)
 		return calendar.ViewOf(c.ctx).Instant(r.Date), nil
 	},

@@ -14,7 +14,7 @@ import (
 // IN, it takes a subquery in two pairs for a list of one value.
 func init() {
 	Register(Correction{
-		Name:      "subquery_syntax",
+		Name:      "subquerysyntax",
 		Tokens:    restateSubqueries,
 		Syntax:    mendQuantifiers,
 		Statement: refuseValuesInSubquery,

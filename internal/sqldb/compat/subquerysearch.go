@@ -19,7 +19,7 @@ import (
 // plans the rest: joins become loops that begin at a table which a parameter narrows, and filters become searches.
 func init() {
 	Register(Correction{
-		Name:  "subquery_search",
+		Name:  "subquerysearch",
 		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"optimizeJoins": withSearches},
 	})
 }
