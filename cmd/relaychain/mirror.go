@@ -116,6 +116,14 @@ func (c *mirrorCmd) list(ctx context.Context, client *httpapi.Client) error {
 			if !m.Synced.IsZero() {
 				fmt.Fprintf(table, ", equal at position %d as of %s", m.Position, m.Synced.Format(time.RFC3339))
 			}
+			if m.Exact {
+				fmt.Fprint(table, ", change by change")
+			} else if !m.Synced.IsZero() {
+				fmt.Fprint(table, ", by comparing states")
+			}
+			if m.Gap.Reason != "" {
+				fmt.Fprintf(table, "; %q", m.Gap)
+			}
 			if m.ChunksKnown > 0 {
 				fmt.Fprintf(table, ", %d of at least %d chunks", m.ChunksDone, m.ChunksKnown)
 			}

@@ -128,16 +128,20 @@ func checkEpoch(q LogQuery, now ledger.Epoch) error {
 		now.Number, now.Start, q.After, *q.Epoch)
 }
 
-// show returns what q selects of an event. A resync is always shown, as it may hide changes that cancelled out.
+// show returns what q selects of an event. A resync is always shown, and a gap whichever ref is selected, as they
+// may hide changes that cancelled out.
 func (q LogQuery) show(event ledger.Event) (Event, bool) {
 	shown := Event{After: event.After, Position: event.Position, Resync: event.Resync, Time: event.Time.UTC(), Changes: []Change{}}
 	for _, c := range event.Changes {
-		if c.Ref.IsProperty() {
+		if q.Database != "" && !strings.EqualFold(q.Database, c.Ref.Database) {
 			continue
 		}
-		if (q.Database == "" || strings.EqualFold(q.Database, c.Ref.Database)) && (q.Ref == "" || q.Ref == c.Ref.Name) {
+		if c.MarksGap() {
+			shown.Gaps = append(shown.Gaps, c.Ref.Database)
+		}
+		if !c.Ref.IsProperty() && (q.Ref == "" || q.Ref == c.Ref.Name) {
 			shown.Changes = append(shown.Changes, Change{c.Ref.Database, c.Ref.Name, c.Incarnation, c.Kind.String(), c.Old, c.New})
 		}
 	}
-	return shown, len(shown.Changes) > 0 || event.Resync || q.Database == "" && q.Ref == ""
+	return shown, len(shown.Changes) > 0 || len(shown.Gaps) > 0 || event.Resync || q.Database == "" && q.Ref == ""
 }

@@ -62,7 +62,8 @@ func (s *Status) examine(n status.Node) {
 	for _, problem := range n.Problems {
 		// A resync is over, and a link that is down or was replaced shows as a fault of the node at its other end.
 		elsewhere := problem.Kind == status.Unreachable || problem.Kind == status.Borrowed
-		harmless := problem.Kind == status.Resynced || elsewhere && n.State == status.Ready
+		harmless := problem.Kind == status.Resynced || problem.Kind == status.MirrorGap ||
+			elsewhere && n.State == status.Ready
 		s.find(n.Name, !harmless, problem)
 	}
 	if detail, bad := stateDetails[n.State]; bad {

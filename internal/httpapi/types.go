@@ -60,8 +60,10 @@ type Event struct {
 	After    ledger.Position `json:"after"`
 	Position ledger.Position `json:"position"`
 	Resync   bool            `json:"resync,omitempty"`
-	Time     time.Time       `json:"time"`
-	Changes  []Change        `json:"changes"`
+	// Gaps lists the mirrored databases whose sources may have made changes here that the log lacks.
+	Gaps    []string  `json:"gaps,omitempty"`
+	Time    time.Time `json:"time"`
+	Changes []Change  `json:"changes"`
 }
 
 // Change is ledger.Change as JSON. Kind is create, move, force or delete.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
@@ -15,6 +16,9 @@ import (
 
 // FailingMirror is the problem of a leader that cannot keep a database equal to its source.
 const FailingMirror status.ProblemKind = "mirror"
+
+// gapShownFor is how long status reports a gap. The list of mirrors always has the latest.
+const gapShownFor = time.Hour
 
 // assembleDolt adds the Dolt remote and the mirrors.
 func (i *instance) assembleDolt(cfg config.Node) {
@@ -53,13 +57,16 @@ func (i *instance) assembleMirrors(runner *mirror.Runner) {
 		}))
 }
 
-func (i *instance) failingMirrors() (problems []status.Problem) {
+func (i *instance) mirrorProblems() (problems []status.Problem) {
 	if i.mirrors == nil {
 		return nil
 	}
 	for _, m := range i.mirrors.Statuses() {
 		if m.State == mirror.Failing || m.State == mirror.Paused {
 			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: m.Database + ": " + m.Error})
+		}
+		if time.Since(m.Gap.Time) < gapShownFor {
+			problems = append(problems, status.Problem{Kind: status.MirrorGap, Detail: m.Database + ": " + m.Gap.String()})
 		}
 	}
 	return problems

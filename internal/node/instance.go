@@ -121,7 +121,7 @@ func (i *instance) Changed() <-chan struct{} { return i.store.Changed() }
 
 // problems are those that the replicator does not know of, and passes on to the leader.
 func (i *instance) problems() []status.Problem {
-	problems := i.failingMirrors()
+	problems := i.mirrorProblems()
 	if problem := i.misread.Load(); problem != nil {
 		problems = append(problems, *problem)
 	}

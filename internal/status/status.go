@@ -43,6 +43,7 @@ const (
 	Unreachable  ProblemKind = "unreachable"
 	Borrowed     ProblemKind = "borrowed_upstream"
 	Resynced     ProblemKind = "resync"
+	MirrorGap    ProblemKind = "mirror_gap"
 	Disk         ProblemKind = "disk"
 	Silent       ProblemKind = "silent"
 	HoldExpired  ProblemKind = "hold_expired"

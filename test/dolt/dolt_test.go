@@ -19,7 +19,7 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-func mirror(t *testing.T, n *localcluster.Node, args ...string) {
+func mirror(t testing.TB, n *localcluster.Node, args ...string) {
 	t.Helper()
 	output, err := exec.CommandContext(t.Context(), localtest.Binary(t), append([]string{"mirror", "--node", n.HTTP}, args...)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/dolt/journal"
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
@@ -39,8 +41,8 @@ const (
 	refuseNothing                 // a command with the operator's consent
 )
 
-// copier makes one database equal to its source, a round at a time. It compares states rather than replaying
-// changes, so whatever a failed round missed, the next one finds.
+// copier makes one database equal to its source, a round at a time. It replays the source's journal where it can.
+// Otherwise it compares states, and so finds whatever was missed, as one change.
 type copier struct {
 	node     repo.Node
 	cluster  string
@@ -60,6 +62,13 @@ type copier struct {
 	compacted int
 	// synced is nil before the first round that succeeds.
 	synced *synced
+	// reached is a position at which the database had the refs of synced.
+	reached ledger.Position
+	// capture is nil unless the last round replayed the journal.
+	capture          *capture
+	shunJournalUntil time.Time
+	// gap is the latest, and zero if there has been none.
+	gap Gap
 }
 
 // synced says that the database had the refs of a root, except for what the log shows after a position.
@@ -80,20 +89,23 @@ type Round struct {
 	Chunks   uint64          `json:"chunks"`
 	// Withheld says which changes of the source were left out and why, if any were.
 	Withheld string `json:"withheld,omitempty"`
+	// Exact says that the source's changes arrive one by one from here on.
+	Exact bool `json:"exact,omitempty"`
 }
 
 func (c *copier) close() {
 	if c.store != nil {
 		_ = c.store.Close() // it was only read
-		c.store = nil
+		c.store, c.capture = nil, nil
 	}
 }
 
-// round makes at most one entry.
+// round makes one entry for each root that the journal has gained, or at most one if it compares states.
 func (c *copier) round(ctx context.Context) (Round, error) {
 	for {
 		round, err := c.try(ctx)
 		if errors.Is(err, ingest.ErrChanged) || errors.Is(err, ingest.ErrUnseen) {
+			c.capture = nil
 			continue // a former leader's last entry came in between
 		}
 		if err != nil {
@@ -105,48 +117,107 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 }
 
 func (c *copier) try(ctx context.Context) (Round, error) {
+	if c.store == nil {
+		opened, err := c.claim.source.open(c.secret)
+		if err != nil {
+			return Round{}, err
+		}
+		c.store = opened
+	}
+	if !c.lasting || c.caution != refuseRestores {
+		return c.compare(ctx, errors.New("a command copied the source as it was"))
+	}
+	resumed := c.capture == nil
+	round, err := c.replay(ctx)
+	if !breaksCapture(err) {
+		return round, err
+	}
+	c.capture = nil
+	if !resumed && errors.Is(err, journal.ErrReplaced) {
+		return c.try(ctx) // the source may have lost only bytes that it had not synced, which lie after the cursor
+	}
+	return c.compare(ctx, err)
+}
+
+// compare makes the database equal to one state of the source. The cause is why the journal is not replayed instead.
+func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	// The view comes before the root, so that a slow round cannot undo what a later look at the source has brought.
 	view, err := c.node.Read(ctx, repo.Need{Latest: true})
 	if err != nil {
 		return Round{}, err
 	}
 	defer view.Release()
-	next, err := c.look(ctx)
+	was, err := readJSON[cursor](ctx, view, c.database, property.Cursor)
 	if err != nil {
 		return Round{}, err
 	}
-	next.position = view.Head().Position
+	next, err := c.look(ctx)
+	var at cursor
+	if err == nil && c.lasting {
+		next, at, err = c.landing(ctx, was, next)
+	}
+	if err != nil {
+		return Round{}, err
+	}
 	write, err := c.plan(ctx, view, next)
 	if err != nil {
 		return Round{}, err
 	}
+	var gap Gap
+	if c.lasting {
+		if gap, err = c.mark(view, &write, was, at, cause); err != nil {
+			return Round{}, err
+		}
+	}
+	round, err := c.finish(ctx, view, write, next)
+	if err == nil && gap == (Gap{}) {
+		gap, err = readJSON[Gap](ctx, view, c.database, property.Gap)
+	}
+	if err == nil {
+		c.gap, round.Exact = gap, at.Last.Offset != 0
+	}
+	return round, err
+}
+
+// finish submits a write, unless it is empty, after which the database has the refs of next.
+func (c *copier) finish(ctx context.Context, view repo.View, write ingest.Write, next *synced) (_ Round, err error) {
 	round := Round{Position: next.position, Changes: len(write.Moves), Withheld: describeWithheld(next.withheld)}
 	if len(write.Moves) > 0 || len(write.Properties) > 0 {
 		if round.Position, round.Chunks, err = c.submit(ctx, view, write); err != nil {
 			return Round{}, err
 		}
 	}
-	c.synced = next
+	c.synced, c.reached = next, round.Position
 	return round, c.compact(ctx)
 }
 
-// plan says what would make the database equal to the source, and notes in next what it withholds.
+// differences says what would give the database the refs of next, and notes there what it withholds.
+func (c *copier) differences(ctx context.Context, view repo.View, next *synced) (ingest.Write, error) {
+	write := ingest.Write{Source: c.store, Properties: make(map[property.Property]string)}
+	next.position = view.Head().Position
+	moves, err := c.moves(ctx, view, next.refs)
+	if err == nil {
+		write.Moves, next.withheld, err = withhold(ctx, view, c.database, moves)
+	}
+	return write, err
+}
+
+// plan is differences with the checks that a state needs when nothing shows that it follows from the database's.
 func (c *copier) plan(ctx context.Context, view repo.View, next *synced) (write ingest.Write, _ error) {
 	origins, err := c.originsBehind(next.stamp)
 	if err != nil {
 		return write, err
 	}
+	if write, err = c.differences(ctx, view, next); err != nil {
+		return write, err
+	}
 	if recorded, err := property.Origins.Read(ctx, view, c.database); err != nil {
 		return write, err
 	} else if recorded.Text != origins {
-		write.Properties = map[property.Property]string{property.Origins: origins}
+		write.Properties[property.Origins] = origins
 	}
-	moves, err := c.moves(ctx, view, next.refs)
-	if err != nil {
-		return write, err
-	}
-	if write.Moves, next.withheld, err = withhold(ctx, view, c.database, moves); err != nil || len(write.Moves) == 0 {
-		return write, err
+	if len(write.Moves) == 0 {
+		return write, nil
 	}
 	switch c.caution {
 	case refuseRestores:
@@ -154,38 +225,39 @@ func (c *copier) plan(ctx context.Context, view repo.View, next *synced) (write 
 	case refuseLosses:
 		write.Approve = func(updates []ledger.Update) error { return checkLosses(view, c.database, updates) }
 	}
-	return write, checkRelated(ctx, view, c.database, c.store, moves)
+	return write, checkRelated(ctx, view, c.database, c.store, write.Moves, next.withheld)
 }
 
-// look reads the source's refs.
+// look reads the source's present refs.
 func (c *copier) look(ctx context.Context) (*synced, error) {
-	if c.store == nil {
-		opened, err := c.claim.source.open(c.secret)
-		if err != nil {
-			return nil, err
-		}
-		c.store = opened
-	}
 	root, err := c.store.Root(ctx)
 	if err != nil {
 		return nil, err
 	}
-	refs, err := c.refMaps.load(ctx, c.store, root)
+	next, err := c.load(ctx, c.store, root)
 	if err != nil {
 		return nil, err
 	}
-	next := &synced{root: root, refs: refs}
 	if _, local := c.store.(fileStore); !local { // a backup may have a node's root, but it is no node
 		next.stamp, _ = ingest.StampOf(c.refMaps[root])
 	}
 	if c.synced != nil && isBehind(next.stamp, c.synced.stamp) {
 		return nil, fmt.Errorf("%w: at position %d, not %d", errBehind, next.stamp.Position, c.synced.stamp.Position)
 	}
+	return next, nil
+}
+
+// load reads the refs of a root.
+func (c *copier) load(ctx context.Context, source pull.Source, root chunk.Addr) (*synced, error) {
+	refs, err := c.refMaps.load(ctx, source, root)
+	if err != nil {
+		return nil, err
+	}
 	first, err := refs.SeekKey(ctx, []byte(refname.BranchPrefix))
 	if err == nil && (!first.Valid() || !bytes.HasPrefix(first.Key(), []byte(refname.BranchPrefix))) {
 		err = ErrEmptySource
 	}
-	return next, err
+	return &synced{root: root, refs: refs}, err
 }
 
 func isBehind(now, was ingest.Stamp) bool {
@@ -254,14 +326,14 @@ func (c *copier) changedHere(view repo.View) (map[string]bool, tree.Tree, error)
 func (c *copier) submit(
 	ctx context.Context, view repo.View, write ingest.Write,
 ) (position ledger.Position, chunks uint64, err error) {
-	write.Database, write.Mirror, write.Since, write.Source = c.database, c.claim.record(), view.Head().Position, c.store
+	write.Database, write.Mirror, write.Since = c.database, c.claim.record(), view.Head().Position
 	write.Progress = func(done, known uint64) {
 		chunks = done
 		c.progress(done, known)
 	}
 	rand.Read(write.Request[:])
 	if _, local := c.store.(fileStore); !local {
-		spool := openSpool(c.spoolDir, c.store)
+		spool := openSpool(c.spoolDir, write.Source)
 		defer func() { spool.close(err != nil) }()
 		write.Source = spool
 	}

@@ -81,31 +81,47 @@ func (c *client) get(ctx context.Context, address string, start, end uint64) ([]
 	if end <= start || end-start > tablefile.MaxRecordSize {
 		return nil, fmt.Errorf("%w: a chunk is said to lie from byte %d to %d", serial.ErrMalformed, start, end)
 	}
+	request, err := rangeRequest(ctx, address, start, end)
+	if err != nil {
+		return nil, err
+	}
+	return withRetries(ctx, func() ([]byte, error) {
+		data, _, err := c.read(request, end-start)
+		return data, err
+	})
+}
+
+func rangeRequest(ctx context.Context, address string, start, end uint64) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return nil, fmt.Errorf("%w: a download has no valid URL", serial.ErrMalformed)
 	}
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", start, end-1))
-	return withRetries(ctx, func() ([]byte, error) { return c.read(request, end-start) })
+	return request, nil
 }
 
-func (c *client) read(request *http.Request, size uint64) ([]byte, error) {
+// httpStatus is the failure of a download that was answered.
+type httpStatus int
+
+func (s httpStatus) Error() string { return fmt.Sprintf("HTTP status %d", int(s)) }
+
+func (c *client) read(request *http.Request, size uint64) ([]byte, http.Header, error) {
 	failed := func(cause error) error { return fmt.Errorf("download from %s: %w", request.URL.Host, cause) }
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, transient{failed(errors.Unwrap(err))}
+		return nil, nil, transient{failed(errors.Unwrap(err))}
 	}
 	defer response.Body.Close()
 	switch code := response.StatusCode; {
 	case code >= http.StatusInternalServerError, code == http.StatusTooManyRequests, code == http.StatusRequestTimeout:
-		return nil, transient{failed(fmt.Errorf("HTTP status %d", code))}
+		return nil, nil, transient{failed(httpStatus(code))}
 	case code != http.StatusPartialContent && code != http.StatusOK:
-		return nil, failed(fmt.Errorf("HTTP status %d", code))
+		return nil, nil, failed(httpStatus(code))
 	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(response.Body, data); err != nil {
-		return nil, transient{failed(err)}
+		return nil, nil, transient{failed(err)}
 	}
 	_, _ = response.Body.Read(make([]byte, 1)) // seeing the end frees the connection for the next request
-	return data, nil
+	return data, response.Header, nil
 }

@@ -18,13 +18,22 @@ const maxSampledRefs = 32
 
 // checkRelated refuses moves that would replace a database with another one, before anything large is fetched.
 // The two are related if a ref stays as it is, or if refs on both sides go back to the same first commit.
-func checkRelated(ctx context.Context, view repo.View, database string, source pull.Source, moves []ingest.Move) error {
+// A ref whose change is withheld does not count as staying.
+func checkRelated(
+	ctx context.Context, view repo.View, database string, source pull.Source, moves []ingest.Move, held []withheld,
+) error {
 	var ours, theirs []chunk.Addr
 	for ref, err := range view.Refs(database, "") {
 		if err != nil {
 			return err
 		}
-		if _, moved := slices.BinarySearchFunc(moves, ref.Name, func(m ingest.Move, name string) int { return strings.Compare(m.Ref, name) }); !moved {
+		if ref.IsProperty() {
+			continue
+		}
+		_, moved := slices.BinarySearchFunc(moves, ref.Name, func(m ingest.Move, name string) int {
+			return strings.Compare(m.Ref, name)
+		})
+		if !moved && !slices.ContainsFunc(held, func(h withheld) bool { return h.ref == ref.Name }) {
 			return nil
 		}
 		ours = sample(ours, ref.Target)

@@ -20,6 +20,8 @@ import (
 const (
 	// pollInterval is how often a source is asked for its root, and so the lag that a mirror adds at most when idle.
 	pollInterval = 50 * time.Millisecond
+	// journalInterval takes its place while a journal is followed, where a poll reads a few bytes of a file.
+	journalInterval = 4 * time.Millisecond
 	// superviseInterval is how soon a new leader starts copying.
 	superviseInterval = 100 * time.Millisecond
 	maxRetryDelay     = time.Second
@@ -192,7 +194,7 @@ func (r *Runner) pause(ctx context.Context, j *job, reason error) error {
 func (r *Runner) follow(ctx context.Context, j *job) {
 	defer r.end(j)
 	logger := r.opts.Logger.With("database", j.database)
-	ticks, retryDelay := time.Tick(pollInterval), time.Duration(0)
+	polls, journalPolls, retryDelay := time.Tick(pollInterval), time.Tick(journalInterval), time.Duration(0)
 	for {
 		round, err := j.round(ctx)
 		if ctx.Err() != nil {
@@ -217,10 +219,15 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		retryDelay = 0
 		j.update(func(s *Status) {
 			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position, Synced: time.Now()}
+			s.Exact, s.Gap = round.Exact, j.gap
 			if round.Withheld != "" {
 				s.State, s.Error = Failing, round.Withheld
 			}
 		})
-		wait(ctx, ticks)
+		if !round.Exact {
+			wait(ctx, polls)
+		} else if j.capture != nil && !j.capture.tail.More() {
+			wait(ctx, journalPolls)
+		}
 	}
 }

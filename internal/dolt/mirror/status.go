@@ -33,6 +33,9 @@ type Status struct {
 	// Position and Synced are those of the last round that succeeded.
 	Position ledger.Position `json:"position,omitempty"`
 	Synced   time.Time       `json:"synced,omitzero"`
+	// Exact says that the mirror follows the source's journal, change by change. Gap is the last time that it did not.
+	Exact bool `json:"exact"`
+	Gap   Gap  `json:"gap,omitzero"`
 	// ChunksDone and ChunksKnown are the progress of the present round.
 	ChunksDone  uint64 `json:"chunks_done,omitempty"`
 	ChunksKnown uint64 `json:"chunks_known,omitempty"`

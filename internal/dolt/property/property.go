@@ -22,6 +22,10 @@ const (
 	DefaultBranch Property = ledger.PropertyPrefix + "default-branch"
 	// Origins lists the databases of other clusters that this one follows, directly or through others.
 	Origins Property = ledger.PropertyPrefix + "origins"
+	// Cursor is a mirror's place in its source's journal.
+	Cursor Property = ledger.PropertyPrefix + "cursor"
+	// Gap describes the last time that a mirror may have missed changes of its source.
+	Gap Property = ledger.GapRef
 )
 
 // Value is a property at one position. The zero Value is one that is not set.

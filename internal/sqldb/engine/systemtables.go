@@ -201,6 +201,10 @@ func (s scan) changesIn(after, last ledger.Position) rows {
 			if event.Position > last || event.Resync && !yield(sql.Row{position, nil, nil, "resync", nil, nil, when}, nil) {
 				return
 			}
+			gap := func(c ledger.Change) bool { return c.Ref.Database == s.checkout.Database && c.MarksGap() }
+			if slices.ContainsFunc(event.Changes, gap) && !yield(sql.Row{position, nil, nil, "gap", nil, nil, when}, nil) {
+				return
+			}
 			for _, c := range event.Changes {
 				if c.Ref.Database == s.checkout.Database && !c.Ref.IsProperty() &&
 					!yield(sql.Row{position, c.Ref.Name, uint64(c.Incarnation), c.Kind.String(), hashOrNull(c.Old), hashOrNull(c.New), when}, nil) {

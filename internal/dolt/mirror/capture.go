@@ -1,0 +1,187 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/dolt/journal"
+	"github.com/relaychain/relaychain/internal/dolt/property"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+)
+
+// A mirror captures a Dolt server's changes exactly by going through the roots in its journal, with one entry for
+// each root that changes a branch or a tag. Each entry also moves the database's cursor, by compare-and-swap, so no
+// root is taken twice or skipped, whoever leads.
+
+// errLostTrack means that the journal cannot lead on from the database's state, so states must be compared.
+var errLostTrack = errors.New("the database does not match its place in the source's journal")
+
+// capture is a copier's progress through a journal.
+type capture struct {
+	tail   *journal.Tail
+	chunks recentChunks
+	// cursor is the one that the database has.
+	cursor cursor
+}
+
+// replay takes the next roots of the journal.
+func (c *copier) replay(ctx context.Context) (round Round, _ error) {
+	if c.capture == nil {
+		if err := c.resume(ctx); err != nil {
+			return round, err
+		}
+	}
+	roots, err := c.capture.tail.Next(ctx, c.capture.chunks.keep)
+	if err != nil {
+		return round, err
+	}
+	for _, root := range roots {
+		changed, err := c.step(ctx, root)
+		if err != nil {
+			return round, err
+		}
+		round.Changes, round.Chunks = round.Changes+changed.Changes, round.Chunks+changed.Chunks
+	}
+	round.Position, round.Withheld, round.Exact = c.reached, describeWithheld(c.synced.withheld), true
+	return round, nil
+}
+
+// resume goes on from the database's cursor, if the journal still has that place and the refs are those of its root.
+func (c *copier) resume(ctx context.Context) error {
+	view, err := c.node.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	at, err := readJSON[cursor](ctx, view, c.database, property.Cursor)
+	if err != nil {
+		return err
+	}
+	server, isServer := c.store.(*client)
+	if !isServer || at.Last.Offset == 0 {
+		return errLostTrack
+	}
+	file := &journalFile{client: server}
+	if err := journal.Check(ctx, file, at.Last.Place); err != nil {
+		return err
+	}
+	next, err := c.load(ctx, c.store, at.Last.Addr)
+	if err != nil {
+		return err
+	}
+	write, err := c.differences(ctx, view, next)
+	if err != nil {
+		return err
+	}
+	if len(write.Moves) > 0 {
+		return errLostTrack
+	}
+	if c.gap, err = readJSON[Gap](ctx, view, c.database, property.Gap); err != nil {
+		return err
+	}
+	c.synced, c.reached = next, next.position
+	c.capture = &capture{tail: journal.NewTail(file, at.Last.Place), chunks: recentChunks{store: c.store}, cursor: at}
+	return nil
+}
+
+// step makes the entry that leads to a root from the one before it, if they differ in a branch or a tag.
+func (c *copier) step(ctx context.Context, root journal.Root) (Round, error) {
+	next, err := c.load(ctx, &c.capture.chunks, root.Addr)
+	if err != nil {
+		return Round{}, err
+	}
+	view, err := c.node.Read(ctx, repo.Need{MinPosition: c.reached})
+	if err != nil {
+		return Round{}, err
+	}
+	defer view.Release()
+	if at, err := readJSON[cursor](ctx, view, c.database, property.Cursor); err != nil {
+		return Round{}, err
+	} else if !at.equal(c.capture.cursor) {
+		return Round{}, errOvertaken
+	}
+	write, err := c.differences(ctx, view, next)
+	if err != nil {
+		return Round{}, err
+	}
+	if len(write.Moves) > 0 {
+		c.capture.cursor.Last = root
+		write.Properties[property.Cursor] = asJSON(c.capture.cursor)
+	}
+	write.Source = &c.capture.chunks
+	return c.finish(ctx, view, write, next)
+}
+
+// breaksCapture reports whether replaying fails for a reason that trying again will not mend.
+func breaksCapture(err error) bool {
+	for _, lasting := range []error{
+		errLostTrack, journal.ErrReplaced, journal.ErrDamaged, ErrEmptySource, ledger.ErrInvalid,
+	} {
+		if errors.Is(err, lasting) {
+			return true
+		}
+	}
+	return false
+}
+
+// landing picks the state to compare the database with, and the cursor that it is then to have. It is given the
+// source's present state, which it returns if there is no journal to go on in.
+//
+// That state was read before the journal is looked for. So if there is none, any later journal begins at or after it.
+func (c *copier) landing(ctx context.Context, was cursor, present *synced) (*synced, cursor, error) {
+	server, isServer := c.store.(*client)
+	if !isServer || present.stamp.Version != 0 || time.Now().Before(c.shunJournalUntil) {
+		return present, cursor{}, nil
+	}
+	file := &journalFile{client: server}
+	if err := file.find(ctx); errors.Is(err, journal.ErrReplaced) {
+		return present, cursor{First: was.First, Last: journal.Root{Addr: present.root, Time: was.Last.Time}}, nil
+	} else if err != nil {
+		return nil, cursor{}, err
+	}
+	at, err := c.search(ctx, file, was)
+	if errors.Is(err, journal.ErrDamaged) {
+		c.shunJournalUntil = time.Now().Add(damagedJournalPause)
+		return present, cursor{}, nil
+	} else if err != nil {
+		return nil, cursor{}, err
+	}
+	next, err := c.load(ctx, c.store, at.Last.Addr)
+	return next, at, err
+}
+
+// damagedJournalPause is how long states are compared before a journal that could not be read is tried again.
+const damagedJournalPause = time.Minute
+
+// search finds the first root of a journal that began after the cursor, so that the gap is as short as can be.
+// Of any other journal it finds the latest root, since the database may have had the earlier ones.
+func (c *copier) search(ctx context.Context, file *journalFile, was cursor) (at cursor, _ error) {
+	_, size, err := file.ReadRange(ctx, 0, 1)
+	if err != nil {
+		return at, err
+	}
+	for tail := journal.NewTail(file, journal.Place{}); ; {
+		roots, err := tail.Next(ctx, func(journal.Record) {})
+		if err != nil {
+			return at, err
+		}
+		if len(roots) > 0 && at.First.Offset == 0 {
+			at.First = roots[0]
+			if c.caution == refuseRestores && was.precedes(at.First) {
+				return cursor{First: at.First, Last: at.First}, nil
+			}
+		}
+		if len(roots) > 0 {
+			at.Last = roots[len(roots)-1]
+		}
+		if at.Last.Offset == 0 && !tail.More() {
+			return at, fmt.Errorf("%w: it has no root", journal.ErrDamaged)
+		}
+		if at.Last.Offset >= size || !tail.More() {
+			return at, nil
+		}
+	}
+}

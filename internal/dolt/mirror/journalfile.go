@@ -1,0 +1,132 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/journal"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+)
+
+// smallRead is the most that a poll of the journal reads, and is expected to take no time on any link.
+const smallRead = 64 << 10
+
+// journalFile is the journal of a Dolt server, as a journal.File.
+type journalFile struct {
+	*client
+	// url is empty until the files are listed.
+	url string
+}
+
+// find asks where the journal is, and fails with journal.ErrReplaced if there is none.
+func (f *journalFile) find(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(f.authorized(ctx), callTimeout)
+	defer cancel()
+	reply, err := f.rpc.ListTableFiles(ctx, &remotesapi.ListRequest{Path: f.path})
+	if status.Code(err) == codes.Unimplemented {
+		return journal.ErrReplaced
+	} else if err != nil {
+		return callFailed(err)
+	}
+	for _, file := range reply.Files {
+		if file.Id == journal.FileID {
+			f.url = file.Url
+			return nil
+		}
+	}
+	return journal.ErrReplaced
+}
+
+// ReadRange implements journal.File. Dolt answers alike to a range past the end and to a URL that has expired or is
+// from before a restart, so only the refusal of a new URL counts.
+func (f *journalFile) ReadRange(ctx context.Context, start, end int64) ([]byte, int64, error) {
+	f.retireLocators()
+	if f.url != "" {
+		if data, size, err := f.ask(ctx, start, end); !errors.Is(err, journal.ErrReplaced) {
+			return data, size, err
+		}
+	}
+	if err := f.find(ctx); err != nil {
+		return nil, 0, err
+	}
+	return f.ask(ctx, start, end)
+}
+
+func (f *journalFile) ask(ctx context.Context, start, end int64) ([]byte, int64, error) {
+	timeout := downloadTimeout
+	if end-start <= smallRead {
+		timeout = pollTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := rangeRequest(ctx, f.url, uint64(start), uint64(end))
+	if err != nil {
+		return nil, 0, err
+	}
+	data, header, err := f.read(request, uint64(end-start))
+	refusals := []httpStatus{
+		http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound, http.StatusRequestedRangeNotSatisfiable,
+	}
+	if code, refused := errors.AsType[httpStatus](err); refused && slices.Contains(refusals, code) {
+		return nil, 0, journal.ErrReplaced
+	} else if err != nil {
+		return nil, 0, err
+	}
+	_, total, _ := strings.Cut(header.Get("Content-Range"), "/")
+	size, err := strconv.ParseInt(total, 10, 64)
+	if err != nil || size < end {
+		return nil, 0, fmt.Errorf("%w: a download does not give its size", journal.ErrDamaged)
+	}
+	return data, size, nil
+}
+
+// recentBytes bounds each of the two generations of recentChunks.
+const recentBytes = 16 << 20
+
+// recentChunks is a source with the chunks that its journal has lately shown, so that a change needs no more requests.
+type recentChunks struct {
+	store
+	newer, older map[chunk.Addr][]byte
+	newerBytes   int
+}
+
+func (r *recentChunks) keep(record journal.Record) {
+	if r.newer == nil || r.newerBytes > recentBytes {
+		r.older, r.newer, r.newerBytes = r.newer, make(map[chunk.Addr][]byte), 0
+	}
+	r.newer[record.Addr] = slices.Clone(record.Payload)
+	r.newerBytes += len(record.Payload) + chunk.AddrSize
+}
+
+// Fetch implements pull.Source.
+func (r *recentChunks) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
+	var rest []chunk.Addr
+	for _, addr := range addrs {
+		payload := r.newer[addr]
+		if payload == nil {
+			payload = r.older[addr]
+		}
+		if payload == nil {
+			rest = append(rest, addr)
+			continue
+		}
+		record, err := tablefile.DecodeRecord(addr, payload)
+		if err == nil {
+			err = visit(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.store.Fetch(ctx, rest, visit)
+}
