@@ -130,3 +130,18 @@ func TestAPositionThatAPromotionUndidIsRefused(t *testing.T) {
 		assert.Equal(t, c.want, statusOf(err), c)
 	}
 }
+
+func TestAGapIsShownWhicheverRefIsSelected(t *testing.T) {
+	f := newFixture(t, "127.0.0.1", false)
+	f.create("a")
+	gap := ledger.Update{Name: ledger.GapRef, Target: chunktest.New([]byte("a")).Addr}
+	_, err := f.Submit(t.Context(), &ledger.Proposal{Database: "atlas", Updates: []ledger.Update{gap}}, nil)
+	require.NoError(t, err)
+	page, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{Ref: "b"})
+	require.NoError(t, err)
+	require.Len(t, page.Events, 1)
+	assert.Equal(t, []string{"atlas"}, page.Events[0].Gaps)
+	page, err = f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{Database: "other"})
+	require.NoError(t, err)
+	assert.Empty(t, page.Events)
+}

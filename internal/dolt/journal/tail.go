@@ -25,8 +25,8 @@ type File interface {
 	// ReadRange returns the bytes from start up to end, and the file's size, all of one version of the file.
 	// It fails with ErrReplaced if the file is gone or shorter.
 	ReadRange(ctx context.Context, start, end int64) (data []byte, size int64, err error)
-	// Root is the store's root now. Dolt gives out a root only once it has synced its record.
-	Root(ctx context.Context) (chunk.Addr, error)
+	// AwaitSync returns once every root that the file had when it was called is synced, or lost for good.
+	AwaitSync(ctx context.Context) error
 }
 
 // Place is the end of a record. The zero Place is the start of any journal.
@@ -46,8 +46,8 @@ type Root struct {
 // Tail reads a journal from a place on, and gives only the roots that Dolt has synced.
 //
 // Dolt serves the file as it lies, so the last root in it may yet be lost with the machine's power. But Dolt writes
-// nothing between a root and the end of its sync. So a root is safe if a record follows it, or if Dolt names it as
-// its root after it was read.
+// nothing between a root and the end of its sync. So a root is safe if a record follows it, or if it is still
+// there after AwaitSync.
 type Tail struct {
 	file File
 	at   Place
@@ -60,9 +60,9 @@ type Tail struct {
 // NewTail starts at a place.
 func NewTail(file File, at Place) *Tail { return &Tail{file: file, at: at} }
 
-// Check fails with ErrReplaced unless the file has a place, which must not be the start.
-func Check(ctx context.Context, file File, at Place) error {
-	_, err := NewTail(file, at).read(ctx, at.Offset-int64(len(at.Witness)), at.Offset)
+// Check fails with ErrReplaced unless the file still has the place that t has reached.
+func (t *Tail) Check(ctx context.Context) error {
+	_, err := t.read(ctx, t.at.Offset-int64(len(t.at.Witness)), max(t.at.Offset, 1))
 	return err
 }
 
@@ -70,24 +70,28 @@ func Check(ctx context.Context, file File, at Place) error {
 func (t *Tail) More() bool { return t.size > t.at.Offset }
 
 // Next returns the roots of the next part of the journal, of which there may be none, and gives its chunks to keep.
+// After an error, t is of no more use.
 func (t *Tail) Next(ctx context.Context, keep func(Record)) ([]Root, error) {
 	if last := t.unproven; last != nil {
 		t.unproven = nil
-		now, err := t.file.Root(ctx)
-		if err != nil {
+		if err := t.file.AwaitSync(ctx); err != nil {
 			return nil, err
 		}
-		if now == last.Addr {
-			t.at = last.Place
-			return []Root{*last}, nil
+		t.at = last.Place
+		if err := t.Check(ctx); err != nil {
+			return nil, err
 		}
+		return []Root{*last}, nil
 	}
 	// Dolt refuses a range that passes the end of the file, so the size must be known first.
-	start := t.at.Offset - int64(len(t.at.Witness))
-	if _, err := t.read(ctx, start, max(t.at.Offset, 1)); err != nil || !t.More() {
-		return nil, err
+	if !t.More() {
+		if err := t.Check(ctx); err != nil || !t.More() {
+			return nil, err
+		}
 	}
-	data, err := t.read(ctx, start, min(t.size, start+maxRead))
+	start := t.at.Offset - int64(len(t.at.Witness))
+	end := min(t.size, start+maxRead)
+	data, err := t.read(ctx, start, end)
 	if err != nil {
 		return nil, err
 	}

@@ -64,8 +64,8 @@ func (c *copier) resume(ctx context.Context) error {
 	if !isServer || at.Last.Offset == 0 {
 		return errLostTrack
 	}
-	file := &journalFile{client: server}
-	if err := journal.Check(ctx, file, at.Last.Place); err != nil {
+	tail := journal.NewTail(&journalFile{client: server}, at.Last.Place)
+	if err := tail.Check(ctx); err != nil {
 		return err
 	}
 	next, err := c.load(ctx, c.store, at.Last.Addr)
@@ -83,7 +83,7 @@ func (c *copier) resume(ctx context.Context) error {
 		return err
 	}
 	c.synced, c.reached = next, next.position
-	c.capture = &capture{tail: journal.NewTail(file, at.Last.Place), chunks: recentChunks{store: c.store}, cursor: at}
+	c.capture = &capture{tail: tail, chunks: recentChunks{store: c.store}, cursor: at}
 	return nil
 }
 

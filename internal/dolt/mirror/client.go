@@ -50,8 +50,10 @@ type client struct {
 	authorization string
 
 	formatChecked bool
-	// idle has room for all streams that are ever open. Closing the connection ends them.
+	// idle has the streams that are open and not in use. Closing the connection ends them.
 	idle chan locator
+	// lastReadied is when keepLocatorReady last opened one.
+	lastReadied time.Time
 
 	dictionaries tablefile.Dictionaries[string]
 }

@@ -51,6 +51,7 @@ func (f *journalFile) find(ctx context.Context) error {
 // from before a restart, so only the refusal of a new URL counts.
 func (f *journalFile) ReadRange(ctx context.Context, start, end int64) ([]byte, int64, error) {
 	f.retireLocators()
+	f.keepLocatorReady(ctx)
 	if f.url != "" {
 		if data, size, err := f.ask(ctx, start, end); !errors.Is(err, journal.ErrReplaced) {
 			return data, size, err
@@ -60,6 +61,16 @@ func (f *journalFile) ReadRange(ctx context.Context, start, end int64) ([]byte, 
 		return nil, 0, err
 	}
 	return f.ask(ctx, start, end)
+}
+
+// AwaitSync implements journal.File. Dolt holds its store's lock from before it writes a root until it has synced it,
+// and crashes if that fails. It also syncs the journal when it starts. Looking for a chunk that no file has takes
+// that lock, and on an open stream it costs far less than asking for the root.
+func (f *journalFile) AwaitSync(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	_, err := f.locate(ctx, noChunk)
+	return err
 }
 
 func (f *journalFile) ask(ctx context.Context, start, end int64) ([]byte, int64, error) {

@@ -20,13 +20,32 @@ type locator struct {
 	opened time.Time
 }
 
-func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (reply *remotesapi.LocateReply, err error) {
-	request := &remotesapi.LocateRequest{Path: c.path, Addrs: rawAddrs(addrs)}
-	var l locator
-	var lasting context.Context
+// noChunk asks for what no source has.
+var noChunk = []chunk.Addr{{}}
+
+func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (*remotesapi.LocateReply, error) {
 	select {
-	case l = <-c.idle:
+	case l := <-c.idle:
+		return c.locateOn(ctx, l, addrs)
 	default:
+		return c.locateOn(ctx, locator{}, addrs)
+	}
+}
+
+// keepLocatorReady opens the next stream in the background before the last one is too old, so that no change waits
+// for that. Closing the client ends the attempt.
+func (c *client) keepLocatorReady(ctx context.Context) {
+	if time.Since(c.lastReadied) > locatorLifetime*3/4 {
+		c.lastReadied = time.Now()
+		go func() { _, _ = c.locateOn(context.WithoutCancel(ctx), locator{}, noChunk) }() // a later call reports a fault
+	}
+}
+
+// locateOn opens a stream if l is the zero locator.
+func (c *client) locateOn(ctx context.Context, l locator, addrs []chunk.Addr) (reply *remotesapi.LocateReply, err error) {
+	request := &remotesapi.LocateRequest{Path: c.path, Addrs: rawAddrs(addrs)}
+	var lasting context.Context
+	if l.stream == nil {
 		l.opened = time.Now()
 		lasting, l.cancel = context.WithCancel(c.authorized(context.WithoutCancel(ctx)))
 	}
@@ -51,10 +70,13 @@ func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (reply *remotes
 
 func (c *client) putBack(l locator) {
 	if time.Since(l.opened) < locatorLifetime {
-		c.idle <- l
-	} else {
-		l.cancel()
+		select {
+		case c.idle <- l:
+			return
+		default:
+		}
 	}
+	l.cancel()
 }
 
 // retireLocators ends the idle streams that are too old. No Fetch may be running.

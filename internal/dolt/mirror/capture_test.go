@@ -1,0 +1,191 @@
+package mirror_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/dolt/refname"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/repo/repotest"
+)
+
+// awaitLog demands the entries that follow the first copy, each as text such as "create topic" or "delete topic, gap".
+func (g *group) awaitLog(want ...string) {
+	g.t.Helper()
+	require.EventuallyWithT(g.t, func(c *assert.CollectT) {
+		view, err := g.Read(g.t.Context(), repo.Need{})
+		require.NoError(c, err)
+		defer view.Release()
+		var entries []string
+		for event, err := range view.Events(1) {
+			require.NoError(c, err)
+			var words []string
+			for _, change := range event.Changes {
+				if name, shown := refname.Short(change.Ref.Name); shown {
+					words = append(words, change.Kind.String()+" "+name)
+				} else if change.MarksGap() {
+					words = append(words, "gap")
+				}
+			}
+			entries = append(entries, strings.Join(words, ", "))
+		}
+		assert.Equal(c, want, entries)
+	}, 30*time.Second, 5*time.Millisecond)
+}
+
+func followFakeDolt(t *testing.T) (*fakeDolt, *voter) {
+	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
+	result, err := v.copy(d.url(), true)
+	require.NoError(t, err)
+	require.True(t, result.Exact)
+	v.await(mirror.Following, "")
+	return d, v
+}
+
+// flicker creates and deletes a branch, which leaves the root as it was.
+func (d *fakeDolt) flicker() {
+	d.set(targets{topic: d.main})
+	d.set(targets{topic: {}})
+}
+
+func (v *voter) during(d *fakeDolt, outage func()) {
+	d.cut.Store(true)
+	v.await(mirror.Failing, "")
+	outage()
+	d.cut.Store(false)
+}
+
+func TestQuickDeletesAndCreatesAllArrive(t *testing.T) {
+	d, v := followFakeDolt(t)
+	var want []string
+	for range 20 {
+		d.flicker()
+		want = append(want, "create topic", "delete topic")
+	}
+	v.awaitLog(want...)
+	require.True(t, v.Statuses()[0].Exact)
+	require.Zero(t, v.Statuses()[0].Gap)
+}
+
+func TestTheLogEqualsTheJournalThroughFaults(t *testing.T) {
+	d, first := followFakeDolt(t)
+	g, random := first.group, rand.New(rand.NewPCG(1, 2))
+	voters := []*voter{first, g.start(t.TempDir(), nil)}
+	var submits atomic.Int64
+	g.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error {
+		if submits.Add(1)%37 == 0 {
+			return repo.ErrUnavailable
+		}
+		return nil
+	}})
+	var want []string
+	live := make(map[string]bool)
+	for i := range 300 {
+		name := fmt.Sprint("b", random.IntN(4))
+		kind, target := "force", d.commit(fmt.Sprint(i))
+		if !live[name] {
+			kind = "create"
+		} else if random.IntN(2) == 0 {
+			kind, target = "delete", chunk.Addr{}
+		}
+		d.set(targets{"workingSets/heads/" + name: target})
+		d.set(targets{refname.Branch(name): target})
+		live[name], want = kind != "delete", append(want, kind+" "+name)
+		switch i % 60 {
+		case 10:
+			g.leader.Store(voters[i/60%2])
+		case 20:
+			d.starts.Add(1)
+		case 30, 40:
+			d.cut.Store(!d.cut.Load())
+		case 50:
+			g.awaitLog(want...)
+		}
+	}
+	g.awaitLog(want...)
+}
+
+func TestACollectionLeavesAGapNoLongerThanItMust(t *testing.T) {
+	d, v := followFakeDolt(t)
+	v.during(d, func() {
+		d.flicker()
+		d.set(targets{"refs/heads/kept": d.main})
+		d.collect()
+		d.flicker()
+	})
+	want := []string{"create kept, gap", "create topic", "delete topic"}
+	v.awaitLog(want...)
+
+	d.collect()
+	want = append(want, "gap")
+	v.awaitLog(want...)
+	require.Eventually(t, func() bool { return !v.Statuses()[0].Exact }, time.Minute, time.Millisecond)
+	d.flicker()
+	v.awaitLog(append(want, "gap", "create topic", "delete topic")...)
+
+	next := v.start(t.TempDir(), nil)
+	next.await(mirror.Following, "")
+	require.True(t, next.Statuses()[0].Exact)
+	require.EqualValues(t, 5, next.Statuses()[0].Gap.After)
+}
+
+func TestARestoredJournalPausesAndIsNeverReplayed(t *testing.T) {
+	d, v := followFakeDolt(t)
+	d.flicker()
+	backup := d.backup()
+	d.set(targets{mainRef: d.commit("lost")})
+	v.awaitLog("create topic", "delete topic", "move main")
+	d.edit(func(k *disk) { *k = backup })
+	v.await(mirror.Paused, "restored from an older backup")
+	v.insist(d.url(), true)
+	d.flicker()
+	v.awaitLog("create topic", "delete topic", "move main", "force main, gap", "create topic", "delete topic")
+}
+
+func TestADamagedJournalFallsBackToStates(t *testing.T) {
+	d, v := followFakeDolt(t)
+	v.during(d, func() {
+		d.edit(func(k *disk) { k.journal = append(k.journal, "no record"...) })
+		d.set(targets{topic: d.main})
+	})
+	v.awaitLog("create topic, gap")
+	v.await(mirror.Following, "")
+	require.False(t, v.Statuses()[0].Exact)
+}
+
+func TestARootThatTheLogRefusesIsPassedWithAGap(t *testing.T) {
+	d, v := followFakeDolt(t)
+	v.during(d, func() {
+		d.set(targets{"refs/heads/no good": d.main})
+		d.set(targets{"refs/heads/no good": {}, topic: d.main})
+	})
+	v.awaitLog("create topic, gap")
+}
+
+func TestTheCursorIsVoidAfterWritesOfTheClustersOwn(t *testing.T) {
+	d, v := followFakeDolt(t)
+	require.NoError(t, v.Stop(t.Context(), atlas))
+	remotetest.Point(t, v, atlas, topic, d.main)
+	v.start(t.TempDir(), map[string]string{atlas: d.url()})
+	v.awaitLog("create topic", "delete topic, gap")
+}
+
+func TestEachChangeOfASourceWithoutAJournalIsMarked(t *testing.T) {
+	s, g := newSource(t, "origin", 0), newGroup(t)
+	v := g.start(t.TempDir(), map[string]string{atlas: s.URL(atlas)})
+	v.await(mirror.Following, "")
+	s.commit(topic, "new")
+	g.awaitLog("create topic, gap")
+	require.False(t, v.Statuses()[0].Exact)
+}
