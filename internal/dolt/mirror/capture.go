@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/journal"
@@ -25,7 +26,12 @@ type capture struct {
 	chunks recentChunks
 	// cursor is the one that the database has.
 	cursor cursor
+	// last is the latest root that was taken. It is past the cursor if it changed no branch or tag.
+	last journal.Root
 }
+
+// behind reports whether the journal is known to have more than the last round took.
+func (c *copier) behind() bool { return c.capture != nil && c.capture.tail.More() }
 
 // replay takes the next roots of the journal.
 func (c *copier) replay(ctx context.Context) (round Round, _ error) {
@@ -37,6 +43,9 @@ func (c *copier) replay(ctx context.Context) (round Round, _ error) {
 	roots, err := c.capture.tail.Next(ctx, c.capture.chunks.keep)
 	if err != nil {
 		return round, err
+	}
+	if len(roots) == 0 && len(c.synced.withheld) > 0 {
+		roots = []journal.Root{c.capture.last} // an operator may have made way for what was withheld
 	}
 	for _, root := range roots {
 		changed, err := c.step(ctx, root)
@@ -83,7 +92,7 @@ func (c *copier) resume(ctx context.Context) error {
 		return err
 	}
 	c.synced, c.reached = next, next.position
-	c.capture = &capture{tail: tail, chunks: recentChunks{store: c.store}, cursor: at}
+	c.capture = &capture{tail: tail, chunks: recentChunks{store: c.store}, cursor: at, last: at.Last}
 	return nil
 }
 
@@ -107,12 +116,20 @@ func (c *copier) step(ctx context.Context, root journal.Root) (Round, error) {
 	if err != nil {
 		return Round{}, err
 	}
-	if len(write.Moves) > 0 {
+	gap := c.gap
+	if !slices.Equal(next.withheld, c.synced.withheld) {
+		gap = noteGap(view, &write, "a change that the log would refuse was withheld")
+	}
+	if len(write.Moves) > 0 || len(write.Properties) > 0 {
 		c.capture.cursor.Last = root
 		write.Properties[property.Cursor] = asJSON(c.capture.cursor)
 	}
 	write.Source = &c.capture.chunks
-	return c.finish(ctx, view, write, next)
+	round, err := c.finish(ctx, view, write, next)
+	if err == nil {
+		c.capture.last, c.gap = root, gap
+	}
+	return round, err
 }
 
 // breaksCapture reports whether replaying fails for a reason that trying again will not mend.

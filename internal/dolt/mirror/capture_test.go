@@ -13,6 +13,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/ledger"
@@ -188,4 +189,21 @@ func TestEachChangeOfASourceWithoutAJournalIsMarked(t *testing.T) {
 	s.commit(topic, "new")
 	g.awaitLog("create topic, gap")
 	require.False(t, v.Statuses()[0].Exact)
+}
+
+func TestAWithheldChangeIsAGap(t *testing.T) {
+	d, v := followFakeDolt(t)
+	d.set(targets{topic: d.main})
+	d.set(targets{mainRef: {}})
+	d.set(targets{mainRef: d.main})
+	v.awaitLog("create topic", "gap", "gap")
+
+	d.set(targets{mainRef: {}})
+	v.await(mirror.Failing, "stays here as the default")
+	remotetest.Set(t, v, atlas, func(stage chunk.ReadWriter) targets {
+		update, err := property.DefaultBranch.Change(t.Context(), stage, property.Value{}, "topic")
+		require.NoError(t, err)
+		return targets{update.Name: update.Target}
+	})
+	v.awaitLog("create topic", "gap", "gap", "gap", "", "delete main, gap")
 }

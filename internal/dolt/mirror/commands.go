@@ -67,6 +67,11 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	if err = r.opts.Mirrors.SetMirror(running, database, once.record()); err == nil {
 		round, err = j.round(running)
 	}
+	for err == nil && j.behind() {
+		earlier := round
+		round, err = j.round(running)
+		round.Changes, round.Chunks = round.Changes+earlier.Changes, round.Chunks+earlier.Chunks
+	}
 	after := ""
 	if err == nil && request.Follow {
 		after = claim{source: source, follow: true}.record()

@@ -65,15 +65,20 @@ func (c *copier) mark(view repo.View, write *ingest.Write, was, at cursor, cause
 	if exists, err := ingest.Exists(view, c.database); err != nil || !exists {
 		return Gap{}, err
 	}
-	gap := Gap{After: view.Head().Position, Time: time.Now().UTC(), Reason: fmt.Sprintf("%.500s", cause)}
+	reason := fmt.Sprintf("%.500s", cause)
 	switch {
 	case at.Last.Offset == 0:
-		gap.Reason = "the source has no journal that can be read"
+		reason = "the source had no journal that could be read"
 	case was.Last.Offset == 0 && errors.Is(cause, errLostTrack):
-		gap.Reason = "the mirror had no place in the source's journal"
+		reason = "the mirror had no place in the source's journal"
 	}
+	return noteGap(view, write, reason), nil
+}
+
+func noteGap(view repo.View, write *ingest.Write, reason string) Gap {
+	gap := Gap{After: view.Head().Position, Time: time.Now().UTC(), Reason: reason}
 	write.Properties[property.Gap] = asJSON(gap)
-	return gap, nil
+	return gap
 }
 
 func asJSON[T cursor | Gap](value T) string {

@@ -218,7 +218,10 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		}
 		retryDelay = 0
 		j.update(func(s *Status) {
-			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position, Synced: time.Now()}
+			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position, Synced: s.Synced}
+			if !j.behind() {
+				s.Synced = time.Now()
+			}
 			s.Exact, s.Gap = round.Exact, j.gap
 			if round.Withheld != "" {
 				s.State, s.Error = Failing, round.Withheld
@@ -226,7 +229,7 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		})
 		if !round.Exact {
 			wait(ctx, polls)
-		} else if j.capture != nil && !j.capture.tail.More() {
+		} else if j.capture != nil && !j.behind() {
 			wait(ctx, journalPolls)
 		}
 	}

@@ -30,7 +30,7 @@ type Status struct {
 	Database string `json:"database"`
 	Source   string `json:"source"`
 	State    State  `json:"state"`
-	// Position and Synced are those of the last round that succeeded.
+	// Position is that of the last round that succeeded, and Synced is when one last left nothing to take.
 	Position ledger.Position `json:"position,omitempty"`
 	Synced   time.Time       `json:"synced,omitzero"`
 	// Exact says that the mirror follows the source's journal, change by change. Gap is the last time that it did not.
