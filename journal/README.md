@@ -9,7 +9,15 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [when-a-relay-forwards](when-a-relay-forwards.md): on arrival, after applying, or after the disk
 - [deltas](deltas.md): sending a chunk as an edit of the one that it replaces
 - [deltas-in-packs](deltas-in-packs.md): storing those edits as they came, without tying collection to them
+- [one-base-for-many-deltas](one-base-for-many-deltas.md): reading a long line of small edits without a long chain
 - [big-commits](big-commits.md): why an import travels ahead of its entry
+- [shipments-and-reading-through](shipments-and-reading-through.md): one stream for a commit of any size, and a log that never waits for it
+- [keeping-the-queue-short](keeping-the-queue-short.md): a window that follows delay, so that small edits pass bulk
+- [siblings-in-a-chain](siblings-in-a-chain.md): a chain of replicas against a tree
+- [streaming-before-commit](streaming-before-commit.md): built, measured and removed
+- [what-the-disk-cache-keeps](what-the-disk-cache-keeps.md): policies for a disk a twentieth of the data
+- [reading-ahead](reading-ahead.md): cold scans over a long link
+- [borrowing-an-upstream](borrowing-an-upstream.md): following another relay while one's own is dead or late
 - [first-copy](first-copy.md): the speed of a first copy, and an import beside small edits
 - [resuming-a-copy](resuming-a-copy.md): keeping what an interrupted copy has fetched
 - [restarts-holds-and-twins](restarts-holds-and-twins.md): why a start renews no hold and raises no duplicate
@@ -25,12 +33,14 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-voters-damaged-data](a-voters-damaged-data.md): recovering without destroying the last copy
 - [a-snapshot-under-writes](a-snapshot-under-writes.md): spooling the Raft log while a voter copies
 - [a-leader-that-cannot-supply](a-leader-that-cannot-supply.md): a wedge that only a starved machine showed
+- [one-queue-for-a-branch](one-queue-for-a-branch.md): many writers on one branch, through all voters
 - [seals](seals.md): telling a restored primary from a false report
 
 ## Storage
 
 - [own-store-or-pebble](own-store-or-pebble.md): why the store has its own files
 - [generational-collection](generational-collection.md): collecting without reading old data
+- [space-comes-back](space-comes-back.md): collecting by the bytes that died
 - [flushing-together](flushing-together.md): the tail of lag when nodes share a disk
 - [giving-way](giving-way.md): collections and imports beside queries and small edits
 - [memory-and-history](memory-and-history.md): a hard memory cap, the default memory, and ten times the history
@@ -40,15 +50,27 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 
 - [sql-server](sql-server.md): what is used of go-mysql-server's server, and the faults that are worked around
 - [wrong-answers-from-the-engine](wrong-answers-from-the-engine.md): what generated queries found, and where it is mended
+- [converting-by-sql-type](converting-by-sql-type.md): one set of conversions for functions, casts and assignments
+- [subqueries-as-statements](subqueries-as-statements.md): running a subquery apart from the plan around it
+- [dates-zones-and-json](dates-zones-and-json.md): what is stored, and what is shown
+- [spatial-functions](spatial-functions.md): relations and measures, on the plane and on the globe
+- [settings-that-were-ignored](settings-that-were-ignored.md): where transactions end, and variables that did nothing
+- [footprints](footprints.md): what a transaction depends on, and when it clashes
+- [auto-increment](auto-increment.md): values that no two branches or primaries share
+- [our-own-protocol-layer](our-own-protocol-layer.md): why the MySQL protocol is no longer the library's
+- [the-default-branch](the-default-branch.md): where it is kept, and who judges names
 - [direct-lookups](direct-lookups.md): key lookups without the planner
 - [cold-caches](cold-caches.md): what a query costs among 240 replicas, and five attempts to cut it
 - [short-path-for-lookups](short-path-for-lookups.md): leaving out whole steps, where small cuts had failed
 - [direct-updates](direct-updates.md): updating one row without the planner
 - [edits-before-the-tree](edits-before-the-tree.md): batching a transaction's edits, and loading files
+- [sorting-outside-memory](sorting-outside-memory.md): loads and indexes that are linear in their rows
+- [writes-that-scanned](writes-that-scanned.md): small writes that grew with the table
 - [writers-on-one-branch](writers-on-one-branch.md): taking turns instead of retrying
 - [table-speed-beside-dolt](table-speed-beside-dolt.md): loads, scans and joins, with the cases that are slower
 - [roots-for-dolt-clients](roots-for-dolt-clients.md): showing a log as the one root that Dolt expects
 - [mirroring-a-dolt-server](mirroring-a-dolt-server.md): following a Dolt server by comparing states
+- [when-a-mirror-stops](when-a-mirror-stops.md): loops, and sources that went back in time
 
 ## Measuring and checking
 
@@ -56,11 +78,14 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [missed-targets](missed-targets.md): what stands in the way of each
 - [where-the-lag-goes](where-the-lag-goes.md): the way of a change to the last replica, and what did not shorten it
 - [measuring-lag](measuring-lag.md): timing 240 replicas without slowing them
+- [benchmark-links](benchmark-links.md): slow links in the benchmark
 - [many-processes-on-one-machine](many-processes-on-one-machine.md): ports, starts and Go's runtime at a thousand nodes
 - [simulator](simulator.md): what it runs, and whether it can fail
+- [the-simulator-runs-the-real-follower](the-simulator-runs-the-real-follower.md): the production code in simulated time
 - [fault-testing](fault-testing.md): checking the promises from outside, and what that found
 - [real-machines](real-machines.md): faults, wide-area lag and 1,000 replicas on virtual machines
 - [core-review](core-review.md): faults that only reading found
 - [sql-review](sql-review.md): careless and hostile statements, and variants of input files
+- [sql-checked-from-outside](sql-checked-from-outside.md): other spellings of each mended fault
 - [newcomers-read](newcomers-read.md): faults at the edges, found by reading the tree and following the docs
 - [changed-tests](changed-tests.md): whether the tests that were changed after failing are still as strict

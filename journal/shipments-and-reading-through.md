@@ -1,0 +1,57 @@
+# Shipments, and reading through
+
+## The problem
+
+At 1252a5d a node showed an entry only when it had every chunk, and passed on no chunk until it had them all. On links with a rate, that
+one rule gave four faults:
+
+| At 1252a5d | Why |
+|---|---|
+| A commit took 4 to 5 times one link's time down four hops | Each hop copied, admitted, and only then offered |
+| Small edits were over a minute late, and reads were refused | Later entries waited behind the one that lacked chunks |
+| An update of 300 scattered rows took 1,600 kB, and one of 50 rows 18 kB | Past 1 MiB a commit left its entry, and lost its deltas |
+| 125 MB of 1.2 MB commits took 62 s to catch up on, and 1.5 s as 0.9 MB commits | Each commit was pulled alone, a round trip for each level of its trees |
+
+The first design's [copy ahead](big-commits.md) had been measured only on loopback, where none of these shows.
+
+## How the chunks move
+
+Three ways were weighed. Only the last was built, so the others have reasons and no figures.
+
+| Way | For | Against |
+|---|---|---|
+| The receiver pulls by hash, and relays pass requests up | No state at the sender. One path for everything | A round trip for each level. No deltas, since a hash does not name its base. A request for each chunk on each link |
+| The sender walks the difference of two commits, for each follower | Nothing is stored. It serves any age of commit | A relay cannot walk what it has not admitted, so no cut-through. Each follower costs a walk and the deltas' encoding |
+| **The origin encodes once, and all forward the same bytes** | Cut-through is a copy of bytes. Deltas survive. An offset means the same on every node, so a stream resumes anywhere | The stream must be kept somewhere, and somebody must prune it |
+
+Keeping the streams durably, as part of the log, would have doubled every big commit on disk and made a second thing that no hop may
+prune too early. So a **shipment is only a cache**. It lies in a file without a name, and may vanish at any moment. What it does not bring is
+loaded by hash, which is needed anyway for first copies, repairs and queries. That is why the two are not the same logic twice: correctness rests on
+loads and the store's admission alone, and shipments can only make things quicker.
+
+A short stream and a long one have the same encoding. The only threshold is whether the bytes sit in the entry's record or are referred to by it.
+
+## The log does not wait
+
+With cut-through alone, a commit that a link cannot carry in 30 s would still stop a replica. So a follower applies the entry without its chunks,
+notes the gap durably beside the log, and fills in behind. A query that meets the gap loads what it needs.
+
+The alternative was to let the store hold a chunk without its children. That would have made every `Has` a walk, and collection unsafe. The store therefore
+stays as it was: what is in it is whole. Chunks that were read through lie in a separate, disposable [cache](what-the-disk-cache-keeps.md).
+
+An empty node, a resynced one and one with `keep` are the same case with a bigger gap, and needed no path of their own.
+
+Pruning needed one addition. A node now reports the oldest position whose chunks it may still ask for, which covers its fills and its open
+transactions, and the floor treats that as it treats a lagging node.
+
+## What it gave
+
+[docs/performance.md](../docs/performance.md) has the runs. The first version met the target for the big commit at once, at 1.01 times one link's time, and missed the one for small
+edits by far, since [the queue was in the link](keeping-the-queue-short.md). Forty replicas of one relay needed [siblings](siblings-in-a-chain.md).
+
+## Wrong guesses
+
+- **A connection of its own keeps entries quick.** It does nothing once the link is the bottleneck.
+- **Big requests make a first copy quick.** They do on loopback. On a slow link a relay answers a request only as its own source does, so the tiers
+  overlapped badly: 2.04 times one link's time for an empty tree, and 1.64 once requests were sized by the link's rate.
+- **The simulator would pass the new code as it had the old.** It had run its own copy of the transfers. With [the production code](the-simulator-runs-the-real-follower.md) it found eight faults.
