@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/bench/workload"
 	"github.com/relaychain/relaychain/internal/localcluster"
 	"github.com/relaychain/relaychain/internal/mapdata"
+	"github.com/relaychain/relaychain/internal/protocol"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
@@ -76,6 +77,8 @@ func (t *trial) fromEmpty(ctx context.Context, roles ...status.Role) error {
 	if err = cmp.Or(err, wipe(ctx, nodes)); err != nil {
 		return err
 	}
+	// The goodbye of a node whose relay stopped with it is lost, and its name is then taken until it has been silent.
+	time.Sleep(protocol.Silence)
 	if err := t.timeArrival(ctx, t.unchanged().plan, nodes); err != nil {
 		return err
 	}
