@@ -143,12 +143,29 @@ func TestAStreamOfLargeChunksComesOutWithParentsFirst(t *testing.T) {
 			return err
 		}))
 		require.ElementsMatch(t, tree.Chunks, chunks)
-		known := []chunk.Addr{tree.Root}
-		for _, c := range chunks {
-			require.Contains(t, known, c.Addr)
-			children, err := format.Children(nil, c.Data)
-			require.NoError(t, err)
-			known = append(known, children...)
-		}
+		requireParentsFirst(t, tree.Root, chunks)
+	}
+}
+
+func TestARecordOfManyChunksHasThemAllWithParentsFirst(t *testing.T) {
+	graph := chunktest.NewGraph(1)
+	tree := graph.Tree(chunktest.Shape{Depth: 3, Fanout: 8, LeafSize: 40})
+	packed, fits, err := cargotest.Commit(graph, []ledger.Update{{Target: tree.Root}}, tree.Chunks).Pack(t.Context())
+	require.NoError(t, err)
+	require.True(t, fits)
+	contents, err := cargo.Unpack(t.Context(), format, graph, packed)
+	require.NoError(t, err)
+	require.Greater(t, len(tree.Chunks), 256, "enough for every packer")
+	require.ElementsMatch(t, tree.Chunks, contents.Chunks)
+	requireParentsFirst(t, tree.Root, contents.Chunks)
+}
+
+func requireParentsFirst(t *testing.T, root chunk.Addr, chunks []chunk.Chunk) {
+	known := []chunk.Addr{root}
+	for _, c := range chunks {
+		require.Contains(t, known, c.Addr)
+		children, err := format.Children(nil, c.Data)
+		require.NoError(t, err)
+		known = append(known, children...)
 	}
 }

@@ -1,8 +1,11 @@
 package cargo
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"runtime"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
@@ -22,64 +25,87 @@ const (
 	// The first tasks make parts of firstPartBytes, so that a short shipment is quick over many hops, and an upstream that
 	// begins to send to all its followers can soon stop.
 	firstPartBytes = partBytes / 4
-	// itemsPerTask is enough for a few parts of ordinary chunks.
-	itemsPerTask = 128
-	maxPackers   = 8
+	// A shipment's task is enough for a few parts of ordinary chunks. A record's is smaller, so that an update of some
+	// hundred scattered rows has all the packers.
+	itemsPerShipmentTask = 128
+	itemsPerRecordTask   = 32
+	maxPackers           = 8
 )
+
+var errTooLong = errors.New("the stream is too long for a record")
 
 // Pack returns the whole stream as the cargo of a record, or false if it is too long for one.
 func (c Commit) Pack(ctx context.Context) (cargo []byte, fits bool, err error) {
-	p := packer{Commit: c, cargo: make([]byte, 0, 2048)}
-	for it, err := range c.walk(ctx) {
-		if err == nil {
-			err = p.add(ctx, it)
+	var mu sync.Mutex
+	var length, size, bases int
+	byTask := map[int][]byte{}
+	err = c.pack(ctx, itemsPerRecordTask, func(task int, part *packer) error {
+		mu.Lock()
+		defer mu.Unlock()
+		length, size, bases = length+len(part.cargo), size+part.size, bases+part.bases
+		if length > recordBytes || size > recordSize || bases > maxBases {
+			return errTooLong
 		}
-		if err != nil || len(p.cargo) > recordBytes || p.size > recordSize {
-			return nil, false, err
-		}
+		byTask[task] = append(byTask[task], part.cargo[1:]...) // without the version
+		return nil
+	})
+	if errors.Is(err, errTooLong) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
 	}
-	return p.cargo, true, nil
+	for task := range len(byTask) {
+		cargo = append(begun(cargo), byTask[task]...)
+	}
+	return cargo, true, nil
 }
 
 // PackParts cuts the stream into cargoes, and calls emit with each from several goroutines. emit must not keep it.
 func (c Commit) PackParts(ctx context.Context, emit func(part []byte) error) error {
-	packers, ctx := errgroup.WithContext(ctx)
-	packers.SetLimit(min(runtime.GOMAXPROCS(0), maxPackers))
-	var task []item
-	var size, tasks int
-	start := func() {
-		items, limit := task, partBytes
-		if tasks++; tasks <= maxPackers {
-			limit = firstPartBytes
-		}
-		packers.Go(func() error { return c.packItems(ctx, items, limit, emit) })
-		task, size = nil, 0
-	}
-	for it, err := range c.walk(ctx) {
-		if err == nil {
-			err = ctx.Err()
-		}
-		if err != nil {
-			packers.Go(func() error { return err })
-			return packers.Wait()
-		}
-		task, size = append(task, it), size+len(it.Data)+len(it.base.Data)
-		if len(task) == itemsPerTask || size >= partSize {
-			start()
-		}
-	}
-	start()
-	return packers.Wait()
+	return c.pack(ctx, itemsPerShipmentTask, func(_ int, part *packer) error { return emit(part.cargo) })
 }
 
-func (c Commit) packItems(ctx context.Context, items []item, limit int, emit func([]byte) error) error {
-	p := packer{Commit: c, cargo: make([]byte, 0, partBytes+partBytes/2)}
-	for i, it := range items {
+// pack shares the stream out as tasks, which are numbered in its order. It does the last task itself, so a small commit
+// needs no other goroutine.
+func (c Commit) pack(ctx context.Context, itemsPerTask int, emit func(task int, part *packer) error) error {
+	packers, packing := errgroup.WithContext(ctx)
+	packers.SetLimit(min(runtime.GOMAXPROCS(0), maxPackers))
+	var next task
+	for it, err := range c.walk(packing) {
+		if err = cmp.Or(err, packing.Err()); err != nil {
+			return cmp.Or(packers.Wait(), err)
+		}
+		next.items, next.size = append(next.items, it), next.size+len(it.Data)+len(it.base.Data)
+		if len(next.items) == itemsPerTask || next.size >= partSize {
+			full := next
+			packers.Go(func() error { return c.packTask(packing, full, emit) })
+			next = task{number: full.number + 1}
+		}
+	}
+	err := c.packTask(packing, next, emit)
+	return cmp.Or(packers.Wait(), err)
+}
+
+// task is a run of items that one goroutine packs.
+type task struct {
+	number int
+	items  []item
+	// size counts the bytes that the walk has read for them.
+	size int
+}
+
+func (c Commit) packTask(ctx context.Context, t task, emit func(task int, part *packer) error) error {
+	limit := partBytes
+	if t.number < maxPackers {
+		limit = firstPartBytes
+	}
+	p := packer{Commit: c, cargo: make([]byte, 0, len(t.items)*(limit+limit/2)/itemsPerShipmentTask)}
+	for i, it := range t.items {
 		if err := p.add(ctx, it); err != nil {
 			return err
 		}
-		if len(p.cargo) >= limit || p.size >= partSize || i == len(items)-1 {
-			if err := emit(p.cargo); err != nil {
+		if len(p.cargo) >= limit || p.size >= partSize || i == len(t.items)-1 {
+			if err := emit(t.number, &p); err != nil {
 				return err
 			}
 			p = packer{Commit: c, cargo: p.cargo[:0]}
