@@ -178,6 +178,8 @@ func (g *Group) fetchForCore(from string, c consensus.Command) {
 func (g *Group) fetchNeeds(ctx context.Context, from string, c consensus.Command) (*store.Lease, error) {
 	if isWrite(c.Data) {
 		if w, err := decodeWrite(c.Data); err == nil && w.chained {
+			ctx, stop := g.untilAnotherLeads(ctx, from)
+			defer stop()
 			return g.pull(ctx, from, w.borrowed, nil)
 		}
 	}
@@ -193,6 +195,8 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command) (*s
 	if err != nil {
 		return nil, err
 	}
+	ctx, stop := g.untilAnotherLeads(ctx, from)
+	defer stop()
 	if old := w.oldTargets(); len(old) > 0 {
 		lease, err := g.pull(ctx, from, old, nil)
 		if err != nil {
@@ -204,10 +208,25 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command) (*s
 	if err != nil {
 		return nil, err
 	}
-	if err := g.transfer.Await(ctx, contents.Shipments); err != nil {
+	if err := g.transfer.AwaitFrom(ctx, g.address(from), contents.Shipments); err != nil {
 		return nil, err
 	}
 	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
+}
+
+// untilAnotherLeads ends a fetch once a voter other than its source has been elected. The source may be dead or slow, and
+// the log waits for the fetch, while the new leader has the chunks of all its entries.
+func (g *Group) untilAnotherLeads(ctx context.Context, source string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	former := g.consensusStatus().Leader
+	go func() {
+		for sleep(ctx, retryInterval) {
+			if leader := g.consensusStatus().Leader; leader != "" && leader != former && leader != source {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // pull makes what roots reach present and durable. It waits for another pull of the same commit rather than repeat it.

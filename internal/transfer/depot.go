@@ -55,6 +55,8 @@ type Shipment struct {
 	drop context.CancelFunc
 	// fillsGap says that the node is not whole without it, so that its bytes are progress.
 	fillsGap atomic.Bool
+	// ownSource, if set, has the one address that it comes from, in place of the node's sources.
+	ownSource atomic.Pointer[sources]
 
 	// The depot's lock guards the rest.
 	holds  int
@@ -166,6 +168,17 @@ func (x *Exchange) AwaitLanded(ctx context.Context, until ledger.Position) error
 // Await is AwaitLanded for some shipments, as far as they are here.
 func (x *Exchange) Await(ctx context.Context, shipments []cargo.Reference) error {
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return slices.Contains(shipments, s.Reference) })
+}
+
+// AwaitFrom is Await, and takes the rest from a node that has their entry, since their origin may be dead or slow by now.
+func (x *Exchange) AwaitFrom(ctx context.Context, address string, shipments []cargo.Reference) error {
+	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool {
+		awaited := slices.Contains(shipments, s.Reference)
+		if awaited {
+			s.redirect(address)
+		}
+		return awaited
+	})
 }
 
 func (x *Exchange) sweepRegularly() {

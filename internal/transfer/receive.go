@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,30 +44,48 @@ func (x *Exchange) fetchShipment(notice cargo.Notice, from string) *Shipment {
 	}
 	s, isNew := x.open(notice)
 	if isNew {
-		x.spawn(func() { s.spool.end(s.download(from)) })
+		if from != "" {
+			s.redirect(from)
+		}
+		x.spawn(func() { s.spool.end(s.download()) })
 	}
 	return s
 }
 
+// redirect has the rest of the shipment taken from one address. The caller holds the depot's lock.
+func (s *Shipment) redirect(address string) {
+	old := s.ownSource.Load()
+	if old != nil && old.addresses[0] == address {
+		return
+	}
+	s.ownSource.Store(&sources{[]string{address}, make(chan struct{})})
+	if old != nil {
+		close(old.replaced)
+	}
+}
+
 // download returns when the spool has ended, or with the reason to end it. It asks only the best source: two relays that
 // are each other's spare would otherwise wait for each other's copy for ever, once the origin's is gone.
-func (s *Shipment) download(only string) error {
+func (s *Shipment) download() error {
 	for progressAt := time.Now(); ; {
-		sources, before := s.x.sources.Load(), s.spool.extent().size
+		own, before := s.ownSource.Load(), s.spool.extent().size
+		sources := cmp.Or(own, s.x.sources.Load())
 		err := errOutage
-		if only != "" {
-			err = s.downloadFrom(s.x.session(only, bulkService), nil)
-		} else if len(sources.addresses) > 0 {
+		if len(sources.addresses) > 0 {
 			err = s.downloadFrom(s.x.session(sources.addresses[0], bulkService), sources.replaced)
 		}
 		if err == nil || s.life.Err() != nil {
 			return err
 		}
+		if own != s.ownSource.Load() {
+			progressAt = time.Now()
+			continue
+		}
 		if s.spool.extent().size > before {
 			progressAt = time.Now()
 		}
 		// Until its entry has come, a source that lacks the shipment may only be a moment behind, or be replaced by a better one.
-		if errors.Is(err, errGone) && (only != "" || s.landedPosition() != 0) || time.Since(progressAt) >= stallPatience {
+		if errors.Is(err, errGone) && (own != nil || s.landedPosition() != 0) || time.Since(progressAt) >= stallPatience {
 			return err
 		}
 		if !errors.Is(err, errRerouted) && !pause(s.life, retryInterval) {
