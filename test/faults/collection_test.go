@@ -127,15 +127,24 @@ func TestASlowFirstCopyOutlastsCollection(t *testing.T) {
 	r.await("the copy has ended", func(context.Context) error {
 		return unless(r.status(fresh).Whole >= ledger.Position(dropped), "not yet")
 	})
-	readThrough := r.status(fresh).RemoteChunks
+	// The churn makes branches at commits that a replica has pruned, and its readers would fetch those meanwhile.
+	r.run.Idle(true)
+	readThrough := r.awaitNoReadsThrough(fresh)
 	a.requireRows(kept, dropped, fresh)
 	require.Equal(t, readThrough, r.status(fresh).RemoteChunks, "the copy lacks rows")
+	r.run.Idle(false)
 	t.Logf("the copy took %v and %d bytes", time.Since(began).Round(time.Millisecond), line.Bytes(faultnet.Down))
 	require.ErrorContains(t, doomed.scan(r.ctx, r.sql(fresh, "")), "Error 1049")
 	stop()
 	line.Heal()
 	r.awaitPruned(dropped, r.Nodes()...)
 	r.finish()
+}
+
+// awaitNoReadsThrough waits until the calls that an idle run had begun have ended, and returns the chunks that queries fetched.
+func (r *rig) awaitNoReadsThrough(n *localcluster.Node) uint64 {
+	r.await("the clients are quiet", func(context.Context) error { return unless(r.run.Quiet(), "not yet") })
+	return r.status(n).RemoteChunks
 }
 
 func TestLongQueriesOutlastTheirBranch(t *testing.T) {

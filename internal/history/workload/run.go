@@ -144,6 +144,11 @@ func (r *Run) Watch(names ...string) { r.watched.Store(&names) }
 // Idle holds back new reads and writes, or lets them go on. The feed consumers stay.
 func (r *Run) Idle(idle bool) { r.idle.Store(idle) }
 
+// Quiet reports whether no offered read or write is under way.
+func (r *Run) Quiet() bool {
+	return !slices.ContainsFunc(*r.nodes.Load(), func(n *node) bool { return len(n.reading)+len(n.writing) > 0 })
+}
+
 // Fault notes what was done to a node.
 func (r *Run) Fault(node string, fault history.Fault) {
 	r.recorder.Add(history.Event{Node: node, Call: r.recorder.Now(), Fault: &fault})
