@@ -98,3 +98,22 @@ These were judged by reading each change against the test before it.
 
 The new simulator changed three tests of its own, which another reader should judge. A seed must give the same faults, and no longer the same
 run. CI has 32 seeds, not 100, and 100 replicas, not 1,000. [The reasons](the-simulator-runs-the-real-follower.md) are time and goroutines.
+
+## Space, the new simulator and the first snapshot (`c39070a`, `ca344ec`, `04fe2c9`, `a429c02`, `3a6d8b9`)
+
+These were judged by reading each change, and by running what it had taken out.
+
+| Change | Verdict |
+|---|---|
+| `LongQueriesOutlastTheirBranch` waits until the nodes are whole | Sound: it tests what it did before, a reader whose log is pruned under it. But no test of real processes had the other reader, which holds the floor. `LongTransactionsThatReadThroughOutlastTheirBranch` now does |
+| A pack is rewritten at a quarter of garbage, not a half | As strict. It follows the new rule, and still has a case on each side of it |
+| The second edit of a chunk may be a delta | As strict. It now bounds the size, and a delta on a delta still fails the test, since the store reads that as damage |
+| `requireShows` skips refs that the store says it lacks | **Weaker.** Every test took the store's word, so one that wrongly claimed a gap would pass. Only the crash model's seeds with gaps do now |
+| The simulator has 32 seeds in CI, not 100 | **Weaker.** The other 68 passed, in under 3 minutes of CPU, which CI can afford. It has 100 again |
+| The simulator has 100 replicas in CI, not 1,000 | **Weaker, and left so.** Each is now a real follower. 1,000 are run only with `-long`, which this reading did not repeat |
+| The planted "apply a duplicate" must be caught by a scripted case, not by random seeds | Sound. The case repeats every entry, and caught the bug when run. That the random seeds catch it is no longer shown |
+| An empty node does not wait for its preferred upstream | Follows the new rule, with as many cases. The wait kept relays that start together from giving all followers to the first, and no test shows how that goes now |
+
+`ASlowFirstCopyOutlastsCollection` failed once, on a read through after the copy had ended. It counted the reads of the whole node, and the churn's
+readers make some on any replica: one that had been whole from the start made 4 in 18 s. The churn makes branches at old commits, which a replica
+has pruned. The test now idles the churn while it counts, and demands zero as before. That change has not been judged by anyone else.

@@ -19,7 +19,7 @@ const enoughSeeds = 32
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", enoughSeeds, "how many seeds to run")
+	seeds     = flag.Uint64("seeds", 100, "how many seeds to run")
 	long      = flag.Bool("long", false, "simulate four days, and 1,000 replicas for ten minutes")
 )
 

@@ -123,7 +123,7 @@ func (f *freight) commit(
 	f.mu.Lock()
 	f.sent[stamp] = goods
 	f.mu.Unlock()
-	outcome, at, _ := f.run.pickVoter(random).send(ctx, freightTimeout, write)
+	outcome, at, err := f.run.pickVoter(random).send(ctx, freightTimeout, write)
 	f.mu.Lock()
 	switch outcome {
 	case history.OK:
@@ -138,7 +138,7 @@ func (f *freight) commit(
 	}
 	f.mu.Unlock()
 	if outcome != history.OK {
-		name = fmt.Sprint(outcome, " commit")
+		name = fmt.Sprintf("commit with error %d", errorCode(err))
 	}
 	var reading sync.WaitGroup
 	for range freightReaders {
