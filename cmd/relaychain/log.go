@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -21,13 +22,16 @@ type logCmd struct {
 	Last     *ledger.Position `placeholder:"N" xor:"start" help:"Start N positions before the head."`
 	Epoch    *uint64          `placeholder:"N" help:"The epoch that status showed when --after was read. Fail if a promotion has undone that position."`
 	Database string           `help:"Show only this database."`
-	Ref      string           `help:"Show only this branch, or refs/tags/NAME."`
+	Ref      []string         `sep:"none" help:"Show only this branch, or refs/tags/NAME. May be repeated."`
+	Rows     bool             `help:"Show the rows that each move of a branch inserted, updated and deleted."`
+	Table    []string         `sep:"none" help:"With --rows, show only this table's. May be repeated."`
+	Resume   string           `placeholder:"TOKEN" help:"With --rows and --after, go on inside an entry, from the resume of its last part."`
 	Follow   bool             `short:"f" help:"Wait for more changes, through restarts of the node."`
 	output
 }
 
 func (*logCmd) Help() string {
-	return `Positions are the same on every node, so you can resume anywhere with --after. A position that was pruned is an error. With --json each entry is one line.
+	return `Positions are the same on every node, so you can resume anywhere with --after. A position that was pruned is an error. With --json each entry is one line, or several if it has many rows.
 
 Example:
 
@@ -39,12 +43,23 @@ func (c *logCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	query := httpapi.LogQuery{Epoch: c.Epoch, Database: c.Database, Ref: c.Ref}
+	if !c.Rows && len(c.Table) > 0 {
+		return errors.New("--table needs --rows")
+	} else if c.Resume != "" && (!c.Rows || c.After == nil) {
+		return errors.New("--resume needs --rows and --after")
+	}
+	query := httpapi.LogQuery{
+		Epoch: c.Epoch, Database: c.Database, Refs: c.Ref, Rows: c.Rows, Tables: c.Table, Resume: c.Resume,
+	}
 	if query.After, err = c.start(ctx, client); err != nil {
 		return err
 	}
+	write := console.Event
+	if c.Rows {
+		write = console.EventWithRows
+	}
 	show := func(event httpapi.Event) error {
-		return report(c.output, event, func(w io.Writer) { console.Event(w, event) })
+		return report(c.output, event, func(w io.Writer) { write(w, event) })
 	}
 	if !c.Follow {
 		return client.ReadLog(ctx, query, show)
@@ -63,7 +78,7 @@ func (c *logCmd) start(ctx context.Context, client *httpapi.Client) (ledger.Posi
 	if c.After != nil {
 		return *c.After, nil
 	}
-	extent, err := client.Log(ctx, httpapi.LogQuery{After: math.MaxUint64})
+	extent, err := client.Log(ctx, httpapi.LogQuery{After: math.MaxUint64, Rows: c.Rows})
 	if c.Last == nil {
 		return extent.Oldest, err
 	}

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/ledger"
 	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/rowfeed"
 )
 
 const (
@@ -48,16 +50,24 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 }
 
 func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
-	q = LogQuery{Database: values.Get("database"), Ref: values.Get("ref"), Limit: defaultLimit}
-	if q.Ref != "" && !strings.HasPrefix(q.Ref, "refs/") {
-		q.Ref = "refs/heads/" + q.Ref
+	q = LogQuery{Database: values.Get("database"), Resume: values.Get("resume"), Limit: defaultLimit}
+	isEmpty := func(name string) bool { return name == "" }
+	q.Refs, q.Tables = slices.DeleteFunc(values["ref"], isEmpty), slices.DeleteFunc(values["table"], isEmpty)
+	for i, ref := range q.Refs {
+		if !strings.HasPrefix(ref, "refs/") {
+			q.Refs[i] = "refs/heads/" + ref
+		}
 	}
 	for key := range values {
 		text := values.Get(key)
 		number, err := strconv.ParseUint(text, 10, 64)
 		switch key {
-		case "database", "ref":
+		case "database", "ref", "table", "resume":
 			continue
+		case "rows":
+			if q.Rows, err = strconv.ParseBool(text); err != nil {
+				return q, false, refusal(http.StatusBadRequest, "rows: %q is neither true nor false", text)
+			}
 		case "after":
 			q.After = ledger.Position(number)
 		case "epoch":
@@ -71,17 +81,24 @@ func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
 				return q, false, refusal(http.StatusBadRequest, "wait: %q is not a duration from 0s to %s", text, maxWait)
 			}
 		default:
-			return q, false, refusal(http.StatusBadRequest, "%q is not a parameter; there are after, epoch, database, ref, limit and wait", key)
+			return q, false, refusal(http.StatusBadRequest,
+				"%q is not a parameter; there are after, epoch, database, ref, limit, wait, rows, table and resume", key)
 		}
 		if err != nil {
 			return q, false, refusal(http.StatusBadRequest, "%s: %q is not a whole number", key, text)
 		}
 	}
+	switch {
+	case !q.Rows && (len(q.Tables) > 0 || q.Resume != ""):
+		return q, false, refusal(http.StatusBadRequest, "table and resume need rows=true")
+	case q.Resume != "" && !values.Has("after"):
+		return q, false, refusal(http.StatusBadRequest, "resume needs after")
+	}
 	return q, !values.Has("after"), nil
 }
 
 func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (LogPage, error) {
-	view, err := s.opts.Node.Read(ctx, repo.Need{})
+	view, err := s.opts.Node.Read(ctx, repo.Need{History: q.Rows, HistoryAfter: q.After})
 	if err != nil {
 		return LogPage{}, refusal(http.StatusServiceUnavailable, "%v", err)
 	}
@@ -90,11 +107,19 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 	page := LogPage{
 		Events: []Event{}, Next: q.After, Epoch: head.Epoch.Number, Position: head.Position, Oldest: view.OldestEvent(), Unproven: view.Unproven(),
 	}
+	page.Resume = q.Resume
 	if fromOldest {
 		page.Next = page.Oldest
 	}
 	if err := checkEpoch(q, head.Epoch); err != nil || page.Next >= head.Position {
 		return page, err
+	}
+	var rows *rowfeed.Page
+	if q.Rows {
+		if rows, err = s.rows.NewPage(ctx, view, q.Tables); err != nil {
+			return page, err
+		}
+		defer rows.Close()
 	}
 	scanned := 0
 	for event, err := range view.Events(page.Next) {
@@ -103,11 +128,21 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 		} else if err != nil {
 			return page, err
 		}
-		if shown, ok := q.show(event); ok {
+		shown, selected := q.show(event)
+		if q.Rows {
+			if err := addRows(rows, &shown, page.Resume); err != nil {
+				return page, err
+			}
+		}
+		if selected {
 			page.Events = append(page.Events, shown)
 		}
+		if page.Resume = shown.Resume; page.Resume != "" {
+			break
+		}
 		page.Next = event.Position
-		if scanned += len(event.Changes); scanned >= maxScanned || len(page.Events) >= q.Limit {
+		scanned += len(event.Changes)
+		if scanned >= maxScanned || len(page.Events) >= q.Limit || q.Rows && rows.Full() {
 			break
 		}
 	}
@@ -139,9 +174,12 @@ func (q LogQuery) show(event ledger.Event) (Event, bool) {
 		if c.MarksGap() {
 			shown.Gaps = append(shown.Gaps, c.Ref.Database)
 		}
-		if !c.Ref.IsProperty() && (q.Ref == "" || q.Ref == c.Ref.Name) {
-			shown.Changes = append(shown.Changes, Change{c.Ref.Database, c.Ref.Name, c.Incarnation, c.Kind.String(), c.Old, c.New})
+		if !c.Ref.IsProperty() && (len(q.Refs) == 0 || slices.Contains(q.Refs, c.Ref.Name)) {
+			shown.Changes = append(shown.Changes, Change{
+				Database: c.Ref.Database, Ref: c.Ref.Name, Incarnation: c.Incarnation, Kind: c.Kind.String(),
+				Old: c.Old, New: c.New,
+			})
 		}
 	}
-	return shown, len(shown.Changes) > 0 || len(shown.Gaps) > 0 || event.Resync || q.Database == "" && q.Ref == ""
+	return shown, len(shown.Changes) > 0 || len(shown.Gaps) > 0 || event.Resync || q.Database == "" && len(q.Refs) == 0
 }

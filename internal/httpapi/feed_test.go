@@ -47,7 +47,7 @@ func TestPagesJoinUp(t *testing.T) {
 		return seen
 	}
 	assert.Equal(t, []string{"3 create refs/heads/c", "4 create refs/heads/d", "5 create refs/heads/e"}, read(httpapi.LogQuery{After: 2, Limit: 2}))
-	assert.Equal(t, []string{"2 create refs/heads/b"}, read(httpapi.LogQuery{Database: "atlas", Ref: "b", Limit: 1}))
+	assert.Equal(t, []string{"2 create refs/heads/b"}, read(httpapi.LogQuery{Database: "atlas", Refs: []string{"b"}, Limit: 1}))
 	assert.Empty(t, read(httpapi.LogQuery{Database: "other"}))
 	assert.Empty(t, read(httpapi.LogQuery{After: 99}))
 	assert.Zero(t, f.Open(), "views left open")
@@ -86,7 +86,7 @@ func TestALongPollEndsWithAChangeOfItsBranch(t *testing.T) {
 			f.create(branch)
 		}
 	}()
-	page, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{Ref: "mine", Wait: time.Minute})
+	page, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{Refs: []string{"mine"}, Wait: time.Minute})
 	require.NoError(t, err)
 	require.Len(t, page.Events, 1)
 	assert.EqualValues(t, 2, page.Next)
@@ -137,7 +137,7 @@ func TestAGapIsShownWhicheverRefIsSelected(t *testing.T) {
 	gap := ledger.Update{Name: ledger.GapRef, Target: chunktest.New([]byte("a")).Addr}
 	_, err := f.Submit(t.Context(), &ledger.Proposal{Database: "atlas", Updates: []ledger.Update{gap}}, nil)
 	require.NoError(t, err)
-	page, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{Ref: "b"})
+	page, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{Refs: []string{"b"}})
 	require.NoError(t, err)
 	require.Len(t, page.Events, 1)
 	assert.Equal(t, []string{"atlas"}, page.Events[0].Gaps)

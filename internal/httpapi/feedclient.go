@@ -14,7 +14,10 @@ import (
 // Log returns one page of the change feed.
 func (c *Client) Log(ctx context.Context, q LogQuery) (LogPage, error) {
 	values := url.Values{
-		"after": {fmt.Sprint(q.After)}, "database": {q.Database}, "ref": {q.Ref}, "limit": {strconv.Itoa(q.Limit)}, "wait": {q.Wait.String()},
+		"after": {fmt.Sprint(q.After)}, "database": {q.Database}, "ref": q.Refs, "limit": {strconv.Itoa(q.Limit)}, "wait": {q.Wait.String()},
+	}
+	if q.Rows {
+		values["rows"], values["table"], values["resume"] = []string{"true"}, q.Tables, []string{q.Resume}
 	}
 	if q.Epoch != nil {
 		values.Set("epoch", fmt.Sprint(*q.Epoch))
@@ -45,7 +48,7 @@ func (q *LogQuery) consume(page LogPage, handle func(Event) error) error {
 		}
 	}
 	if page.Next <= page.Position { // a node that is still behind us says nothing of our epoch
-		q.After, q.Epoch = page.Next, &page.Epoch
+		q.After, q.Epoch, q.Resume = page.Next, &page.Epoch, page.Resume
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/access"
 	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/rowfeed"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
@@ -53,6 +54,7 @@ type Options struct {
 type Server struct {
 	opts Options
 	mux  *http.ServeMux
+	rows *rowfeed.Feed
 	// routes is mux, behind whatever Divert has put in front.
 	routes http.Handler
 	http   *http.Server
@@ -63,7 +65,7 @@ type Server struct {
 
 // NewServer returns a server of the status, the change feed, the dashboard and the profiler.
 func NewServer(opts Options) *Server {
-	s := &Server{opts: opts, mux: http.NewServeMux()}
+	s := &Server{opts: opts, mux: http.NewServeMux(), rows: rowfeed.New()}
 	s.routes = s.mux
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.http = &http.Server{

@@ -6,6 +6,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/rowfeed"
 	"github.com/relaychain/relaychain/internal/status"
 )
 
@@ -34,8 +35,14 @@ type LogQuery struct {
 	After ledger.Position
 	// Epoch, if set, is that of the page that gave After. A position that a promotion has cut off is then refused.
 	Epoch *uint64
-	// Database and Ref, if set, leave out other changes. A Ref without "refs/" is a branch.
-	Database, Ref string
+	// Database and Refs, if set, leave out other changes. A ref without "refs/" is a branch.
+	Database string
+	Refs     []string
+	// Rows asks for the rows that each move of a branch changed: in Tables, if any are named.
+	Rows   bool
+	Tables []string
+	// Resume is that of the last page. It goes on inside the event that follows After.
+	Resume string
 	// Limit bounds the events; zero is the server's default.
 	Limit int
 	// Wait is how long to wait for a change, if there is none yet.
@@ -48,6 +55,8 @@ type LogPage struct {
 	// Next is the position to ask after next time.
 	Next  ledger.Position `json:"next"`
 	Epoch uint64          `json:"epoch"`
+	// Resume is to be sent with Next. It is set if the event after Next has rows that no page has given yet.
+	Resume string `json:"resume,omitempty"`
 	// Position is the node's head, and Oldest the lowest position that it can continue from.
 	Position ledger.Position `json:"position"`
 	Oldest   ledger.Position `json:"oldest"`
@@ -64,6 +73,8 @@ type Event struct {
 	Gaps    []string  `json:"gaps,omitempty"`
 	Time    time.Time `json:"time"`
 	Changes []Change  `json:"changes"`
+	// Resume is set if this is only a part of the event. A query with it and with After gives the rest.
+	Resume string `json:"resume,omitempty"`
 }
 
 // Change is ledger.Change as JSON. Kind is create, move, force or delete.
@@ -74,6 +85,8 @@ type Change struct {
 	Kind        string          `json:"kind"`
 	Old         chunk.Addr      `json:"old_hash,omitzero"`
 	New         chunk.Addr      `json:"new_hash,omitzero"`
+	// Tables is set only if the query asks for rows.
+	Tables []rowfeed.Table `json:"tables,omitempty"`
 }
 
 // Progress tells how far long work has come.

@@ -26,6 +26,9 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 	if errors.Is(err, repo.ErrStale) && need.MaxOutdated > 0 && f.provenWithin(need.MaxOutdated) {
 		return repo.Outdate(f.view(), err), nil
 	}
+	if err == nil && need.History {
+		return f.withHistory(view, need.HistoryAfter), nil
+	}
 	return view, err
 }
 

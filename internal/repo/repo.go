@@ -42,6 +42,9 @@ type Need struct {
 	MaxStaleness time.Duration
 	// MaxOutdated, unless it is zero, accepts an Outdated view from a node that is too stale, but no staler than this.
 	MaxOutdated time.Duration
+	// History asks that the view also read the old and new targets of its Events, from HistoryAfter on.
+	History      bool
+	HistoryAfter ledger.Position
 }
 
 // View is the refs at one position. Every chunk that they reach stays readable until Release. On a follower that lacks
