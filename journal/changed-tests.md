@@ -117,3 +117,15 @@ These were judged by reading each change, and by running what it had taken out.
 `ASlowFirstCopyOutlastsCollection` failed once, on a read through after the copy had ended. It counted the reads of the whole node, and the churn's
 readers make some on any replica: one that had been whole from the start made 4 in 18 s. The churn makes branches at old commits, which a replica
 has pruned. The test now idles the churn while it counts, and demands zero as before. That change has not been judged by anyone else.
+
+## A second reading of the changes in `9388131`
+
+The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The suite runs under the engine's own `sql_mode` | Weaker, and it **hid a wrong answer**. Under our default, the suite's failures were writes of zero dates, parts of a zero date, and the text of the mode. The 22 queries on such parts were run on MySQL 9.6, and 18 differed: `DAY(0)` and its kin were NULL, where MySQL has 0. That is mended and tested. The suite still would not notice a fault of the default mode alone |
+| Five more skips | Sound. Both `ALTER`s and both `JSON_TABLE`s fail on MySQL and here, and the table keeps its columns. MySQL gives our rows for the fifth. That pattern matches two queries of the suite, not one |
+| `max_error_count` replaces `max_join_size` as a setting that must be refused | The test is as strict, but the change **hid a fault**: a guard was accepted and did nothing. `max_join_size` now has its effect, and a test |
+
+Two further skips have not been judged by anyone else: the suite's `RAND(100)` and `RAND(i)` expect Go's numbers. Package `compat` checks MySQL's.

@@ -13,6 +13,7 @@ func TestDatesAreTakenApart(t *testing.T) {
 			Want:  "NULL,NULL,6,2025",
 		},
 		{Query: "SELECT WEEK('2021-01-02', 3), YEARWEEK('2021-01-02'), TO_DAYS('0001-01-01')", Want: "53,202052,366"},
+		{Query: "SELECT DAY(0), EXTRACT(YEAR FROM FALSE), MONTH('0000-00-00')", Want: "0,0,NULL"},
 		{Query: "SELECT HOUR('100:00:00'), EXTRACT(DAY_MINUTE FROM '2025-06-02 10:11:12')", Want: "100,21011"},
 		{
 			Setup: []string{
