@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/journal"
@@ -28,10 +29,38 @@ type capture struct {
 	cursor cursor
 	// last is the latest root that was taken. It is past the cursor if it changed no branch or tag.
 	last journal.Root
+	// ahead is the part that was read while the last one was submitted, or nil.
+	ahead *journalPart
+}
+
+type journalPart struct {
+	roots  []journal.Root
+	chunks []journal.Record
+	err    error
+}
+
+func (c *capture) read(ctx context.Context) *journalPart {
+	part := new(journalPart)
+	part.roots, part.err = c.tail.Next(ctx, func(r journal.Record) { part.chunks = append(part.chunks, r) })
+	return part
+}
+
+// take returns the next roots, and keeps their chunks.
+func (c *capture) take(ctx context.Context) ([]journal.Root, error) {
+	part := c.ahead
+	if c.ahead = nil; part == nil {
+		part = c.read(ctx)
+	}
+	for _, record := range part.chunks {
+		c.chunks.keep(record)
+	}
+	return part.roots, part.err
 }
 
 // behind reports whether the journal is known to have more than the last round took.
-func (c *copier) behind() bool { return c.capture != nil && c.capture.tail.More() }
+func (c *copier) behind() bool {
+	return c.capture != nil && (c.capture.ahead != nil || c.capture.tail.More())
+}
 
 // replay takes the next roots of the journal.
 func (c *copier) replay(ctx context.Context) (round Round, _ error) {
@@ -40,9 +69,14 @@ func (c *copier) replay(ctx context.Context) (round Round, _ error) {
 			return round, err
 		}
 	}
-	roots, err := c.capture.tail.Next(ctx, c.capture.chunks.keep)
+	roots, err := c.capture.take(ctx)
 	if err != nil {
 		return round, err
+	}
+	if len(roots) > 0 {
+		var reading sync.WaitGroup
+		reading.Go(func() { c.capture.ahead = c.capture.read(ctx) })
+		defer reading.Wait()
 	}
 	if len(roots) == 0 && len(c.synced.withheld) > 0 {
 		roots = []journal.Root{c.capture.last} // an operator may have made way for what was withheld

@@ -201,9 +201,18 @@ func TestAWithheldChangeIsAGap(t *testing.T) {
 	d.set(targets{mainRef: {}})
 	v.await(mirror.Failing, "stays here as the default")
 	remotetest.Set(t, v, atlas, func(stage chunk.ReadWriter) targets {
-		update, err := property.DefaultBranch.Change(t.Context(), stage, property.Value{}, "topic")
+		update, err := property.DefaultBranch.Change(t.Context(), stage, property.Value{}, topic)
 		require.NoError(t, err)
 		return targets{update.Name: update.Target}
 	})
 	v.awaitLog("create topic", "gap", "gap", "gap", "", "delete main, gap")
+}
+
+func TestARestartBetweenListingAndReadingIsNoGap(t *testing.T) {
+	d, v := followFakeDolt(t)
+	v.during(d, func() {
+		d.flicker()
+		d.restartAfterList.Store(true)
+	})
+	v.awaitLog("create topic", "delete topic")
 }

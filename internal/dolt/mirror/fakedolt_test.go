@@ -36,6 +36,8 @@ type fakeDolt struct {
 	cut    atomic.Bool
 	// starts is in each URL, which a restart makes worthless.
 	starts atomic.Int64
+	// restartAfterList makes the next URL of the journal worthless before it is used.
+	restartAfterList atomic.Bool
 
 	mu    sync.Mutex
 	disk  disk
@@ -163,6 +165,9 @@ func (d *fakeDolt) ListTableFiles(context.Context, *remotesapi.ListRequest) (*re
 	reply := new(remotesapi.ListReply)
 	if d.backup().journal != nil {
 		reply.Files = []*remotesapi.WholeFile{{Id: journal.FileID, Url: d.fileURL(journal.FileID)}}
+	}
+	if d.restartAfterList.Swap(false) {
+		d.starts.Add(1)
 	}
 	return reply, nil
 }

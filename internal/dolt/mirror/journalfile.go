@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ import (
 
 // smallRead is the most that a poll of the journal reads, and is expected to take no time on any link.
 const smallRead = 64 << 10
+
+// maxURLTries is how many URLs of the journal one read tries.
+const maxURLTries = 3
 
 // journalFile is the journal of a Dolt server, as a journal.File.
 type journalFile struct {
@@ -48,19 +52,31 @@ func (f *journalFile) find(ctx context.Context) error {
 }
 
 // ReadRange implements journal.File. Dolt answers alike to a range past the end and to a URL that has expired or is
-// from before a restart, so only the refusal of a new URL counts.
-func (f *journalFile) ReadRange(ctx context.Context, start, end int64) ([]byte, int64, error) {
+// from before a restart. So a refusal means a shorter file only if the same URL then gives the first byte.
+func (f *journalFile) ReadRange(ctx context.Context, start, end int64) (data []byte, size int64, err error) {
 	f.retireLocators()
 	f.keepLocatorReady(ctx)
-	if f.url != "" {
-		if data, size, err := f.ask(ctx, start, end); !errors.Is(err, journal.ErrReplaced) {
+	for range maxURLTries {
+		if f.url == "" {
+			if err := f.find(ctx); err != nil {
+				return nil, 0, err
+			}
+		}
+		if data, size, err = f.ask(ctx, start, end); !isRefusal(err) {
 			return data, size, err
 		}
+		if _, _, err = f.ask(ctx, 0, 1); !isRefusal(err) {
+			return nil, 0, cmp.Or(err, journal.ErrReplaced)
+		}
+		f.url = ""
 	}
-	if err := f.find(ctx); err != nil {
-		return nil, 0, err
-	}
-	return f.ask(ctx, start, end)
+	return nil, 0, err
+}
+
+func isRefusal(err error) bool {
+	code, _ := errors.AsType[httpStatus](err)
+	return code == http.StatusBadRequest || code == http.StatusForbidden || code == http.StatusNotFound ||
+		code == http.StatusRequestedRangeNotSatisfiable
 }
 
 // AwaitSync implements journal.File. Dolt holds its store's lock from before it writes a root until it has synced it,
@@ -85,12 +101,7 @@ func (f *journalFile) ask(ctx context.Context, start, end int64) ([]byte, int64,
 		return nil, 0, err
 	}
 	data, header, err := f.read(request, uint64(end-start))
-	refusals := []httpStatus{
-		http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound, http.StatusRequestedRangeNotSatisfiable,
-	}
-	if code, refused := errors.AsType[httpStatus](err); refused && slices.Contains(refusals, code) {
-		return nil, 0, journal.ErrReplaced
-	} else if err != nil {
+	if err != nil {
 		return nil, 0, err
 	}
 	_, total, _ := strings.Cut(header.Get("Content-Range"), "/")

@@ -79,9 +79,13 @@ func (c *client) putBack(l locator) {
 	l.cancel()
 }
 
-// retireLocators ends the idle streams that are too old. No Fetch may be running.
+// retireLocators ends the idle streams that are too old.
 func (c *client) retireLocators() {
 	for range len(c.idle) {
-		c.putBack(<-c.idle)
+		select {
+		case l := <-c.idle:
+			c.putBack(l)
+		default:
+		}
 	}
 }
