@@ -32,7 +32,7 @@ type ForeignKeyEnd struct {
 	Columns []string
 }
 
-// DecodeForeignKeys reads a DFKC message. There is no encoder: a writer carries the message over by its address.
+// DecodeForeignKeys reads a DFKC message.
 func DecodeForeignKeys(data []byte) ([]ForeignKey, error) {
 	var r reader
 	keys := readList(&r, r.openAs(KindForeignKeys, data), 0, foreignKeySlots, readForeignKey)
@@ -47,4 +47,47 @@ func readForeignKey(r *reader, o object) ForeignKey {
 		OnUpdate: Action(r.uint8(o, 7)), OnDelete: Action(r.uint8(o, 8)),
 		NotValid: r.flag(o, 13), Match: r.uint8(o, 14),
 	}
+}
+
+// EncodeForeignKeys writes a DFKC message. Dolt keeps the keys in the order of their names.
+func EncodeForeignKeys(keys []ForeignKey) []byte {
+	b := newBuilder(256 * (1 + len(keys)))
+	list := b.list(len(keys), func(i int) offset { return b.foreignKey(keys[i]) })
+	b.StartObject(KindForeignKeys.slots())
+	b.set(0, list)
+	return b.finish(KindForeignKeys)
+}
+
+func (b builder) foreignKey(key ForeignKey) offset {
+	parentColumns, childColumns := b.optionalStrings(key.Parent.Columns), b.optionalStrings(key.Child.Columns)
+	parentTags, childTags := b.uint64s(key.Parent.Tags), b.uint64s(key.Child.Tags)
+	parent, parentIndex := b.CreateString(key.Parent.Table), b.CreateString(key.Parent.Index)
+	child, childIndex := b.CreateString(key.Child.Table), b.CreateString(key.Child.Index)
+	name := b.CreateString(key.Name)
+	b.StartObject(foreignKeySlots)
+	for slot, field := range []offset{name, child, childIndex, childTags, parent, parentIndex, parentTags} {
+		b.set(slot, field)
+	}
+	b.set(9, childColumns)
+	b.set(10, parentColumns)
+	b.PrependByteSlot(7, byte(key.OnUpdate), 0)
+	b.PrependByteSlot(8, byte(key.OnDelete), 0)
+	b.flag(13, key.NotValid)
+	b.PrependByteSlot(14, key.Match, 0)
+	return b.EndObject()
+}
+
+func (b builder) optionalStrings(values []string) offset {
+	if len(values) == 0 {
+		return 0
+	}
+	return b.list(len(values), func(i int) offset { return b.CreateString(values[i]) })
+}
+
+func (b builder) uint64s(values []uint64) offset {
+	b.StartVector(8, len(values), 8)
+	for i := len(values) - 1; i >= 0; i-- {
+		b.PlaceUint64(values[i])
+	}
+	return b.EndVector(len(values))
 }

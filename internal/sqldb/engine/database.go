@@ -32,7 +32,7 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 			return nil, err
 		}
 	}
-	if s.current.isShow() {
+	if s.current.isShow() || s.current.isAboutTrigger() {
 		return described{database: database{name}}, nil
 	}
 	return database{name}, nil
@@ -147,7 +147,11 @@ func (d database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table,
 	if err != nil {
 		return nil, false, err
 	}
-	return d.table(ctx, checkout, name)
+	found, exists, err := d.table(ctx, checkout, name)
+	if t, isOurs := found.(*table.Table); isOurs && sessionOf(ctx).current.changesRows() {
+		t.HideForeignKeys()
+	}
+	return found, exists, err
 }
 
 func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf any) (sql.Table, bool, error) {

@@ -30,6 +30,19 @@ func (st *statementState) isShow() bool {
 	return isShow
 }
 
+func (st *statementState) changesRows() bool {
+	switch st.meant.AST.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
+		return true
+	}
+	return false
+}
+
+func (st *statementState) isAboutTrigger() bool {
+	ddl, isDDL := st.meant.AST.(*sqlparser.DDL)
+	return isDDL && ddl.TriggerSpec != nil
+}
+
 func (st *statementState) isDrop() bool {
 	ddl, isDDL := st.meant.AST.(*sqlparser.DDL)
 	return isDDL && ddl.Action == sqlparser.DropStr
@@ -99,10 +112,14 @@ func (d described) GetStoredProcedure(ctx *sql.Context, name string) (sql.Stored
 	return sql.StoredProcedureDetails{}, false, err
 }
 
-var errPrograms = unsupported("triggers, stored procedures and events can be changed only in Dolt")
+func (d described) DropTrigger(ctx *sql.Context, name string) error {
+	return d.withRoot(ctx, func(root *table.Root) error { return root.DropTrigger(ctx, name) })
+}
+
+var errPrograms = unsupported(
+	"triggers, stored procedures and events can be defined only in Dolt; a trigger can be dropped here")
 
 func (described) CreateTrigger(*sql.Context, sql.TriggerDefinition) error { return errPrograms }
-func (described) DropTrigger(*sql.Context, string) error                  { return errPrograms }
 func (described) SaveStoredProcedure(*sql.Context, sql.StoredProcedureDetails) error {
 	return errPrograms
 }

@@ -42,7 +42,9 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 		}
 		next.maps = append(next.maps, entries)
 	}
-	t.root.set(t.name, next)
+	if err := t.root.redefine(ctx, t.name, next); err != nil {
+		return err
+	}
 	t.layout = next.layout
 	return nil
 }

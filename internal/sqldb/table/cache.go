@@ -16,10 +16,11 @@ import (
 // Cache holds decoded roots, tables and schemas by address. One serves a whole node; it is safe for concurrent use.
 // Nothing in it refers to a store, so it pins no view and no stage.
 type Cache struct {
-	nodes   *tree.Cache
-	roots   *addrcache.Cache[*rootValue]
-	tables  *addrcache.Cache[*contents]
-	layouts *addrcache.Cache[*layout.Layout]
+	nodes       *tree.Cache
+	roots       *addrcache.Cache[*rootValue]
+	tables      *addrcache.Cache[*contents]
+	layouts     *addrcache.Cache[*layout.Layout]
+	foreignKeys *addrcache.Cache[[]serial.ForeignKey]
 	// located has the address of a table, or zero, by Name.in.
 	located *addrcache.Cache[chunk.Addr]
 }
@@ -28,11 +29,12 @@ type Cache struct {
 func NewCache(maxBytes int64) *Cache {
 	const overhead, locatedBytes = 400, 80
 	return &Cache{
-		nodes:   tree.NewCache(maxBytes * 10 / 16),
-		roots:   addrcache.New(maxBytes/32, 512, func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
-		tables:  addrcache.New(maxBytes*3/16, 2<<10, func(c *contents) int { return 2*overhead + c.storedSize }),
-		layouts: addrcache.New(maxBytes/32, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
-		located: addrcache.New(maxBytes*2/16, locatedBytes, func(chunk.Addr) int { return locatedBytes }),
+		nodes:       tree.NewCache(maxBytes * 10 / 16),
+		roots:       addrcache.New(maxBytes/32, 512, func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
+		tables:      addrcache.New(maxBytes*3/16, 2<<10, func(c *contents) int { return 2*overhead + c.storedSize }),
+		layouts:     addrcache.New(maxBytes/32, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
+		foreignKeys: addrcache.New(maxBytes/128, 4<<10, func(keys []serial.ForeignKey) int { return overhead * len(keys) }),
+		located:     addrcache.New(maxBytes*2/16, locatedBytes, func(chunk.Addr) int { return locatedBytes }),
 	}
 }
 
@@ -72,6 +74,16 @@ func (c *Cache) layout(ctx context.Context, source tree.Source, addr chunk.Addr)
 			return nil, err
 		}
 		return layout.Parse(ctx, data)
+	})
+}
+
+func (c *Cache) foreignKeysAt(ctx context.Context, source tree.Source, addr chunk.Addr) ([]serial.ForeignKey, error) {
+	return c.foreignKeys.Load(addr, func() ([]serial.ForeignKey, error) {
+		data, err := source.Chunks.Get(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		return serial.DecodeForeignKeys(data)
 	})
 }
 

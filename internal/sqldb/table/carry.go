@@ -7,7 +7,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/tree"
 )
 
-// Adopt makes the tables of another root value this Root's own edits. The two may differ only in their tables.
+// Adopt makes the tables and foreign keys of another root value this Root's own edits. Nothing else may differ.
 func (r *Root) Adopt(ctx context.Context, addr chunk.Addr) error {
 	if err := r.makeWritable(); err != nil {
 		return err
@@ -15,6 +15,9 @@ func (r *Root) Adopt(ctx context.Context, addr chunk.Addr) error {
 	edited, err := r.store.Cache.root(ctx, r.storage.Source, addr)
 	if err != nil {
 		return err
+	}
+	if edited.foreignKeys != r.foreignKeys {
+		r.foreignKeys, r.dirty = edited.foreignKeys, true
 	}
 	for difference, err := range tree.Diff(ctx, r.tablesOf(r.base), r.tablesOf(edited)) {
 		if err != nil {

@@ -61,8 +61,7 @@ func (r *Root) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeyS
 	if err := r.store.Counters.Restart(ctx, name); err != nil {
 		return err
 	}
-	r.set(name, emptyContents(l))
-	return nil
+	return r.redefine(ctx, name, emptyContents(l))
 }
 
 // CreateIndexedTable implements sql.IndexedTableCreator.
@@ -100,15 +99,18 @@ func (r *Root) take(ctx *sql.Context, name string) (*contents, error) {
 
 // DropTable implements sql.TableDropper. The table's definition need not be readable.
 func (r *Root) DropTable(ctx *sql.Context, name string) error {
+	if err := r.dropTriggersOn(ctx, name); err != nil {
+		return err
+	}
 	if stored, _, err := r.find(ctx, name); isBadDefinition(err) {
 		if err := r.checkWritable(ctx, stored, nil); err != nil {
 			return err
 		}
 		r.set(stored, nil)
-		return nil
+	} else if _, err := r.take(ctx, name); err != nil {
+		return err
 	}
-	_, err := r.take(ctx, name)
-	return err
+	return r.dropForeignKeysOf(ctx, name)
 }
 
 // RenameTable implements sql.TableRenamer.
@@ -130,6 +132,8 @@ func (r *Root) RenameTable(ctx *sql.Context, oldName, newName string) error {
 		r.version = before
 		return err
 	}
-	r.set(newName, table)
-	return nil
+	if err := r.renameInForeignKeys(ctx, oldName, newName); err != nil {
+		return err
+	}
+	return r.redefine(ctx, newName, table)
 }

@@ -132,6 +132,9 @@ func (t *Table) redefineColumns(ctx *sql.Context, d *layout.Definition, schema s
 	}
 	d.Columns, d.PrimaryKey = columns, nil
 	for _, position := range schema.PkOrdinals {
+		if position < 0 {
+			return errors.New("a column of the primary key cannot be dropped; drop the key first")
+		}
 		d.PrimaryKey = append(d.PrimaryKey, columns[position].Tag)
 	}
 	return nil
@@ -170,7 +173,9 @@ func (r *rewriter) Close(ctx *sql.Context) error {
 	if err != nil {
 		return err
 	}
-	r.table.root.set(r.table.name, table)
+	if err := r.table.root.redefine(ctx, r.table.name, table); err != nil {
+		return err
+	}
 	r.table.layout = table.layout
 	return r.table.root.limitPending(ctx)
 }

@@ -2,6 +2,7 @@ package table
 
 import (
 	"errors"
+	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -14,6 +15,8 @@ type editor struct {
 	table *Table
 	// writer is nil until the first change. It is live while the Root lists it.
 	writer *writer
+	// enforcer is set with writer, if the table has a part in a foreign key and the session checks those.
+	enforcer *enforcer
 }
 
 // Inserter implements sql.InsertableTable.
@@ -43,6 +46,13 @@ func (t *Table) Truncate(ctx *sql.Context) (removed int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if child, err := t.root.referrerOf(ctx, t.name); err != nil {
+		return 0, err
+	} else if child != nil && t.hidesForeignKeys {
+		return t.deleteEachRow(ctx)
+	} else if child != nil && !isSelfReferential(*child) {
+		return 0, sql.ErrTruncateReferencedFromForeignKey.New(t.name, child.Name, child.Child.Table)
+	}
 	removed = int(table.count)
 	if table.layout.Keyless {
 		err := t.eachRow(ctx, func(row layout.Row) error {
@@ -60,7 +70,40 @@ func (t *Table) Truncate(ctx *sql.Context) (removed int, err error) {
 	return removed, nil
 }
 
-func (e *editor) open(ctx *sql.Context) error {
+// deleteEachRow runs a DELETE without a condition, which the engine takes for a TRUNCATE, on a parent table.
+func (t *Table) deleteEachRow(ctx *sql.Context) (removed int, err error) {
+	rows, err := t.Select(ctx, Query{Columns: allColumns(t.currentLayout())})
+	if err != nil {
+		return 0, err
+	}
+	defer rows.Close(ctx)
+	t.root.LockTable(t.name)
+	e := &editor{table: t}
+	for ; ; removed++ {
+		row, err := rows.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return removed, e.Close(ctx)
+		} else if err == nil {
+			err = e.Delete(ctx, row)
+		}
+		if err != nil {
+			_ = e.DiscardChanges(ctx, err)
+			return 0, err
+		}
+	}
+}
+
+func (e *editor) open(ctx *sql.Context) (err error) {
+	if e.writer != nil {
+		return nil
+	}
+	if e.enforcer, err = e.table.root.enforcerOf(ctx, e.table.name); err != nil {
+		return err
+	}
+	return e.openWriter(ctx)
+}
+
+func (e *editor) openWriter(ctx *sql.Context) error {
 	if e.writer != nil {
 		return nil
 	}
@@ -97,6 +140,9 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 	if err := e.writer.testHiddenChecks(ctx, row); err != nil {
 		return err
 	}
+	if e.enforcer != nil {
+		return e.enforcer.insert(ctx, row)
+	}
 	return e.writer.insert(ctx, row)
 }
 
@@ -107,12 +153,18 @@ func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 	if err := e.writer.testHiddenChecks(ctx, after); err != nil {
 		return err
 	}
+	if e.enforcer != nil {
+		return e.enforcer.update(ctx, before, after)
+	}
 	return e.writer.update(ctx, before, after)
 }
 
 func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
 	if err := e.open(ctx); err != nil {
 		return err
+	}
+	if e.enforcer != nil {
+		return e.enforcer.delete(ctx, row)
 	}
 	return e.writer.delete(ctx, row)
 }
@@ -123,18 +175,21 @@ func (e *editor) StatementComplete(*sql.Context) error { return nil }
 
 // DiscardChanges drops the whole statement. Under IGNORE the engine also calls it for each row that it skips, and
 // such a row has left nothing to undo.
-func (e *editor) DiscardChanges(_ *sql.Context, cause error) error {
+func (e *editor) DiscardChanges(ctx *sql.Context, cause error) error {
 	if _, skipped := errors.AsType[sql.IgnorableError](cause); skipped {
 		return nil
 	}
 	if w := e.release(); w != nil {
 		w.abandon()
 	}
-	return nil
+	return e.table.root.endCascade(func(other *editor) error { return other.DiscardChanges(ctx, cause) })
 }
 
 func (e *editor) Close(ctx *sql.Context) error {
 	e.table.root.giveBack()
+	if err := e.table.root.endCascade(func(other *editor) error { return other.Close(ctx) }); err != nil {
+		return errors.Join(err, e.DiscardChanges(ctx, err))
+	}
 	w := e.release()
 	if w == nil {
 		return nil

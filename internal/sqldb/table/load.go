@@ -35,7 +35,7 @@ func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.Inse
 	}
 	shortcut := &shortcut{}
 	var encoder *loadEncoder
-	if t, ok := destination.(*Table); ok && !insert.IsReplace {
+	if t, ok := destination.(*Table); ok && !insert.IsReplace && !t.mayNeedParents(ctx) {
 		shortcut.table = t
 		if encoder, err = t.newLoadEncoder(ctx, insert.Source); err != nil {
 			return nil, err

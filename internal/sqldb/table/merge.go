@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
 	"github.com/relaychain/relaychain/internal/dolt/tree"
 )
 
@@ -102,16 +101,10 @@ func threeWay[T comparable](base, ours, theirs T) (merged T, ok bool) {
 }
 
 func (m *merger) merge(ctx *sql.Context) error {
-	var collationOK, keysOK bool
+	var collationOK bool
 	m.root.collation, collationOK = threeWay(m.base.collation, m.ours.collation, m.theirs.collation)
-	m.root.foreignKeys, keysOK = threeWay(m.base.foreignKeys, m.ours.foreignKeys, m.theirs.foreignKeys)
 	if !collationOK {
 		return m.clash("both sides changed the database's collation")
-	} else if !keysOK {
-		return m.clash("both sides changed the foreign keys")
-	}
-	if err := m.refuseForeignKeys(ctx); err != nil {
-		return err
 	}
 	var added []string
 	for difference, err := range tree.Diff(ctx, m.root.tablesOf(m.base), m.root.tablesOf(m.theirs)) {
@@ -126,33 +119,10 @@ func (m *merger) merge(ctx *sql.Context) error {
 			return err
 		}
 	}
-	return m.refuseNamesakes(ctx, added)
-}
-
-// refuseForeignKeys stops a merge whose result could break a foreign key that each side kept.
-func (m *merger) refuseForeignKeys(ctx *sql.Context) error {
-	keys, err := m.root.loadForeignKeys(ctx, m.root.foreignKeys)
-	if err != nil || len(keys) == 0 {
+	if err := m.refuseNamesakes(ctx, added); err != nil || len(m.clashes) > 0 {
 		return err
 	}
-	var touched [2][]string
-	for i, side := range []*rootValue{m.ours, m.theirs} {
-		for difference, err := range tree.Diff(ctx, m.root.tablesOf(m.base), m.root.tablesOf(side)) {
-			if err != nil {
-				return err
-			}
-			touched[i] = append(touched[i], string(difference.Key()))
-		}
-	}
-	touches := func(side *rootValue, tables []string, key serial.ForeignKey) bool {
-		return side.foreignKeys != m.base.foreignKeys || slices.ContainsFunc(tables, func(name string) bool { return involves(key, name) })
-	}
-	for _, key := range keys {
-		if touches(m.ours, touched[0], key) && touches(m.theirs, touched[1], key) {
-			return m.clash("both sides changed the tables of foreign key %s, which cannot be checked here", key.Name)
-		}
-	}
-	return nil
+	return m.mergeForeignKeys(ctx)
 }
 
 // refuseNamesakes catches tables that the two sides added under names that differ only in case.
@@ -204,5 +174,5 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 }
 
 func sameContents(a, b *contents) bool {
-	return a == b || a != nil && b != nil && a.addr == b.addr
+	return a == b || a != nil && b != nil && a.addr == b.addr && !a.addr.IsZero()
 }

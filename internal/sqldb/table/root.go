@@ -47,7 +47,9 @@ type Root struct {
 	storage edits.Storage
 	version
 	// writers have the edits of the statement under way. All of its editors for one table share one.
-	writers    map[string]*writer
+	writers map[string]*writer
+	// cascade is nil until the statement under way changes a table that has a part in a foreign key.
+	cascade    *cascade
 	drawn      drawn
 	protection protection
 }
@@ -226,7 +228,7 @@ func (r *Root) Rollback(to Savepoint) {
 		w.abandon()
 	}
 	r.giveBack()
-	r.writers, r.version = nil, to.version
+	r.writers, r.cascade, r.version = nil, nil, to.version
 }
 
 // Flush writes all changes and returns the root value's address. The Root stays usable.

@@ -26,6 +26,8 @@ type Table struct {
 	backwards bool
 	// unread are the columns that read as NULL: see leaveBlobsUnread.
 	unread []int
+	// hidesForeignKeys keeps them from the planner: see HideForeignKeys.
+	hidesForeignKeys bool
 
 	schema   sql.Schema
 	schemaOf *layout.Layout
