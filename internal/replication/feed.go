@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"github.com/relaychain/relaychain/internal/stamp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -73,6 +75,7 @@ func admit(route protocol.Route, caller peer.Identity) error {
 	return nil
 }
 
+var xfirst = stamp.On("X_FIRST")
 // feeder serves one link.
 type feeder struct {
 	conn   *peer.Conn
@@ -172,6 +175,7 @@ func (f *feeder) send(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
+if xfirst && f.conn.Peer.Role == status.Replica && subscribed {runtime.Gosched()}
 			offerDue = false
 		case <-spacing:
 			offerDue, spacing = true, nil
