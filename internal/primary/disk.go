@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"github.com/relaychain/relaychain/internal/stamp"
 	"cmp"
 	"context"
 	"fmt"
@@ -47,8 +46,6 @@ func (g *Group) appendRecord(ctx context.Context, record consensus.Record) error
 			return err
 		}
 	}
-	stamp.Mark('W',0)
-	defer stamp.Mark('w',0)
 	if err := g.log.Append(record); err != nil {
 		return fmt.Errorf("write the Raft log: %w", err)
 	}

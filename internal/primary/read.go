@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"github.com/relaychain/relaychain/internal/stamp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"github.com/relaychain/relaychain/internal/repo"
 )
 
-var xnobar = stamp.On("X_NOBAR")
 // readPatience is long enough for an election or two.
 const readPatience = 5 * time.Second
 
@@ -78,7 +76,6 @@ func (g *Group) expireRounds() {
 
 // Read implements repo.Node. While the voter has a majority, every read is of the latest position.
 func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-if xnobar && g.consensusStatus().Leader == g.name && need.MinPosition == 0 {return g.store.View(), nil}
 	if need.MaxStaleness > 0 && g.isCutOff() && g.meets(need, need.MaxStaleness) {
 		return g.store.View(), nil
 	}

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"github.com/relaychain/relaychain/internal/stamp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 
 // receiveRecord is the live path. It runs on the goroutine that read the record, and touches no disk but to read.
 func (f *Follower) receiveRecord(ctx context.Context, address string, record store.Record) error {
-	stamp.Mark('R', uint64(record.Entry.Position))
 	f.mu.Lock()
 	admitted := f.core.Admit(f.opts.Clock(), address, record.Entry)
 	f.mu.Unlock()

@@ -1,11 +1,9 @@
 package replication
 
 import (
-	"github.com/relaychain/relaychain/internal/stamp"
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -75,7 +73,6 @@ func admit(route protocol.Route, caller peer.Identity) error {
 	return nil
 }
 
-var xfirst = stamp.On("X_FIRST")
 // feeder serves one link.
 type feeder struct {
 	conn   *peer.Conn
@@ -175,7 +172,6 @@ func (f *feeder) send(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
-if xfirst && f.conn.Peer.Role == status.Replica && subscribed {runtime.Gosched()}
 			offerDue = false
 		case <-spacing:
 			offerDue, spacing = true, nil

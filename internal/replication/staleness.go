@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"github.com/relaychain/relaychain/internal/stamp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 
 // Read opens a view if the node can prove that it meets need.
 func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-if need.MinPosition > 0 {stamp.Mark('Q', uint64(need.MinPosition))}
 	if need.Latest || need.MinPosition > 0 && need.MinPosition > f.store.Head().Position {
 		if err := f.await(ctx, need); err != nil {
 			return nil, err

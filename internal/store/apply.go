@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/relaychain/relaychain/internal/stamp"
 	"bytes"
 	"context"
 	"fmt"
@@ -62,7 +61,6 @@ func (s *Store) Apply(ctx context.Context, b Batch) error {
 		return err
 	}
 	s.enqueue(now, p)
-	if b.Entry != nil {stamp.Mark('A', uint64(b.Entry.Position))}
 	return nil
 }
 

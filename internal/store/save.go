@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/relaychain/relaychain/internal/stamp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
 
-var xpace = stamp.On("X_PACE")
 // retryInterval is the pause after a failed flush.
 const retryInterval = 200 * time.Millisecond
 
@@ -124,8 +122,6 @@ func (s *Store) save(ctx context.Context, edit func(*catalog), needed func(*stat
 
 func (s *Store) saveCut(cut *state, edit func(*catalog)) error {
 	started := time.Now()
-	stamp.Mark('F',0)
-	defer stamp.Mark('e',0)
 	var made scratch
 	defer made.release()
 	next, err := s.write(cut, edit, &made)
@@ -189,7 +185,6 @@ func (s *Store) appendChunks(cut *state, saved *catalog, made *scratch) (stored 
 	if cut.unflushed.Len() == 0 {
 		return nil, nil
 	}
-	last := time.Now()
 	t, records := &s.tail, s.newRecordWriter(cut)
 	stored = make([]index.Entry, 0, cut.unflushed.Len())
 	for _, p := range cut.waiting {
@@ -197,14 +192,12 @@ func (s *Store) appendChunks(cut *state, saved *catalog, made *scratch) (stored 
 			if t.pack, err = s.packWithRoom(t.pack, func(f *files.File) { made.add(f); saved.addPack(packFile{File: f}) }); err != nil {
 				return nil, err
 			}
-			if xpace && time.Since(last) > 100*time.Microsecond {time.Sleep(500*time.Microsecond); last = time.Now()}
 			stored = append(stored, records.append(t, c))
 		}
 	}
 	if cap(t.packed) > s.limits.flushBytes {
 		t.packed = nil
 	}
-	stamp.Mark('f',0)
 	return stored, t.pack.Sync()
 }
 

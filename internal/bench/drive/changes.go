@@ -1,7 +1,6 @@
 package drive
 
 import (
-	"github.com/relaychain/relaychain/internal/stamp"
 	"cmp"
 	"context"
 	"fmt"
@@ -30,9 +29,6 @@ func (r *Run) write(ctx context.Context) error {
 			return err
 		}
 		p.confirmedAt = r.now()
-		stamp.At('D',p.position,r.start.Add(change.At),int64(change.Kind[2]))
-stamp.At('S',p.position,r.start.Add(p.sentAt),0)
-stamp.Mark('C',p.position)
 		rank := r.confirmed.Add(1)
 		p.rank.Store(rank)
 		r.confirmations[rank-1].change = i
@@ -98,7 +94,6 @@ func (r *Run) watch(ctx context.Context, c *conn, index int) error {
 		latest := slices.MaxFunc(batch, func(a, b confirmation) int {
 			return cmp.Compare(r.changes[a.change].position, r.changes[b.change].position)
 		})
-stamp.At('P',r.changes[latest.change].position,time.Now(),int64(index))
 		change, shown := &r.plan.Changes[latest.change], &window{r, int32(next)}
 		if err := persist(ctx, func() error { return r.prove(ctx, c, &checker, change, shown) }); err != nil {
 			return fmt.Errorf("%s never reached %s: %w", change.Statement, c.server.Name, err)
@@ -109,7 +104,6 @@ stamp.At('P',r.changes[latest.change].position,time.Now(),int64(index))
 		for _, proved := range batch {
 			replica.tally.record(replicaLag, now-r.plan.Changes[proved.change].At)
 			p := &r.changes[proved.change]
-stamp.At('L',p.position,time.Now(),int64(index))
 			p.mu.Lock()
 			p.provenAt = max(p.provenAt, now)
 			p.mu.Unlock()
