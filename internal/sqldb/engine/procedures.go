@@ -35,6 +35,7 @@ func findProcedure(name string) (procedure, bool) {
 	number := func(name string) *sql.Column { return &sql.Column{Name: name, Type: types.Int64} }
 	text := func(name string) *sql.Column { return &sql.Column{Name: name, Type: types.LongText, Nullable: true} }
 	status := sql.Schema{number("status")}
+	picked := sql.Schema{text("hash"), number("data_conflicts"), number("schema_conflicts"), number("constraint_violations")}
 	switch strings.ToLower(name) {
 	case "dolt_add":
 		return procedure{status, func(*call) (sql.Row, error) { return succeeded(nil) }}, true
@@ -42,12 +43,18 @@ func findProcedure(name string) (procedure, bool) {
 		return procedure{status, (*call).branch}, true
 	case "dolt_checkout":
 		return procedure{sql.Schema{number("status"), text("message")}, (*call).checkout}, true
+	case "dolt_cherry_pick":
+		return procedure{picked, (*call).cherryPick}, true
+	case "dolt_conflicts_resolve":
+		return procedure{status, (*call).resolveConflicts}, true
 	case "dolt_commit":
 		return procedure{sql.Schema{text("hash")}, (*call).commit}, true
 	case "dolt_merge":
 		return procedure{sql.Schema{text("hash"), number("fast_forward"), number("conflicts"), text("message")}, (*call).merge}, true
 	case "dolt_reset":
 		return procedure{status, (*call).reset}, true
+	case "dolt_revert":
+		return procedure{picked, (*call).revert}, true
 	case "dolt_tag":
 		return procedure{status, (*call).tag}, true
 	case "relaychain_default_branch":
@@ -328,30 +335,6 @@ func (c *call) reset() (sql.Row, error) {
 		return nil, err
 	}
 	return succeeded(tx.Reset(c.ctx, c.at, c.revision(0)))
-}
-
-func (c *call) merge() (sql.Row, error) {
-	meta, noFastForward, onlyFastForward := c.signing(), c.Bool("no-ff", false, ""), c.Bool("ff-only", false, "")
-	names, err := c.parse(1, 1, "revision, ['--no-ff'|'--ff-only'], ['-m', message], ['--author', 'Name <email>']")
-	if err != nil {
-		return nil, err
-	}
-	options := vcs.MergeOptions{NoFastForward: *noFastForward, OnlyFastForward: *onlyFastForward}
-	if options.Meta, err = meta(); err != nil {
-		return nil, err
-	}
-	tx, err := c.tx()
-	if err != nil {
-		return nil, err
-	}
-	outcome, err := tx.Merge(c.ctx, c.at, names[0], options)
-	fastForward, message := int64(0), "merge successful"
-	if outcome.FastForward {
-		fastForward = 1
-	} else if !outcome.Moved {
-		message = "Everything up-to-date"
-	}
-	return sql.Row{outcome.Head.String(), fastForward, int64(0), message}, err
 }
 
 func (c *call) tag() (sql.Row, error) {

@@ -50,29 +50,42 @@ func Merge(ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chu
 func (listed RowChanges) Merge(
 	ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr,
 ) (chunk.Addr, error) {
-	root, err := Open(ctx, store, chunk.Addr{})
+	m, err := newMerger(ctx, store, base, ours, theirs)
 	if err != nil {
 		return chunk.Addr{}, err
 	}
-	if err := root.makeWritable(); err != nil {
-		return chunk.Addr{}, err
+	m.mode, m.listed = mode, listed
+	return m.run(ctx)
+}
+
+func newMerger(ctx *sql.Context, store Store, base, ours, theirs chunk.Addr) (*merger, error) {
+	root, err := Open(ctx, store, chunk.Addr{})
+	if err != nil {
+		return nil, err
 	}
-	m := &merger{root: root, mode: mode, listed: listed}
+	if err := root.makeWritable(); err != nil {
+		return nil, err
+	}
+	m := &merger{root: root}
 	var errs [3]error
 	m.base, errs[0] = store.Cache.root(ctx, root.storage.Source, base)
 	m.ours, errs[1] = store.Cache.root(ctx, root.storage.Source, ours)
 	m.theirs, errs[2] = store.Cache.root(ctx, root.storage.Source, theirs)
 	if err := errors.Join(errs[:]...); err != nil {
-		return chunk.Addr{}, err
+		return nil, err
 	}
 	root.version = version{base: m.ours, dirty: true}
+	return m, nil
+}
+
+func (m *merger) run(ctx *sql.Context) (chunk.Addr, error) {
 	if err := m.merge(ctx); err != nil {
 		return chunk.Addr{}, err
 	}
 	if len(m.clashes) > 0 {
 		return chunk.Addr{}, &ClashError{Clashes: m.clashes}
 	}
-	return root.Flush(ctx)
+	return m.root.Flush(ctx)
 }
 
 type merger struct {
@@ -82,6 +95,9 @@ type merger struct {
 	base, ours, theirs *rootValue
 	listed             RowChanges
 	clashes            []string
+	winners            Winners
+	// preview, if set, is given the rows that clash, and no rows are merged.
+	preview func(Conflict) bool
 }
 
 // clash records one. It returns an error only once there are enough.
@@ -162,7 +178,8 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		base = emptyContents(ours.layout)
 	}
 	// The side that changed the schema is the one to edit.
-	if ours.layout.Addr == base.layout.Addr && theirs.layout.Addr != base.layout.Addr {
+	swapped := ours.layout.Addr == base.layout.Addr && theirs.layout.Addr != base.layout.Addr
+	if swapped {
 		ours, theirs = theirs, ours
 	}
 	if m.mode == Replay && ours.layout.Addr != base.layout.Addr {
@@ -170,7 +187,7 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 	} else if theirs.layout.Addr != base.layout.Addr && theirs.layout.Addr != ours.layout.Addr {
 		return m.clash("table %s: both sides changed its schema", name)
 	}
-	return m.mergeRows(ctx, name, base, ours, theirs)
+	return m.mergeRows(ctx, name, base, ours, theirs, swapped)
 }
 
 func sameContents(a, b *contents) bool {

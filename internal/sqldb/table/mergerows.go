@@ -31,7 +31,7 @@ type rowClash string
 
 func (c rowClash) Error() string { return string(c) }
 
-func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *contents) error {
+func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *contents, swapped bool) error {
 	for _, side := range []*contents{ours, theirs} {
 		if reason, err := m.root.unmergeable(ctx, side); err != nil {
 			return err
@@ -45,7 +45,7 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 	if !extends(base.layout, theirs.layout) {
 		return m.clash("table %s: both sides rewrote it", name)
 	}
-	r := &rowMerger{merger: m, name: name, base: base, ours: ours, theirs: theirs}
+	r := &rowMerger{merger: m, name: name, base: base, ours: ours, theirs: theirs, swapped: swapped}
 	if err := r.editLargerChange(ctx); err != nil {
 		return err
 	}
@@ -57,6 +57,9 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 		if l.Addr != ours.layout.Addr {
 			r.coders[l] = l.NewCoder(name, &m.root.storage)
 		}
+	}
+	if m.preview != nil {
+		return r.listConflicts(ctx)
 	}
 	if err := r.apply(ctx); err != nil {
 		return err
@@ -92,7 +95,7 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	}
 	for {
 		if _, found, err := ours.Next(ctx); !found {
-			r.ours, r.theirs, r.swapped = r.theirs, r.ours, true
+			r.ours, r.theirs, r.swapped = r.theirs, r.ours, !r.swapped
 			return err
 		}
 		if _, found, err := theirs.Next(ctx); !found {
@@ -174,6 +177,9 @@ func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout
 		base := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
 		theirs := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
 		before, after, err := r.resolve(ctx, base, theirs)
+		if isConflict(err) && r.winners.of(r.name) != 0 {
+			before, after, err = r.settle(ctx, base, theirs, r.winners.of(r.name))
+		}
 		if err == nil && !sameRow(before, after) {
 			err = visit(before, after)
 		}
@@ -185,8 +191,7 @@ func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout
 }
 
 func isRowClash(err error) bool {
-	_, ok := errors.AsType[rowClash](err)
-	return ok || sql.ErrUniqueKeyViolation.Is(err) || sql.ErrCheckConstraintViolated.Is(err) ||
+	return isConflict(err) || sql.ErrUniqueKeyViolation.Is(err) || sql.ErrCheckConstraintViolated.Is(err) ||
 		sql.ErrInsertIntoNonNullableProvidedNull.Is(err) || sql.ErrPrimaryKeyViolation.Is(err)
 }
 
@@ -219,11 +224,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 			return ours, merged, err
 		}
 	}
-	key := theirs.Key
-	if key == nil {
-		key = base.Key
-	}
-	if ours, err = r.ours.maps[0].Find(ctx, &r.root.storage, r.ours.layout.Primary, key); err != nil {
+	if ours, err = r.findOurs(ctx, base, theirs); err != nil {
 		return ours, merged, err
 	}
 	replayed := theirs
@@ -253,6 +254,14 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	return ours, merged, err
 }
 
+func (r *rowMerger) findOurs(ctx *sql.Context, base, theirs layout.Row) (layout.Row, error) {
+	key := theirs.Key
+	if key == nil {
+		key = base.Key
+	}
+	return r.ours.maps[0].Find(ctx, &r.root.storage, r.ours.layout.Primary, key)
+}
+
 func (r *rowMerger) check(ctx *sql.Context, row layout.Row) error {
 	values, err := r.writer.coder.Decode(ctx, row)
 	if err != nil {
@@ -279,7 +288,13 @@ func (r *rowMerger) mergeCells(ctx *sql.Context, base, ours, theirs layout.Row) 
 		case !base.Exists():
 			return layout.Row{}, rowClash("both sides added it, with different values of " + column.Name)
 		case !weKept:
-			return layout.Row{}, rowClash("both sides changed " + column.Name)
+			document, err := r.mergeDocument(ctx, column, base, ours, theirs)
+			if err != nil {
+				return layout.Row{}, err
+			} else if document == nil {
+				return layout.Row{}, rowClash("both sides changed " + column.Name)
+			}
+			values[i] = document
 		default:
 			if values[i], err = column.Codec.Decode(ctx, &r.root.storage, theirs.At(column.Place)); err != nil {
 				return layout.Row{}, err
@@ -306,6 +321,10 @@ func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_,
 			}
 		}
 	}
+	return r.convertBoth(ctx, base, theirs)
+}
+
+func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
 	base, added, err := r.convert(ctx, r.base.layout, base, nil)
 	if err != nil {
 		return base, theirs, err

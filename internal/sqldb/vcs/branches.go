@@ -2,7 +2,6 @@ package vcs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -155,6 +154,9 @@ func (t *Tx) Reset(ctx context.Context, at Name, spec string) error {
 type MergeOptions struct {
 	commit.Meta
 	NoFastForward, OnlyFastForward bool
+	// Squash makes a commit whose only parent is ours.
+	Squash  bool
+	Winners table.Winners
 }
 
 // Merge brings a revision into the branch at. It fails with ErrMergeRefused if rows or schemas clash.
@@ -185,18 +187,23 @@ func (c *change) merge(ctx *sql.Context, ours, theirs *commit.Commit, options Me
 		return Outcome{}, err
 	case base.Addr == theirs.Addr:
 		return Outcome{Head: ours.Addr}, nil
-	case base.Addr == ours.Addr && !options.NoFastForward:
+	case base.Addr == ours.Addr && !options.NoFastForward && !options.Squash:
 		return Outcome{Head: theirs.Addr, Moved: true, FastForward: true}, nil
 	case options.OnlyFastForward:
 		return Outcome{}, fmt.Errorf("%w: it is not a fast-forward", ErrMergeRefused)
 	}
-	root, err := c.mergeRoots(ctx, ours, theirs)
-	if _, clash := errors.AsType[*table.ClashError](err); clash {
-		return Outcome{}, fmt.Errorf("%w: %w", ErrMergeRefused, err)
-	} else if err != nil {
-		return Outcome{}, err
+	root, err := c.merging().mergeRoots(ctx, ours, theirs, options.Winners)
+	if err != nil {
+		return Outcome{}, refuseClash(err)
 	}
-	made, err := commit.Write(ctx, c.stage, c.repo.nodes, root, options.Meta, ours, theirs)
+	parents := []*commit.Commit{ours, theirs}
+	if options.Squash {
+		if root == ours.Root {
+			return Outcome{Head: ours.Addr}, nil
+		}
+		parents = parents[:1]
+	}
+	made, err := commit.Write(ctx, c.stage, c.repo.nodes, root, options.Meta, parents...)
 	if err != nil {
 		return Outcome{}, err
 	}
