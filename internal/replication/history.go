@@ -12,7 +12,8 @@ import (
 // historyLinger is how long a position stays pinned after its view, which carries a reader from one page to the next.
 const historyLinger = 10 * time.Second
 
-// historyView also reads the old targets of the log, which a replica does not keep. Upstreams have them above the floor.
+// historyView also reads the old targets of the log, which a replica does not keep.
+// Upstreams have them above the floor.
 type historyView struct {
 	*throughView
 	floor ledger.Position

@@ -215,3 +215,32 @@ func TestAReplicaHasNoRowsBelowTheFloor(t *testing.T) {
 	assert.Equal(t, http.StatusGone, refusal.Status)
 	assert.EqualValues(t, 5, refusal.Oldest)
 }
+
+func TestAReaderOfRowsHoldsTheFloor(t *testing.T) {
+	t.Parallel()
+	primary, replica := threeHops(t, config.Overrides{"min_history": "1s"})
+	addPlaces(t, primary, 1, 1)
+	awaitPlaces(t, "1", replica)
+	client, query := clientOf(t, replica), httpapi.LogQuery{After: 3, Rows: true}
+	_, err := client.Log(t.Context(), query)
+	require.NoError(t, err)
+
+	addPlaces(t, primary, 2, 2)
+	_, err = connect(t, primary.DSN("atlas")).Exec("CALL dolt_reset('--hard', 'HEAD~1')")
+	require.NoError(t, err)
+	eventually(t, func(c *assert.CollectT) {
+		_, err := client.Log(t.Context(), query)
+		require.NoError(c, err)
+		cluster, err := client.Status(t.Context())
+		require.NoError(c, err)
+		require.NotNil(c, cluster.Cluster)
+		require.Equal(c, "replica", cluster.Cluster.FloorHeldBy)
+		require.EqualValues(c, 5, cluster.Node.Durable)
+	})
+	for _, n := range []*localcluster.Node{primary, replica} {
+		exits(t, 0, "gc", "--node", n.HTTP, "--full")
+	}
+	text := exits(t, 0, "log", "--node", replica.HTTP, "--rows", "--after", "3")
+	assert.Contains(t, text, `insert  places  {"id":2,"name":"place 2"}`)
+	assert.Contains(t, text, `delete  places  {"id":2,"name":"place 2"}`)
+}

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -103,11 +102,13 @@ func (c *call) cherryPick() (sql.Row, error) {
 	})
 }
 
-func (c *call) pick(revisions string, most int, do func(*vcs.Tx, vcs.PickOptions) (chunk.Addr, error)) (sql.Row, error) {
+func (c *call) pick(
+	revisions string, most int, do func(*vcs.Tx, vcs.PickOptions) (chunk.Addr, error),
+) (sql.Row, error) {
 	var options vcs.PickOptions
 	meta, winners := c.signing(), c.choosing()
 	c.BoolVar(&options.AllowEmpty, "allow-empty", false, "")
-	usage := fmt.Sprintf("%s, %s, ['--allow-empty'], ['-m', message], ['--author', 'Name <email>']", revisions, winnersUsage)
+	usage := revisions + ", " + winnersUsage + ", ['--allow-empty'], ['-m', message], ['--author', 'Name <email>']"
 	_, err := c.parse(1, most, usage)
 	if err != nil {
 		return nil, err

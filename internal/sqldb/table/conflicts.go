@@ -68,9 +68,11 @@ func (r *rowMerger) bothRows(ctx *sql.Context, base, theirs layout.Row) (ours, r
 }
 
 // mergeDocument joins the changes to a JSON column. It gives nil for any other column, and if the changes clash.
-func (r *rowMerger) mergeDocument(ctx *sql.Context, column layout.Column, sides ...layout.Row) (sql.JSONWrapper, error) {
+func (r *rowMerger) mergeDocument(
+	ctx *sql.Context, column layout.Column, base, ours, theirs layout.Row,
+) (sql.JSONWrapper, error) {
 	var documents [3]jsondoc.Value
-	for i, row := range sides {
+	for i, row := range []layout.Row{base, ours, theirs} {
 		field := row.At(column.Place)
 		if len(field) == 0 || !types.IsJSON(column.Codec.Type) {
 			return nil, nil
@@ -104,8 +106,9 @@ type RowVersion struct {
 	Copies uint64
 }
 
-// Conflicts yields the rows that would clash in one table, whose name must be as stored. If the table clashes as a whole,
-// as when both sides changed its schema, the error is a *ClashError. The store takes only large values that merged.
+// Conflicts yields the rows that would clash in one table, whose name must be as stored. If the table clashes
+// as a whole, as when both sides changed its schema, the error is a *ClashError.
+// The store takes only large values that merged.
 func Conflicts(ctx *sql.Context, store Store, base, ours, theirs chunk.Addr, name string) iter.Seq2[Conflict, error] {
 	return func(yield func(Conflict, error) bool) {
 		m, err := newMerger(ctx, store, base, ours, theirs)
