@@ -19,7 +19,8 @@ The host had other tenants. "Stolen" is the seconds for which those cores waited
 
 Counting those due from 5 ms before a change until its last answer, a change was one of 1.6 on average, and the worst twentieth were one of 4.8. **The tail is bursts that queue for cores.**
 I estimate 120 ms of CPU for a change, over 240 replicas, the relays and the generator, on the 18 cores that queries leave. In most of the worst changes the
-entry was on the replica 10 to 25 ms before the read was answered, so much of the tail is in the generator and its reads. A few were one replica that did not run
+entry was on the replica 10 to 25 ms before the read was answered, so much of the tail is in the generator and its reads.
+A read that falls behind proves several changes at once, and counts for them all. A few were one replica that did not run
 for 20 ms. I did not find why: a trace of blocked threads showed little but syncs and cold reads.
 
 Without queries, a replica's CPU is flat: the read that proves the change 35%, applying 19%, Go's scheduler and `epoll` 15%, reading the link 8%, the collector 5%, flushing 5%, offers and proofs 4%.
@@ -27,7 +28,7 @@ Without queries, a replica's CPU is flat: the read that proves the change 35%, a
 ## Kept
 
 **A relay's route flapped.** Offers took more of a relay's CPU than entries did, 28% against 23%, so I printed them. Each voter names itself as the place for writes, and a relay took
-that name from every offer, the spares' too. Under writes each replica was therefore woken 15 to 20 times a second for nothing, as in `1252a5d`. Now only the followed upstream counts.
+that name from every offer, the spares' too. Under writes each replica was therefore woken some 15 times a second for nothing, as in `1252a5d`. Now only the followed upstream counts.
 Reports also came in step, since a new route reset every heartbeat at once, so the next heartbeat now comes at a random moment. The two were not measured apart.
 Handling offers and proofs fell from 9% of a replica's profile to 4%, although at half the rate of changes. I expected a fifth off the lag. **None shows above the noise.**
 
@@ -72,3 +73,6 @@ One goroutine for all of a relay's followers would make the same writes, most of
 
 The replicas' CPU on the chain halved mostly because the proving read no longer needs the planner. What is left against PostgreSQL there is the commit, which for it has no quorum.
 Half of its p99 is about RelayChain's median confirmation, so nothing below the primary can reach that target.
+
+**One loss is certain.** Removing the direct `UPDATE` (`6e43d26`) made an edit about 0.5 ms later. With 2 replicas on a quiet host, in turn with its parent, the median lag went from
+4.0, 4.5 and 4.5 ms to 4.9, 5.0 and 4.9, and p99 from 6.2, 6.4 and 6.6 to 6.9, 6.4 and 6.8.
