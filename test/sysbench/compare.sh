@@ -65,13 +65,15 @@ measure() {
 	before=$(ticks "${pid[$1]}")
 	count=$(taskset -c "2-$(($(nproc) - 1))" sysbench "${to[@]}" "${work[@]}" --threads=8 --time=1 run 2>&1 |
 		awk '/total number of events/ {print $NF}') || true
-	sleep 0.05
+	sleep 0.15 # for the processes of PostgreSQL's connections to end
 	awk -v n="${count:-0}" -v t=$(($(ticks "${pid[$1]}") - before)) 'BEGIN {printf "%.3g %.1f\n", n / 10 / (t ? t : 1), t / 100}'
 }
 
+for name in "${servers[@]}"; do
+	for query in range range range range range index box; do measure "$name" $query prepared; done >/dev/null # fills the caches
+done
 echo "mode query | ${servers[*]}"
 for query in $QUERIES; do
-	for name in "${servers[@]}"; do measure "$name" "$query" prepared >/dev/null; done # fills the caches
 	for mode in $MODES; do
 		declare -A figures=() cores=()
 		for _ in $(seq "$ROUNDS"); do

@@ -11,10 +11,11 @@ type Predicate func(key []byte) (bool, error)
 
 // Cursor is at an entry, or just off either end, from where it can step back in. After an error it must not be used.
 type Cursor struct {
-	source Source
-	path   []frame // from the root to a leaf
-	leaf   *frame
-	inline [5]frame
+	source  Source
+	path    []frame // from the root to a leaf
+	leaf    *frame
+	inline  [5]frame
+	touched byte
 	// ahead is nil until the cursor leaves a leaf, and stays so if all chunks are on this node.
 	ahead   *Ahead
 	unaided bool
@@ -149,7 +150,18 @@ func (c *Cursor) step(ctx context.Context, direction int) error {
 			c.path[turn+1].index = n.count - 1
 		}
 	}
+	c.touched = touch(c.leaf.node.data)
 	return nil
+}
+
+// touch reads a byte of each line of a leaf that a scan has come to. The CPU fetches those lines together, where
+// reading the entries would wait for one after another. The result only keeps the compiler from dropping the reads.
+func touch(data []byte) (sum byte) {
+	const cacheLine = 64
+	for i := 0; i < len(data); i += cacheLine {
+		sum += data[i]
+	}
+	return sum
 }
 
 // Entry is a key with its value.
