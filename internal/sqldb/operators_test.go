@@ -110,15 +110,16 @@ type queryGenerator struct {
 }
 
 func (g *queryGenerator) tables() (setup []string) {
-	const columns = `(id INT NOT NULL, tile INT, name VARCHAR(4) COLLATE utf8mb4_0900_ai_ci, code VARCHAR(4) NOT NULL,
+	const columns = `(id INT NOT NULL, tile INT, name VARCHAR(4) COLLATE utf8mb4_0900_ai_ci, code VARCHAR(4) %s NOT NULL,
 		size BIGINT UNSIGNED, height DOUBLE, price DECIMAL(6, 2), day DATE, label CHAR(24), note TEXT, spot GEOMETRY NOT NULL SRID %d, `
 	for table, keys := range []string{
 		"PRIMARY KEY (id), KEY (tile), SPATIAL KEY (spot))",
-		"PRIMARY KEY (id), KEY (name, tile), UNIQUE KEY (size), KEY (height), SPATIAL KEY (spot))",
+		"PRIMARY KEY (id), KEY (name, tile), UNIQUE KEY (size), KEY (height, code), SPATIAL KEY (spot))",
 		"PRIMARY KEY (code, id), KEY (tile, id), KEY (tile), KEY (name(1)))",
 	} {
 		srid := []int{0, 4326, 0}[table]
-		setup = append(setup, fmt.Sprintf("CREATE TABLE t%d "+columns+keys, table, srid))
+		padded := []string{"", "COLLATE utf8mb4_general_ci", ""}[table]
+		setup = append(setup, fmt.Sprintf("CREATE TABLE t%d "+columns+keys, table, padded, srid))
 		var rows []string
 		for range 60 {
 			x, y := g.IntN(20), g.IntN(20)

@@ -3,7 +3,6 @@ package direct
 import (
 	"math"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -32,14 +32,10 @@ func isSortable(c layout.Codec) bool {
 	return types.IsNumber(c.Type) || isText(c) || c.Type.Type() == sqltypes.Date || c.Type.Type() == sqltypes.Datetime
 }
 
+// isText leaves out a text whose trailing spaces SQL ignores, since they count in the order of its fields.
 func isText(c layout.Codec) bool {
 	text, ok := c.Type.(sql.StringType)
-	return ok && c.Encoding == tuple.Text && text.CharacterSet() == sql.CharacterSet_utf8mb4 && !pads(c)
-}
-
-// pads reports whether SQL ignores the trailing spaces of a text, which the order of its fields does not.
-func pads(c layout.Codec) bool {
-	return types.IsTextOnly(c.Type) && !strings.Contains(collationOf(c).Name(), "_0900_")
+	return ok && c.Encoding == tuple.Text && text.CharacterSet() == sql.CharacterSet_utf8mb4 && !compat.Pads(c.Type)
 }
 
 // encode reports false for a literal that is not a value of its column's type.

@@ -80,11 +80,11 @@ func (p *planner) newLookup(a *path, next operator) *lookup {
 	return l
 }
 
-func (b bound) at(row [][]byte) table.SearchBound {
+func (b bound) at(row [][]byte) table.Bound {
 	if !b.set {
-		return table.SearchBound{}
+		return table.Bound{}
 	}
-	return table.SearchBound{Field: row[b.register], Inclusive: b.inclusive}
+	return table.Bound{Field: row[b.register], Inclusive: b.inclusive}
 }
 
 func (l *lookup) take(r *run) error {
@@ -110,7 +110,7 @@ func (l *lookup) search(r *run) (matched bool, err error) {
 		}
 		in.key = append(in.key, r.row[register])
 	}
-	query := table.Search{
+	query := table.Query{
 		Index: l.index.Name, Equal: in.key, Lower: l.lower.at(r.row), Upper: l.upper.at(r.row),
 		Reverse: l.reverse, Columns: l.columns,
 	}
@@ -140,7 +140,7 @@ func (l *lookup) listed(row [][]byte) [][]byte {
 	return slices.CompactFunc(fields, func(a, b []byte) bool { return order.Compare(a, b) == 0 })
 }
 
-func (l *lookup) read(r *run, query *table.Search) (matched bool, err error) {
+func (l *lookup) read(r *run, query *table.Query) (matched bool, err error) {
 	reader := &r.inputs[l.source].reader
 	// Where chunks come from upstream, the engine sends for the rows of many searches at once.
 	if r.searches++; r.searches > 1 && reader.IsCold() {

@@ -9,6 +9,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/sqldb/compat"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -169,7 +170,7 @@ func (p *planner) bindItems() bool {
 func (p *planner) bindOrder() bool {
 	for _, by := range p.order {
 		c, ok := p.find(by.column)
-		if _, shown := p.loaded[c]; !ok || p.distinct && !shown || pads(p.describe(c).Codec) {
+		if _, shown := p.loaded[c]; !ok || p.distinct && !shown || compat.Pads(p.describe(c).Codec.Type) {
 			return false
 		}
 		p.load(c)

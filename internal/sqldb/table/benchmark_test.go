@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/tuple"
 )
 
 // BenchmarkTransaction writes a million rows in key order, with random keys in a secondary index.
@@ -40,7 +41,7 @@ func BenchmarkOpenAndGet(b *testing.B) {
 	for b.Loop() {
 		root, _ := Open(ctx, f.store, addr)
 		table, _, _ := root.Table(ctx, "db", "t")
-		found, _ := table.Select(ctx, Query{Equal: []any{rand.Int32N(rows)}, Columns: []int{2}})
+		found, _ := table.Select(ctx, Query{Equal: [][]byte{tuple.AppendUint(nil, rand.Uint64N(rows), 4)}, Columns: []int{2}})
 		if ok, err := found.Advance(ctx); !ok {
 			require.FailNow(b, "no row", "%v", err)
 		}

@@ -130,7 +130,4 @@ func (ix *index) Order(ctx *sql.Context) sql.IndexOrder {
 	return sql.IndexOrderNone
 }
 
-func (ix *index) Reversible(*sql.Context) bool { return isOrdered(ix.index) && !hasPadding(ix.index) }
-
-// isOrdered reports whether the index's entries come in the order of its columns' values.
-func isOrdered(ix *layout.Index) bool { return ix.Searchable && !ix.HasPrefix && !ix.Spatial }
+func (ix *index) Reversible(*sql.Context) bool { return ix.index.IsOrdered() && !hasPadding(ix.index) }

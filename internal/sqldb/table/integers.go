@@ -124,7 +124,7 @@ func (s sieveMaker) integerColumn(field *expression.GetField) (_ integer, ok boo
 	}
 	signed := column.Codec.Encoding.IsSigned()
 	return integer{func(r *Rows) (int64, bool) {
-		switch stored := r.field(output); {
+		switch stored := r.Field(output); {
 		case stored == nil:
 			return 0, true
 		case signed:

@@ -189,7 +189,7 @@ func (r *Rows) inScratch() (*Rows, *tree.Scratch) {
 func (r *Rows) hasBlob() bool {
 	for i := range r.outputs {
 		if e := r.outputs[i].codec.Encoding; e.IsAddr() || e.IsAdaptive() {
-			if field := r.field(i); field != nil && (e.IsAddr() || field[0] != tuple.InlineMarker) {
+			if field := r.Field(i); field != nil && (e.IsAddr() || field[0] != tuple.InlineMarker) {
 				return true
 			}
 		}

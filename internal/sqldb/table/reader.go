@@ -51,7 +51,7 @@ type Reader struct {
 	contents *contents
 	// root stands in for the Root of a table that was opened without one. It has only its storage.
 	root      Root
-	searching searching
+	selection selection
 	scratch   tree.Scratch
 }
 
@@ -109,8 +109,8 @@ func (r *Reader) Count() uint64 { return r.contents.count }
 func (r *Reader) IsCold() bool { return chunk.Cold(r.table.root.storage.Source.Chunks) != nil }
 
 // Select is Table.Select. It ends the rows of the one before, whose fields stay valid.
-func (r *Reader) Select(ctx *sql.Context, q *Search) (*Rows, error) {
-	rows, err := r.searching.start(ctx, &r.table, r.contents, q)
+func (r *Reader) Select(ctx *sql.Context, q *Query) (*Rows, error) {
+	rows, err := r.selection.start(ctx, &r.table, r.contents, q)
 	if err == nil {
 		r.contents = rows.table // pending edits are put into the trees only once
 	}

@@ -180,11 +180,11 @@ func TestSelect(t *testing.T) {
 	f := newFixture(t)
 	s := f.open(f.commit(chunk.Addr{}, createThings, "INSERT INTO t VALUES (1, 30, 'a'), (2, 20, NULL), (3, 10, 'a'), (4, -5, 'b')"))
 	number := func(n byte) []byte { return []byte{n, 0, 0, 0} }
-	for want, query := range map[string]Search{
+	for want, query := range map[string]Query{
 		"2,NULL;":      {Equal: [][]byte{number(2)}},
-		"3,a;2,NULL;":  {Lower: SearchBound{Field: number(1)}, Upper: SearchBound{Field: number(3), Inclusive: true}, Reverse: true},
+		"3,a;2,NULL;":  {Lower: Bound{Field: number(1)}, Upper: Bound{Field: number(3), Inclusive: true}, Reverse: true},
 		"1,a;3,a;":     {Index: "by_name", Equal: [][]byte{[]byte("a\x00")}},
-		"1,a;3,a;4,b;": {Index: "by_name", Upper: SearchBound{Field: []byte("z\x00")}},
+		"1,a;3,a;4,b;": {Index: "by_name", Upper: Bound{Field: []byte("z\x00")}},
 		"":             {Index: "by_name", Equal: [][]byte{nil}},
 	} {
 		query.Columns = []int{0, 2}

@@ -246,9 +246,7 @@ func (r *Rows) recheck(ctx *sql.Context, ranges []sql.MySQLRange) (bool, error) 
 }
 
 // Field gives the i-th selected column of the current row as it is stored, or nil for NULL.
-func (r *Rows) Field(i int) []byte { return r.field(i) }
-
-func (r *Rows) field(i int) []byte { return r.row.At(r.outputs[i].place) }
+func (r *Rows) Field(i int) []byte { return r.row.At(r.outputs[i].place) }
 
 // Next implements sql.RowIter. It leaves virtual columns to the engine.
 func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
@@ -281,7 +279,7 @@ func (r *Rows) decode(ctx *sql.Context, kept *keeper) (row sql.Row, err error) {
 	}
 	row, r.spare = r.spare[:width:width], r.spare[width:]
 	for i := range row {
-		codec, field := &r.outputs[i].codec, r.field(i)
+		codec, field := &r.outputs[i].codec, r.Field(i)
 		if kept != nil && codec.Encoding.Width() == 0 {
 			field = kept.keep(field)
 		}

@@ -124,7 +124,7 @@ func (r *Rows) prefetchBlobs(ctx *sql.Context, entries []layout.Row) (err error)
 			continue
 		}
 		for i := range r.outputs {
-			if field := r.field(i); field != nil && r.outputs[i].mayBeBlob() {
+			if field := r.Field(i); field != nil && r.outputs[i].mayBeBlob() {
 				if _, blob, err := tuple.Content(r.outputs[i].codec.Encoding, field); err == nil && !blob.IsZero() {
 					blobs = append(blobs, blob)
 				}

@@ -82,7 +82,7 @@ func (s sieveMaker) intervalTest(e sql.Expression) test {
 	}
 	if column, output := s.column(field); column != nil {
 		if iv, ok := intervalOf(s.ctx, column, comparison, literal); ok {
-			return func(r *Rows) bool { return iv.locate(r.field(output)) == inside }
+			return func(r *Rows) bool { return iv.locate(r.Field(output)) == inside }
 		}
 	}
 	return nil

@@ -58,7 +58,13 @@ func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error
 	}
 	query := Query{Columns: allColumns(table.layout)}
 	if key := table.layout.Primary.Declared; len(key) == 2 && table.layout.Columns[key[0]].Name == "type" {
-		query.Equal = equal // older versions of Dolt numbered the rows instead
+		for i, value := range equal { // older versions of Dolt numbered the rows instead
+			field, err := table.layout.Primary.Fields[i].Codec.Append(ctx, nil, nil, value)
+			if err != nil {
+				return nil, err
+			}
+			query.Equal = append(query.Equal, field)
+		}
 	}
 	rows, err := (&Table{root: r, name: fragmentTable, layout: table.layout}).Select(ctx, query)
 	if err != nil {
