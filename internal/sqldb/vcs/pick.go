@@ -3,6 +3,7 @@ package vcs
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -21,62 +22,62 @@ type PickOptions struct {
 	Winners    table.Winners
 }
 
-// Revert adds one commit for each revision, which undoes what that changed from its first parent. It adds all or none.
+// span is the change that a revision made to its first parent, or all that a range such as "a..b" changed.
+type span struct {
+	from, to *commit.Commit
+	isMerge  bool
+}
+
+// Revert adds one commit for each revision or range, which undoes its change. It adds all or none.
 func (t *Tx) Revert(ctx *sql.Context, at Name, specs []string, options PickOptions) (chunk.Addr, error) {
-	return t.pickEach(ctx, at, specs, func(c *change, head, picked, parent *commit.Commit) (*commit.Commit, error) {
+	return t.pickEach(ctx, at, specs, func(c *change, head *commit.Commit, picked span) (*commit.Commit, error) {
 		undoing := options
 		if undoing.Message == "" {
-			undoing.Message = fmt.Sprintf("Revert %q", picked.Message)
+			undoing.Message = fmt.Sprintf("Revert %q", picked.to.Message)
 		}
-		return c.pick(ctx, head, picked, parent, undoing)
+		return c.pick(ctx, head, picked.to, picked.from, undoing)
 	})
 }
 
-// CherryPick adds a commit that makes the change that a revision made.
+// CherryPick adds a commit that makes the change of a revision or a range.
 func (t *Tx) CherryPick(ctx *sql.Context, at Name, spec string, options PickOptions) (chunk.Addr, error) {
-	step := func(c *change, head, picked, parent *commit.Commit) (*commit.Commit, error) {
-		if len(picked.Parents) > 1 {
+	step := func(c *change, head *commit.Commit, picked span) (*commit.Commit, error) {
+		if picked.isMerge {
 			return nil, fmt.Errorf("%s is a merge, which cannot be cherry-picked", spec)
 		}
 		copying := options
 		if copying.Message == "" {
-			copying.Message = picked.Message
+			copying.Message = picked.to.Message
 		}
 		if copying.KeepAuthor {
-			copying.Author = picked.Author
+			copying.Author = picked.to.Author
 		}
-		return c.pick(ctx, head, parent, picked, copying)
+		return c.pick(ctx, head, picked.from, picked.to, copying)
 	}
 	return t.pickEach(ctx, at, []string{spec}, step)
 }
 
 // pickStep makes the commit that follows head.
-type pickStep func(c *change, head, picked, parent *commit.Commit) (*commit.Commit, error)
+type pickStep func(c *change, head *commit.Commit, picked span) (*commit.Commit, error)
 
 // pickEach resolves each revision once. If the branch moves meanwhile, HEAD still means the commit that the caller saw.
 func (t *Tx) pickEach(ctx *sql.Context, at Name, specs []string, step pickStep) (made chunk.Addr, err error) {
-	var picks []*commit.Commit
+	var picks []span
 	err = t.apply(ctx, at.Database, func(c *change) error {
 		ours, err := c.currentBranch(ctx, at)
 		if err != nil {
 			return err
 		}
 		for _, spec := range specs[len(picks):] {
-			revision, err := c.Resolve(ctx, at.Relative(spec))
+			picked, err := c.findSpan(ctx, at, spec)
 			if err != nil {
 				return err
-			} else if len(revision.Commit.Parents) == 0 {
-				return fmt.Errorf("%s has no parent, so it is no change", spec)
 			}
-			picks = append(picks, revision.Commit)
+			picks = append(picks, picked)
 		}
 		head := ours.Commit
 		for _, picked := range picks {
-			parent, err := commit.Load(ctx, c.view, picked.Parents[0])
-			if err != nil {
-				return err
-			}
-			if head, err = step(c, head, picked, parent); err != nil {
+			if head, err = step(c, head, picked); err != nil {
 				return err
 			}
 		}
@@ -87,8 +88,41 @@ func (t *Tx) pickEach(ctx *sql.Context, at Name, specs []string, step pickStep) 
 	return made, err
 }
 
+func (c *change) findSpan(ctx *sql.Context, at Name, spec string) (span, error) {
+	start, end, isRange := strings.Cut(spec, "..")
+	if !isRange {
+		end = spec
+	} else if start == "" || end == "" {
+		return span{}, fmt.Errorf("the range %s needs both of its ends", spec)
+	}
+	to, err := c.Resolve(ctx, at.Relative(end))
+	if err != nil {
+		return span{}, err
+	}
+	if !isRange {
+		if len(to.Commit.Parents) == 0 {
+			return span{}, fmt.Errorf("%s has no parent, so it is no change", spec)
+		}
+		parent, err := commit.Load(ctx, c.view, to.Commit.Parents[0])
+		return span{from: parent, to: to.Commit, isMerge: len(to.Commit.Parents) > 1}, err
+	}
+	from, err := c.Resolve(ctx, at.Relative(start))
+	if err != nil {
+		return span{}, err
+	}
+	leads, err := c.reaches(ctx, to.Commit, from.Commit.Addr)
+	if err == nil && !leads {
+		err = fmt.Errorf("%s is not an ancestor of %s", start, end)
+	}
+	return span{from: from.Commit, to: to.Commit}, err
+}
+
 // pick commits on head the change that leads from one commit to another.
 func (c *change) pick(ctx *sql.Context, head, from, to *commit.Commit, options PickOptions) (*commit.Commit, error) {
+	if from.Root == to.Root && !options.AllowEmpty {
+		return nil, errors.New("nothing to commit: that revision changes no table. If it only gives a message to " +
+			"writes that were committed before it, name them all with a range such as 'HEAD~3..HEAD'")
+	}
 	root, err := c.merging().mergeOn(ctx, from, head, to, options.Winners)
 	if err != nil {
 		return nil, refuseClash(err)
