@@ -1,5 +1,7 @@
 # Mirroring a Dolt server
 
+This is how a mirror works where it cannot [follow the journal](following-dolts-journal.md).
+
 A mirror polls the source's root and compares states, so a failed round needs no repair: the next one finds the same difference.
 To cost in proportion to the change it looks only at refs that differ between two of the source's maps, held in memory, or that the
 log shows were changed here. A round opens its view *before* it reads the source, and its entry is refused if one of its refs changed

@@ -70,7 +70,8 @@ func follow(t testing.TB) *followed {
 	mirror(t, f.cluster.Node("primary-1"), "--follow", "http://root@"+f.link.Addr()+"/atlas", "atlas")
 	var reading sync.WaitGroup
 	ctx, stop := context.WithCancel(t.Context())
-	reading.Go(func() { _ = f.cluster.Node("replica-4").Client.Follow(ctx, httpapi.LogQuery{}, f.note, func(error) {}) })
+	last := f.cluster.Node("replica-4").Client
+	reading.Go(func() { _ = last.Follow(ctx, httpapi.LogQuery{}, f.note, func(error) {}) })
 	t.Cleanup(func() { stop(); reading.Wait() })
 	require.Eventually(t, func() bool { return len(f.arrived("refs/heads/main")) > 0 }, time.Minute, time.Millisecond)
 	return f

@@ -108,7 +108,8 @@ func (f *flakyFile) AwaitSync(context.Context) error {
 
 func TestATailGivesEverySyncedRootOnceAndNoOther(t *testing.T) {
 	for seed := range uint64(200) {
-		f := &flakyFile{random: rand.New(rand.NewPCG(seed, 1)), syncing: &chunk.Addr{}, data: journal.Record{}.Append(nil)}
+		f := &flakyFile{random: rand.New(rand.NewPCG(seed, 1))}
+		f.syncing, f.data = &chunk.Addr{}, journal.Record{}.Append(nil)
 		f.sync()
 		var last journal.Place
 		taken, tail := []chunk.Addr{}, journal.NewTail(f, last)

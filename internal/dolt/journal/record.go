@@ -1,5 +1,5 @@
-// Package journal reads the file to which a Dolt database appends its chunks and its roots, in the order of its changes.
-// All integers are big-endian.
+// Package journal reads the file to which a Dolt database appends its chunks and its roots, in the order of its
+// changes. All integers are big-endian.
 package journal
 
 import (

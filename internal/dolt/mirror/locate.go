@@ -33,16 +33,18 @@ func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (*remotesapi.Lo
 }
 
 // keepLocatorReady opens the next stream in the background before the last one is too old, so that no change waits
-// for that. Closing the client ends the attempt.
+// for that. Closing the client ends the attempt, and a later call reports any fault.
 func (c *client) keepLocatorReady(ctx context.Context) {
 	if time.Since(c.lastReadied) > locatorLifetime*3/4 {
 		c.lastReadied = time.Now()
-		go func() { _, _ = c.locateOn(context.WithoutCancel(ctx), locator{}, noChunk) }() // a later call reports a fault
+		go func() { _, _ = c.locateOn(context.WithoutCancel(ctx), locator{}, noChunk) }()
 	}
 }
 
 // locateOn opens a stream if l is the zero locator.
-func (c *client) locateOn(ctx context.Context, l locator, addrs []chunk.Addr) (reply *remotesapi.LocateReply, err error) {
+func (c *client) locateOn(
+	ctx context.Context, l locator, addrs []chunk.Addr,
+) (reply *remotesapi.LocateReply, err error) {
 	request := &remotesapi.LocateRequest{Path: c.path, Addrs: rawAddrs(addrs)}
 	var lasting context.Context
 	if l.stream == nil {

@@ -1,0 +1,70 @@
+# Following Dolt's journal
+
+## The problem
+
+A mirror polled the source's root, so 20 quick deletes and re-creations of a branch arrived as one change or none. A Dolt
+server lists its chunk journal among its table files and serves ranges of it, and the journal has every root in order.
+
+## What Dolt 2.3.0 does, by its source
+
+| Fact | Where | So |
+|---|---|---|
+| The file is served as it lies, with no regard to what is synced | `remotesrv/http.go` | the last root of a read may be lost with the power |
+| Nothing is written between a root and the end of its sync | `nbs/journal_writer.go` | a root with a record after it is safe |
+| A commit holds the store's lock through its sync, a failed sync crashes the server, and a start syncs the journal | `nbs/store.go`, `sqle/database.go`, `nbs/journal_record.go` | any call that takes the lock waits for the sync |
+| A range past the end, an expired URL and a URL from before a restart all get 400 | `remotesrv/http.go`, `sealer.go` | a poll must ask for the size first, and a refusal says little |
+| Every journal has the same name, and a new one begins with the present root | `nbs/journal.go` | a place is an offset and the 40 bytes before it |
+
+## Proving the last root synced
+
+All figures are from a Dolt server of 40,000 branches with 8 writers that create, commit and delete without pause, three voters, and the
+feed of a replica three hops down. It all ran over loopback on 32 cores that other work kept at a load of 40 to 140, so the tails are noisy.
+
+| Proof | p50 | p99 | |
+|---|---|---|---|
+| Ask for the root, and compare ("Follow a Dolt server's journal, change by change") | 54, 58 ms | 107, 133 ms | load about 100 |
+| Locate an absent chunk on an open stream, then read the place again | 16 ms | 37 ms | one run, load about 40 |
+
+The first was the obvious proof, and no quicker than polling. Timing each call showed why: a call for the root took 36 ms at the median, against
+1.5 ms on an open stream and 2 ms for a range. Reading the place again covers a restart between the read and the call. Streams must still end
+within a second, or Dolt's collection waits, so the next one is opened in the background.
+
+Reading the next part while entries are made, in alternating runs of 640 changes:
+
+| | p50 | p99 |
+|---|---|---|
+| Read, then submit | 11.7, 15.2, 11.4 ms | 27, 35, 33 ms |
+| Read ahead | 9.0, 8.1, 9.3 ms | 28, 26, 32 ms |
+
+It stays for the median. The tails overlap.
+
+## The result
+
+Runs of 1,920 changes. The target was a p99 of 25 ms. It is met in some runs and missed in others, and no quiet machine had Dolt to run.
+
+| Branches | Load | Changes a second | p50 | p99 |
+|---|---|---|---|---|
+| 40,000 | 45 to 60 | 179, 143, 161 | 7.2, 9.7, 8.1 ms | 19, 30, 24 ms |
+| 4,000 | 45 to 55 | 365, 293, 283 | 8.3, 10.4, 11.9 ms | 18, 26, 22 ms |
+| 40,000 | 52 to 117 | 111, 97, 172 | 11.6, 14.2, 7.1 ms | 36, 48, 29 ms |
+| 4,000 | 75 to 140 | 224, 248, 268 | 11.5, 12.0, 10.4 ms | 33, 42, 37 ms |
+
+Polling can be timed only at a pace at which it loses nothing. With 200 ms between a writer's changes, alternating, at a load of 74 to 139, it had a
+p50 of 46, 44 and 60 ms and a p99 of 142, 100 and 200 ms. The journal had 9, 8 and 8 ms, and 84, 24 and 45 ms.
+
+## The cursor and the gap are properties
+
+The place must move with the entry that it led to. As a property of the database it does, with no new format: its compare-and-swap shuts out a deposed
+leader, and it is in every snapshot. The price is one more change and one small chunk in each entry. Roots that change only working sets make no entry,
+and are read again after a change of leader. A cursor is trusted only if the refs equal those of its root, which covers writes made while the mirror was stopped.
+
+After a collection the mirror compares with the *first* root of the new journal, so that only the unread end of the old one is lost. A restored journal must not be
+treated so, as that would replay old history. It is told by its first root being the same as before, or older than the cursor. With three collections under 8 writers,
+all 1,280 changes arrived, and three gaps were marked all the same, since nothing proves that the old journal had no more.
+
+## What went wrong
+
+- I took the refusal of a newly listed URL to mean a shorter journal. The test with random faults once restarted the source between the listing and the read, and got a
+  needless gap. A refusal now counts only if the same URL then gives the first byte.
+- A withheld delete of the default branch, followed by its re-creation, would have passed as exact. Withholding is now a gap.
+- The check for an unrelated source passed if any ref stayed, and it counted properties. With a cursor in every database it would never have refused.
