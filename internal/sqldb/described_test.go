@@ -10,9 +10,12 @@ import (
 )
 
 // withPrograms connects to the database db, on a node that also has testdata/programs as atlas.
-func withPrograms(t *testing.T) testClient {
+func withPrograms(t *testing.T) testClient { return serveStore(t, "testdata/programs").withTable() }
+
+// serveStore serves a copy of a store that Dolt wrote, as the database atlas.
+func serveStore(t *testing.T, store string) testServer {
 	copied := t.TempDir()
-	require.NoError(t, os.CopyFS(copied, os.DirFS("testdata/programs")))
+	require.NoError(t, os.CopyFS(copied, os.DirFS(store)))
 	dir, err := tablefile.OpenDir(copied)
 	require.NoError(t, err)
 	defer dir.Close()
@@ -20,7 +23,7 @@ func withPrograms(t *testing.T) testClient {
 	require.NoError(t, err)
 	node := newNode(t)
 	require.NoError(t, node.Load(t.Context(), dir, "atlas", refs))
-	return serve(t, Options{Node: node}).withTable()
+	return serve(t, Options{Node: node})
 }
 
 func TestDoltsTriggersAndProceduresAreListedAndNeverRun(t *testing.T) {

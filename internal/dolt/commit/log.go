@@ -16,6 +16,12 @@ import (
 // Log yields the heads and all their ancestors once each, in Dolt's order: the highest first, then the latest.
 // It holds only the frontier of the walk.
 func Log(ctx context.Context, chunks chunk.Getter, heads ...*Commit) iter.Seq2[*Commit, error] {
+	return LogExcept(ctx, tree.Source{Chunks: chunks}, heads, nil)
+}
+
+// LogExcept is Log without the excluded commits and their ancestors. It costs what it yields, however long the rest is.
+func LogExcept(ctx context.Context, source tree.Source, heads, excluded []*Commit) iter.Seq2[*Commit, error] {
+	chunks := source.Chunks
 	return func(yield func(*Commit, error) bool) {
 		var waiting frontier
 		for _, head := range heads {
@@ -25,6 +31,12 @@ func Log(ctx context.Context, chunks chunk.Getter, heads ...*Commit) iter.Seq2[*
 		for len(waiting) > 0 {
 			c := waiting[len(waiting)-1]
 			waiting = waiting[:len(waiting)-1]
+			if covered, err := isAncestorOfAny(ctx, source, c, excluded); err != nil {
+				yield(nil, err)
+				return
+			} else if covered {
+				continue
+			}
 			if !yield(c, nil) {
 				return
 			}
@@ -45,6 +57,15 @@ func Log(ctx context.Context, chunks chunk.Getter, heads ...*Commit) iter.Seq2[*
 			}
 		}
 	}
+}
+
+func isAncestorOfAny(ctx context.Context, source tree.Source, c *Commit, descendants []*Commit) (bool, error) {
+	for _, descendant := range descendants {
+		if found, err := IsAncestor(ctx, source, c, descendant); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
 }
 
 // logAhead sends for the ancestors that a log is coming to, more each time, where they come from another node.

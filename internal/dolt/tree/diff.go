@@ -29,7 +29,14 @@ type Differ struct {
 	prefetched [2]*Node
 	// exhaustive makes equal entries count as differences.
 	exhaustive bool
+	within     Range
 }
+
+// Range places a key: it is negative before the range, zero in it, and positive after it.
+type Range func(key []byte) int
+
+// Narrow makes the Differ pass over the keys outside a range, without reading their nodes. Nil stands for all keys.
+func (d *Differ) Narrow(within Range) { d.within = within }
 
 // side is the unvisited part of a tree: in each node of a path from the root, the entries from index on.
 type side struct {
@@ -79,10 +86,14 @@ func (d *Differ) Progress() Progress { return Progress{d.from.passed, d.to.passe
 // Next returns the next difference, or false after the last.
 func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 	for {
+		if d.within != nil {
+			d.from.narrow(d.within)
+			d.to.narrow(d.within)
+		}
 		from, fromLevel := d.from.head()
 		to, toLevel := d.to.head()
 		if fromLevel > 0 || toLevel > 0 {
-			if remote := chunk.Cold(d.to.source.Chunks); remote != nil {
+			if remote := chunk.Cold(d.to.source.Chunks); remote != nil && d.within == nil {
 				d.prefetchUnshared(remote)
 			}
 		}
@@ -141,6 +152,20 @@ func (s *side) head() (Entry, int) {
 		}
 	}
 	return Entry{}, -1
+}
+
+// narrow skips what lies before a range, and ends at the first leaf entry after it. A subtree has its last key.
+func (s *side) narrow(within Range) {
+	for entry, level := s.head(); level >= 0; entry, level = s.head() {
+		switch place := within(entry.Key); {
+		case place < 0:
+			s.skip()
+		case place > 0 && level == 0:
+			s.path = nil
+		default:
+			return
+		}
+	}
 }
 
 // weight counts the leaf entries under the head.

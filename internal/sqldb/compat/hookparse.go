@@ -74,6 +74,14 @@ func parseCorrected(
 	if err := rewriteSyntax(&statement, applySyntaxHooks); err != nil {
 		return nil, err
 	}
+	if ddl, isDDL := statement.(*sqlparser.DDL); isDDL && ddl.ProcedureSpec != nil && ddl.ProcedureSpec.Body != nil {
+		ddl.ProcedureSpec.Body, err = applyStatementHooks(ddl.ProcedureSpec.Body)
+		return ddl, err
+	}
+	return applyStatementHooks(statement)
+}
+
+func applyStatementHooks(statement sqlparser.Statement) (_ sqlparser.Statement, err error) {
 	for i := range corrections {
 		if hook := corrections[i].Statement; hook != nil {
 			if statement, err = hook(statement); err != nil {

@@ -24,6 +24,6 @@ func (s *Session) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 			statement, bindings = Statement{Text: s.current.meant.Text, AST: steps[len(steps)-1]}, nil
 		}
 	}
-	schema, rows, _, err := s.engine.gms.QueryWithBindings(ctx, statement.Text, statement.AST, bindings, nil)
+	schema, rows, err := s.query(ctx, statement, bindings)
 	return schema, rows, asDropError(s.current.meant.AST, err)
 }

@@ -32,7 +32,7 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 			return nil, err
 		}
 	}
-	if s.current.isShow() || s.current.isAboutTrigger() {
+	if s.current.isShow() || s.current.isAboutTrigger() || s.current.isCall() {
 		return described{database: database{name}}, nil
 	}
 	return database{name}, nil
@@ -169,6 +169,11 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf an
 func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (sql.Table, bool, error) {
 	if system := findSystemTable(name); system != nil {
 		return system.bind(d.name, checkout), true, nil
+	}
+	if history, err := findHistoryTable(ctx, checkout, name); err != nil {
+		return nil, false, err
+	} else if history != nil {
+		return history.called(d.name, name), true, nil
 	}
 	if sessionOf(ctx).current.isDrop() {
 		if unreadable, found := checkout.Root.FindUnreadable(ctx, name); found {

@@ -13,7 +13,7 @@ import (
 )
 
 // described is a database as SHOW and information_schema see it, with the triggers, procedures and events that
-// came from Dolt. Other statements must not see those, or go-mysql-server would run them.
+// came from Dolt. CALL sees them too. No other statement must, or go-mysql-server would run the triggers.
 type described struct {
 	database
 	// amongAll says that the statement goes through all databases, so that one bad table must not end it.

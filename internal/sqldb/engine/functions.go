@@ -15,6 +15,8 @@ type function struct {
 	kind  sql.Type
 	eval  func(s *Session, ctx *sql.Context, args []string) (any, error)
 	args  []sql.Expression
+	// steady marks one that has no effect, and the same value throughout a statement.
+	steady bool
 }
 
 var _ sql.NonDeterministicExpression = (*function)(nil)
@@ -24,7 +26,9 @@ func findFunction(name string) *function {
 	case "active_branch":
 		return &function{name: name, kind: types.Text, eval: (*Session).activeBranch}
 	case "hashof", "dolt_hashof":
-		return &function{name: name, arity: 1, kind: types.Text, eval: (*Session).hashOf}
+		return &function{name: name, arity: 1, kind: types.Text, eval: (*Session).hashOf, steady: true}
+	case "dolt_merge_base":
+		return &function{name: name, arity: 2, kind: types.Text, eval: (*Session).mergeBase, steady: true}
 	case "relaychain_position":
 		return &function{name: name, kind: types.Uint64, eval: (*Session).position}
 	case "load_file":

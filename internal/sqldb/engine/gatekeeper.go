@@ -136,6 +136,9 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		if db := node.Database(); db != nil {
 			s.current.callDatabase = db.Name()
 		}
+		if _, running := node.Runner.(procedureRunner); !running && node.Procedure.ExternalProc == nil {
+			return s.callStored(ctx, node, row)
+		}
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,
 		*plan.Grant, *plan.GrantRole, *plan.GrantProxy, *plan.Revoke, *plan.RevokeRole, *plan.RevokeProxy, *plan.FlushPrivileges:
 		return nil, errUsers

@@ -43,7 +43,11 @@ func (s *Session) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prep
 		return fmt.Errorf("a session's prepared statements may have %d bytes together; DEALLOCATE some",
 			MaxPreparedBytes)
 	}
-	outer.AST, s.current.meant = &sqlparser.Prepare{Name: ast.Name, Expr: inner.Text}, inner
+	checked := inner.Text
+	if sources, _ := sourcesAsOf(inner.AST); sources != nil || hasTableFunction(inner.AST) {
+		checked = "SELECT 1" // the statement's columns are known only when it runs
+	}
+	outer.AST, s.current.meant = &sqlparser.Prepare{Name: ast.Name, Expr: checked}, inner
 	schema, rows, err := s.execute(ctx, outer, nil, consume)
 	if err != nil {
 		return err

@@ -77,7 +77,7 @@ func (p provider) ExternalStoredProcedures(ctx *sql.Context, name string) ([]sql
 func (provider) ExternalStoredProcedure(_ *sql.Context, name string, _ int) (*sql.ExternalStoredProcedureDetails, error) {
 	p, found := findProcedure(name)
 	if !found {
-		return nil, sql.ErrStoredProcedureDoesNotExist.New(name)
+		return nil, nil // the planner goes on to those that came from Dolt
 	}
 	function := func(ctx *sql.Context, args ...string) (sql.RowIter, error) {
 		s := sessionOf(ctx)

@@ -76,11 +76,16 @@ func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*
 	// go-mysql-server cannot plan without the revision. Clients take the columns from each result anyway.
 	// Nor can it describe an EXECUTE.
 	_, executes := statement.AST.(*sqlparser.Execute)
-	if statement.AST == nil || executes || s.hasRevisionParameter(statement) {
+	if statement.AST == nil || executes || s.hasRevisionParameter(statement) || hasTableFunction(statement.AST) {
 		return nil, nil
 	}
 	err = s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
 		s.current.incidental = !s.tx.active()
+		restore, err := s.pinRevisions(ctx, statement, nil)
+		defer restore()
+		if err != nil {
+			return err
+		}
 		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST, statement.Text, nil)
 		if err != nil {
 			return err

@@ -102,6 +102,8 @@ type statementState struct {
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().
 	callDatabase string
+	// procedureParams are those of the stored procedure that the statement calls, by their lower-case names.
+	procedureParams map[string]*sql.StoredProcParam
 	// incidental marks a statement that looks at data without beginning a transaction, such as USE.
 	incidental bool
 	// setChecked marks a SET whose values runSet has checked.

@@ -139,19 +139,22 @@ func (s scan) commits() rows {
 				yield(nil, err)
 				return
 			}
-			parents := make([]string, len(c.Parents))
-			for i, parent := range c.Parents {
-				parents[i] = parent.String()
-			}
-			// The refs that point at a commit could be found only by listing all of them.
-			row := sql.Row{
-				c.Addr.String(), c.Committer.Name, c.Committer.Email, c.Committer.Time.UTC(), c.Message, c.Height,
-				strings.Join(parents, ", "), nil, c.Signature, c.Author.Name, c.Author.Email, c.Author.Time.UTC(),
-			}
-			if !yield(row, nil) {
+			if !yield(logRow(c), nil) {
 				return
 			}
 		}
+	}
+}
+
+func logRow(c *commit.Commit) sql.Row {
+	parents := make([]string, len(c.Parents))
+	for i, parent := range c.Parents {
+		parents[i] = parent.String()
+	}
+	// The refs that point at a commit could be found only by listing all of them.
+	return sql.Row{
+		c.Addr.String(), c.Committer.Name, c.Committer.Email, c.Committer.Time.UTC(), c.Message, c.Height,
+		strings.Join(parents, ", "), nil, c.Signature, c.Author.Name, c.Author.Email, c.Author.Time.UTC(),
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 type Diff struct {
 	From, To DiffSide
 	root     *Root
+	within   tree.Range
 }
 
 // DiffSide is one version of a table. It is zero where the table does not exist.
@@ -157,6 +158,7 @@ func (d *Diff) eachRow(ctx *sql.Context, after tree.Progress, visit func(RowDiff
 	if err != nil {
 		return err
 	}
+	differ.Narrow(d.within)
 	for ctx.Err() == nil {
 		difference, found, err := differ.Next(ctx)
 		if !found {

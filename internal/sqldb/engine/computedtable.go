@@ -1,0 +1,76 @@
+package engine
+
+import (
+	"io"
+	"iter"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// computedTable is a read-only table without indexes, whose rows are worked out as they are read.
+type computedTable struct {
+	name   string
+	schema sql.Schema
+	// rows may use the conditions to save work. It need not, since the engine checks them again.
+	rows  func(*sql.Context, conditions) rows
+	where conditions
+}
+
+var _ sql.Table = (*computedTable)(nil)
+
+func nullable(t sql.Type, names ...string) (columns sql.Schema) {
+	for _, name := range names {
+		columns = append(columns, &sql.Column{Name: name, Type: t, Nullable: true})
+	}
+	return columns
+}
+
+func texts(names ...string) sql.Schema    { return nullable(types.Text, names...) }
+func instants(names ...string) sql.Schema { return nullable(types.DatetimeMaxPrecision, names...) }
+
+func (t *computedTable) called(database, name string) *computedTable {
+	t.name = name
+	for _, column := range t.schema {
+		column.Source, column.DatabaseSource = name, database
+	}
+	return t
+}
+
+func (t *computedTable) Name() string                   { return t.name }
+func (t *computedTable) String() string                 { return t.name }
+func (t *computedTable) Schema(*sql.Context) sql.Schema { return t.schema }
+func (t *computedTable) Collation() sql.CollationID     { return sql.Collation_Default }
+
+func (t *computedTable) Partitions(*sql.Context) (sql.PartitionIter, error) {
+	return sql.PartitionsToPartitionIter(keyRange{}), nil
+}
+
+func (t *computedTable) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql.RowIter, error) {
+	next, stop := iter.Pull2(t.rows(ctx, t.where))
+	// No value equals this one, so no row is left out.
+	pulled := &pulledRows{next: next, stop: stop, excluded: [2]any{t, t}}
+	sessionOf(ctx).current.closeLater(pulled)
+	return pulled, nil
+}
+
+// emitter hands on a row. It fails once the reader wants no more.
+type emitter = func(sql.Row) error
+
+// emitting lets a source of rows return its errors as ordinary functions do.
+func emitting(source func(*sql.Context, conditions, emitter) error) func(*sql.Context, conditions) rows {
+	return func(ctx *sql.Context, where conditions) rows {
+		return func(yield func(sql.Row, error) bool) {
+			wanted := true
+			err := source(ctx, where, func(row sql.Row) error {
+				if wanted = yield(row, nil); !wanted {
+					return io.EOF
+				}
+				return nil
+			})
+			if err != nil && wanted {
+				yield(nil, err)
+			}
+		}
+	}
+}
