@@ -114,7 +114,12 @@ func checkShape(_ *sql.Context, value any) error { return CheckShape(value) }
 
 func checkShapeIn(ctx *sql.Context, e sql.Expression, child int) (sql.Expression, transform.TreeIdentity, error) {
 	children := slices.Clone(e.Children())
-	if _, done := children[child].(checked); done || !MayBeBytes(children[child].Type(ctx)) {
+	value := children[child]
+	// A wrapper that only makes the value NULL is looked through, or it and the check would wrap each other for ever.
+	if wrapper, ok := value.(interface{ UnlessNull() sql.Expression }); ok {
+		value = wrapper.UnlessNull()
+	}
+	if _, done := value.(checked); done || !MayBeBytes(children[child].Type(ctx)) {
 		return e, transform.SameTree, nil
 	}
 	children[child] = checked{children[child], checkShape}
