@@ -11,7 +11,7 @@ var effectiveVariables = setOf(
 	"auto_increment_increment", "auto_increment_offset", "autocommit", "character_set_client",
 	"character_set_connection", "character_set_results", "character_set_server", "collation_connection",
 	"collation_server", "completion_type", "disable_merge_join", "group_concat_max_len", "lock_warnings",
-	"max_execution_time", "max_join_size", "sql_big_selects",
+	"foreign_key_checks", "max_execution_time", "max_join_size", "sql_big_selects",
 	"sql_mode", "sql_notes", "sql_safe_updates", "sql_select_limit", "strict_mysql_compatibility",
 	"time_zone", "transaction_isolation", "transaction_read_only", "tx_isolation", "tx_read_only",
 )
@@ -20,8 +20,8 @@ const ownPrefix = "relaychain_"
 
 // harmlessVariables have no effect here, and could not change an answer.
 var harmlessVariables = setOf(
-	// These allow checks to be skipped. No table with a foreign key can be written.
-	"foreign_key_checks", "unique_checks",
+	// This allows checks to be skipped, which are made all the same.
+	"unique_checks",
 	// These bound waits for the network, or for locks that are never waited for.
 	"innodb_lock_wait_timeout", "interactive_timeout", "lock_wait_timeout", "net_read_timeout", "net_retry_count",
 	"net_write_timeout", "wait_timeout",

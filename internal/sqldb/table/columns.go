@@ -95,6 +95,8 @@ func (t *Table) RewriteInserter(ctx *sql.Context, before, after sql.PrimaryKeySc
 			return nil, sql.ErrTableColumnNotFound.New(t.name, oldColumn.Name)
 		} else if err := keepCheckedColumn(table.layout, oldColumn.Name, newColumn); err != nil {
 			return nil, err
+		} else if err := t.keepLinkedValues(ctx, position, newColumn); err != nil {
+			return nil, err
 		} else if newColumn == nil {
 			definition.DropColumn(position)
 		} else if types.IsGeometry(newColumn.Type) && bounds.MayBeBytes(oldColumn.Type) {

@@ -166,6 +166,23 @@ func (t *Table) mayNeedParents(ctx *sql.Context) bool {
 	return err != nil || slices.ContainsFunc(keys, isDeclared) && checksForeignKeys(ctx)
 }
 
+// keepLinkedValues refuses a change that may give new values to a column of a foreign key.
+func (t *Table) keepLinkedValues(ctx *sql.Context, position int, changed *sql.Column) error {
+	old := t.currentLayout().Columns[position]
+	if changed == nil || changed.Generated == nil && (old.AutoIncrement || !changed.AutoIncrement) {
+		return nil
+	}
+	keys, err := t.root.loadForeignKeys(ctx, t.root.foreignKeys)
+	for _, key := range keys {
+		isLinked := isChild(key, t.name) && slices.Contains(key.Child.Tags, old.Tag) ||
+			isParent(key, t.name) && slices.Contains(key.Parent.Tags, old.Tag)
+		if isLinked && checksForeignKeys(ctx) {
+			return fmt.Errorf("column %s cannot be given new values, since foreign key %s uses it", old.Name, key.Name)
+		}
+	}
+	return err
+}
+
 // HideForeignKeys is for the tables of a statement that changes rows. Their editors enforce the keys, so the planner
 // need not.
 func (t *Table) HideForeignKeys() { t.hidesForeignKeys = true }

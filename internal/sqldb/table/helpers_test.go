@@ -65,6 +65,9 @@ func (c counters) Restart(_ context.Context, table string) error {
 
 // session is one Root as the database db.
 type session struct {
+	// hidesForeignKeys plans statements as the server plans those that change rows.
+	hidesForeignKeys bool
+
 	*Root
 	t      testing.TB
 	ctx    *sql.Context
@@ -91,7 +94,11 @@ func (f *fixture) commit(addr chunk.Addr, statements ...string) chunk.Addr {
 func (s *session) Name() string { return "db" }
 
 func (s *session) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
-	return s.Table(ctx, "db", name)
+	table, found, err := s.Table(ctx, "db", name)
+	if found && s.hidesForeignKeys {
+		table.HideForeignKeys()
+	}
+	return table, found, err
 }
 
 func (s *session) GetTableNames(ctx *sql.Context) ([]string, error) { return s.TableNames(ctx) }
