@@ -128,3 +128,24 @@ func TestMergeLeavesNoOrphan(t *testing.T) {
 		}
 	}
 }
+
+func TestRevertAndCherryPickLeaveNoOrphan(t *testing.T) {
+	const clash = "^error.*foreign key owned"
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, family...)
+	conn.Must(t, "CALL dolt_branch('side')", "INSERT INTO p VALUES (4, 0)", "INSERT INTO c VALUES (40, 4)")
+	require.Regexp(t, clash, conn.Ask("CALL dolt_revert('HEAD~1')"))
+	conn.Must(t, "USE `db/side`")
+	require.Regexp(t, clash, conn.Ask("CALL dolt_cherry_pick('main')"))
+	conn.Must(t, "CALL dolt_cherry_pick('main~1')", "CALL dolt_cherry_pick('main')")
+	require.Equal(t, "40,4", conn.Ask("SELECT * FROM c WHERE id = 40"))
+}
+
+func TestResolvingAClashLeavesNoOrphan(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, family...)
+	conn.Must(t, "CALL dolt_branch('side')", "DELETE FROM p WHERE id = 1", "USE `db/side`",
+		"UPDATE c SET p = 3 WHERE id = 10", "USE db", "DELETE FROM p WHERE id = 3")
+	require.Regexp(t, "^error.*foreign key owned", conn.Ask("CALL dolt_merge('--theirs', 'side')"))
+	conn.Must(t, "CALL dolt_merge('--ours', 'side')")
+}
