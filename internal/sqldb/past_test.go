@@ -91,9 +91,11 @@ func TestHistoryIsComplete(t *testing.T) {
 
 func TestConditionsOnKeysChangeNoAnswer(t *testing.T) {
 	c := withPast(t)
-	for _, z := range []string{"Z = 1", "Z IN (2, 0)", "Z > 0", "1 >= Z", "Z = '1'", "Z < 0.5", "Z > -9999999999", "Z = NULL"} {
+	firsts := []string{"Z = 1", "Z IN (2, 0)", "Z > 0", "1 >= Z", "Z = '1'", "Z < 0.5", "Z > -9999999999", "Z = NULL"}
+	prefixes := map[string]string{"dolt_diff_tiles": "to_", "dolt_history_tiles": "", "dolt_blame_tiles": ""}
+	for _, z := range firsts {
 		for _, x := range []string{"X = 7", "X >= 299", "X < 1", "X BETWEEN 106 AND 208", "(X = 0 OR Z = 2)", "X <> 3"} {
-			for source, prefix := range map[string]string{"dolt_diff_tiles": "to_", "dolt_history_tiles": "", "dolt_blame_tiles": ""} {
+			for source, prefix := range prefixes {
 				query := "SELECT COUNT(*), SUM(Z * 1000 + X) FROM " + source + " WHERE " + z + " AND " + x
 				plain := strings.NewReplacer("Z", prefix+"z", "X", prefix+"x")
 				hidden := strings.NewReplacer("Z", "("+prefix+"z + 0)", "X", "("+prefix+"x + 0)")
@@ -113,7 +115,8 @@ func TestHistoryTakesParametersAndRefusesClearly(t *testing.T) {
 	c.must("PREPARE p FROM 'SELECT COUNT(*) FROM dolt_log(?)'", "SET @range = 'v1..early'")
 	c.expect("EXECUTE p USING @range", "2")
 	c.expect("SELECT COUNT(*) FROM dolt_diff('HEAD', 'WORKING', 't')", "0")
-	c.expect("WITH d AS (SELECT * FROM dolt_commit_diff_t WHERE from_commit = 'v1' AND to_commit = 'early') SELECT COUNT(*) FROM d", "3")
+	c.expect("WITH d AS (SELECT * FROM dolt_commit_diff_t WHERE from_commit = 'v1' AND to_commit = 'early') "+
+		"SELECT COUNT(*) FROM d", "3")
 	c.expect("SELECT (SELECT COUNT(*) FROM dolt_commit_diff_t WHERE from_commit = 'v1' AND to_commit = 'early')", "3")
 	c.expect("SELECT a.to_id, b.to_id FROM dolt_diff('v1', 'early', 't') a, dolt_diff('v1', 'side', 't') b "+
 		"WHERE a.to_id = 1 AND b.to_id = 5", "1,5")
@@ -181,4 +184,16 @@ func TestAProcedureThatNeverEndsCanBeKilled(t *testing.T) {
 		return len(answer) > 0
 	}, time.Minute, 10*time.Millisecond)
 	require.Contains(t, <-answer, "error 1317")
+}
+
+func TestHistoryOutlastsChangesOfColumns(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("CREATE TABLE k (id INT PRIMARY KEY, size ENUM('s', 'm'), note VARCHAR(9), twice INT AS (id * 2))",
+		"BEGIN", "INSERT INTO k (id, size, note) VALUES (1, 'm', 'long text')", "CALL dolt_commit('-m', 'first')",
+		"UPDATE k SET note = 'x'", "ALTER TABLE k MODIFY note VARCHAR(2)", "ALTER TABLE k MODIFY size VARCHAR(5)")
+	c.expect("SELECT to_size, to_note, to_twice FROM dolt_diff_k WHERE diff_type = 'added'", "m,NULL,2")
+	c.expect("SELECT COUNT(*) FROM dolt_diff_k", "2")
+	c.must("CREATE TABLE r (a INT PRIMARY KEY)", "BEGIN", "INSERT INTO r VALUES (1)", "CALL dolt_commit('-m', 'one')",
+		"ALTER TABLE r RENAME COLUMN a TO b")
+	c.expect("SELECT b, message FROM dolt_blame_r WHERE b = 1", "1,one")
 }

@@ -78,7 +78,8 @@ func (s *Session) pinRevisions(ctx *sql.Context, statement Statement, bindings B
 
 // mayHaveAsOf spares most statements a walk of their syntax.
 func mayHaveAsOf(text string) bool {
-	return slices.ContainsFunc([]string{"OF", "of", "Of", "oF"}, func(of string) bool { return strings.Contains(text, of) })
+	spellings := []string{"OF", "of", "Of", "oF"}
+	return slices.ContainsFunc(spellings, func(of string) bool { return strings.Contains(text, of) })
 }
 
 // sourcesAsOf lists the tables and views that have an AS OF, and reports whether the statement has a MATCH.
@@ -121,7 +122,9 @@ func parameterName(node sqlparser.SQLNode) string {
 }
 
 // openAsWritten evaluates an AS OF. It returns nil for a parameter whose value is not among the bindings.
-func (s *Session) openAsWritten(ctx *sql.Context, d database, asOf sqlparser.Expr, bindings Bindings) (*vcs.Checkout, error) {
+func (s *Session) openAsWritten(
+	ctx *sql.Context, d database, asOf sqlparser.Expr, bindings Bindings,
+) (*vcs.Checkout, error) {
 	if name := parameterName(asOf); name != "" {
 		if asOf = bindings[name]; asOf == nil {
 			return nil, nil

@@ -87,7 +87,9 @@ func (c *call) diff() (*computedTable, error) {
 }
 
 // eachTable makes a table function with at most one row for each table that differs.
-func (c *call) eachTable(schema sql.Schema, describe func(*sql.Context, *table.Diff) (sql.Row, error)) (*computedTable, error) {
+func (c *call) eachTable(
+	schema sql.Schema, describe func(*sql.Context, *table.Diff) (sql.Row, error),
+) (*computedTable, error) {
 	compared, tableName, err := c.comparison(false)
 	if err != nil {
 		return nil, err

@@ -167,20 +167,39 @@ func (p past) commitDiff() (*computedTable, error) {
 	return &computedTable{schema: shape.schema(), rows: emitting(list)}, nil
 }
 
+// picker chooses the columns to show of one version of the table.
+type picker func(table.Columns) sql.Schema
+
+func (p past) presentColumns(table.Columns) sql.Schema { return p.columns.Schema }
+
+// presentKey follows the columns of the key by their places in it, if they have been renamed.
+func (p past) presentKey(then table.Columns) sql.Schema {
+	key, earlier := prefixed("", p.columns.Key()), then.Key()
+	for i, column := range key {
+		if len(key) == len(earlier) && then.IndexOfColName(column.Name) < 0 {
+			column.Name = earlier[i].Name
+		}
+	}
+	return key
+}
+
 // eachRow visits the rows that the table has in a commit, which are its differences from an empty database.
-func (p past) eachRow(ctx *sql.Context, c *commit.Commit, limits []table.KeyLimits, shown sql.Schema, visit emitter) error {
+func (p past) eachRow(
+	ctx *sql.Context, c *commit.Commit, limits []table.KeyLimits, shown picker, visit emitter,
+) error {
 	return p.eachWritten(ctx, chunk.Addr{}, c.Root, limits, shown, visit)
 }
 
 // eachWritten visits the rows that were inserted or updated between two root values.
 func (p past) eachWritten(
-	ctx *sql.Context, from, to chunk.Addr, limits []table.KeyLimits, shown sql.Schema, visit emitter,
+	ctx *sql.Context, from, to chunk.Addr, limits []table.KeyLimits, shown picker, visit emitter,
 ) error {
 	diff, err := p.diff(ctx, from, to)
 	if err != nil {
 		return err
 	}
-	show := diff.To.Columns(ctx).Into(shown)
+	columns := diff.To.Columns(ctx)
+	show := columns.Into(shown(columns))
 	for change, err := range diff.Changes(ctx, limits) {
 		for n := change.Copies; n > 0 && change.After != nil && err == nil; n-- {
 			err = visit(show(ctx, change.After))
@@ -201,7 +220,7 @@ func (p past) history() (*computedTable, error) {
 		for c, err := range p.commits(ctx, where.texts(ctx, "commit_hash")) {
 			if err == nil {
 				hash := c.Addr.String()
-				err = p.eachRow(ctx, c, limits, p.columns.Schema, func(row sql.Row) error {
+				err = p.eachRow(ctx, c, limits, p.presentColumns, func(row sql.Row) error {
 					return emit(append(row, hash, c.Committer.Name, c.Committer.Time.UTC()))
 				})
 			}
@@ -220,13 +239,12 @@ func (p past) blame() (*computedTable, error) {
 	if p.columns.IsKeyless() {
 		return nil, unsupported("dolt_blame_%s needs a table with a primary key", p.table)
 	}
-	key := p.columns.Key()
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		sessionOf(ctx).current.share.Gathers()
 		limits := keyLimits(ctx, where, p.columns, "")
 		var blamed []sql.Row
 		unexplained := make(map[string]int)
-		err := p.eachRow(ctx, p.head.Commit, limits, key, func(row sql.Row) error {
+		err := p.eachRow(ctx, p.head.Commit, limits, p.presentKey, func(row sql.Row) error {
 			unexplained[identify(row)], blamed = len(blamed), append(blamed, row)
 			return nil
 		})
@@ -239,7 +257,7 @@ func (p past) blame() (*computedTable, error) {
 			}
 			by := at.to.Committer
 			cause := sql.Row{at.toName, by.Time.UTC(), by.Name, by.Email, at.to.Message}
-			return p.eachWritten(ctx, at.from.Root, at.to.Root, limits, key, func(row sql.Row) error {
+			return p.eachWritten(ctx, at.from.Root, at.to.Root, limits, p.presentKey, func(row sql.Row) error {
 				id := identify(row)
 				if i, open := unexplained[id]; open {
 					blamed[i] = append(blamed[i], cause...)
@@ -258,7 +276,7 @@ func (p past) blame() (*computedTable, error) {
 		}
 		return nil
 	}
-	schema := slices.Concat(prefixed("", key),
+	schema := slices.Concat(prefixed("", p.columns.Key()),
 		texts("commit"), instants("commit_date"), texts("committer", "email", "message"))
 	return &computedTable{schema: schema, rows: emitting(list)}, nil
 }

@@ -98,7 +98,8 @@ func onlyReads(ast sqlparser.Statement) bool {
 	case sqlparser.SelectStatement:
 		return !compat.HasLockingRead(ast)
 	case *sqlparser.Set:
-		return !slices.ContainsFunc(ast.Exprs, func(e *sqlparser.SetVarExpr) bool { return e.Scope != sqlparser.SetScope_User })
+		isSystem := func(e *sqlparser.SetVarExpr) bool { return e.Scope != sqlparser.SetScope_User }
+		return !slices.ContainsFunc(ast.Exprs, isSystem)
 	}
 	return false
 }

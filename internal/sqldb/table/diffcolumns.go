@@ -61,6 +61,7 @@ func retype(ctx *sql.Context, value any, from sql.Type, to *sql.Column) any {
 			return converted
 		}
 	}
-	ctx.Warn(mysql.ERTruncatedWrongValue, "an earlier value of %s does not fit its present type, and is shown as NULL", to.Name)
+	ctx.Warn(mysql.ERTruncatedWrongValue,
+		"an earlier value of %s does not fit its present type, and is shown as NULL", to.Name)
 	return nil
 }
