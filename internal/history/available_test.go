@@ -13,7 +13,7 @@ import (
 func TestARefusedReadNeedsAnExcuse(t *testing.T) {
 	type outage struct {
 		node        string
-		from, until time.Duration
+		from, until int // seconds
 	}
 	three, five := []string{"p1", "p2", "p3"}, []string{"p1", "p2", "p3", "p4", "p5"}
 	for name, c := range map[string]struct {
@@ -39,7 +39,8 @@ func TestARefusedReadNeedsAnExcuse(t *testing.T) {
 		s.read("refused", "r1", 100, Read{Branch: "b", Count: 1, Outcome: Refused})
 		events := s.events()
 		for _, o := range c.outages {
-			events = append(events, Event{Node: o.node, Call: o.from * time.Second, Return: o.until * time.Second, Outage: &Outage{}})
+			from, until := Time(o.from)*time.Second, Time(o.until)*time.Second
+			events = append(events, Event{Node: o.node, Call: from, Return: until, Outage: &Outage{}})
 		}
 		require.Equal(t, c.violations, Judge(h, slices.Values(events)).Verdicts[Available].Violations, name)
 	}
