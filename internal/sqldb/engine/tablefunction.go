@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"io"
 	"strings"
 
@@ -35,8 +34,23 @@ func (provider) TableFunction(_ *sql.Context, name string) (sql.TableFunction, b
 	return tableFunction{name: name}, tableFunctions[name] != nil
 }
 
-func (provider) WithTableFunctions(...sql.TableFunction) (sql.TableFunctionProvider, error) {
-	return nil, errors.New("table functions cannot be added")
+func (p provider) WithTableFunctions(added ...sql.TableFunction) (sql.TableFunctionProvider, error) {
+	return extendedProvider{p, added}, nil
+}
+
+// extendedProvider has more table functions. The engine's own test suite asks for one.
+type extendedProvider struct {
+	provider
+	added []sql.TableFunction
+}
+
+func (p extendedProvider) TableFunction(ctx *sql.Context, name string) (sql.TableFunction, bool) {
+	for _, f := range p.added {
+		if strings.EqualFold(f.Name(), name) {
+			return f, true
+		}
+	}
+	return p.provider.TableFunction(ctx, name)
 }
 
 // tableFunction is never a node of a plan: the planner only asks it for an instance, which is an ordinary table.

@@ -84,7 +84,7 @@ func checkFeatures(t *testing.T, d *database) {
 		{"SELECT * FROM watched", "^1,2$"},
 		{"INSERT INTO watched VALUES (2, 2)", "error: .*read-only.* trigger .doubled"},
 		{"SELECT id FROM notes WHERE body = 'red fox'", "^1$"},
-		{"SELECT id FROM notes WHERE MATCH (body) AGAINST ('fox')", "error: "},
+		{"SELECT id FROM notes WHERE MATCH (body) AGAINST ('fox')", "^1$"},
 		{"UPDATE notes SET body = 'x'", "error: .*read-only.* full-text index"},
 		{"SELECT id FROM embeddings ORDER BY VEC_DISTANCE('[3, 3]', v) LIMIT 1", "^2$"},
 		{"DELETE FROM embeddings WHERE id = 1", "error: .*read-only.* vector index"},
