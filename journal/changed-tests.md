@@ -116,7 +116,7 @@ These were judged by reading each change, and by running what it had taken out.
 
 `ASlowFirstCopyOutlastsCollection` failed once, on a read through after the copy had ended. It counted the reads of the whole node, and the churn's
 readers make some on any replica: one that had been whole from the start made 4 in 18 s. The churn makes branches at old commits, which a replica
-has pruned. The test now idles the churn while it counts, and demands zero as before. That change has not been judged by anyone else.
+has pruned. The test now idles the churn while it counts, and demands zero as before. That change is judged [below](#foreign-keys-operators-large-writes-and-siblings).
 
 ## A second reading of the changes in `9388131`
 
@@ -129,3 +129,21 @@ The verdicts are model-labelled.
 | `max_error_count` replaces `max_join_size` as a setting that must be refused | The test is as strict, but the change **hid a fault**: a guard was accepted and did nothing. `max_join_size` now has its effect, and a test |
 
 Two further skips have not been judged by anyone else: the suite's `RAND(100)` and `RAND(i)` expect Go's numbers. Package `compat` checks MySQL's.
+
+## Foreign keys, operators, large writes and siblings
+
+These were judged by reading each change against the test before it. The verdicts are model-labelled. Two inputs had been lost.
+
+| Change | Verdict |
+|---|---|
+| `ASlowFirstCopyOutlastsCollection` idles the churn while it counts (`652de12`) | As strict. The churn runs until the copy has ended, and the test's scan must still fetch no chunk. Only the scan is now without churn |
+| Tables with foreign keys are written, where Dolt's recorded stores expected a refusal (`70a051b`) | Follows the new rule, and is stricter: an orphan is refused by the constraint's name, a cascade must take its row, and the parent cannot be dropped |
+| `MATCH` on such a store expects a row, not any error (`f605e54`) | Stricter |
+| `statements.txt` expects a refusal only for `SET DEFAULT` (`216c15e`, `2a9fee6`) | Follows the new rule. The second commit only spells the wildcard as the script does |
+| `TestSelect` passes stored fields, not Go values (`c614b74`) | As strict: the same five searches and answers. Encoding a value moved to the caller, whose answers are compared with the engine's |
+| The scanner's fuzzer has a join in place of its `UPDATE` seed (`c614b74`) | **Lost a seed**, a statement that the scanner must now leave alone or get right. It has both again |
+| The suite skips `LIKE 'ap%'` on a padded collation (`be6cdf7`) | Sound: that case compares only the plan. But the range now has an end, so a new test demands the rows at both ends of it, in four collations. It passes |
+| The load's shortcut is compared on five kinds of table, not three (`b1702e8`) | **Weaker in part.** All three had a column generated from a text, and now only one table had a generated column, a number. The three are back, and pass |
+| The fuzzers of `transfer` have seeds for sharing (`7d2fae1`) | As strict. The one frame that left the seeds no longer exists. `FuzzParts` stops adding parts once the shipment has ended, and asserts the same |
+| The window's model gives each acknowledgement the receiver's time (`e8c41e2`) | Stricter: the same bounds, with clocks an hour apart, and one more case |
+| `update_test.go` is gone (`6e43d26`) | Sound. It compared the direct `UPDATE` with the engine's, and only the engine's is left. Direct reads after updates, in and out of transactions, are still compared |

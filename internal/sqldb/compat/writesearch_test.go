@@ -62,3 +62,16 @@ func TestSearchingWritesChangeTheRightRows(t *testing.T) {
 		Query: "SELECT MIN(id), MAX(id) FROM t", Want: "2,6",
 	})...)
 }
+
+// A collation that pads with spaces sorts 'ap\t' before 'ap', so the matches of a prefix do not start at the prefix.
+func TestALikeOnAnIndexFindsBothEndsOfItsRange(t *testing.T) {
+	for _, collation := range []string{"utf8mb4_bin", "utf8mb4_general_ci", "utf8mb4_0900_bin", "utf8mb4_0900_ai_ci"} {
+		t.Run(collation, func(t *testing.T) {
+			compattest.Run(t, []string{
+				"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(9) COLLATE " + collation + ", KEY (s))",
+				`INSERT INTO t VALUES (1, 'ap'), (2, 'ap\t'), (3, 'ap '), (4, 'apple'), (5, 'ap😀'), (6, 'ap\0'),
+					(7, 'aq'), (8, 'aq\t'), (9, 'ao😀'), (10, 'a')`,
+			}, compattest.Case{Query: "SELECT id FROM t WHERE s LIKE 'ap%' ORDER BY id", Want: "1; 2; 3; 4; 5; 6"})
+		})
+	}
+}

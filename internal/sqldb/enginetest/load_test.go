@@ -21,9 +21,11 @@ func TestLoadShortcutAgreesWithTheEngine(t *testing.T) {
 	require.NoError(t, os.WriteFile(broken, []byte(text.String()+"too few fields\n"), 0o600))
 	const columns = `u INT UNIQUE, name VARCHAR(20), fee DECIMAL(8, 2), at DATETIME, tags JSON, kind ENUM('road', 'poi'),
 		lanes INT NOT NULL DEFAULT 2, note TEXT, sign CHAR(4) DEFAULT 'stop'`
+	const loud = ", loud VARCHAR(20) AS (UPPER(name)) STORED"
 	for _, key := range []string{
 		"id INT PRIMARY KEY", "id INT", "id INT, serial INT PRIMARY KEY AUTO_INCREMENT",
 		"id INT PRIMARY KEY, since DATE DEFAULT '2020-02-02'", "id INT PRIMARY KEY, twice INT AS (2 * id) STORED",
+		"id INT PRIMARY KEY" + loud, "id INT" + loud, "id INT, serial INT PRIMARY KEY AUTO_INCREMENT" + loud,
 	} {
 		var results [][]string
 		for _, check := range []string{"", ", CHECK (lanes > 0)"} {
