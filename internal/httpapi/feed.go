@@ -54,9 +54,7 @@ func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
 	isEmpty := func(name string) bool { return name == "" }
 	q.Refs, q.Tables = slices.DeleteFunc(values["ref"], isEmpty), slices.DeleteFunc(values["table"], isEmpty)
 	for i, ref := range q.Refs {
-		if !strings.HasPrefix(ref, "refs/") {
-			q.Refs[i] = "refs/heads/" + ref
-		}
+		q.Refs[i] = fullRefName(ref)
 	}
 	for key := range values {
 		text := values.Get(key)

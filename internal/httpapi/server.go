@@ -83,6 +83,7 @@ func NewServer(opts Options) *Server {
 	s.Handle("GET /v1/node", access.ReadOnly, Document(func(*http.Request) (status.Node, error) { return opts.Node.Status(), nil }))
 	s.Handle("GET /v1/status", access.ReadOnly, Document(s.status))
 	s.Handle("GET /v1/log", access.ReadOnly, Document(s.log))
+	s.Handle("GET /v1/ref", access.ReadOnly, Document(s.ref))
 	s.Handle("GET /{$}", access.ReadOnly, dashboard())
 	s.Handle("GET /dashboard/", access.ReadOnly, dashboard())
 	s.Handle("GET /debug/pprof/", access.Admin, http.HandlerFunc(pprof.Index))

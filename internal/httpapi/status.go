@@ -38,7 +38,7 @@ func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Statu
 	} else {
 		s.Cluster = &cluster
 		for _, problem := range cluster.Problems {
-			s.find("", true, problem)
+			s.find(problem.About, true, problem)
 		}
 	}
 	s.examine(self)
@@ -49,6 +49,7 @@ func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Statu
 			s.find(member.Name, true, status.Problem{Kind: status.Silent, Detail: member.Name + " has not reported to this leader lately"})
 		}
 	}
+	traceCauses(&s)
 	rank := map[bool]int{true: 0, false: 1}
 	slices.SortStableFunc(s.Findings, func(a, b Finding) int { return rank[a.Fault] - rank[b.Fault] })
 	s.Healthy = len(s.Findings) == 0 || !s.Findings[0].Fault

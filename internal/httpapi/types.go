@@ -23,11 +23,25 @@ type Status struct {
 
 // Finding is a problem, and whose it is.
 type Finding struct {
-	// Node is empty for a problem that the leader found.
+	// Node is empty for a problem of the whole cluster.
 	Node string `json:"node,omitempty"`
 	status.Problem
 	// Fault is false for what is worth knowing but needs no action.
 	Fault bool `json:"fault"`
+	// Cause names another node, nearer to the primary, whose trouble would explain this one.
+	Cause string `json:"cause,omitempty"`
+}
+
+// RefState is the answer of /v1/ref: what a name stands for at a position.
+type RefState struct {
+	Epoch    uint64          `json:"epoch"`
+	Position ledger.Position `json:"position"`
+	// Oldest is the position after which the node has the log.
+	Oldest         ledger.Position `json:"oldest"`
+	DatabaseExists bool            `json:"database_exists"`
+	// Incarnation is zero if the ref does not exist.
+	Incarnation ledger.Position `json:"incarnation"`
+	Target      chunk.Addr      `json:"hash,omitzero"`
 }
 
 // LogQuery selects a page of the change feed.

@@ -89,6 +89,28 @@ func (s scraper) collectCluster(out samples, self status.Node) {
 	out.gauge("cluster_nodes", "Members of the cluster. Only the leader has the cluster_ metrics.", float64(len(cluster.Nodes)))
 	out.gauge("cluster_hold_used_ratio", "The largest share of its hold that a member has used.", held.Seconds()/s.Config().Hold.Seconds())
 	out.countByKind("cluster_faults", "Faults of all members.", faults)
+	collectRegions(out, cluster.Nodes)
+}
+
+// collectRegions counts followers by the first upstream that they list, which stays the same when they fail over.
+// Those that this leader has never heard, or that have never reached that upstream, count under the empty name.
+func collectRegions(out samples, members []status.Member) {
+	all, ready := map[string]float64{}, map[string]float64{}
+	for _, member := range members {
+		if member.Role == status.Primary {
+			continue
+		}
+		home := ""
+		if len(member.Upstreams) > 0 {
+			home = member.Upstreams[0].Name
+		}
+		all[home]++
+		ready[home] += oneIf(member.State == status.Ready && !httpapi.Silent(member))
+	}
+	for home, count := range all {
+		out.gauge("cluster_followers", "Followers, by the first upstream that they list.", count, "upstream", home)
+		out.gauge("cluster_followers_ready", "Those of them that report, and are current.", ready[home], "upstream", home)
+	}
 }
 
 // samples takes labels as names and values in turn.

@@ -223,17 +223,31 @@ func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
 		t.voters[g.name] = voterStatus{Node: self, at: time.Now()}
 		followers, problems := t.tracker.Describe(r, g.settings.limits(), now)
 		cluster.Nodes, cluster.Problems, cluster.FloorHeldBy = append(g.describeVoters(t), followers...), problems, r.HeldBy
+		cluster.UnixMilli, cluster.Transfers = time.Now().UnixMilli(), g.describeTransfers(t, now)
 		if err := g.refusal(); err != nil {
 			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Contradicted, Detail: err.Error()})
 		}
 		for _, node := range cluster.Nodes {
 			if node.Suffrage != "" && (node.Age >= protocol.Silence || node.Age < 0 && time.Since(t.began) >= protocol.Silence) {
-				cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Silent, Detail: fmt.Sprintf(
+				cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Silent, About: node.Name, Detail: fmt.Sprintf(
 					"the %s %s is not in touch with the leader; if it is gone for good, replace it", node.Suffrage, node.Name)})
 			}
 		}
 	})
 	return cluster, err
+}
+
+// describeTransfers is called with mu held.
+func (g *Group) describeTransfers(t *term, now time.Duration) (transfers []status.Transfer) {
+	for _, notice := range g.stagings {
+		var transfer status.Transfer
+		for _, ref := range notice.Refs {
+			transfer.Refs = append(transfer.Refs, ref.String())
+		}
+		transfer.Have, transfer.Live = t.tracker.Staged(notice.ID, now)
+		transfers = append(transfers, transfer)
+	}
+	return transfers
 }
 
 func (g *Group) describeVoters(t *term) (voters []status.Member) {

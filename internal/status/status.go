@@ -55,6 +55,8 @@ const (
 type Problem struct {
 	Kind   ProblemKind `json:"kind"`
 	Detail string      `json:"detail"`
+	// About names the member, if the problem is one that the leader has with a member.
+	About string `json:"about,omitempty"`
 }
 
 // Self is the part of a node's status that its configuration fixes.
@@ -131,4 +133,17 @@ type Cluster struct {
 	Leader      string    `json:"leader"`
 	Nodes       []Member  `json:"nodes"`
 	Problems    []Problem `json:"problems,omitempty"`
+	// UnixMilli is when the picture was made, on the clock that gives entries their times.
+	UnixMilli int64 `json:"unix_ms"`
+	// Transfers are the big commits on their way ahead of their entries, as far as the leader sends them.
+	Transfers []Transfer `json:"transfers,omitempty"`
+}
+
+// Transfer is the data of one big commit while it travels.
+type Transfer struct {
+	// Refs is empty if they are too many to list.
+	Refs []string `json:"refs,omitempty"`
+	// Have counts those of the Live followers that have all of it.
+	Have int `json:"have"`
+	Live int `json:"live"`
 }

@@ -207,15 +207,15 @@ func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members
 		member.Name, member.Role = m.Name, m.Role
 		members = append(members, member)
 		if limits.Expired(m) {
-			problems = append(problems, status.Problem{Kind: status.HoldExpired, Detail: fmt.Sprintf(
+			problems = append(problems, status.Problem{Kind: status.HoldExpired, About: m.Name, Detail: fmt.Sprintf(
 				"%s has been behind without progress for over %s, and is resynced if the floor passes it", m.Name, limits.Hold)})
 		} else if silent >= protocol.Silence {
-			problems = append(problems, status.Problem{Kind: status.Silent, Detail: fmt.Sprintf(
+			problems = append(problems, status.Problem{Kind: status.Silent, About: m.Name, Detail: fmt.Sprintf(
 				"%s has not reported for %s; if it is gone for good, forget it", m.Name, silent.Round(time.Second))})
 		}
 	}
 	for _, name := range t.Duplicates(now) {
-		problems = append(problems, status.Problem{Kind: status.Duplicate, Detail: fmt.Sprintf(
+		problems = append(problems, status.Problem{Kind: status.Duplicate, About: name, Detail: fmt.Sprintf(
 			"two processes run as %s, and one is refused: stop it, or give it a name of its own", name)})
 	}
 	return members, problems
