@@ -77,6 +77,31 @@ func asBranches(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 	return converted
 }
 
+// storedType gives an IF or a CASE of decimals the places of its longest result, which a column must have fixed.
+func storedType(ctx *sql.Context, e sql.Expression, typ sql.Type) sql.Type {
+	var results []sql.Expression
+	switch e := e.(type) {
+	case *expression.Alias:
+		return storedType(ctx, e.Child, typ)
+	case *expression.Case:
+		results = resultsOfCase(e)
+	case *function.If:
+		results = slices.Clone(e.Children()[1:])
+	}
+	if results == nil || !types.IsDecimal(typ) {
+		return typ
+	}
+	for i, result := range results {
+		if c, ok := result.(*cast); ok {
+			results[i] = c.Child
+		}
+	}
+	if common := typeOfChoice(ctx, results); common != nil && types.IsDecimal(common) {
+		return common
+	}
+	return typ
+}
+
 // ofOneType leaves texts as they are, for their collations.
 func ofOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 	if !expression.ExpressionsResolved(results...) {

@@ -19,7 +19,7 @@ func carryCollations(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *p
 	return transform.NodeWithOpaque(ctx, root, computed{}.mendNode)
 }
 
-// computed has each text column that the nodes visited so far compute.
+// computed has each text column that the nodes visited so far compute, and each decimal of a derived table.
 type computed map[sql.ColumnId]computedText
 
 type computedText struct {
@@ -41,7 +41,9 @@ func (c computed) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform
 	case *plan.SubqueryAlias:
 		if schema := n.Schema(ctx); len(schema) == n.Columns().Len() {
 			n.Columns().ForEach(func(id sql.ColumnId) {
-				c.note(id, computedText{schema[0].Type, ofColumn})
+				if typ := schema[0].Type; types.IsTextOnly(typ) || types.IsDecimal(typ) {
+					c[id] = computedText{typ, ofColumn}
+				}
 				schema = schema[1:]
 			})
 		}
@@ -107,7 +109,7 @@ func (c computed) coercibility(ctx *sql.Context, e sql.Expression) byte {
 func (c computed) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
 	case *expression.GetField:
-		if typ := c[e.Id()].typ; typ != nil && isText(ctx, e) && !typ.Equals(e.Type(ctx)) {
+		if typ := c[e.Id()].typ; typ != nil && isSameKind(typ, e.Type(ctx)) && !typ.Equals(e.Type(ctx)) {
 			return withType(ctx, e, typ), transform.NewTree, nil
 		}
 	case *plan.Subquery:
@@ -118,6 +120,10 @@ func (c computed) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expres
 		return e.WithQuery(query), same, nil
 	}
 	return mendText(ctx, e)
+}
+
+func isSameKind(a, b sql.Type) bool {
+	return types.IsTextOnly(a) && types.IsTextOnly(b) || types.IsDecimal(a) && types.IsDecimal(b)
 }
 
 func withType(ctx *sql.Context, field *expression.GetField, typ sql.Type) sql.Expression {

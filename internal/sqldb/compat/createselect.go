@@ -2,6 +2,7 @@ package compat
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -13,6 +14,22 @@ import (
 // NULL, and what the types of a union are.
 func init() {
 	Register(Correction{Name: "createselect", Order: -200, Plan: copyCorrectedColumns}) // while that plan is still there
+	Register(Correction{Name: "createselectorder", Node: refuseMisplacedColumns})
+}
+
+// refuseMisplacedColumns is for declared columns, which MySQL fills by their names, and the engine by their positions.
+func refuseMisplacedColumns(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	copier, ok := node.(*plan.TableCopier)
+	if !ok {
+		return node, transform.SameTree, nil
+	}
+	create, ok := copier.Destination.(*plan.CreateTable)
+	haveOneName := func(a, b *sql.Column) bool { return strings.EqualFold(a.Name, b.Name) }
+	if ok && !slices.EqualFunc(create.PkSchema().Schema, copier.Source.Schema(ctx), haveOneName) {
+		return nil, transform.SameTree, Unsupported("CREATE TABLE ... SELECT can declare only the query's first " +
+			"columns, in their order: create the table, and fill it with INSERT ... SELECT")
+	}
+	return node, transform.SameTree, nil
 }
 
 func copyCorrectedColumns(
@@ -35,8 +52,12 @@ func copyCorrectedColumns(
 			return nil, transform.SameTree, err
 		}
 	}
+	selected := selectList(query)
 	for i, corrected := range query.Schema(ctx) {
 		columns[i].Type, columns[i].Nullable = corrected.Type, corrected.Nullable
+		if i < len(selected) {
+			columns[i].Type = storedType(ctx, selected[i], corrected.Type)
+		}
 	}
 	return root, transform.SameTree, nil
 }

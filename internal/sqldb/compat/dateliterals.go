@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,28 +33,26 @@ func mayHaveDateLiteral(text string) bool {
 	}
 }
 
-func castDateLiterals(text string, options sqlparser.ParserOptions) (string, error) {
-	if len(text) > maxRestatedBytes || !mayHaveDateLiteral(text) {
+func castDateLiterals(text string, options sqlparser.ParserOptions) (_ string, failure error) {
+	if !mayHaveDateLiteral(text) {
 		return text, nil
 	}
-	tokens, rest := tokenize(text, options)
 	var restated strings.Builder
-	for i := 0; i < len(tokens); i++ {
-		isKeyword := slices.Contains([]int{sqlparser.DATE, sqlparser.TIME, sqlparser.TIMESTAMP}, tokens[i].Kind)
+	// The last token is held back, until the next shows whether it begins a literal.
+	var before, last Token
+	rest := eachToken(text, options, func(token Token) {
+		isKeyword := slices.Contains([]int{sqlparser.DATE, sqlparser.TIME, sqlparser.TIMESTAMP}, last.Kind)
 		// After a dot the word is a column's name, and a default is converted to its column's type anyway.
-		if !isKeyword || i == 0 || i+1 == len(tokens) || tokens[i+1].Kind != sqlparser.STRING ||
-			tokens[i-1].Kind == '.' || tokens[i-1].Kind == sqlparser.DEFAULT {
-			restated.WriteString(tokens[i].source)
-			continue
+		if isKeyword && token.Kind == sqlparser.STRING && !slices.Contains([]int{0, '.', sqlparser.DEFAULT}, before.Kind) {
+			typ, err := typeOfDateLiteral(last, token.Value)
+			failure = cmp.Or(failure, err)
+			token.source = fmt.Sprintf(" CAST(%s AS %s)", strings.TrimSpace(token.source), typ)
+		} else {
+			restated.WriteString(last.source)
 		}
-		typ, err := typeOfDateLiteral(tokens[i], tokens[i+1].Value)
-		if err != nil {
-			return "", err
-		}
-		i++
-		fmt.Fprintf(&restated, " CAST(%s AS %s)", strings.TrimSpace(tokens[i].source), typ)
-	}
-	return restated.String() + rest, nil
+		before, last = last, token
+	})
+	return restated.String() + last.source + rest, failure
 }
 
 func typeOfDateLiteral(keyword Token, value string) (string, error) {

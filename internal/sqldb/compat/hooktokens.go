@@ -32,12 +32,18 @@ func Tokens(text string) []Token {
 
 // tokenize reads the first statement of text, and returns what follows its last token.
 func tokenize(text string, options sqlparser.ParserOptions) (tokens []Token, rest string) {
+	rest = eachToken(text, options, func(token Token) { tokens = append(tokens, token) })
+	return tokens, rest
+}
+
+// eachToken is tokenize for a text whose tokens may be too many to keep.
+func eachToken(text string, options sqlparser.ParserOptions, visit func(Token)) (rest string) {
 	scanner := newScanner(text, options)
 	start, scanned := 0, 0
 	for {
 		kind, value := scanner.Scan()
 		if kind == 0 || kind == ';' || kind == sqlparser.LEX_ERROR {
-			return tokens, text[start:]
+			return text[start:]
 		}
 		end := min(max(scanner.Position-1, scanned), len(text)) // the scanner is one character ahead
 		if kind == sqlparser.FOR || kind == sqlparser.NOT {     // and after these, one token
@@ -47,7 +53,7 @@ func tokenize(text string, options sqlparser.ParserOptions) (tokens []Token, res
 		}
 		scanned = end
 		if kind != sqlparser.COMMENT {
-			tokens = append(tokens, Token{Kind: kind, Value: string(value), source: text[start:end]})
+			visit(Token{Kind: kind, Value: string(value), source: text[start:end]})
 			start = end
 		}
 	}

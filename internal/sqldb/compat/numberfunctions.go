@@ -50,15 +50,25 @@ func init() {
 
 // takesNumbers has the functions, besides the realFunctions, all of whose arguments are numbers.
 var takesNumbers = strings.Fields(`abs sign ceil ceiling floor round truncate pow power log ln log2 log10 atan atan2
-	bit_count format inet_ntoa rand space`)
+	bit_count format inet_ntoa rand space last_insert_id`)
+
+// numberPositions has the arguments that are numbers, for functions that take texts too.
+var numberPositions = map[string][]int{
+	"export_set": {0, 4}, "make_set": {0}, "elt": {0}, "left": {1}, "right": {1}, "repeat": {1}, "lpad": {1},
+	"rpad": {1}, "insert": {1, 2}, "locate": {2}, "substring_index": {2}, "mid": {1, 2}, "substring": {1, 2},
+	"substr": {1, 2},
+}
 
 func passHexAsNumbers(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	call, ok := node.(*sqlparser.FuncExpr)
-	if ok && (realFunctions[call.Name.Lowered()] != nil || slices.Contains(takesNumbers, call.Name.Lowered())) {
-		for _, argument := range call.Exprs {
-			if argument, ok := argument.(*sqlparser.AliasedExpr); ok {
-				argument.Expr = hexAsNumber(argument.Expr)
-			}
+	if !ok {
+		return node, nil
+	}
+	name := call.Name.Lowered()
+	all := realFunctions[name] != nil || slices.Contains(takesNumbers, name)
+	for i, argument := range call.Exprs {
+		if argument, ok := argument.(*sqlparser.AliasedExpr); ok && (all || slices.Contains(numberPositions[name], i)) {
+			argument.Expr = hexAsNumber(argument.Expr)
 		}
 	}
 	return node, nil

@@ -59,15 +59,15 @@ func (c computed) sideOf(ctx *sql.Context, node sql.Node) side {
 	}
 	selected := selectList(s.query)
 	for i, column := range s.query.Schema(ctx) {
-		id, coercibility := sql.ColumnId(0), byte(ofColumn)
+		id, typ, coercibility := sql.ColumnId(0), column.Type, byte(ofColumn)
 		if i < len(selected) {
-			coercibility = c.coercibility(ctx, selected[i])
+			typ, coercibility = storedType(ctx, selected[i], typ), c.coercibility(ctx, selected[i])
 			if named, ok := selected[i].(sql.IdExpression); ok {
 				id = named.Id()
 			}
 		}
 		field := expression.NewGetFieldWithTable(int(id), 0, column.Type, column.DatabaseSource, column.Source, column.Name, column.Nullable)
-		s.sources = append(s.sources, operandColumn{field, column.Type, coercibility})
+		s.sources = append(s.sources, operandColumn{field, typ, coercibility})
 		if s.query == node {
 			s.outputs = append(s.outputs, field)
 		}
