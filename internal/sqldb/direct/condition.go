@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"github.com/relaychain/relaychain/internal/dolt/tuple"
 )
 
 // comparison is the set of outcomes for which a comparison of two values holds.
@@ -86,7 +84,7 @@ type test struct {
 	comparison comparison
 	// right has the values of which one must fit.
 	right []register
-	order tuple.FieldOrder
+	order valueOrder
 }
 
 // holds is false where SQL's answer is NULL.
@@ -96,7 +94,7 @@ func (t *test) holds(row [][]byte) bool {
 		return t.comparison == isNull && left == nil || t.comparison == isNotNull && left != nil
 	}
 	for _, right := range t.right {
-		if row[right] != nil && t.comparison&(1<<(t.order.Compare(left, row[right])+1)) != 0 {
+		if row[right] != nil && t.comparison&(1<<(t.order.compare(left, row[right])+1)) != 0 {
 			return true
 		}
 	}
