@@ -76,7 +76,6 @@ const (
 	orderOfDigits
 	orderOfCollations
 	orderOfPadding
-	orderOfExpansions
 	orderOfTags
 	// OrderOfSpeedUps is for hooks that change no answer, and so must see the nodes as they will run.
 	OrderOfSpeedUps

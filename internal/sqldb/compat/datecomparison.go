@@ -188,7 +188,7 @@ func BoundType(column sql.Type) sql.Type {
 	if types.IsTimestampType(column) {
 		return datetimeType(column.(sql.DatetimeType).Precision())
 	}
-	return padded(column)
+	return comparing(column)
 }
 
 // repeatsHours is for a zone whose clocks have been changed since 1970.

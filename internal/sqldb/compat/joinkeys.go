@@ -28,12 +28,9 @@ func exactJoin(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentit
 	if !ok {
 		return join, transform.SameTree, nil
 	}
-	stored, same, err := transform.Expr(ctx, key, asStored)
-	if err != nil {
-		return nil, same, err
-	}
-	left, right := partsOfKey(stored.Children()[0]), partsOfKey(stored.Children()[1])
-	if len(left) < 2 && same == transform.SameTree || len(left) != len(right) {
+	left, _ := key.Left().(expression.Tuple)
+	right, _ := key.Right().(expression.Tuple)
+	if len(left) < 2 || len(left) != len(right) {
 		return join, transform.SameTree, nil
 	}
 	merge := &mergeKey{Equals: key}
@@ -46,15 +43,8 @@ func exactJoin(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentit
 	return &mended, transform.NewTree, nil
 }
 
-func partsOfKey(key sql.Expression) []sql.Expression {
-	if row, ok := key.(expression.Tuple); ok {
-		return row
-	}
-	return []sql.Expression{key}
-}
-
-// mergeKey orders the two sides of a merge join as their indexes do, and so respells no text. The engine's comparison
-// of several columns gives up at a NULL, and the join then moves on the wrong side.
+// mergeKey orders the two sides of a merge join on several columns as their indexes do. The engine's comparison gives
+// up at a NULL, and the join then moves on the wrong side.
 type mergeKey struct {
 	*expression.Equals
 	parts []*expression.Equals

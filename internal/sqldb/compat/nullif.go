@@ -26,9 +26,6 @@ func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.
 func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	left, right, same := paddedPairs(ctx, n.LeftChild, n.RightChild)
 	if same == transform.SameTree {
-		left, right, same = respeltPairs(ctx, left, right)
-	}
-	if same == transform.SameTree {
 		left, right, same = fitPair(ctx)(left, right)
 	}
 	if same == transform.NewTree {

@@ -33,15 +33,15 @@ func Pads(typ sql.Type) bool {
 // paddedType is a type of text whose Compare pads.
 type paddedType struct{ types.StringType }
 
-// padded returns a type whose Compare pads if its collation does.
-func padded(typ sql.Type) sql.Type {
+// comparing returns a type whose Compare is MySQL's.
+func comparing(typ sql.Type) sql.Type {
 	if text, ok := typ.(types.StringType); ok && Pads(typ) {
 		return paddedType{text}
 	}
 	return typ
 }
 
-func (t paddedType) Promote() sql.Type { return padded(t.StringType.Promote()) }
+func (t paddedType) Promote() sql.Type { return comparing(t.StringType.Promote()) }
 
 // Convert takes a text of any length, since it may end a range without being a value of the column.
 func (t paddedType) Convert(ctx context.Context, value any) (any, sql.ConvertInRange, error) {
@@ -62,32 +62,24 @@ func (t paddedType) Compare(ctx context.Context, a, b any) (int, error) {
 
 // comparePadded makes one comparison pad its texts. No index can serve the result.
 func comparePadded(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	return operandChange(paddedPairs).apply(ctx, e)
-}
-
-// operandChange replaces the two sides of a comparison.
-type operandChange func(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity)
-
-// apply changes each comparison that one expression makes.
-func (change operandChange) apply(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
 	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual,
 		*expression.GreaterThan, *expression.GreaterThanOrEqual:
 		comparison := e.(expression.Comparer)
-		if left, right, same := change(ctx, comparison.Left(), comparison.Right()); same == transform.NewTree {
-			changed, err := e.WithChildren(ctx, left, right)
-			return changed, same, err
+		if left, right, same := paddedPairs(ctx, comparison.Left(), comparison.Right()); same == transform.NewTree {
+			padded, err := e.WithChildren(ctx, left, right)
+			return padded, same, err
 		}
 	case *expression.Between:
-		return byParts(ctx, e, change.apply, allOf, boundsOf(e))
+		return byParts(ctx, e, comparePadded, allOf, boundsOf(e))
 	case *expression.InTuple, *expression.HashInTuple:
 		in := e.(expression.Comparer)
 		if list, _ := in.Right().(expression.Tuple); mayHoldText(ctx, in.Left()) {
-			return byParts(ctx, e, change.apply, anyOf, equalities(in.Left(), list))
+			return byParts(ctx, e, comparePadded, anyOf, equalities(in.Left(), list))
 		}
 	case *expression.Case:
 		if e.Expr != nil {
-			return change.applyToCase(ctx, e)
+			return padCase(ctx, e)
 		}
 	}
 	return e, transform.SameTree, nil
@@ -98,14 +90,12 @@ func mayHoldText(ctx *sql.Context, e sql.Expression) bool {
 	return types.IsTextOnly(typ) || types.IsTuple(typ) || coerce.IsMember(typ)
 }
 
-func (change operandChange) applyToCase(
-	ctx *sql.Context, c *expression.Case,
-) (sql.Expression, transform.TreeIdentity, error) {
+func padCase(ctx *sql.Context, c *expression.Case) (sql.Expression, transform.TreeIdentity, error) {
 	values := make([]sql.Expression, len(c.Branches))
 	for i, branch := range c.Branches {
 		values[i] = branch.Cond
 	}
-	return byParts(ctx, c, change.apply, func(conditions ...sql.Expression) sql.Expression {
+	return byParts(ctx, c, comparePadded, func(conditions ...sql.Expression) sql.Expression {
 		branches := slices.Clone(c.Branches)
 		for i := range branches {
 			branches[i].Cond = conditions[i]
@@ -136,18 +126,6 @@ func memberAsText(ctx *sql.Context, e sql.Expression) sql.Expression {
 }
 
 func sortPadded(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	return changeSortKeys(ctx, node, func(key sql.Expression) sql.Expression {
-		if typ := key.Type(ctx); Pads(typ) {
-			return weightsUnder(typ.(sql.StringType).Collation(), key)
-		}
-		return nil
-	})
-}
-
-// changeSortKeys replaces those keys of a sort for which change does not return nil.
-func changeSortKeys(
-	ctx *sql.Context, node sql.Node, change func(sql.Expression) sql.Expression,
-) (sql.Node, transform.TreeIdentity, error) {
 	switch node.(type) {
 	case *plan.Sort, *plan.TopN:
 	default:
@@ -155,8 +133,8 @@ func changeSortKeys(
 	}
 	keys, same := slices.Clone(node.(sql.Expressioner).Expressions()), transform.SameTree
 	for i, key := range keys {
-		if changed := change(key); changed != nil {
-			keys[i], same = changed, transform.NewTree
+		if typ := key.Type(ctx); Pads(typ) {
+			keys[i], same = &weights{key, typ.(sql.StringType).Collation()}, transform.NewTree
 		}
 	}
 	if same == transform.SameTree {
@@ -189,7 +167,7 @@ func planPaddingOfNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tre
 // leftToAnIndex holds for a comparison that the optimizer can only turn into a search, which pads, or a hash join. It
 // would fold one of constants, and join by ranges for an inequality of columns.
 func leftToAnIndex(ctx *sql.Context, e sql.Expression) bool {
-	var variables, padding int
+	var variables, padded int
 	for _, operand := range e.Children() {
 		if isOfType[expression.Tuple](operand) && !isOfType[*expression.InTuple](e) {
 			return !isConstant(ctx, e)
@@ -197,10 +175,10 @@ func leftToAnIndex(ctx *sql.Context, e sql.Expression) bool {
 		if !isConstant(ctx, operand) {
 			variables++
 			if Pads(operand.Type(ctx)) || isOfType[expression.Tuple](operand) {
-				padding++
+				padded++
 			}
 		}
 	}
 	isEquality := isOfType[*expression.Equals](e) || isOfType[*expression.NullSafeEquals](e)
-	return padding == variables && (variables == 1 || variables == 2 && isEquality)
+	return padded == variables && (variables == 1 || variables == 2 && isEquality)
 }

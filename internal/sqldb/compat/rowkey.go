@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sqldb/compat/calendar"
-	"github.com/relaychain/relaychain/internal/sqldb/compat/expansion"
 	"github.com/relaychain/relaychain/internal/sqldb/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sqldb/compat/padspace"
 )
@@ -27,8 +26,6 @@ type keyer struct {
 type keyColumn struct {
 	// weight is nil where only identical texts are equal.
 	weight sql.CollationSorter
-	// spellings is nil where each character has one weight.
-	spellings *expansion.Table
 	// padding is set where trailing spaces do not count.
 	padding *padspace.Order
 	// timeType is set for a time, which some functions give as text.
@@ -65,7 +62,6 @@ func (k *keyer) add(typ sql.Type) {
 	var column keyColumn
 	if IsLenient(typ) {
 		column.weight = typ.(sql.StringType).Collation().Sorter()
-		column.spellings = expansion.OfType(typ)
 	} else if types.IsTime(typ) {
 		column.timeType = typ
 	}
@@ -84,9 +80,6 @@ func (k *keyer) of(ctx *sql.Context, row sql.Row) (_ []byte, err error) {
 			if value, _, err = column.timeType.Convert(ctx, value); err != nil {
 				return nil, err
 			}
-		}
-		if value, err = respell(ctx, column.spellings, value); err != nil {
-			return nil, err
 		}
 		if value != nil && column.padding != nil {
 			text, err := types.ConvertToString(ctx, value, types.LongText, nil)

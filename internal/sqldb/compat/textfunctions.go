@@ -22,7 +22,6 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/relaychain/relaychain/internal/sqldb/bounds"
 	"github.com/relaychain/relaychain/internal/sqldb/compat/coerce"
-	"github.com/relaychain/relaychain/internal/sqldb/compat/expansion"
 	"github.com/relaychain/relaychain/internal/sqldb/compat/padspace"
 )
 
@@ -368,12 +367,7 @@ func weightsOf(text string, collation sql.CollationID) []int32 {
 func locating(sought, within int) func(*formulaArgs) any {
 	return func(a *formulaArgs) any {
 		collation, _ := sharedCollation(a.ctx, a.call.args[within:within+1])
-		spellings, text := expansion.Of(collation), a.text(within)
-		respelt := spellings.Respell(text)
-		needle, haystack := weightsOf(spellings.Respell(a.text(sought)), collation), weightsOf(respelt, collation)
-		if respelt != text {
-			return a.locateRespelt(needle, haystack, spellings.Starts(text))
-		}
+		needle, haystack := weightsOf(a.text(sought), collation), weightsOf(a.text(within), collation)
 		for at := a.countOr(2, 1) - 1; at >= 0 && at+len(needle) <= len(haystack); at++ {
 			if slices.Equal(haystack[at:at+len(needle)], needle) {
 				return at + 1
@@ -386,31 +380,8 @@ func locating(sought, within int) func(*formulaArgs) any {
 	}
 }
 
-// locateRespelt gives the character in which a match begins. As in MySQL, it may be of a part, such as 's' in 'ß'.
-func (a *formulaArgs) locateRespelt(needle, haystack []int32, starts []int) any {
-	first := a.countOr(2, 1) - 1
-	if first < 0 || first >= len(starts) {
-		return 0
-	}
-	if len(needle) == 0 {
-		return first + 1
-	}
-	for at := starts[first]; at+len(needle) <= len(haystack); at++ {
-		if slices.Equal(haystack[at:at+len(needle)], needle) {
-			position, _ := slices.BinarySearch(starts, at+1)
-			return position
-		}
-		if at%1024 == 0 && a.ctx.Err() != nil {
-			return a.fail(a.ctx.Err())
-		}
-	}
-	return 0
-}
-
 func (a *formulaArgs) compare(x, y string) int {
 	collation, _ := sharedCollation(a.ctx, a.call.args)
-	spellings := expansion.Of(collation)
-	x, y = spellings.Respell(x), spellings.Respell(y)
 	if padspace.Applies(collation) {
 		return padspace.Of(collation).Compare(x, y)
 	}

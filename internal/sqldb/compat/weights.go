@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sqldb/compat/expansion"
 	"github.com/relaychain/relaychain/internal/sqldb/compat/padspace"
 )
 
@@ -40,15 +39,8 @@ func byWeights(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expressio
 			return left, right, transform.SameTree
 		}
 		collation, _ := resolve(ctx, left, right)
-		return weightsUnder(collation, left), weightsUnder(collation, right), transform.NewTree
+		return &weights{left, collation}, &weights{right, collation}, transform.NewTree
 	})
-}
-
-func weightsUnder(collation sql.CollationID, text sql.Expression) sql.Expression {
-	if table := expansion.Of(collation); table != nil {
-		text = &Respelt{text, table}
-	}
-	return &weights{text, collation}
 }
 
 type weights struct {

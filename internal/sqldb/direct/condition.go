@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/dolt/tuple"
 )
 
 // comparison is the set of outcomes for which a comparison of two values holds.
@@ -84,7 +86,7 @@ type test struct {
 	comparison comparison
 	// right has the values of which one must fit.
 	right []register
-	order valueOrder
+	order tuple.FieldOrder
 }
 
 // holds is false where SQL's answer is NULL.
@@ -94,7 +96,7 @@ func (t *test) holds(row [][]byte) bool {
 		return t.comparison == isNull && left == nil || t.comparison == isNotNull && left != nil
 	}
 	for _, right := range t.right {
-		if row[right] != nil && t.comparison&(1<<(t.order.compare(left, row[right])+1)) != 0 {
+		if row[right] != nil && t.comparison&(1<<(t.order.Compare(left, row[right])+1)) != 0 {
 			return true
 		}
 	}

@@ -22,8 +22,7 @@ type hold struct {
 func (p *planner) newHold(width int, inOrder, sameOrder bool) operator {
 	h, sortable := &hold{width: width}, true
 	add := func(keys []sortKey, by sortColumn) []sortKey {
-		order := orderOf(p.describe(by.column))
-		key := sortKey{p.load(by.column), order.FieldOrder, order.spellings, 1}
+		key := sortKey{p.load(by.column), p.describe(by.column).Order, 1}
 		if by.descending {
 			key.sign = -1
 		}
@@ -62,12 +61,7 @@ func (p *planner) isIndexed(by sortColumn) bool {
 	return false
 }
 
-// take gives up at a text that would have to be respelt before it is sorted.
 func (h *hold) take(r *run) error {
-	isIrregular := func(key sortKey) bool { return key.spellings.ChangesField(r.row[key.register]) }
-	if slices.ContainsFunc(h.order, isIrregular) || slices.ContainsFunc(h.distinct, isIrregular) {
-		return errGaveUp
-	}
 	r.held, r.places = append(r.held, r.row[:h.width]...), append(r.places, len(r.held))
 	if len(h.distinct) == 0 && len(h.order) == 0 && int64(len(r.places)) == r.offset+r.limit {
 		return errEnough

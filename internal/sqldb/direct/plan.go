@@ -226,7 +226,7 @@ func (p *planner) rightSide(t term, c column) (registers []register) {
 
 func (p *planner) tests(terms []term) (tests []test) {
 	for _, t := range terms {
-		tests = append(tests, test{p.load(t.left), t.comparison, p.rightSide(t, t.left), orderOf(p.describe(t.left))})
+		tests = append(tests, test{p.load(t.left), t.comparison, p.rightSide(t, t.left), p.describe(t.left).Order})
 	}
 	return tests
 }

@@ -8,14 +8,11 @@ import (
 	"unicode/utf8"
 
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
-	"github.com/relaychain/relaychain/internal/sqldb/compat/expansion"
 )
 
 type sortKey struct {
 	register register
 	order    tuple.FieldOrder
-	// spellings is nil where each character has one weight.
-	spellings *expansion.Table
 	// sign is -1 for DESC, and otherwise 1.
 	sign int
 }

@@ -50,7 +50,7 @@ func (t *template) suitsTotals() bool {
 }
 
 // totals turns all rows into one. It has the order of each output's column.
-type totals []valueOrder
+type totals []tuple.FieldOrder
 
 // newTotals returns nil if some total cannot be computed here.
 func (p *planner) newTotals(sameOrder bool) operator {
@@ -67,7 +67,7 @@ func (p *planner) newTotals(sameOrder bool) operator {
 		if !takes {
 			return nil
 		}
-		orders = append(orders, orderOf(column))
+		orders = append(orders, column.Order)
 	}
 	return orders
 }
@@ -91,7 +91,7 @@ func (t totals) take(r *run) error {
 }
 
 // add reports false where a sum nears the end of an int64.
-func (t *runningTotal) add(kind totalKind, order valueOrder, field []byte) bool {
+func (t *runningTotal) add(kind totalKind, order tuple.FieldOrder, field []byte) bool {
 	t.count++
 	switch kind {
 	case sum, average:
@@ -104,7 +104,7 @@ func (t *runningTotal) add(kind totalKind, order valueOrder, field []byte) bool 
 		}
 		t.sum += term
 	case least, greatest:
-		if sign := order.compare(field, t.extreme); t.extreme == nil || sign != 0 && sign > 0 == (kind == greatest) {
+		if sign := order.Compare(field, t.extreme); t.extreme == nil || sign != 0 && sign > 0 == (kind == greatest) {
 			t.extreme = field
 		}
 	default:

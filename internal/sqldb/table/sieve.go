@@ -9,7 +9,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/tuple"
 	"github.com/relaychain/relaychain/internal/sqldb/compat"
-	"github.com/relaychain/relaychain/internal/sqldb/compat/expansion"
 	"github.com/relaychain/relaychain/internal/sqldb/table/layout"
 )
 
@@ -76,21 +75,14 @@ func (s sieveMaker) intervalTest(e sql.Expression) test {
 	if !ok {
 		return nil
 	}
-	left, spellings := comparison.Left(), (*expansion.Table)(nil)
-	if respelt, ok := left.(*compat.Respelt); ok {
-		left, spellings = respelt.Expression, respelt.Spellings
-	}
-	field, isField := left.(*expression.GetField)
+	field, isField := comparison.Left().(*expression.GetField)
 	literal, isLiteral := comparison.Right().(*expression.Literal)
 	if !isField || !isLiteral {
 		return nil
 	}
 	if column, output := s.column(field); column != nil {
 		if iv, ok := intervalOf(s.ctx, column, comparison, literal); ok {
-			return func(r *Rows) bool {
-				stored := r.Field(output)
-				return iv.locate(stored) == inside || spellings.ChangesField(stored)
-			}
+			return func(r *Rows) bool { return iv.locate(r.Field(output)) == inside }
 		}
 	}
 	return nil
