@@ -147,3 +147,12 @@ These were judged by reading each change against the test before it. The verdict
 | The fuzzers of `transfer` have seeds for sharing (`7d2fae1`) | As strict. The one frame that left the seeds no longer exists. `FuzzParts` stops adding parts once the shipment has ended, and asserts the same |
 | The window's model gives each acknowledgement the receiver's time (`e8c41e2`) | Stricter: the same bounds, with clocks an hour apart, and one more case |
 | `update_test.go` is gone (`6e43d26`) | Sound. It compared the direct `UPDATE` with the engine's, and only the engine's is left. Direct reads after updates, in and out of transactions, are still compared |
+
+## The two skips of `RAND`
+
+The verdict is model-labelled. Both are sound: MySQL 9.6 gives 0.1735 for `RAND(100)`, and 0.4054, 0.6556 and 0.9058 for the seeds 1 to 3. So do we,
+to the last digit, and the suite expects other numbers. But the first pattern also skips `SELECT RAND(100) = RAND(100)`, which was right, so it was
+**a little weaker**. `TestSeededRandom` now has that query.
+
+One change has not been judged by anyone else: the suite expects NULL for `Collation` in `SHOW INDEX`, so its harness turns our `A` into NULL.
+`TestShowIndexParts` checks the `A`.

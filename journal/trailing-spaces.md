@@ -49,4 +49,5 @@ empty. That gives six rows for the id 2 and three for each other id, as we answe
 
 About 300 new seeds of subqueries gave two differences. In seed 70132 MySQL sorts wrongly, by a reading by hand. In seed 70038,
 `CREATE TABLE AS` makes a `DECIMAL` with 30 places from the union of an `INT` and a `SUM`, where MySQL's has none. Seventy seeds of scalars gave five:
-a `BIT` in `IF` and in `INSTR`, the digits shown of `LEAST` and `GREATEST` of a `FLOAT`, and a `TIME` that keeps its fraction. These are not mended.
+a `BIT` in `IF` and in `INSTR`, the digits shown of `LEAST` and `GREATEST` of a `FLOAT`, and a `TIME` that keeps its fraction. Unions in a derived table, and those with an `IF`, have since
+been given MySQL's places; seed 70038 itself was not run again. The others are not mended.

@@ -140,10 +140,24 @@ func (h *harness) QueryWithBindings(ctx *sql.Context, query string, _ sqlparser.
 		err = sql.ErrSyntaxError.New(refusal.Message)
 	}
 	dateSumAsText(query, schema, rows)
+	withoutIndexDirection(schema, rows)
 	if sumOrAverage.MatchString(query) {
 		schema = sumsAsFloats(schema, rows)
 	}
 	return schema, sql.RowsToRowIter(rows...), nil, err
+}
+
+// withoutIndexDirection is for the suite, which expects NULL in SHOW INDEX where MySQL has the Collation 'A'.
+func withoutIndexDirection(schema sql.Schema, rows []sql.Row) {
+	collation := schema.IndexOfColName("Collation")
+	if collation < 0 || schema.IndexOfColName("Key_name") < 0 {
+		return
+	}
+	for _, row := range rows {
+		if row[collation] == "A" {
+			row[collation] = nil
+		}
+	}
 }
 
 var sumOrAverage = regexp.MustCompile(`(?i)\b(sum|avg) ?\(`)

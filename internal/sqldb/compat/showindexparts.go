@@ -1,0 +1,46 @@
+package compat
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+)
+
+// The engine's SHOW INDEX leaves the columns Collation and Sub_part NULL.
+func init() {
+	Register(Correction{Name: "showindexparts", Iterator: completeShownIndexes})
+}
+
+// showingIndexes is the key that marks a context in which the engine's own SHOW INDEX is wanted.
+type showingIndexes struct{}
+
+func completeShownIndexes(
+	ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row,
+) (sql.RowIter, error) {
+	show, ok := node.(*plan.ShowIndexes)
+	if !ok || ctx.Value(showingIndexes{}) != nil {
+		return nil, nil
+	}
+	iterator, err := executor.Build(ctx.WithContext(context.WithValue(ctx.Context, showingIndexes{}, true)), node, row)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := sql.RowIterToRows(ctx, iterator)
+	if err != nil {
+		return nil, err
+	}
+	const keyName, sequence, collation, subPart = 2, 3, 5, 7
+	for _, shown := range rows {
+		isShown := func(index sql.Index) bool { return index.ID() == shown[keyName] }
+		index := show.IndexesToShow[slices.IndexFunc(show.IndexesToShow, isShown)]
+		if !index.IsFullText() && !index.IsVector() {
+			shown[collation] = "A"
+		}
+		if lengths, part := index.PrefixLengths(), shown[sequence].(int)-1; part < len(lengths) && lengths[part] > 0 {
+			shown[subPart] = int64(lengths[part])
+		}
+	}
+	return sql.RowsToRowIter(rows...), nil
+}
