@@ -1,4 +1,5 @@
 # Prometheus rules. They assume that every node is scraped under the job "relaychain".
+# Check them with: promtool test rules deploy/alerts_test.yml
 # docs/runbook.md says what to do about each kind of fault.
 groups:
   - name: relaychain
@@ -14,11 +15,38 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Some nodes have another history than the primary ({{ $labels.kind }})."}
 
-      - alert: RelayChainManyNodesRefuseReads
-        expr: avg(relaychain_ready) < 0.8
+      # A region is the followers that list the same upstream first. The leader counts them, so this needs no scrape of
+      # the region itself. One follower alone is no region. The leader's own labels are dropped, so that an
+      # election between two scrapes does not restart the wait.
+      - alert: RelayChainRegionIsLostOrStale
+        expr: |
+          max by (upstream) (relaychain_cluster_followers - relaychain_cluster_followers_ready) >= 2
+            and max by (upstream) (1 - relaychain_cluster_followers_ready / relaychain_cluster_followers) >= 0.5
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Only {{ $value | humanizePercentage }} of the nodes are current."}
+        annotations:
+          summary: '{{ $value }} followers of {{ or $labels.upstream "unknown upstreams" }} are silent or not current.'
+
+      - alert: RelayChainManyNodesRefuseReads
+        expr: |
+          max(sum by (instance) (relaychain_cluster_followers - relaychain_cluster_followers_ready)) >= 2
+            and sum(relaychain_cluster_followers_ready) / sum(relaychain_cluster_followers) <= 0.9
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} followers are silent or not current. Run relaychain status."}
+
+      # A node that cannot be scraped has no series of its own, so no rule on those would notice it.
+      - alert: RelayChainManyNodesCannotBeScraped
+        expr: count(up{job="relaychain"} == 0) >= 2 and avg(up{job="relaychain"}) <= 0.9
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} nodes cannot be scraped."}
+
+      - alert: RelayChainNodeCannotBeScraped
+        expr: up{job="relaychain"} == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot be scraped."}
 
       - alert: RelayChainNodeIsFallingBehind
         expr: relaychain_staleness_seconds > 15
