@@ -20,20 +20,39 @@ import (
 // create adds one entry for each branch.
 func (f *fixture) create(branches ...string) {
 	for _, branch := range branches {
-		stage, err := f.NewStage()
-		require.NoError(f.t, err)
-		target, err := stage.Put(f.t.Context(), chunktest.New([]byte(branch)).Data)
-		require.NoError(f.t, err)
-		_, err = f.Submit(f.t.Context(), &ledger.Proposal{
-			Database: "atlas", Scope: ledger.AnyDatabase, Updates: []ledger.Update{{Name: "refs/heads/" + branch, Target: target}},
-		}, stage)
-		require.NoError(f.t, err)
-		stage.Close()
-		f.mu.Lock()
-		close(f.changed)
-		f.changed = make(chan struct{})
-		f.mu.Unlock()
+		f.update(branch, ledger.State{}, branch)
 	}
+}
+
+// move points a branch at a chunk of this content.
+func (f *fixture) move(branch, content string) {
+	view, err := f.Read(f.t.Context(), repo.Need{})
+	require.NoError(f.t, err)
+	defer view.Release()
+	state, err := view.Ref(ledger.Ref{Database: "atlas", Name: "refs/heads/" + branch})
+	require.NoError(f.t, err)
+	f.update(branch, state, content)
+}
+
+func (f *fixture) remove(branch string) { f.move(branch, "") }
+
+// update deletes the branch if content is empty.
+func (f *fixture) update(branch string, expect ledger.State, content string) {
+	stage, err := f.NewStage()
+	require.NoError(f.t, err)
+	defer stage.Close()
+	update := ledger.Update{Name: "refs/heads/" + branch, Expect: expect}
+	if content != "" {
+		update.Target, err = stage.Put(f.t.Context(), chunktest.New([]byte(content)).Data)
+		require.NoError(f.t, err)
+	}
+	proposal := &ledger.Proposal{Database: "atlas", Scope: ledger.AnyDatabase, Updates: []ledger.Update{update}}
+	_, err = f.Submit(f.t.Context(), proposal, stage)
+	require.NoError(f.t, err)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	close(f.changed)
+	f.changed = make(chan struct{})
 }
 
 func TestPagesJoinUp(t *testing.T) {

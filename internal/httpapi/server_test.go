@@ -38,6 +38,8 @@ type fixture struct {
 	mu      sync.Mutex
 	changed chan struct{}
 	cluster status.Cluster
+	// cutOff, if set, is why the node reaches no leader.
+	cutOff error
 	// wrap, if set, alters the views that the server reads.
 	wrap func(repo.View) repo.View
 }
@@ -65,7 +67,7 @@ func (*fixture) Status() status.Node {
 func (f *fixture) Cluster(context.Context) (status.Cluster, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.cluster, nil
+	return f.cluster, f.cutOff
 }
 
 // newFixture listens on loopback whatever host is. With users, each has its role's name as name and as password.

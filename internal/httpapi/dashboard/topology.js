@@ -1,13 +1,15 @@
-// Each primary and relay has a row: its name at its depth from the primary, and its replicas as squares to the right.
+// Each primary and relay has a row, at its depth from the primary, with the replicas that follow it beside it.
 
-import { svg, count } from "./dom.js";
+import { byId, html, show } from "./dom.js";
+import { GRADES } from "./picture.js";
+import { linkTo, route } from "./route.js";
+import { plural } from "./words.js";
 
-const CELL = 17, COLUMN = 105, LABEL = 190, ROW_GAP = 11, MARGIN = 12;
+const MOST_INDENTS = 6;
 
-const upstreamOf = (node) => {
-  const links = node.upstreams ?? [];
-  return (links.find((u) => u.following) ?? links[0])?.name;
-};
+export const followed = (node) => node.upstreams?.find((upstream) => upstream.following);
+
+const upstreamOf = (node) => (followed(node) ?? node.upstreams?.[0])?.name;
 
 // arrange orders the feeders depth first. Those that hang from no primary, as in a ring that is cut off, come last.
 function arrange(nodes) {
@@ -22,49 +24,54 @@ function arrange(nodes) {
     for (const child of children) place(child, depth + 1);
   };
   for (const node of nodes) if (node.role === "primary") place(node, 0);
-  for (const node of nodes) if (node.role === "relay") place(node, 1);
+  for (const node of nodes) if (node.role === "relay") place(node, 0);
   const loose = nodes.filter((node) => !placed.has(node.name));
-  if (loose.length > 0) rows.push({ depth: 1, replicas: loose });
+  if (loose.length > 0) rows.push({ depth: 0, replicas: loose });
   return rows;
 }
 
-// drawTopology fades the nodes whose position is below `needed`.
-export function drawTopology(canvas, nodes, chosen, needed) {
-  const rows = arrange(nodes);
-  const left = Math.max(...rows.map((row) => row.depth)) * COLUMN + LABEL + MARGIN;
-  const width = Math.max(canvas.clientWidth, left + 20 * CELL);
-  const perLine = Math.floor((width - left - 90) / CELL);
-  const mark = (tag, node, place) => svg(tag, {
-    ...place, "data-name": node.name,
-    class: `node ${node.grade} ${node.name === chosen ? "chosen" : ""} ${node.position < needed ? "lacking" : ""}`,
-  }, svg("title", {}, node.name));
-
-  const marks = [], edges = [], spots = new Map();
-  let y = MARGIN;
-  for (const { node, depth, replicas } of rows) {
-    const x = MARGIN + depth * COLUMN;
-    if (node) {
-      spots.set(node.name, { x, y });
-      marks.push(mark("circle", node, { cx: x, cy: y, r: node.role === "primary" ? 9 : 7 }));
-    }
-    marks.push(svg("text", { x: x + 14, y: y + 4 }, node?.name ?? "following no one",
-      svg("tspan", { dx: 6, "fill-opacity": 0.6 }, node?.suffrage ?? "")));
-    replicas.forEach((replica, i) => marks.push(mark("rect", replica, {
-      x: left + (i % perLine) * CELL, y: y - 7 + Math.floor(i / perLine) * CELL, width: CELL - 3, height: CELL - 3, rx: 3,
-    })));
-    if (replicas.length > 0) {
-      marks.push(svg("text", { class: "quiet", x: left + Math.min(perLine, replicas.length) * CELL + 6, y: y + 4 },
-        `${count(replicas.length)} ${replicas.length === 1 ? "replica" : "replicas"}`));
-    }
-    y += Math.max(1, Math.ceil(replicas.length / perLine)) * CELL + ROW_GAP;
-  }
-  for (const { node } of rows) {
-    for (const link of node?.upstreams ?? []) {
-      const from = spots.get(link.name), to = spots.get(node.name);
-      if (!from || !link.following && node.name !== chosen) continue;
-      edges.push(svg("path", { class: link.following ? "edge" : "edge spare", d: `M${from.x} ${from.y}Q${from.x} ${to.y} ${from.x + 24} ${to.y}H${to.x}` }));
-    }
-  }
-  canvas.setAttribute("viewBox", `0 0 ${width} ${y - ROW_GAP}`);
-  canvas.replaceChildren(...edges, ...marks);
+// drawTopology marks the nodes in `lacking` and in `matching`, which are sets of names.
+export function drawTopology(nodes, lacking, matching) {
+  const rows = arrange(nodes), chosen = route().node;
+  // The whole map is one stop for the Tab key, and the arrows move within it.
+  const stop = [document.activeElement?.dataset.name, chosen, (rows[0]?.node ?? nodes[0])?.name]
+    .find((name) => nodes.some((node) => node.name === name));
+  const mark = (node, label) => {
+    const traits = Object.entries({
+      lacking: lacking.has(node.name), borrowing: followed(node)?.borrowed, filling: node.whole < node.position,
+      matching: matching.has(node.name), chosen: node.name === chosen,
+    }).filter(([, holds]) => holds).map(([trait]) => trait);
+    const description = [node.name, node.grade, ...traits].join(", ");
+    return html("a", {
+      "data-key": `node ${node.name}`, "data-name": node.name, href: linkTo({ node: node.name }), title: description,
+      "aria-label": description, class: ["node", node.grade, ...traits].join(" "), tabindex: node.name === stop ? 0 : -1,
+    }, label);
+  };
+  show(byId("topology"), ...rows.map(({ node, depth, replicas }) => html("div", { "data-key": `row ${node?.name ?? ""}` },
+    html("div", { class: "feeder" },
+      html("span", { class: "indent" }, depth > 0 ? `${"  ".repeat(Math.min(depth, MOST_INDENTS) - 1)}└` : ""),
+      node ? mark(node, node.name) : "upstream unknown",
+      html("span", { class: "quiet" }, node?.grade === "unknown" ? "" : node?.suffrage ?? "")),
+    html("div", { class: "replicas" },
+      ...replicas.map((replica) => mark(replica, replica.name.replace(/^replica-(?=\d+$)/, ""))),
+      html("span", { class: "quiet" }, replicas.length > 0 ? plural(replicas.length, "replica") : "")))));
 }
+
+function moveFocus(event) {
+  const marks = [...byId("topology").querySelectorAll(".node")], at = marks.indexOf(event.target);
+  const row = event.target.closest("#topology > div");
+  const target = {
+    ArrowLeft: marks[at - 1], ArrowRight: marks[at + 1], Home: marks[0], End: marks.at(-1),
+    ArrowUp: row?.previousSibling?.querySelector(".node"), ArrowDown: row?.nextSibling?.querySelector(".node"),
+  }[event.key];
+  if (!target || event.altKey || event.metaKey) return;
+  event.preventDefault();
+  [event.target.tabIndex, target.tabIndex] = [-1, 0];
+  target.focus();
+}
+
+byId("topology").addEventListener("keydown", moveFocus);
+byId("legend").append(...Object.entries({
+  ...GRADES, "current lacking": "lacks the change", "current borrowing": "borrowed upstream",
+  "current filling": "still fetching data",
+}).map(([look, meaning]) => html("span", {}, html("i", { class: `key ${look}` }), meaning)));

@@ -1,0 +1,84 @@
+// The picture is what the page knows of the cluster, and how far that can be trusted. Every panel draws from it.
+
+import { get, sleep, isFresh, FRESH_MS } from "./api.js";
+import { forgetTimes, headAt, lookUpTimes, measure } from "./lag.js";
+import { compareNames, count } from "./words.js";
+
+const POLL_MS = 500;
+// The leader calls a node silent after SILENCE_MS. The page stops vouching for it a poll earlier.
+const SILENCE_MS = 3000, OVERDUE_MS = SILENCE_MS - POLL_MS - 100;
+// A node that is cut off waits this long for the leader before each answer.
+const LEADER_PATIENCE_MS = 3000;
+// The log that this node serves is behind if it lacks what the leader had this long ago.
+const SETTLED_MS = 1500;
+
+export const GRADES = {
+  current: "lag under 0.25 s", behind: "under 2 s", late: "more", failing: "not ready", silent: "silent",
+  unknown: "unknown",
+};
+
+const openedAt = Date.now();
+let answer = null, answeredAt = openedAt, failure = "";
+// These outlast an answer without a cluster, so that an election does not empty the page.
+let members = [], history = "";
+
+function gradeOf({ silent, overdue, state, lag }) {
+  if (silent) return "silent";
+  if (overdue) return "unknown";
+  if (state !== "ready") return "failing";
+  if (lag.ms >= 2000) return "late";
+  if (!lag.exact) return "unknown";
+  return lag.ms < 250 ? "current" : "behind";
+}
+
+function assess(member, cluster) {
+  const silent = member.age_ns < 0 || member.age_ns / 1e6 >= SILENCE_MS, lag = measure(member, cluster, silent);
+  const node = { ...member, silent, lag, overdue: member.age_ns / 1e6 >= OVERDUE_MS };
+  return { ...node, grade: gradeOf(node) };
+}
+
+async function poll() {
+  const askedAt = Date.now(), status = await get("/v1/status"), { cluster } = status;
+  if (cluster) {
+    if (history && history !== `${cluster.id} ${cluster.epoch}`) forgetTimes();
+    history = `${cluster.id} ${cluster.epoch}`;
+    await lookUpTimes(status);
+    members = cluster.nodes.map((member) => assess(member, cluster)).sort((a, b) => compareNames(a.name, b.name));
+  }
+  [answer, answeredAt, failure] = [status, cluster ? askedAt : Date.now(), ""];
+}
+
+export async function followStatus(redraw) {
+  for (;; await sleep(POLL_MS)) {
+    await poll().catch((error) => { failure = error.message; });
+    redraw();
+  }
+}
+
+// trust is "live", "partial" if the node answers but reaches no leader, "old" if it does not answer, or "none" yet.
+export function trust() {
+  const limit = answer?.cluster === null ? FRESH_MS + LEADER_PATIENCE_MS : FRESH_MS;
+  if (failure || !isFresh(answeredAt, limit)) return "old";
+  if (!answer) return "none";
+  return answer.cluster ? "live" : "partial";
+}
+
+// picture has `cluster` only while it is live. Otherwise every node is of unknown grade.
+export function picture() {
+  const now = trust(), live = now === "live";
+  const lastKnown = members.length > 0 || !answer ? members : [{ ...answer.node, age_ns: 0 }];
+  return {
+    trust: now, answer, answeredAt, failure, history, cluster: live ? answer.cluster : null,
+    nodes: live ? members : lastKnown.map((node) => ({ ...node, grade: "unknown", lag: { ms: 0, exact: false } })),
+  };
+}
+
+// doubtOf says why a reader of the log, which is {position, answeredAt, failure}, may lack changes. It may be empty.
+export function doubtOf(reader, { trust, answer, cluster }) {
+  if (reader.failure) return `Not up to date: ${reader.failure}. Trying again.`;
+  if (trust === "old" || !isFresh(reader.answeredAt)) return "Not up to date: the node does not answer.";
+  if (trust === "none" || reader.position === undefined) return "Reading the log.";
+  if (!cluster) return `Later changes may be missing: ${answer.node.name} cannot reach the leader.`;
+  if (reader.position >= headAt(cluster.unix_ms - SETTLED_MS) && answer.node.epoch === cluster.epoch) return "";
+  return `Later changes are missing: this is up to position ${count(reader.position)} of ${count(cluster.position)}.`;
+}

@@ -1,0 +1,42 @@
+// The latest changes to all branches.
+
+import { get, sleep } from "./api.js";
+import { ChangeTable, rowsOf } from "./changes.js";
+import { byId, show } from "./dom.js";
+import { noteEvents } from "./lag.js";
+import { doubtOf } from "./picture.js";
+
+const ROWS = 17;
+
+const table = new ChangeTable(byId("changes"), true);
+const reader = { answeredAt: Date.now(), rows: [] };
+
+async function read(redraw) {
+  const { oldest, position, epoch } = await get("/v1/log", { after: Number.MAX_SAFE_INTEGER });
+  for (let after = Math.max(oldest, position - ROWS), rows = [], wait = "0s"; ; wait = "1s") {
+    const page = await get("/v1/log", { after, epoch, wait });
+    noteEvents(page.events);
+    rows = [...rows, ...rowsOf(page.events.slice(-ROWS), ROWS)].slice(-ROWS);
+    after = Math.max(page.next, page.position - ROWS);
+    if (after > page.next) rows = []; // the table must not join two stretches of the log as if they were one
+    if (reader.epoch !== epoch) table.clear();
+    Object.assign(reader, { epoch, position: page.position, answeredAt: Date.now(), failure: "" }, rows.length > 0 && { rows });
+    redraw();
+    await sleep(100);
+  }
+}
+
+export async function followRecent(redraw) {
+  for (;; await sleep(1000)) await read(redraw).catch((error) => { reader.failure = error.message; });
+}
+
+export function drawRecent(picture) {
+  const held = table.draw(reader.rows), doubt = doubtOf(reader, picture);
+  byId("changes").classList.toggle("doubted", doubt !== "");
+  show(byId("feed-state"), doubt || held);
+}
+
+byId("pause").addEventListener("click", ({ target }) => {
+  table.paused = !table.paused;
+  target.textContent = table.paused ? "Resume" : "Pause";
+});
