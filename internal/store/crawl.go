@@ -13,8 +13,13 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// A crawl that has met siftAfter children sifts the rest.
-const siftAfter = 1 << 16
+const (
+	// A crawl that has met siftAfter children sifts the rest.
+	siftAfter = 1 << 16
+	// A crawl of more than manyRoots finishes one of them first. Branches share most of their chunks, and those would
+	// otherwise take their places in todo by whichever branch happened to come first.
+	manyRoots = 32
+)
 
 // Crawl fills a stage from the top of a graph down. It says which chunks it needs, and stops wherever the store has one,
 // since it then has everything under it. Having seen every child of every chunk, it is its own proof that the stage is
@@ -33,8 +38,9 @@ type Crawl struct {
 
 	mu   sync.Mutex
 	wake sync.Cond
-	// todo is a stack, which keeps it to the depth of the graph times the fan-out of the batches. It may have repeats.
-	todo []chunk.Addr
+	todo frontier
+	// later has the roots that wait until todo is done.
+	later []chunk.Addr
 	// busy counts the crawlers that have taken from todo, and have yet to stage all that and put its children there.
 	busy int
 	// edge has the chunks of the store at which the crawl stopped.
@@ -62,7 +68,7 @@ func (c *Crawl) start(ctx context.Context, atHand []chunk.Chunk) (_ *Crawl, err 
 	} else {
 		err = c.startFrom(c.roots)
 	}
-	if err == nil && len(c.todo) > manyAddrs && !c.stage.spilled.Load() {
+	if err == nil && c.todo.count+len(c.later) > manyAddrs && !c.stage.spilled.Load() {
 		err = c.stage.moveToDisk(ctx)
 	}
 	for i := 0; i < len(atHand) && err == nil; i++ {
@@ -91,7 +97,7 @@ func (c *Crawl) Stage() *Stage { return c.stage }
 func (c *Crawl) Backlog() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.todo)
+	return c.todo.count
 }
 
 // Abandon ends the waiting of all crawlers. It must be called after any error from one that will not try again.
@@ -105,7 +111,7 @@ func (c *Crawl) Abandon() {
 // Admit is Stage.Admit, for when no crawler is at work. A collection may have removed a chunk that the crawl stopped at:
 // after a *chunk.MissingError, new crawlers find more to do.
 func (c *Crawl) Admit(ctx context.Context) (lease *Lease, err error) {
-	if c.unproven || len(c.todo)+c.busy > 0 || !c.stage.spilled.Load() {
+	if c.unproven || c.todo.count+len(c.later)+c.busy > 0 || !c.stage.spilled.Load() {
 		lease, err = c.stage.Admit(ctx, c.roots)
 	} else {
 		lease, err = c.stage.admitWhole(ctx, c.roots, c.edge)
@@ -122,70 +128,87 @@ func (c *Crawl) Admit(ctx context.Context) (lease *Lease, err error) {
 
 func (c *Crawl) startFrom(addrs []chunk.Addr) error {
 	c.sieve = sync.OnceValue(func() *chunk.Sieve { return chunk.NewSieve(math.MaxUint32) })
-	return c.push(slices.Clone(addrs))
+	absent, err := c.noteEdge(slices.Clone(addrs))
+	if len(absent) > manyRoots {
+		absent, c.later = absent[:1], append(c.later, absent[1:]...)
+	}
+	c.todo.addFirst(absent)
+	return err
 }
 
 // push adds each of addrs, which it overwrites, to todo or to the edge.
-func (c *Crawl) push(addrs []chunk.Addr) error {
+func (c *Crawl) push(at *place, addrs []chunk.Addr) error {
+	absent, err := c.noteEdge(addrs)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.todo.add(at, absent)
+	c.unproven = c.unproven || err != nil
+	c.wake.Broadcast()
+	return err
+}
+
+// noteEdge adds those of addrs that the store has to the edge, and cuts addrs down in place to the others.
+func (c *Crawl) noteEdge(addrs []chunk.Addr) ([]chunk.Addr, error) {
 	view := c.stage.store.View()
 	defer view.Release()
 	var present []chunk.Addr
 	absent := addrs[:0]
 	for _, addr := range addrs {
 		if has, err := view.Has(addr); err != nil {
-			return err
+			return nil, err
 		} else if has {
 			present = append(present, addr)
 		} else {
 			absent = append(absent, addr)
 		}
 	}
-	// Reversed, so that siblings are popped, read and stored in their own order.
-	slices.Reverse(absent)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.todo = append(c.todo, absent...)
 	if c.unproven || len(c.edge)+len(present) > c.stage.store.limits.crawlEdge {
 		c.unproven, c.edge = true, nil
 	} else {
 		c.edge = append(c.edge, present...)
 	}
-	c.wake.Broadcast()
-	return nil
+	return absent, nil
 }
 
-// popMore fills the batch of a busy crawler up to size from todo, as far as that goes.
-func (c *Crawl) popMore(batch []chunk.Addr, size int) []chunk.Addr {
+// takeMore fills the batch of a busy crawler up to size from todo, as far as that goes.
+func (c *Crawl) takeMore(at *place, batch []chunk.Addr, size int) []chunk.Addr {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	had, rest := len(batch), max(0, len(c.todo)-(size-len(batch)))
-	batch, c.todo = append(batch, c.todo[rest:]...), c.todo[:rest]
-	slices.Reverse(batch[had:])
-	return batch
+	return c.todo.take(at, batch, size)
 }
 
-// awaitWork makes a crawler busy once todo has something, or returns false once the crawl is over.
-func (c *Crawl) awaitWork(wasBusy bool) (busy bool) {
+// awaitWork closes a crawler's last place, if it has one. It returns another once todo has something, or nil once the
+// crawl is over.
+func (c *Crawl) awaitWork(last *place) *place {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if wasBusy {
+	if last != nil {
 		c.busy--
+		c.todo.close(last)
 	}
-	for len(c.todo) == 0 && c.busy > 0 && !c.abandoned {
+	for c.todo.count == 0 && c.busy > 0 && !c.abandoned {
 		c.wake.Wait()
 	}
-	if len(c.todo) == 0 || c.abandoned {
+	if c.todo.count == 0 && !c.abandoned {
+		c.todo.addFirst(c.later)
+		c.later = nil
 		c.wake.Broadcast()
-		return false
+	}
+	if c.todo.count == 0 || c.abandoned {
+		c.wake.Broadcast()
+		return nil
 	}
 	c.busy++
-	return true
+	return c.todo.openFirst()
 }
 
 // Crawler is one goroutine's share of a crawl.
 type Crawler struct {
 	crawl *Crawl
-	busy  bool
+	// place is that of the batch in todo, and nil unless the crawler is busy.
+	place *place
 	// batch is all that the crawler has claimed, and wanted is the part that is still to be put.
 	batch, wanted []chunk.Addr
 	children      []chunk.Addr
@@ -210,7 +233,7 @@ func (w *Crawler) Next(ctx context.Context, size int) (bool, error) {
 	}
 	c.claimed.drop(w.batch)
 	for w.batch = w.batch[:0]; len(w.batch) == 0; {
-		if w.busy = c.awaitWork(w.busy); !w.busy {
+		if w.place = c.awaitWork(w.place); w.place == nil {
 			return false, nil
 		}
 		if err := w.fillBatch(size); err != nil {
@@ -225,7 +248,7 @@ func (w *Crawler) Next(ctx context.Context, size int) (bool, error) {
 func (w *Crawler) fillBatch(size int) error {
 	c := w.crawl
 	for had := 0; 4*had < 3*size; had = len(w.batch) {
-		if w.batch = c.popMore(w.batch, size); len(w.batch) == had {
+		if w.batch = c.takeMore(w.place, w.batch, size); len(w.batch) == had {
 			break
 		}
 		lacking, held, err := c.stage.splitHeld(c.claimed.take(w.batch[had:]))
@@ -239,7 +262,7 @@ func (w *Crawler) fillBatch(size int) error {
 }
 
 // Put takes a wanted chunk, which the caller has verified, in both forms. It keeps neither slice.
-// The chunks of a batch can be read from the stage once the last of them is put.
+// The chunks of a batch can be read from the stage once the last of them is put, or after Publish.
 func (w *Crawler) Put(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error {
 	at := slices.Index(w.wanted, c.Addr)
 	if at < 0 {
@@ -259,10 +282,9 @@ func (w *Crawler) Put(ctx context.Context, c chunk.Chunk, packed chunk.Packed) e
 	}
 	w.children, w.wanted = children, w.wanted[1:]
 	if len(w.wanted) == 0 {
-		if err := stage.record(ctx, w.written); err != nil {
+		if err := w.Publish(ctx); err != nil {
 			return err
 		}
-		w.written = w.written[:0]
 	}
 	if len(w.children) < manyAddrs {
 		return nil
@@ -270,12 +292,20 @@ func (w *Crawler) Put(ctx context.Context, c chunk.Chunk, packed chunk.Packed) e
 	return w.pushChildren()
 }
 
-func (w *Crawler) pushChildren() error {
-	err := w.crawl.push(w.children)
-	if w.children = w.children[:0]; err != nil {
-		w.crawl.mu.Lock()
-		defer w.crawl.mu.Unlock()
-		w.crawl.unproven = true
+// Publish lets the chunks that were put so far be read from the stage.
+func (w *Crawler) Publish(ctx context.Context) error {
+	if err := w.crawl.stage.record(ctx, w.written); err != nil {
+		return err
 	}
+	w.written = w.written[:0]
+	return nil
+}
+
+func (w *Crawler) pushChildren() error {
+	if len(w.children) == 0 {
+		return nil
+	}
+	err := w.crawl.push(w.place, w.children)
+	w.children = w.children[:0]
 	return err
 }

@@ -140,3 +140,48 @@ func TestCrawlAddsNothingThatArrivedMeanwhile(t *testing.T) {
 		require.Equal(t, before, f.state.Load().chunkCount())
 	})
 }
+
+func TestCrawlKeepsItsOrderWhicheverAnswerComesFirst(t *testing.T) {
+	inMemoryAndOnDisk(t, func(t *testing.T, f *fixture) {
+		tree := f.origin.Tree(chunktest.Shape{Depth: 2, Fanout: 10, LeafSize: 100})
+		// Two crawlers each take five of the top node's children, and answer in the given order. It returns what is wanted next.
+		wantedAfter := func(order ...int) []chunk.Addr {
+			crawl := f.newCrawl(t, tree.Root)
+			crawlers := []*Crawler{crawl.NewCrawler(), crawl.NewCrawler()}
+			_, err := feed(t.Context(), crawlers[0], f.origin, 2)
+			require.NoError(t, err)
+			for _, w := range crawlers {
+				_, err := w.Next(t.Context(), 5)
+				require.NoError(t, err)
+			}
+			for _, i := range order {
+				_, err := feed(t.Context(), crawlers[i], f.origin, 5)
+				require.NoError(t, err)
+				require.NoError(t, crawlers[i].pushChildren())
+			}
+			_, err = crawlers[0].Next(t.Context(), 5)
+			require.NoError(t, err)
+			require.Len(t, crawlers[0].Wanted(), 5)
+			return crawlers[0].Wanted()
+		}
+		require.Equal(t, wantedAfter(0, 1), wantedAfter(1, 0))
+	})
+}
+
+func TestAHalfFinishedBatchCanBeReadOncePublished(t *testing.T) {
+	inMemoryAndOnDisk(t, func(t *testing.T, f *fixture) {
+		tree := f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 10, LeafSize: 3000})
+		crawl := f.newCrawl(t, tree.Root)
+		w := crawl.NewCrawler()
+		_, err := feed(t.Context(), w, f.origin, 8)
+		require.NoError(t, err)
+		next := w.Wanted()[0]
+		_, err = feed(t.Context(), w, f.origin, 1)
+		require.NoError(t, err)
+		require.NotEmpty(t, w.Wanted())
+		require.NoError(t, w.Publish(t.Context()))
+		_, held, err := crawl.Stage().Peek(next)
+		require.NoError(t, err)
+		require.True(t, held)
+	})
+}

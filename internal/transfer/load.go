@@ -54,6 +54,8 @@ type load struct {
 	cached bool
 	// take is called once for each chunk, in any order, with its index. It must keep neither form of the chunk.
 	take func(index int, c chunk.Chunk, packed chunk.Packed) error
+	// publish, if not nil, makes what was taken so far nearby, for the loads that wait for this one.
+	publish func(context.Context) error
 
 	addrs []chunk.Addr
 	taken []bool
@@ -68,6 +70,9 @@ func (l *load) run(ctx context.Context, addrs []chunk.Addr) error {
 	}
 	own, others, land := l.flights.join(l.urgency, addrs, l.lacking())
 	err := l.fetch(ctx, own)
+	if err == nil && l.publish != nil {
+		err = l.publish(ctx)
+	}
 	land()
 	if err != nil || len(others) == 0 {
 		return err

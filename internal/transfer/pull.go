@@ -131,7 +131,7 @@ func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
 func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
 	crawler := p.crawl.NewCrawler()
 	var size uint64
-	l := &load{Exchange: p.Exchange, urgency: background, pin: p.pin, patience: sessionPatience}
+	l := &load{Exchange: p.Exchange, urgency: background, pin: p.pin, patience: sessionPatience, publish: crawler.Publish}
 	l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
 		size += uint64(len(packed))
 		return crawler.Put(ctx, c, packed)
