@@ -197,7 +197,9 @@ func (f *Follower) subscribe() {
 		return
 	}
 	position := f.position()
-	if !f.mayCopy() || f.jobs[Snapshot].running || f.useOf(u) == forSnapshot {
+	// An empty node waits for an offer to choose between the log and a snapshot. The first entry would make the choice for it.
+	undecided := position == 0 && u.offer.Head.Position == 0
+	if !f.mayCopy() || f.jobs[Snapshot].running || f.useOf(u) == forSnapshot || undecided {
 		if state.subscribed {
 			f.host.Send(u.address, Up{Unsubscribe: true})
 		}

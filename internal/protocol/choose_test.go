@@ -71,3 +71,28 @@ func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {
 		})
 	}
 }
+
+// listeningHost also notes whether the node has asked for entries.
+type listeningHost struct {
+	idleHost
+	subscribed bool
+}
+
+func (h *listeningHost) Send(_ string, m Up) { h.subscribed = h.subscribed || m.Subscribe != nil }
+
+func TestAnEmptyNodeAsksForNoEntryUntilItKnowsTheLogIsShort(t *testing.T) {
+	for head, replays := range map[ledger.Position]bool{replayLimit: true, replayLimit + 1: false} {
+		host := &listeningHost{}
+		f := NewFollower(0, Config{
+			Self: status.Self{Name: "replica", Role: status.Replica}, Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
+		}, host)
+		f.Connected(0, "relay", "relay")
+		offer := Offer{Sequence: 1, Route: Route{Path: []string{"primary", "relay"}}}
+		f.Offered(0, "relay", offer)
+		f.Finished(0, host.jobs[0], 1, nil)
+		require.False(t, host.subscribed)
+		offer.Sequence, offer.Head.Position = 2, head
+		f.Offered(TickInterval, "relay", offer)
+		require.Equal(t, replays, host.subscribed)
+	}
+}
