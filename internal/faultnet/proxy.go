@@ -39,6 +39,7 @@ type Conditions struct {
 
 // Proxy forwards connections to one target. Its methods are safe for concurrent use.
 type Proxy struct {
+	// listener is nil if a Gateway brings the connections.
 	listener net.Listener
 	target   string
 	ways     [2]way
@@ -53,20 +54,27 @@ type Proxy struct {
 	dropAll context.CancelFunc
 }
 
+// NewProxy returns a proxy for target that has no port of its own. It takes its connections from a Gateway.
+func NewProxy(target string) *Proxy {
+	p := &Proxy{target: target}
+	p.open, p.dropAll = context.WithCancel(context.Background())
+	p.Set(Conditions{})
+	return p
+}
+
 // Listen starts a proxy for target on a free loopback port.
 func Listen(target string) (*Proxy, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, fmt.Errorf("proxy for %s: %w", target, err)
 	}
-	p := &Proxy{listener: listener, target: target}
-	p.open, p.dropAll = context.WithCancel(context.Background())
-	p.Set(Conditions{})
+	p := NewProxy(target)
+	p.listener = listener
 	p.running.Go(p.accept)
 	return p, nil
 }
 
-// Addr is the host:port to dial in place of the target.
+// Addr is the host:port to dial in place of the target, for a proxy from Listen.
 func (p *Proxy) Addr() string { return p.listener.Addr().String() }
 
 // Set replaces the conditions of both directions.
@@ -113,8 +121,10 @@ func (p *Proxy) FlipByte(d Direction) { p.ways[d].flip.Store(true) }
 func (p *Proxy) Bytes(d Direction) int64 { return p.ways[d].delivered.Load() }
 
 // Close stops the proxy and waits for its connections to end.
-func (p *Proxy) Close() error {
-	err := p.listener.Close()
+func (p *Proxy) Close() (err error) {
+	if p.listener != nil {
+		err = p.listener.Close()
+	}
 	p.Cut()
 	p.running.Wait()
 	return err

@@ -68,10 +68,7 @@ func (r *rig) lateLink(l link, address string, normal map[string]faultnet.Condit
 	if r.proxies[l] != nil {
 		return r.proxies[l]
 	}
-	proxy, err := faultnet.Listen(address)
-	if !assert.NoError(r.t, err) {
-		return nil
-	}
+	proxy := faultnet.NewProxy(address)
 	proxy.SetNormal(faultnet.Up, normal[l.from])
 	proxy.SetNormal(faultnet.Down, normal[l.to])
 	if s := r.spoilt[l.from]; s.covers(l.to) {
