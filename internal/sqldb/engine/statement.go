@@ -50,7 +50,11 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 			alone := s.endsWithStatement() && isRepeatable(s.current.meant.AST)
 			err = s.commitIfDue(ctx)
 			var clash *table.ClashError
-			if alone && errors.As(err, &clash) && s.tx.Reopen(ctx) == nil {
+			if alone && errors.As(err, &clash) {
+				// The clash is not the client's to handle, so it is told what prevented the second run.
+				if err := s.tx.Reopen(ctx); err != nil {
+					return err
+				}
 				continue
 			}
 			if err != nil {
