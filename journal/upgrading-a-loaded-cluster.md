@@ -1,0 +1,25 @@
+# Upgrading a loaded cluster
+
+The changelog had gathered five overlapping steps on the order of an upgrade, each written for one change. One said to upgrade the primaries together, and
+the docs said one at a time. So a cluster of `1252a5d` was loaded and upgraded to find the one procedure.
+
+It had 3 primaries, 2 relays and 4 replicas on one machine. It held a table of 21 columns of many types, an import of 400,000 rows (54 MB), 300 branches of which 40 were deleted and
+created again, 40 tags, a second user, a mirror of a Dolt 2.3.0 server, a seed, and a replica that was stopped before the import.
+Two readers ran throughout, and one writer until the primaries' turn.
+
+| Run | Result |
+|---|---|
+| To `f605e54`, with the stopped replica started in the replicas' turn | Nothing was lost. But that replica was `ready`, and the status had no problem, while its read failed with error 1297 after 10 s: an old relay lacks `relaychain.read.1`. It mended itself once the relays were upgraded |
+| To `f605e54`, on a smaller cluster, the leader first, with writes through all three primaries | The upgraded one led again, and the two old ones waited at its first command. Writes all but stopped until a second was upgraded. All 88 confirmed rows were on every node, once each |
+| All nodes of a smaller cluster killed under writes, and started with the new binary | All 65 confirmed rows and the import were on every node |
+| To `f823f9b`, by the procedure that the changelog now has | No write failed, and reads failed only on the replica that was restarting |
+
+After the first and the last run, every node had the rows, refs and log that `1252a5d` had shown, and passed `verify`, also after `gc --full`. The log had one new row, the mirror's gap.
+The feed gave the same events from a stored position, the mirror went on, `AUTO_INCREMENT` continued above every branch's values, and the old seed started a replica.
+The examples in that commit's README and docs that run beside `relaychain up` still worked. Those for several machines and for recovery were not run.
+
+No code was changed. Keeping the old bulk service would have spared the lagging replica, at the price of a second way to move chunks that only an upgrade uses.
+The procedure instead starts such a follower last, and pauses writes while the primaries restart.
+
+The check added two steps about old rows. A `CHAR` keeps the trailing spaces that it was stored with. A unique key under a PAD SPACE collation keeps both `'a'` and `'a '`,
+and an `ALTER TABLE` that rewrites the table then fails with error 1062.
