@@ -19,7 +19,8 @@ func TestFindingsNameTheNodeToMend(t *testing.T) {
 			Upstreams: []status.Upstream{{Address: upstream + ":1"}},
 		}})
 		if age > 0 {
-			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Silent, About: name, Detail: name + " is gone"})
+			silence := status.Problem{Kind: status.Silent, About: name, Detail: name + " is gone"}
+			cluster.Problems = append(cluster.Problems, silence)
 		}
 	}
 	add("primary", "", 0, status.Ready)
@@ -28,7 +29,8 @@ func TestFindingsNameTheNodeToMend(t *testing.T) {
 	add("hidden", "lower", time.Minute+time.Second, status.Ready)
 	add("long-dead", "lower", time.Hour, status.Ready)
 	add("starved", "lower", 0, status.Stale)
-	add("moved", "upper", 0, status.Ready, status.Problem{Kind: status.Unreachable, Detail: "moved cannot follow upper:1: refused"})
+	add("moved", "upper", 0, status.Ready,
+		status.Problem{Kind: status.Unreachable, Detail: "moved cannot follow upper:1: refused"})
 	add("ring-a", "ring-b", 0, status.Stale)
 	add("ring-b", "ring-a", 0, status.Stale)
 
@@ -40,7 +42,8 @@ func TestFindingsNameTheNodeToMend(t *testing.T) {
 		"upper": "", "lower": "upper", "hidden": "upper", "long-dead": "", "starved": "upper", "moved": "upper",
 		"ring-a": "ring-b", "ring-b": "ring-a",
 	}, causes)
-	assert.Equal(t, "hidden has not reported for 1m1s; its reports came through upper, so look at that first", details["hidden"])
+	assert.Equal(t, "hidden has not reported for 1m1s; its reports came through upper, so look at that first",
+		details["hidden"])
 	assert.Equal(t, "moved cannot follow upper (upper:1): refused", details["moved"])
 }
 

@@ -41,7 +41,9 @@ func openDashboard(t *testing.T, choices string) dashboard {
 		Problems: []status.Problem{{Kind: status.Silent, About: "replica-2", Detail: "replica-2 " + markup}},
 	}
 	for _, m := range config.Standard(3, 7, 240).Nodes {
-		member := status.Member{Node: status.Node{Self: status.Self{Name: m.Name, Role: m.Role}, State: status.Ready, Position: 2, Whole: 2}}
+		member := status.Member{Node: status.Node{
+			Self: status.Self{Name: m.Name, Role: m.Role}, State: status.Ready, Position: 2, Whole: 2,
+		}}
 		for i, upstream := range m.Upstreams {
 			member.Upstreams = append(member.Upstreams, status.Upstream{Name: upstream, Connected: true, Following: i == 0})
 		}
@@ -57,7 +59,8 @@ func openDashboard(t *testing.T, choices string) dashboard {
 	}
 
 	chromium := launcher.New().Bin(path).Leakless(false).NoSandbox(true).
-		Set("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1").Set("no-proxy-server").Set("disable-component-update")
+		Set("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1").
+		Set("no-proxy-server").Set("disable-component-update")
 	browser := rod.New().ControlURL(chromium.MustLaunch()).MustConnect()
 	t.Cleanup(chromium.Cleanup)
 	t.Cleanup(browser.MustClose)
@@ -84,14 +87,14 @@ func openDashboard(t *testing.T, choices string) dashboard {
 func (d dashboard) awaitCount(selector string, count int) {
 	d.t.Helper()
 	require.EventuallyWithT(d.t, func(c *assert.CollectT) {
-		assert.Equal(c, count, d.page.MustEval(`selector => document.querySelectorAll(selector).length`, selector).Int(), selector)
+		assert.Equal(c, count, d.page.MustEval(`s => document.querySelectorAll(s).length`, selector).Int(), selector)
 	}, 30*time.Second, 20*time.Millisecond)
 }
 
 func (d dashboard) awaitText(selector, pattern string) {
 	d.t.Helper()
 	require.EventuallyWithT(d.t, func(c *assert.CollectT) {
-		assert.Regexp(c, pattern, d.page.MustEval(`selector => document.querySelector(selector)?.textContent`, selector).Str())
+		assert.Regexp(c, pattern, d.page.MustEval(`s => document.querySelector(s)?.textContent`, selector).Str())
 	}, 30*time.Second, 20*time.Millisecond)
 }
 
@@ -134,7 +137,7 @@ func TestTheDashboardVouchesForNothingOldOrPartial(t *testing.T) {
 		d.awaitText("#figures", "Nodes readyunknownWorst lagunknown")
 		d.awaitText("#feed-state", feed)
 		d.awaitText("#life-state", feed)
-		assert.NotContains(t, d.page.MustElement("#reach").MustText(), "reported on")
+		d.awaitText("#reach", "last change is not known")
 	}
 	d.alter(func() { d.cutOff = errors.New("no route") })
 	awaitDoubt("partial view", "cannot reach the leader")
@@ -144,6 +147,23 @@ func TestTheDashboardVouchesForNothingOldOrPartial(t *testing.T) {
 	d.alter(func() { awaitDoubt("no answer", "does not answer") }) // the node hangs while its lock is held
 	d.awaitCount(".node.current", 248)
 	d.awaitText("#life-state", "^$")
+}
+
+func TestTheDashboardGroupsFindingsAndShowsTransfers(t *testing.T) {
+	d := openDashboard(t, "")
+	d.alter(func() {
+		d.cluster.Nodes = slices.Clone(d.cluster.Nodes)
+		for i, m := range d.cluster.Nodes {
+			if m.Name == "relay-7" || len(m.Upstreams) > 0 && m.Upstreams[0].Name == "relay-7" {
+				d.cluster.Nodes[i].Age = time.Minute
+			}
+		}
+		d.cluster.Transfers = []status.Transfer{{Refs: []string{"atlas/refs/heads/load"}, Have: 3, Live: 200}}
+	})
+	d.awaitText("#findings summary", `^relay-7 is silent. Below it: 35 nodes silent.$`)
+	d.awaitText("#health", "^1 problem$") // replica-2 is one of them
+	d.awaitText("#figures", "214 of 250")
+	d.awaitText("#findings li:last-child", "heads/load is on its way: 3 of 200")
 }
 
 func TestTheDashboardTellsABranchsWholeLife(t *testing.T) {
@@ -156,7 +176,7 @@ func TestTheDashboardTellsABranchsWholeLife(t *testing.T) {
 		d.move("bot", fmt.Sprint(i))
 	}
 	d.awaitText("#story", "208 changes, 2 incarnations and 1 deletion in the whole log")
-	d.awaitText("#life", "200 updates up to here.*create.*delete.*create")
+	d.awaitText("#life", "202 updates up to here.*create.*delete.*create")
 
 	d.choose("database=atals&branch=bot")
 	d.awaitText("#story", "no database “atals”")

@@ -10,8 +10,11 @@ export const isFresh = (since, limit = FRESH_MS) => Math.abs(Date.now() - since)
 export async function get(path, query = {}, signal = undefined) {
   const timeout = AbortSignal.timeout(10e3);
   const response = await fetch(`${location.origin}${path}?${new URLSearchParams(query)}`, {
-    signal: signal ? AbortSignal.any([signal, timeout]) : timeout, cache: "no-store",
-  }).catch(() => { throw new Error("the node does not answer"); });
+    signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+    cache: "no-store",
+  }).catch(() => {
+    throw new Error("the node does not answer");
+  });
   const body = await response.json();
   if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   return body;

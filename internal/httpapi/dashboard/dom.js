@@ -26,7 +26,8 @@ export function show(parent, ...children) {
 }
 
 function patchChildren(parent, wanted) {
-  const wantedKeys = new Set(wanted.map(keyOf)), keyed = new Map();
+  const wantedKeys = new Set(wanted.map(keyOf)),
+    keyed = new Map();
   for (const old of [...parent.childNodes].filter(keyOf)) {
     if (wantedKeys.has(keyOf(old))) keyed.set(keyOf(old), old);
     else old.remove();
@@ -56,5 +57,7 @@ function patch(old, node) {
 }
 
 // terms turns names and values into the children of a definition list. It leaves out empty values.
-export const terms = (values) => Object.entries(values).filter(([, value]) => value !== "").map(([name, value]) =>
-  html("div", { "data-key": name }, html("dt", {}, name), html("dd", {}, ...[value].flat())));
+export const terms = (values) =>
+  Object.entries(values)
+    .filter(([, value]) => value !== "")
+    .map(([name, value]) => html("div", { "data-key": name }, html("dt", {}, name), html("dd", {}, ...[value].flat())));

@@ -4,7 +4,9 @@
 import { get } from "./api.js";
 import { duration } from "./words.js";
 
-const KEPT_TIMES = 20000, LOOKUPS_PER_PICTURE = 8, CLOSE_ENOUGH_MS = 250;
+const KEPT_TIMES = 20000,
+  LOOKUPS_PER_PICTURE = 8,
+  CLOSE_ENOUGH_MS = 250;
 
 // Timeline has times of some positions, in rising order.
 class Timeline {
@@ -23,7 +25,8 @@ class Timeline {
 }
 
 // `made` has the times at which entries were made, and `seen` those at which the leader was first seen to have them.
-let made = new Timeline(), seen = new Timeline();
+let made = new Timeline(),
+  seen = new Timeline();
 
 export function forgetTimes() {
   made = new Timeline();
@@ -40,7 +43,7 @@ export const headAt = (time) => seen.points.findLast((point) => point.time <= ti
 // nextMade tells when the entry after a position was made or, unless `exact`, a time by which it had been.
 function nextMade(position) {
   const { before, after } = made.around(position);
-  const exact = after && (after.position === position + 1 || before && after.time - before.time < CLOSE_ENOUGH_MS);
+  const exact = after && (after.position === position + 1 || (before && after.time - before.time < CLOSE_ENOUGH_MS));
   const sighted = seen.around(position).after?.time ?? Infinity;
   return { exact: Boolean(exact), time: Math.min(after?.time ?? Infinity, sighted) };
 }
@@ -49,16 +52,23 @@ function nextMade(position) {
 export async function lookUpTimes({ node, cluster }) {
   seen.note(cluster.position, cluster.unix_ms);
   const positions = [...new Set(cluster.nodes.map((member) => Math.max(member.position, node.oldest)))]
-    .filter((position) => position < node.position && !nextMade(position).exact).sort((a, b) => a - b);
+    .filter((position) => position < node.position && !nextMade(position).exact)
+    .sort((a, b) => a - b);
   const patience = AbortSignal.timeout(500);
-  await Promise.allSettled(positions.slice(0, LOOKUPS_PER_PICTURE).map(async (after) =>
-    noteEvents((await get("/v1/log", { after, limit: 1, epoch: cluster.epoch }, patience)).events)));
+  await Promise.allSettled(
+    positions
+      .slice(0, LOOKUPS_PER_PICTURE)
+      .map(async (after) =>
+        noteEvents((await get("/v1/log", { after, limit: 1, epoch: cluster.epoch }, patience)).events),
+      ),
+  );
 }
 
 // measure gives {ms, exact}, where an inexact lag is a lower bound. A silent node is taken to be where it last was.
 export function measure(member, cluster, silent) {
   if (member.age_ns < 0 || member.epoch !== cluster.epoch) return { ms: 0, exact: false };
   if (member.position >= cluster.position) return { ms: 0, exact: true };
+  if (!cluster.unix_ms) return { ms: 0, exact: false }; // a leader that is yet to be upgraded does not tell its time
   const { time, exact } = nextMade(member.position);
   return { ms: Math.max(0, cluster.unix_ms - (silent ? 0 : member.age_ns / 1e6) - time), exact };
 }

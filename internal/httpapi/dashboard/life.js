@@ -7,7 +7,9 @@ import { doubtOf } from "./picture.js";
 import { route } from "./route.js";
 import { count, plural } from "./words.js";
 
-const MOST_POSITIONS = 500000, MOST_ROWS = 300, MOST_UPDATES = 5;
+const MOST_POSITIONS = 500000,
+  MOST_ROWS = 300,
+  MOST_UPDATES = 3;
 // The node refuses with these to go on from a position that was pruned, or that a promotion has undone.
 const START_AGAIN = [409, 410];
 
@@ -15,7 +17,11 @@ const isUpdate = (row) => row.kind === "move" || row.kind === "force";
 
 // Life sums up a branch's changes after the position `since`, in bounded memory.
 class Life {
-  rows = []; changes = 0; incarnations = 0; deletions = 0; dropped = false;
+  rows = [];
+  changes = 0;
+  incarnations = 0;
+  deletions = 0;
+  dropped = false;
   // last is null if no change is known to be the latest.
   last = null;
   #incarnation = 0;
@@ -41,7 +47,8 @@ class Life {
   #foldUpdates() {
     const start = this.rows.findLastIndex((row) => !isUpdate(row)) + 1;
     if (this.rows.length - start <= MOST_UPDATES) return;
-    const earlier = this.rows[start - 1]?.folded ?? 0, folded = earlier + 1;
+    const earlier = this.rows[start - 1]?.folded ?? 0,
+      folded = earlier + 1;
     const row = { ...this.rows[start], kind: "…", folded, note: `${plural(folded, "update")} up to here` };
     this.rows.splice(earlier ? start - 1 : start, earlier ? 2 : 1, row);
   }
@@ -49,8 +56,15 @@ class Life {
 
 // Reader follows one branch until it is stopped, and carries on after failures.
 class Reader {
-  answeredAt = Date.now(); failure = ""; life = null; ref = null; caughtUp = false;
-  #stop = new AbortController(); #query; #epoch; #after;
+  answeredAt = Date.now();
+  failure = "";
+  life = null;
+  ref = null;
+  caughtUp = false;
+  #stop = new AbortController();
+  #query;
+  #epoch;
+  #after;
 
   constructor(database, ref) {
     this.#query = { database, ref };
@@ -95,22 +109,29 @@ class Reader {
 
 function describe({ life, ref }, { database, branch }) {
   const span = life.since > 0 ? `since position ${count(life.since)}` : "in the whole log";
-  const earlier = life.since === 0 ? "" : ` Earlier changes ${life.since > ref?.oldest ? "were not read" : "were pruned"}.`;
-  const totals = `${plural(life.changes, "change")}, ${plural(life.incarnations, "incarnation")} and ` +
+  const earlier =
+    life.since === 0 ? "" : ` Earlier changes ${life.since > ref?.oldest ? "were not read" : "were pruned"}.`;
+  const totals =
+    `${plural(life.changes, "change")}, ${plural(life.incarnations, "incarnation")} and ` +
     `${plural(life.deletions, "deletion")} ${span}.${earlier}${life.dropped ? " Only the latest are listed." : ""}`;
   if (life.last) return `${database}/${branch} ${life.last.kind === "delete" ? "is deleted" : "exists"}. ${totals}`;
   if (!ref) return "";
   const changes = life.changes > 0 ? totals : `No change to it ${span}.${earlier}`;
-  if (ref.incarnation) return `${database}/${branch} exists, as #${ref.incarnation} at ${ref.hash.slice(0, 8)}. ${changes}`;
-  return `${ref.database_exists ? `${database} has no branch “${branch}”` : `There is no database “${database}”`}. ${changes}`;
+  if (ref.incarnation)
+    return `${database}/${branch} exists, as #${ref.incarnation} at ${ref.hash.slice(0, 8)}. ${changes}`;
+  if (ref.database_exists) return `${database} has no branch “${branch}”. ${changes}`;
+  return `There is no database “${database}”. ${changes}`;
 }
 
 const table = new ChangeTable(byId("life"), false);
-let reader = null, subject = "", shownLife = null;
+let reader = null,
+  subject = "",
+  shownLife = null;
 
 // chooseBranch starts afresh if the address names another branch, or the cluster has another history.
 export function chooseBranch({ history }, redraw) {
-  const { database, branch } = route(), wanted = JSON.stringify([database, branch, history]);
+  const { database, branch } = route(),
+    wanted = JSON.stringify([database, branch, history]);
   if (wanted === subject) return;
   subject = wanted;
   reader?.stop();
@@ -123,9 +144,10 @@ export function drawLife(picture) {
   const life = reader?.caughtUp ? reader.life : null;
   if (life !== shownLife) table.clear();
   shownLife = life;
-  const held = table.draw(life?.rows ?? []), doubt = reader ? doubtOf(reader, picture) : "";
+  const held = table.draw(life?.rows ?? []),
+    doubt = reader ? doubtOf(reader, picture) : "";
   const asOf = doubt && life ? `As of position ${count(reader.position)}: ` : "";
-  const waiting = reader ? doubt ? "" : "Reading the log." : "Name a branch, or choose one of the recent changes.";
+  const waiting = reader ? (doubt ? "" : "Reading the log.") : "Name a branch, or choose one of the recent changes.";
   byId("life").classList.toggle("doubted", doubt !== "");
   show(byId("life-state"), doubt || held);
   show(byId("story"), life ? asOf + describe(reader, route()) : waiting);

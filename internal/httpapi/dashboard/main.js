@@ -2,7 +2,7 @@
 
 import { drawChart, sample } from "./chart.js";
 import { byId } from "./dom.js";
-import { drawFindings, groupFindings } from "./findings.js";
+import { countFaults, drawFindings, groupFindings } from "./findings.js";
 import { chooseBranch, drawLife } from "./life.js";
 import { drawMatches, drawNode, findNodes } from "./node.js";
 import { followStatus, picture, trust } from "./picture.js";
@@ -15,10 +15,12 @@ import { drawTopology } from "./topology.js";
 const WATCH_MS = 200;
 
 function draw() {
-  const now = picture(), groups = groupFindings(now.answer?.findings ?? []), matches = findNodes(now.nodes);
+  const now = picture(),
+    groups = groupFindings(now.answer?.findings ?? []),
+    matches = findNodes(now.nodes);
   if (now.cluster) sample(now.answeredAt, lagsOf(now.nodes));
   chooseBranch(now, draw);
-  drawSummary(now, groups.reduce((faults, group) => faults + (group.cause ? group.fault : group.fault * group.findings.length), 0));
+  drawSummary(now, countFaults(groups));
   drawFindings(groups, now);
   drawTopology(now.nodes, drawReach(now, drawLife(now)), new Set(matches));
   drawMatches(matches, now);
@@ -40,7 +42,11 @@ function onSubmit(form, choice) {
   });
 }
 
-onSubmit("pick", () => ({ database: byId("database").value.trim(), branch: byId("branch").value.trim(), position: "" }));
+onSubmit("pick", () => ({
+  database: byId("database").value.trim(),
+  branch: byId("branch").value.trim(),
+  position: "",
+}));
 onSubmit("find", () => ({ node: findNodes(picture().nodes)[0] ?? byId("search").value.trim() }));
 byId("search").addEventListener("input", draw);
 addEventListener("hashchange", followAddress);

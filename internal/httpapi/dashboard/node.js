@@ -15,8 +15,13 @@ export function findNodes(nodes) {
 }
 
 export function drawMatches(names, { cluster }) {
-  const text = byId("search").value.trim(), among = cluster ? "" : " among those last known";
-  show(byId("matches"), text ? `${plural(names.length, "node")}${among} ` : "", nodeLinks(names.slice(0, MOST_MATCHES)));
+  const text = byId("search").value.trim(),
+    among = cluster ? "" : " among those last known";
+  show(
+    byId("matches"),
+    text ? `${plural(names.length, "node")}${among} ` : "",
+    nodeLinks(names.slice(0, MOST_MATCHES)),
+  );
 }
 
 function wholeness({ whole, position, partial }) {
@@ -32,33 +37,43 @@ function upstream({ name, address, following, connected, borrowed }) {
 
 function account(node) {
   return {
-    "Position": count(node.position), "Data": wholeness(node), "Upstreams": node.upstreams?.map(upstream) ?? "",
-    "Disk": `${count(Math.round((node.disk_bytes + node.cache_bytes) / 2 ** 20))} MiB`,
-    "Version": node.version, "SQL": node.sql, "HTTP": node.http,
+    Position: count(node.position),
+    Data: wholeness(node),
+    Upstreams: node.upstreams?.map(upstream) ?? "",
+    Disk: `${count(Math.round((node.disk_bytes + node.cache_bytes) / 2 ** 20))} MiB`,
+    Version: node.version,
+    SQL: node.sql,
+    HTTP: node.http,
   };
 }
 
-function condition(node, { cluster }) {
-  if (!cluster) return { "State": "unknown; the rest is as last heard" };
-  if (node.age_ns < 0) return { "State": "silent; this leader has never heard from it" };
+function condition(node, { cluster, answeredAt }) {
+  if (!cluster) return { State: `unknown; the rest is as last heard, when it was ${node.state}` };
+  if (node.age_ns < 0) return { State: "silent; this leader has never heard from it" };
   if (node.overdue) {
     const lag = node.lag.ms > 0 ? `${lagText(node.lag)}, unless it has caught up unheard` : "unknown";
-    const since = `${utc(cluster.unix_ms - node.age_ns / 1e6)} UTC`;
-    return { "State": `silent since ${since}; the rest is as last heard`, "Lag": lag };
+    const since = `${utc((cluster.unix_ms || answeredAt) - node.age_ns / 1e6)} UTC`;
+    return { State: `silent since ${since}; the rest is as last heard`, Lag: lag };
   }
   const proof = node.staleness_ns < 0 ? "none yet" : `${duration((node.staleness_ns + node.age_ns) / 1e6)} old`;
-  return { "State": node.state, "Lag": lagText(node.lag), "Last proof": proof };
+  return { State: node.state, Lag: lagText(node.lag), "Last proof": proof };
 }
 
 export function drawNode(picture) {
-  const name = route().node, node = picture.nodes.find((candidate) => candidate.name === name);
+  const name = route().node,
+    node = picture.nodes.find((candidate) => candidate.name === name);
   if (!node) {
-    const absent = picture.cluster ? `${name} is not a member of the cluster. It may have been forgotten.` : `${name}: unknown.`;
+    const absent = picture.cluster
+      ? `${name} is not a member of the cluster. It may have been forgotten.`
+      : `${name}: unknown.`;
     show(byId("detail"), name ? absent : "Choose a node for its details.");
     return;
   }
   const findings = picture.answer.findings.filter((finding) => finding.node === name && picture.trust !== "old");
-  show(byId("detail"), html("a", { class: "close", href: linkTo({ node: "" }) }, "Close"),
-    html("dl", {}, ...terms({ "Node": name, ...condition(node, picture), ...(node.age_ns < 0 ? {} : account(node)) })),
-    ...findings.map(({ kind, detail }) => html("p", {}, html("b", {}, kind), ` ${detail}`)));
+  show(
+    byId("detail"),
+    html("a", { class: "close", href: linkTo({ node: "" }) }, "Close"),
+    html("dl", {}, ...terms({ Node: name, ...condition(node, picture), ...(node.age_ns < 0 ? {} : account(node)) })),
+    ...findings.map(({ kind, detail }) => html("p", {}, html("b", {}, kind), ` ${detail}`)),
+  );
 }

@@ -6,21 +6,29 @@ import { compareNames, count } from "./words.js";
 
 const POLL_MS = 500;
 // The leader calls a node silent after SILENCE_MS. The page stops vouching for it a poll earlier.
-const SILENCE_MS = 3000, OVERDUE_MS = SILENCE_MS - POLL_MS - 100;
+const SILENCE_MS = 3000,
+  OVERDUE_MS = SILENCE_MS - POLL_MS - 100;
 // A node that is cut off waits this long for the leader before each answer.
 const LEADER_PATIENCE_MS = 3000;
 // The log that this node serves is behind if it lacks what the leader had this long ago.
 const SETTLED_MS = 1500;
 
 export const GRADES = {
-  current: "lag under 0.25 s", behind: "under 2 s", late: "more", failing: "not ready", silent: "silent",
+  current: "lag under 0.25 s",
+  behind: "under 2 s",
+  late: "more",
+  failing: "not ready",
+  silent: "silent",
   unknown: "unknown",
 };
 
 const openedAt = Date.now();
-let answer = null, answeredAt = openedAt, failure = "";
+let answer = null,
+  answeredAt = openedAt,
+  failure = "";
 // These outlast an answer without a cluster, so that an election does not empty the page.
-let members = [], history = "";
+let members = [],
+  history = "";
 
 function gradeOf({ silent, overdue, state, lag }) {
   if (silent) return "silent";
@@ -32,13 +40,16 @@ function gradeOf({ silent, overdue, state, lag }) {
 }
 
 function assess(member, cluster) {
-  const silent = member.age_ns < 0 || member.age_ns / 1e6 >= SILENCE_MS, lag = measure(member, cluster, silent);
+  const silent = member.age_ns < 0 || member.age_ns / 1e6 >= SILENCE_MS,
+    lag = measure(member, cluster, silent);
   const node = { ...member, silent, lag, overdue: member.age_ns / 1e6 >= OVERDUE_MS };
   return { ...node, grade: gradeOf(node) };
 }
 
 async function poll() {
-  const askedAt = Date.now(), status = await get("/v1/status"), { cluster } = status;
+  const askedAt = Date.now(),
+    status = await get("/v1/status"),
+    { cluster } = status;
   if (cluster) {
     if (history && history !== `${cluster.id} ${cluster.epoch}`) forgetTimes();
     history = `${cluster.id} ${cluster.epoch}`;
@@ -49,8 +60,10 @@ async function poll() {
 }
 
 export async function followStatus(redraw) {
-  for (;; await sleep(POLL_MS)) {
-    await poll().catch((error) => { failure = error.message; });
+  for (; ; await sleep(POLL_MS)) {
+    await poll().catch((error) => {
+      failure = error.message;
+    });
     redraw();
   }
 }
@@ -65,10 +78,16 @@ export function trust() {
 
 // picture has `cluster` only while it is live. Otherwise every node is of unknown grade.
 export function picture() {
-  const now = trust(), live = now === "live";
+  const now = trust(),
+    live = now === "live";
   const lastKnown = members.length > 0 || !answer ? members : [{ ...answer.node, age_ns: 0 }];
   return {
-    trust: now, answer, answeredAt, failure, history, cluster: live ? answer.cluster : null,
+    trust: now,
+    answer,
+    answeredAt,
+    failure,
+    history,
+    cluster: live ? answer.cluster : null,
     nodes: live ? members : lastKnown.map((node) => ({ ...node, grade: "unknown", lag: { ms: 0, exact: false } })),
   };
 }

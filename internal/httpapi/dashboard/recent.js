@@ -17,21 +17,26 @@ async function read(redraw) {
     const page = await get("/v1/log", { after, epoch, wait });
     noteEvents(page.events);
     rows = [...rows, ...rowsOf(page.events.slice(-ROWS), ROWS)].slice(-ROWS);
+    if (reader.epoch !== epoch) table.clear();
+    Object.assign(reader, { epoch, rows, position: Math.min(page.next, page.position) });
+    Object.assign(reader, { answeredAt: Date.now(), failure: "" });
+    redraw();
     after = Math.max(page.next, page.position - ROWS);
     if (after > page.next) rows = []; // the table must not join two stretches of the log as if they were one
-    if (reader.epoch !== epoch) table.clear();
-    Object.assign(reader, { epoch, position: page.position, answeredAt: Date.now(), failure: "" }, rows.length > 0 && { rows });
-    redraw();
     await sleep(100);
   }
 }
 
 export async function followRecent(redraw) {
-  for (;; await sleep(1000)) await read(redraw).catch((error) => { reader.failure = error.message; });
+  for (; ; await sleep(1000))
+    await read(redraw).catch((error) => {
+      reader.failure = error.message;
+    });
 }
 
 export function drawRecent(picture) {
-  const held = table.draw(reader.rows), doubt = doubtOf(reader, picture);
+  const held = table.draw(reader.rows),
+    doubt = doubtOf(reader, picture);
   byId("changes").classList.toggle("doubted", doubt !== "");
   show(byId("feed-state"), doubt || held);
 }

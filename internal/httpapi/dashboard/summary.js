@@ -6,7 +6,10 @@ import { count, duration, plural, utc } from "./words.js";
 
 // lagsOf gives the worst and the median lag of relays and replicas, silent ones included, or null without any.
 export function lagsOf(nodes) {
-  const lags = nodes.filter((node) => node.role !== "primary").map((node) => node.lag).sort((a, b) => a.ms - b.ms);
+  const lags = nodes
+    .filter((node) => node.role !== "primary")
+    .map((node) => node.lag)
+    .sort((a, b) => a.ms - b.ms);
   if (lags.length === 0) return null;
   return { worst: { ms: lags.at(-1).ms, exact: lags.every((lag) => lag.exact) }, median: lags[lags.length >> 1] };
 }
@@ -19,8 +22,12 @@ function verdict({ trust, answer, answeredAt, failure, nodes }, faults) {
     return ["unknown", "no answer", `${since}${shown} Open this page on another node.`];
   }
   if (trust === "partial") {
-    return ["unknown", "partial view", `${answer.node.name} is ${answer.node.state} and cannot reach the leader, so ` +
-      "the state of the cluster is unknown. There may be an election. If this lasts, open this page on a primary."];
+    return [
+      "unknown",
+      "partial view",
+      `${answer.node.name} cannot reach the leader, so the state of the cluster is ` +
+        "unknown. There may be an election. If this lasts, open this page on a primary.",
+    ];
   }
   if (faults > 0) return ["failing", plural(faults, "problem"), ""];
   const overdue = nodes.filter((node) => node.overdue).length;
@@ -30,23 +37,28 @@ function verdict({ trust, answer, answeredAt, failure, nodes }, faults) {
 }
 
 export function drawSummary(picture, faults) {
-  const { cluster, nodes, answer } = picture, [grade, word, warning] = verdict(picture, faults);
+  const { cluster, nodes, answer } = picture,
+    [grade, word, warning] = verdict(picture, faults);
   document.body.dataset.trust = picture.trust;
   document.title = `${word} · RelayChain`;
   byId("health").className = grade;
   show(byId("health"), word);
   show(byId("warning"), warning);
 
-  const known = (value) => cluster ? value() : "unknown", lags = lagsOf(nodes);
+  const known = (value) => (cluster ? value() : "unknown"),
+    lags = lagsOf(nodes);
   const ready = nodes.filter((node) => node.state === "ready" && !node.silent);
-  show(byId("figures"), ...terms({
-    "Nodes ready": known(() => `${count(ready.length)} of ${count(nodes.length)}`),
-    "Worst lag": known(() => lags ? lagText(lags.worst) : "no followers"),
-    "Position": known(() => count(cluster.position)),
-    "Branches and tags": known(() => count((nodes.find((node) => node.name === cluster.leader) ?? answer.node).refs)),
-    "Leader": known(() => cluster.leader),
-    "Floor": known(() => `${count(cluster.floor)}, by ${cluster.floor_held_by || "min_history"}`),
-    "Epoch": known(() => count(cluster.epoch)),
-    "Seen from": answer?.node.name ?? "unknown",
-  }));
+  show(
+    byId("figures"),
+    ...terms({
+      "Nodes ready": known(() => `${count(ready.length)} of ${count(nodes.length)}`),
+      "Worst lag": known(() => (lags ? lagText(lags.worst) : "no followers")),
+      Position: known(() => count(cluster.position)),
+      "Branches and tags": known(() => count((nodes.find((node) => node.name === cluster.leader) ?? answer.node).refs)),
+      Leader: known(() => cluster.leader),
+      Floor: known(() => `${count(cluster.floor)}, by ${cluster.floor_held_by || "min_history"}`),
+      Epoch: known(() => count(cluster.epoch)),
+      "Seen from": answer?.node.name ?? "unknown",
+    }),
+  );
 }

@@ -14,7 +14,8 @@ const upstreamOf = (node) => (followed(node) ?? node.upstreams?.[0])?.name;
 // arrange orders the feeders depth first. Those that hang from no primary, as in a ring that is cut off, come last.
 function arrange(nodes) {
   const below = Map.groupBy(nodes, upstreamOf);
-  const rows = [], placed = new Set();
+  const rows = [],
+    placed = new Set();
   const place = (node, depth) => {
     if (placed.has(node.name)) return;
     const children = below.get(node.name) ?? [];
@@ -32,37 +33,72 @@ function arrange(nodes) {
 
 // drawTopology marks the nodes in `lacking` and in `matching`, which are sets of names.
 export function drawTopology(nodes, lacking, matching) {
-  const rows = arrange(nodes), chosen = route().node;
+  const rows = arrange(nodes),
+    chosen = route().node;
   // The whole map is one stop for the Tab key, and the arrows move within it.
-  const stop = [document.activeElement?.dataset.name, chosen, (rows[0]?.node ?? nodes[0])?.name]
-    .find((name) => nodes.some((node) => node.name === name));
+  const stop = [document.activeElement?.dataset.name, chosen, (rows[0]?.node ?? nodes[0])?.name].find((name) =>
+    nodes.some((node) => node.name === name),
+  );
   const mark = (node, label) => {
     const traits = Object.entries({
-      lacking: lacking.has(node.name), borrowing: followed(node)?.borrowed, filling: node.whole < node.position,
-      matching: matching.has(node.name), chosen: node.name === chosen,
-    }).filter(([, holds]) => holds).map(([trait]) => trait);
+      lacking: lacking.has(node.name),
+      borrowing: followed(node)?.borrowed,
+      filling: node.whole < node.position,
+      matching: matching.has(node.name),
+      chosen: node.name === chosen,
+    })
+      .filter(([, holds]) => holds)
+      .map(([trait]) => trait);
     const description = [node.name, node.grade, ...traits].join(", ");
-    return html("a", {
-      "data-key": `node ${node.name}`, "data-name": node.name, href: linkTo({ node: node.name }), title: description,
-      "aria-label": description, class: ["node", node.grade, ...traits].join(" "), tabindex: node.name === stop ? 0 : -1,
-    }, label);
+    return html(
+      "a",
+      {
+        "data-key": `node ${node.name}`,
+        "data-name": node.name,
+        href: linkTo({ node: node.name }),
+        title: description,
+        "aria-label": description,
+        class: ["node", node.grade, ...traits].join(" "),
+        tabindex: node.name === stop ? 0 : -1,
+      },
+      label,
+    );
   };
-  show(byId("topology"), ...rows.map(({ node, depth, replicas }) => html("div", { "data-key": `row ${node?.name ?? ""}` },
-    html("div", { class: "feeder" },
-      html("span", { class: "indent" }, depth > 0 ? `${"  ".repeat(Math.min(depth, MOST_INDENTS) - 1)}└` : ""),
-      node ? mark(node, node.name) : "upstream unknown",
-      html("span", { class: "quiet" }, node?.grade === "unknown" ? "" : node?.suffrage ?? "")),
-    html("div", { class: "replicas" },
-      ...replicas.map((replica) => mark(replica, replica.name.replace(/^replica-(?=\d+$)/, ""))),
-      html("span", { class: "quiet" }, replicas.length > 0 ? plural(replicas.length, "replica") : "")))));
+  show(
+    byId("topology"),
+    ...rows.map(({ node, depth, replicas }) =>
+      html(
+        "div",
+        { "data-key": `row ${node?.name ?? ""}` },
+        html(
+          "div",
+          { class: "feeder" },
+          html("span", { class: "indent" }, depth > 0 ? `${"  ".repeat(Math.min(depth, MOST_INDENTS) - 1)}└` : ""),
+          node ? mark(node, node.name) : "upstream unknown",
+          html("span", { class: "quiet" }, node?.grade === "unknown" ? "" : (node?.suffrage ?? "")),
+        ),
+        html(
+          "div",
+          { class: "replicas" },
+          ...replicas.map((replica) => mark(replica, replica.name.replace(/^replica-(?=\d+$)/, ""))),
+          html("span", { class: "quiet" }, replicas.length > 0 ? plural(replicas.length, "replica") : ""),
+        ),
+      ),
+    ),
+  );
 }
 
 function moveFocus(event) {
-  const marks = [...byId("topology").querySelectorAll(".node")], at = marks.indexOf(event.target);
+  const marks = [...byId("topology").querySelectorAll(".node")],
+    at = marks.indexOf(event.target);
   const row = event.target.closest("#topology > div");
   const target = {
-    ArrowLeft: marks[at - 1], ArrowRight: marks[at + 1], Home: marks[0], End: marks.at(-1),
-    ArrowUp: row?.previousSibling?.querySelector(".node"), ArrowDown: row?.nextSibling?.querySelector(".node"),
+    ArrowLeft: marks[at - 1],
+    ArrowRight: marks[at + 1],
+    Home: marks[0],
+    End: marks.at(-1),
+    ArrowUp: row?.previousSibling?.querySelector(".node"),
+    ArrowDown: row?.nextSibling?.querySelector(".node"),
   }[event.key];
   if (!target || event.altKey || event.metaKey) return;
   event.preventDefault();
@@ -71,7 +107,11 @@ function moveFocus(event) {
 }
 
 byId("topology").addEventListener("keydown", moveFocus);
-byId("legend").append(...Object.entries({
-  ...GRADES, "current lacking": "lacks the change", "current borrowing": "borrowed upstream",
-  "current filling": "still fetching data",
-}).map(([look, meaning]) => html("span", {}, html("i", { class: `key ${look}` }), meaning)));
+byId("legend").append(
+  ...Object.entries({
+    ...GRADES,
+    "current lacking": "lacks the change",
+    "current borrowing": "borrowed upstream",
+    "current filling": "still fetching data",
+  }).map(([look, meaning]) => html("span", {}, html("i", { class: `key ${look}` }), meaning)),
+);
