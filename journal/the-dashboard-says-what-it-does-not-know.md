@@ -1,0 +1,37 @@
+# The dashboard says what it does not know
+
+## The problem
+
+The page drew the last answer that it had, as if it were the present. It stayed "healthy" for 20 s on a paused node, showed
+"1 of 1" and "lag 0 ms" on a cut-off replica, and gave 2.1 s for a replica that was 58 s behind, because it measured lag
+from when the browser first saw a position. Two paused relays gave 124 findings that advised forgetting healthy nodes. No
+alert fired for 40 lost nodes of 249: the rule averaged only the nodes that could be scraped, against a limit of a fifth.
+
+## What was chosen
+
+- **One picture, with its trust.** Panels get the cluster only while it is live, so none can forget to check. Its age counts
+  from when the request was sent, and a timer redraws when no answer does. In Chromium, on real processes, a paused node
+  showed after 2.3 to 2.4 s (three runs), a killed one after 0.5 s, and a paused leader after 2.6 s.
+- **Lag from the entries' own times.** The leader adds only its clock to the status, and the page looks up the first entry
+  that a node lacks. A fresh page gave 24 s for a replica that had been paused for 24 s. The leader could have worked lag out
+  itself, which would be exact on any node. That was not built: it would read the log for each status and each scrape.
+- **Causes on the server**, so that `relaychain status` gives the same advice. A silence is blamed on the highest silent
+  upstream, unless it began well before that one's.
+- **Patching in place of replacing.** About 40 lines keep focus, selected text and open lists. The page has no build step,
+  so no framework was tried. At 250 nodes the tab was busy for 16% of the time.
+- **Alerts from the leader's count**, by the upstream that each follower lists first. The one that it follows would move a
+  failing region's nodes into other regions' counts.
+
+## What looking at it showed
+
+- The first version listed 245 of 250 nodes as lacking a change that was under a second old. That was true of their last
+  reports and of no use. Nodes that were current at their last report are now only counted.
+- With five updates listed for each run, a branch's creation and deletion lay below the edge of the table, which ended exactly
+  between two rows and so looked complete.
+- With discovery on, pausing relays no longer silences their replicas, which borrow other upstreams. Showing the blame for
+  silence on real processes took `discover = false`.
+
+## Left open
+
+A new leader has no upstreams for nodes that it has never heard, so those are grouped by kind, and alert under no relay's
+name. A replica below a forked relay does not itself say that a fork is why it is stale.
