@@ -3,6 +3,7 @@ package sqldb
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/spare"
 )
 
 // farNode has no chunks of its own, like a follower that keeps nothing.
@@ -149,6 +151,16 @@ func (c testClient) askEach(queries string) (answer string) {
 
 // The engine passes over some errors, so each statement is tried with each of its reads failing in turn.
 func TestAFailedReadThroughIsError1297AndIsNotRemembered(t *testing.T) {
+	t.Run("on all cores", failEachReadInTurn)
+	t.Run("on one core", func(t *testing.T) {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+		failEachReadInTurn(t)
+	})
+}
+
+func failEachReadInTurn(t *testing.T) {
+	// A scan's other goroutines may each have begun a read when one fails. On one core there are none.
+	underWay := spare.Ways() - 1
 	whole := newNode(t)
 	c := serve(t, Options{Node: whole}).connect("")
 	fillPlaces(c, 300)
@@ -196,7 +208,7 @@ func TestAFailedReadThroughIsError1297AndIsNotRemembered(t *testing.T) {
 			if got := client.askEach(query); got != want {
 				assert.Regexp(t, "^error 1297", got, "read %d of %s", failing, query)
 			}
-			assert.LessOrEqual(t, far.roundTrips, failing, "it waited again: %s", query)
+			assert.LessOrEqual(t, far.roundTrips, failing+underWay, "it waited again: %s", query)
 			reached = far.roundTrips >= failing
 			assert.Equal(t, want, client.askEach(query), "after read %d of %s", failing, query)
 		}
