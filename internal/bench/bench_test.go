@@ -56,7 +56,7 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 		{"catch-up-big --link-rate 1Gbit --hops 1", "whole_over_one_link"},
 		{"empty-replicas", "first_query_seconds"},
 		{"empty-tree --node-rate 1Gbit", "whole_over_one_link"},
-		{"cache", "least_query_hit_percent"},
+		{"cache", "query_hit_percent"},
 		{"cold", "scan_seconds"},
 		{"restarts", "nodes_restarted"},
 		{"relay-killed", "event_lag"},
