@@ -21,6 +21,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [first-copy](first-copy.md): the speed of a first copy, and an import beside small edits
 - [resuming-a-copy](resuming-a-copy.md): keeping what an interrupted copy has fetched
 - [restarts-holds-and-twins](restarts-holds-and-twins.md): why a start renews no hold and raises no duplicate
+- [copying-in-one-order](copying-in-one-order.md): why the tiers of an empty tree did not overlap
 - [catching-up](catching-up.md): entry by entry, or by snapshot, after days away
 
 ## The primary group
@@ -51,6 +52,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [sql-server](sql-server.md): what is used of go-mysql-server's server, and the faults that are worked around
 - [wrong-answers-from-the-engine](wrong-answers-from-the-engine.md): what generated queries found, and where it is mended
 - [converting-by-sql-type](converting-by-sql-type.md): one set of conversions for functions, casts and assignments
+- [trailing-spaces](trailing-spaces.md): collations that ignore them, over keys that do not
+- [characters-with-several-weights](characters-with-several-weights.md): a fix for `ß` that was tried and taken out
 - [subqueries-as-statements](subqueries-as-statements.md): running a subquery apart from the plan around it
 - [dates-zones-and-json](dates-zones-and-json.md): what is stored, and what is shown
 - [spatial-functions](spatial-functions.md): relations and measures, on the plane and on the globe
@@ -60,6 +63,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [our-own-protocol-layer](our-own-protocol-layer.md): why the MySQL protocol is no longer the library's
 - [the-default-branch](the-default-branch.md): where it is kept, and who judges names
 - [direct-lookups](direct-lookups.md): key lookups without the planner
+- [operators](operators.md): operators on stored fields, against cached plans
+- [stale-reads](stale-reads.md): what a node may answer without a proof
 - [cold-caches](cold-caches.md): what a query costs among 240 replicas, and five attempts to cut it
 - [short-path-for-lookups](short-path-for-lookups.md): leaving out whole steps, where small cuts had failed
 - [direct-updates](direct-updates.md): updating one row without the planner
@@ -67,25 +72,38 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [sorting-outside-memory](sorting-outside-memory.md): loads and indexes that are linear in their rows
 - [writes-that-scanned](writes-that-scanned.md): small writes that grew with the table
 - [writers-on-one-branch](writers-on-one-branch.md): taking turns instead of retrying
+- [foreign-keys](foreign-keys.md): checks and cascades, also in replays and merges
+- [finishing-a-merge](finishing-a-merge.md): conflicts without a working set
+- [history-queries](history-queries.md): Dolt's diff, log and blame tables
+- [rows-in-the-feed](rows-in-the-feed.md): the rows of each change, in pages
 - [table-speed-beside-dolt](table-speed-beside-dolt.md): loads, scans and joins, with the cases that are slower
 - [roots-for-dolt-clients](roots-for-dolt-clients.md): showing a log as the one root that Dolt expects
 - [mirroring-a-dolt-server](mirroring-a-dolt-server.md): following a Dolt server by comparing states
+- [following-dolts-journal](following-dolts-journal.md): every change of a Dolt server, or a marked gap
 - [when-a-mirror-stops](when-a-mirror-stops.md): loops, and sources that went back in time
+
+## Running it
+
+- [the-dashboard-says-what-it-does-not-know](the-dashboard-says-what-it-does-not-know.md): showing what is old, partial or unknown
 
 ## Measuring and checking
 
 - [baseline](baseline.md): the first whole version, and its figures
+- [figures-of-the-first-release](figures-of-the-first-release.md): its figures beside that version and Dolt
 - [missed-targets](missed-targets.md): what stands in the way of each
 - [where-the-lag-goes](where-the-lag-goes.md): the way of a change to the last replica, and what did not shorten it
+- [the-tail-is-a-crowd](the-tail-is-a-crowd.md): five more tries at it, and why none helped
 - [measuring-lag](measuring-lag.md): timing 240 replicas without slowing them
 - [benchmark-links](benchmark-links.md): slow links in the benchmark
 - [many-processes-on-one-machine](many-processes-on-one-machine.md): ports, starts and Go's runtime at a thousand nodes
 - [simulator](simulator.md): what it runs, and whether it can fail
 - [the-simulator-runs-the-real-follower](the-simulator-runs-the-real-follower.md): the production code in simulated time
 - [fault-testing](fault-testing.md): checking the promises from outside, and what that found
+- [the-storm](the-storm.md): faults on every way that data moves
 - [real-machines](real-machines.md): faults, wide-area lag and 1,000 replicas on virtual machines
 - [core-review](core-review.md): faults that only reading found
 - [sql-review](sql-review.md): careless and hostile statements, and variants of input files
 - [sql-checked-from-outside](sql-checked-from-outside.md): other spellings of each mended fault
 - [newcomers-read](newcomers-read.md): faults at the edges, found by reading the tree and following the docs
+- [upgrading-a-loaded-cluster](upgrading-a-loaded-cluster.md): the order of an upgrade, and what happens in another
 - [changed-tests](changed-tests.md): whether the tests that were changed after failing are still as strict

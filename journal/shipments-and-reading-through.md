@@ -49,9 +49,16 @@ transactions, and the floor treats that as it treats a lagging node.
 [docs/performance.md](../docs/performance.md) has the runs. The first version met the target for the big commit at once, at 1.01 times one link's time, and missed the one for small
 edits by far, since [the queue was in the link](keeping-the-queue-short.md). Forty replicas of one relay needed [siblings](siblings-in-a-chain.md).
 
+An update of 300 scattered rows then spent half of the primary's time on making deltas, on one goroutine. Packing a record on several cores (`61993b1`) took its p99
+over a link of 80 ms from 286, 236 and 261 ms to 133, 129 and 117.
+
+**It has a price.** Every node writes a big commit twice, once to the shipment's file and once to a pack. On virtual machines of 8 cores, where a write to fresh page cache ran at about 280 MB/s,
+those writes were nearly half of a replica's profile. There 301 MB reached four replicas on loopback 3.5, 2.2 and 3.1 s after `COMMIT`, against 1.9, 2.0 and 1.8 s at 1252a5d.
+A replica could punch out what it has unpacked, but then it could not serve a sibling that is behind. That was not tried.
+
 ## Wrong guesses
 
 - **A connection of its own keeps entries quick.** It does nothing once the link is the bottleneck.
 - **Big requests make a first copy quick.** They do on loopback. On a slow link a relay answers a request only as its own source does, so the tiers
-  overlapped badly: 2.04 times one link's time for an empty tree, and 1.64 once requests were sized by the link's rate.
+  overlapped badly: 2.04 times one link's time for an empty tree, and 1.64 once requests were sized by the link's rate. The rest was [their order](copying-in-one-order.md).
 - **The simulator would pass the new code as it had the old.** It had run its own copy of the transfers. With [the production code](the-simulator-runs-the-real-follower.md) it found eight faults.
