@@ -215,3 +215,62 @@ Two things at `be8a8de` are not explained:
 - **The leader's memory** was 412 MB before any follower started, just after it had loaded the data with a 1 GiB cache. So it is not the followers' doing, but the difference from 180 MB was not looked into.
 
 For half an hour before the series at `be8a8de` no machines could be had, so its runs are shorter than planned and some rows have only one.
+
+## A third series, on smaller relays
+
+These machines were AMD EPYC too, with 8 cores for a primary and for the generator, but only 4 for a relay. The 240 replicas were six to a machine of 4 cores.
+Neighbouring sites were 80 ms apart, and a machine could send 1 Gbit/s to another site. `1252a5d` is the last release.
+
+### 520 MB to 240 replicas
+
+Three alternating runs of `big-commit`, beside 10 changes, 5 small commits and 2,400 queries a second. One copy over one link takes 4.5 s.
+
+| | `61993b1` | `1252a5d` |
+|---|--:|--:|
+| Until it is confirmed, in s | 33.0, 32.1, 39.8 | 82.5, 83.2, none |
+| Until the last replica can read it | 33.3, 32.2, 40.0 | 103.8, 123.3, none |
+| Until the last replica has all of it | 36.9, 32.2, 51.7 | 103.8, 123.3, none |
+| The same, as a multiple of one copy | 8.1, 7.1, 11.4 | 22.9, 27.2, none |
+| Small edits' lag to the last replica meanwhile: p50, in ms | 126, 124, 136 | 169, 145, none |
+| p99 | 546, 175, 231 | 20,021, 38,535, none |
+| Queries meanwhile: p99, in ms | 23, 24, 26 | 7, 8, none |
+| The end of the transfer that had no edits or queries beside it, in s | 7.8, 4.5, 22.7 | 17.9, 38.2, none |
+
+The third run of `1252a5d` had given no result when it was stopped after 210 s. The other five had no violation and no failed statement.
+
+The link is not the limit here. Plain TCP carried about 200 MB/s out of one of these machines, and 300 to 500 MB/s into one. Each replica machine must take in
+six copies, pass them on, and write them twice, once as the shipment's file and once as the pack. So the machines allow about 10 to 16 s, and **the runs are still
+two to five times that**. One run with no [bulk window](keeping-the-queue-short.md) took 26.9 s, but its small edits had a p99 of 1.4 s.
+
+### 50 MB to 40 replicas of one relay
+
+Each replica had a machine of its own, and every machine was capped at 400 Mbit/s. The runs alternated, and none had a violation.
+
+| | `8798357` | `1252a5d` |
+|---|--:|--:|
+| Until the last replica has all of it, in s | 1.87, 1.67, 1.75 | 93.6, 80.2, 80.9 |
+| As a multiple of one copy | 1.72, 1.53, 1.61 | 84, 73, 74 |
+| Small edits' lag meanwhile: p99, in ms | 42, 50, 40, of only 4 to 7 edits | 85,000, 77,922, 76,612 |
+| Reads refused as stale | 0, 0, 0 | 2,942, 3,131, 3,020 |
+
+### Losing the leader
+
+These are single runs at `efbb8c5`, with 50,000 queries a second and the 80 ms sites. When the leader's machine was cut off, the worst lag was 755 ms with the clients on a
+surviving voter. It was 2.8 s with them on the lost one, as the generator takes 2 s to give up. With no fault, p99 lag was 167 ms, with the queries sent by the generator itself.
+
+### 1,000 replicas again
+
+At `f605e54`, with 50 MB of data, 4,000 branches and no added delay. Thirty relays in tiers of 2, 3, 5 and 20 shared the six relay machines, and each replica machine had 25 replicas.
+The three runs were on one cluster, for 40 s each at 5 changes and 10,000 queries a second. None had a violation or a failed statement.
+
+| In ms, over 200 changes | p50 | p99 | Worst |
+|---|--:|--:|--:|
+| Lag to the last replica | 87, 78, 79 | **209, 151, 188** | 221, 208, 210 |
+| Confirmation alone | 38, 31, 32 | 83, 76, 85 | 92, 77, 87 |
+
+That is well above the p99 of 58 and 76 ms at `be8a8de`. The machines differ, and the old build was not run on these, so the cause is not known. Those of the leader, two relays and
+a replica that were sampled were at least two thirds idle. The status of the whole cluster was also fetched every 4 s.
+
+All 1,030 followers were started empty at once, one time. Half served after 7.8 s and all after 14.4 s, by reading through. But **the last had all its data only after about 175 s**,
+against 25 to 108 s before. A relay that was still copying fetched for its 50 replicas into its cache, and its own copy hardly moved: one had 10 MB in its store for two minutes,
+and two received 141 and 156 MB for 100 MB of data. Some followers also borrowed an upstream for a few seconds, with no fault. For the first 50 s the benchmark was polling every replica.
