@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief's own case, one relay 90 s behind, was a read outage: its replicas listed no other upstream, and refused every read after 30 s.
+One relay 90 s behind was a read outage: its replicas listed no other upstream, and refused every read after 30 s.
 A link that became 90 s late was also closed after 10 s of silence, and no handshake could finish over it afterwards.
 
 ## Who tells a follower where else to go

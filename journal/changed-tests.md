@@ -154,5 +154,16 @@ The verdict is model-labelled. Both are sound: MySQL 9.6 gives 0.1735 for `RAND(
 to the last digit, and the suite expects other numbers. But the first pattern also skips `SELECT RAND(100) = RAND(100)`, which was right, so it was
 **a little weaker**. `TestSeededRandom` now has that query.
 
-One change has not been judged by anyone else: the suite expects NULL for `Collation` in `SHOW INDEX`, so its harness turns our `A` into NULL.
-`TestShowIndexParts` checks the `A`.
+## A read under way, the suite's errors and `SHOW INDEX`
+
+The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| After a failed read through, each other goroutine of a scan may make one more (`fd81a90`) | **The old test was wrong, and the new one was weaker.** Holding the failing read for 20 ms gave the same failure, read 10 after read 9 of `COUNT(*), MAX(id)`. It came from the scan's second goroutine, which had begun before the failure was known. But the allowance also let the goroutine that failed wait three more times on several cores. It may now make no further read |
+| Eleven skips of the suite's tests of errors (`f605e54`) | Nothing was lost, since those tests had not run before. But a skip would also hide an answer in place of the error. All eleven kinds are refused, and `TestValuesThatHaveNoAnswerAreRefused` now demands it. They were not run on MySQL |
+| `MATCH` on a recorded store expects one row (`f605e54`) | Stricter, as was found before: the table has a second row, which must not match |
+| The suite's harness turns `SHOW INDEX`'s `A` into NULL (`f823f9b`) | **A little weaker.** It accepted both, so only one index in one test had to show `A`. Every index that the suite shows must now have it |
+
+The bound on several cores still depends on timing. If the goroutine that failed is paused before it records the failure, another may finish one
+read and begin the next. That has not been seen.

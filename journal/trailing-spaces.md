@@ -42,12 +42,12 @@ on addresses and encodings. What is left of the engine's own is now on an allow-
 
 ## Subquery seed 3303
 
-It was worked through by hand, and MySQL is wrong. For three outer rows the set under `= ALL` always holds 2, and for the other three it is
+It was worked through row by row, and MySQL is wrong. For three outer rows the set under `= ALL` always holds 2, and for the other three it is
 empty. That gives six rows for the id 2 and three for each other id, as we answer. MySQL has four.
 
 ## What new seeds still find
 
-About 300 new seeds of subqueries gave two differences. In seed 70132 MySQL sorts wrongly, by a reading by hand. In seed 70038,
+About 300 new seeds of subqueries gave two differences. In seed 70132 MySQL sorts wrongly, by a reading of the query. In seed 70038,
 `CREATE TABLE AS` makes a `DECIMAL` with 30 places from the union of an `INT` and a `SUM`, where MySQL's has none. Seventy seeds of scalars gave five:
 a `BIT` in `IF` and in `INSTR`, the digits shown of `LEAST` and `GREATEST` of a `FLOAT`, and a `TIME` that keeps its fraction. Unions in a derived table, and those with an `IF`, have since
 been given MySQL's places; seed 70038 itself was not run again. The others are not mended.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -158,6 +159,9 @@ func TestAFailedReadThroughIsError1297AndIsNotRemembered(t *testing.T) {
 	})
 }
 
+// goroutineID reads the number from the first line of a trace, "goroutine 7 [running]:".
+func goroutineID() string { return strings.Fields(string(debug.Stack()))[1] }
+
 func failEachReadInTurn(t *testing.T) {
 	// A scan's other goroutines may each have begun a read when one fails. On one core there are none.
 	underWay := spare.Ways() - 1
@@ -198,9 +202,15 @@ func failEachReadInTurn(t *testing.T) {
 		want := serve(t, Options{Node: whole}).connect("").askEach(query)
 		require.NotRegexp(t, "^error", want, query)
 		for failing, reached := 1, true; reached; failing++ {
+			var failedIn string
+			var answered atomic.Bool
 			far, server := serveFar(t, whole, func(_ context.Context, number int) error {
 				if number == failing {
+					failedIn = goroutineID()
 					return fmt.Errorf("%w: no upstream", repo.ErrStale)
+				}
+				if number > failing && !answered.Load() {
+					assert.NotEqual(t, failedIn, goroutineID(), "the goroutine that failed waited again: %s", query)
 				}
 				return nil
 			})
@@ -208,6 +218,7 @@ func failEachReadInTurn(t *testing.T) {
 			if got := client.askEach(query); got != want {
 				assert.Regexp(t, "^error 1297", got, "read %d of %s", failing, query)
 			}
+			answered.Store(true)
 			assert.LessOrEqual(t, far.roundTrips, failing+underWay, "it waited again: %s", query)
 			reached = far.roundTrips >= failing
 			assert.Equal(t, want, client.askEach(query), "after read %d of %s", failing, query)

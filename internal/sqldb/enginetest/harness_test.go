@@ -148,6 +148,7 @@ func (h *harness) QueryWithBindings(ctx *sql.Context, query string, _ sqlparser.
 }
 
 // withoutIndexDirection is for the suite, which expects NULL in SHOW INDEX where MySQL has the Collation 'A'.
+// Anything else, NULL included, must still fail.
 func withoutIndexDirection(schema sql.Schema, rows []sql.Row) {
 	collation := schema.IndexOfColName("Collation")
 	if collation < 0 || schema.IndexOfColName("Key_name") < 0 {
@@ -156,6 +157,8 @@ func withoutIndexDirection(schema sql.Schema, rows []sql.Row) {
 	for _, row := range rows {
 		if row[collation] == "A" {
 			row[collation] = nil
+		} else {
+			row[collation] = "not A"
 		}
 	}
 }
