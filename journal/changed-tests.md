@@ -167,3 +167,21 @@ The verdicts are model-labelled.
 
 The bound on several cores still depends on timing. If the goroutine that failed is paused before it records the failure, another may finish one
 read and begin the next. That has not been seen.
+
+## The suite's scripts were not running
+
+The suite's `Scripts` passed in 0.09 s. The harness skips what follows a refused definition until it gets a new engine, but the suite asks about
+a script's name before it makes one. So the sixth script, which creates a procedure, skipped every later one. Each now has its own harness.
+
+Of the 276 that were then tried, 230 passed, 20 need something that is refused, and 26 failed. The failures were read, and not run on MySQL. The
+verdicts are model-labelled, and nobody else has judged the new skips.
+
+| Failures | Verdict |
+|---|---|
+| A `CASE` that yields `@@session.time_zone` ends in an internal error | **A fault of ours** |
+| `NAME_CONST` of a `DATE` literal, `SKIP LOCKED`, `NOWAIT`, a zone's name in a datetime, `LAST_INSERT_UUID` and settings without effect | Refused with an error. Skipped |
+| The words of warnings about conversions | Their answers, numbers and counts are still compared |
+| Three other errors, the types of `%`, `GREATEST` and `UNIX_TIMESTAMP`, and the zone `SYSTEM` | Other words or types for the same outcome. Skipped |
+| `LOCATE` under a binary collation, `CONVERT` to a bare `DECIMAL`, `RAND(10)` and a fraction in `UTC_TIMESTAMP()` | The suite expects the engine's behaviour, which we had changed to follow MySQL. Skipped |
+
+Now 250 scripts pass, with those statements left out.
