@@ -178,7 +178,7 @@ verdicts are model-labelled, and nobody else has judged the new skips.
 
 | Failures | Verdict |
 |---|---|
-| A `CASE` that yields `@@session.time_zone` ends in an internal error | **A fault of ours** |
+| A `CASE` that yields `@@session.time_zone` ends in an internal error | **A fault of ours**, now mended: the variable's type lacked the methods of a text |
 | `NAME_CONST` of a `DATE` literal, `SKIP LOCKED`, `NOWAIT`, a zone's name in a datetime, `LAST_INSERT_UUID` and settings without effect | Refused with an error. Skipped |
 | The words of warnings about conversions | Their answers, numbers and counts are still compared |
 | Three other errors, the types of `%`, `GREATEST` and `UNIX_TIMESTAMP`, and the zone `SYSTEM` | Other words or types for the same outcome. Skipped |

@@ -103,7 +103,7 @@ type collated struct {
 func (c collated) Type(*sql.Context) sql.Type { return c.typ }
 
 func (c collated) CollationCoercibility(*sql.Context) (sql.CollationID, byte) {
-	return c.typ.(sql.StringType).Collation(), c.coercibility
+	return textCollation(c.typ), c.coercibility
 }
 
 func (c collated) WithChildren(ctx *sql.Context, children ...sql.Expression) (_ sql.Expression, err error) {

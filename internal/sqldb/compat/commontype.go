@@ -20,7 +20,7 @@ func common(a, b operandColumn) sql.Type {
 	case a.typ.Equals(b.typ) && (types.IsTextOnly(a.typ) || types.IsTime(a.typ) || types.IsFloat(a.typ)):
 		return a.typ
 	case types.IsTextOnly(a.typ) && types.IsTextOnly(b.typ):
-		collation, _ := sql.ResolveCoercibility(a.typ.(sql.StringType).Collation(), a.coercibility, b.typ.(sql.StringType).Collation(), b.coercibility)
+		collation, _ := sql.ResolveCoercibility(textCollation(a.typ), a.coercibility, textCollation(b.typ), b.coercibility)
 		return types.CreateLongText(collation)
 	case types.IsNumber(a.typ) && types.IsNumber(b.typ) && (types.IsFloat(a.typ) || types.IsFloat(b.typ)):
 		return types.Float64
@@ -93,4 +93,12 @@ func castValue(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 
 func (c *cast) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	return &cast{expression.UnaryExpressionStub{Child: children[0]}, c.typ}, nil
+}
+
+// textCollation takes any type that calls itself a text, an ENUM or a SET. Some variables have such a type with no collation.
+func textCollation(typ sql.Type) sql.CollationID {
+	if text, ok := typ.(interface{ Collation() sql.CollationID }); ok {
+		return text.Collation()
+	}
+	return sql.Collation_utf8mb4_0900_ai_ci
 }

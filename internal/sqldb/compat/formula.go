@@ -396,7 +396,7 @@ func sharedCollation(ctx *sql.Context, parts []sql.Expression) (collation sql.Co
 		case !types.IsTextOnly(typ):
 			continue
 		case next == sql.Collation_binary:
-			next, claim = typ.(sql.StringType).Collation(), ofLiteral
+			next, claim = textCollation(typ), ofLiteral
 		}
 		collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, min(claim, ofLiteral))
 	}

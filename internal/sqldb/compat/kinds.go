@@ -63,7 +63,7 @@ func comparedAs(own, other sql.Type) sql.Type {
 	case against == dateKind && kind != yearKind:
 		return types.DatetimeMaxPrecision
 	case kind == memberKind && !types.IsNullType(other):
-		return types.CreateLongText(own.(sql.TypeWithCollation).Collation())
+		return types.CreateLongText(textCollation(own))
 	}
 	return nil
 }

@@ -134,7 +134,7 @@ func sortPadded(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdenti
 	keys, same := slices.Clone(node.(sql.Expressioner).Expressions()), transform.SameTree
 	for i, key := range keys {
 		if typ := key.Type(ctx); Pads(typ) {
-			keys[i], same = &weights{key, typ.(sql.StringType).Collation()}, transform.NewTree
+			keys[i], same = &weights{key, textCollation(typ)}, transform.NewTree
 		}
 	}
 	if same == transform.SameTree {

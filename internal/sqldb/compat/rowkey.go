@@ -61,12 +61,12 @@ func keyerOf(ctx *sql.Context, exprs []sql.Expression) *keyer {
 func (k *keyer) add(typ sql.Type) {
 	var column keyColumn
 	if IsLenient(typ) {
-		column.weight = typ.(sql.StringType).Collation().Sorter()
+		column.weight = textCollation(typ).Sorter()
 	} else if types.IsTime(typ) {
 		column.timeType = typ
 	}
 	if Pads(typ) {
-		column.padding = new(padspace.Of(typ.(sql.StringType).Collation()))
+		column.padding = new(padspace.Of(textCollation(typ)))
 	}
 	k.columns = append(k.columns, column)
 }

@@ -183,7 +183,7 @@ func isPlainTie(ctx *sql.Context, condition sql.Expression, inner sql.ColSet) bo
 
 func areExactlyComparable(a, b sql.Type) bool {
 	if types.IsTextOnly(a) && types.IsTextOnly(b) {
-		return a.(sql.StringType).Collation() == b.(sql.StringType).Collation() && !IsLenient(a)
+		return textCollation(a) == textCollation(b) && !IsLenient(a)
 	}
 	return types.IsInteger(a) && types.IsInteger(b) || a.Equals(b) && (types.IsTime(a) || types.IsBinaryType(a))
 }

@@ -176,7 +176,7 @@ func (e equality) fitsIndex(ctx *sql.Context) bool {
 	column, value := e.own.Type(ctx), e.value.Type(ctx)
 	if types.IsTextOnly(column) && types.IsTextOnly(value) {
 		collation, _ := resolve(ctx, e.own, e.value)
-		return collation == column.(sql.StringType).Collation()
+		return collation == textCollation(column)
 	}
 	exact := func(t sql.Type) bool { return types.IsInteger(t) || types.IsDecimal(t) }
 	return column.Equals(value) || exact(column) && exact(value) || types.IsFloat(column) && types.IsNumber(value) ||

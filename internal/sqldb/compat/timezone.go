@@ -50,7 +50,7 @@ func TimeZoneVariables() []sql.SystemVariable {
 	return []sql.SystemVariable{
 		&sql.MysqlSystemVariable{
 			Name: "time_zone", Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
-			Type: zoneType{types.NewSystemStringType("time_zone")}, Default: utcOffset,
+			Type: zoneType{types.NewSystemStringType("time_zone").(textVariableType)}, Default: utcOffset,
 		},
 		&sql.MysqlSystemVariable{
 			Name: "system_time_zone", Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global),
@@ -62,7 +62,14 @@ func TimeZoneVariables() []sql.SystemVariable {
 // utcOffset also stands for SYSTEM, which the engine's NOW would take for the machine's zone.
 const utcOffset = "+00:00"
 
-type zoneType struct{ sql.SystemVariableType }
+type zoneType struct{ textVariableType }
+
+// textVariableType has the methods of a text too, which the engine expects of any type that calls itself one.
+type textVariableType interface {
+	sql.SystemVariableType
+	sql.StringType
+	sql.CollationCoercible
+}
 
 func (zoneType) Convert(_ context.Context, value any) (any, sql.ConvertInRange, error) {
 	name := fmt.Sprint(value)

@@ -53,9 +53,8 @@ var skipped = map[string][]string{
 	"it expects the zone SYSTEM, which is +00:00 here": {
 		"timezone default settings", "@@time_zone, NOW() IS NOT NULL", "@@time_zone, NOW() LIKE",
 	},
-	"it expects UTC_TIMESTAMP() to have a fraction":                       {"NOW(6) = UTC_TIMESTAMP()"},
-	"our fault: a CASE that yields @@time_zone ends in an internal error": {"THEN @@system_time_zone ELSE @@session.time_zone"},
-	"it expects the plan of a LIKE to read on to the end of the index":    {"SELECT id FROM pad WHERE txt LIKE 'ap%'"},
+	"it expects UTC_TIMESTAMP() to have a fraction":                    {"NOW(6) = UTC_TIMESTAMP()"},
+	"it expects the plan of a LIKE to read on to the end of the index": {"SELECT id FROM pad WHERE txt LIKE 'ap%'"},
 	"the fixture's foreign key is left out": {
 		"fk_TBL", "fk_tbl", "information_schema.table_constraints ORDER", "information_schema.key_column_usage ORDER", "referential_constraints",
 	},
