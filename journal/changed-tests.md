@@ -174,7 +174,7 @@ The suite's `Scripts` passed in 0.09 s. The harness skips what follows a refused
 a script's name before it makes one. So the sixth script, which creates a procedure, skipped every later one. Each now has its own harness.
 
 Of the 276 that were then tried, 230 passed, 20 need something that is refused, and 26 failed. The failures were read, and not run on MySQL. The
-verdicts are model-labelled, and nobody else has judged the new skips.
+verdicts are model-labelled, and the next section judges them again.
 
 | Failures | Verdict |
 |---|---|
@@ -185,3 +185,21 @@ verdicts are model-labelled, and nobody else has judged the new skips.
 | `LOCATE` under a binary collation, `CONVERT` to a bare `DECIMAL`, `RAND(10)` and a fraction in `UTC_TIMESTAMP()` | The suite expects the engine's behaviour, which we had changed to follow MySQL. Skipped |
 
 Now 250 scripts pass, with those statements left out.
+
+## The scripts' skips on MySQL, the dashboard's test and the hit rate
+
+The verdicts are model-labelled. Every script with a new skip or a looser warning (`f1ff33c`) was run on MySQL 9.6 and on a node. Values and
+warnings were compared, but not column types. The last three rows were judged by reading.
+
+| Change | Verdict |
+|---|---|
+| `LOCATE` and `POSITION` | **Hid a difference.** We agree with MySQL under the same collation, but our default is binary and MySQL's ignores case. The manual did not say so, and now lists it as a wrong answer |
+| The zone `SYSTEM` | **Hid a small difference**, now listed: `@@time_zone` starts as `+00:00` |
+| The words of warnings | Sound: 62 of 63 statements have MySQL's answers, numbers and counts. `'123abc' IN ('string', 1, 2, 123)` warns three times, as the suite expects, and once in MySQL. It is now listed |
+| `UNIX_TIMESTAMP` | Sound, but for a `TIME` column's fraction, which was already listed. That MySQL had no named zones, so one script was run again with offsets, and agreed |
+| `%`, `GREATEST`, `CONVERT`, `RAND(10)`, `UTC_TIMESTAMP()` | Sound. The values are MySQL's |
+| The refusals and other errors | Sound: each is an error here. The `ALTER` gives 1265, where MySQL has 1264. `DUMPFILE` was compared only with MySQL's file access off |
+| A `CASE` that yields `@@time_zone` | An error, so not silent, but **a fault that remains**. `SELECT @@time_zone UNION SELECT 'a'` has it too |
+| `TestTheDashboardInABrowser` is rewritten (`e558212` to `902c308`) | Stricter. Every check remains, and the lacking node must now be named. The count is of 250 nodes, not 247, as the page now counts. 200 folded updates became 202 because three are shown, not five |
+| The fixture's `create` calls `update` | As strict: the same proposal, and the same signal |
+| The cache's figure is `query_hit_percent` (`da269e2`) | As strict. `b1c7f95` had replaced the figure, and both versions demand only that it is there |
