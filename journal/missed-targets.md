@@ -1,6 +1,24 @@
 # The targets that are missed
 
-[docs/performance.md](../docs/performance.md) has the figures, and names the machines. This is what is known of each miss, and what is only a guess.
+[docs/performance.md](../docs/performance.md) has the figures. This is what is known of each miss, and what is only a guess.
+
+| Target | What stands in the way |
+|---|---|
+| Half of `1252a5d`'s p99 for one row, and half of PostgreSQL's | [Bursts queue for cores](the-tail-is-a-crowd.md), and five trials changed nothing. Half of PostgreSQL's p99 is about the time of a confirmation. |
+| 520 MB to 240 replicas within twice the link's time | [The machines](real-machines.md) allow 10 to 16 s, as six replicas share each. The rest is partly the bulk window, which takes a busy machine's delay for a queue: without it the commit took 27 s, and small edits over a second. |
+| 301 MB in half of PostgreSQL's time | PostgreSQL sends while the statements run. [Doing the same](streaming-before-commit.md) was built and removed. Each node also [writes a commit twice](shipments-and-reading-through.md#what-it-gave). |
+| 40 capped replicas on one machine within twice one copy's time | About 3 s is added whatever the size: 100 MB took 1.2 to 1.3 times one copy. A commit of under 32 MiB shows at once, so a guess is that 40 replicas reading it through compete with the chain. Not traced. |
+| Small edits within 50 ms of quiet: 92 ms in one run of three | The third worst of 275 samples. Not traced. |
+| Catching up within 1.5 times the link's time | 0.9 s is added to the link's 1.1 s. The process takes 0.5 s to start, join and prove over 80 ms, and the window needs four round trips to open. A longer backlog was not run. |
+| 300 scattered rows as quick as one, plus sending | Making the commit takes about 25 ms more than for one row, and the rest is sending and applying it. |
+| 99.9% of queries from a disk a twentieth of the data | At skew 1.01 with keys all over the table, [no policy comes near it](what-the-disk-cache-keeps.md). The p99 is then that of a miss. |
+| A cold scan at 80% of 1 Gbit/s | [About a second passes](reading-ahead.md) before the link is full. |
+| 6,000 commits a second on one branch | See [the queue](one-queue-for-a-branch.md). |
+| Twice the better peer's reads for each core | See [the operators](operators.md). |
+
+## In the first release
+
+[Its figures](figures-of-the-first-release.md) name the machines.
 
 | Target | Profile, and what was tried | What stands in the way |
 |---|---|---|
