@@ -274,3 +274,33 @@ a replica that were sampled were at least two thirds idle. The status of the who
 All 1,030 followers were started empty at once, one time. Half served after 7.8 s and all after 14.4 s, by reading through. But **the last had all its data only after about 175 s**,
 against 25 to 108 s before. A relay that was still copying fetched for its 50 replicas into its cache, and its own copy hardly moved: one had 10 MB in its store for two minutes,
 and two received 141 and 156 MB for 100 MB of data. Some followers also borrowed an upstream for a few seconds, with no fault. For the first 50 s the benchmark was polling every replica.
+
+### Promises at the Ferngate size
+
+`relaychain-check` ran once, for 15 minutes, at `0c24a8a`: 3 primaries, 6 relays and 240 replicas in the three sites, with 40,000 branches, 8 tellers and `--largest-mib 40`.
+Two replicas in seven kept nothing or only some refs. `max_staleness` was 10 s, `hold` 30 s, `min_history` 60 s and `gc_interval` 30 s. Two seeded schedules, fixed before the run,
+overlapped: one for each machine's processes, and one for power, links and disks. Power losses dropped unsynced writes on the primaries, the relays and half of the replicas.
+
+| | |
+|---|--:|
+| Kills; further kills during a start | 560; 626 |
+| Stops by SIGTERM; pauses | 132; 441 |
+| Wiped voters; relays; replicas | 3; 19; 218 |
+| Power losses; of those, all voters; a whole site | 11; 2; 2 |
+| Two-way; one-way partitions | 9; 10 |
+| Links with loss and delay; rate caps; slow disks | 7; 6; 7 |
+| **Faults**, without the further kills | **1,423** |
+| Writes; confirmed; refused; with an unknown outcome | 107,396; 84,817; 8,224; 40 |
+| Reads; refused or unanswered | 2,362,177; 174,742 |
+| Loads of about 4; 12; 32 MiB | 106; 24; 12 |
+| Checks | 11,204,714 |
+| **Violations** | **0** |
+
+The first 40,000 writes made the branches. All 249 nodes served the last write with no operator, and none was found to have exited by itself. Refused reads were not judged,
+and there were no clock jumps, full disks or flipped bytes. A rehearsal at `f605e54`, with about 35 s of faults, had no violation either.
+
+The benchmark offered 50,000 queries a second beside the checker. In 13 samples, the 189 to 214 replicas that could be measured took 36,000 to 56,000 a second between them.
+**Those queries were only load.** The benchmark's last step reads the log from the start of its run, which had been pruned. It kept retrying, and gave no figures when it was interrupted.
+
+Three things in the logs were not followed up. A voter said "cannot replay the Raft log yet: chunk is missing" once, at a start after a kill, and recovered. Followers warned of a cycle
+57 times, although the listed upstreams have none. Two replicas were still stopping 12 s or more after SIGTERM, and were killed.
