@@ -4,7 +4,7 @@
 
 | Target | What stands in the way |
 |---|---|
-| Half of `1252a5d`'s p99 for one row, and half of PostgreSQL's | [Bursts queue for cores](the-tail-is-a-crowd.md), and five trials changed nothing. Half of PostgreSQL's p99 is about the time of a confirmation. |
+| Half of `1252a5d`'s p99 for one row, and half of PostgreSQL's | [Bursts queue for cores](the-tail-is-a-crowd.md), and five trials changed nothing. Half of PostgreSQL's p99 is about the time of a confirmation. The median rose by 1.5 to 2 ms. About 0.5 ms of that is the removal of the direct `UPDATE`, and the rest was not traced. |
 | 520 MB to 240 replicas within twice the link's time | [The machines](real-machines.md) allow 10 to 16 s, as six replicas share each. The rest is partly the bulk window, which takes a busy machine's delay for a queue: without it the commit took 27 s, and small edits over a second. |
 | 301 MB in half of PostgreSQL's time | PostgreSQL sends while the statements run. [Doing the same](streaming-before-commit.md) was built and removed. Each node also [writes a commit twice](shipments-and-reading-through.md#what-it-gave). |
 | 40 capped replicas on one machine within twice one copy's time | About 3 s is added whatever the size: 100 MB took 1.2 to 1.3 times one copy. A commit of under 32 MiB shows at once, so a guess is that 40 replicas reading it through compete with the chain. Not traced. |
