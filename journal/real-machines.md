@@ -275,6 +275,8 @@ All 1,030 followers were started empty at once, one time. Half served after 7.8 
 against 25 to 108 s before. A relay that was still copying fetched for its 50 replicas into its cache, and its own copy hardly moved: one had 10 MB in its store for two minutes,
 and two received 141 and 156 MB for 100 MB of data. Some followers also borrowed an upstream for a few seconds, with no fault. For the first 50 s the benchmark was polling every replica.
 
+`88c45ee`, which makes every tier copy in the same order, did not shorten this. In one start at `0c24a8a`, without that polling, all served after 10.3 s and the last had all its data after about 170 s.
+
 ### Promises at the Ferngate size
 
 `relaychain-check` ran once, for 15 minutes, at `0c24a8a`: 3 primaries, 6 relays and 240 replicas in the three sites, with 40,000 branches, 8 tellers and `--largest-mib 40`.
