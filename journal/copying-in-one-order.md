@@ -26,4 +26,7 @@ There were three faults.
 **Not built:** letting a relay's own copy give way to the requests that it passes up. The lowest node would then set the order for all. But the relay would
 depend on its cache for what had passed, so with more data than `disk_cache` it would fetch everything again.
 
+**It did nothing for a wide tree.** With 50 empty replicas under each empty relay, 1,030 nodes were whole after 175 s before these changes and 170 s after them.
+The relays' own copies stalled while they read through for their replicas; see [real-machines](real-machines.md). The cause was not found.
+
 **Left.** Only the first root is in order. Several large databases that share nothing may still be copied in different orders, which was not measured.
