@@ -110,5 +110,32 @@ Each was 30 minutes of the nemesis at the Ferngate size, at a load average of ab
 | f8da388 | 2 | | | | | Ended after 7 minutes and not judged, as the probe had shown that the cure was incomplete |
 | be8a8de | 2 | 10,013 | 129,767 | 4,746,440 | 0 | The same limits, and Dolt's clones and pushes. All 249 disks were whole |
 
-[promises.md](../docs/promises.md) has the last one's counts. It does not by itself show the cure, since a seed fixes the faults but not the statements that they
+The last one does not by itself show the cure, since a seed fixes the faults but not the statements that they
 meet. The regression tests and the probe do.
+
+### The counts at `be8a8de`
+
+- **169,767 writes**, of which the first 40,000 made the branches before any fault. 22,332 were refused, and 876 had an unknown outcome.
+- **4,746,440 reads.** 287,618 were refused or got no answer, and 7 failed on damaged disks.
+- **10,013 faults**, on every role: 3,964 kills, 433 orderly stops, 398 pauses and 395 power losses; 371 two-way and 808 one-way partitions,
+  349 broken and 439 slow links; 395 wiped, 383 old and 410 full disks, and 346 followers given another node's; 392 flipped bytes on disks
+  and 382 in messages; and 548 clock jumps of up to 400 days.
+
+| Promise | Checks, with no violation |
+|---|--:|
+| One history | 3,490,833 |
+| Never backwards | 4,458,815 |
+| Deleted stays deleted | 2,178,755 |
+| Whole data | 3,985,281 |
+| Confirmed is saved | 115,072 |
+| Only what was sent, once | 115,369 |
+| No lost update or namesake | 20,519 |
+| Linearizable | 247,396 |
+| A session reads its writes | 18,436 |
+| Imports, merges and tags | 1,810 |
+| Clones and pushes | 230 |
+| Exactly-once feed | 1,310,988 |
+| Bounded staleness | 4,458,815 |
+| Minimum position | 223,622 |
+| `latest` | 196,045 |
+| Recovers | 249 |

@@ -48,6 +48,26 @@ paused. All four failed before. The repeated schedule proves less, since its com
 One case is left, from reading the code. If a shipment lacks a delta's base, the voter pulls that chunk from the origin, and a fetch for the same commit
 waits for that pull. An origin that hangs at that moment costs the pull's timeout. No run met it.
 
+## The long run
+
+**240 replicas did not fit.** The test holds two sockets for each proxied connection, and may open 20,000 files, a limit that could not be raised. A rehearsal
+ran out after 9 s of faults, with 6,718 connections and 2,893 listeners that nothing dialled. Without the listeners a second ran out after 56 s, just after the leader
+was lost. A third, of 60 s with 120 replicas, passed. So the long run has 120, and its other flags were not changed. It used up to 13,102 files.
+
+**The second rehearsal found a violation of "writers take turns".** One autocommit `UPDATE` of 619 checks got error 1213. If a statement could not start its second
+run, its client was told of the clash and not of the cause. `0c24a8a` mends that, and `TestAStatementThatCannotRunAgainSaysWhyAndReportsNoClash` failed before it.
+
+**The long run, at `0c24a8a`, failed with 475 violations of "available"** and none of another promise. It was not repeated. [promises.md](../docs/promises.md) has the counts.
+Other tests shared the machine in minutes 0 to 6 and 9 to 14 of the faults. That does not explain the late reads: the six spans of five minutes had 4, 11, 24, 33, 22 and 30 of them.
+
+- **Lists of branches.** The first guess was overload, or a starved checker. But the `mysql` client, tried on 20 replicas during the run, also waited over 16 s on five and 13 s on one,
+  and 0.3 to 1.3 s on thirteen; one refused. The three that were slow again a minute later kept some refs or none. `dolt_branches` loads every head commit, one by one, even for
+  `name` and `hash`. That cause is from reading the code, and is **not mended**. The cure would be to load no commit for those columns, and to read ahead for the others.
+- **Checks of releases.** One check has 15 s for about 50 queries. In the first nine minutes a `latest` read took 0.65 s on average, and the nodes that were late answered
+  all their other reads, about 300 each, meanwhile. So overload is likely, but not shown.
+- **Nodes that started afresh.** Each had logged damage to its data directory. The judge's excuse ends 5 s after a byte is flipped, and a collection may find that byte much later.
+  The judge was left as it is.
+
 ## Not covered
 
 Refused writes are recorded but not judged. In a search of six records, those that had no excuse were clashes, missing branches, and the stall above.
