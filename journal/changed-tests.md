@@ -56,7 +56,7 @@ Every assertion that was removed or changed, and every new skip, was judged in t
 
 ## The changes to SQL's tests since `1252a5d`
 
-Every expectation that was removed or altered under `internal/sqldb`, `internal/dolt` and `internal/ledger` up to `9388131` was read.
+Every expectation that was removed or altered under `internal/sql/server`, `internal/dolt` and `internal/model/reflog` up to `9388131` was read.
 The verdicts are model-labelled. One group of checks had been lost.
 
 | Change | Verdict |

@@ -12,7 +12,7 @@ Figures are the cores that the 24 replicas used. Runs this short are mostly firs
 ## Kept: one flat cache
 
 Tree nodes, roots, tables and schemas were in otter, whose reads and inserts took 11% of a query. Head commits had a table of their own.
-`internal/addrcache` replaces both. An address is already a hash, so it picks a set of five tags and pointers in one cache line.
+`internal/model/addrcache` replaces both. An address is already a hash, so it picks a set of five tags and pointers in one cache line.
 Reads take no lock, and a clock hand keeps the bytes in bounds. Its reads and inserts take under 3%.
 
 | | otter | addrcache (33599ba) | |

@@ -5,7 +5,7 @@ A replica could not stand in for a Dolt replica: it had no diffs, no ranges of t
 ## What Dolt answers
 
 We made a small database in Dolt 2.3.0 with a merge, renames, a changed key and a dropped table, and read its answers before writing
-any code. 58 of them are recorded in `internal/sqldb/testdata/past.answers`. Some we chose not to copy:
+any code. 58 of them are recorded in `internal/sql/server/testdata/past.answers`. Some we chose not to copy:
 
 - `dolt_diff_t` lacked an update that was made on one side of the merge. We compare every commit with every parent.
 - `dolt_history_t` showed the value of a dropped column under a later one.

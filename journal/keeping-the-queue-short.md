@@ -9,7 +9,7 @@ bottleneck, which all connections share and TCP keeps full.
 ## Options
 
 The kernel has answers: a delay-based congestion control, or a packet priority. Both need the operator, and neither sees past a proxy or
-a tunnel, so they were not built. The others are one line apart in `internal/bulk/window.go`. Each ran twice, five clusters at a time on a
+a tunnel, so they were not built. The others are one line apart in `internal/replication/bulk/window.go`. Each ran twice, five clusters at a time on a
 busy machine, with `bench --scenario big-commit --import 60MB --link-rate 100Mbit --changes 50/s`; the queue holds 100 ms.
 
 | Window | 4 hops: edits p50, p99 in ms | whole, over one link's time | 2 hops of 80 ms: edits p50, p99 | whole |

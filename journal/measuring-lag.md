@@ -40,7 +40,7 @@ polls every 20 µs until the process is idle.
 | Also the boot clock, and pack reads through `preadv2(RWF_NOWAIT)` | 66, 67 | 500 to 570 |
 
 The first guess, that the sockets were the cause, gained nothing: `strace` showed that the clock read for the staleness check and the
-`pread` of a pack each woke the monitor just the same. It takes all three, which is why `internal/rawio` says that one ordinary call undoes it.
+`pread` of a pack each woke the monitor just the same. It takes all three, which is why `internal/base/rawio` says that one ordinary call undoes it.
 The rest of the gap is spread thinly over the whole read path, as cold CPU caches would have it; that was not measured directly.
 
 The generator had the same trouble, and the MySQL driver's watch on each statement's context added two goroutine switches a query.

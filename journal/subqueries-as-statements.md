@@ -57,5 +57,5 @@ For a text against a `DATE`, and an `ENUM` against an integer, MySQL's `IN` disa
 To compare again, start a MySQL that is restarted when it ends, and run:
 
 ```sh
-RELAYCHAIN_TEST_MYSQL=127.0.0.1:3306 go test -tags gms_pure_go ./internal/sqldb/compat -run SubqueriesAgainstMySQL -subquery-seeds 1000
+RELAYCHAIN_TEST_MYSQL=127.0.0.1:3306 go test -tags gms_pure_go ./internal/sql/compat -run SubqueriesAgainstMySQL -subquery-seeds 1000
 ```

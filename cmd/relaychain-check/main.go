@@ -13,10 +13,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/history/workload"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/checker/workload"
 )
 
 const description = `Checks a cluster's promises from outside, while you make its nodes fail.
@@ -93,9 +93,9 @@ type judgeCommand struct {
 	output
 }
 
-func (c *judgeCommand) Run() error { return c.print(history.JudgeFile(c.Record)) }
+func (c *judgeCommand) Run() error { return c.print(checker.JudgeFile(c.Record)) }
 
-func (o output) print(report *history.Report, err error) error {
+func (o output) print(report *checker.Report, err error) error {
 	switch {
 	case err != nil:
 		return err

@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/relaychain/relaychain/internal/bench"
-	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/verify/bench"
 )
 
 type benchCmd struct {

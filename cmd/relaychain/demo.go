@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/relaychain/relaychain/internal/console"
-	"github.com/relaychain/relaychain/internal/demo"
-	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/console"
+	"github.com/relaychain/relaychain/internal/cli/demo"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
 )
 
 type demoCmd struct{}

@@ -7,8 +7,8 @@ import (
 	"io"
 	"os"
 
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/operate"
+	"github.com/relaychain/relaychain/internal/cli/operate"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 // remote holds the flags of a command that calls a running node.

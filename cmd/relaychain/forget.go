@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 type forgetCmd struct {

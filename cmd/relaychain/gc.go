@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
-	"github.com/relaychain/relaychain/internal/console"
-	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/cli/console"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/store"
 )
 

@@ -9,11 +9,11 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/relaychain/relaychain/internal/access"
-	"github.com/relaychain/relaychain/internal/atomicfile"
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/provision"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
 )
 
 type initCmd struct {

@@ -11,15 +11,15 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/relaychain/relaychain/internal/console"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/cli/console"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 type logCmd struct {
 	remote
-	After    *ledger.Position `placeholder:"POSITION" xor:"start" help:"Start after this position. The default is the oldest that the node has."`
-	Last     *ledger.Position `placeholder:"N" xor:"start" help:"Start N positions before the head."`
+	After    *reflog.Position `placeholder:"POSITION" xor:"start" help:"Start after this position. The default is the oldest that the node has."`
+	Last     *reflog.Position `placeholder:"N" xor:"start" help:"Start N positions before the head."`
 	Epoch    *uint64          `placeholder:"N" help:"The epoch that status showed when --after was read. Fail if a promotion has undone that position."`
 	Database string           `help:"Show only this database."`
 	Ref      []string         `sep:"none" help:"Show only this branch, or refs/tags/NAME. May be repeated."`
@@ -74,7 +74,7 @@ func (c *logCmd) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *logCmd) start(ctx context.Context, client *httpapi.Client) (ledger.Position, error) {
+func (c *logCmd) start(ctx context.Context, client *httpapi.Client) (reflog.Position, error) {
 	if c.After != nil {
 		return *c.After, nil
 	}

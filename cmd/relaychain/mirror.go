@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
-	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 type mirrorCmd struct {

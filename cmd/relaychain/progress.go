@@ -7,7 +7,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
-	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 // newBar returns a progress bar that shows only on a terminal. With a total of -1 it is a spinner.

@@ -7,10 +7,10 @@ import (
 	"io"
 	"os"
 
-	"github.com/relaychain/relaychain/internal/atomicfile"
-	"github.com/relaychain/relaychain/internal/console"
-	"github.com/relaychain/relaychain/internal/operate"
-	"github.com/relaychain/relaychain/internal/provision"
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/cli/console"
+	"github.com/relaychain/relaychain/internal/cli/operate"
+	"github.com/relaychain/relaychain/internal/cli/provision"
 )
 
 type promoteCmd struct {

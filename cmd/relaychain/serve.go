@@ -9,9 +9,9 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"github.com/relaychain/relaychain/internal/atomicfile"
-	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/node"
+	"github.com/relaychain/relaychain/internal/node/config"
 )
 
 type serveCmd struct {

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/relaychain/relaychain/internal/console"
-	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/cli/console"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 type statusCmd struct {

@@ -9,10 +9,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/console"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/provision"
+	"github.com/relaychain/relaychain/internal/cli/console"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/node/config"
 )
 
 type upCmd struct {

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/relaychain/relaychain/internal/access"
+	"github.com/relaychain/relaychain/internal/model/access"
 )
 
 type userCmd struct {

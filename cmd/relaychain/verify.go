@@ -8,10 +8,10 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/relaychain/relaychain/internal/atomicfile"
-	"github.com/relaychain/relaychain/internal/console"
-	"github.com/relaychain/relaychain/internal/httpapi"
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/cli/console"
 	"github.com/relaychain/relaychain/internal/node"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/store"
 )
 

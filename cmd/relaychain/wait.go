@@ -6,15 +6,15 @@ import (
 	"io"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/console"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/operate"
+	"github.com/relaychain/relaychain/internal/cli/console"
+	"github.com/relaychain/relaychain/internal/cli/operate"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 type waitCmd struct {
 	remote
-	Position *ledger.Position `arg:"" optional:"" help:"The default is the primary's position now."`
+	Position *reflog.Position `arg:"" optional:"" help:"The default is the primary's position now."`
 	Whole    bool             `help:"Also wait until each node holds the data that it keeps, and no longer reads it from upstream."`
 	Timeout  time.Duration    `default:"5m" help:"How long to wait."`
 	output

@@ -6,12 +6,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/access"
-	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/remote"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 // FailingMirror is the problem of a leader that cannot keep a database equal to its source.

@@ -6,15 +6,15 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/access"
-	"github.com/relaychain/relaychain/internal/config"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
-	"github.com/relaychain/relaychain/internal/repo"
-	"github.com/relaychain/relaychain/internal/sqldb"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/sql/server"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -29,7 +29,7 @@ type instance struct {
 	reconfigure func(config.Node) error
 
 	peers *peer.Server
-	sql   *sqldb.Server
+	sql   *server.Server
 	http  *httpapi.Server
 	// tasks run beside the servers until the drain is over.
 	tasks []func(context.Context)
@@ -95,10 +95,10 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 		return err
 	}
 	capped := repo.CapStaleness(i.replicator, func() time.Duration { return i.config.Load().MaxStalenessCap.Duration })
-	i.sql, err = sqldb.NewServer(sqldb.Options{
+	i.sql, err = server.NewServer(server.Options{
 		Node: capped, Listener: listeners.sql, TLS: i.clientTLS(), RequireTLS: cfg.Exposed(), Users: sqlUsers{i.users},
 		CacheBytes: cfg.CacheBytes(), TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
-		Limits: sqldb.Limits{
+		Limits: server.Limits{
 			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
 			MaxTransactionBytes: cfg.MaxTransactionBytes.Bytes, MaxTransactionAge: cfg.MaxTransactionAge.Duration,
 		},
@@ -131,9 +131,9 @@ func (i *instance) problems() []status.Problem {
 // sqlUsers gives the users the types of the SQL server.
 type sqlUsers struct{ *access.Users }
 
-var sqlRoles = [...]sqldb.Role{access.None: sqldb.NoAccess, access.ReadOnly: sqldb.ReadOnly, access.ReadWrite: sqldb.ReadWrite, access.Admin: sqldb.Admin}
+var sqlRoles = [...]server.Role{access.None: server.NoAccess, access.ReadOnly: server.ReadOnly, access.ReadWrite: server.ReadWrite, access.Admin: server.Admin}
 
-func (u sqlUsers) Login(name, password string) (func() sqldb.Role, bool) {
+func (u sqlUsers) Login(name, password string) (func() server.Role, bool) {
 	rights, ok := u.Users.Login(name, password)
-	return func() sqldb.Role { return sqlRoles[rights()] }, ok
+	return func() server.Role { return sqlRoles[rights()] }, ok
 }

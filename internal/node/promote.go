@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/relaychain/relaychain/internal/dolt/serial"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
-	"github.com/relaychain/relaychain/internal/status"
 )
 
 // PlanPromotion says what Promote would do to a node that is not running.
@@ -23,15 +23,15 @@ func (n *Node) PlanPromotion(aboveEpoch uint64) (primary.Promotion, error) {
 }
 
 // Promote makes a voter that is not running the only one of a new epoch.
-func (n *Node) Promote(ctx context.Context, aboveEpoch uint64) (ledger.Mark, error) {
+func (n *Node) Promote(ctx context.Context, aboveEpoch uint64) (reflog.Mark, error) {
 	return n.PromoteWith(ctx, aboveEpoch, n.credentials.GroupSecret)
 }
 
 // PromoteWith is Promote for a follower, which does not know the group's secret. It then needs a primary's certificate.
-func (n *Node) PromoteWith(ctx context.Context, aboveEpoch uint64, groupSecret []byte) (ledger.Mark, error) {
+func (n *Node) PromoteWith(ctx context.Context, aboveEpoch uint64, groupSecret []byte) (reflog.Mark, error) {
 	options, err := n.openForPromotion(aboveEpoch, true)
 	if err != nil {
-		return ledger.Mark{}, err
+		return reflog.Mark{}, err
 	}
 	options.GroupSecret = groupSecret
 	mark, err := primary.Promote(ctx, options)

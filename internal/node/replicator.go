@@ -7,15 +7,15 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/diskcache"
-	"github.com/relaychain/relaychain/internal/dolt/refname"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/primary"
-	"github.com/relaychain/relaychain/internal/replication"
-	"github.com/relaychain/relaychain/internal/repo"
-	"github.com/relaychain/relaychain/internal/status"
-	"github.com/relaychain/relaychain/internal/transfer"
+	"github.com/relaychain/relaychain/internal/replication/diskcache"
+	"github.com/relaychain/relaychain/internal/replication/follower"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
 // cacheName is the disk cache's place in the data directory.
@@ -24,7 +24,7 @@ const cacheName = "cache"
 // replicator is what a primary.Group and a replication.Follower have in common.
 type replicator interface {
 	repo.Node
-	replication.Source
+	follower.Source
 	Run(ctx context.Context) error
 	Status() status.Node
 }
@@ -60,9 +60,9 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 		return err
 	}
 	if cfg.Role == status.Replica {
-		replication.Share(i.peers, exchange, i.replicator)
+		follower.Share(i.peers, exchange, i.replicator)
 	} else {
-		replication.Feed(i.peers, i.store, exchange, i.replicator)
+		follower.Feed(i.peers, i.store, exchange, i.replicator)
 	}
 	return nil
 }
@@ -81,11 +81,11 @@ func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *tr
 }
 
 func (i *instance) assembleFollower(cfg config.Node, self status.Self, exchange *transfer.Exchange, cache *diskcache.Cache) error {
-	place, err := replication.PlaceOf(cfg.Data)
+	place, err := follower.PlaceOf(cfg.Data)
 	if err != nil {
 		return err
 	}
-	follower := replication.NewFollower(replication.Options{
+	follower := follower.NewFollower(follower.Options{
 		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange, Cache: cache,
 		Format: serial.Format{}, Place: place, Logger: i.logger, Problems: i.problems,
 	})
@@ -116,8 +116,8 @@ func votersOf(cfg config.Node) (voters []primary.Voter) {
 	return voters
 }
 
-func followerSettings(cfg config.Node) replication.Settings {
-	return replication.Settings{
+func followerSettings(cfg config.Node) follower.Settings {
+	return follower.Settings{
 		Upstreams: cfg.Upstreams, Discover: cfg.Discover, MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof,
 	}
 }

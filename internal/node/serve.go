@@ -9,8 +9,8 @@ import (
 	"net"
 	"sync"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
 )
 
 type listeners struct{ peer, sql, http net.Listener }

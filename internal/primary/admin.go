@@ -11,9 +11,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/protocol/roster"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
 // maxMirrorSource bounds a mirror's source in bytes.
@@ -21,7 +21,7 @@ const maxMirrorSource = 4096
 
 // SetMirror gives a database to a source, or takes it back if source is empty.
 func (g *Group) SetMirror(ctx context.Context, database, source string) error {
-	if err := (&ledger.Proposal{Database: database}).Validate(); err != nil {
+	if err := (&reflog.Proposal{Database: database}).Validate(); err != nil {
 		return err
 	}
 	if len(source) > maxMirrorSource {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -57,7 +57,7 @@ func TestVotersAreReplacedAndRemoved(t *testing.T) {
 	r.agree(main)
 }
 
-func (n *node) promote(wantRecovered bool) ledger.Mark {
+func (n *node) promote(wantRecovered bool) reflog.Mark {
 	r, st := n.rig, n.openStore()
 	opts := PromoteOptions{Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: n.fs(), Self: n.voter, Peers: r.voters()}
 	opts.GroupSecret = n.credentials.GroupSecret
@@ -69,8 +69,8 @@ func (n *node) promote(wantRecovered bool) ledger.Mark {
 	require.Len(r, plan.Dropped, len(r.nodes)-1)
 	mark, err := Promote(r.Context(), opts)
 	require.NoError(r, err)
-	require.Equal(r, ledger.Epoch{Number: plan.Epoch, Start: plan.Head.Position + ledger.Position(plan.Recovered) + 1}, mark.Epoch)
-	require.Equal(r, ledger.NewSealer(opts.GroupSecret).Of(mark), st.Head().Seal)
+	require.Equal(r, reflog.Epoch{Number: plan.Epoch, Start: plan.Head.Position + reflog.Position(plan.Recovered) + 1}, mark.Epoch)
+	require.Equal(r, reflog.NewSealer(opts.GroupSecret).Of(mark), st.Head().Seal)
 	require.NoError(r, st.Close())
 	return mark
 }
@@ -133,8 +133,8 @@ func (r *rig) applyTo(st *store.Store, entries int) *branch {
 	b, commit := &branch{name: "main"}, r.graph.Tree(small)
 	for range entries {
 		view := st.View()
-		p := &ledger.Proposal{Database: database, Scope: ledger.AnyDatabase, Updates: []ledger.Update{{Name: b.name, Expect: b.state, Target: commit.Root}}}
-		entry, err := ledger.Next(view.Head(), view, p, time.Now())
+		p := &reflog.Proposal{Database: database, Scope: reflog.AnyDatabase, Updates: []reflog.Update{{Name: b.name, Expect: b.state, Target: commit.Root}}}
+		entry, err := reflog.Next(view.Head(), view, p, time.Now())
 		view.Release()
 		require.NoError(r, err)
 		require.NoError(r, st.Apply(r.Context(), store.Batch{Record: store.Record{Entry: entry}, Chunks: commit.Chunks}))

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -120,10 +120,10 @@ func (g *Group) otherMembers() (names []string) {
 }
 
 // takeSnapshot replaces the store's refs and notes with another voter's, if those have reached a position.
-func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast ledger.Position) error {
+func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast reflog.Position) error {
 	before, epoch := g.store.Head().Position, g.consensusStatus().Group.Epoch
 	notes := []string{noteApplied, noteGroup, noteRoster, noteCounters}
-	err := g.transfer.Snapshot(ctx, g.address(from), notes, func(head ledger.Head) error {
+	err := g.transfer.Snapshot(ctx, g.address(from), notes, func(head reflog.Head) error {
 		switch {
 		case head.Epoch.Number != epoch || head.Position < atLeast:
 			return fmt.Errorf("it is at position %d of epoch %d", head.Position, head.Epoch.Number)
@@ -146,7 +146,7 @@ func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast ledger.Po
 // backfill extends the log back to the floor after a snapshot, so that followers can use this voter as well as any.
 func (g *Group) backfill(ctx context.Context) {
 	const shortest, longest = 250 * time.Millisecond, 30 * time.Second
-	var tried ledger.Position
+	var tried reflog.Position
 	var notBefore time.Time
 	for wait := shortest; sleep(ctx, shortest); {
 		route, _ := g.Route()

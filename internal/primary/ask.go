@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/codec"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
 // A voter has one connection to the leader of a term, for all of its questions. Each frame starts with a uvarint, which
@@ -147,7 +147,7 @@ func (a *asker) settle(number uint64, r reply) {
 
 // AskLeader implements repo.Sequencer.
 func (g sequencer) AskLeader(
-	ctx context.Context, q repo.Question, staged repo.Stage, moves ...ledger.Update,
+	ctx context.Context, q repo.Question, staged repo.Stage, moves ...reflog.Update,
 ) (repo.Answer, error) {
 	a := g.leaderAsker(ctx)
 	if a == nil || len(q.Body) > maxQuestionBody {
@@ -158,7 +158,7 @@ func (g sequencer) AskLeader(
 		marker := staged.(*stage).NewMarker()
 		var fits bool
 		// Whatever stops the packing will stop this voter's own try too, and be reported then.
-		packed, fits, _ = cargo.Commit{Format: g.opts.Format, Updates: moves, Fresh: marker, Old: staged}.Pack(ctx)
+		packed, fits, _ = bundle.Commit{Format: g.opts.Format, Updates: moves, Fresh: marker, Old: staged}.Pack(ctx)
 		if marker.Release(); !fits {
 			return repo.Answer{}, repo.ErrNotAsked
 		}
@@ -301,7 +301,7 @@ func (g *Group) answer(ctx context.Context, conn *peer.Conn, term, number uint64
 
 func (g *Group) unpackQuestion(ctx context.Context, data []byte, into *stage) (repo.Question, error) {
 	r := codec.NewReader(data)
-	q := repo.Question{Position: ledger.Position(r.Uvarint()), Body: r.Bytes()}
+	q := repo.Question{Position: reflog.Position(r.Uvarint()), Body: r.Bytes()}
 	packed := r.Bytes()
 	if err := r.Close(); err != nil {
 		return q, err
@@ -311,7 +311,7 @@ func (g *Group) unpackQuestion(ctx context.Context, data []byte, into *stage) (r
 		return q, err
 	}
 	defer view.Release()
-	contents, err := cargo.Unpack(ctx, g.opts.Format, view, packed)
+	contents, err := bundle.Unpack(ctx, g.opts.Format, view, packed)
 	for _, c := range contents.Chunks {
 		err = errors.Join(err, into.PutChunk(ctx, c))
 	}

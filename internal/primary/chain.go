@@ -7,10 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // A voter acknowledges an ordinary write only when it has all that the write builds on, so a write that builds on
@@ -23,7 +23,7 @@ const maxBorrowed = 4096
 
 // chainLink implements repo.Link.
 type chainLink struct {
-	proposal *ledger.Proposal
+	proposal *reflog.Proposal
 	stage    *stage
 	// earlier is nil once this link has landed, and so have all before it.
 	earlier atomic.Pointer[chainLink]
@@ -35,7 +35,7 @@ type chainLink struct {
 }
 
 // Chain implements repo.Sequencer.
-func (g sequencer) Chain(p *ledger.Proposal, staged repo.Stage, earlier repo.Link) repo.Link {
+func (g sequencer) Chain(p *reflog.Proposal, staged repo.Stage, earlier repo.Link) repo.Link {
 	l := &chainLink{proposal: p, stage: staged.(*stage), placed: make(chan struct{}), ended: make(chan struct{})}
 	if earlier != nil {
 		l.earlier.Store(earlier.(*chainLink))
@@ -66,7 +66,7 @@ func (l *chainLink) carries(addr chunk.Addr) bool {
 }
 
 // Submit implements repo.Link.
-func (l *chainLink) Submit(ctx context.Context) (position ledger.Position, err error) {
+func (l *chainLink) Submit(ctx context.Context) (position reflog.Position, err error) {
 	place := sync.OnceFunc(func() { close(l.placed) })
 	earlier := l.earlier.Load()
 	defer func() {
@@ -109,7 +109,7 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 	marker := l.stage.NewMarker()
 	defer marker.Release()
 	walk := &borrowing{Fresh: marker, carried: make(map[chunk.Addr]bool)}
-	commit := cargo.Commit{Format: g.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: chainOrStore{earlier, l.stage}}
+	commit := bundle.Commit{Format: g.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: chainOrStore{earlier, l.stage}}
 	w := &write{Proposal: l.proposal, chained: true, term: l.stage.term}
 	if w.cargo, fits, err = commit.Pack(ctx); !fits {
 		return nil, false, err
@@ -127,7 +127,7 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 // borrowing notes what a cargo's walk meets. The walk passes over only those children that a chunk shares with its
 // base, which the old target reaches.
 type borrowing struct {
-	cargo.Fresh
+	bundle.Fresh
 	carried map[chunk.Addr]bool
 	others  []chunk.Addr
 }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 func (n *node) stageOf(commit chunktest.Commit) repo.Stage {
@@ -23,8 +23,8 @@ func (n *node) stageOf(commit chunktest.Commit) repo.Stage {
 	return stage
 }
 
-func moveOf(b *branch, to chunk.Addr) *ledger.Proposal {
-	return &ledger.Proposal{Database: database, Updates: []ledger.Update{{Name: b.name, Expect: b.state, Target: to}}}
+func moveOf(b *branch, to chunk.Addr) *reflog.Proposal {
+	return &reflog.Proposal{Database: database, Updates: []reflog.Update{{Name: b.name, Expect: b.state, Target: to}}}
 }
 
 // edits returns commits that each follow the one before.
@@ -88,7 +88,7 @@ func TestAChainEndsAtItsFirstFailure(t *testing.T) {
 	require.Equal(t, make([]error, 4), errs[:4])
 	require.True(t, chunk.IsMissing(errs[4]), errs[4])
 	for _, err := range errs[5:] {
-		require.ErrorAs(t, err, new(*ledger.ConflictError))
+		require.ErrorAs(t, err, new(*reflog.ConflictError))
 	}
 	r.agree(main)
 }
@@ -154,10 +154,10 @@ func TestAllVotersLearnThatARefIsContested(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, nil)
 	leader, others := r.roles()
-	ref := ledger.Ref{Database: database, Name: "main"}
+	ref := reflog.Ref{Database: database, Name: "main"}
 	r.await("they have heard", func() bool {
 		others[0].Sequencer().Contest(ref)
 		return leader.Sequencer().Contested(ref) && others[1].Sequencer().Contested(ref)
 	})
-	require.False(t, leader.Sequencer().Contested(ledger.Ref{Database: database, Name: "other"}))
+	require.False(t, leader.Sequencer().Contested(reflog.Ref{Database: database, Name: "other"}))
 }

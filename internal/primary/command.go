@@ -8,12 +8,12 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/codec"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/protocol/roster"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
 // A command is a byte for its kind and version, and then:
@@ -37,7 +37,7 @@ var errLaterRelease = errors.New("the command is from a later release")
 
 // write asks for an entry of the log. Every voter makes the entry itself when it applies the command.
 type write struct {
-	*ledger.Proposal
+	*reflog.Proposal
 	time  time.Time
 	cargo []byte
 	// staged is the size of a big commit, whose chunks went ahead.
@@ -119,22 +119,22 @@ func isWrite(data []byte) bool {
 func decodeWrite(data []byte) (*write, error) {
 	const minUpdateSize, minGuardSize = 43, 2
 	r := codec.NewReader(data[1:])
-	w := &write{Proposal: &ledger.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), staged: int64(r.Uvarint())}
+	w := &write{Proposal: &reflog.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), staged: int64(r.Uvarint())}
 	w.AllowTwins = data[0] == commandTwinWrite
 	r.Fill(w.Request[:])
-	w.Database, w.Scope = string(r.Bytes()), ledger.Scope(r.Byte())
-	w.NoTombstoneSince, w.Mirror = ledger.Position(r.Uvarint()), string(r.Bytes())
-	w.Updates = make([]ledger.Update, r.Count(minUpdateSize))
+	w.Database, w.Scope = string(r.Bytes()), reflog.Scope(r.Byte())
+	w.NoTombstoneSince, w.Mirror = reflog.Position(r.Uvarint()), string(r.Bytes())
+	w.Updates = make([]reflog.Update, r.Count(minUpdateSize))
 	for i := range w.Updates {
 		u := &w.Updates[i]
-		u.Name, u.Expect.Incarnation = string(r.Bytes()), ledger.Position(r.Uvarint())
+		u.Name, u.Expect.Incarnation = string(r.Bytes()), reflog.Position(r.Uvarint())
 		r.Fill(u.Expect.Target[:])
 		r.Fill(u.Target[:])
 		u.Force = r.Byte() != 0
 	}
-	w.Guards = make([]ledger.Guard, r.Count(minGuardSize))
+	w.Guards = make([]reflog.Guard, r.Count(minGuardSize))
 	for i := range w.Guards {
-		w.Guards[i] = ledger.Guard{Name: string(r.Bytes()), Incarnation: ledger.Position(r.Uvarint())}
+		w.Guards[i] = reflog.Guard{Name: string(r.Bytes()), Incarnation: reflog.Position(r.Uvarint())}
 	}
 	if w.cargo, w.chained = r.Bytes(), data[0] == commandChainedWrite; w.chained {
 		w.term, w.borrowed = r.Uvarint(), make([]chunk.Addr, r.Count(chunk.AddrSize))

@@ -6,16 +6,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 func sampleWrite() *write {
 	return &write{
-		Proposal: &ledger.Proposal{
-			Request: ledger.RequestID{1, 2}, Database: "db\xff", Scope: ledger.AnyDatabase, NoTombstoneSince: 9, Mirror: "source",
-			Updates: []ledger.Update{{Name: "a", Expect: ledger.State{Incarnation: 3, Target: chunk.Addr{4}}, Target: chunk.Addr{5}, Force: true}, {Name: "b"}},
-			Guards:  []ledger.Guard{{Name: "c", Incarnation: 7}},
+		Proposal: &reflog.Proposal{
+			Request: reflog.RequestID{1, 2}, Database: "db\xff", Scope: reflog.AnyDatabase, NoTombstoneSince: 9, Mirror: "source",
+			Updates: []reflog.Update{{Name: "a", Expect: reflog.State{Incarnation: 3, Target: chunk.Addr{4}}, Target: chunk.Addr{5}, Force: true}, {Name: "b"}},
+			Guards:  []reflog.Guard{{Name: "c", Incarnation: 7}},
 		},
 		time: time.UnixMicro(1234), cargo: []byte("cargo"), staged: 99,
 	}

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/wal"
-	"github.com/relaychain/relaychain/internal/status"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/peer/peertest"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -34,7 +34,7 @@ func (f *reporter) tell(n *node) {
 	n.Report([]protocol.Report{f.Report})
 }
 
-func (n *node) floor() ledger.Position {
+func (n *node) floor() reflog.Position {
 	route, _ := n.Route()
 	return route.Rules.Floor
 }
@@ -155,13 +155,13 @@ func TestAGroupWhoseLogHasNoSealsYetIsStoppedWithoutOne(t *testing.T) {
 	r := &rig{TB: t, authority: peertest.NewCluster(t)}
 	n := r.addNode()
 	st := n.openStore()
-	unsealed := ledger.BeginEpoch(st.Head(), 1, ledger.RequestID{}, time.Now())
+	unsealed := reflog.BeginEpoch(st.Head(), 1, reflog.RequestID{}, time.Now())
 	require.NoError(t, st.Apply(t.Context(), store.Batch{Record: store.Record{Entry: unsealed}}))
 	require.NoError(t, bootstrap(t.Context(), st, n.fs(), n.dir, r.voters()))
 	require.NoError(t, st.Close())
 	n.start()
 	r.awaitReady(n)
-	_, err := n.Join(t.Context(), protocol.Join{Name: "r1", Role: status.Replica, Shown: ledger.Mark{Epoch: unsealed.Epoch, Position: 2}})
+	_, err := n.Join(t.Context(), protocol.Join{Name: "r1", Role: status.Replica, Shown: reflog.Mark{Epoch: unsealed.Epoch, Position: 2}})
 	require.ErrorContains(t, err, "restored from a backup")
 	require.Equal(t, status.Stopped, n.Status().State)
 }
@@ -175,12 +175,12 @@ func TestAFalseReportStopsNothing(t *testing.T) {
 	head := leader.store.Head()
 	liar, err := leader.join("liar", 1, "here")
 	require.NoError(t, err)
-	for _, forge := range []func(*ledger.Mark){
-		func(m *ledger.Mark) { m.Position++ }, func(m *ledger.Mark) { m.Hash[0]++ }, func(m *ledger.Mark) { m.Epoch.Number++ },
+	for _, forge := range []func(*reflog.Mark){
+		func(m *reflog.Mark) { m.Position++ }, func(m *reflog.Mark) { m.Hash[0]++ }, func(m *reflog.Mark) { m.Epoch.Number++ },
 	} {
 		liar.Shown = head.Mark
 		forge(&liar.Shown)
-		for _, liar.Seal = range []ledger.Seal{0, head.Seal, ledger.NewSealer(nil).Of(liar.Shown)} {
+		for _, liar.Seal = range []reflog.Seal{0, head.Seal, reflog.NewSealer(nil).Of(liar.Shown)} {
 			liar.tell(leader)
 			_, err := leader.Join(t.Context(), protocol.Join{Name: "other", Role: status.Replica, Instance: 1, Shown: liar.Shown, Seal: liar.Seal})
 			require.ErrorContains(t, err, "seal")
@@ -219,7 +219,7 @@ func TestABigCommitWaitsForFollowersWhileSmallOnesPass(t *testing.T) {
 		route, _ = others[1].Route()
 		return len(route.Staging) == 1
 	})
-	require.Equal(t, []ledger.Ref{{Database: database, Name: "import"}}, route.Staging[0].Refs)
+	require.Equal(t, []reflog.Ref{{Database: database, Name: "import"}}, route.Staging[0].Refs)
 	leader.edit(main, 1)
 	follower.Staged = []uint64{route.Staging[0].ID}
 	follower.tell(leader)

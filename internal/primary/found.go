@@ -12,11 +12,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/wal"
-	"github.com/relaychain/relaychain/internal/protocol/roster"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -76,13 +76,13 @@ func found(ctx context.Context, m *machine, disk vfs.FS, dir string, s *step, me
 // Promotion is a plan for starting a new epoch from one stopped node.
 type Promotion struct {
 	// Head is the node's last entry.
-	Head  ledger.Mark `json:"head"`
+	Head  reflog.Mark `json:"head"`
 	Epoch uint64      `json:"epoch"`
 	// Recovered counts writes that are in this voter's Raft log and not yet in its store. They may have been confirmed,
 	// so they are applied after Head, as far as their chunks are here.
 	Recovered int `json:"recovered"`
 	// Floor is the position after which the new primary has the log. Followers below it are resynced.
-	Floor ledger.Position `json:"floor"`
+	Floor reflog.Position `json:"floor"`
 	// Dropped names the voters that lose their place.
 	Dropped []string `json:"dropped"`
 }
@@ -146,21 +146,21 @@ func (opts *PromoteOptions) plan() (plan Promotion, m *machine, log consensus.Re
 
 // Promote begins a new epoch and makes the node the only voter. It returns the epoch's first entry.
 // If it is interrupted, the node stays out of every group until it is run again.
-func Promote(ctx context.Context, opts PromoteOptions) (ledger.Mark, error) {
+func Promote(ctx context.Context, opts PromoteOptions) (reflog.Mark, error) {
 	if len(opts.GroupSecret) == 0 {
-		return ledger.Mark{}, errNoSecret
+		return reflog.Mark{}, errNoSecret
 	}
 	plan, m, log, err := opts.plan()
 	if err != nil {
-		return ledger.Mark{}, err
+		return reflog.Mark{}, err
 	}
 	if err := m.replay(ctx, log, math.MaxUint64); err != nil && !chunk.IsMissing(err) {
-		return ledger.Mark{}, err
+		return reflog.Mark{}, err
 	}
-	var request ledger.RequestID
+	var request reflog.RequestID
 	_, _ = rand.Read(request[:]) // it never fails
 	s := &step{progress: m.progress, shared: *m.state.Load()}
-	s.batch.Entry = ledger.BeginEpoch(opts.Store.Head(), plan.Epoch, request, time.Now())
+	s.batch.Entry = reflog.BeginEpoch(opts.Store.Head(), plan.Epoch, request, time.Now())
 	s.halted, s.roster = "", s.roster.Clone()
 	s.roster.Drop(opts.Self.Name)
 	s.roster.BeginEpoch(plan.Epoch, max(plan.Floor, s.roster.Rules.Floor))

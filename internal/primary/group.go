@@ -16,18 +16,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/wal"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/protocol/roster"
-	"github.com/relaychain/relaychain/internal/replication"
-	"github.com/relaychain/relaychain/internal/repo"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/replication/follower"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/roster"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
-	"github.com/relaychain/relaychain/internal/transfer"
 )
 
 // Voter is a member of the group: the name in its certificate, and its peer address.
@@ -121,7 +121,7 @@ type Group struct {
 	// provenAt is when the latest successful read barrier began.
 	provenAt time.Time
 	pulls    map[chunk.Addr]chan struct{}
-	stagings []cargo.Notice
+	stagings []bundle.Notice
 	// spooling counts the voters that are taking a snapshot from this one.
 	spooling int
 	// term is nil unless this voter leads.
@@ -135,9 +135,9 @@ type Group struct {
 }
 
 var (
-	_ repo.Node          = (*Group)(nil)
-	_ repo.Mirrors       = (*Group)(nil)
-	_ replication.Source = (*Group)(nil)
+	_ repo.Node       = (*Group)(nil)
+	_ repo.Mirrors    = (*Group)(nil)
+	_ follower.Source = (*Group)(nil)
 )
 
 var (

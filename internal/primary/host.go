@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/repo"
 )
 
 // host is the Group as its core sees it. Every method is called with mu held.

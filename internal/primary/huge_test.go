@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 var hugeRefs = flag.Int("refs", 20_000, "how many refs one entry creates and another drops")
@@ -19,11 +19,11 @@ func TestOneEntryCreatesManyRefsAndOneDropsThem(t *testing.T) {
 	_, others := r.roles()
 	n := others[0]
 	main := n.create("main", small)
-	push := &ledger.Proposal{Database: "many", Scope: ledger.CreateDatabase}
+	push := &reflog.Proposal{Database: "many", Scope: reflog.CreateDatabase}
 	for i := range *hugeRefs {
-		push.Updates = append(push.Updates, ledger.Update{Name: fmt.Sprint("refs/heads/branch-", i), Target: main.state.Target})
+		push.Updates = append(push.Updates, reflog.Update{Name: fmt.Sprint("refs/heads/branch-", i), Target: main.state.Target})
 	}
-	for _, p := range []*ledger.Proposal{push, {Database: "many", Scope: ledger.DropDatabase}} {
+	for _, p := range []*reflog.Proposal{push, {Database: "many", Scope: reflog.DropDatabase}} {
 		began := time.Now()
 		_, err := n.Submit(t.Context(), p, nil)
 		require.NoError(t, err)

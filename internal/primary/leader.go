@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/peer"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/protocol/roster"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
 // reportQueue bounds the batches of reports that wait for the leader's attention.
@@ -152,12 +152,12 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 }
 
 // checkShown stops the group if a follower's head contradicts it, and is of the group's own making.
-func (g *Group) checkShown(ctx context.Context, name string, shown ledger.Mark, seal ledger.Seal) error {
+func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, seal reflog.Seal) error {
 	if g.machine.state.Load().roster.Rules.Forgets(name) || roster.Contradiction(g.store, name, shown) == "" {
 		return nil
 	}
 	// A group whose log ends in an entry from before there were seals may have lost only such entries.
-	if head := g.store.Head(); seal != ledger.NewSealer(g.opts.Credentials.GroupSecret).Of(shown) && (head.Seal != 0 || head.Position == 0) {
+	if head := g.store.Head(); seal != reflog.NewSealer(g.opts.Credentials.GroupSecret).Of(shown) && (head.Seal != 0 || head.Position == 0) {
 		err := fmt.Errorf("%s names an entry at position %d of epoch %d that does not bear the group's seal", name, shown.Position, shown.Epoch.Number)
 		g.complain("ignoring a follower's false word, or that of a relay above it", err)
 		return err

@@ -8,10 +8,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // A link carries frames one way, after a hello; only pings and a final error come back. Each voter has two to each

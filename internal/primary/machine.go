@@ -8,12 +8,12 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/protocol/roster"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -22,21 +22,21 @@ import (
 type machine struct {
 	store  *store.Store
 	format chunk.Format
-	sealer *ledger.Sealer
+	sealer *reflog.Sealer
 	progress
 	state atomic.Pointer[shared]
 }
 
 // outcome is what a command came to: a position, a start number or first value, or the reason why it did nothing.
 type outcome struct {
-	position ledger.Position
+	position reflog.Position
 	start    uint64
 	counter  repo.Counter
 	err      error
 }
 
 func loadMachine(st *store.Store, format chunk.Format, secret []byte) (*machine, error) {
-	m := &machine{store: st, format: format, sealer: ledger.NewSealer(secret)}
+	m := &machine{store: st, format: format, sealer: reflog.NewSealer(secret)}
 	return m, m.reload()
 }
 
@@ -140,7 +140,7 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 }
 
 func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket) (err error) {
-	var contents *cargo.Contents
+	var contents *bundle.Contents
 	if t != nil {
 		contents = t.unpacked()
 	} else {
@@ -163,8 +163,8 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 		return err
 	}
 	if contents == nil {
-		contents = new(cargo.Contents)
-		*contents, err = cargo.Unpack(ctx, m.format, view, t.cargo)
+		contents = new(bundle.Contents)
+		*contents, err = bundle.Unpack(ctx, m.format, view, t.cargo)
 	}
 	s.batch = store.Batch{Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: contents.Chunks, Edits: contents.Edits}
 	s.outcome.position = entry.Position
@@ -173,7 +173,7 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 }
 
 // next makes the entry that w becomes at view.
-func (s *shared) next(view *store.View, w *write) (*ledger.Entry, error) {
+func (s *shared) next(view *store.View, w *write) (*reflog.Entry, error) {
 	if s.halted != "" {
 		return nil, fmt.Errorf("%w: %s", repo.ErrUnavailable, s.halted)
 	}
@@ -181,14 +181,14 @@ func (s *shared) next(view *store.View, w *write) (*ledger.Entry, error) {
 		// the source may hold a password, so it is not named
 		return nil, fmt.Errorf("%w, or its source has changed: %s", repo.ErrMirrored, w.Database)
 	}
-	return ledger.Next(view.Head(), view, w.Proposal, w.time)
+	return reflog.Next(view.Head(), view, w.Proposal, w.time)
 }
 
 // isRefusal tells the errors that every voter gets alike from those of one disk.
 func isRefusal(err error) bool {
-	_, conflict := errors.AsType[*ledger.ConflictError](err)
+	_, conflict := errors.AsType[*reflog.ConflictError](err)
 	return conflict || err != nil && slices.ContainsFunc([]error{
-		ledger.ErrNoChange, ledger.ErrNoDatabase, ledger.ErrDatabaseExists, ledger.ErrTombstoneSince, ledger.ErrInvalid,
+		reflog.ErrNoChange, reflog.ErrNoDatabase, reflog.ErrDatabaseExists, reflog.ErrTombstoneSince, reflog.ErrInvalid,
 		repo.ErrUnavailable, repo.ErrMirrored,
 	}, func(refusal error) bool { return errors.Is(err, refusal) })
 }

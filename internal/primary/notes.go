@@ -6,11 +6,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/relaychain/relaychain/internal/codec"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/protocol/roster"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -51,9 +51,9 @@ type progress struct {
 	logBytes int64
 }
 
-func hashPrefix(head ledger.Mark) uint64 { return binary.LittleEndian.Uint64(head.Hash[:]) }
+func hashPrefix(head reflog.Mark) uint64 { return binary.LittleEndian.Uint64(head.Hash[:]) }
 
-func (p progress) appliedNote(head ledger.Mark) []byte {
+func (p progress) appliedNote(head reflog.Mark) []byte {
 	c := p.checkpoint
 	b := binary.LittleEndian.AppendUint64(binary.AppendUvarint(append(make([]byte, 0, 48), noteVersion), c.Group.Epoch), c.Group.ID)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.Applied.Term), c.Applied.Index)

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // readPatience is long enough for an election or two.
@@ -116,7 +116,7 @@ func (g *Group) meets(need repo.Need, bound time.Duration) bool {
 	return !g.provenAt.IsZero() && age <= bound && g.refusal() == nil && g.life.Err() == nil
 }
 
-func (g *Group) awaitPosition(ctx context.Context, position ledger.Position) error {
+func (g *Group) awaitPosition(ctx context.Context, position reflog.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	if g.store.Await(ctx, position) != nil {
@@ -126,9 +126,9 @@ func (g *Group) awaitPosition(ctx context.Context, position ledger.Position) err
 }
 
 // Prove returns a head that the group had at some moment after the call began.
-func (g *Group) Prove(ctx context.Context) (ledger.Mark, error) {
+func (g *Group) Prove(ctx context.Context) (reflog.Mark, error) {
 	if err := g.barrier(ctx); err != nil {
-		return ledger.Mark{}, err
+		return reflog.Mark{}, err
 	}
 	return g.store.Head().Mark, nil
 }

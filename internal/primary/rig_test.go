@@ -16,16 +16,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/peer"
-	"github.com/relaychain/relaychain/internal/peer/peertest"
-	"github.com/relaychain/relaychain/internal/replication"
-	"github.com/relaychain/relaychain/internal/repo"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/follower"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
-	"github.com/relaychain/relaychain/internal/transfer"
 )
 
 const (
@@ -194,7 +194,7 @@ func (n *node) start() {
 	opts.Exchange = transfer.New(transfer.Options{Credentials: n.credentials, Store: st, Format: chunktest.Format{}})
 	g, err := Open(opts, server)
 	require.NoError(r, err)
-	replication.Feed(server, st, opts.Exchange, g)
+	follower.Feed(server, st, opts.Exchange, g)
 	l := &listener{conns: make(chan net.Conn), closed: make(chan struct{})}
 	n.accepted.Store(l)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -262,7 +262,7 @@ func (r *rig) roles() (leader *node, others []*node) {
 	return leader, others
 }
 
-func (n *node) submit(ctx context.Context, update ledger.Update, chunks []chunk.Chunk) (ledger.Position, error) {
+func (n *node) submit(ctx context.Context, update reflog.Update, chunks []chunk.Chunk) (reflog.Position, error) {
 	stage, err := n.NewStage()
 	if err != nil {
 		return 0, err
@@ -273,13 +273,13 @@ func (n *node) submit(ctx context.Context, update ledger.Update, chunks []chunk.
 			return 0, err
 		}
 	}
-	return n.Submit(ctx, &ledger.Proposal{Database: database, Scope: ledger.AnyDatabase, Updates: []ledger.Update{update}}, stage)
+	return n.Submit(ctx, &reflog.Proposal{Database: database, Scope: reflog.AnyDatabase, Updates: []reflog.Update{update}}, stage)
 }
 
 // branch is a client's record of what was confirmed.
 type branch struct {
 	name  string
-	state ledger.State
+	state reflog.State
 }
 
 func (n *node) create(name string, shape chunktest.Shape) *branch {
@@ -290,7 +290,7 @@ func (n *node) create(name string, shape chunktest.Shape) *branch {
 }
 
 func (n *node) set(b *branch, commit chunktest.Commit) error {
-	position, err := n.submit(n.rig.Context(), ledger.Update{Name: b.name, Expect: b.state, Target: commit.Root}, commit.Chunks)
+	position, err := n.submit(n.rig.Context(), reflog.Update{Name: b.name, Expect: b.state, Target: commit.Root}, commit.Chunks)
 	if err == nil {
 		if b.state.Target = commit.Root; !b.state.Exists() {
 			b.state.Incarnation = position
@@ -314,7 +314,7 @@ func (n *node) shows(branches ...*branch) {
 	require.NoError(r, err)
 	defer view.Release()
 	for _, b := range branches {
-		state, err := view.Ref(ledger.Ref{Database: database, Name: b.name})
+		state, err := view.Ref(reflog.Ref{Database: database, Name: b.name})
 		require.NoError(r, err)
 		require.Equal(r, b.state, state, "%s on %s", b.name, n.voter.Name)
 		_, err = chunktest.Walk(r.Context(), view, state.Target)
@@ -350,7 +350,7 @@ func (n *node) refuses() {
 		assert.Error(r, err)
 	})
 	commit := r.graph.Tree(small)
-	_, err := n.submit(ctx, ledger.Update{Name: "refused", Target: commit.Root}, commit.Chunks)
+	_, err := n.submit(ctx, reflog.Update{Name: "refused", Target: commit.Root}, commit.Chunks)
 	assert.ErrorIs(r, err, repo.ErrUnavailable)
 	tries.Wait()
 	route, _ := n.Route()

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/codec"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 const (
@@ -22,7 +22,7 @@ func (g *Group) Sequencer() repo.Sequencer { return sequencer{g} }
 
 type sequencer struct{ *Group }
 
-func (g sequencer) Applied(ctx context.Context, atLeast ledger.Position) (repo.View, error) {
+func (g sequencer) Applied(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
 	if g.store.Head().Position < atLeast {
 		if err := g.awaitPosition(ctx, atLeast); err != nil {
 			return nil, err
@@ -33,9 +33,9 @@ func (g sequencer) Applied(ctx context.Context, atLeast ledger.Position) (repo.V
 
 func (g sequencer) TermOver(term uint64) bool { return g.consensusStatus().Applied.Term > term }
 
-func (g sequencer) Contested(ref ledger.Ref) bool { return g.contests.age(ref) < contestedFor }
+func (g sequencer) Contested(ref reflog.Ref) bool { return g.contests.age(ref) < contestedFor }
 
-func (g sequencer) Contest(ref ledger.Ref) {
+func (g sequencer) Contest(ref reflog.Ref) {
 	if g.contests.age(ref) < contestedFor/3 {
 		return
 	}
@@ -53,30 +53,30 @@ func (g sequencer) Contest(ref ledger.Ref) {
 // contests has the time at which each ref was last said to be contested.
 type contests struct {
 	mu    sync.Mutex
-	noted map[ledger.Ref]time.Time
+	noted map[reflog.Ref]time.Time
 }
 
-func (c *contests) age(ref ledger.Ref) time.Duration {
+func (c *contests) age(ref reflog.Ref) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return time.Since(c.noted[ref])
 }
 
-func (c *contests) note(ref ledger.Ref) {
+func (c *contests) note(ref reflog.Ref) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.noted) >= maxContested {
-		maps.DeleteFunc(c.noted, func(_ ledger.Ref, at time.Time) bool { return time.Since(at) > contestedFor })
+		maps.DeleteFunc(c.noted, func(_ reflog.Ref, at time.Time) bool { return time.Since(at) > contestedFor })
 	}
 	if c.noted == nil || len(c.noted) >= maxContested {
-		c.noted = make(map[ledger.Ref]time.Time)
+		c.noted = make(map[reflog.Ref]time.Time)
 	}
 	c.noted[ref] = time.Now()
 }
 
 func (c *contests) receive(body []byte) error {
 	r := codec.NewReader(body)
-	ref := ledger.Ref{Database: string(r.Bytes()), Name: string(r.Bytes())}
+	ref := reflog.Ref{Database: string(r.Bytes()), Name: string(r.Bytes())}
 	err := r.Close()
 	if err == nil {
 		c.note(ref)

@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -21,7 +21,7 @@ type stage struct {
 	// term, if not zero, is the only one in which the stage may make an entry.
 	term uint64
 	// shipped are the shipments that have gone ahead, and shippedBytes the size of the stage after the last.
-	shipped      []cargo.Reference
+	shipped      []bundle.Reference
 	shippedBytes int64
 	// withdrawals let go of their chunks, here and on other nodes.
 	withdrawals []func()
@@ -42,13 +42,13 @@ func (st *stage) Close() {
 }
 
 // SendAhead implements repo.Stage.
-func (st *stage) SendAhead(ctx context.Context, p *ledger.Proposal) error {
+func (st *stage) SendAhead(ctx context.Context, p *reflog.Proposal) error {
 	_, err := st.cargoFor(ctx, p)
 	return err
 }
 
 // cargoFor returns what the record of p must carry, after shipping the chunks that are too many for it.
-func (st *stage) cargoFor(ctx context.Context, p *ledger.Proposal) ([]byte, error) {
+func (st *stage) cargoFor(ctx context.Context, p *reflog.Proposal) ([]byte, error) {
 	view := st.group.store.View()
 	defer view.Release()
 	commit, release := st.unsent(view, p)
@@ -57,13 +57,13 @@ func (st *stage) cargoFor(ctx context.Context, p *ledger.Proposal) ([]byte, erro
 	if err == nil && !fits {
 		err = st.ship(ctx, view, p)
 	}
-	return cargo.Refer(packed, st.shipped...), err
+	return bundle.Refer(packed, st.shipped...), err
 }
 
 // unsent describes the chunks of p that have not gone ahead, for one walk.
-func (st *stage) unsent(view *store.View, p *ledger.Proposal) (_ cargo.Commit, release func()) {
+func (st *stage) unsent(view *store.View, p *reflog.Proposal) (_ bundle.Commit, release func()) {
 	marker := st.NewMarker()
-	commit := cargo.Commit{Format: st.group.opts.Format, Updates: p.Updates, Fresh: marker, Old: view}
+	commit := bundle.Commit{Format: st.group.opts.Format, Updates: p.Updates, Fresh: marker, Old: view}
 	if len(st.shipped) > 0 {
 		commit.Fresh = absentOnly{marker, view}
 	}
@@ -86,13 +86,13 @@ func (a absentOnly) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool
 
 // ship gets the chunks of p onto a majority of the voters, and as far as it can onto the followers, while small writes go on.
 // This voter admits them, the others take them and the followers' copies cross the tree, all at the same time.
-func (st *stage) ship(ctx context.Context, view *store.View, p *ledger.Proposal) error {
+func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal) error {
 	g := st.group
-	refs := make([]ledger.Ref, len(p.Updates))
+	refs := make([]reflog.Ref, len(p.Updates))
 	for i, u := range p.Updates {
-		refs[i] = ledger.Ref{Database: p.Database, Name: u.Name}
+		refs[i] = reflog.Ref{Database: p.Database, Name: u.Name}
 	}
-	notice := cargo.NewNotice(cargo.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}, refs)
+	notice := bundle.NewNotice(bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}, refs)
 	size := st.Size() - st.shippedBytes
 	shipment := g.transfer.Ship(notice)
 	retract := g.announce(notice)

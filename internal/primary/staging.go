@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/peer"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
 // The origin of a shipment sends each other voter its notice. That voter takes the shipment, answers when the commit is
@@ -36,7 +36,7 @@ const (
 )
 
 // announce lists a shipment in the route, so that followers keep it until its entry comes.
-func (g *Group) announce(notice cargo.Notice) (retract func()) {
+func (g *Group) announce(notice bundle.Notice) (retract func()) {
 	g.tell(func() {
 		if len(g.stagings) < maxAnnounced {
 			g.stagings = append(slices.Clip(g.stagings), notice)
@@ -45,7 +45,7 @@ func (g *Group) announce(notice cargo.Notice) (retract func()) {
 	})
 	return func() {
 		g.tell(func() {
-			g.stagings = slices.DeleteFunc(slices.Clone(g.stagings), func(n cargo.Notice) bool { return n.ID == notice.ID })
+			g.stagings = slices.DeleteFunc(slices.Clone(g.stagings), func(n bundle.Notice) bool { return n.ID == notice.ID })
 			g.refresh()
 		})
 	}
@@ -65,7 +65,7 @@ type voterAnswer struct {
 	err  error
 }
 
-func (g *Group) askVoters(notice cargo.Notice) *askedVoters {
+func (g *Group) askVoters(notice bundle.Notice) *askedVoters {
 	ctx, dismiss := context.WithCancel(g.life)
 	names := g.otherMembers()
 	asked := &askedVoters{group: g, names: names, answers: make(chan voterAnswer, len(names)), dismiss: dismiss}
@@ -112,7 +112,7 @@ func (a *askedVoters) awaitMajority(ctx context.Context, size int64) error {
 }
 
 // stageOn leaves its connection open until ctx ends.
-func (g *Group) stageOn(ctx context.Context, name string, notice cargo.Notice) error {
+func (g *Group) stageOn(ctx context.Context, name string, notice bundle.Notice) error {
 	conn, err := g.dial(ctx, name, stageService)
 	if err != nil {
 		return err
@@ -127,7 +127,7 @@ func (g *Group) stageOn(ctx context.Context, name string, notice cargo.Notice) e
 
 func (g *Group) serveStage(ctx context.Context, conn *peer.Conn) error {
 	conn.Patience = maxStagingTime
-	notice, err := peer.ReceiveValue[cargo.Notice](conn, kindStage)
+	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindStage)
 	if err != nil {
 		return err
 	}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 func TestAVoterWithoutAMajorityServesOnlyReadsThatAcceptItsAge(t *testing.T) {
@@ -34,7 +34,7 @@ func TestAVoterWithoutAMajorityServesOnlyReadsThatAcceptItsAge(t *testing.T) {
 
 	view, err = read(repo.Need{MaxOutdated: repo.AnyAge})
 	require.NoError(t, err)
-	_, err = view.Ref(ledger.Ref{})
+	_, err = view.Ref(reflog.Ref{})
 	require.ErrorIs(t, err, repo.ErrStale)
 
 	for _, need := range []repo.Need{

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/protocol"
-	"github.com/relaychain/relaychain/internal/protocol/roster"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -114,7 +114,7 @@ func (g *Group) refresh() {
 		route.Claims = g.bulletin.Claims
 	}
 	route.Feeders = g.bulletin.Feeders
-	sameStaging := func(a, b cargo.Notice) bool { return a.ID == b.ID }
+	sameStaging := func(a, b bundle.Notice) bool { return a.ID == b.ID }
 	if len(route.Path) != len(old.Path) || route.Writers != old.Writers || route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
 		!route.Claims.Equal(old.Claims) || !slices.Equal(route.Feeders, old.Feeders) ||
 		!slices.EqualFunc(route.Staging, old.Staging, sameStaging) {

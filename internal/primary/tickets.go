@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -17,12 +17,12 @@ import (
 // Raft later takes back. A chained write has its ticket before its cargo is unpacked.
 type ticket struct {
 	*write
-	contents cargo.Contents
+	contents bundle.Contents
 	leases   []*store.Lease
 	users    int
 	// ahead may have the contents of a chained write, once unpacking is done.
 	unpacking sync.Once
-	ahead     *cargo.Contents
+	ahead     *bundle.Contents
 }
 
 func (t *ticket) releaseLeases() {
@@ -103,10 +103,10 @@ func (w *write) oldTargets() (addrs []chunk.Addr) {
 	return addrs
 }
 
-func (ts *tickets) unpack(ctx context.Context, w *write) (cargo.Contents, error) {
+func (ts *tickets) unpack(ctx context.Context, w *write) (bundle.Contents, error) {
 	view := ts.store.View()
 	defer view.Release()
-	return cargo.Unpack(ctx, ts.format, view, w.cargo)
+	return bundle.Unpack(ctx, ts.format, view, w.cargo)
 }
 
 // secure implements consensus.Host.Secure.

@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // A Raft log that is replayed must give the entries that it gave when twins were allowed.
 func TestOnlyAWriteOfTheFirstKindMayCreateTwins(t *testing.T) {
-	data := (&write{Proposal: &ledger.Proposal{Database: "db"}}).encode()
+	data := (&write{Proposal: &reflog.Proposal{Database: "db"}}).encode()
 	current, err := decodeWrite(data)
 	require.NoError(t, err)
 	require.False(t, current.AllowTwins)

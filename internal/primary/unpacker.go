@@ -3,8 +3,8 @@ package primary
 import (
 	"context"
 
-	"github.com/relaychain/relaychain/internal/cargo"
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 const (
@@ -25,7 +25,7 @@ func (ts *tickets) unpackAhead(ctx context.Context) {
 				view := ts.store.View()
 				defer view.Release()
 				recent.store = view
-				if contents, err := cargo.Unpack(ctx, ts.format, &recent, t.cargo); err == nil {
+				if contents, err := bundle.Unpack(ctx, ts.format, &recent, t.cargo); err == nil {
 					t.ahead = &contents
 					recent.add(contents.Chunks)
 				}
@@ -37,7 +37,7 @@ func (ts *tickets) unpackAhead(ctx context.Context) {
 }
 
 // unpacked returns the contents of the ticket's cargo, or nil if the caller must unpack it.
-func (t *ticket) unpacked() *cargo.Contents {
+func (t *ticket) unpacked() *bundle.Contents {
 	if !t.chained {
 		return &t.contents
 	}

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/repo"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 )
 
 // Submit implements repo.Node. It works on any voter, and rides through an election.
-func (g *Group) Submit(ctx context.Context, p *ledger.Proposal, staged repo.Stage) (ledger.Position, error) {
+func (g *Group) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stage) (reflog.Position, error) {
 	if err := p.Validate(); err != nil {
 		return 0, err
 	}
@@ -47,7 +47,7 @@ func (g *Group) Submit(ctx context.Context, p *ledger.Proposal, staged repo.Stag
 	return g.submit(ctx, p, own)
 }
 
-func (g *Group) submit(ctx context.Context, p *ledger.Proposal, staged *stage) (_ ledger.Position, err error) {
+func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
 	w := &write{Proposal: p}
 	if staged != nil {
 		if w.cargo, err = staged.cargoFor(ctx, p); err != nil {
@@ -59,11 +59,11 @@ func (g *Group) submit(ctx context.Context, p *ledger.Proposal, staged *stage) (
 }
 
 // submitWrite calls placed once the core has the command.
-func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (ledger.Position, error) {
+func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflog.Position, error) {
 	w.time = time.Now()
 	data := w.encode()
-	if len(data) > ledger.MaxEntrySize {
-		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ledger.ErrInvalid, len(data), ledger.MaxEntrySize)
+	if len(data) > reflog.MaxEntrySize {
+		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", reflog.ErrInvalid, len(data), reflog.MaxEntrySize)
 	}
 	t, err := g.tickets.issue(ctx, data)
 	if err != nil {

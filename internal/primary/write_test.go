@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -49,13 +49,13 @@ func TestRefusalsMakeNoEntry(t *testing.T) {
 	stale := *main
 	n.edit(main, 1)
 
-	var conflict *ledger.ConflictError
+	var conflict *reflog.ConflictError
 	require.ErrorAs(t, n.set(&stale, r.graph.Edit(stale.state.Target)), &conflict)
 	torn := r.graph.Edit(main.state.Target)
 	torn.Chunks = torn.Chunks[1:]
 	var missing *chunk.MissingError
 	require.ErrorAs(t, n.set(main, torn), &missing)
-	require.ErrorIs(t, n.set(main, chunktest.Commit{Root: main.state.Target}), ledger.ErrNoChange)
+	require.ErrorIs(t, n.set(main, chunktest.Commit{Root: main.state.Target}), reflog.ErrNoChange)
 
 	require.NoError(t, n.SetMirror(t.Context(), database, "https://user:secret@source"))
 	require.Equal(t, map[string]string{database: "https://user:secret@source"}, n.Mirrors())

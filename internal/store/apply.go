@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
 
@@ -64,7 +64,7 @@ func (s *Store) Apply(ctx context.Context, b Batch) error {
 	return nil
 }
 
-func keptTargets(entry *ledger.Entry, keeps ledger.Selection) []chunk.Addr {
+func keptTargets(entry *reflog.Entry, keeps reflog.Selection) []chunk.Addr {
 	targets := make([]chunk.Addr, 0, len(entry.Changes))
 	for _, c := range entry.Changes {
 		if !c.New.IsZero() && keeps.Has(c.Ref) {

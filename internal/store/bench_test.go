@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // atlas is a store with a wide tree and many branches, and a source of one-row edits to them.
@@ -133,7 +133,7 @@ func BenchmarkRead(b *testing.B) {
 	for _, branches := range []int{40_000, 1_000_000} {
 		a := newAtlas(b, 4, branches)
 		a.applyAll(a.edits(10_000, true))
-		names := make([]ledger.Ref, 1<<16)
+		names := make([]reflog.Ref, 1<<16)
 		for i := range names {
 			names[i] = branch(a.name(a.random.IntN(branches)))
 		}

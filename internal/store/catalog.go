@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/refs"
@@ -19,7 +19,7 @@ type catalog struct {
 	Cluster string
 	// History means that the chunks which the log reaches were kept.
 	History  bool
-	Head     ledger.Head
+	Head     reflog.Head
 	RefCount uint64
 	Notes    map[string][]byte
 
@@ -46,10 +46,10 @@ type catalog struct {
 	Orphans uint64
 	// Stakes has, by the ID of its file, each run that a pass has marked. They show the changes up to Reckoned.
 	Stakes   map[uint32]stakes `json:",omitempty"`
-	Reckoned ledger.Position   `json:",omitempty"`
+	Reckoned reflog.Position   `json:",omitempty"`
 
 	// checkpointed is the position of the head in the manifest.
-	checkpointed ledger.Position
+	checkpointed reflog.Position
 	// openPack is the pack that flushes went on appending to after the last checkpoint, or 0.
 	openPack uint32
 }
@@ -186,14 +186,14 @@ func (c *catalog) replaceRuns(runs []*index.Run, held stakes, by ...*index.Run) 
 	}
 }
 
-func (c *catalog) oldest() ledger.Position {
+func (c *catalog) oldest() reflog.Position {
 	if len(c.Log) == 0 {
 		return c.Head.Position
 	}
 	return c.Log[0].After
 }
 
-func (c *catalog) oldestEvent() ledger.Position {
+func (c *catalog) oldestEvent() reflog.Position {
 	if len(c.Resynced) == 0 {
 		return c.oldest()
 	}
@@ -201,12 +201,12 @@ func (c *catalog) oldestEvent() ledger.Position {
 }
 
 // prune drops the log up to floor.
-func (c *catalog) prune(floor ledger.Position) {
+func (c *catalog) prune(floor reflog.Position) {
 	c.Log, c.Resynced = segmentsAfter(c.Log, floor), segmentsAfter(c.Resynced, floor)
 }
 
 // segmentsAfter cuts segments down, in place, to what follows a position. A resync stays whole.
-func segmentsAfter(segments []segment.Segment, after ledger.Position) []segment.Segment {
+func segmentsAfter(segments []segment.Segment, after reflog.Position) []segment.Segment {
 	segments = slices.DeleteFunc(segments, func(seg segment.Segment) bool { return seg.Last <= after })
 	if len(segments) > 0 && !segments[0].Resync {
 		segments[0].After = max(segments[0].After, after)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // claims is a set of addresses for many goroutines. One lock for it all would have them queue for a third of a copy.

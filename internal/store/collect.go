@@ -8,15 +8,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/pace"
+	"github.com/relaychain/relaychain/internal/base/pace"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
 // CollectOptions choose a collection pass.
 type CollectOptions struct {
 	// Floor is the position up to which the log, and what only it reaches, may go.
-	Floor ledger.Position
+	Floor reflog.Position
 	// Full reads all data, instead of the young runs and those old ones in which much has died.
 	Full   bool
 	DryRun bool
@@ -28,7 +28,7 @@ type CollectOptions struct {
 type Collected struct {
 	Full           bool            `json:"full"`
 	DryRun         bool            `json:"dry_run"`
-	Floor          ledger.Position `json:"floor"`
+	Floor          reflog.Position `json:"floor"`
 	EntriesPruned  uint64          `json:"entries_pruned"`
 	ChunksExamined uint64          `json:"chunks_examined"`
 	ChunksRemoved  uint64          `json:"chunks_removed"`
@@ -41,7 +41,7 @@ type Collected struct {
 type passStamp struct {
 	done   bool
 	events uint64
-	floor  ledger.Position
+	floor  reflog.Position
 }
 
 // Collect prunes the log and removes unreachable chunks while the store goes on applying and serving.
@@ -177,7 +177,7 @@ func (s *Store) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pac
 
 // isRoutinePassDue is false while the log holds most of a big young generation. So each young chunk is marked only a
 // few times, however often passes are asked for.
-func (s *Store) isRoutinePassDue(floor ledger.Position) bool {
+func (s *Store) isRoutinePassDue(floor reflog.Position) bool {
 	now := s.state.Load()
 	if now.isUnanchored() {
 		return false

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 func TestRoutinePassLeavesOldChunksToTheFullPass(t *testing.T) {
@@ -180,7 +180,7 @@ func TestEverythingAtOnce(t *testing.T) {
 func readEverything(ctx context.Context, s *Store) error {
 	view := s.View()
 	defer view.Release()
-	var digest ledger.Digest
+	var digest reflog.Digest
 	for ref, err := range view.All() {
 		if err == nil {
 			_, err = chunktest.Walk(ctx, view, ref.Target)
@@ -191,7 +191,7 @@ func readEverything(ctx context.Context, s *Store) error {
 		digest = digest.Add(ref.Ref, ref.State)
 	}
 	if digest != view.Head().Digest {
-		return ledger.ErrMismatch
+		return reflog.ErrMismatch
 	}
 	return nil
 }

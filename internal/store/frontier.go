@@ -3,7 +3,7 @@ package store
 import (
 	"container/list"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // frontier is the chunks that a crawl has yet to ask for, depth first. That keeps it to the depth of the graph times the

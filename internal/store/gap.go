@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // A follower's store may show refs whose targets it does not have. That never weakens Has: a chunk is still present
@@ -30,19 +30,19 @@ const (
 // ErrNotWhole refuses what needs all the data.
 var ErrNotWhole = errors.New("this node does not have all the data")
 
-func encodePosition(position ledger.Position) []byte {
+func encodePosition(position reflog.Position) []byte {
 	return binary.AppendUvarint(nil, uint64(position))
 }
 
-func decodePosition(note []byte) ledger.Position {
+func decodePosition(note []byte) reflog.Position {
 	position, _ := binary.Uvarint(note)
-	return ledger.Position(position)
+	return reflog.Position(position)
 }
 
 func (st *state) hasGap() bool { return st.notes[noteGap] != nil }
 
 // wholeAt is the latest position at which the store had the targets of all refs that it keeps.
-func (st *state) wholeAt() ledger.Position {
+func (st *state) wholeAt() reflog.Position {
 	if st.hasGap() {
 		return decodePosition(st.notes[noteGap])
 	}
@@ -61,7 +61,7 @@ func (s *Store) HasGap() bool { return s.state.Load().hasGap() }
 func (s *Store) GapOpened() <-chan struct{} { return s.gapOpened }
 
 // WholeAt is the latest position at which the store had all that it keeps. It is zero during a first copy.
-func (s *Store) WholeAt() ledger.Position { return s.state.Load().wholeAt() }
+func (s *Store) WholeAt() reflog.Position { return s.state.Load().wholeAt() }
 
 // HasAll reports whether the view has the target of every ref.
 func (v *View) HasAll() bool { return !v.state.hasGap() && v.state.notes[noteKeep] == nil }
@@ -80,10 +80,10 @@ func requireAll(notes map[string][]byte) error {
 }
 
 // Keeps returns the refs whose data the store holds.
-func (s *Store) Keeps() ledger.Selection { return *s.keeps.Load() }
+func (s *Store) Keeps() reflog.Selection { return *s.keeps.Load() }
 
 func (s *Store) loadKeeps() error {
-	var keeps ledger.Selection
+	var keeps reflog.Selection
 	s.keeps.Store(&keeps)
 	if note := s.Note(noteKeep); note != nil {
 		return json.Unmarshal(note, &keeps)
@@ -93,7 +93,7 @@ func (s *Store) loadKeeps() error {
 
 // Keep changes which refs the store holds the data of. What it now lacks becomes a gap, and what it no longer needs is
 // garbage for the next full pass.
-func (s *Store) Keep(ctx context.Context, keeps ledger.Selection) (err error) {
+func (s *Store) Keep(ctx context.Context, keeps reflog.Selection) (err error) {
 	if keeps.Equal(s.Keeps()) {
 		return nil
 	}
@@ -137,18 +137,18 @@ func (s *Store) openGap(notes map[string][]byte) error {
 
 // Gap is what a store needs in order to be whole at a position.
 type Gap struct {
-	Until ledger.Position
+	Until reflog.Position
 	// Targets may have repeats, and chunks that are present.
 	Targets []chunk.Addr
 
 	opened uint64
 	// forgone is the last entry whose targets were left out for being below the floor.
-	forgone ledger.Position
+	forgone reflog.Position
 }
 
 // Gap lists the targets of the kept refs that have changed since the store was whole. With KeepHistory it adds those
 // of the log, as far as that is above floor.
-func (s *Store) Gap(floor ledger.Position) (Gap, error) {
+func (s *Store) Gap(floor reflog.Position) (Gap, error) {
 	s.logStart.Lock()
 	gap, keeps, view := Gap{opened: s.gapsOpened.Load()}, s.Keeps(), s.View()
 	s.logStart.Unlock()
@@ -218,12 +218,12 @@ func (s *Store) CloseGap(gap Gap) error {
 }
 
 type loggedChange struct {
-	ledger.Change
-	position ledger.Position
+	reflog.Change
+	position reflog.Position
 }
 
 // changesAfter yields the log's changes to selected refs.
-func (v *View) changesAfter(after ledger.Position, selected ledger.Selection) iter.Seq2[loggedChange, error] {
+func (v *View) changesAfter(after reflog.Position, selected reflog.Selection) iter.Seq2[loggedChange, error] {
 	return func(yield func(loggedChange, error) bool) {
 		for item, err := range whileOpen(v, v.state.entries(after)) {
 			if err != nil {

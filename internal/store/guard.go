@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // guard keeps a collection pass from removing what writers use. Store.mu guards it.

@@ -13,10 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/ledger/ledgertest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/reflog/reflogtest"
 )
 
 var smallTree = chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 200}
@@ -37,23 +37,23 @@ func testOptions(fs vfs.FS) Options {
 }
 
 // refMap is the plain model of a set of refs.
-type refMap map[ledger.Ref]ledger.State
+type refMap map[reflog.Ref]reflog.State
 
-func (m refMap) Ref(ref ledger.Ref) (ledger.State, error) { return m[ref], nil }
+func (m refMap) Ref(ref reflog.Ref) (reflog.State, error) { return m[ref], nil }
 
-func (m refMap) Refs(string, string) iter.Seq2[ledger.LiveRef, error] { return m.all() }
+func (m refMap) Refs(string, string) iter.Seq2[reflog.LiveRef, error] { return m.all() }
 
-func (m refMap) Databases() ([]string, error) { return ledgertest.Refs(m).Databases() }
+func (m refMap) Databases() ([]string, error) { return reflogtest.Refs(m).Databases() }
 
-func (m refMap) sorted() (live []ledger.LiveRef) {
-	for _, ref := range slices.SortedFunc(maps.Keys(m), ledger.Ref.Compare) {
-		live = append(live, ledger.LiveRef{Ref: ref, State: m[ref]})
+func (m refMap) sorted() (live []reflog.LiveRef) {
+	for _, ref := range slices.SortedFunc(maps.Keys(m), reflog.Ref.Compare) {
+		live = append(live, reflog.LiveRef{Ref: ref, State: m[ref]})
 	}
 	return live
 }
 
-func (m refMap) all() iter.Seq2[ledger.LiveRef, error] {
-	return func(yield func(ledger.LiveRef, error) bool) {
+func (m refMap) all() iter.Seq2[reflog.LiveRef, error] {
+	return func(yield func(reflog.LiveRef, error) bool) {
 		for _, ref := range m.sorted() {
 			if !yield(ref, nil) {
 				return
@@ -62,9 +62,9 @@ func (m refMap) all() iter.Seq2[ledger.LiveRef, error] {
 	}
 }
 
-func (m refMap) apply(changes []ledger.Change) {
+func (m refMap) apply(changes []reflog.Change) {
 	for _, c := range changes {
-		if m[c.Ref] = c.After(); c.Kind == ledger.Delete {
+		if m[c.Ref] = c.After(); c.Kind == reflog.Delete {
 			delete(m, c.Ref)
 		}
 	}
@@ -81,7 +81,7 @@ func (m refMap) targets() (targets []chunk.Addr) {
 type origin struct {
 	*chunktest.Graph
 	refs    refMap
-	heads   []ledger.Head
+	heads   []reflog.Head
 	records []Record
 	// replaces has the chunk that each edited one was made from.
 	replaces map[chunk.Addr]chunk.Addr
@@ -90,19 +90,19 @@ type origin struct {
 }
 
 func newOrigin(seed uint64) *origin {
-	return &origin{Graph: chunktest.NewGraph(seed), refs: refMap{}, heads: []ledger.Head{{}}, replaces: map[chunk.Addr]chunk.Addr{}}
+	return &origin{Graph: chunktest.NewGraph(seed), refs: refMap{}, heads: []reflog.Head{{}}, replaces: map[chunk.Addr]chunk.Addr{}}
 }
 
-func (o *origin) head() ledger.Head { return o.heads[len(o.heads)-1] }
+func (o *origin) head() reflog.Head { return o.heads[len(o.heads)-1] }
 
-func branch(name string) ledger.Ref { return ledger.Ref{Database: "db", Name: name} }
+func branch(name string) reflog.Ref { return reflog.Ref{Database: "db", Name: name} }
 
 // set makes the entry that points a ref at target, or deletes it.
-func (o *origin) set(t testing.TB, ref ledger.Ref, target chunk.Addr) Record {
-	proposal := &ledger.Proposal{Database: ref.Database, Scope: ledger.AnyDatabase, Updates: []ledger.Update{
+func (o *origin) set(t testing.TB, ref reflog.Ref, target chunk.Addr) Record {
+	proposal := &reflog.Proposal{Database: ref.Database, Scope: reflog.AnyDatabase, Updates: []reflog.Update{
 		{Name: ref.Name, Expect: o.refs[ref], Target: target, Force: true},
 	}}
-	entry, err := ledger.Next(o.head(), o.refs, proposal, time.Unix(1e9, 0))
+	entry, err := reflog.Next(o.head(), o.refs, proposal, time.Unix(1e9, 0))
 	require.NoError(t, err)
 	head, err := o.head().Extend(entry, o.refs)
 	require.NoError(t, err)
@@ -112,7 +112,7 @@ func (o *origin) set(t testing.TB, ref ledger.Ref, target chunk.Addr) Record {
 	return record
 }
 
-func (o *origin) refsAt(position ledger.Position) refMap {
+func (o *origin) refsAt(position reflog.Position) refMap {
 	refs := refMap{}
 	for _, r := range o.records[:position] {
 		refs.apply(r.Entry.Changes)
@@ -213,11 +213,11 @@ func requireShows(t testing.TB, view *View, o *origin) {
 		require.Equal(t, state, found)
 	}
 	// A kept ref has all its data if the store has been whole since it was last set.
-	var keeps ledger.Selection
+	var keeps reflog.Selection
 	if note := view.Note(noteKeep); note != nil {
 		require.NoError(t, json.Unmarshal(note, &keeps))
 	}
-	maps.DeleteFunc(want, func(ref ledger.Ref, _ ledger.State) bool { return !keeps.Has(ref) })
+	maps.DeleteFunc(want, func(ref reflog.Ref, _ reflog.State) bool { return !keeps.Has(ref) })
 	for _, r := range o.records[min(view.state.wholeAt(), position):position] {
 		delete(want, r.Entry.Changes[0].Ref)
 	}

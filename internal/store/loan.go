@@ -3,7 +3,7 @@ package store
 import (
 	"context"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // Loan reads chunks for one goroutine that needs them only for a moment, into memory that it takes back. It pins no files.

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
 
 // Record is an entry as the log keeps it.
 type Record struct {
-	Entry *ledger.Entry
+	Entry *reflog.Entry
 	// Cargo is the encoded chunks that travel with the entry. The store gives it no meaning.
 	Cargo []byte
 }
@@ -40,11 +40,11 @@ func latestRecords(records []Record) []Record {
 }
 
 // Oldest is the position after which the log is unbroken up to the head.
-func (s *Store) Oldest() ledger.Position { return s.state.Load().saved.oldest() }
+func (s *Store) Oldest() reflog.Position { return s.state.Load().saved.oldest() }
 
 // Records returns the records that follow after: none at the head, else at least one and about maxBytes at most.
 // Recent ones come from memory. Below Oldest it fails with a *ledger.PrunedError.
-func (s *Store) Records(after ledger.Position, maxBytes int) ([]Record, error) {
+func (s *Store) Records(after reflog.Position, maxBytes int) ([]Record, error) {
 	view := s.View()
 	defer view.Release()
 	var records []Record
@@ -63,27 +63,27 @@ func (s *Store) Records(after ledger.Position, maxBytes int) ([]Record, error) {
 }
 
 // HashAt returns the hash of the entry at a position from Oldest to the head, inclusive.
-func (s *Store) HashAt(position ledger.Position) (ledger.Hash, bool) {
+func (s *Store) HashAt(position reflog.Position) (reflog.Hash, bool) {
 	if head := s.Head(); position == head.Position {
 		return head.Hash, true
 	} else if position > head.Position {
-		return ledger.Hash{}, false
+		return reflog.Hash{}, false
 	}
 	next, err := s.Records(position, 0)
 	if err != nil {
-		return ledger.Hash{}, false
+		return reflog.Hash{}, false
 	}
 	return next[0].Entry.Prev, true
 }
 
 // OldestEvent implements repo.View.
-func (v *View) OldestEvent() ledger.Position { return v.state.saved.oldestEvent() }
+func (v *View) OldestEvent() reflog.Position { return v.state.saved.oldestEvent() }
 
 // Events implements repo.View. A position that a resync skipped counts as pruned, until Prepend fills it in.
-func (v *View) Events(after ledger.Position) iter.Seq2[ledger.Event, error] {
-	return func(yield func(ledger.Event, error) bool) {
+func (v *View) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
+	return func(yield func(reflog.Event, error) bool) {
 		for item, err := range whileOpen(v, v.state.history(after)) {
-			var event ledger.Event
+			var event reflog.Event
 			if err == nil {
 				event = item.Event()
 			}
@@ -95,13 +95,13 @@ func (v *View) Events(after ledger.Position) iter.Seq2[ledger.Event, error] {
 }
 
 // entries yields the unbroken log after a position.
-func (st *state) entries(after ledger.Position) iter.Seq2[segment.Item, error] {
+func (st *state) entries(after reflog.Position) iter.Seq2[segment.Item, error] {
 	return func(yield func(segment.Item, error) bool) {
 		if oldest := st.saved.oldest(); after < oldest {
-			yield(segment.Item{}, &ledger.PrunedError{After: after, Oldest: oldest})
+			yield(segment.Item{}, &reflog.PrunedError{After: after, Oldest: oldest})
 			return
 		}
-		inMemory := st.head.Position - ledger.Position(len(st.recent))
+		inMemory := st.head.Position - reflog.Position(len(st.recent))
 		if after < inMemory && !yieldSegments(st.saved.Log, after, inMemory, yield) {
 			return
 		}
@@ -114,7 +114,7 @@ func (st *state) entries(after ledger.Position) iter.Seq2[segment.Item, error] {
 }
 
 // history is entries, reaching further back across resyncs.
-func (st *state) history(after ledger.Position) iter.Seq2[segment.Item, error] {
+func (st *state) history(after reflog.Position) iter.Seq2[segment.Item, error] {
 	resynced := st.saved.Resynced
 	if after >= st.saved.oldest() || len(resynced) == 0 {
 		return st.entries(after)
@@ -123,9 +123,9 @@ func (st *state) history(after ledger.Position) iter.Seq2[segment.Item, error] {
 		first, end := resynced[segmentAt(resynced, after)], resynced[len(resynced)-1].Last
 		switch {
 		case after < first.After:
-			yield(segment.Item{}, &ledger.PrunedError{After: after, Oldest: st.saved.oldestEvent()})
+			yield(segment.Item{}, &reflog.PrunedError{After: after, Oldest: st.saved.oldestEvent()})
 		case first.Resync && after > first.After:
-			yield(segment.Item{}, &ledger.PrunedError{After: after, Oldest: min(first.Last, st.saved.oldest())})
+			yield(segment.Item{}, &reflog.PrunedError{After: after, Oldest: min(first.Last, st.saved.oldest())})
 		case yieldSegments(resynced, after, end, yield):
 			st.entries(end)(yield)
 		}
@@ -133,12 +133,12 @@ func (st *state) history(after ledger.Position) iter.Seq2[segment.Item, error] {
 }
 
 // segmentAt finds the first segment that goes beyond a position.
-func segmentAt(segments []segment.Segment, after ledger.Position) int {
+func segmentAt(segments []segment.Segment, after reflog.Position) int {
 	return sort.Search(len(segments), func(i int) bool { return segments[i].Last > after })
 }
 
 // yieldSegments yields the items from after up to last, and reports whether it got there.
-func yieldSegments(segments []segment.Segment, after, last ledger.Position, yield func(segment.Item, error) bool) bool {
+func yieldSegments(segments []segment.Segment, after, last reflog.Position, yield func(segment.Item, error) bool) bool {
 	for _, seg := range segments[segmentAt(segments, after):] {
 		seg.Last = min(seg.Last, last)
 		for item, err := range seg.Items(max(after, seg.After)) {
@@ -206,10 +206,10 @@ func (s *Store) checkLeadsToOldest(records []Record) error {
 	}
 	for _, r := range slices.Backward(records) {
 		if r.Entry.Position != position {
-			return fmt.Errorf("%w: entry %d cannot be prepended where %d belongs", ledger.ErrNotNext, r.Entry.Position, position)
+			return fmt.Errorf("%w: entry %d cannot be prepended where %d belongs", reflog.ErrNotNext, r.Entry.Position, position)
 		}
 		if r.Entry.Hash != hash {
-			return fmt.Errorf("%w: entry %d is %s, and this log follows %s", ledger.ErrFork, position, r.Entry.Hash, hash)
+			return fmt.Errorf("%w: entry %d is %s, and this log follows %s", reflog.ErrFork, position, r.Entry.Hash, hash)
 		}
 		position, hash = position-1, r.Entry.Prev
 	}

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // Each follower of a relay reads the log for itself, and holds an entry until its link has taken it.
@@ -19,15 +19,15 @@ func TestReadersOfAHugeEntryShareOneCopy(t *testing.T) {
 	opts := testOptions(vfs.NewMem())
 	opts.KeepHistory = true
 	f, target := newFixture(t, opts, defaultLimits()), chunktest.New([]byte("target"))
-	p := &ledger.Proposal{Database: "db", Scope: ledger.AnyDatabase}
+	p := &reflog.Proposal{Database: "db", Scope: reflog.AnyDatabase}
 	for i := range 5000 {
-		p.Updates = append(p.Updates, ledger.Update{Name: fmt.Sprint(strings.Repeat("b", 500), i), Target: target.Addr})
+		p.Updates = append(p.Updates, reflog.Update{Name: fmt.Sprint(strings.Repeat("b", 500), i), Target: target.Addr})
 	}
-	huge, err := ledger.Next(ledger.Head{}, refMap{}, p, time.Now())
+	huge, err := reflog.Next(reflog.Head{}, refMap{}, p, time.Now())
 	require.NoError(t, err)
 	require.NoError(t, f.Apply(t.Context(), Batch{Record: Record{huge, []byte("cargo")}, Chunks: []chunk.Chunk{target}}))
 	view := f.View()
-	small, err := ledger.Next(view.Head(), view, &ledger.Proposal{Database: "db", Updates: []ledger.Update{{Name: "b", Target: target.Addr}}}, time.Now())
+	small, err := reflog.Next(view.Head(), view, &reflog.Proposal{Database: "db", Updates: []reflog.Update{{Name: "b", Target: target.Addr}}}, time.Now())
 	view.Release()
 	require.NoError(t, err)
 	require.NoError(t, f.Apply(t.Context(), Batch{Record: Record{Entry: small}}))

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/pace"
+	"github.com/relaychain/relaychain/internal/base/pace"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/refs"
 )
@@ -175,7 +175,7 @@ func (p *pass) markRefs(ctx context.Context) error {
 		changed = slices.DeleteFunc(slices.Clone(changed), func(run *refs.Run) bool { return run.Until <= p.runs[0].After })
 	}
 	var roots []heldRoot
-	for ref, err := range paced(p, refs.NewSet(changed...).From(ledger.Ref{})) {
+	for ref, err := range paced(p, refs.NewSet(changed...).From(reflog.Ref{})) {
 		if err != nil {
 			return err
 		}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/pace"
+	"github.com/relaychain/relaychain/internal/base/pace"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/refs"
 	"github.com/relaychain/relaychain/internal/store/sorted"
@@ -112,9 +112,9 @@ func (s *Store) countHealed(runs ...*index.Run) {
 
 // mergeRefs drops the deletions if runs start with the oldest, as there is nothing left for them to hide.
 func (s *Store) mergeRefs(ctx context.Context, runs []*refs.Run, oldest bool, pacer *pace.Pacer) error {
-	records := refs.NewSet(runs...).Records(ledger.Ref{})
+	records := refs.NewSet(runs...).Records(reflog.Ref{})
 	if oldest {
-		records = sorted.Filter(records, ledger.LiveRef.Exists)
+		records = sorted.Filter(records, reflog.LiveRef.Exists)
 	}
 	merged, err := refs.Write(ctx, s.dir, runs[len(runs)-1].Until, pace.Each(pacer, records))
 	if err != nil {

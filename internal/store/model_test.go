@@ -16,9 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 var modelSeeds = flag.Uint64("seeds", 60, "how many seeds TestAgainstModel runs")
@@ -54,7 +54,7 @@ type model struct {
 	// In faultIn operations the disk fails for failFor of them, or, if that is 0, the node crashes.
 	faultIn, failFor int
 	crashed          *vfs.MemFS
-	promised         ledger.Position
+	promised         reflog.Position
 }
 
 func newModel(t *testing.T, seed uint64) *model {
@@ -171,7 +171,7 @@ func (m *model) someRoot() chunk.Addr {
 }
 
 func (m *model) extendOrigin() {
-	ref := ledger.Ref{Database: "db" + strconv.Itoa(m.random.IntN(2)), Name: "b" + strconv.Itoa(m.random.IntN(8))}
+	ref := reflog.Ref{Database: "db" + strconv.Itoa(m.random.IntN(2)), Name: "b" + strconv.Itoa(m.random.IntN(8))}
 	target := m.someRoot()
 	if was := m.origin.refs[ref]; was.Exists() && (was.Target == target || m.random.IntN(3) == 0) {
 		target = chunk.Addr{}
@@ -179,7 +179,7 @@ func (m *model) extendOrigin() {
 	m.origin.set(m.t, ref, target)
 }
 
-func positionNote(position ledger.Position) map[string][]byte {
+func positionNote(position reflog.Position) map[string][]byte {
 	return map[string][]byte{"position": fmt.Append(nil, position)}
 }
 
@@ -262,7 +262,7 @@ func (m *model) toggleView() {
 func (m *model) collectAtRandom() {
 	ctx := m.t.Context()
 	head := int(m.Head().Position)
-	opts := CollectOptions{Floor: ledger.Position(max(0, head-m.random.IntN(12))), Full: m.random.IntN(4) == 0, DryRun: m.random.IntN(10) == 0}
+	opts := CollectOptions{Floor: reflog.Position(max(0, head-m.random.IntN(12))), Full: m.random.IntN(4) == 0, DryRun: m.random.IntN(10) == 0}
 	if m.random.IntN(2) == 0 {
 		_, err := m.Collect(ctx, opts)
 		m.tolerate(err)
@@ -327,10 +327,10 @@ func (m *model) resyncWithAGap() {
 }
 
 func (m *model) keepAtRandom() {
-	selections := []ledger.Selection{
+	selections := []reflog.Selection{
 		{}, {}, {Partial: true},
-		{Partial: true, Patterns: []ledger.Pattern{{Database: "db0", Name: "*"}}},
-		{Partial: true, Patterns: []ledger.Pattern{{Database: "*", Name: "b1"}, {Database: "db1", Name: "*"}}},
+		{Partial: true, Patterns: []reflog.Pattern{{Database: "db0", Name: "*"}}},
+		{Partial: true, Patterns: []reflog.Pattern{{Database: "*", Name: "b1"}, {Database: "db1", Name: "*"}}},
 	}
 	m.tolerate(m.Keep(m.t.Context(), selections[m.random.IntN(len(selections))]))
 }
@@ -345,7 +345,7 @@ type filling struct {
 func (m *model) fillStep() {
 	switch f := m.filling; {
 	case f == nil && m.HasGap():
-		gap, err := m.Gap(ledger.Position(max(0, int(m.Head().Position)-m.random.IntN(20))))
+		gap, err := m.Gap(reflog.Position(max(0, int(m.Head().Position)-m.random.IntN(20))))
 		require.NoError(m.t, err)
 		m.filling = &filling{gap: gap}
 	case f != nil && f.lease == nil:
@@ -399,7 +399,7 @@ func (m *model) check() {
 // finish checks that a full pass leaves exactly what the refs reach, and no stray file.
 func (m *model) finish() {
 	m.check()
-	require.NoError(m.t, m.Keep(m.t.Context(), ledger.Selection{}))
+	require.NoError(m.t, m.Keep(m.t.Context(), reflog.Selection{}))
 	for steps := 0; m.filling != nil || m.HasGap(); steps++ {
 		require.Less(m.t, steps, 6, "two fills must close any gap")
 		m.fillStep()

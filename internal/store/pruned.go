@@ -3,12 +3,12 @@ package store
 import (
 	"time"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // prunedEvent tells since when the log is whole. Its first event cannot: that may have come after days without a change.
 type prunedEvent struct {
-	Position ledger.Position
+	Position reflog.Position
 	Time     time.Time
 }
 
@@ -21,7 +21,7 @@ func (v *View) PrunedUntil() time.Time {
 }
 
 // eventAt is zero if the event cannot be read, which only leaves its time unknown.
-func (v *View) eventAt(position ledger.Position) prunedEvent {
+func (v *View) eventAt(position reflog.Position) prunedEvent {
 	if position == v.OldestEvent() {
 		return v.state.saved.LastPruned
 	}

@@ -7,8 +7,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/pace"
+	"github.com/relaychain/relaychain/internal/base/pace"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/pack"

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/refs"
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
@@ -22,7 +22,7 @@ type Obtain func(ctx context.Context, targets []chunk.Addr) (*Lease, error)
 // if that is nil, it leaves a gap instead.
 // Unless the store was empty, Events shows the jump as a resync. Notes that it does not name stay as they are.
 func (s *Store) Replace(
-	ctx context.Context, head ledger.Head, live iter.Seq2[ledger.LiveRef, error], notes map[string][]byte, obtain Obtain,
+	ctx context.Context, head reflog.Head, live iter.Seq2[reflog.LiveRef, error], notes map[string][]byte, obtain Obtain,
 ) error {
 	run, err := refs.Write(ctx, s.dir, head.Position, matchingDigest(live, head.Digest))
 	if err != nil {
@@ -54,11 +54,11 @@ func (s *Store) Replace(
 	defer view.Release()
 	before := view.Head()
 	if head.Position < before.Position {
-		return fmt.Errorf("%w: a snapshot at %d is behind position %d", ledger.ErrNotNext, head.Position, before.Position)
+		return fmt.Errorf("%w: a snapshot at %d is behind position %d", reflog.ErrNotNext, head.Position, before.Position)
 	}
 	if head.Position == before.Position {
 		if head.Hash != before.Hash {
-			return fmt.Errorf("%w: a snapshot at %d has %s, and this node has %s", ledger.ErrFork, head.Position, head.Hash, before.Hash)
+			return fmt.Errorf("%w: a snapshot at %d has %s, and this node has %s", reflog.ErrFork, head.Position, head.Hash, before.Hash)
 		}
 		return s.commit(ctx, func(next *catalog) { next.Notes = withNotes(next.Notes, cloneNotes(notes)) })
 	}
@@ -96,7 +96,7 @@ func (c *catalog) resync(jump segment.Segment) {
 	c.Log = nil
 }
 
-func (s *Store) writeResync(view *View, head ledger.Head, later refs.Set) (segment.Segment, error) {
+func (s *Store) writeResync(view *View, head reflog.Head, later refs.Set) (segment.Segment, error) {
 	if view.released.Load() {
 		return segment.Segment{}, ErrClosed
 	}
@@ -104,7 +104,7 @@ func (s *Store) writeResync(view *View, head ledger.Head, later refs.Set) (segme
 	if err != nil {
 		return segment.Segment{}, s.noteDamage(err)
 	}
-	event := ledger.Event{After: view.Head().Position, Position: head.Position, Resync: true, Time: time.Now(), Changes: changes}
+	event := reflog.Event{After: view.Head().Position, Position: head.Position, Resync: true, Time: time.Now(), Changes: changes}
 	jump, err := s.writeSegment(func(w *segment.Writer) { w.AppendResync(event) })
 	jump.After, jump.Last, jump.Resync = event.After, event.Position, true
 	return jump, err
@@ -112,7 +112,7 @@ func (s *Store) writeResync(view *View, head ledger.Head, later refs.Set) (segme
 
 func obtainTargets(ctx context.Context, set refs.Set, obtain Obtain) (*Lease, error) {
 	var targets []chunk.Addr
-	for ref, err := range set.From(ledger.Ref{}) {
+	for ref, err := range set.From(reflog.Ref{}) {
 		if err != nil {
 			return nil, err
 		}
@@ -122,10 +122,10 @@ func obtainTargets(ctx context.Context, set refs.Set, obtain Obtain) (*Lease, er
 }
 
 // matchingDigest passes on refs, and fails if they are out of order or do not add up to want.
-func matchingDigest(live iter.Seq2[ledger.LiveRef, error], want ledger.Digest) iter.Seq2[ledger.LiveRef, error] {
-	return func(yield func(ledger.LiveRef, error) bool) {
-		var digest ledger.Digest
-		var previous ledger.LiveRef
+func matchingDigest(live iter.Seq2[reflog.LiveRef, error], want reflog.Digest) iter.Seq2[reflog.LiveRef, error] {
+	return func(yield func(reflog.LiveRef, error) bool) {
+		var digest reflog.Digest
+		var previous reflog.LiveRef
 		for ref, err := range live {
 			if err == nil && (!ref.Exists() || refs.Compare(&previous, &ref) >= 0 || strings.ContainsRune(ref.Database, 0)) {
 				err = fmt.Errorf("ref %q is impossible, or out of order after %q", ref.Ref, previous.Ref)
@@ -136,7 +136,7 @@ func matchingDigest(live iter.Seq2[ledger.LiveRef, error], want ledger.Digest) i
 			digest, previous = digest.Add(ref.Ref, ref.State), ref
 		}
 		if digest != want {
-			yield(ledger.LiveRef{}, fmt.Errorf("%w: they do not add up to the head's digest", ledger.ErrMismatch))
+			yield(reflog.LiveRef{}, fmt.Errorf("%w: they do not add up to the head's digest", reflog.ErrMismatch))
 		}
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
@@ -15,7 +15,7 @@ import (
 // It shares no file with the rest of the catalog: only one crawl at a time has its packs, and admitting them drops it.
 type partialCopy struct {
 	// From is the position of the store when it was saved. Once the store is whole at another, the copy is no longer needed.
-	From  ledger.Position
+	From  reflog.Position
 	Packs []packFile
 	Index []*index.Run
 }

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 

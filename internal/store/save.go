@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/refs"
@@ -327,9 +327,9 @@ func (s *Store) adopt(next, cut *state, started time.Time) {
 }
 
 // countOrphans counts the changes that may leave chunks unreachable.
-func countOrphans(changes []ledger.Change) (count uint64) {
+func countOrphans(changes []reflog.Change) (count uint64) {
 	for _, c := range changes {
-		if c.Kind == ledger.Delete || c.Kind == ledger.Force {
+		if c.Kind == reflog.Delete || c.Kind == reflog.Force {
 			count++
 		}
 	}

@@ -20,9 +20,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
@@ -125,7 +125,7 @@ func TestScaleTwoMillionTombstones(t *testing.T) {
 			f.push(fmt.Sprint("refs/heads/", n), chunktest.Commit{Root: commit.Addr, Chunks: []chunk.Chunk{commit}})
 			f.origin.heads, f.origin.records = append(f.origin.heads[:0], f.origin.head()), nil
 		}
-		collectAsANodeDoes := func(behind ledger.Position) {
+		collectAsANodeDoes := func(behind reflog.Position) {
 			floor := f.Head().Position
 			floor -= min(floor, behind)
 			f.mustCollect(CollectOptions{Floor: floor, Full: f.FullPassDue()})

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
 // Seed makes dir a data directory with the present state, notes included, hard-linking sealed files where the
 // filesystem allows. dir must hold no store yet.
-func (s *Store) Seed(ctx context.Context, dir string) (head ledger.Head, err error) {
+func (s *Store) Seed(ctx context.Context, dir string) (head reflog.Head, err error) {
 	target, err := files.Lock(s.opts.FS, dir)
 	if err != nil {
 		return head, err

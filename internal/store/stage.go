@@ -8,8 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/spare"
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
@@ -151,7 +151,7 @@ func (st *Stage) moveToDisk(ctx context.Context) error {
 	addrs, packed := slices.Collect(maps.Keys(st.small)), make([]chunk.Packed, len(st.small))
 	// The puts that wait may be those of all spare helpers, so this starts its own.
 	var group sync.WaitGroup
-	for first, ways := 0, spare.Ways(); first < ways; first++ {
+	for first, ways := 0, parallel.Ways(); first < ways; first++ {
 		group.Go(func() {
 			for i := first; i < len(addrs); i += ways {
 				packed[i] = chunk.Pack(st.small[addrs[i]])

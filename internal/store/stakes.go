@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/pace"
+	"github.com/relaychain/relaychain/internal/base/pace"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
@@ -28,7 +28,7 @@ const (
 	unknown
 )
 
-func holderOf(ref ledger.Ref, incarnation ledger.Position) holder {
+func holderOf(ref reflog.Ref, incarnation reflog.Position) holder {
 	return max(unknown+1, holder(files.Checksum(uint32(incarnation), []byte(ref.Database+"\x00"+ref.Name))))
 }
 
@@ -120,7 +120,7 @@ func (s *Store) longestDeadTail(saved *catalog, mostBytes int64) deadTail {
 
 // reckonLosses reads the changes that it has not seen yet, and presumes dead what they let go of. If the log holds its
 // targets, it stops at the floor.
-func (s *Store) reckonLosses(ctx context.Context, floor ledger.Position, pacer *pace.Pacer) error {
+func (s *Store) reckonLosses(ctx context.Context, floor reflog.Position, pacer *pace.Pacer) error {
 	view := s.View()
 	defer view.Release()
 	saved, until := view.state.saved, view.Head().Position
@@ -130,7 +130,7 @@ func (s *Store) reckonLosses(ctx context.Context, floor ledger.Position, pacer *
 	held, losses := saved.stakesIn(saved.Index[:saved.Old]...), stakes{}
 	reckoned := max(s.reckoned, saved.Reckoned, saved.oldestEvent())
 	for event, err := range pace.Each(pacer, view.Events(reckoned)) {
-		if _, skipped := errors.AsType[*ledger.PrunedError](err); skipped {
+		if _, skipped := errors.AsType[*reflog.PrunedError](err); skipped {
 			reckoned = saved.oldest()
 			break
 		} else if err != nil {
@@ -142,7 +142,7 @@ func (s *Store) reckonLosses(ctx context.Context, floor ledger.Position, pacer *
 		reckoned = event.Position
 		for _, change := range event.Changes {
 			h := holderOf(change.Ref, change.Incarnation)
-			if losses[h] < held[h] && (change.Kind == ledger.Delete || change.Kind == ledger.Force) {
+			if losses[h] < held[h] && (change.Kind == reflog.Delete || change.Kind == reflog.Force) {
 				losses[h] += view.bytesDropped(ctx, change, held[h], pacer)
 			}
 		}
@@ -166,7 +166,7 @@ const maxCompared = 1 << 16
 // bytesDropped estimates the bytes in old runs that a change lets go of, which are at most the ref's stake. Most forced
 // moves drop a commit or two of a long line. So it walks down from both targets, a level at a time, and leaves out what
 // the other side has met. If they differ too much for that, it presumes the worst.
-func (v *View) bytesDropped(ctx context.Context, change ledger.Change, stake int64, pacer *pace.Pacer) (dropped int64) {
+func (v *View) bytesDropped(ctx context.Context, change reflog.Change, stake int64, pacer *pace.Pacer) (dropped int64) {
 	if change.New.IsZero() {
 		return stake
 	}
@@ -231,7 +231,7 @@ func (w *levelWalk) descend(ctx context.Context, v *View, pacer *pace.Pacer) boo
 type heldRoot struct {
 	target      chunk.Addr
 	holder      holder
-	incarnation ledger.Position
+	incarnation reflog.Position
 }
 
 // sortOldestFirst makes what branches share the stake of the one that is likely to outlive the others.

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/refs"
 	"github.com/relaychain/relaychain/internal/store/segment"
@@ -14,7 +14,7 @@ import (
 // state is all that the store shows at one moment. Once published it never changes: the next one is a copy, made under
 // Store.mu, that only appends to what they share.
 type state struct {
-	head     ledger.Head
+	head     reflog.Head
 	refs     refs.Set
 	refCount uint64
 	notes    map[string][]byte
@@ -44,7 +44,7 @@ type step struct {
 	fresh    []freshChunk
 	admitted bool
 	// head is the head after the entry, if there is one.
-	head ledger.Head
+	head reflog.Head
 }
 
 type freshChunk struct {
@@ -92,9 +92,9 @@ func (st *state) add(p *step) {
 	st.head, st.recent = p.head, append(st.recent, Record{p.Entry, p.Cargo})
 	for _, change := range p.Entry.Changes {
 		st.refs.Apply(change)
-		if change.Kind == ledger.Create {
+		if change.Kind == reflog.Create {
 			st.refCount++
-		} else if change.Kind == ledger.Delete {
+		} else if change.Kind == reflog.Delete {
 			st.refCount--
 		}
 	}

@@ -19,8 +19,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
@@ -102,7 +102,7 @@ type Store struct {
 
 	state   atomic.Pointer[state]
 	changed atomic.Pointer[chan struct{}]
-	keeps   atomic.Pointer[ledger.Selection]
+	keeps   atomic.Pointer[reflog.Selection]
 	// gapsOpened counts the times that all kept targets became suspect. It changes under logStart.
 	gapsOpened atomic.Uint64
 	gapOpened  chan struct{}
@@ -126,7 +126,7 @@ type Store struct {
 	mu         sync.Mutex          // held to publish a state, and guards guard and timer; never held over a write
 
 	// lastLacking is the latest entry that was applied without its targets. mu guards it.
-	lastLacking ledger.Position
+	lastLacking reflog.Position
 
 	tail     tail
 	guard    guard
@@ -138,16 +138,16 @@ type Store struct {
 	// noCopyPasses counts the latest passes that each ended in ErrNoCopy. collecting guards it.
 	noCopyPasses int
 	// reckoned is the position up to which losses are in the stakes. collecting guards it, and falseAlarm.
-	reckoned   ledger.Position
+	reckoned   reflog.Position
 	falseAlarm falseAlarm
 	lastFull   atomic.Pointer[time.Time]
 }
 
 // Head is the prefix that the store shows.
-func (s *Store) Head() ledger.Head { return s.state.Load().head }
+func (s *Store) Head() reflog.Head { return s.state.Load().head }
 
 // Durable is the prefix that would survive a power loss.
-func (s *Store) Durable() ledger.Head { return s.state.Load().saved.Head }
+func (s *Store) Durable() reflog.Head { return s.state.Load().saved.Head }
 
 // Note returns the latest value of a note, or nil.
 func (s *Store) Note(name string) []byte { return s.state.Load().notes[name] }
@@ -164,7 +164,7 @@ func (s *Store) Changed() <-chan struct{} {
 }
 
 // Await returns once the head has reached a position, or with ctx's error.
-func (s *Store) Await(ctx context.Context, position ledger.Position) error {
+func (s *Store) Await(ctx context.Context, position reflog.Position) error {
 	for s.Head().Position < position {
 		changed := s.Changed()
 		if s.Head().Position >= position {

@@ -15,9 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 const patience = time.Minute
@@ -84,7 +84,7 @@ func TestRefusedApplyChangesNothing(t *testing.T) {
 	require.False(t, isClosed(changed))
 	require.NoError(t, f.Apply(ctx, Batch{Record: record, Chunks: commit.Chunks}))
 	require.True(t, isClosed(changed))
-	require.ErrorIs(t, f.Apply(ctx, Batch{Record: record}), ledger.ErrNotNext)
+	require.ErrorIs(t, f.Apply(ctx, Batch{Record: record}), reflog.ErrNotNext)
 }
 
 func isClosed(c <-chan struct{}) bool {
@@ -111,7 +111,7 @@ func TestRefsAndDatabases(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
 	root := f.push("keep", f.origin.Tree(smallTree))
 	set := func(database, name string, target chunk.Addr) {
-		require.NoError(t, f.Apply(t.Context(), Batch{Record: f.origin.set(t, ledger.Ref{Database: database, Name: name}, target)}))
+		require.NoError(t, f.Apply(t.Context(), Batch{Record: f.origin.set(t, reflog.Ref{Database: database, Name: name}, target)}))
 	}
 	for _, database := range []string{"a", "a!", "ab", "gone"} {
 		for i := range 120 {
@@ -151,7 +151,7 @@ func TestRecordsFromAnyPosition(t *testing.T) {
 	f.mustCollect(CollectOptions{Floor: 7})
 	f.reopen()
 	for after := 2000; after >= 7; after -= 13 {
-		records, err := f.Records(ledger.Position(after), 1)
+		records, err := f.Records(reflog.Position(after), 1)
 		require.NoError(t, err)
 		require.Equal(t, f.origin.records[after:after+1], records)
 	}
@@ -159,7 +159,7 @@ func TestRecordsFromAnyPosition(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, records)
 	_, err = f.Records(6, 1)
-	require.Equal(t, &ledger.PrunedError{After: 6, Oldest: 7}, err)
+	require.Equal(t, &reflog.PrunedError{After: 6, Oldest: 7}, err)
 }
 
 // present is an Obtain that fetches nothing.
@@ -182,22 +182,22 @@ func TestReplaceAndPrependRefuse(t *testing.T) {
 
 	requireMissing(t, f.Replace(ctx, o.head(), o.refs.all(), nil, f.present), last.Root)
 	require.NoError(t, f.Apply(ctx, Batch{Chunks: last.Chunks}))
-	require.ErrorIs(t, f.Replace(ctx, o.head(), o.refsAt(1).all(), nil, f.present), ledger.ErrMismatch)
+	require.ErrorIs(t, f.Replace(ctx, o.head(), o.refsAt(1).all(), nil, f.present), reflog.ErrMismatch)
 	require.NoError(t, f.Replace(ctx, o.head(), o.refs.all(), nil, f.present))
-	require.ErrorIs(t, f.Replace(ctx, o.heads[1], o.refsAt(1).all(), nil, f.present), ledger.ErrNotNext)
+	require.ErrorIs(t, f.Replace(ctx, o.heads[1], o.refsAt(1).all(), nil, f.present), reflog.ErrNotNext)
 
 	view := f.View()
 	defer view.Release()
 	events := gather(t, view.Events(1))
 	require.Len(t, events, 1)
 	require.True(t, events[0].Resync)
-	require.Equal(t, []ledger.Kind{ledger.Delete, ledger.Create}, []ledger.Kind{events[0].Changes[0].Kind, events[0].Changes[1].Kind})
+	require.Equal(t, []reflog.Kind{reflog.Delete, reflog.Create}, []reflog.Kind{events[0].Changes[0].Kind, events[0].Changes[1].Kind})
 	for _, err := range view.Events(2) {
-		require.Equal(t, &ledger.PrunedError{After: 2, Oldest: 4}, err)
+		require.Equal(t, &reflog.PrunedError{After: 2, Oldest: 4}, err)
 	}
 
 	requireMissing(t, f.Prepend(ctx, o.records[2:], f.present), skipped.Root)
-	require.ErrorIs(t, f.Prepend(ctx, o.records[:1], f.present), ledger.ErrNotNext)
+	require.ErrorIs(t, f.Prepend(ctx, o.records[:1], f.present), reflog.ErrNotNext)
 	require.NoError(t, f.Prepend(ctx, o.records[3:], f.present))
 	require.EqualValues(t, 3, f.Oldest())
 	f.requireSound()

@@ -7,14 +7,14 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
 // Verified is the result of Verify.
 type Verified struct {
-	Position ledger.Position `json:"position"`
+	Position reflog.Position `json:"position"`
 	// Partial means that the node reads some data through from upstream, so the directory is no backup.
 	Partial  bool   `json:"partial"`
 	Refs     uint64 `json:"refs"`
@@ -87,7 +87,7 @@ func (v *verifier) absent(addrs ...chunk.Addr) error {
 
 func (v *verifier) checkRefs(ctx context.Context) {
 	for ref, err := range matchingDigest(v.view.All(), v.view.Head().Digest) {
-		if errors.Is(err, ledger.ErrMismatch) {
+		if errors.Is(err, reflog.ErrMismatch) {
 			err = v.view.store.noteDamage(fmt.Errorf("%w: %w", ErrCorrupt, err))
 		}
 		if v.report(err); err != nil || ctx.Err() != nil {

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // View implements repo.View; its Unproven is false. It keeps the files that it reads, whatever is collected meanwhile.
@@ -39,7 +39,7 @@ func (v *View) Release() {
 }
 
 // Head is the prefix that the view shows.
-func (v *View) Head() ledger.Head { return v.state.head }
+func (v *View) Head() reflog.Head { return v.state.head }
 
 // Unproven is false: freshness is not the store's concern.
 func (v *View) Unproven() bool { return false }
@@ -48,22 +48,22 @@ func (v *View) Unproven() bool { return false }
 func (v *View) Note(name string) []byte { return v.state.notes[name] }
 
 // Ref implements ledger.Refs.
-func (v *View) Ref(ref ledger.Ref) (ledger.State, error) {
+func (v *View) Ref(ref reflog.Ref) (reflog.State, error) {
 	if v.released.Load() {
-		return ledger.State{}, ErrClosed
+		return reflog.State{}, ErrClosed
 	}
 	state, err := v.state.refs.Ref(ref)
 	return state, v.store.noteDamage(err)
 }
 
 // Refs implements ledger.Refs.
-func (v *View) Refs(database, prefix string) iter.Seq2[ledger.LiveRef, error] {
+func (v *View) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
 	return whileOpen(v, v.state.refs.Refs(database, prefix))
 }
 
 // All yields every live ref, by database and then name.
-func (v *View) All() iter.Seq2[ledger.LiveRef, error] {
-	return whileOpen(v, v.state.refs.From(ledger.Ref{}))
+func (v *View) All() iter.Seq2[reflog.LiveRef, error] {
+	return whileOpen(v, v.state.refs.From(reflog.Ref{}))
 }
 
 // Databases implements repo.View.

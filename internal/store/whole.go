@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // checkWhole returns those of chunks that are new, if all their children and all roots would be present with them.

@@ -15,13 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
-	"github.com/relaychain/relaychain/internal/faultnet"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 const writers = 8
@@ -35,7 +35,7 @@ type edit struct {
 // arrival is a change in the feed of the last replica.
 type arrival struct {
 	httpapi.Change
-	position ledger.Position
+	position reflog.Position
 	at       time.Time
 }
 
@@ -149,12 +149,12 @@ func (f *followed) live(conn *sql.Conn, w int, pause time.Duration) error {
 
 // check demands that the feed has every edit once, in Dolt's order, and returns the lags in order of size.
 func (f *followed) check() (lags []time.Duration) {
-	byPosition := make(map[ledger.Position]edit)
+	byPosition := make(map[reflog.Position]edit)
 	for w, edits := range f.edits {
 		ref := fmt.Sprintf("refs/heads/w%d", w)
 		require.Eventually(f.t, func() bool { return len(f.arrived(ref)) >= len(edits) }, time.Minute, time.Millisecond)
 		require.Len(f.t, f.arrived(ref), len(edits))
-		var incarnation ledger.Position
+		var incarnation reflog.Position
 		for i, got := range f.arrived(ref) {
 			require.Equal(f.t, edits[i].kind, got.Kind)
 			if got.Kind == "create" {

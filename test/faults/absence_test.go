@@ -7,24 +7,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
 // doom makes two branches that every node has, and returns what deletes one and replaces the other.
-func (r *rig) doom() (strike func() history.Position) {
+func (r *rig) doom() (strike func() checker.Position) {
 	r.branch("p1", "deleted")
 	r.branch("p1", "replaced")
 	made := r.run.Confirmed()
 	for _, n := range r.Nodes() {
-		r.awaitStatus(n, "has them on its disk", func(s status.Node) bool { return history.Position(s.Durable) >= made })
+		r.awaitStatus(n, "has them on its disk", func(s status.Node) bool { return checker.Position(s.Durable) >= made })
 	}
-	return func() history.Position {
-		r.write("p1", history.Write{Op: history.Delete, Branch: "deleted"})
-		r.write("p1", history.Write{Op: history.Delete, Branch: "replaced"})
-		return r.write("p1", history.Write{Op: history.Create, Branch: "replaced", Target: r.run.Root()})
+	return func() checker.Position {
+		r.write("p1", checker.Write{Op: checker.Delete, Branch: "deleted"})
+		r.write("p1", checker.Write{Op: checker.Delete, Branch: "replaced"})
+		return r.write("p1", checker.Write{Op: checker.Create, Branch: "replaced", Target: r.run.Root()})
 	}
 }
 
@@ -35,7 +35,7 @@ func (r *rig) welcome(n *localcluster.Node) {
 	defer r.pester("replaced", n.Name)()
 	began := time.Now()
 	require.NoError(r.t, n.Start())
-	require.Equal(r.t, history.Missing, r.read(n.Name, "deleted", 0).Outcome)
+	require.Equal(r.t, checker.Missing, r.read(n.Name, "deleted", 0).Outcome)
 	r.t.Log(n.Name, "answered after", time.Since(began).Round(time.Millisecond))
 	require.Equal(r.t, r.run.Root(), r.read(n.Name, "replaced", 0).Hash)
 }
@@ -59,7 +59,7 @@ func TestReplicasReturnAfterThreeDaysOfChurn(t *testing.T) {
 	c := r.awaitCluster(r.Node("p1"), "status says who holds the floor", func(c *status.Cluster) bool {
 		return slices.ContainsFunc(away, func(n *localcluster.Node) bool { return n.Name == c.FloorHeldBy })
 	})
-	require.Less(t, history.Position(c.Floor), struck)
+	require.Less(t, checker.Position(c.Floor), struck)
 
 	require.NoError(t, r.Node("moves").Follow("west"))
 	for _, n := range away {
@@ -93,7 +93,7 @@ func outlastHold(t *testing.T, limit config.Overrides) {
 	r.note("cut-off", "broken links")
 	r.link("cut-off", "hub").Cut()
 	r.awaitStatus(r.Node("below"), "is stale", func(s status.Node) bool { return s.State == status.Stale })
-	left := history.Position(r.status(r.Node("below")).Position)
+	left := checker.Position(r.status(r.Node("below")).Position)
 	strike()
 	r.awaitPruned(r.advance(20), r.Node("p1"), r.Node("hub"))
 	require.NoError(t, r.Node("p1").Set(config.Overrides{"min_history": "1h", "max_log_bytes": "0"})) // keeps the resync in the feed
@@ -106,10 +106,10 @@ func outlastHold(t *testing.T, limit config.Overrides) {
 	}
 	entries, err := r.run.Feed(r.ctx, "below", left)
 	require.NoError(t, err)
-	gap := slices.IndexFunc(entries, func(d *history.Delivery) bool { return d.Resync })
+	gap := slices.IndexFunc(entries, func(d *checker.Delivery) bool { return d.Resync })
 	require.NotEqual(t, -1, gap, "the feed shows no resync")
-	require.True(t, slices.ContainsFunc(entries[gap].Changes, func(c history.Change) bool {
-		return c.Branch == "deleted" && c.Kind == history.Deleted
+	require.True(t, slices.ContainsFunc(entries[gap].Changes, func(c checker.Change) bool {
+		return c.Branch == "deleted" && c.Kind == checker.Deleted
 	}), "%v", entries[gap].Changes)
 	r.finish()
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
 // atlas is a second database beside the churn, for branches with many chunks. A branch's rows follow from a seed.
@@ -62,7 +62,7 @@ func (r *rig) atlas(voter *localcluster.Node) *atlas {
 }
 
 // change sends a write once, and returns its position.
-func change(ctx context.Context, db *sql.DB, statement string, args ...any) (at history.Position, err error) {
+func change(ctx context.Context, db *sql.DB, statement string, args ...any) (at checker.Position, err error) {
 	conn, err := db.Conn(ctx)
 	if err != nil {
 		return 0, err
@@ -75,7 +75,7 @@ func change(ctx context.Context, db *sql.DB, statement string, args ...any) (at 
 	return at, err
 }
 
-func (a *atlas) exec(statement string, args ...any) history.Position {
+func (a *atlas) exec(statement string, args ...any) checker.Position {
 	a.t.Helper()
 	at, err := change(a.ctx, a.primary, statement, args...)
 	require.NoError(a.t, err, statement)
@@ -83,14 +83,14 @@ func (a *atlas) exec(statement string, args ...any) history.Position {
 }
 
 // load makes the branch, and imports its rows in one transaction.
-func (a *atlas) load(p places) history.Position {
+func (a *atlas) load(p places) checker.Position {
 	a.t.Helper()
 	at, err := p.load(a.ctx, a.primary)
 	require.NoError(a.t, err)
 	return at
 }
 
-func (p places) load(ctx context.Context, db *sql.DB) (history.Position, error) {
+func (p places) load(ctx context.Context, db *sql.DB) (checker.Position, error) {
 	if _, err := change(ctx, db, "CALL dolt_branch(?)", p.branch); err != nil {
 		return 0, err
 	}
@@ -109,7 +109,7 @@ func (p places) load(ctx context.Context, db *sql.DB) (history.Position, error) 
 	return change(ctx, db, "LOAD DATA LOCAL INFILE 'Reader::"+source+"' INTO TABLE "+p.table())
 }
 
-func (a *atlas) drop(p places) history.Position {
+func (a *atlas) drop(p places) checker.Position {
 	a.t.Helper()
 	return a.exec("CALL dolt_branch('-D', ?)", p.branch)
 }
@@ -147,7 +147,7 @@ func (p places) scan(ctx context.Context, db querier) error {
 }
 
 // scanAt is scan at a position or later.
-func (p places) scanAt(ctx context.Context, db *sql.DB, at history.Position) error {
+func (p places) scanAt(ctx context.Context, db *sql.DB, at checker.Position) error {
 	conn, err := db.Conn(ctx)
 	if err != nil {
 		return err
@@ -176,7 +176,7 @@ func (p places) compare(rows *sql.Rows) error {
 }
 
 // requireRows checks that nodes show the branch in full, as soon as they show a position.
-func (a *atlas) requireRows(p places, at history.Position, nodes ...*localcluster.Node) {
+func (a *atlas) requireRows(p places, at checker.Position, nodes ...*localcluster.Node) {
 	a.t.Helper()
 	for _, n := range nodes {
 		db := a.sql(n, "")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/config"
+	"github.com/relaychain/relaychain/internal/node/config"
 )
 
 func TestLongTransactionsThatReadThroughOutlastTheirBranch(t *testing.T) {

@@ -15,10 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
 const day = 24 * time.Hour
@@ -80,7 +80,7 @@ func TestClockJumpsEndNoHoldAndKeepNoProofAlive(t *testing.T) {
 			away, cutOff, keepers := r.Node("away"), r.Node("cut-off"), append(r.Nodes(status.Primary), r.Node("hub"))
 			r.kill(away)
 			doomed := r.branch("p1", "doomed")
-			deleted := r.write("p1", history.Write{Op: history.Delete, Branch: "doomed"})
+			deleted := r.write("p1", checker.Write{Op: checker.Delete, Branch: "doomed"})
 
 			for _, offset := range []time.Duration{400 * day, -400 * day, 8 * day} {
 				heal := r.isolate(cutOff.Name)
@@ -96,9 +96,9 @@ func TestClockJumpsEndNoHoldAndKeepNoProofAlive(t *testing.T) {
 			}
 
 			for _, n := range keepers {
-				require.Less(t, history.Position(r.status(n).Oldest), deleted, "%s has pruned its log", n.Name)
+				require.Less(t, checker.Position(r.status(n).Oldest), deleted, "%s has pruned its log", n.Name)
 			}
-			revived := r.write("p1", history.Write{Op: history.Create, Branch: "doomed", Target: doomed})
+			revived := r.write("p1", checker.Write{Op: checker.Create, Branch: "doomed", Target: doomed})
 			r.up(away)
 			r.reach(revived, away)
 			require.False(t, hasProblem(r.status(away), status.Resynced))

@@ -18,16 +18,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/faultnet"
-	"github.com/relaychain/relaychain/internal/history/workload"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/peer"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
-	"github.com/relaychain/relaychain/internal/transfer"
+	"github.com/relaychain/relaychain/internal/verify/checker/workload"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func chain(settings config.Overrides) config.Topology {
@@ -121,11 +121,11 @@ func TestASlowFirstCopyOutlastsCollection(t *testing.T) {
 	require.NoError(t, fresh.Start())
 	r.await("the copy has begun", func(context.Context) error { return unless(line.Bytes(faultnet.Down) > 100<<10, "not yet") })
 	dropped := a.drop(doomed)
-	require.Less(t, r.status(fresh).Whole, ledger.Position(loaded), "the copy was not slow")
+	require.Less(t, r.status(fresh).Whole, reflog.Position(loaded), "the copy was not slow")
 
 	// No query may help the copy along, or stand in for it.
 	r.await("the copy has ended", func(context.Context) error {
-		return unless(r.status(fresh).Whole >= ledger.Position(dropped), "not yet")
+		return unless(r.status(fresh).Whole >= reflog.Position(dropped), "not yet")
 	})
 	// The churn makes branches at commits that a replica has pruned, and its readers would fetch those meanwhile.
 	r.run.Idle(true)
@@ -152,7 +152,7 @@ func TestLongQueriesOutlastTheirBranch(t *testing.T) {
 	a := r.atlas(r.Node("p1"))
 	p := places{"doomed", 1, 20_000}
 	// A reader on a node that is not yet whole would hold the floor, and then nothing would be pruned under it.
-	loaded := ledger.Position(a.load(p))
+	loaded := reflog.Position(a.load(p))
 	for _, n := range r.Nodes() {
 		r.awaitStatus(n, "is whole", func(s status.Node) bool { return s.Whole >= loaded })
 	}

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
 func command(name string, args ...string) error {
@@ -70,7 +70,7 @@ func (r *rig) backUpLive(source *localcluster.Node) (restore func(follower *loca
 		if damaged = damaged || r.wasAbused(source); damaged {
 			r.abuse(follower)
 		}
-		r.run.Fault(follower.Name, history.Fault{Kind: "another's disk", DamagesDisk: damaged})
+		r.run.Fault(follower.Name, checker.Fault{Kind: "another's disk", DamagesDisk: damaged})
 	}
 }
 

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
 // These tests lose a majority's disks, and with them confirmed writes, which the judge would rightly call violations. So
@@ -71,7 +71,7 @@ func TestARestoredPrimaryIsCaught(t *testing.T) {
 			r.advance(20)
 			r.finish()
 
-			reached := history.Position(r.status(leaf).Position)
+			reached := checker.Position(r.status(leaf).Position)
 			defer r.insist(leaf, "usurper", "lost")()
 			heal := r.isolate("upper", "p1")
 			restore()

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/faultnet"
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 // fault is one thing that can be done to any node.
@@ -139,7 +139,7 @@ func (r *rig) stumble(n *localcluster.Node, random *rand.Rand) {
 
 func (r *rig) damage(n *localcluster.Node, pick func(path string) bool, random *rand.Rand) (where string) {
 	r.abuse(n)
-	r.run.Fault(n.Name, history.Fault{Kind: "flipped disk", DamagesDisk: true})
+	r.run.Fault(n.Name, checker.Fault{Kind: "flipped disk", DamagesDisk: true})
 	where, err := flipByte(n.Data, pick, random)
 	require.NoError(r.t, err)
 	r.t.Log(n.Name, "flipped", where)
@@ -153,7 +153,7 @@ func (r *rig) revive(n *localcluster.Node) error {
 		if err := n.Start(); err != nil {
 			return err
 		}
-		got := r.run.Read(ctx, n.Name, history.Read{Branch: history.RootBranch, Count: history.Cells, MinPosition: at})
-		return unless(got.Outcome == history.OK, "%s did not recover: %s\n%s", n.Name, got.Error, n.LogTail(10))
+		got := r.run.Read(ctx, n.Name, checker.Read{Branch: checker.RootBranch, Count: checker.Cells, MinPosition: at})
+		return unless(got.Outcome == checker.OK, "%s did not recover: %s\n%s", n.Name, got.Error, n.LogTail(10))
 	})
 }

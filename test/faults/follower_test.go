@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 // Each fault hits a relay and a replica in turn, at a random step, while they collect without a break.

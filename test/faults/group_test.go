@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/faultnet"
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func group() config.Topology {
@@ -27,8 +27,8 @@ func group() config.Topology {
 func (r *rig) writesResume(voter *localcluster.Node) time.Duration {
 	r.t.Helper()
 	return r.await(voter.Name+" confirms a write", func(ctx context.Context) error {
-		got := r.run.Write(ctx, voter.Name, history.Write{Op: history.Create, Branch: fmt.Sprint("probe-", time.Now().UnixNano()), Target: r.run.Root()})
-		return unless(got.Outcome == history.OK, "%+v", got)
+		got := r.run.Write(ctx, voter.Name, checker.Write{Op: checker.Create, Branch: fmt.Sprint("probe-", time.Now().UnixNano()), Target: r.run.Root()})
+		return unless(got.Outcome == checker.OK, "%+v", got)
 	})
 }
 
@@ -93,14 +93,14 @@ func (r *rig) requireStandstill(voters ...*localcluster.Node) {
 	for _, n := range voters {
 		asking.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-				w := r.run.Write(ctx, n.Name, history.Write{Op: history.Force, Branch: "usurper", Target: r.run.Root()})
-				assert.NotEqual(r.t, history.OK, w.Outcome, "%s confirmed %+v", n.Name, w)
+				w := r.run.Write(ctx, n.Name, checker.Write{Op: checker.Force, Branch: "usurper", Target: r.run.Root()})
+				assert.NotEqual(r.t, checker.OK, w.Outcome, "%s confirmed %+v", n.Name, w)
 			}
 		})
 		asking.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-				q := r.run.Read(ctx, n.Name, history.Read{Branch: history.RootBranch, Count: 1, Latest: true})
-				assert.Equal(r.t, history.Refused, q.Outcome, "%s answered %+v", n.Name, q)
+				q := r.run.Read(ctx, n.Name, checker.Read{Branch: checker.RootBranch, Count: 1, Latest: true})
+				assert.Equal(r.t, checker.Refused, q.Outcome, "%s answered %+v", n.Name, q)
 			}
 		})
 	}
@@ -223,7 +223,7 @@ func TestSmallWritesPassALargeImport(t *testing.T) {
 	var waits []time.Duration
 	stop := r.meanwhile(func(ctx context.Context) {
 		began := time.Now()
-		if r.run.Write(ctx, leader.Name, history.Write{Op: history.Commit, Branch: "small"}).Outcome == history.OK {
+		if r.run.Write(ctx, leader.Name, checker.Write{Op: checker.Commit, Branch: "small"}).Outcome == checker.OK {
 			waits = append(waits, time.Since(began))
 		}
 	})

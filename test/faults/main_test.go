@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 )
 
 var (

@@ -11,19 +11,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
 // write makes a change that must succeed, and returns its position.
-func (r *rig) write(voter string, w history.Write) history.Position {
+func (r *rig) write(voter string, w checker.Write) checker.Position {
 	r.t.Helper()
-	var got history.Write
+	var got checker.Write
 	r.await(voter+" takes a write", func(ctx context.Context) error {
 		got = r.run.Write(ctx, voter, w)
-		return unless(got.Outcome != history.Refused, "%+v", got)
+		return unless(got.Outcome != checker.Refused, "%+v", got)
 	})
 	require.NotZero(r.t, got.Position, "%+v", got)
 	return got.Position
@@ -32,32 +32,32 @@ func (r *rig) write(voter string, w history.Write) history.Position {
 // branch makes a branch with a commit of its own, and returns that.
 func (r *rig) branch(voter, name string) (hash string) {
 	r.t.Helper()
-	r.write(voter, history.Write{Op: history.Create, Branch: name, Target: r.run.Root()})
-	return r.read(voter, name, r.write(voter, history.Write{Op: history.Commit, Branch: name})).Hash
+	r.write(voter, checker.Write{Op: checker.Create, Branch: name, Target: r.run.Root()})
+	return r.read(voter, name, r.write(voter, checker.Write{Op: checker.Commit, Branch: name})).Hash
 }
 
 // read waits until a node answers for a whole branch at a position or later.
-func (r *rig) read(node, branch string, at history.Position) (got history.Read) {
+func (r *rig) read(node, branch string, at checker.Position) (got checker.Read) {
 	r.t.Helper()
 	r.await(fmt.Sprintf("%s answers at position %d", node, at), func(ctx context.Context) error {
-		got = r.run.Read(ctx, node, history.Read{Branch: branch, Count: history.Cells, MinPosition: at})
-		return unless(got.Outcome == history.OK || got.Outcome == history.Missing, "%+v", got)
+		got = r.run.Read(ctx, node, checker.Read{Branch: branch, Count: checker.Cells, MinPosition: at})
+		return unless(got.Outcome == checker.OK || got.Outcome == checker.Missing, "%+v", got)
 	})
 	return got
 }
 
 // reach waits until nodes answer at a position or later.
-func (r *rig) reach(at history.Position, nodes ...*localcluster.Node) time.Duration {
+func (r *rig) reach(at checker.Position, nodes ...*localcluster.Node) time.Duration {
 	r.t.Helper()
 	began := time.Now()
 	for _, n := range nodes {
-		r.read(n.Name, history.RootBranch, at)
+		r.read(n.Name, checker.RootBranch, at)
 	}
 	return time.Since(began).Round(time.Millisecond)
 }
 
 // advance waits until the churn has made more changes, and returns the position of the last.
-func (r *rig) advance(changes history.Position) history.Position {
+func (r *rig) advance(changes checker.Position) checker.Position {
 	r.t.Helper()
 	goal := r.run.Confirmed() + changes
 	r.await("writes are confirmed", func(context.Context) error {
@@ -70,7 +70,7 @@ func (r *rig) advance(changes history.Position) history.Position {
 func (r *rig) pester(branch string, nodes ...string) (stop func()) {
 	return r.meanwhile(func(ctx context.Context) {
 		for _, node := range nodes {
-			r.run.Read(ctx, node, history.Read{Branch: branch, Count: 1})
+			r.run.Read(ctx, node, checker.Read{Branch: branch, Count: 1})
 		}
 	})
 }
@@ -102,10 +102,10 @@ func (r *rig) awaitCluster(n *localcluster.Node, what string, holds func(*status
 }
 
 // awaitPruned waits until nodes have dropped the log up to a position.
-func (r *rig) awaitPruned(upTo history.Position, nodes ...*localcluster.Node) {
+func (r *rig) awaitPruned(upTo checker.Position, nodes ...*localcluster.Node) {
 	r.t.Helper()
 	for _, n := range nodes {
-		r.awaitStatus(n, fmt.Sprint("has pruned its log up to ", upTo), func(s status.Node) bool { return history.Position(s.Oldest) >= upTo })
+		r.awaitStatus(n, fmt.Sprint("has pruned its log up to ", upTo), func(s status.Node) bool { return checker.Position(s.Oldest) >= upTo })
 	}
 }
 

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/faultnet"
-	"github.com/relaychain/relaychain/internal/history"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func TestDeleteAndRecreateBehindALaggingRelay(t *testing.T) {
@@ -26,11 +26,11 @@ func TestDeleteAndRecreateBehindALaggingRelay(t *testing.T) {
 	}
 
 	r.isolate("slow", "p1")
-	born := map[string]history.Position{}
+	born := map[string]checker.Position{}
 	for name := range first {
-		r.write("p1", history.Write{Op: history.Commit, Branch: name}) // the old pointer's last move
-		r.write("p1", history.Write{Op: history.Delete, Branch: name})
-		born[name] = r.write("p1", history.Write{Op: history.Create, Branch: name, Target: second[name]})
+		r.write("p1", checker.Write{Op: checker.Commit, Branch: name}) // the old pointer's last move
+		r.write("p1", checker.Write{Op: checker.Delete, Branch: name})
+		born[name] = r.write("p1", checker.Write{Op: checker.Create, Branch: name, Target: second[name]})
 	}
 	for name := range first {
 		for _, node := range hearBoth {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/history/workload"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/checker/workload"
 )
 
 // The editor judges releases itself, so this shows that it can fail: a stranger changes one row behind its back.
@@ -18,5 +18,5 @@ func TestOneWrongRowInAReleaseIsNoticed(t *testing.T) {
 	require.NoError(t, err)
 	report, err := r.run.Finish(r.ctx)
 	require.NoError(t, err)
-	require.NotZero(t, report.Verdicts[history.Releases].Violations, report.String())
+	require.NotZero(t, report.Verdicts[checker.Releases].Violations, report.String())
 }

@@ -15,13 +15,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/faultnet"
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/history/workload"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/localcluster/localtest"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/checker/workload"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 // pruning keeps every hop pruning throughout a test.
@@ -179,7 +179,7 @@ func (r *rig) isolate(name string, others ...string) (heal func()) {
 	return r.spoil(name, others, silence)
 }
 
-func (r *rig) note(name, fault string) { r.run.Fault(name, history.Fault{Kind: fault}) }
+func (r *rig) note(name, fault string) { r.run.Fault(name, checker.Fault{Kind: fault}) }
 
 func (r *rig) kill(nodes ...*localcluster.Node) {
 	for _, n := range nodes {
@@ -191,7 +191,7 @@ func (r *rig) kill(nodes ...*localcluster.Node) {
 func (r *rig) wipe(n *localcluster.Node) {
 	n.Kill()
 	require.NoError(r.t, emptyDir(n.Data))
-	r.run.Fault(n.Name, history.Fault{Kind: "wiped disk", EmptiesDisk: true})
+	r.run.Fault(n.Name, checker.Fault{Kind: "wiped disk", EmptiesDisk: true})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.abused, n.Name)
@@ -239,7 +239,7 @@ func (r *rig) exited(n *localcluster.Node, err error) {
 	if log := n.LogTail(200); !r.wasAbused(n) || strings.Contains(log, "\ngoroutine ") {
 		r.t.Errorf("%s ended by itself: %v\n%s", n.Name, err, log)
 	} else if r.ctx.Err() == nil {
-		r.run.Fault(n.Name, history.Fault{Kind: "(exit on a bad disk)"})
+		r.run.Fault(n.Name, checker.Fault{Kind: "(exit on a bad disk)"})
 		defer r.run.Outage(n.Name, "exit on a bad disk")()
 		_ = r.eventually(n.Client.Ready) // one that stays down fails the final check
 	}

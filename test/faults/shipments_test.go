@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/faultnet"
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func TestAVoterTakesTheRestOfABigCommitFromAnother(t *testing.T) {
@@ -34,8 +34,8 @@ func TestAVoterTakesTheRestOfABigCommitFromAnother(t *testing.T) {
 			loaded := a.load(places{"big", 1, 20_000})
 			require.NoError(t, c.strike(origin))
 
-			got := r.run.Read(r.ctx, behind.Name, history.Read{Branch: history.RootBranch, Count: 1, MinPosition: loaded})
-			require.Equal(t, history.OK, got.Outcome, got.Error)
+			got := r.run.Read(r.ctx, behind.Name, checker.Read{Branch: checker.RootBranch, Count: 1, MinPosition: loaded})
+			require.Equal(t, checker.OK, got.Outcome, got.Error)
 			line.Heal()
 			origin.Kill()
 			r.up(origin)

@@ -14,12 +14,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/faultnet"
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/history/workload"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/checker/workload"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 var (
@@ -44,7 +44,7 @@ func TestStorm(t *testing.T) {
 	n.churn(workload.Options{
 		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, Consumers: 4, Releases: n.releases(), Seed: *seed,
 		Tellers: *tellers, LargestCommit: *largest << 20, OwnBounds: true,
-		Availability: &history.Availability{Voters: topology.Named(status.Primary), Grace: 5 * time.Second},
+		Availability: &checker.Availability{Voters: topology.Named(status.Primary), Grace: 5 * time.Second},
 	})
 	// The last lane on the voters takes the majority away, but seldom, since that excuses every refusal.
 	lanes := slices.Repeat([]lane{{status.Primary, 4 * time.Second}}, *voterCount/2)

@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/faultnet"
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/localcluster/localtest"
-	"github.com/relaychain/relaychain/internal/status"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func isStale(s status.Node) bool { return s.State == status.Stale }
@@ -37,7 +37,7 @@ func TestADiamondAppliesEachEntryOnce(t *testing.T) {
 	received := func(from, to string) int64 { return r.link(from, to).Bytes(faultnet.Down) }
 	once, both := -received("left", "p1"), -received("tip", "left")-received("tip", "right")
 	for i := range 200 {
-		r.write("p1", history.Write{Op: history.Commit, Branch: "plain", Cell: i % history.Cells})
+		r.write("p1", checker.Write{Op: checker.Commit, Branch: "plain", Cell: i % checker.Cells})
 	}
 	r.reach(r.run.Confirmed(), r.Nodes()...)
 	once, both = once+received("left", "p1"), both+received("tip", "left")+received("tip", "right")

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/history"
-	"github.com/relaychain/relaychain/internal/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
 // Writers on all voters keep chains of commits under way through the leader's queue, while the leader is lost in every
@@ -28,9 +28,9 @@ func TestACrowdOnOneBranchOutlivesItsLeader(t *testing.T) {
 	var stops []func()
 	for i := range writers {
 		// Two pairs share a cell, and so clash.
-		w := history.Write{Op: history.Commit, Branch: branch, Cell: i % (writers - 2) % history.Cells}
+		w := checker.Write{Op: checker.Commit, Branch: branch, Cell: i % (writers - 2) % checker.Cells}
 		stops = append(stops, r.meanwhile(func(ctx context.Context) {
-			if r.run.Write(context.WithoutCancel(ctx), threeVoters[i%3], w).Outcome == history.OK {
+			if r.run.Write(context.WithoutCancel(ctx), threeVoters[i%3], w).Outcome == checker.OK {
 				confirmed[i].Add(1)
 			}
 		}))

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 )
 
 // The blocks marked "sh" in these pages are run in order, beside `relaychain up --dir cluster`.

@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/config"
-	"github.com/relaychain/relaychain/internal/httpapi"
-	"github.com/relaychain/relaychain/internal/localcluster"
-	"github.com/relaychain/relaychain/internal/localcluster/localtest"
-	"github.com/relaychain/relaychain/internal/peer"
-	"github.com/relaychain/relaychain/internal/provision"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
 // The README there says what the data holds.

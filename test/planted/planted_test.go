@@ -35,7 +35,7 @@ var bugs = []struct {
 	sim, faults string
 }{
 	{"ignore the hold", []edit{
-		{"protocol/roster/floor.go", "m.Durable < floor && !limits.Expired(m)", "false"},
+		{"replication/roster/floor.go", "m.Durable < floor && !limits.Expired(m)", "false"},
 	}, random, "TestReplicasReturnAfterThreeDaysOfChurn"},
 	{"merge a snapshot", []edit{
 		{"store/replace.go", "head, []*refs.Run{run}, run.Count", "head, append(next.Refs, run), run.Count"},
@@ -44,18 +44,18 @@ var bugs = []struct {
 		{"store/whole.go", "return fresh, s.checkPresent(now, needed)", "return fresh, nil"},
 	}, random, "TestPrunedChunksComeBack"},
 	{"apply a duplicate", []edit{
-		{"protocol/follower.go", "return e.Position == head.Position+1 &&", "return e.Position <= head.Position+1 &&"},
-		{"ledger/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
+		{"replication/protocol/follower.go", "return e.Position == head.Position+1 &&", "return e.Position <= head.Position+1 &&"},
+		{"model/reflog/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
 	}, "TestAnEntryThatComesTwice", "TestNemesis"},
 	{"answer before the first proof", []edit{
-		{"protocol/freshness.go", "f.Settled != 0 && now-f.CurrentAt <= bound", "f.Settled == 0 || now-f.CurrentAt <= bound"},
+		{"replication/protocol/freshness.go", "f.Settled != 0 && now-f.CurrentAt <= bound", "f.Settled == 0 || now-f.CurrentAt <= bound"},
 	}, random, "TestAFollowerRecoversByItself"},
 	{"reuse an incarnation", []edit{
-		{"ledger/propose.go", "change.Incarnation = head.Position + 1", "change.Incarnation = 1"},
-		{"ledger/encoding.go", "(c.Kind == Create) == (c.Incarnation == position)", "true"},
+		{"model/reflog/propose.go", "change.Incarnation = head.Position + 1", "change.Incarnation = 1"},
+		{"model/reflog/encoding.go", "(c.Kind == Create) == (c.Incarnation == position)", "true"},
 	}, random, "TestDeleteAndRecreateBehindALaggingRelay"},
 	{"pass on an old proof", []edit{
-		{"protocol/freshness.go", "ticket := Ticket(f.freshness.last.ID + 1)", "ticket := max(f.freshness.Answered, 1)"},
+		{"replication/protocol/freshness.go", "ticket := Ticket(f.freshness.last.ID + 1)", "ticket := max(f.freshness.Answered, 1)"},
 	}, random, "TestARingFallsToHeartbeats"},
 	{"collect what only the log reaches", []edit{
 		{"store/mark.go", "if p.store.opts.KeepHistory {", "if false {"},
@@ -68,34 +68,34 @@ var bugs = []struct {
 		{"store/whole.go", "return fresh, s.checkPresent(now, needed)", "return fresh, nil"},
 	}, "TestABranchIsCreatedAgainAtAnOrphan", ""},
 	{"trust the cache", []edit{
-		{"diskcache/segment.go", "checksum(addr, packed) == binary.LittleEndian.Uint64(record[4:])", "true"},
+		{"replication/diskcache/segment.go", "checksum(addr, packed) == binary.LittleEndian.Uint64(record[4:])", "true"},
 	}, "TestASpoiltCache", ""},
 	{"forget a gap at a start", []edit{
 		{"store/gap.go", "loadKeeps() error {", "loadKeeps() error { delete(s.state.Load().notes, noteGap)"},
 	}, "TestAKillAtEveryStep", ""},
 	{"end the hold after a third of it", []edit{
-		{"protocol/roster/floor.go", "m.Held > l.Hold", "m.Held > l.Hold/3"},
+		{"replication/roster/floor.go", "m.Held > l.Hold", "m.Held > l.Hold/3"},
 	}, "TestNodesReturnAfterALongAbsence", ""},
 	{"take a copy for no progress", []edit{
-		{"protocol/roster/floor.go", "a.Durable > m.Reached || a.Copied > m.Copied", "a.Durable > m.Reached"},
+		{"replication/roster/floor.go", "a.Durable > m.Reached || a.Copied > m.Copied", "a.Durable > m.Reached"},
 	}, "TestASlowFirstCopyKeepsItsHold", ""},
 	{"change keep without a gap", []edit{
 		{"store/gap.go", "{noteKeep: note}", "{noteKeep: note, noteGap: nil}"},
 	}, "TestKeepChanges", ""},
 	{"keep the file of a shipment", []edit{
-		{"transfer/depot.go", "if idle && (", "if false && idle && ("},
+		{"replication/transfer/depot.go", "if idle && (", "if false && idle && ("},
 	}, "TestASpoiltShipment/cut_and_rolled_back", ""},
 	{"keep the chunks of a shipment that was rolled back", []edit{
-		{"transfer/unload.go", "defer lease.Release()", "_ = lease"},
+		{"replication/transfer/unload.go", "defer lease.Release()", "_ = lease"},
 	}, "TestASpoiltShipment/undisturbed_and_rolled_back", ""},
 	{"trust a source", []edit{
-		{"transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)", "chunk.Chunk{Addr: l.addrs[i], Data: l.data}, nil"},
+		{"replication/transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)", "chunk.Chunk{Addr: l.addrs[i], Data: l.data}, nil"},
 	}, "TestASourceThatSendsBadChunks", ""},
 }
 
 var (
-	unpinned    = edit{"replication/host.go", "h.f.pins.lowest(h.neededWithoutViews())", "h.neededWithoutViews()"}
-	noPassingUp = edit{"transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops", "nil, false"}
+	unpinned    = edit{"replication/follower/host.go", "h.f.pins.lowest(h.neededWithoutViews())", "h.neededWithoutViews()"}
+	noPassingUp = edit{"replication/transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops", "nil, false"}
 )
 
 // overlay writes the edited files and returns the compiler's list of them.
@@ -123,7 +123,7 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 			// Even without -plant, this checks that the edits still fit the code.
 			flags := "GOFLAGS=-buildvcs=false -tags=gms_pure_go -overlay=" + overlay(t, bug.edits)
 			for check, tests := range map[string]struct{ dir, pattern string }{
-				"sim":    {"./internal/sim", bug.sim},
+				"sim":    {"./internal/verify/sim", bug.sim},
 				"faults": {"./test/faults", bug.faults},
 			} {
 				if tests.pattern == "" || !slices.Contains(strings.Split(*plant, ","), check) {

@@ -13,11 +13,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/property"
-	"github.com/relaychain/relaychain/internal/dolt/refname"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // Initial is the branch of a database that SQL creates.
@@ -35,15 +35,15 @@ func outranks(a, b string) bool {
 }
 
 // Find returns the default branch. It does not exist if the database has no branch.
-func Find(ctx context.Context, view repo.View, database string) (ledger.LiveRef, error) {
+func Find(ctx context.Context, view repo.View, database string) (reflog.LiveRef, error) {
 	branch, _, err := find(ctx, view, database)
 	return branch, err
 }
 
-func find(ctx context.Context, view repo.View, database string) (ledger.LiveRef, property.Value, error) {
+func find(ctx context.Context, view repo.View, database string) (reflog.LiveRef, property.Value, error) {
 	recorded, err := property.DefaultBranch.Read(ctx, view, database)
 	if err != nil {
-		return ledger.LiveRef{}, recorded, err
+		return reflog.LiveRef{}, recorded, err
 	}
 	if recorded.State.Exists() {
 		branch, err := lookUp(view, database, recorded.Text)
@@ -58,22 +58,22 @@ func find(ctx context.Context, view repo.View, database string) (ledger.LiveRef,
 	return branch, recorded, err
 }
 
-func lookUp(view repo.View, database, name string) (ledger.LiveRef, error) {
-	ref := ledger.Ref{Database: database, Name: name}
+func lookUp(view repo.View, database, name string) (reflog.LiveRef, error) {
+	ref := reflog.Ref{Database: database, Name: name}
 	state, err := view.Ref(ref)
-	return ledger.LiveRef{Ref: ref, State: state}, err
+	return reflog.LiveRef{Ref: ref, State: state}, err
 }
 
 // first is apart from find because a range over a function would put find's results on the heap, for every query.
-func first(view repo.View, database string) (ledger.LiveRef, error) {
+func first(view repo.View, database string) (reflog.LiveRef, error) {
 	for branch, err := range view.Refs(database, refname.BranchPrefix) {
 		return branch, err
 	}
-	return ledger.LiveRef{}, nil
+	return reflog.LiveRef{}, nil
 }
 
 // Set adds to a proposal, which was made from view, what makes a live branch the default.
-func Set(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *ledger.Proposal, branch ledger.LiveRef) error {
+func Set(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *reflog.Proposal, branch reflog.LiveRef) error {
 	current, recorded, err := find(ctx, view, p.Database)
 	if err != nil || current == branch {
 		return err
@@ -84,7 +84,7 @@ func Set(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *ledger.
 
 // Keep adds to a proposal, which was made from view, what leaves the default as it is, or fails with ErrProtected.
 // The proposal then meets a conflict if another default is chosen before it.
-func Keep(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *ledger.Proposal) error {
+func Keep(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *reflog.Proposal) error {
 	bestNew, deleted := effectOf(p)
 	if bestNew == "" && len(deleted) == 0 {
 		return nil
@@ -97,7 +97,7 @@ func Keep(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *ledger
 		name, _ := refname.Short(current.Name)
 		return fmt.Errorf("%w '%s' of %s; choose another first, with CALL relaychain_default_branch(BRANCH)",
 			ErrProtected, name, p.Database)
-	case !current.Exists() && p.Scope == ledger.CreateDatabase:
+	case !current.Exists() && p.Scope == reflog.CreateDatabase:
 		return nil
 	case !current.Exists(): // the database has only tags, and two writers may each give it a first branch
 		return record(ctx, stage, p, recorded, bestNew)
@@ -111,7 +111,7 @@ func Keep(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *ledger
 }
 
 // effectOf returns the highest-ranking branch that a proposal creates, or "", and those that it deletes.
-func effectOf(p *ledger.Proposal) (bestNew string, deleted []string) {
+func effectOf(p *reflog.Proposal) (bestNew string, deleted []string) {
 	for _, u := range p.Updates {
 		switch {
 		case !strings.HasPrefix(u.Name, refname.BranchPrefix) || u.Target == u.Expect.Target:
@@ -124,11 +124,11 @@ func effectOf(p *ledger.Proposal) (bestNew string, deleted []string) {
 	return bestNew, deleted
 }
 
-func guard(p *ledger.Proposal, branch ledger.LiveRef) {
-	p.Guards = append(p.Guards, ledger.Guard{Name: branch.Name, Incarnation: branch.Incarnation})
+func guard(p *reflog.Proposal, branch reflog.LiveRef) {
+	p.Guards = append(p.Guards, reflog.Guard{Name: branch.Name, Incarnation: branch.Incarnation})
 }
 
-func record(ctx context.Context, stage chunk.ReadWriter, p *ledger.Proposal, old property.Value, ref string) error {
+func record(ctx context.Context, stage chunk.ReadWriter, p *reflog.Proposal, old property.Value, ref string) error {
 	update, err := property.DefaultBranch.Change(ctx, stage, old, ref)
 	p.Updates = append(p.Updates, update)
 	return err

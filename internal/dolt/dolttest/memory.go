@@ -5,8 +5,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // Memory is a chunk.ReadWriter that counts its calls. It is safe for concurrent use.

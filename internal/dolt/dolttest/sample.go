@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
-	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 //go:embed testdata/store

@@ -12,17 +12,17 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
-	"github.com/relaychain/relaychain/internal/dolt/refname"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
-	"github.com/relaychain/relaychain/internal/dolt/tablefile"
-	"github.com/relaychain/relaychain/internal/dolt/tree"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // maxTries bounds how often a write gives way to deletes of other refs.
@@ -44,9 +44,9 @@ type Move struct {
 type Write struct {
 	Database string
 	// Request names the write. If the log has it after Since, it is not made again.
-	Request ledger.RequestID
+	Request reflog.RequestID
 	// Since is the position at which the writer saw the refs.
-	Since ledger.Position
+	Since reflog.Position
 	// Moves are sorted by ref.
 	Moves []Move
 	// Source has the chunks that the node lacks.
@@ -56,20 +56,20 @@ type Write struct {
 	// Properties are given these texts in the same entry. An empty one is unset.
 	Properties map[property.Property]string
 	// Approve, if set, sees what the moves amount to once their chunks are here, and may refuse them.
-	Approve func([]ledger.Update) error
+	Approve func([]reflog.Update) error
 	// Progress is as in pull.Walk.
 	Progress func(done, known uint64)
 }
 
 // Entries yields the log after a position, or ends with ErrUnseen if the node does not have it entry by entry.
-func Entries(view repo.View, after ledger.Position) iter.Seq2[ledger.Event, error] {
-	return func(yield func(ledger.Event, error) bool) {
+func Entries(view repo.View, after reflog.Position) iter.Seq2[reflog.Event, error] {
+	return func(yield func(reflog.Event, error) bool) {
 		if after > view.Head().Position {
-			yield(ledger.Event{}, ErrUnseen)
+			yield(reflog.Event{}, ErrUnseen)
 			return
 		}
 		for event, err := range view.Events(after) {
-			if _, pruned := errors.AsType[*ledger.PrunedError](err); pruned || event.Resync {
+			if _, pruned := errors.AsType[*reflog.PrunedError](err); pruned || event.Resync {
 				err = ErrUnseen
 			}
 			if !yield(event, err) || err != nil {
@@ -80,7 +80,7 @@ func Entries(view repo.View, after ledger.Position) iter.Seq2[ledger.Event, erro
 }
 
 // Check returns the position of w's entry if there is one. Otherwise it returns 0, with ErrChanged if w is too late.
-func (w *Write) Check(view repo.View) (ledger.Position, error) {
+func (w *Write) Check(view repo.View) (reflog.Position, error) {
 	var changed error
 	for event, err := range Entries(view, w.Since) {
 		if err != nil {
@@ -100,14 +100,14 @@ func (w *Write) find(ref string) (int, bool) {
 	return slices.BinarySearchFunc(w.Moves, ref, func(m Move, name string) int { return strings.Compare(m.Ref, name) })
 }
 
-func (w *Write) touches(c ledger.Change) bool {
+func (w *Write) touches(c reflog.Change) bool {
 	_, found := w.find(c.Ref.Name)
 	return found && c.Ref.Database == w.Database
 }
 
 // Submit copies the chunks and makes the entry, starting from view, and returns the entry's position.
 // Besides its own errors, it has those of repo.Node's Submit.
-func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (ledger.Position, error) {
+func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (reflog.Position, error) {
 	if position, err := w.Check(view); position != 0 || err != nil {
 		return position, err
 	}
@@ -130,9 +130,9 @@ func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (ledg
 		// Zero would mean no guard, but nothing can be deleted before position 2.
 		proposal.NoTombstoneSince = max(w.Since, 1)
 		position, err := node.Submit(ctx, proposal, stage)
-		_, conflict := errors.AsType[*ledger.ConflictError](err)
-		conflict = conflict || errors.Is(err, ledger.ErrDatabaseExists) || errors.Is(err, ledger.ErrNoDatabase)
-		if !conflict && !errors.Is(err, ledger.ErrTombstoneSince) {
+		_, conflict := errors.AsType[*reflog.ConflictError](err)
+		conflict = conflict || errors.Is(err, reflog.ErrDatabaseExists) || errors.Is(err, reflog.ErrNoDatabase)
+		if !conflict && !errors.Is(err, reflog.ErrTombstoneSince) {
 			return position, err
 		}
 		if position, err = w.catchUp(ctx, node); position != 0 || err != nil {
@@ -146,7 +146,7 @@ func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (ledg
 }
 
 // catchUp checks the log to its end, and moves Since there.
-func (w *Write) catchUp(ctx context.Context, node repo.Node) (ledger.Position, error) {
+func (w *Write) catchUp(ctx context.Context, node repo.Node) (reflog.Position, error) {
 	view, err := node.Read(ctx, repo.Need{Latest: true})
 	if err != nil {
 		return 0, err
@@ -158,17 +158,17 @@ func (w *Write) catchUp(ctx context.Context, node repo.Node) (ledger.Position, e
 }
 
 // propose fills the stage. The proposal's first updates are the moves.
-func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (*ledger.Proposal, error) {
+func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (*reflog.Proposal, error) {
 	exists, err := Exists(view, w.Database)
 	if err != nil {
 		return nil, err
 	}
-	p := &ledger.Proposal{Request: w.Request, Database: w.Database, Mirror: w.Mirror}
+	p := &reflog.Proposal{Request: w.Request, Database: w.Database, Mirror: w.Mirror}
 	if !exists {
-		p.Scope = ledger.CreateDatabase
+		p.Scope = reflog.CreateDatabase
 	}
 	for _, move := range w.Moves {
-		state, err := view.Ref(ledger.Ref{Database: w.Database, Name: move.Ref})
+		state, err := view.Ref(reflog.Ref{Database: w.Database, Name: move.Ref})
 		if err != nil {
 			return nil, err
 		}
@@ -177,10 +177,10 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 		}
 		if name, _ := refname.Short(move.Ref); !state.Exists() {
 			if err := refname.Check(name); err != nil {
-				return nil, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
+				return nil, fmt.Errorf("%w: %w", reflog.ErrInvalid, err)
 			}
 		}
-		p.Updates = append(p.Updates, ledger.Update{Name: move.Ref, Expect: state, Target: move.To})
+		p.Updates = append(p.Updates, reflog.Update{Name: move.Ref, Expect: state, Target: move.To})
 	}
 	if err := keepDefault(ctx, view, stage, p); err != nil {
 		return nil, err
@@ -220,20 +220,20 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 }
 
 // keepDefault demands that the database has a default branch after the write, and the same as before if it had one.
-func keepDefault(ctx context.Context, view repo.View, stage repo.Stage, p *ledger.Proposal) error {
-	isBranch := func(u ledger.Update) bool { return !refname.IsTag(u.Name) }
-	if p.Scope == ledger.CreateDatabase && !slices.ContainsFunc(p.Updates, isBranch) {
-		return fmt.Errorf("%w: it would leave %s without a branch; push a branch first", ledger.ErrInvalid, p.Database)
+func keepDefault(ctx context.Context, view repo.View, stage repo.Stage, p *reflog.Proposal) error {
+	isBranch := func(u reflog.Update) bool { return !refname.IsTag(u.Name) }
+	if p.Scope == reflog.CreateDatabase && !slices.ContainsFunc(p.Updates, isBranch) {
+		return fmt.Errorf("%w: it would leave %s without a branch; push a branch first", reflog.ErrInvalid, p.Database)
 	}
 	err := defaultbranch.Keep(ctx, view, stage, p)
 	if errors.Is(err, defaultbranch.ErrProtected) {
-		return fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
+		return fmt.Errorf("%w: %w", reflog.ErrInvalid, err)
 	}
 	return err
 }
 
 // classify checks that the target is of the ref's kind, and finds out what Dolt does not say: whether a move is forced.
-func classify(ctx context.Context, view repo.View, stage repo.Stage, u *ledger.Update) error {
+func classify(ctx context.Context, view repo.View, stage repo.Stage, u *reflog.Update) error {
 	if u.Target.IsZero() {
 		return nil
 	}
@@ -264,9 +264,9 @@ func Exists(view repo.View, database string) (bool, error) {
 		return err == nil, err
 	}
 	if err := refname.CheckDatabase(database); err != nil {
-		return false, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
+		return false, fmt.Errorf("%w: %w", reflog.ErrInvalid, err)
 	}
-	return false, ledger.CheckDatabaseTwin(view, database)
+	return false, reflog.CheckDatabaseTwin(view, database)
 }
 
 // Moves returns what turns the branches and tags of one ref map into those of another.
@@ -284,8 +284,8 @@ func Moves(ctx context.Context, from, to tree.Tree) (moves []Move, err error) {
 		if len(moves) > 0 && moves[len(moves)-1].Ref >= move.Ref {
 			return nil, fmt.Errorf("%w: the map of refs is out of order", serial.ErrMalformed)
 		}
-		if moves = append(moves, move); len(moves) > ledger.MaxChanges {
-			return nil, fmt.Errorf("%w: over %d refs change at once", ledger.ErrInvalid, ledger.MaxChanges)
+		if moves = append(moves, move); len(moves) > reflog.MaxChanges {
+			return nil, fmt.Errorf("%w: over %d refs change at once", reflog.ErrInvalid, reflog.MaxChanges)
 		}
 	}
 	return moves, nil

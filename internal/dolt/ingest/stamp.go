@@ -3,8 +3,8 @@ package ingest
 import (
 	"encoding/json"
 
-	"github.com/relaychain/relaychain/internal/dolt/serial"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 const stampVersion = 1
@@ -14,7 +14,7 @@ const stampVersion = 1
 type Stamp struct {
 	Version  int    `json:"version"`
 	Database string `json:"database"`
-	ledger.Mark
+	reflog.Mark
 	// Cluster is empty in the roots of earlier releases.
 	Cluster string `json:"cluster,omitempty"`
 	// Origins is the database's property of that name.

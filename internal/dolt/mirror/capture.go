@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/dolt/journal"
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/property"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // A mirror captures a Dolt server's changes exactly by going through the roots in its journal, with one entry for
@@ -169,7 +169,7 @@ func (c *copier) step(ctx context.Context, root journal.Root) (Round, error) {
 // breaksCapture reports whether replaying fails for a reason that trying again will not mend.
 func breaksCapture(err error) bool {
 	for _, lasting := range []error{
-		errLostTrack, journal.ErrReplaced, journal.ErrDamaged, ErrEmptySource, ledger.ErrInvalid,
+		errLostTrack, journal.ErrReplaced, journal.ErrDamaged, ErrEmptySource, reflog.ErrInvalid,
 	} {
 		if errors.Is(err, lasting) {
 			return true

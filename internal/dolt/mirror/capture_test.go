@@ -11,14 +11,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/property"
-	"github.com/relaychain/relaychain/internal/dolt/refname"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
-	"github.com/relaychain/relaychain/internal/repo/repotest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 // awaitLog demands the entries that follow the first copy, each as text such as "create topic" or "delete topic, gap".
@@ -84,7 +84,7 @@ func TestTheLogEqualsTheJournalThroughFaults(t *testing.T) {
 	g, random := first.group, rand.New(rand.NewPCG(1, 2))
 	voters := []*voter{first, g.start(t.TempDir(), nil)}
 	var submits atomic.Int64
-	g.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error {
+	g.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
 		if submits.Add(1)%37 == 0 {
 			return repo.ErrUnavailable
 		}

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/dolt/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 )
 
 // releaseTimeout bounds the giving back of a database after its copy was interrupted.

@@ -11,15 +11,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
-	"github.com/relaychain/relaychain/internal/dolt/journal"
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
-	"github.com/relaychain/relaychain/internal/dolt/refname"
-	"github.com/relaychain/relaychain/internal/dolt/tree"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // Reasons for which a source is refused. Nothing is changed then.
@@ -63,7 +63,7 @@ type copier struct {
 	// synced is nil before the first round that succeeds.
 	synced *synced
 	// reached is a position at which the database had the refs of synced.
-	reached ledger.Position
+	reached reflog.Position
 	// capture is nil unless the last round replayed the journal.
 	capture          *capture
 	shunJournalUntil time.Time
@@ -75,7 +75,7 @@ type copier struct {
 type synced struct {
 	root     chunk.Addr
 	refs     tree.Tree
-	position ledger.Position
+	position reflog.Position
 	// stamp is zero unless the source is a node of a cluster.
 	stamp    ingest.Stamp
 	withheld []withheld
@@ -84,7 +84,7 @@ type synced struct {
 // Round is the outcome of bringing a database up to date once.
 type Round struct {
 	// Position is one at which the database was equal to the source.
-	Position ledger.Position `json:"position"`
+	Position reflog.Position `json:"position"`
 	Changes  int             `json:"changes"`
 	Chunks   uint64          `json:"chunks"`
 	// Withheld says which changes of the source were left out and why, if any were.
@@ -221,9 +221,9 @@ func (c *copier) plan(ctx context.Context, view repo.View, next *synced) (write 
 	}
 	switch c.caution {
 	case refuseRestores:
-		write.Approve = func(updates []ledger.Update) error { return c.checkRestored(ctx, view, next, updates) }
+		write.Approve = func(updates []reflog.Update) error { return c.checkRestored(ctx, view, next, updates) }
 	case refuseLosses:
-		write.Approve = func(updates []ledger.Update) error { return checkLosses(view, c.database, updates) }
+		write.Approve = func(updates []reflog.Update) error { return checkLosses(view, c.database, updates) }
 	}
 	return write, checkRelated(ctx, view, c.database, c.store, write.Moves, next.withheld)
 }
@@ -279,7 +279,7 @@ func (c *copier) moves(ctx context.Context, view repo.View, theirs tree.Tree) (m
 		suspects[move.Ref] = true
 	}
 	for _, name := range slices.Sorted(maps.Keys(suspects)) {
-		ours, err := view.Ref(ledger.Ref{Database: c.database, Name: name})
+		ours, err := view.Ref(reflog.Ref{Database: c.database, Name: name})
 		if err != nil {
 			return nil, err
 		}
@@ -325,7 +325,7 @@ func (c *copier) changedHere(view repo.View) (map[string]bool, tree.Tree, error)
 
 func (c *copier) submit(
 	ctx context.Context, view repo.View, write ingest.Write,
-) (position ledger.Position, chunks uint64, err error) {
+) (position reflog.Position, chunks uint64, err error) {
 	write.Database, write.Mirror, write.Since = c.database, c.claim.record(), view.Head().Position
 	write.Progress = func(done, known uint64) {
 		chunks = done

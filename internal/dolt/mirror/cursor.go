@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
-	"github.com/relaychain/relaychain/internal/dolt/journal"
 	"github.com/relaychain/relaychain/internal/dolt/property"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // errOvertaken means that another leader has moved the cursor.
@@ -43,7 +43,7 @@ func (c cursor) precedes(first journal.Root) bool {
 // Gap is a point of the log at which changes of the source may be missing, because states were compared.
 type Gap struct {
 	// After is the position that the mirror had reached. The entry with the mark is the database's next.
-	After  ledger.Position `json:"after"`
+	After  reflog.Position `json:"after"`
 	Time   time.Time       `json:"time"`
 	Reason string          `json:"reason"`
 }

@@ -13,10 +13,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/journal"
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
+	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
-	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // smallRead is the most that a poll of the journal reads, and is expected to take no time on any link.

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // locatorLifetime is long enough for a few rounds, and short enough not to hold up the source's collection.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
-	"github.com/relaychain/relaychain/internal/dolt/refname"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // maxListed is how many refs a message names.
@@ -24,7 +24,7 @@ var (
 )
 
 // checkLosses refuses updates that delete a ref, take commits from one, or bring a deleted one back.
-func checkLosses(view repo.View, database string, updates []ledger.Update) error {
+func checkLosses(view repo.View, database string, updates []reflog.Update) error {
 	// What a dropped database had is no loss to a new one.
 	if exists, err := ingest.Exists(view, database); err != nil || !exists {
 		return err
@@ -33,7 +33,7 @@ func checkLosses(view repo.View, database string, updates []ledger.Update) error
 	if err != nil {
 		return err
 	}
-	losses := slices.DeleteFunc(slices.Clone(updates), func(u ledger.Update) bool { return !drops(u) && !past.revives(u) })
+	losses := slices.DeleteFunc(slices.Clone(updates), func(u reflog.Update) bool { return !drops(u) && !past.revives(u) })
 	if len(losses) == 0 {
 		return nil
 	}
@@ -46,8 +46,8 @@ func checkLosses(view repo.View, database string, updates []ledger.Update) error
 // The refs alone can be the same in both cases. But a restored source has lost the chunks of what it undid, which
 // otherwise stay until a collection. And it has undone the latest changes, since a backup that has one change has all
 // before it. Only a collection right after the latest change was undone looks the same, and then pausing is the safe error.
-func (c *copier) checkRestored(ctx context.Context, view repo.View, next *synced, updates []ledger.Update) error {
-	if !slices.ContainsFunc(updates, func(u ledger.Update) bool { return drops(u) || !u.Expect.Exists() }) {
+func (c *copier) checkRestored(ctx context.Context, view repo.View, next *synced, updates []reflog.Update) error {
+	if !slices.ContainsFunc(updates, func(u reflog.Update) bool { return drops(u) || !u.Expect.Exists() }) {
 		return nil
 	}
 	if continues, err := c.continues(ctx, next); continues || err != nil {
@@ -79,8 +79,8 @@ func (c *copier) continues(ctx context.Context, next *synced) (bool, error) {
 
 // undoneWithoutTrace picks the updates that leave a commit which the source lacks, or bring back a deleted ref with old work.
 func (c *copier) undoneWithoutTrace(
-	ctx context.Context, view repo.View, past past, updates []ledger.Update,
-) (undone []ledger.Update, _ error) {
+	ctx context.Context, view repo.View, past past, updates []reflog.Update,
+) (undone []reflog.Update, _ error) {
 	var left []chunk.Addr
 	for _, u := range updates {
 		if drops(u) {
@@ -107,14 +107,14 @@ func (c *copier) undoneWithoutTrace(
 }
 
 // drops reports whether an update takes a ref away from its target, other than forwards.
-func drops(u ledger.Update) bool { return u.Expect.Exists() && (u.Target.IsZero() || u.Force) }
+func drops(u reflog.Update) bool { return u.Expect.Exists() && (u.Target.IsZero() || u.Force) }
 
 // past has the last change of each ref of a database, as far as the node's log reaches.
 type past map[string]lastChange
 
 type lastChange struct {
-	position ledger.Position
-	kind     ledger.Kind
+	position reflog.Position
+	kind     reflog.Kind
 	// novel marks a change whose outcome no earlier state had: a move forwards, or the first use of a name.
 	novel bool
 }
@@ -128,20 +128,20 @@ func readPast(view repo.View, database string) (past, error) {
 		for _, c := range event.Changes {
 			if c.Ref.Database == database && !c.Ref.IsProperty() {
 				_, known := p[c.Ref.Name]
-				p[c.Ref.Name] = lastChange{event.Position, c.Kind, c.Kind == ledger.Move || c.Kind == ledger.Create && !known}
+				p[c.Ref.Name] = lastChange{event.Position, c.Kind, c.Kind == reflog.Move || c.Kind == reflog.Create && !known}
 			}
 		}
 	}
 	return p, nil
 }
 
-func (p past) revives(u ledger.Update) bool {
-	return !u.Expect.Exists() && p[u.Name].kind == ledger.Delete
+func (p past) revives(u reflog.Update) bool {
+	return !u.Expect.Exists() && p[u.Name].kind == reflog.Delete
 }
 
 // keepsLaterWork reports whether the updates leave standing a change that came after all that they undo.
-func (p past) keepsLaterWork(undone, updates []ledger.Update) bool {
-	var lastUndone ledger.Position
+func (p past) keepsLaterWork(undone, updates []reflog.Update) bool {
+	var lastUndone reflog.Position
 	for _, u := range undone {
 		lastUndone = max(lastUndone, p[u.Name].position)
 	}
@@ -158,7 +158,7 @@ func (p past) keepsLaterWork(undone, updates []ledger.Update) bool {
 }
 
 // describe names the commit that each ref has here, by which an operator can save it.
-func describe(losses []ledger.Update) []string {
+func describe(losses []reflog.Update) []string {
 	texts := make([]string, len(losses))
 	for i, u := range losses {
 		name, _ := refname.Short(u.Name)

@@ -18,14 +18,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
-	"github.com/relaychain/relaychain/internal/repo/repotest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 const (
@@ -89,7 +89,7 @@ func (g *group) SetMirror(_ context.Context, database, source string) error {
 	return nil
 }
 
-func (g *group) Submit(ctx context.Context, p *ledger.Proposal, stage repo.Stage) (ledger.Position, error) {
+func (g *group) Submit(ctx context.Context, p *reflog.Proposal, stage repo.Stage) (reflog.Position, error) {
 	if g.Mirrors()[p.Database] != p.Mirror && !p.OnlyProperties() {
 		return 0, repo.ErrMirrored
 	}
@@ -220,7 +220,7 @@ func TestASlowRoundCannotReviveWhatANewLeaderDeleted(t *testing.T) {
 	s, g := newSource(t, "origin", 0), newGroup(t)
 	v := g.start(t.TempDir(), nil)
 	remotetest.Point(t, s, atlas, topic, s.main)
-	g.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error {
+	g.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
 		g.SetFaults(repotest.Faults{})
 		require.NoError(t, g.Load(t.Context(), s, atlas, targets{topic: s.main}))
 		remotetest.Point(t, s, atlas, topic, chunk.Addr{})

@@ -10,8 +10,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/property"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // A database that follows another cluster records its origins: that cluster's database, and then all of that one's
@@ -61,8 +61,8 @@ func forgetOrigins(ctx context.Context, node repo.Node, database string) (bool, 
 	if err != nil || !origins.State.Exists() {
 		return false, err
 	}
-	unset := ledger.Update{Name: string(property.Origins), Expect: origins.State}
-	p := &ledger.Proposal{Database: database, Updates: []ledger.Update{unset}}
+	unset := reflog.Update{Name: string(property.Origins), Expect: origins.State}
+	p := &reflog.Proposal{Database: database, Updates: []reflog.Update{unset}}
 	rand.Read(p.Request[:])
 	_, err = node.Submit(ctx, p, nil)
 	return true, err

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"path"
 	"strings"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
-	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // Source is where a database is copied from. It prints without its password.

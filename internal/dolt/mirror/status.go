@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // State is what a mirror is doing, as one node sees it.
@@ -31,7 +31,7 @@ type Status struct {
 	Source   string `json:"source"`
 	State    State  `json:"state"`
 	// Position is that of the last round that succeeded, and Synced is when one last left nothing to take.
-	Position ledger.Position `json:"position,omitempty"`
+	Position reflog.Position `json:"position,omitempty"`
 	Synced   time.Time       `json:"synced,omitzero"`
 	// Exact says that the mirror follows the source's journal, change by change. Gap is the last time that it did not.
 	Exact bool `json:"exact"`

@@ -6,10 +6,10 @@ import (
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
-	"github.com/relaychain/relaychain/internal/dolt/refname"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // withheld is a change at the source that the log would refuse.
@@ -26,7 +26,7 @@ func withhold(
 	if err != nil {
 		return nil, nil, err
 	}
-	spellings := ledger.NewSpellings(view, database)
+	spellings := reflog.NewSpellings(view, database)
 	for _, move := range moves {
 		if move.To.IsZero() && move.Ref != main.Name {
 			spellings.Delete(move.Ref)
@@ -41,7 +41,7 @@ func withhold(
 		}
 		if move.From.IsZero() {
 			err := spellings.Add(move.Ref)
-			if twin, taken := errors.AsType[*ledger.TwinError](err); taken {
+			if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
 				held = append(held, withheld{move.Ref, fmt.Sprintf("the source's branch '%s' is left out, since it differs "+
 					"from '%s' in letter case alone; rename one there", name, twin.Twin)})
 				continue

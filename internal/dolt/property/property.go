@@ -7,10 +7,10 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/commit"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // Property is the name of a ref that holds a text.
@@ -19,24 +19,24 @@ type Property string
 // The properties of a database.
 const (
 	// DefaultBranch is read and written through package defaultbranch.
-	DefaultBranch Property = ledger.PropertyPrefix + "default-branch"
+	DefaultBranch Property = reflog.PropertyPrefix + "default-branch"
 	// Origins lists the databases of other clusters that this one follows, directly or through others.
-	Origins Property = ledger.PropertyPrefix + "origins"
+	Origins Property = reflog.PropertyPrefix + "origins"
 	// Cursor is a mirror's place in its source's journal.
-	Cursor Property = ledger.PropertyPrefix + "cursor"
+	Cursor Property = reflog.PropertyPrefix + "cursor"
 	// Gap describes the last time that a mirror may have missed changes of its source.
-	Gap Property = ledger.GapRef
+	Gap Property = reflog.GapRef
 )
 
 // Value is a property at one position. The zero Value is one that is not set.
 type Value struct {
 	Text  string
-	State ledger.State
+	State reflog.State
 }
 
 // Read finds the property of a database.
 func (p Property) Read(ctx context.Context, view repo.View, database string) (Value, error) {
-	state, err := view.Ref(ledger.Ref{Database: database, Name: string(p)})
+	state, err := view.Ref(reflog.Ref{Database: database, Name: string(p)})
 	if err != nil || !state.Exists() {
 		return Value{}, err
 	}
@@ -48,8 +48,8 @@ func (p Property) Read(ctx context.Context, view repo.View, database string) (Va
 }
 
 // Change returns the update that replaces the old value with a text, which it stages. An empty text unsets it.
-func (p Property) Change(ctx context.Context, stage chunk.ReadWriter, old Value, text string) (ledger.Update, error) {
-	update := ledger.Update{Name: string(p), Expect: old.State, Force: true}
+func (p Property) Change(ctx context.Context, stage chunk.ReadWriter, old Value, text string) (reflog.Update, error) {
+	update := reflog.Update{Name: string(p), Expect: old.State, Force: true}
 	if text == "" {
 		return update, nil
 	}
@@ -61,11 +61,11 @@ func (p Property) Change(ctx context.Context, stage chunk.ReadWriter, old Value,
 }
 
 // Hold makes a proposal fail if the property no longer has the value.
-func (p Property) Hold(proposal *ledger.Proposal, value Value) {
+func (p Property) Hold(proposal *reflog.Proposal, value Value) {
 	if !value.State.Exists() {
-		proposal.Guards = append(proposal.Guards, ledger.Guard{Name: string(p)})
+		proposal.Guards = append(proposal.Guards, reflog.Guard{Name: string(p)})
 		return
 	}
-	unchanged := ledger.Update{Name: string(p), Expect: value.State, Target: value.State.Target}
+	unchanged := reflog.Update{Name: string(p), Expect: value.State, Target: value.State.Target}
 	proposal.Updates = append(proposal.Updates, unchanged)
 }

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
-	"github.com/relaychain/relaychain/internal/dolt/tablefile"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // batchSize is how many chunks are asked for at once: enough to fill a long link.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
-	"github.com/relaychain/relaychain/internal/repo/repotest"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 func clone(w *world, dolt dolttest.Dolt, name string, flags ...string) dolttest.Dolt {

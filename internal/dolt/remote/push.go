@@ -12,15 +12,15 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
-	"github.com/relaychain/relaychain/internal/dolt/tablefile"
-	"github.com/relaychain/relaychain/internal/dolt/tree"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // push is one Commit: a swap of the root that the client read for one that it made.
@@ -28,7 +28,7 @@ type push struct {
 	server           *Server
 	database         string
 	oldRoot, newRoot chunk.Addr
-	request          ledger.RequestID
+	request          reflog.RequestID
 	// named are the files of the Commit itself, and known adds those that AddTableFiles accepted.
 	named, known fileSet
 
@@ -55,7 +55,7 @@ func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) 
 	// The old root has a position in it, so the same roots can only be the same Commit again.
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %s", request.Path, c.user, roots[0], roots[1]))
 	p := &push{
-		server: s, database: request.Path, oldRoot: roots[0], newRoot: roots[1], request: ledger.RequestID(sum[:]),
+		server: s, database: request.Path, oldRoot: roots[0], newRoot: roots[1], request: reflog.RequestID(sum[:]),
 		named: named, known: slices.Concat(named, s.uploads.added(request.Path)), used: make(map[*upload]bool),
 	}
 	firstTry := allHere && !slices.ContainsFunc(named, func(file *upload) bool { return file.tried.Load() })

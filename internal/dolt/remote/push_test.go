@@ -9,14 +9,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/commit"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
-	"github.com/relaychain/relaychain/internal/dolt/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
-	"github.com/relaychain/relaychain/internal/repo/repotest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 const topic = "refs/heads/topic"
@@ -87,7 +87,7 @@ func TestAPushLosesToAnyChangeOfItsRef(t *testing.T) {
 				ours := dolttest.Commit(t, c, "ours", w.main)
 				send := c.prepare(targets{"refs/heads/b00000": ours, topic: ours})
 				if late {
-					w.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error {
+					w.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
 						w.SetFaults(repotest.Faults{})
 						meanwhile(w)
 						return nil
@@ -106,7 +106,7 @@ func TestAPushLosesToAnyChangeOfItsRef(t *testing.T) {
 func TestADeleteOfAnotherRefDuringTheCommitIsNoObstacle(t *testing.T) {
 	w := newWorld(t, 1)
 	c := w.open("writer")
-	w.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error {
+	w.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
 		w.SetFaults(repotest.Faults{})
 		w.point("refs/heads/b00000", chunk.Addr{})
 		return nil
@@ -167,7 +167,7 @@ func TestBadPushesAreRefusedWithTheCause(t *testing.T) {
 		_, err := c.prepare(changes)()
 		requireRefusal(t, err, codes.FailedPrecondition, complaint)
 	}
-	w.SetFaults(repotest.Faults{BeforeSubmit: func(*ledger.Proposal) error { return repo.ErrMirrored }})
+	w.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error { return repo.ErrMirrored }})
 	_, err := c.prepare(targets{topic: w.main})()
 	requireRefusal(t, err, codes.FailedPrecondition, "mirror")
 	require.Equal(t, before, w.position())

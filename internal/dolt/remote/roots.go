@@ -10,14 +10,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/dolt/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/property"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
-	"github.com/relaychain/relaychain/internal/dolt/tree"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // rootLifetime is how long a root stays readable for a client that has no claim on it.
@@ -28,7 +28,7 @@ type root struct {
 	addr chunk.Addr
 	// refs reads from the shelf.
 	refs tree.Tree
-	head ledger.Head
+	head reflog.Head
 }
 
 // roots makes each root from the one before and the log between them.

@@ -17,12 +17,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/relaychain/relaychain/internal/access"
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
-	"github.com/relaychain/relaychain/internal/dolt/serial"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 const tidyInterval = 10 * time.Second
@@ -130,7 +130,7 @@ func (s *Server) call(work func() error) error {
 func codeOf(err error) codes.Code {
 	_, readOnly := errors.AsType[*repo.ReadOnlyError](err)
 	switch {
-	case readOnly, chunk.IsMissing(err), errors.Is(err, repo.ErrMirrored), errors.Is(err, ledger.ErrInvalid),
+	case readOnly, chunk.IsMissing(err), errors.Is(err, repo.ErrMirrored), errors.Is(err, reflog.ErrInvalid),
 		errors.Is(err, serial.ErrMalformed), errors.Is(err, serial.ErrUnsupported):
 		return codes.FailedPrecondition
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable), errors.Is(err, repo.ErrUnknownOutcome),

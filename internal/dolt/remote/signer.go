@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/relaychain/relaychain/internal/codec"
+	"github.com/relaychain/relaychain/internal/model/codec"
 )
 
 // Message passes between voters. It has one field set besides Group, and nobody may change it.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/relaychain/relaychain/internal/sim/agenda"
+	"github.com/relaychain/relaychain/internal/verify/sim/agenda"
 )
 
 // world runs voters on simulated time. Everything in it follows from one seed.

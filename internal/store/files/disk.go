@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/relaychain/relaychain/internal/rawio"
+	"github.com/relaychain/relaychain/internal/base/rawio"
 )
 
 // Disk is the real filesystem, on which a sync holds up no other goroutine.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/relaychain/relaychain/internal/rawio"
+	"github.com/relaychain/relaychain/internal/base/rawio"
 )
 
 // Kind is what a file holds, and the extension of its name.

@@ -6,7 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
 

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // maxFilter is 8 MiB of words. A filter of over four million addresses passes ever more of the others.

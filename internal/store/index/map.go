@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // Map maps addresses to values, and is copied like a slice: a copy is a snapshot that may be read without a lock,

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 

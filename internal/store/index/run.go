@@ -8,8 +8,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 
-	"github.com/relaychain/relaychain/internal/chunk"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
@@ -39,7 +39,7 @@ type Run struct {
 	File                  *files.File
 	Count, Homes, Buckets uint64
 	// The chunks were stored while the head of the log was from After to Until.
-	After, Until ledger.Position
+	After, Until reflog.Position
 
 	scarred atomic.Bool
 }

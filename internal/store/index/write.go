@@ -7,7 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/pace"
+	"github.com/relaychain/relaychain/internal/base/pace"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/sorted"
 )

@@ -9,8 +9,8 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/relaychain/relaychain/internal/codec"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
@@ -33,14 +33,14 @@ type Run struct {
 	Count  uint64
 	Blocks int
 	// Until is the position of the last change that the run holds.
-	Until ledger.Position
+	Until reflog.Position
 
 	// directory is nil until ReadDirectory, and for a run that is damaged or too large.
 	directory directory
 }
 
 // Write makes a durable run of refs, which come in order. The caller holds its file.
-func Write(ctx context.Context, dir *files.Dir, until ledger.Position, refs iter.Seq2[ledger.LiveRef, error]) (*Run, error) {
+func Write(ctx context.Context, dir *files.Dir, until reflog.Position, refs iter.Seq2[reflog.LiveRef, error]) (*Run, error) {
 	out, err := dir.Create(files.Refs)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func Write(ctx context.Context, dir *files.Dir, until ledger.Position, refs iter
 	return run, nil
 }
 
-func (r *Run) write(ctx context.Context, out *files.Writer, refs iter.Seq2[ledger.LiveRef, error]) error {
+func (r *Run) write(ctx context.Context, out *files.Writer, refs iter.Seq2[reflog.LiveRef, error]) error {
 	var block, key, offsets []byte
 	endBlock := func() {
 		offsets = binary.LittleEndian.AppendUint64(offsets, uint64(out.Offset()))
@@ -89,12 +89,12 @@ func (r *Run) write(ctx context.Context, out *files.Writer, refs iter.Seq2[ledge
 }
 
 // appendKey gives bytes that sort as Compare does, since no name has a NUL.
-func appendKey(dst []byte, ref ledger.Ref) []byte {
+func appendKey(dst []byte, ref reflog.Ref) []byte {
 	return append(append(append(dst, ref.Database...), 0), ref.Name...)
 }
 
-func readRecord(r *codec.Reader) (key []byte, state ledger.State) {
-	key, state.Incarnation = r.Bytes(), ledger.Position(r.Uvarint())
+func readRecord(r *codec.Reader) (key []byte, state reflog.State) {
+	key, state.Incarnation = r.Bytes(), reflog.Position(r.Uvarint())
 	if state.Exists() {
 		r.Fill(state.Target[:])
 	}
@@ -130,7 +130,7 @@ func (r *Run) seek(key []byte) int {
 }
 
 // find must be called under files.Guard.
-func (r *Run) find(key []byte, hash uint64) (state ledger.State, found bool, err error) {
+func (r *Run) find(key []byte, hash uint64) (state reflog.State, found bool, err error) {
 	if r.directory != nil {
 		for n := range r.directory.blocks(hash) {
 			if state, order, err := r.findIn(n, key); order == 0 || err != nil {
@@ -148,7 +148,7 @@ func (r *Run) find(key []byte, hash uint64) (state ledger.State, found bool, err
 }
 
 // findIn returns the first record of block n that is not less than key, and how it compares: -1 if there is none.
-func (r *Run) findIn(n int, key []byte) (_ ledger.State, order int, err error) {
+func (r *Run) findIn(n int, key []byte) (_ reflog.State, order int, err error) {
 	block, err := r.block(n)
 	for records := codec.NewReader(block); records.More(); {
 		candidate, state := readRecord(records)
@@ -156,12 +156,12 @@ func (r *Run) findIn(n int, key []byte) (_ ledger.State, order int, err error) {
 			return state, order, nil
 		}
 	}
-	return ledger.State{}, -1, err
+	return reflog.State{}, -1, err
 }
 
 // from yields the refs and deletions from first onwards.
-func (r *Run) from(first ledger.Ref) iter.Seq2[ledger.LiveRef, error] {
-	return func(yield func(ledger.LiveRef, error) bool) {
+func (r *Run) from(first reflog.Ref) iter.Seq2[reflog.LiveRef, error] {
+	return func(yield func(reflog.LiveRef, error) bool) {
 		start := appendKey(nil, first)
 		var block []byte
 		var n int
@@ -178,13 +178,13 @@ func (r *Run) from(first ledger.Ref) iter.Seq2[ledger.LiveRef, error] {
 					continue
 				}
 				database, name, _ := strings.Cut(string(key), "\x00")
-				if !yield(ledger.LiveRef{Ref: ledger.Ref{Database: database, Name: name}, State: state}, nil) {
+				if !yield(reflog.LiveRef{Ref: reflog.Ref{Database: database, Name: name}, State: state}, nil) {
 					return
 				}
 			}
 		}
 		if err != nil {
-			yield(ledger.LiveRef{}, err)
+			yield(reflog.LiveRef{}, err)
 		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/codec"
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
@@ -35,7 +35,7 @@ const (
 
 // Step is one atomic change of a store. Any part may be empty.
 type Step struct {
-	Entry  *ledger.Entry
+	Entry  *reflog.Entry
 	Cargo  []byte
 	Chunks []index.Entry
 	Notes  map[string][]byte
@@ -60,7 +60,7 @@ func Create(dir *files.Dir) (*Writer, error) {
 func (w *Writer) BeginFlush() { w.end(w.begin(flushFrame, 0)) }
 
 // AppendStep adds a step that leaves the head at position.
-func (w *Writer) AppendStep(position ledger.Position, step Step) {
+func (w *Writer) AppendStep(position reflog.Position, step Step) {
 	var entry []byte
 	if step.Entry != nil {
 		entry = step.Entry.Bytes()
@@ -80,7 +80,7 @@ func (w *Writer) AppendStep(position ledger.Position, step Step) {
 }
 
 // AppendResync adds a jump of the head.
-func (w *Writer) AppendResync(event ledger.Event) {
+func (w *Writer) AppendResync(event reflog.Event) {
 	b := binary.AppendUvarint(w.begin(resyncFrame, event.Position), uint64(event.After))
 	b = binary.LittleEndian.AppendUint64(b, uint64(event.Time.UnixMicro()))
 	b = binary.AppendUvarint(b, uint64(len(event.Changes)))
@@ -90,7 +90,7 @@ func (w *Writer) AppendResync(event ledger.Event) {
 	w.end(b)
 }
 
-func (w *Writer) begin(kind byte, position ledger.Position) []byte {
+func (w *Writer) begin(kind byte, position reflog.Position) []byte {
 	b := append(w.frame[:0], make([]byte, kindAt)...)
 	return binary.LittleEndian.AppendUint64(append(b, kind), uint64(position))
 }
@@ -110,8 +110,8 @@ type frame []byte
 
 func (f frame) length() int64 { return bodyAt + int64(binary.LittleEndian.Uint32(f[lengthAt:])) }
 
-func (f frame) position() ledger.Position {
-	return ledger.Position(binary.LittleEndian.Uint64(f[positionAt:]))
+func (f frame) position() reflog.Position {
+	return reflog.Position(binary.LittleEndian.Uint64(f[positionAt:]))
 }
 
 func (f frame) isWholeAt(offset int64) bool {
@@ -136,17 +136,17 @@ func (f frame) step() (step Step, err error) {
 		step.Cargo = cargo
 	}
 	if err = r.Close(); err == nil && len(entry) > 0 {
-		step.Entry, err = ledger.Decode(entry)
+		step.Entry, err = reflog.Decode(entry)
 	}
 	return step, err
 }
 
-func (f frame) resync() (*ledger.Event, error) {
+func (f frame) resync() (*reflog.Event, error) {
 	r := codec.NewReader(f[bodyAt:])
-	event := &ledger.Event{Resync: true, Position: f.position(), After: ledger.Position(r.Uvarint())}
+	event := &reflog.Event{Resync: true, Position: f.position(), After: reflog.Position(r.Uvarint())}
 	event.Time = time.UnixMicro(int64(r.Uint64())).UTC()
 	for n := r.Count(1); n > 0 && r.More(); n-- {
-		event.Changes = append(event.Changes, ledger.ReadChange(r))
+		event.Changes = append(event.Changes, reflog.ReadChange(r))
 	}
 	return event, r.Close()
 }

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"weak"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // largeFrame is above any entry of a few changes with its cargo.
@@ -19,7 +19,7 @@ type largeEntries struct {
 
 // largeEntry lives while anybody points at its entry.
 type largeEntry struct {
-	entry ledger.Entry
+	entry reflog.Entry
 	cargo []byte
 }
 

@@ -9,7 +9,7 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/relaychain/relaychain/internal/ledger"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
@@ -17,7 +17,7 @@ import (
 type Segment struct {
 	File        *files.File
 	Size        int64
-	After, Last ledger.Position
+	After, Last reflog.Position
 	// Resync means that it holds one jump from After to Last, and no entries.
 	Resync bool `json:",omitempty"`
 	// Signs must not be nil. It is shared by all Segments of a file.
@@ -33,13 +33,13 @@ type Signs struct {
 
 // sign says that all which follows a position lies beyond an offset.
 type sign struct {
-	position ledger.Position
+	position reflog.Position
 	offset   int64
 }
 
 const signSpacing = 32 << 10
 
-func (s *Signs) start(after ledger.Position) int64 {
+func (s *Signs) start(after reflog.Position) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i := sort.Search(len(s.posts), func(i int) bool { return s.posts[i].position > after }); i > 0 {
@@ -58,13 +58,13 @@ func (s *Signs) add(post sign) {
 
 // Item is an entry with its cargo, or else a resync.
 type Item struct {
-	Entry  *ledger.Entry
+	Entry  *reflog.Entry
 	Cargo  []byte
-	Resync *ledger.Event
+	Resync *reflog.Event
 }
 
 // Event returns the item as the change feed shows it.
-func (i Item) Event() ledger.Event {
+func (i Item) Event() reflog.Event {
 	if i.Resync != nil {
 		return *i.Resync
 	}
@@ -72,7 +72,7 @@ func (i Item) Event() ledger.Event {
 }
 
 // Items yields what follows after, which must not be below s.After.
-func (s Segment) Items(after ledger.Position) iter.Seq2[Item, error] {
+func (s Segment) Items(after reflog.Position) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		frames := newScanner(s.File, s.Signs.start(after), s.Size)
 		for position := after; position < s.Last; {
@@ -104,7 +104,7 @@ func (s Segment) Items(after ledger.Position) iter.Seq2[Item, error] {
 }
 
 // nextItem reads one frame, and returns the zero Item if that does not go beyond a position.
-func (s Segment) nextItem(frames *scanner, after ledger.Position) (Item, error) {
+func (s Segment) nextItem(frames *scanner, after reflog.Position) (Item, error) {
 	start := frames.offset
 	f, err := frames.next()
 	if err != nil {
@@ -190,7 +190,7 @@ func newScanner(file *files.File, offset, end int64) *scanner {
 }
 
 // largeStepAfter goes by the next frame's header, which is not verified yet.
-func (s *scanner) largeStepAfter(position ledger.Position) (length int64, large bool) {
+func (s *scanner) largeStepAfter(position reflog.Position) (length int64, large bool) {
 	header, err := s.in.Peek(bodyAt)
 	if err != nil {
 		return 0, false

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/access"
-	"github.com/relaychain/relaychain/internal/chunk"
 	"github.com/relaychain/relaychain/internal/dolt/remote"
-	"github.com/relaychain/relaychain/internal/ledger"
-	"github.com/relaychain/relaychain/internal/repo"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // Password is that of the users "reader" and "writer". Root has none.
@@ -89,7 +89,7 @@ func (r *Remote) Dir() string { return r.opts.Dir }
 func (r *Remote) URL(database string) string { return "http://" + r.Address + "/" + database }
 
 // Refs returns the targets of a database's branches and tags, and the node's position.
-func Refs(t testing.TB, node repo.Node, database string) (map[string]chunk.Addr, ledger.Position) {
+func Refs(t testing.TB, node repo.Node, database string) (map[string]chunk.Addr, reflog.Position) {
 	t.Helper()
 	view, err := node.Read(context.Background(), repo.Need{})
 	require.NoError(t, err)
@@ -113,11 +113,11 @@ func Set(t testing.TB, node repo.Node, database string, edit func(stage chunk.Re
 	stage, err := node.NewStage()
 	require.NoError(t, err)
 	defer stage.Close()
-	proposal := &ledger.Proposal{Database: database, Scope: ledger.AnyDatabase}
+	proposal := &reflog.Proposal{Database: database, Scope: reflog.AnyDatabase}
 	for name, target := range edit(stage) {
-		state, err := view.Ref(ledger.Ref{Database: database, Name: name})
+		state, err := view.Ref(reflog.Ref{Database: database, Name: name})
 		require.NoError(t, err)
-		proposal.Updates = append(proposal.Updates, ledger.Update{Name: name, Expect: state, Target: target})
+		proposal.Updates = append(proposal.Updates, reflog.Update{Name: name, Expect: state, Target: target})
 	}
 	_, err = node.Submit(t.Context(), proposal, stage)
 	require.NoError(t, err)

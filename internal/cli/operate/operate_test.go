@@ -1,0 +1,59 @@
+package operate
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+func answering[Body any](t *testing.T, code int, body Body) *httptest.Server {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(code)
+		assert.NoError(t, json.NewEncoder(w).Encode(body))
+	}))
+	t.Cleanup(node.Close)
+	return node
+}
+
+func TestWaitCountsAWriteThatTheLeaderHasYetToApply(t *testing.T) {
+	replica := status.Member{Node: status.Node{Self: status.Self{Name: "replica-1", Role: status.Replica}, Position: 6}}
+	voter := answering(t, http.StatusOK, httpapi.Status{
+		Node: status.Node{Position: 7}, Cluster: &status.Cluster{Position: 6, Nodes: []status.Member{replica}},
+	})
+	client, err := httpapi.NewClient(voter.URL, httpapi.Login{})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	spread, err := Wait(ctx, client, Goal{}, func(httpapi.Progress) { cancel() })
+	require.NoError(t, err)
+	assert.Equal(t, Spread{Position: 7, Lacking: []string{"replica-1"}}, spread)
+}
+
+type laggingRelay struct{ Candidate }
+
+func (laggingRelay) Describe(context.Context) (Survivor, []string, error) {
+	return Survivor{Name: "relay-1", Position: 5}, nil, nil
+}
+
+func TestOnlyANodeThatIsDownIsLeftOutOfAPromotion(t *testing.T) {
+	objection := func(address string) error {
+		survivors, err := Survey(t.Context(), "", []string{address}, httpapi.Login{})
+		require.NoError(t, err)
+		plan, err := PlanPromotion(t.Context(), laggingRelay{}, survivors)
+		require.NoError(t, err)
+		return plan.Objection()
+	}
+	node := answering(t, http.StatusUnauthorized, httpapi.Error{Status: http.StatusUnauthorized, Message: "access denied"})
+	assert.ErrorContains(t, objection(node.URL), "access denied")
+	assert.ErrorContains(t, objection("no port"), "not an address")
+	node.Close()
+	assert.NoError(t, objection(node.URL))
+}

@@ -1,0 +1,85 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+const surveyPatience = 10 * time.Second
+
+// Survivor is what another node has, as far as it would say.
+type Survivor struct {
+	// Lacking means that it reads some data through, and so cannot be promoted.
+	Lacking bool `json:"lacking,omitempty"`
+	// Name is the address or path that was asked, if the node did not answer.
+	Name     string          `json:"name"`
+	Epoch    uint64          `json:"epoch"`
+	Position reflog.Position `json:"position"`
+	// Leader names the leader that the node still reaches.
+	Leader string `json:"leader,omitempty"`
+	Error  string `json:"error,omitempty"`
+	// Unasked means that Error is the fault of the question, such as a wrong password. The node may well be running.
+	Unasked bool `json:"unasked,omitempty"`
+}
+
+// Survey asks the nodes in dir, which may be empty, and those at addresses. The most advanced comes first.
+func Survey(ctx context.Context, dir provision.Dir, addresses []string, login httpapi.Login) ([]Survivor, error) {
+	survivors, targets := []Survivor{}, slices.Clone(addresses)
+	for _, address := range addresses {
+		survivors = append(survivors, Survivor{Name: address})
+	}
+	if dir != "" {
+		names, err := dir.Names()
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			survivors, targets = append(survivors, Survivor{Name: name}), append(targets, dir.Config(name))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i, target := range targets {
+		asking.Go(func() { survivors[i].ask(ctx, target, login) })
+	}
+	asking.Wait()
+	slices.SortStableFunc(survivors, func(a, b Survivor) int { return b.compare(a) })
+	return survivors, nil
+}
+
+func (s Survivor) compare(other Survivor) int {
+	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Position, other.Position))
+}
+
+func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) {
+	client, err := Connect(target, login)
+	if err != nil {
+		s.Error, s.Unasked = err.Error(), true
+		return
+	}
+	defer client.Close()
+	if answer, err := client.Status(ctx); err != nil {
+		s.Error, s.Unasked = err.Error(), !httpapi.Temporary(err)
+	} else {
+		*s = survivorOf(answer)
+	}
+}
+
+func survivorOf(answer httpapi.Status) Survivor {
+	s := Survivor{Name: answer.Node.Name, Epoch: answer.Node.Epoch, Position: answer.Node.Position}
+	s.Lacking = answer.Node.Partial || answer.Node.Whole < answer.Node.Position
+	broken := func(f httpapi.Finding) bool { return f.Kind == status.Contradicted || f.Kind == status.NoQuorum }
+	if answer.Cluster != nil && !slices.ContainsFunc(answer.Findings, broken) {
+		s.Leader = answer.Cluster.Leader
+	}
+	return s
+}

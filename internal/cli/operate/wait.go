@@ -1,0 +1,86 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+const pollInterval = 200 * time.Millisecond
+
+// Spread is how far a position has come.
+type Spread struct {
+	Position reflog.Position `json:"position"`
+	Done     bool            `json:"done"`
+	// Reached counts the relays and replicas that have reported the position, and Lacking names the others.
+	Reached int      `json:"reached"`
+	Lacking []string `json:"lacking"`
+}
+
+// Goal is what to wait for.
+type Goal struct {
+	// Position is nil for the primary's at the first look.
+	Position *reflog.Position
+	// Whole asks that each node also holds the data that it keeps, and does not only read it through.
+	Whole bool
+}
+
+// Wait returns once every follower has reached goal, or when ctx ends. It fails only if it never saw the cluster.
+func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(httpapi.Progress)) (Spread, error) {
+	var spread Spread
+	unseen := errors.New("the node gave no answer in time")
+	for ticks := time.Tick(pollInterval); ; {
+		switch s, err := client.Status(ctx); {
+		case err != nil && !httpapi.Temporary(err):
+			return spread, err
+		case err == nil && s.Cluster != nil:
+			if goal.Position == nil {
+				goal.Position = new(latestIn(s))
+			}
+			if spread, unseen = spreadOf(*goal.Position, goal.Whole, s.Cluster), nil; spread.Done {
+				return spread, nil
+			}
+			progress(httpapi.Progress{Done: uint64(spread.Reached), Total: uint64(spread.Reached + len(spread.Lacking))})
+		case unseen == nil || ctx.Err() != nil:
+		case err == nil:
+			unseen = fmt.Errorf("%s cannot reach the leader", s.Node.Name)
+		default:
+			unseen = err
+		}
+		select {
+		case <-ctx.Done():
+			return spread, unseen
+		case <-ticks:
+		}
+	}
+}
+
+// latestIn allows for a voter that has confirmed a write which the leader has yet to apply.
+func latestIn(s httpapi.Status) reflog.Position {
+	if s.Node.Epoch != s.Cluster.Epoch {
+		return s.Cluster.Position
+	}
+	return max(s.Node.Position, s.Cluster.Position)
+}
+
+func spreadOf(position reflog.Position, whole bool, cluster *status.Cluster) Spread {
+	spread := Spread{Position: position, Lacking: []string{}}
+	for _, member := range cluster.Nodes {
+		switch {
+		case whole && member.Role != status.Primary && member.Whole < position:
+			spread.Lacking = append(spread.Lacking, member.Name)
+		case member.Role == status.Primary: // a read there is always of the latest position
+		case member.Position >= position && member.Epoch == cluster.Epoch && member.State != status.Stopped:
+			spread.Reached++
+		default:
+			spread.Lacking = append(spread.Lacking, member.Name)
+		}
+	}
+	spread.Done = len(spread.Lacking) == 0 && cluster.Position >= position
+	return spread
+}

@@ -1,0 +1,124 @@
+package commit
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// ErrUnrelated means that two commits have no ancestor in common.
+var ErrUnrelated = errors.New("the commits have no common ancestor")
+
+// key is c as a member of a closure.
+func (c *Commit) key() []byte {
+	return append(binary.LittleEndian.AppendUint64(make([]byte, 0, serial.ClosureKeySize), c.Height), c.Addr[:]...)
+}
+
+func (c *Commit) ancestors(ctx context.Context, source tree.Source) (tree.Tree, error) {
+	if c.Closure.IsZero() && len(c.Parents) > 0 {
+		return tree.Tree{}, fmt.Errorf("%w: commit %s has parents but no list of ancestors", serial.ErrMalformed, c.Addr)
+	}
+	return source.Load(ctx, tree.Closure(), c.Closure)
+}
+
+// writeClosure adds to the first parent's ancestors the parents, and what only the other parents descend from.
+func writeClosure(ctx context.Context, out chunk.ReadWriter, cache *tree.Cache, parents []*Commit) (chunk.Addr, error) {
+	source := tree.Source{Chunks: out, Cache: cache}
+	base, err := parents[0].ancestors(ctx, source)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	keys := [][]byte{parents[0].key()}
+	for _, parent := range parents[1:] {
+		other, err := parent.ancestors(ctx, source)
+		if err != nil {
+			return chunk.Addr{}, err
+		}
+		for difference, err := range tree.Diff(ctx, base, other) {
+			if err != nil {
+				return chunk.Addr{}, err
+			}
+			if difference.To.Key != nil {
+				keys = append(keys, difference.To.Key)
+			}
+		}
+		keys = append(keys, parent.key())
+	}
+	slices.SortFunc(keys, tree.CompareClosureKeys)
+	editor := base.Edit(out)
+	for _, key := range slices.CompactFunc(keys, slices.Equal) {
+		if err := editor.Put(ctx, key, nil); err != nil {
+			return chunk.Addr{}, err
+		}
+	}
+	closure, err := editor.Finish(ctx)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	return out.Put(ctx, closure.Root.Bytes())
+}
+
+// IsAncestor reports whether descendant is ancestor or descends from it. It costs one tree lookup.
+func IsAncestor(ctx context.Context, source tree.Source, ancestor, descendant *Commit) (bool, error) {
+	if ancestor.Height >= descendant.Height {
+		return ancestor.Addr == descendant.Addr, nil
+	}
+	closure, err := descendant.ancestors(ctx, source)
+	if err != nil {
+		return false, err
+	}
+	_, found, err := closure.Get(ctx, ancestor.key())
+	return found, err
+}
+
+// MergeBase returns the highest commit that both a and b are or descend from, as Dolt chooses it, or ErrUnrelated.
+func MergeBase(ctx context.Context, source tree.Source, a, b *Commit) (*Commit, error) {
+	if a.Height > b.Height {
+		a, b = b, a
+	}
+	if found, err := IsAncestor(ctx, source, a, b); found || err != nil {
+		return a, err
+	}
+	ours, err := a.ancestors(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	theirs, err := b.ancestors(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	candidate, err := ours.Last(ctx)
+	for ; err == nil && candidate.Valid(); err = candidate.Prev(ctx) {
+		if _, found, err := theirs.Get(ctx, candidate.Key()); err != nil {
+			return nil, err
+		} else if found {
+			return Load(ctx, source.Chunks, chunk.Addr(candidate.Key()[serial.ClosureKeySize-chunk.AddrSize:]))
+		}
+	}
+	if err == nil {
+		err = ErrUnrelated
+	}
+	return nil, err
+}
+
+// First returns the address of a commit without parents that c is or descends from: the least, if there are several.
+// Two histories that began alike have the same one.
+func First(ctx context.Context, source tree.Source, c *Commit) (chunk.Addr, error) {
+	closure, err := c.ancestors(ctx, source)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	for entry, err := range closure.All(ctx) {
+		if err != nil {
+			return chunk.Addr{}, err
+		}
+		return chunk.Addr(entry.Key[serial.ClosureKeySize-chunk.AddrSize:]), nil
+	}
+	return c.Addr, nil
+}

@@ -1,0 +1,132 @@
+package journal_test
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"hash/crc32"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// doltsRoot is the last record of a journal that Dolt 2.3.0 wrote.
+const doltsRoot = "00000028010104000000006b3ce59b022b8efd4bd71c30405eeb4410979e7764abcb60224dc369ad"
+
+func TestReadsAndWritesDoltsRecord(t *testing.T) {
+	data, err := hex.DecodeString(doltsRoot)
+	require.NoError(t, err)
+	record, size, err := journal.Parse(data)
+	require.NoError(t, err)
+	require.True(t, record.IsRoot())
+	require.Equal(t, len(data), size)
+	require.Equal(t, data, record.Append(nil))
+	for i := 4; i < len(data); i++ {
+		data[i] ^= 1
+		_, _, err := journal.Parse(data)
+		require.ErrorIs(t, err, journal.ErrDamaged)
+		data[i] ^= 1
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(journal.Record{Time: 1}.Append(nil))
+	f.Add(journal.Record{Payload: []byte("payload")}.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		// The second input has a right length and checksum, so that the fuzzer reaches the fields.
+		sealed := append(binary.BigEndian.AppendUint32(nil, uint32(len(data)+8)), data...)
+		sealed = binary.BigEndian.AppendUint32(sealed, crc32.Checksum(sealed, crc32.MakeTable(crc32.Castagnoli)))
+		for _, input := range [][]byte{data, sealed} {
+			record, size, err := journal.Parse(input)
+			if err != nil || size == 0 {
+				continue
+			}
+			require.LessOrEqual(t, size, len(input))
+			again, _, err := journal.Parse(record.Append(nil))
+			require.NoError(t, err)
+			require.Equal(t, record.Addr, again.Addr)
+			require.Equal(t, record.Payload, again.Payload)
+		}
+	})
+}
+
+// flakyFile is a journal whose writer takes random steps before each request, and sometimes loses power.
+type flakyFile struct {
+	random *rand.Rand
+	data   []byte
+	// visible is how much is in the file, and durable how much of that is synced.
+	visible, durable int
+	// syncing is the root at the end of data, if it is not synced yet.
+	syncing *chunk.Addr
+	synced  []chunk.Addr
+	clock   uint64
+	idle    bool
+}
+
+func (f *flakyFile) sync() {
+	if f.syncing != nil {
+		f.synced, f.syncing = append(f.synced, *f.syncing), nil
+		f.visible, f.durable = len(f.data), len(f.data)
+	}
+}
+
+func (f *flakyFile) act() {
+	for !f.idle && f.random.IntN(3) > 0 {
+		f.clock++
+		switch step := f.random.IntN(10); {
+		case step == 0:
+			f.data, f.visible, f.syncing = f.data[:f.durable], f.durable, nil
+		case step < 4:
+			f.visible = min(len(f.data), f.visible+f.random.IntN(200))
+		case f.syncing != nil:
+			f.sync()
+		case step < 7:
+			f.data = journal.Record{Payload: make([]byte, f.random.IntN(90))}.Append(f.data)
+		default:
+			f.syncing = &chunk.Addr{byte(f.random.IntN(3))} // the same root often comes back
+			f.data = journal.Record{Addr: *f.syncing, Time: f.clock}.Append(f.data)
+		}
+	}
+}
+
+func (f *flakyFile) ReadRange(_ context.Context, start, end int64) ([]byte, int64, error) {
+	if f.act(); end > int64(f.visible) {
+		return nil, 0, journal.ErrReplaced
+	}
+	return append([]byte(nil), f.data[start:end]...), int64(f.visible), nil
+}
+
+func (f *flakyFile) AwaitSync(context.Context) error {
+	f.act()
+	f.sync()
+	return nil
+}
+
+func TestATailGivesEverySyncedRootOnceAndNoOther(t *testing.T) {
+	for seed := range uint64(200) {
+		f := &flakyFile{random: rand.New(rand.NewPCG(seed, 1))}
+		f.syncing, f.data = &chunk.Addr{}, journal.Record{}.Append(nil)
+		f.sync()
+		var last journal.Place
+		taken, tail := []chunk.Addr{}, journal.NewTail(f, last)
+		for i := range 110 {
+			if f.idle = i >= 100; f.idle {
+				f.sync()
+			}
+			roots, err := tail.Next(t.Context(), func(journal.Record) {})
+			if err != nil {
+				require.ErrorIs(t, err, journal.ErrReplaced)
+				tail = journal.NewTail(f, last)
+			}
+			for _, root := range roots {
+				taken, last = append(taken, root.Addr), root.Place
+			}
+			require.LessOrEqual(t, last.Offset, int64(f.durable), "seed %d", seed)
+		}
+		require.Equal(t, f.synced, taken, "seed %d", seed)
+	}
+}

@@ -1,0 +1,78 @@
+package tree
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/model/addrcache"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// Cache keeps parsed nodes by address, for any number of stores and goroutines. A nil *Cache keeps nothing.
+// That a node is cached says nothing about whether a store has it.
+type Cache struct {
+	// Inner nodes have a budget of their own, so that a scan cannot push them out.
+	inner, leaves *addrcache.Cache[*Node]
+}
+
+// NewCache returns a cache of about maxBytes, which it takes only as it fills.
+func NewCache(maxBytes int64) *Cache {
+	const overhead = 256 // a Node, and the cache's record of it
+	part := func(bytes int64) *addrcache.Cache[*Node] {
+		return addrcache.New(bytes, targetNodeSize, func(n *Node) int { return overhead + cap(n.data) + 8*len(n.ends) })
+	}
+	return &Cache{inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4)}
+}
+
+func (c *Cache) part(leaf bool) *addrcache.Cache[*Node] {
+	if leaf {
+		return c.leaves
+	}
+	return c.inner
+}
+
+func (c *Cache) get(addr chunk.Addr, leaf bool) *Node {
+	if c == nil {
+		return nil
+	}
+	n, _ := c.part(leaf).Get(addr)
+	return n
+}
+
+// Holds reports whether a node is kept.
+func (c *Cache) Holds(addr chunk.Addr) bool {
+	return c != nil && (c.inner.Has(addr) || c.leaves.Has(addr))
+}
+
+// Source is where nodes come from.
+type Source struct {
+	Chunks chunk.Getter
+	Cache  *Cache
+	// Scratch, if not nil, takes the nodes that the Cache does not want. They are valid only until its Reset.
+	Scratch *Scratch
+}
+
+// node loads a node. Whether it is expected to be a leaf only says where to look in the cache.
+func (s Source) node(ctx context.Context, addr chunk.Addr, leaf bool) (*Node, error) {
+	if n := s.Cache.get(addr, leaf); n != nil {
+		return n, nil
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if s.Scratch != nil && s.Cache != nil && s.Cache.part(leaf).Wants(addr) {
+		s = s.Lasting()
+	}
+	data, err := s.Get(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	n, err := s.parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("chunk %s: %w", addr, err)
+	}
+	if s.Cache != nil && s.Scratch == nil {
+		s.Cache.part(n.level == 0).Set(addr, n)
+	}
+	return n, nil
+}

@@ -1,0 +1,217 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// Difference is a key whose entry is not the same in two trees. From.Key is nil if it was added, To.Key if it was removed.
+// Under a collation the two keys may differ in their bytes, and that alone is a difference.
+type Difference struct{ From, To Entry }
+
+// Key is the key in the newer tree that has it.
+func (d Difference) Key() []byte {
+	if d.To.Key != nil {
+		return d.To.Key
+	}
+	return d.From.Key
+}
+
+// Differ steps through the differences of two trees of one layout in key order, and skips the subtrees that they share.
+type Differ struct {
+	compare  Compare
+	from, to side
+	// prefetched are the nodes whose children were last sent for.
+	prefetched [2]*Node
+	// exhaustive makes equal entries count as differences.
+	exhaustive bool
+	within     Range
+}
+
+// Range places a key: it is negative before the range, zero in it, and positive after it.
+type Range func(key []byte) int
+
+// Narrow makes the Differ pass over the keys outside a range, without reading their nodes. Nil stands for all keys.
+func (d *Differ) Narrow(within Range) { d.within = within }
+
+// side is the unvisited part of a tree: in each node of a path from the root, the entries from index on.
+type side struct {
+	source Source
+	path   []frame
+	// passed counts the leaf entries before that part.
+	passed uint64
+}
+
+// NewDiffer starts before the first difference.
+func NewDiffer(from, to Tree) *Differ {
+	return &Differ{
+		compare: to.Layout.compare,
+		from:    side{source: from.Source, path: []frame{{node: from.Root}}},
+		to:      side{source: to.Source, path: []frame{{node: to.Root}}},
+	}
+}
+
+// Likeness says how far the bytes of one tree mean the same in another.
+type Likeness int
+
+const (
+	// SameEntries are trees in which equal bytes are equal entries.
+	SameEntries Likeness = iota
+	// SameKeys are trees whose values cannot be compared. Every key is then a difference.
+	SameKeys
+	// Unrelated are trees whose keys cannot be compared. All of one is removed, and then all of the other is added.
+	Unrelated
+)
+
+// Progress is how many entries of each tree a Differ has passed.
+type Progress struct{ From, To uint64 }
+
+// ResumeDiffer starts where a Differ of the same trees had got to. The zero Progress is the start.
+func ResumeDiffer(ctx context.Context, from, to Tree, likeness Likeness, at Progress) (*Differ, error) {
+	d := NewDiffer(from, to)
+	d.exhaustive = likeness != SameEntries
+	if likeness == Unrelated {
+		d.compare = func(context.Context, []byte, []byte) (int, error) { return -1, nil }
+	}
+	return d, errors.Join(d.from.pass(ctx, at.From), d.to.pass(ctx, at.To))
+}
+
+// Progress counts up to the difference that Next last returned, and includes it.
+func (d *Differ) Progress() Progress { return Progress{d.from.passed, d.to.passed} }
+
+// Next returns the next difference, or false after the last.
+func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
+	for {
+		if d.within != nil {
+			d.from.narrow(d.within)
+			d.to.narrow(d.within)
+		}
+		from, fromLevel := d.from.head()
+		to, toLevel := d.to.head()
+		if fromLevel > 0 || toLevel > 0 {
+			if remote := chunk.Cold(d.to.source.Chunks); remote != nil && d.within == nil {
+				d.prefetchUnshared(remote)
+			}
+		}
+		var err error
+		switch {
+		case fromLevel < 0 && toLevel < 0:
+			return Difference{}, false, nil
+		case !d.exhaustive && fromLevel == toLevel && bytes.Equal(from.Value, to.Value) && bytes.Equal(from.Key, to.Key):
+			d.from.skip()
+			d.to.skip()
+		case fromLevel > 0 && fromLevel >= toLevel:
+			err = d.from.descend(ctx)
+		case toLevel > 0:
+			err = d.to.descend(ctx)
+		default:
+			difference, err := d.take(ctx, from, to)
+			return difference, err == nil, err
+		}
+		if err != nil {
+			return Difference{}, false, err
+		}
+	}
+}
+
+// take consumes the lesser of two unlike leaf entries, or both if their keys are equal. A side that has ended has no key.
+func (d *Differ) take(ctx context.Context, from, to Entry) (difference Difference, err error) {
+	var order int
+	switch {
+	case to.Key == nil:
+		order = -1
+	case from.Key == nil:
+		order = 1
+	default:
+		order, err = d.compare(ctx, from.Key, to.Key)
+	}
+	if order <= 0 {
+		difference.From = from
+		d.from.skip()
+	}
+	if order >= 0 {
+		difference.To = to
+		d.to.skip()
+	}
+	return difference, err
+}
+
+// head returns the next entry with the level of its node, or -1 at the end.
+func (s *side) head() (Entry, int) {
+	for ; len(s.path) > 0; s.path = s.path[:len(s.path)-1] {
+		if f := s.path[len(s.path)-1]; f.valid() {
+			entry := Entry{f.node.keys.at(f.index), f.node.values.at(f.index)}
+			if entry.Key == nil {
+				entry.Key = []byte{}
+			}
+			return entry, int(f.node.level)
+		}
+	}
+	return Entry{}, -1
+}
+
+// narrow skips what lies before a range, and ends at the first leaf entry after it. A subtree has its last key.
+func (s *side) narrow(within Range) {
+	for entry, level := s.head(); level >= 0; entry, level = s.head() {
+		switch place := within(entry.Key); {
+		case place < 0:
+			s.skip()
+		case place > 0 && level == 0:
+			s.path = nil
+		default:
+			return
+		}
+	}
+}
+
+// weight counts the leaf entries under the head.
+func (s *side) weight() uint64 {
+	f := s.path[len(s.path)-1]
+	return f.node.under(f.index)
+}
+
+func (s *side) skip() {
+	s.passed += s.weight()
+	s.path[len(s.path)-1].index++
+}
+
+// pass skips the first count leaf entries, and reads only the nodes on the way to the next.
+func (s *side) pass(ctx context.Context, count uint64) error {
+	for s.passed < count {
+		if _, level := s.head(); level < 0 {
+			return nil
+		}
+		if s.passed+s.weight() <= count {
+			s.skip()
+		} else if err := s.descend(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *side) descend(ctx context.Context) error {
+	f := s.path[len(s.path)-1]
+	n, err := s.source.child(ctx, f.node, f.index)
+	if err == nil {
+		s.path[len(s.path)-1].index++
+		s.path = append(s.path, frame{node: n})
+	}
+	return err
+}
+
+// Diff yields what a Differ gives, or ends with an error.
+func Diff(ctx context.Context, from, to Tree) iter.Seq2[Difference, error] {
+	return func(yield func(Difference, error) bool) {
+		for d := NewDiffer(from, to); ; {
+			difference, ok, err := d.Next(ctx)
+			if !ok && err == nil || !yield(difference, err) || err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,270 @@
+package tree
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// Reasons for which an Editor refuses an edit.
+var (
+	ErrUnsorted = errors.New("edits to a tree must come in rising key order")
+	ErrTooLarge = errors.New("the entry is too large")
+)
+
+// Editor makes a new tree from an old one and edits in strictly rising key order. It holds one node for each level,
+// and reads and writes only the nodes around the edits. Editing the empty tree is a bulk build.
+//
+// The result is the tree that a build from its entries gives, with one exception that Dolt shares: an entry of
+// over 48 KiB can force a boundary before itself, and that boundary outlives the entry.
+type Editor struct {
+	old Tree
+	out chunk.ReadWriter
+	// rest is what remains of the old tree: in each node of a path from the root, the entries from index on.
+	rest []remainder
+	// open has the unfinished node of each level of the new tree.
+	open []*openNode
+
+	edited  bool
+	lastKey []byte
+	addrs   []int
+}
+
+type remainder struct {
+	frame
+	// stop is the first entry that is not before the present edit, or -1 if that is not yet known.
+	stop int
+	// rightmost nodes end because the tree does, so entries that are added after them may belong in them.
+	rightmost bool
+}
+
+// Edit starts a new tree, whose nodes go to out. Out must also read what t reads. After an error, drop the Editor.
+func (t Tree) Edit(out chunk.ReadWriter) *Editor {
+	return &Editor{old: t, out: out, rest: []remainder{{frame: frame{node: t.Root}, rightmost: true}}}
+}
+
+// Put adds an entry, or replaces the key and value of an equal one. It keeps neither slice.
+func (e *Editor) Put(ctx context.Context, key, value []byte) error {
+	if len(key) > MaxKeySize || len(key)+len(value) > MaxEntrySize {
+		return fmt.Errorf("%w: its key has %d bytes and its value %d; the limits are %d for a key and %d for both",
+			ErrTooLarge, len(key), len(value), MaxKeySize, MaxEntrySize)
+	}
+	if err := e.Delete(ctx, key); err != nil {
+		return err
+	}
+	return e.add(ctx, 0, key, value, 1)
+}
+
+// Delete removes the entry at key, if there is one.
+func (e *Editor) Delete(ctx context.Context, key []byte) error {
+	compare := e.old.Layout.compare
+	if e.edited {
+		if order, err := compare(ctx, e.lastKey, key); err != nil {
+			return err
+		} else if order >= 0 {
+			return ErrUnsorted
+		}
+	}
+	e.edited, e.lastKey = true, append(e.lastKey[:0], key...)
+	if err := e.copyUntil(ctx, e.old.Layout.atLeast(ctx, key)); err != nil || len(e.rest) == 0 {
+		return err
+	}
+	next := &e.rest[len(e.rest)-1]
+	order, err := compare(ctx, next.node.keys.at(next.index), key)
+	if order == 0 {
+		next.index++
+	}
+	return err
+}
+
+// Finish ends the Editor, and returns the new tree, which reads from out.
+// Its root is not stored: embed Root.Bytes(), or Put them.
+func (e *Editor) Finish(ctx context.Context) (Tree, error) {
+	t := e.old
+	t.Source.Chunks = e.out
+	if !e.edited {
+		return t, nil
+	}
+	err := e.copyUntil(ctx, nil)
+	for level := 0; err == nil && level < e.top(); level++ {
+		if e.open[level].count > 0 {
+			err = e.close(ctx, level)
+		}
+	}
+	if err != nil {
+		return Tree{}, err
+	}
+	t.Root, err = ParseNode(e.openAt(e.top()).encode())
+	for _, o := range e.open {
+		spareNodes.Put(o)
+	}
+	e.open = nil
+	for err == nil && t.Root.level > 0 && t.Root.count == 1 {
+		t.Root, err = t.Source.child(ctx, t.Root, 0)
+	}
+	return t, err
+}
+
+// copyUntil moves old entries to the new tree, and stops in a leaf at the first that has reached the goal.
+// Without a goal it moves all. Wherever both trees have a boundary, it moves whole subtrees without reading them.
+func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
+	for i := range e.rest {
+		e.rest[i].stop = -1
+	}
+	for len(e.rest) > 0 {
+		r := &e.rest[len(e.rest)-1]
+		n := r.node
+		if r.index == n.count {
+			e.rest = e.rest[:len(e.rest)-1]
+			continue
+		}
+		err := r.findStop(reached)
+		if err == nil {
+			e.copyInStep(r)
+		}
+		rightmost := r.rightmost && r.index == n.count-1
+		switch i := r.index; {
+		case err != nil || n.level == 0 && i == r.stop:
+			return err
+		case n.level == 0 || i < r.stop && e.closedBelow(int(n.level)) && (!rightmost || reached == nil):
+			r.index++
+			err = e.add(ctx, int(n.level), n.keys.at(i), n.values.at(i), n.under(i))
+		default:
+			r.index++
+			n, err = e.old.Source.child(ctx, n, i)
+			e.rest = append(e.rest, remainder{frame: frame{node: n}, stop: -1, rightmost: rightmost})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyInStep moves at once the entries that cannot end a node. Where the open node is as far along as the old one was,
+// the same entries draw the same lots, and none before the old node's last drew a boundary.
+func (e *Editor) copyInStep(r *remainder) {
+	n, end := r.node, min(r.stop, r.node.count-1)
+	if r.index >= end || !e.closedBelow(int(n.level)) {
+		return
+	}
+	o := e.openAt(int(n.level))
+	if o.count != r.index || o.size() != n.keys.start(r.index)+n.values.start(r.index) {
+		return
+	}
+	o.addRun(n, r.index, end, e.old.Layout.valueAddrs)
+	r.index = end
+}
+
+func (r *remainder) findStop(reached Predicate) error {
+	if r.stop >= 0 {
+		return nil
+	}
+	if reached == nil {
+		r.stop = r.node.count
+		return nil
+	}
+	// Where edits are dense, the next entry is the one.
+	here, err := reached(r.node.keys.at(r.index))
+	if r.stop = r.index; !here && err == nil {
+		r.stop, err = r.node.search(r.index+1, reached)
+	}
+	return err
+}
+
+func (e *Editor) closedBelow(level int) bool {
+	for _, o := range e.open[:min(level, len(e.open))] {
+		if o.count > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// top is the highest level that has entries.
+func (e *Editor) top() int {
+	level := max(len(e.open)-1, 0)
+	for level > 0 && e.open[level].count == 0 {
+		level--
+	}
+	return level
+}
+
+func (e *Editor) openAt(level int) *openNode {
+	for len(e.open) <= level {
+		e.open = append(e.open, newOpenNode(e.old.Layout.kind, uint8(len(e.open))))
+	}
+	return e.open[level]
+}
+
+func (e *Editor) add(ctx context.Context, level int, key, value []byte, under uint64) error {
+	o := e.openAt(level)
+	if o.size()+len(key)+len(value) > MaxEntrySize {
+		if o.count <= min(level, 1) {
+			return fmt.Errorf("%w: a key of %d bytes does not fit in a node", ErrTooLarge, len(key))
+		}
+		if err := e.close(ctx, level); err != nil {
+			return err
+		}
+	}
+	e.addrs = e.addrs[:0]
+	if list := e.old.Layout.valueAddrs; list != nil && level == 0 {
+		e.addrs = list(e.addrs, value)
+	}
+	if o.add(key, value, under, e.addrs) {
+		return e.close(ctx, level)
+	}
+	return nil
+}
+
+// close stores the open node of a level, always: the cache may know a node that the store has dropped.
+func (e *Editor) close(ctx context.Context, level int) error {
+	o := e.open[level]
+	addr, err := e.out.Put(ctx, o.encode())
+	if err != nil {
+		return err
+	}
+	err = e.add(ctx, level+1, o.lastKey, addr[:], o.raw.Total)
+	o.reset()
+	return err
+}
+
+// Edit is one change to a tree.
+type Edit struct {
+	Key, Value []byte
+	Delete     bool
+}
+
+// Apply runs an Editor over edits.
+func (t Tree) Apply(ctx context.Context, out chunk.ReadWriter, edits iter.Seq2[Edit, error]) (Tree, error) {
+	e := t.Edit(out)
+	for edit, err := range edits {
+		switch {
+		case err != nil:
+		case edit.Delete:
+			err = e.Delete(ctx, edit.Key)
+		default:
+			err = e.Put(ctx, edit.Key, edit.Value)
+		}
+		if err != nil {
+			return Tree{}, err
+		}
+	}
+	return e.Finish(ctx)
+}
+
+// SetAddrs changes names in a tree of Addresses. A zero address removes its name.
+func (t Tree) SetAddrs(ctx context.Context, out chunk.ReadWriter, addrs map[string]chunk.Addr) (Tree, error) {
+	return t.Apply(ctx, out, func(yield func(Edit, error) bool) {
+		for _, name := range slices.Sorted(maps.Keys(addrs)) {
+			if addr := addrs[name]; !yield(Edit{Key: []byte(name), Value: addr[:], Delete: addr.IsZero()}, nil) {
+				return
+			}
+		}
+	})
+}

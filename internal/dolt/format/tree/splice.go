@@ -1,0 +1,40 @@
+package tree
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// Splice makes one tree of several that have the same layout: the entries of parts[0] that lie before seams[0], those of
+// parts[1] from there to seams[1], and so on. It writes only the nodes around the seams, which must rise.
+//
+// So edits can be applied on several cores: each takes those between two seams, and applies them to the same old tree.
+func Splice(ctx context.Context, out chunk.ReadWriter, parts []Tree, seams [][]byte) (Tree, error) {
+	e := parts[0].Edit(out)
+	for i, seam := range seams {
+		reached := e.old.Layout.atLeast(ctx, seam)
+		if err := e.copyUntil(ctx, reached); err != nil {
+			return Tree{}, err
+		}
+		cursor, err := parts[i+1].Seek(ctx, reached)
+		if err != nil {
+			return Tree{}, err
+		}
+		e.old, e.rest, e.edited = parts[i+1], remainderAt(cursor), true
+	}
+	return e.Finish(ctx)
+}
+
+// remainderAt is what an Editor has left of a tree when it has come to the cursor's entry.
+func remainderAt(c *Cursor) []remainder {
+	rest, rightmost := make([]remainder, len(c.path)), true
+	for i, f := range c.path {
+		rest[i] = remainder{frame: f, rightmost: rightmost}
+		if f.node.level > 0 {
+			rest[i].index++
+			rightmost = rightmost && f.index == f.node.count-1
+		}
+	}
+	return rest
+}

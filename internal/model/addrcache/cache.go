@@ -1,0 +1,180 @@
+// Package addrcache keeps values that were decoded from chunks, by address and within a number of bytes.
+//
+// It is made for a process whose CPU caches are cold. An address is a hash, so it picks its own set, and a set is one
+// cache line: a miss reads that line, a hit one more, and neither takes a lock. Values leave by the clock algorithm.
+package addrcache
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+const (
+	ways = 5
+	// used is the bit of a tag that a hit sets, and that spares the value once.
+	used = 1
+)
+
+// Cache is safe for concurrent use. It may drop any value at any time.
+type Cache[V any] struct {
+	sets     []set[V]
+	weigh    func(V) int
+	maxBytes int64
+	// crowded is set once the bytes have run out.
+	crowded atomic.Bool
+
+	// mu is for writers.
+	mu    sync.Mutex
+	bytes int64
+	// hand is the next set to take values from.
+	hand int
+}
+
+// A tag only says which entries are worth a look, so it need not change together with its entry.
+type set[V any] struct {
+	tags [ways]atomic.Uint32
+	// refused has half of the tag of each of the last two addresses that Wants refused.
+	refused atomic.Uint32
+	entries [ways]atomic.Pointer[entry[V]]
+}
+
+// entry is immutable.
+type entry[V any] struct {
+	addr  chunk.Addr
+	value V
+	bytes int64
+}
+
+// New returns a cache whose values weigh at most maxBytes together. It has room for twice as many as that would be at
+// typicalBytes each.
+func New[V any](maxBytes int64, typicalBytes int, weigh func(V) int) *Cache[V] {
+	sets := max(2*maxBytes/int64(typicalBytes)/ways, 1)
+	return &Cache[V]{sets: make([]set[V], sets), weigh: weigh, maxBytes: maxBytes}
+}
+
+func (c *Cache[V]) place(addr chunk.Addr) (_ *set[V], tag uint32) {
+	index := uint64(binary.LittleEndian.Uint32(addr[:])) * uint64(len(c.sets)) >> 32
+	return &c.sets[index], binary.LittleEndian.Uint32(addr[4:]) &^ used
+}
+
+// Get returns the value at addr, if it is kept.
+func (c *Cache[V]) Get(addr chunk.Addr) (value V, found bool) {
+	s, tag := c.place(addr)
+	for way := range ways {
+		seen := s.tags[way].Load()
+		if seen&^used != tag {
+			continue
+		}
+		if e := s.entries[way].Load(); e != nil && e.addr == addr {
+			if seen&used == 0 {
+				s.tags[way].CompareAndSwap(seen, seen|used)
+			}
+			return e.value, true
+		}
+	}
+	return value, false
+}
+
+// Has reports whether the value at addr is kept. That does not count as a use.
+func (c *Cache[V]) Has(addr chunk.Addr) bool {
+	s, _ := c.place(addr)
+	for way := range ways {
+		if e := s.entries[way].Load(); e != nil && e.addr == addr {
+			return true
+		}
+	}
+	return false
+}
+
+// Load returns the value at addr, from load if it is not kept. Callers do not share a load, since another's could fail
+// for reasons of its own.
+func (c *Cache[V]) Load(addr chunk.Addr, load func() (V, error)) (V, error) {
+	if value, found := c.Get(addr); found {
+		return value, nil
+	}
+	value, err := load()
+	if err == nil {
+		c.Set(addr, value)
+	}
+	return value, err
+}
+
+// Wants reports whether the value at addr, which is not kept, is worth keeping: there is room to spare, or it was asked
+// about a short while ago.
+func (c *Cache[V]) Wants(addr chunk.Addr) bool {
+	if !c.crowded.Load() {
+		return true
+	}
+	s, tag := c.place(addr)
+	half, refused := tag>>16, s.refused.Load()
+	if half == refused>>16 || half == refused&0xffff {
+		return true
+	}
+	s.refused.Store(refused<<16 | half)
+	return false
+}
+
+// Set keeps value, unless it alone weighs more than the cache may.
+func (c *Cache[V]) Set(addr chunk.Addr, value V) {
+	e := &entry[V]{addr: addr, value: value, bytes: int64(c.weigh(value))}
+	if e.bytes > c.maxBytes {
+		return
+	}
+	s, tag := c.place(addr)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	way := s.wayFor(tag)
+	c.drop(s, way)
+	c.makeRoom(e.bytes)
+	c.bytes += e.bytes
+	s.entries[way].Store(e)
+	s.tags[way].Store(tag)
+}
+
+// wayFor picks the way that has this tag, or else an empty one, or else the first that is not spared.
+func (s *set[V]) wayFor(tag uint32) int {
+	empty := -1
+	for way := range ways {
+		if s.entries[way].Load() == nil {
+			empty = way
+		} else if s.tags[way].Load()&^used == tag {
+			return way
+		}
+	}
+	if empty >= 0 {
+		return empty
+	}
+	first := int(tag >> 1 % ways)
+	for i := range ways {
+		if way := (first + i) % ways; !s.spare(way) {
+			return way
+		}
+	}
+	return first
+}
+
+// spare reports whether a way was used since it was last asked.
+func (s *set[V]) spare(way int) bool { return s.tags[way].And(^uint32(used))&used != 0 }
+
+// makeRoom drops the values that the hand finds unused. After one lap it spares none, so readers cannot keep it going.
+func (c *Cache[V]) makeRoom(room int64) {
+	for passed := 0; c.bytes+room > c.maxBytes; passed++ {
+		c.crowded.Store(true)
+		s := &c.sets[c.hand]
+		c.hand = (c.hand + 1) % len(c.sets)
+		for way := 0; way < ways && c.bytes+room > c.maxBytes; way++ {
+			if s.entries[way].Load() != nil && (!s.spare(way) || passed >= len(c.sets)) {
+				c.drop(s, way)
+			}
+		}
+	}
+}
+
+func (c *Cache[V]) drop(s *set[V], way int) {
+	if e := s.entries[way].Swap(nil); e != nil {
+		c.bytes -= e.bytes
+	}
+}

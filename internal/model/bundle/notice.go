@@ -1,0 +1,39 @@
+package bundle
+
+import (
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// maxNoticeRefs keeps routes, which list notices, small.
+const maxNoticeRefs = 4
+
+// Notice tells of a shipment, so that a node can decide whether to take it.
+type Notice struct {
+	Reference
+	// Refs are those that the commit is for. Nil stands for too many to list.
+	Refs []reflog.Ref `cbor:",omitempty"`
+}
+
+// NewNotice describes a shipment for some refs.
+func NewNotice(shipment Reference, refs []reflog.Ref) Notice {
+	if len(refs) > maxNoticeRefs {
+		refs = nil
+	}
+	return Notice{Reference: shipment, Refs: refs}
+}
+
+// Concerns reports whether the commit may be for a selected ref.
+func (n Notice) Concerns(selected reflog.Selection) bool {
+	if n.Refs == nil {
+		return !selected.Partial || len(selected.Patterns) > 0
+	}
+	return slices.ContainsFunc(n.Refs, selected.Has)
+}
+
+// Overlaps reports whether the two commits may be for the same ref.
+func (n Notice) Overlaps(other Notice) bool {
+	return n.Refs == nil || other.Refs == nil ||
+		slices.ContainsFunc(n.Refs, func(ref reflog.Ref) bool { return slices.Contains(other.Refs, ref) })
+}

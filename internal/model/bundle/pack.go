@@ -1,0 +1,168 @@
+package bundle
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+)
+
+const (
+	// Later entries wait behind a record while it crosses a link, and while it is unpacked. These keep that to
+	// about 20 ms at 100 Mbit/s, and 10 ms.
+	recordBytes = 256 << 10
+	recordSize  = 4 << 20
+	// A hop passes on a part only once it has all of it. A part ends at partBytes, or at partSize uncompressed.
+	partBytes = 64 << 10
+	partSize  = 1 << 20
+	// The first tasks make parts of firstPartBytes, so that a short shipment is quick over many hops, and an upstream that
+	// begins to send to all its followers can soon stop.
+	firstPartBytes = partBytes / 4
+	// A shipment's task is enough for a few parts of ordinary chunks. A record's is smaller, so that an update of some
+	// hundred scattered rows has all the packers.
+	itemsPerShipmentTask = 128
+	itemsPerRecordTask   = 32
+	maxPackers           = 8
+)
+
+var errTooLong = errors.New("the stream is too long for a record")
+
+// Pack returns the whole stream as the cargo of a record, or false if it is too long for one.
+func (c Commit) Pack(ctx context.Context) (cargo []byte, fits bool, err error) {
+	var mu sync.Mutex
+	var length, size, bases int
+	byTask := map[int][]byte{}
+	err = c.pack(ctx, itemsPerRecordTask, func(task int, part *packer) error {
+		mu.Lock()
+		defer mu.Unlock()
+		length, size, bases = length+len(part.cargo), size+part.size, bases+part.bases
+		if length > recordBytes || size > recordSize || bases > maxBases {
+			return errTooLong
+		}
+		byTask[task] = append(byTask[task], part.cargo[1:]...) // without the version
+		return nil
+	})
+	if errors.Is(err, errTooLong) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	for task := range len(byTask) {
+		cargo = append(begun(cargo), byTask[task]...)
+	}
+	return cargo, true, nil
+}
+
+// PackParts cuts the stream into cargoes, and calls emit with each from several goroutines. emit must not keep it.
+func (c Commit) PackParts(ctx context.Context, emit func(part []byte) error) error {
+	return c.pack(ctx, itemsPerShipmentTask, func(_ int, part *packer) error { return emit(part.cargo) })
+}
+
+// pack shares the stream out as tasks, which are numbered in its order. It does the last task itself, so a small commit
+// needs no other goroutine.
+func (c Commit) pack(ctx context.Context, itemsPerTask int, emit func(task int, part *packer) error) error {
+	packers, packing := errgroup.WithContext(ctx)
+	packers.SetLimit(min(runtime.GOMAXPROCS(0), maxPackers))
+	var next task
+	for it, err := range c.walk(packing) {
+		if err = cmp.Or(err, packing.Err()); err != nil {
+			return cmp.Or(packers.Wait(), err)
+		}
+		next.items, next.size = append(next.items, it), next.size+len(it.Data)+len(it.base.Data)
+		if len(next.items) == itemsPerTask || next.size >= partSize {
+			full := next
+			packers.Go(func() error { return c.packTask(packing, full, emit) })
+			next = task{number: full.number + 1}
+		}
+	}
+	err := c.packTask(packing, next, emit)
+	return cmp.Or(packers.Wait(), err)
+}
+
+// task is a run of items that one goroutine packs.
+type task struct {
+	number int
+	items  []item
+	// size counts the bytes that the walk has read for them.
+	size int
+}
+
+func (c Commit) packTask(ctx context.Context, t task, emit func(task int, part *packer) error) error {
+	limit := partBytes
+	if t.number < maxPackers {
+		limit = firstPartBytes
+	}
+	p := packer{Commit: c, cargo: make([]byte, 0, len(t.items)*(limit+limit/2)/itemsPerShipmentTask)}
+	for i, it := range t.items {
+		if err := p.add(ctx, it); err != nil {
+			return err
+		}
+		if len(p.cargo) >= limit || p.size >= partSize || i == len(t.items)-1 {
+			if err := emit(t.number, &p); err != nil {
+				return err
+			}
+			p = packer{Commit: c, cargo: p.cargo[:0]}
+		}
+	}
+	return nil
+}
+
+// packer makes one cargo.
+type packer struct {
+	Commit
+	cargo []byte
+	// size and bases are the uncompressed bytes of its chunks, and of what they lean on.
+	size, bases int
+}
+
+func (p *packer) add(ctx context.Context, it item) error {
+	if err := p.readBase(ctx, &it); err != nil {
+		return err
+	}
+	edit, err := p.diff(ctx, &it)
+	if err != nil {
+		return err
+	}
+	// A delta that saves most of the chunk needs no comparing.
+	deltaSize := chunk.AddrSize + len(edit)
+	if edit != nil && 4*deltaSize < len(it.Data) {
+		p.addDelta(it, edit)
+		return nil
+	}
+	packed, err := p.Fresh.GetPacked(it.Addr)
+	if err != nil {
+		return err
+	}
+	if edit != nil && deltaSize < len(packed) {
+		p.addDelta(it, edit)
+		return nil
+	}
+	size, err := s2.DecodedLen(packed)
+	p.cargo, p.size = codec.AppendBytes(append(begun(p.cargo), whole), packed), p.size+max(size, itemOverhead)
+	return err
+}
+
+// diff returns nil if the item has no base that this cargo could lean on.
+func (p *packer) diff(ctx context.Context, it *item) (_ chunk.Delta, err error) {
+	if it.base.Data == nil || p.bases+len(it.base.Data) > maxBases {
+		return nil, nil
+	}
+	if it.Data == nil {
+		if it.Data, err = p.Fresh.Get(ctx, it.Addr); err != nil {
+			return nil, err
+		}
+	}
+	return chunk.Diff(it.base.Data, it.Data), nil
+}
+
+func (p *packer) addDelta(it item, edit chunk.Delta) {
+	p.cargo = codec.AppendBytes(append(append(begun(p.cargo), delta), it.base.Addr[:]...), edit)
+	p.size, p.bases = p.size+max(len(it.Data), itemOverhead), p.bases+len(it.base.Data)
+}

@@ -1,0 +1,84 @@
+package repo
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// Counters is the primary group's record of the AUTO_INCREMENT values that its voters have reserved.
+type Counters interface {
+	// Counter is at least as recent as any view that was opened before. It is zero if there is none of that name.
+	Counter(name CounterName) Counter
+	// Reserve returns the first of the values, and the counter as it left it. After an error no value may be used.
+	Reserve(ctx context.Context, r Reservation) (first uint64, _ Counter, _ error)
+	// DropCounter removes a counter, unless it has changed since it was as given.
+	DropCounter(ctx context.Context, c Counter) error
+}
+
+// CounterName is shared by the tables of one name on all branches of a database.
+type CounterName struct{ Database, Table string }
+
+// Counter is above every value that was reserved under its name.
+type Counter struct {
+	CounterName
+	Next uint64
+	// Era tells the counter from any earlier one of its name, whose reservations have lapsed. It is not zero.
+	Era uint64
+	// Seen is a position at which Next was also above the values of every branch.
+	Seen reflog.Position
+}
+
+// Reservation asks for Count consecutive values, none below AtLeast. Fewer are left near the end of a uint64.
+type Reservation struct {
+	CounterName
+	AtLeast, Count uint64
+	// Seen is a position at which AtLeast, or else the counter of this Era, was above the values of every branch.
+	Seen reflog.Position
+	Era  uint64
+}
+
+// maxCounters bounds a CounterList. A counter that is dropped for room starts again above the values of every branch.
+const maxCounters = 4096
+
+// CounterList is the state behind Counters, with the last used last. It is never changed in place.
+type CounterList []Counter
+
+func (l CounterList) indexOf(name CounterName) int {
+	for i := len(l) - 1; i >= 0; i-- {
+		if l[i].CounterName == name {
+			return i
+		}
+	}
+	return -1
+}
+
+// Counter returns the zero Counter if there is none.
+func (l CounterList) Counter(name CounterName) Counter {
+	if i := l.indexOf(name); i >= 0 {
+		return l[i]
+	}
+	return Counter{}
+}
+
+// Reserve applies r, whose counter is then the last. If that is new it gets newEra, which must never have been used.
+func (l CounterList) Reserve(r Reservation, newEra uint64) (_ CounterList, first uint64) {
+	c := l.Counter(r.CounterName)
+	l = l.Without(c)
+	if r.Era == 0 || r.Era == c.Era {
+		c.Seen = max(c.Seen, r.Seen)
+	}
+	if c.Era == 0 {
+		c.CounterName, c.Era = r.CounterName, newEra
+	}
+	first = max(c.Next, r.AtLeast, 1)
+	c.Next = first + min(r.Count, math.MaxUint64-first)
+	return append(l[max(len(l)+1-maxCounters, 0):], c), first
+}
+
+// Without returns a copy that lacks c, if the list has exactly that.
+func (l CounterList) Without(c Counter) CounterList {
+	return slices.DeleteFunc(slices.Clone(l), func(other Counter) bool { return other == c })
+}

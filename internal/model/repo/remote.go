@@ -1,0 +1,36 @@
+package repo
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// RemoteView is the View of a follower that lacks data.
+type RemoteView interface {
+	View
+	chunk.Remote
+	// GetInto is Get, and may use buf for the result.
+	GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error)
+}
+
+// Finds is Has for a reader, which is as well served by a chunk that the node can read through. It promises nothing of
+// what is under the chunk.
+func Finds(ctx context.Context, chunks Chunks, addr chunk.Addr) (bool, error) {
+	present, err := chunks.Has(addr)
+	if _, remote := chunks.(chunk.Remote); present || err != nil || !remote {
+		return present, err
+	}
+	if _, err = chunks.Get(ctx, addr); chunk.IsMissing(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Caching is the side of a follower that keeps on disk what it has read through.
+type Caching interface {
+	// ReadsThrough reports whether a view that is opened now would be a RemoteView.
+	ReadsThrough() bool
+	// Consult tells the node how to learn what a cache in memory holds, whose hits it does not see.
+	Consult(inUse func(chunk.Addr) bool)
+}

@@ -1,0 +1,124 @@
+// Package repo is the border between the replication core and what is built on it: SQL, the Dolt remote, the change feed.
+package repo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// Node is a running node of any role.
+type Node interface {
+	// Read opens a view once the node can prove that it meets need; otherwise it fails with ErrStale.
+	// On a follower that is current it takes no round trip and almost no time. A primary with a majority makes it Latest.
+	Read(ctx context.Context, need Need) (View, error)
+	// NewStage starts a write. A follower returns a *ReadOnlyError.
+	NewStage() (Stage, error)
+	// Submit returns the position of the entry that p became, once that is durable on a majority and readable here.
+	// The targets must be whole, in stage (which may be nil, and stays open) or on the node; else: *chunk.MissingError.
+	// The errors of ledger.Next come back as they are. Only after ErrUnknownOutcome may a failed write have happened.
+	Submit(ctx context.Context, p *reflog.Proposal, stage Stage) (reflog.Position, error)
+	// Coordinates returns nil on the one node of the cluster that may keep locks. Elsewhere its error says where to go.
+	Coordinates() error
+	// Caching is nil on a primary.
+	Caching() Caching
+	// Counters is nil on a follower.
+	Counters() Counters
+	// Sequencer is nil on a follower.
+	Sequencer() Sequencer
+}
+
+// Need is how current a view must be, beyond the node's bound on staleness.
+type Need struct {
+	MinPosition reflog.Position
+	// Latest asks for every change that was confirmed before the read began.
+	Latest bool
+	// MaxStaleness, unless it is zero, takes the place of the node's bound.
+	MaxStaleness time.Duration
+	// MaxOutdated, unless it is zero, accepts an Outdated view from a node that is too stale, but no staler than this.
+	MaxOutdated time.Duration
+	// History asks that the view also read the old and new targets of its Events, from HistoryAfter on.
+	History      bool
+	HistoryAfter reflog.Position
+}
+
+// View is the refs at one position. Every chunk that they reach stays readable until Release. On a follower that lacks
+// data, a read may wait for an upstream, and fail with ErrStale if none has the chunk.
+// It is safe for concurrent use.
+type View interface {
+	Chunks
+	reflog.Refs
+	Head() reflog.Head
+	// Databases lists the databases that have refs, in byte order, without reading all refs.
+	Databases() ([]string, error)
+	// OldestEvent is the lowest position that Events can start after.
+	OldestEvent() reflog.Position
+	// PrunedUntil is the time of the entry at OldestEvent, or zero if the node has not kept that.
+	PrunedUntil() time.Time
+	// Events yields the log from after up to the view's position, or a *ledger.PrunedError.
+	Events(after reflog.Position) iter.Seq2[reflog.Event, error]
+	// Unproven reports that an operator told the node to serve without proof, and that this view needed it.
+	Unproven() bool
+	Release()
+}
+
+// Chunks reads a node's chunks.
+type Chunks interface {
+	chunk.Getter
+	GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, error)
+	// Has reports whether the chunk, and so everything under it, can be read.
+	Has(addr chunk.Addr) (bool, error)
+}
+
+// Stage holds the chunks of a write that is not yet submitted, in bounded memory. It is safe for concurrent use.
+// Get looks in the stage and then on the node. Chunks that the targets do not reach may be dropped.
+type Stage interface {
+	chunk.ReadWriter
+	// PutPacked is Put for a chunk that the caller has verified and has in both forms. It keeps neither slice.
+	PutPacked(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error
+	// Holds reports whether the stage itself has the chunk. That says nothing of its children.
+	Holds(addr chunk.Addr) (bool, error)
+	// SendAhead starts the chunks that p's targets reach on their way to the other nodes, if they are many, and returns
+	// once the voters have them. A later Submit with this stage, of p or of a proposal that builds on its chunks, then
+	// costs only what was put since. Submit does this by itself; a writer calls it before it takes a turn that others
+	// wait for. Nothing else may use the stage meanwhile.
+	SendAhead(ctx context.Context, p *reflog.Proposal) error
+	Close()
+}
+
+// Mirrors is the primary group's record of the databases that an outside source owns.
+type Mirrors interface {
+	// SetMirror gives a database to a source, or takes it back if source is empty.
+	SetMirror(ctx context.Context, database, source string) error
+	// Mirrors maps databases to their sources.
+	Mirrors() map[string]string
+	// Leading reports whether this node leads the group now, and so should do the copying.
+	Leading() bool
+}
+
+// Errors that callers act on. Each comes wrapped, with the cause.
+var (
+	// ErrStale refuses a read. Trying again, or on another node, is safe.
+	ErrStale = errors.New("this node cannot prove that it is current")
+	// ErrUnavailable refuses a write that did not happen. Trying again is safe.
+	ErrUnavailable = errors.New("the primary group cannot take writes now")
+	// ErrUnknownOutcome ends a write that may or may not have happened.
+	ErrUnknownOutcome = errors.New("the outcome of the write is unknown")
+	// ErrMirrored refuses a write to a database that a mirror's source owns.
+	ErrMirrored = errors.New("the database is a mirror")
+)
+
+// ReadOnlyError refuses a write on a follower.
+type ReadOnlyError struct {
+	// Primary says where writes go: the names and SQL addresses that the node knows.
+	Primary string
+}
+
+func (e *ReadOnlyError) Error() string {
+	return fmt.Sprintf("this node is read-only; send writes to the primary: %s", e.Primary)
+}

@@ -1,0 +1,205 @@
+// Package repotest is a repo.Node in memory, for testing what is built on the replication core.
+package repotest
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// Node is a whole cluster in one value. It never collects chunks, and having a chunk means having all under it.
+type Node struct {
+	format chunk.Format
+	chunks sync.Map // chunk.Addr to []byte
+	open   atomic.Int64
+
+	counters counters
+
+	mu     sync.Mutex // orders writers
+	latest atomic.Pointer[snapshot]
+	faults atomic.Pointer[Faults]
+}
+
+var _ repo.Node = (*Node)(nil)
+
+// Faults makes a Node act like a follower, or like a node in trouble. The zero Faults is a healthy primary.
+type Faults struct {
+	// ReadOnly, if not empty, refuses writes and names this primary.
+	ReadOnly string
+	// Stale refuses reads.
+	Stale bool
+	// Unproven marks new views.
+	Unproven bool
+	// BeforeSubmit runs before each proposal is judged, and may call the node. Its error refuses the proposal.
+	BeforeSubmit func(*reflog.Proposal) error
+	// AfterSubmit is returned by each Submit that made an entry.
+	AfterSubmit error
+}
+
+// New returns an empty node.
+func New(format chunk.Format) *Node {
+	n := &Node{format: format}
+	n.latest.Store(&snapshot{refs: btreemap.New[reflog.Ref, reflog.State](16, reflog.Ref.Compare)})
+	n.faults.Store(&Faults{})
+	return n
+}
+
+// SetFaults replaces the node's faults.
+func (n *Node) SetFaults(f Faults) { n.faults.Store(&f) }
+
+// Open counts the views and stages that were not yet released.
+func (n *Node) Open() int { return int(n.open.Load()) }
+
+// Read implements repo.Node. It does not wait for a position that the node has not reached.
+func (n *Node) Read(_ context.Context, need repo.Need) (repo.View, error) {
+	faults, latest := n.faults.Load(), n.latest.Load()
+	if faults.Stale {
+		return nil, fmt.Errorf("%w: no proof has arrived", repo.ErrStale)
+	}
+	if need.MinPosition > latest.head.Position {
+		return nil, fmt.Errorf("%w: it is at position %d, not %d", repo.ErrStale, latest.head.Position, need.MinPosition)
+	}
+	n.open.Add(1)
+	return &view{snapshot: latest, node: n, unproven: faults.Unproven}, nil
+}
+
+// NewStage implements repo.Node.
+func (n *Node) NewStage() (repo.Stage, error) {
+	if primary := n.faults.Load().ReadOnly; primary != "" {
+		return nil, &repo.ReadOnlyError{Primary: primary}
+	}
+	n.open.Add(1)
+	return &stage{node: n}, nil
+}
+
+// Submit implements repo.Node.
+func (n *Node) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stage) (reflog.Position, error) {
+	faults := n.faults.Load()
+	if faults.ReadOnly != "" {
+		return 0, &repo.ReadOnlyError{Primary: faults.ReadOnly}
+	}
+	if faults.BeforeSubmit != nil {
+		if err := faults.BeforeSubmit(p); err != nil {
+			return 0, err
+		}
+	}
+	var source chunk.Getter = n
+	if staged != nil {
+		source = staged
+	}
+	position, err := n.commit(ctx, p, source)
+	if err == nil && faults.AfterSubmit != nil {
+		return 0, faults.AfterSubmit
+	}
+	return position, err
+}
+
+// Load creates refs, named as in the log, and copies from source what they reach. It ignores the node's faults,
+// and allows twins, as a store of an earlier release may have them.
+func (n *Node) Load(ctx context.Context, source chunk.Getter, database string, refs map[string]chunk.Addr) error {
+	p := &reflog.Proposal{Database: database, Scope: reflog.AnyDatabase, AllowTwins: true}
+	for name, target := range refs {
+		p.Updates = append(p.Updates, reflog.Update{Name: name, Target: target})
+	}
+	_, err := n.commit(ctx, p, source)
+	return err
+}
+
+// Prune drops all events.
+func (n *Node) Prune() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	next := *n.latest.Load()
+	next.events, next.oldest, next.prunedUntil = nil, next.head.Position, next.events[len(next.events)-1].Time
+	n.latest.Store(&next)
+}
+
+// Resync rewrites the log so that one resync stands for all that follows after, and drops the events up to pruned.
+func (n *Node) Resync(pruned, after reflog.Position) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	next := *n.latest.Load()
+	jump := reflog.Event{After: after, Position: next.head.Position, Resync: true, Time: time.Now()}
+	var kept []reflog.Event
+	for _, event := range next.events {
+		if event.Position > after {
+			jump.Changes = append(jump.Changes, event.Changes...)
+		} else if event.Position > pruned {
+			kept = append(kept, event)
+		}
+	}
+	next.events, next.oldest = append(kept, jump), pruned
+	n.latest.Store(&next)
+}
+
+func (n *Node) commit(ctx context.Context, p *reflog.Proposal, source chunk.Getter) (reflog.Position, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	latest := n.latest.Load()
+	entry, err := reflog.Next(latest.head, latest, p, time.Now())
+	if err != nil {
+		return 0, err
+	}
+	for _, target := range entry.Targets() {
+		if err := n.copyClosure(ctx, source, target); err != nil {
+			return 0, err
+		}
+	}
+	head, err := latest.head.Extend(entry, latest)
+	if err != nil {
+		return 0, err
+	}
+	next := &snapshot{head: head, refs: latest.refs.Clone(), events: append(latest.events, entry.Event())}
+	next.oldest, next.prunedUntil = latest.oldest, latest.prunedUntil
+	for _, c := range entry.Changes {
+		if c.Kind == reflog.Delete {
+			next.refs.Delete(c.Ref)
+		} else {
+			next.refs.ReplaceOrInsert(c.Ref, c.After())
+		}
+	}
+	n.latest.Store(next)
+	return head.Position, nil
+}
+
+// copyClosure stores children before their parent.
+func (n *Node) copyClosure(ctx context.Context, source chunk.Getter, addr chunk.Addr) error {
+	if _, present := n.chunks.Load(addr); present {
+		return nil
+	}
+	data, err := source.Get(ctx, addr)
+	if err != nil {
+		return err
+	}
+	if _, err := chunk.Verify(n.format, addr, data); err != nil {
+		return err
+	}
+	children, err := n.format.Children(nil, data)
+	if err != nil {
+		return fmt.Errorf("chunk %s: %w", addr, err)
+	}
+	for _, child := range children {
+		if err := n.copyClosure(ctx, source, child); err != nil {
+			return err
+		}
+	}
+	n.chunks.Store(addr, data)
+	return nil
+}
+
+// Get reads a chunk without a view.
+func (n *Node) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
+	data, present := n.chunks.Load(addr)
+	if !present {
+		return nil, chunk.Missing(addr)
+	}
+	return data.([]byte), nil
+}

@@ -1,0 +1,63 @@
+package repotest
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// Sequencer implements repo.Node, as a voter that leads.
+func (n *Node) Sequencer() repo.Sequencer { return sequencer{n} }
+
+type sequencer struct{ node *Node }
+
+func (s sequencer) Applied(context.Context, reflog.Position) (repo.View, error) {
+	s.node.open.Add(1)
+	return &view{snapshot: s.node.latest.Load(), node: s.node}, nil
+}
+
+func (s sequencer) Chain(p *reflog.Proposal, stage repo.Stage, earlier repo.Link) repo.Link {
+	l := &link{node: s.node, proposal: p, stage: stage, done: make(chan struct{})}
+	if earlier != nil {
+		l.earlier.Store(earlier.(*link))
+	}
+	return l
+}
+
+func (sequencer) Contest(reflog.Ref)        {}
+func (sequencer) Contested(reflog.Ref) bool { return false }
+func (sequencer) Serve(repo.Answerer)       {}
+func (sequencer) TermOver(uint64) bool      { return false }
+
+func (sequencer) AskLeader(context.Context, repo.Question, repo.Stage, ...reflog.Update) (repo.Answer, error) {
+	return repo.Answer{}, repo.ErrNotAsked
+}
+
+type link struct {
+	node     *Node
+	proposal *reflog.Proposal
+	stage    repo.Stage
+	earlier  atomic.Pointer[link]
+	done     chan struct{}
+}
+
+func (l *link) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	for ; l != nil; l = l.earlier.Load() {
+		if data, err := l.stage.Get(ctx, addr); err == nil {
+			return data, nil
+		}
+	}
+	return nil, chunk.Missing(addr)
+}
+
+func (l *link) Submit(ctx context.Context) (reflog.Position, error) {
+	defer close(l.done)
+	if earlier := l.earlier.Load(); earlier != nil {
+		<-earlier.done
+		l.earlier.Store(nil)
+	}
+	return l.node.Submit(ctx, l.proposal, l.stage)
+}

@@ -1,0 +1,158 @@
+package repotest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"sort"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+var errReleased = errors.New("the view or stage was used after its release")
+
+// snapshot is the refs and the log at one position. It never changes.
+type snapshot struct {
+	head        reflog.Head
+	refs        *btreemap.BTreeMap[reflog.Ref, reflog.State]
+	oldest      reflog.Position
+	prunedUntil time.Time
+	events      []reflog.Event
+}
+
+func (s *snapshot) Head() reflog.Head            { return s.head }
+func (s *snapshot) OldestEvent() reflog.Position { return s.oldest }
+func (s *snapshot) PrunedUntil() time.Time       { return s.prunedUntil }
+
+func (s *snapshot) Ref(ref reflog.Ref) (reflog.State, error) {
+	_, state, _ := s.refs.Get(ref)
+	return state, nil
+}
+
+func (s *snapshot) from(ref reflog.Ref) iter.Seq2[reflog.Ref, reflog.State] {
+	return s.refs.Ascend(btreemap.GE(ref), btreemap.Max[reflog.Ref]())
+}
+
+func (s *snapshot) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
+	return func(yield func(reflog.LiveRef, error) bool) {
+		for ref, state := range s.from(reflog.Ref{Database: database, Name: prefix}) {
+			if ref.Database != database || !strings.HasPrefix(ref.Name, prefix) || !yield(reflog.LiveRef{Ref: ref, State: state}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s *snapshot) Databases() ([]string, error) {
+	var names []string
+	for next, found := "", true; found; {
+		found = false
+		for ref := range s.from(reflog.Ref{Database: next}) {
+			names, next, found = append(names, ref.Database), ref.Database+"\x00", true
+			break
+		}
+	}
+	return names, nil
+}
+
+func (s *snapshot) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
+	return func(yield func(reflog.Event, error) bool) {
+		if after < s.oldest {
+			yield(reflog.Event{}, &reflog.PrunedError{After: after, Oldest: s.oldest})
+			return
+		}
+		first := sort.Search(len(s.events), func(i int) bool { return s.events[i].Position > after })
+		for _, event := range s.events[first:] {
+			if !yield(event, nil) {
+				return
+			}
+		}
+	}
+}
+
+// view refuses to read chunks once released, since a real node may have collected them by then.
+type view struct {
+	*snapshot
+	node     *Node
+	unproven bool
+	released atomic.Bool
+}
+
+func (v *view) Unproven() bool { return v.unproven }
+
+func (v *view) Release() {
+	if !v.released.Swap(true) {
+		v.node.open.Add(-1)
+	}
+}
+
+func (v *view) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if v.released.Load() {
+		return nil, errReleased
+	}
+	return v.node.Get(ctx, addr)
+}
+
+func (v *view) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+	data, err := v.Get(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.Pack(data), nil
+}
+
+func (v *view) Has(addr chunk.Addr) (bool, error) {
+	_, present := v.node.chunks.Load(addr)
+	return present, nil
+}
+
+type stage struct {
+	node   *Node
+	chunks sync.Map // chunk.Addr to []byte
+	closed atomic.Bool
+}
+
+func (s *stage) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if s.closed.Load() {
+		return nil, errReleased
+	}
+	if data, held := s.chunks.Load(addr); held {
+		return data.([]byte), nil
+	}
+	return s.node.Get(ctx, addr)
+}
+
+func (s *stage) Put(_ context.Context, data []byte) (chunk.Addr, error) {
+	if s.closed.Load() {
+		return chunk.Addr{}, errReleased
+	}
+	addr := s.node.format.Hash(data)
+	s.chunks.Store(addr, data)
+	return addr, nil
+}
+
+func (s *stage) PutPacked(ctx context.Context, c chunk.Chunk, _ chunk.Packed) error {
+	_, err := s.Put(ctx, bytes.Clone(c.Data))
+	return err
+}
+
+func (s *stage) Holds(addr chunk.Addr) (bool, error) {
+	_, held := s.chunks.Load(addr)
+	return held, nil
+}
+
+func (s *stage) SendAhead(context.Context, *reflog.Proposal) error { return nil }
+
+func (s *stage) Close() {
+	if !s.closed.Swap(true) {
+		s.node.open.Add(-1)
+	}
+}

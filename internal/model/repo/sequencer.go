@@ -1,0 +1,72 @@
+package repo
+
+import (
+	"context"
+	"errors"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// Sequencer is what a voter offers to many writers of one ref. It is only for speed and fairness: the log's
+// compare-and-swap is what keeps a ref right.
+type Sequencer interface {
+	// Applied opens a view of what this voter has applied, once that includes a position. It asks no other voter, so
+	// the view may lack confirmed changes.
+	Applied(ctx context.Context, atLeast reflog.Position) (View, error)
+	// Chain prepares a proposal that moves one ref to a descendant of its old target. That target may be the one of
+	// earlier, which is still under way; else earlier is nil. The caller must call Submit.
+	Chain(p *reflog.Proposal, stage Stage, earlier Link) Link
+
+	// Contest tells all voters that several of them write a ref. Contested is then true for a few seconds.
+	Contest(ref reflog.Ref)
+	Contested(ref reflog.Ref) bool
+	// AskLeader has the leader answer a question. The chunks that moves need go along from stage, which may be nil.
+	// It fails with ErrNotAsked, or else with an *UnansweredError.
+	AskLeader(ctx context.Context, q Question, stage Stage, moves ...reflog.Update) (Answer, error)
+	// Serve sets what answers the questions of other voters.
+	Serve(Answerer)
+	// TermOver reports whether this voter has applied everything that the leader of a term will ever have committed.
+	TermOver(term uint64) bool
+}
+
+// Link is one proposal of a chain. As a Getter it has the new chunks of the links up to it that have yet to land.
+type Link interface {
+	chunk.Getter
+	// Submit is Node.Submit. It puts the proposal in the log behind the earlier one, without waiting for its outcome.
+	Submit(ctx context.Context) (reflog.Position, error)
+}
+
+// Question is what one voter asks of the leader.
+type Question struct {
+	// Position is one that the leader must have applied before it answers.
+	Position reflog.Position
+	Body     []byte
+}
+
+// Answer is the leader's reply to a Question.
+type Answer struct {
+	Body []byte
+	// Term is the leader's. The answerer's stage can make an entry in no other.
+	Term uint64
+	// End must be called, and lets go of what the answerer has kept. Lost is closed if the leader may have done so
+	// by itself.
+	End  func()
+	Lost <-chan struct{}
+}
+
+// Answerer answers a question on the leader. The stage has the chunks that came along, and can be submitted only in a
+// Link. If release is not nil, it is called when the asker ends the answer or is gone.
+type Answerer func(ctx context.Context, q Question, stage Stage) (body []byte, release func())
+
+// ErrNotAsked means that the leader has not acted on a question: this voter leads, or knows of no leader that it can
+// reach, or the chunks are too many.
+var ErrNotAsked = errors.New("the leader was not asked")
+
+// UnansweredError means that the leader of Term may have acted on a question, and may do so until TermOver.
+type UnansweredError struct {
+	Term  uint64
+	Cause error
+}
+
+func (e *UnansweredError) Error() string { return "the leader did not answer: " + e.Cause.Error() }

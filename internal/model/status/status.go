@@ -1,0 +1,149 @@
+// Package status is what nodes say of themselves to operators. No decision of the protocol rests on it.
+package status
+
+import (
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// Role is what a node is configured to be. It alone decides what the node keeps and may do.
+type Role string
+
+// The roles.
+const (
+	Primary Role = "primary"
+	Relay   Role = "relay"
+	Replica Role = "replica"
+)
+
+// State is a node's condition in one word.
+type State string
+
+// The states. A node answers reads only while Ready or Unproven.
+const (
+	Joining  State = "joining"  // waiting for a start number, or for the other voters
+	Copying  State = "copying"  // taking a first copy or a resync
+	Stale    State = "stale"    // without a recent enough proof
+	Ready    State = "ready"    // current within max_staleness
+	Unproven State = "unproven" // stale, and told to serve anyway
+	Stopped  State = "stopped"  // waiting for an operator; Problems say why
+)
+
+// ProblemKind classes a problem for scripts and alerts.
+type ProblemKind string
+
+// The kinds of problem.
+const (
+	Cycle        ProblemKind = "cycle"
+	Fork         ProblemKind = "fork"
+	Foreign      ProblemKind = "foreign_cluster"
+	Duplicate    ProblemKind = "duplicate_identity"
+	Forgotten    ProblemKind = "forgotten"
+	Unreachable  ProblemKind = "unreachable"
+	Borrowed     ProblemKind = "borrowed_upstream"
+	Resynced     ProblemKind = "resync"
+	MirrorGap    ProblemKind = "mirror_gap"
+	Disk         ProblemKind = "disk"
+	Silent       ProblemKind = "silent"
+	HoldExpired  ProblemKind = "hold_expired"
+	Contradicted ProblemKind = "contradicted"
+	NoQuorum     ProblemKind = "no_quorum"
+)
+
+// Problem is one thing that an operator should know. Detail names the nodes concerned and, if there is one, the cure.
+type Problem struct {
+	Kind   ProblemKind `json:"kind"`
+	Detail string      `json:"detail"`
+	// About names the member, if the problem is one that the leader has with a member.
+	About string `json:"about,omitempty"`
+}
+
+// Self is the part of a node's status that its configuration fixes.
+type Self struct {
+	Name    string `json:"name"`
+	Role    Role   `json:"role"`
+	Version string `json:"version"`
+	Peer    string `json:"peer"`
+	SQL     string `json:"sql"`
+	HTTP    string `json:"http"`
+}
+
+// Node is one node's account of itself.
+type Node struct {
+	Self
+	State    State           `json:"state"`
+	Epoch    uint64          `json:"epoch"`
+	Position reflog.Position `json:"position"`
+	Durable  reflog.Position `json:"durable"`
+	// Whole is the latest position at which the node had all the data that it keeps. It reads the rest through.
+	Whole reflog.Position `json:"whole"`
+	// Partial says that the node keeps only some refs.
+	Partial bool `json:"partial"`
+	// CacheBytes is the disk that chunks take which were read through. While the node lacked data, LocalReads
+	// transactions found all that they read on it, and RemoteReads did not: they got RemoteChunks from upstream.
+	CacheBytes   int64  `json:"cache_bytes"`
+	LocalReads   uint64 `json:"local_reads"`
+	RemoteReads  uint64 `json:"remote_reads"`
+	RemoteChunks uint64 `json:"remote_chunks"`
+	// Oldest is the position after which the node has the log.
+	Oldest reflog.Position `json:"oldest"`
+	Floor  reflog.Position `json:"floor"`
+	// Staleness is the time since the node was last provably current with the primary; negative if it never was.
+	Staleness time.Duration `json:"staleness_ns"`
+	Refs      uint64        `json:"refs"`
+	DiskBytes int64         `json:"disk_bytes"`
+	// BytesReceived counts from the node's start, over all its upstream links.
+	BytesReceived uint64     `json:"bytes_received"`
+	Upstreams     []Upstream `json:"upstreams,omitempty"`
+	Problems      []Problem  `json:"problems,omitempty"`
+}
+
+// Upstream is one link as its follower sees it.
+type Upstream struct {
+	Address string `json:"address"`
+	// Name is empty until the link has been up.
+	Name      string `json:"name"`
+	Connected bool   `json:"connected"`
+	Following bool   `json:"following"`
+	// Borrowed marks one that the node does not list, and has found by itself.
+	Borrowed bool            `json:"borrowed"`
+	Position reflog.Position `json:"position"`
+}
+
+// Member is a node as the leader sees it.
+type Member struct {
+	Node
+	// Age is how old the node's account is; negative if this leader has had none.
+	Age time.Duration `json:"age_ns"`
+	// Held is how much of the node's hold has run.
+	Held time.Duration `json:"held_ns"`
+	// Suffrage is "leader", "voter" or "learner" for a primary.
+	Suffrage string `json:"suffrage,omitempty"`
+}
+
+// Cluster is the leader's picture of all nodes.
+type Cluster struct {
+	ID       string          `json:"id"`
+	Epoch    uint64          `json:"epoch"`
+	Position reflog.Position `json:"position"`
+	Floor    reflog.Position `json:"floor"`
+	// FloorHeldBy names the member that keeps the floor down, and is empty if only min_history does.
+	FloorHeldBy string    `json:"floor_held_by"`
+	Leader      string    `json:"leader"`
+	Nodes       []Member  `json:"nodes"`
+	Problems    []Problem `json:"problems,omitempty"`
+	// UnixMilli is when the picture was made, on the clock that gives entries their times.
+	UnixMilli int64 `json:"unix_ms"`
+	// Transfers are the big commits on their way ahead of their entries, as far as the leader sends them.
+	Transfers []Transfer `json:"transfers,omitempty"`
+}
+
+// Transfer is the data of one big commit while it travels.
+type Transfer struct {
+	// Refs is empty if they are too many to list.
+	Refs []string `json:"refs,omitempty"`
+	// Have counts those of the Live followers that have all of it.
+	Have int `json:"have"`
+	Live int `json:"live"`
+}

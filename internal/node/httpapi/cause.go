@@ -1,0 +1,91 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// census finds members by name, and their names by peer address.
+type census struct {
+	members map[string]status.Member
+	names   map[string]string
+}
+
+// traceCauses points each finding at the node to mend, since one lost relay gives a finding for every node below it.
+func traceCauses(s *Status) {
+	c := census{members: map[string]status.Member{}, names: map[string]string{}}
+	if s.Cluster != nil {
+		for _, m := range s.Cluster.Nodes {
+			c.members[m.Name], c.names[m.Peer] = m, m.Name
+		}
+	}
+	for i := range s.Findings {
+		f := &s.Findings[i]
+		member := c.members[f.Node]
+		if f.Node == s.Node.Name && f.Kind != status.Silent {
+			member.Node = s.Node
+		}
+		switch f.Kind {
+		case status.Unreachable:
+			c.nameUpstream(f, member)
+		case status.Borrowed:
+			if i := slices.IndexFunc(member.Upstreams, func(u status.Upstream) bool { return !u.Borrowed }); i >= 0 {
+				f.Cause = c.nameOf(member.Upstreams[i])
+			}
+		case NotReady:
+			f.Cause = c.failedAbove(member)
+		case status.Silent:
+			if f.Cause = c.failedAbove(member); f.Cause != "" {
+				f.Detail = fmt.Sprintf("%s has not reported for %s; its reports came through %s, so look at that first",
+					f.Node, member.Age.Round(time.Second), f.Cause)
+			}
+		default:
+		}
+	}
+}
+
+// nameOf knows the name of an upstream that the follower has never reached, too.
+func (c census) nameOf(u status.Upstream) string {
+	if u.Address == "" {
+		return u.Name
+	}
+	return cmp.Or(u.Name, c.names[u.Address])
+}
+
+func (c census) nameUpstream(f *Finding, member status.Member) {
+	for _, u := range member.Upstreams {
+		before, after, found := strings.Cut(f.Detail, " "+u.Address+":")
+		if name := c.nameOf(u); found && name != "" {
+			f.Cause, f.Detail = name, fmt.Sprintf("%s %s (%s):%s", before, name, u.Address, after)
+			return
+		}
+	}
+}
+
+// failedAbove names the highest of an unbroken line of failed upstreams, or none.
+func (c census) failedAbove(member status.Member) (cause string) {
+	seen := map[string]bool{member.Name: true}
+	for len(member.Upstreams) > 0 {
+		followed := max(0, slices.IndexFunc(member.Upstreams, func(u status.Upstream) bool { return u.Following }))
+		above, known := c.members[c.nameOf(member.Upstreams[followed])]
+		if !known || seen[above.Name] || !explains(above, member) {
+			break
+		}
+		seen[above.Name], cause, member = true, above.Name, above
+	}
+	return cause
+}
+
+// explains does not blame an upstream for a silence that began well before its own.
+func explains(above, below status.Member) bool {
+	if Silent(below) {
+		return above.Age < 0 || Silent(above) && below.Age < above.Age+protocol.Silence
+	}
+	return Silent(above) || above.State != status.Ready
+}

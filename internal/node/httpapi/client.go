@@ -1,0 +1,188 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// Login is how a client gets in. The zero Login is root without a password, which suits `relaychain up`.
+type Login struct {
+	User, Password string
+	// Authority is the path of the certificate to trust, if that is not one of the system's.
+	Authority string
+}
+
+// Client calls one node. A refusal comes back as an *Error. It is safe for concurrent use.
+type Client struct {
+	base  string
+	login Login
+	http  *http.Client
+	tls   *tls.Config
+}
+
+// NewClient returns a client for "host:port". It uses TLS unless host is loopback and no authority is named.
+func NewClient(address string, login Login) (*Client, error) {
+	address = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(address, "http://"), "https://"), "/")
+	if err := config.CheckHostPort("node", address); err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 10 * time.Second, ResponseHeaderTimeout: maxWait + 15*time.Second, IdleConnTimeout: idleTimeout / 2,
+	}
+	c := &Client{base: "https://" + address, login: login, http: &http.Client{Transport: transport}}
+	if host, _, _ := net.SplitHostPort(address); login.Authority == "" && config.IsLoopback(host) {
+		c.base = "http://" + address
+		return c, nil
+	}
+	c.tls = &tls.Config{MinVersion: tls.VersionTLS12}
+	if login.Authority != "" {
+		pem, err := os.ReadFile(login.Authority)
+		if err != nil {
+			return nil, err
+		}
+		if c.tls.RootCAs = x509.NewCertPool(); !c.tls.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", login.Authority)
+		}
+	}
+	transport.TLSClientConfig = c.TLS()
+	return c, nil
+}
+
+// TLS is how the client secures its connections, or nil if it does not.
+func (c *Client) TLS() *tls.Config { return c.tls.Clone() }
+
+// At returns a client for another node, with the same login.
+func (c *Client) At(address string) (*Client, error) { return NewClient(address, c.login) }
+
+// Close drops idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Ready returns nil if the node answers reads.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := Get[readiness](ctx, c, "/readyz")
+	return err
+}
+
+// Node returns the node's account of itself, without asking the leader.
+func (c *Client) Node(ctx context.Context) (status.Node, error) {
+	return Get[status.Node](ctx, c, "/v1/node")
+}
+
+// Status returns the whole cluster.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return Get[Status](ctx, c, "/v1/status")
+}
+
+// Temporary reports whether the call that failed with err may succeed later, unchanged.
+func Temporary(err error) bool {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Status == http.StatusServiceUnavailable
+	}
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return !untrusted
+}
+
+// Collect runs a collection pass on the node.
+func (c *Client) Collect(ctx context.Context, request CollectRequest) (store.Collected, error) {
+	return Operate[store.Collected](ctx, c, "/v1/gc", request, nil)
+}
+
+// Verify checks the node's data, and repairs it from upstream. progress may be nil.
+func (c *Client) Verify(ctx context.Context, progress func(Progress)) (store.Verified, error) {
+	return Operate[store.Verified](ctx, c, "/v1/verify", struct{}{}, progress)
+}
+
+// Seed copies the node's data to a directory on its machine.
+func (c *Client) Seed(ctx context.Context, dir string) (Seeded, error) {
+	return Operate[Seeded](ctx, c, "/v1/seed", SeedRequest{Dir: dir}, nil)
+}
+
+// Forget shuts a follower out, or lets it in again. The node must be a primary.
+func (c *Client) Forget(ctx context.Context, request ForgetRequest) error {
+	_, err := Operate[ForgetRequest](ctx, c, "/v1/forget", request, nil)
+	return err
+}
+
+// ChangeVoters changes the primary group, and returns its members. The node must be a primary.
+func (c *Client) ChangeVoters(ctx context.Context, request VoterRequest) ([]primary.Voter, error) {
+	return Operate[[]primary.Voter](ctx, c, "/v1/voters", request, nil)
+}
+
+// Get fetches a JSON document.
+func Get[Reply any](ctx context.Context, c *Client, path string) (reply Reply, err error) {
+	body, err := c.send(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return reply, err
+	}
+	defer body.Close()
+	err = json.NewDecoder(body).Decode(&reply)
+	_, _ = io.Copy(io.Discard, body) // frees the connection for the next call
+	return reply, err
+}
+
+// Operate posts a request to what Operation serves, and waits for the result. progress may be nil.
+func Operate[Result, Request any](ctx context.Context, c *Client, path string, request Request, progress func(Progress)) (result Result, err error) {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return result, err
+	}
+	body, err := c.send(ctx, http.MethodPost, path, encoded)
+	if err != nil {
+		return result, err
+	}
+	defer body.Close()
+	for lines := json.NewDecoder(body); ; {
+		var s step[Result]
+		switch err := lines.Decode(&s); {
+		case err != nil:
+			return result, fmt.Errorf("the node's answer broke off, so the outcome is unknown: %w", err)
+		case s.Error != "":
+			return result, errors.New(s.Error)
+		case s.Result != nil:
+			return *s.Result, nil
+		case s.Progress != nil && progress != nil:
+			progress(*s.Progress)
+		}
+	}
+}
+
+func (c *Client) send(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.base+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if c.login.User != "" {
+		request.SetBasicAuth(c.login.User, c.login.Password)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	refusal := &Error{Status: response.StatusCode, Message: c.base + " answered " + response.Status}
+	if text, _ := io.ReadAll(io.LimitReader(response.Body, maxBody)); json.Unmarshal(text, refusal) != nil {
+		refusal.Message += fmt.Sprintf(": %.100q", bytes.TrimSpace(text))
+	}
+	return nil, refusal
+}

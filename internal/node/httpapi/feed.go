@@ -1,0 +1,183 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/rowfeed"
+)
+
+const (
+	defaultLimit = 1000
+	// maxScanned bounds the changes that one page looks at, and so its size. An event is never split.
+	maxScanned = 50_000
+)
+
+func (s *Server) log(r *http.Request) (LogPage, error) {
+	q, fromOldest, err := parseLogQuery(r.URL.Query())
+	if err != nil {
+		return LogPage{}, err
+	}
+	timeout := time.NewTimer(q.Wait)
+	defer timeout.Stop()
+	for {
+		changed := s.opts.Node.Changed()
+		page, err := s.readPage(r.Context(), q, fromOldest)
+		if err != nil || len(page.Events) > 0 || page.Next < page.Position || q.Wait == 0 {
+			return page, err
+		}
+		q.After, fromOldest = page.Next, false
+		if page.Next == page.Position {
+			q.Epoch = &page.Epoch
+		}
+		select {
+		case <-changed:
+			continue
+		case <-timeout.C:
+		case <-r.Context().Done():
+		case <-s.draining.Done():
+		}
+		return page, nil
+	}
+}
+
+func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
+	q = LogQuery{Database: values.Get("database"), Resume: values.Get("resume"), Limit: defaultLimit}
+	isEmpty := func(name string) bool { return name == "" }
+	q.Refs, q.Tables = slices.DeleteFunc(values["ref"], isEmpty), slices.DeleteFunc(values["table"], isEmpty)
+	for i, ref := range q.Refs {
+		q.Refs[i] = fullRefName(ref)
+	}
+	for key := range values {
+		text := values.Get(key)
+		number, err := strconv.ParseUint(text, 10, 64)
+		switch key {
+		case "database", "ref", "table", "resume":
+			continue
+		case "rows":
+			if q.Rows, err = strconv.ParseBool(text); err != nil {
+				return q, false, refusal(http.StatusBadRequest, "rows: %q is neither true nor false", text)
+			}
+		case "after":
+			q.After = reflog.Position(number)
+		case "epoch":
+			q.Epoch = &number
+		case "limit":
+			if number > 0 {
+				q.Limit = int(min(number, maxScanned))
+			}
+		case "wait":
+			if q.Wait, err = time.ParseDuration(text); err != nil || q.Wait < 0 || q.Wait > maxWait {
+				return q, false, refusal(http.StatusBadRequest, "wait: %q is not a duration from 0s to %s", text, maxWait)
+			}
+		default:
+			return q, false, refusal(http.StatusBadRequest,
+				"%q is not a parameter; there are after, epoch, database, ref, limit, wait, rows, table and resume", key)
+		}
+		if err != nil {
+			return q, false, refusal(http.StatusBadRequest, "%s: %q is not a whole number", key, text)
+		}
+	}
+	switch {
+	case !q.Rows && (len(q.Tables) > 0 || q.Resume != ""):
+		return q, false, refusal(http.StatusBadRequest, "table and resume need rows=true")
+	case q.Resume != "" && !values.Has("after"):
+		return q, false, refusal(http.StatusBadRequest, "resume needs after")
+	}
+	return q, !values.Has("after"), nil
+}
+
+func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (LogPage, error) {
+	view, err := s.opts.Node.Read(ctx, repo.Need{History: q.Rows, HistoryAfter: q.After})
+	if err != nil {
+		return LogPage{}, refusal(http.StatusServiceUnavailable, "%v", err)
+	}
+	defer view.Release()
+	head := view.Head()
+	page := LogPage{
+		Events: []Event{}, Next: q.After, Epoch: head.Epoch.Number, Position: head.Position, Oldest: view.OldestEvent(), Unproven: view.Unproven(),
+	}
+	page.Resume = q.Resume
+	if fromOldest {
+		page.Next = page.Oldest
+	}
+	if err := checkEpoch(q, head.Epoch); err != nil || page.Next >= head.Position {
+		return page, err
+	}
+	var rows *rowfeed.Page
+	if q.Rows {
+		if rows, err = s.rows.NewPage(ctx, view, q.Tables); err != nil {
+			return page, err
+		}
+		defer rows.Close()
+	}
+	scanned := 0
+	for event, err := range view.Events(page.Next) {
+		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok {
+			return page, &Error{Status: http.StatusGone, Message: pruned.Error(), Oldest: pruned.Oldest}
+		} else if err != nil {
+			return page, err
+		}
+		shown, selected := q.show(event)
+		if q.Rows {
+			if err := addRows(rows, &shown, page.Resume); err != nil {
+				return page, err
+			}
+		}
+		if selected {
+			page.Events = append(page.Events, shown)
+		}
+		if page.Resume = shown.Resume; page.Resume != "" {
+			break
+		}
+		page.Next = event.Position
+		scanned += len(event.Changes)
+		if scanned >= maxScanned || len(page.Events) >= q.Limit || q.Rows && rows.Full() {
+			break
+		}
+	}
+	return page, nil
+}
+
+// checkEpoch refuses to continue from a position that may belong to another history than the node's.
+func checkEpoch(q LogQuery, now reflog.Epoch) error {
+	switch {
+	case q.Epoch == nil || *q.Epoch == now.Number:
+		return nil
+	case *q.Epoch > now.Number:
+		return refusal(http.StatusServiceUnavailable, "this node is still in epoch %d, not %d", now.Number, *q.Epoch)
+	case *q.Epoch+1 == now.Number && q.After < now.Start:
+		return nil
+	}
+	return refusal(http.StatusConflict, "a promotion began epoch %d at position %d, so changes that you read up to position %d of epoch %d may be undone; read the branches afresh",
+		now.Number, now.Start, q.After, *q.Epoch)
+}
+
+// show returns what q selects of an event. A resync is always shown, and a gap whichever ref is selected, as they
+// may hide changes that cancelled out.
+func (q LogQuery) show(event reflog.Event) (Event, bool) {
+	shown := Event{After: event.After, Position: event.Position, Resync: event.Resync, Time: event.Time.UTC(), Changes: []Change{}}
+	for _, c := range event.Changes {
+		if q.Database != "" && !strings.EqualFold(q.Database, c.Ref.Database) {
+			continue
+		}
+		if c.MarksGap() {
+			shown.Gaps = append(shown.Gaps, c.Ref.Database)
+		}
+		if !c.Ref.IsProperty() && (len(q.Refs) == 0 || slices.Contains(q.Refs, c.Ref.Name)) {
+			shown.Changes = append(shown.Changes, Change{
+				Database: c.Ref.Database, Ref: c.Ref.Name, Incarnation: c.Incarnation, Kind: c.Kind.String(),
+				Old: c.Old, New: c.New,
+			})
+		}
+	}
+	return shown, len(shown.Changes) > 0 || len(shown.Gaps) > 0 || event.Resync || q.Database == "" && len(q.Refs) == 0
+}

@@ -1,0 +1,81 @@
+package httpapi
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/rowfeed"
+)
+
+// resumeForm is a change's fingerprint, the progress in a table, and that table's name.
+const resumeForm = "%16s.%d.%d.%x"
+
+// fingerprint is the same on every node that has the change. A node that skipped it in a resync has none like it.
+func fingerprint(event Event, c Change) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %s %s", event.Position, c.Database, c.Ref, c.Old, c.New))
+	return hex.EncodeToString(sum[:8])
+}
+
+func formatResume(change string, at rowfeed.Place) string {
+	return fmt.Sprintf(resumeForm, change, at.From, at.To, at.Table)
+}
+
+func parseResume(token string) (change string, at rowfeed.Place, err error) {
+	_, err = fmt.Sscanf(token, resumeForm, &change, &at.From, &at.To, &at.Table)
+	if err != nil || formatResume(change, at) != token {
+		return "", at, refusal(http.StatusBadRequest, "resume: %.80q is not what an answer gave", token)
+	}
+	return change, at, nil
+}
+
+// addRows gives an event's changes their rows. It drops the changes before resume, and those that do not fit the page.
+func addRows(page *rowfeed.Page, event *Event, resume string) error {
+	var from rowfeed.Place
+	if resume != "" {
+		change, at, err := parseResume(resume)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(event.Changes, func(c Change) bool { return fingerprint(*event, c) == change })
+		if i < 0 {
+			return refusal(http.StatusConflict, "resume is not in this node's event after position %d; "+
+				"undo the parts that you have of that event, and ask without resume", event.After)
+		}
+		event.Changes, from = event.Changes[i:], at
+	}
+	for i := range event.Changes {
+		c := &event.Changes[i]
+		if c.Old.IsZero() || c.New.IsZero() || !strings.HasPrefix(c.Ref, "refs/heads/") {
+			continue
+		}
+		tables, rest, err := page.List(c.Old, c.New, from)
+		if err != nil {
+			return rowsError(*event, *c, err)
+		}
+		c.Tables, from = tables, rowfeed.Place{}
+		if rest != nil {
+			event.Changes, event.Resume = event.Changes[:i+1], formatResume(fingerprint(*event, *c), *rest)
+			break
+		}
+	}
+	return nil
+}
+
+func rowsError(event Event, c Change, err error) error {
+	refused := refusal(http.StatusInternalServerError, "cannot list the rows of %s %s at position %d: %v",
+		c.Database, c.Ref, event.Position, err)
+	switch {
+	case event.Resync && chunk.IsMissing(err): // the commits before a resync may be below the floor
+		refused.Status, refused.Oldest = http.StatusGone, event.Position
+	case errors.Is(err, repo.ErrStale):
+		refused.Status = http.StatusServiceUnavailable
+	}
+	return refused
+}

@@ -1,0 +1,58 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/node/config"
+)
+
+// guard keeps web pages out. On loopback there may be no password, so a page in the operator's browser could otherwise
+// call the node, or read it through a name of the page's own that resolves to 127.0.0.1.
+func (s *Server) guard() http.Handler {
+	origins := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		host := (&url.URL{Host: r.Host}).Hostname()
+		known := s.opts.Address.Exposed() || host == "" || config.IsLoopback(host) || strings.EqualFold(host, s.opts.Address.Host)
+		site := r.Header.Get("Sec-Fetch-Site")
+		switch {
+		case !known:
+			refuse(w, refusal(http.StatusForbidden, "this node answers only as localhost or %s, not as %q", s.opts.Address.Host, host))
+		case origins.Check(r) != nil, r.URL.Path != "/" && (site == "cross-site" || site == "same-site"):
+			refuse(w, refusal(http.StatusForbidden, "requests from other sites' pages are refused"))
+		default:
+			// A body that never comes must not hold the connection. Handlers that take big ones extend this.
+			if r.ContentLength != 0 && r.ProtoMajor == 1 {
+				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(patience))
+			}
+			s.routes.ServeHTTP(w, r)
+		}
+	})
+}
+
+// require lets in users who have at least role. A request without credentials is root's, with an empty password.
+func (s *Server) require(role access.Role, next http.Handler) http.Handler {
+	if role == access.None {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name, password, given := r.BasicAuth()
+		if !given {
+			name = access.Root
+		}
+		rights, ok := s.opts.Users.Login(name, password)
+		switch {
+		case !ok:
+			w.Header().Set("WWW-Authenticate", `Basic realm="RelayChain", charset="UTF-8"`)
+			refuse(w, refusal(http.StatusUnauthorized, "access denied: the user or the password is wrong or missing"))
+		case rights() < role:
+			refuse(w, refusal(http.StatusForbidden, "this needs the role %s, and user %s is %s", role, name, rights()))
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}

@@ -1,0 +1,42 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// fullRefName takes a name without "refs/" for a branch's.
+func fullRefName(name string) string {
+	if strings.HasPrefix(name, "refs/") {
+		return name
+	}
+	return "refs/heads/" + name
+}
+
+// ref tells a ref that does not exist from one whose changes were pruned, which the feed cannot.
+// It matches names as the feed does.
+func (s *Server) ref(r *http.Request) (RefState, error) {
+	database, name := r.URL.Query().Get("database"), r.URL.Query().Get("ref")
+	if database == "" || name == "" {
+		return RefState{}, refusal(http.StatusBadRequest, "database and ref are both required")
+	}
+	view, err := s.opts.Node.Read(r.Context(), repo.Need{})
+	if err != nil {
+		return RefState{}, refusal(http.StatusServiceUnavailable, "%v", err)
+	}
+	defer view.Release()
+	head := view.Head()
+	answer := RefState{Epoch: head.Epoch.Number, Position: head.Position, Oldest: view.OldestEvent()}
+	databases, err := view.Databases()
+	found := slices.IndexFunc(databases, func(other string) bool { return strings.EqualFold(other, database) })
+	if err != nil || found < 0 {
+		return answer, err
+	}
+	state, err := view.Ref(reflog.Ref{Database: databases[found], Name: fullRefName(name)})
+	answer.DatabaseExists, answer.Incarnation, answer.Target = true, state.Incarnation, state.Target
+	return answer, err
+}

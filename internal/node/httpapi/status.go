@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// leaderPatience is how long a status waits for the leader's picture, before it makes do with the node's own.
+const leaderPatience = 3 * time.Second
+
+// Kinds of finding beyond the problems that nodes report.
+const (
+	// CutOff means that the node that answered cannot reach the leader.
+	CutOff status.ProblemKind = "cut_off"
+	// NotReady means that a node answers no reads, or answers without proof.
+	NotReady status.ProblemKind = "not_ready"
+)
+
+func (s *Server) status(r *http.Request) (Status, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), leaderPatience)
+	defer cancel()
+	cluster, err := s.opts.Node.Cluster(ctx)
+	return Diagnose(s.opts.Node.Status(), cluster, err), nil
+}
+
+// Diagnose puts together a node's own account and the leader's picture, or the error that came in its place.
+func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Status {
+	s := Status{Node: self, Findings: []Finding{}}
+	if unreachable != nil {
+		s.find(self.Name, true, status.Problem{Kind: CutOff, Detail: fmt.Sprintf("%s cannot reach the leader, and shows only itself: %v", self.Name, unreachable)})
+	} else {
+		s.Cluster = &cluster
+		for _, problem := range cluster.Problems {
+			s.find(problem.About, true, problem)
+		}
+	}
+	s.examine(self)
+	for _, member := range cluster.Nodes {
+		if !Silent(member) {
+			s.examine(member.Node)
+		} else if !slices.ContainsFunc(cluster.Problems, func(p status.Problem) bool { return strings.Contains(" "+p.Detail, " "+member.Name+" ") }) {
+			s.find(member.Name, true, status.Problem{Kind: status.Silent, Detail: member.Name + " has not reported to this leader lately"})
+		}
+	}
+	traceCauses(&s)
+	rank := map[bool]int{true: 0, false: 1}
+	slices.SortStableFunc(s.Findings, func(a, b Finding) int { return rank[a.Fault] - rank[b.Fault] })
+	s.Healthy = len(s.Findings) == 0 || !s.Findings[0].Fault
+	return s
+}
+
+// Silent reports whether a member's account of itself is too old to go by.
+func Silent(m status.Member) bool { return m.Age < 0 || m.Age >= protocol.Silence }
+
+func (s *Status) examine(n status.Node) {
+	for _, problem := range n.Problems {
+		// A resync is over, and a link that is down or was replaced shows as a fault of the node at its other end.
+		elsewhere := problem.Kind == status.Unreachable || problem.Kind == status.Borrowed
+		harmless := problem.Kind == status.Resynced || problem.Kind == status.MirrorGap ||
+			elsewhere && n.State == status.Ready
+		s.find(n.Name, !harmless, problem)
+	}
+	if detail, bad := stateDetails[n.State]; bad {
+		s.find(n.Name, true, status.Problem{Kind: NotReady, Detail: n.Name + " " + detail})
+	}
+}
+
+var stateDetails = map[status.State]string{
+	status.Joining:  "is joining: it waits for the primary group",
+	status.Copying:  "is taking a copy, and answers no reads until it is done",
+	status.Stale:    "is stale: it refuses reads until it has a new proof from the primary",
+	status.Unproven: "is stale, and answers reads anyway because serve_without_proof is set",
+	status.Stopped:  "has stopped, and waits for an operator",
+}
+
+func (s *Status) find(node string, fault bool, problem status.Problem) {
+	finding := Finding{Node: node, Problem: problem, Fault: fault}
+	if node != s.Node.Name || !slices.Contains(s.Findings, finding) { // the node that answers is also a member
+		s.Findings = append(s.Findings, finding)
+	}
+}

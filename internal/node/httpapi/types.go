@@ -1,0 +1,167 @@
+// Package httpapi is a node's HTTP interface, for operators, their tools and the change feed, and a client for it.
+package httpapi
+
+import (
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/sql/rowfeed"
+)
+
+// Status is the answer of /v1/status.
+type Status struct {
+	// Healthy means that no finding is a fault.
+	Healthy  bool      `json:"healthy"`
+	Findings []Finding `json:"findings"`
+	// Node is the node that answered.
+	Node status.Node `json:"node"`
+	// Cluster is nil if the node cannot reach the leader; a finding then says why.
+	Cluster *status.Cluster `json:"cluster"`
+}
+
+// Finding is a problem, and whose it is.
+type Finding struct {
+	// Node is empty for a problem of the whole cluster.
+	Node string `json:"node,omitempty"`
+	status.Problem
+	// Fault is false for what is worth knowing but needs no action.
+	Fault bool `json:"fault"`
+	// Cause names another node, nearer to the primary, whose trouble would explain this one.
+	Cause string `json:"cause,omitempty"`
+}
+
+// RefState is the answer of /v1/ref: what a name stands for at a position.
+type RefState struct {
+	Epoch    uint64          `json:"epoch"`
+	Position reflog.Position `json:"position"`
+	// Oldest is the position after which the node has the log.
+	Oldest         reflog.Position `json:"oldest"`
+	DatabaseExists bool            `json:"database_exists"`
+	// Incarnation is zero if the ref does not exist.
+	Incarnation reflog.Position `json:"incarnation"`
+	Target      chunk.Addr      `json:"hash,omitzero"`
+}
+
+// LogQuery selects a page of the change feed.
+type LogQuery struct {
+	After reflog.Position
+	// Epoch, if set, is that of the page that gave After. A position that a promotion has cut off is then refused.
+	Epoch *uint64
+	// Database and Refs, if set, leave out other changes. A ref without "refs/" is a branch.
+	Database string
+	Refs     []string
+	// Rows asks for the rows that each move of a branch changed: in Tables, if any are named.
+	Rows   bool
+	Tables []string
+	// Resume is that of the last page. It goes on inside the event that follows After.
+	Resume string
+	// Limit bounds the events; zero is the server's default.
+	Limit int
+	// Wait is how long to wait for a change, if there is none yet.
+	Wait time.Duration
+}
+
+// LogPage is the answer of /v1/log.
+type LogPage struct {
+	Events []Event `json:"events"`
+	// Next is the position to ask after next time.
+	Next  reflog.Position `json:"next"`
+	Epoch uint64          `json:"epoch"`
+	// Resume is to be sent with Next. It is set if the event after Next has rows that no page has given yet.
+	Resume string `json:"resume,omitempty"`
+	// Position is the node's head, and Oldest the lowest position that it can continue from.
+	Position reflog.Position `json:"position"`
+	Oldest   reflog.Position `json:"oldest"`
+	// Unproven says that the node is stale, and was told to serve anyway.
+	Unproven bool `json:"unproven,omitempty"`
+}
+
+// Event is one entry of the log, or a resync that skipped from After to Position.
+type Event struct {
+	After    reflog.Position `json:"after"`
+	Position reflog.Position `json:"position"`
+	Resync   bool            `json:"resync,omitempty"`
+	// Gaps lists the mirrored databases whose sources may have made changes here that the log lacks.
+	Gaps    []string  `json:"gaps,omitempty"`
+	Time    time.Time `json:"time"`
+	Changes []Change  `json:"changes"`
+	// Resume is set if this is only a part of the event. A query with it and with After gives the rest.
+	Resume string `json:"resume,omitempty"`
+}
+
+// Change is ledger.Change as JSON. Kind is create, move, force or delete.
+type Change struct {
+	Database    string          `json:"database"`
+	Ref         string          `json:"ref"`
+	Incarnation reflog.Position `json:"incarnation"`
+	Kind        string          `json:"kind"`
+	Old         chunk.Addr      `json:"old_hash,omitzero"`
+	New         chunk.Addr      `json:"new_hash,omitzero"`
+	// Tables is set only if the query asks for rows.
+	Tables []rowfeed.Table `json:"tables,omitempty"`
+}
+
+// Progress tells how far long work has come.
+type Progress struct {
+	Done  uint64 `json:"done"`
+	Total uint64 `json:"total"`
+}
+
+// CollectRequest is the body of /v1/gc.
+type CollectRequest struct {
+	Full   bool `json:"full"`
+	DryRun bool `json:"dry_run"`
+}
+
+// SeedRequest is the body of /v1/seed.
+type SeedRequest struct {
+	// Dir is an absolute path on the node's machine. It must be absent or empty.
+	Dir string `json:"dir"`
+}
+
+// Seeded is the result of /v1/seed.
+type Seeded struct {
+	Dir string `json:"dir"`
+	reflog.Mark
+}
+
+// ForgetRequest is the body of /v1/forget.
+type ForgetRequest struct {
+	Name string `json:"name"`
+	// Undo lets the name join again.
+	Undo bool `json:"undo"`
+}
+
+// VoterRequest is the body of /v1/voters. With both Add and Remove, the one replaces the other once it has caught up.
+type VoterRequest struct {
+	Add string `json:"add,omitempty"`
+	// Address is the peer address of Add.
+	Address string `json:"address,omitempty"`
+	Remove  string `json:"remove,omitempty"`
+}
+
+// PromoteRequest is the body of /v1/promote. The node answers, and then restarts itself as the only voter.
+type PromoteRequest struct {
+	// AboveEpoch is the highest epoch that any node has seen. It is required, so a repeated order is refused.
+	AboveEpoch *uint64 `json:"above_epoch"`
+}
+
+// Error is the body of every refusal.
+type Error struct {
+	// Status is the HTTP status code.
+	Status  int    `json:"status"`
+	Message string `json:"error"`
+	// Oldest accompanies 410 Gone: the lowest position that the node can continue from.
+	Oldest reflog.Position `json:"oldest,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// step is one line of the answer to an operation: any number with Progress, then one with Result or Error.
+type step[Result any] struct {
+	Progress *Progress `json:"progress,omitempty"`
+	Result   *Result   `json:"result,omitempty"`
+	Error    string    `json:"error,omitempty"`
+}

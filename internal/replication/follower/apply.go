@@ -1,0 +1,106 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// receiveRecord is the live path. It runs on the goroutine that read the record, and touches no disk but to read.
+func (f *Follower) receiveRecord(ctx context.Context, address string, record store.Record) error {
+	f.mu.Lock()
+	admitted := f.core.Admit(f.opts.Clock(), address, record.Entry)
+	f.mu.Unlock()
+	if !admitted {
+		return nil
+	}
+	err := f.apply(ctx, record)
+	switch {
+	case errors.Is(err, reflog.ErrNotNext):
+		return nil // another link was quicker
+	case errors.Is(err, reflog.ErrMismatch):
+		f.fail(fmt.Errorf("%w: %w", store.ErrCorrupt, err))
+		return err
+	case err != nil:
+		if ctx.Err() == nil {
+			f.complaints.Do(func() {
+				f.opts.Logger.Warn("cannot apply an entry; will try again", "position", record.Entry.Position, "error", err)
+			})
+		}
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.core.Applied(f.opts.Clock()) {
+		f.publishFreshness()
+	}
+	return nil
+}
+
+// shipmentPatience is how long the log waits for a shipment, before its entry is shown without it.
+const shipmentPatience = 20 * time.Millisecond
+
+// apply shows an entry with its chunks if it can, and else without them. It never waits for another node.
+func (f *Follower) apply(ctx context.Context, record store.Record) error {
+	bases := f.store.Borrow()
+	defer bases.Release()
+	contents, err := bundle.Unpack(ctx, f.opts.Format, bases, record.Cargo)
+	if err != nil && !chunk.IsMissing(err) && !errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	if err != nil {
+		if contents, err = bundle.Unpack(ctx, f.opts.Format, f.transfer.Nearby(), record.Cargo); err != nil && !chunk.IsMissing(err) {
+			return err
+		}
+	}
+	f.expect(ctx, record.Entry, contents.Shipments)
+	if f.store.Keeps().Touches(record.Entry.Changes) && f.store.ClaimRoom(contents.Chunks) == nil {
+		err := f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
+		if !chunk.IsMissing(err) {
+			return err
+		}
+	}
+	// The entry is for refs that this node does not keep, or it needs chunks that have yet to come, were pruned or do
+	// not fit on the disk.
+	f.cache(contents)
+	f.rewarm(record.Entry)
+	return f.store.Apply(ctx, store.Batch{Record: record, MayLack: true})
+}
+
+// cache keeps chunks that cannot count as present, for queries and for the filling of the gap.
+func (f *Follower) cache(contents bundle.Contents) {
+	for i, c := range contents.Chunks {
+		packed := contents.Packed[i]
+		if packed == nil {
+			packed = chunk.Pack(c.Data)
+		}
+		f.opts.Cache.Put(c.Addr, packed)
+	}
+}
+
+// expect sends for the shipments of an entry, unless they are here or coming, and gives them a moment.
+func (f *Follower) expect(ctx context.Context, entry *reflog.Entry, shipments []bundle.Reference) {
+	if len(shipments) == 0 {
+		return
+	}
+	refs := make([]reflog.Ref, len(entry.Changes))
+	for i, change := range entry.Changes {
+		refs[i] = change.Ref
+	}
+	for _, reference := range shipments {
+		shipment := f.transfer.Receive(bundle.NewNotice(reference, refs), "")
+		f.transfer.Landed(reference.ID, entry.Position)
+		shipment.Release()
+	}
+	if !f.store.HasGap() {
+		ctx, cancel := context.WithTimeout(ctx, shipmentPatience)
+		defer cancel()
+		_ = f.transfer.Await(ctx, shipments) // the entry is shown either way
+	}
+}

@@ -1,0 +1,135 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+const (
+	// A fill that failed is tried again after a pause that doubles from the shortest to the longest.
+	shortestPause = 50 * time.Millisecond
+	longestPause  = 2 * time.Second
+	// If this node's disk was at fault, every try downloads what it then throws away. The pauses are longer, and at
+	// least pausePerTry times as long as the try took.
+	shortestDiskPause = time.Second
+	longestDiskPause  = time.Minute
+	pausePerTry       = 4
+)
+
+// Keep changes which refs the node holds the data of. A fill that is under way starts again, with what it has.
+func (f *Follower) Keep(ctx context.Context, keeps reflog.Selection) error {
+	if keeps.Equal(f.store.Keeps()) {
+		return nil
+	}
+	err := f.store.Keep(ctx, keeps)
+	f.transfer.Rewatch()
+	if interrupt := f.interruptFill.Load(); interrupt != nil {
+		(*interrupt)()
+	}
+	return err
+}
+
+// fillGaps fetches what the store shows and lacks, for as long as ctx lasts.
+func (f *Follower) fillGaps(ctx context.Context) {
+	var pause, diskPause time.Duration
+	for f.awaitGap(ctx) {
+		began := time.Now()
+		attempt, interrupt := context.WithCancel(ctx)
+		f.interruptFill.Store(&interrupt)
+		if diskPause > 0 {
+			// What was read through may be taking the room that the same data needs in the store.
+			f.opts.Cache.Clear()
+		}
+		err := f.fill(attempt)
+		wait := min(max(2*pause, shortestPause), longestPause)
+		switch {
+		case err == nil:
+			pause, diskPause = 0, 0
+			f.fillFailure.Store(nil)
+			wait = 0
+		case transfer.IsOwnFault(err):
+			f.makeRoom(ctx, err)
+			diskPause = min(max(2*diskPause, shortestDiskPause), longestDiskPause)
+			wait = max(diskPause, pausePerTry*time.Since(began))
+		default:
+			pause = wait
+		}
+		if ctx.Err() == nil && pause+diskPause >= longestPause {
+			f.complaints.Do(func() { f.opts.Logger.Warn("cannot fill in the data yet; will try again", "error", err) })
+		}
+		select {
+		case <-time.After(wait):
+		case <-attempt.Done():
+		}
+		interrupt()
+	}
+}
+
+// awaitGap returns once there is a gap and a way to fill it, or false once ctx has ended.
+func (f *Follower) awaitGap(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		route, rerouted := f.Route()
+		if len(route.Path) > 0 && f.store.HasGap() {
+			return true
+		}
+		select {
+		case <-f.store.GapOpened():
+		case <-rerouted:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// fill makes the store whole at the position that it shows now.
+func (f *Follower) fill(ctx context.Context) error {
+	route, _ := f.Route()
+	defer f.fillPins.hold(f.neededToFill(route.Rules.Floor))()
+	gap, err := f.store.Gap(route.Rules.Floor)
+	if err != nil {
+		return err
+	}
+	if err := f.transfer.AwaitLanded(ctx, gap.Until); err != nil {
+		return err
+	}
+	lease, err := f.transfer.Fill(ctx, gap.Targets)
+	if err != nil {
+		return err
+	}
+	defer lease.Release()
+	if err := f.store.CloseGap(gap); err != nil {
+		return err
+	}
+	if f.store.RequireAll() == nil {
+		f.opts.Cache.Clear() // the store has it all now
+	}
+	return nil
+}
+
+// neededToFill is the position whose chunks the upstreams must keep meanwhile. Only a relay fills in the past.
+func (f *Follower) neededToFill(floor reflog.Position) reflog.Position {
+	head := f.store.Head().Position
+	if f.opts.Self.Role == status.Relay {
+		return min(head, max(floor, f.store.WholeAt()))
+	}
+	return head
+}
+
+// makeRoom gives back all the disk that the node can do without.
+func (f *Follower) makeRoom(ctx context.Context, cause error) {
+	// The text of a file's error has a new name each time, and would read as a new problem.
+	for errors.Unwrap(cause) != nil {
+		cause = errors.Unwrap(cause)
+	}
+	f.fillFailure.Store(&cause)
+	f.transfer.MakeRoom()
+	if _, err := f.store.Collect(ctx, store.CollectOptions{Full: true}); err != nil {
+		f.opts.Logger.Debug("cannot collect to make room", "error", err)
+	}
+}

@@ -1,0 +1,226 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/relaychain/relaychain/internal/base/rawio"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/diskcache"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// Settings are what an operator may change while a follower runs.
+type Settings = protocol.Settings
+
+// Options configure a Follower.
+type Options struct {
+	Settings
+	Self        status.Self
+	Credentials *peer.Credentials
+	Store       *store.Store
+	Exchange    *transfer.Exchange
+	// Cache is that of Exchange.
+	Cache  *diskcache.Cache
+	Format chunk.Format
+	// Place is the result of PlaceOf for the data directory.
+	Place  string
+	Logger *slog.Logger
+	// Problems, if not nil, adds to the status what other parts of the node know.
+	Problems func() []status.Problem
+	// Clock is the machine's uptime. It is nil except in the simulator.
+	Clock func() time.Duration
+}
+
+// Follower is a relay or a replica: it gives a protocol.Follower links, a store and a clock.
+// It implements repo.Node and Source. The floor to collect to is in Route().Rules.
+type Follower struct {
+	opts     Options
+	store    *store.Store
+	transfer *transfer.Exchange
+	received atomic.Uint64
+	// pins are those of views, and fillPins those of the filling of a gap.
+	pins, fillPins pins
+	warmer         *warmer
+	// localReads and remoteReads count the views that could read through, by whether they had to.
+	localReads, remoteReads, remoteChunks atomic.Uint64
+	// fillFailure is why the gap cannot be filled, if the cause is on this node.
+	fillFailure   atomic.Pointer[error]
+	interruptFill atomic.Pointer[context.CancelFunc]
+	// complaints keeps a failure that repeats from filling the log.
+	complaints rate.Sometimes
+	// currentUntil is the uptime until which reads need not ask the core.
+	currentUntil atomic.Int64
+	// lateJoins belongs to the one join that runs at a time.
+	lateJoins int
+
+	mu   sync.Mutex
+	core *protocol.Follower
+	// copied is the progress that the core was last told of.
+	copied uint64
+	// running is the context of Run, and nil outside it. Goroutines start only within it, and count in tasks.
+	running context.Context
+	fail    context.CancelCauseFunc
+	tasks   sync.WaitGroup
+
+	tick   *time.Timer
+	tickAt time.Duration
+
+	links map[string]*link
+	// stagings holds the shipments that the route lists. It has nil for one that this node does not take.
+	stagings     map[uint64]*transfer.Shipment
+	route        protocol.Route
+	routeChanged signal
+	freshness    protocol.Freshness
+	proved       signal
+	logged       []status.Problem
+}
+
+// NewFollower returns a follower that does nothing until Run.
+func NewFollower(opts Options) *Follower {
+	if opts.Clock == nil {
+		opts.Clock = rawio.Uptime
+	}
+	f := &Follower{
+		opts: opts, store: opts.Store, links: map[string]*link{}, stagings: map[uint64]*transfer.Shipment{},
+		transfer:   opts.Exchange,
+		warmer:     newWarmer(),
+		tick:       time.NewTimer(protocol.TickInterval),
+		complaints: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
+	config.Feeders = knownFeeders(opts.Store)
+	f.core = protocol.NewFollower(f.opts.Clock(), config, host{opts.Store, f})
+	return f
+}
+
+// Run follows until ctx ends. It fails early, with store.ErrCorrupt, only if the refs disagree with the log.
+func (f *Follower) Run(ctx context.Context) error {
+	// Links outlive ctx by a moment, to carry the last report.
+	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
+	f.tell(func(time.Duration) {
+		f.running, f.fail = running, fail
+		f.spawn(f.fillGaps)
+		f.spawn(f.noteFeeders)
+		f.spawn(f.keepWarm)
+	})
+	for ctx.Err() == nil && running.Err() == nil {
+		select {
+		case <-f.tick.C:
+			f.tell(func(now time.Duration) {
+				f.core.Tick(now)
+				f.tickAt = 0
+			})
+		case <-ctx.Done():
+		case <-running.Done():
+		}
+	}
+	f.leave()
+	fail(nil)
+	f.tasks.Wait()
+	if err := context.Cause(running); errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	return nil
+}
+
+// leave says goodbye, so that a successor elsewhere need not wait for this process to fall silent.
+func (f *Follower) leave() {
+	f.mu.Lock()
+	f.core.Leave(f.opts.Clock())
+	f.running = nil
+	var links []*link
+	for _, l := range f.links {
+		links = append(links, l)
+	}
+	f.mu.Unlock()
+	deadline, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+	defer cancel()
+	for _, l := range links {
+		l.drain(deadline)
+	}
+}
+
+// Reconfigure takes effect at once.
+func (f *Follower) Reconfigure(settings Settings) {
+	f.tell(func(now time.Duration) {
+		f.opts.Settings = settings
+		f.core.Reconfigure(now, settings)
+	})
+}
+
+// Status is the node's account of itself.
+func (f *Follower) Status() status.Node {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.core.Status(f.opts.Clock())
+}
+
+// tell gives the core an event, and passes on whatever that changed.
+func (f *Follower) tell(event func(now time.Duration)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := f.opts.Clock()
+	event(now)
+	f.dialUpstreams()
+	f.transfer.SetSources(f.core.Sources())
+	f.followStagings(now)
+	// A short wait must not be put off by each event, and a long one is meant to be.
+	if wait := f.core.NextTick(); f.tickAt == 0 || wait > protocol.TickInterval || now+wait < f.tickAt {
+		f.tickAt = now + wait
+		f.tick.Reset(wait)
+	}
+	f.logProblems(now)
+	f.publishFreshness()
+	if route := f.core.Route(); !reflect.DeepEqual(route, f.route) {
+		f.route = route
+		f.routeChanged.raise()
+	}
+}
+
+func (f *Follower) publishFreshness() {
+	freshness := f.core.Freshness()
+	var until time.Duration
+	if freshness.Settled != 0 {
+		until = freshness.CurrentAt + f.opts.MaxStaleness
+	}
+	f.currentUntil.Store(int64(until))
+	if freshness != f.freshness {
+		f.freshness = freshness
+		f.proved.raise()
+	}
+}
+
+// spawn runs task within Run. The caller holds the lock.
+func (f *Follower) spawn(task func(ctx context.Context)) {
+	if ctx := f.running; ctx != nil {
+		f.tasks.Go(func() { task(ctx) })
+	}
+}
+
+// logProblems logs each problem once. The caller holds the lock.
+func (f *Follower) logProblems(now time.Duration) {
+	was, problems := f.logged, f.core.Problems(now)
+	f.logged = problems
+	for _, problem := range problems {
+		if !slices.Contains(was, problem) {
+			f.opts.Logger.Warn(problem.Detail, "problem", problem.Kind)
+		}
+	}
+	if len(was) > 0 && len(problems) == 0 {
+		f.opts.Logger.Info("replication has no problems any more")
+	}
+}

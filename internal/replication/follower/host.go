@@ -1,0 +1,102 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// host is the protocol.Host of a Follower. The core calls it with the follower's lock held.
+type host struct {
+	protocol.Log
+	f *Follower
+}
+
+func (h host) Send(address string, m protocol.Up) {
+	if l := h.f.links[address]; l != nil {
+		l.enqueue(m)
+	}
+}
+
+// Copied stands still while a view needs an earlier position than any copy. Copies renew the hold, and a forgotten
+// transaction would otherwise keep the floor down for ever.
+func (h host) Copied() uint64 {
+	if needed := h.neededWithoutViews(); h.f.pins.lowest(needed) == needed {
+		h.f.copied = h.f.transfer.Copied()
+	}
+	return h.f.copied
+}
+
+// Needed reads the durable position first. A view that is pinned after that is at least as late.
+func (h host) Needed() reflog.Position { return h.f.pins.lowest(h.neededWithoutViews()) }
+
+func (h host) neededWithoutViews() reflog.Position { return h.f.fillPins.lowest(h.Durable().Position) }
+
+func (h host) Describe(node *status.Node) {
+	stats := h.f.store.Stats()
+	node.Refs, node.DiskBytes = stats.Refs, stats.DiskBytes
+	node.BytesReceived = h.f.received.Load() + h.f.transfer.Received()
+	node.Whole, node.Partial = min(node.Position, h.f.store.WholeAt()), h.f.store.Keeps().Partial
+	node.CacheBytes, node.LocalReads, node.RemoteReads = h.f.opts.Cache.Size(), h.f.localReads.Load(), h.f.remoteReads.Load()
+	node.RemoteChunks = h.f.remoteChunks.Load()
+	if failure := h.f.fillFailure.Load(); failure != nil && stats.Failure == nil {
+		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf(
+			"%s cannot store all its data, and reads the rest through; give it more room, or set keep: %v", node.Name, *failure)})
+	}
+	if stats.Failure != nil {
+		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf("%s cannot write: %v", node.Name, stats.Failure)})
+	}
+	if h.f.opts.Problems != nil {
+		node.Problems = append(node.Problems, h.f.opts.Problems()...)
+	}
+}
+
+func (h host) Start(job protocol.Job) {
+	f := h.f
+	f.spawn(func(ctx context.Context) {
+		start, err := f.do(ctx, job)
+		if err != nil && ctx.Err() == nil && job.Kind != protocol.JoinCluster {
+			f.complaints.Do(func() {
+				f.opts.Logger.Warn("will try again", "job", job.Kind.String(), "upstream", job.Address, "error", err)
+			})
+		}
+		f.tell(func(now time.Duration) { f.core.Finished(now, job, start, err) })
+	})
+}
+
+// joinTimeout covers an election, but not an upstream that has fallen silent. Each hop costs three round trips,
+// so it doubles with each join in a row that runs out of time, up to maxJoinDoublings times.
+const (
+	joinTimeout      = 5 * time.Second
+	maxJoinDoublings = 3
+)
+
+func (f *Follower) join(ctx context.Context, job protocol.Job) (start uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout<<min(f.lateJoins, maxJoinDoublings))
+	defer cancel()
+	start, err = joinMethod.Call(ctx, f.opts.Credentials, job.Address, upward[protocol.Join]{Request: job.Join})
+	if f.lateJoins++; ctx.Err() == nil {
+		f.lateJoins = 0
+	}
+	return start, err
+}
+
+func (f *Follower) do(ctx context.Context, job protocol.Job) (start uint64, err error) {
+	switch job.Kind {
+	case protocol.JoinCluster:
+		return f.join(ctx, job)
+	case protocol.Snapshot:
+		return 0, f.transfer.Snapshot(ctx, job.Address, nil, func(head reflog.Head) error {
+			f.opts.Logger.Info("copying a snapshot", "upstream", job.Address, "from", job.From, "to", head.Position)
+			return protocol.AcceptSnapshot(f.store, head)
+		})
+	case protocol.Backfill:
+		return 0, f.transfer.Backfill(ctx, job.Address, job.Floor)
+	}
+	return 0, errors.ErrUnsupported
+}

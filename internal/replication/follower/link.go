@@ -1,0 +1,233 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
+)
+
+const (
+	// redialAfter is the silence after which a link is dialled afresh. The core stops relying on it much sooner. The old
+	// connection may only be late, so it stays until a new one is up, or for followerPatience.
+	redialAfter = 10 * time.Second
+	minRedial   = 20 * time.Millisecond
+	maxRedial   = 500 * time.Millisecond
+	// outboxSize bounds the messages that wait for a link. More are dropped, which the protocol bears.
+	outboxSize = 256
+)
+
+// link keeps a connection to one upstream.
+type link struct {
+	f       *Follower
+	address string
+	stop    context.CancelFunc
+	outbox  chan outgoing
+}
+
+type outgoing struct {
+	message protocol.Up
+	// sent, if not nil, is closed once the message is on its way.
+	sent chan struct{}
+}
+
+// dialUpstreams makes the links match those that the core wants. The caller holds the lock.
+func (f *Follower) dialUpstreams() {
+	wanted := f.core.Addresses()
+	for address, l := range f.links {
+		if !slices.Contains(wanted, address) {
+			l.stop()
+			delete(f.links, address)
+		}
+	}
+	for _, address := range wanted {
+		if f.links[address] == nil && f.running != nil {
+			ctx, stop := context.WithCancel(f.running)
+			l := &link{f: f, address: address, stop: stop, outbox: make(chan outgoing, outboxSize)}
+			f.links[address] = l
+			f.tasks.Go(func() { l.run(ctx) })
+		}
+	}
+}
+
+func (l *link) enqueue(m protocol.Up) {
+	select {
+	case l.outbox <- outgoing{message: m}:
+	default:
+	}
+}
+
+// drain waits until what was enqueued is sent, or ctx ends.
+func (l *link) drain(ctx context.Context) {
+	last := outgoing{sent: make(chan struct{})}
+	select {
+	case l.outbox <- last:
+	case <-ctx.Done():
+	}
+	select {
+	case <-last.sent:
+	case <-ctx.Done():
+	}
+}
+
+func (l *link) run(ctx context.Context) {
+	var conn *peer.Conn
+	for wait := minRedial; ; wait = min(2*wait, maxRedial) {
+		began := time.Now()
+		var err error
+		if conn == nil {
+			conn, err = l.dial(ctx)
+		}
+		if err == nil {
+			conn, err = l.converse(ctx, conn)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		l.f.tell(func(now time.Duration) { l.f.core.Disconnected(now, l.address, l.problem(err)) })
+		if time.Since(began) > time.Second {
+			wait = minRedial
+		}
+		select {
+		case <-time.After(wait/2 + rand.N(wait/2)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *link) problem(err error) status.Problem {
+	self := l.f.opts.Self.Name
+	if foreign, ok := errors.AsType[*peer.ForeignError](err); ok {
+		return status.Problem{Kind: status.Foreign, Detail: fmt.Sprintf("%s lists %s as an upstream, but %v", self, l.address, foreign)}
+	}
+	if errors.Is(err, protocol.ErrForgotten) {
+		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s: %v", self, protocol.ErrForgotten)}
+	}
+	// A network error's own text has a new port each time, and would read as a new problem.
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return status.Problem{Kind: status.Unreachable, Detail: fmt.Sprintf("%s cannot follow %s: %v", self, l.address, err)}
+}
+
+func (l *link) dial(ctx context.Context) (*peer.Conn, error) {
+	return l.f.opts.Credentials.Dial(ctx, l.address, followService)
+}
+
+// converse returns when the connection ends, with its successor if one was made.
+func (l *link) converse(ctx context.Context, conn *peer.Conn) (successor *peer.Conn, err error) {
+	conn.Patience = followerPatience
+	talking, hangUp := context.WithCancel(ctx)
+	context.AfterFunc(talking, conn.Close)
+	var helpers sync.WaitGroup
+	var replacement *peer.Conn
+	helpers.Go(func() {
+		defer hangUp()
+		replacement = l.replaceIfSilent(ctx, talking, conn)
+	})
+	err = l.talk(talking, conn, &helpers, hangUp)
+	hangUp()
+	helpers.Wait()
+	return replacement, err
+}
+
+// replaceIfSilent returns a new connection once the present one is silent and that is not, or nil when talking ends.
+// It counts bytes, since one record may take longer than redialAfter.
+func (l *link) replaceIfSilent(ctx, talking context.Context, present *peer.Conn) *peer.Conn {
+	for heard, silence := uint64(0), time.Duration(0); ; {
+		const interval = redialAfter / 5
+		select {
+		case <-time.After(interval):
+		case <-talking.Done():
+			return nil
+		}
+		if now := present.Received(); now != heard {
+			heard, silence = now, 0
+		} else if silence += interval; silence >= redialAfter {
+			// The new connection must outlive talking, but an attempt that hangs must not.
+			dialling, giveUp := context.WithCancel(ctx)
+			keep := context.AfterFunc(talking, giveUp)
+			conn, err := l.dial(dialling)
+			if keep() && err == nil && present.Received() == heard {
+				return conn
+			}
+			giveUp()
+		}
+	}
+}
+
+func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGroup, hangUp func()) error {
+	for len(l.outbox) > 0 {
+		<-l.outbox // meant for the last connection
+	}
+	helpers.Go(func() {
+		defer hangUp()
+		l.send(ctx, conn)
+	})
+	l.f.tell(func(now time.Duration) { l.f.core.Connected(now, l.address, conn.Peer.Name) })
+	for {
+		kind, body, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		l.f.received.Add(uint64(len(body)))
+		if err := l.handle(ctx, conn, kind, body); err != nil {
+			return err
+		}
+	}
+}
+
+// send returns when the connection fails. The receiver learns why.
+func (l *link) send(ctx context.Context, conn *peer.Conn) {
+	ping := time.NewTicker(followerPatience / 4)
+	defer ping.Stop()
+	for {
+		var next outgoing
+		select {
+		case next = <-l.outbox:
+		case <-ping.C:
+		case <-ctx.Done():
+			return
+		}
+		if peer.SendValue(conn, kindUp, next.message) != nil {
+			return
+		}
+		if next.sent != nil {
+			close(next.sent)
+		}
+	}
+}
+
+func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
+	f := l.f
+	switch kind {
+	case kindRecord:
+		record, err := transfer.DecodeRecord(body)
+		if err != nil {
+			return err
+		}
+		return f.receiveRecord(ctx, l.address, record)
+	case kindOffer:
+		offer, err := peer.Decode[protocol.Offer](body)
+		if err == nil {
+			f.tell(func(now time.Duration) { f.core.Offered(now, l.address, offer) })
+		}
+		return err
+	case kindProof:
+		proof, err := peer.Decode[protocol.Proof](body)
+		if err == nil {
+			f.tell(func(now time.Duration) { f.core.Proved(now, l.address, proof) })
+		}
+		return err
+	}
+	return conn.Unexpected(kind)
+}

@@ -1,0 +1,26 @@
+package follower
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// PlaceOf identifies a data directory on this boot of this machine. See protocol.Join.
+func PlaceOf(dir string) (string, error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", err
+	}
+	host, err := os.Hostname()
+	if err != nil {
+		return "", err
+	}
+	var stat unix.Stat_t
+	if err := unix.Stat(dir, &stat); err != nil {
+		return "", fmt.Errorf("stat %s: %w", dir, err)
+	}
+	return fmt.Sprintf("%s/%s/%d/%d", host, strings.TrimSpace(string(boot)), stat.Dev, stat.Ino), nil
+}

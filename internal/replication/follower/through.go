@@ -1,0 +1,139 @@
+package follower
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+var _ repo.RemoteView = (*throughView)(nil)
+
+// Caching implements repo.Node.
+func (f *Follower) Caching() repo.Caching { return f }
+
+// ReadsThrough implements repo.Caching.
+func (f *Follower) ReadsThrough() bool { return f.store.HasGap() || f.store.Keeps().Partial }
+
+// Consult implements repo.Caching.
+func (f *Follower) Consult(inUse func(chunk.Addr) bool) { f.opts.Cache.Consult(inUse) }
+
+// view opens the present state. If the store lacks data, the view reads through, and keeps the upstreams from pruning
+// what it may yet ask for.
+func (f *Follower) view() repo.View {
+	whole := f.store.View()
+	if whole.HasAll() {
+		return whole
+	}
+	whole.Release()
+	// The pin comes first, so that no report can pass the view's position unseen.
+	unpin := sync.OnceFunc(f.pins.hold(f.store.Head().Position))
+	stored := f.store.View()
+	return &throughView{View: stored, stored: stored, follower: f, unpin: unpin}
+}
+
+// throughView reads what the store lacks from elsewhere on this node, or else from upstream. Its Has is the store's.
+type throughView struct {
+	repo.View
+	stored   *store.View
+	follower *Follower
+	unpin    func()
+	unproven bool
+	cold     atomic.Bool
+}
+
+func (v *throughView) Release() {
+	v.stored.Release()
+	v.unpin()
+	if v.IsCold() {
+		v.follower.remoteReads.Add(1)
+	} else {
+		v.follower.localReads.Add(1)
+	}
+}
+
+func (v *throughView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	return v.GetInto(ctx, addr, nil)
+}
+
+// GetInto is Get, using buf if the chunk is in the store and fits.
+func (v *throughView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
+	f := v.follower
+	data, err := v.stored.GetInto(ctx, addr, buf)
+	var remote bool
+	if chunk.IsMissing(err) {
+		if data, remote, err = f.transfer.Read(ctx, addr); err != nil && ctx.Err() == nil {
+			err = fmt.Errorf("%w: %s lacks a chunk, and got it from no upstream: %w", repo.ErrStale, f.opts.Self.Name, err)
+		}
+	}
+	if remote {
+		v.cold.Store(true)
+		f.remoteChunks.Add(1)
+	}
+	return data, err
+}
+
+func (v *throughView) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+	if packed, err := v.stored.GetPacked(ctx, addr); !chunk.IsMissing(err) {
+		return packed, err
+	}
+	data, err := v.Get(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.Pack(data), nil
+}
+
+// IsCold implements chunk.Remote.
+func (v *throughView) IsCold() bool { return v.cold.Load() }
+
+// Prefetch implements chunk.Remote.
+func (v *throughView) Prefetch(addrs []chunk.Addr) {
+	if len(addrs) > 0 {
+		v.follower.transfer.Prefetch(addrs)
+	}
+}
+
+func (v *throughView) Ref(ref reflog.Ref) (reflog.State, error) {
+	v.follower.warmer.noteRead(v.follower.opts.Clock(), ref)
+	return v.stored.Ref(ref)
+}
+
+func (v *throughView) Unproven() bool { return v.unproven }
+
+// pins counts the positions whose chunks this node may yet ask its upstreams for.
+type pins struct {
+	mu      sync.Mutex
+	holders map[reflog.Position]int
+}
+
+func (p *pins) hold(position reflog.Position) (release func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.holders == nil {
+		p.holders = map[reflog.Position]int{}
+	}
+	p.holders[position]++
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.holders[position]--; p.holders[position] == 0 {
+			delete(p.holders, position)
+		}
+	}
+}
+
+// lowest returns the lowest pinned position, if that is below limit.
+func (p *pins) lowest(limit reflog.Position) reflog.Position {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for position := range p.holders {
+		limit = min(limit, position)
+	}
+	return limit
+}

@@ -1,0 +1,126 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/relaychain/relaychain/internal/base/rawio"
+)
+
+// MaxConnections bounds a node's peer connections, finished handshakes or not. Further ones wait.
+const MaxConnections = 8192
+
+// Handler holds one conversation. Its error is sent to the caller. ctx ends when the server stops.
+type Handler func(ctx context.Context, conn *Conn) error
+
+// Server dispatches connections to services.
+type Server struct {
+	// Admit, if set before Serve, may refuse a caller whose certificate is good, at any time.
+	Admit func(Identity) error
+
+	credentials *Credentials
+	logger      *slog.Logger
+	handlers    map[string]Handler
+	callers     callers
+	complaints  rate.Sometimes
+}
+
+// NewServer returns a server without services.
+func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
+	return &Server{
+		credentials: credentials, logger: logger, handlers: map[string]Handler{},
+		callers: callers{conns: map[Identity][]*Conn{}}, complaints: rate.Sometimes{Interval: 10 * time.Second},
+	}
+}
+
+// Handle adds a service. It must be called before Serve.
+func (s *Server) Handle(service Service, handler Handler) {
+	s.handlers[service.Name] = func(ctx context.Context, conn *Conn) error {
+		if !slices.Contains(service.Callers, conn.Peer.Role) {
+			return fmt.Errorf("%s is a %s, which may not use %s", conn.Peer.Name, conn.Peer.Role, service.Name)
+		}
+		if s.Admit != nil {
+			if err := s.Admit(conn.Peer); err != nil {
+				return err
+			}
+		}
+		if err := s.callers.add(conn); err != nil {
+			return err
+		}
+		defer s.callers.remove(conn)
+		return handler(ctx, conn)
+	}
+}
+
+// Serve accepts connections until ctx ends, then closes listener and waits for its handlers.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	config := s.credentials.tlsConfig(slices.Sorted(maps.Keys(s.handlers))...)
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	if s.Admit != nil {
+		handlers.Go(func() { s.callers.evictRefused(ctx, s.Admit) })
+	}
+	slots := semaphore.NewWeighted(MaxConnections)
+	for slots.Acquire(ctx, 1) == nil {
+		raw, err := listener.Accept()
+		switch {
+		case err == nil:
+			handlers.Go(func() {
+				defer slots.Release(1)
+				s.serve(ctx, tls.Server(rawio.Wrap(raw), config))
+			})
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of file descriptors, for one
+			s.complaints.Do(func() { s.logger.Warn("cannot accept a peer", "error", err) })
+			time.Sleep(50 * time.Millisecond)
+			slots.Release(1)
+		}
+	}
+	return nil
+}
+
+func (s *Server) serve(ctx context.Context, raw *tls.Conn) {
+	handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := raw.HandshakeContext(handshake); err != nil {
+		if ctx.Err() == nil && !errors.Is(err, io.EOF) {
+			s.complaints.Do(func() { s.logger.Warn("refused a peer", "from", raw.RemoteAddr().String(), "error", err) })
+		}
+		_ = raw.NetConn().Close()
+		return
+	}
+	s.ServeStream(ctx, streamOf(raw))
+}
+
+// ServeStream holds the conversation on one stream, and then closes it.
+func (s *Server) ServeStream(ctx context.Context, stream Stream) {
+	conn := newConn(ctx, stream, MaxRequest)
+	defer conn.Close()
+	handler, ok := s.handlers[stream.Service]
+	if !ok {
+		return
+	}
+	if err := handler(ctx, conn); err != nil && conn.Send(kindError, []byte(err.Error())) == nil {
+		// Closing with unread input resets the connection, which could overtake the message.
+		_ = stream.SetReadDeadline(time.Now().Add(time.Second))
+		_, _ = io.Copy(io.Discard, stream.socket())
+	}
+}

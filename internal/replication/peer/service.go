@@ -1,0 +1,111 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/base/rawio"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+// Service is one kind of conversation, and who may take each side of it.
+type Service struct {
+	// Name carries the version of its messages, as in "relaychain.follow.1".
+	Name             string
+	Servers, Callers []status.Role
+	// Refusals are the sentinels that errors.Is finds in a server's *RemoteError. Any other is about the server,
+	// and must not read as the caller's own: that its disk is damaged, say.
+	Refusals []error
+}
+
+// Sets of roles for a Service.
+var (
+	Voters   = []status.Role{status.Primary}
+	Feeders  = []status.Role{status.Primary, status.Relay}
+	Replicas = []status.Role{status.Replica}
+	Everyone = []status.Role{status.Primary, status.Relay, status.Replica}
+)
+
+// RemoteError is the error with which a peer's handler ended.
+type RemoteError struct {
+	Node, Message string
+	refusals      []error
+}
+
+func (e *RemoteError) Error() string { return e.Node + ": " + e.Message }
+
+// Is finds one of the service's Refusals that the peer wrapped, by its text.
+func (e *RemoteError) Is(target error) bool {
+	return slices.Contains(e.refusals, target) && strings.Contains(e.Message, target.Error())
+}
+
+// Dial connects to a service. The connection closes when ctx ends.
+func (c *Credentials) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
+	stream, err := c.handshake(ctx, address, service)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s for %s: %w", address, service.Name, err)
+	}
+	conn := newConn(ctx, stream, MaxFrame)
+	conn.refusals = service.Refusals
+	if !slices.Contains(service.Servers, conn.Peer.Role) {
+		conn.Close()
+		return nil, fmt.Errorf("%s at %s is a %s, which may not serve %s", conn.Peer.Name, address, conn.Peer.Role, service.Name)
+	}
+	return conn, nil
+}
+
+func (c *Credentials) handshake(ctx context.Context, address string, service Service) (Stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if c.Connect != nil {
+		return c.Connect(ctx, address, service.Name)
+	}
+	raw, err := dialTCP(ctx, address)
+	if err != nil {
+		return Stream{}, err
+	}
+	secured := tls.Client(rawio.Wrap(raw), c.tlsConfig(service.Name))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return Stream{}, err
+	}
+	return streamOf(secured), nil
+}
+
+// Method is a service of one request and one reply, on a connection of its own. It is for rare calls.
+type Method[Request, Reply any] Service
+
+const kindValue Kind = 1
+
+// Call asks the node at address.
+func (m Method[Request, Reply]) Call(ctx context.Context, c *Credentials, address string, request Request) (reply Reply, err error) {
+	conn, err := c.Dial(ctx, address, Service(m))
+	if err != nil {
+		return reply, err
+	}
+	defer conn.Close()
+	if err := SendValue(conn, kindValue, request); err != nil {
+		return reply, err
+	}
+	return ReceiveValue[Reply](conn, kindValue)
+}
+
+// Handle answers the method on s.
+func (m Method[Request, Reply]) Handle(s *Server, answer func(ctx context.Context, caller Identity, request Request) (Reply, error)) {
+	s.Handle(Service(m), func(ctx context.Context, conn *Conn) error {
+		request, err := ReceiveValue[Request](conn, kindValue)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, defaultPatience)
+		defer cancel()
+		reply, err := answer(ctx, conn.Peer, request)
+		if err != nil {
+			return err
+		}
+		return SendValue(conn, kindValue, reply)
+	})
+}

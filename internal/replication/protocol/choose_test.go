@@ -1,0 +1,98 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+// idleHost stays at one position, and notes the jobs that it is given.
+type idleHost struct {
+	head reflog.Head
+	jobs []Job
+}
+
+func (h *idleHost) Head() reflog.Head                        { return h.head }
+func (h *idleHost) Durable() reflog.Head                     { return h.head }
+func (h *idleHost) Oldest() reflog.Position                  { return 0 }
+func (*idleHost) HashAt(reflog.Position) (reflog.Hash, bool) { return reflog.Hash{}, false }
+func (*idleHost) Send(string, Up)                            {}
+func (h *idleHost) Start(job Job)                            { h.jobs = append(h.jobs, job) }
+func (*idleHost) Describe(*status.Node)                      {}
+func (*idleHost) Needed() reflog.Position                    { return 0 }
+func (*idleHost) Copied() uint64                             { return 0 }
+
+func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {
+	const never, head = time.Hour, 100_000
+	for name, c := range map[string]struct {
+		position, floor reflog.Position
+		// Each relay is empty until its own copy ends.
+		preferredAt, spareAt time.Duration
+		from                 string
+		at                   time.Duration
+	}{
+		"the spare is empty":                {spareAt: never, from: "preferred"},
+		"the preferred is later":            {preferredAt: 3 * time.Second, from: "spare"},
+		"both are empty at first":           {preferredAt: 3 * time.Second, spareAt: 5 * time.Second, from: "preferred", at: 3 * time.Second},
+		"a resync, and the spare is empty":  {position: 5, floor: 50, spareAt: never, from: "preferred"},
+		"a resync, and only a spare has it": {position: 5, floor: 50, preferredAt: never, from: "spare"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host, relays := &idleHost{}, []string{"preferred", "spare"}
+			host.head.Position = c.position
+			f := NewFollower(0, Config{
+				Self: status.Self{Name: "replica", Role: status.Replica}, Settings: Settings{Upstreams: relays, MaxStaleness: time.Minute},
+			}, host)
+			for _, relay := range relays {
+				f.Connected(0, relay, relay)
+			}
+			for now := time.Duration(0); now < time.Minute; now += TickInterval {
+				for i, readyAt := range []time.Duration{c.preferredAt, c.spareAt} {
+					offer := Offer{Sequence: 1 + uint64(now), Route: Route{Path: []string{"primary", relays[i]}, Rules: Rules{Version: 1, Floor: c.floor}}}
+					if now >= readyAt {
+						offer.Head.Position, offer.Oldest = head, head
+					}
+					f.Offered(now, relays[i], offer)
+				}
+				if now == 0 {
+					f.Finished(now, host.jobs[0], 1, nil)
+				}
+				if job := host.jobs[len(host.jobs)-1]; job.Kind == Snapshot {
+					require.Equal(t, c.from, job.Address)
+					require.Equal(t, c.at, now)
+					return
+				}
+			}
+			t.Fatal("no snapshot was taken")
+		})
+	}
+}
+
+// listeningHost also notes whether the node has asked for entries.
+type listeningHost struct {
+	idleHost
+	subscribed bool
+}
+
+func (h *listeningHost) Send(_ string, m Up) { h.subscribed = h.subscribed || m.Subscribe != nil }
+
+func TestAnEmptyNodeAsksForNoEntryUntilItKnowsTheLogIsShort(t *testing.T) {
+	for head, replays := range map[reflog.Position]bool{replayLimit: true, replayLimit + 1: false} {
+		host := &listeningHost{}
+		f := NewFollower(0, Config{
+			Self: status.Self{Name: "replica", Role: status.Replica}, Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
+		}, host)
+		f.Connected(0, "relay", "relay")
+		offer := Offer{Sequence: 1, Route: Route{Path: []string{"primary", "relay"}}}
+		f.Offered(0, "relay", offer)
+		f.Finished(0, host.jobs[0], 1, nil)
+		require.False(t, host.subscribed)
+		offer.Sequence, offer.Head.Position = 2, head
+		f.Offered(TickInterval, "relay", offer)
+		require.Equal(t, replays, host.subscribed)
+	}
+}

@@ -1,0 +1,293 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+// TickInterval is the shortest time between ticks.
+const TickInterval = 100 * time.Millisecond
+
+// Host carries out a Follower's decisions. Its methods must neither block nor call the Follower.
+type Host interface {
+	Log
+	Send(address string, m Up)
+	// Start begins a job. The host calls Finished when it ends.
+	Start(job Job)
+	// Describe adds what only the host knows to the node's status.
+	Describe(node *status.Node)
+	// Copied counts the bytes of bulk copies.
+	Copied() uint64
+	// Needed is the durable position, or an earlier one that a query or a copy still reads through.
+	Needed() reflog.Position
+}
+
+// Config is what a Follower is told at its start.
+type Config struct {
+	Self status.Self
+	// Instance and Place are those of Join.
+	Instance uint64
+	Place    string
+	Settings Settings
+	// Feeders is the last list that an earlier process had.
+	Feeders []Feeder
+}
+
+// Settings are what an operator may change while a follower runs.
+type Settings struct {
+	// Upstreams are peer addresses, the preferred one first.
+	Upstreams    []string
+	MaxStaleness time.Duration
+	// ServeUnproven lets a stale node answer reads, with a warning.
+	ServeUnproven bool
+	// Discover lets the node borrow an upstream that it does not list.
+	Discover bool
+}
+
+// Follower is the mind of a relay or a replica. Links are named by their upstream's address.
+// It is not safe for concurrent use.
+type Follower struct {
+	config Config
+	host   Host
+	now    time.Duration
+	began  time.Duration
+
+	upstreams []*upstream // in order of preference
+	following following
+	recent    recentPositions
+	rules     Rules
+	writers   string
+
+	// start is zero until the primary gives one. Without it the node copies and proves nothing.
+	start uint64
+	// refusal is why the primary gives no start number.
+	refusal *status.Problem
+	// outlived, once set, stops the node: it holds entries that a later epoch does not.
+	outlived *status.Problem
+	resync   *status.Problem
+	resyncAt time.Duration
+
+	jobs      [jobKinds]jobState
+	freshness freshness
+	reports   reports
+	borrowing borrowing
+}
+
+// NewFollower returns a follower with no link up. The caller has locked the data directory, and its clock is the machine's uptime.
+func NewFollower(now time.Duration, config Config, host Host) *Follower {
+	f := &Follower{config: config, host: host, began: now}
+	f.borrowing = borrowing{feeders: config.Feeders, restingUntil: map[string]time.Duration{}}
+	f.Reconfigure(now, config.Settings)
+	return f
+}
+
+// Reconfigure changes the settings. Links that stay keep their state.
+func (f *Follower) Reconfigure(now time.Duration, settings Settings) {
+	defer f.step(now)()
+	upstreams := make([]*upstream, len(settings.Upstreams))
+	for i, address := range settings.Upstreams {
+		if upstreams[i] = f.upstream(address); upstreams[i] == nil {
+			upstreams[i] = &upstream{address: address, downAt: now}
+		}
+		upstreams[i].borrowed = false
+	}
+	for _, u := range f.upstreams {
+		if u.borrowed {
+			upstreams = append(upstreams, u)
+		}
+	}
+	if !slices.Contains(upstreams, f.following.upstream) {
+		f.following = following{}
+	}
+	f.config.Settings, f.upstreams = settings, upstreams
+}
+
+// Tick lets time pass.
+func (f *Follower) Tick(now time.Duration) {
+	defer f.step(now)()
+	f.reports.flush = true
+}
+
+// NextTick says how soon Tick is due, if no other event comes first. A replica for which all is well takes its time
+// from its upstream's heartbeats, since hundreds of idle nodes on one machine would otherwise keep it busy.
+func (f *Follower) NextTick() time.Duration {
+	position := f.position()
+	if f.config.Self.Role == status.Relay || f.freshness.Settled == 0 || f.isUneasy() ||
+		slices.ContainsFunc(f.upstreams, func(u *upstream) bool { return u.aheadOf > position }) {
+		return TickInterval
+	}
+	return max(TickInterval, min(f.askInterval(), HeartbeatInterval+2*TickInterval))
+}
+
+// isUneasy reports whether the followed upstream has missed a heartbeat, or the node has had to borrow.
+func (f *Follower) isUneasy() bool {
+	u := f.following.upstream
+	return u == nil || f.now-u.heardAt > HeartbeatInterval || f.borrowing.neededSince < f.now ||
+		len(f.upstreams) > len(f.config.Settings.Upstreams)
+}
+
+// Connected says that a link is up, to the node called name.
+func (f *Follower) Connected(now time.Duration, address, name string) {
+	if u := f.upstream(address); u != nil {
+		defer f.step(now)()
+		f.reset(u)
+		u.name, u.connected, u.heardAt = name, true, now
+		if u.borrowed && u.distance == 0 {
+			u.distance = now - u.dialledAt
+		}
+	}
+}
+
+// Disconnected says that a link is down, or could not be made, and why.
+func (f *Follower) Disconnected(now time.Duration, address string, why status.Problem) {
+	if u := f.upstream(address); u != nil {
+		defer f.step(now)()
+		f.reset(u)
+		u.failure = why
+	}
+}
+
+// Offered takes an upstream's heartbeat.
+func (f *Follower) Offered(now time.Duration, address string, offer Offer) {
+	u := f.upstream(address)
+	if u == nil || !u.connected || offer.Sequence <= u.offer.Sequence {
+		return
+	}
+	defer f.step(now)()
+	u.hear(now, offer, f.config.Self.Name)
+	f.checkHistory(u, offer.Head)
+	if u.fork != "" {
+		return
+	}
+	u.compare(now, f.position(), f.recent.momentAgo)
+	if offer.Subscribed && u != f.following.upstream {
+		f.host.Send(address, Up{Unsubscribe: true})
+	}
+	if u.delay >= lateAfter {
+		f.host.Send(address, Up{Probe: now})
+	}
+	f.learn(offer.Route)
+}
+
+// Admit reports whether the host should apply an entry that arrived on a link. If so it calls Applied afterwards.
+func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) bool {
+	u := f.upstream(address)
+	if u == nil || !u.connected {
+		return false
+	}
+	f.now, u.heardAt = now, now
+	head := f.host.Head()
+	f.checkHistory(u, e.Mark)
+	if e.Position == head.Position+1 && e.Prev != head.Hash {
+		f.forked(u, e.Epoch, head.Position)
+	}
+	if u.fork != "" {
+		f.decide()
+		return false
+	}
+	return e.Position == head.Position+1 && f.mayCopy() && !f.jobs[Snapshot].running
+}
+
+// Applied says that the head moved. It reports whether the node's freshness changed with it.
+func (f *Follower) Applied(now time.Duration) bool {
+	f.now, f.following.progressAt, f.following.stalls = now, now, 0
+	return f.settleProofs()
+}
+
+// Route is what this node passes down. Its path is empty unless the node could pass requests up.
+func (f *Follower) Route() Route {
+	route := Route{Writers: f.writers, Rules: f.rules, Feeders: f.borrowing.feeders, Lagging: f.isLagging()}
+	if u := f.wayUp(); u != nil && f.mayCopy() {
+		route.Path = append(slices.Clip(u.offer.Route.Path), f.config.Self.Name)
+		route.Borrowed = u.borrowed || u.offer.Route.Borrowed
+		route.Claims, route.Staging = u.offer.Route.Claims, u.offer.Route.Staging
+	}
+	return route
+}
+
+// WayUp returns the address of the upstream through which the leader is reached.
+func (f *Follower) WayUp() (address string, ok bool) {
+	u := f.wayUp()
+	if u == nil || !f.mayCopy() {
+		return "", false
+	}
+	return u.address, true
+}
+
+// Sources lists the upstreams that chunks may be asked of: the followed one, and then the others that can be heard.
+// Any chunk is right if its hash is, so this only leaves out those that would cost time.
+func (f *Follower) Sources() (addresses []string) {
+	if u := f.following.upstream; u != nil && u.cycle == nil {
+		addresses = append(addresses, u.address)
+	}
+	for _, u := range f.upstreams {
+		if u != f.following.upstream && f.useOf(u) != useless && u.cycle == nil {
+			addresses = append(addresses, u.address)
+		}
+	}
+	return addresses
+}
+
+// step sets the clock, and returns what to do once the caller has recorded its event.
+func (f *Follower) step(now time.Duration) func() {
+	f.now = now
+	return f.decide
+}
+
+func (f *Follower) decide() {
+	f.recent.note(f.now, f.position())
+	f.borrow()
+	f.choose()
+	// Each voter names itself. Heeding the spares too would change the route at their every offer, and a change of route
+	// wakes every node below.
+	if u := f.following.upstream; u != nil && u.offer.Route.Writers != "" {
+		f.writers = u.offer.Route.Writers
+	}
+	if u := f.wayUp(); u != nil && u.offer.Route.Feeders != nil {
+		f.borrowing.feeders = u.offer.Route.Feeders
+	}
+	f.startJobs()
+	f.subscribe()
+	f.ask()
+	f.report()
+}
+
+// learn takes what the primary says in a route.
+func (f *Follower) learn(route Route) {
+	if route.Rules.Newer(f.rules) {
+		f.rules = route.Rules
+	}
+	if f.start != 0 && slices.Contains(route.Claims.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
+		f.start = 0 // the next join tells a live twin from a dead predecessor whose own join came late
+	}
+	if f.rules.Forgets(f.config.Self.Name) {
+		f.refuse(ErrForgotten)
+	}
+}
+
+func (f *Follower) mayCopy() bool { return f.start != 0 && f.outlived == nil }
+
+func (f *Follower) position() reflog.Position { return f.host.Head().Position }
+
+func (f *Follower) upstream(address string) *upstream {
+	for _, u := range f.upstreams {
+		if u.address == address {
+			return u
+		}
+	}
+	return nil
+}
+
+// reset forgets what was learnt over a link's connection.
+func (f *Follower) reset(u *upstream) {
+	if u.heard() {
+		u.downAt = f.now
+	}
+	*u = upstream{address: u.address, name: u.name, downAt: u.downAt, failure: u.failure, shunnedUntil: u.shunnedUntil, loan: u.loan}
+	if f.following.upstream == u {
+		f.following = following{}
+	}
+}

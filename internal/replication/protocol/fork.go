@@ -1,0 +1,45 @@
+package protocol
+
+import (
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+// Diverged reports whether mark is known not to be of the same history as log.
+func Diverged(log Log, mark reflog.Mark) bool {
+	head := log.Head().Mark
+	if mark.Position <= head.Position {
+		if hash, known := log.HashAt(mark.Position); known {
+			return hash != mark.Hash
+		}
+	}
+	older, newer := head, mark
+	if older.Epoch.Number > newer.Epoch.Number {
+		older, newer = newer, older
+	}
+	if older.Epoch.Number == newer.Epoch.Number {
+		return older.Epoch != newer.Epoch
+	}
+	return older.Position >= newer.Epoch.Start
+}
+
+func (f *Follower) checkHistory(u *upstream, mark reflog.Mark) {
+	if u.fork == "" && Diverged(f.host, mark) {
+		f.forked(u, mark.Epoch, min(mark.Position, f.position()))
+	}
+}
+
+// forked stops using u, whose history is of the given epoch and differs at or before a position.
+// If that epoch is the later one, it is this node that was left behind.
+func (f *Follower) forked(u *upstream, epoch reflog.Epoch, at reflog.Position) {
+	head := f.host.Head()
+	u.fork = fmt.Sprintf("%s (epoch %d) and %s (epoch %d) have different histories at position %d",
+		u.name, epoch.Number, f.config.Self.Name, head.Epoch.Number, at)
+	if epoch.Number > head.Epoch.Number && f.outlived == nil {
+		f.outlived = &status.Problem{Kind: status.Fork, Detail: fmt.Sprintf(
+			"%s has entries up to %d that epoch %d, begun at %d, does not have: stop it, save what you need, empty its data directory and start it again",
+			f.config.Self.Name, head.Position, epoch.Number, epoch.Start)}
+	}
+}

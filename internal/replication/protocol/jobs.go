@@ -1,0 +1,129 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+// JobKind is a piece of work that takes more than one message. At most one job of each kind runs at a time.
+type JobKind int
+
+// The kinds of job.
+const (
+	// JoinCluster gets a start number.
+	JoinCluster JobKind = iota
+	// Snapshot replaces the node's refs with an upstream's, if AcceptSnapshot agrees. The chunks are filled in afterwards.
+	Snapshot
+	// Backfill extends the node's log back to the floor.
+	Backfill
+	jobKinds
+)
+
+func (k JobKind) String() string { return [...]string{"join", "snapshot", "backfill"}[k] }
+
+const retryJobAfter = 500 * time.Millisecond
+
+// Job is work for the host to do with one upstream.
+type Job struct {
+	Kind    JobKind
+	Address string
+	Join    Join
+	Floor   reflog.Position
+	// From is the node's position when the job began.
+	From reflog.Position
+}
+
+type jobState struct {
+	running   bool
+	notBefore time.Duration
+}
+
+func (f *Follower) startJobs() {
+	u := f.wayUp()
+	if u == nil || f.outlived != nil {
+		if forked := f.forkedUpstream(); forked != nil && f.start == 0 && f.outlived == nil {
+			f.startJob(JoinCluster, forked) // only so that a primary restored from a backup learns of this node's head
+		}
+		return
+	}
+	switch {
+	case f.start == 0:
+		f.startJob(JoinCluster, u)
+	case f.useOf(u) == forSnapshot:
+		f.startJob(Snapshot, u)
+	case !f.jobs[Snapshot].running && f.host.Oldest() > f.rules.Floor:
+		for _, source := range append([]*upstream{u}, f.upstreams...) {
+			if f.useOf(source) != useless && source.offer.Oldest < f.host.Oldest() && source.offer.Head.Position >= f.host.Oldest() {
+				f.startJob(Backfill, source)
+				break
+			}
+		}
+	}
+}
+
+func (f *Follower) startJob(kind JobKind, u *upstream) {
+	state := &f.jobs[kind]
+	if state.running || f.now < state.notBefore {
+		return
+	}
+	state.running = true
+	self, head := f.config.Self, f.host.Head()
+	f.host.Start(Job{
+		Kind: kind, Address: u.address, Floor: f.rules.Floor, From: head.Position,
+		Join: Join{
+			Name: self.Name, Role: self.Role, Instance: f.config.Instance, Place: f.config.Place, Began: f.began,
+			Refused: f.refusal != nil && f.refusal.Kind == status.Duplicate, Shown: head.Mark, Seal: head.Seal,
+		},
+	})
+}
+
+// AcceptSnapshot refuses a snapshot that would not move log forward in its own history.
+func AcceptSnapshot(log Log, snapshot reflog.Head) error {
+	if head := log.Head(); snapshot.Position <= head.Position {
+		return fmt.Errorf("a snapshot at position %d is not ahead of %d", snapshot.Position, head.Position)
+	}
+	if Diverged(log, snapshot.Mark) {
+		return fmt.Errorf("a snapshot of epoch %d: %w", snapshot.Epoch.Number, reflog.ErrFork)
+	}
+	return nil
+}
+
+// Finished says how a job ended. start is the result of a JoinCluster.
+func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error) {
+	defer f.step(now)()
+	f.jobs[job.Kind] = jobState{}
+	if err != nil || job.Kind == Backfill {
+		f.jobs[job.Kind].notBefore = now + retryJobAfter
+	}
+	switch {
+	case errors.Is(err, ErrTaken):
+	case errors.Is(err, ErrDuplicate), errors.Is(err, ErrForgotten):
+		f.refuse(err)
+	case err != nil:
+		if u := f.upstream(job.Address); u != nil && job.Kind != Backfill {
+			f.shun(u)
+		}
+	case job.Kind == JoinCluster:
+		f.start, f.refusal, f.reports.due = start, nil, now
+	case job.Kind == Snapshot:
+		f.settleProofs()
+		if job.From > 0 {
+			f.resyncAt, f.resync = now, &status.Problem{Kind: status.Resynced, Detail: fmt.Sprintf(
+				"%s was at position %d, below the floor %d, and was resynced to %d", f.config.Self.Name, job.From, job.Floor, f.position())}
+		}
+	}
+}
+
+// refuse takes the node's start number away. It goes on asking for one.
+func (f *Follower) refuse(err error) {
+	problem := status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s: %v", f.config.Self.Name, ErrForgotten)}
+	if errors.Is(err, ErrDuplicate) {
+		problem = status.Problem{Kind: status.Duplicate, Detail: fmt.Sprintf(
+			"%s: %v; stop one, or give it a name and certificate of its own", f.config.Self.Name, ErrDuplicate)}
+	}
+	f.start, f.refusal = 0, &problem
+}

@@ -1,0 +1,136 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+const (
+	// MaxReports bounds the reports in one message, and maxReportSize each of them, so that a relay's upstream takes
+	// whatever the relay took.
+	MaxReports    = 256
+	maxReportSize = 15 << 10
+	// maxWaitingReports bounds those that a relay holds for its next tick. Each is soon made again.
+	maxWaitingReports = 64 * MaxReports
+	maxRivals         = 16
+)
+
+type reports struct {
+	counter uint64
+	due     time.Duration
+	staged  []uint64
+	// durable is the position last reported, and copiedBefore what the host had copied when that was new.
+	durable      reflog.Position
+	copiedBefore uint64
+	// waiting are from nodes below, and go up when flush is set. A relay passes each on once and keeps none,
+	// so no record can circle in a ring.
+	waiting []Report
+	flush   bool
+}
+
+// Relay takes reports from below. They go up with the next tick, or at once if a writer may be waiting for them.
+func (f *Follower) Relay(below []Report) {
+	room := maxWaitingReports - len(f.reports.waiting)
+	f.reports.waiting = append(f.reports.waiting, below[:min(len(below), room)]...)
+	if slices.ContainsFunc(below, func(r Report) bool { return len(r.Staged) > 0 }) {
+		f.reports.flush = true
+		f.report()
+	}
+}
+
+// Staged says which of the listed shipments the node has, or has no use for.
+func (f *Follower) Staged(now time.Duration, ids []uint64) {
+	if !slices.Equal(ids, f.reports.staged) {
+		defer f.step(now)()
+		if f.reports.staged = ids; len(ids) > 0 {
+			f.reports.due = now
+		}
+	}
+}
+
+// Leave sends the node's last report.
+func (f *Follower) Leave(now time.Duration) {
+	f.now = now
+	if u := f.wayUp(); u != nil && f.start != 0 {
+		last := f.ownReport(u)
+		last.Leaving = true
+		f.sendReports(u, append(f.reports.waiting, last))
+	}
+	f.reports.waiting, f.reports.due = nil, now+time.Hour
+}
+
+func (f *Follower) report() {
+	state := &f.reports
+	var batch []Report
+	if state.flush {
+		batch, state.waiting, state.flush = state.waiting, nil, false
+	}
+	u := f.wayUp()
+	if u == nil {
+		// If the fork is a primary's that was restored from a backup, this node's report is what stops it.
+		u, batch = f.forkedUpstream(), nil
+	}
+	if u == nil {
+		return
+	}
+	if f.start != 0 && f.now >= state.due {
+		batch, state.due = append(batch, f.ownReport(u)), f.now+ReportInterval-TickInterval
+	}
+	f.sendReports(u, batch)
+}
+
+func (f *Follower) sendReports(u *upstream, batch []Report) {
+	for part := range slices.Chunk(batch, MaxReports) {
+		f.host.Send(u.address, Up{Reports: part})
+	}
+}
+
+func (f *Follower) forkedUpstream() *upstream {
+	for _, u := range f.upstreams {
+		if u.fork != "" && u.routed(f.now) {
+			return u
+		}
+	}
+	return nil
+}
+
+func (f *Follower) ownReport(via *upstream) Report {
+	state, copied := &f.reports, f.host.Copied()
+	if durable := f.host.Needed(); durable != state.durable {
+		state.durable, state.copiedBefore = durable, copied
+	}
+	state.counter++
+	head := f.host.Head()
+	report := Report{
+		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: state.counter,
+		Durable: state.durable, Shown: head.Mark, Seal: head.Seal, Copied: copied - state.copiedBefore,
+		Staged: state.staged, Status: f.Status(f.now),
+	}
+	for _, rival := range via.offer.Route.Claims.Rivals {
+		if rival.Name == report.Name && len(report.Rivals) < maxRivals {
+			report.Rivals = append(report.Rivals, rival.Instance)
+		}
+	}
+	// The node's own status still has them all.
+	for node := &report.Status; report.size() > maxReportSize && len(node.Upstreams)+len(node.Problems) > 0; {
+		node.Upstreams, node.Problems = node.Upstreams[:len(node.Upstreams)/2], node.Problems[:len(node.Problems)/2]
+	}
+	return report
+}
+
+// size is no less than the report takes on the wire.
+func (r *Report) size() int {
+	const fixed, perItem = 768, 80
+	node := &r.Status
+	size := fixed + perItem*(len(r.Staged)+len(r.Rivals)+len(node.Upstreams)+len(node.Problems)) +
+		len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) + len(node.Peer) + len(node.SQL) + len(node.HTTP) + len(node.State)
+	for _, u := range node.Upstreams {
+		size += len(u.Address) + len(u.Name)
+	}
+	for _, problem := range node.Problems {
+		size += len(problem.Kind) + len(problem.Detail)
+	}
+	return size
+}

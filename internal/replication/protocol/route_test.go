@@ -1,0 +1,39 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+func TestARouteChangesWithTheFollowedUpstreamAlone(t *testing.T) {
+	host, voters := &idleHost{}, []string{"primary-1", "primary-2", "primary-3"}
+	host.head.Position = 1
+	f := NewFollower(0, Config{
+		Self:     status.Self{Name: "relay", Role: status.Relay},
+		Settings: Settings{Upstreams: voters, MaxStaleness: time.Minute},
+	}, host)
+	offer := func(now time.Duration, voter string) {
+		route := Route{Path: []string{voter}, Writers: voter + ":3306"}
+		f.Offered(now, voter, Offer{Sequence: 1 + uint64(now), Head: host.head.Mark, Route: route})
+	}
+	for _, voter := range voters {
+		f.Connected(0, voter, voter)
+		offer(0, voter)
+	}
+	f.Finished(0, host.jobs[0], 1, nil)
+
+	settled := Route{Path: []string{"primary-1", "relay"}, Writers: "primary-1:3306"}
+	for now := OfferSpacing; now < time.Second; now += OfferSpacing {
+		for _, voter := range voters {
+			offer(now, voter)
+			require.Equal(t, settled, f.Route())
+		}
+	}
+
+	f.Disconnected(time.Second, "primary-1", status.Problem{})
+	require.Equal(t, "primary-2:3306", f.Route().Writers)
+}

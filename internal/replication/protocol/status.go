@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+const (
+	// unreachableAfter keeps a restart upstream, or nodes starting in any order, from counting as a problem.
+	unreachableAfter = 5 * time.Second
+	// resyncShownFor is how long a resync stays among the problems.
+	resyncShownFor = 10 * time.Minute
+)
+
+// Status is the node's account of itself.
+func (f *Follower) Status(now time.Duration) status.Node {
+	head := f.host.Head()
+	node := status.Node{
+		Self: f.config.Self, State: f.State(now), Epoch: head.Epoch.Number, Position: head.Position,
+		Durable: f.host.Durable().Position, Oldest: f.host.Oldest(), Floor: f.rules.Floor,
+		Staleness: -1, Problems: f.Problems(now),
+	}
+	if f.freshness.Settled != 0 {
+		node.Staleness = now - f.freshness.CurrentAt
+	}
+	for _, u := range f.upstreams {
+		node.Upstreams = append(node.Upstreams, status.Upstream{
+			Address: u.address, Name: u.name, Connected: u.heard(), Following: u == f.following.upstream, Position: u.offer.Head.Position,
+			Borrowed: u.borrowed,
+		})
+	}
+	f.host.Describe(&node)
+	return node
+}
+
+// State says in one word whether the node may answer reads, and if not, why.
+func (f *Follower) State(now time.Duration) status.State {
+	switch {
+	case f.Freshness().Within(now, f.config.Settings.MaxStaleness):
+		return status.Ready
+	case f.outlived != nil || f.refusal != nil:
+		return status.Stopped
+	case f.config.Settings.ServeUnproven:
+		return status.Unproven
+	case f.start == 0:
+		return status.Joining
+	case f.jobs[Snapshot].running:
+		return status.Copying
+	}
+	return status.Stale
+}
+
+// Problems lists what an operator should know. A problem keeps the same text while it lasts.
+func (f *Follower) Problems(now time.Duration) []status.Problem {
+	var problems []status.Problem
+	for _, problem := range []*status.Problem{f.outlived, f.refusal} {
+		if problem != nil {
+			problems = append(problems, *problem)
+		}
+	}
+	for _, u := range f.upstreams {
+		if problem, found := f.problemWith(now, u); found {
+			problems = append(problems, problem)
+		}
+	}
+	if f.resync != nil && now-f.resyncAt < resyncShownFor {
+		problems = append(problems, *f.resync)
+	}
+	return problems
+}
+
+func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.Problem, found bool) {
+	self := f.config.Self.Name
+	switch {
+	case u.borrowed:
+		return status.Problem{Kind: status.Borrowed, Detail: fmt.Sprintf(
+			"%s follows %s, which it does not list, until one of its own upstreams has recovered", self, u.name)}, u == f.following.upstream
+	case !u.heard():
+		return u.failure, u.failure.Kind != "" && (u.failure.Kind != status.Unreachable || now-u.downAt >= unreachableAfter)
+	case u.fork != "":
+		return status.Problem{Kind: status.Fork, Detail: u.fork}, true
+	case u.cycle != nil:
+		return status.Problem{Kind: status.Cycle, Detail: fmt.Sprintf("%s -> %s is a cycle", strings.Join(u.cycle, " -> "), self)}, true
+	case f.rules.Forgets(u.name):
+		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %s, which was forgotten, as an upstream", self, u.name)}, true
+	}
+	return problem, false
+}

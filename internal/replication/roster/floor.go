@@ -1,0 +1,155 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+// Limits say how much log is kept.
+type Limits struct {
+	// Hold is how long a member may be behind without progress and still keep the floor down.
+	Hold time.Duration
+	// MinHistory is how long every entry is kept.
+	MinHistory time.Duration
+	// MaxBytes caps the retained log whatever the others say. Zero means no cap.
+	MaxBytes int64
+}
+
+// Interval is how often a leader should call Tracker.Progress.
+func (l Limits) Interval() time.Duration {
+	shortest, longest := 100*time.Millisecond, 5*time.Second
+	if l.MaxBytes > 0 {
+		longest = time.Second
+	}
+	return min(max(min(l.Hold, l.MinHistory)/8, shortest), longest)
+}
+
+// Progress is the command that passes time and moves the floor. It carries the limits, so all voters use the leader's.
+type Progress struct {
+	Limits
+	Elapsed time.Duration
+	// Advances are the members whose reports differ from the roster.
+	Advances []Advance
+}
+
+// Advance is the part of a report that the roster keeps.
+type Advance struct {
+	_       struct{} `cbor:",toarray"`
+	Name    string
+	Role    status.Role
+	Start   uint64
+	Durable reflog.Position
+	Copied  uint64
+}
+
+// Sample says that the log had reached a position, and a size, by some uptime.
+type Sample struct {
+	_        struct{} `cbor:",toarray"`
+	Uptime   time.Duration
+	Position reflog.Position
+	Bytes    int64
+}
+
+// maxSamples bounds a roster's samples. Dropping one can only make the floor rise later.
+const maxSamples = 256
+
+// Advance applies p.
+func (r *Roster) Advance(p Progress, log Log) {
+	r.Uptime += p.Elapsed
+	for i := range r.Members {
+		// Only a member that was behind for all of the time is charged for it.
+		if m := &r.Members[i]; m.Durable < r.Head {
+			m.Held += p.Elapsed
+		}
+	}
+	for _, a := range p.Advances {
+		r.advance(a, log.Head)
+	}
+	if log.Head > r.Head {
+		r.Head = log.Head
+		r.sample(Sample{Uptime: r.Uptime, Position: log.Head, Bytes: log.Bytes})
+	}
+	r.raiseFloor(p.Limits, log)
+}
+
+func (r *Roster) advance(a Advance, head reflog.Position) {
+	// A process that the roster does not know got its number from an earlier primary, and carries on with it.
+	m, err := r.enrol(a.Name)
+	if err != nil || a.Start < m.Start {
+		return
+	}
+	if a.Start > m.Start {
+		m.Role, m.Start, m.Instance, m.Place = a.Role, a.Start, 0, ""
+	}
+	m.note(a, head)
+}
+
+// note renews the hold only for what no earlier process of the member has done, or a loop of crashes would keep it for ever.
+func (m *Member) note(a Advance, head reflog.Position) {
+	switch {
+	case a.Durable >= head:
+		m.Reached, m.Copied, m.Held = head, 0, 0
+	case a.Durable > m.Reached || a.Copied > m.Copied:
+		m.Reached, m.Copied, m.Held = max(m.Reached, a.Durable), a.Copied, 0
+	}
+	m.Durable = a.Durable
+}
+
+func (r *Roster) sample(s Sample) {
+	if r.Samples = append(r.Samples, s); len(r.Samples) <= maxSamples {
+		return
+	}
+	gap := func(i int) time.Duration { return r.Samples[i+1].Uptime - r.Samples[i-1].Uptime }
+	densest := 1
+	for i := 2; i < len(r.Samples)-1; i++ {
+		if gap(i) < gap(densest) {
+			densest = i
+		}
+	}
+	r.Samples = slices.Delete(r.Samples, densest, densest+1)
+}
+
+func (r *Roster) raiseFloor(limits Limits, log Log) {
+	floor := r.Rules.Floor
+	for _, s := range r.Samples {
+		if r.Uptime-s.Uptime >= limits.MinHistory {
+			floor = s.Position
+		}
+	}
+	r.HeldBy = ""
+	for _, m := range r.Members {
+		if m.Durable < floor && !limits.Expired(m) {
+			floor, r.HeldBy = m.Durable, m.Name
+		}
+	}
+	if floor = max(floor, r.Rules.Floor); limits.MaxBytes > 0 {
+		floor = max(floor, r.cappedFloor(limits.MaxBytes, log))
+	}
+	if floor > r.Rules.Floor {
+		r.Rules.Floor = floor
+		r.Rules.Version++
+		r.Samples = slices.DeleteFunc(r.Samples, func(s Sample) bool { return s.Position <= floor })
+	}
+}
+
+// cappedFloor is the highest sampled position that has more than maxBytes of log after it, or zero.
+func (r *Roster) cappedFloor(maxBytes int64, log Log) (floor reflog.Position) {
+	for _, s := range r.Samples {
+		if log.Bytes-s.Bytes > maxBytes {
+			floor = s.Position
+		}
+	}
+	return floor
+}
+
+// Expired reports whether a member's hold has run out.
+func (l Limits) Expired(m Member) bool { return m.Held > l.Hold }
+
+// settled reports whether time alone can change nothing.
+func (r *Roster) settled(limits Limits, head reflog.Position) bool {
+	return r.Head == head && len(r.Samples) == 0 &&
+		!slices.ContainsFunc(r.Members, func(m Member) bool { return m.Durable < head && !limits.Expired(m) })
+}

@@ -1,0 +1,205 @@
+// Package roster is the primary's record of its followers, from which the floor follows. A Roster is replicated, and
+// changes only through committed commands. A Tracker is what the leader has heard lately, and makes those commands.
+// The package has no I/O, goroutines or clock, and nothing in it depends on the order of a map.
+package roster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// Limits on a roster.
+const (
+	// MaxMembers bounds the members, and separately the forgotten names.
+	MaxMembers = 16384
+	// MaxName bounds a name and a Place in bytes.
+	MaxName = 256
+
+	// A start number has its epoch above these bits, so it exceeds all that earlier primaries gave out.
+	startBits = 48
+)
+
+// ErrNotMember refuses to forget a name that never joined, or to readmit one that is not forgotten.
+var ErrNotMember = errors.New("no such follower")
+
+// Roster is ready to use when zero. Its slices belong to it, except Rules.Forgotten, which is never changed in place.
+type Roster struct {
+	Rules protocol.Rules
+	// Members are in order of name.
+	Members   []Member
+	LastStart uint64
+	// Uptime is how long the group has had a leader while anything depended on time.
+	Uptime time.Duration
+	// Head is the log's position at the latest Progress.
+	Head reflog.Position
+	// Samples are above the floor, in order.
+	Samples []Sample
+	// HeldBy names the member that keeps the floor down, and is empty if only the limits do.
+	HeldBy string
+}
+
+// Member is a follower that has joined and was not forgotten.
+type Member struct {
+	_               struct{} `cbor:",toarray"`
+	Name            string
+	Role            status.Role
+	Start, Instance uint64
+	Place           string
+	// Durable is the member's last word on its progress; from a Join until then, the floor at that time.
+	Durable reflog.Position
+	// Copied is the most that any of its processes has copied since the member last got further.
+	Copied uint64
+	// Held is how much of its hold has run.
+	Held time.Duration
+	// Reached is the highest position that any of its processes has reported.
+	Reached reflog.Position
+	// Began is that of the latest Join.
+	Began time.Duration
+}
+
+// UnmarshalCBOR takes the fields that were added after a note was written as zero.
+func (m *Member) UnmarshalCBOR(data []byte) error {
+	type plain Member
+	var fields []cbor.RawMessage
+	if err := cbor.Unmarshal(data, &fields); err != nil {
+		return err
+	}
+	for len(fields) < reflect.TypeFor[Member]().NumField()-1 {
+		fields = append(fields, cbor.RawMessage{0})
+	}
+	data, err := cbor.Marshal(fields)
+	if err != nil {
+		return err
+	}
+	return cbor.Unmarshal(data, (*plain)(m))
+}
+
+// Log describes the log at the moment when a command is applied.
+type Log struct {
+	Head reflog.Position
+	// Bytes counts all that was ever appended, from any start.
+	Bytes int64
+}
+
+func (r *Roster) index(name string) (int, bool) {
+	return slices.BinarySearchFunc(r.Members, name, func(m Member, name string) int { return cmp.Compare(m.Name, name) })
+}
+
+// Member returns a member by name.
+func (r *Roster) Member(name string) (Member, bool) {
+	if i, ok := r.index(name); ok {
+		return r.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Clone returns a roster that shares nothing changeable with r.
+func (r *Roster) Clone() *Roster {
+	clone := *r
+	clone.Members, clone.Samples = slices.Clone(r.Members), slices.Clone(r.Samples)
+	return &clone
+}
+
+// CheckName refuses what cannot be the name of a node.
+func CheckName(name string) error {
+	if name == "" || len(name) > MaxName || !utf8.ValidString(name) {
+		return fmt.Errorf("a node's name has 1 to %d bytes of UTF-8, unlike %.80q", MaxName, name)
+	}
+	return nil
+}
+
+// enrol returns the member of a name, which it adds if need be.
+func (r *Roster) enrol(name string) (*Member, error) {
+	i, ok := r.index(name)
+	switch err := CheckName(name); {
+	case r.Rules.Forgets(name):
+		return nil, fmt.Errorf("%s: %w", name, protocol.ErrForgotten)
+	case ok:
+	case err != nil:
+		return nil, err
+	case len(r.Members) >= MaxMembers:
+		return nil, fmt.Errorf("the cluster has %d followers, which is the limit: forget those that are gone", MaxMembers)
+	default:
+		r.Members = slices.Insert(r.Members, i, Member{Name: name})
+	}
+	return &r.Members[i], nil
+}
+
+// Join gives a process its start number, and pins the floor for it: its disk may be older than its last report.
+// The hold runs on, since a start is no progress.
+// The number is at least atLeast, if that is below 2^48. Passing a time keeps numbers rising even across a restore
+// of the primary from a backup; nothing else rests on it.
+func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err error) {
+	if len(join.Place) > MaxName {
+		return 0, fmt.Errorf("the place of %.80q has over %d bytes", join.Name, MaxName)
+	}
+	m, err := r.enrol(join.Name)
+	if err != nil {
+		return 0, err
+	}
+	if m.Start == 0 || m.Instance != join.Instance {
+		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<startBits|atLeast%(1<<startBits))
+		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
+		m.Began, m.Durable = join.Began, r.Rules.Floor
+	}
+	return m.Start, nil
+}
+
+// Forget ends a member's hold and shuts it out. With force, the name need not be a member's.
+func (r *Roster) Forget(name string, force bool) error {
+	at, forgotten := slices.BinarySearch(r.Rules.Forgotten, name)
+	_, member := r.index(name)
+	switch {
+	case forgotten:
+		return nil
+	case !member && !force:
+		return fmt.Errorf("%w: %q has never joined", ErrNotMember, name)
+	case len(r.Rules.Forgotten) >= MaxMembers:
+		return fmt.Errorf("%d names are forgotten, which is the limit", MaxMembers)
+	}
+	r.Drop(name)
+	r.Rules.Forgotten = slices.Insert(slices.Clone(r.Rules.Forgotten), at, name)
+	r.Rules.Version++
+	return nil
+}
+
+// Drop ends a member's hold without shutting it out. It is for a follower that becomes a voter.
+func (r *Roster) Drop(name string) {
+	if i, member := r.index(name); member {
+		r.Members = slices.Delete(r.Members, i, i+1)
+	}
+}
+
+// Readmit lets a forgotten name join again.
+func (r *Roster) Readmit(name string) error {
+	at, forgotten := slices.BinarySearch(r.Rules.Forgotten, name)
+	if !forgotten {
+		return fmt.Errorf("%w: %q is not forgotten", ErrNotMember, name)
+	}
+	r.Rules.Forgotten = slices.Delete(slices.Clone(r.Rules.Forgotten), at, at+1)
+	r.Rules.Version++
+	return nil
+}
+
+// BeginEpoch hands the roster to a promoted primary, whose log starts after floor.
+// Each member is pinned there until it reports, since its last report may be of another history.
+func (r *Roster) BeginEpoch(epoch uint64, floor reflog.Position) {
+	r.Rules.Epoch, r.Rules.Floor = epoch, floor
+	r.Rules.Version++
+	r.Samples, r.Head, r.HeldBy = nil, floor, ""
+	for i := range r.Members {
+		m := &r.Members[i]
+		m.Durable, m.Reached, m.Copied, m.Held = floor, floor, 0, 0
+	}
+}

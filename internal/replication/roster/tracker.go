@@ -1,0 +1,239 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// Tracker is what one leader has heard during one term. Times are readings of that leader's clock.
+type Tracker struct {
+	since time.Duration
+	// counted is the time up to which Progress commands account.
+	counted time.Duration
+	latest  map[string]heard
+	claims  map[string]claim
+	// superseded has the latest reports of processes that have lost their name, and rivals the latest refusals of Joins.
+	// twins has those of rivals that know their name to be another live process's.
+	superseded recent[protocol.Process]
+	rivals     recent[protocol.Rival]
+	twins      recent[string]
+}
+
+// recent has the time at which each key was last seen.
+type recent[K comparable] map[K]time.Duration
+
+// maxRecent keeps routes small.
+const maxRecent = 1024
+
+func (r recent[K]) see(key K, now time.Duration) {
+	if _, ok := r[key]; ok || len(r) < maxRecent {
+		r[key] = now
+	}
+}
+
+// since forgets the keys that were not seen after a time, and lists the rest in order.
+func (r recent[K]) since(then time.Duration, compare func(a, b K) int) []K {
+	maps.DeleteFunc(r, func(_ K, at time.Duration) bool { return at <= then })
+	return slices.SortedFunc(maps.Keys(r), compare)
+}
+
+type heard struct {
+	protocol.Report
+	at time.Duration
+}
+
+// claim is an admitted Join, which may not be in the roster yet.
+type claim struct {
+	instance uint64
+	place    string
+	began    time.Duration
+	at       time.Duration
+}
+
+// NewTracker starts a term.
+func NewTracker(now time.Duration) *Tracker {
+	return &Tracker{
+		since: now, counted: now, latest: map[string]heard{}, claims: map[string]claim{},
+		superseded: recent[protocol.Process]{}, rivals: recent[protocol.Rival]{}, twins: recent[string]{},
+	}
+}
+
+// Observe takes a follower's report. The caller has checked Contradiction, and passes a report that is not of this
+// history with its Durable set to zero.
+func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) {
+	member, _ := r.Member(report.Name)
+	last, known := t.latest[report.Name]
+	switch {
+	case r.Rules.Forgets(report.Name) || !known && len(t.latest) >= MaxMembers:
+	case report.Start > max(member.Start, math.MaxInt64): // no primary gave it, and no Join could outnumber it
+	case report.Start < max(member.Start, last.Start):
+		if report.Leaving {
+			delete(t.superseded, report.Process)
+		} else {
+			t.superseded.see(report.Process, now)
+		}
+	case report.Start > last.Start || report.Counter > last.Counter:
+		t.latest[report.Name] = heard{Report: report, at: now}
+	}
+}
+
+// Admit decides whether a Join may be proposed. Its error wraps one of protocol.JoinRefusals.
+func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error {
+	if r.Rules.Forgets(join.Name) {
+		return fmt.Errorf("%s: %w", join.Name, protocol.ErrForgotten)
+	}
+	member, joined := r.Member(join.Name)
+	holder, claimed := t.claims[join.Name]
+	if !claimed {
+		holder = claim{instance: member.Instance, place: member.Place, began: member.Began}
+	}
+	last, reported := t.latest[join.Name]
+	// A report from before the latest claim is from a process that has lost the name.
+	reported = reported && last.Start >= member.Start && (!claimed || last.at > holder.at)
+	switch {
+	case holder.instance == join.Instance || holder.place == join.Place && join.Place != "" && holder.began <= join.Began:
+	case reported && !last.Leaving && now-last.at < protocol.Silence, !reported && claimed && now-holder.at < protocol.Silence:
+		t.rivals.see(protocol.Rival{Name: join.Name, Instance: join.Instance}, now)
+		// No length of time shows that a process is alive, as its reports may be late by any.
+		if !reported || !slices.Contains(last.Rivals, join.Instance) {
+			return fmt.Errorf("%s: %w", join.Name, protocol.ErrTaken)
+		}
+		if join.Refused {
+			t.twins.see(join.Name, now)
+		}
+		return fmt.Errorf("%s: %w", join.Name, protocol.ErrDuplicate)
+	case joined && !reported && now-t.since < protocol.Silence:
+		return fmt.Errorf("%s: %w, for all that this leader knows yet", join.Name, protocol.ErrTaken)
+	}
+	if holder.instance != join.Instance {
+		delete(t.twins, join.Name)
+	}
+	if claimed || len(t.claims) < MaxMembers {
+		t.claims[join.Name] = claim{instance: join.Instance, place: join.Place, began: join.Began, at: now}
+	}
+	return nil
+}
+
+// Progress returns the command to propose, or false if it would change nothing. Call it every limits.Interval().
+// It counts at most two intervals or two seconds, so a leader that was paused, or whose clock jumped, ends no hold.
+func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now time.Duration) (Progress, bool) {
+	p := Progress{Limits: limits, Elapsed: min(max(now-t.counted, 0), 2*max(limits.Interval(), time.Second))}
+	t.counted = now
+	for _, name := range slices.Sorted(maps.Keys(t.latest)) {
+		last := t.latest[name]
+		a := Advance{Name: name, Role: last.Status.Role, Start: last.Start, Durable: last.Durable, Copied: last.Copied}
+		member, _ := r.Member(name)
+		noted := member
+		if noted.note(a, head); r.Rules.Forgets(name) {
+			t.Drop(name)
+		} else if a.Start > member.Start || a.Start == member.Start && noted != member {
+			p.Advances = append(p.Advances, a)
+		}
+	}
+	return p, len(p.Advances) > 0 || !r.settled(limits, head)
+}
+
+// Drop forgets what was heard from a follower, which Progress would otherwise enrol again.
+func (t *Tracker) Drop(name string) {
+	delete(t.latest, name)
+	delete(t.claims, name)
+}
+
+// Resume leaves out the time since Progress. Call it once that command is applied, since what it samples is that late.
+func (t *Tracker) Resume(now time.Duration) { t.counted = now }
+
+// Claims is for the routes.
+func (t *Tracker) Claims(now time.Duration) protocol.Claims {
+	return protocol.Claims{
+		Superseded: t.superseded.since(now-protocol.Silence, func(a, b protocol.Process) int {
+			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start))
+		}),
+		Rivals: t.rivals.since(now-twinsShownFor, func(a, b protocol.Rival) int {
+			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Instance, b.Instance))
+		}),
+	}
+}
+
+// twinsShownFor bridges the time between a rival's Joins, even over slow links.
+const twinsShownFor = 2 * protocol.Silence
+
+// Duplicates lists the names that two live processes have used lately, in order.
+func (t *Tracker) Duplicates(now time.Duration) []string {
+	return t.twins.since(now-twinsShownFor, cmp.Compare[string])
+}
+
+// Staged counts the followers that are live and serving, and those of them that have copied a big commit.
+func (t *Tracker) Staged(id uint64, now time.Duration) (have, live int) {
+	for _, last := range t.latest {
+		if last.Leaving || now-last.at >= protocol.Silence || last.Status.State != status.Ready {
+			continue
+		}
+		if live++; slices.Contains(last.Staged, id) {
+			have++
+		}
+	}
+	return have, live
+}
+
+// Relays lists those that have reported in this term, in no order. It returns false until all have had time to.
+func (t *Tracker) Relays(now time.Duration) (relays []protocol.Feeder, known bool) {
+	for name, last := range t.latest {
+		if last.Status.Role == status.Relay && last.Status.Peer != "" {
+			relays = append(relays, protocol.Feeder{Name: name, Address: last.Status.Peer, Role: status.Relay})
+		}
+	}
+	return relays, now-t.since >= protocol.Silence
+}
+
+// Describe returns the members as the leader sees them, in order of name, and the problems that it has with them.
+func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members []status.Member, problems []status.Problem) {
+	for _, m := range r.Members {
+		member := status.Member{Age: -1, Held: m.Held}
+		silent := now - max(t.since, t.claims[m.Name].at)
+		if last, ok := t.latest[m.Name]; ok {
+			member.Node, member.Age = last.Status, now-last.at
+			silent = min(silent, member.Age)
+		} else {
+			member.Node = status.Node{State: status.Joining, Position: m.Durable, Durable: m.Durable, Staleness: -1}
+		}
+		member.Name, member.Role = m.Name, m.Role
+		members = append(members, member)
+		if limits.Expired(m) {
+			problems = append(problems, status.Problem{Kind: status.HoldExpired, About: m.Name, Detail: fmt.Sprintf(
+				"%s has been behind without progress for over %s, and is resynced if the floor passes it", m.Name, limits.Hold)})
+		} else if silent >= protocol.Silence {
+			problems = append(problems, status.Problem{Kind: status.Silent, About: m.Name, Detail: fmt.Sprintf(
+				"%s has not reported for %s; if it is gone for good, forget it", m.Name, silent.Round(time.Second))})
+		}
+	}
+	for _, name := range t.Duplicates(now) {
+		problems = append(problems, status.Problem{Kind: status.Duplicate, About: name, Detail: fmt.Sprintf(
+			"two processes run as %s, and one is refused: stop it, or give it a name of its own", name)})
+	}
+	return members, problems
+}
+
+// Contradiction says why a follower's head shows that the primary has lost entries, or returns "".
+// If the follower is ahead, that counts only with a log that was read after a barrier begun once shown had arrived.
+// A follower of an earlier epoch contradicts nothing: it is the one that was left behind.
+func Contradiction(log protocol.Log, name string, shown reflog.Mark) string {
+	head := log.Head()
+	switch {
+	case shown.Epoch.Number < head.Epoch.Number:
+	case shown.Epoch.Number > head.Epoch.Number:
+		return fmt.Sprintf("%s is in epoch %d, and this primary in epoch %d", name, shown.Epoch.Number, head.Epoch.Number)
+	case shown.Position > head.Position:
+		return fmt.Sprintf("%s has entries up to %d, and this primary only up to %d", name, shown.Position, head.Position)
+	case protocol.Diverged(log, shown):
+		return fmt.Sprintf("%s has another entry at position %d than this primary", name, shown.Position)
+	}
+	return ""
+}

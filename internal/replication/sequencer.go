@@ -1,6 +1,0 @@
-package replication
-
-import "github.com/relaychain/relaychain/internal/repo"
-
-// Sequencer implements repo.Node. A follower has none.
-func (f *Follower) Sequencer() repo.Sequencer { return nil }

@@ -1,0 +1,230 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+const (
+	// maxShipments bounds those that a node takes from others, each of which has a file open. Further commits come by hash.
+	maxShipments = 1024
+	// A voter or a relay keeps the latest shipments that have landed, for followers that catch up.
+	keptShipments = maxShipments / 2
+	keptBytes     = 1 << 30
+	// shipmentGrace keeps a shipment that nobody holds: its entry may be on its way, or another node about to ask for it.
+	shipmentGrace = 10 * time.Second
+	// unloadedFor is the longest that a landed shipment keeps its chunks for the filling of a gap.
+	unloadedFor = 5 * time.Minute
+	// maxLoose bounds the shipments whose chunks are kept although they were not whole, since each may hold megabytes of memory.
+	maxLoose      = 16
+	sweepInterval = time.Second
+)
+
+// depot has the shipments that are on this node. It is only a faster way: whatever one does not bring is loaded by hash.
+type depot struct {
+	unloading *semaphore.Weighted
+
+	// mu also guards the fields of each Shipment that say so.
+	mu        sync.Mutex
+	shipments map[uint64]*Shipment
+	// watchers are told of each new shipment, under mu.
+	watchers map[*shipper]struct{}
+	sweeping bool
+}
+
+// Shipment is the stream of one commit's chunks, as far as it has reached this node.
+type Shipment struct {
+	bundle.Notice
+	x     *Exchange
+	spool *spool
+	// openedAt is when this node first heard of it.
+	openedAt time.Time
+	// life ends when the shipment is dropped.
+	life context.Context
+	drop context.CancelFunc
+	// fillsGap says that the node is not whole without it, so that its bytes are progress.
+	fillsGap atomic.Bool
+	// ownSource, if set, has the one address that it comes from, in place of the node's sources.
+	ownSource atomic.Pointer[sources]
+
+	// The depot's lock guards the rest.
+	holds  int
+	idleAt time.Time
+	// position is that of its entry, once this node or a caller has seen that.
+	position reflog.Position
+	landedAt time.Time
+	// unloading is nil on a node that only passes the shipment on.
+	unloading *unloading
+	// referring is set while a referrer runs.
+	referring bool
+}
+
+// open returns a held shipment, and whether it is new. The caller holds the lock.
+func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
+	d := &x.depot
+	if s = d.shipments[notice.ID]; s != nil {
+		s.holds++
+		return s, false
+	}
+	s = &Shipment{Notice: notice, x: x, spool: newSpool(x.opts.Dir), openedAt: time.Now(), holds: 1}
+	s.life, s.drop = context.WithCancel(x.life)
+	context.AfterFunc(s.life, s.spool.close)
+	d.shipments[notice.ID] = s
+	for watcher := range d.watchers {
+		watcher.push(s)
+	}
+	if !d.sweeping {
+		d.sweeping = true
+		x.spawn(x.sweepRegularly)
+	}
+	return s, true
+}
+
+// spawn starts a task, unless the exchange is closed. The caller holds the depot's lock.
+func (x *Exchange) spawn(task func()) {
+	if x.life.Err() == nil {
+		x.tasks.Go(task)
+	}
+}
+
+// Release ends one hold. A shipment is dropped only while nobody holds it. It may be called on nil.
+func (s *Shipment) Release() {
+	if s == nil {
+		return
+	}
+	s.x.depot.mu.Lock()
+	defer s.x.depot.mu.Unlock()
+	s.holds, s.idleAt = s.holds-1, time.Now()
+}
+
+// touch keeps a shipment for another shipmentGrace.
+func (s *Shipment) touch() {
+	s.x.depot.mu.Lock()
+	defer s.x.depot.mu.Unlock()
+	s.idleAt = time.Now()
+}
+
+// Landed says that the entry at a position refers to a shipment.
+func (x *Exchange) Landed(id uint64, position reflog.Position) {
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	if s := x.depot.shipments[id]; s != nil {
+		s.land(position)
+	}
+}
+
+func (s *Shipment) land(position reflog.Position) {
+	if s.position == 0 && position != 0 {
+		s.position, s.landedAt = position, time.Now()
+	}
+}
+
+func (d *depot) find(id uint64) *Shipment {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.shipments[id]
+}
+
+// awaitUnloaded waits for the shipments that match to be unloaded, however that ends. matches runs under the lock.
+func (d *depot) awaitUnloaded(ctx context.Context, matches func(*Shipment) bool) error {
+	var awaited []*unloading
+	d.mu.Lock()
+	for _, s := range d.shipments {
+		if s.unloading != nil && matches(s) {
+			awaited = append(awaited, s.unloading)
+		}
+	}
+	d.mu.Unlock()
+	for _, u := range awaited {
+		select {
+		case <-u.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// AwaitLanded returns once the shipments of the entries up to a position have brought all that they will.
+func (x *Exchange) AwaitLanded(ctx context.Context, until reflog.Position) error {
+	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool {
+		awaited := s.position != 0 && s.position <= until
+		s.fillsGap.Store(awaited)
+		return awaited
+	})
+}
+
+// Await is AwaitLanded for some shipments, as far as they are here.
+func (x *Exchange) Await(ctx context.Context, shipments []bundle.Reference) error {
+	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return slices.Contains(shipments, s.Reference) })
+}
+
+// AwaitFrom is Await, and takes the rest from a node that has their entry, since their origin may be dead or slow by now.
+func (x *Exchange) AwaitFrom(ctx context.Context, address string, shipments []bundle.Reference) error {
+	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool {
+		awaited := slices.Contains(shipments, s.Reference)
+		if awaited {
+			s.redirect(address)
+		}
+		return awaited
+	})
+}
+
+func (x *Exchange) sweepRegularly() {
+	for more := true; more && pause(x.life, sweepInterval); {
+		x.sweep(x.store.Stats().Failure != nil)
+		x.depot.mu.Lock()
+		more = len(x.depot.shipments) > 0
+		x.depot.sweeping = more
+		x.depot.mu.Unlock()
+	}
+}
+
+// MakeRoom drops the shipments that are kept only in case another node asks.
+func (x *Exchange) MakeRoom() { x.sweep(true) }
+
+// sweep drops what is no longer needed.
+func (x *Exchange) sweep(diskIsFull bool) {
+	d := &x.depot
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	wholeAt, oldest := x.store.WholeAt(), x.store.Oldest()
+	var loose, kept int
+	var size int64
+	latestFirst := func(a, b *Shipment) int { return cmp.Compare(b.position, a.position) }
+	for _, s := range slices.SortedFunc(maps.Values(d.shipments), latestFirst) {
+		idle := s.holds == 0 && !s.spool.isAwaited() && (diskIsFull || time.Since(s.idleAt) >= shipmentGrace)
+		if u := s.unloading; s.position != 0 && u != nil && u.life.Err() == nil {
+			if !isClosed(u.done) {
+				continue
+			}
+			if u.err != nil {
+				loose++
+			}
+			if wholeAt < s.position && time.Since(s.landedAt) < unloadedFor && (u.err == nil || loose <= maxLoose && !diskIsFull) {
+				continue
+			}
+			u.letGo()
+		}
+		now := s.spool.extent()
+		keep := x.role() != status.Replica && !diskIsFull && s.position > oldest && now.ended && now.failure == nil
+		if keep {
+			kept, size = kept+1, size+now.size
+		}
+		if idle && (!keep || kept > keptShipments || size > keptBytes) {
+			s.drop()
+			delete(d.shipments, s.ID)
+		}
+	}
+}

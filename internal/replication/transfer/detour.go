@@ -1,0 +1,113 @@
+package transfer
+
+import (
+	"context"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+)
+
+const (
+	// reachedInterval is how often a replica that takes from a sibling tells its upstream how far it has come.
+	reachedInterval = 50 * time.Millisecond
+	// siblingPatience is how long a sibling may take to connect and answer.
+	siblingPatience = time.Second
+	// siblingQueue is longer than the queue that bulk keeps elsewhere. A chain loses what any of its links loses by
+	// standing idle, while an entry waits in just one of their queues.
+	siblingQueue = 25 * time.Millisecond
+)
+
+// detour takes a shipment from a sibling, on the referral of the upstream that would otherwise send it.
+type detour struct {
+	*Shipment
+	upstream *session
+	// taken is set while the upstream sends nothing.
+	taken bool
+	// stop returns when the latest referral is no longer followed.
+	stop func()
+}
+
+// follow replaces the last referral.
+func (d *detour) follow(to referral) {
+	d.stop()
+	ctx, cancel := context.WithCancel(d.life)
+	done := make(chan struct{})
+	d.stop = func() {
+		cancel()
+		<-done
+	}
+	go func() {
+		defer close(done)
+		// A failure to tell the upstream ends its session, and with that the detour.
+		if to.Address != "" && d.takeFrom(ctx, to) != nil && ctx.Err() == nil {
+			_ = d.upstream.send(ctx, kindRefused, appendNumbers(nil, d.ID))
+		}
+		if d.taken && ctx.Err() == nil && !isClosed(d.spool.ended) {
+			d.taken = d.ask(ctx, d.upstream) != nil
+		}
+	}()
+}
+
+// takeFrom returns nil when the spool has ended. The upstream is told to stop only once the sibling has answered, so
+// one that cannot be reached costs little.
+func (d *detour) takeFrom(ctx context.Context, to referral) error {
+	sibling := d.x.session(to.Address, siblingService)
+	trip, err := sibling.roundTrip(ctx)
+	if err != nil {
+		return err
+	}
+	// A chain of distant siblings is slow, so it must not add more time than the shipment has taken without it.
+	if !pause(ctx, time.Duration(to.Hops)*trip/2-time.Since(d.openedAt)) {
+		return ctx.Err()
+	}
+	_, c, leave := sibling.begin(d.ID)
+	defer func() {
+		sibling.answered(leave)
+		if !isClosed(d.spool.ended) {
+			sibling.post(kindDrop, appendNumbers(nil, d.ID))
+		}
+	}()
+	if err := d.ask(ctx, sibling); err != nil {
+		return err
+	}
+	d.taken = true
+	for ticks := time.Tick(reachedInterval); ; {
+		if err := d.upstream.send(ctx, kindReached, d.reached()); err != nil {
+			return err
+		}
+		select {
+		case <-ticks:
+		case <-d.spool.ended:
+			return nil
+		case <-c.frames:
+			return errGone
+		case <-sibling.life.Done():
+			return sibling.failure()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *Shipment) reached() []byte { return appendNumbers(nil, s.ID, uint64(s.spool.extent().size)) }
+
+// roundTrip times a request for no chunks. It makes two, since the first may wait for the connection.
+func (s *session) roundTrip(ctx context.Context) (trip time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, siblingPatience)
+	defer cancel()
+	for i := 0; i < 2 && err == nil; i++ {
+		began := time.Now()
+		err = s.get(ctx, get{}, siblingPatience, func(int, chunk.Packed) error { return nil })
+		trip = time.Since(began)
+	}
+	return trip, err
+}
+
+// post sends a frame that only saves work, unless the server has stopped reading.
+func (s *session) post(kind peer.Kind, body []byte) {
+	select {
+	case s.outbox <- frame{kind, body}:
+	default:
+	}
+}

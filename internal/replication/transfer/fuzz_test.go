@@ -1,0 +1,136 @@
+package transfer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"io"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+const fuzzedShipment = 1<<63 | 7
+
+// recorded is a connection that gives the frames of a fuzzer's input, each once the one before has had its effect.
+type recorded struct{ frames *codec.Reader }
+
+func appendFrame(input []byte, kind peer.Kind, body []byte) []byte {
+	return codec.AppendBytes(append(input, byte(kind)), body)
+}
+
+func (r recorded) ReceiveInto([]byte) (peer.Kind, []byte, error) {
+	if time.Sleep(time.Millisecond); !r.frames.More() {
+		return 0, nil, io.EOF
+	}
+	return peer.Kind(r.frames.Byte()), r.frames.Bytes(), nil
+}
+
+func (recorded) Send(peer.Kind, ...[]byte) error { return nil }
+func (recorded) Close()                          {}
+
+// onARelay runs test on a relay whose source never answers. Every goroutine must end when it closes.
+func onARelay(t *testing.T, test func(t *testing.T, x *Exchange)) {
+	synctest.Test(t, func(t *testing.T) {
+		format := chunktest.Format{}
+		st, err := store.Open(store.Options{
+			Dir: "data", FS: vfs.NewMem(), Cluster: "test", Format: format, Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		defer st.Close()
+		credentials := &peer.Credentials{Identity: peer.Identity{Name: "relay", Role: status.Relay}}
+		credentials.Connect = func(ctx context.Context, _, _ string) (peer.Stream, error) {
+			<-ctx.Done()
+			return peer.Stream{}, ctx.Err()
+		}
+		x := New(Options{Credentials: credentials, Store: st, Format: format})
+		defer x.Close()
+		x.SetSources([]string{"source"})
+		test(t, x)
+	})
+}
+
+func encoded[T any](t testing.TB, value T) []byte {
+	body, err := cbor.Marshal(value)
+	require.NoError(t, err)
+	return body
+}
+
+// Whatever a caller sends, the server ends with the connection and keeps no shipment for it.
+func FuzzCallersFrames(f *testing.F) {
+	input := appendFrame(nil, kindWatch, encoded(f, reflog.Selection{}))
+	input = appendFrame(input, kindShare, []byte("address"))
+	input = appendFrame(input, kindWant, encoded(f, want{Notice: bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}}))
+	input = appendFrame(input, kindReached, appendNumbers(nil, fuzzedShipment, 1))
+	input = appendFrame(input, kindGet, get{id: 1, addrs: make([]chunk.Addr, 2)}.encode())
+	f.Add(appendFrame(appendFrame(input, kindDrop, appendNumbers(nil, fuzzedShipment)), kindAlive, nil))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		onARelay(t, func(t *testing.T, x *Exchange) {
+			require.Error(t, x.serve(t.Context(), recorded{codec.NewReader(input)}, peer.Identity{Role: status.Replica}, background))
+			time.Sleep(time.Minute)
+			x.depot.mu.Lock()
+			defer x.depot.mu.Unlock()
+			require.Empty(t, x.depot.shipments)
+		})
+	})
+}
+
+// Whatever a server sends, a load takes only the chunk that it asked for.
+func FuzzServersFrames(f *testing.F) {
+	c := chunktest.New([]byte("wanted"))
+	input := appendFrame(nil, kindNotice, encoded(f, bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}))
+	input = appendFrame(input, kindPart, appendNumbers(nil, fuzzedShipment, 0, 0, 0))
+	f.Add(appendFrame(input, kindRefer, append(appendNumbers(nil, fuzzedShipment), encoded(f, referral{"sibling", 2})...)))
+	input = appendFrame(nil, kindChunks, codec.AppendBytes(append(appendNumbers(nil, 1), 0), chunk.Pack(c.Data)))
+	f.Add(appendFrame(appendFrame(input, kindDone, appendNumbers(nil, 1)), kindGone, appendNumbers(nil, 1)))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		onARelay(t, func(t *testing.T, x *Exchange) {
+			source := x.session("source", urgentService)
+			go func() { source.end(source.read(source.life, recorded{codec.NewReader(input)})) }()
+			if data, _, err := x.Read(t.Context(), c.Addr); err == nil {
+				require.Equal(t, c.Data, data)
+			}
+			time.Sleep(time.Minute)
+		})
+	})
+}
+
+// Whatever parts a shipment has, its roots are present only with all that is under them.
+func FuzzParts(f *testing.F) {
+	graph := chunktest.NewGraph(1)
+	tree := graph.Tree(chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 8})
+	packed, _, err := bundletest.Commit(graph, []reflog.Update{{Target: tree.Root}}, tree.Chunks).Pack(f.Context())
+	require.NoError(f, err)
+	f.Add(appendFrame(appendFrame(nil, partRoots, tree.Root[:]), partChunks, packed))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		onARelay(t, func(t *testing.T, x *Exchange) {
+			notice := bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}
+			shipment := x.Ship(notice)
+			secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+			for parts := codec.NewReader(input); parts.More() && !isClosed(shipment.spool.ended); {
+				require.NoError(t, shipment.spool.add(secret, parts.Byte(), parts.Bytes()))
+			}
+			shipment.spool.end(nil)
+			if <-x.Receive(notice, "").Unloaded(); shipment.unloading.err == nil {
+				view := x.store.View()
+				defer view.Release()
+				_, err := chunktest.Walk(t.Context(), view, shipment.unloading.roots...)
+				require.NoError(t, err)
+			}
+		})
+	})
+}

@@ -1,0 +1,279 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// urgency says who waits for a load.
+type urgency int
+
+const (
+	// urgent chunks are those that a query waits for.
+	urgent urgency = iota
+	// ahead chunks are those that a query will want soon. They travel as bulk.
+	ahead
+	// background chunks are for a copy.
+	background
+)
+
+func (u urgency) service() peer.Service {
+	if u == urgent {
+		return urgentService
+	}
+	return bulkService
+}
+
+const (
+	// ReadPatience is how long a query waits for a source.
+	ReadPatience = 10 * time.Second
+	// firstPatience is the silence after which a query first tries the next source. It doubles with each round.
+	firstPatience = time.Second
+	// sharePatience ends a wait for another's load, which could be waiting for this one while routes form a ring.
+	sharePatience = 30 * time.Second
+	retryInterval = 100 * time.Millisecond
+)
+
+// load is one attempt to get some chunks, from this node if it has them, and else from each source in turn.
+type load struct {
+	*Exchange
+	urgency  urgency
+	from     []string
+	pin      pin
+	hops     byte
+	patience time.Duration
+	// cached puts what comes from other nodes in the cache.
+	cached bool
+	// take is called once for each chunk, in any order, with its index. It must keep neither form of the chunk.
+	take func(index int, c chunk.Chunk, packed chunk.Packed) error
+	// publish, if not nil, makes what was taken so far nearby, for the loads that wait for this one.
+	publish func(context.Context) error
+
+	addrs []chunk.Addr
+	taken []bool
+	data  []byte
+}
+
+// run fails with a *chunk.MissingError if a source has answered that it cannot be had, and else with errOutage.
+func (l *load) run(ctx context.Context, addrs []chunk.Addr) error {
+	l.addrs, l.taken = addrs, make([]bool, len(addrs))
+	if err := l.takeNearby(); err != nil {
+		return err
+	}
+	own, others, land := l.flights.join(l.urgency, addrs, l.lacking())
+	err := l.fetch(ctx, own)
+	if err == nil && l.publish != nil {
+		err = l.publish(ctx)
+	}
+	land()
+	if err != nil || len(others) == 0 {
+		return err
+	}
+	patience := time.After(sharePatience)
+	if l.urgency == urgent {
+		patience = time.After(firstPatience) // the other load may be reading ahead, behind much bulk
+	}
+	for i, waiting := 0, true; i < len(others) && waiting; i++ {
+		select {
+		case <-others[i]:
+		case <-patience:
+			waiting = false
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if err := l.takeNearby(); err != nil {
+		return err
+	}
+	return l.fetch(ctx, l.lacking())
+}
+
+// lacking lists the indexes of the chunks that have not been taken.
+func (l *load) lacking() (indexes []int) {
+	for i, taken := range l.taken {
+		if !taken {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+func (l *load) takeNearby() error {
+	for _, i := range l.lacking() {
+		if packed := l.nearby.peek(l.addrs[i]); packed != nil {
+			if c, err := l.verify(i, packed); err == nil {
+				if err := l.hand(i, c, packed); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (l *load) verify(i int, packed chunk.Packed) (c chunk.Chunk, err error) {
+	if l.data, err = packed.Unpack(l.data[:cap(l.data)]); err != nil {
+		return c, err
+	}
+	return chunk.Verify(l.opts.Format, l.addrs[i], l.data)
+}
+
+func (l *load) hand(i int, c chunk.Chunk, packed chunk.Packed) error {
+	l.taken[i] = true
+	return l.take(i, c, packed)
+}
+
+// fetch asks each source for what those before it did not give.
+func (l *load) fetch(ctx context.Context, indexes []int) error {
+	failure, answered := errOutage, false
+	for _, address := range l.from {
+		if len(indexes) == 0 {
+			break
+		}
+		if err := l.fetchFrom(ctx, address, indexes); err == nil {
+			answered = true
+		} else if failure = err; !errors.Is(err, errOutage) {
+			return err
+		}
+		indexes = slices.DeleteFunc(indexes, func(i int) bool { return l.taken[i] })
+	}
+	if len(indexes) == 0 {
+		return nil
+	}
+	if answered {
+		return chunk.Missing(l.addrs[indexes[0]])
+	}
+	return failure
+}
+
+func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) error {
+	request := get{pin: l.pin, hops: l.hops, addrs: make([]chunk.Addr, len(indexes))}
+	for at, i := range indexes {
+		request.addrs[at] = l.addrs[i]
+	}
+	return l.session(address, l.urgency.service()).get(ctx, request, l.patience, func(at int, packed chunk.Packed) error {
+		i := indexes[at]
+		if l.taken[i] {
+			return nil
+		}
+		c, err := l.verify(i, packed)
+		if err != nil {
+			return outage(address, err)
+		}
+		if l.cached {
+			l.opts.Cache.Put(c.Addr, packed)
+		}
+		return l.hand(i, c, packed)
+	})
+}
+
+// flights has the chunks that are on their way here, so that each crosses the link once however many want it.
+type flights struct {
+	mu sync.Mutex
+	// A query never waits for bulk, so the two are apart. Each channel is closed when its load has ended.
+	forQueries, inBulk map[chunk.Addr]chan struct{}
+}
+
+// join splits the wanted indexes of addrs into the caller's own, which it must fetch and then land, and those of other loads.
+func (f *flights) join(u urgency, addrs []chunk.Addr, wanted []int) (own []int, others []chan struct{}, land func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.forQueries == nil {
+		f.forQueries, f.inBulk = map[chunk.Addr]chan struct{}{}, map[chunk.Addr]chan struct{}{}
+	}
+	table, landed := f.forQueries, make(chan struct{})
+	if u == background {
+		table = f.inBulk
+	}
+	for _, i := range wanted {
+		switch other := table[addrs[i]]; {
+		case other == nil:
+			own, table[addrs[i]] = append(own, i), landed
+		case !slices.Contains(others, other):
+			others = append(others, other)
+		}
+	}
+	claimed := slices.Clone(own)
+	return own, others, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, i := range claimed {
+			delete(table, addrs[i])
+		}
+		close(landed)
+	}
+}
+
+// Read returns a chunk that a view of the store lacks, and says whether it had to come from another node. It waits up to
+// ReadPatience for a source, and fails with a *chunk.MissingError if none has the chunk.
+func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remote bool, err error) {
+	if arrived := x.nearby.arrivals.get(addr); arrived.packed != nil {
+		data, err = arrived.packed.Unpack(nil)
+		return data, arrived.remote, err
+	}
+	if data, err := x.nearby.Get(ctx, addr); err == nil {
+		return data, false, nil
+	}
+	limited, cancel := context.WithTimeout(ctx, ReadPatience)
+	defer cancel()
+	l := &load{Exchange: x, urgency: urgent, patience: firstPatience, cached: true}
+	l.take = func(_ int, c chunk.Chunk, _ chunk.Packed) error {
+		data = c.Data // the load takes no other chunk, so its buffer is not used again
+		return nil
+	}
+	for cause := errOutage; ; l.patience = min(2*l.patience, sessionPatience) {
+		l.from = x.sources.Load().addresses
+		err := l.run(limited, []chunk.Addr{addr})
+		if errors.Is(err, errOutage) {
+			cause = err
+		} else if err == nil || limited.Err() == nil {
+			return data, true, err
+		}
+		if !pause(limited, retryInterval) {
+			return nil, true, errors.Join(ctx.Err(), cause)
+		}
+	}
+}
+
+// Fetch asks the nodes at addresses in turn for one chunk of their own, which it does not verify.
+// It serves as store.Options.Repair, and so works without a store.
+func Fetch(ctx context.Context, credentials *peer.Credentials, addresses []string, addr chunk.Addr) (chunk.Packed, error) {
+	x := &Exchange{opts: Options{Credentials: credentials}}
+	x.life, x.end = context.WithCancel(ctx)
+	defer x.Close()
+	var found chunk.Packed
+	var failures []error
+	for _, address := range addresses {
+		request := get{hops: maxHops, addrs: []chunk.Addr{addr}}
+		err := x.session(address, urgentService).get(ctx, request, sessionPatience, func(_ int, packed chunk.Packed) error {
+			found = packed
+			return nil
+		})
+		if found != nil {
+			return found, nil
+		}
+		failures = append(failures, err)
+	}
+	if err := errors.Join(failures...); err != nil || len(addresses) == 0 {
+		return nil, errors.Join(err, chunk.Missing(addr))
+	}
+	return nil, fmt.Errorf("%w: %w", store.ErrNoCopy, chunk.Missing(addr))
+}
+
+// pause returns false if ctx ended first.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

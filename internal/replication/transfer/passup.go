@@ -1,0 +1,91 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+// answerFromElsewhere looks among the chunks that are on their way into the store, and passes the request up for the rest.
+//
+// A load never waits for the caller, since the node's other loads share its connection and its chunks. What comes while
+// the caller is a burst behind is put off, and is then loaded again, usually from the cache.
+func (c *caller) answerFromElsewhere(ctx context.Context, request get, lacking []int, out *reply) error {
+	for count := len(lacking); len(lacking) > 0; count = min(count, len(lacking)) {
+		putOff, err := c.passOn(ctx, request, lacking[:count], out)
+		if err != nil && !chunk.IsMissing(err) {
+			return err
+		}
+		lacking = append(putOff, lacking[count:]...)
+		count -= len(putOff)
+	}
+	return nil
+}
+
+// passOn sends chunks as they are loaded, and returns the indexes of those that it put off. That is never all of them.
+func (c *caller) passOn(ctx context.Context, request get, indexes []int, out *reply) (putOff []int, err error) {
+	type loaded struct {
+		index  int
+		packed chunk.Packed
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	queue := make(chan loaded, len(indexes))
+	var queuedBytes atomic.Int64
+	var loadErr error
+	go func() {
+		defer close(queue)
+		loadErr = c.loadForCaller(ctx, request, indexes, func(index int, packed chunk.Packed) {
+			if queuedBytes.Load() >= burstSize {
+				putOff = append(putOff, index)
+				return
+			}
+			queuedBytes.Add(int64(len(packed)))
+			queue <- loaded{index, bytes.Clone(packed)}
+		})
+	}()
+	for next := range queue {
+		if err == nil {
+			err = out.addAndSend(next.index, next.packed)
+		}
+		if queuedBytes.Add(-int64(len(next.packed))); err != nil {
+			cancel()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return putOff, loadErr
+}
+
+// loadForCaller calls take with those of a request's chunks that can be had.
+func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, take func(int, chunk.Packed)) error {
+	l := &load{Exchange: c.Exchange, urgency: c.urgency, hops: request.hops + 1, patience: sessionPatience, cached: true}
+	l.take = func(at int, _ chunk.Chunk, packed chunk.Packed) error {
+		take(indexes[at], packed)
+		return nil
+	}
+	addrs := make([]chunk.Addr, len(indexes))
+	for at, i := range indexes {
+		addrs[at] = request.addrs[i]
+	}
+	var mayAsk bool
+	if l.from, mayAsk = c.above(request.hops); mayAsk {
+		return l.run(ctx, addrs)
+	}
+	l.addrs, l.taken = addrs, make([]bool, len(addrs))
+	return l.takeNearby()
+}
+
+// above lists whom to ask on the caller's behalf. A relay asks only the upstream that it follows, and a voter asks the
+// others only for a follower, so no request comes back to a node that has passed it on. A replica asks nobody.
+func (c *caller) above(hops byte) (addresses []string, mayAsk bool) {
+	addresses = c.sources.Load().addresses
+	if c.role() == status.Primary {
+		return addresses, hops < maxHops && len(addresses) > 0 && c.peer.Role != status.Primary
+	}
+	return addresses[:min(len(addresses), 1)], hops < maxHops && c.role() == status.Relay
+}

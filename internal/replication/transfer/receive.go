@@ -1,0 +1,219 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+)
+
+// stallPatience is how long a shipment may make no progress for want of a source.
+const stallPatience = 10 * time.Second
+
+var (
+	errGone     = errors.New("the source does not have the shipment")
+	errRerouted = errors.New("the sources have changed")
+)
+
+// Receive sees to it that a shipment comes, from one address or, if that is empty, from the sources, and that its chunks
+// go into the store. It returns the shipment held, or nil if this node has no use or no room for it.
+func (x *Exchange) Receive(notice bundle.Notice, from string) *Shipment {
+	// A first copy will reach the commit in its own time, and has none of the bases until then.
+	if x.store == nil || !notice.Concerns(x.store.Keeps()) || x.store.HasGap() && x.store.WholeAt() == 0 {
+		return nil
+	}
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	s := x.fetchShipment(notice, from)
+	if s != nil && s.unloading == nil {
+		s.unloading = s.startUnloading()
+	}
+	return s
+}
+
+// fetchShipment returns a held shipment that is here or on its way, or nil. The caller holds the depot's lock.
+func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
+	if x.life.Err() != nil || notice.ID == 0 || x.depot.shipments[notice.ID] == nil && len(x.depot.shipments) >= maxShipments {
+		return nil
+	}
+	s, isNew := x.open(notice)
+	if isNew {
+		if from != "" {
+			s.redirect(from)
+		}
+		x.spawn(func() { s.spool.end(s.download()) })
+	}
+	return s
+}
+
+// redirect has the rest of the shipment taken from one address. The caller holds the depot's lock.
+func (s *Shipment) redirect(address string) {
+	old := s.ownSource.Load()
+	if old != nil && old.addresses[0] == address {
+		return
+	}
+	s.ownSource.Store(&sources{[]string{address}, make(chan struct{})})
+	if old != nil {
+		close(old.replaced)
+	}
+}
+
+// download returns when the spool has ended, or with the reason to end it. It asks only the best source: two relays that
+// are each other's spare would otherwise wait for each other's copy for ever, once the origin's is gone.
+func (s *Shipment) download() error {
+	for progressAt := time.Now(); ; {
+		own, before := s.ownSource.Load(), s.spool.extent().size
+		sources := cmp.Or(own, s.x.sources.Load())
+		err := errOutage
+		if len(sources.addresses) > 0 {
+			err = s.downloadFrom(s.x.session(sources.addresses[0], bulkService), sources.replaced)
+		}
+		if err == nil || s.life.Err() != nil {
+			return err
+		}
+		if own != s.ownSource.Load() {
+			progressAt = time.Now()
+			continue
+		}
+		if s.spool.extent().size > before {
+			progressAt = time.Now()
+		}
+		// Until its entry has come, a source that lacks the shipment may only be a moment behind, or be replaced by a better one.
+		if errors.Is(err, errGone) && (own != nil || s.landedPosition() != 0) || time.Since(progressAt) >= stallPatience {
+			return err
+		}
+		if !errors.Is(err, errRerouted) && !pause(s.life, retryInterval) {
+			return err
+		}
+	}
+}
+
+func (s *Shipment) landedPosition() reflog.Position {
+	s.x.depot.mu.Lock()
+	defer s.x.depot.mu.Unlock()
+	return s.position
+}
+
+// downloadFrom asks for the rest, which the session's reader then puts in the spool.
+func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err error) {
+	if isClosed(s.spool.ended) {
+		return nil
+	}
+	_, c, leave := source.begin(s.ID)
+	if err := s.ask(s.life, source); err != nil {
+		leave()
+		return err
+	}
+	detour := &detour{Shipment: s, upstream: source, stop: func() {}}
+	for err == nil && !isClosed(s.spool.ended) {
+		select {
+		case <-s.spool.ended:
+		case f := <-c.frames:
+			var to referral
+			if to, err = referralIn(f); err == nil {
+				detour.follow(to)
+			}
+		case <-rerouted:
+			err = errRerouted
+		case <-source.life.Done():
+			err = source.failure()
+		}
+	}
+	detour.stop()
+	source.answered(leave)
+	now := s.spool.extent()
+	if detour.taken {
+		_ = source.send(s.x.life, kindReached, s.reached())
+	}
+	if now.failure != nil || !now.ended || detour.taken {
+		_ = source.send(s.x.life, kindDrop, appendNumbers(nil, s.ID)) // without the session there is nothing to stop
+	}
+	if now.ended {
+		return nil
+	}
+	return err
+}
+
+func (s *Shipment) ask(ctx context.Context, source *session) error {
+	return sendValue(ctx, source, kindWant, want{s.Notice, s.landedPosition(), s.spool.extent().size})
+}
+
+// referralIn reads what a source says of a shipment that it does not send.
+func referralIn(f frame) (referral, error) {
+	if f.kind != kindRefer {
+		return referral{}, errGone
+	}
+	return peer.Decode[referral](f.body[idSize:])
+}
+
+// takePart gives a part to its spool. It ignores those of a shipment that is not wanted here.
+func (s *session) takePart(body []byte) error {
+	const header = 16
+	if len(body) < header {
+		return fmt.Errorf("part of a shipment: %w", codec.ErrMalformed)
+	}
+	r := codec.NewReader(body)
+	shipment, offset := s.x.depot.find(r.Uint64()), int64(r.Uint64())
+	if shipment == nil {
+		return nil
+	}
+	if s.toSibling {
+		if err := shipment.spool.authenticate(offset, body[header:]); err != nil {
+			return err
+		}
+	}
+	if shipment.fillsGap.Load() {
+		s.x.progress.add(uint64(len(body)))
+	}
+	return shipment.spool.take(offset, body[header:])
+}
+
+// watch has the best source push its shipments as they begin, which saves a round trip at every hop.
+func (x *Exchange) watch() {
+	for x.life.Err() == nil {
+		sources := x.sources.Load()
+		if len(sources.addresses) == 0 {
+			select {
+			case <-sources.replaced:
+			case <-x.life.Done():
+			}
+			continue
+		}
+		x.watchSource(x.life, sources)
+	}
+}
+
+func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
+	source := x.session(sources.addresses[0], bulkService)
+	x.session(sources.addresses[0], urgentService) // so that the first cold read need not wait for a handshake
+	keeps, address := x.store.Keeps(), x.opts.SiblingAddress
+	if keeps.Partial {
+		address = ""
+	}
+	_ = source.send(ctx, kindShare, []byte(address))
+	_ = sendValue(ctx, source, kindWatch, keeps)
+	select {
+	case <-sources.replaced:
+		_ = sendValue(ctx, source, kindWatch, reflog.Selection{Partial: true})
+	case <-source.life.Done():
+		select {
+		case <-sources.replaced:
+		case <-ctx.Done():
+		case <-time.After(aliveInterval):
+		}
+	}
+}
+
+// Rewatch tells the source that the store keeps other refs now.
+func (x *Exchange) Rewatch() {
+	old := x.sources.Load()
+	if x.sources.CompareAndSwap(old, &sources{old.addresses, make(chan struct{})}) {
+		close(old.replaced)
+	}
+}

@@ -1,0 +1,230 @@
+package transfer
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+const (
+	// maxAnswering bounds the requests that one connection has under way. Further ones wait in its socket.
+	maxAnswering = 256
+	// An answer goes out in bursts of burstSize, so that requests end one after another and not all together.
+	burstSize = 16 * frameSize
+)
+
+// caller is the server's end of a session.
+type caller struct {
+	*Exchange
+	conn    carrier
+	peer    peer.Identity
+	urgency urgency
+	// owed counts the requests and shipments that are under way.
+	owed  atomic.Int64
+	owing chan struct{}
+	// bursting has a token while a burst goes out.
+	bursting chan struct{}
+}
+
+func (x *Exchange) serve(ctx context.Context, conn carrier, from peer.Identity, u urgency) error {
+	c := &caller{Exchange: x, conn: conn, peer: from, urgency: u, owing: make(chan struct{}, 1), bursting: make(chan struct{}, 1)}
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks errgroup.Group
+	tasks.SetLimit(maxAnswering)
+	start := func(task func(context.Context) error) {
+		tasks.Go(func() error {
+			// A failed send ends the reading too, and that has the better error.
+			if task(ctx) != nil {
+				conn.Close()
+			}
+			return nil
+		})
+	}
+	shipper := newShipper(c)
+	defer shipper.close()
+	start(c.keepAlive)
+	start(shipper.run)
+	err := c.read(start, shipper)
+	cancel()
+	conn.Close()
+	return errors.Join(err, tasks.Wait())
+}
+
+func (c *caller) read(start func(func(context.Context) error), shipper *shipper) error {
+	for {
+		kind, body, err := c.conn.ReceiveInto(nil)
+		if err != nil {
+			return err
+		}
+		switch kind {
+		case kindAlive:
+			err = c.conn.Send(kindAlive)
+		case kindGet:
+			var request get
+			if request, err = decodeGet(body); err == nil {
+				c.owe()
+				start(func(ctx context.Context) error {
+					defer c.owed.Add(-1)
+					return c.answer(ctx, request)
+				})
+			}
+		default:
+			err = shipper.take(kind, body)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *caller) owe() {
+	c.owed.Add(1)
+	wake(c.owing)
+}
+
+func wake(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// keepAlive tells a caller that waits that the wait is not the link's fault. It runs no timer while nothing is owed.
+func (c *caller) keepAlive(ctx context.Context) error {
+	for {
+		if c.owed.Load() == 0 {
+			select {
+			case <-c.owing:
+			case <-ctx.Done():
+			}
+		}
+		if !pause(ctx, aliveInterval) {
+			return nil
+		}
+		if c.owed.Load() > 0 {
+			if err := c.conn.Send(kindAlive); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// answer fails only if it cannot send.
+func (c *caller) answer(ctx context.Context, request get) error {
+	out := &reply{caller: c, id: request.id}
+	lacking, err := c.answerFromStore(ctx, request, out)
+	if err == nil && len(lacking) > 0 {
+		if err = out.flush(); err == nil {
+			err = c.answerFromElsewhere(ctx, request, lacking, out)
+		}
+	}
+	if err := out.flush(); err != nil {
+		return err
+	}
+	done := appendNumbers(nil, request.id)
+	if err != nil && !chunk.IsMissing(err) {
+		done = append(done, err.Error()...)
+	}
+	return c.conn.Send(kindDone, done)
+}
+
+// answerFromStore returns the indexes of the chunks that are not present.
+func (c *caller) answerFromStore(ctx context.Context, request get, out *reply) (lacking []int, err error) {
+	view, release := c.pins.borrow(request.pin, c.store)
+	defer release()
+	var buffer []byte
+	for i, addr := range request.addrs {
+		packed, err := view.PeekInto(addr, buffer)
+		if errors.Is(err, store.ErrCorrupt) {
+			packed, err = c.repair(ctx, view, addr, err)
+		}
+		if chunk.IsMissing(err) {
+			lacking = append(lacking, i)
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("read a chunk for %s: %w", c.peer.Name, err)
+		}
+		if err := out.add(i, packed); err != nil {
+			return nil, err
+		}
+		buffer = packed
+	}
+	return lacking, nil
+}
+
+func (c *caller) repair(ctx context.Context, view *store.View, addr chunk.Addr, damage error) (chunk.Packed, error) {
+	// The repair may ask the caller, whose own repair would then ask this node again, and so on without end.
+	if c.peer.Role != status.Replica {
+		if _, again := c.repairing.LoadOrStore(addr, nil); again {
+			return nil, fmt.Errorf("%w; a repair is under way", damage)
+		}
+		defer c.repairing.Delete(addr)
+	}
+	ctx, cancel := context.WithTimeout(ctx, sessionPatience/2)
+	defer cancel()
+	return view.GetPacked(ctx, addr)
+}
+
+// reply gathers the chunks of one answer into frames.
+type reply struct {
+	*caller
+	id uint64
+	// frames are full, and last is not.
+	frames [][]byte
+	last   []byte
+	size   int
+}
+
+func (r *reply) add(index int, packed chunk.Packed) error {
+	if r.last == nil {
+		room := len(packed)
+		if r.size > 0 {
+			room += frameSize + frameSize/8
+		}
+		r.last = appendNumbers(make([]byte, 0, 16+room), r.id)
+	}
+	r.last = codec.AppendBytes(binary.AppendUvarint(r.last, uint64(index)), packed)
+	if r.size += len(packed); len(r.last) >= frameSize {
+		r.frames, r.last = append(r.frames, r.last), nil
+	}
+	if r.size < burstSize {
+		return nil
+	}
+	return r.flush()
+}
+
+// addAndSend is add for chunks that come slowly: it sends each frame as soon as it is full.
+func (r *reply) addAndSend(index int, packed chunk.Packed) error {
+	if err := r.add(index, packed); err != nil || len(r.frames) == 0 {
+		return err
+	}
+	return r.flush()
+}
+
+func (r *reply) flush() error {
+	if r.last != nil {
+		r.frames = append(r.frames, r.last)
+	}
+	frames := r.frames
+	r.frames, r.last, r.size = nil, nil, 0
+	if len(frames) > 1 {
+		r.bursting <- struct{}{}
+		defer func() { <-r.bursting }()
+	}
+	for _, body := range frames {
+		if err := r.conn.Send(kindChunks, body); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package transfer
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+func TestASessionIsStillWatchedAfterAFrameAtTheMomentOfACheck(t *testing.T) {
+	onARelay(t, func(t *testing.T, x *Exchange) {
+		source := x.session("source", urgentService)
+		_, _, leave := source.begin(0)
+		defer leave()
+		// This is what the watchdog finds if it fires just as a frame has come.
+		source.watchdog.Stop()
+		source.checkSilence()
+		time.Sleep(sessionPatience + time.Second)
+		require.ErrorIs(t, context.Cause(source.life), errSilent)
+	})
+}
+
+func TestARelayDoesNotRefuseAShipmentThatItPassesOn(t *testing.T) {
+	onARelay(t, func(t *testing.T, x *Exchange) {
+		require.NoError(t, x.store.Keep(t.Context(), reflog.Selection{Partial: true}))
+		notice := bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}
+		x.depot.mu.Lock()
+		defer x.fetchShipment(notice, "").Release()
+		x.depot.mu.Unlock()
+		source := x.session("other", bulkService)
+		require.NoError(t, source.takeNotice(t.Context(), encoded(t, notice)))
+		require.Empty(t, source.outbox)
+	})
+}

@@ -1,0 +1,313 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+)
+
+const (
+	// headStart is how much of a shipment goes before the rest of a longer one, so that a small commit passes an import.
+	headStart = 8 << 20
+	// A request that comes within pushMemory of the end of a push has crossed it on the way, and needs no answer.
+	pushMemory = shipmentGrace / 2
+)
+
+// shipper sends shipments to one caller, a part at a time, and keeps only an offset for each.
+type shipper struct {
+	*caller
+	// more wakes run.
+	more    chan struct{}
+	sibling sibling
+
+	// mu comes after the depot's lock.
+	mu      sync.Mutex
+	watched reflog.Selection
+	sending map[uint64]*delivery
+	// pushed has the times at which the latest pushes ended.
+	pushed map[uint64]time.Time
+	// moved counts the bytes by which all deliveries have advanced.
+	moved int64
+}
+
+// delivery is a shipment on its way to one caller. It keeps the shipment only while it moves, or waits for more of it:
+// a caller that takes nothing would otherwise fill the depot. One that is too late is told that it is gone.
+type delivery struct {
+	*Shipment
+	offset int64
+	// unasked marks a push, and unannounced one whose notice has yet to be sent.
+	unasked, unannounced bool
+	dropped              bool
+	stopWaking           func()
+	// referral is the latest for the caller, and unreferred says that it has yet to be sent.
+	referral   referral
+	unreferred bool
+	referredAt time.Time
+	// detoured is set while the caller takes from a sibling, and refused when it could not.
+	detoured, refused bool
+}
+
+func newShipper(c *caller) *shipper {
+	sh := &shipper{
+		caller: c, more: make(chan struct{}, 1), watched: reflog.Selection{Partial: true},
+		sending: map[uint64]*delivery{}, pushed: map[uint64]time.Time{},
+	}
+	c.depot.mu.Lock()
+	defer c.depot.mu.Unlock()
+	c.depot.watchers[sh] = struct{}{}
+	return sh
+}
+
+// push offers a new shipment. The caller holds the depot's lock.
+func (sh *shipper) push(s *Shipment) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if s.Concerns(sh.watched) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
+		sh.add(&delivery{Shipment: s, unasked: true, unannounced: true})
+	}
+}
+
+// add is called under the depot's lock and the shipper's.
+func (sh *shipper) add(d *delivery) {
+	if sh.sibling.address != "" {
+		d.startReferring()
+	}
+	sh.sending[d.ID], d.stopWaking = d, d.spool.notify(sh.more)
+	sh.owe()
+	wake(sh.more)
+}
+
+// take handles the caller's frames about shipments.
+func (sh *shipper) take(kind peer.Kind, body []byte) error {
+	switch kind {
+	case kindWatch:
+		watched, err := peer.Decode[reflog.Selection](body)
+		sh.mu.Lock()
+		defer sh.mu.Unlock()
+		sh.watched = watched
+		return err
+	case kindShare:
+		return sh.share(string(body))
+	case kindDrop, kindReached, kindRefused:
+		sh.note(kind, codec.NewReader(body))
+		return nil
+	case kindWant:
+		request, err := peer.Decode[want](body)
+		if err != nil || request.Offset < 0 {
+			return fmt.Errorf("request for a shipment: %w", codec.ErrMalformed)
+		}
+		if !sh.start(request) {
+			return sh.conn.Send(kindGone, appendNumbers(nil, request.ID))
+		}
+		return nil
+	}
+	return unexpected(sh.peer.Name, kind)
+}
+
+// share makes the caller a candidate for chains, or ends that.
+func (sh *shipper) share(address string) error {
+	if len(address) > maxAddress || address != "" && sh.peer.Role != status.Replica {
+		return fmt.Errorf("offer to share: %w", codec.ErrMalformed)
+	}
+	sh.depot.mu.Lock()
+	defer sh.depot.mu.Unlock()
+	if sh.role() != status.Replica && address != sh.sibling.address {
+		sh.sibling.address = address
+		sh.sibling.goLast()
+	}
+	return nil
+}
+
+// note takes what the caller says of one delivery.
+func (sh *shipper) note(kind peer.Kind, body *codec.Reader) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	d := sh.sending[body.Uint64()]
+	switch {
+	case d == nil:
+	case kind == kindDrop:
+		d.dropped = true
+		wake(sh.more)
+	case kind == kindRefused:
+		d.refused, d.referral = true, referral{}
+		wake(sh.more)
+	default:
+		offset := int64(min(body.Uint64(), uint64(d.spool.extent().size)))
+		sh.moved += max(0, offset-d.offset)
+		d.offset, d.detoured = offset, true
+	}
+}
+
+// start returns false if the shipment cannot be sent.
+func (sh *shipper) start(request want) bool {
+	sh.depot.mu.Lock()
+	defer sh.depot.mu.Unlock()
+	if sh.depot.shipments[request.ID] == nil && !sh.mayPassUp(request) {
+		return false
+	}
+	// This may push the shipment to the caller, so it comes before the shipper's own lock.
+	s := sh.fetchShipment(request.Notice, "")
+	if s == nil {
+		return false
+	}
+	s.land(request.Position)
+	s.holds, s.idleAt = s.holds-1, time.Now()
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if d := sh.sending[s.ID]; d != nil {
+		if d.dropped || d.detoured || d.offset < request.Offset {
+			d.offset, d.dropped, d.detoured = request.Offset, false, false
+		}
+		d.referral = referral{} // the caller follows none now
+		wake(sh.more)
+	} else if time.Since(sh.pushed[s.ID]) >= pushMemory {
+		sh.add(&delivery{Shipment: s, offset: request.Offset})
+	}
+	return sh.sending[s.ID] != nil
+}
+
+// mayPassUp reports whether this node should fetch a shipment for its caller. If it has the commit, loads by hash are nearer.
+func (sh *shipper) mayPassUp(request want) bool {
+	hasCommit := request.Position != 0 && request.Position <= sh.store.WholeAt() && request.Concerns(sh.store.Keeps())
+	return sh.role() == status.Relay && !hasCommit
+}
+
+func (sh *shipper) run(ctx context.Context) error {
+	var buffer []byte
+	for {
+		d, state := sh.next()
+		if d == nil {
+			buffer = nil
+			select {
+			case <-sh.more:
+				continue
+			case <-ctx.Done():
+				return nil
+			}
+		}
+		var err error
+		if buffer, err = sh.sendNext(d, state, buffer); err != nil {
+			return err
+		}
+	}
+}
+
+// close ends all deliveries, once run and take have returned.
+func (sh *shipper) close() {
+	sh.depot.mu.Lock()
+	delete(sh.depot.watchers, sh)
+	sh.depot.mu.Unlock()
+	for _, d := range sh.sending {
+		d.stopWaking()
+	}
+}
+
+// next picks a delivery that has something to send, and returns it with a copy of its state. Older commits go first,
+// since newer ones lean on them.
+func (sh *shipper) next() (best *delivery, state delivery) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for _, d := range sh.sending {
+		now := d.spool.extent()
+		if d.dropped || d.unannounced || d.unreferred || now.failure != nil || now.ended && now.size <= d.offset {
+			best = d
+			break
+		}
+		if d.detoured || d.isSwitching() || now.size <= d.offset {
+			continue
+		}
+		if best == nil || d.goesBefore(best) {
+			best = d
+		}
+	}
+	if best != nil {
+		state = *best
+		if best.unreferred {
+			best.referredAt = time.Now()
+		}
+		best.unannounced, best.unreferred = false, false
+	}
+	return best, state
+}
+
+// isSwitching leaves the link to the head of a chain, for the moment that a caller needs to reach its sibling.
+func (d *delivery) isSwitching() bool {
+	return time.Since(d.referredAt) < time.Duration(d.referral.Hops)*hopCost/2
+}
+
+func (d *delivery) goesBefore(other *delivery) bool {
+	if long, otherLong := d.offset >= headStart, other.offset >= headStart; long != otherLong {
+		return otherLong
+	}
+	return d.After < other.After || d.After == other.After && d.offset < other.offset
+}
+
+func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte, error) {
+	now := d.spool.extent()
+	switch {
+	case state.dropped:
+		// The caller may have asked again just before its drop, and must not wait in vain.
+	case state.unannounced:
+		notice, err := cbor.Marshal(d.Notice)
+		if err != nil {
+			return buffer, err
+		}
+		return buffer, sh.conn.Send(kindNotice, notice)
+	case state.unreferred:
+		to, err := cbor.Marshal(state.referral)
+		if err != nil {
+			return buffer, err
+		}
+		return buffer, sh.conn.Send(kindRefer, appendNumbers(nil, d.ID), to)
+	case now.failure == nil && state.offset < now.size:
+		if part, err := d.spool.read(state.offset, buffer); err == nil {
+			d.touch()
+			sh.advance(d, state.offset, int64(len(part)))
+			return part, sh.conn.Send(kindPart, appendNumbers(nil, d.ID, uint64(state.offset)), part)
+		}
+	case now.failure == nil && state.offset == now.size:
+		sh.finish(d, state, true)
+		return buffer, nil
+	}
+	if !sh.finish(d, state, false) {
+		return buffer, nil
+	}
+	return buffer, sh.conn.Send(kindGone, appendNumbers(nil, d.ID))
+}
+
+// advance moves a delivery past a part, unless the caller has moved it meanwhile.
+func (sh *shipper) advance(d *delivery, from, by int64) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if d.offset == from {
+		d.offset += by
+		sh.moved += by
+	}
+}
+
+// finish ends a delivery, unless the caller has asked for it again meanwhile.
+func (sh *shipper) finish(d *delivery, state delivery, complete bool) (finished bool) {
+	sh.mu.Lock()
+	if state.dropped && !d.dropped || complete && d.offset < state.offset {
+		sh.mu.Unlock()
+		return false
+	}
+	delete(sh.sending, d.ID)
+	maps.DeleteFunc(sh.pushed, func(_ uint64, at time.Time) bool { return time.Since(at) >= pushMemory })
+	if complete && d.unasked {
+		sh.pushed[d.ID] = time.Now()
+	}
+	sh.mu.Unlock()
+	sh.owed.Add(-1)
+	d.stopWaking()
+	return true
+}

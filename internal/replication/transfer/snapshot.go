@@ -1,0 +1,121 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// A snapshot is a request and a header. A second request is answered with all refs, in frames of data and an end.
+// The view stays pinned while the connection lasts.
+type snapshotRequest struct {
+	Notes []string
+}
+
+type snapshotHeader struct {
+	Head  reflog.Head
+	Notes map[string][]byte
+	Pin   pin
+}
+
+// maxSnapshotTime bounds how long a follower can pin a view. TCP's keep-alive ends that of a dead one sooner.
+const maxSnapshotTime = 7 * 24 * time.Hour
+
+func (x *Exchange) serveSnapshot(_ context.Context, conn *peer.Conn) error {
+	request, err := peer.ReceiveValue[snapshotRequest](conn, kindRequest)
+	if err != nil {
+		return err
+	}
+	if len(request.Notes) > 0 && conn.Peer.Role != status.Primary {
+		return fmt.Errorf("%s is a %s, and only a voter may have the group's notes", conn.Peer.Name, conn.Peer.Role)
+	}
+	view := x.store.View()
+	defer view.Release()
+	id, drop := x.pins.hold(view)
+	defer drop()
+	header := snapshotHeader{Head: view.Head(), Notes: map[string][]byte{}, Pin: id}
+	for _, name := range request.Notes {
+		if note := view.Note(name); note != nil {
+			header.Notes[name] = note
+		}
+	}
+	conn.Patience = maxSnapshotTime
+	for err = peer.SendValue(conn, kindHeader, header); err == nil; err = sendRefs(conn, view) {
+		if _, _, err := conn.Receive(); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func sendRefs(conn *peer.Conn, view *store.View) error {
+	var frame []byte
+	for live, err := range view.All() {
+		if err != nil {
+			return err
+		}
+		if frame = live.Append(frame); len(frame) >= frameSize {
+			if err := conn.Send(kindData, frame); err != nil {
+				return err
+			}
+			frame = frame[:0]
+		}
+	}
+	return conn.Send(kindEnd, frame)
+}
+
+// Snapshot replaces the store's refs, and the named notes, with those of the node at address, durably. accept sees the
+// head first, and may refuse it. A follower is left with a gap. A voter first fetches the chunks that are missing, and
+// that no interrupted call has fetched.
+func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string, accept func(reflog.Head) error) error {
+	conn, err := x.opts.Credentials.Dial(ctx, address, snapshotService)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := peer.SendValue(conn, kindRequest, snapshotRequest{Notes: notes}); err != nil {
+		return err
+	}
+	header, err := peer.ReceiveValue[snapshotHeader](conn, kindHeader)
+	if err != nil {
+		return err
+	}
+	if err := accept(header.Head); err != nil {
+		return err
+	}
+	var obtain store.Obtain
+	if x.role() == status.Primary {
+		obtain = (&pull{Exchange: x, address: address, pin: header.Pin}).resume
+	}
+	return x.store.Replace(ctx, header.Head, x.receiveRefs(conn), header.Notes, obtain)
+}
+
+func (x *Exchange) receiveRefs(conn *peer.Conn) iter.Seq2[reflog.LiveRef, error] {
+	return func(yield func(reflog.LiveRef, error) bool) {
+		err := conn.Send(kindRequest)
+		var frame []byte
+		for kind := kindData; err == nil && kind == kindData; {
+			if kind, frame, err = conn.ReceiveInto(frame); err != nil {
+				break
+			}
+			x.received.Add(uint64(len(frame)))
+			r := codec.NewReader(frame)
+			for r.More() {
+				if !yield(reflog.ReadLiveRef(r), nil) {
+					return
+				}
+			}
+			err = r.Close()
+		}
+		if err != nil {
+			yield(reflog.LiveRef{}, err)
+		}
+	}
+}

@@ -1,0 +1,153 @@
+// Package transfer moves all data that does not travel in an entry's record, on connections of its own so that the log
+// never queues behind it. Chunks move in two ways.
+//
+// A shipment is the stream of a commit's new chunks, pushed from its origin. Every node passes the bytes on as they come,
+// so a commit crosses the whole tree in the time of its slowest link.
+//
+// A load asks for chunks by hash. It serves queries on a node that lacks data, first copies, repairs, and whatever a
+// shipment did not bring. A node that lacks a chunk asks its own source, so loads also pass through the tree.
+//
+// Snapshots of the refs, and old parts of the log, have a conversation each.
+package transfer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/bulk"
+	"github.com/relaychain/relaychain/internal/replication/diskcache"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// Options configure an Exchange.
+type Options struct {
+	Credentials *peer.Credentials
+	Store       *store.Store
+	Format      chunk.Format
+	// Cache may be nil.
+	Cache *diskcache.Cache
+	// Dir is where shipments are kept, in files without names. Empty means the system's temporary directory.
+	Dir string
+	// SiblingAddress is where a replica serves ServeSiblings. Empty means that it does not share.
+	SiblingAddress string
+}
+
+// Exchange is one node's end of all transfers, in both directions. It is safe for concurrent use.
+type Exchange struct {
+	opts  Options
+	store *store.Store
+	// life ends at Close, which then waits for tasks.
+	life  context.Context
+	end   context.CancelFunc
+	tasks sync.WaitGroup
+
+	sources  atomic.Pointer[sources]
+	sessions sessions
+	nearby   nearby
+	flights  flights
+	depot    depot
+	pins     pins
+	progress progress
+	received atomic.Uint64
+	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
+	repairing sync.Map
+}
+
+// sources are the nodes that this one takes from, the best first.
+type sources struct {
+	addresses []string
+	// replaced is closed when there is a newer list.
+	replaced chan struct{}
+}
+
+// New returns an Exchange without sources, which must be closed before its store.
+func New(opts Options) *Exchange {
+	x := &Exchange{opts: opts, store: opts.Store, nearby: nearby{store: opts.Store, cache: opts.Cache}}
+	x.life, x.end = context.WithCancel(context.Background())
+	x.depot.unloading = semaphore.NewWeighted(maxUnloading)
+	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
+	x.sources.Store(&sources{replaced: make(chan struct{})})
+	if x.role() != status.Primary {
+		x.tasks.Go(x.watch)
+	}
+	return x
+}
+
+// Close ends all transfers, and drops what was not admitted. It may be called more than once.
+func (x *Exchange) Close() {
+	// Tasks begin under one of these locks, and only while life lasts.
+	x.sessions.mu.Lock()
+	x.depot.mu.Lock()
+	x.end()
+	x.depot.mu.Unlock()
+	x.sessions.mu.Unlock()
+	x.tasks.Wait()
+}
+
+func (x *Exchange) role() status.Role { return x.opts.Credentials.Role }
+
+// SetSources says where chunks come from, the best first. A follower is sent the first one's shipments unasked.
+func (x *Exchange) SetSources(addresses []string) {
+	if !slices.Equal(addresses, x.sources.Load().addresses) {
+		close(x.sources.Swap(&sources{addresses, make(chan struct{})}).replaced)
+	}
+}
+
+// Serve offers the node's chunks, shipments, refs and log on peers.
+func (x *Exchange) Serve(peers *peer.Server) {
+	peers.Handle(urgentService, func(ctx context.Context, conn *peer.Conn) error {
+		conn.Patience = idlePatience
+		return x.serve(ctx, conn, conn.Peer, urgent)
+	})
+	bulk.Handle(peers, bulkService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
+		return x.serve(ctx, link, link.Peer, background)
+	})
+	peers.Handle(snapshotService, x.serveSnapshot)
+	peers.Handle(backfillService, x.serveBackfill)
+}
+
+// ServeSiblings lets other replicas take from this one, when their upstream refers them to it.
+func (x *Exchange) ServeSiblings(peers *peer.Server) {
+	bulk.Handle(peers, siblingService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
+		link.AllowQueue(siblingQueue)
+		return x.serve(ctx, link, link.Peer, background)
+	})
+}
+
+// Received counts all bytes of data received.
+func (x *Exchange) Received() uint64 { return x.received.Load() }
+
+// Copied measures progress in bytes. A pull that fails again and again, say on a full disk, adds to it only once.
+func (x *Exchange) Copied() uint64 {
+	x.progress.mu.Lock()
+	defer x.progress.mu.Unlock()
+	return x.progress.kept + x.progress.furthest
+}
+
+type progress struct {
+	mu sync.Mutex
+	// kept counts the bytes of shipments and finished pulls, and furthest the most that any pull has reached since.
+	kept, furthest uint64
+}
+
+func (p *progress) add(shipped uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.kept += shipped
+}
+
+func (p *progress) note(pulled uint64, finished bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.furthest = max(p.furthest, pulled)
+	if finished && pulled > 0 {
+		p.kept, p.furthest = p.kept+p.furthest, 0
+	}
+}

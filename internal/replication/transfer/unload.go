@@ -1,0 +1,153 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+const (
+	// maxUnloading bounds the shipments that are unpacked at once, and so their memory. The others wait on disk.
+	maxUnloading = 8
+	maxUnpackers = 8
+)
+
+// unloading takes the chunks of a shipment into a stage, and admits them if they are whole. It then keeps them, admitted
+// or not, until it is told to let go.
+type unloading struct {
+	life  context.Context
+	letGo context.CancelFunc
+	// done is closed when roots and err are set. err is nil if the roots are present.
+	done  chan struct{}
+	roots []chunk.Addr
+	err   error
+}
+
+// Unloaded is closed once the shipment has brought all that it will.
+func (s *Shipment) Unloaded() <-chan struct{} { return s.unloading.done }
+
+// Roots returns the targets of the commit, once it is Unloaded. They may lack chunks that were not shipped or could not be used.
+func (s *Shipment) Roots() ([]chunk.Addr, error) {
+	if u := s.unloading; u.err != nil && !chunk.IsMissing(u.err) {
+		return nil, u.err
+	}
+	return s.unloading.roots, nil
+}
+
+// startUnloading is called under the depot's lock. The unloading holds the shipment until it is done.
+func (s *Shipment) startUnloading() *unloading {
+	u := &unloading{done: make(chan struct{})}
+	u.life, u.letGo = context.WithCancel(s.life)
+	s.holds++
+	s.x.spawn(func() {
+		stage := s.x.store.NewStage()
+		defer stage.Close()
+		var lease *store.Lease
+		hide := func() {}
+		if u.err = s.awaitTurn(u.life); u.err == nil {
+			hide = s.x.nearby.add(stage)
+			if u.roots, u.err = s.unpack(u.life, stage); u.err == nil {
+				lease, u.err = stage.Admit(u.life, u.roots)
+			}
+			s.x.depot.unloading.Release(1)
+		}
+		defer lease.Release()
+		defer hide()
+		// A stage that is not whole still saves fetching its chunks, unless the disk needs the room.
+		if u.err == nil || IsOwnFault(u.err) {
+			hide()
+			stage.Close()
+		}
+		close(u.done)
+		s.Release()
+		<-u.life.Done()
+	})
+	return u
+}
+
+// turnPatience ends the wait of a shipment that is from far ahead of this node, or from a history that never comes.
+const turnPatience = time.Minute
+
+// awaitTurn waits until the bases of the deltas are as near as they will get, and then takes a place among the unloadings.
+func (s *Shipment) awaitTurn(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	if err := s.x.store.Await(limited, s.After); err != nil {
+		return err
+	}
+	isEarlier := func(other *Shipment) bool {
+		return other.position != 0 && other.position <= s.After && other.After < s.After && s.Overlaps(other.Notice)
+	}
+	if err := s.x.depot.awaitUnloaded(ctx, isEarlier); err != nil {
+		return err
+	}
+	if _, err := s.spool.await(ctx, 0); err != nil {
+		return err
+	}
+	return s.x.depot.unloading.Acquire(ctx, 1)
+}
+
+// unpack reads the parts as they come. It leaves a processor to the log and to queries.
+func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chunk.Addr, err error) {
+	unpackers, ctx := errgroup.WithContext(ctx)
+	unpackers.SetLimit(max(1, min(runtime.GOMAXPROCS(0)-1, maxUnpackers)))
+	var offset int64
+	for err == nil {
+		var now extent
+		if now, err = s.spool.await(ctx, offset); err != nil || offset == now.size {
+			if now.failure != nil {
+				err = outage("its source", now.failure)
+			}
+			break
+		}
+		var p part
+		if p, err = s.spool.read(offset, nil); err != nil {
+			break
+		}
+		offset += int64(len(p))
+		switch p.kind() {
+		case partRoots:
+			roots = readAddrs(roots, codec.NewReader(p.body()))
+		case partChunks:
+			unpackers.Go(func() error { return s.x.unpackPart(ctx, stage, p.body()) })
+		}
+	}
+	if failure := unpackers.Wait(); failure != nil {
+		return nil, failure
+	}
+	return roots, err
+}
+
+// unpackPart passes over a delta whose base is not here. What that leaves missing is loaded by hash.
+func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []byte) error {
+	bases := x.store.Borrow()
+	defer bases.Release()
+	contents, err := bundle.Unpack(ctx, x.opts.Format, fallback{bases, &x.nearby}, part)
+	if err != nil && !chunk.IsMissing(err) {
+		return errors.Join(errOutage, errors.New(err.Error()))
+	}
+	for i, c := range contents.Chunks {
+		if err := stage.PutPacked(ctx, c, contents.Packed[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fallback asks second for what first cannot give.
+type fallback struct{ first, second chunk.Getter }
+
+func (f fallback) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if data, err := f.first.Get(ctx, addr); err == nil {
+		return data, nil
+	}
+	return f.second.Get(ctx, addr)
+}

@@ -1,0 +1,144 @@
+package transfer
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+)
+
+// The two services for chunks speak alike. They are two so that a query's chunks never queue behind bulk.
+var (
+	urgentService = peer.Service{Name: "relaychain.read.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	bulkService   = peer.Service{Name: "relaychain.bulk.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	// A replica serves bulk to its siblings under a name of its own, so that it is never taken for an upstream.
+	siblingService  = peer.Service{Name: "relaychain.sibling.1", Servers: peer.Replicas, Callers: peer.Replicas}
+	snapshotService = peer.Service{Name: "relaychain.snapshot.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	backfillService = peer.Service{Name: "relaychain.backfill.1", Servers: peer.Feeders, Callers: peer.Everyone}
+)
+
+// carrier is the connection of a session: a plain one for urgent chunks, and a link of package bulk for the rest.
+type carrier interface {
+	Send(kind peer.Kind, parts ...[]byte) error
+	ReceiveInto(buf []byte) (peer.Kind, []byte, error)
+	Close()
+}
+
+func unexpected(from string, kind peer.Kind) error {
+	return fmt.Errorf("%s sent an unexpected message of kind %d", from, kind)
+}
+
+// The frames of a snapshot or a backfill.
+const (
+	kindRequest peer.Kind = iota + 1
+	kindHeader
+	kindData
+	kindEnd
+)
+
+// The frames of a session, on which any number of requests and shipments are under way at once.
+const (
+	// From the caller:
+	kindGet   peer.Kind = iota + 5 // request(8) pin(8) hops(1) address(20)...
+	kindWatch                      // a ledger.Selection as CBOR: push the new shipments that concern it
+	kindWant                       // a want as CBOR
+	kindDrop                       // shipment(8): send no more of it
+	// From the server:
+	kindChunks // request(8), and for each chunk its index in the request, its length and its packed bytes
+	kindDone   // request(8) and an error's text. Without one, the chunks that were not sent exist nowhere above.
+	kindNotice // a cargo.Notice as CBOR, whose parts follow
+	kindPart   // shipment(8) offset(8) part
+	kindGone   // shipment(8): the server cannot give the rest
+	// From either, with no body. A server answers it, and also sends it while it owes an answer.
+	kindAlive
+	// From a replica to its upstream:
+	kindShare   // the address at which its siblings can reach it, or nothing if they may not
+	kindReached // shipment(8) offset(8): a sibling has brought it so far. Send none of it until the next kindWant.
+	kindRefused // shipment(8): the sibling could not give it
+	// From the upstream:
+	kindRefer // shipment(8) and a referral as CBOR
+)
+
+const (
+	// idSize is that of the number of a request or a shipment, with which the server's frames begin.
+	idSize = 8
+	// maxAddress has room for any host name and port.
+	maxAddress = 300
+	// batchSize bounds the addresses in a request.
+	batchSize = 512
+	// frameSize is the size past which a sender starts a new frame of data.
+	frameSize = 64 << 10
+	// maxHops ends a request that goes round while routes are changing.
+	maxHops = 32
+
+	aliveInterval = 500 * time.Millisecond
+	// sessionPatience is how long a server that owes an answer may be silent.
+	sessionPatience = 5 * time.Second
+	// idlePatience is how long either end may be silent otherwise.
+	idlePatience = 10 * time.Minute
+)
+
+// get asks for chunks by hash.
+type get struct {
+	id    uint64
+	pin   pin
+	hops  byte
+	addrs []chunk.Addr
+}
+
+func (g get) encode() []byte {
+	body := append(appendNumbers(make([]byte, 0, 17+len(g.addrs)*chunk.AddrSize), g.id, uint64(g.pin)), g.hops)
+	return appendAddrs(body, g.addrs)
+}
+
+func decodeGet(body []byte) (get, error) {
+	r := codec.NewReader(body)
+	g := get{id: r.Uint64(), pin: pin(r.Uint64()), hops: r.Byte()}
+	if g.addrs = readAddrs(nil, r); r.Close() != nil || len(g.addrs) > batchSize {
+		return g, fmt.Errorf("request for chunks: %w", codec.ErrMalformed)
+	}
+	return g, nil
+}
+
+// want asks for a shipment from an offset on.
+type want struct {
+	bundle.Notice
+	// Position is that of its entry, or zero if the caller has yet to see that.
+	Position reflog.Position
+	Offset   int64
+}
+
+// referral tells a replica from whom to take the rest of a shipment.
+type referral struct {
+	// Address is a sibling's, or empty for the upstream itself.
+	Address string
+	// Hops is the length of the chain.
+	Hops int
+}
+
+func appendNumbers(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.LittleEndian.AppendUint64(dst, n)
+	}
+	return dst
+}
+
+func appendAddrs(dst []byte, addrs []chunk.Addr) []byte {
+	for _, addr := range addrs {
+		dst = append(dst, addr[:]...)
+	}
+	return dst
+}
+
+func readAddrs(dst []chunk.Addr, r *codec.Reader) []chunk.Addr {
+	for r.More() {
+		dst = append(dst, chunk.Addr{})
+		r.Fill(dst[len(dst)-1][:])
+	}
+	return dst
+}

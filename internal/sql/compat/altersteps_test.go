@@ -1,0 +1,28 @@
+package compat_test
+
+import (
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+func TestClausesOfOneAlterSeeEachOther(t *testing.T) {
+	after := func(clauses, want string) compattest.Case {
+		return compattest.Case{Setup: []string{"ALTER TABLE t " + clauses}, Query: "SELECT * FROM t WHERE k = 4", Want: want}
+	}
+	refused := func(clauses, want string) compattest.Case {
+		return compattest.Case{Query: "ALTER TABLE t " + clauses, Want: want, Refused: true}
+	}
+	compattest.Corrects(t,
+		[]string{"CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, k INT, KEY (k))", "INSERT INTO t VALUES (1, 2, 3, 4)"},
+		after("MODIFY a INT AFTER b, MODIFY b BIGINT", "1,3,2,4"),
+		after("MODIFY k INT FIRST, MODIFY a CHAR(5), ADD z INT DEFAULT 7 AFTER id", "4,1,7,2,3"),
+		after("MODIFY b INT FIRST, DROP PRIMARY KEY, ADD PRIMARY KEY (b)", "3,1,2,4"),
+		after("CHANGE a y CHAR(3), CHANGE b a VARCHAR(4)", "1,2,3,4"),
+		after("DROP a, ADD a INT DEFAULT 9 FIRST, MODIFY b TEXT", "9,1,3,4"),
+		after("DROP PRIMARY KEY, ADD n INT AUTO_INCREMENT FIRST, ADD PRIMARY KEY (n)", "1,1,2,3,4"),
+		compattest.Case{Query: "ALTER TABLE t CHANGE a b INT", Want: "error: 1060"},
+		compattest.Case{Query: "ALTER TABLE t RENAME COLUMN a TO z, DROP z", Want: "error"},
+		refused("CHANGE a b INT, CHANGE b a INT", "error: two statements"),
+	)
+}

@@ -1,0 +1,50 @@
+package compat_test
+
+import (
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+var lenientTexts = []string{
+	"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, b VARBINARY(9), KEY (s))",
+	"INSERT INTO t VALUES (1, 'a_b', 'A_B'), (2, 'axb', 'axb'), (3, 'E%', ''), (4, 'é', '')",
+}
+
+func idsWhere(condition, want string) compattest.Case {
+	return compattest.Case{Query: "SELECT id FROM t WHERE " + condition + " ORDER BY id", Want: want}
+}
+
+func TestABinaryOperandComparesBytes(t *testing.T) {
+	compattest.Corrects(t, lenientTexts,
+		idsWhere("s = BINARY 'AXB'", ""),
+		idsWhere("BINARY 'axb' = s", "2"),
+		idsWhere("s IN (BINARY 'AXB', 'E%')", "3"),
+		idsWhere("s < BINARY 'a'", "3"),
+		idsWhere("s BETWEEN BINARY 'A' AND 'Z'", "3"),
+		idsWhere("s LIKE BINARY 'e%'", ""),
+		idsWhere("s NOT LIKE CAST('E%' AS BINARY)", "1; 2; 4"),
+		idsWhere("s = b", "2"),
+		idsWhere("id = CHAR(49)", "1"),
+		idsWhere("id = 2 AND 0 = IF('', 1, CHAR(''))", "2"),
+		idsWhere("s = x'415842'", "2"),
+		idsWhere("id IN (SELECT id FROM (SELECT id FROM t WHERE s = BINARY 'AXB') d)", ""),
+		compattest.Case{Query: "SELECT id FROM t WHERE s LIKE BINARY ?", Args: []any{"A%"}, Want: ""},
+		compattest.Case{Setup: []string{"DELETE FROM t WHERE s = BINARY 'AXB'"}, Query: "SELECT COUNT(*) FROM t", Want: "4"},
+	)
+}
+
+func TestAnEscapedWildcardKeepsItsBackslash(t *testing.T) {
+	compattest.Corrects(t, lenientTexts,
+		compattest.Case{Query: `SELECT LENGTH('\_'), LENGTH("\%"), LENGTH('\\_'), LENGTH('\\\_') /* \_ */`, Want: "2,2,2,3"},
+		idsWhere(`CONCAT(s) LIKE 'a\_b'`, "1"),
+		idsWhere(`s NOT LIKE '%\%'`, "1; 2; 4"),
+		idsWhere(`s = 'a\_b'`, ""),
+		compattest.Case{Setup: []string{`UPDATE t SET s = '\_' WHERE id = 1`}, Query: "SELECT s FROM t WHERE id = 1", Want: `\_`},
+		compattest.Case{Setup: []string{`CREATE VIEW v AS SELECT 'ab' LIKE 'a\_'`}, Query: "SELECT * FROM v", Want: "0"},
+		compattest.Case{
+			Setup: []string{`CREATE TABLE u (s TEXT, CHECK (s LIKE 'a\_'))`, "INSERT INTO u VALUES ('a_')"},
+			Query: "INSERT INTO u VALUES ('ab')", Want: "error: 3819",
+		},
+	)
+}

@@ -1,0 +1,173 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+)
+
+// IF, IFNULL, COALESCE and CASE choose one of several values. Where those differ in type, the engine gives an ENUM as its
+// number, a date with a time, and a decimal with the wrong places. So here they are brought to one type first.
+func init() {
+	Register(Correction{Name: "choices", Order: orderOfOperators, Syntax: callCase, Functions: []sql.Function{
+		sql.FunctionN{Name: "coalesce", Fn: func(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
+			return function.NewCoalesce(ctx, ofOneType(ctx, args...)...)
+		}},
+		sql.Function2{Name: "ifnull", Fn: func(ctx *sql.Context, value, otherwise sql.Expression) sql.Expression {
+			results := ofOneType(ctx, value, otherwise)
+			return function.NewIfNull(ctx, results[0], results[1])
+		}},
+		sql.Function3{Name: "if", Fn: func(ctx *sql.Context, condition, then, otherwise sql.Expression) sql.Expression {
+			results := asBranches(ctx, then, otherwise)
+			return function.NewIf(ctx, condition, results[0], results[1])
+		}},
+		sql.Function1{Name: caseFunction, Fn: caseOfOneType},
+	}})
+}
+
+const caseFunction = "relaychain_case"
+
+func callCase(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	if n, ok := node.(*sqlparser.CaseExpr); ok {
+		return apply(caseFunction, n), nil
+	}
+	return node, nil
+}
+
+func caseOfOneType(ctx *sql.Context, e sql.Expression) sql.Expression {
+	c, ok := e.(*expression.Case)
+	if !ok {
+		return e
+	}
+	results := asBranches(ctx, resultsOfCase(c)...)
+	branches, otherwise := slices.Clone(c.Branches), c.Else
+	for i := range branches {
+		branches[i].Value = results[i]
+	}
+	if otherwise != nil {
+		otherwise = results[len(branches)]
+	}
+	return expression.NewCase(c.Expr, branches, otherwise)
+}
+
+func resultsOfCase(c *expression.Case) (results []sql.Expression) {
+	for _, branch := range c.Branches {
+		results = append(results, branch.Value)
+	}
+	if c.Else != nil {
+		results = append(results, c.Else)
+	}
+	return results
+}
+
+// asBranches is ofOneType, except that a number is shown with its own places, as by MySQL's IF and CASE.
+func asBranches(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
+	converted := ofOneType(ctx, results...)
+	for i, e := range converted {
+		if c, ok := e.(*cast); ok && types.IsDecimal(c.typ) {
+			converted[i] = &cast{c.UnaryExpressionStub, types.InternalDecimalType}
+		}
+	}
+	return converted
+}
+
+// storedType gives an IF or a CASE of decimals the places of its longest result, which a column must have fixed.
+func storedType(ctx *sql.Context, e sql.Expression, typ sql.Type) sql.Type {
+	var results []sql.Expression
+	switch e := e.(type) {
+	case *expression.Alias:
+		return storedType(ctx, e.Child, typ)
+	case *expression.Case:
+		results = resultsOfCase(e)
+	case *function.If:
+		results = slices.Clone(e.Children()[1:])
+	}
+	if results == nil || !types.IsDecimal(typ) {
+		return typ
+	}
+	for i, result := range results {
+		if c, ok := result.(*cast); ok {
+			results[i] = c.Child
+		}
+	}
+	if common := typeOfChoice(ctx, results); common != nil && types.IsDecimal(common) {
+		return common
+	}
+	return typ
+}
+
+// ofOneType leaves texts as they are, for their collations.
+func ofOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
+	if !expression.ExpressionsResolved(results...) {
+		return results
+	}
+	typ := typeOfChoice(ctx, results)
+	results = slices.Clone(results)
+	for i, e := range results {
+		if own := e.Type(ctx); typ != nil && !own.Equals(typ) && !(types.IsTextOnly(own) && types.IsTextOnly(typ)) {
+			results[i] = &cast{expression.UnaryExpressionStub{Child: e}, typ}
+		}
+	}
+	return results
+}
+
+// typeOfChoice returns nil where the engine's choice stands.
+func typeOfChoice(ctx *sql.Context, results []sql.Expression) sql.Type {
+	results = slices.DeleteFunc(slices.Clone(results), func(e sql.Expression) bool { return types.IsNullType(e.Type(ctx)) })
+	all := func(holds func(sql.Type) bool) bool {
+		return !slices.ContainsFunc(results, func(e sql.Expression) bool { return !holds(e.Type(ctx)) })
+	}
+	isCounted := func(typ sql.Type) bool { return types.IsNumber(typ) || types.IsBit(typ) || types.IsYear(typ) }
+	switch {
+	case len(results) == 0, !all(func(typ sql.Type) bool { return !types.IsTuple(typ) && !types.IsDeferredType(typ) }):
+		return nil
+	case all(results[0].Type(ctx).Equals) && !all(coerce.IsMember) && !all(types.IsDecimal):
+		return nil
+	case all(isCounted):
+		return typeOfNumbers(ctx, results)
+	case all(types.IsTime):
+		typ := results[0].Type(ctx)
+		for _, e := range results {
+			typ = common(operandColumn{typ: typ}, operandColumn{typ: e.Type(ctx)})
+		}
+		return typ
+	case all(isMoment), all(types.IsGeometry), all(types.IsTextOnly):
+		return nil
+	}
+	collation, _ := sharedCollation(ctx, results)
+	return longStringOf(collation)
+}
+
+// typeOfNumbers is one that holds them all.
+func typeOfNumbers(ctx *sql.Context, numbers []sql.Expression) sql.Type {
+	class, most, signed, large := coerce.Signed, digitCount{}, false, false
+	for _, e := range numbers {
+		typ := operandType(ctx, e)
+		own, _ := digitsOf(ctx, e)
+		class, most = max(class, coerce.ClassOf(typ)), digitCount{max(most.whole, own.whole), max(most.places, own.places)}
+		signed, large = signed || types.IsSigned(typ), large || typ.Equals(types.Uint64) || types.IsBit(typ)
+	}
+	switch {
+	case !slices.ContainsFunc(numbers, func(e sql.Expression) bool { return !fitsFloat(e.Type(ctx)) }) && class == coerce.Approximate:
+		return types.Float32
+	case class == coerce.Approximate:
+		return types.Float64
+	case class == coerce.Exact, signed && large:
+		return most.decimalType()
+	case large:
+		return types.Uint64
+	}
+	return types.Int64
+}
+
+func fitsFloat(typ sql.Type) bool {
+	return types.IsYear(typ) || slices.ContainsFunc([]sql.Type{
+		types.Float32, types.Int8, types.Uint8, types.Int16, types.Uint16, types.Int24, types.Uint24,
+	}, typ.Equals)
+}

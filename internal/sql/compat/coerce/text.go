@@ -1,0 +1,136 @@
+// Package coerce converts between SQL's kinds of values as MySQL does.
+//
+// The engine converts by a value's Go type alone. So it takes an ENUM for its number where a text is wanted, a BLOB for
+// a binary number, and a date for the seconds since 1970. Here the value's SQL type counts as well.
+package coerce
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
+)
+
+// IsBinary reports whether the values of a type are bytes without a character set when they are taken as texts.
+func IsBinary(typ sql.Type) bool {
+	return types.IsBinaryType(typ) && !types.IsJSON(typ) || types.IsBit(typ) || types.IsGeometry(typ)
+}
+
+// IsMember reports whether a type is an ENUM or a SET.
+func IsMember(typ sql.Type) bool {
+	_, collated := typ.(sql.TypeWithCollation) // which the types of system variables are not
+	return collated && (types.IsEnum(typ) || types.IsSet(typ))
+}
+
+// Text gives a value that is not NULL as a client would see it, in UTF-8 unless it is binary.
+func Text(ctx *sql.Context, value any, typ sql.Type) (string, error) {
+	if text, ok := value.(string); ok && !types.IsJSON(typ) {
+		return text, nil
+	}
+	if IsMember(typ) {
+		text, _, err := types.ConvertToCollatedString(ctx, value, typ)
+		return text, err
+	}
+	switch v := value.(type) {
+	case []byte:
+		return string(v), nil
+	case float64:
+		return FloatText(v, -1), nil
+	case float32:
+		return FloatText(float64(v), floatDigits), nil
+	case *apd.Decimal:
+		return decimalText(v, typ)
+	case time.Time:
+		return momentText(ctx, v, typ)
+	case types.Timespan: // whose type does not say how many places it was declared with
+		return strings.TrimSuffix(v.String(), ".000000"), nil
+	case sql.JSONWrapper:
+		document, err := v.ToInterface(ctx)
+		return string(jsondoc.Append(nil, document)), err
+	case types.GeometryValue:
+		return string(v.Serialize()), nil
+	case sql.AnyWrapper:
+		inner, err := v.UnwrapAny(ctx)
+		if err != nil {
+			return "", err
+		}
+		return Text(ctx, inner, typ)
+	default:
+		if n, ok := wholeNumber(value); ok && types.IsYear(typ) {
+			return fmt.Sprintf("%04d", n), nil
+		} else if ok && !types.IsBit(typ) {
+			return fmt.Sprint(n), nil
+		}
+	}
+	shown, err := typ.SQL(ctx, nil, value)
+	return shown.ToString(), err
+}
+
+// Bytes is like Text, in the type's own character set.
+func Bytes(ctx *sql.Context, value any, typ sql.Type) (string, error) {
+	text, err := Text(ctx, value, typ)
+	collated, ok := typ.(sql.TypeWithCollation)
+	if !ok || err != nil {
+		return text, err
+	}
+	charset := collated.Collation().CharacterSet()
+	if charset == sql.CharacterSet_utf8mb4 || charset == sql.CharacterSet_binary || charset.Encoder() == nil {
+		return text, nil
+	}
+	return string(charset.Encoder().EncodeReplaceUnknown([]byte(text))), nil
+}
+
+// floatDigits is how many digits MySQL shows of a FLOAT.
+const floatDigits = 6
+
+// FloatText writes a number with so many significant digits at most, or for -1 with the fewest that tell it apart.
+func FloatText(f float64, digits int) string {
+	const plainPlaces = 15
+	width := 22
+	if digits > 0 {
+		width = 2 * digits
+		f, _ = strconv.ParseFloat(strconv.FormatFloat(f, 'e', digits-1, 64), 64)
+	}
+	mantissa, power, _ := strings.Cut(strconv.FormatFloat(f, 'e', -1, 64), "e")
+	exponent, _ := strconv.Atoi(power)
+	if exponent >= -plainPlaces && (exponent < plainPlaces || f != math.Trunc(f)) {
+		if plain := strconv.FormatFloat(f, 'f', -1, 64); len(plain) <= width {
+			return plain
+		}
+	}
+	text := mantissa + "e" + strconv.Itoa(exponent)
+	if excess := len(text) - width; excess > 0 {
+		mantissa, _, _ = strings.Cut(strconv.FormatFloat(f, 'e', len(mantissa)-strings.Index(mantissa, ".")-1-excess, 64), "e")
+		text = strings.TrimRight(mantissa, "0") + "e" + strconv.Itoa(exponent)
+	}
+	return text
+}
+
+func decimalText(d *apd.Decimal, typ sql.Type) (string, error) {
+	if places, known := Places(typ); known && places > -d.Exponent {
+		d = Round(d, places, apd.RoundHalfUp)
+	}
+	return d.Text('f'), nil
+}
+
+func momentText(ctx *sql.Context, moment time.Time, typ sql.Type) (string, error) {
+	if !types.IsTime(typ) {
+		typ = types.Datetime
+		if moment.Nanosecond() != 0 {
+			typ = types.DatetimeMaxPrecision
+		}
+	}
+	shown, err := typ.SQL(ctx, nil, moment)
+	text := shown.ToString()
+	if digits := strings.IndexByte(text, '-'); 0 < digits && digits < len("2006") {
+		text = "000"[digits-1:] + text
+	}
+	return text, err
+}

@@ -1,0 +1,104 @@
+package compat
+
+import (
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+)
+
+// common returns nil where the engine's choice stands.
+func common(a, b operandColumn) sql.Type {
+	if types.IsNullType(a.typ) {
+		a = b
+	} else if types.IsNullType(b.typ) {
+		b = a
+	}
+	switch {
+	case a.typ.Equals(b.typ) && (types.IsTextOnly(a.typ) || types.IsTime(a.typ) || types.IsFloat(a.typ)):
+		return a.typ
+	case types.IsTextOnly(a.typ) && types.IsTextOnly(b.typ):
+		collation, _ := sql.ResolveCoercibility(textCollation(a.typ), a.coercibility, textCollation(b.typ), b.coercibility)
+		return types.CreateLongText(collation)
+	case types.IsNumber(a.typ) && types.IsNumber(b.typ) && (types.IsFloat(a.typ) || types.IsFloat(b.typ)):
+		return types.Float64
+	case a.typ.Equals(b.typ):
+	case types.IsNumber(a.typ) && types.IsNumber(b.typ) && (needsDecimal(a.typ, b.typ) || needsDecimal(b.typ, a.typ)):
+		scale := uint8(0)
+		for _, typ := range []sql.Type{a.typ, b.typ} {
+			if decimal, ok := typ.(sql.DecimalType); ok {
+				scale = max(scale, decimal.Scale())
+			}
+		}
+		return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, scale)
+	case types.IsTime(a.typ) && types.IsTime(b.typ):
+		return types.MustCreateDatetimeType(types.Datetime.Type(), max(a.typ.(sql.DatetimeType).Precision(), b.typ.(sql.DatetimeType).Precision()))
+	}
+	return nil
+}
+
+func needsDecimal(a, b sql.Type) bool {
+	return types.IsDecimal(a) || a.Equals(types.Uint64) && types.IsSigned(b)
+}
+
+// cast converts a value to a type that can hold it. It prints as the value does.
+type cast struct {
+	expression.UnaryExpressionStub
+	typ sql.Type
+}
+
+func (c *cast) String() string             { return c.Child.String() }
+func (c *cast) Type(*sql.Context) sql.Type { return c.typ }
+
+func (c *cast) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	collation, _ := c.typ.CollationCoercibility(ctx)
+	if from := c.Child.Type(ctx); !types.IsText(from) && !coerce.IsMember(from) {
+		return collation, ofNumber
+	}
+	return collation, ofColumn
+}
+
+func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := c.Child.Eval(ctx, row)
+	if value == nil || err != nil {
+		return nil, err
+	}
+	return castValue(ctx, value, c.Child.Type(ctx), c.typ)
+}
+
+func castValue(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
+	switch {
+	case types.IsTextOnly(to):
+		return coerce.Text(ctx, value, from)
+	case types.IsText(to):
+		data, err := coerce.Bytes(ctx, value, from)
+		return []byte(data), err
+	case types.IsDecimal(to):
+		// The engine's type for a computed decimal may have too few places, so a value only ever gains some.
+		n, err := coerce.NumberOf(ctx, value, from)
+		d := n.Decimal(ctx)
+		if places, known := coerce.Places(to); known && places > -d.Exponent {
+			d = coerce.Round(d, places, apd.RoundHalfUp)
+		}
+		return d, err
+	case to == types.Float64:
+		n, err := coerce.NumberOf(ctx, value, from)
+		return n.Float(ctx), err
+	}
+	value, _, err := to.Convert(ctx, value)
+	return value, err
+}
+
+func (c *cast) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &cast{expression.UnaryExpressionStub{Child: children[0]}, c.typ}, nil
+}
+
+// textCollation takes any type that calls itself a text, an ENUM or a SET. Some variables have such a type with no collation.
+func textCollation(typ sql.Type) sql.CollationID {
+	if text, ok := typ.(interface{ Collation() sql.CollationID }); ok {
+		return text.Collation()
+	}
+	return sql.Collation_utf8mb4_0900_ai_ci
+}

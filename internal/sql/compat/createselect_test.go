@@ -1,0 +1,34 @@
+package compat_test
+
+import (
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+func TestCreateSelectKeepsThePlacesOfDecimals(t *testing.T) {
+	var cases []compattest.Case
+	for query, want := range map[string]string{
+		"SELECT n FROM t UNION SELECT SUM(n) FROM t":                         "1; 2; 3",
+		"SELECT * FROM (SELECT n FROM t UNION SELECT SUM(n) FROM t) u":       "1; 2; 3",
+		"SELECT n FROM t UNION SELECT IF(n, SUM(n), 0) FROM t GROUP BY n":    "1; 2",
+		"SELECT CASE n WHEN 1 THEN 1.25 ELSE n END n FROM t":                 "1.25; 2.00",
+		"SELECT n + 1 n FROM (SELECT n FROM t UNION SELECT AVG(n) FROM t) u": "2.0000; 2.5000; 3.0000",
+	} {
+		cases = append(cases, compattest.Case{
+			Setup: []string{"CREATE TABLE made AS " + query}, Query: "SELECT n FROM made ORDER BY n", Want: want,
+		})
+	}
+	compattest.Corrects(t, []string{"CREATE TABLE t (n INT)", "INSERT INTO t VALUES (1), (2)"}, cases...)
+}
+
+func TestCreateSelectPutsNoValueInAnotherColumn(t *testing.T) {
+	const refusal = "error: INSERT ... SELECT"
+	compattest.Corrects(t, nil, []compattest.Case{
+		{Query: "CREATE TABLE t (b INT, a INT) AS SELECT 1 a, 2 b", Want: refusal, Refused: true},
+		{Query: "CREATE TABLE t (b INT) AS SELECT 1 a, 2 b", Want: refusal, Refused: true},
+		{Query: "CREATE TABLE t (k INT DEFAULT 7) AS SELECT 1 a", Want: refusal, Refused: true},
+		{Setup: []string{"CREATE TABLE t (a INT PRIMARY KEY) AS SELECT 1 a, 2 b"}, Query: "SELECT a, b FROM t", Want: "1,2"},
+		{Setup: []string{"CREATE TABLE t (PRIMARY KEY (b)) AS SELECT 1 a, 2 b"}, Query: "SELECT a, b FROM t", Want: "1,2"},
+	}...)
+}

@@ -1,0 +1,411 @@
+package compat
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/icu"
+)
+
+// formula defines one of our functions. Its arguments may be of any type, and are converted as in MySQL.
+type formula struct {
+	// names has the function's name, and then its synonyms.
+	names string
+	// fewest and most count the arguments.
+	fewest, most int
+	result       resultType
+	// takesNull marks a function that is called with NULL too. Any other is NULL if an argument is.
+	takesNull bool
+	// neverNull marks one that is NULL only if an argument is.
+	neverNull bool
+	// readsClock marks one whose result depends on when the statement runs.
+	readsClock bool
+	// A formula has compute if it reads its arguments as texts and numbers, and evaluate if as dates and documents.
+	compute  func(*formulaArgs) any
+	evaluate func(*evaluation) (any, error)
+	// format is for what is not written as a call. A table's definition is stored as it prints.
+	format func(args []string) string
+}
+
+// resultType is called once all arguments have their types.
+type resultType func(ctx *sql.Context, args []sql.Expression) sql.Type
+
+// orderOfOperators is late, so that other corrections see operators and casts as they were written.
+const orderOfOperators = orderOfTags
+
+const anyNumberOfArguments = math.MaxInt
+
+func alwaysOf(typ sql.Type) resultType {
+	return func(*sql.Context, []sql.Expression) sql.Type { return typ }
+}
+
+// spaced prints a call as the engine does for some functions.
+func spaced(name string) func([]string) string {
+	return func(args []string) string { return name + "(" + strings.Join(args, ", ") + ")" }
+}
+
+func unspaced(name string) func([]string) string {
+	return func(args []string) string { return name + "(" + strings.Join(args, ",") + ")" }
+}
+
+// laidOut prints a call by a format that has a %s for each argument.
+func laidOut(layout string) func([]string) string {
+	return func(args []string) string {
+		values := make([]any, len(args))
+		for i, arg := range args {
+			values[i] = arg
+		}
+		return fmt.Sprintf(layout, values...)
+	}
+}
+
+// call is for a formula with one name.
+func (f formula) call(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
+	return (&formulaCall{formula: &f, name: f.names}).WithChildren(ctx, args...)
+}
+
+func (f *formula) callOf(ctx *sql.Context, name string, args []sql.Expression) sql.Expression {
+	call := &formulaCall{formula: f, name: name, args: slices.Clone(args)}
+	if expression.ExpressionsResolved(args...) {
+		for _, arg := range args {
+			call.argTypes = append(call.argTypes, operandType(ctx, arg))
+		}
+		call.typ = f.result(ctx, args)
+	}
+	if f.readsClock {
+		return clockCall{call}
+	}
+	return call
+}
+
+// clockCall is a type of its own, since the planner distrusts any that has this method.
+type clockCall struct{ *formulaCall }
+
+func (clockCall) IsNonDeterministic() bool { return true }
+
+func formulaFunctions(definitions ...formula) (functions []sql.Function) {
+	for _, definition := range definitions {
+		for name := range strings.FieldsSeq(definition.names) {
+			call := &formulaCall{formula: &definition, name: name}
+			functions = append(functions, sql.FunctionN{Name: name, Fn: call.WithChildren})
+		}
+	}
+	return functions
+}
+
+// formulaCall is a call of a formula.
+type formulaCall struct {
+	*formula
+	name string
+	args []sql.Expression
+	// typ and argTypes are nil until the arguments are resolved.
+	typ      sql.Type
+	argTypes []sql.Type
+	// pattern is the regular expression of the last row, which the next need not compile again.
+	pattern atomic.Pointer[icu.Pattern]
+}
+
+func (c *formulaCall) WithChildren(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
+	if len(args) < c.fewest || len(args) > c.most {
+		return nil, sql.ErrInvalidArgumentNumber.New(c.name, min(max(len(args), c.fewest), c.most), len(args))
+	}
+	for _, arg := range args {
+		if arg.Resolved() && types.IsTuple(arg.Type(ctx)) {
+			return nil, sql.ErrInvalidOperandColumns.New(1, types.NumColumns(arg.Type(ctx)))
+		}
+	}
+	return c.callOf(ctx, c.name, args), nil
+}
+
+// operandType gives a decimal literal the places that it was written with.
+func operandType(ctx *sql.Context, e sql.Expression) sql.Type {
+	if literal, ok := e.(*expression.Literal); ok {
+		if d, ok := literal.Value().(*apd.Decimal); ok {
+			return digitCount{int32(d.NumDigits()) + d.Exponent, -d.Exponent}.decimalType() //nolint:gosec // a literal is short
+		}
+	}
+	return e.Type(ctx)
+}
+
+// digitCount has the digits that a number may have before and after the point.
+type digitCount struct{ whole, places int32 }
+
+func digitsOf(ctx *sql.Context, e sql.Expression) (_ digitCount, known bool) {
+	typ := operandType(ctx, e)
+	places, known := coerce.Places(typ)
+	if decimal, ok := typ.(sql.DecimalType); ok {
+		return digitCount{int32(decimal.Precision()) - places, places}, known
+	}
+	const ofAnyInteger = 20
+	return digitCount{int32(min(typ.MaxTextResponseByteLength(ctx), ofAnyInteger)), places}, known //nolint:gosec // bounded
+}
+
+func (d digitCount) decimalType() sql.Type {
+	places := min(max(d.places, 0), types.DecimalTypeMaxScale)
+	precision := min(max(d.whole, 1)+places, types.DecimalTypeMaxPrecision)
+	return types.MustCreateDecimalType(uint8(precision), uint8(places)) //nolint:gosec // bounded
+}
+
+func (c *formulaCall) FunctionName() string       { return c.name }
+func (c *formulaCall) Description() string        { return "" }
+func (c *formulaCall) Children() []sql.Expression { return c.args }
+func (c *formulaCall) Resolved() bool             { return c.typ != nil }
+func (c *formulaCall) Type(*sql.Context) sql.Type { return cmp.Or[sql.Type](c.typ, types.Null) }
+
+func (c *formulaCall) IsNullable(ctx *sql.Context) bool {
+	return !c.neverNull || slices.ContainsFunc(c.args, func(arg sql.Expression) bool { return arg.IsNullable(ctx) })
+}
+
+// Operator is what tells calls of one Go type apart when the planner looks for an index on an expression.
+func (c *formulaCall) Operator() string { return c.shape() }
+
+// shape prints the call without its arguments.
+func (c *formulaCall) shape() string {
+	return c.print(slices.Repeat([]string{"..."}, len(c.args)))
+}
+
+func (c *formulaCall) String() string {
+	args := make([]string, len(c.args))
+	for i, arg := range c.args {
+		args[i] = arg.String()
+	}
+	return c.print(args)
+}
+
+func (c *formulaCall) print(args []string) string {
+	if c.format != nil {
+		return c.format(args)
+	}
+	if c.evaluate != nil {
+		return spaced(c.name)(args)
+	}
+	return unspaced(c.name)(args)
+}
+
+func (c *formulaCall) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	if c.evaluate != nil {
+		return c.Type(ctx).CollationCoercibility(ctx)
+	}
+	text, ok := c.typ.(sql.StringType)
+	if !ok {
+		return sql.Collation_binary, ofNumber
+	}
+	if collation, coercibility := sharedCollation(ctx, c.args); collation == text.Collation() {
+		return collation, coercibility
+	}
+	return text.Collation(), ofLiteral
+}
+
+// Eval rounds a decimal to the places of its type.
+func (c *formulaCall) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := c.unrounded(ctx, row)
+	if d, ok := value.(*apd.Decimal); ok && c.compute != nil {
+		places, known := coerce.Places(c.typ)
+		if !known {
+			places = min(max(-d.Exponent, 0), places)
+		}
+		if places != -d.Exponent || d.IsZero() {
+			value = coerce.Round(d, places, apd.RoundHalfUp)
+		}
+	}
+	return value, err
+}
+
+// unrounded keeps the further places that a division has, which go into whatever is computed from it.
+func (c *formulaCall) unrounded(ctx *sql.Context, row sql.Row) (_ any, err error) {
+	a := &formulaArgs{ctx: ctx, call: c}
+	a.values = a.room[:0]
+	for _, arg := range c.args {
+		var value any
+		if inner, ok := arg.(*formulaCall); ok && c.compute != nil && types.IsDecimal(inner.typ) &&
+			(types.IsDecimal(c.typ) || types.IsInteger(c.typ)) {
+			value, err = inner.unrounded(ctx, row)
+		} else {
+			value, err = arg.Eval(ctx, row)
+		}
+		if err != nil || value == nil && !c.takesNull {
+			return nil, err
+		}
+		a.values = append(a.values, value)
+	}
+	if c.evaluate != nil {
+		return c.overOperands(ctx, a.values)
+	}
+	result := c.compute(a)
+	if a.err != nil {
+		return nil, a.err
+	}
+	switch v := result.(type) {
+	case string:
+		if coerce.IsBinary(c.typ) {
+			return []byte(v), nil
+		}
+	case int:
+		return resultOfType(ctx, c.typ, v)
+	case float64:
+		if math.IsInf(v, 0) || math.IsNaN(v) {
+			return nil, c.outOfRange()
+		}
+	case *apd.Decimal:
+		if v.NumDigits()+int64(v.Exponent) > types.DecimalTypeMaxPrecision {
+			return nil, c.outOfRange()
+		}
+	}
+	return result, nil
+}
+
+// evaluation is one call of a formula on dates or documents.
+type evaluation struct {
+	ctx  *sql.Context
+	name string
+	// typ is that of the result.
+	typ  sql.Type
+	args []operand
+}
+
+func (c *formulaCall) overOperands(ctx *sql.Context, values []any) (_ any, err error) {
+	call := &evaluation{ctx: ctx, name: c.name, typ: c.typ, args: make([]operand, len(values))}
+	for i, value := range values {
+		if call.args[i], err = newOperand(ctx, value, c.args[i].Type(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	return c.evaluate(call)
+}
+
+func resultOfType(ctx *sql.Context, typ sql.Type, n int) (any, error) {
+	value, _, err := typ.Convert(ctx, n)
+	return value, err
+}
+
+func (c *formulaCall) outOfRange() error {
+	const erDataOutOfRange = 1690
+	name, _, _ := strings.Cut(strings.ToUpper(c.typ.String()), "(")
+	return mysql.NewSQLError(erDataOutOfRange, "22003", "%s value is out of range in %s", name, c.shape())
+}
+
+// unroundedCall is a call whose result keeps all its places.
+type unroundedCall struct{ *formulaCall }
+
+func (u unroundedCall) Type(*sql.Context) sql.Type                      { return types.InternalDecimalType }
+func (u unroundedCall) Eval(ctx *sql.Context, row sql.Row) (any, error) { return u.unrounded(ctx, row) }
+
+func (u unroundedCall) WithChildren(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
+	call, err := u.formulaCall.WithChildren(ctx, args...)
+	if err != nil {
+		return nil, err
+	}
+	return unroundedCall{call.(*formulaCall)}, nil
+}
+
+// formulaArgs are the values of one call. A conversion that fails gives a zero, and fails the call.
+type formulaArgs struct {
+	ctx    *sql.Context
+	call   *formulaCall
+	values []any
+	room   [3]any
+	err    error
+}
+
+func (a *formulaArgs) fail(err error) any {
+	a.err = cmp.Or(a.err, err)
+	return nil
+}
+
+// text is in UTF-8, unless the result is binary.
+func (a *formulaArgs) text(i int) string {
+	if coerce.IsBinary(a.call.typ) {
+		return a.bytes(i)
+	}
+	text, err := coerce.Text(a.ctx, a.values[i], a.call.argTypes[i])
+	a.fail(err)
+	return text
+}
+
+func (a *formulaArgs) bytes(i int) string {
+	data, err := coerce.Bytes(a.ctx, a.values[i], a.call.argTypes[i])
+	a.fail(err)
+	return data
+}
+
+func (a *formulaArgs) number(i int) coerce.Number {
+	n, err := coerce.NumberOf(a.ctx, a.values[i], a.call.argTypes[i])
+	a.fail(err)
+	return n
+}
+
+func (a *formulaArgs) float(i int) float64        { return a.number(i).Float(a.ctx) }
+func (a *formulaArgs) decimal(i int) *apd.Decimal { return a.number(i).Decimal(a.ctx) }
+
+// bits takes a negative number in two's complement. It rounds a date first, so that no minute has a 60th second.
+func (a *formulaArgs) bits(i int) uint64 {
+	if moment, ok := a.values[i].(time.Time); ok {
+		a.values[i] = moment.Round(time.Second)
+	}
+	bits, _ := a.number(i).Integer(a.ctx)
+	return uint64(bits) //nolint:gosec // the bits are wanted
+}
+
+// count is for a length or a position, for which all beyond 32 bits are alike.
+func (a *formulaArgs) count(i int) int {
+	n, large := a.number(i).Integer(a.ctx)
+	if large {
+		return math.MaxInt32
+	}
+	return int(min(max(n, -math.MaxInt32), math.MaxInt32))
+}
+
+func (a *formulaArgs) countOr(i, otherwise int) int {
+	if i < len(a.values) {
+		return a.count(i)
+	}
+	return otherwise
+}
+
+// More of MySQL's numbers of coercibility.
+const (
+	ofLiteral = 4
+	ofNumber  = 5
+)
+
+// sharedCollation is that of a text which is put together from others. Bytes make it binary.
+func sharedCollation(ctx *sql.Context, parts []sql.Expression) (collation sql.CollationID, coercibility byte) {
+	collation, coercibility = ctx.GetCollation(), ofNumber
+	for _, part := range parts {
+		typ := part.Type(ctx)
+		next, claim := sql.GetCoercibility(ctx, part)
+		switch {
+		case coerce.IsBinary(typ):
+			return sql.Collation_binary, min(claim, ofLiteral)
+		case coerce.IsMember(typ):
+			next, claim = typ.(sql.TypeWithCollation).Collation(), ofColumn
+		case types.IsJSON(typ):
+			next, claim = sql.Collation_utf8mb4_bin, ofColumn
+		case !types.IsTextOnly(typ):
+			continue
+		case next == sql.Collation_binary:
+			next, claim = textCollation(typ), ofLiteral
+		}
+		collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, min(claim, ofLiteral))
+	}
+	return collation, min(coercibility, ofLiteral)
+}
+
+func longStringOf(collation sql.CollationID) sql.Type {
+	if collation == sql.Collation_binary {
+		return types.LongBlob
+	}
+	return types.CreateLongText(collation)
+}

@@ -1,0 +1,164 @@
+package compat
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/limits"
+)
+
+const clausesFunction = "relaychain_concat_clauses"
+
+// The engine's GROUP_CONCAT leaves out empty texts, and every argument but the first. It keeps its clauses to itself, so
+// they reach ours as one more argument.
+func init() {
+	Register(Correction{
+		Name: "groupconcat", Order: orderOfTags, Syntax: passConcatClauses,
+		Functions: []sql.Function{sql.Function3{Name: clausesFunction, Fn: newConcatClauses}},
+	})
+}
+
+const ascendingSign, descendingSign = '+', '-'
+
+func passConcatClauses(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	call, ok := node.(*sqlparser.GroupConcatExpr)
+	if !ok {
+		return node, nil
+	}
+	separator := ","
+	if !call.Separator.DefaultSeparator {
+		separator = call.Separator.SeparatorString
+	}
+	directions := make([]byte, len(call.OrderBy))
+	for i, order := range call.OrderBy {
+		if directions[i] = ascendingSign; order.Direction == sqlparser.DescScr {
+			directions[i] = descendingSign
+		}
+	}
+	clauses := apply(clausesFunction,
+		sqlparser.NewStrVal([]byte(call.Distinct)), sqlparser.NewStrVal(directions), sqlparser.NewStrVal([]byte(separator)))
+	call.Exprs = append(call.Exprs, &sqlparser.AliasedExpr{Expr: clauses})
+	return call, nil
+}
+
+// concatClauses is a constant to the engine.
+type concatClauses struct {
+	sql.Expression
+	distinct bool
+	// directions has a sign for each expression of the ORDER BY.
+	directions, separator string
+}
+
+func newConcatClauses(ctx *sql.Context, distinct, directions, separator sql.Expression) sql.Expression {
+	text := func(e sql.Expression) string {
+		value, _ := e.Eval(ctx, nil)
+		text, _ := value.(string)
+		return text
+	}
+	return &concatClauses{separator, text(distinct) != "", text(directions), text(separator)}
+}
+
+func (c *concatClauses) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return c, nil
+}
+
+// concatCall is a GROUP_CONCAT.
+type concatCall struct {
+	parts     []sql.Expression
+	order     ordering
+	separator string
+	maxLength int
+}
+
+func startConcat(ctx *sql.Context, e *aggregation.GroupConcat) starter {
+	parts := e.OutputExpressions()
+	clauses, ok := parts[len(parts)-1].(*concatClauses)
+	if !ok {
+		return func() (tally, error) { return nil, errors.New("a GROUP_CONCAT has lost its clauses") }
+	}
+	c := &concatCall{parts: parts[:len(parts)-1], separator: clauses.separator, maxLength: math.MaxInt}
+	limit, _ := ctx.GetSessionVariable(ctx, "group_concat_max_len")
+	if length, ok := limit.(uint64); ok && length < math.MaxInt {
+		c.maxLength = int(length)
+	}
+	for i, direction := range clauses.directions {
+		order := sql.Ascending
+		if direction == descendingSign {
+			order = sql.Descending
+		}
+		c.order.add(ctx, e.Children()[i], order)
+	}
+	start := func() (tally, error) { return &concat{concatCall: c}, nil }
+	if clauses.distinct {
+		return distinctly(ctx, c.parts, start)
+	}
+	return start
+}
+
+type concat struct {
+	*concatCall
+	items []concatItem
+}
+
+type concatItem struct {
+	text     string
+	sortedBy sql.Row
+}
+
+func (c *concat) Update(ctx *sql.Context, row sql.Row) (err error) {
+	var item concatItem
+	for _, part := range c.parts {
+		value, err := part.Eval(ctx, row)
+		if value == nil || err != nil {
+			return err
+		}
+		text, err := coerce.Text(ctx, value, part.Type(ctx))
+		if err != nil {
+			return err
+		}
+		item.text += text
+	}
+	item.sortedBy, err = evaluate(ctx, nil, c.order.exprs, row)
+	c.items = append(c.items, item)
+	return err
+}
+
+func (c *concat) Eval(ctx *sql.Context) (any, error) {
+	if len(c.items) == 0 {
+		return nil, nil
+	}
+	if err := sortStably(ctx, c.order, c.items, func(item concatItem) sql.Row { return item.sortedBy }); err != nil {
+		return nil, err
+	}
+	var joined strings.Builder
+	for i := 0; i < len(c.items) && joined.Len() <= c.maxLength; i++ {
+		if i > 0 {
+			joined.WriteString(c.separator)
+		}
+		joined.WriteString(c.items[i].text)
+		if err := limits.CheckAggregate(ctx, joined.String()); err != nil && joined.Len() <= c.maxLength {
+			return nil, err
+		}
+	}
+	text := joined.String()
+	if len(text) > c.maxLength {
+		ctx.Warn(erCutByGroupConcat, "A result was cut by GROUP_CONCAT() at group_concat_max_len, %d bytes", c.maxLength)
+		end, binary := c.maxLength, slices.ContainsFunc(c.parts, func(e sql.Expression) bool { return types.IsBinaryType(e.Type(ctx)) })
+		for !binary && end > 0 && !utf8.RuneStart(text[end]) {
+			end--
+		}
+		text = text[:end]
+	}
+	return text, limits.CheckAggregate(ctx, text)
+}
+
+const erCutByGroupConcat = 1260

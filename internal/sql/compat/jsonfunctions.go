@@ -1,0 +1,523 @@
+package compat
+
+import (
+	"encoding/base64"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
+)
+
+// The engine reads every number in a JSON text as a double, loses decimals when it copies a document, and follows paths
+// by other rules than MySQL's.
+func init() {
+	document, text, number := alwaysOf(types.JSON), alwaysOf(types.LongText), alwaysOf(types.Int64)
+	merge := formula{
+		names:    "json_merge_preserve json_merge",
+		fewest:   2,
+		most:     anyNumberOfArguments,
+		result:   document,
+		evaluate: jsonMergePreserve,
+	}
+	Register(Correction{
+		Name: "jsonfunctions", Order: -1, Syntax: restateArrows, Expression: convertAggregated,
+		Functions: formulaFunctions(
+			jsonEditor("json_set", jsondoc.Path.Set),
+			jsonEditor("json_insert", jsondoc.Path.Insert),
+			jsonEditor("json_replace", jsondoc.Path.Replace),
+			jsonEditor("json_array_append", jsondoc.Path.ArrayAppend),
+			jsonEditor("json_array_insert", jsondoc.Path.ArrayInsert),
+			merge,
+			jsonMeasure("json_type", types.LongText, func(v jsondoc.Value) any { return jsondoc.TypeName(v) }),
+			jsonMeasure("json_depth", types.Int64, func(v jsondoc.Value) any { return int64(jsondoc.Depth(v)) }),
+			jsonMeasure("json_pretty", types.LongText, func(v jsondoc.Value) any { return jsondoc.Pretty(v) }),
+			jsonMeasure("json_length", types.Int64, jsonLength),
+			jsonMeasure("json_keys", types.JSON, jsonKeys),
+			formula{names: "json_array", most: anyNumberOfArguments, result: document, evaluate: jsonArray, takesNull: true},
+			formula{
+				names: "json_object", most: anyNumberOfArguments, result: document, evaluate: jsonObject, takesNull: true, format: unspaced("json_object"),
+			},
+			formula{names: "json_extract", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonExtract},
+			formula{names: "json_value", fewest: 2, most: 2, result: text, evaluate: jsonValue},
+			formula{names: "json_remove", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonRemove},
+			formula{
+				names: "json_merge_patch", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonMergePatch, takesNull: true,
+			},
+			formula{
+				names:     "json_search",
+				fewest:    3,
+				most:      anyNumberOfArguments,
+				result:    document,
+				evaluate:  jsonSearch,
+				takesNull: true,
+			},
+			formula{
+				names:    "json_contains",
+				fewest:   2,
+				most:     3,
+				result:   alwaysOf(types.Boolean),
+				evaluate: jsonContains,
+			},
+			formula{
+				names:    "json_overlaps",
+				fewest:   2,
+				most:     2,
+				result:   alwaysOf(types.Boolean),
+				evaluate: jsonContains,
+			},
+			formula{
+				names:    "json_contains_path",
+				fewest:   3,
+				most:     anyNumberOfArguments,
+				result:   number,
+				evaluate: jsonContainsPath,
+			},
+			formula{names: "json_valid", fewest: 1, most: 1, result: alwaysOf(types.Boolean), evaluate: jsonValid},
+			formula{names: "json_quote", fewest: 1, most: 1, result: text, evaluate: jsonQuote},
+			formula{names: "json_unquote", fewest: 1, most: 1, result: text, evaluate: jsonUnquote},
+		),
+	})
+}
+
+// MySQL's numbers for errors about JSON.
+const (
+	erInvalidJSONText      = 3141
+	erInvalidJSONPath      = 3143
+	erInvalidTypeForJSON   = 3146
+	erJSONPathHasWildcard  = 3149
+	erJSONPathIsRoot       = 3153
+	erJSONOneOrAll         = 3154
+	erJSONNullKey          = 3158
+	erJSONPathIsNotForCell = 3165
+)
+
+func (c *evaluation) errorf(number int, format string, args ...any) error {
+	return mysql.NewSQLError(number, "22032", "%s in function %s", fmt.Sprintf(format, args...), c.name)
+}
+
+// restateArrows makes calls of -> and ->>, which the planner would build without asking for a function.
+func restateArrows(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	if n, ok := node.(*sqlparser.BinaryExpr); ok && n.Operator == sqlparser.JSONExtractOp {
+		return apply("json_extract", n.Left, n.Right), nil
+	} else if ok && n.Operator == sqlparser.JSONUnquoteExtractOp {
+		return apply("json_unquote", apply("json_extract", n.Left, n.Right)), nil
+	}
+	return node, nil
+}
+
+// convertAggregated converts what JSON_ARRAYAGG and JSON_OBJECTAGG collect, if it is no plain text or number.
+func convertAggregated(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e.(type) {
+	case *aggregation.JsonArray, *aggregation.JSONObjectAgg:
+	default:
+		return e, transform.SameTree, nil
+	}
+	children, last := slices.Clone(e.Children()), 0
+	if _, hasKey := e.(*aggregation.JSONObjectAgg); hasKey {
+		last = 1
+	}
+	if typ := children[last].Type(ctx); !isMoment(typ) && !types.IsEnum(typ) && !types.IsSet(typ) &&
+		!types.IsBinaryType(typ) ||
+		types.IsJSON(typ) {
+		return e, transform.SameTree, nil
+	}
+	children[last] = formula{names: "as_json", fewest: 1, most: 1, result: alwaysOf(types.JSON), format: laidOut("%s"),
+		evaluate: func(c *evaluation) (any, error) { return asDocument(c.args[0].jsonScalar(c.ctx)) },
+	}.of(ctx, children[last])
+	converted, err := e.WithChildren(ctx, children...)
+	return converted, transform.NewTree, err
+}
+
+func asDocument(value jsondoc.Value, err error) (any, error) {
+	if err != nil {
+		return nil, err
+	}
+	return jsondoc.Document{Value: value}, nil
+}
+
+// jsonScalar gives the value that an operand is inside a document. A text stays a text.
+func (o operand) jsonScalar(ctx *sql.Context) (jsondoc.Value, error) {
+	switch v := o.value.(type) {
+	case nil, bool, string, float64, *apd.Decimal, int64, uint64:
+		return v, nil
+	case sql.JSONWrapper:
+		return v.ToInterface(ctx)
+	case float32:
+		return float64(v), nil
+	case []byte:
+		if !types.IsBinaryType(o.typ) {
+			return string(v), nil
+		}
+		return "base64:type15:" + base64.StdEncoding.EncodeToString(v), nil
+	case time.Time:
+		if types.IsDateType(o.typ) {
+			return o.text(ctx), nil
+		}
+		return string(calendar.AppendDatetime(nil, v, calendar.MaxDigits)), nil
+	case types.Timespan:
+		return string(calendar.AppendTime(nil, v.AsTimeDuration(), calendar.MaxDigits)), nil
+	case types.GeometryValue:
+		return nil, Unsupported("a shape cannot be put in JSON as it is; use ST_AsGeoJSON")
+	}
+	whole, _, err := types.Int64.Convert(ctx, o.value)
+	return whole, err
+}
+
+// document reads an argument that is a document, or the text of one.
+func (c *evaluation) document(i int) (jsondoc.Value, error) {
+	if document, ok := c.args[i].value.(sql.JSONWrapper); ok {
+		return document.ToInterface(c.ctx)
+	}
+	if !c.args[i].isText() {
+		return nil, c.errorf(erInvalidTypeForJSON, "Invalid data type for JSON data in argument %d", i+1)
+	}
+	value, err := jsondoc.Parse(c.args[i].text(c.ctx))
+	if err != nil {
+		return nil, c.errorf(erInvalidJSONText, "Invalid JSON text in argument %d (%s)", i+1, err)
+	}
+	return value, nil
+}
+
+func (c *evaluation) path(i int) (jsondoc.Path, error) {
+	path, err := jsondoc.ParsePath(c.args[i].text(c.ctx))
+	if err != nil {
+		return nil, c.errorf(erInvalidJSONPath, "Invalid JSON path expression (%s)", err)
+	}
+	return path, nil
+}
+
+// plainPath reads a path that names one place.
+func (c *evaluation) plainPath(i int) (jsondoc.Path, error) {
+	path, err := c.path(i)
+	if path.MatchesSeveral() {
+		return nil, c.errorf(erJSONPathHasWildcard, "A path may not contain *, ** or an array range")
+	}
+	return path, err
+}
+
+// part gives the first argument's document, or the part of it that argument i names if there is one.
+func (c *evaluation) part(i int) (value jsondoc.Value, found bool, err error) {
+	if value, err = c.document(0); err != nil || i >= len(c.args) {
+		return value, err == nil, err
+	}
+	path, err := c.plainPath(i)
+	value, found = path.Lookup(value)
+	return value, found && err == nil, err
+}
+
+func jsonEditor(name string, edit func(path jsondoc.Path, document, value jsondoc.Value) jsondoc.Value) formula {
+	f := formula{names: name, fewest: 3, most: anyNumberOfArguments, result: alwaysOf(types.JSON), takesNull: true}
+	f.evaluate = func(c *evaluation) (any, error) {
+		if len(c.args)%2 == 0 {
+			return nil, sql.ErrInvalidArgumentNumber.New(name, "an odd number of", len(c.args))
+		}
+		if c.args[0].value == nil {
+			return nil, nil
+		}
+		document, err := c.document(0)
+		for i := 1; i < len(c.args) && err == nil; i += 2 {
+			if c.args[i].value == nil {
+				return nil, nil
+			}
+			var path jsondoc.Path
+			if path, err = c.plainPath(i); err != nil {
+				return nil, err
+			}
+			if name == "json_array_insert" && !path.EndsInCell() {
+				return nil, c.errorf(erJSONPathIsNotForCell, "A path expression is not a path to a cell in an array")
+			}
+			var value jsondoc.Value
+			value, err = c.args[i+1].jsonScalar(c.ctx)
+			document = edit(path, document, value)
+		}
+		return asDocument(document, err)
+	}
+	return f
+}
+
+func jsonRemove(c *evaluation) (any, error) {
+	document, err := c.document(0)
+	for i := 1; i < len(c.args) && err == nil; i++ {
+		path, err := c.plainPath(i)
+		if err != nil {
+			return nil, err
+		}
+		if len(path) == 0 {
+			return nil, c.errorf(erJSONPathIsRoot, "The path expression '$' is not allowed")
+		}
+		document = path.Remove(document)
+	}
+	return asDocument(document, err)
+}
+
+// jsonMeasure defines a function of a document. JSON_LENGTH and JSON_KEYS also take a path.
+func jsonMeasure(name string, typ sql.Type, measure func(jsondoc.Value) any) formula {
+	f := formula{names: name, fewest: 1, most: 1, result: alwaysOf(typ), evaluate: func(c *evaluation) (any, error) {
+		value, found, err := c.part(1)
+		if !found {
+			return nil, err
+		}
+		return measure(value), nil
+	}}
+	if name == "json_length" || name == "json_keys" {
+		f.most = 2
+	}
+	return f
+}
+
+func jsonLength(value jsondoc.Value) any {
+	if object, ok := value.(jsondoc.Object); ok {
+		return int64(len(object))
+	}
+	return int64(len(jsondoc.AsArray(value)))
+}
+
+func jsonKeys(value jsondoc.Value) any {
+	object, ok := value.(jsondoc.Object)
+	if !ok {
+		return nil
+	}
+	keys := jsondoc.Array{}
+	for _, key := range jsondoc.Keys(object) {
+		keys = append(keys, key)
+	}
+	return jsondoc.Document{Value: keys}
+}
+
+func jsonArray(c *evaluation) (_ any, err error) {
+	array := make(jsondoc.Array, len(c.args))
+	for i := 0; i < len(array) && err == nil; i++ {
+		array[i], err = c.args[i].jsonScalar(c.ctx)
+	}
+	return asDocument(array, err)
+}
+
+func jsonObject(c *evaluation) (_ any, err error) {
+	if len(c.args)%2 != 0 {
+		return nil, sql.ErrInvalidArgumentNumber.New(c.name, "an even number of", len(c.args))
+	}
+	object := jsondoc.Object{}
+	for i := 0; i < len(c.args) && err == nil; i += 2 {
+		if c.args[i].value == nil {
+			return nil, c.errorf(erJSONNullKey, "JSON documents may not contain NULL member names")
+		}
+		object[c.args[i].text(c.ctx)], err = c.args[i+1].jsonScalar(c.ctx)
+	}
+	return asDocument(object, err)
+}
+
+func jsonExtract(c *evaluation) (any, error) {
+	document, err := c.document(0)
+	if err != nil {
+		return nil, err
+	}
+	var found jsondoc.Array
+	several := len(c.args) > 2
+	for i := 1; i < len(c.args); i++ {
+		path, err := c.path(i)
+		if err != nil {
+			return nil, err
+		}
+		found, several = append(found, path.Values(document)...), several || path.MatchesSeveral()
+	}
+	switch {
+	case len(found) == 0:
+		return nil, nil
+	case several:
+		return jsondoc.Document{Value: found}, nil
+	}
+	return jsondoc.Document{Value: found[0]}, nil
+}
+
+func jsonValue(c *evaluation) (any, error) {
+	document, err := c.document(0)
+	if err != nil {
+		return nil, err
+	}
+	path, err := c.path(1)
+	if found := path.Values(document); err == nil && len(found) == 1 && found[0] != nil {
+		return unquoted(found[0]), nil
+	}
+	return nil, err
+}
+
+func unquoted(value jsondoc.Value) string {
+	if text, ok := value.(string); ok {
+		return text
+	}
+	return string(jsondoc.Append(nil, value))
+}
+
+func jsonUnquote(c *evaluation) (any, error) {
+	if _, parsed := c.args[0].value.(sql.JSONWrapper); !parsed {
+		if !c.args[0].isText() {
+			return nil, c.errorf(erInvalidTypeForJSON, "Incorrect type for argument 1")
+		}
+		if text := c.args[0].text(c.ctx); len(text) < 2 || text[0] != '"' || text[len(text)-1] != '"' {
+			return text, nil
+		}
+	}
+	value, err := c.document(0)
+	return unquoted(value), err
+}
+
+func jsonQuote(c *evaluation) (any, error) {
+	if !c.args[0].isText() {
+		return nil, c.errorf(erInvalidTypeForJSON, "Incorrect type for argument 1")
+	}
+	return string(jsondoc.AppendString(nil, c.args[0].text(c.ctx))), nil
+}
+
+func jsonValid(c *evaluation) (any, error) {
+	_, err := c.document(0)
+	return err == nil, nil
+}
+
+func jsonMergePreserve(c *evaluation) (any, error) {
+	merged, err := c.document(0)
+	for i := 1; i < len(c.args) && err == nil; i++ {
+		var next jsondoc.Value
+		next, err = c.document(i)
+		merged = jsondoc.MergePreserve(merged, next)
+	}
+	return asDocument(merged, err)
+}
+
+// jsonMergePatch is NULL after a NULL, until a patch comes that is no object and so replaces everything.
+func jsonMergePatch(c *evaluation) (any, error) {
+	var merged jsondoc.Value
+	known := false
+	for i, arg := range c.args {
+		if arg.value == nil {
+			known = false
+			continue
+		}
+		patch, err := c.document(i)
+		if err != nil {
+			return nil, err
+		}
+		if _, isObject := patch.(jsondoc.Object); i == 0 || !isObject {
+			merged, known = patch, true
+		} else {
+			merged = jsondoc.MergePatch(merged, patch)
+		}
+	}
+	if !known {
+		return nil, nil
+	}
+	return jsondoc.Document{Value: merged}, nil
+}
+
+// jsonContains is JSON_CONTAINS and JSON_OVERLAPS.
+func jsonContains(c *evaluation) (any, error) {
+	candidate, err := c.document(1)
+	if err != nil {
+		return nil, err
+	}
+	target, found, err := c.part(2)
+	switch {
+	case !found:
+		return nil, err
+	case c.name == "json_overlaps":
+		return jsondoc.Overlaps(target, candidate), nil
+	}
+	return jsondoc.Contains(target, candidate), nil
+}
+
+// wantsAll reads the second argument of JSON_SEARCH and JSON_CONTAINS_PATH.
+func (c *evaluation) wantsAll() (bool, error) {
+	word := strings.ToLower(c.args[1].text(c.ctx))
+	if word != "one" && word != "all" {
+		return false, c.errorf(erJSONOneOrAll, "The oneOrAll argument may take these values: 'one' or 'all'")
+	}
+	return word == "all", nil
+}
+
+func jsonContainsPath(c *evaluation) (any, error) {
+	document, err := c.document(0)
+	if err != nil {
+		return nil, err
+	}
+	all, err := c.wantsAll()
+	found := all
+	for i := 2; i < len(c.args) && found == all && err == nil; i++ {
+		var path jsondoc.Path
+		path, err = c.path(i)
+		found = len(path.Values(document)) > 0
+	}
+	return found, err
+}
+
+func jsonSearch(c *evaluation) (any, error) {
+	const escapeArg = 3
+	for i, arg := range c.args {
+		if arg.value == nil && i != escapeArg {
+			return nil, nil
+		}
+	}
+	document, err := c.document(0)
+	if err != nil {
+		return nil, err
+	}
+	all, err := c.wantsAll()
+	if err != nil {
+		return nil, err
+	}
+	escape := `\`
+	if len(c.args) > escapeArg && c.args[escapeArg].value != nil && c.args[escapeArg].text(c.ctx) != "" {
+		escape = c.args[escapeArg].text(c.ctx)
+	}
+	pattern, err := likePattern(c.args[2].text(c.ctx), escape)
+	if err != nil {
+		return nil, err
+	}
+	paths := []jsondoc.Path{nil}
+	if len(c.args) > escapeArg+1 {
+		paths = make([]jsondoc.Path, len(c.args)-escapeArg-1)
+		for i := range paths {
+			if paths[i], err = c.path(escapeArg + 1 + i); err != nil {
+				return nil, err
+			}
+		}
+	}
+	switch places := jsondoc.Search(document, paths, pattern.MatchString); {
+	case len(places) == 0:
+		return nil, nil
+	case len(places) == 1 || !all:
+		return jsondoc.Document{Value: places[0]}, nil
+	default:
+		return jsondoc.Document{Value: places}, nil
+	}
+}
+
+func likePattern(like, escape string) (*regexp.Regexp, error) {
+	var pattern strings.Builder
+	escaped := false
+	for i, r := range like {
+		switch {
+		case !escaped && string(r) == escape && i+len(escape) < len(like):
+			escaped = true
+			continue
+		case !escaped && r == '%':
+			pattern.WriteString(".*")
+		case !escaped && r == '_':
+			pattern.WriteString(".")
+		default:
+			pattern.WriteString(regexp.QuoteMeta(string(r)))
+		}
+		escaped = false
+	}
+	return regexp.Compile("(?s)^" + pattern.String() + "$")
+}

@@ -1,0 +1,79 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+)
+
+// The engine cannot take a TIME for a condition, misspells most values that are not texts for LIKE and
+// some functions, and compares a signed
+// with an unsigned BIGINT as DOUBLEs.
+func init() {
+	Register(Correction{Name: "operandkinds", Order: orderOfOperators, Expression: castOperands})
+}
+
+func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e := e.(type) {
+	case *expression.Not, *expression.And, *expression.Or, *expression.Xor, *expression.IsTrue:
+		return castChildren(ctx, e, len(e.Children()), types.IsTimespan, types.Float64)
+	case *function.If:
+		return castChildren(ctx, e, 1, types.IsTimespan, types.Float64)
+	case *expression.Like:
+		return castChildren(ctx, e, 2, isMisspelt, types.LongText)
+	case sql.FunctionExpression:
+		switch e.FunctionName() {
+		case "compress":
+			return castChildren(ctx, e, 1, func(typ sql.Type) bool { return isMisspelt(typ) || isMoment(typ) }, types.LongText)
+		case "is_ipv6", "is_uuid":
+			return castChildren(ctx, e, 1, func(typ sql.Type) bool { return isMisspelt(typ) || coerce.IsBinary(typ) }, types.LongText)
+		}
+	case *plan.InSubquery, *expression.InTuple, *expression.HashInTuple:
+	case expression.Comparer:
+		switch a, b := e.Left().Type(ctx), e.Right().Type(ctx); {
+		case a == types.Int64 && b == types.Uint64, a == types.Uint64 && b == types.Int64:
+			return castChildren(ctx, e, 2, types.IsInteger, types.InternalDecimalType)
+		case isComputedBytes(ctx, e.Left()) && types.IsNumber(b), types.IsNumber(a) && isComputedBytes(ctx, e.Right()):
+			return castChildren(ctx, e, 2, types.IsText, types.Float64)
+		}
+	}
+	return e, transform.SameTree, nil
+}
+
+// isComputedBytes leaves out a literal such as 0x41, which does stand for a binary number.
+func isComputedBytes(ctx *sql.Context, e sql.Expression) bool {
+	return types.IsText(e.Type(ctx)) && coerce.IsBinary(e.Type(ctx)) && !isLiteralValue(e)
+}
+
+func isMisspelt(typ sql.Type) bool {
+	return types.IsFloat(typ) || types.IsBit(typ) || coerce.IsMember(typ)
+}
+
+// castChildren casts those among the first so many children whose types need it.
+func castChildren(
+	ctx *sql.Context, e sql.Expression, first int, needsCast func(sql.Type) bool, to sql.Type,
+) (sql.Expression, transform.TreeIdentity, error) {
+	children, same := e.Children(), transform.SameTree
+	for i, child := range children[:first] {
+		if from := child.Type(ctx); needsCast(from) {
+			typ := to
+			if coerce.IsMember(from) {
+				typ = longStringOf(from.(sql.TypeWithCollation).Collation())
+			}
+			children, same = slices.Clone(children), transform.NewTree
+			children[i] = &cast{expression.UnaryExpressionStub{Child: child}, typ}
+		}
+	}
+	if same == transform.SameTree {
+		return e, same, nil
+	}
+	converted, err := e.WithChildren(ctx, children...)
+	return converted, same, err
+}

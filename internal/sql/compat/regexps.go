@@ -1,0 +1,142 @@
+package compat
+
+import (
+	"cmp"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/icu"
+)
+
+// Without cgo, the engine's regular expressions count bytes for characters, know only ASCII's letters and digits, and
+// copy $1 into a replacement as it stands.
+func init() {
+	Register(Correction{Name: "regexps", Order: orderOfOperators, Syntax: callRegexpLike, Functions: formulaFunctions(
+		formula{names: "regexp_like", fewest: 2, most: 3, result: alwaysOf(types.Boolean), compute: regexpLike},
+		formula{names: "regexp_instr", fewest: 2, most: 6, result: alwaysOf(types.Int32), compute: regexpPosition},
+		formula{names: "regexp_substr", fewest: 2, most: 5, result: textOfFirst, compute: regexpPart},
+		formula{names: "regexp_replace", fewest: 3, most: 6, result: textOfFirst, compute: regexpReplace},
+	)})
+}
+
+func callRegexpLike(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	switch n, _ := node.(*sqlparser.ComparisonExpr); {
+	case n == nil:
+	case n.Operator == sqlparser.RegexpStr:
+		return apply("regexp_like", n.Left, n.Right), nil
+	case n.Operator == sqlparser.NotRegexpStr:
+		return &sqlparser.NotExpr{Expr: apply("regexp_like", n.Left, n.Right)}, nil
+	}
+	return node, nil
+}
+
+// regexpSearch is the text and the pattern of a call.
+type regexpSearch struct {
+	*regexp.Regexp
+	// skipped is the text before the position at which the search starts, and text the rest.
+	skipped, text string
+}
+
+// search reads the arguments. Those at the two given places are optional. It reports false if the call has failed.
+func (a *formulaArgs) search(position, options int) (_ regexpSearch, ok bool) {
+	const erRegexpIndex = 3686
+	var flags string
+	if collation, _ := sharedCollation(a.ctx, a.call.args[:2]); strings.HasSuffix(collation.Name(), "_ci") {
+		flags = "i"
+	}
+	if options < len(a.values) {
+		flags += a.text(options)
+	}
+	source, text, pattern := a.text(1), a.text(0), a.call.pattern.Load()
+	if pattern == nil || pattern.Source != source || pattern.Flags != flags {
+		var err error
+		if pattern, err = icu.Compile(source, flags); err != nil {
+			a.fail(err)
+			return regexpSearch{}, false
+		}
+		a.call.pattern.Store(pattern)
+	}
+	if pattern.HasWordBoundary && !isASCII(text) {
+		a.fail(Unsupported(`\b and \B work only on ASCII text`))
+	}
+	start, skipped := a.countOr(position, 1), 0
+	for i := 1; i < start && skipped <= len(text); i++ {
+		_, size := utf8.DecodeRuneInString(text[skipped:])
+		skipped += max(size, 1)
+	}
+	if start < 1 || skipped > len(text) {
+		a.fail(mysql.NewSQLError(erRegexpIndex, mysql.SSUnknownSQLState, "the position is outside the text"))
+		return regexpSearch{}, false
+	}
+	if skipped > 0 && pattern.LooksBehind {
+		a.fail(Unsupported(`a pattern with ^, \A, \b or \B cannot start at a later position`))
+	}
+	return regexpSearch{pattern.Regexp, text[:skipped], text[skipped:]}, a.err == nil
+}
+
+// occurrence returns the ends of a match, or nil.
+func (s regexpSearch) occurrence(number int) []int {
+	number = max(number, 1)
+	if matches := s.FindAllStringIndex(s.text, number); len(matches) == number {
+		return matches[number-1]
+	}
+	return nil
+}
+
+func regexpLike(a *formulaArgs) any {
+	s, ok := a.search(anyNumberOfArguments, 2)
+	if ok && s.MatchString(s.text) {
+		return 1
+	}
+	return 0
+}
+
+func regexpPosition(a *formulaArgs) any {
+	s, ok := a.search(2, 5)
+	end := a.countOr(4, 0)
+	if !ok || end != 0 && end != 1 {
+		return a.fail(sql.ErrInvalidArgument.New(a.call.name))
+	}
+	if match := s.occurrence(a.countOr(3, 1)); match != nil {
+		return 1 + utf8.RuneCountInString(s.skipped) + utf8.RuneCountInString(s.text[:match[end]])
+	}
+	return 0
+}
+
+func regexpPart(a *formulaArgs) any {
+	if s, ok := a.search(2, 4); ok {
+		if match := s.occurrence(a.countOr(3, 1)); match != nil {
+			return s.text[match[0]:match[1]]
+		}
+	}
+	return nil
+}
+
+func regexpReplace(a *formulaArgs) any {
+	s, ok := a.search(3, 5)
+	if !ok || s.skipped+s.text == "" {
+		return ""
+	}
+	only := a.countOr(4, 0)
+	if only < 0 {
+		only = 1
+	}
+	result, copied := []byte(s.skipped), 0
+	template, err := icu.Template(a.text(2), s.NumSubexp())
+	for i, match := range s.FindAllStringSubmatchIndex(s.text, cmp.Or(only, -1)) {
+		if err != nil {
+			return a.fail(err)
+		}
+		if only == 0 || i+1 == only {
+			result = s.ExpandString(append(result, s.text[copied:match[0]]...), template, s.text, match)
+			copied = match[1]
+		}
+	}
+	return string(result) + s.text[copied:]
+}

@@ -1,0 +1,17 @@
+package compat_test
+
+import (
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+func TestShowIndexParts(t *testing.T) {
+	compattest.Corrects(t, []string{"CREATE TABLE t (n INT, s VARCHAR(9), KEY k (n, s(4)))"}, []compattest.Case{
+		{
+			Query: "SHOW INDEX FROM t",
+			Want:  "t,1,k,1,n,A,0,NULL,NULL,YES,BTREE,,,YES,NULL; t,1,k,2,s,A,0,4,NULL,YES,BTREE,,,YES,NULL",
+		},
+		{Query: "SHOW INDEX FROM t WHERE Sub_part = 4", Want: "t,1,k,2,s,A,0,4,NULL,YES,BTREE,,,YES,NULL"},
+	}...)
+}

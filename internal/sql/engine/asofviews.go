@@ -1,0 +1,156 @@
+package engine
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+// query has the engine plan a statement, and start it.
+func (s *Session) query(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
+	restore, err := s.pinRevisions(ctx, statement, bindings)
+	defer restore()
+	if err != nil {
+		return nil, nil, err
+	}
+	schema, rows, _, err := s.engine.gms.QueryWithBindings(ctx, statement.Text, statement.AST, bindings, nil)
+	return schema, rows, err
+}
+
+// pinRevisions restates `name AS OF revision` as a name in `database/hash`, until restore is called. The engine takes
+// the definition of a view, and the tables of a full-text index, from the database that is named, whatever AS OF says.
+func (s *Session) pinRevisions(ctx *sql.Context, statement Statement, bindings Bindings) (restore func(), _ error) {
+	originals := make(map[*sqlparser.AliasedTableExpr]sqlparser.AliasedTableExpr)
+	given := maps.Clone(bindings)
+	restore = func() {
+		maps.Copy(bindings, given)
+		for source, original := range originals {
+			*source = original
+		}
+	}
+	if _, executes := statement.AST.(*sqlparser.Execute); executes {
+		statement = s.current.meant
+	}
+	if statement.Text != "" && !mayHaveAsOf(statement.Text) {
+		return restore, nil
+	}
+	sources, searches := sourcesAsOf(statement.AST)
+	for _, source := range sources {
+		name := source.Expr.(sqlparser.TableName)
+		head := database{cmp.Or(name.DbQualifier.String(), s.GetCurrentDatabase())}
+		if strings.EqualFold(head.name, sql.InformationSchemaDatabaseName) {
+			continue
+		}
+		_, isView, err := head.GetViewDefinition(ctx, name.Name.String())
+		if err != nil {
+			continue // the engine reports this in its own words, as it does a bad revision of a table
+		}
+		then, err := s.openAsWritten(ctx, head, source.AsOf.Time, bindings)
+		if err == nil && !isView && then != nil {
+			_, isView, err = then.Root.GetViewDefinition(ctx, name.Name.String())
+		}
+		switch {
+		case !isView && !searches:
+			continue
+		case err != nil:
+			return restore, err
+		case then == nil:
+			return restore, unsupported("under EXECUTE, the AS OF of a view or of a search cannot be a parameter")
+		}
+		originals[source] = *source
+		// The engine refuses a statement that does not use all its bindings.
+		compat.Inspect(selectOf(source.AsOf.Time), func(node sqlparser.SQLNode) { delete(bindings, parameterName(node)) })
+		hash := then.Commit.Addr.String()
+		name.DbQualifier = sqlparser.NewTableIdent(then.Database + "/" + hash)
+		source.Expr, source.AsOf = name, &sqlparser.AsOf{Time: sqlparser.NewStrVal([]byte(hash))}
+	}
+	return restore, nil
+}
+
+// mayHaveAsOf spares most statements a walk of their syntax.
+func mayHaveAsOf(text string) bool {
+	spellings := []string{"OF", "of", "Of", "oF"}
+	return slices.ContainsFunc(spellings, func(of string) bool { return strings.Contains(text, of) })
+}
+
+// sourcesAsOf lists the tables and views that have an AS OF, and reports whether the statement has a MATCH.
+func sourcesAsOf(ast sqlparser.Statement) (sources []*sqlparser.AliasedTableExpr, searches bool) {
+	switch ast := ast.(type) {
+	case nil:
+		return nil, false
+	case *sqlparser.Insert:
+		if _, selects := ast.Rows.(sqlparser.SelectStatement); !selects {
+			return nil, false // the walk would cost a large INSERT much
+		}
+	case *sqlparser.DDL:
+		if ast.ViewSpec != nil {
+			return nil, false
+		}
+	}
+	compat.Inspect(ast, func(node sqlparser.SQLNode) {
+		switch node := node.(type) {
+		case *sqlparser.MatchExpr:
+			searches = true
+		case *sqlparser.AliasedTableExpr:
+			if _, named := node.Expr.(sqlparser.TableName); named && node.AsOf != nil && node.AsOf.Time != nil {
+				sources = append(sources, node)
+			}
+		}
+	})
+	return sources, searches
+}
+
+func selectOf(e sqlparser.Expr) *sqlparser.Select {
+	return &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: e}}}
+}
+
+// parameterName is empty for a node that is no parameter.
+func parameterName(node sqlparser.SQLNode) string {
+	if value, isValue := node.(*sqlparser.SQLVal); isValue && value.Type == sqlparser.ValArg {
+		return strings.TrimPrefix(string(value.Val), ":")
+	}
+	return ""
+}
+
+// openAsWritten evaluates an AS OF. It returns nil for a parameter whose value is not among the bindings.
+func (s *Session) openAsWritten(
+	ctx *sql.Context, d database, asOf sqlparser.Expr, bindings Bindings,
+) (*vcs.Checkout, error) {
+	if name := parameterName(asOf); name != "" {
+		if asOf = bindings[name]; asOf == nil {
+			return nil, nil
+		}
+	}
+	switch asOf := asOf.(type) {
+	case *sqlparser.SQLVal:
+		return d.openAsOf(ctx, string(asOf.Val))
+	case *sqlparser.ColName:
+		if name := asOf.String(); asOf.StoredProcVal == nil && !strings.HasPrefix(name, "@") {
+			return d.openAsOf(ctx, name)
+		}
+	}
+	builder := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil)
+	builder.SetBindings(bindings)
+	node, _, err := builder.BindOnly(selectOf(asOf), "", nil)
+	if err != nil {
+		return nil, err
+	}
+	project, isPlain := node.(*plan.Project)
+	if !isPlain {
+		return nil, sql.ErrInvalidAsOfExpression.New(sqlparser.String(asOf))
+	}
+	value, err := project.Projections[0].Eval(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return d.openAsOf(ctx, value)
+}

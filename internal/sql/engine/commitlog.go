@@ -1,0 +1,203 @@
+package engine
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+// commitNamed resolves an argument. Nothing is ever staged here, and only a transaction has uncommitted changes.
+func (c *call) commitNamed(spec string) (*commit.Commit, error) {
+	if strings.EqualFold(spec, "WORKING") || strings.EqualFold(spec, "STAGED") {
+		if c.session.tx.Edited() != nil {
+			return nil, unsupported("the changes of an open transaction cannot be compared; commit them first")
+		}
+		spec = "HEAD"
+	}
+	revision, err := c.session.tx.Resolve(c.ctx, c.at.Relative(spec))
+	return revision.Commit, err
+}
+
+func (c *call) commitsNamed(specs ...string) (commits []*commit.Commit, _ error) {
+	for _, spec := range specs {
+		found, err := c.commitNamed(spec)
+		if err != nil {
+			return nil, err
+		}
+		commits = append(commits, found)
+	}
+	return commits, nil
+}
+
+func (c *call) mergeBase(a, b string) (*commit.Commit, error) {
+	both, err := c.commitsNamed(a, b)
+	if err != nil {
+		return nil, err
+	}
+	return commit.MergeBase(c.ctx, c.session.tx.History(), both[0], both[1])
+}
+
+func (s *Session) mergeBase(ctx *sql.Context, args []string) (any, error) {
+	if s.GetCurrentDatabase() == "" {
+		return nil, sql.ErrNoDatabaseSelected.New()
+	}
+	base, err := (&call{ctx: ctx, session: s, at: s.locate(s.GetCurrentDatabase())}).mergeBase(args[0], args[1])
+	if err != nil {
+		return nil, err
+	}
+	return base.Addr.String(), nil
+}
+
+// log is the table function dolt_log.
+func (c *call) log() (*computedTable, error) {
+	const usage = "[REVISION | ^REVISION | A..B | A...B]... [--not REVISION...] [--all] [--tables A,B] [--merges] " +
+		"[--min-parents N] [--parents] [--decorate short|full|no]"
+	tables, minParents := c.StringSliceP("tables", "t", nil, ""), c.Int("min-parents", 0, "")
+	merges, all, decorate := c.Bool("merges", false, ""), c.Bool("all", false, ""), c.String("decorate", "no", "")
+	c.Bool("parents", false, "") // which are always shown
+	if not := slices.Index(c.args, "--not"); not >= 0 {
+		c.args = slices.Delete(c.args, not, not+1)
+		for i := not; i < len(c.args) && !strings.HasPrefix(c.args[i], "-"); i++ {
+			c.args[i] = "^" + c.args[i]
+		}
+	}
+	specs, err := c.parse(0, math.MaxInt, usage)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains([]string{"short", "full", "no", "auto"}, *decorate) {
+		return nil, c.misuse("unknown style "+*decorate, usage)
+	}
+	if *merges {
+		*minParents = max(*minParents, 2)
+	}
+	heads, excluded, err := c.logRange(specs)
+	if err != nil {
+		return nil, err
+	}
+	var labels map[chunk.Addr][]string
+	decorates := *decorate == "short" || *decorate == "full"
+	if decorates || *all {
+		var targets []*commit.Commit
+		if targets, labels, err = c.labels(*decorate == "full"); err != nil {
+			return nil, err
+		}
+		if *all {
+			heads = append(heads, targets...)
+		}
+	}
+	const refsColumn = 7
+	list := func(ctx *sql.Context, _ conditions, emit emitter) error {
+		for entry, err := range commit.LogExcept(ctx, c.session.tx.History(), heads, excluded) {
+			if err != nil {
+				return err
+			}
+			wanted := len(entry.Parents) >= *minParents
+			if wanted && len(*tables) > 0 {
+				wanted, err = touches(ctx, c.session.tx.Tx, entry, *tables)
+			}
+			if row := logRow(entry); wanted && err == nil {
+				if decorates {
+					row[refsColumn] = strings.Join(labels[entry.Addr], ", ")
+				}
+				err = emit(row)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return &computedTable{schema: findSystemTable("dolt_log").schema, rows: emitting(list)}, nil
+}
+
+// logRange returns the commits whose ancestors are listed, and those whose ancestors are left out.
+func (c *call) logRange(specs []string) (heads, excluded []*commit.Commit, err error) {
+	var from, except []string
+	for _, spec := range specs {
+		if a, b, either := strings.Cut(spec, "..."); either {
+			both, err := c.commitsNamed(a, b)
+			if err != nil {
+				return nil, nil, err
+			}
+			bases, err := commit.MergeBases(c.ctx, c.session.tx.History(), both[0], both[1])
+			if err != nil {
+				return nil, nil, err
+			}
+			from, excluded = append(from, a, b), append(excluded, bases...)
+		} else if a, b, since := strings.Cut(spec, ".."); since {
+			from, except = append(from, b), append(except, a)
+		} else if name, negated := strings.CutPrefix(spec, "^"); negated {
+			except = append(except, name)
+		} else {
+			from = append(from, spec)
+		}
+	}
+	if from == nil {
+		from = []string{"HEAD"}
+	}
+	if heads, err = c.commitsNamed(from...); err != nil {
+		return nil, nil, err
+	}
+	named, err := c.commitsNamed(except...)
+	return heads, append(excluded, named...), err
+}
+
+// labels reads all branches and tags. It returns their commits, and the names that each of those has.
+func (c *call) labels(full bool) (targets []*commit.Commit, _ map[chunk.Addr][]string, _ error) {
+	head, err := c.session.tx.Resolve(c.ctx, c.at)
+	view, viewErr := c.session.tx.View(c.ctx)
+	if err = cmp.Or(err, viewErr); err != nil {
+		return nil, nil, err
+	}
+	labels := make(map[chunk.Addr][]string)
+	for _, kind := range []string{refname.BranchPrefix, refname.TagPrefix} {
+		for ref, err := range view.Refs(head.Database, kind) {
+			if err = cmp.Or(err, c.ctx.Err()); err != nil {
+				return nil, nil, err
+			}
+			target, err := commit.Peel(c.ctx, view, ref.Target)
+			if err != nil {
+				return nil, nil, err
+			}
+			label := ref.Name
+			if !full {
+				label = label[len(kind):]
+			}
+			if kind == refname.TagPrefix {
+				label = "tag: " + label
+			} else if ref.Name == refname.Branch(head.Branch) {
+				label = "HEAD -> " + label
+			}
+			if labels[target.Addr] = append(labels[target.Addr], label); len(labels[target.Addr]) == 1 {
+				targets = append(targets, target)
+			}
+		}
+	}
+	return targets, labels, nil
+}
+
+// touches reports whether a commit differs from any of its parents in one of the tables.
+func touches(ctx *sql.Context, tx *vcs.Tx, c *commit.Commit, tables []string) (bool, error) {
+	for _, addr := range c.Parents {
+		parent, err := commit.Load(ctx, tx.History().Chunks, addr)
+		if err != nil {
+			return false, err
+		}
+		for changed, err := range table.ChangedTables(ctx, tx.Committed(), parent.Root, c.Root) {
+			if err != nil || slices.ContainsFunc(tables, func(name string) bool { return strings.EqualFold(name, changed) }) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}

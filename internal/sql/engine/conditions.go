@@ -1,0 +1,186 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+func init() {
+	// The other corrections restate comparisons, so this one goes first.
+	const first = -100
+	compat.Register(compat.Correction{Name: "conditions", Order: first, Plan: tellConditions})
+}
+
+// conditions are what a WHERE demands of the rows of one computed table.
+type conditions struct {
+	table sql.TableId
+	terms []sql.Expression
+}
+
+// tellConditions gives each computed table the filter above it. The filter stays. Only comparisons that no NULL passes
+// are ever used, so this is right below an outer join too.
+func tellConditions(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	tell := func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		filter, isFilter := node.(*plan.Filter)
+		if !isFilter {
+			return node, transform.SameTree, nil
+		}
+		return conditions{terms: []sql.Expression{filter.Expression}}.tellChildren(ctx, filter)
+	}
+	return transform.NodeWithOpaque(ctx, root, tell)
+}
+
+func (c conditions) tell(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	switch node := node.(type) {
+	case *plan.JoinNode:
+		return c.tellChildren(ctx, node)
+	case *plan.TableAlias:
+		c.table = node.Id()
+		return c.tellChildren(ctx, node)
+	case *plan.ResolvedTable:
+		if t, computed := node.Table.(*computedTable); computed && t.where.terms == nil {
+			told := *t
+			told.where = conditions{cmp.Or(c.table, node.Id()), expression.SplitConjunction(ctx, c.terms[0])}
+			replaced, err := node.WithTable(ctx, &told)
+			return replaced, transform.NewTree, err
+		}
+	}
+	return node, transform.SameTree, nil
+}
+
+func (c conditions) tellChildren(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	children, allSame := slices.Clone(node.Children()), transform.SameTree
+	for i := range children {
+		child, same, err := c.tell(ctx, children[i])
+		if err != nil {
+			return nil, same, err
+		}
+		children[i], allSame = child, allSame && same
+	}
+	if allSame {
+		return node, allSame, nil
+	}
+	node, err := node.WithChildren(ctx, children...)
+	return node, allSame, err
+}
+
+func (c conditions) isColumn(e sql.Expression, names []string) bool {
+	field, isField := e.(*expression.GetField)
+	return isField && field.TableId() == c.table &&
+		slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, field.Name()) })
+}
+
+// constant evaluates an expression whose value is the same throughout the statement. It returns nil for any other.
+func constant(ctx *sql.Context, e sql.Expression) *expression.Literal {
+	varies := transform.InspectExpr(ctx, e, func(_ *sql.Context, part sql.Expression) bool {
+		switch part := part.(type) {
+		case *expression.Literal, *expression.UserVar:
+			return false
+		case *function:
+			return !part.steady
+		}
+		return true
+	})
+	if varies {
+		return nil
+	}
+	value, err := e.Eval(ctx, nil)
+	if err != nil {
+		return nil
+	}
+	return expression.NewLiteral(value, e.Type(ctx))
+}
+
+// choices returns values, one of which is in one of the columns of every row that passes. It is nil if none are known.
+func (c conditions) choices(ctx *sql.Context, columns ...string) []*expression.Literal {
+	for _, term := range c.terms {
+		if values := c.choicesIn(ctx, term, columns); values != nil {
+			return values
+		}
+	}
+	return nil
+}
+
+func (c conditions) choicesIn(ctx *sql.Context, term sql.Expression, columns []string) (values []*expression.Literal) {
+	var candidates []sql.Expression
+	switch term := term.(type) {
+	case *expression.Or:
+		left, right := c.choicesIn(ctx, term.LeftChild, columns), c.choicesIn(ctx, term.RightChild, columns)
+		if left != nil && right != nil {
+			return append(left, right...)
+		}
+	case *expression.Equals:
+		if c.isColumn(term.Left(), columns) {
+			candidates = append(candidates, term.Right())
+		} else if c.isColumn(term.Right(), columns) {
+			candidates = append(candidates, term.Left())
+		}
+	case *expression.InTuple:
+		if c.isColumn(term.Left(), columns) {
+			candidates, _ = term.Right().(expression.Tuple)
+		}
+	}
+	for _, candidate := range candidates {
+		values = append(values, constant(ctx, candidate))
+	}
+	if slices.Contains(values, nil) {
+		return nil
+	}
+	return values
+}
+
+// texts is choices for one column of text, without repeats.
+func (c conditions) texts(ctx *sql.Context, column string) (values []string) {
+	for _, choice := range c.choices(ctx, column) {
+		value, isText := choice.Value().(string)
+		if !isText {
+			return nil
+		}
+		values = append(values, value)
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
+// limits returns what is known of a column of a primary key, which the table shows under these names.
+func (c conditions) limits(ctx *sql.Context, column *sql.Column, names ...string) table.KeyLimits {
+	choices := c.choices(ctx, names...)
+	limits := table.KeyLimits{Column: column, Low: choices, High: choices}
+	if choices != nil || !types.IsInteger(column.Type) {
+		return limits
+	}
+	note := func(end *[]*expression.Literal, field, value sql.Expression) {
+		if !c.isColumn(field, names) {
+			return
+		}
+		if literal := constant(ctx, value); literal != nil {
+			*end = []*expression.Literal{literal}
+		}
+	}
+	ordered := func(lesser, greater sql.Expression) {
+		note(&limits.High, lesser, greater)
+		note(&limits.Low, greater, lesser)
+	}
+	for _, term := range c.terms {
+		switch sides := term.Children(); term.(type) {
+		case *expression.LessThan, *expression.LessThanOrEqual:
+			ordered(sides[0], sides[1])
+		case *expression.GreaterThan, *expression.GreaterThanOrEqual:
+			ordered(sides[1], sides[0])
+		}
+	}
+	return limits
+}

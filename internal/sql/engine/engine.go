@@ -1,0 +1,136 @@
+// Package engine runs SQL statements on a node: go-mysql-server, over the transactions of package vcs.
+package engine
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	gms "github.com/dolthub/go-mysql-server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/go-mysql-server/sql/variables"
+	"github.com/sirupsen/logrus"
+
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/fastpath"
+	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+// Our session variables.
+const (
+	varMinPosition = fastpath.MinPositionVariable
+	varConsistency = "relaychain_consistency"
+	varLastWrite   = fastpath.LastWriteVariable
+)
+
+const (
+	defaultCacheBytes    = 16 << 20
+	defaultMaxValueBytes = 64 << 20
+)
+
+// Config configures an Engine.
+type Config struct {
+	Node                repo.Node
+	MaxTransactionBytes int64
+	MaxTransactionAge   time.Duration
+	// MaxValueBytes bounds a value that a statement computes; zero means the default.
+	MaxValueBytes int64
+	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
+	CacheBytes int64
+	// TempDir takes the edits that are sorted outside memory.
+	TempDir string
+	Logger  *slog.Logger
+	// Variables are the global values of system variables, and their first values in each session.
+	Variables map[string]any
+}
+
+// Engine serves any number of sessions.
+type Engine struct {
+	config Config
+	gms    *gms.Engine
+	repo   *vcs.Repo
+	shapes fastpath.Shapes
+	memory limits.Memory
+	locks  namedLocks
+
+	mu       sync.Mutex
+	sessions map[uint32]*Session
+}
+
+// New returns an engine without sessions.
+func New(config Config) *Engine {
+	configureProcess()
+	publishNodeVariables(config.Node, config.Variables)
+	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
+	a := compat.NewAnalyzer(analyzer.NewBuilder(provider{}), sql.EngineOverrides{
+		Builder:                         sql.BuilderOverrides{Parser: limits.NewParser()},
+		CostedIndexScanExpressionFilter: table.RangeFilter{},
+	})
+	// The default looks for a database "mysql" in every statement, which would fix the transaction's position.
+	a.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
+	a.Catalog.InfoSchema = informationSchema{a.Catalog.InfoSchema}
+	a.Catalog.StatsProvider = noStatistics{a.Catalog.StatsProvider}
+	a.ExecBuilder.PriorityBuilder = gatekeeper{}
+	return &Engine{
+		config:   config,
+		gms:      gms.New(a, nil),
+		repo:     vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes), config.TempDir),
+		sessions: make(map[uint32]*Session),
+	}
+}
+
+// Library gives go-mysql-server's engine, for its own test suite. Statements must still go through a Session.
+func (e *Engine) Library() *gms.Engine { return e.gms }
+
+// configureProcess sets what go-mysql-server keeps in globals. It is the same for every engine.
+var configureProcess = sync.OnceFunc(func() {
+	logrus.SetOutput(io.Discard)
+	logrus.SetLevel(logrus.PanicLevel)
+	variables.InitStatusVariables()
+	compat.Install()
+	limits.LimitFunctions()
+	DeclareVariables()
+})
+
+// DeclareVariables adds our system variables to go-mysql-server's. New does so; only a reset of those calls for it again.
+func DeclareVariables() {
+	session := sql.GetMysqlScope(sql.SystemVariableScope_Session)
+	// An unsigned type would take -1 for a huge position.
+	position := func(name string) sql.Type { return types.NewSystemIntType(name, 0, math.MaxInt64, false) }
+	sql.SystemVariables.AddSystemVariables(compat.TimeZoneVariables())
+	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
+		&sql.MysqlSystemVariable{Name: varMinPosition, Scope: session, Dynamic: true, Type: position(varMinPosition), Default: int64(0)},
+		&sql.MysqlSystemVariable{Name: varLastWrite, Scope: session, Type: position(varLastWrite), Default: int64(0)},
+		&sql.MysqlSystemVariable{
+			Name: varConsistency, Scope: session, Dynamic: true,
+			Type: types.NewSystemEnumType(varConsistency, "bounded", "latest"), Default: "bounded",
+		},
+		&sql.MysqlSystemVariable{
+			Name: varMaxStaleness, Scope: session, Dynamic: true, Type: types.NewSystemStringType(varMaxStaleness), Default: "",
+		},
+	})
+	declareInnoDBVariables()
+	declareSQLMode()
+	// No file lies under a device, which closes any way to the server's files that the gatekeeper does not know.
+	values := map[string]any{"local_infile": 1, "secure_file_priv": "/dev/null/none", "lc_time_names": "en_US"}
+	if err := sql.SystemVariables.AssignValues(values); err != nil {
+		panic(err)
+	}
+}
+
+// noStatistics leaves the planner with the tables' own row counts. The default keeps histograms in a map without a lock.
+type noStatistics struct{ sql.StatsProvider }
+
+func (noStatistics) AnalyzeTable(*sql.Context, sql.Table, string) error               { return nil }
+func (noStatistics) SetStats(*sql.Context, sql.Statistic) error                       { return nil }
+func (noStatistics) DropStats(*sql.Context, sql.StatQualifier, []string) error        { return nil }
+func (noStatistics) DropDbStats(*sql.Context, string, string, bool) error             { return nil }
+func (noStatistics) RowCount(*sql.Context, string, string, sql.Table) (uint64, error) { return 0, nil }

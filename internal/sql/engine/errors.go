@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"context"
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+// MySQL's numbers for errors that vitess does not name.
+const (
+	erDuringCommit     = 1180
+	erTransactionLarge = 1197
+	erTemporary        = 1297
+	erInternal         = 1815
+)
+
+// stateOutcomeUnknown is the SQL standard's "transaction resolution unknown". Drivers treat its class as they do a lost
+// connection, whereas they take class 40 for a rollback, and some take HY000 for a failure that is safe to repeat.
+const stateOutcomeUnknown = "08007"
+
+var (
+	errTooOld     = errors.New("the transaction reached the maximum age")
+	errPanic      = errors.New("internal error; the transaction was rolled back")
+	errAfterWrite = errors.New("the statement then failed")
+)
+
+// mayHaveWritten picks the errors that no other may replace.
+func mayHaveWritten(err error) bool {
+	return errors.Is(err, repo.ErrUnknownOutcome) || errors.Is(err, errAfterWrite)
+}
+
+func is[T error](err error) bool {
+	_, ok := errors.AsType[T](err)
+	return ok
+}
+
+// MySQLError gives an error the number and state by which clients decide what to do.
+func MySQLError(err error) *mysql.SQLError {
+	err = causeOf(err)
+	as := func(number int, state, advice string) *mysql.SQLError {
+		return mysql.NewSQLError(number, state, "%s%s", err.Error(), advice)
+	}
+	switch {
+	case errors.Is(err, errAfterWrite):
+		return as(erDuringCommit, mysql.SSUnknownSQLState, "")
+	case errors.Is(err, repo.ErrUnknownOutcome):
+		return as(erDuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again")
+	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable):
+		return as(erTemporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")
+	case is[*repo.ReadOnlyError](err), errors.Is(err, repo.ErrMirrored), errors.Is(err, vcs.ErrNotBranch):
+		return as(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState, "")
+	case errors.Is(err, vcs.ErrMergeRefused):
+		return as(mysql.ERUnknownError, mysql.SSUnknownSQLState, "")
+	case is[*table.ClashError](err), is[*reflog.ConflictError](err), errors.Is(err, errTooOld):
+		return as(mysql.ERLockDeadlock, mysql.SSLockDeadlock, "; try restarting transaction")
+	case vcs.IsNotFound(err), sql.ErrDatabaseNotFound.Is(err):
+		return as(mysql.ERBadDb, "42000", "")
+	case errors.Is(err, vcs.ErrExists):
+		return as(mysql.ERDbCreateExists, mysql.SSUnknownSQLState, "")
+	case errors.Is(err, vcs.ErrTooLarge):
+		return as(erTransactionLarge, mysql.SSUnknownSQLState, "")
+	case errors.Is(err, context.Canceled):
+		return mysql.NewSQLError(mysql.ERQueryInterrupted, "70100", "Query execution was interrupted")
+	case errors.Is(err, errPanic):
+		return as(erInternal, mysql.SSUnknownSQLState, "")
+	}
+	return numbered(err)
+}
+
+// causeOf opens the wrappers of go-mysql-server that errors.Unwrap cannot.
+func causeOf(err error) error {
+	for {
+		if wrapped, ok := errors.AsType[sql.WrappedInsertError](err); ok {
+			err = wrapped.Cause
+		} else if wrapped, ok := errors.AsType[sql.WrappedTypeConversionError](err); ok {
+			err = wrapped.Err
+		} else {
+			return err
+		}
+	}
+}
+
+func unsupported(format string, args ...any) error {
+	return mysql.NewSQLError(mysql.ERNotSupportedYet, "42000", format, args...)
+}

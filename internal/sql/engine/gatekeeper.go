@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/loaddata"
+)
+
+var errServerFiles = mysql.NewSQLError(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState,
+	"SQL has no access to the server's files; to load a file of the client's, use LOAD DATA LOCAL")
+
+var errUsers = unsupported("users are kept in the node's users file, not in SQL")
+
+func (s *Session) require(role Role, action string) error {
+	if s.current.role >= role {
+		return nil
+	}
+	needed := "read-write"
+	if role == Admin {
+		needed = "admin"
+	}
+	return mysql.NewSQLError(mysql.ERSpecifiedAccessDenied, "42000", "Access denied for user '%s': %s needs the %s role", s.client.User, action, needed)
+}
+
+// admit refuses a statement by its syntax, so that a write on a replica fails even if it would change no row.
+// What really guards the data is rules.MayWrite, which every stage passes.
+func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
+	switch ast := ast.(type) {
+	case *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Begin:
+		return nil
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *sqlparser.DBDDL:
+		if err := s.tx.StartWriting(); err != nil {
+			return err
+		}
+	case *sqlparser.DDL:
+		if err := s.admitDDL(ast); err != nil {
+			return err
+		}
+	case *sqlparser.AlterTable:
+		if err := s.admitDDL(ast.Statements...); err != nil {
+			return err
+		}
+	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
+		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
+		// go-mysql-server would only miss its database "mysql".
+		return errUsers
+	case *sqlparser.Deallocate:
+		s.prepared.remove(ast.Name)
+		delete(s.named, ast.Name)
+	case *sqlparser.Set:
+		// SET must be able to lower the minimum again.
+		return nil
+	}
+	if err := s.checkPosition(ctx); err != nil {
+		return err
+	}
+	return s.holdLocks(ctx)
+}
+
+func (s *Session) admitDDL(statements ...*sqlparser.DDL) error {
+	for _, ddl := range statements {
+		// go-mysql-server would ignore the qualifier, and rename the table of the current database.
+		for _, names := range []sqlparser.TableNames{ddl.FromTables, ddl.ToTables} {
+			for _, name := range names {
+				if db := name.DbQualifier.String(); ddl.Action == sqlparser.RenameStr && db != "" && db != s.GetCurrentDatabase() {
+					return unsupported("a table can be renamed only within the current database; USE `%s` first", db)
+				}
+			}
+		}
+	}
+	return s.tx.StartWriting()
+}
+
+// gatekeeper sees each node of a plan before it runs, however the statement arrived. For most it returns no iterator,
+// which leaves the node to go-mysql-server.
+type gatekeeper struct{}
+
+func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	// Joins and recursion build a node for each row, and may never reach a table, which would notice this.
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	s := sessionOf(ctx)
+	if limits.Gathers(node) {
+		s.current.share.Gathers()
+	}
+	if guarded, same, err := limits.Guard(ctx, node); err != nil {
+		return nil, err
+	} else if same == transform.NewTree {
+		return s.engine.gms.Analyzer.ExecBuilder.Build(ctx, guarded, row)
+	}
+	switch node := node.(type) {
+	case *plan.LoadData:
+		if !node.Local {
+			return nil, errServerFiles
+		}
+		ast, ok := s.current.meant.AST.(*sqlparser.Load)
+		if !ok {
+			return nil, unsupported("LOAD DATA must be a statement of its own")
+		}
+		rows, err := loaddata.Open(ctx, node, ast)
+		if err != nil {
+			return nil, err
+		}
+		s.current.closeLater(rows)
+		return rows, nil
+	case *plan.Into:
+		if node.Outfile != "" || node.Dumpfile != "" {
+			return nil, errServerFiles
+		}
+	case *plan.Set:
+		return s.runSet(ctx, node, row)
+	case *plan.Update, *plan.DeleteFrom, *plan.Truncate:
+		if err := s.checkSafeUpdate(ctx, node); err != nil {
+			return nil, err
+		}
+	case *plan.JoinNode:
+		if err := s.checkJoinSize(ctx, node); err != nil {
+			return nil, err
+		}
+	case *plan.LockTables:
+		return s.lockTables(ctx, node)
+	case *plan.ShowDatabases:
+		s.current.mayList = true
+	case *plan.Kill:
+		return nil, s.checkKill(node.ConnID)
+	case *plan.DropDB, *plan.DropSchema:
+		return nil, s.require(Admin, "dropping a database")
+	case *plan.Call:
+		if db := node.Database(); db != nil {
+			s.current.callDatabase = db.Name()
+		}
+		if _, running := node.Runner.(procedureRunner); !running && node.Procedure.ExternalProc == nil {
+			return s.callStored(ctx, node, row)
+		}
+	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,
+		*plan.Grant, *plan.GrantRole, *plan.GrantProxy, *plan.Revoke, *plan.RevokeRole, *plan.RevokeProxy, *plan.FlushPrivileges:
+		return nil, errUsers
+	case *plan.CreateSpatialRefSys:
+		return nil, unsupported("spatial reference systems cannot be added")
+	}
+	return compat.Build(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
+}

@@ -1,0 +1,291 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+// past is the history of a revision, or of one table in it.
+type past struct {
+	tx   *vcs.Tx
+	head vcs.Revision
+	// at is what HEAD stands for.
+	at vcs.Name
+	// The table is followed by its name, and always shown with the columns that it has at the head.
+	table   string
+	columns table.Columns
+}
+
+// historyTables are found by the prefix before the name of a user's table.
+var historyTables = map[string]func(past) (*computedTable, error){
+	"dolt_diff_":        past.diffs,
+	"dolt_commit_diff_": past.commitDiff,
+	"dolt_history_":     past.history,
+	"dolt_blame_":       past.blame,
+}
+
+// findHistoryTable returns nil if there is none of that name.
+func findHistoryTable(ctx *sql.Context, checkout *vcs.Checkout, name string) (*computedTable, error) {
+	p := past{tx: sessionOf(ctx).tx.Tx, head: checkout.Revision}
+	if name = strings.ToLower(name); name == "dolt_diff" {
+		return p.changedTables(), nil
+	}
+	for prefix, build := range historyTables {
+		if subject, matches := strings.CutPrefix(name, prefix); matches {
+			t, found, err := checkout.Root.Table(ctx, checkout.Database, subject)
+			if !found {
+				return nil, err
+			}
+			p.table, p.columns = t.Name(), table.Columns{PrimaryKeySchema: t.PrimaryKeySchema(ctx)}
+			p.at = vcs.Name{Database: checkout.Database, Revision: checkout.Commit.Addr.String()}
+			return build(p)
+		}
+	}
+	return nil, nil
+}
+
+// commits yields the head and its ancestors. If there are hashes, it goes straight to those that have one of them.
+func (p past) commits(ctx *sql.Context, hashes []string) iter.Seq2[*commit.Commit, error] {
+	if hashes == nil {
+		return commit.Log(ctx, p.tx.History().Chunks, p.head.Commit)
+	}
+	return func(yield func(*commit.Commit, error) bool) {
+		for _, hash := range hashes {
+			named, err := p.tx.Resolve(ctx, vcs.Name{Database: p.head.Database, Revision: hash})
+			if vcs.IsNotFound(err) || err == nil && named.Commit.Addr.String() != hash {
+				continue
+			}
+			reached := false
+			if err == nil {
+				reached, err = commit.IsAncestor(ctx, p.tx.History(), named.Commit, p.head.Commit)
+			}
+			if (reached || err != nil) && !yield(named.Commit, err) {
+				return
+			}
+		}
+	}
+}
+
+// eachStep visits the steps to each commit from each of its parents, the latest commit first.
+func (p past) eachStep(ctx *sql.Context, hashes []string, visit func(step) error) error {
+	for c, err := range p.commits(ctx, hashes) {
+		if err != nil {
+			return err
+		}
+		for _, addr := range c.Parents {
+			parent, err := commit.Load(ctx, p.tx.History().Chunks, addr)
+			if err == nil {
+				err = visit(step{parent, c, addr.String(), c.Addr.String()})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p past) diff(ctx *sql.Context, from, to chunk.Addr) (*table.Diff, error) {
+	return table.DiffTable(ctx, p.tx.Committed(), from, to, p.table, p.table)
+}
+
+// changedTables is dolt_diff: the tables in which each commit differs from its first parent.
+func (p past) changedTables() *computedTable {
+	schema := slices.Concat(texts("commit_hash", "table_name", "committer", "email"), instants("date"), texts("message"),
+		changeFlags(), texts("author", "author_email"), instants("author_date"))
+	list := func(ctx *sql.Context, where conditions, emit emitter) error {
+		return p.eachStep(ctx, where.texts(ctx, "commit_hash"), func(at step) error {
+			c := at.to
+			if at.from.Addr != c.Parents[0] {
+				return nil
+			}
+			return at.emitTables(ctx, "", func(ctx *sql.Context, diff *table.Diff) (sql.Row, error) {
+				flags, err := changeFlagsOf(ctx, diff)
+				if flags == nil {
+					return nil, err
+				}
+				return sql.Row{
+					at.toName, diff.Name(), c.Committer.Name, c.Committer.Email, c.Committer.Time.UTC(), c.Message,
+					flags[0], flags[1], c.Author.Name, c.Author.Email, c.Author.Time.UTC(),
+				}, nil
+			}, emit)
+		})
+	}
+	return &computedTable{schema: schema, rows: emitting(list)}
+}
+
+// diffs is dolt_diff_T: the rows in which each commit differs from each of its parents.
+func (p past) diffs() (*computedTable, error) {
+	shape := diffShape{p.columns, p.columns}
+	list := func(ctx *sql.Context, where conditions, emit emitter) error {
+		limits, parents := shape.limits(ctx, where), where.texts(ctx, "from_commit")
+		return p.eachStep(ctx, where.texts(ctx, "to_commit"), func(at step) error {
+			if parents != nil && !slices.Contains(parents, at.fromName) {
+				return nil
+			}
+			return p.emitDiff(ctx, at, limits, emit)
+		})
+	}
+	return &computedTable{schema: shape.schema(), rows: emitting(list)}, nil
+}
+
+func (p past) emitDiff(ctx *sql.Context, at step, limits []table.KeyLimits, emit emitter) error {
+	diff, err := p.diff(ctx, at.from.Root, at.to.Root)
+	if err != nil {
+		return err
+	}
+	return diffShape{p.columns, p.columns}.emitRows(ctx, at, diff, limits, emit)
+}
+
+// commitDiff is dolt_commit_diff_T: the rows that differ between the two revisions that the WHERE names.
+func (p past) commitDiff() (*computedTable, error) {
+	shape := diffShape{p.columns, p.columns}
+	list := func(ctx *sql.Context, where conditions, emit emitter) error {
+		from, to := where.texts(ctx, "from_commit"), where.texts(ctx, "to_commit")
+		if len(from) != 1 || len(to) != 1 {
+			return unsupported("dolt_commit_diff_%s needs WHERE from_commit = '...' AND to_commit = '...'", p.table)
+		}
+		at, err := (&call{ctx: ctx, session: sessionOf(ctx), at: p.at}).step(from[0], to[0])
+		if err != nil {
+			return err
+		}
+		return p.emitDiff(ctx, at, shape.limits(ctx, where), emit)
+	}
+	return &computedTable{schema: shape.schema(), rows: emitting(list)}, nil
+}
+
+// picker chooses the columns to show of one version of the table.
+type picker func(table.Columns) sql.Schema
+
+func (p past) presentColumns(table.Columns) sql.Schema { return p.columns.Schema }
+
+// presentKey follows the columns of the key by their places in it, if they have been renamed.
+func (p past) presentKey(then table.Columns) sql.Schema {
+	key, earlier := prefixed("", p.columns.Key()), then.Key()
+	for i, column := range key {
+		if len(key) == len(earlier) && then.IndexOfColName(column.Name) < 0 {
+			column.Name = earlier[i].Name
+		}
+	}
+	return key
+}
+
+// eachRow visits the rows that the table has in a commit, which are its differences from an empty database.
+func (p past) eachRow(
+	ctx *sql.Context, c *commit.Commit, limits []table.KeyLimits, shown picker, visit emitter,
+) error {
+	return p.eachWritten(ctx, chunk.Addr{}, c.Root, limits, shown, visit)
+}
+
+// eachWritten visits the rows that were inserted or updated between two root values.
+func (p past) eachWritten(
+	ctx *sql.Context, from, to chunk.Addr, limits []table.KeyLimits, shown picker, visit emitter,
+) error {
+	diff, err := p.diff(ctx, from, to)
+	if err != nil {
+		return err
+	}
+	columns := diff.To.Columns(ctx)
+	show := columns.Into(shown(columns))
+	for change, err := range diff.Changes(ctx, limits) {
+		for n := change.Copies; n > 0 && change.After != nil && err == nil; n-- {
+			err = visit(show(ctx, change.After))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// history is dolt_history_T: every row as it is in every commit.
+func (p past) history() (*computedTable, error) {
+	schema := slices.Concat(prefixed("", p.columns.Schema),
+		texts("commit_hash", "committer"), nullable(types.Datetime3, "commit_date"))
+	list := func(ctx *sql.Context, where conditions, emit emitter) error {
+		limits := keyLimits(ctx, where, p.columns, "")
+		for c, err := range p.commits(ctx, where.texts(ctx, "commit_hash")) {
+			if err == nil {
+				hash := c.Addr.String()
+				err = p.eachRow(ctx, c, limits, p.presentColumns, func(row sql.Row) error {
+					return emit(append(row, hash, c.Committer.Name, c.Committer.Time.UTC()))
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return &computedTable{schema: schema, rows: emitting(list)}, nil
+}
+
+// blame is dolt_blame_T: for each row, the latest commit in which it differs from a parent. It goes back only until it
+// has found them all.
+func (p past) blame() (*computedTable, error) {
+	if p.columns.IsKeyless() {
+		return nil, unsupported("dolt_blame_%s needs a table with a primary key", p.table)
+	}
+	list := func(ctx *sql.Context, where conditions, emit emitter) error {
+		sessionOf(ctx).current.share.Gathers()
+		limits := keyLimits(ctx, where, p.columns, "")
+		var blamed []sql.Row
+		unexplained := make(map[string]int)
+		err := p.eachRow(ctx, p.head.Commit, limits, p.presentKey, func(row sql.Row) error {
+			unexplained[identify(row)], blamed = len(blamed), append(blamed, row)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		err = p.eachStep(ctx, nil, func(at step) error {
+			if len(unexplained) == 0 {
+				return io.EOF
+			}
+			by := at.to.Committer
+			cause := sql.Row{at.toName, by.Time.UTC(), by.Name, by.Email, at.to.Message}
+			return p.eachWritten(ctx, at.from.Root, at.to.Root, limits, p.presentKey, func(row sql.Row) error {
+				id := identify(row)
+				if i, open := unexplained[id]; open {
+					blamed[i] = append(blamed[i], cause...)
+					delete(unexplained, id)
+				}
+				return nil
+			})
+		})
+		if len(unexplained) > 0 {
+			return cmp.Or(err, fmt.Errorf("no commit accounts for %d rows of %s", len(unexplained), p.table))
+		}
+		for _, row := range blamed {
+			if err := emit(row); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	schema := slices.Concat(prefixed("", p.columns.Key()),
+		texts("commit"), instants("commit_date"), texts("committer", "email", "message"))
+	return &computedTable{schema: schema, rows: emitting(list)}, nil
+}
+
+// identify tells apart the keys of one table.
+func identify(key sql.Row) string {
+	var id []byte
+	for _, value := range key {
+		id = strconv.AppendQuote(id, fmt.Sprint(value))
+	}
+	return string(id)
+}

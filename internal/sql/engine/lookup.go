@@ -1,0 +1,188 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/fastpath"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// Lookup answers the first statement of text as Run would, if package direct can. Otherwise it returns
+// direct.ErrDeclined, and keeps any view that it opened for Run; Rest must follow.
+func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error) (last *fastpath.Reply, rest string, err error) {
+	statement, matched := s.match(text, multi, params)
+	if !matched {
+		return nil, "", fastpath.ErrDeclined
+	}
+	text, rest = statement.Text()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.enter(Statement{Text: text}); err != nil {
+		return nil, "", err
+	}
+	// A lookup is over too soon to be listed or killed, unless it may wait for another node.
+	if s.engine.repo.MayWait() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		s.activity.begin(strings.Clone(text), s.GetCurrentDatabase(), cancel)
+		defer s.activity.begin("", s.GetCurrentDatabase(), nil)
+	}
+	if s.lookupContext == nil || s.lookupContext.Context != ctx {
+		s.lookupContext = s.Context(ctx)
+	}
+	s.current.params = params
+	err = s.settle(s.lookupContext, func(ctx *sql.Context) (err error) {
+		if s.checkPosition(ctx) != nil {
+			return fastpath.ErrDeclined
+		}
+		last, err = statement.Run(ctx, lookupSource{s}, send)
+		if !errors.Is(err, fastpath.ErrDeclined) {
+			s.uncounted.questions++
+		}
+		if err == nil && statement.IsSelect() {
+			s.uncounted.selects++
+		}
+		return err
+	})
+	return last, rest, err
+}
+
+func (s *Session) match(text string, multi bool, params Params) (fastpath.Statement, bool) {
+	statement, matched := s.engine.shapes.Match(&s.scanner, text, params)
+	if !matched || !s.settings.ordinary || s.locks != nil {
+		return statement, false
+	}
+	_, rest := statement.Text()
+	return statement, multi || rest == ""
+}
+
+// countLookups brings SHOW STATUS up to date. Doing so for each lookup would be a noticeable part of its cost.
+func (s *Session) countLookups(ctx *sql.Context) {
+	if s.uncounted.questions > 0 {
+		sql.IncrementStatusVariable(ctx, "Questions", s.uncounted.questions)
+		sql.IncrementStatusVariable(ctx, "Com_select", s.uncounted.selects)
+		s.uncounted.questions, s.uncounted.selects = 0, 0
+	}
+}
+
+// Rest releases what a declined Lookup left, if no statement has taken it over.
+func (s *Session) Rest() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tx != nil && !s.spansStatements() {
+		s.endTransaction()
+	} else if s.tx != nil {
+		s.keepTransaction()
+	}
+}
+
+// lookupSource is a session as package direct sees it.
+type lookupSource struct{ s *Session }
+
+func (l lookupSource) SetMinPosition(position int64) {
+	l.s.settings.minPosition = reflog.Position(position)
+}
+
+func (l lookupSource) LastWrite() int64 { return int64(l.s.lastWrite) }
+
+func (l lookupSource) Position(ctx *sql.Context) (uint64, error) {
+	position, err := l.s.position(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	return position.(uint64), nil
+}
+
+// HashOf declines on an error, as the engine raises it only if there is a row.
+func (l lookupSource) HashOf(ctx *sql.Context, revision string) (string, error) {
+	if _, err := l.s.tx.View(ctx); err != nil {
+		return "", err
+	}
+	hash, err := l.s.hashOf(ctx, []string{revision})
+	if err != nil {
+		return "", fastpath.ErrDeclined
+	}
+	return hash.(string), nil
+}
+
+func (l lookupSource) Open(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) error {
+	if !isStored(name, tableName) {
+		return fastpath.ErrDeclined
+	}
+	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
+		return err
+	}
+	if asOf != nil && l.s.tx.Outdated() != nil {
+		return fastpath.ErrDeclined
+	}
+	return l.openInCheckout(ctx, reader, name, asOf, tableName)
+}
+
+func isStored(database string, name *table.Name) bool {
+	return !strings.EqualFold(database, sql.InformationSchemaDatabaseName) && !isSystemTable(name.String())
+}
+
+func (l lookupSource) openInCheckout(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) error {
+	checkout, err := l.s.open(ctx, name)
+	if err != nil {
+		return err
+	}
+	if asOf != nil {
+		// The engine looks for a view at the head, even AS OF another commit.
+		if _, isView, err := checkout.Root.GetViewDefinition(ctx, tableName.String()); isView || err != nil {
+			return fastpath.ErrDeclined
+		}
+		if checkout, err = (database{name}).openAsOf(ctx, *asOf); err != nil {
+			return err
+		}
+	}
+	t, found, err := checkout.Root.Table(ctx, name, tableName.String())
+	if !found || err != nil {
+		return fastpath.ErrDeclined
+	}
+	return reader.Use(ctx, t)
+}
+
+// openAtHead is a short cut for a table at the head of a branch. It leaves all else to openInCheckout,
+// errors included, except that
+// the node may refuse the read.
+func (l lookupSource) openAtHead(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) (bool, error) {
+	at := l.s.locate(name)
+	head, found, err := l.s.tx.Unedited(ctx, at)
+	if found && asOf != nil {
+		if reader.MayHaveViews(ctx, head) {
+			return false, nil
+		}
+		head, found, err = l.s.tx.Unedited(ctx, at.Relative(*asOf))
+	}
+	return found && reader.Open(ctx, head, tableName), err
+}
+
+func (l lookupSource) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
+	s := l.s
+	ctx = s.Context(ctx.Context)
+	warnings := len(s.Warnings())
+	bindings, err := bind(s.current.params)
+	if err != nil {
+		return nil, fastpath.ErrDeclined
+	}
+	builder := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil)
+	builder.SetBindings(bindings)
+	node, _, _, flags, err := builder.Parse(s.current.text, nil, false)
+	if err == nil {
+		node, err = s.engine.gms.Analyzer.Analyze(ctx, node, nil, flags)
+	}
+	if err != nil || len(s.Warnings()) != warnings {
+		return nil, fastpath.ErrDeclined
+	}
+	return s.fields(ctx, node.Schema(ctx)), nil
+}

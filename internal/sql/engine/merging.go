@@ -1,0 +1,134 @@
+package engine
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+const winnersUsage = "['--ours[=table]'|'--theirs[=table]']..."
+
+// choosing declares the flags that settle clashing rows. The function returned reads them.
+func (c *call) choosing() func() (table.Winners, error) {
+	const bare = "\x00" // no table has this name
+	named := map[table.Side]*[]string{
+		table.Ours: c.StringArray("ours", nil, ""), table.Theirs: c.StringArray("theirs", nil, ""),
+	}
+	c.Lookup("ours").NoOptDefVal, c.Lookup("theirs").NoOptDefVal = bare, bare
+	return func() (table.Winners, error) {
+		winners := table.Winners{}
+		for side, names := range named {
+			for _, name := range *names {
+				if name == bare {
+					name = table.AnyTable
+				} else if err := c.checkTable(name); err != nil {
+					return nil, err
+				}
+				if other, chosen := winners[strings.ToLower(name)]; chosen && other != side {
+					return nil, errors.New("--ours and --theirs cannot both apply to the same tables")
+				}
+				winners[strings.ToLower(name)] = side
+			}
+		}
+		return winners, nil
+	}
+}
+
+// checkTable catches a misspelt name, which would hand that table's rows to the winner of all others.
+func (c *call) checkTable(name string) error {
+	checkout, err := c.session.open(c.ctx, c.session.current.callDatabase)
+	if err != nil {
+		return err
+	}
+	_, found, err := checkout.Root.Table(c.ctx, c.at.Database, name)
+	if err == nil && !found {
+		err = sql.ErrTableNotFound.New(name)
+	}
+	return err
+}
+
+func (c *call) merge() (sql.Row, error) {
+	const usage = "revision, ['--no-ff'|'--ff-only'|'--squash'], " + winnersUsage +
+		", ['-m', message], ['--author', 'Name <email>']"
+	var options vcs.MergeOptions
+	meta, winners := c.signing(), c.choosing()
+	c.BoolVar(&options.NoFastForward, "no-ff", false, "")
+	c.BoolVar(&options.OnlyFastForward, "ff-only", false, "")
+	c.BoolVar(&options.Squash, "squash", false, "")
+	names, err := c.parse(1, 1, usage)
+	if err != nil {
+		return nil, err
+	}
+	if options.Squash && (options.NoFastForward || options.OnlyFastForward) {
+		return nil, c.misuse("these arguments do not go together", usage)
+	}
+	if options.Meta, err = meta(); err != nil {
+		return nil, err
+	}
+	if options.Winners, err = winners(); err != nil {
+		return nil, err
+	}
+	tx, err := c.tx()
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := tx.Merge(c.ctx, c.at, names[0], options)
+	fastForward, message := int64(0), "merge successful"
+	if outcome.FastForward {
+		fastForward = 1
+	} else if !outcome.Moved {
+		message = "Everything up-to-date"
+	}
+	return sql.Row{outcome.Head.String(), fastForward, int64(0), message}, err
+}
+
+// maxReverts bounds the commits that one call undoes.
+const maxReverts = 1000
+
+func (c *call) revert() (sql.Row, error) {
+	return c.pick("revision...", maxReverts, func(tx *vcs.Tx, options vcs.PickOptions) (chunk.Addr, error) {
+		return tx.Revert(c.ctx, c.at, c.Args(), options)
+	})
+}
+
+func (c *call) cherryPick() (sql.Row, error) {
+	return c.pick("revision", 1, func(tx *vcs.Tx, options vcs.PickOptions) (chunk.Addr, error) {
+		return tx.CherryPick(c.ctx, c.at, c.Arg(0), options)
+	})
+}
+
+func (c *call) pick(
+	revisions string, most int, do func(*vcs.Tx, vcs.PickOptions) (chunk.Addr, error),
+) (sql.Row, error) {
+	var options vcs.PickOptions
+	meta, winners := c.signing(), c.choosing()
+	c.BoolVar(&options.AllowEmpty, "allow-empty", false, "")
+	usage := revisions + ", " + winnersUsage + ", ['--allow-empty'], ['-m', message], ['--author', 'Name <email>']"
+	_, err := c.parse(1, most, usage)
+	if err != nil {
+		return nil, err
+	}
+	options.KeepAuthor = !c.Changed("author") && !c.Changed("date")
+	if options.Meta, err = meta(); err != nil {
+		return nil, err
+	}
+	if options.Winners, err = winners(); err != nil {
+		return nil, err
+	}
+	tx, err := c.tx()
+	if err != nil {
+		return nil, err
+	}
+	head, err := do(tx, options)
+	return sql.Row{head.String(), int64(0), int64(0), int64(0)}, err
+}
+
+func (*call) resolveConflicts() (sql.Row, error) {
+	return nil, errors.New("no merge is ever left unfinished here: see the clashes with dolt_preview_merge_conflicts, " +
+		"and give --ours or --theirs to dolt_merge, dolt_revert or dolt_cherry_pick")
+}

@@ -1,0 +1,209 @@
+package engine
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/fastpath"
+)
+
+// maxBatchBytes is the most that MySQL's protocol lets a client take in one row.
+const maxBatchBytes = 1 << 30
+
+// Clients round a binary value to the decimals of its column.
+const (
+	timePrecision = 6
+	anyDecimals   = 31
+)
+
+var errRowTooLarge = errors.New("a row of the result is larger than 1 GiB")
+
+// Params are Bindings as the wire protocol gives them.
+type Params = map[string]*querypb.BindVariable
+
+// Run is Query for the wire protocol. It passes full batches to send and returns the last, which may be empty.
+func (s *Session) Run(ctx context.Context, statement Statement, params Params, send func(*sqltypes.Result) error) (*sqltypes.Result, error) {
+	bindings, err := bind(params)
+	if err != nil {
+		return nil, err
+	}
+	// go-mysql-server's plain EXPLAIN is a dummy, with text in numeric columns, on which drivers fail.
+	if explain, ok := statement.AST.(*sqlparser.Explain); ok && explain.ExplainFormat == "" {
+		explain.Plan = true
+	}
+	var last *sqltypes.Result
+	err = s.Query(ctx, statement, bindings, func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) (err error) {
+		last, err = s.encode(ctx, schema, rows, send)
+		return err
+	})
+	return last, err
+}
+
+func bind(params Params) (Bindings, error) {
+	if len(params) == 0 {
+		return nil, nil
+	}
+	bindings := make(Bindings, len(params))
+	for name, param := range params {
+		value, err := sqltypes.BindVariableToValue(param)
+		if err != nil {
+			return nil, err
+		}
+		// Bytes that are not text stay bytes, whatever type the driver gave them.
+		if value.IsQuoted() && !utf8.Valid(value.Raw()) {
+			bindings[name] = sqlparser.NewHexVal(hex.AppendEncode(nil, value.Raw()))
+		} else if bindings[name], err = sqlparser.ExprFromValue(value); err != nil {
+			return nil, err
+		}
+	}
+	return bindings, nil
+}
+
+// Describe checks a statement that is being prepared, and returns the columns of its result.
+func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*querypb.Field, err error) {
+	// go-mysql-server cannot plan without the revision. Clients take the columns from each result anyway.
+	// Nor can it describe an EXECUTE.
+	_, executes := statement.AST.(*sqlparser.Execute)
+	if statement.AST == nil || executes || s.hasRevisionParameter(statement) || hasTableFunction(statement.AST) {
+		return nil, nil
+	}
+	err = s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
+		s.current.incidental = !s.tx.active()
+		restore, err := s.pinRevisions(ctx, statement, nil)
+		defer restore()
+		if err != nil {
+			return err
+		}
+		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST, statement.Text, nil)
+		if err != nil {
+			return err
+		}
+		switch node := node.(type) {
+		case *plan.InsertInto:
+			if node.Returning == nil {
+				return nil
+			}
+		case *plan.Update, *plan.UpdateJoin, *plan.DeleteFrom:
+			return nil
+		}
+		if schema := node.Schema(ctx); hasRows(schema) {
+			fields = s.fields(ctx, schema)
+		}
+		return nil
+	})
+	return fields, err
+}
+
+func (s *Session) encode(ctx *sql.Context, schema sql.Schema, rows sql.RowIter, send func(*sqltypes.Result) error) (*sqltypes.Result, error) {
+	batch := &sqltypes.Result{}
+	if hasRows(schema) {
+		batch.Fields = s.fields(ctx, schema)
+	}
+	for size := 0; ; {
+		row, err := rows.Next(ctx)
+		switch {
+		case errors.Is(err, io.EOF):
+			return batch, nil
+		case err != nil:
+			return nil, err
+		case types.IsOkResult(row):
+			return okResult(row[0].(types.OkResult)), nil
+		case batch.Fields == nil:
+			continue
+		}
+		values := make([]sqltypes.Value, len(schema))
+		for i, column := range schema {
+			if row[i] != nil {
+				if values[i], err = compat.WireValue(ctx, column.Type, nil, row[i]); err != nil {
+					return nil, err
+				}
+				if size += values[i].Len(); size > maxBatchBytes {
+					return nil, errRowTooLarge
+				}
+				if err := s.current.share.Holds(int64(values[i].Len())); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if batch.Rows = append(batch.Rows, values); size < fastpath.BatchBytes && len(batch.Rows) < fastpath.BatchRows {
+			continue
+		}
+		if err := errors.Join(ctx.Err(), send(batch)); err != nil {
+			return nil, err
+		}
+		batch, size = &sqltypes.Result{Fields: batch.Fields}, 0
+	}
+}
+
+func okResult(ok types.OkResult) *sqltypes.Result {
+	result := &sqltypes.Result{RowsAffected: ok.RowsAffected, InsertID: ok.InsertID}
+	if ok.Info != nil {
+		result.Info = ok.Info.String()
+	}
+	return result
+}
+
+// fields describes columns as the protocol does.
+func (s *Session) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
+	fields := make([]*querypb.Field, len(schema))
+	for i, column := range schema {
+		field := &querypb.Field{
+			Name: column.Name, OrgName: column.Name,
+			Table: column.Source, OrgTable: column.Source,
+			Database:     s.current.shownSpelling(column.DatabaseSource),
+			Type:         column.Type.Type(),
+			Charset:      charsetOf(ctx, column.Type),
+			ColumnLength: column.Type.MaxTextResponseByteLength(ctx),
+			Flags: flag(!column.Nullable, querypb.MySqlFlag_NOT_NULL_FLAG) |
+				flag(column.AutoIncrement, querypb.MySqlFlag_AUTO_INCREMENT_FLAG) |
+				flag(column.PrimaryKey, querypb.MySqlFlag_PRI_KEY_FLAG) |
+				flag(types.IsUnsigned(column.Type), querypb.MySqlFlag_UNSIGNED_FLAG) |
+				flag(types.IsTextBlob(column.Type), querypb.MySqlFlag_BLOB_FLAG),
+		}
+		switch t := column.Type.(type) {
+		case sql.DecimalType:
+			field.Decimals = uint32(t.Scale())
+		case sql.DatetimeType:
+			field.Decimals = uint32(t.Precision())
+		case types.TimeType:
+			field.Decimals = timePrecision
+		}
+		if types.IsFloat(column.Type) {
+			field.Decimals = anyDecimals
+		}
+		fields[i] = field
+	}
+	return fields
+}
+
+func flag(set bool, bit querypb.MySqlFlag) uint32 {
+	if set {
+		return uint32(bit)
+	}
+	return 0
+}
+
+func charsetOf(ctx *sql.Context, t sql.Type) uint32 {
+	if types.IsBinaryType(t) || !types.IsTextOnly(t) && !types.IsEnum(t) && !types.IsSet(t) {
+		return uint32(sql.Collation_binary)
+	}
+	if results := ctx.GetCharacterSetResults(); results != sql.CharacterSet_Unspecified {
+		return uint32(results)
+	}
+	if collated, ok := t.(sql.TypeWithCollation); ok {
+		return uint32(collated.Collation().CharacterSet())
+	}
+	return uint32(sql.Collation_Default.CharacterSet())
+}

@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/node/config"
+)
+
+const varMaxStaleness = "relaychain_max_staleness"
+
+// parseMaxStaleness reads a connection's own bound. Zero stands for the node's, which the empty text asks for.
+func parseMaxStaleness(value any) (time.Duration, error) {
+	text, isText := value.(string)
+	if isText && text == "" {
+		return 0, nil
+	}
+	var bound config.Duration
+	if !isText || bound.UnmarshalText([]byte(text)) != nil || bound.Duration == 0 {
+		const hint = " (write a duration above zero such as '10m', or DEFAULT)"
+		return 0, sql.ErrInvalidSystemVariableValue.New(varMaxStaleness+hint, value)
+	}
+	return bound.Duration, nil
+}
+
+// mayReadOutdated reports whether the statement could succeed on commits that it names by their hashes.
+// One that needs a ref after all fails as it would have without a view.
+func (s *Session) mayReadOutdated() bool {
+	if s.tx.Started() || s.locks != nil {
+		return false
+	}
+	switch s.current.meant.AST.(type) {
+	case nil, sqlparser.SelectStatement, *sqlparser.Use: // a direct statement has no syntax tree
+		return true
+	}
+	return false
+}
+
+// unlessOutdated drops the refusal to open the head of a branch, for a step that reads nothing of it: choosing a
+// database, or one that the planner takes even for a table AS OF a hash. Any other table is refused at the next step.
+func (s *Session) unlessOutdated(err error) error {
+	if reason := s.tx.Outdated(); reason != nil && errors.Is(err, reason) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,235 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/fastpath"
+	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+// Bindings are the values of a prepared statement's parameters, named v1, v2 and so on.
+type Bindings = map[string]sqlparser.Expr
+
+// Consumer takes a statement's result. It need not read every row, and does not close rows.
+type Consumer func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) error
+
+// Query runs a statement. A statement that fails changes nothing. If it writes and so ends a transaction, its result
+// reaches consume only after the commit; other results are streamed.
+func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindings, consume Consumer) error {
+	return s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
+		if prepare, ok := statement.AST.(*sqlparser.Prepare); ok {
+			return s.prepare(ctx, statement, prepare, consume)
+		}
+		if err := s.checkGuards(s.current.meant.AST); err != nil {
+			return err
+		}
+		if err := s.crossBoundary(ctx, s.current.meant); err != nil {
+			return err
+		}
+		for {
+			if err := s.admit(ctx, s.current.meant.AST); err != nil {
+				return err
+			}
+			schema, rows, err := s.execute(ctx, statement, bindings, consume)
+			if err != nil || rows == nil {
+				return err
+			}
+			alone := s.endsWithStatement() && isRepeatable(s.current.meant.AST)
+			err = s.commitIfDue(ctx)
+			var clash *table.ClashError
+			if alone && errors.As(err, &clash) {
+				// The clash is not the client's to handle, so it is told what prevented the second run.
+				if err := s.tx.Reopen(ctx); err != nil {
+					return err
+				}
+				continue
+			}
+			if err != nil {
+				return err
+			}
+			return consume(ctx, schema, sql.RowsToRowIter(*rows...))
+		}
+	})
+}
+
+// isRepeatable picks the statements that may be run again after a clash, when they are the whole transaction.
+// Nothing of the first run has reached the client or the log.
+func isRepeatable(ast sqlparser.Statement) bool {
+	switch ast.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.DDL, *sqlparser.AlterTable:
+		return true
+	}
+	return false
+}
+
+// execute returns the rows of a result that must wait for the commit, and nil for one that it has streamed.
+func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer) (_ sql.Schema, _ *[]sql.Row, err error) {
+	if err := s.current.share.Claim(int64(len(statement.Text))); err != nil {
+		return nil, nil, err
+	}
+	if grants, ok := statement.AST.(*sqlparser.ShowGrants); ok {
+		return nil, nil, s.showGrants(ctx, grants, consume)
+	}
+	s.countLookups(ctx)
+	defer s.protectReads()()
+	if len(bindings) > 0 {
+		s.PrepareQuery(statement.Text, statement.AST)
+		defer s.UnprepareQuery(statement.Text)
+	}
+	schema, iter, err := s.run(ctx, statement, bindings)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() {
+		if closeErr := iter.Close(ctx); err == nil {
+			err = closeErr
+		}
+	}()
+	if hasRows(schema) && !isRepeatable(s.current.meant.AST) {
+		return nil, nil, consume(ctx, schema, s.limitRows(iter))
+	}
+	var rows []sql.Row
+	for {
+		row, err := iter.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return schema, &rows, cmp.Or(s.current.failure, compat.StrictFailure(ctx, s.current.meant.AST), s.tx.CheckOneBranch())
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		rows = append(rows, row)
+	}
+}
+
+func hasRows(schema sql.Schema) bool { return len(schema) > 0 && !types.IsOkResultSchema(schema) }
+
+// inTransaction runs body as one statement, with a context that KILL and the transaction's age can end.
+func (s *Session) inTransaction(ctx context.Context, statement Statement, body func(*sql.Context) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.enter(statement); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(ctx, s.deadline())
+	defer cancel()
+	ctx, cancelTimer := s.limitTime(ctx)
+	defer cancelTimer()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	s.current.share = s.engine.memory.Start(stop)
+	defer s.current.share.End()
+	s.activity.begin(statement.Text, s.GetCurrentDatabase(), cancel)
+	defer func() { s.activity.begin("", s.GetCurrentDatabase(), nil) }()
+	err := s.settle(s.Context(ctx), body)
+	if err != nil && errors.Is(context.Cause(ctx), limits.ErrMemory) && !mayHaveWritten(err) {
+		return limits.ErrMemory
+	}
+	return err
+}
+
+// enter checks the user's rights, and makes sure that there is a transaction.
+func (s *Session) enter(statement Statement) error {
+	s.current = statementState{role: s.client.Rights(), text: statement.Text, meant: s.meant(statement)}
+	s.times.StartStatement()
+	if s.current.role == NoAccess {
+		s.endTransaction()
+		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", s.client.User)
+	}
+	if s.expired {
+		s.expired = false
+		if _, rollback := statement.AST.(*sqlparser.Rollback); !rollback {
+			return s.tooOld()
+		}
+	}
+	if s.tx == nil {
+		s.begin()
+	}
+	return nil
+}
+
+// settle runs body, and then commits, undoes or keeps what it did.
+func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error {
+	err := s.isolate(ctx)
+	tx, before := s.tx, s.tx.Savepoint()
+	if err == nil {
+		err = s.complete(ctx, body)
+	}
+	if err != nil && s.current.wrote != "" {
+		// Only the text is kept, as any cause would tell the client that nothing happened.
+		err = fmt.Errorf("%s, but %w: %s", s.current.wrote, errAfterWrite, err.Error())
+	}
+	if errors.Is(err, fastpath.ErrDeclined) {
+		return err
+	}
+	for rows := range s.current.iterators {
+		_ = rows.Close(ctx)
+	}
+	if s.tx.Unproven() {
+		const message = "this node is serving without proof that it is current, so the answer may be of any age"
+		s.BaseSession.Warn(&sql.Warning{Level: "Warning", Code: erTemporary, Message: message})
+	}
+	s.current.text = ""
+	timedOut := err != nil && errors.Is(context.Cause(ctx), errExecutionTime)
+	if timedOut {
+		err = errExecutionTime
+	}
+	switch {
+	case err != nil && !timedOut && errors.Is(ctx.Err(), context.DeadlineExceeded) && !mayHaveWritten(err):
+		s.endTransaction()
+		return s.tooOld()
+	case s.tx.Finished() || s.endsWithStatement() || s.current.incidental || errors.Is(err, errPanic):
+		s.endTransaction()
+	default:
+		if err != nil && s.tx == tx {
+			tx.Rollback(before)
+		}
+		s.keepTransaction()
+	}
+	return err
+}
+
+// complete runs body, and the commit that may follow it.
+func (s *Session) complete(ctx *sql.Context, body func(*sql.Context) error) (err error) {
+	defer s.contain(&err)
+	if err = body(ctx); mayHaveWritten(err) {
+		return err
+	}
+	if err = cmp.Or(s.tx.EndReads(ctx), s.current.failure, err); err != nil {
+		return err
+	}
+	return s.commitIfDue(ctx)
+}
+
+// commitIfDue finishes the transaction if the statement ends it.
+func (s *Session) commitIfDue(ctx *sql.Context) error {
+	if s.tx.Finished() || !s.endsWithStatement() {
+		return nil
+	}
+	if s.tx.Edited() == nil && (!s.spansStatements() || !s.tx.HoldsLocks()) {
+		s.tx.Finish()
+		return nil
+	}
+	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(defaultMessage)})
+	return err
+}
+
+// contain turns a panic into the error of one statement.
+func (s *Session) contain(err *error) {
+	if cause := recover(); cause != nil {
+		s.engine.config.Logger.Error("a SQL statement panicked", "cause", cause, "user", s.client.User, "stack", string(debug.Stack()))
+		*err = fmt.Errorf("%w: %v", errPanic, cause)
+	}
+}

@@ -1,0 +1,226 @@
+package engine
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+// logWindow is how many positions a backward scan of the log holds in memory.
+const logWindow = 256
+
+type rows = iter.Seq2[sql.Row, error]
+
+// scan asks a system table for rows. It may yield more than the range, but in the order of its key.
+type scan struct {
+	ctx      *sql.Context
+	view     repo.View
+	checkout *vcs.Checkout
+	// low and high are included, and nil where the range is open.
+	low, high any
+	reverse   bool
+}
+
+func isSystemTable(name string) bool { return findSystemTable(name) != nil }
+
+func findSystemTable(name string) *systemTable {
+	text := func(name string) *sql.Column { return &sql.Column{Name: name, Type: types.Text, Nullable: true} }
+	key := func(name string, t sql.Type) *sql.Column { return &sql.Column{Name: name, Type: t} }
+	number := func(name string) *sql.Column { return &sql.Column{Name: name, Type: types.Uint64, Nullable: true} }
+	date := func(name string) *sql.Column { return &sql.Column{Name: name, Type: types.Datetime3, Nullable: true} }
+	switch name = strings.ToLower(name); name {
+	case "dolt_branches":
+		return &systemTable{name: name, keyed: true, rows: scan.branches, schema: sql.Schema{
+			key("name", types.Text), text("hash"),
+			text("latest_committer"), text("latest_committer_email"), date("latest_commit_date"), text("latest_commit_message"),
+			text("remote"), text("branch"), key("dirty", types.Boolean),
+			text("latest_author"), text("latest_author_email"), date("latest_author_date"),
+		}}
+	case "dolt_tags":
+		return &systemTable{name: name, keyed: true, rows: scan.tags, schema: sql.Schema{
+			key("tag_name", types.Text), text("tag_hash"), text("tagger"), text("email"), date("date"), text("message"),
+		}}
+	case "dolt_log":
+		return &systemTable{name: name, rows: scan.commits, schema: sql.Schema{
+			key("commit_hash", types.Text), text("committer"), text("email"), date("date"), text("message"), number("commit_order"),
+			text("parents"), text("refs"), text("signature"), text("author"), text("author_email"), date("author_date"),
+		}}
+	case "relaychain_log":
+		return &systemTable{name: name, keyed: true, rows: scan.changes, schema: sql.Schema{
+			key("position", types.Uint64), text("ref"), number("incarnation"), text("kind"), text("old_hash"), text("new_hash"),
+			{Name: "time", Type: types.DatetimeMaxPrecision},
+		}}
+	}
+	return nil
+}
+
+func (s scan) branches() rows {
+	return s.refs(refname.BranchPrefix, func(name string, target chunk.Addr) (sql.Row, error) {
+		c, err := commit.Load(s.ctx, s.view, target)
+		if err != nil {
+			return nil, err
+		}
+		return sql.Row{
+			name, target.String(), c.Committer.Name, c.Committer.Email, c.Committer.Time.UTC(), c.Message,
+			"", "", int8(0), c.Author.Name, c.Author.Email, c.Author.Time.UTC(),
+		}, nil
+	})
+}
+
+func (s scan) tags() rows {
+	return s.refs(refname.TagPrefix, func(name string, target chunk.Addr) (sql.Row, error) {
+		tag, err := commit.LoadTag(s.ctx, s.view, target)
+		if err != nil {
+			return nil, err
+		}
+		return sql.Row{name, tag.Commit.String(), tag.Tagger.Name, tag.Tagger.Email, tag.Tagger.Time.UTC(), tag.Message}, nil
+	})
+}
+
+// refs reads only the names that begin as both ends of the range do.
+func (s scan) refs(kind string, describe func(name string, target chunk.Addr) (sql.Row, error)) rows {
+	low, _ := s.low.(string)
+	high, bounded := s.high.(string)
+	shared := 0
+	for shared < min(len(low), len(high)) && low[shared] == high[shared] {
+		shared++
+	}
+	ascending := func(yield func(sql.Row, error) bool) {
+		for live, err := range s.view.Refs(s.checkout.Database, kind+low[:shared]) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			name := live.Name[len(kind):]
+			if bounded && name > high || name >= low && !yield(describe(name, live.Target)) {
+				return
+			}
+		}
+	}
+	if s.reverse {
+		return reversed(ascending)
+	}
+	return ascending
+}
+
+func reversed(source rows) rows {
+	return func(yield func(sql.Row, error) bool) {
+		var all []sql.Row
+		for row, err := range source {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			all = append(all, row)
+		}
+		for _, row := range slices.Backward(all) {
+			if !yield(row, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s scan) commits() rows {
+	return func(yield func(sql.Row, error) bool) {
+		for c, err := range commit.Log(s.ctx, s.view, s.checkout.Commit) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(logRow(c), nil) {
+				return
+			}
+		}
+	}
+}
+
+func logRow(c *commit.Commit) sql.Row {
+	parents := make([]string, len(c.Parents))
+	for i, parent := range c.Parents {
+		parents[i] = parent.String()
+	}
+	// The refs that point at a commit could be found only by listing all of them.
+	return sql.Row{
+		c.Addr.String(), c.Committer.Name, c.Committer.Email, c.Committer.Time.UTC(), c.Message, c.Height,
+		strings.Join(parents, ", "), nil, c.Signature, c.Author.Name, c.Author.Email, c.Author.Time.UTC(),
+	}
+}
+
+// changes fails if the range names a first position that was pruned, so that a reader who follows the log cannot miss
+// a change. A range from the beginning gets what the node has.
+func (s scan) changes() rows {
+	after, last := s.view.OldestEvent(), s.view.Head().Position
+	if low, _ := s.low.(uint64); low > 1 {
+		after = reflog.Position(low - 1)
+	} else if after > 0 {
+		s.ctx.Warn(erTemporary, "%s", (&reflog.PrunedError{Oldest: after}).Error())
+	}
+	if high, bounded := s.high.(uint64); bounded {
+		last = min(last, reflog.Position(high))
+	}
+	if !s.reverse {
+		return s.changesIn(after, last)
+	}
+	return func(yield func(sql.Row, error) bool) {
+		for last > after {
+			start := last - min(last-after, logWindow)
+			if oldest := s.view.OldestEvent(); last > oldest {
+				start = max(start, oldest)
+			}
+			for row, err := range reversed(s.changesIn(start, last)) {
+				if !yield(row, err) {
+					return
+				}
+			}
+			last = start
+		}
+	}
+}
+
+// changesIn yields the database's changes in (after, last]. A resync is a row of its own, before what it implied.
+func (s scan) changesIn(after, last reflog.Position) rows {
+	return func(yield func(sql.Row, error) bool) {
+		if after >= last {
+			return
+		}
+		for event, err := range s.view.Events(after) {
+			if err = errors.Join(err, s.ctx.Err()); err != nil {
+				yield(nil, err)
+				return
+			}
+			position, when := uint64(event.Position), event.Time.UTC()
+			if event.Position > last || event.Resync && !yield(sql.Row{position, nil, nil, "resync", nil, nil, when}, nil) {
+				return
+			}
+			gap := func(c reflog.Change) bool { return c.Ref.Database == s.checkout.Database && c.MarksGap() }
+			if slices.ContainsFunc(event.Changes, gap) && !yield(sql.Row{position, nil, nil, "gap", nil, nil, when}, nil) {
+				return
+			}
+			for _, c := range event.Changes {
+				if c.Ref.Database == s.checkout.Database && !c.Ref.IsProperty() &&
+					!yield(sql.Row{position, c.Ref.Name, uint64(c.Incarnation), c.Kind.String(), hashOrNull(c.Old), hashOrNull(c.New), when}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func hashOrNull(addr chunk.Addr) any {
+	if addr.IsZero() {
+		return nil
+	}
+	return addr.String()
+}

@@ -1,0 +1,158 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+var errReadLocked = mysql.NewSQLError(mysql.ERTableNotLockedForWrite, mysql.SSUnknownSQLState,
+	"this session holds only read locks; UNLOCK TABLES first")
+
+// tableLocks are those of LOCK TABLES. They keep nobody waiting. Instead, their holder never sees another's change to a
+// locked table, and never commits after one: with READ locks alone it keeps one snapshot, and otherwise it fails.
+type tableLocks struct {
+	tables []lockedTable
+	writes bool
+}
+
+type lockedTable struct {
+	database vcs.Name
+	name     string
+	// version is the table as it was locked, or as the holder has since committed it.
+	version chunk.Addr
+	// root is where the open transaction has the table.
+	root *table.Root
+}
+
+func (l *tableLocks) onlyRead() bool { return l != nil && !l.writes }
+
+// lockTables runs LOCK TABLES. Locking a view locks the tables that it reads.
+func (s *Session) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.RowIter, err error) {
+	locks := &tableLocks{}
+	var tables []sql.TableNode
+	for _, lock := range node.Locks {
+		locks.writes = locks.writes || lock.Write
+		tables = append(tables, tablesRead(ctx, lock.Table)...)
+	}
+	if locks.writes {
+		if err := s.tx.StartWriting(); err != nil {
+			return nil, err
+		}
+	}
+	for _, t := range tables {
+		db, stored := t.Database().(database)
+		if !stored {
+			continue
+		}
+		checkout, err := db.open(ctx)
+		if err != nil {
+			return nil, err
+		}
+		name := t.UnderlyingTable().Name()
+		version, err := checkout.Root.TableAddr(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		locks.tables = append(locks.tables, lockedTable{database: s.locate(db.name), name: name, version: version})
+	}
+	s.locks, s.current.commit = locks, false
+	return sql.RowsToRowIter(), nil
+}
+
+// lockEverything runs FLUSH TABLES WITH READ LOCK.
+func (s *Session) lockEverything(ctx *sql.Context) error {
+	if _, err := s.tx.View(ctx); err != nil {
+		return err
+	}
+	s.locks, s.current.commit = &tableLocks{}, false
+	return nil
+}
+
+// tablesRead lists the tables in a plan, those of its subqueries included.
+func tablesRead(ctx *sql.Context, node sql.Node) (tables []sql.TableNode) {
+	transform.InspectWithOpaque(ctx, node, func(_ *sql.Context, node sql.Node) bool {
+		if t, ok := node.(sql.TableNode); ok {
+			tables = append(tables, t)
+		}
+		if holder, ok := node.(sql.Expressioner); ok {
+			for _, expression := range holder.Expressions() {
+				sql.Inspect(ctx, expression, func(_ *sql.Context, e sql.Expression) bool {
+					if subquery := compat.SubqueryPlan(e); subquery != nil {
+						tables = append(tables, tablesRead(ctx, subquery)...)
+					}
+					return true
+				})
+			}
+		}
+		return true
+	})
+	return tables
+}
+
+// holdLocks checks that nobody else has changed a locked table, and has the transaction's commit check that again.
+func (s *Session) holdLocks(ctx *sql.Context) error {
+	if s.locks == nil {
+		return nil
+	}
+	for i := range s.locks.tables {
+		locked := &s.locks.tables[i]
+		checkout, err := s.tx.Open(ctx, locked.database)
+		if err != nil {
+			return err
+		}
+		if checkout.Root == locked.root {
+			continue
+		}
+		version, err := checkout.Root.TableAddr(ctx, locked.name)
+		if err != nil {
+			return err
+		}
+		if version != locked.version {
+			s.tx.Finish()
+			const cause = ": another connection changed it since LOCK TABLES, which must be repeated"
+			return &table.ClashError{Clashes: []string{"table " + locked.name + cause}}
+		}
+		if locked.root = checkout.Root; s.locks.writes {
+			checkout.Root.LockTable(locked.name)
+		}
+	}
+	return nil
+}
+
+// noteCommit takes the holder's own changes as the new versions. One that cannot be read counts as another's change.
+func (l *tableLocks) noteCommit() {
+	if l == nil {
+		return
+	}
+	for i, locked := range l.tables {
+		if locked.root != nil {
+			l.tables[i].version, _ = locked.root.TableAddr(context.Background(), locked.name)
+		}
+	}
+}
+
+// leaveTransaction forgets the roots of a transaction that ends.
+func (l *tableLocks) leaveTransaction() {
+	if l == nil {
+		return
+	}
+	for i := range l.tables {
+		l.tables[i].root = nil
+	}
+}
+
+// unlockTables commits the open transaction, still under the locks if there are any, and drops them.
+func (s *Session) unlockTables(ctx *sql.Context) error {
+	err := s.commitImplicitly(ctx)
+	s.locks = nil
+	return err
+}

@@ -1,0 +1,244 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+// transaction is a vcs.Tx as SQL sees it. The session alone ends one: go-mysql-server would commit after a failed
+// statement, and forget a transaction without closing it.
+type transaction struct {
+	*vcs.Tx
+	began time.Time
+	// explicit marks one begun by START TRANSACTION.
+	explicit bool
+	// unread lasts from a plain START TRANSACTION to the first read, which is when MySQL would fix the position.
+	// behind makes the next statement take a new one.
+	unread, behind bool
+	savepoints     []savepoint
+	// timer is set once the transaction outlives a statement.
+	timer *time.Timer
+}
+
+const maxSavepoints = 1024
+
+type savepoint struct {
+	name  string
+	state vcs.Savepoint
+}
+
+func (t *transaction) String() string { return "transaction" }
+
+// IsReadOnly implements sql.Transaction. rules.MayWrite is what refuses writes.
+func (t *transaction) IsReadOnly() bool { return false }
+
+// active reports whether the transaction has begun, as a client would say.
+func (t *transaction) active() bool { return t.explicit || t.Started() }
+
+func (s *Session) begin() {
+	s.tx = &transaction{Tx: s.engine.repo.Begin(rules{s}), began: time.Now()}
+}
+
+// rules is what a session demands of its transactions.
+type rules struct{ s *Session }
+
+func (r rules) Need() repo.Need {
+	settings := &r.s.settings
+	need := repo.Need{
+		MinPosition: max(settings.minPosition, r.s.lastWrite), Latest: settings.latest, MaxStaleness: settings.maxStaleness,
+	}
+	if r.s.mayReadOutdated() {
+		need.MaxOutdated = repo.AnyAge
+	}
+	return need
+}
+
+func (r rules) MayWrite() error {
+	if failure := r.s.current.failure; failure != nil { // the client will be told that nothing happened
+		return failure
+	}
+	if r.s.traits.readOnly {
+		return sql.ErrReadOnlyTransaction.New()
+	}
+	if r.s.locks.onlyRead() {
+		return errReadLocked
+	}
+	if err := r.s.checkNamedLocks(); err != nil {
+		return err
+	}
+	return r.s.require(ReadWrite, "writing")
+}
+
+func (r rules) Wrote(position reflog.Position) {
+	r.s.lastWrite, r.s.current.wrote = position, "the write happened"
+	r.s.locks.noteCommit()
+}
+
+// InTransaction reports whether the next statement continues a transaction.
+func (s *Session) InTransaction() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tx != nil && s.tx.active() || s.expired
+}
+
+// spansStatements reports whether the transaction lasts until the client ends it.
+func (s *Session) spansStatements() bool {
+	return s.tx.explicit || !s.settings.autocommit || s.locks.onlyRead()
+}
+
+// endsWithStatement reports whether the transaction ends when the present statement does.
+func (s *Session) endsWithStatement() bool { return !s.spansStatements() || s.current.commit }
+
+// endTransaction drops whatever was not committed.
+func (s *Session) endTransaction() {
+	if s.tx == nil {
+		return
+	}
+	if s.tx.timer != nil {
+		s.tx.timer.Stop()
+	}
+	if s.tx.active() && !s.current.incidental {
+		s.traits = s.settings.traits
+	}
+	s.locks.leaveTransaction()
+	s.tx.Close()
+	s.tx = nil
+}
+
+// keepTransaction lets the transaction wait for the next statement, until its maximum age.
+func (s *Session) keepTransaction() {
+	tx := s.tx
+	tx.ForgetOutdated()
+	if !tx.active() && len(tx.savepoints) == 0 {
+		s.endTransaction()
+		return
+	}
+	if tx.timer != nil {
+		return
+	}
+	tx.timer = time.AfterFunc(time.Until(s.deadline()), func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.tx == tx {
+			s.endTransaction()
+			s.expired = true
+		}
+	})
+}
+
+func (s *Session) deadline() time.Time { return s.tx.began.Add(s.engine.config.MaxTransactionAge) }
+
+func (s *Session) tooOld() error {
+	return fmt.Errorf("%w of %s, and was rolled back", errTooOld, s.engine.config.MaxTransactionAge)
+}
+
+// commitEarlierWork commits what earlier statements did, so that the rest of this one is a transaction of its own.
+func (s *Session) commitEarlierWork(ctx *sql.Context) error {
+	if !s.spansStatements() {
+		return nil
+	}
+	outcome, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(defaultMessage)})
+	if outcome.Moved {
+		s.current.wrote = "the open transaction was committed"
+	}
+	s.restart()
+	return err
+}
+
+// restart drops the transaction for a new one, which ends with the statement.
+func (s *Session) restart() {
+	s.endTransaction()
+	s.begin()
+	s.current.commit = true
+}
+
+// defaultMessage is for the commit of a transaction that gave none.
+const defaultMessage = "Transaction commit"
+
+// meta describes a commit by the session's user, now.
+func (s *Session) meta(message string) commit.Meta {
+	name := cmp.Or(s.client.User, "anonymous")
+	signer := serial.Signer{Name: name, Email: name + "@" + s.Client().Address, Time: time.Now()}
+	return commit.Meta{Author: signer, Committer: signer, Message: message}
+}
+
+// GetTransaction implements sql.Session.
+func (s *Session) GetTransaction() sql.Transaction {
+	if s.tx == nil {
+		return nil
+	}
+	return s.tx
+}
+
+// GetIgnoreAutoCommit implements sql.Session.
+func (s *Session) GetIgnoreAutoCommit() bool { return s.tx != nil && s.tx.explicit }
+
+// CreateSavepoint implements sql.TransactionSession.
+func (s *Session) CreateSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
+	if i := s.tx.findSavepoint(name); i >= 0 {
+		s.tx.savepoints = slices.Delete(s.tx.savepoints, i, i+1)
+	}
+	if len(s.tx.savepoints) == maxSavepoints {
+		return fmt.Errorf("a transaction may have %d savepoints; RELEASE some", maxSavepoints)
+	}
+	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.tx.Savepoint()})
+	return nil
+}
+
+// RollbackToSavepoint implements sql.TransactionSession.
+func (s *Session) RollbackToSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
+	i := s.tx.findSavepoint(name)
+	if i < 0 {
+		return noSavepoint(name)
+	}
+	s.tx.Rollback(s.tx.savepoints[i].state)
+	s.tx.savepoints = s.tx.savepoints[:i+1]
+	return nil
+}
+
+// ReleaseSavepoint implements sql.TransactionSession.
+func (s *Session) ReleaseSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
+	i := s.tx.findSavepoint(name)
+	if i < 0 {
+		return noSavepoint(name)
+	}
+	s.tx.savepoints = s.tx.savepoints[:i]
+	return nil
+}
+
+func noSavepoint(name string) error {
+	const erDoesNotExist = 1305
+	return mysql.NewSQLError(erDoesNotExist, "42000", "SAVEPOINT %s does not exist", name)
+}
+
+func (t *transaction) findSavepoint(name string) int {
+	return slices.IndexFunc(t.savepoints, func(p savepoint) bool { return strings.EqualFold(p.name, name) })
+}
+
+// checkPosition refuses to go on at a position below the one that the session has since asked for.
+func (s *Session) checkPosition(ctx context.Context) error {
+	if !s.tx.Started() {
+		return nil
+	}
+	view, err := s.tx.View(ctx)
+	if err != nil {
+		return err
+	}
+	if position := view.Head().Position; position < s.settings.minPosition {
+		return fmt.Errorf("%w: the open transaction reads position %d, below @@%s; end it first", repo.ErrStale, position, varMinPosition)
+	}
+	return nil
+}

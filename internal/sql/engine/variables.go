@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
+)
+
+const (
+	// MaxPreparedBytes bounds the text of a session's prepared statements together.
+	MaxPreparedBytes = 16 << 20
+	// variablePackets bounds a session's user variables together, as a multiple of the largest value.
+	variablePackets = 4
+	nameOverhead    = 128
+)
+
+var _ limits.Session = (*Session)(nil)
+
+// MaxValue implements bounds.Session.
+func (s *Session) MaxValue() int64 { return s.engine.config.MaxValueBytes }
+
+// Share implements bounds.Session.
+func (s *Session) Share() *limits.Share { return s.current.share }
+
+// SetUserVariable implements sql.Session.
+func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
+	size, err := limits.Admit(ctx, value)
+	if err != nil {
+		return err
+	}
+	if limit := variablePackets * s.MaxValue(); !s.variables.put(strings.ToLower(name), size, limit) {
+		return fmt.Errorf("a session's user variables may hold %d bytes together; set some to NULL", limit)
+	}
+	return s.BaseSession.SetUserVariable(ctx, name, value, t)
+}
+
+// GetUserVariable implements sql.Session.
+func (s *Session) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any, error) {
+	if err := s.current.share.Claim(s.variables.sizes[strings.ToLower(name)]); err != nil {
+		return nil, nil, err
+	}
+	return s.BaseSession.GetUserVariable(ctx, name)
+}
+
+// holdings are the sizes of things that outlast their statement, so that stopping one would not free them.
+type holdings struct {
+	sizes map[string]int64
+	total int64
+}
+
+// put adds or replaces a thing, unless the total would pass limit.
+func (h *holdings) put(name string, size, limit int64) bool {
+	size += int64(len(name)) + nameOverhead
+	total := h.total - h.sizes[name] + size
+	if total > limit {
+		return false
+	}
+	if h.sizes == nil {
+		h.sizes = make(map[string]int64)
+	}
+	h.sizes[name], h.total = size, total
+	return true
+}
+
+func (h *holdings) remove(name string) {
+	h.total -= h.sizes[name]
+	delete(h.sizes, name)
+}

@@ -1,0 +1,76 @@
+package fastpath
+
+import (
+	"strings"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+)
+
+// A result goes out in batches of about this size. A smaller one is held until the statement has succeeded.
+const (
+	BatchBytes = 64 << 10
+	BatchRows  = 512
+)
+
+// Reply is a batch of a result. A plan uses its replies again, so that their fields are described only once.
+type Reply struct {
+	sqltypes.Result
+	// plan is nil for a reply that is shared.
+	plan *plan
+	// The Rows are cut from values, and those from text. Growing either leaves the earlier cuts where they were.
+	values []sqltypes.Value
+	text   []byte
+}
+
+// done is the reply to a SET.
+var done = &Reply{}
+
+// Recycle may be called once nothing refers to the reply.
+func (r *Reply) Recycle() {
+	if r.plan != nil && cap(r.text) <= 2*BatchBytes {
+		r.Rows, r.values, r.text = r.Rows[:0], r.values[:0], r.text[:0]
+		r.plan.replies.Put(r)
+	}
+}
+
+// newReply returns a reply without rows, whose fields have this statement's branch and literals.
+func (p *plan) newReply(database string, literals []literal) *Reply {
+	r, recycled := p.replies.Get().(*Reply)
+	if !recycled {
+		r = &Reply{Result: sqltypes.Result{Fields: CopyFields(p.fields)}, plan: p}
+	}
+	for i, field := range r.Fields {
+		if field.Database != "" {
+			field.Database = database
+		}
+		if output := &p.outputs[i]; output.title != "" {
+			field.Name = strings.Replace(output.title, "?", literals[output.arg].written, 1)
+			field.OrgName = field.Name
+		}
+	}
+	return r
+}
+
+// CopyFields returns fields that may be changed.
+func CopyFields(originals []*querypb.Field) []*querypb.Field {
+	copies, fields := make([]querypb.Field, len(originals)), make([]*querypb.Field, len(originals))
+	for i, f := range originals {
+		c := &copies[i]
+		c.Name, c.OrgName, c.Table, c.OrgTable, c.Database = f.Name, f.OrgName, f.Table, f.OrgTable, f.Database
+		c.Type, c.Charset, c.ColumnLength, c.Decimals, c.Flags = f.Type, f.Charset, f.ColumnLength, f.Decimals, f.Flags
+		fields[i] = c
+	}
+	return fields
+}
+
+// sendIfFull passes a full batch to send, which may keep it.
+func (r *Reply) sendIfFull(send func(*sqltypes.Result) error) error {
+	if len(r.text) < BatchBytes && len(r.Rows) < BatchRows {
+		return nil
+	}
+	err := send(&sqltypes.Result{Fields: r.Fields, Rows: r.Rows})
+	r.Rows, r.values = make([][]sqltypes.Value, 0, len(r.Rows)), make([]sqltypes.Value, 0, len(r.values))
+	r.text = make([]byte, 0, 2*BatchBytes)
+	return err
+}

@@ -1,0 +1,120 @@
+package fastpath
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// restAfterGivingUp is how many statements of a plan go straight to the engine after one that wasted its work.
+const restAfterGivingUp = 16
+
+// run is the state of one statement. The next uses its memory again.
+type run struct {
+	ctx      *sql.Context
+	plan     *plan
+	literals []literal
+	inputs   [maxSources]input
+
+	// row has the registers, and encoded the bytes of those that are literals.
+	row     [][]byte
+	encoded []byte
+	// held has the kept registers of one row after another, and places says where each row begins.
+	held        [][]byte
+	places      []int
+	sortNumbers []uint64
+	totals      []runningTotal
+
+	searches, examined   int
+	offset, limit, shown int64
+	// constants has the outputs that are not columns.
+	constants []sqltypes.Value
+	reply     *Reply
+	send      func(*sqltypes.Result) error
+}
+
+// input is a source that is being read.
+type input struct {
+	reader table.Reader
+	// key is room for the fields that a search fixes.
+	key [][]byte
+}
+
+var runs = sync.Pool{New: func() any { return new(run) }}
+
+// end drops what would keep chunks or a session in memory.
+func (r *run) end(sources int) {
+	for i := range sources {
+		r.inputs[i].reader.Reset()
+	}
+	clear(r.held)
+	r.held, r.places, r.searches, r.examined, r.shown = r.held[:0], r.places[:0], 0, 0, 0
+	r.ctx, r.literals, r.constants, r.reply, r.send = nil, nil, nil, nil, nil
+	runs.Put(r)
+}
+
+// loadOperands reports false for a literal that is not a value of its column's type.
+func (r *run) loadOperands() bool {
+	r.row, r.encoded = slices.Grow(r.row[:0], r.plan.registers)[:r.plan.registers], r.encoded[:0]
+	for i := range r.plan.operands {
+		o := &r.plan.operands[i]
+		encoded, ok := o.encode(r.ctx, r.encoded, &r.literals[o.slot])
+		if !ok {
+			return false
+		}
+		r.row[o.register], r.encoded = encoded[len(r.encoded):], encoded
+	}
+	return true
+}
+
+// execute fills the reply.
+func (r *run) execute() error {
+	p := r.plan
+	if p.first == nil {
+		return r.show(nil)
+	}
+	if p.resting.Load() > 0 {
+		p.resting.Add(-1)
+		return ErrDeclined
+	}
+	r.totals = append(r.totals[:0], make([]runningTotal, len(p.outputs))...)
+	err := p.first.take(r)
+	if err == nil || errors.Is(err, errEnough) {
+		err = p.first.finish(r)
+	}
+	if !errors.Is(err, errGaveUp) {
+		return err
+	}
+	// A statement that is asked again should get its rows in the same order.
+	if !p.openOrder {
+		p.resting.Store(restAfterGivingUp)
+	}
+	return ErrDeclined
+}
+
+// show adds a row to the reply. It passes a full batch to send, which may keep it.
+func (r *run) show(row [][]byte) error {
+	reply := r.reply
+	first := len(reply.values)
+	for i := range r.plan.outputs {
+		o, value := &r.plan.outputs[i], sqltypes.NULL
+		if o.kind != columnItem {
+			value = r.constants[i]
+		} else if field := row[o.register]; field != nil {
+			text, err := r.inputs[o.from.source].reader.AppendText(r.ctx, reply.text, o.from.position, field)
+			if err != nil {
+				return err
+			}
+			value, reply.text = sqltypes.MakeTrusted(reply.Fields[i].Type, text[len(reply.text):]), text
+		}
+		reply.values = append(reply.values, value)
+	}
+	reply.Rows = append(reply.Rows, reply.values[first:])
+	r.shown++
+	return reply.sendIfFull(r.send)
+}

@@ -1,0 +1,147 @@
+package fastpath
+
+import (
+	"bytes"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+)
+
+const (
+	maxText = 2048
+	// anyRevision stands in a shape for a name such as `db/branch`.
+	anyRevision = "/"
+)
+
+// literal is a value that the shape of a statement leaves out.
+type literal struct {
+	text   string
+	number bool
+	// written is how the statement spells it.
+	written string
+}
+
+// Scanner reduces statements to their shapes. Its buffers serve one statement at a time.
+type Scanner struct {
+	shape    []byte
+	literals []literal
+	revision string
+	// first is the statement scanned, and rest is those that follow it.
+	first, rest string
+}
+
+// scan replaces each number, string and parameter with ?, and one qualified name with anyRevision. It knows only the
+// plainest tokens and gives up at any other, so that a shape parses the way that its statement does.
+func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) bool {
+	text = strings.TrimLeft(text, " \t\r\n")
+	if len(text) < 3 || len(text) > maxText || !strings.EqualFold(text[:2], "se") {
+		return false
+	}
+	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], first: text}
+	used := 0
+	for i := 0; i < len(text); {
+		c, n := text[i], 1
+		switch {
+		case isWord(c) && !isDigit(c):
+			n = span(text[i:], isWord)
+			s.shape = append(s.shape, text[i:i+n]...)
+		case c == '`':
+			n = s.quotedName(text[i:])
+		case c == ';':
+			s.first, s.rest = text[:i], strings.TrimRight(text[i+1:], "; \t\r\n")
+			return used == len(params)
+		case strings.IndexByte(" \t\r\n,()*=<>.!", c) >= 0:
+			s.shape = append(s.shape, c)
+		case i > 0 && (isWord(text[i-1]) || text[i-1] == '.'):
+			return false
+		case c == '?':
+			used++
+			n = s.parameter(params["v"+strconv.Itoa(used)])
+		case c == '\'':
+			n = s.quotedText(text[i:])
+		default:
+			n = s.number(text[i:])
+		}
+		if n == 0 {
+			return false
+		}
+		i += n
+	}
+	return used == len(params)
+}
+
+// Each of the following returns the length of its token, or 0 to give up.
+
+func (s *Scanner) quotedName(text string) int {
+	n := strings.IndexByte(text[1:], '`') + 2
+	if n < 3 || strings.HasPrefix(text[n:], "`") || !utf8.ValidString(text[:n]) {
+		return 0
+	}
+	name := text[1 : n-1]
+	if strings.Contains(name, "/") {
+		if s.revision != "" && s.revision != name || !strings.HasPrefix(text[n:], ".") {
+			return 0
+		}
+		s.revision, name = name, anyRevision
+	}
+	s.shape = append(append(append(s.shape, '`'), name...), '`')
+	return n
+}
+
+func (s *Scanner) quotedText(text string) int {
+	n := strings.IndexAny(text[1:], `'\`) + 2
+	if n < 2 || text[n-1] != '\'' || n < len(text) && text[n] == '\'' {
+		return 0
+	}
+	s.add(literal{text: text[1 : n-1], written: text[:n]})
+	return n
+}
+
+// number takes an integer, or a decimal with digits on both sides of its point.
+func (s *Scanner) number(text string) int {
+	digits := strings.TrimPrefix(text, "-")
+	whole := span(digits, isDigit)
+	n := len(text) - len(digits) + whole
+	if n+1 < len(text) && text[n] == '.' && isDigit(text[n+1]) {
+		n += 1 + span(text[n+1:], isDigit)
+	}
+	padded := whole > 1 && digits[0] == '0' || text[:n] == "-0"
+	if whole == 0 || padded || n < len(text) && (isWord(text[n]) || text[n] == '.') {
+		return 0
+	}
+	s.add(literal{text: text[:n], number: true, written: text[:n]})
+	return n
+}
+
+func (s *Scanner) parameter(param *querypb.BindVariable) int {
+	number := sqltypes.IsIntegral(param.GetType())
+	// A float that looks like an integer must not be taken for one, since it compares with less precision.
+	number = number || sqltypes.IsFloat(param.GetType()) && bytes.ContainsRune(param.Value, '.')
+	if !number && !sqltypes.IsQuoted(param.GetType()) {
+		return 0
+	}
+	s.add(literal{text: string(param.Value), number: number, written: "?"})
+	return 1
+}
+
+func (s *Scanner) add(l literal) {
+	s.literals = append(s.literals, l)
+	s.shape = append(s.shape, '?')
+}
+
+func span(text string, in func(byte) bool) int {
+	n := 0
+	for n < len(text) && in(text[n]) {
+		n++
+	}
+	return n
+}
+
+func isDigit(c byte) bool { return '0' <= c && c <= '9' }
+
+func isWord(c byte) bool {
+	return 'a' <= c|0x20 && c|0x20 <= 'z' || isDigit(c) || c == '_' || c == '@'
+}

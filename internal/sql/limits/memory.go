@@ -1,0 +1,161 @@
+// Package limits keeps a statement from killing its node. go-mysql-server allocates and recurses as far as its input
+// says, and Go recovers neither from a failed allocation nor from an overflow of the stack.
+package limits
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+const (
+	erCapacityExceeded = 3170
+	checkInterval      = 10 * time.Millisecond
+	// smallValue is the size below which a value or a statement's text needs no claim.
+	smallValue = 64 << 10
+	// expansion is about how much larger text becomes as a syntax tree, a JSON document or a pattern.
+	expansion = 32
+)
+
+// ErrMemory ends a statement when the node is near its limit.
+var ErrMemory = mysql.NewSQLError(erCapacityExceeded, mysql.SSUnknownSQLState,
+	"the statement was stopped, since the node is near its memory_limit; sort, group or join fewer rows, or try again later")
+
+// Memory stops statements when the live heap nears the runtime's memory limit.
+//
+// Go cannot tell whose memory is whose. So the statements that gather rows or handle large values go first, and the
+// others only if that did not help. The zero value is ready to use.
+type Memory struct {
+	mu       sync.Mutex
+	running  map[*Share]struct{}
+	watching bool
+	claimed  int64
+	// pardon is the last collection that may have counted the memory of statements that were stopped.
+	pardon uint64
+}
+
+// Share is one statement's use of Memory. A nil Share has no limit.
+type Share struct {
+	memory *Memory
+	stop   context.CancelCauseFunc
+	greedy atomic.Bool
+
+	// The rest is guarded by memory.mu. The statement has a part only in the collections after firstCycle.
+	seen, stopped bool
+	firstCycle    uint64
+	claim         int64
+}
+
+// heap is the last collection's finding.
+type heap struct {
+	live, limit int64
+	cycle       uint64
+}
+
+func readHeap() heap {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return heap{int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), samples[2].Value.Uint64()}
+}
+
+// room leaves a third of the limit for garbage, and for what is allocated until a statement has stopped.
+func (h heap) room() int64 { return h.limit/3*2 - h.live }
+
+// Start begins a statement, which stop must end. End must follow.
+func (m *Memory) Start(stop context.CancelCauseFunc) *Share {
+	s := &Share{memory: m, stop: stop}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.running == nil {
+		m.running = make(map[*Share]struct{})
+	}
+	m.running[s] = struct{}{}
+	if !m.watching {
+		m.watching = true
+		time.AfterFunc(checkInterval, m.check)
+	}
+	return s
+}
+
+// End gives the statement's claim back.
+func (s *Share) End() {
+	m := s.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.running, s)
+	m.claimed -= s.claim
+	if s.stopped {
+		m.pardon = readHeap().cycle + 1
+	}
+}
+
+// Gathers notes that the statement keeps rows in memory.
+func (s *Share) Gathers() {
+	if s != nil {
+		s.greedy.Store(true)
+	}
+}
+
+// Claim comes before work on a value of a size, which nothing can interrupt. It fails if the node lacks the room, or
+// has promised it to other statements.
+func (s *Share) Claim(size int64) error { return s.reserve(size, expansion) }
+
+// Holds is Claim for a value that is only passed on, and so does not grow.
+func (s *Share) Holds(size int64) error { return s.reserve(size, 1) }
+
+func (s *Share) reserve(size, growth int64) error {
+	if s == nil || size < smallValue {
+		return nil
+	}
+	s.Gathers()
+	h := readHeap()
+	if h.room() < size {
+		runtime.GC() // an idle node's last collection may be long past
+		h = readHeap()
+	}
+	m := s.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, running := m.running[s]; !running {
+		return nil
+	}
+	others, wanted := m.claimed-s.claim, max(s.claim, size*growth)
+	if s.stopped || h.room() < size || others > 0 && wanted > s.claim && others+wanted > h.limit {
+		return ErrMemory
+	}
+	m.claimed, s.claim = others+wanted, wanted
+	return nil
+}
+
+func (m *Memory) check() {
+	h := readHeap()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.watching = len(m.running) > 0; m.watching {
+		time.AfterFunc(checkInterval, m.check)
+	}
+	var greedy, others []*Share
+	for s := range m.running {
+		switch {
+		case !s.seen:
+			s.seen, s.firstCycle = true, h.cycle
+		case h.room() >= 0 || h.cycle <= max(s.firstCycle, m.pardon):
+		case s.greedy.Load():
+			greedy = append(greedy, s)
+		default:
+			others = append(others, s)
+		}
+	}
+	if greedy == nil {
+		greedy = others
+	}
+	for _, s := range greedy {
+		s.stopped = true
+		s.stop(ErrMemory)
+	}
+}

@@ -1,0 +1,93 @@
+package limits
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+var errShape = errors.New("invalid GIS data: the bytes are not a geometry; ST_GeomFromWKB and ST_GeomFromText make one")
+
+// CheckShape must pass a value before a geometry type converts it. The engine allocates what the counts in the bytes
+// say, which is up to 100 GB for any that are not a shape, and recurses into collections without limit.
+func CheckShape(value any) error {
+	if text, ok := value.(string); ok {
+		value = []byte(text)
+	}
+	data, ok := value.([]byte)
+	if !ok {
+		return nil
+	}
+	return checkWKB(data[min(len(data), types.SRIDSize):])
+}
+
+func checkWKB(data []byte) error {
+	r := wkbReader{rest: data}
+	r.shape(0, 0)
+	return r.err
+}
+
+type wkbReader struct {
+	rest []byte
+	err  error
+}
+
+func (r *wkbReader) take(n int64) []byte {
+	if r.err == nil && n > int64(len(r.rest)) {
+		r.err = errShape
+	}
+	if r.err != nil {
+		return make([]byte, types.CountSize)
+	}
+	taken := r.rest[:n]
+	r.rest = r.rest[n:]
+	return taken
+}
+
+// shape skips one shape, which has to be of the kind wanted, unless that is 0.
+func (r *wkbReader) shape(depth int, wanted uint32) {
+	var order binary.ByteOrder = binary.LittleEndian
+	if r.take(types.EndianSize)[0] == 0 {
+		order = binary.BigEndian
+	}
+	number := func() uint32 { return order.Uint32(r.take(types.CountSize)) }
+	each := func(part func()) {
+		for n := number(); n > 0 && r.err == nil; n-- {
+			part()
+		}
+	}
+	points := func() { r.take(int64(number()) * types.PointSize) }
+	switch kind := number(); {
+	case wanted != 0 && kind != wanted, kind < types.WKBPointID, kind > types.WKBGeomCollID:
+		r.err = errShape
+	case kind == types.WKBPointID:
+		r.take(types.PointSize)
+	case kind == types.WKBLineID:
+		points()
+	case kind == types.WKBPolyID:
+		each(points)
+	case kind != types.WKBGeomCollID:
+		each(func() { r.shape(depth, kind-types.WKBMultiPointID+types.WKBPointID) })
+	case depth >= maxShapeDepth:
+		r.err = errDeepShape
+	default:
+		each(func() { r.shape(depth+1, 0) })
+	}
+}
+
+// checkWKT bounds the parentheses. A multipolygon has three levels of its own.
+func checkWKT(text string) error {
+	depth := 0
+	for _, c := range []byte(text) {
+		switch c {
+		case '(':
+			if depth++; depth > maxShapeDepth+3 {
+				return errDeepShape
+			}
+		case ')':
+			depth = max(depth-1, 0)
+		}
+	}
+	return nil
+}

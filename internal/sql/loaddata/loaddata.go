@@ -1,0 +1,303 @@
+// Package loaddata reads the client's file for LOAD DATA LOCAL. It stands in for go-mysql-server's reader, which keeps
+// doubled quotes, byte order marks and carriage returns, splits quoted lines and takes the text "NULL" for NULL.
+package loaddata
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	trees "github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/limits"
+)
+
+// Rows are the values for an INSERT, in the order of the statement's column list.
+type Rows struct {
+	node    *plan.LoadData
+	file    io.Closer
+	records *records
+	// targets says where each field of a line goes.
+	targets []target
+	// assignments are the SET clause, in its order.
+	assignments []assignment
+	// columns are the positions in the table's schema of the values that the INSERT takes.
+	columns []int
+	// unread are the positions that no field fills. The SET clause sees their constant defaults.
+	unread []int
+	// line is where Next reads, or the last page, by which the next one is sized.
+	line sheet
+	// ended is set once Next has returned an error, or io.EOF.
+	ended bool
+}
+
+// target is a user variable, or else a position in the table's schema.
+type target struct {
+	variable string
+	column   int
+	// assigned marks a column that the SET clause then replaces.
+	assigned bool
+	// shortcut may be nil.
+	shortcut shortcut
+}
+
+// assignment has an expression over a row in the order of the table's schema.
+type assignment struct {
+	column int
+	value  sql.Expression
+}
+
+// Open asks the client for the file. The plan does not keep the order of the statement's lists, so ast is needed too.
+func Open(ctx *sql.Context, node *plan.LoadData, ast *sqlparser.Load) (*Rows, error) {
+	var decoder transform.Transformer
+	switch strings.ToLower(node.Charset) {
+	case "", "utf8", "utf8mb3", "utf8mb4", "ascii":
+		decoder = unicode.BOMOverride(transform.Nop)
+	case "latin1":
+		decoder = charmap.Windows1252.NewDecoder()
+	case "binary":
+		decoder = transform.Nop
+	default:
+		return nil, fmt.Errorf("LOAD DATA reads utf8mb4, latin1 and binary, not %s", node.Charset)
+	}
+	r := &Rows{node: node}
+	for _, name := range node.ColNames {
+		r.columns = append(r.columns, node.DestSch.IndexOfColName(name))
+	}
+	if len(node.ColNames) == 0 {
+		for i := range node.DestSch {
+			r.columns = append(r.columns, i)
+		}
+	}
+	if err := r.resolve(ctx, ast); err != nil {
+		return nil, err
+	}
+	file, err := ctx.LoadInfile(node.File)
+	if err != nil {
+		return nil, err
+	}
+	r.file = file
+	r.records, err = newRecords(transform.NewReader(file, decoder), format{
+		fieldEnd: node.FieldsTerminatedBy, lineStart: node.LinesStartingBy, lineEnd: node.LinesTerminatedBy,
+		quote: node.FieldsEnclosedBy, escape: node.FieldsEscapedBy,
+	})
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return r, nil
+}
+
+func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
+	schema := r.node.DestSch
+	for _, set := range ast.SetExprs {
+		column := schema.IndexOfColName(set.Name.Name.String())
+		if column < 0 || slices.ContainsFunc(r.assignments, func(a assignment) bool { return a.column == column }) {
+			return fmt.Errorf("LOAD DATA can SET each column of its table once, which rules out %s", set.Name.Name)
+		}
+		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema)
+		if err != nil {
+			return err
+		}
+		r.assignments = append(r.assignments, assignment{column, value})
+	}
+	addColumn := func(column int) {
+		r.targets = append(r.targets, target{
+			column: column, assigned: r.node.SetExprs != nil && r.node.SetExprs[column] != nil,
+			shortcut: shortcutFor(schema[column].Type),
+		})
+	}
+	for i, name := range ast.Columns {
+		if variable, ok := r.node.UserVars[i].(*expression.SetField); ok {
+			r.targets = append(r.targets, target{variable: variable.LeftChild.(*expression.UserVar).Name})
+		} else {
+			addColumn(schema.IndexOfColName(name.String()))
+		}
+	}
+	if len(ast.Columns) == 0 {
+		for column := range schema {
+			addColumn(column)
+		}
+	}
+	for column := range schema {
+		isRead := func(t target) bool { return t.variable == "" && t.column == column }
+		if len(r.assignments) > 0 && !slices.ContainsFunc(r.targets, isRead) {
+			r.unread = append(r.unread, column)
+		}
+	}
+	return r.computeUnread(ctx)
+}
+
+// computeUnread is for a list that has only variables. The INSERT then takes every column, and computes none itself.
+func (r *Rows) computeUnread(ctx *sql.Context) error {
+	if len(r.node.ColNames) > 0 {
+		return nil
+	}
+	for _, position := range r.unread {
+		column := r.node.DestSch[position]
+		computed := cmp.Or(column.Generated, column.Default)
+		if computed == nil || r.node.SetExprs[position] != nil {
+			continue
+		}
+		value, err := inSchemaOrder(ctx, computed, r.node.DestSch)
+		if err != nil {
+			return err
+		}
+		r.assignments = append(r.assignments, assignment{position, value})
+	}
+	return nil
+}
+
+func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (sql.Expression, error) {
+	value, _, err := trees.Expr(ctx, value, func(_ *sql.Context, e sql.Expression) (sql.Expression, trees.TreeIdentity, error) {
+		switch e := e.(type) {
+		case *expression.GetField:
+			return e.WithIndex(schema.IndexOfColName(e.Name())), trees.NewTree, nil
+		case *plan.Subquery:
+			return nil, trees.SameTree, errors.New("the SET clause of LOAD DATA cannot have a subquery")
+		}
+		return e, trees.SameTree, nil
+	})
+	return value, err
+}
+
+// Next implements sql.RowIter.
+func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
+	defer func() { r.ended = err != nil }()
+	r.line = sheet{r.line.text[:0], r.line.fields[:0]}
+	if err := r.readLine(&r.line); err != nil {
+		return nil, err
+	}
+	whole, row := make(sql.Row, len(r.node.DestSch)), make(sql.Row, len(r.columns))
+	if err := r.assign(ctx, string(r.line.text), r.line.fields, whole, row); err != nil {
+		return nil, r.atLine(err)
+	}
+	return row, nil
+}
+
+// readLine appends the next line that is to be loaded, which has a field for each target.
+func (r *Rows) readLine(s *sheet) error {
+	for textBefore, fieldsBefore := len(s.text), len(s.fields); ; {
+		if err := r.records.next(s); err != nil {
+			return err
+		}
+		fields := s.fields[fieldsBefore:]
+		if r.records.line == 1 && r.node.IgnoreNum > 0 && bytes.Count(s.text, []byte{'\r'}) > 1 && r.records.atEnd() {
+			return errors.New(`the whole file is one ignored line; if its lines end in CR, say LINES TERMINATED BY '\r'`)
+		}
+		blank := len(fields) == 1 && !fields[0].null && len(s.bytes(fields[0])) == 0 && len(r.targets) != 1
+		switch {
+		case int64(r.records.line) <= r.node.IgnoreNum || blank:
+			s.text, s.fields = s.text[:textBefore], s.fields[:fieldsBefore]
+		case len(fields) != len(r.targets):
+			// MySQL would fill in or drop fields, and so load a whole file with the wrong separator.
+			return fmt.Errorf(
+				"line %d of the file has %d fields, not %d; check FIELDS TERMINATED BY, ENCLOSED BY and the list of columns",
+				r.records.line, len(fields), len(r.targets))
+		default:
+			return nil
+		}
+	}
+}
+
+func (r *Rows) atLine(err error) error { return errAtLine(r.records.line, err) }
+
+func errAtLine(line int, err error) error { return fmt.Errorf("line %d of the file: %w", line, err) }
+
+// assign gives the fields of a line to variables and columns, applies the SET clause, and fills in row.
+// It works in whole, which has the order of the schema.
+func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole, row sql.Row) (err error) {
+	schema := r.node.DestSch
+	for i, target := range r.targets {
+		if err := r.take(ctx, target, text, fields[i], whole); err != nil {
+			return err
+		}
+	}
+	for _, position := range r.unread {
+		whole[position] = nil
+		if initial := schema[position].Default; initial != nil && initial.IsLiteral() {
+			if whole[position], err = initial.Eval(ctx, nil); err != nil {
+				return err
+			}
+		}
+	}
+	for _, set := range r.assignments {
+		value, err := set.value.Eval(ctx, whole)
+		if err != nil {
+			return err
+		}
+		if whole[set.column], err = convert(ctx, schema[set.column], value, set.value.Type(ctx)); err != nil {
+			return err
+		}
+	}
+	for i, position := range r.columns {
+		row[i] = whole[position]
+	}
+	return nil
+}
+
+func (r *Rows) take(ctx *sql.Context, target target, text string, f field, whole sql.Row) (err error) {
+	if target.variable != "" {
+		return ctx.SetUserVariable(ctx, target.variable, f.value(text), types.ApproximateTypeFromValue(f.value(text)))
+	}
+	if target.shortcut != nil && !f.null {
+		if whole[target.column] = target.shortcut(text[f.start:f.end]); whole[target.column] != nil {
+			return nil
+		}
+	}
+	whole[target.column], err = convert(ctx, r.node.DestSch[target.column], f.value(text), types.LongText)
+	if err != nil && target.assigned {
+		whole[target.column], err = f.value(text), nil // the SET clause may make it fit
+	}
+	return err
+}
+
+func isNumeric(t sql.Type) bool { return types.IsNumber(t) && !types.IsBit(t) }
+
+// convert is fit, with the rules for text that comes from a file.
+func convert(ctx *sql.Context, column *sql.Column, field any, from sql.Type) (any, error) {
+	text, isText := field.(string)
+	if !isText {
+		return store(ctx, column, field, from)
+	}
+	if text == "" && !types.IsText(column.Type) || isNumeric(column.Type) && strings.TrimSpace(text) == "" {
+		return fit(ctx, column, nil)
+	}
+	if types.IsTextOnly(column.Type) && !utf8.ValidString(text) {
+		return nil, fmt.Errorf("column %s: %.40q is not UTF-8; name the file's encoding with CHARACTER SET", column.Name, text)
+	}
+	// The engine takes a sign alone, which spreadsheets write for "none", as 0.
+	if isNumeric(column.Type) && !strings.ContainsAny(text, "0123456789") {
+		return nil, fmt.Errorf("column %s: %.40q is not a number", column.Name, text)
+	}
+	if types.IsGeometry(column.Type) {
+		if err := limits.CheckShape(field); err != nil {
+			return nil, fmt.Errorf("column %s: %w", column.Name, err)
+		}
+	}
+	return store(ctx, column, field, types.LongText)
+}
+
+func store(ctx *sql.Context, column *sql.Column, value any, from sql.Type) (any, error) {
+	value, err := compat.ForColumn(ctx, value, from, column.Type)
+	if err != nil {
+		return nil, fmt.Errorf("column %s: %w", column.Name, err)
+	}
+	return fit(ctx, column, value)
+}
+
+// Close implements sql.RowIter. It waits until the client has sent all of the file.
+func (r *Rows) Close(*sql.Context) error { return r.file.Close() }

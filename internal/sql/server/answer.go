@@ -1,0 +1,194 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/relaychain/relaychain/internal/sql/engine"
+	"github.com/relaychain/relaychain/internal/sql/fastpath"
+	"github.com/relaychain/relaychain/internal/sql/wire"
+)
+
+// watchAfter is how long a statement runs before its connection is watched, so that it ends if the client goes away.
+const watchAfter = 250 * time.Millisecond
+
+// request is a statement, as text or prepared.
+type request struct {
+	text string
+	// multi allows more statements to follow in text.
+	multi bool
+	// prepared is nil in the text protocol.
+	prepared *engine.Statement
+	params   engine.Params
+	// recoded is set if the text or a parameter had other bytes in the client's character set.
+	recoded bool
+	// cursor takes the rows in place of the client, if it is not nil.
+	cursor *wire.Cursor
+}
+
+// query answers each statement of a text, up to the first that fails.
+func (c *client) query(text string) error {
+	if len(text) > c.server.options.Limits.MaxPacket {
+		return c.tooLarge()
+	}
+	for r := (request{multi: c.conn.Has(mysql.CapabilityClientMultiStatements)}); ; {
+		r.text, r.recoded = c.session.FromClient(text)
+		rest, err := c.answer(r)
+		if err != nil || rest == "" || c.leaving {
+			return err
+		}
+		// The statement may have changed the character set in which the rest is to be read.
+		if text = rest; r.recoded {
+			text = engine.Latin1(rest)
+		}
+	}
+}
+
+// answer runs the first statement of a request, and returns the others. An error may follow some of its rows.
+func (c *client) answer(r request) (rest string, err error) {
+	c.server.queries.Add(1)
+	out := results{client: c, binary: r.prepared != nil, cursor: r.cursor}
+	defer out.stop()
+	var last *sqltypes.Result
+	var reply *fastpath.Reply
+	err = fastpath.ErrDeclined
+	if c.mayGoDirect(r) {
+		reply, rest, err = c.session.Lookup(c.ctx, r.text, r.multi, r.params, out.addBatch)
+	}
+	if errors.Is(err, fastpath.ErrDeclined) {
+		last, rest, err = c.runWatched(r, &out)
+	} else {
+		c.server.direct.Add(1)
+	}
+	if err != nil {
+		return "", err
+	}
+	if reply != nil {
+		last = &reply.Result
+		defer reply.Recycle()
+	}
+	c.leaving = c.session.Released()
+	c.setStatus(rest != "" && !c.leaving)
+	return rest, out.finish(last)
+}
+
+func (c *client) mayGoDirect(r request) bool { return !c.server.options.engineOnly && !r.recoded }
+
+// runWatched is for all but lookups: statements that may take long.
+func (c *client) runWatched(r request, out *results) (last *sqltypes.Result, rest string, err error) {
+	defer c.session.Rest()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	c.unwatch = c.watch(cancel)
+	defer c.unwatch()
+	var statement engine.Statement
+	if r.prepared != nil {
+		statement = *r.prepared
+	} else if statement, rest, err = c.session.Parse(r.text, r.multi); err != nil {
+		return nil, "", err
+	}
+	if r.recoded {
+		if err := c.session.CheckRecoded(ctx, statement, r.params); err != nil {
+			return nil, "", err
+		}
+	}
+	last, err = c.session.Run(ctx, statement, r.params, out.addBatch)
+	return last, rest, err
+}
+
+// watch cancels a slow statement whose client has gone. The function returned must be called before the connection is
+// read again, and may be called twice.
+func (c *client) watch(cancel context.CancelFunc) func() {
+	done := make(chan struct{})
+	timer := time.AfterFunc(watchAfter, func() {
+		defer close(done)
+		if err := c.conn.AwaitInput(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			cancel()
+		}
+	})
+	return sync.OnceFunc(func() {
+		if !timer.Stop() {
+			_ = c.socket.SetReadDeadline(time.Now())
+			<-done
+			_ = c.socket.SetReadDeadline(time.Time{})
+		}
+	})
+}
+
+// results sends the batches of one statement's result.
+type results struct {
+	client *client
+	binary bool
+	cursor *wire.Cursor
+	// described is set once the columns have been sent.
+	described bool
+	// stalled is nil for a result that is too small to wait for its client.
+	stalled *time.Timer
+}
+
+// addBatch is for each batch but the last.
+func (r *results) addBatch(batch *sqltypes.Result) error {
+	if r.stalled == nil {
+		r.stalled = r.client.cutIfStalled()
+	}
+	if size := sizeOf(batch); size >= largeBytes {
+		r.client.hasLarge.Store(true)
+		r.client.server.largeValues.count(r.client.socket, size)
+	}
+	return r.write(batch)
+}
+
+func sizeOf(batch *sqltypes.Result) (size int64) {
+	for _, row := range batch.Rows {
+		for _, value := range row {
+			size += int64(value.Len())
+		}
+	}
+	return size
+}
+
+func (r *results) write(batch *sqltypes.Result) error {
+	r.client.session.RecodeRows(batch)
+	if r.cursor != nil {
+		return r.cursor.Add(batch)
+	}
+	conn := r.client.conn
+	if !r.described {
+		r.described = true
+		conn.WriteColumns(r.client.session.FieldsForClient(batch.Fields))
+	}
+	if r.binary {
+		return conn.WriteBinaryRows(batch)
+	}
+	return conn.WriteTextRows(batch)
+}
+
+// finish sends the last batch, once the statement has succeeded.
+func (r *results) finish(last *sqltypes.Result) error {
+	conn, warnings := r.client.conn, r.client.session.WarningCount()
+	if len(last.Fields) == 0 {
+		conn.WriteOK(last, warnings)
+		return nil
+	}
+	if err := r.write(last); err != nil {
+		return r.client.session.Undelivered(err)
+	}
+	if r.cursor != nil {
+		conn.WriteCursor(r.client.session.FieldsForClient(last.Fields), warnings)
+	} else {
+		conn.WriteEnd(warnings)
+	}
+	return nil
+}
+
+func (r *results) stop() {
+	if r.stalled != nil {
+		r.stalled.Stop()
+	}
+}

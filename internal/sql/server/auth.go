@@ -1,0 +1,85 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/sql/engine"
+	"github.com/relaychain/relaychain/internal/sql/wire"
+)
+
+// Role is what a user may do.
+type Role = engine.Role
+
+// The roles, each with the rights of those before it.
+const (
+	NoAccess  = engine.NoAccess
+	ReadOnly  = engine.ReadOnly
+	ReadWrite = engine.ReadWrite
+	Admin     = engine.Admin
+)
+
+// Users checks credentials.
+type Users interface {
+	// Login returns a function that gives the user's present role. It is called for every statement.
+	Login(name, password string) (rights func() Role, ok bool)
+}
+
+const erSecureTransportRequired = 3159
+
+// logIn gives the connection a new session, at its start or for COM_CHANGE_USER. After an error it must be closed.
+func (c *client) logIn(login wire.Login) error {
+	rights, err := c.authenticate(login)
+	if err != nil {
+		return err
+	}
+	c.closeSession()
+	c.session = c.server.engine.NewSession(engine.Client{
+		ID:         c.id,
+		User:       login.User,
+		Address:    c.socket.RemoteAddr().String(),
+		Rights:     rights,
+		FoundRows:  c.conn.Has(mysql.CapabilityClientFoundRows),
+		OpenFile:   c.openFile,
+		Disconnect: c.socket.cut,
+	})
+	if login.Collation != 0 {
+		c.collation = login.Collation
+	}
+	if err := c.session.AdoptCharset(c.collation); err != nil {
+		return err
+	}
+	if login.Database != "" {
+		if err := c.use(login.Database); err != nil {
+			return err
+		}
+	}
+	return c.socket.SetDeadline(time.Time{})
+}
+
+func (c *client) authenticate(login wire.Login) (rights func() Role, err error) {
+	options := &c.server.options
+	refuse := func(number int, cause string) error {
+		c.server.refused.Add(1)
+		return mysql.NewSQLError(number, mysql.SSAccessDeniedError, "Access denied for user '%s'%s", login.User, cause)
+	}
+	if options.RequireTLS && !c.conn.Has(mysql.CapabilityClientSSL) {
+		return nil, refuse(erSecureTransportRequired, ": this node takes only connections with TLS")
+	}
+	password, err := c.conn.AskPassword(login)
+	switch {
+	case err != nil && !errors.Is(err, wire.ErrPasswordWithoutTLS):
+		return nil, err
+	case options.Users == nil:
+		return func() Role { return Admin }, nil
+	case err != nil:
+		return nil, refuse(mysql.ERAccessDeniedError, ": "+err.Error())
+	}
+	rights, ok := options.Users.Login(login.User, password)
+	if !ok {
+		return nil, refuse(mysql.ERAccessDeniedError, "")
+	}
+	return rights, nil
+}

@@ -1,0 +1,227 @@
+// Package server serves a node's databases over the MySQL protocol.
+//
+// This package has the listener and the connections. Below it, wire has the protocol, engine runs statements, direct
+// answers key lookups without planning them, vcs keeps transactions and refs, table reads and writes rows, and bounds
+// keeps a statement from exhausting the node.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/base/rawio"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/engine"
+	"github.com/relaychain/relaychain/internal/sql/wire"
+)
+
+// Defaults for Limits.
+const (
+	DefaultMaxConnections      = 2000
+	DefaultMaxPacket           = 64 << 20
+	DefaultMaxTransactionBytes = 64 << 30
+	DefaultMaxTransactionAge   = 30 * time.Minute
+	DefaultHandshakeTimeout    = 10 * time.Second
+)
+
+const (
+	acceptPause  = 50 * time.Millisecond
+	farewellWait = time.Second
+)
+
+// Limits bounds what clients may use. A zero field takes its default.
+type Limits struct {
+	MaxConnections int
+	// MaxPacket bounds one statement with its parameters, in bytes.
+	MaxPacket int
+	// MaxTransactionBytes bounds the uncompressed chunks that one transaction writes.
+	MaxTransactionBytes int64
+	MaxTransactionAge   time.Duration
+	HandshakeTimeout    time.Duration
+}
+
+// Options configures a Server.
+type Options struct {
+	Node     repo.Node
+	Listener net.Listener
+	// TLS is offered to clients if it is not nil. Passwords are accepted only inside it.
+	TLS        *tls.Config
+	RequireTLS bool
+	// Users may be nil, to let anyone in as an admin.
+	Users  Users
+	Limits Limits
+	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
+	CacheBytes int64
+	Logger     *slog.Logger
+	// TempDir takes large cursors and sorted edits; empty means the system's directory for temporary files.
+	TempDir string
+	// Version is shown in @@version_comment.
+	Version string
+
+	// engineOnly turns the direct path off, for tests that compare the two.
+	engineOnly bool
+}
+
+// Stats counts a server's work since its start.
+type Stats struct {
+	// Connections is the number open now.
+	Connections int64
+	// Refused counts connections turned away for the limit or their credentials.
+	Refused uint64
+	// Queries counts all statements; Direct are those that needed no planning, and Errors those that failed.
+	Queries, Direct, Errors uint64
+}
+
+// Server is the MySQL listener of one node.
+type Server struct {
+	options     Options
+	engine      *engine.Engine
+	cursors     *wire.CursorSpace
+	largeValues largeValues
+
+	// ctx ends when a shutdown runs out of time, and cancels the statements that still run.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	sockets map[*socket]struct{}
+	closing bool
+	open    sync.WaitGroup
+
+	refused, queries, direct, failed atomic.Uint64
+}
+
+// NewServer returns a server that has not yet accepted a connection. It owns options.Listener.
+func NewServer(options Options) (*Server, error) {
+	if options.RequireTLS && options.TLS == nil {
+		return nil, errors.New("the SQL server cannot require TLS without a certificate")
+	}
+	limits := &options.Limits
+	limits.MaxConnections = cmp.Or(limits.MaxConnections, DefaultMaxConnections)
+	limits.MaxPacket = cmp.Or(limits.MaxPacket, DefaultMaxPacket)
+	limits.MaxTransactionBytes = cmp.Or(limits.MaxTransactionBytes, DefaultMaxTransactionBytes)
+	limits.MaxTransactionAge = cmp.Or(limits.MaxTransactionAge, DefaultMaxTransactionAge)
+	limits.HandshakeTimeout = cmp.Or(limits.HandshakeTimeout, DefaultHandshakeTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+
+	s := &Server{options: options, sockets: make(map[*socket]struct{})}
+	s.cursors = wire.NewCursorSpace(options.TempDir, maxCursorBytes)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.engine = engine.New(engine.Config{
+		Node:                options.Node,
+		MaxTransactionBytes: limits.MaxTransactionBytes,
+		MaxTransactionAge:   limits.MaxTransactionAge,
+		MaxValueBytes:       int64(limits.MaxPacket),
+		CacheBytes:          options.CacheBytes,
+		TempDir:             options.TempDir,
+		Logger:              options.Logger,
+		Variables: map[string]any{
+			"max_allowed_packet": limits.MaxPacket,
+			"max_connections":    limits.MaxConnections,
+			"version_comment":    "RelayChain " + options.Version,
+		},
+	})
+	return s, nil
+}
+
+// Serve accepts connections until Shutdown, and then returns nil. It outlasts errors such as running out of files.
+func (s *Server) Serve() error {
+	for id := uint32(1); ; id++ {
+		conn, err := s.options.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			break
+		}
+		if err != nil {
+			s.options.Logger.Warn("cannot accept a SQL connection", "error", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		socket := &socket{Conn: rawio.Wrap(conn)}
+		_ = socket.SetDeadline(time.Now().Add(s.options.Limits.HandshakeTimeout))
+		if s.admit(socket) {
+			go newClient(s, socket, id).serve()
+		} else {
+			s.turnAway(socket)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closing {
+		return errors.New("the SQL listener was closed")
+	}
+	return nil
+}
+
+func (s *Server) turnAway(socket *socket) {
+	s.refused.Add(1)
+	conn := wire.NewConn(socket)
+	conn.Refuse(mysql.ERConCount, "Too many connections")
+	_ = conn.Close(farewellWait)
+}
+
+// Shutdown closes each connection once it has answered the command that it is running; open transactions roll back.
+// When ctx ends first, it cancels those commands and returns the context's error.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.cancel()
+	s.forEachSocket((*socket).drain)
+	_ = s.options.Listener.Close()
+	stop := context.AfterFunc(ctx, func() {
+		s.cancel()
+		s.forEachSocket((*socket).cut)
+	})
+	s.open.Wait()
+	if !stop() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// forEachSocket also stops new sockets from being admitted.
+func (s *Server) forEachSocket(f func(*socket)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closing = true
+	for socket := range s.sockets {
+		f(socket)
+	}
+}
+
+// Stats returns the counters.
+func (s *Server) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Stats{
+		Connections: int64(len(s.sockets)),
+		Refused:     s.refused.Load(),
+		Queries:     s.queries.Load(),
+		Direct:      s.direct.Load(),
+		Errors:      s.failed.Load(),
+	}
+}
+
+func (s *Server) admit(socket *socket) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closing || len(s.sockets) >= s.options.Limits.MaxConnections {
+		return false
+	}
+	s.sockets[socket] = struct{}{}
+	s.open.Add(1)
+	return true
+}
+
+func (s *Server) forget(socket *socket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.sockets, socket)
+	s.open.Done()
+}

@@ -1,0 +1,158 @@
+package spatial
+
+import (
+	"math"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+)
+
+// arguments converts the values of one call. It keeps the first failure, and gives a harmless value in place of a bad
+// one, so that a function can go on without checking each step.
+type arguments struct {
+	ctx    *sql.Context
+	call   *call
+	values []any
+	err    error
+	// scratch holds the shapes of the first two arguments, and keeps their memory from one row to the next.
+	scratch [2]geometry.Shape
+}
+
+var spareArguments = sync.Pool{New: func() any { return new(arguments) }}
+
+func newArguments(ctx *sql.Context, c *call) *arguments {
+	a := spareArguments.Get().(*arguments)
+	a.ctx, a.call, a.values, a.err = ctx, c, a.values[:0], nil
+	return a
+}
+
+func (a *arguments) has(i int) bool { return i < len(a.values) }
+
+// check keeps an error, if it is the first.
+func (a *arguments) check(err error) {
+	if a.err == nil {
+		a.err = err
+	}
+}
+
+// fail takes a message whose first verb is for the function's name. Its result is for a function to return.
+func (a *arguments) fail(number int, format string, args ...any) any {
+	a.check(newError(number, format, append([]any{a.call.name}, args...)...))
+	return nil
+}
+
+func (a *arguments) invalid() any {
+	return a.fail(erInvalidData, "Invalid GIS data provided to function %s.")
+}
+
+func (a *arguments) number(i int) float64 {
+	v, _, err := types.Float64.Convert(a.ctx, a.values[i])
+	if sql.ErrTruncatedIncorrect.Is(err) {
+		a.ctx.Warn(1292, "%v", err)
+	} else {
+		a.check(err)
+	}
+	number, _ := v.(float64)
+	return number
+}
+
+// integer rounds as MySQL does: text is cut off, a float goes to the even neighbour, and a decimal away from zero.
+func (a *arguments) integer(i int) int64 {
+	number := max(-1<<53, min(a.number(i), 1<<53))
+	switch a.values[i].(type) {
+	case string, []byte:
+		return int64(number)
+	case float32, float64:
+		return int64(math.RoundToEven(number))
+	}
+	return int64(math.Round(number))
+}
+
+func (a *arguments) integerBetween(i int, low, high int64) int64 {
+	n := a.integer(i)
+	if n < low || n > high {
+		a.fail(erWrongValue, "Incorrect value for function %s: %d is not between %d and %d", n, low, high)
+		return low
+	}
+	return n
+}
+
+func (a *arguments) text(i int) string {
+	switch v := a.values[i].(type) {
+	case string:
+		return v
+	case []byte:
+		return string(v)
+	}
+	v, _, err := types.LongText.Convert(a.ctx, a.values[i])
+	a.check(err)
+	text, _ := v.(string)
+	return text
+}
+
+// unchecked gives a geometry in any reference system. Like MySQL, it also takes the bytes of a stored one.
+func (a *arguments) unchecked(i int) value {
+	switch v := a.values[i].(type) {
+	case value:
+		return v
+	case string, []byte:
+		if g, ok := decode([]byte(a.text(i))); ok {
+			return g
+		}
+	}
+	a.invalid()
+	return types.Point{}
+}
+
+// geometry gives a geometry whose coordinates make sense in its reference system.
+func (a *arguments) geometry(i int) value { return a.inRange(a.unchecked(i)) }
+
+func (a *arguments) inRange(g value) value {
+	if !isWellFormed(g) {
+		a.invalid()
+	} else if a.system(g.GetSRID()) == wgs84 {
+		eachVertex(g, a.checkPlace)
+	}
+	if a.err != nil {
+		return types.Point{}
+	}
+	return g
+}
+
+func (a *arguments) checkPlace(p types.Point) {
+	if math.Abs(p.X) > 180 {
+		a.fail(erLongitudeRange, "Longitude %[2]f is out of range in function %[1]s. It must be within [-180, 180].", p.X)
+	} else if math.Abs(p.Y) > 90 {
+		a.fail(erLatitudeRange, "Latitude %[2]f is out of range in function %[1]s. It must be within [-90, 90].", p.Y)
+	}
+}
+
+// shape gives one of the first two arguments, ready for computing.
+func (a *arguments) shape(i int) *geometry.Shape {
+	if prepared := a.call.prepared[i].Load(); prepared != nil {
+		return prepared
+	}
+	g := a.geometry(i)
+	a.requireComputable(g.GetSRID())
+	if _, constant := a.call.args[i].(*expression.Literal); constant && a.err == nil {
+		shape := geometry.New(g)
+		a.call.prepared[i].Store(shape)
+		return shape
+	}
+	a.scratch[i].Reset(g)
+	return &a.scratch[i]
+}
+
+// shapes gives the first two arguments, which must be in one reference system, or false if they are unfit.
+func (a *arguments) shapes() (first, second *geometry.Shape, ok bool) {
+	first, second = a.shape(0), a.shape(1)
+	if first.SRID() != second.SRID() {
+		a.fail(erDifferentSRIDs, "Binary geometry function %s given two geometries of different srids: %d and %d, "+
+			"which should have been identical.", first.SRID(), second.SRID())
+	}
+	return first, second, a.err == nil
+}

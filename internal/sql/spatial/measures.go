@@ -1,0 +1,169 @@
+package spatial
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+)
+
+// measures has the functions that compute something from a whole shape.
+func measures() map[string]function {
+	return map[string]function{
+		"st_distance":        {least: 2, most: 3, result: types.Float64, evaluate: distance},
+		"st_distance_sphere": {least: 2, most: 3, result: types.Float64, evaluate: distanceOnSphere},
+		"st_length":          length(lineKind, multiLineKind),
+		"st_perimeter":       length(polygonKind, multiPolygonKind), // Dolt has it, and MySQL has not
+		"st_area": ofShape(types.Float64, func(a *arguments, s *geometry.Shape) any {
+			if kind := kindOf(a.unchecked(0)); kind != polygonKind && kind != multiPolygonKind {
+				return a.fail(erUnexpectedType, "%s takes a POLYGON or MULTIPOLYGON, not a %s.", kind)
+			}
+			return a.finite(s.Area())
+		}),
+		"st_isvalid": ofShape(types.Boolean, func(a *arguments, s *geometry.Shape) any { return a.isValid(s) }),
+		"st_validate": ofShape(anyGeometry, func(a *arguments, s *geometry.Shape) any {
+			if !a.isValid(s) {
+				return nil
+			}
+			return a.unchecked(0)
+		}),
+		"st_issimple": ofShape(types.Boolean, func(a *arguments, _ *geometry.Shape) any {
+			return a.isSimple(a.geometry(0))
+		}),
+		"st_envelope": ofPlanarShape(func(a *arguments, s *geometry.Shape) value {
+			if s.IsEmpty() {
+				return types.GeomColl{}
+			}
+			return envelope(s.Box())
+		}),
+		"st_centroid": ofPlanarShape(func(a *arguments, s *geometry.Shape) value {
+			if s.IsEmpty() {
+				return nil
+			}
+			centroid, err := s.Centroid()
+			a.check(err)
+			return centroid
+		}),
+		"st_convexhull": ofPlanarShape(func(_ *arguments, s *geometry.Shape) value {
+			if s.IsEmpty() {
+				return nil
+			}
+			return s.ConvexHull()
+		}),
+	}
+}
+
+func ofShape(result sql.Type, compute func(*arguments, *geometry.Shape) any) function {
+	return function{least: 1, most: 1, result: result, evaluate: func(a *arguments) any {
+		return compute(a, a.shape(0))
+	}}
+}
+
+func ofPlanarShape(derive func(*arguments, *geometry.Shape) value) function {
+	return ofShape(anyGeometry, func(a *arguments, s *geometry.Shape) any {
+		a.requirePlane(s.SRID())
+		if derived := derive(a, s); derived != nil {
+			return derived.SetSRID(s.SRID())
+		}
+		return nil
+	})
+}
+
+func (a *arguments) isValid(s *geometry.Shape) bool {
+	valid, err := s.IsValid()
+	a.check(err)
+	return valid
+}
+
+// isSimple follows MySQL: a line must not repeat a vertex, and the members of a collection may only touch.
+func (a *arguments) isSimple(g value) bool {
+	if line, ok := g.(types.LineString); ok && len(slices.Compact(slices.Clone(line.Points))) < len(line.Points) {
+		return false
+	}
+	if isCollection(g) && slices.ContainsFunc(partsOf(g), func(member value) bool { return !a.isSimple(member) }) {
+		return false
+	}
+	if collection, ok := g.(types.GeomColl); ok {
+		return a.onlyTouch(collection.Geoms)
+	}
+	simple, err := geometry.New(g).IsSimple()
+	a.check(err)
+	return simple
+}
+
+func (a *arguments) onlyTouch(members []value) bool {
+	var earlier []*geometry.Shape
+	for _, member := range members {
+		shape := geometry.New(member)
+		for _, other := range earlier {
+			meet, err := geometry.InteriorsMeet(shape, other)
+			if a.check(cmp.Or(err, a.ctx.Err())); meet || a.err != nil {
+				return false
+			}
+		}
+		earlier = append(earlier, shape)
+	}
+	return true
+}
+
+func length(kinds ...string) function {
+	return function{least: 1, most: 2, result: types.Float64, evaluate: func(a *arguments) any {
+		s := a.shape(0)
+		if !slices.Contains(kinds, kindOf(a.unchecked(0))) {
+			return nil
+		}
+		return a.inUnit(s.Length(), s.SRID(), 1)
+	}}
+}
+
+func distance(a *arguments) any {
+	first, second, ok := a.shapes()
+	if !ok || first.IsEmpty() || second.IsEmpty() {
+		return nil
+	}
+	length, err := geometry.Distance(first, second)
+	a.check(err)
+	return a.inUnit(length, first.SRID(), 2)
+}
+
+// defaultRadius is the one that MySQL takes for SRID 0, in metres.
+const defaultRadius = 6_370_986
+
+func distanceOnSphere(a *arguments) any {
+	first, _, _ := a.shapes()
+	radius := float64(defaultRadius)
+	if first.SRID() == geometry.WGS84 {
+		radius = geometry.MeanRadius
+	} else if first.SRID() != 0 {
+		return a.fail(erNotForCartesian, "%s has not been implemented for projected spatial reference systems.")
+	}
+	if a.has(2) {
+		radius = a.number(2)
+	}
+	if radius <= 0 {
+		return a.fail(erNonPositiveRadius, "Invalid radius provided to function %s: Radius must be greater than zero.")
+	}
+	var places [2][]types.Point
+	for i := range places {
+		g := a.unchecked(i)
+		if kind := kindOf(g); kind != pointKind && kind != multiPointKind {
+			return a.fail(erNotForCartesian, "%s has not been implemented for a %s.", kind)
+		}
+		eachVertex(g, a.checkPlace)
+		eachVertex(g, func(p types.Point) { places[i] = append(places[i], p) })
+	}
+	least := math.Inf(1)
+	for _, p := range places[0] {
+		for _, q := range places[1] {
+			least = min(least, geometry.CentralAngle(p, q))
+		}
+		if a.check(a.ctx.Err()); a.err != nil {
+			return nil
+		}
+	}
+	return a.finite(least * radius)
+}

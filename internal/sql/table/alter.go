@@ -1,0 +1,215 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// alter changes the schema in a way that leaves the rows as they are. It builds the indexes that are new.
+func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) error {
+	table, err := t.writable(ctx)
+	if err != nil {
+		return err
+	}
+	definition := table.layout.Definition()
+	if err := change(definition); err != nil {
+		return err
+	}
+	next := table.copy()
+	if next.layout, err = definition.Build(ctx); err != nil {
+		return err
+	}
+	next.maps = next.maps[:1]
+	for _, index := range next.layout.Indexes {
+		same := slices.IndexFunc(table.layout.Indexes, func(old *layout.Index) bool {
+			return sameEntries(table.layout, old, next.layout, index)
+		})
+		var entries edits.Map
+		if same >= 0 {
+			entries = table.maps[1+same]
+		} else if entries, err = t.buildIndex(ctx, next, index); err != nil {
+			return err
+		}
+		next.maps = append(next.maps, entries)
+	}
+	if err := t.root.redefine(ctx, t.name, next); err != nil {
+		return err
+	}
+	t.layout = next.layout
+	return nil
+}
+
+// sameEntries reports whether the entries of an index, and the proof of their uniqueness, serve another.
+func sameEntries(oldLayout *layout.Layout, old *layout.Index, l *layout.Layout, index *layout.Index) bool {
+	if index.Unique && (!old.Unique || len(old.Declared) != len(index.Declared)) {
+		return false
+	}
+	return slices.EqualFunc(old.Fields, index.Fields, func(a, b layout.KeyField) bool {
+		return a.Prefix == b.Prefix && a.Codec.Encoding == b.Codec.Encoding &&
+			(a.Column < 0 && b.Column < 0 || a.Column >= 0 && b.Column >= 0 && oldLayout.Columns[a.Column].Tag == l.Columns[b.Column].Tag)
+	})
+}
+
+// CreateIndex implements sql.IndexAlterableTable.
+func (t *Table) CreateIndex(ctx *sql.Context, wanted sql.IndexDef) error {
+	return t.alter(ctx, func(d *layout.Definition) error {
+		if err := checkIndexName(d, wanted.Name); err != nil {
+			return err
+		}
+		index := layout.IndexDefinition{Index: serial.Index{
+			Name: wanted.Name, Comment: wanted.Comment,
+			Unique: wanted.IsUnique(), Spatial: wanted.IsSpatial(), FullText: wanted.IsFullText(), Vector: wanted.IsVector(),
+		}}
+		if wanted.Predicate != nil {
+			index.Predicate = wanted.Predicate.String()
+		}
+		for _, column := range wanted.Columns {
+			position := d.ColumnByName(column.Name)
+			if position < 0 {
+				return sql.ErrKeyColumnDoesNotExist.New(column.Name)
+			}
+			index.Tags = append(index.Tags, d.Columns[position].Tag)
+			index.PrefixLengths = append(index.PrefixLengths, uint16(column.Length))
+		}
+		d.Indexes = append(d.Indexes, index)
+		return nil
+	})
+}
+
+func checkIndexName(d *layout.Definition, name string) error {
+	if strings.EqualFold(name, layout.PrimaryName) {
+		return sql.ErrInvalidIndexName.New(name)
+	}
+	if d.IndexByName(name) >= 0 {
+		return sql.ErrDuplicateKey.New(name)
+	}
+	return nil
+}
+
+// ShouldBuildIndex implements sql.IndexBuildingTable. CreateIndex has done the work.
+func (t *Table) ShouldBuildIndex(*sql.Context, sql.IndexDef) (bool, error) { return false, nil }
+
+// BuildIndex implements sql.IndexBuildingTable. The engine insists on it for a unique index, and would otherwise
+// rewrite the table.
+func (t *Table) BuildIndex(*sql.Context, sql.IndexDef) (sql.RowInserter, error) {
+	return ignoreRows{&editor{table: t}}, nil
+}
+
+type ignoreRows struct{ sql.RowInserter }
+
+func (ignoreRows) Insert(*sql.Context, sql.Row) error { return nil }
+
+// DropIndex implements sql.IndexAlterableTable.
+func (t *Table) DropIndex(ctx *sql.Context, name string) error {
+	return t.alter(ctx, func(d *layout.Definition) error {
+		i := d.IndexByName(name)
+		if i < 0 {
+			return sql.ErrIndexNotFound.New(name)
+		}
+		d.Indexes = slices.Delete(d.Indexes, i, i+1)
+		return nil
+	})
+}
+
+// RenameIndex implements sql.IndexAlterableTable.
+func (t *Table) RenameIndex(ctx *sql.Context, from, to string) error {
+	return t.alter(ctx, func(d *layout.Definition) error {
+		i := d.IndexByName(from)
+		if i < 0 {
+			return sql.ErrIndexNotFound.New(from)
+		}
+		d.Indexes[i].Name = ""
+		err := checkIndexName(d, to)
+		d.Indexes[i].Name = to
+		return err
+	})
+}
+
+// CreateCheck implements sql.CheckAlterableTable. The engine has tested the rows.
+func (t *Table) CreateCheck(ctx *sql.Context, check *sql.CheckDefinition) error {
+	return t.alter(ctx, func(d *layout.Definition) error {
+		name := check.Name
+		if name == "" { // named as in Dolt
+			stem := fmt.Sprintf("%s_chk_%.8s", t.name, serial.Format{}.Hash([]byte(check.CheckExpression)))
+			name = stem
+			for i := 0; checkNamed(d, name) >= 0; i++ {
+				name = fmt.Sprintf("%s_%d", stem, i)
+			}
+		} else if checkNamed(d, name) >= 0 {
+			return fmt.Errorf("duplicate check constraint name '%s'", name)
+		}
+		d.Checks = append(d.Checks, serial.Check{
+			Name: name, Expression: check.CheckExpression, Enforced: check.Enforced, NotValid: check.IsNotValid,
+		})
+		return nil
+	})
+}
+
+func checkNamed(d *layout.Definition, name string) int {
+	return slices.IndexFunc(d.Checks, func(c serial.Check) bool { return strings.EqualFold(c.Name, name) })
+}
+
+// DropCheck implements sql.CheckAlterableTable.
+func (t *Table) DropCheck(ctx *sql.Context, name string) error {
+	return t.alter(ctx, func(d *layout.Definition) error {
+		i := checkNamed(d, name)
+		if i < 0 {
+			return sql.ErrUnknownConstraint.New(name)
+		}
+		d.Checks = slices.Delete(d.Checks, i, i+1)
+		return nil
+	})
+}
+
+// ModifyComment implements sql.CommentAlterableTable.
+func (t *Table) ModifyComment(ctx *sql.Context, comment string) error {
+	return t.alter(ctx, func(d *layout.Definition) error {
+		d.Comment = comment
+		return nil
+	})
+}
+
+// ModifyDefaultCollation implements sql.CollationAlterableTable.
+func (t *Table) ModifyDefaultCollation(ctx *sql.Context, collation sql.CollationID) error {
+	return t.alter(ctx, func(d *layout.Definition) error {
+		d.Collation = collation
+		return nil
+	})
+}
+
+// ModifyStoredCollation refuses.
+func (t *Table) ModifyStoredCollation(*sql.Context, sql.CollationID) error {
+	return errors.New("CONVERT TO CHARACTER SET is not supported; modify each column instead")
+}
+
+// HasTargetRowSize implements sql.TargetRowSizeTable.
+func (t *Table) HasTargetRowSize() bool { return t.GetTargetRowSize() != serial.DefaultTargetRowSize }
+
+// GetTargetRowSize implements sql.TargetRowSizeTable.
+func (t *Table) GetTargetRowSize() uint64 { return uint64(t.currentLayout().TargetRowSize()) }
+
+// ModifyTargetRowSize implements sql.TargetRowSizeAlterableTable.
+func (t *Table) ModifyTargetRowSize(ctx *sql.Context, size uint64) error {
+	if size == 0 || size > math.MaxUint16 {
+		return fmt.Errorf("target_row_size %d is not between 1 and %d", size, math.MaxUint16)
+	}
+	if count, exact, err := t.RowCount(ctx); err != nil {
+		return err
+	} else if !exact && count > 0 {
+		return errors.New("target_row_size cannot change once a table without a primary key has rows, since it decides their identity")
+	}
+	return t.alter(ctx, func(d *layout.Definition) error {
+		d.TargetRowSize = uint16(min(size, tuple.MaxSize))
+		return nil
+	})
+}

@@ -1,0 +1,256 @@
+package table
+
+import (
+	"context"
+	"math"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Counters gives out the AUTO_INCREMENT values of one database. Tables of one name share a counter, on all branches.
+type Counters interface {
+	// Draw returns the first of some consecutive values that nobody else is given.
+	Draw(ctx context.Context, want Draw) (uint64, error)
+	// GiveBack returns the unused end of a draw.
+	GiveBack(table string, from, to uint64)
+	// Skip passes over the values below next, as a client has chosen one itself.
+	Skip(table string, next uint64)
+	// Peek gives the value that would probably be drawn next, or zero.
+	Peek(table string) uint64
+	// Restart is told of a new table, which may count from 1 if no branch has one of its name.
+	Restart(ctx context.Context, table string) error
+}
+
+// Draw asks for Count values, none below AtLeast. Limit is the largest that the column holds.
+type Draw struct {
+	Table                 string
+	AtLeast, Count, Limit uint64
+}
+
+const erAutoIncrementFailed = 1467
+
+// ErrCounterExhausted refuses a row for which there is no new value.
+var ErrCounterExhausted = mysql.NewSQLError(erAutoIncrementFailed, mysql.SSUnknownSQLState,
+	"the AUTO_INCREMENT column has used up its values, on this branch or another; give it a wider type")
+
+// drawn has the values that the statement under way has taken for a table.
+type drawn struct {
+	table     string
+	next, end uint64
+	// rows is how many to draw next.
+	rows uint64
+	// A value is offset plus a multiple of step, which is zero before the first draw.
+	step, offset uint64
+}
+
+// maxRowsAhead bounds a draw for a statement whose rows are not counted.
+const maxRowsAhead = 1 << 16
+
+// Drivers work out the keys of INSERT ... VALUES from the first, so its values must be consecutive, as in MySQL. The
+// engine asks for them one by one.
+func init() { compat.Register(compat.Correction{Name: "autoincrement", Node: countInsertedRows}) }
+
+func countInsertedRows(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	insert, ok := node.(*plan.InsertInto)
+	if !ok {
+		return node, transform.SameTree, nil
+	}
+	destination, _ := plan.GetInsertable(insert.Destination)
+	source := insert.Source
+	for len(source.Children()) == 1 {
+		source = source.Children()[0]
+	}
+	values, listed := source.(*plan.Values)
+	if t, ours := destination.(*Table); ours && listed {
+		t.root.giveBack()
+		t.root.drawn = drawn{table: t.name, rows: uint64(len(values.ExpressionTuples))}
+	}
+	return node, transform.SameTree, nil
+}
+
+// giveBack ends a statement's draws.
+func (r *Root) giveBack() {
+	if d := r.drawn; d.next < d.end {
+		r.store.Counters.GiveBack(d.table, d.next, d.end)
+	}
+	r.drawn = drawn{}
+}
+
+func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
+	d := &t.root.drawn
+	if d.table != t.name {
+		t.root.giveBack()
+		d.table = t.name
+	}
+	if d.step == 0 {
+		d.step, d.offset = seriesOf(ctx)
+	}
+	limit := table.layout.MaxAutoIncrement
+	d.next = max(d.next, table.autoIncrement)
+	if d.next >= d.end || d.gap() >= d.end-d.next {
+		d.rows = max(d.rows, 1)
+		want := Draw{Table: t.name, AtLeast: d.next, Count: d.rows * d.step, Limit: limit}
+		first, err := t.root.store.Counters.Draw(ctx, want)
+		if err != nil {
+			return 0, err
+		}
+		d.next, d.end, d.rows = first, first+d.rows*d.step, min(2*d.rows, maxRowsAhead)
+	}
+	value := d.next + d.gap()
+	if value > limit {
+		return 0, ErrCounterExhausted
+	}
+	d.next = value + 1
+	return value, nil
+}
+
+// gap is the distance from next to a value of the series.
+func (d *drawn) gap() uint64 { return (d.offset + d.step - d.next%d.step) % d.step }
+
+// seriesOf reads the session's settings. MySQL ignores an offset above the increment.
+func seriesOf(ctx *sql.Context) (step, offset uint64) {
+	setting := func(name string) uint64 {
+		value, _ := ctx.GetSessionVariable(ctx, name)
+		number, _ := value.(int64)
+		return uint64(max(number, 1))
+	}
+	step, offset = setting("auto_increment_increment"), setting("auto_increment_offset")
+	if offset > step {
+		offset = 0
+	}
+	return step, offset
+}
+
+// NextAutoIncrement is above the values that a table, named in any letter case, has had. It is zero if there is no such
+// table. It does not need the table's schema to be readable.
+func (c Commit) NextAutoIncrement(ctx context.Context, name string) (uint64, error) {
+	source := tree.Source{Chunks: c.Chunks, Cache: c.Cache.nodes}
+	head, err := commit.Load(ctx, c.Chunks, c.Addr)
+	if err != nil {
+		return 0, err
+	}
+	root, err := commit.LoadRoot(ctx, source, head.Root)
+	if err != nil {
+		return 0, err
+	}
+	addr, err := root.Tables.Addr(ctx, name)
+	if err == nil && addr.IsZero() {
+		for entry, err := range root.Tables.All(ctx) {
+			if err != nil {
+				return 0, err
+			}
+			if stored := string(entry.Key); strings.EqualFold(stored, name) {
+				return c.NextAutoIncrement(ctx, stored)
+			}
+		}
+	}
+	if err != nil || addr.IsZero() {
+		return 0, err
+	}
+	if table, found := c.Cache.tables.Get(addr); found {
+		return table.autoIncrement, nil
+	}
+	data, err := c.Chunks.Get(ctx, addr)
+	if err != nil {
+		return 0, err
+	}
+	message, err := serial.DecodeTable(data)
+	if err != nil {
+		return 0, err
+	}
+	return max(message.AutoIncrement, 1), nil
+}
+
+// successor may be beyond what the column holds, and then its values are used up.
+func successor(value uint64) uint64 { return min(value, math.MaxUint64-1) + 1 }
+
+// nextAfter is the lowest auto-increment value that may follow row.
+func nextAfter(l *layout.Layout, row layout.Row) uint64 {
+	if l.AutoIncrement < 0 {
+		return 1
+	}
+	column := &l.Columns[l.AutoIncrement]
+	switch e, field := column.Codec.Encoding, row.At(column.Place); {
+	case field == nil:
+		return 1
+	case e == tuple.Float32 || e == tuple.Float64:
+		return successor(uint64(min(max(tuple.Float(field), 0), math.MaxInt64)))
+	case e.IsSigned():
+		return successor(uint64(max(tuple.Int(field), 0)))
+	default:
+		return successor(tuple.Uint(field))
+	}
+}
+
+// PeekNextAutoIncrementValue implements sql.AutoIncrementGetter.
+func (t *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
+	table, err := t.current(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if table.layout.AutoIncrement < 0 {
+		return 0, sql.ErrNoAutoIncrementCol
+	}
+	return min(max(table.autoIncrement, t.root.store.Counters.Peek(t.name)), table.layout.MaxAutoIncrement), nil
+}
+
+// GetNextAutoIncrementValue implements sql.AutoIncrementTable. With a given value, it only takes note of that.
+func (t *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, error) {
+	var table *contents
+	var err error
+	if w := t.root.writers[t.name]; w != nil {
+		table = w.table
+	} else if table, err = t.writable(ctx); err != nil {
+		return 0, err
+	}
+	if given == nil {
+		return t.nextValue(ctx, table)
+	}
+	converted, _, err := types.Uint64.Convert(ctx, given)
+	if err != nil {
+		return 0, err
+	}
+	value := converted.(uint64)
+	if table.layout.AutoIncrement < 0 || value <= table.layout.MaxAutoIncrement { // else the row is about to be refused
+		t.root.store.Counters.Skip(t.name, successor(value))
+	}
+	return value, nil
+}
+
+// AutoIncrementSetter implements sql.AutoIncrementTable.
+func (t *Table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter {
+	return autoIncrementSetter{t}
+}
+
+type autoIncrementSetter struct{ table *Table }
+
+// SetAutoIncrementValue never goes back, not even for TRUNCATE: another branch may have rows with the values given.
+func (s autoIncrementSetter) SetAutoIncrementValue(ctx *sql.Context, next uint64) error {
+	t := s.table
+	table, err := t.writable(ctx)
+	if err != nil || next <= table.autoIncrement {
+		return err
+	}
+	table = table.copy()
+	table.autoIncrement = next
+	t.root.set(t.name, table)
+	return nil
+}
+
+func (autoIncrementSetter) AcquireAutoIncrementLock(*sql.Context) (func(), error) {
+	return func() {}, nil
+}
+
+func (autoIncrementSetter) Close(*sql.Context) error { return nil }

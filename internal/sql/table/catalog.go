@@ -1,0 +1,139 @@
+package table
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// isSystemTable reports whether Dolt keeps the name for itself.
+func isSystemTable(name string) bool {
+	const prefix = "dolt_"
+	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
+}
+
+// checkNewName refuses a name that is taken, or that Dolt would not accept.
+func (r *Root) checkNewName(ctx *sql.Context, name string) error {
+	if isSystemTable(name) {
+		return fmt.Errorf("invalid table name %s: names that start with dolt_ are reserved", name)
+	}
+	unfit := func(r rune) bool { return r == 0 || r > 0xffff }
+	if name == "" || unicode.IsSpace(rune(name[len(name)-1])) || strings.ContainsFunc(name, unfit) {
+		return sql.ErrInvalidIdentifier.New(name)
+	}
+	_, existing, err := r.find(ctx, name)
+	if existing != nil {
+		return sql.ErrTableAlreadyExists.New(name)
+	}
+	return err
+}
+
+// CreateTable implements sql.TableCreator.
+func (r *Root) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, collation sql.CollationID, comment string) error {
+	if err := r.makeWritable(); err != nil {
+		return err
+	}
+	if err := r.checkNewName(ctx, name); err != nil {
+		return err
+	}
+	if collation == sql.Collation_Unspecified {
+		collation = r.GetCollation(ctx)
+	}
+	definition := &layout.Definition{Collation: collation, Comment: comment}
+	for _, column := range schema.Schema {
+		added, err := layout.NewColumn(ctx, column, definition.NewTag(name, column))
+		if err != nil {
+			return err
+		}
+		definition.Columns = append(definition.Columns, added)
+	}
+	for _, position := range schema.PkOrdinals {
+		definition.PrimaryKey = append(definition.PrimaryKey, definition.Columns[position].Tag)
+	}
+	l, err := definition.Build(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.store.Counters.Restart(ctx, name); err != nil {
+		return err
+	}
+	return r.redefine(ctx, name, emptyContents(l))
+}
+
+// CreateIndexedTable implements sql.IndexedTableCreator.
+func (r *Root) CreateIndexedTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, key sql.IndexDef, collation sql.CollationID, comment string) error {
+	if err := refusePrefixes(key.Columns); err != nil {
+		return err
+	}
+	return r.CreateTable(ctx, name, schema, collation, comment)
+}
+
+// refusePrefixes guards a primary key, which must hold its columns whole.
+func refusePrefixes(columns []sql.IndexColumn) error {
+	for _, column := range columns {
+		if column.Length > 0 {
+			return sql.ErrUnsupportedIndexPrefix.New(column.Name)
+		}
+	}
+	return nil
+}
+
+// take removes a table, and returns it.
+func (r *Root) take(ctx *sql.Context, name string) (*contents, error) {
+	stored, table, err := r.find(ctx, name)
+	if err != nil {
+		return nil, err
+	} else if table == nil {
+		return nil, sql.ErrTableNotFound.New(name)
+	}
+	if err := r.checkWritable(ctx, stored, table); err != nil {
+		return nil, err
+	}
+	r.set(stored, nil)
+	return table, nil
+}
+
+// DropTable implements sql.TableDropper. The table's definition need not be readable.
+func (r *Root) DropTable(ctx *sql.Context, name string) error {
+	if err := r.dropTriggersOn(ctx, name); err != nil {
+		return err
+	}
+	if stored, _, err := r.find(ctx, name); isBadDefinition(err) {
+		if err := r.checkWritable(ctx, stored, nil); err != nil {
+			return err
+		}
+		r.set(stored, nil)
+	} else if _, err := r.take(ctx, name); err != nil {
+		return err
+	}
+	return r.dropForeignKeysOf(ctx, name)
+}
+
+// RenameTable implements sql.TableRenamer.
+func (r *Root) RenameTable(ctx *sql.Context, oldName, newName string) error {
+	before := r.version
+	table, err := r.take(ctx, oldName)
+	if err != nil {
+		return err
+	}
+	if err := r.checkNewName(ctx, newName); err != nil {
+		r.version = before
+		return err
+	}
+	if next := r.store.Counters.Peek(oldName); table.layout.AutoIncrement >= 0 && next > table.autoIncrement {
+		table = table.copy()
+		table.autoIncrement = next
+	}
+	if err := r.store.Counters.Restart(ctx, newName); err != nil {
+		r.version = before
+		return err
+	}
+	if err := r.renameInForeignKeys(ctx, oldName, newName); err != nil {
+		return err
+	}
+	return r.redefine(ctx, newName, table)
+}

@@ -1,0 +1,57 @@
+package table
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// The engine wraps a table that has a virtual column, or an index on an expression, and then does not see its checks.
+
+func hidesChecks(l *layout.Layout) bool { return l.HasVirtual && len(l.Message.Checks) > 0 }
+
+// testHiddenChecks refuses a row that the engine should have refused.
+func (w *writer) testHiddenChecks(ctx *sql.Context, values sql.Row) error {
+	if !hidesChecks(w.table.layout) {
+		return nil
+	}
+	return w.coder.Check(ctx, values)
+}
+
+// keepCheckedColumn refuses to rename a column that a hidden check reads, or to drop it, for which changed is nil.
+func keepCheckedColumn(l *layout.Layout, name string, changed *sql.Column) error {
+	if !hidesChecks(l) || changed != nil && strings.EqualFold(changed.Name, name) {
+		return nil
+	}
+	for _, check := range l.Message.Checks {
+		statement, err := sqlparser.Parse("SELECT " + check.Expression)
+		if err != nil {
+			return err
+		}
+		if err := sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+			if column, ok := node.(*sqlparser.ColName); ok && column.Name.EqualString(name) {
+				return false, fmt.Errorf("check %s uses column %s; drop the check first", check.Name, name)
+			}
+			return true, nil
+		}, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// HiddenChecks implements compat.Table.
+func (t *Table) HiddenChecks() (checks sql.CheckConstraints) {
+	if l := t.currentLayout(); hidesChecks(l) {
+		for _, check := range l.Message.Checks {
+			condition := expression.NewUnresolvedColumn(check.Expression)
+			checks = append(checks, &sql.CheckConstraint{Name: check.Name, Expr: condition, Enforced: check.Enforced})
+		}
+	}
+	return checks
+}

@@ -1,0 +1,176 @@
+package table
+
+import (
+	"errors"
+	"iter"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Side is one of the two sides of a merge.
+type Side int
+
+// The zero Side is neither.
+const (
+	Ours Side = iota + 1
+	Theirs
+)
+
+// Winners says whose version of a clashing row a merge takes, whole. Its keys are tables' names in lower case,
+// and AnyTable. Clashes of schemas, unique keys and checks have no winner.
+type Winners map[string]Side
+
+// AnyTable stands for the tables that Winners does not name.
+const AnyTable = ""
+
+func (w Winners) of(table string) Side {
+	if side, named := w[strings.ToLower(table)]; named {
+		return side
+	}
+	return w[AnyTable]
+}
+
+// Merge is like the function in the mode MergeBranches, and settles the rows that clash.
+func (w Winners) Merge(ctx *sql.Context, store Store, base, ours, theirs chunk.Addr) (chunk.Addr, error) {
+	m, err := newMerger(ctx, store, base, ours, theirs)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	m.winners = w
+	return m.run(ctx)
+}
+
+// settle takes a change of theirs that clashes, and returns our row and the winner's.
+func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row, winner Side) (ours, won layout.Row, err error) {
+	if ours, won, err = r.bothRows(ctx, base, theirs); err != nil || (winner == Ours) != r.swapped {
+		return ours, ours, err
+	}
+	if won.Exists() {
+		err = r.check(ctx, won)
+	}
+	return ours, won, err
+}
+
+// bothRows finds our row for one of their changes, and restates theirs in our layout.
+func (r *rowMerger) bothRows(ctx *sql.Context, base, theirs layout.Row) (ours, restated layout.Row, err error) {
+	if base, theirs, err = r.convertBoth(ctx, base, theirs); err != nil {
+		return ours, restated, err
+	}
+	ours, err = r.findOurs(ctx, base, theirs)
+	return ours, theirs, err
+}
+
+// mergeDocument joins the changes to a JSON column. It gives nil for any other column, and if the changes clash.
+func (r *rowMerger) mergeDocument(
+	ctx *sql.Context, column layout.Column, base, ours, theirs layout.Row,
+) (sql.JSONWrapper, error) {
+	var documents [3]jsondoc.Value
+	for i, row := range []layout.Row{base, ours, theirs} {
+		field := row.At(column.Place)
+		if len(field) == 0 || !types.IsJSON(column.Codec.Type) {
+			return nil, nil
+		}
+		text, err := column.Codec.Content(ctx, &r.root.storage, field)
+		if err != nil {
+			return nil, err
+		}
+		if documents[i], err = jsondoc.Parse(string(text)); err != nil {
+			return nil, err
+		}
+	}
+	merged, ok := jsondoc.ThreeWay(documents[0], documents[1], documents[2])
+	if !ok {
+		return nil, nil
+	}
+	text, err := jsondoc.Marshal(merged)
+	return jsondoc.NewStored(text), err
+}
+
+// Conflict is a row that both sides of a merge changed, in ways that do not join.
+type Conflict struct {
+	// Key is the row's stored key.
+	Key                []byte
+	Base, Ours, Theirs RowVersion
+}
+
+// RowVersion is a row on one side, in that side's layout. It is zero if the side lacks the row.
+type RowVersion struct {
+	Values sql.Row
+	Copies uint64
+}
+
+// Conflicts yields the rows that would clash in one table, whose name must be as stored. If the table clashes
+// as a whole, as when both sides changed its schema, the error is a *ClashError.
+// The store takes only large values that merged.
+func Conflicts(ctx *sql.Context, store Store, base, ours, theirs chunk.Addr, name string) iter.Seq2[Conflict, error] {
+	return func(yield func(Conflict, error) bool) {
+		m, err := newMerger(ctx, store, base, ours, theirs)
+		if err == nil {
+			m.preview = func(conflict Conflict) bool { return yield(conflict, nil) }
+			err = m.mergeTable(ctx, name)
+		}
+		if err == nil && len(m.clashes) > 0 {
+			err = &ClashError{Clashes: m.clashes}
+		}
+		if err != nil && !errors.Is(err, errPreviewEnded) {
+			yield(Conflict{}, err)
+		}
+	}
+}
+
+var errPreviewEnded = errors.New("no more conflicts are wanted")
+
+// listConflicts takes the place of apply in a preview.
+func (r *rowMerger) listConflicts(ctx *sql.Context) error {
+	return r.theirDifferences(ctx, func(difference tree.Difference) error {
+		base := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
+		theirs := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
+		if _, _, err := r.resolve(ctx, base, theirs); !isConflict(err) {
+			if err != nil && !isRowClash(err) {
+				return err
+			}
+			return ctx.Err()
+		}
+		ours, _, err := r.bothRows(ctx, base, theirs)
+		if err != nil {
+			return err
+		}
+		conflict := Conflict{Key: difference.Key()}
+		var errs [3]error
+		conflict.Base, errs[0] = r.version(ctx, r.base, base)
+		conflict.Ours, errs[1] = r.version(ctx, r.ours, ours)
+		conflict.Theirs, errs[2] = r.version(ctx, r.theirs, theirs)
+		if err := errors.Join(errs[:]...); err != nil {
+			return err
+		}
+		if r.swapped {
+			conflict.Ours, conflict.Theirs = conflict.Theirs, conflict.Ours
+		}
+		if !r.preview(conflict) {
+			return errPreviewEnded
+		}
+		return nil
+	})
+}
+
+func (r *rowMerger) version(ctx *sql.Context, side *contents, row layout.Row) (v RowVersion, err error) {
+	coder := r.coders[side.layout]
+	if coder == nil {
+		coder = r.writer.coder
+	}
+	v.Values, v.Copies, err = decodeCopies(ctx, coder, side.layout, row)
+	return v, err
+}
+
+// isConflict tells the clashes that have a winner from those with a key or a check.
+func isConflict(err error) bool {
+	_, ok := errors.AsType[rowClash](err)
+	return ok
+}

@@ -1,0 +1,147 @@
+package table
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// KeyLimits says that a column of the primary key is at least one of Low, and at most one of High. Either may be nil.
+type KeyLimits struct {
+	Column    *sql.Column
+	Low, High []*expression.Literal
+}
+
+// Change is a row whose values differ.
+type Change struct {
+	RowDiff
+	// Cells counts, in an updated row, the values that differ and the columns that are new.
+	Cells int
+}
+
+// Changes is Rows without those that a change of schema merely stored anew. It may leave out the rows beyond the
+// limits, which are for the leading columns of the key, and then reads nothing of them.
+func (d *Diff) Changes(ctx *sql.Context, limits []KeyLimits) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		if d.From.Addr == d.To.Addr {
+			return
+		}
+		narrowed := *d
+		narrowed.within = d.keyRange(ctx, limits)
+		for row, err := range narrowed.Rows(ctx, tree.Progress{}) {
+			change, differs := Change{RowDiff: row}, true
+			if err == nil && row.Before != nil && row.After != nil {
+				change.Cells, differs, err = d.compareCells(ctx, row)
+			}
+			if (differs || err != nil) && !yield(change, err) {
+				return
+			}
+		}
+	}
+}
+
+// compareCells takes a column that only one side has for NULL on the other.
+func (d *Diff) compareCells(ctx *sql.Context, row RowDiff) (cells int, differs bool, _ error) {
+	from, to := d.From.Layout, d.To.Layout
+	for i, column := range from.Columns {
+		differs = differs || row.Before[i] != nil && counterpart(to, column) < 0
+	}
+	for i, column := range to.Columns {
+		earlier := counterpart(from, column)
+		if earlier < 0 {
+			cells, differs = cells+1, differs || row.After[i] != nil
+			continue
+		}
+		before, err := from.Columns[earlier].Codec.Type.SQL(ctx, nil, row.Before[earlier])
+		if err != nil {
+			return 0, false, err
+		}
+		after, err := column.Codec.Type.SQL(ctx, nil, row.After[i])
+		if err != nil {
+			return 0, false, err
+		}
+		if before.IsNull() != after.IsNull() || !bytes.Equal(before.Raw(), after.Raw()) {
+			cells, differs = cells+1, true
+		}
+	}
+	return cells, differs || !d.SchemaChanged(), nil
+}
+
+// counterpart finds a column in another version of its table: by its tag, or else by its name.
+func counterpart(l *layout.Layout, column layout.Column) int {
+	if position := l.ColumnByTag(column.Tag); position >= 0 {
+		return position
+	}
+	return columnNamed(l, column.Name)
+}
+
+// keyRange returns nil if the limits say nothing about this version's keys.
+func (d *Diff) keyRange(ctx *sql.Context, limits []KeyLimits) tree.Range {
+	var index *layout.Index
+	for _, l := range []*layout.Layout{d.From.Layout, d.To.Layout} {
+		if l == nil {
+			continue
+		}
+		index = l.Primary
+		usable := 0
+		for index.IsOrdered() && !index.HasLargeField && usable < min(len(limits), len(index.Declared)) {
+			column, wanted := l.Columns[index.Declared[usable]], limits[usable].Column
+			if column.Name != wanted.Name || !column.Codec.Type.Equals(wanted.Type) {
+				break
+			}
+			usable++
+		}
+		limits = limits[:usable]
+	}
+	low := keyEdge(ctx, index, limits, func(l KeyLimits) []*expression.Literal { return l.Low }, slices.MinFunc)
+	high := keyEdge(ctx, index, limits, func(l KeyLimits) []*expression.Literal { return l.High }, slices.MaxFunc)
+	if low == nil && high == nil {
+		return nil
+	}
+	compare := func(key tuple.Tuple, edge [][]byte) (order int) {
+		for i := 0; i < len(edge) && order == 0; i++ {
+			order = index.Order[i].Compare(key.Field(i), edge[i])
+		}
+		return order
+	}
+	return func(key []byte) int {
+		if compare(key, low) < 0 {
+			return -1
+		}
+		return max(compare(key, high), 0)
+	}
+}
+
+// keyEdge encodes one end of the limits, for as many leading columns as have that end in exactly their own type.
+func keyEdge(
+	ctx *sql.Context, index *layout.Index, limits []KeyLimits, end func(KeyLimits) []*expression.Literal,
+	outermost func([][]byte, func(a, b []byte) int) []byte,
+) (edge [][]byte) {
+	for i, limit := range limits {
+		var fields [][]byte
+		for _, literal := range end(limit) {
+			codec := index.Fields[i].Codec
+			value, exact := exactValue(ctx, codec.Type, literal)
+			if !exact {
+				return edge
+			}
+			field, err := codec.Append(ctx, nil, nil, value)
+			if err != nil {
+				return edge
+			}
+			fields = append(fields, field)
+		}
+		if fields == nil {
+			return edge
+		}
+		edge = append(edge, outermost(fields, index.Order[i].Compare))
+	}
+	return edge
+}

@@ -1,0 +1,106 @@
+package table
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Triggers and full-text indexes come only from Dolt, and keep their tables from being written. They can be dropped.
+func init() {
+	compat.Register(compat.Correction{Name: "dropunwritable", Iterator: dropFullText})
+}
+
+var errNewFullText = compat.Unsupported("a full-text index can be created only in Dolt; it can be dropped here")
+
+// dropFullText takes the place of the engine, which drops a full-text index only from tables that could maintain one.
+// It also refuses a new one.
+func dropFullText(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row) (sql.RowIter, error) {
+	switch n := node.(type) {
+	case *plan.DropTable:
+		for _, dropped := range n.Tables {
+			if _, err := dropFullTextOf(ctx, dropped, func(string) bool { return true }); err != nil {
+				return nil, err
+			}
+		}
+	case *plan.CreateTable:
+		if slices.ContainsFunc(n.Indexes(), (*sql.IndexDef).IsFullText) {
+			return nil, errNewFullText
+		}
+	case *plan.AlterIndex:
+		if n.Action == plan.IndexAction_Create && n.Constraint == sql.IndexConstraint_Fulltext {
+			return nil, errNewFullText
+		}
+		isNamed := func(name string) bool {
+			return n.Action == plan.IndexAction_Drop && strings.EqualFold(name, n.IndexName)
+		}
+		if found, err := dropFullTextOf(ctx, n.Table, isNamed); found || err != nil {
+			return sql.RowsToRowIter(sql.Row{types.NewOkResult(0)}), err
+		}
+	}
+	return nil, nil
+}
+
+// dropFullTextOf drops the chosen full-text indexes of a node's table, and the tables in which Dolt keeps their words.
+func dropFullTextOf(ctx *sql.Context, node sql.Node, isChosen func(name string) bool) (found bool, _ error) {
+	t, _ := compat.TableOf(node).(*Table)
+	isDropped := func(index *layout.Index) bool { return index.FullText && isChosen(index.Name) }
+	if t == nil || !slices.ContainsFunc(t.currentLayout().Indexes, isDropped) {
+		return false, nil
+	}
+	table, err := t.current(ctx)
+	if err != nil {
+		return false, err
+	}
+	if err := t.root.makeWritable(); err != nil {
+		return false, err
+	}
+	next, message := table.copy(), *table.layout.Message
+	next.maps, message.Indexes = next.maps[:1], nil
+	var unused, used []string
+	for i, index := range table.layout.Indexes {
+		if isDropped(index) {
+			unused = append(unused, index.FullTextInfo.Tables[:]...)
+		} else {
+			message.Indexes = append(message.Indexes, *index.Index)
+			next.maps, used = append(next.maps, table.maps[1+i]), append(used, index.FullTextInfo.Tables[:]...)
+		}
+	}
+	if next.layout, err = layout.Parse(ctx, message.Encode()); err != nil {
+		return false, err
+	}
+	for _, name := range unused {
+		if !slices.Contains(used, name) {
+			t.root.set(name, nil)
+		}
+	}
+	return true, t.root.redefine(ctx, t.name, next)
+}
+
+// DropTrigger implements sql.TriggerDatabase.
+func (r *Root) DropTrigger(ctx *sql.Context, name string) error {
+	found, err := r.fragments(ctx, triggerFragment, name)
+	if err != nil {
+		return err
+	} else if len(found) == 0 {
+		return sql.ErrTriggerDoesNotExist.New(name)
+	}
+	return r.editFragments(ctx, func(w *writer) error { return w.delete(ctx, found[0].row) })
+}
+
+// dropTriggersOn goes before the drop of a table.
+func (r *Root) dropTriggersOn(ctx *sql.Context, table string) error {
+	triggers, err := r.fragments(ctx, triggerFragment, "")
+	for _, trigger := range triggers {
+		if err == nil && strings.EqualFold(tableOfTrigger(ctx, trigger), table) {
+			err = r.DropTrigger(ctx, trigger.name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,208 @@
+package edits
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"runtime"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+)
+
+// batch is a list of edits in two flat slices, which cost the garbage collector nothing to keep.
+type batch struct {
+	// data has each edit's sort key, key and value, back to back.
+	data    []byte
+	entries []entry
+	// unsorted is false while the sort keys rise strictly.
+	unsorted bool
+	// scattered remembers, after a sort, that the edits did not come in order.
+	scattered bool
+}
+
+type entry struct {
+	// head is eight bytes of the sort key, which decide most comparisons of a sort without a look at data.
+	head               uint64
+	at, sortSize       uint32
+	keySize, valueSize uint16
+	deleted            bool
+}
+
+func (b *batch) size() int { return len(b.data) + len(b.entries)*int(unsafe.Sizeof(entry{})) }
+
+func (b *batch) sortKey(e entry) []byte { return b.data[e.at : e.at+e.sortSize] }
+
+func (b *batch) edit(e entry) tree.Edit {
+	key := e.at + e.sortSize
+	value := key + uint32(e.keySize)
+	end := value + uint32(e.valueSize)
+	return tree.Edit{Key: b.data[key:value:value], Value: b.data[value:end:end], Delete: e.deleted}
+}
+
+// endsBefore reports that every edit is known to sort before sortKey.
+func (b *batch) endsBefore(sortKey []byte) bool {
+	return len(b.entries) == 0 || !b.unsorted && bytes.Compare(b.sortKey(b.entries[len(b.entries)-1]), sortKey) < 0
+}
+
+func (b *batch) add(sortKey []byte, edit tree.Edit) {
+	b.unsorted = !b.endsBefore(sortKey)
+	b.addLast(sortKey, edit)
+}
+
+// addLast is add for an edit that is known to sort after the others.
+func (b *batch) addLast(sortKey []byte, edit tree.Edit) {
+	b.data = withRoom(b.data, len(sortKey)+len(edit.Key)+len(edit.Value))
+	b.entries = append(withRoom(b.entries, 1), entry{
+		at: uint32(len(b.data)), sortSize: uint32(len(sortKey)),
+		keySize: uint16(len(edit.Key)), valueSize: uint16(len(edit.Value)), deleted: edit.Delete,
+	})
+	b.data = append(append(append(b.data, sortKey...), edit.Key...), edit.Value...)
+}
+
+// withRoom doubles a list that lacks room for more items. It copies in pieces, since a copy cannot be preempted:
+// the garbage collection that the new list sets off would wait for all of it, and with that every other statement.
+func withRoom[T any](list []T, more int) []T {
+	const piece = 32 << 10
+	if cap(list)-len(list) >= more {
+		return list
+	}
+	grown := make([]T, 0, len(list)+max(more, len(list)))
+	for ; len(list) > piece; list = list[piece:] {
+		grown = append(grown, list[:piece]...)
+		runtime.Gosched()
+	}
+	return append(grown, list...)
+}
+
+// sort orders the edits, and keeps only the last one of each key.
+func (b *batch) sort() {
+	if !b.unsorted {
+		return
+	}
+	shared := b.sharedPrefix()
+	for i, e := range b.entries {
+		b.entries[i].head = headOf(b.sortKey(e)[shared:])
+	}
+	byKey := func(x, y entry) int {
+		if x.head != y.head {
+			return cmp.Compare(x.head, y.head)
+		}
+		return bytes.Compare(b.sortKey(x), b.sortKey(y))
+	}
+	byKeyNewestFirst := func(x, y entry) int {
+		if order := byKey(x, y); order != 0 {
+			return order
+		}
+		return cmp.Compare(y.at, x.at)
+	}
+	if len(b.entries) < worthRadixSort {
+		slices.SortFunc(b.entries, byKeyNewestFirst)
+	} else {
+		b.entries = sortByHead(b.entries)
+		for first, end := 0, 1; first < len(b.entries); first, end = end, end+1 {
+			for end < len(b.entries) && b.entries[end].head == b.entries[first].head {
+				end++
+			}
+			slices.SortFunc(b.entries[first:end], byKeyNewestFirst)
+		}
+	}
+	b.entries = slices.CompactFunc(b.entries, func(x, y entry) bool { return byKey(x, y) == 0 })
+	b.unsorted, b.scattered = false, true
+}
+
+const worthRadixSort = 512
+
+// sortByHead is a stable radix sort, which skips the bytes that all heads share. It may return other memory.
+func sortByHead(entries []entry) []entry {
+	var differing uint64
+	for _, e := range entries {
+		differing |= e.head ^ entries[0].head
+	}
+	sorted := make([]entry, len(entries))
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differing>>shift) == 0 {
+			continue
+		}
+		var starts [256]int
+		for _, e := range entries {
+			starts[byte(e.head>>shift)]++
+		}
+		total := 0
+		for digit, count := range starts {
+			starts[digit], total = total, total+count
+		}
+		for _, e := range entries {
+			start := &starts[byte(e.head>>shift)]
+			sorted[*start] = e
+			*start++
+		}
+		entries, sorted = sorted, entries
+	}
+	return entries
+}
+
+// headOf orders as the first eight bytes of a sort key do.
+func headOf(sortKey []byte) uint64 {
+	if len(sortKey) >= 8 {
+		return binary.BigEndian.Uint64(sortKey)
+	}
+	var head [8]byte
+	copy(head[:], sortKey)
+	return binary.BigEndian.Uint64(head[:])
+}
+
+func (b *batch) sharedPrefix() int {
+	prefix := b.sortKey(b.entries[0])
+	for _, e := range b.entries {
+		for !bytes.HasPrefix(b.sortKey(e), prefix) {
+			prefix = prefix[:len(prefix)-1]
+		}
+	}
+	return len(prefix)
+}
+
+// search returns the position of the first edit at or after sortKey, in a sorted batch.
+func (b *batch) search(sortKey []byte) int {
+	return sort.Search(len(b.entries), func(i int) bool { return bytes.Compare(b.sortKey(b.entries[i]), sortKey) >= 0 })
+}
+
+// find looks in a sorted batch for the edit that decides whether a key with this prefix exists: a put, if there is one.
+func (b *batch) find(prefix []byte) (edit tree.Edit, found bool) {
+	for _, e := range b.entries[b.search(prefix):] {
+		if !bytes.HasPrefix(b.sortKey(e), prefix) {
+			break
+		}
+		if edit, found = b.edit(e), true; !edit.Delete {
+			break
+		}
+	}
+	return edit, found
+}
+
+// merge joins two sorted batches into a new one.
+func merge(older, newer *batch) *batch {
+	merged := &batch{
+		data:      make([]byte, 0, len(older.data)+len(newer.data)),
+		entries:   make([]entry, 0, len(older.entries)+len(newer.entries)),
+		scattered: older.scattered || newer.scattered || !older.endsBefore(newer.sortKey(newer.entries[0])),
+	}
+	rest := older.entries
+	for _, e := range newer.entries {
+		for ; len(rest) > 0; rest = rest[1:] {
+			order := bytes.Compare(older.sortKey(rest[0]), newer.sortKey(e))
+			if order > 0 {
+				break
+			} else if order < 0 {
+				merged.addLast(older.sortKey(rest[0]), older.edit(rest[0]))
+			}
+		}
+		merged.addLast(newer.sortKey(e), newer.edit(e))
+	}
+	for _, e := range rest {
+		merged.addLast(older.sortKey(e), older.edit(e))
+	}
+	return merged
+}

@@ -1,0 +1,206 @@
+// Package edits holds back the changes to a tree, so that they reach it sorted and in large batches: a transaction
+// then rewrites each node about once, however many statements it has and in whatever order their keys come.
+// Scattered edits that outgrow memory wait in temporary files, as in an external merge sort.
+package edits
+
+import (
+	"context"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Storage is where trees and blobs are read and written.
+type Storage struct {
+	Source tree.Source
+	// Out is nil until something is to be written.
+	Out chunk.ReadWriter
+	// Files takes the edits that outgrow memory.
+	Files *Files
+}
+
+// ReadBlob implements layout.Blobs.
+func (s *Storage) ReadBlob(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	return tree.ReadBlob(ctx, s.Source.Chunks, addr)
+}
+
+// WriteBlob implements layout.Blobs.
+func (s *Storage) WriteBlob(ctx context.Context, content []byte) (chunk.Addr, error) {
+	return tree.WriteBlob(ctx, s.Out, content)
+}
+
+// Map is the entries of an index: a tree, and edits that are not in it yet. It is an immutable value, so a copy is a
+// snapshot. The zero Map is empty.
+type Map struct {
+	// The tree's root is known as a node, or as the address of a stored one, or both.
+	root *tree.Node
+	addr chunk.Addr
+	// Between statements, each of the runs in memory is at least twice the size of the next.
+	pending
+	// paddings has that of each key in the pending edits.
+	paddings []padding
+}
+
+// FromRoot returns the map whose root was embedded in another message.
+func FromRoot(root *tree.Node) Map { return Map{root: root} }
+
+// FromAddr returns the map whose root is stored at addr.
+func FromAddr(addr chunk.Addr) Map { return Map{addr: addr} }
+
+// Pending is how many bytes of memory the map's edits take. It is zero only if the tree has them all.
+func (m Map) Pending() int { return m.memory() }
+
+// Tree opens the tree, which lacks any pending edits.
+func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
+	if m.root != nil {
+		return tree.Tree{Source: storage.Source, Layout: index.TreeLayout(storage), Root: m.root}, nil
+	}
+	return storage.Source.Load(ctx, index.TreeLayout(storage), m.addr)
+}
+
+// Settle returns the same entries with no pending edits. It cuts many edits into parts, applies each to the old tree on
+// a spare core, and splices the results.
+func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) (Map, error) {
+	const worthAPart, worthABulkPart = 128, 8192
+	if m.isEmpty() {
+		return m, nil
+	}
+	old, err := m.Tree(ctx, storage, index)
+	if err != nil {
+		return Map{}, err
+	}
+	count := m.count()
+	bounds := m.cut(max(min(count/worthAPart, parallel.Ways()), min(count/worthABulkPart, parallel.BulkWays())))
+	parts, seams := make([]tree.Tree, len(bounds)-1), make([][]byte, len(bounds)-1)
+	err = parallel.EachInBulk(len(parts), func(i int) (err error) {
+		parts[i], seams[i], err = m.apply(ctx, old.Edit(storage.Out), bounds[i], bounds[i+1])
+		return err
+	})
+	if err != nil {
+		return Map{}, err
+	}
+	// Each part but the first has a seam, since its lower bound is the sort key of an edit.
+	after, err := tree.Splice(ctx, storage.Out, parts, seams[1:])
+	return Map{root: after.Root}, err
+}
+
+// apply gives an editor the edits from low on and below high. It also returns the key of the first.
+func (m Map) apply(ctx context.Context, editor *tree.Editor, low, high []byte) (_ tree.Tree, first []byte, _ error) {
+	err := m.each(ctx, low, high, func(_ []byte, edit tree.Edit) error {
+		if first == nil {
+			first = slices.Clone(edit.Key)
+		}
+		if edit.Delete {
+			return editor.Delete(ctx, edit.Key)
+		}
+		return editor.Put(ctx, edit.Key, edit.Value)
+	})
+	if err != nil {
+		return tree.Tree{}, nil, err
+	}
+	after, err := editor.Finish(ctx)
+	return after, first, err
+}
+
+// settlesCheaply reports whether the edits came in order, and lie close together in the tree. Settling them then
+// rewrites little else, and the next ones are likely to fall elsewhere.
+func (m Map) settlesCheaply(ctx context.Context, storage *Storage, index *layout.Index) (bool, error) {
+	const mostEntriesAnEdit = 4
+	if !m.cameInOrder() {
+		return false, nil
+	}
+	t, err := m.Tree(ctx, storage, index)
+	if err != nil {
+		return false, err
+	}
+	oldest, newest := m.runs[0], m.runs[len(m.runs)-1]
+	first, err := t.SeekKey(ctx, oldest.edit(oldest.entries[0]).Key)
+	if err != nil {
+		return false, err
+	}
+	last, err := t.SeekKey(ctx, newest.edit(newest.entries[len(newest.entries)-1]).Key)
+	if err != nil {
+		return false, err
+	}
+	return last.Ordinal()-first.Ordinal() <= uint64(mostEntriesAnEdit*m.count()), nil
+}
+
+// Store returns the address of the root of a settled map, and writes it if need be.
+func (m Map) Store(ctx context.Context, storage *Storage, index *layout.Index) (chunk.Addr, error) {
+	if !m.addr.IsZero() {
+		return m.addr, nil
+	}
+	t, err := m.Tree(ctx, storage, index)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	return storage.Out.Put(ctx, t.Root.Bytes())
+}
+
+// Find returns the entry of a unique index whose declared columns equal those of key, or the zero Row.
+func (m Map) Find(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (layout.Row, error) {
+	if !m.isEmpty() {
+		edit, found, err := m.find(index.Order[:identifying(index)].AppendSortKey(nil, key))
+		if found || err != nil {
+			return rowAfter(edit), err
+		}
+	}
+	return m.findSettled(ctx, storage, index, key)
+}
+
+// identifying is how many leading fields of a unique index's keys tell its entries apart.
+func identifying(index *layout.Index) int {
+	if index.Primary {
+		return len(index.Fields)
+	}
+	return len(index.Declared)
+}
+
+func (m Map) findSettled(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (layout.Row, error) {
+	t, err := m.Tree(ctx, storage, index)
+	if err != nil {
+		return layout.Row{}, err
+	}
+	if index.Primary {
+		stored, value, found, err := t.Find(ctx, key)
+		if !found {
+			return layout.Row{}, err
+		}
+		return layout.Row{Key: stored, Value: value}, err
+	}
+	compare := func(stored []byte) (int, error) {
+		return index.CompareLeading(ctx, storage, identifying(index), stored, key)
+	}
+	cursor, err := t.Seek(ctx, func(stored []byte) (bool, error) {
+		order, err := compare(stored)
+		return order >= 0, err
+	})
+	if err != nil || !cursor.Valid() {
+		return layout.Row{}, err
+	}
+	if order, err := compare(cursor.Key()); order != 0 || err != nil {
+		return layout.Row{}, err
+	}
+	return layout.Row{Key: cursor.Key(), Value: cursor.Value()}, nil
+}
+
+func rowAfter(edit tree.Edit) layout.Row {
+	if edit.Delete {
+		return layout.Row{}
+	}
+	return layout.Row{Key: edit.Key, Value: edit.Value}
+}
+
+// with returns the map with one more sorted run.
+func (m Map) with(run *batch) Map {
+	runs := slices.Clone(m.runs)
+	for len(runs) > 0 && runs[len(runs)-1].size() < 2*run.size() {
+		run, runs = merge(runs[len(runs)-1], run), runs[:len(runs)-1]
+	}
+	m.runs = append(runs, run)
+	return m
+}

@@ -1,0 +1,124 @@
+package edits
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/padspace"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Twins are keys that differ only in trailing spaces which their columns' collations ignore. A tree tells them apart,
+// as Dolt's does, but a unique index may take only one.
+
+// paddedField is a declared field of a unique index whose trailing spaces do not count.
+type paddedField struct {
+	padspace.Order
+	position int
+}
+
+// padding has the number of trailing spaces in each paddedField of a key.
+type padding []int
+
+func paddedFields(index *layout.Index) (fields []paddedField) {
+	for i, field := range index.Fields[:len(index.Declared)] {
+		if index.Unique && !index.HasLargeField && compat.Pads(field.Codec.Type) {
+			fields = append(fields, paddedField{padspace.Of(field.Codec.Type.(sql.StringType).Collation()), i})
+		}
+	}
+	return fields
+}
+
+func (f paddedField) textIn(key tuple.Tuple) string {
+	field := key.Field(f.position)
+	return string(field[:max(len(field)-1, 0)])
+}
+
+// with returns a key like the given one, in which the field has so many trailing spaces.
+func (f paddedField) with(spaces int, key tuple.Tuple, count int) tuple.Tuple {
+	fields := make([][]byte, count)
+	for i := range fields {
+		fields[i] = key.Field(i)
+	}
+	fields[f.position] = []byte(f.Trim(f.textIn(key)) + strings.Repeat(" ", spaces) + "\x00")
+	return tuple.Append(nil, fields...)
+}
+
+// notePadding records that of a new key, since pending edits can be searched only for a whole one.
+func (w *Writer) notePadding(key tuple.Tuple) {
+	var spaces padding
+	for _, field := range w.padded {
+		spaces = append(spaces, field.Padding(field.textIn(key)))
+	}
+	if !slices.ContainsFunc(w.paddings, func(known padding) bool { return slices.Equal(known, spaces) }) {
+		w.paddings = append(slices.Clip(w.paddings), spaces)
+	}
+}
+
+// FindTwin returns an entry whose key is a twin of the given one, which has no NULL, or the zero Row.
+// It passes over the key that is leaving, which may be empty.
+func (w *Writer) FindTwin(ctx context.Context, key, leaving tuple.Tuple) (layout.Row, error) {
+	if w.padded == nil {
+		return layout.Row{}, nil
+	}
+	candidates, err := w.settledTwins(ctx, key)
+	if err != nil {
+		return layout.Row{}, err
+	}
+	identity := w.index.Order[:identifying(w.index)]
+	for _, spaces := range w.paddings {
+		candidate := key
+		for i, field := range w.padded {
+			candidate = field.with(spaces[i], candidate, len(identity))
+		}
+		candidates = append(candidates, candidate)
+	}
+	for _, candidate := range candidates {
+		if identity.Compare(candidate, key) == 0 || len(leaving) > 0 && identity.Compare(candidate, leaving) == 0 {
+			continue
+		}
+		if twin, err := w.Find(ctx, candidate); twin.Exists() || err != nil {
+			return twin, err
+		}
+	}
+	return layout.Row{}, nil
+}
+
+// settledTwins lists keys among which are all twins in the tree. For each field it seeks from one number of spaces that
+// occurs to the next, which is one search where there are none.
+func (w *Writer) settledTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple, error) {
+	if err := w.readyToSearch(ctx); err != nil {
+		return nil, err
+	}
+	t, err := w.base.Tree(ctx, w.storage, w.index)
+	if err != nil {
+		return nil, err
+	}
+	keys, count := []tuple.Tuple{key}, identifying(w.index)
+	for _, field := range w.padded {
+		var found []tuple.Tuple
+		text, through := field.Trim(field.textIn(key)), w.index.Order[:field.position+1]
+		for _, start := range keys {
+			for spaces, tried := 0, -1; spaces > tried; {
+				found, tried = append(found, field.with(spaces, start, count)), spaces
+				next := field.with(spaces+1, start, count)
+				cursor, err := t.Seek(ctx, func(stored []byte) (bool, error) {
+					return through.Compare(stored, next) >= 0, nil
+				})
+				if err != nil {
+					return nil, err
+				}
+				if cursor.Valid() && through[:field.position].Compare(cursor.Key(), next) == 0 {
+					spaces = field.SpacesAfter(text, field.textIn(cursor.Key()))
+				}
+			}
+		}
+		keys = found
+	}
+	return keys, nil
+}

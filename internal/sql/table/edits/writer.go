@@ -1,0 +1,213 @@
+package edits
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Writer makes a new Map from an old one. Whenever its edits outgrow a limit, it moves them to the tree or to a file in
+// the background while it takes the next ones. It is not safe for concurrent use.
+type Writer struct {
+	storage *Storage
+	index   *layout.Index
+	limit   int
+
+	// base, leaving and recent make up the entries, oldest first. While moving is not nil, the first two are on their
+	// way out of memory; otherwise leaving is nil.
+	base            Map
+	leaving, recent *hashedBatch
+	room            int
+	moving          chan moved
+	// inherited are the spilled runs that other versions may read. The Writer closes its own once it has replaced them.
+	inherited []*spilledRun
+
+	// highest is a sort key that no entry lies above, once it is known. It spares keys that come in order any search.
+	highest []byte
+	// err is the failure of a move, after which the entries are unknown.
+	err error
+
+	// padded is nil if the index cannot have twins. paddings is as in a Map.
+	padded   []paddedField
+	paddings []padding
+
+	sortKey []byte
+}
+
+type moved struct {
+	entries  Map
+	replaced []*spilledRun
+	err      error
+}
+
+// spilledMemory bounds, in units of a Writer's limit, the filters and fences of its spilled runs. Once they reach it,
+// all edits go into the tree.
+const spilledMemory = 16
+
+// NewWriter starts from base, and fills batches of limit bytes. Finish or Abandon must follow.
+func NewWriter(storage *Storage, index *layout.Index, base Map, limit int) *Writer {
+	return &Writer{
+		storage: storage, index: index, limit: limit,
+		base: base, recent: &hashedBatch{}, room: limit - base.unspilled(), inherited: base.spilled,
+		padded: paddedFields(index), paddings: base.paddings,
+	}
+}
+
+// Put adds an entry, or replaces an equal one. In a unique index, a rival entry must have been deleted first.
+func (w *Writer) Put(ctx context.Context, key, value tuple.Tuple) error {
+	if w.padded != nil {
+		w.notePadding(key)
+	}
+	return w.add(ctx, tree.Edit{Key: key, Value: value})
+}
+
+// Delete removes an entry that exists.
+func (w *Writer) Delete(ctx context.Context, key tuple.Tuple) error {
+	return w.add(ctx, tree.Edit{Key: key, Delete: true})
+}
+
+func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
+	w.sortKey = w.index.Order.AppendSortKey(w.sortKey[:0], edit.Key)
+	w.recent.add(w.sortKey, edit)
+	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
+		w.highest = append(w.highest[:0], w.sortKey...)
+	}
+	if w.recent.size() < w.room {
+		return nil
+	}
+	if err := w.await(); err != nil {
+		return err
+	}
+	w.leaving, w.recent, w.room = w.recent, w.recent.successor(), w.limit
+	w.moving = make(chan moved, 1)
+	go func(base Map, full batch, done chan<- moved) {
+		if full.unsorted && w.index.Unique {
+			full.entries = slices.Clone(full.entries) // as Find goes on reading them
+		}
+		full.sort()
+		base.runs = append(slices.Clip(base.runs), &full)
+		done <- w.move(ctx, base)
+	}(w.base, w.leaving.batch, w.moving)
+	return nil
+}
+
+// move takes the edits out of memory. It reads only what never changes in the Writer.
+func (w *Writer) move(ctx context.Context, m Map) moved {
+	cheap, err := m.settlesCheaply(ctx, w.storage, w.index)
+	if err != nil {
+		return moved{err: err}
+	}
+	if cheap || m.memory()-m.unspilled() > spilledMemory*w.limit {
+		settled, err := m.Settle(ctx, w.storage, w.index)
+		return moved{settled, m.spilled, err}
+	}
+	var replaced []*spilledRun
+	m.pending, replaced, err = spiller{w.storage.Files, w.index, w.index.Unique}.spill(ctx, m.pending)
+	return moved{m, replaced, err}
+}
+
+func (w *Writer) await() error {
+	if w.moving == nil {
+		return w.err
+	}
+	result := <-w.moving
+	if w.moving, w.leaving, w.err = nil, nil, result.err; w.err == nil {
+		w.base = result.entries
+		w.closeOwn(result.replaced)
+	}
+	return w.err
+}
+
+func (w *Writer) closeOwn(runs []*spilledRun) {
+	closeRuns(slices.DeleteFunc(slices.Clone(runs), func(r *spilledRun) bool { return slices.Contains(w.inherited, r) }))
+}
+
+// Find is Map.Find, on the entries as they are now.
+func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) {
+	identity := w.index.Order[:identifying(w.index)]
+	w.sortKey = identity.AppendSortKey(w.sortKey[:0], key)
+	if err := w.readyToSearch(ctx); err != nil {
+		return layout.Row{}, err
+	}
+	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
+		return layout.Row{}, nil
+	}
+	edit, found := w.recent.findLast(identity, w.sortKey)
+	if !found && w.leaving != nil {
+		edit, found = w.leaving.findLast(identity, w.sortKey)
+	}
+	if found {
+		return rowAfter(edit), nil
+	}
+	if edit, found, err := w.base.find(w.sortKey); found || err != nil {
+		return rowAfter(edit), err
+	}
+	return w.base.findSettled(ctx, w.storage, w.index, key)
+}
+
+// readyToSearch does what makes this search and later ones shorter.
+func (w *Writer) readyToSearch(ctx context.Context) error {
+	needsHighest := w.highest == nil && len(w.recent.entries) >= worthKnowingHighest && !w.index.HasLargeField
+	if hasMoved := len(w.moving) > 0; hasMoved || needsHighest {
+		if err := w.await(); err != nil {
+			return err
+		}
+	}
+	if w.base.root == nil {
+		t, err := w.base.Tree(ctx, w.storage, w.index)
+		if err != nil {
+			return err
+		}
+		w.base.root = t.Root
+	}
+	if needsHighest {
+		return w.findHighest(ctx)
+	}
+	return w.err
+}
+
+const worthKnowingHighest = 16
+
+func (w *Writer) findHighest(ctx context.Context) error {
+	t, err := w.base.Tree(ctx, w.storage, w.index)
+	if err != nil {
+		return err
+	}
+	last, err := t.Last(ctx)
+	if err != nil {
+		return err
+	}
+	candidates := w.base.lastKeys()
+	if last.Valid() {
+		candidates = append(candidates, w.index.Order.AppendSortKey(nil, last.Key()))
+	}
+	for _, e := range w.recent.entries {
+		candidates = append(candidates, w.recent.sortKey(e))
+	}
+	w.highest = slices.Clone(slices.MaxFunc(candidates, bytes.Compare))
+	return nil
+}
+
+// Finish returns the new map, with less than the limit of its edits in memory.
+func (w *Writer) Finish() (Map, error) {
+	if err := w.await(); err != nil {
+		return Map{}, err
+	}
+	w.base.paddings = w.paddings
+	if w.inherited = w.base.spilled; len(w.recent.entries) == 0 {
+		return w.base, nil
+	}
+	last := w.recent.batch
+	last.sort()
+	return w.base.with(&last), nil
+}
+
+// Abandon drops the edits, once nothing is being written any more. After Finish it does nothing.
+func (w *Writer) Abandon() {
+	_ = w.await()
+	w.closeOwn(w.base.spilled)
+}

@@ -1,0 +1,224 @@
+package table
+
+import (
+	"cmp"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// finder searches one end of a link for the engine, and sees the edits of the statement under way.
+//
+// A writer can look up only unique keys. For other keys the finder takes a snapshot of the index, and notes the rows
+// written since. Both give candidates, each of which is then read as it is now.
+type finder struct {
+	// enforcer is nil if the table does not exist.
+	*enforcer
+	end end
+	// readsRows is false if the engine only asks whether there is a row.
+	readsRows bool
+	coder     *layout.Coder
+
+	snapshot edits.Map
+	// written has the keys of rows by the sort keys of their references. It is nil while there is no snapshot.
+	written     map[string][]tuple.Tuple
+	writtenSize int
+}
+
+func (f *finder) noteWritten(row layout.Row) {
+	const overhead = 64
+	if f.written == nil {
+		return
+	}
+	if reference := f.end.reference(row); reference != nil {
+		sortKey := string(f.end.order().AppendSortKey(nil, reference))
+		f.written[sortKey] = append(f.written[sortKey], slices.Clone(row.Key))
+		f.writtenSize += len(sortKey) + len(row.Key) + overhead
+	}
+	if f.writtenSize > f.table.root.store.EditMemory { // the next search takes a new snapshot
+		f.written = nil
+	}
+}
+
+// takeSnapshot settles the index, with what the statement has written to it.
+func (f *finder) takeSnapshot(ctx *sql.Context) (err error) {
+	root, position := f.table.root, f.end.position
+	w := root.writers[f.end.name]
+	var table *contents
+	if w != nil {
+		table, err = w.finish()
+	} else {
+		table, err = f.table.current(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if table.maps[position].Pending() > 0 {
+		table = table.copy()
+		if table.maps[position], err = table.maps[position].Settle(ctx, &root.storage, f.end.index()); err != nil {
+			return err
+		}
+		if w == nil {
+			root.set(f.end.name, table)
+		}
+	}
+	if w != nil {
+		next := root.newWriter(w.name, table)
+		next.changed, next.protector = w.changed, w.protector
+		*w = *next
+	}
+	f.snapshot, f.written, f.writtenSize = table.maps[position], map[string][]tuple.Tuple{}, 0
+	return nil
+}
+
+// find looks a key up in the unique index at a position, as it is now.
+func (f *finder) find(ctx *sql.Context, position int, key tuple.Tuple) (layout.Row, error) {
+	root := f.table.root
+	if w := root.writers[f.end.name]; w != nil && position == 0 {
+		return w.rows.Find(ctx, key)
+	} else if w != nil {
+		return w.indexes[position-1].Find(ctx, key)
+	}
+	return f.end.table.maps[position].Find(ctx, &root.storage, f.end.table.index(position), key)
+}
+
+// candidates lists the keys of all rows that have a reference, and of some that no longer have it.
+func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[tuple.Tuple, error] {
+	return func(yield func(tuple.Tuple, error) bool) {
+		if f.end.isUniqueIn(f.end.index()) {
+			if entry, err := f.find(ctx, f.end.position, reference); err != nil {
+				yield(nil, err)
+			} else if entry.Exists() {
+				yield(slices.Clone(f.end.rowKey(entry.Key)), nil)
+			}
+			return
+		}
+		if f.written == nil {
+			if err := f.takeSnapshot(ctx); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+		written := f.written[string(f.end.order().AppendSortKey(nil, reference))]
+		for entry, err := range f.end.search(ctx, &f.table.root.storage, f.snapshot, reference) {
+			if err != nil {
+				yield(nil, err)
+				return
+			} else if !yield(f.end.rowKey(entry), nil) {
+				return
+			}
+		}
+		for _, key := range written {
+			if !yield(key, nil) {
+				return
+			}
+		}
+	}
+}
+
+// rows lists the rows that have a reference. The table may change between two of them.
+func (f *finder) rows(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[sql.Row, error] {
+	return func(yield func(sql.Row, error) bool) {
+		for key, err := range f.candidates(ctx, reference) {
+			var row layout.Row
+			if err = cmp.Or(err, ctx.Err()); err == nil {
+				row, err = f.find(ctx, 0, key)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if present := f.end.reference(row); present == nil || f.end.order().Compare(present, reference) != 0 {
+				continue
+			}
+			copies := uint64(1)
+			if f.end.table.layout.Keyless {
+				copies = tuple.Copies(row.Value)
+			}
+			values, err := f.decode(ctx, row)
+			for range copies {
+				if !yield(values, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (f *finder) decode(ctx *sql.Context, row layout.Row) (sql.Row, error) {
+	if !f.readsRows {
+		return nil, nil
+	}
+	if f.coder == nil {
+		f.coder = f.end.table.layout.NewCoder(f.end.name, &f.table.root.storage)
+	}
+	return f.coder.Decode(ctx, row)
+}
+
+// IndexedAccess implements sql.IndexAddressable.
+func (f *finder) IndexedAccess(*sql.Context, sql.IndexLookup) sql.IndexedTable {
+	return &found{finder: f}
+}
+
+// found is one search of a finder, as the table, and then the rows, that the engine expects.
+type found struct {
+	sql.Table
+	finder    *finder
+	reference tuple.Tuple
+	next      func() (sql.Row, error, bool)
+	stop      func()
+}
+
+func (s *found) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.PartitionIter, error) {
+	if s.finder.enforcer == nil {
+		return sql.PartitionsToPartitionIter(), nil
+	}
+	point := lookup.Ranges.(sql.MySQLRangeCollection)[0]
+	fields := make([][]byte, len(point))
+	for i, column := range point {
+		value := sql.GetMySQLRangeCutKey(column.LowerBound)
+		field, err := s.finder.end.column(i).Codec.Append(ctx, nil, nil, value)
+		if err != nil {
+			return nil, err
+		}
+		fields[i] = field
+	}
+	s.reference = tuple.Append(nil, fields...)
+	return &partition{}, nil
+}
+
+func (s *found) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql.RowIter, error) {
+	if s.finder.readsRows {
+		s.next, s.stop = iter.Pull2(s.finder.rows(ctx, s.reference))
+		return s, nil
+	}
+	for row, err := range s.finder.rows(ctx, s.reference) {
+		return sql.RowsToRowIter(row), err
+	}
+	return sql.RowsToRowIter(), nil
+}
+
+func (s *found) Next(*sql.Context) (sql.Row, error) {
+	row, err, more := s.next()
+	if !more {
+		return nil, io.EOF
+	}
+	return row, err
+}
+
+func (s *found) Close(*sql.Context) error {
+	s.stop()
+	return nil
+}
+
+// anyIndex stands for the index of a finder, of which the engine needs to know nothing.
+type anyIndex struct{ sql.Index }
+
+func (anyIndex) CanSupport(*sql.Context, ...sql.Range) bool                    { return true }
+func (anyIndex) ColumnExpressionTypes(*sql.Context) []sql.ColumnExpressionType { return nil }

@@ -1,0 +1,294 @@
+package table
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+)
+
+// This file keeps the definitions of foreign keys. As in Dolt, a key is resolved once it names the tags and an index
+// of both its tables. Until then, as while a dump is restored, it has only the names of its columns.
+
+// referentialActions has the engine's name for each serial.Action.
+var referentialActions = []sql.ForeignKeyReferentialAction{
+	serial.ActionDefault:  sql.ForeignKeyReferentialAction_DefaultAction,
+	serial.ActionCascade:  sql.ForeignKeyReferentialAction_Cascade,
+	serial.ActionNoAction: sql.ForeignKeyReferentialAction_NoAction,
+	serial.ActionRestrict: sql.ForeignKeyReferentialAction_Restrict,
+	serial.ActionSetNull:  sql.ForeignKeyReferentialAction_SetNull,
+}
+
+func referentialAction(action serial.Action) sql.ForeignKeyReferentialAction {
+	if int(action) >= len(referentialActions) {
+		return sql.ForeignKeyReferentialAction_DefaultAction
+	}
+	return referentialActions[action]
+}
+
+func isChild(key serial.ForeignKey, table string) bool {
+	return strings.EqualFold(key.Child.Table, table)
+}
+func isParent(key serial.ForeignKey, table string) bool {
+	return strings.EqualFold(key.Parent.Table, table)
+}
+func involves(key serial.ForeignKey, table string) bool {
+	return isChild(key, table) || isParent(key, table)
+}
+func isSelfReferential(key serial.ForeignKey) bool { return isParent(key, key.Child.Table) }
+func isResolved(key serial.ForeignKey) bool {
+	return len(key.Child.Tags) > 0 && len(key.Parent.Tags) > 0
+}
+
+func foreignKeyNamed(keys []serial.ForeignKey, name string) int {
+	return slices.IndexFunc(keys, func(key serial.ForeignKey) bool { return strings.EqualFold(key.Name, name) })
+}
+
+// checksForeignKeys reads the session's foreign_key_checks.
+func checksForeignKeys(ctx *sql.Context) bool {
+	value, err := ctx.GetSessionVariable(ctx, "foreign_key_checks")
+	return err != nil || value != int8(0)
+}
+
+// loadForeignKeys returns a list that is shared, and must not be changed.
+func (r *Root) loadForeignKeys(ctx *sql.Context, addr chunk.Addr) ([]serial.ForeignKey, error) {
+	if addr.IsZero() {
+		return nil, nil
+	}
+	return r.store.Cache.foreignKeysAt(ctx, r.storage.Source, addr)
+}
+
+// editForeignKeys stores what edit makes of a copy of the list. The slices inside its keys are still shared.
+func (r *Root) editForeignKeys(ctx *sql.Context, edit func([]serial.ForeignKey) ([]serial.ForeignKey, error)) error {
+	old, err := r.loadForeignKeys(ctx, r.foreignKeys)
+	if err != nil {
+		return err
+	}
+	keys, err := edit(slices.Clone(old))
+	if err != nil || slices.EqualFunc(keys, old, sameForeignKey) {
+		return err
+	}
+	if err := r.makeWritable(); err != nil {
+		return err
+	}
+	var addr chunk.Addr
+	if len(keys) > 0 {
+		slices.SortFunc(keys, func(a, b serial.ForeignKey) int { return strings.Compare(a.Name, b.Name) })
+		if addr, err = r.storage.Out.Put(ctx, serial.EncodeForeignKeys(keys)); err != nil {
+			return err
+		}
+	}
+	r.foreignKeys, r.dirty = addr, true
+	return nil
+}
+
+func sameForeignKey(a, b serial.ForeignKey) bool {
+	sameEnd := func(a, b serial.ForeignKeyEnd) bool {
+		return a.Table == b.Table && a.Index == b.Index && slices.Equal(a.Tags, b.Tags) && slices.Equal(a.Columns, b.Columns)
+	}
+	return a.Name == b.Name && sameEnd(a.Child, b.Child) && sameEnd(a.Parent, b.Parent) &&
+		a.OnUpdate == b.OnUpdate && a.OnDelete == b.OnDelete && a.NotValid == b.NotValid && a.Match == b.Match
+}
+
+// redefine gives a table a new schema, and brings its foreign keys up to date. It refuses to break a resolved one.
+func (r *Root) redefine(ctx *sql.Context, name string, table *contents) error {
+	before := r.version
+	r.set(name, table)
+	err := r.editForeignKeys(ctx, func(keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
+		for i, key := range keys {
+			if !involves(key, name) {
+				continue
+			}
+			if l, err := r.link(ctx, key); err == nil {
+				keys[i] = l.resolved()
+			} else if isResolved(key) {
+				return nil, err
+			}
+		}
+		return keys, nil
+	})
+	if err != nil {
+		r.version = before
+	}
+	return err
+}
+
+// dropForeignKeysOf follows the drop of a table. The keys that refer to it wait, unresolved, for another of its name.
+func (r *Root) dropForeignKeysOf(ctx *sql.Context, table string) error {
+	return r.editForeignKeys(ctx, func(keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
+		keys = slices.DeleteFunc(keys, func(key serial.ForeignKey) bool { return isChild(key, table) })
+		for i, key := range keys {
+			if isParent(key, table) && checksForeignKeys(ctx) {
+				return nil, sql.ErrForeignKeyDropTable.New(table, key.Name)
+			} else if isParent(key, table) {
+				keys[i].Child = serial.ForeignKeyEnd{Table: key.Child.Table, Columns: key.Child.Columns}
+				keys[i].Parent = serial.ForeignKeyEnd{Table: key.Parent.Table, Columns: key.Parent.Columns}
+			}
+		}
+		return keys, nil
+	})
+}
+
+func (r *Root) renameInForeignKeys(ctx *sql.Context, oldName, newName string) error {
+	return r.editForeignKeys(ctx, func(keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
+		for i, key := range keys {
+			if isChild(key, oldName) {
+				keys[i].Child.Table = newName
+			}
+			if isParent(key, oldName) {
+				keys[i].Parent.Table = newName
+			}
+		}
+		return keys, nil
+	})
+}
+
+// referrerOf returns a key that refers to a table, if the session checks those. It prefers one of another table.
+func (r *Root) referrerOf(ctx *sql.Context, table string) (found *serial.ForeignKey, _ error) {
+	keys, err := r.loadForeignKeys(ctx, r.foreignKeys)
+	for i, key := range keys {
+		if isParent(key, table) && (found == nil || !isSelfReferential(key)) && checksForeignKeys(ctx) {
+			found = &keys[i]
+		}
+	}
+	return found, err
+}
+
+// mayNeedParents reports whether a new row has to pass a foreign key, or that this cannot be told.
+func (t *Table) mayNeedParents(ctx *sql.Context) bool {
+	keys, err := t.root.loadForeignKeys(ctx, t.root.foreignKeys)
+	isDeclared := func(key serial.ForeignKey) bool { return isChild(key, t.name) }
+	return err != nil || slices.ContainsFunc(keys, isDeclared) && checksForeignKeys(ctx)
+}
+
+// keepLinkedValues refuses a change that may give new values to a column of a foreign key.
+func (t *Table) keepLinkedValues(ctx *sql.Context, position int, changed *sql.Column) error {
+	old := t.currentLayout().Columns[position]
+	if changed == nil || changed.Generated == nil && (old.AutoIncrement || !changed.AutoIncrement) {
+		return nil
+	}
+	keys, err := t.root.loadForeignKeys(ctx, t.root.foreignKeys)
+	for _, key := range keys {
+		isLinked := isChild(key, t.name) && slices.Contains(key.Child.Tags, old.Tag) ||
+			isParent(key, t.name) && slices.Contains(key.Parent.Tags, old.Tag)
+		if isLinked && checksForeignKeys(ctx) {
+			return fmt.Errorf("column %s cannot be given new values, since foreign key %s uses it", old.Name, key.Name)
+		}
+	}
+	return err
+}
+
+// HideForeignKeys is for the tables of a statement that changes rows. Their editors enforce the keys, so the planner
+// need not.
+func (t *Table) HideForeignKeys() { t.hidesForeignKeys = true }
+
+// GetDeclaredForeignKeys implements sql.ForeignKeyTable.
+func (t *Table) GetDeclaredForeignKeys(ctx *sql.Context) ([]sql.ForeignKeyConstraint, error) {
+	return t.foreignKeys(ctx, isChild)
+}
+
+// GetReferencedForeignKeys implements sql.ForeignKeyTable.
+func (t *Table) GetReferencedForeignKeys(ctx *sql.Context) ([]sql.ForeignKeyConstraint, error) {
+	return t.foreignKeys(ctx, isParent)
+}
+
+func (t *Table) foreignKeys(
+	ctx *sql.Context, plays func(key serial.ForeignKey, table string) bool,
+) (constraints []sql.ForeignKeyConstraint, _ error) {
+	if t.hidesForeignKeys {
+		return nil, nil
+	}
+	keys, err := t.root.loadForeignKeys(ctx, t.root.foreignKeys)
+	for _, key := range keys {
+		if !plays(key, t.name) {
+			continue
+		}
+		if l, err := t.root.link(ctx, key); err == nil { // a key that cannot be enforced is shown as it is stored
+			key = l.resolved()
+		}
+		constraints = append(constraints, constraintOf(key, t.database))
+	}
+	return constraints, err
+}
+
+func constraintOf(key serial.ForeignKey, database string) sql.ForeignKeyConstraint {
+	return sql.ForeignKeyConstraint{
+		Name: key.Name, IsResolved: isResolved(key), MatchType: sql.ForeignKeyMatchType(key.Match),
+		Database: database, Table: key.Child.Table, Columns: slices.Clone(key.Child.Columns),
+		ParentDatabase: database, ParentTable: key.Parent.Table, ParentColumns: slices.Clone(key.Parent.Columns),
+		OnUpdate: referentialAction(key.OnUpdate), OnDelete: referentialAction(key.OnDelete),
+	}
+}
+
+// CreateIndexForForeignKey implements sql.ForeignKeyTable.
+func (t *Table) CreateIndexForForeignKey(ctx *sql.Context, index sql.IndexDef) error {
+	return t.CreateIndex(ctx, index)
+}
+
+// AddForeignKey implements sql.ForeignKeyTable. The engine tests the rows.
+func (t *Table) AddForeignKey(ctx *sql.Context, wanted sql.ForeignKeyConstraint) error {
+	if _, err := t.writable(ctx); err != nil {
+		return err
+	}
+	onUpdate, onDelete := slices.Index(referentialActions, wanted.OnUpdate), slices.Index(referentialActions, wanted.OnDelete)
+	switch {
+	case !strings.EqualFold(wanted.Database, wanted.ParentDatabase):
+		return compat.Unsupported("a foreign key cannot refer to another database or branch")
+	case onUpdate < 0 || onDelete < 0:
+		return compat.Unsupported("a foreign key cannot have the action SET DEFAULT")
+	}
+	key := serial.ForeignKey{
+		Name: wanted.Name, OnUpdate: serial.Action(onUpdate), OnDelete: serial.Action(onDelete),
+		Child:  serial.ForeignKeyEnd{Table: t.name, Columns: wanted.Columns},
+		Parent: serial.ForeignKeyEnd{Table: wanted.ParentTable, Columns: wanted.ParentColumns},
+	}
+	l, err := t.root.link(ctx, key)
+	if err != nil {
+		return err
+	}
+	return t.root.editForeignKeys(ctx, func(keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
+		if foreignKeyNamed(keys, key.Name) >= 0 {
+			return nil, sql.ErrForeignKeyDuplicateName.New(key.Name)
+		}
+		return append(keys, l.resolved()), nil
+	})
+}
+
+// DropForeignKey implements sql.ForeignKeyTable.
+func (t *Table) DropForeignKey(ctx *sql.Context, name, _, _ string) error {
+	return t.root.editForeignKeys(ctx, func(keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
+		i := foreignKeyNamed(keys, name)
+		if i < 0 || !isChild(keys[i], t.name) {
+			return nil, sql.ErrForeignKeyNotFound.New(name, t.name)
+		}
+		return slices.Delete(keys, i, i+1), nil
+	})
+}
+
+// UpdateForeignKey implements sql.ForeignKeyTable. The engine calls it before it renames a table or a column. Only the
+// names of the key and its columns are taken, since RenameTable sees to the rest.
+func (t *Table) UpdateForeignKey(ctx *sql.Context, name string, changed sql.ForeignKeyConstraint) error {
+	return t.root.editForeignKeys(ctx, func(keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
+		i := foreignKeyNamed(keys, name)
+		if i < 0 {
+			return nil, fmt.Errorf("changing table %s: %w", t.name, sql.ErrForeignKeyNotFound.New(name, t.name))
+		} else if rival := foreignKeyNamed(keys, changed.Name); rival >= 0 && rival != i {
+			return nil, sql.ErrForeignKeyDuplicateName.New(changed.Name)
+		}
+		keys[i].Name, keys[i].Child.Columns, keys[i].Parent.Columns = changed.Name, changed.Columns, changed.ParentColumns
+		return keys, nil
+	})
+}
+
+// GetForeignKeyEditor implements sql.ForeignKeyTable. The engine reads through it to test the rows for a new key.
+func (t *Table) GetForeignKeyEditor(*sql.Context) sql.ForeignKeyEditor {
+	return struct {
+		sql.TableEditor
+		sql.IndexAddressable
+	}{&editor{table: t}, t}
+}

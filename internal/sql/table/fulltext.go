@@ -1,0 +1,140 @@
+package table
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/fulltext"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+)
+
+func init() {
+	compat.Register(compat.Correction{Name: "fulltext", Expression: matchStoredRows, Node: searchByWords})
+}
+
+var _ fulltext.Index = (*index)(nil)
+
+// FullTextTableNames implements fulltext.Index. The engine searches those tables by itself.
+func (ix *index) FullTextTableNames(*sql.Context) (fulltext.IndexTableNames, error) {
+	names := ix.index.FullTextInfo.Tables
+	return fulltext.IndexTableNames{
+		Config: names[0], Position: names[1], DocCount: names[2], GlobalCount: names[3], RowCount: names[4],
+	}, nil
+}
+
+// FullTextKeyColumns implements fulltext.Index.
+func (ix *index) FullTextKeyColumns(*sql.Context) (fulltext.KeyColumns, error) {
+	info := ix.index.FullTextInfo
+	key := fulltext.KeyColumns{Name: info.KeyName, Type: fulltext.KeyType(info.KeyType)}
+	for _, position := range info.KeyPositions {
+		key.Positions = append(key.Positions, int(position))
+	}
+	return key, nil
+}
+
+// storedMatch is a MATCH that sees rows as they are stored. The engine finds a row in the index by a hash of all its
+// values, and would miss one whose TIMESTAMP is shown in the session's time zone.
+type storedMatch struct{ *expression.MatchAgainst }
+
+func matchStoredRows(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if match, isMatch := e.(*expression.MatchAgainst); isMatch {
+		return storedMatch{match}, transform.NewTree, nil
+	}
+	return e, transform.SameTree, nil
+}
+
+func (m storedMatch) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	match, err := m.MatchAgainst.WithChildren(ctx, children...)
+	if err != nil {
+		return nil, err
+	}
+	return storedMatch{match.(*expression.MatchAgainst)}, nil
+}
+
+func (m storedMatch) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if view, fields := calendar.ViewOf(ctx), m.ColumnsAsGetFields(); !view.IsUTC() && fields != nil {
+		schema := m.ParentTable.Schema(ctx)
+		row = row.Copy()
+		own := row[max(fields[0].Index()-schema.IndexOfColName(fields[0].Name()), 0):]
+		for i, column := range schema {
+			if shown, isTime := own[i].(time.Time); isTime && column.Type.Type() == sqltypes.Timestamp {
+				own[i] = view.Instant(shown)
+			}
+		}
+	}
+	return m.MatchAgainst.Eval(ctx, row)
+}
+
+// searchByWords has a filter that demands a MATCH read only the rows that the index lists for its words.
+func searchByWords(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	filter, isFilter := node.(*plan.Filter)
+	if !isFilter {
+		return node, transform.SameTree, nil
+	}
+	source, _ := filter.Child.(plan.TableIdNode)
+	scan, scans := source.(*plan.ResolvedTable)
+	if alias, isAlias := source.(*plan.TableAlias); isAlias {
+		scan, scans = alias.Child.(*plan.ResolvedTable)
+	}
+	if !scans {
+		return node, transform.SameTree, nil
+	}
+	if t, ours := scan.UnderlyingTable().(*Table); !ours || t.projection != nil || t.sieve != nil || t.backwards {
+		return node, transform.SameTree, nil
+	}
+	for _, term := range expression.SplitConjunction(ctx, filter.Expression) {
+		match, isMatch := term.(storedMatch)
+		if !isMatch || match.KeyCols.Type == fulltext.KeyType_None {
+			continue
+		}
+		if fields := match.ColumnsAsGetFields(); fields != nil && fields[0].TableId() == source.Id() {
+			search := *scan
+			search.Table = wordSearch{&rowexec.FulltextFilterTable{MatchAgainst: match.MatchAgainst, Table: scan}}
+			return plan.NewFilter(ctx, filter.Expression, plan.NewTableAlias(source.Name(), &search)), transform.NewTree, nil
+		}
+	}
+	return node, transform.SameTree, nil
+}
+
+// wordSearch mends the engine's search, which returns a row once for each of the words that it has.
+type wordSearch struct{ *rowexec.FulltextFilterTable }
+
+func (s wordSearch) PartitionRows(ctx *sql.Context, partition sql.Partition) (sql.RowIter, error) {
+	rows, err := s.FulltextFilterTable.PartitionRows(ctx, partition)
+	if err != nil {
+		return nil, err
+	}
+	return &unrepeatedRows{rows, s.MatchAgainst.KeyCols.Positions, make(map[string]bool)}, nil
+}
+
+type unrepeatedRows struct {
+	sql.RowIter
+	key  []int
+	seen map[string]bool
+}
+
+func (u *unrepeatedRows) Next(ctx *sql.Context) (sql.Row, error) {
+	for {
+		row, err := u.RowIter.Next(ctx)
+		if err != nil {
+			return nil, err
+		}
+		var id []byte
+		for _, position := range u.key {
+			id = strconv.AppendQuote(id, fmt.Sprint(row[position]))
+		}
+		if !u.seen[string(id)] {
+			u.seen[string(id)] = true
+			return row, nil
+		}
+	}
+}

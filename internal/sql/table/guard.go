@@ -1,0 +1,68 @@
+package table
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+)
+
+// checkWritable readies the root for a change to a table, or refuses one that could not be kept correct.
+func (r *Root) checkWritable(ctx *sql.Context, name string, table *contents) error {
+	if err := r.makeWritable(); err != nil {
+		return err
+	}
+	if isSystemTable(name) {
+		return fmt.Errorf("table %s is read-only", name)
+	}
+	reason, err := r.unwritable(ctx, name, table)
+	if reason != "" {
+		return fmt.Errorf("table %s is read-only here, since it has %s; change it in Dolt and push it. "+
+			"A trigger or a full-text index can be dropped here, with DROP TRIGGER or DROP INDEX", name, reason)
+	}
+	return err
+}
+
+func (r *Root) unwritable(ctx *sql.Context, name string, table *contents) (reason string, err error) {
+	if table != nil { // one that cannot be read can only be dropped, which what lies in it does not hinder
+		if reason, err := r.unmergeable(ctx, table); reason != "" || err != nil {
+			return reason, err
+		}
+	}
+	triggers, err := r.fragments(ctx, triggerFragment, "")
+	for _, trigger := range triggers {
+		if on := tableOfTrigger(ctx, trigger); on == "" || strings.EqualFold(on, name) {
+			return "a trigger (" + trigger.name + ")", nil
+		}
+	}
+	return "", err
+}
+
+// unmergeable has the reasons that lie in the table itself. They also stop a merge, which fires no triggers.
+func (r *Root) unmergeable(ctx *sql.Context, table *contents) (reason string, err error) {
+	if reason := table.layout.Unwritable(); reason != "" || table.artifacts.IsZero() {
+		return reason, nil
+	}
+	data, err := r.storage.Source.Chunks.Get(ctx, table.artifacts)
+	if err != nil {
+		return "", err
+	}
+	commits, err := serial.Format{}.Children(nil, data) // every artifact names one
+	if len(commits) > 0 {
+		reason = "conflicts or constraint violations from a merge"
+	}
+	return reason, err
+}
+
+// tableOfTrigger is empty if the definition cannot be read.
+func tableOfTrigger(ctx *sql.Context, trigger fragment) string {
+	statement, err := sqlparser.ParseWithOptions(ctx, trigger.text, sql.NewSqlModeFromString(trigger.sqlMode).ParserOptions())
+	create, ok := statement.(*sqlparser.DDL)
+	if err != nil || !ok {
+		return ""
+	}
+	return create.Table.Name.String()
+}

@@ -1,0 +1,222 @@
+package layout
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+)
+
+// PrimaryName is what the engine calls the primary key.
+const PrimaryName = "PRIMARY"
+
+// Index describes the keys of one tree: the table's rows, or a secondary index.
+type Index struct {
+	*serial.Index
+	// Declared are the positions of the columns that the user named. They are the leading Fields.
+	Declared []int
+	Fields   []KeyField
+	Order    tuple.Order
+	// Searchable is false if lookups must scan the table instead: the tree lacks rows, or its keys may be unreadable.
+	Searchable bool
+	// HasPrefix reports that some field holds only the start of its column.
+	HasPrefix bool
+	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
+	HasLargeField bool
+
+	// primaryFields are where this index's keys have the fields of the row's key.
+	primaryFields []int
+	unwritable    string
+	valueAddrs    tree.ValueAddrs
+	tree          tree.Layout
+}
+
+// IsOrdered reports whether the index's entries come in the order of its columns' values.
+func (ix *Index) IsOrdered() bool { return ix.Searchable && !ix.HasPrefix && !ix.Spatial }
+
+// KeyField is one field of an index's keys.
+type KeyField struct {
+	// Column is a position, or -1 for the hash that identifies a keyless row.
+	Column int
+	// Prefix, if not zero, is how many bytes of the column the field keeps.
+	Prefix int
+	Codec  Codec
+}
+
+// IsWhole reports whether the field is its column's value, rather than something derived from it.
+func (f KeyField) IsWhole() bool {
+	return f.Column >= 0 && f.Prefix == 0 && f.Codec.Encoding != tuple.ZCell
+}
+
+func (l *Layout) newPrimary() (*Index, error) {
+	index := &Index{Index: &serial.Index{Name: PrimaryName, Primary: true, Unique: true}}
+	if !l.Keyless {
+		index.Columns = l.Message.Clustered.KeyColumns
+	}
+	if slices.ContainsFunc(l.valueEncodings, isLarge) {
+		index.valueAddrs = func(dst []int, value []byte) []int {
+			return tuple.AppendAddrOffsets(dst, value, l.valueEncodings)
+		}
+	}
+	return index, l.describeKeys(index, index.Columns)
+}
+
+func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
+	index := &Index{Index: message}
+	if err := l.describeKeys(index, message.KeyColumns); err != nil {
+		return nil, err
+	}
+	for _, part := range l.Primary.Fields {
+		index.primaryFields = append(index.primaryFields, slices.IndexFunc(index.Fields, func(f KeyField) bool {
+			return f.Column == part.Column && (f.IsWhole() || l.Keyless)
+		}))
+	}
+	switch {
+	case message.FullText:
+		index.unwritable = "a full-text index"
+	case message.Vector:
+		index.unwritable = "a vector index"
+	case message.Predicate != "":
+		index.unwritable = "a partial index"
+	case slices.Contains(index.primaryFields, -1):
+		index.unwritable = "an index on a prefix of a primary key column"
+	}
+	// Without a primary key, Dolt forgets to cut a value that is in a blob, so such an entry is not where it belongs.
+	misplaced := l.Keyless && slices.ContainsFunc(index.Fields, func(f KeyField) bool {
+		return f.Prefix > 0 && isLarge(l.Columns[f.Column].Codec.Encoding)
+	})
+	index.Searchable = index.Searchable && index.unwritable == "" && !misplaced
+	return index, nil
+}
+
+func isLarge(e tuple.Encoding) bool { return e.IsAdaptive() || e.IsAddr() }
+
+func (l *Layout) describeKeys(index *Index, columns []uint16) error {
+	if len(columns) < len(index.Columns) || !slices.Equal(columns[:len(index.Columns)], index.Columns) {
+		return fmt.Errorf("%w: the keys do not start with the declared columns", serial.ErrMalformed)
+	}
+	for i, position := range columns {
+		if int(position) >= len(l.Columns) {
+			return fmt.Errorf("%w: a hidden column is in the key", serial.ErrMalformed)
+		}
+		if i < len(index.Columns) {
+			index.Declared = append(index.Declared, int(position))
+		}
+		index.Fields = append(index.Fields, l.keyField(index, i, int(position)))
+	}
+	if l.Keyless {
+		index.Fields = append(index.Fields, KeyField{Column: -1, Codec: Codec{Encoding: tuple.Hash128}})
+	}
+	for _, field := range index.Fields {
+		order, err := field.Codec.order()
+		if err != nil {
+			return err
+		}
+		index.Order = append(index.Order, order)
+		index.HasPrefix = index.HasPrefix || field.Prefix > 0
+		index.HasLargeField = index.HasLargeField || isLarge(field.Codec.Encoding)
+	}
+	index.Searchable = !index.HasLargeField
+	index.tree = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) {
+		return index.Order.Compare(a, b), nil
+	}, index.valueAddrs)
+	if len(index.Order) > 0 && index.Order[0].IsInteger() {
+		index.tree = index.tree.Numbered(func(key []byte) int64 { return index.Order[0].Number(tuple.Tuple(key).Field(0)) })
+	}
+	return nil
+}
+
+func (l *Layout) keyField(index *Index, i, position int) KeyField {
+	field := KeyField{Column: position, Codec: l.Columns[position].Codec}
+	prefix := 0
+	if i < len(index.PrefixLengths) {
+		prefix = int(index.PrefixLengths[i])
+	}
+	switch kind := modern(field.Codec.Encoding); {
+	case index.Spatial && i == 0:
+		field.Codec.Encoding = tuple.ZCell
+	case prefix > 0 && kind == tuple.AdaptiveText:
+		field.Prefix, field.Codec.Encoding = prefix, tuple.Text
+	case prefix > 0 && kind == tuple.AdaptiveBytes:
+		field.Prefix, field.Codec.Encoding = prefix, tuple.Bytes
+	}
+	return field
+}
+
+func (c Codec) order() (tuple.FieldOrder, error) {
+	order := tuple.FieldOrder{Encoding: c.Encoding}
+	if collated, ok := c.Type.(sql.TypeWithCollation); ok && (c.Encoding == tuple.Text || c.Encoding == tuple.AdaptiveText) {
+		weight := collated.Collation().Sorter()
+		if weight == nil {
+			return order, fmt.Errorf("%w: collation %s", serial.ErrUnsupported, collated.Collation())
+		}
+		order.Collation = tuple.NewCollation(weight)
+	}
+	return order, nil
+}
+
+// TreeLayout describes the index's tree.
+func (ix *Index) TreeLayout(blobs Blobs) tree.Layout {
+	if !ix.HasLargeField {
+		return ix.tree
+	}
+	return tree.Tuples(func(ctx context.Context, a, b []byte) (int, error) {
+		return ix.CompareLeading(ctx, blobs, len(ix.Fields), a, b)
+	}, ix.valueAddrs)
+}
+
+// CompareLeading orders two keys by their first n fields, and reads blobs where it has to.
+func (ix *Index) CompareLeading(ctx context.Context, blobs Blobs, n int, a, b tuple.Tuple) (int, error) {
+	for i, order := range ix.Order[:n] {
+		left, err := ix.Fields[i].Codec.inline(ctx, blobs, a.Field(i))
+		if err != nil {
+			return 0, err
+		}
+		right, err := ix.Fields[i].Codec.inline(ctx, blobs, b.Field(i))
+		if err != nil {
+			return 0, err
+		}
+		if c := order.Compare(left, right); c != 0 {
+			return c, nil
+		}
+	}
+	return 0, nil
+}
+
+// inline brings an adaptive field back from its blob, and leaves any other as it is.
+func (c Codec) inline(ctx context.Context, blobs Blobs, field []byte) ([]byte, error) {
+	if !c.Encoding.IsAdaptive() || len(field) == 0 || field[0] == tuple.InlineMarker {
+		return field, nil
+	}
+	content, err := c.Content(ctx, blobs, field)
+	return append([]byte{tuple.InlineMarker}, content...), err
+}
+
+// AppendRowKey appends the key of the row that an entry of this secondary index stands for.
+func (ix *Index) AppendRowKey(dst []byte, entry tuple.Tuple) tuple.Tuple {
+	fields := make([][]byte, 0, 4)
+	for _, i := range ix.primaryFields {
+		fields = append(fields, entry.Field(i))
+	}
+	return tuple.Append(dst, fields...)
+}
+
+// HasNull reports whether a declared column is NULL in key, which exempts it from uniqueness.
+func (ix *Index) HasNull(key tuple.Tuple) bool {
+	for i := range ix.Declared {
+		if key.Field(i) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// FieldOf returns the field that holds the whole of a column, or -1.
+func (ix *Index) FieldOf(column int) int {
+	return slices.IndexFunc(ix.Fields, func(f KeyField) bool { return f.Column == column && f.IsWhole() })
+}

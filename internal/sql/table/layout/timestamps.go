@@ -1,0 +1,51 @@
+package layout
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+)
+
+// A TIMESTAMP column's constant default is an instant, as its values are. It is stored in UTC too.
+
+// shiftDefault converts the text of a default, if that is a constant for a TIMESTAMP.
+func shiftDefault(typ sql.Type, text string, shift func(time.Time) time.Time) string {
+	if typ.Type() != sqltypes.Timestamp || !strings.HasPrefix(text, "'") {
+		return text
+	}
+	r, ok := calendar.ParseDate(strings.Trim(text, "'"))
+	if !ok || r.Absolute || shift(r.Date).Equal(r.Date) {
+		return text
+	}
+	return "'" + string(calendar.AppendDatetime(nil, shift(r.Date), r.Digits)) + "'"
+}
+
+func storedDefault(ctx context.Context, column *sql.Column) string {
+	if column.Generated != nil {
+		return column.Generated.String()
+	}
+	return shiftDefault(column.Type, column.Default.String(), calendar.ViewOf(ctx).Instant)
+}
+
+// InSessionZone gives a schema whose defaults are as the session sees them. The engine may pass no context.
+func InSessionZone(ctx *sql.Context, schema sql.Schema) sql.Schema {
+	for i, column := range schema {
+		if ctx == nil || column.Default == nil || column.Type.Type() != sqltypes.Timestamp {
+			continue
+		}
+		stored := column.Default.Expr.String()
+		if shown := shiftDefault(column.Type, stored, calendar.ViewOf(ctx).Show); shown != stored {
+			shifted := *column
+			shifted.Default = unresolved(shown)
+			schema = slices.Clone(schema)
+			schema[i] = &shifted
+		}
+	}
+	return schema
+}

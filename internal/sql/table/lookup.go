@@ -1,0 +1,182 @@
+package table
+
+import (
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// LookupPartitions implements sql.IndexedTable. An empty lookup reads every row.
+func (t *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.PartitionIter, error) {
+	return t.read(ctx, lookup)
+}
+
+func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, error) {
+	table, err := t.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	columns, err := t.columns(table.layout)
+	if err != nil {
+		return nil, err
+	}
+	read := &partition{rows: Rows{reverse: lookup.IsReverse, sieve: t.sieve}}
+	position := 0
+	if lookup.IsEmpty() {
+		read.rows.spans = []span{{}}
+	} else {
+		if position = table.indexNamed(lookup.Index.ID()); position < 0 {
+			return nil, sql.ErrIndexNotFound.New(lookup.Index.ID())
+		}
+		wanted := table.index(position)
+		ranges, ok := lookup.Ranges.(sql.MySQLRangeCollection)
+		if !ok {
+			return nil, fmt.Errorf("index %s cannot serve this lookup", wanted.Name)
+		}
+		read.rows.rechecked = wanted.Declared
+		if box, ok := boxOf(lookup, ranges); ok && wanted.Searchable {
+			read.rows.spans = []span{{box: &cellSearch{box: box}}}
+		} else if !wanted.Searchable || wanted.Spatial {
+			position, read.rows.spans = 0, scanFor(lookup, ranges)
+		} else if read.rows.spans, err = spansOf(ctx, wanted, ranges); err != nil {
+			return nil, err
+		}
+	}
+	if t.backwards {
+		read.rows.reverse = !read.rows.reverse
+		slices.Reverse(read.rows.spans)
+	}
+	if err := t.start(ctx, &read.rows, table, position, columns); err != nil {
+		return nil, err
+	}
+	for _, column := range t.unread {
+		read.rows.outputs[column].place = nowhere
+	}
+	return read, nil
+}
+
+// scanFor answers a lookup from the rows alone.
+func scanFor(lookup sql.IndexLookup, ranges []sql.MySQLRange) []span {
+	if lookup.IsSpatialLookup {
+		return []span{{}}
+	}
+	var all span
+	for _, r := range ranges {
+		if !isEmptyRange(r) {
+			all.recheck = append(all.recheck, r.Copy()) // the engine reuses its ranges
+		}
+	}
+	if all.recheck == nil {
+		return nil
+	}
+	return []span{all}
+}
+
+func isEmptyRange(r sql.MySQLRange) bool {
+	for _, column := range r {
+		from, hasKey := column.LowerBound.(sql.Below)
+		_, startsAtEnd := column.LowerBound.(sql.AboveAll)
+		_, endsAtStart := column.UpperBound.(sql.BelowNull)
+		if startsAtEnd || endsAtStart || hasKey && from.Key == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) (_ []span, err error) {
+	if len(ranges) > 1 && hasPadding(index) { // the engine takes 'a' and 'a ' in a list for different points
+		if ranges, err = sql.RemoveOverlappingRanges(ctx, ranges...); err != nil {
+			return nil, err
+		}
+	}
+	spans := make([]span, 0, len(ranges))
+	for _, r := range ranges {
+		if isEmptyRange(r) {
+			continue
+		}
+		fields := make([]interval, len(r))
+		for i, column := range r {
+			low, err := edgeOf(ctx, index.Fields[i].Codec, column.LowerBound, true)
+			if err != nil {
+				return nil, err
+			}
+			high, err := edgeOf(ctx, index.Fields[i].Codec, column.UpperBound, false)
+			if err != nil {
+				return nil, err
+			}
+			fields[i] = interval{order: index.Order[i], low: low, high: high, runes: -1}
+		}
+		if !index.HasPrefix && !hasPadding(index) {
+			spans = append(spans, newSpan(fields))
+			continue
+		}
+		for _, s := range widenedSpans(index, fields) {
+			if index.HasPrefix {
+				s.recheck = []sql.MySQLRange{r.Copy()}
+			}
+			spans = append(spans, s)
+		}
+	}
+	return spans, nil
+}
+
+func edgeOf(ctx *sql.Context, codec layout.Codec, cut sql.MySQLRangeCut, isLow bool) (edge, error) {
+	switch cut := cut.(type) {
+	case sql.Below:
+		return edgeAt(ctx, codec, cut.Key, isLow)
+	case sql.Above:
+		return edgeAt(ctx, codec, cut.Key, !isLow)
+	case sql.AboveNull:
+		return edge{set: true, inclusive: !isLow}, nil
+	default:
+		return edge{}, nil
+	}
+}
+
+func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (edge, error) {
+	if text, ok := value.(string); ok && compat.Pads(codec.Type) { // which may be too long for the column
+		return edge{field: textEdge(text).field, set: true, inclusive: inclusive}, nil
+	}
+	field, err := codec.Append(ctx, nil, nil, value)
+	return edge{field: field, set: true, inclusive: inclusive}, err
+}
+
+// widenToPrefix turns an interval of whole values into one that holds all their prefixes.
+//
+// A prefix is cut by bytes, but a collation weighs runes: under it, equal texts may keep different numbers of runes,
+// the last of them broken. So, unless equal means identical, only the runes that always survive the cut can be used.
+func (iv *interval) widenToPrefix(field layout.KeyField) {
+	byBytes := iv.order.Collation == nil || iv.isPoint() && !compat.IsLenient(field.Codec.Type)
+	if !byBytes {
+		iv.runes = field.Prefix / utf8.UTFMax
+	}
+	for _, e := range []*edge{&iv.low, &iv.high} {
+		switch {
+		case e.field == nil:
+		case byBytes:
+			e.field, e.inclusive = e.field[:min(len(e.field), field.Prefix+1)], true
+		default:
+			e.field, e.inclusive = leadingRunes(e.field, iv.runes), true
+		}
+	}
+}
+
+// rangeHolds reports whether the given columns of a row lie in r.
+func rangeHolds(ctx *sql.Context, r sql.MySQLRange, columns []int, row sql.Row) (bool, error) {
+	for i, column := range r {
+		value := sql.NullRangeColumnExpr(column.Typ)
+		if v := row[columns[i]]; v != nil {
+			value = sql.ClosedRangeColumnExpr(v, v, column.Typ)
+		}
+		if holds, err := value.IsSubsetOf(ctx, column); !holds || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,195 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// MergeMode says what counts as a clash.
+type MergeMode int
+
+const (
+	// MergeBranches takes equal changes on both sides as one, and joins changes to different columns of a row.
+	MergeBranches MergeMode = iota
+	// Replay refuses any row that both sides changed, so that no update is lost.
+	Replay
+)
+
+// maxClashes is how many clashes a merge collects before it gives up.
+const maxClashes = 10
+
+// ClashError refuses a merge.
+type ClashError struct {
+	// Clashes describes the first few, each with its table.
+	Clashes []string
+}
+
+func (e *ClashError) Error() string {
+	text := strings.Join(e.Clashes, "; ")
+	if len(e.Clashes) >= maxClashes {
+		text += "; and perhaps more"
+	}
+	return text
+}
+
+// Merge applies to ours what theirs changed since base, and returns the new root value or a *ClashError.
+// To replay, pass the transaction as theirs. A table that one side left alone costs nothing. Any other costs in
+// proportion to the smaller of the two changes, unless a side changed its schema.
+func Merge(ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr) (chunk.Addr, error) {
+	return RowChanges(nil).Merge(ctx, store, mode, base, ours, theirs)
+}
+
+// Merge is like the function, and does not look again for the changes that are listed.
+func (listed RowChanges) Merge(
+	ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr,
+) (chunk.Addr, error) {
+	m, err := newMerger(ctx, store, base, ours, theirs)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	m.mode, m.listed = mode, listed
+	return m.run(ctx)
+}
+
+func newMerger(ctx *sql.Context, store Store, base, ours, theirs chunk.Addr) (*merger, error) {
+	root, err := Open(ctx, store, chunk.Addr{})
+	if err != nil {
+		return nil, err
+	}
+	if err := root.makeWritable(); err != nil {
+		return nil, err
+	}
+	m := &merger{root: root}
+	var errs [3]error
+	m.base, errs[0] = store.Cache.root(ctx, root.storage.Source, base)
+	m.ours, errs[1] = store.Cache.root(ctx, root.storage.Source, ours)
+	m.theirs, errs[2] = store.Cache.root(ctx, root.storage.Source, theirs)
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, err
+	}
+	root.version = version{base: m.ours, dirty: true}
+	return m, nil
+}
+
+func (m *merger) run(ctx *sql.Context) (chunk.Addr, error) {
+	if err := m.merge(ctx); err != nil {
+		return chunk.Addr{}, err
+	}
+	if len(m.clashes) > 0 {
+		return chunk.Addr{}, &ClashError{Clashes: m.clashes}
+	}
+	return m.root.Flush(ctx)
+}
+
+type merger struct {
+	// root starts as ours, and becomes the result.
+	root               *Root
+	mode               MergeMode
+	base, ours, theirs *rootValue
+	listed             RowChanges
+	clashes            []string
+	winners            Winners
+	// preview, if set, is given the rows that clash, and no rows are merged.
+	preview func(Conflict) bool
+}
+
+// clash records one. It returns an error only once there are enough.
+func (m *merger) clash(format string, args ...any) error {
+	if m.clashes = append(m.clashes, fmt.Sprintf(format, args...)); len(m.clashes) >= maxClashes {
+		return &ClashError{Clashes: m.clashes}
+	}
+	return nil
+}
+
+// threeWay merges a value that has no parts.
+func threeWay[T comparable](base, ours, theirs T) (merged T, ok bool) {
+	if ours == base {
+		return theirs, true
+	}
+	return ours, theirs == base || theirs == ours
+}
+
+func (m *merger) merge(ctx *sql.Context) error {
+	var collationOK bool
+	m.root.collation, collationOK = threeWay(m.base.collation, m.ours.collation, m.theirs.collation)
+	if !collationOK {
+		return m.clash("both sides changed the database's collation")
+	}
+	var added []string
+	for difference, err := range tree.Diff(ctx, m.root.tablesOf(m.base), m.root.tablesOf(m.theirs)) {
+		if err != nil {
+			return err
+		}
+		name := string(difference.Key())
+		if difference.From.Key == nil {
+			added = append(added, name)
+		}
+		if err := m.mergeTable(ctx, name); err != nil {
+			return err
+		}
+	}
+	if err := m.refuseNamesakes(ctx, added); err != nil || len(m.clashes) > 0 {
+		return err
+	}
+	return m.mergeForeignKeys(ctx)
+}
+
+// refuseNamesakes catches tables that the two sides added under names that differ only in case.
+func (m *merger) refuseNamesakes(ctx *sql.Context, added []string) error {
+	if len(added) == 0 {
+		return nil
+	}
+	names, err := m.root.allNames(ctx)
+	for _, name := range added {
+		if slices.ContainsFunc(names, func(other string) bool { return other != name && strings.EqualFold(other, name) }) {
+			return m.clash("table %s: both sides created it, in different letter case", name)
+		}
+	}
+	return err
+}
+
+func (m *merger) mergeTable(ctx *sql.Context, name string) error {
+	var sides [3]*contents
+	for i, side := range []*rootValue{m.base, m.ours, m.theirs} {
+		var err error
+		if sides[i], err = m.root.getFrom(ctx, side, name); err != nil {
+			return err
+		}
+	}
+	base, ours, theirs := sides[0], sides[1], sides[2]
+	switch {
+	case sameContents(ours, base):
+		m.root.set(name, theirs)
+		return nil
+	case sameContents(ours, theirs) && (m.mode == MergeBranches || ours == nil):
+		return nil
+	case ours == nil || theirs == nil:
+		return m.clash("table %s: one side dropped it and the other changed it", name)
+	case base == nil && (m.mode == Replay || ours.layout.Addr != theirs.layout.Addr):
+		return m.clash("table %s: both sides created it", name)
+	case base == nil:
+		base = emptyContents(ours.layout)
+	}
+	// The side that changed the schema is the one to edit.
+	swapped := ours.layout.Addr == base.layout.Addr && theirs.layout.Addr != base.layout.Addr
+	if swapped {
+		ours, theirs = theirs, ours
+	}
+	if m.mode == Replay && ours.layout.Addr != base.layout.Addr {
+		return m.clash("table %s: one side changed its schema while the other changed the table", name)
+	} else if theirs.layout.Addr != base.layout.Addr && theirs.layout.Addr != ours.layout.Addr {
+		return m.clash("table %s: both sides changed its schema", name)
+	}
+	return m.mergeRows(ctx, name, base, ours, theirs, swapped)
+}
+
+func sameContents(a, b *contents) bool {
+	return a == b || a != nil && b != nil && a.addr == b.addr && !a.addr.IsZero()
+}

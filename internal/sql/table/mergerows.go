@@ -1,0 +1,370 @@
+package table
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// rowMerger applies the changes from base to theirs to ours, whose schema is that of the result.
+type rowMerger struct {
+	*merger
+	name               string
+	base, ours, theirs *contents
+	writer             *writer
+	// swapped says that ours and theirs have changed places, so that in a replay ours is the transaction.
+	swapped bool
+	// few has their differences if those are not many, and is otherwise nil.
+	few []tree.Difference
+	// coders has one for each layout of base and theirs that is not that of ours.
+	coders map[*layout.Layout]*layout.Coder
+}
+
+// rowClash says why one row cannot be merged.
+type rowClash string
+
+func (c rowClash) Error() string { return string(c) }
+
+func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *contents, swapped bool) error {
+	for _, side := range []*contents{ours, theirs} {
+		if reason, err := m.root.unmergeable(ctx, side); err != nil {
+			return err
+		} else if reason != "" {
+			return m.clash("table %s: both sides changed it, and it has %s", name, reason)
+		}
+	}
+	if !convertible(base.layout, ours.layout) {
+		return m.clash("table %s: one side changed its primary key or a column's type while the other changed the table", name)
+	}
+	if !extends(base.layout, theirs.layout) {
+		return m.clash("table %s: both sides rewrote it", name)
+	}
+	r := &rowMerger{merger: m, name: name, base: base, ours: ours, theirs: theirs, swapped: swapped}
+	if err := r.editLargerChange(ctx); err != nil {
+		return err
+	}
+	ours, theirs = r.ours, r.theirs
+	r.writer = m.root.newWriter(name, ours)
+	defer r.writer.abandon()
+	r.coders = map[*layout.Layout]*layout.Coder{}
+	for _, l := range []*layout.Layout{base.layout, theirs.layout} {
+		if l.Addr != ours.layout.Addr {
+			r.coders[l] = l.NewCoder(name, &m.root.storage)
+		}
+	}
+	if m.preview != nil {
+		return r.listConflicts(ctx)
+	}
+	if err := r.apply(ctx); err != nil {
+		return err
+	}
+	merged, err := r.writer.finish()
+	if err != nil {
+		return err
+	}
+	merged.autoIncrement = max(merged.autoIncrement, theirs.autoIncrement)
+	m.root.set(name, merged)
+	return m.root.limitPending(ctx)
+}
+
+// editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through both
+// changes together, so it costs what the smaller does.
+func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
+	if r.few = r.listed[versions{r.base.addr, r.theirs.addr}]; r.few != nil {
+		return nil
+	}
+	theirs, err := r.root.differ(ctx, r.base, r.theirs)
+	if err != nil {
+		return err
+	}
+	if r.few, err = listFew(ctx, theirs); r.few != nil || err != nil {
+		return err
+	}
+	if r.ours.layout.Addr != r.base.layout.Addr || r.theirs.layout.Addr != r.base.layout.Addr {
+		return nil
+	}
+	ours, err := r.root.differ(ctx, r.base, r.ours)
+	if err != nil {
+		return err
+	}
+	for {
+		if _, found, err := ours.Next(ctx); !found {
+			r.ours, r.theirs, r.swapped = r.theirs, r.ours, !r.swapped
+			return err
+		}
+		if _, found, err := theirs.Next(ctx); !found {
+			return err
+		}
+	}
+}
+
+// theirDifferences yields what theirs changed.
+func (r *rowMerger) theirDifferences(ctx *sql.Context, yield func(tree.Difference) error) error {
+	if r.few != nil {
+		for _, difference := range r.few {
+			if err := yield(difference); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	differ, err := r.root.differ(ctx, r.base, r.theirs)
+	for err == nil {
+		var difference tree.Difference
+		var found bool
+		if difference, found, err = differ.Next(ctx); !found {
+			break
+		}
+		err = yield(difference)
+	}
+	return err
+}
+
+// convertible reports whether rows of one layout keep their identity and their values in another.
+func convertible(from, to *layout.Layout) bool {
+	if from.Addr == to.Addr {
+		return true
+	}
+	for _, column := range from.Columns {
+		position := to.ColumnByTag(column.Tag)
+		if position < 0 && (from.Keyless || column.Place.InKey) {
+			return false
+		}
+		if position >= 0 && !layout.Widens(column.Codec.Type, to.Columns[position].Codec.Type) {
+			return false
+		}
+	}
+	return slices.Equal(from.Definition().PrimaryKey, to.Definition().PrimaryKey)
+}
+
+// extends reports whether the same bytes are the same row in both layouts, which a diff of their trees relies on.
+func extends(from, to *layout.Layout) bool {
+	kept := 0
+	for _, column := range to.Columns {
+		if position := from.ColumnByTag(column.Tag); position >= 0 && from.Columns[position].Place == column.Place {
+			kept++
+		} else if position >= 0 || !column.Virtual && (column.Default != "" || !column.Nullable) {
+			return false
+		}
+	}
+	return kept == len(from.Columns)
+}
+
+func (r *rowMerger) apply(ctx *sql.Context) error {
+	put := func(before, after layout.Row) error { return r.writer.replace(ctx, before, after) }
+	isUnique := func(ix *layout.Index) bool { return ix.Unique }
+	if !slices.ContainsFunc(r.ours.layout.Indexes, isUnique) && !hasPadding(r.ours.layout.Primary) {
+		return r.eachChange(ctx, put)
+	}
+	// Rows may have swapped unique values. So all the old ones go before the first new one comes.
+	clashes := len(r.clashes)
+	err := r.eachChange(ctx, func(before, _ layout.Row) error { return put(before, layout.Row{}) })
+	if err != nil || len(r.clashes) > clashes {
+		return err
+	}
+	return r.eachChange(ctx, func(_, after layout.Row) error { return put(layout.Row{}, after) })
+}
+
+// eachChange visits each row that the merge changes in ours, and records the clashes.
+func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout.Row) error) error {
+	return r.theirDifferences(ctx, func(difference tree.Difference) error {
+		base := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
+		theirs := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
+		before, after, err := r.resolve(ctx, base, theirs)
+		if isConflict(err) && r.winners.of(r.name) != 0 {
+			before, after, err = r.settle(ctx, base, theirs, r.winners.of(r.name))
+		}
+		if err == nil && !sameRow(before, after) {
+			err = visit(before, after)
+		}
+		if isRowClash(err) {
+			err = r.clash("table %s, row %s: %v", r.name, r.describe(ctx, base, theirs), err)
+		}
+		return err
+	})
+}
+
+func isRowClash(err error) bool {
+	return isConflict(err) || sql.ErrUniqueKeyViolation.Is(err) || sql.ErrCheckConstraintViolated.Is(err) ||
+		sql.ErrInsertIntoNonNullableProvidedNull.Is(err) || sql.ErrPrimaryKeyViolation.Is(err)
+}
+
+func (r *rowMerger) describe(ctx *sql.Context, base, theirs layout.Row) string {
+	row, l := theirs, r.theirs.layout
+	if !row.Exists() {
+		row, l = base, r.base.layout
+	}
+	return r.root.describeRow(ctx, r.name, l, row)
+}
+
+func (r *Root) describeRow(ctx *sql.Context, name string, l *layout.Layout, row layout.Row) string {
+	values, err := l.NewCoder(name, &r.storage).Decode(ctx, row)
+	if err != nil {
+		return "(unreadable)"
+	}
+	if l.Keyless {
+		return describeKey(ctx, l, allColumns(l), values)
+	}
+	return describeKey(ctx, l, l.Primary.Declared, values)
+}
+
+func sameRow(a, b layout.Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
+
+// resolve takes one of their changes, and returns our row and what it is to become.
+func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, merged layout.Row, err error) {
+	converted := len(r.coders) > 0
+	if converted {
+		if base, theirs, err = r.convertChange(ctx, base, theirs); err != nil {
+			return ours, merged, err
+		}
+	}
+	if ours, err = r.findOurs(ctx, base, theirs); err != nil {
+		return ours, merged, err
+	}
+	replayed := theirs
+	if r.swapped {
+		replayed = ours
+	}
+	switch {
+	case sameRow(theirs, base):
+		return ours, ours, nil
+	case sameRow(ours, base):
+		merged = theirs
+	case r.ours.layout.Keyless && r.mode == Replay && tuple.Copies(replayed.Value) > tuple.Copies(base.Value):
+		merged = withCopies(replayed, tuple.Copies(ours.Value)+tuple.Copies(theirs.Value)-tuple.Copies(base.Value))
+	case r.ours.layout.Keyless || r.mode == Replay:
+		return ours, merged, rowClash("both sides changed it")
+	case sameRow(ours, theirs):
+		return ours, ours, nil
+	case !ours.Exists() || !theirs.Exists():
+		return ours, merged, rowClash("one side deleted it and the other changed it")
+	default:
+		merged, err = r.mergeCells(ctx, base, ours, theirs)
+		return ours, merged, err
+	}
+	if converted && merged.Exists() {
+		err = r.check(ctx, merged)
+	}
+	return ours, merged, err
+}
+
+func (r *rowMerger) findOurs(ctx *sql.Context, base, theirs layout.Row) (layout.Row, error) {
+	key := theirs.Key
+	if key == nil {
+		key = base.Key
+	}
+	return r.ours.maps[0].Find(ctx, &r.root.storage, r.ours.layout.Primary, key)
+}
+
+func (r *rowMerger) check(ctx *sql.Context, row layout.Row) error {
+	values, err := r.writer.coder.Decode(ctx, row)
+	if err != nil {
+		return err
+	}
+	return r.writer.coder.Check(ctx, values)
+}
+
+// mergeCells takes each column from the side that changed it.
+func (r *rowMerger) mergeCells(ctx *sql.Context, base, ours, theirs layout.Row) (layout.Row, error) {
+	coder := r.writer.coder
+	values, err := coder.Decode(ctx, ours)
+	if err != nil {
+		return layout.Row{}, err
+	}
+	for i, column := range r.ours.layout.Columns {
+		agree, err1 := coder.Same(ctx, i, ours, theirs)
+		theyKept, err2 := coder.Same(ctx, i, base, theirs)
+		weKept, err3 := coder.Same(ctx, i, base, ours)
+		switch err := errors.Join(err1, err2, err3); {
+		case err != nil:
+			return layout.Row{}, err
+		case column.Generated || agree || theyKept && base.Exists():
+		case !base.Exists():
+			return layout.Row{}, rowClash("both sides added it, with different values of " + column.Name)
+		case !weKept:
+			document, err := r.mergeDocument(ctx, column, base, ours, theirs)
+			if err != nil {
+				return layout.Row{}, err
+			} else if document == nil {
+				return layout.Row{}, rowClash("both sides changed " + column.Name)
+			}
+			values[i] = document
+		default:
+			if values[i], err = column.Codec.Decode(ctx, &r.root.storage, theirs.At(column.Place)); err != nil {
+				return layout.Row{}, err
+			}
+		}
+	}
+	if err := coder.Generate(ctx, values); err != nil {
+		return layout.Row{}, err
+	}
+	if err := coder.Check(ctx, values); err != nil {
+		return layout.Row{}, err
+	}
+	return coder.Encode(ctx, values, layout.Row{})
+}
+
+// convertChange restates a change in the layout of ours.
+func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
+	if coder := r.coders[r.theirs.layout]; coder != nil && base.Exists() && theirs.Exists() {
+		for i, column := range r.theirs.layout.Columns {
+			if same, err := coder.Same(ctx, i, base, theirs); err != nil {
+				return base, theirs, err
+			} else if !same && !column.Generated && r.ours.layout.ColumnByTag(column.Tag) < 0 {
+				return base, theirs, rowClash("one side changed " + column.Name + " and the other dropped that column")
+			}
+		}
+	}
+	return r.convertBoth(ctx, base, theirs)
+}
+
+func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
+	base, added, err := r.convert(ctx, r.base.layout, base, nil)
+	if err != nil {
+		return base, theirs, err
+	}
+	theirs, _, err = r.convert(ctx, r.theirs.layout, theirs, added)
+	return base, theirs, err
+}
+
+// convert restates a row, and also returns its values. Columns that from lacks come from added if that is not nil,
+// so that a default such as UUID() does not look like a change.
+func (r *rowMerger) convert(ctx *sql.Context, from *layout.Layout, row layout.Row, added sql.Row) (layout.Row, sql.Row, error) {
+	if r.coders[from] == nil || !row.Exists() {
+		return row, nil, nil
+	}
+	old, err := r.coders[from].Decode(ctx, row)
+	if err != nil {
+		return row, nil, err
+	}
+	to, coder := r.ours.layout, r.writer.coder
+	values := make(sql.Row, len(to.Columns))
+	copy(values, added)
+	var missing []int
+	for i, column := range to.Columns {
+		if position := from.ColumnByTag(column.Tag); position >= 0 {
+			values[i] = old[position]
+		} else if added == nil {
+			missing = append(missing, i)
+		}
+	}
+	for _, i := range missing {
+		if values[i], err = coder.Default(ctx, i, values); err != nil {
+			return row, nil, err
+		}
+	}
+	if err := coder.Generate(ctx, values); err != nil {
+		return row, nil, err
+	}
+	converted, err := coder.EncodeUnchecked(ctx, values, layout.Row{})
+	if err == nil && to.Keyless {
+		converted = withCopies(converted, tuple.Copies(row.Value))
+	}
+	return converted, values, err
+}

@@ -1,0 +1,132 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+)
+
+// RangeFilter restates the conditions that the engine would turn into wrong index ranges. It belongs in
+// sql.EngineOverrides.CostedIndexScanExpressionFilter.
+//
+// The engine rounds a bound to the column's type, so `price > 1.005` would become `price > 1.01` and lose rows; and it
+// takes `height <> 2.5` to hold for every number. A condition wrapped in IS TRUE makes no range, and is tested on the rows.
+type RangeFilter struct{}
+
+// Next keeps conjunctions leaning left: of any other shape the engine forgets which parts it must test again.
+func (RangeFilter) Next(e sql.Expression) sql.Expression {
+	conditions, changed := appendSafe(nil, e)
+	if !changed {
+		return e
+	}
+	return expression.JoinAnd(conditions...)
+}
+
+func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, changed bool) {
+	// The planner panics on a second equality for one binary column.
+	if column := fixedBinary(e); column != 0 && slices.ContainsFunc(dst, func(earlier sql.Expression) bool { return fixedBinary(earlier) == column }) {
+		return append(dst, expression.NewIsTrue(e)), true
+	}
+	if missesMembers(e) {
+		return append(dst, expression.NewIsTrue(e)), true
+	}
+	switch e := e.(type) {
+	case *expression.And:
+		dst, left := appendSafe(dst, e.LeftChild)
+		dst, right := appendSafe(dst, e.RightChild)
+		return dst, left || right
+	case *expression.GreaterThan:
+		if comparesColumn(e, rounds) {
+			return append(dst, expression.NewGreaterThanOrEqual(e.Left(), e.Right()), expression.NewIsTrue(e)), true
+		}
+	case *expression.LessThan:
+		if comparesColumn(e, rounds) {
+			return append(dst, expression.NewLessThanOrEqual(e.Left(), e.Right()), expression.NewIsTrue(e)), true
+		}
+	case *expression.InTuple:
+		if comparesColumn(e, func(typ sql.Type) bool { return typ.Type() == sqltypes.Float32 }) {
+			return append(dst, expression.NewIsTrue(e)), true
+		}
+		// The engine sorts a lone list by its bytes, so that 'a' and 'A' would each find the rows of both.
+		if list, ok := e.Right().(expression.Tuple); ok && len(list) > 1 && comparesColumn(e, compat.IsLenient) {
+			half := len(list) / 2
+			either := expression.NewOr(expression.NewInTuple(e.Left(), list[:half]), expression.NewInTuple(e.Left(), list[half:]))
+			return append(dst, either), true
+		}
+	case *expression.Not:
+		if comparison, ok := e.Child.(expression.Comparer); ok && (comparesColumn(comparison, rounds) || comparesColumn(comparison, types.IsFloat)) {
+			return append(dst, expression.NewIsTrue(e)), true
+		}
+	}
+	return append(dst, e), false
+}
+
+// missesMembers is for an ENUM or a SET and texts. Its index is in the order of the numbers, and the planner fails on a
+// text that names no member.
+func missesMembers(e sql.Expression) bool {
+	var operands []sql.Expression
+	switch e := e.(type) {
+	case *expression.Not:
+		return missesMembers(e.Child)
+	case *expression.Between:
+		operands = e.Children()
+	case expression.Comparer:
+		list, ok := e.Right().(expression.Tuple)
+		if !ok {
+			list = expression.Tuple{e.Right()}
+		}
+		operands = append([]sql.Expression{e.Left()}, list...)
+	}
+	column := slices.IndexFunc(operands, func(operand sql.Expression) bool {
+		field, ok := operand.(*expression.GetField)
+		return ok && (types.IsEnum(field.Type(nil)) || types.IsSet(field.Type(nil)))
+	})
+	return column >= 0 && slices.ContainsFunc(operands, func(operand sql.Expression) bool {
+		switch literal, isLiteral := operand.(*expression.Literal); e.(type) {
+		case *expression.Equals, *expression.NullSafeEquals, *expression.InTuple, *expression.HashInTuple:
+			if !isLiteral {
+				return false
+			}
+			_, _, err := operands[column].Type(nil).Convert(context.Background(), literal.Value())
+			return err != nil
+		default:
+			return operand != operands[column] && (!isLiteral || types.IsText(literal.Type(nil)))
+		}
+	})
+}
+
+// fixedBinary returns the binary column on the left of an = or an IN, or else 0.
+func fixedBinary(e sql.Expression) sql.ColumnId {
+	switch e.(type) {
+	case *expression.Equals, *expression.InTuple:
+		if column, ok := e.(expression.Comparer).Left().(*expression.GetField); ok && types.IsBinaryType(column.Type(nil)) {
+			return column.Id()
+		}
+	}
+	return 0
+}
+
+func comparesColumn(comparison expression.Comparer, hasType func(sql.Type) bool) bool {
+	for _, side := range []sql.Expression{comparison.Left(), comparison.Right()} {
+		if column, ok := side.(*expression.GetField); ok && hasType(column.Type(nil)) {
+			return true
+		}
+	}
+	return false
+}
+
+// rounds reports whether converting a value to the type may change it to a neighbour.
+func rounds(typ sql.Type) bool {
+	switch typ.Type() {
+	case sqltypes.Decimal, sqltypes.Float32, sqltypes.Date, sqltypes.Datetime, sqltypes.Timestamp, sqltypes.Binary:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,144 @@
+package table
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"strconv"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Name is a table's name, prepared for Reader.Open.
+type Name struct {
+	text string
+	hash chunk.Addr
+}
+
+// NewName prepares a name. That takes about as long as opening the table.
+func NewName(text string) *Name {
+	hash := sha256.Sum256([]byte(text))
+	return &Name{text, chunk.Addr(hash[:])}
+}
+
+func (n *Name) String() string { return n.text }
+
+// in gives the table of this name in a commit an address of its own.
+func (n *Name) in(commit chunk.Addr) chunk.Addr {
+	subtle.XORBytes(commit[:], commit[:], n.hash[:])
+	return commit
+}
+
+var fragmentName = NewName(fragmentTable)
+
+// Commit is a commit to read from, without a Root.
+type Commit struct {
+	Cache  *Cache
+	Chunks chunk.Getter
+	Addr   chunk.Addr
+}
+
+// Reader runs one Query after another, in memory that it reuses: what it has read is valid until the next Reset.
+type Reader struct {
+	table    Table
+	contents *contents
+	// root stands in for the Root of a table that was opened without one. It has only its storage.
+	root      Root
+	selection selection
+	scratch   tree.Scratch
+}
+
+// Reset ends a query.
+func (r *Reader) Reset() { r.scratch.Reset() }
+
+// Use turns r to the present version of a table.
+func (r *Reader) Use(ctx *sql.Context, t *Table) (err error) {
+	r.table = *t
+	r.contents, err = t.current(ctx)
+	return err
+}
+
+// Open turns r to the table with exactly this name, and reports whether it could.
+func (r *Reader) Open(ctx context.Context, at Commit, name *Name) bool {
+	addr, err := r.locate(ctx, at, name)
+	if err != nil || addr.IsZero() {
+		return false
+	}
+	r.root.storage.Source = r.source(at)
+	if r.contents, err = at.Cache.table(ctx, r.root.storage.Source, name.text, addr); err != nil {
+		return false
+	}
+	r.table = Table{root: &r.root, name: name.text, layout: r.contents.layout}
+	return true
+}
+
+// MayHaveViews is false for a commit that surely has none.
+func (r *Reader) MayHaveViews(ctx context.Context, at Commit) bool {
+	addr, err := r.locate(ctx, at, fragmentName)
+	return err != nil || !addr.IsZero()
+}
+
+func (r *Reader) source(at Commit) tree.Source {
+	return tree.Source{Chunks: at.Chunks, Cache: at.Cache.nodes, Scratch: &r.scratch}
+}
+
+// locate returns the address of a table, or zero.
+func (r *Reader) locate(ctx context.Context, at Commit, name *Name) (chunk.Addr, error) {
+	return at.Cache.located.Load(name.in(at.Addr), func() (chunk.Addr, error) {
+		return commit.FindTable(ctx, r.source(at), at.Addr, name.text)
+	})
+}
+
+// Name is the table's name as it is stored.
+func (r *Reader) Name() string { return r.table.name }
+
+// Layout is the table's schema.
+func (r *Reader) Layout() *layout.Layout { return r.contents.layout }
+
+// Count is the number of rows.
+func (r *Reader) Count() uint64 { return r.contents.count }
+
+// IsCold reports whether the statement has had to wait for another node.
+func (r *Reader) IsCold() bool { return chunk.Cold(r.table.root.storage.Source.Chunks) != nil }
+
+// Select is Table.Select. It ends the rows of the one before, whose fields stay valid.
+func (r *Reader) Select(ctx *sql.Context, q *Query) (*Rows, error) {
+	rows, err := r.selection.start(ctx, &r.table, r.contents, q)
+	if err == nil {
+		r.contents = rows.table // pending edits are put into the trees only once
+	}
+	return rows, err
+}
+
+// Decode gives the engine's value for a field of a column.
+func (r *Reader) Decode(ctx context.Context, column int, field []byte) (any, error) {
+	return r.contents.layout.Columns[column].Codec.Decode(ctx, &r.table.root.storage, field)
+}
+
+// AppendText appends a field that is not NULL as the text protocol sends it in utf8mb4.
+func (r *Reader) AppendText(ctx *sql.Context, dst []byte, column int, field []byte) ([]byte, error) {
+	codec := &r.contents.layout.Columns[column].Codec
+	switch e := codec.Encoding; {
+	case e == tuple.Text, e == tuple.AdaptiveText, e == tuple.TextAddr:
+		content, err := codec.Content(ctx, &r.table.root.storage, field)
+		return append(dst, content...), err
+	case len(field) != e.Width():
+	case e == tuple.Int8, e == tuple.Int16, e == tuple.Int32, e == tuple.Int64:
+		return strconv.AppendInt(dst, tuple.Int(field), 10), nil
+	case e == tuple.Uint8, e == tuple.Uint16, e == tuple.Uint32:
+		return strconv.AppendUint(dst, tuple.Uint(field), 10), nil
+	}
+	value, err := r.Decode(ctx, column, field)
+	if err != nil {
+		return dst, err
+	}
+	text, err := compat.WireValue(ctx, codec.Type, dst[len(dst):], value)
+	return append(dst, text.Raw()...), err
+}

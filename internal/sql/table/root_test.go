@@ -1,0 +1,210 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+const createThings = "CREATE TABLE t (id INT PRIMARY KEY, u INT NOT NULL UNIQUE, name VARCHAR(20), KEY by_name (name))"
+
+type thing struct {
+	u    int32
+	name string
+}
+
+// model is the obvious version of the table that createThings makes.
+type model map[int32]thing
+
+func (m model) row(id int32) sql.Row { return sql.Row{id, m[id].u, m[id].name} }
+
+func (m model) holder(u int32) (id int32, found bool) {
+	for id, thing := range m {
+		if thing.u == u {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// edit makes one random change in both, or sees that both refuse it.
+func (m model) edit(t *testing.T, ctx *sql.Context, random *rand.Rand, editor sql.TableEditor) {
+	id, next := random.Int32N(300), thing{random.Int32N(400), fmt.Sprint("name ", random.IntN(50))}
+	_, exists := m[id]
+	if exists && random.IntN(3) == 0 {
+		require.NoError(t, editor.Delete(ctx, m.row(id)))
+		delete(m, id)
+		return
+	}
+	var err error
+	if row := (sql.Row{id, next.u, next.name}); exists {
+		err = editor.Update(ctx, m.row(id), row)
+	} else {
+		err = editor.Insert(ctx, row)
+	}
+	if holder, taken := m.holder(next.u); taken && holder != id {
+		require.True(t, sql.ErrUniqueKeyViolation.Is(err), "%v", err)
+		return
+	}
+	require.NoError(t, err)
+	m[id] = next
+}
+
+// With little memory, edits take every path: recent, pending in runs, settling in the background and in the tree.
+func TestEditsMatchAModel(t *testing.T) {
+	for seed := range uint64(30) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
+		f.store.EditMemory = 200 << (seed % 10)
+		s, m := f.open(f.commit(chunk.Addr{}, createThings)), model{}
+		saved, savedModel := s.Savepoint(), model{}
+		for range 60 {
+			editor, before := s.table("t").Updater(s.ctx).(sql.TableEditor), maps.Clone(m)
+			for range random.IntN(1 + random.IntN(80)) {
+				m.edit(t, s.ctx, random, editor)
+			}
+			if random.IntN(8) == 0 {
+				require.NoError(t, editor.DiscardChanges(s.ctx, errors.New("failed")))
+				m = before
+			}
+			require.NoError(t, editor.Close(s.ctx))
+			switch random.IntN(12) {
+			case 0:
+				saved, savedModel = s.Savepoint(), maps.Clone(m)
+			case 1:
+				s.Rollback(saved)
+				m = maps.Clone(savedModel)
+			case 2:
+				s.flush()
+			case 3:
+				require.Equal(t, fmt.Sprint(len(m)), s.ask("SELECT COUNT(name) FROM t WHERE name > ''"))
+			}
+			require.Equal(t, fmt.Sprint(len(m)), s.ask("SELECT COUNT(*) FROM t"))
+		}
+		// Equal rows give equal trees, so one address vouches for the rows and for both indexes.
+		fresh, ids := newFixture(t).open(chunk.Addr{}), slices.Sorted(maps.Keys(m))
+		fresh.must(createThings)
+		fresh.insert("t", len(ids), func(i int) sql.Row { return m.row(ids[i]) })
+		require.Equal(t, fresh.flush(), s.flush(), "seed %d", seed)
+	}
+}
+
+func manyThings(f *fixture, count int) chunk.Addr {
+	s := f.open(chunk.Addr{})
+	s.must(createThings)
+	s.insert("t", count, func(i int) sql.Row { return sql.Row{int32(i), int32(i * 7919 % count), fmt.Sprint("name ", i%1000)} })
+	return s.flush()
+}
+
+func TestSmallChangesTouchFewChunks(t *testing.T) {
+	f := newFixture(t)
+	base := manyThings(f, 100_000)
+	cost := func(work func()) {
+		t.Helper()
+		f.store.Cache = NewCache(32 << 20)
+		f.chunks.Calls()
+		work()
+		gets, puts := f.chunks.Calls()
+		require.Less(t, gets, 50)
+		require.Less(t, puts, 25)
+	}
+	var ours, theirs chunk.Addr
+	cost(func() { ours = f.commit(base, "UPDATE t SET name = 'ours', u = -1 WHERE id = 5") })
+	cost(func() { theirs = f.commit(base, "DELETE FROM t WHERE u = 77") })
+	cost(func() {
+		_, err := Merge(f.open(base).ctx, f.store, Replay, base, ours, theirs)
+		require.NoError(t, err)
+	})
+	cost(func() {
+		f.commit(base, "ALTER TABLE t ADD COLUMN extra INT", "ALTER TABLE t RENAME COLUMN name TO title")
+	})
+	cost(func() { require.Equal(t, "99999; 99998", f.open(base).ask("SELECT u FROM t ORDER BY u DESC LIMIT 2")) })
+	cost(func() { // one transaction's statements share their tree edits
+		f.commit(base, slices.Repeat([]string{"UPDATE t SET u = u + 100000 WHERE id = 5"}, 200)...)
+	})
+}
+
+func TestBoxSearchReadsOnlyItsPartOfTheIndex(t *testing.T) {
+	f := newFixture(t)
+	s := f.open(chunk.Addr{})
+	s.must("CREATE TABLE t (id INT PRIMARY KEY, at POINT NOT NULL SRID 0, SPATIAL KEY (at))")
+	var rows []string
+	for i := range 200 * 200 {
+		rows = append(rows, fmt.Sprintf("(%d, POINT(%d, %d))", i, i/200-100, i%200-100))
+	}
+	s.must("INSERT INTO t VALUES " + strings.Join(rows, ","))
+	addr := s.flush()
+	f.store.Cache = NewCache(32 << 20)
+	f.chunks.Calls()
+	// Around the origin, the curve leaves the box for half of the map.
+	require.Equal(t, "25", f.open(addr).ask("SELECT COUNT(*) FROM t WHERE ST_Intersects(at, ST_GeomFromText('POLYGON((-2.5 -2.5, 2.5 -2.5, 2.5 2.5, -2.5 2.5, -2.5 -2.5))'))"))
+	gets, _ := f.chunks.Calls()
+	require.Less(t, gets, 40)
+}
+
+func TestSieveSparesTheDecoding(t *testing.T) {
+	const rows = 20_000
+	f := newFixture(t)
+	s := f.open(manyThings(f, rows))
+	s.must("ALTER TABLE t DROP INDEX by_name")
+	for _, query := range []string{"SELECT id FROM t WHERE name = 'name 7'", "SELECT id FROM t a WHERE id > 5 AND name BETWEEN 'name 7' AND 'name 7!'"} {
+		allocations := testing.AllocsPerRun(1, func() { require.Equal(t, 19, strings.Count(s.ask(query), ";")) })
+		require.Less(t, allocations, float64(rows/4), query)
+	}
+}
+
+func TestRefusedWritesChangeNothing(t *testing.T) {
+	f := newFixture(t)
+	addr := f.commit(chunk.Addr{}, createThings, "INSERT INTO t VALUES (1, 1, 'a')", "CREATE VIEW v AS SELECT 1")
+	f.store.Writable = func() (chunk.ReadWriter, error) { return nil, errors.New("not here") }
+	s := f.open(addr)
+	for _, statement := range []string{
+		"INSERT INTO t VALUES (2, 2, 'b')", "UPDATE t SET u = 2", "DELETE FROM t", "DROP TABLE t", "CREATE TABLE u (id INT)",
+		"ALTER TABLE t ADD COLUMN c INT", "ALTER TABLE t DROP COLUMN name", "CREATE INDEX i ON t (u)", "DROP VIEW v", "RENAME TABLE t TO u",
+	} {
+		require.Equal(t, "error: not here", s.ask(statement), statement)
+	}
+	require.False(t, s.Dirty())
+	require.Equal(t, addr, s.flush())
+}
+
+func TestSelect(t *testing.T) {
+	f := newFixture(t)
+	s := f.open(f.commit(chunk.Addr{}, createThings, "INSERT INTO t VALUES (1, 30, 'a'), (2, 20, NULL), (3, 10, 'a'), (4, -5, 'b')"))
+	number := func(n byte) []byte { return []byte{n, 0, 0, 0} }
+	for want, query := range map[string]Query{
+		"2,NULL;":      {Equal: [][]byte{number(2)}},
+		"3,a;2,NULL;":  {Lower: Bound{Field: number(1)}, Upper: Bound{Field: number(3), Inclusive: true}, Reverse: true},
+		"1,a;3,a;":     {Index: "by_name", Equal: [][]byte{[]byte("a\x00")}},
+		"1,a;3,a;4,b;": {Index: "by_name", Upper: Bound{Field: []byte("z\x00")}},
+		"":             {Index: "by_name", Equal: [][]byte{nil}},
+	} {
+		query.Columns = []int{0, 2}
+		var reader Reader
+		require.NoError(t, reader.Use(s.ctx, s.table("t")))
+		rows, err := reader.Select(s.ctx, &query)
+		require.NoError(t, err)
+		var got []byte
+		for more, err := rows.Advance(s.ctx); more; more, err = rows.Advance(s.ctx) {
+			require.NoError(t, err)
+			for i, end := range ",;" {
+				if field := rows.Field(i); field == nil {
+					got = append(got, "NULL"...)
+				} else {
+					got, err = reader.AppendText(s.ctx, got, query.Columns[i], field)
+					require.NoError(t, err)
+				}
+				got = append(got, byte(end))
+			}
+		}
+		require.Equal(t, want, string(got))
+	}
+}

@@ -1,0 +1,81 @@
+package table
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// RowChanges has the differences between versions of tables, where those are few. Finding them is a quarter of the work
+// of a small merge, and can be done before the other side is known.
+type RowChanges map[versions][]tree.Difference
+
+// versions are the addresses of a table before and after a change.
+type versions struct{ from, to chunk.Addr }
+
+// fewDifferences are merged without asking whether the other side has fewer.
+const fewDifferences = 16
+
+// ListRowChanges compares two root values.
+func ListRowChanges(ctx context.Context, store Store, base, changed chunk.Addr) (RowChanges, error) {
+	before, err := Open(ctx, store, base)
+	if err != nil {
+		return nil, err
+	}
+	after, err := Open(ctx, store, changed)
+	if err != nil {
+		return nil, err
+	}
+	listed := RowChanges{}
+	for table, err := range tree.Diff(ctx, before.tablesOf(before.base), after.tablesOf(after.base)) {
+		if err != nil {
+			return nil, err
+		}
+		from, err := before.get(ctx, string(table.Key()))
+		if err != nil {
+			return nil, err
+		}
+		to, err := after.get(ctx, string(table.Key()))
+		if err != nil {
+			return nil, err
+		}
+		if from == nil || to == nil || from.layout.Addr != to.layout.Addr {
+			continue
+		}
+		differ, err := after.differ(ctx, from, to)
+		if err != nil {
+			return nil, err
+		}
+		if listed[versions{from.addr, to.addr}], err = listFew(ctx, differ); err != nil {
+			return nil, err
+		}
+	}
+	return listed, nil
+}
+
+// listFew returns nil if there are more than a few differences.
+func listFew(ctx context.Context, differ *tree.Differ) ([]tree.Difference, error) {
+	few := make([]tree.Difference, 0, 1)
+	for len(few) <= fewDifferences {
+		difference, found, err := differ.Next(ctx)
+		if !found {
+			return few, err
+		}
+		few = append(few, difference)
+	}
+	return nil, nil
+}
+
+// differ compares the rows of two versions of a table.
+func (r *Root) differ(ctx context.Context, from, to *contents) (*tree.Differ, error) {
+	before, err := from.maps[0].Tree(ctx, &r.storage, from.layout.Primary)
+	if err != nil {
+		return nil, err
+	}
+	after, err := to.maps[0].Tree(ctx, &r.storage, to.layout.Primary)
+	if err != nil {
+		return nil, err
+	}
+	return tree.NewDiffer(before, after), nil
+}

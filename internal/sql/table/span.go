@@ -1,0 +1,126 @@
+package table
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+)
+
+// span is a set of an index's keys: an interval for each of their leading fields.
+type span struct {
+	fields []interval
+	// contiguous is how many of the intervals decide where the span starts and ends. The others only filter.
+	contiguous int
+	// box, if not nil, selects the cells of a spatial index instead.
+	box *cellSearch
+	// recheck, if not nil, says that the keys are only candidates: a row must also lie in one of these ranges.
+	recheck []sql.MySQLRange
+	// key is room for onlyKey.
+	key tuple.Tuple
+}
+
+// interval is a range of one field's values.
+type interval struct {
+	order     tuple.FieldOrder
+	low, high edge
+	// runes, if not negative, is how much of a text field to compare.
+	runes int
+	// padded, if not nil, says that the interval has been widened from this one, which a text must also lie in.
+	padded *paddedInterval
+}
+
+// edge is an end of an interval. The zero edge is open; one that is set with no field is NULL.
+type edge struct {
+	field          []byte
+	set, inclusive bool
+}
+
+// Where a key lies relative to a span or an interval.
+const (
+	below  = -1
+	inside = 0
+	above  = 1
+)
+
+func (iv *interval) locate(field []byte) int {
+	if iv.runes >= 0 {
+		field = leadingRunes(field, iv.runes)
+	}
+	if iv.low.set {
+		if order := iv.order.Compare(field, iv.low.field); order < 0 || order == 0 && !iv.low.inclusive {
+			return below
+		}
+	}
+	if iv.high.set {
+		if order := iv.order.Compare(field, iv.high.field); order > 0 || order == 0 && !iv.high.inclusive {
+			return above
+		}
+	}
+	return inside
+}
+
+// leadingRunes shortens a text field. Comparisons ignore a text's last byte, so it need not be zero.
+func leadingRunes(field []byte, runes int) []byte {
+	if len(field) == 0 {
+		return field
+	}
+	end := 0
+	for ; runes > 0 && end < len(field)-1; runes-- {
+		_, size := utf8.DecodeRune(field[end : len(field)-1])
+		end += size
+	}
+	return field[:end+1]
+}
+
+func (iv *interval) isPoint() bool {
+	return iv.runes < 0 && iv.low.inclusive && iv.high.inclusive && iv.order.Compare(iv.low.field, iv.high.field) == 0
+}
+
+func newSpan(fields []interval) span {
+	points := 0
+	for points < len(fields) && fields[points].isPoint() {
+		points++
+	}
+	return span{fields: fields, contiguous: min(points+1, len(fields))}
+}
+
+// locate is inside for all keys from the span's first to its last.
+func (s *span) locate(key tuple.Tuple) int {
+	for i := range s.fields[:s.contiguous] {
+		if where := s.fields[i].locate(key.Field(i)); where != inside {
+			return where
+		}
+	}
+	return inside
+}
+
+// admits finishes the test of a key that locate found inside.
+func (s *span) admits(key tuple.Tuple) bool {
+	for i := range s.fields {
+		iv := &s.fields[i]
+		if i >= s.contiguous && iv.locate(key.Field(i)) != inside || iv.padded != nil && !iv.padded.holds(key.Field(i)) {
+			return false
+		}
+	}
+	return true
+}
+
+// onlyKey returns the key that the span consists of, if it fixes all of the count fields; otherwise nil.
+func (s *span) onlyKey(count int) tuple.Tuple {
+	if count == 0 || s.contiguous != count || !s.fields[count-1].isPoint() {
+		return nil
+	}
+	fields := make([][]byte, 0, 4)
+	for _, iv := range s.fields {
+		fields = append(fields, iv.low.field)
+	}
+	size := tuple.Size(fields)
+	if size > tuple.MaxSize {
+		return nil
+	}
+	s.key = tuple.Append(slices.Grow(s.key[:0], size), fields...)
+	return s.key
+}

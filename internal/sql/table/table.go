@@ -1,0 +1,221 @@
+package table
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Table is one table of a Root, for the engine and for direct reads. It always reads the Root's present version.
+type Table struct {
+	root           *Root
+	database, name string
+	// layout is the one last seen. Describing the table cannot fail, even once it is dropped.
+	layout *layout.Layout
+	// projection is nil for all columns.
+	projection []string
+	// exact makes the schema's text types compare by code point: see makeExact.
+	exact bool
+	sieve []test
+	// backwards turns every read round: see readExtremeOnly.
+	backwards bool
+	// unread are the columns that read as NULL: see leaveBlobsUnread.
+	unread []int
+	// hidesForeignKeys keeps them from the planner: see HideForeignKeys.
+	hidesForeignKeys bool
+
+	schema   sql.Schema
+	schemaOf *layout.Layout
+}
+
+var _ interface {
+	sql.ProjectedTable
+	sql.IndexAddressableTable
+	sql.IndexSearchableTable
+	sql.IndexedTable
+	sql.StatisticsTable
+	sql.PrimaryKeyTable
+	sql.CommentedTable
+	sql.CheckTable
+	sql.ForeignKeyTable
+	sql.InsertableTable
+	sql.ReplaceableTable
+	sql.DeletableTable
+	sql.TruncateableTable
+	sql.AutoIncrementTable
+	sql.RewritableTable
+	sql.IndexBuildingTable
+	sql.CheckAlterableTable
+	sql.PrimaryKeyAlterableTable
+	sql.CollationAlterableTable
+	sql.CommentAlterableTable
+	sql.TargetRowSizeTable
+	sql.TargetRowSizeAlterableTable
+} = (*Table)(nil)
+
+// current returns the table's present version.
+func (t *Table) current(ctx *sql.Context) (*contents, error) {
+	table, err := t.root.get(ctx, t.name)
+	if err != nil {
+		return nil, err
+	} else if table == nil {
+		return nil, sql.ErrTableNotFound.New(t.name)
+	}
+	return table, nil
+}
+
+func (t *Table) currentLayout() *layout.Layout {
+	if table := t.root.changed[t.name]; table != nil && table.layout != t.layout {
+		t.layout = table.layout
+	}
+	return t.layout
+}
+
+// Name implements sql.Table.
+func (t *Table) Name() string { return t.name }
+
+func (t *Table) String() string { return t.name }
+
+// Collation implements sql.Table.
+func (t *Table) Collation() sql.CollationID { return t.currentLayout().Collation() }
+
+// Comment implements sql.CommentedTable.
+func (t *Table) Comment() string { return t.currentLayout().Message.Comment }
+
+// Schema implements sql.Table.
+func (t *Table) Schema(ctx *sql.Context) sql.Schema {
+	l := t.currentLayout()
+	if t.schemaOf == l {
+		return layout.InSessionZone(ctx, t.schema)
+	}
+	schema := l.Schema(t.database, t.name)
+	if t.exact {
+		compareExactly(schema)
+	}
+	for _, position := range t.unread {
+		schema[position].Nullable = true
+	}
+	if t.projection != nil {
+		schema = project(schema, t.projection)
+	}
+	t.schema, t.schemaOf = slices.Clip(schema), l
+	return layout.InSessionZone(ctx, t.schema)
+}
+
+func project(schema sql.Schema, names []string) sql.Schema {
+	projected := make(sql.Schema, 0, len(names))
+	for _, name := range names {
+		if i := schema.IndexOfColName(name); i >= 0 {
+			projected = append(projected, schema[i])
+		}
+	}
+	return projected
+}
+
+// PrimaryKeySchema implements sql.PrimaryKeyTable.
+func (t *Table) PrimaryKeySchema(ctx *sql.Context) sql.PrimaryKeySchema {
+	l := t.currentLayout()
+	schema := layout.InSessionZone(ctx, l.Schema(t.database, t.name))
+	return sql.NewPrimaryKeySchema(schema, slices.Clone(l.Primary.Declared)...)
+}
+
+// WithProjections implements sql.ProjectedTable.
+func (t *Table) WithProjections(_ *sql.Context, names []string) (sql.Table, error) {
+	projected := *t
+	projected.projection, projected.schemaOf = append([]string{}, names...), nil
+	return &projected, nil
+}
+
+// Projections implements sql.ProjectedTable.
+func (t *Table) Projections() []string { return t.projection }
+
+// columns returns the positions of the projected columns.
+func (t *Table) columns(l *layout.Layout) ([]int, error) {
+	if t.projection == nil {
+		return allColumns(l), nil
+	}
+	positions := make([]int, len(t.projection))
+	for i, name := range t.projection {
+		if positions[i] = columnNamed(l, name); positions[i] < 0 {
+			return nil, sql.ErrTableColumnNotFound.New(t.name, name)
+		}
+	}
+	return positions, nil
+}
+
+func allColumns(l *layout.Layout) []int {
+	positions := make([]int, len(l.Columns))
+	for i := range positions {
+		positions[i] = i
+	}
+	return positions
+}
+
+func columnNamed(l *layout.Layout, name string) int {
+	return slices.IndexFunc(l.Columns, func(c layout.Column) bool { return strings.EqualFold(c.Name, name) })
+}
+
+// RowCount implements sql.StatisticsTable. A keyless table counts equal rows once. A protected read must not
+// take the count for its answer, which would leave nothing in the footprint.
+func (t *Table) RowCount(ctx *sql.Context) (count uint64, exact bool, err error) {
+	table, err := t.current(ctx)
+	if err != nil {
+		return 0, false, err
+	}
+	return table.count, !table.layout.Keyless && t.root.readMode() == SnapshotReads, nil
+}
+
+// DataLength implements sql.StatisticsTable, with a guess.
+func (t *Table) DataLength(ctx *sql.Context) (uint64, error) {
+	const bytesPerValue = 16
+	count, _, err := t.RowCount(ctx)
+	return count * bytesPerValue * uint64(len(t.currentLayout().Columns)), err
+}
+
+// GetChecks implements sql.CheckTable.
+func (t *Table) GetChecks(*sql.Context) (checks []sql.CheckDefinition, err error) {
+	for _, check := range t.currentLayout().Message.Checks {
+		checks = append(checks, sql.CheckDefinition{
+			Name: check.Name, CheckExpression: check.Expression, Enforced: check.Enforced, IsNotValid: check.NotValid,
+		})
+	}
+	return checks, nil
+}
+
+// Partitions implements sql.Table.
+func (t *Table) Partitions(ctx *sql.Context) (sql.PartitionIter, error) {
+	return t.LookupPartitions(ctx, sql.IndexLookup{})
+}
+
+// PartitionRows implements sql.Table.
+func (t *Table) PartitionRows(_ *sql.Context, p sql.Partition) (sql.RowIter, error) {
+	whole, ok := p.(*partition)
+	if !ok {
+		return nil, fmt.Errorf("%T is not a partition of %s", p, t.name)
+	}
+	rows := whole.rows
+	return &rows, nil
+}
+
+// partition is a read that has not started. Every read is one partition, which is also its own iterator.
+type partition struct {
+	rows  Rows
+	taken bool
+}
+
+func (p *partition) Key() []byte { return nil }
+
+func (p *partition) Next(*sql.Context) (sql.Partition, error) {
+	if p.taken {
+		return nil, io.EOF
+	}
+	p.taken = true
+	return p, nil
+}
+
+func (p *partition) Close(*sql.Context) error { return nil }

@@ -1,0 +1,209 @@
+package table
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Diff compares two versions of a table. It is not safe for concurrent use.
+type Diff struct {
+	From, To DiffSide
+	root     *Root
+	within   tree.Range
+}
+
+// DiffSide is one version of a table. It is zero where the table does not exist.
+type DiffSide struct {
+	Name   string
+	Addr   chunk.Addr
+	Layout *layout.Layout
+	// Entries counts the rows. Equal rows of a table without a key are one entry.
+	Entries uint64
+
+	contents *contents
+}
+
+// RowDiff is a row that differs.
+type RowDiff struct {
+	// Before is nil for an inserted row, and After for a deleted one. Each has the columns of its side's layout.
+	Before, After sql.Row
+	// Copies is 1, unless a table without a key gained or lost several equal rows. Such a table has no updates.
+	Copies uint64
+	// Progress resumes the diff after this row.
+	Progress tree.Progress
+}
+
+// ChangedTables yields the names of the tables that differ between two root values, in byte order. Dolt's own tables
+// are among them. The zero address is an empty database. It opens no table, so it is safe with an unreadable one.
+func ChangedTables(ctx context.Context, store Store, from, to chunk.Addr) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		before, after, err := openBoth(ctx, store, from, to)
+		if err != nil {
+			yield("", err)
+			return
+		}
+		for table, err := range tree.Diff(ctx, before.tablesOf(before.base), after.tablesOf(after.base)) {
+			if !yield(string(table.Key()), err) {
+				return
+			}
+		}
+	}
+}
+
+func openBoth(ctx context.Context, store Store, from, to chunk.Addr) (before, after *Root, err error) {
+	if before, err = Open(ctx, store, from); err != nil {
+		return nil, nil, err
+	}
+	after, err = Open(ctx, store, to)
+	return before, after, err
+}
+
+// DiffTable compares a table of one root value with a table of another. The names must be exactly as stored.
+func DiffTable(ctx context.Context, store Store, from, to chunk.Addr, fromName, toName string) (*Diff, error) {
+	before, after, err := openBoth(ctx, store, from, to)
+	if err != nil {
+		return nil, err
+	}
+	d := &Diff{root: after}
+	if d.From, err = before.diffSide(ctx, fromName); err != nil {
+		return nil, err
+	}
+	d.To, err = after.diffSide(ctx, toName)
+	return d, err
+}
+
+func (r *Root) diffSide(ctx context.Context, name string) (DiffSide, error) {
+	table, err := r.get(ctx, name)
+	if table == nil {
+		return DiffSide{}, err
+	}
+	return DiffSide{Name: name, Addr: table.addr, Layout: table.layout, Entries: table.count, contents: table}, nil
+}
+
+// SchemaChanged is also true of a table that was created or dropped.
+func (d *Diff) SchemaChanged() bool {
+	return d.From.Layout == nil || d.To.Layout == nil || d.From.Layout.Addr != d.To.Layout.Addr
+}
+
+// Likeness says whether rows can be paired by their keys, and whether equal bytes are then equal rows.
+func (d *Diff) Likeness() tree.Likeness {
+	from, to := d.From.Layout, d.To.Layout
+	if from == nil || to == nil || from.Addr == to.Addr {
+		return tree.SameEntries
+	}
+	switch {
+	case from.Keyless != to.Keyless,
+		!from.Keyless && !slices.EqualFunc(from.Primary.Fields, to.Primary.Fields, sameKeyField):
+		return tree.Unrelated
+	case keepsFields(from, to) || keepsFields(to, from):
+		return tree.SameEntries
+	case from.Keyless:
+		return tree.Unrelated
+	}
+	return tree.SameKeys
+}
+
+func sameKeyField(a, b layout.KeyField) bool {
+	return a.Codec.Encoding == b.Codec.Encoding &&
+		(layout.Widens(a.Codec.Type, b.Codec.Type) || layout.Widens(b.Codec.Type, a.Codec.Type))
+}
+
+// keepsFields reports whether each column of from is in the same field of to, and is read the same way there.
+func keepsFields(from, to *layout.Layout) bool {
+	for _, column := range from.Columns {
+		position := to.ColumnByTag(column.Tag)
+		if position < 0 {
+			return false
+		}
+		kept := to.Columns[position]
+		if kept.Place != column.Place || kept.Codec.Encoding != column.Codec.Encoding ||
+			!layout.Widens(column.Codec.Type, kept.Codec.Type) {
+			return false
+		}
+	}
+	return true
+}
+
+// Rows yields the rows that differ in key order, from the zero Progress or after the row that gave one.
+// It costs what changed. Only after a change of schema that gave stored bytes another meaning does it list all rows.
+func (d *Diff) Rows(ctx *sql.Context, after tree.Progress) iter.Seq2[RowDiff, error] {
+	return func(yield func(RowDiff, error) bool) {
+		if d.From.Layout == nil && d.To.Layout == nil {
+			return
+		}
+		if err := d.eachRow(ctx, after, func(row RowDiff) bool { return yield(row, nil) }); err != nil {
+			yield(RowDiff{}, err)
+		}
+	}
+}
+
+func (d *Diff) eachRow(ctx *sql.Context, after tree.Progress, visit func(RowDiff) bool) error {
+	from, fromCoder, err := d.open(ctx, d.From, d.To)
+	if err != nil {
+		return err
+	}
+	to, toCoder, err := d.open(ctx, d.To, d.From)
+	if err != nil {
+		return err
+	}
+	differ, err := tree.ResumeDiffer(ctx, from, to, d.Likeness(), after)
+	if err != nil {
+		return err
+	}
+	differ.Narrow(d.within)
+	for ctx.Err() == nil {
+		difference, found, err := differ.Next(ctx)
+		if !found {
+			return err
+		}
+		before := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
+		after := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
+		row := RowDiff{Copies: 1, Progress: differ.Progress()}
+		var had, has uint64
+		if row.Before, had, err = decodeCopies(ctx, fromCoder, d.From.Layout, before); err != nil {
+			return err
+		}
+		if row.After, has, err = decodeCopies(ctx, toCoder, d.To.Layout, after); err != nil {
+			return err
+		}
+		if had > has {
+			row.After, row.Copies = nil, had-has
+		} else if has > had {
+			row.Before, row.Copies = nil, has-had
+		}
+		if !visit(row) {
+			return nil
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// open returns a side's rows. A table that does not exist is an empty one like the other side.
+func (d *Diff) open(ctx context.Context, side, other DiffSide) (tree.Tree, *layout.Coder, error) {
+	table := side.contents
+	if table == nil {
+		table = emptyContents(other.Layout)
+	}
+	rows, err := table.maps[0].Tree(ctx, &d.root.storage, table.layout.Primary)
+	return rows, table.layout.NewCoder(side.Name, &d.root.storage), err
+}
+
+// decodeCopies returns a row's values, and how often its table has it.
+func decodeCopies(ctx *sql.Context, coder *layout.Coder, l *layout.Layout, row layout.Row) (sql.Row, uint64, error) {
+	if !row.Exists() {
+		return nil, 0, nil
+	}
+	values, err := coder.Decode(ctx, row)
+	if err != nil || !l.Keyless {
+		return values, 1, err
+	}
+	return values, tuple.Copies(row.Value), nil
+}

@@ -1,0 +1,164 @@
+package table
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Dolt keeps the definitions of views, triggers and events as rows of one table.
+const (
+	fragmentTable   = "dolt_schemas"
+	viewFragment    = "view"
+	triggerFragment = "trigger"
+	eventFragment   = "event"
+)
+
+type fragment struct {
+	name, text, sqlMode string
+	row                 sql.Row
+}
+
+func fragmentLayout(ctx *sql.Context) (*layout.Layout, error) {
+	const firstTag = layout.SystemTags + 4012
+	varchar := func(length int64) sql.Type {
+		return types.MustCreateString(sqltypes.VarChar, length, sql.Collation_utf8mb4_0900_ai_ci)
+	}
+	definition := &layout.Definition{PrimaryKey: []uint64{firstTag, firstTag + 1}, Collation: sql.Collation_Default}
+	for i, column := range (sql.Schema{
+		{Name: "type", Type: varchar(64)},
+		{Name: "name", Type: varchar(64)},
+		{Name: "fragment", Type: types.LongText, Nullable: true},
+		{Name: "extra", Type: types.JSON, Nullable: true},
+		{Name: "sql_mode", Type: varchar(256), Nullable: true},
+	}) {
+		added, err := layout.NewColumn(ctx, column, firstTag+uint64(i))
+		if err != nil {
+			return nil, err
+		}
+		definition.Columns = append(definition.Columns, added)
+	}
+	return definition.Build(ctx)
+}
+
+// fragments lists the definitions of one kind; with a name, only that one.
+func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error) {
+	table, err := r.get(ctx, fragmentTable)
+	if table == nil {
+		return nil, err
+	}
+	equal := []any{kind, name}
+	if name == "" {
+		equal = equal[:1]
+	}
+	query := Query{Columns: allColumns(table.layout)}
+	if key := table.layout.Primary.Declared; len(key) == 2 && table.layout.Columns[key[0]].Name == "type" {
+		for i, value := range equal { // older versions of Dolt numbered the rows instead
+			field, err := table.layout.Primary.Fields[i].Codec.Append(ctx, nil, nil, value)
+			if err != nil {
+				return nil, err
+			}
+			query.Equal = append(query.Equal, field)
+		}
+	}
+	rows, err := (&Table{root: r, name: fragmentTable, layout: table.layout}).Select(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	all, err := sql.RowIterToRows(ctx, rows)
+	var found []fragment
+	for _, row := range all {
+		text := func(column string) string { return valueOf[string](table.layout, row, column) }
+		if text("type") == kind && (name == "" || strings.EqualFold(text("name"), name)) {
+			found = append(found, fragment{name: text("name"), text: text("fragment"), sqlMode: text("sql_mode"), row: row})
+		}
+	}
+	return found, err
+}
+
+func (f fragment) view() sql.ViewDefinition {
+	view := sql.ViewDefinition{Name: f.name, CreateViewStatement: f.text, SqlMode: f.sqlMode}
+	if strings.HasPrefix(strings.ToLower(f.text), "select") { // as older versions of Dolt wrote it
+		view.TextDefinition = f.text
+		view.CreateViewStatement = fmt.Sprintf("CREATE VIEW `%s` AS %s", strings.ReplaceAll(f.name, "`", "``"), f.text)
+	}
+	return view
+}
+
+// GetViewDefinition implements sql.ViewDatabase.
+func (r *Root) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
+	found, err := r.fragments(ctx, viewFragment, name)
+	if len(found) == 0 || name == "" {
+		return sql.ViewDefinition{}, false, err
+	}
+	return found[0].view(), true, err
+}
+
+// AllViews implements sql.ViewDatabase.
+func (r *Root) AllViews(ctx *sql.Context) (views []sql.ViewDefinition, err error) {
+	found, err := r.fragments(ctx, viewFragment, "")
+	for _, f := range found {
+		views = append(views, f.view())
+	}
+	return views, err
+}
+
+// CreateView implements sql.ViewDatabase.
+func (r *Root) CreateView(ctx *sql.Context, name, _, createStatement string) error {
+	if _, _, err := types.MustCreateStringWithDefaults(sqltypes.VarChar, 64).Convert(ctx, name); err != nil {
+		return sql.ErrInvalidIdentifier.New(name)
+	}
+	row := sql.Row{viewFragment, name, createStatement, `{"CreatedAt":0}`, sql.LoadSqlMode(ctx).String()}
+	err := r.editFragments(ctx, func(w *writer) error { return w.insert(ctx, row) })
+	if sql.ErrPrimaryKeyViolation.Is(err) {
+		return sql.ErrExistingView.New(ctx.GetCurrentDatabase(), name)
+	}
+	return err
+}
+
+// DropView implements sql.ViewDatabase.
+func (r *Root) DropView(ctx *sql.Context, name string) error {
+	found, err := r.fragments(ctx, viewFragment, name)
+	if err != nil {
+		return err
+	} else if len(found) == 0 {
+		return sql.ErrViewDoesNotExist.New(ctx.GetCurrentDatabase(), name)
+	}
+	return r.editFragments(ctx, func(w *writer) error { return w.delete(ctx, found[0].row) })
+}
+
+// editFragments keeps the table only while it has rows, as Dolt does.
+func (r *Root) editFragments(ctx *sql.Context, edit func(*writer) error) error {
+	if err := r.makeWritable(); err != nil {
+		return err
+	}
+	table, err := r.get(ctx, fragmentTable)
+	if err != nil {
+		return err
+	}
+	if table == nil {
+		l, err := fragmentLayout(ctx)
+		if err != nil {
+			return err
+		}
+		table = emptyContents(l)
+	}
+	w := r.newWriter(fragmentTable, table)
+	defer w.abandon()
+	if err := edit(w); err != nil {
+		return err
+	}
+	if table, err = w.finish(); err != nil {
+		return err
+	}
+	if table.count == 0 {
+		table = nil
+	}
+	r.set(fragmentTable, table)
+	return nil
+}

@@ -1,0 +1,291 @@
+package table
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// writer makes the next version of a table, keeping its indexes in step and its keys unique.
+// A change that it refuses leaves no trace.
+type writer struct {
+	name    string
+	storage *edits.Storage
+	coder   *layout.Coder
+	// table is the version being made. Its maps are filled in by finish.
+	table   *contents
+	rows    *edits.Writer
+	indexes []*indexWriter
+	changed bool
+	// protector is told of each change. It is nil unless the writer is a statement's.
+	protector *Root
+
+	// Scratch space.
+	row layout.Row
+	key tuple.Tuple
+}
+
+type indexWriter struct {
+	*edits.Writer
+	index *layout.Index
+	// before and after are the entries of the row being changed. They are empty where there is no row.
+	before, after tuple.Tuple
+}
+
+// noValue is the value of every entry of a secondary index.
+func noValue() tuple.Tuple { return tuple.Tuple{0, 0} }
+
+func (r *Root) newWriter(name string, table *contents) *writer {
+	w := &writer{name: name, storage: &r.storage, coder: table.layout.NewCoder(name, &r.storage), table: table.copy()}
+	limit := r.store.EditMemory * maxBatchesPending / max(len(table.maps), maxBatchesPending)
+	w.rows = edits.NewWriter(w.storage, table.layout.Primary, table.maps[0], limit)
+	for i, index := range table.layout.Indexes {
+		w.indexes = append(w.indexes, &indexWriter{Writer: edits.NewWriter(w.storage, index, table.maps[1+i], limit), index: index})
+	}
+	return w
+}
+
+func (w *writer) finish() (*contents, error) {
+	errs := make([]error, len(w.table.maps))
+	w.table.maps[0], errs[0] = w.rows.Finish()
+	for i, index := range w.indexes {
+		w.table.maps[1+i], errs[1+i] = index.Finish()
+	}
+	return w.table, errors.Join(errs...)
+}
+
+// abandon may follow finish, and then does nothing.
+func (w *writer) abandon() {
+	w.rows.Abandon()
+	for _, index := range w.indexes {
+		index.Abandon()
+	}
+}
+
+func (w *writer) insert(ctx *sql.Context, values sql.Row) (err error) {
+	if w.row, err = w.coder.Encode(ctx, values, w.row); err != nil {
+		return err
+	}
+	return w.insertEncoded(ctx, w.row)
+}
+
+func (w *writer) insertEncoded(ctx *sql.Context, row layout.Row) error {
+	existing, err := w.rows.Find(ctx, row.Key)
+	switch {
+	case err != nil:
+		return err
+	case !existing.Exists():
+		return w.replace(ctx, existing, row)
+	case w.table.layout.Keyless:
+		return w.replace(ctx, existing, withCopies(existing, tuple.Copies(existing.Value)+1))
+	default:
+		return w.duplicate(ctx, w.table.layout.Primary, existing)
+	}
+}
+
+func withCopies(row layout.Row, copies uint64) layout.Row {
+	if copies == 0 {
+		return layout.Row{}
+	}
+	return layout.Row{Key: row.Key, Value: tuple.WithCopies(row.Value, copies)}
+}
+
+// stored finds the row that the engine means. The engine's own copy may be out of date, if a join met the row twice.
+func (w *writer) stored(ctx *sql.Context, values sql.Row) (row layout.Row, err error) {
+	if w.key, err = w.coder.EncodeKey(ctx, values, w.key); err != nil {
+		return row, err
+	}
+	return w.rows.Find(ctx, w.key)
+}
+
+func (w *writer) delete(ctx *sql.Context, values sql.Row) error {
+	existing, err := w.stored(ctx, values)
+	switch {
+	case err != nil:
+		return err
+	case existing.Exists() && w.table.layout.Keyless:
+		return w.replace(ctx, existing, withCopies(existing, tuple.Copies(existing.Value)-1))
+	case existing.Exists():
+		return w.replace(ctx, existing, layout.Row{})
+	case w.table.layout.Keyless:
+		return sql.ErrDeleteRowNotFound.New()
+	default:
+		return nil
+	}
+}
+
+func (w *writer) update(ctx *sql.Context, before, after sql.Row) error {
+	l := w.table.layout
+	if l.Keyless {
+		if err := w.delete(ctx, before); err != nil {
+			return err
+		}
+		refusal := w.insert(ctx, after)
+		if refusal != nil {
+			if err := w.insert(ctx, before); err != nil {
+				return err
+			}
+		}
+		return refusal
+	}
+	existing, err := w.stored(ctx, before)
+	if err != nil {
+		return err
+	}
+	kept := layout.Kept{From: existing}
+	if existing.Exists() {
+		kept.Columns = sameLargeValues(l, before, after)
+	}
+	if w.row, err = w.coder.EncodeKeeping(ctx, after, kept, w.row); err != nil {
+		return err
+	}
+	if l.Primary.Order.Compare(w.key, w.row.Key) != 0 {
+		if rival, err := w.rows.Find(ctx, w.row.Key); err != nil {
+			return err
+		} else if rival.Exists() {
+			return w.duplicate(ctx, l.Primary, rival)
+		}
+	}
+	return w.replace(ctx, existing, w.row)
+}
+
+// replace swaps a stored row for another whose primary key is the same or free. Either may be the zero Row.
+func (w *writer) replace(ctx *sql.Context, before, after layout.Row) error {
+	if after.Exists() && !bytes.Equal(before.Key, after.Key) {
+		if twin, err := w.rows.FindTwin(ctx, after.Key, before.Key); err != nil {
+			return err
+		} else if twin.Exists() {
+			return w.duplicate(ctx, w.table.layout.Primary, twin)
+		}
+	}
+	for _, index := range w.indexes {
+		if err := w.prepare(ctx, index, before, after); err != nil {
+			return err
+		}
+	}
+	if w.protector != nil {
+		if err := w.protector.protectReplace(ctx, w.name, w.table.layout, before, after); err != nil {
+			return err
+		}
+	}
+	w.changed = true
+	for _, index := range w.indexes {
+		if err := index.apply(ctx); err != nil {
+			return err
+		}
+	}
+	if before.Exists() {
+		w.table.count--
+		if !bytes.Equal(before.Key, after.Key) {
+			if err := w.rows.Delete(ctx, before.Key); err != nil {
+				return err
+			}
+		}
+	}
+	if !after.Exists() {
+		return nil
+	}
+	w.table.count++
+	w.table.autoIncrement = max(w.table.autoIncrement, nextAfter(w.table.layout, after))
+	return w.rows.Put(ctx, after.Key, after.Value)
+}
+
+// prepare works out a change's effect on an index, and refuses it if it breaks uniqueness.
+func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout.Row) (err error) {
+	ix.before, ix.after = ix.before[:0], ix.after[:0]
+	if keepsEntry(w.table.layout, ix.index, before, after) {
+		return nil
+	}
+	if before.Exists() {
+		if ix.before, err = w.coder.IndexKey(ctx, ix.index, before, ix.before); err != nil {
+			return err
+		}
+	}
+	if !after.Exists() {
+		return nil
+	}
+	if ix.after, err = w.coder.IndexKey(ctx, ix.index, after, ix.after); err != nil {
+		return err
+	}
+	if !ix.index.Unique || ix.index.HasNull(ix.after) {
+		return nil
+	}
+	if w.table.layout.Keyless && tuple.Copies(after.Value) > 1 {
+		return w.duplicate(ctx, ix.index, after)
+	}
+	if before.Exists() && ix.index.Order[:len(ix.index.Declared)].Compare(ix.before, ix.after) == 0 {
+		return nil
+	}
+	entry, err := ix.Find(ctx, ix.after)
+	if err == nil && !entry.Exists() {
+		entry, err = ix.FindTwin(ctx, ix.after, ix.before)
+	}
+	if err != nil || !entry.Exists() {
+		return err
+	}
+	rival, err := w.rows.Find(ctx, ix.index.AppendRowKey(nil, entry.Key))
+	if err != nil {
+		return err
+	} else if !rival.Exists() {
+		return errDanglingEntry(w.name, ix.index)
+	}
+	return w.duplicate(ctx, ix.index, rival)
+}
+
+// keepsEntry reports that a change surely leaves an index alone. It reads no blob.
+func keepsEntry(l *layout.Layout, index *layout.Index, before, after layout.Row) bool {
+	if !before.Exists() || l.Keyless || l.HasVirtual || !bytes.Equal(before.Key, after.Key) {
+		return false
+	}
+	return !slices.ContainsFunc(index.Declared, func(column int) bool {
+		return !bytes.Equal(before.At(l.Columns[column].Place), after.At(l.Columns[column].Place))
+	})
+}
+
+func (ix *indexWriter) apply(ctx *sql.Context) error {
+	if bytes.Equal(ix.before, ix.after) {
+		return nil
+	}
+	if len(ix.before) > 0 {
+		if err := ix.Delete(ctx, ix.before); err != nil {
+			return err
+		}
+	}
+	if len(ix.after) == 0 {
+		return nil
+	}
+	return ix.Put(ctx, ix.after, noValue())
+}
+
+func (w *writer) duplicate(ctx *sql.Context, index *layout.Index, rival layout.Row) error {
+	return errDuplicate(ctx, w.coder, w.table.layout, index, rival)
+}
+
+// errDuplicate is the error that REPLACE and upserts act on, which carries the row that is in the way.
+func errDuplicate(ctx *sql.Context, coder *layout.Coder, l *layout.Layout, index *layout.Index, rival layout.Row) error {
+	values, err := coder.Decode(ctx, rival)
+	if err != nil {
+		return err
+	}
+	return sql.NewUniqueKeyErr(describeKey(ctx, l, index.Declared, values), index.Primary, values)
+}
+
+func describeKey(ctx *sql.Context, l *layout.Layout, columns []int, values sql.Row) string {
+	parts := make([]string, len(columns))
+	for i, column := range columns {
+		if text, err := l.Columns[column].Codec.Type.SQL(ctx, nil, values[column]); err == nil && !text.IsNull() {
+			parts[i] = text.ToString()
+		} else {
+			parts[i] = fmt.Sprint(values[column])
+		}
+	}
+	return "[" + strings.Join(parts, ",") + "]"
+}

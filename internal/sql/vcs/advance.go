@@ -1,0 +1,114 @@
+package vcs
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// Advance moves a started transaction to the node's present position, as READ COMMITTED does before each statement.
+// Its edits and its footprint go with it, so it meets the clashes that a commit would, and is then finished.
+// Of the earlier savepoints, only those in keep may still be used.
+func (t *Tx) Advance(ctx *sql.Context, keep []Savepoint) error {
+	view, err := t.repo.node.Read(ctx, t.owner.Need())
+	if err != nil {
+		return err
+	}
+	behind := t.checkouts
+	t.earlier, t.view, t.checkouts = append(t.earlier, t.view), view, nil
+	for _, c := range behind {
+		if c.Branch == "" || !c.Root.Dirty() && len(c.Root.Footprint()) == 0 {
+			continue
+		}
+		carried, err := t.carry(ctx, c)
+		if err != nil {
+			t.finished = true
+			return fmt.Errorf("%w; the transaction was rolled back", err)
+		}
+		t.checkouts = append(t.checkouts, carried)
+	}
+	t.earlier = slices.DeleteFunc(t.earlier, func(old repo.View) bool {
+		reads := func(c *Checkout) bool { return c != nil && c.view == old }
+		if slices.ContainsFunc(t.checkouts, reads) ||
+			slices.ContainsFunc(keep, func(p Savepoint) bool { return reads(p.edited) }) {
+			return false
+		}
+		old.Release()
+		return true
+	})
+	return nil
+}
+
+// carry gives the checkout of c's branch at the transaction's position, with c's edits and footprint.
+func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
+	found, err := t.view.Ref(c.Source.Ref)
+	if err != nil || found == c.Source.State {
+		return c, err
+	}
+	if found.Incarnation != c.Source.Incarnation {
+		return nil, &reflog.ConflictError{Ref: c.Source.Ref, Expected: c.Source.State, Found: found}
+	}
+	revision, err := t.Resolve(ctx, Name{Database: c.Database, Revision: c.Branch})
+	if err != nil {
+		return nil, err
+	}
+	next, err := t.openRevision(ctx, revision)
+	if err != nil {
+		return nil, err
+	}
+	next.names = c.names
+	next.Root.Succeed(c.Root)
+	if !c.Root.Dirty() {
+		store := table.Store{Cache: t.repo.tables, Chunks: either{t.view, c.view}}
+		return next, c.Root.Footprint().Check(ctx, store, c.Commit.Root, next.Commit.Root)
+	}
+	var root chunk.Addr
+	if root, err = c.Root.Flush(ctx); err != nil {
+		return nil, err
+	}
+	d := t.draft(c, root)
+	if err := t.repo.replay(ctx, &d, next.Commit); err != nil {
+		return nil, err
+	}
+	return next, next.Root.Adopt(ctx, d.Root)
+}
+
+// Savepoint is the state of a transaction between two statements, when it has edits in at most one checkout.
+type Savepoint struct {
+	edited *Checkout
+	state  table.Savepoint
+}
+
+// Savepoint records the present state.
+func (t *Tx) Savepoint() Savepoint {
+	if c := t.Edited(); c != nil {
+		return Savepoint{c, c.Root.Savepoint()}
+	}
+	return Savepoint{}
+}
+
+// Rollback undoes the edits since a savepoint. If Advance has since replaced the savepoint's checkout, that comes back,
+// and the next Advance or Commit carries it forward again.
+func (t *Tx) Rollback(to Savepoint) {
+	for _, c := range t.checkouts {
+		c.Root.Rollback(c.opened)
+	}
+	if to.edited == nil {
+		return
+	}
+	to.edited.Root.Rollback(to.state)
+	t.checkouts = slices.DeleteFunc(t.checkouts, func(c *Checkout) bool {
+		replaced := c.Branch != "" && c.Source.Ref == to.edited.Source.Ref
+		if replaced {
+			to.edited.Root.Succeed(c.Root)
+		}
+		return replaced
+	})
+	t.checkouts = append(t.checkouts, to.edited)
+}

@@ -1,0 +1,85 @@
+package vcs
+
+import (
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// merging is where a merge reads, and puts what it makes.
+type merging struct {
+	chunks chunk.ReadWriter
+	store  table.Store
+}
+
+func (c *change) merging() merging { return merging{c.staged(), c.store(c.proposal.Database)} }
+
+func (m merging) source() tree.Source {
+	return tree.Source{Chunks: m.chunks, Cache: m.store.Cache.Nodes()}
+}
+
+// mergeRoots merges the tables of two commits. If they have several bases, no one of those is what both started from:
+// against it, undoing a change of another would look like no change. So the bases are merged first, as git does.
+func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, winners table.Winners) (chunk.Addr, error) {
+	if err := ctx.Err(); err != nil {
+		return chunk.Addr{}, err
+	}
+	bases, err := commit.MergeBases(ctx, m.source(), ours, theirs)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	base, err := m.joinBases(ctx, bases)
+	if _, clash := errors.AsType[*table.ClashError](err); clash {
+		return m.mergeOnEach(ctx, bases, ours, theirs, winners)
+	} else if err != nil {
+		return chunk.Addr{}, err
+	}
+	return m.mergeOn(ctx, base, ours, theirs, winners)
+}
+
+func (m merging) mergeOn(
+	ctx *sql.Context, base, ours, theirs *commit.Commit, winners table.Winners,
+) (chunk.Addr, error) {
+	return winners.Merge(ctx, m.store, base.Root, ours.Root, theirs.Root)
+}
+
+// joinBases makes a commit that no ref will reach.
+func (m merging) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Commit, error) {
+	joined := bases[0]
+	for _, base := range bases[1:] {
+		root, err := m.mergeRoots(ctx, joined, base, nil)
+		if err != nil {
+			return nil, err
+		}
+		meta := commit.Meta{Author: base.Author}
+		if joined, err = commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, joined, base); err != nil {
+			return nil, err
+		}
+	}
+	return joined, nil
+}
+
+// mergeOnEach is for bases that clash with each other. It succeeds only if the choice among them makes no difference.
+func (m merging) mergeOnEach(
+	ctx *sql.Context, bases []*commit.Commit, ours, theirs *commit.Commit, winners table.Winners,
+) (chunk.Addr, error) {
+	var agreed chunk.Addr
+	for i, base := range bases {
+		root, err := m.mergeOn(ctx, base, ours, theirs, winners)
+		if err != nil {
+			return chunk.Addr{}, err
+		}
+		if i > 0 && root != agreed {
+			clash := "the result depends on whether " + bases[0].Addr.String() + " or " + base.Addr.String() +
+				" is taken as the common ancestor, and those two clash"
+			return chunk.Addr{}, &table.ClashError{Clashes: []string{clash}}
+		}
+		agreed = root
+	}
+	return agreed, nil
+}

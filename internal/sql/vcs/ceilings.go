@@ -1,0 +1,89 @@
+package vcs
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/dolt/property"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// The primary group loses a counter when it makes room for another, and all of them when a follower is promoted. So the
+// log has a ceiling for each, which no value that was given has reached, and a lost counter starts again there.
+
+// maxHeadroom bounds how far a ceiling is raised beyond need, and so the gap that a lost counter leaves.
+const maxHeadroom = 1 << 20
+
+func ceilingOf(table string) property.Property {
+	return property.Property(reflog.PropertyPrefix + "auto-increment/" + url.PathEscape(strings.ToLower(table)))
+}
+
+// readCeiling gives zero if there is none.
+func (c counters) readCeiling(ctx context.Context, view repo.View, table string) (uint64, property.Value, error) {
+	value, err := ceilingOf(table).Read(ctx, view, c.database)
+	if err != nil || value.Text == "" {
+		return 0, value, err
+	}
+	ceiling, err := strconv.ParseUint(value.Text, 10, 64)
+	return ceiling, value, err
+}
+
+func (c counters) latestCeiling(ctx context.Context, table string) (uint64, property.Value, error) {
+	view, err := c.tx.repo.node.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return 0, property.Value{}, err
+	}
+	defer view.Release()
+	return c.readCeiling(ctx, view, table)
+}
+
+// startOfLostCounter is zero if another statement has just made the counter, and may have raised the ceiling for it.
+func (c counters) startOfLostCounter(ctx context.Context, table string) (uint64, error) {
+	ceiling, _, err := c.latestCeiling(ctx, table)
+	if c.tx.repo.node.Counters().Counter(c.name(table)).Era != 0 {
+		return 0, err
+	}
+	return ceiling, err
+}
+
+// raiseCeiling must succeed before any value below end is given. limit is the largest that the column holds.
+func (c counters) raiseCeiling(ctx context.Context, table string, end, limit uint64) error {
+	for {
+		ceiling, old, err := c.latestCeiling(ctx, table)
+		if err != nil || ceiling >= end {
+			return err
+		}
+		headroom := min(maxHeadroom, (max(limit, end)-end)/spareShare, math.MaxUint64-end)
+		err = c.writeCeiling(ctx, table, old, strconv.FormatUint(end+headroom, 10))
+		if _, raced := errors.AsType[*reflog.ConflictError](err); !raced {
+			return err
+		}
+	}
+}
+
+// writeCeiling makes an entry of its own. An empty text removes the ceiling.
+func (c counters) writeCeiling(ctx context.Context, table string, old property.Value, text string) error {
+	node := c.tx.repo.node
+	stage, err := node.NewStage()
+	if err != nil {
+		return err
+	}
+	defer stage.Close()
+	update, err := ceilingOf(table).Change(ctx, stage, old, text)
+	if err != nil {
+		return err
+	}
+	proposal := &reflog.Proposal{Database: c.database, Updates: []reflog.Update{update}}
+	_, _ = rand.Read(proposal.Request[:])
+	if _, err = node.Submit(ctx, proposal, stage); errors.Is(err, repo.ErrUnknownOutcome) { // no data is in doubt
+		return fmt.Errorf("%w: it did not confirm the ceiling of AUTO_INCREMENT values", repo.ErrUnavailable)
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package vcs
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// CommitOptions describes the commit that a transaction becomes.
+type CommitOptions struct {
+	commit.Meta
+	// Branch takes the commit if the transaction has edited none. Only AllowEmpty and Amend make a commit then.
+	Branch     *Checkout
+	AllowEmpty bool
+	// Amend replaces the head that the transaction read, which must not have moved.
+	Amend bool
+}
+
+// Outcome is the end of a commit or a merge.
+type Outcome struct {
+	// Head is the branch's head afterwards, or zero if no branch was involved.
+	Head chunk.Addr
+	// Moved is false if there was nothing to do.
+	Moved       bool
+	FastForward bool
+}
+
+// Commit finishes the transaction. If its branch has moved, the edits are replayed on the new head, or it fails with a
+// *table.ClashError, as it does if a row in its footprint has changed.
+// If the branch is gone, or is another incarnation, it fails with a *ledger.ConflictError.
+func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
+	t.finished = true
+	if err := t.CheckOneBranch(); err != nil {
+		return Outcome{}, err
+	}
+	c := t.Edited()
+	if c == nil {
+		if c = options.Branch; c == nil {
+			return Outcome{}, t.checkLocks(ctx)
+		}
+	}
+	t.clashed = c.Source
+	root := c.Commit.Root
+	if c.Root.Dirty() {
+		var err error
+		if root, err = c.Root.Flush(ctx); err != nil {
+			return Outcome{}, err
+		}
+	}
+	if root == c.Commit.Root && !options.AllowEmpty && !options.Amend {
+		return Outcome{Head: c.Commit.Addr}, t.checkLocks(ctx)
+	}
+	if err := t.StartWriting(); err != nil {
+		return Outcome{}, err
+	}
+	if c.Branch == "" {
+		return Outcome{}, ErrNotBranch
+	}
+	d := t.draft(c, root)
+	d.Meta = options.Meta
+	landed, err := t.land(ctx, c, d, options.Amend)
+	if _, clash := errors.AsType[*table.ClashError](err); !clash {
+		t.releaseTurns()
+	}
+	if err != nil {
+		return Outcome{}, err
+	}
+	t.owner.Wrote(landed.Position)
+	return Outcome{Head: landed.Head, Moved: true}, nil
+}
+
+func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
+	_, _ = rand.Read(p.Request[:])
+	position, err := t.repo.node.Submit(ctx, p, t.stage.Stage)
+	if err == nil {
+		t.owner.Wrote(position)
+	}
+	return position, err
+}
+
+// Reopen starts the transaction afresh after a clash. It holds the branch's turn, so that no writer on any voter
+// can cause another, and fails if the branch is no longer the same incarnation.
+func (t *Tx) Reopen(ctx context.Context) error {
+	t.forget()
+	if _, err := t.holdTurn(ctx, t.clashed.Ref); err != nil {
+		return err
+	}
+	if _, err := t.View(ctx); err != nil {
+		return err
+	}
+	found, err := t.view.Ref(t.clashed.Ref)
+	if err != nil {
+		return err
+	}
+	if found.Incarnation != t.clashed.Incarnation {
+		return &reflog.ConflictError{Ref: t.clashed.Ref, Expected: t.clashed.State, Found: found}
+	}
+	t.finished = false
+	return nil
+}

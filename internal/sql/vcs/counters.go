@@ -1,0 +1,362 @@
+package vcs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// AUTO_INCREMENT values come from ranges that this node reserves in the primary group, so that no two nodes give the
+// same. Values also reach tables in other ways: from a client, a push, a mirror or an earlier release. So before it
+// draws, the node looks at the branches that the log has moved, and skips whatever they have. Voters that insert
+// into one table at once would so spoil each other's ranges again and again. They draw from the leader's instead.
+
+const (
+	// maxSpare bounds the values that are reserved ahead, and so those that a restart leaves unused.
+	maxSpare = 1 << 14
+	// spareShare keeps a narrow column from being used up by such gaps.
+	spareShare = 64
+	// maxSupplies bounds what a node remembers.
+	maxSupplies = 4096
+	// shortLog is how many entries are read rather than looking for a shorter way.
+	shortLog = 64
+	// sharedFor is how long a node draws from the leader's supply after another node's rows have passed its own.
+	sharedFor = time.Second
+)
+
+// supplies has this node's unused values.
+type supplies struct {
+	mu     sync.Mutex
+	byName map[repo.CounterName]*supply
+}
+
+type supply struct {
+	mu  sync.Mutex
+	era uint64
+	// The values from next up to end are this node's to give. If next is the greater, all below it are taken.
+	next, end uint64
+	// skipped is above every value that is known to have come from elsewhere.
+	skipped uint64
+	// drawn counts the values given since the last reservation.
+	drawn uint64
+	// seen is a position at which next was above the values of every branch.
+	seen reflog.Position
+	// passed is when values from elsewhere were last found beyond next.
+	passed time.Time
+	// reserved is closed when the latest reservation has ended. One made beside it would pass its range, and spoil it.
+	reserved chan struct{}
+}
+
+func (s *supplies) of(name repo.CounterName) *supply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byName[name] == nil {
+		if s.byName == nil || len(s.byName) >= maxSupplies {
+			s.byName = make(map[repo.CounterName]*supply)
+		}
+		s.byName[name] = &supply{}
+	}
+	return s.byName[name]
+}
+
+func (s *supplies) forget(name repo.CounterName) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.byName, name)
+}
+
+// counters is a table.Counters for one database, in one transaction.
+type counters struct {
+	tx       *Tx
+	database string
+}
+
+// name is in lower case, which also makes it valid UTF-8, as the group's commands need.
+func (c counters) name(table string) repo.CounterName {
+	return repo.CounterName{Database: strings.ToLower(c.database), Table: strings.ToLower(table)}
+}
+
+// lock returns the table's supply, which is emptied if its counter was dropped, and the counter.
+func (c counters) lock(table string) (*supply, repo.Counter) {
+	s := c.tx.repo.supplies.of(c.name(table))
+	s.mu.Lock()
+	var counter repo.Counter
+	if group := c.tx.repo.node.Counters(); group != nil {
+		counter = group.Counter(c.name(table))
+	}
+	if s.era != 0 && s.era != counter.Era {
+		s.next, s.end, s.skipped, s.drawn, s.seen = 0, 0, 0, 0, 0
+	}
+	s.era = counter.Era
+	return s, counter
+}
+
+func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
+	s, counter := c.lock(want.Table)
+	seen := s.seen
+	// A new range starts above the counter, which may have been checked much more recently.
+	if s.end <= s.next && (seen == 0 || counter.Seen > seen+shortLog) {
+		seen = max(seen, counter.Seen)
+		s.next = max(s.next, counter.Next)
+	}
+	s.mu.Unlock()
+	stored, err := c.nextStored(ctx, want.Table, seen)
+	if err != nil {
+		return 0, err
+	}
+	if counter.Era == 0 {
+		start, err := c.startOfLostCounter(ctx, want.Table)
+		if err != nil {
+			return 0, err
+		}
+		stored = max(stored, start)
+	}
+
+	s.mu.Lock()
+	if seen != 0 && stored > s.next {
+		s.passed = time.Now()
+	}
+	s.skipTo(max(stored, want.AtLeast))
+	s.seen, want.AtLeast = max(seen, s.seen, c.tx.view.Head().Position), s.next
+	asked := drawRequest{Database: c.database, Draw: want, Seen: s.seen}
+	shared := s.end <= s.next && time.Since(s.passed) < sharedFor
+	s.mu.Unlock()
+	if shared {
+		if first, given := c.tx.repo.drawAtLeader(ctx, asked, c.tx.view.Head().Position); given {
+			c.Skip(want.Table, first+want.Count)
+			return first, nil
+		}
+	}
+	return c.drawHere(ctx, asked)
+}
+
+// drawRequest is a draw whose AtLeast was above the values of every branch at the position Seen.
+type drawRequest struct {
+	Database string
+	table.Draw
+	Seen reflog.Position
+}
+
+// drawHere takes values from this node's supply, and reserves more if it must.
+func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error) {
+	for {
+		s, _ := c.lock(want.Table)
+		if want.AtLeast > s.next {
+			s.skipTo(want.AtLeast)
+		}
+		s.seen = max(s.seen, want.Seen)
+		if first, enough := s.take(want.Count); enough {
+			s.mu.Unlock()
+			return first, nil
+		}
+		reserved := s.reserved
+		if reserved == nil || isClosed(reserved) {
+			return c.reserve(ctx, s, want.Draw)
+		}
+		s.mu.Unlock()
+		select {
+		case <-reserved:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// reserve unlocks s, and draws from a new range.
+func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint64, error) {
+	s.reserved = make(chan struct{})
+	defer close(s.reserved)
+	spare := min(2*s.drawn, maxSpare, (max(want.Limit, s.next)-s.next)/spareShare)
+	reservation := repo.Reservation{
+		CounterName: c.name(want.Table), Era: s.era, AtLeast: s.next, Count: want.Count + spare, Seen: s.seen,
+	}
+	s.drawn = 0
+	s.mu.Unlock()
+
+	first, counter, err := c.tx.repo.node.Counters().Reserve(ctx, reservation)
+	if err != nil {
+		return 0, err
+	}
+	if counter.Next-first < want.Count {
+		return 0, table.ErrCounterExhausted
+	}
+	// The transaction's own view nearly always shows that the ceiling is high enough. It falls only with its counter.
+	if ceiling, _, _ := c.readCeiling(ctx, c.tx.view, want.Table); ceiling < counter.Next || counter.Era != reservation.Era {
+		if err := c.raiseCeiling(ctx, want.Table, counter.Next, want.Limit); err != nil {
+			return 0, err
+		}
+	}
+	s, _ = c.lock(want.Table)
+	defer s.mu.Unlock()
+	if s.era != counter.Era || s.next > counter.Next-want.Count || s.end > first {
+		return first, nil
+	}
+	if first != s.end { // otherwise the new range continues the old
+		s.next = max(s.next, first)
+	}
+	s.end = counter.Next
+	first, _ = s.take(want.Count)
+	return first, nil
+}
+
+func (s *supply) take(count uint64) (first uint64, enough bool) {
+	if s.next > s.end || s.end-s.next < count {
+		return 0, false
+	}
+	s.next, s.drawn = s.next+count, s.drawn+count
+	return s.next - count, true
+}
+
+func (c counters) GiveBack(table string, from, to uint64) {
+	s, _ := c.lock(table)
+	defer s.mu.Unlock()
+	if s.next == to && to <= s.end {
+		s.next, s.drawn = max(from, s.skipped), s.drawn-min(s.drawn, to-from)
+	}
+}
+
+func (c counters) Skip(table string, next uint64) {
+	s, _ := c.lock(table)
+	defer s.mu.Unlock()
+	s.skipTo(next)
+}
+
+func (s *supply) skipTo(next uint64) { s.next, s.skipped = max(s.next, next), max(s.skipped, next) }
+
+func (c counters) Peek(table string) uint64 {
+	s, counter := c.lock(table)
+	defer s.mu.Unlock()
+	if s.next < s.end {
+		return s.next
+	}
+	return max(s.next, counter.Next)
+}
+
+// Restart drops the counter of a name that no branch uses any more. The branches are read after the counter, so a table
+// that has drawn from it is among them, or was dropped.
+func (c counters) Restart(ctx context.Context, name string) error {
+	group := c.tx.repo.node.Counters()
+	counter := group.Counter(c.name(name))
+	_, ceiling, err := c.readCeiling(ctx, c.tx.view, name)
+	if err != nil {
+		return err
+	}
+	if counter.Era != 0 || ceiling.State.Exists() {
+		view, err := c.tx.repo.node.Read(ctx, repo.Need{Latest: true})
+		if err != nil {
+			return err
+		}
+		defer view.Release()
+		for branch, err := range view.Refs(c.database, refname.BranchPrefix) {
+			if err != nil {
+				return err
+			}
+			if next, err := c.nextAt(ctx, view, branch.Target, name); next > 0 || err != nil {
+				return err
+			}
+		}
+		if err := c.drop(ctx, view, name, counter); err != nil {
+			return err
+		}
+	}
+	c.tx.repo.supplies.forget(c.name(name))
+	return nil
+}
+
+// drop removes a counter and then its ceiling, unless a statement has drawn from it since the view.
+func (c counters) drop(ctx context.Context, view repo.View, name string, counter repo.Counter) error {
+	group := c.tx.repo.node.Counters()
+	if err := group.DropCounter(ctx, counter); err != nil {
+		return err
+	}
+	_, ceiling, err := c.readCeiling(ctx, view, name)
+	if err != nil || !ceiling.State.Exists() || group.Counter(c.name(name)).Era != 0 {
+		return err
+	}
+	err = c.writeCeiling(ctx, name, ceiling, "")
+	if _, raced := errors.AsType[*reflog.ConflictError](err); raced {
+		return nil
+	}
+	return err
+}
+
+// nextStored is above the values that a table has had on any branch that has moved since a position.
+func (c counters) nextStored(ctx context.Context, name string, since reflog.Position) (next uint64, _ error) {
+	heads, err := c.headsMoved(ctx, since)
+	if err != nil {
+		return 0, err
+	}
+	for head := range heads {
+		stored, err := c.nextAt(ctx, c.tx.view, head, name)
+		if err != nil {
+			return 0, err
+		}
+		next = max(next, stored)
+	}
+	return next, nil
+}
+
+func (c counters) nextAt(ctx context.Context, view repo.View, head chunk.Addr, name string) (uint64, error) {
+	next, err := table.Commit{Cache: c.tx.repo.tables, Chunks: view, Addr: head}.NextAutoIncrement(ctx, name)
+	if err != nil {
+		return 0, fmt.Errorf("read the AUTO_INCREMENT value of %s at commit %s: %w", name, head, err)
+	}
+	return next, nil
+}
+
+// headsMoved finds at least the heads of the branches that have moved since a position. It reads the log or else all
+// branches, whichever is the shorter.
+func (c counters) headsMoved(ctx context.Context, since reflog.Position) (map[chunk.Addr]bool, error) {
+	view := c.tx.view
+	if since >= view.Head().Position {
+		return nil, nil
+	}
+	entries := uint64(view.Head().Position - since)
+	if since == 0 || since < view.OldestEvent() {
+		entries = math.MaxUint64
+	}
+	if entries > shortLog {
+		if heads, err := c.allHeads(ctx, entries); heads != nil || err != nil {
+			return heads, err
+		}
+	}
+	moved := make(map[string]chunk.Addr)
+	for event, err := range view.Events(since) {
+		if err != nil { // the log may have been pruned just now
+			return c.allHeads(ctx, math.MaxUint64)
+		}
+		for _, change := range event.Changes {
+			if change.Ref.Database == c.database && strings.HasPrefix(change.Ref.Name, refname.BranchPrefix) {
+				moved[change.Ref.Name] = change.New
+			}
+		}
+	}
+	heads := make(map[chunk.Addr]bool, len(moved))
+	for _, head := range moved {
+		heads[head] = true
+	}
+	delete(heads, chunk.Addr{})
+	return heads, nil
+}
+
+// allHeads returns nil if there are more than the most branches.
+func (c counters) allHeads(ctx context.Context, most uint64) (map[chunk.Addr]bool, error) {
+	heads := make(map[chunk.Addr]bool)
+	for branch, err := range c.tx.view.Refs(c.database, refname.BranchPrefix) {
+		if err != nil || most == 0 {
+			return nil, err
+		}
+		heads[branch.Target], most = true, most-1
+	}
+	return heads, ctx.Err()
+}

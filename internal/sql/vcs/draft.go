@@ -1,0 +1,111 @@
+package vcs
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// draft is a transaction that is ready to become a commit. Its exported fields are all that another voter needs to
+// land it, besides the new chunks.
+type draft struct {
+	Request reflog.RequestID
+	Ref     reflog.Ref
+	Branch  string
+	// Read is the branch as the transaction found it, at Position or before.
+	Read     reflog.State
+	Position reflog.Position
+	// The edits lead from the root value Base to Root. A replay moves both.
+	Base, Root chunk.Addr
+	Footprint  table.Footprint
+	Meta       commit.Meta
+
+	stage *meteredStage
+	// chunks reads the stage, and all that Base and Root reach.
+	chunks chunk.Getter
+	// rows may list the edits, to shorten a replay.
+	rows table.RowChanges
+}
+
+// landing is where a draft ended up.
+type landing struct {
+	Head     chunk.Addr
+	Position reflog.Position
+}
+
+type branchHead struct {
+	state reflog.State
+	*commit.Commit
+}
+
+func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
+	d := draft{
+		Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State, Position: t.view.Head().Position,
+		Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
+		stage: t.stage, chunks: either{t.stage, either{c.view, t.view}},
+	}
+	_, _ = rand.Read(d.Request[:])
+	return d
+}
+
+func (d *draft) staged() chunk.ReadWriter {
+	return struct {
+		chunk.Getter
+		chunk.Putter
+	}{d.chunks, d.stage}
+}
+
+func (d *draft) checkIncarnation(found reflog.State) error {
+	if found.Incarnation != d.Read.Incarnation {
+		return &reflog.ConflictError{Ref: d.Ref, Expected: d.Read, Found: found}
+	}
+	return nil
+}
+
+func (d *draft) proposal(from reflog.State, to chunk.Addr) *reflog.Proposal {
+	move := reflog.Update{Name: d.Ref.Name, Expect: from, Target: to}
+	return &reflog.Proposal{Request: d.Request, Database: d.Ref.Database, Updates: []reflog.Update{move}}
+}
+
+func (d *draft) changedSince(cause error) error {
+	return fmt.Errorf("branch %s changed since the transaction began: %w", d.Branch, cause)
+}
+
+// headIn finds the head of a draft's branch, which must be the same incarnation.
+func (r *Repo) headIn(ctx context.Context, view repo.View, d *draft) (head branchHead, err error) {
+	if head.state, err = view.Ref(d.Ref); err != nil {
+		return head, err
+	}
+	if err := d.checkIncarnation(head.state); err != nil {
+		return head, err
+	}
+	head.Commit, err = r.head(ctx, view, head.state.Target)
+	return head, err
+}
+
+// replay checks a draft's footprint against a later head, and moves its edits there.
+func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
+	if head.Root == d.Base {
+		return nil
+	}
+	writable := func() (chunk.ReadWriter, error) { return d.staged(), nil }
+	store := table.Store{Cache: r.tables, Chunks: d.chunks, Writable: writable, Files: r.newFiles()}
+	defer store.Files.Close()
+	if err := d.Footprint.Check(ctx, store, d.Base, head.Root); err != nil {
+		return d.changedSince(err)
+	}
+	root, err := d.rows.Merge(ctx, store, table.Replay, d.Base, head.Root, d.Root)
+	if err != nil {
+		return d.changedSince(err)
+	}
+	d.Base, d.Root = head.Root, root
+	return nil
+}

@@ -1,0 +1,210 @@
+package vcs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// This file has both sides of what a voter asks of the leader.
+
+const (
+	// outcomePatience is how long a voter looks for the outcome of a draft that the leader did not answer for.
+	outcomePatience = 10 * time.Second
+	outcomePoll     = 10 * time.Millisecond
+)
+
+// request has one of its fields set.
+type request struct {
+	Land *draft       `cbor:",omitempty"`
+	Hold *reflog.Ref  `cbor:",omitempty"`
+	Draw *drawRequest `cbor:",omitempty"`
+}
+
+// response has at most one of its fields set. With none the leader has done nothing, and the voter tries by itself, which
+// also gives it the reason.
+type response struct {
+	Landed  *landing          `cbor:",omitempty"`
+	Clash   *table.ClashError `cbor:",omitempty"`
+	Unknown bool              `cbor:",omitempty"`
+	HeldAt  *reflog.Position  `cbor:",omitempty"`
+	Drawn   *uint64           `cbor:",omitempty"`
+}
+
+// These options are valid, so there is no error. Messages and the values of rows need not be UTF-8.
+var (
+	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
+	decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+// forward tries once to land a draft through the leader's queue. It may fail as enqueue does, or with repo.ErrNotAsked.
+func (r *Repo) forward(ctx context.Context, d draft) (landing, error) {
+	body, err := encoding.Marshal(request{Land: &d})
+	if err != nil {
+		return landing{}, err
+	}
+	edits := reflog.Update{Expect: reflog.State{Target: d.Base}, Target: d.Root}
+	answer, err := r.sequencer.AskLeader(ctx, repo.Question{Position: d.Position, Body: body}, d.stage.Stage, edits)
+	if unanswered, ok := errors.AsType[*repo.UnansweredError](err); ok {
+		return r.findOutcome(ctx, d, unanswered)
+	} else if err != nil {
+		return landing{}, err
+	}
+	defer answer.End()
+	var said response
+	switch err := decoding.Unmarshal(answer.Body, &said); {
+	case err != nil || said.Unknown:
+		return r.findOutcome(ctx, d, &repo.UnansweredError{Term: answer.Term, Cause: errors.New("it could not tell")})
+	case said.Landed != nil:
+		return *said.Landed, nil
+	case said.Clash != nil:
+		return landing{}, d.changedSince(said.Clash)
+	}
+	return landing{}, errMustHold
+}
+
+// findOutcome looks for a draft's entry in the log. If the leader's term ends without one, there will be none.
+func (r *Repo) findOutcome(ctx context.Context, d draft, unanswered *repo.UnansweredError) (landing, error) {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < outcomePatience; time.Sleep(outcomePoll) {
+		over := r.sequencer.TermOver(unanswered.Term)
+		landed, searched, whole := r.searchLog(ctx, d)
+		switch {
+		case landed.Position != 0:
+			return landed, nil
+		case !whole:
+			return landing{}, fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, unanswered)
+		case over:
+			return landing{}, errOvertaken
+		}
+		d.Position = searched
+	}
+	return landing{}, fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, unanswered)
+}
+
+// searchLog reads the entries after the draft's position. whole is false if this voter lacks some of them.
+func (r *Repo) searchLog(ctx context.Context, d draft) (_ landing, searched reflog.Position, whole bool) {
+	view, err := r.sequencer.Applied(ctx, 0)
+	if err != nil {
+		return landing{}, 0, false
+	}
+	defer view.Release()
+	for event, err := range view.Events(d.Position) {
+		if err != nil || event.Resync {
+			return landing{}, 0, false
+		}
+		if event.Request == d.Request {
+			return landing{Head: event.Changes[0].New, Position: event.Position}, event.Position, true
+		}
+	}
+	return landing{}, view.Head().Position, true
+}
+
+// askLeader is for requests that do no harm if their answer is lost. The response is then empty.
+func (r *Repo) askLeader(ctx context.Context, asked request, at reflog.Position) (said response, _ repo.Answer) {
+	unanswered := repo.Answer{End: func() {}}
+	body, err := encoding.Marshal(asked)
+	if err != nil {
+		return response{}, unanswered
+	}
+	answer, err := r.sequencer.AskLeader(ctx, repo.Question{Position: at, Body: body}, nil)
+	if err != nil {
+		return response{}, unanswered
+	}
+	if decoding.Unmarshal(answer.Body, &said) != nil {
+		return response{}, answer
+	}
+	return said, answer
+}
+
+// holdAtLeader waits for the turn in the leader's queue, unless this voter leads or cannot reach the leader.
+func (r *Repo) holdAtLeader(ctx context.Context, ref reflog.Ref) (_ heldTurn, given bool) {
+	said, answer := r.askLeader(ctx, request{Hold: &ref}, 0)
+	if said.HeldAt == nil {
+		answer.End()
+		return heldTurn{}, false
+	}
+	return heldTurn{ref: ref, position: *said.HeldAt, release: answer.End, lost: answer.Lost}, true
+}
+
+// drawAtLeader takes AUTO_INCREMENT values from the leader's supply, for a transaction at a position.
+func (r *Repo) drawAtLeader(ctx context.Context, want drawRequest, at reflog.Position) (first uint64, given bool) {
+	said, answer := r.askLeader(ctx, request{Draw: &want}, at)
+	answer.End()
+	if said.Drawn == nil {
+		return 0, false
+	}
+	return *said.Drawn, true
+}
+
+// answer is the leader's side, a repo.Answerer.
+func (r *Repo) answer(ctx context.Context, q repo.Question, stage repo.Stage) (body []byte, release func()) {
+	var asked request
+	var said response
+	defer func() {
+		if cause := recover(); cause != nil { // as in a statement, a panic fails one transaction
+			slog.Error("a request of another voter panicked", "cause", cause, "stack", string(debug.Stack()))
+			said = response{Unknown: true}
+		}
+		body, _ = encoding.Marshal(said) // an empty body also reads as an unknown outcome
+	}()
+	switch err := decoding.Unmarshal(q.Body, &asked); {
+	case err != nil:
+	case asked.Land != nil:
+		said = r.landForwarded(ctx, *asked.Land, stage)
+	case asked.Draw != nil:
+		said = r.drawForwarded(ctx, *asked.Draw)
+	case asked.Hold != nil:
+		if turn, err := r.holdHere(ctx, *asked.Hold); err == nil {
+			said.HeldAt, release = &turn.position, turn.release
+		}
+	}
+	return nil, release
+}
+
+func (r *Repo) drawForwarded(ctx context.Context, want drawRequest) response {
+	view, err := r.sequencer.Applied(ctx, 0)
+	if err != nil {
+		return response{}
+	}
+	t := r.Begin(nil) // it only reads its view, and so needs no owner
+	t.view = view
+	defer t.Close()
+	first, err := counters{t, want.Database}.drawHere(ctx, want)
+	if err != nil {
+		return response{}
+	}
+	return response{Drawn: &first}
+}
+
+// replaySessions stand in for the sessions of other voters. They are slow to make.
+var replaySessions = sync.Pool{New: func() any { return sql.NewBaseSession() }}
+
+func (r *Repo) landForwarded(ctx context.Context, d draft, stage repo.Stage) response {
+	session := replaySessions.Get().(*sql.BaseSession)
+	defer replaySessions.Put(session)
+	defer session.ClearWarnings()
+	d.stage, d.chunks = &meteredStage{Stage: stage, limit: r.maxBytes}, stage
+	replayCtx := sql.NewContext(ctx, sql.WithSession(session))
+	for range maxQueuedTries {
+		landed, err := r.enqueue(replayCtx, d)
+		if err == nil {
+			return response{Landed: &landed}
+		}
+		if !errors.Is(err, errOvertaken) {
+			clash, _ := errors.AsType[*table.ClashError](err)
+			return response{Clash: clash, Unknown: errors.Is(err, repo.ErrUnknownOutcome)}
+		}
+	}
+	return response{}
+}

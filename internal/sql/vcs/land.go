@@ -1,0 +1,138 @@
+package vcs
+
+import (
+	"errors"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+const (
+	// maxQueuedBytes is the most chunks that a transaction may have written and still be replayed while others wait.
+	maxQueuedBytes = 1 << 20
+	// A bigger one catches up until a round takes less than quickRound, or for maxRounds.
+	quickRound = 10 * time.Millisecond
+	maxRounds  = 8
+)
+
+// land makes the commit of a draft.
+func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft, amend bool) (landing, error) {
+	// A queued commit moves one ref forward, and depends on no other.
+	queued := !amend && len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes && len(t.othersProtected(c)) == 0
+	for tries := 0; queued && tries < maxQueuedTries; tries++ {
+		landed, err := t.repo.landQueued(ctx, d)
+		if errors.Is(err, errMustHold) {
+			break
+		}
+		if !errors.Is(err, errOvertaken) {
+			return landed, err
+		}
+	}
+	if len(t.turns) == 0 {
+		if err := t.catchUp(ctx, &d, amend); err != nil {
+			return landing{}, err
+		}
+	}
+	return t.landAlone(ctx, c, &d, amend)
+}
+
+func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
+	if err := ctx.Err(); err != nil {
+		return landing{}, err
+	}
+	if r.sequencer.Contested(d.Ref) {
+		if landed, err := r.forward(ctx, d); !errors.Is(err, repo.ErrNotAsked) {
+			return landed, err
+		}
+	}
+	return r.enqueue(ctx, d)
+}
+
+// catchUp does the slow work before the turn, while others write. Each round replays what they did during the one
+// before, and sends its new chunks ahead.
+func (t *Tx) catchUp(ctx *sql.Context, d *draft, amend bool) error {
+	for range maxRounds {
+		began := time.Now()
+		p, err := t.propose(ctx, d, 0, amend)
+		if err != nil {
+			return err
+		}
+		if err := t.stage.SendAhead(ctx, p); err != nil || time.Since(began) < quickRound {
+			return err
+		}
+	}
+	return nil
+}
+
+// landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded.
+func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft, amend bool) (landing, error) {
+	for {
+		position, err := t.holdTurn(ctx, d.Ref)
+		if err != nil {
+			return landing{}, err
+		}
+		p, err := t.propose(ctx, d, position, amend)
+		if err != nil {
+			return landing{}, err
+		}
+		head := p.Updates[0].Target
+		expectations, err := t.checkOthers(ctx, c)
+		if err != nil {
+			return landing{}, err
+		}
+		p.Updates = append(expectations, p.Updates...)
+		position, err = t.repo.node.Submit(ctx, p, t.stage.Stage)
+		if _, moved := errors.AsType[*reflog.ConflictError](err); !moved || errors.Is(err, repo.ErrUnknownOutcome) {
+			return landing{Head: head, Position: position}, err
+		}
+	}
+}
+
+// propose replays a draft on the head that this voter knows, once it has applied a position, and writes its commit.
+func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position, amend bool) (*reflog.Proposal, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	view, err := t.repo.sequencer.Applied(ctx, atLeast)
+	if err != nil {
+		return nil, err
+	}
+	t.earlier, d.chunks = append(t.earlier, view), either{d.chunks, view}
+	head, err := t.repo.headIn(ctx, view, d)
+	if err != nil {
+		return nil, err
+	}
+	parents := []*commit.Commit{head.Commit}
+	if !amend {
+		err = t.repo.replay(ctx, d, head.Commit)
+	} else if head.state != d.Read {
+		err = &reflog.ConflictError{Ref: d.Ref, Expected: d.Read, Found: head.state}
+	} else {
+		parents, err = d.parentsOf(ctx, head.Commit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	made, err := commit.Write(ctx, d.staged(), t.repo.nodes, d.Root, d.Meta, parents...)
+	if err != nil {
+		return nil, err
+	}
+	p := d.proposal(head.state, made.Addr)
+	p.Updates[0].Force = amend
+	return p, nil
+}
+
+func (d *draft) parentsOf(ctx *sql.Context, c *commit.Commit) (parents []*commit.Commit, _ error) {
+	for _, addr := range c.Parents {
+		parent, err := commit.Load(ctx, d.chunks, addr)
+		if err != nil {
+			return nil, err
+		}
+		parents = append(parents, parent)
+	}
+	return parents, nil
+}

@@ -1,0 +1,38 @@
+package vcs
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// Outdated returns why the transaction can read commits only by their hashes, or nil if it can read refs too.
+func (t *Tx) Outdated() error {
+	if view, outdated := t.view.(repo.Outdated); outdated {
+		return view.Reason
+	}
+	return nil
+}
+
+// ForgetOutdated lets the next read try for a current position. There are no edits to lose, as no branch could be opened.
+func (t *Tx) ForgetOutdated() {
+	if t.Outdated() != nil {
+		t.forget()
+	}
+}
+
+// resolveOutdated finds a commit that a name gives by its hash. It does not say that there is none, since the commit
+// may be newer than the view.
+func (t *Tx) resolveOutdated(ctx context.Context, view repo.Outdated, name Name) (Revision, error) {
+	base, _ := splitSteps(name.Revision)
+	if _, err := chunk.ParseAddr(base); err != nil {
+		return Revision{}, view.Reason
+	}
+	old := Tx{repo: t.repo, owner: t.owner, view: view.Old}
+	revision, err := old.Resolve(ctx, name)
+	if IsNotFound(err) || revision.Source.Exists() {
+		return Revision{}, view.Reason
+	}
+	return revision, err
+}

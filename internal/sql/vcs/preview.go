@@ -1,0 +1,95 @@
+package vcs
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// Preview is a merge that is only looked at. It needs no right to write, and works on any node.
+type Preview struct {
+	Base, Ours, Theirs *commit.Commit
+	Store              table.Store
+}
+
+// PreviewMerge prepares to merge theirs into ours, which are revisions relative to at.
+func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Preview, error) {
+	into, err := t.Resolve(ctx, at.Relative(ours))
+	if err != nil {
+		return nil, err
+	}
+	from, err := t.Resolve(ctx, at.Relative(theirs))
+	if err != nil {
+		return nil, err
+	}
+	room := &scratch{under: t.view, chunks: map[chunk.Addr][]byte{}}
+	// What the preview makes must stay out of the node's cache, which holds only what can be read again.
+	m := merging{chunks: room, store: table.Store{
+		Cache: table.NewCache(previewCacheBytes), Chunks: room, Files: t.files,
+		Writable: func() (chunk.ReadWriter, error) { return room, nil },
+	}}
+	bases, err := commit.MergeBases(ctx, m.source(), into.Commit, from.Commit)
+	if err != nil {
+		return nil, err
+	}
+	base, err := m.joinBases(ctx, bases)
+	if err != nil {
+		return nil, fmt.Errorf("cannot merge the common ancestors of %s and %s: %w", ours, theirs, err)
+	}
+	return &Preview{Base: base, Ours: into.Commit, Theirs: from.Commit, Store: m.store}, nil
+}
+
+// Tables yields the names of those that theirs changed.
+func (p *Preview) Tables(ctx context.Context) iter.Seq2[string, error] {
+	return table.ChangedTables(ctx, p.Store, p.Base.Root, p.Theirs.Root)
+}
+
+// Conflicts is table.Conflicts.
+func (p *Preview) Conflicts(ctx *sql.Context, name string) iter.Seq2[table.Conflict, error] {
+	return table.Conflicts(ctx, p.Store, p.Base.Root, p.Ours.Root, p.Theirs.Root, name)
+}
+
+const (
+	previewCacheBytes = 4 << 20
+	maxScratchBytes   = 64 << 20
+)
+
+// scratch keeps in memory the chunks that a preview makes: those of merged ancestors, and of large merged values.
+type scratch struct {
+	under  chunk.Getter
+	mu     sync.Mutex
+	chunks map[chunk.Addr][]byte
+	size   int
+}
+
+func (s *scratch) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	s.mu.Lock()
+	data, made := s.chunks[addr]
+	s.mu.Unlock()
+	if made {
+		return data, nil
+	}
+	return s.under.Get(ctx, addr)
+}
+
+func (s *scratch) Put(_ context.Context, data []byte) (chunk.Addr, error) {
+	addr := serial.Format{}.Hash(data)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, made := s.chunks[addr]; !made {
+		if s.size += len(data); s.size > maxScratchBytes {
+			return addr, fmt.Errorf("the preview needs over %d MiB of merged data", maxScratchBytes>>20)
+		}
+		s.chunks[addr] = slices.Clone(data)
+	}
+	return addr, nil
+}

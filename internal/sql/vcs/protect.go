@@ -1,0 +1,119 @@
+package vcs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// Nothing here waits for a lock. A transaction gathers a table.Footprint for each branch, and its commit fails if
+// another has changed what lies in one.
+
+// errTwoDatabases refuses a commit that no single entry could make safe.
+func errTwoDatabases(written, read string) error {
+	return compat.Unsupported("a transaction cannot write to one database (%s) and protect rows of another (%s)",
+		written, read)
+}
+
+// Serializable protects all that the transaction reads from now on. That costs nothing at the commit of one that does
+// not write, since what it read was all so at its position.
+func (t *Tx) Serializable() { t.readMode = max(t.readMode, table.SerializableReads) }
+
+// LockReads makes reads count as locks, as FOR UPDATE asks, until stop is called.
+func (t *Tx) LockReads() (stop func()) {
+	before := t.readMode
+	t.readMode = table.LockingReads
+	return func() { t.readMode = before }
+}
+
+// HoldsLocks reports whether Commit may fail even if the transaction has no edits.
+func (t *Tx) HoldsLocks() bool {
+	return slices.ContainsFunc(t.checkouts, func(c *Checkout) bool { return c.Root.HoldsLocks() })
+}
+
+func (t *Tx) protectsReads() bool { return t.readMode != table.SnapshotReads || t.HoldsLocks() }
+
+// protected lists the branches that have a footprint. No other revision can be written.
+func (t *Tx) protected() (branches []*Checkout) {
+	for _, c := range t.checkouts {
+		if c.Branch != "" && len(c.Root.Footprint()) > 0 {
+			branches = append(branches, c)
+		}
+	}
+	return branches
+}
+
+func (t *Tx) othersProtected(written *Checkout) []*Checkout {
+	return slices.DeleteFunc(t.protected(), func(c *Checkout) bool { return c == written })
+}
+
+// checkLocks is all that there is to the commit of a transaction that changes nothing.
+func (t *Tx) checkLocks(ctx *sql.Context) error {
+	if !t.HoldsLocks() {
+		return nil
+	}
+	_, err := t.checkBranches(ctx, t.protected())
+	return err
+}
+
+// checkOthers checks the branches besides the one written, and returns what keeps them so until the commit's entry.
+func (t *Tx) checkOthers(ctx *sql.Context, written *Checkout) ([]reflog.Update, error) {
+	others := t.othersProtected(written)
+	for _, c := range others {
+		if c.Database != written.Database {
+			return nil, errTwoDatabases(written.Database, c.Database)
+		}
+	}
+	return t.checkBranches(ctx, others)
+}
+
+// checkBranches checks footprints against the latest heads, and returns updates that expect those and move nothing.
+func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (expectations []reflog.Update, _ error) {
+	if len(branches) == 0 {
+		return nil, nil
+	}
+	view, err := t.repo.node.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	for _, c := range branches {
+		state, err := view.Ref(c.Source.Ref)
+		if err != nil {
+			return nil, err
+		}
+		if state.Incarnation != c.Source.Incarnation {
+			return nil, &table.ClashError{Clashes: []string{"branch " + c.Branch + " was deleted since it was read"}}
+		}
+		head, err := commit.Load(ctx, view, state.Target)
+		if err != nil {
+			return nil, err
+		}
+		store := table.Store{Cache: t.repo.tables, Chunks: either{view, t.view}}
+		if err := c.Root.Footprint().Check(ctx, store, c.Commit.Root, head.Root); err != nil {
+			return nil, fmt.Errorf("branch %s changed since the transaction began: %w", c.Branch, err)
+		}
+		expectations = append(expectations, reflog.Update{Name: c.Source.Name, Expect: state, Target: state.Target})
+	}
+	return expectations, nil
+}
+
+// either reads the chunks of a node at two times. After a reset, the newer may lack some that the older still holds.
+type either struct{ newer, older chunk.Getter }
+
+func (e either) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	data, err := e.newer.Get(ctx, addr)
+	if chunk.IsMissing(err) {
+		return e.older.Get(ctx, addr)
+	}
+	return data, err
+}

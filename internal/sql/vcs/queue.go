@@ -1,0 +1,220 @@
+package vcs
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// The writers of a branch take turns, first come first served. In its turn a small transaction replays its edits on the
+// commit of the one before, which need not have landed, so the turn is never held through a round of the group. While
+// several voters write the branch, all use the leader's queue. Queues are only for speed and fairness: the log's
+// compare-and-swap is what keeps a branch right.
+
+const (
+	// maxQueuedTries is how often a transaction may lose to writers outside its queue before it holds the turn.
+	maxQueuedTries = 4
+	// maxCheckTime is how long the others wait while a footprint is checked.
+	maxCheckTime = 25 * time.Millisecond
+)
+
+var (
+	errOvertaken = errors.New("the branch was moved from outside the queue")
+	errMustHold  = errors.New("the transaction must hold the turn until it has landed")
+)
+
+type queues struct {
+	mu     sync.Mutex
+	active map[reflog.Ref]*queue
+}
+
+type queue struct {
+	ref     reflog.Ref
+	members atomic.Int32 // changed only under queues.mu
+	turn    chan struct{}
+	// last belongs to whoever has the turn.
+	last *queuedCommit
+}
+
+// queuedCommit is on its way to the log.
+type queuedCommit struct {
+	*commit.Commit
+	state reflog.State
+	link  repo.Link
+	// broken is shared by the commits that build on each other, and is set when one of them fails.
+	broken *atomic.Bool
+	// position may be read once ended is closed.
+	position reflog.Position
+	ended    chan struct{}
+}
+
+func (qs *queues) join(ref reflog.Ref) *queue {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	q := qs.active[ref]
+	if q == nil {
+		if qs.active == nil {
+			qs.active = make(map[reflog.Ref]*queue)
+		}
+		q = &queue{ref: ref, turn: make(chan struct{}, 1)}
+		qs.active[ref] = q
+	}
+	q.members.Add(1)
+	return q
+}
+
+func (qs *queues) leave(q *queue) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	if q.members.Add(-1) == 0 {
+		delete(qs.active, q.ref)
+	}
+}
+
+func (q *queue) take(ctx context.Context) error {
+	select {
+	case q.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// pass also gives this processor to the next writer, who would otherwise keep the queue waiting while another wakes.
+func (q *queue) pass() {
+	if <-q.turn; len(q.turn) > 0 {
+		runtime.Gosched()
+	}
+}
+
+// underWay returns the commit that the next one should build on, or nil if that is the branch's head.
+func (q *queue) underWay() *queuedCommit {
+	if q.last == nil || q.last.broken.Load() || isClosed(q.last.ended) {
+		q.last = nil
+	}
+	return q.last
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *queuedCommit) await(ctx context.Context) error {
+	select {
+	case <-c.ended:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// enqueue tries once to land a draft through this voter's queue. It may fail with errOvertaken or errMustHold.
+func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
+	q := r.queues.join(d.Ref)
+	defer r.queues.leave(q)
+	if q.members.Load() > 1 {
+		// If this fails, the replay does too, and says why.
+		d.rows, _ = table.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunks}, d.Base, d.Root)
+	}
+	if err := q.take(ctx); err != nil {
+		return landing{}, err
+	}
+	earlier := q.underWay()
+	made, err := r.extend(ctx, q, earlier, d)
+	if err != nil {
+		return landing{}, earlier.confirm(ctx, d, err)
+	}
+	defer close(made.ended)
+	if made.position, err = made.link.Submit(ctx); err == nil {
+		return landing{Head: made.Addr, Position: made.position}, nil
+	}
+	first := !made.broken.Swap(true)
+	_, moved := errors.AsType[*reflog.ConflictError](err)
+	if errors.Is(err, repo.ErrUnknownOutcome) || !moved && (earlier == nil || !chunk.IsMissing(err)) {
+		return landing{}, err
+	}
+	if moved && first {
+		r.sequencer.Contest(d.Ref)
+	}
+	return landing{}, errOvertaken
+}
+
+// confirm returns the error that a draft met on c, which may be nil, if c turns out to have been the head since the
+// draft's base.
+func (c *queuedCommit) confirm(ctx context.Context, d draft, err error) error {
+	if c == nil {
+		return err
+	}
+	if err := c.await(ctx); err != nil {
+		return err
+	}
+	if c.broken.Load() || c.position < d.Position {
+		return errOvertaken
+	}
+	return err
+}
+
+// extend uses the turn to make the next commit, and passes it on.
+func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft) (*queuedCommit, error) {
+	defer q.pass()
+	view, err := r.sequencer.Applied(ctx, d.Position)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	d.chunks = either{d.chunks, view}
+	made := &queuedCommit{ended: make(chan struct{})}
+	var head branchHead
+	var link repo.Link
+	if earlier != nil {
+		head, link, made.broken = branchHead{earlier.state, earlier.Commit}, earlier.link, earlier.broken
+		d.chunks = either{link, d.chunks}
+		err = d.checkIncarnation(head.state)
+	} else {
+		made.broken = new(atomic.Bool)
+		head, err = r.headIn(ctx, view, &d)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := r.replayBriefly(ctx, &d, head.Commit); err != nil {
+		return nil, err
+	}
+	if made.Commit, err = commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, head.Commit); err != nil {
+		return nil, err
+	}
+	made.state = reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}
+	made.link = r.sequencer.Chain(d.proposal(head.state, made.Addr), d.stage.Stage, link)
+	q.last = made
+	return made, nil
+}
+
+// replayBriefly gives up on a footprint that takes long to check, as it does after a big commit to one of its tables.
+func (r *Repo) replayBriefly(ctx *sql.Context, d *draft, head *commit.Commit) error {
+	if len(d.Footprint) == 0 {
+		return r.replay(ctx, d, head)
+	}
+	brief, cancel := context.WithTimeout(ctx.Context, maxCheckTime)
+	defer cancel()
+	err := r.replay(ctx.WithContext(brief), d, head)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return errMustHold
+	}
+	return err
+}

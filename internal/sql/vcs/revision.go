@@ -1,0 +1,168 @@
+package vcs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// Name is a revision as a user spells it. The letter case of Database does not matter.
+type Name struct {
+	Database string
+	// Revision is a branch, a tag or a hash, perhaps followed by ~N and ^N. Empty means the default branch.
+	Revision string
+}
+
+// Relative reads spec as seen from n, which HEAD stands for.
+func (n Name) Relative(spec string) Name {
+	base, steps := splitSteps(spec)
+	if strings.EqualFold(base, "HEAD") {
+		spec = n.Revision + steps
+	} else if base == "" {
+		spec = "?" + steps // no ref has this name, and an empty one would mean the default branch
+	}
+	return Name{Database: n.Database, Revision: spec}
+}
+
+func splitSteps(spec string) (base, steps string) {
+	if i := strings.IndexAny(spec, "~^"); i >= 0 {
+		return spec[:i], spec[i:]
+	}
+	return spec, ""
+}
+
+// Revision is a resolved Name.
+type Revision struct {
+	// Database is spelled as in the log.
+	Database string
+	// Branch is empty unless the name was just a branch.
+	Branch string
+	// Source is the ref that the name started from. It does not exist for a hash.
+	Source reflog.LiveRef
+	Commit *commit.Commit
+}
+
+// Resolve finds a commit, or fails with ErrNotFound. It reads only the refs that the name could mean.
+func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
+	if _, err := t.View(ctx); err != nil {
+		return Revision{}, err
+	}
+	if view, outdated := t.view.(repo.Outdated); outdated {
+		return t.resolveOutdated(ctx, view, name)
+	}
+	base, steps := splitSteps(name.Revision)
+	source, err := t.findRef(ctx, name.Database, base)
+	if err != nil {
+		return Revision{}, err
+	}
+	revision := Revision{Database: source.Database, Source: source}
+	if !source.Exists() {
+		if revision.Database, err = t.Database(ctx, name.Database); err != nil {
+			return Revision{}, err
+		}
+		if revision.Database != name.Database {
+			return t.Resolve(ctx, Name{revision.Database, name.Revision})
+		}
+		revision.Commit, err = t.commitAt(ctx, revision.Database, base)
+	} else if branch, isBranch := strings.CutPrefix(source.Name, refname.BranchPrefix); isBranch {
+		if steps == "" {
+			revision.Branch = branch
+		}
+		revision.Commit, err = t.repo.head(ctx, t.view, source.Target)
+	} else {
+		revision.Commit, err = commit.Peel(ctx, t.view, source.Target)
+	}
+	for err == nil && steps != "" {
+		revision.Commit, steps, err = t.step(ctx, revision.Commit, steps)
+	}
+	return revision, err
+}
+
+// Unedited finds the head of a branch without opening it. It reports false for all that needs Open: any other name, and
+// a transaction that has edits or protects its reads.
+func (t *Tx) Unedited(ctx context.Context, name Name) (head table.Commit, found bool, err error) {
+	if _, err := t.View(ctx); err != nil || t.Edited() != nil || t.protectsReads() {
+		return head, false, err
+	}
+	base, steps := splitSteps(name.Revision)
+	source, err := t.findRef(ctx, name.Database, base)
+	found = err == nil && steps == "" && source.Exists() && strings.HasPrefix(source.Name, refname.BranchPrefix)
+	return table.Commit{Cache: t.repo.tables, Chunks: t.view, Addr: source.Target}, found, nil
+}
+
+// findRef prefers a branch to a tag. The result does not exist if there is neither.
+func (t *Tx) findRef(ctx context.Context, database, name string) (reflog.LiveRef, error) {
+	switch {
+	case name == "":
+		return defaultbranch.Find(ctx, t.view, database)
+	case strings.HasPrefix(name, refname.BranchPrefix), strings.HasPrefix(name, refname.TagPrefix):
+		return t.ref(database, name)
+	}
+	if live, err := t.ref(database, refname.Branch(name)); err != nil || live.Exists() {
+		return live, err
+	}
+	return t.ref(database, refname.Tag(name))
+}
+
+func (t *Tx) ref(database, name string) (reflog.LiveRef, error) {
+	ref := reflog.Ref{Database: database, Name: name}
+	state, err := t.view.Ref(ref)
+	return reflog.LiveRef{Ref: ref, State: state}, err
+}
+
+// Database returns the log's spelling of a database's name, or fails with ErrNotFound.
+func (t *Tx) Database(ctx context.Context, name string) (string, error) {
+	view, err := t.View(ctx)
+	if err != nil {
+		return "", err
+	}
+	// Nearly every database has this branch, and one ref is much cheaper to read than the list.
+	if first, err := t.ref(name, refname.BranchPrefix+defaultbranch.Initial); err != nil || first.Exists() {
+		return name, err
+	}
+	names, err := view.Databases()
+	if err != nil {
+		return "", err
+	}
+	found := ""
+	for _, candidate := range names {
+		if candidate == name || found == "" && strings.EqualFold(candidate, name) {
+			found = candidate
+		}
+	}
+	if found == "" {
+		return "", fmt.Errorf("database %w: %s", ErrNotFound, name)
+	}
+	return found, nil
+}
+
+// step follows the first of steps: ~N goes back N first parents, and ^N to the Nth parent.
+func (t *Tx) step(ctx context.Context, from *commit.Commit, steps string) (_ *commit.Commit, rest string, err error) {
+	digits, rest := splitSteps(steps[1:])
+	n, err := strconv.ParseUint(cmp.Or(digits, "1"), 10, 31)
+	if err != nil {
+		return nil, "", fmt.Errorf("ancestor %w: %s", ErrNotFound, steps)
+	}
+	generations, parent := int(n), 0
+	if steps[0] == '^' && n > 0 {
+		generations, parent = 1, int(n-1)
+	}
+	for range generations {
+		if parent >= len(from.Parents) {
+			return nil, "", fmt.Errorf("ancestor %w: commit %s has no parent number %d", ErrNotFound, from.Addr, parent+1)
+		}
+		if from, err = commit.Load(ctx, t.view, from.Parents[parent]); err != nil {
+			return nil, "", err
+		}
+	}
+	return from, rest, nil
+}

@@ -1,0 +1,69 @@
+package vcs
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// watchedView is a view that reads through, and remembers a read that failed until the statement ends. The engine and
+// the direct path pass over some errors and then try another way. Each try would wait in full, and an outage must never
+// read as "no such table".
+type watchedView struct {
+	repo.RemoteView
+	failure     atomic.Pointer[error]
+	interrupted atomic.Bool
+}
+
+func watch(view repo.View) repo.View {
+	if remote, ok := view.(repo.RemoteView); ok {
+		return &watchedView{RemoteView: remote}
+	}
+	return view
+}
+
+func (v *watchedView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	return v.GetInto(ctx, addr, nil)
+}
+
+func (v *watchedView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
+	if failure := v.failure.Load(); failure != nil {
+		return nil, *failure
+	}
+	data, err := v.RemoteView.GetInto(ctx, addr, buf)
+	switch {
+	case err == nil:
+	case ctx.Err() != nil:
+		v.interrupted.Store(true)
+	case errors.Is(err, repo.ErrStale) && (!chunk.IsMissing(err) || ctx.Value(probingKey{}) == nil):
+		v.failure.CompareAndSwap(nil, new(err))
+	}
+	return data, err
+}
+
+type probingKey struct{}
+
+// probing marks the reads for which a chunk that no node has is an answer, and not a failure.
+func probing(ctx context.Context) context.Context { return context.WithValue(ctx, probingKey{}, true) }
+
+// EndReads returns why the statement of ctx could not read some chunk through, if so. The next statement starts afresh.
+func (t *Tx) EndReads(ctx context.Context) error {
+	v, watched := t.view.(*watchedView)
+	if !watched {
+		return nil
+	}
+	interrupted := v.interrupted.Swap(false)
+	if failure := v.failure.Swap(nil); failure != nil {
+		return *failure
+	}
+	if interrupted {
+		return ctx.Err() // nil if only a part of the statement was called off, as under a LIMIT
+	}
+	return nil
+}
+
+// MayWait reports whether a read on this node may have to wait for another node.
+func (r *Repo) MayWait() bool { return r.caching != nil && r.caching.ReadsThrough() }

@@ -1,0 +1,99 @@
+package vcs
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// contestInterval is how often the other voters are reminded of a turn that is held.
+const contestInterval = 250 * time.Millisecond
+
+// heldTurn keeps the writers of every voter off a branch, for work that they would otherwise undo again and again.
+type heldTurn struct {
+	ref reflog.Ref
+	// position includes the commits of all earlier turns.
+	position reflog.Position
+	release  func()
+	// lost is closed if the leader that gave the turn is gone. It is nil for a turn of this voter's own queue.
+	lost <-chan struct{}
+}
+
+// holdTurn waits until the transaction has its turn on ref, besides those it had, and returns the turn's position.
+// Turns are taken in the order of their refs, so no two transactions wait for each other.
+func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref) (reflog.Position, error) {
+	refs := []reflog.Ref{ref}
+	for _, turn := range t.turns {
+		if turn.ref != ref {
+			refs = append(refs, turn.ref)
+		} else if !isClosed(turn.lost) {
+			return turn.position, nil
+		}
+	}
+	t.releaseTurns()
+	slices.SortFunc(refs, reflog.Ref.Compare)
+	for _, ref := range refs {
+		turn, given := t.repo.holdAtLeader(ctx, ref)
+		if !given {
+			var err error
+			if turn, err = t.repo.holdHere(ctx, ref); err != nil {
+				return 0, err
+			}
+		}
+		t.turns = append(t.turns, turn)
+	}
+	return t.turns[slices.Index(refs, ref)].position, nil
+}
+
+func (t *Tx) releaseTurns() {
+	for _, turn := range t.turns {
+		turn.release()
+	}
+	t.turns = nil
+}
+
+// holdHere takes the turn in this voter's queue, and waits for the commits that are under way.
+func (r *Repo) holdHere(ctx context.Context, ref reflog.Ref) (heldTurn, error) {
+	r.sequencer.Contest(ref)
+	q := r.queues.join(ref)
+	if err := q.take(ctx); err != nil {
+		r.queues.leave(q)
+		return heldTurn{}, err
+	}
+	held, stop := context.WithCancel(context.Background())
+	turn := heldTurn{ref: ref, release: func() {
+		stop()
+		q.pass()
+		r.queues.leave(q)
+	}}
+	go r.keepContested(held, ref)
+	if last := q.underWay(); last != nil {
+		if err := last.await(ctx); err != nil {
+			turn.release()
+			return heldTurn{}, err
+		}
+	}
+	view, err := r.sequencer.Applied(ctx, 0)
+	if err != nil {
+		turn.release()
+		return heldTurn{}, err
+	}
+	defer view.Release()
+	turn.position = view.Head().Position
+	return turn, nil
+}
+
+func (r *Repo) keepContested(held context.Context, ref reflog.Ref) {
+	ticker := time.NewTicker(contestInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			r.sequencer.Contest(ref)
+		case <-held.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,283 @@
+// Package vcs is version control over a node's refs: transactions that read one log position and end in a commit,
+// and the operations on branches, tags and databases.
+package vcs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/addrcache"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
+)
+
+// Errors that callers act on. Each comes wrapped.
+var (
+	ErrNotFound     = errors.New("not found")
+	ErrExists       = errors.New("already exists")
+	ErrNotBranch    = errors.New("only a branch can be written")
+	ErrTooLarge     = errors.New("the transaction is too large")
+	ErrMergeRefused = errors.New("merge refused")
+)
+
+// IsNotFound reports whether err is about a database or revision that does not exist.
+func IsNotFound(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, reflog.ErrNoDatabase)
+}
+
+// Repo is what all transactions on a node share.
+type Repo struct {
+	// caching is nil on a primary.
+	caching repo.Caching
+	node    repo.Node
+	// sequencer is nil on a follower, where no write gets as far as using it.
+	sequencer repo.Sequencer
+	maxBytes  int64
+	tempDir   string
+	nodes     *tree.Cache
+	tables    *table.Cache
+	homes     *addrcache.Cache[string]
+	heads     *addrcache.Cache[*commit.Commit]
+	queues    queues
+	supplies  supplies
+}
+
+// New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
+// Each may also have maxBytes of temporary files in tempDir.
+func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
+	tables := table.NewCache(cacheBytes)
+	caching := node.Caching()
+	if caching != nil {
+		caching.Consult(tables.Holds)
+	}
+	r := &Repo{
+		node: node, caching: caching,
+		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
+		sequencer: node.Sequencer(), tempDir: tempDir,
+	}
+	if r.sequencer != nil {
+		r.sequencer.Serve(r.answer)
+	}
+	return r
+}
+
+// Owner is the session that a transaction belongs to.
+type Owner interface {
+	// Need is asked when a view is opened.
+	Need() repo.Need
+	// MayWrite is asked before anything is staged or submitted.
+	MayWrite() error
+	// Wrote is told the position of each confirmed write.
+	Wrote(reflog.Position)
+}
+
+// Tx is a transaction, for one goroutine. Its position is fixed by the first read.
+type Tx struct {
+	repo      *Repo
+	owner     Owner
+	view      repo.View
+	stage     *meteredStage
+	checkouts []*Checkout
+	readMode  table.ReadMode
+	files     *edits.Files
+	// earlier are views at other positions, which a checkout, a savepoint or a draft still reads.
+	earlier []repo.View
+	// turns are the branches that this transaction keeps other writers off.
+	turns []heldTurn
+	// clashed is the branch on which Commit met a clash.
+	clashed  reflog.LiveRef
+	finished bool
+}
+
+// Checkout is one revision of a database, as a transaction sees it.
+type Checkout struct {
+	Revision
+	// Root has the tables, with the transaction's changes.
+	Root *table.Root
+
+	names  []Name
+	view   repo.View
+	opened table.Savepoint
+}
+
+// Begin starts a transaction, which must be closed.
+func (r *Repo) Begin(owner Owner) *Tx { return &Tx{repo: r, owner: owner, files: r.newFiles()} }
+
+// newFiles makes room for the edits that a transaction sorts outside memory.
+func (r *Repo) newFiles() *edits.Files {
+	return &edits.Files{Dir: r.tempDir, MaxBytes: r.maxBytes, ErrTooLarge: ErrTooLarge}
+}
+
+// Close drops what was not committed.
+func (t *Tx) Close() {
+	t.releaseTurns()
+	t.forget()
+	t.files.Close()
+	if t.stage != nil {
+		t.stage.Close()
+		t.stage = nil
+	}
+}
+
+// forget makes the next read take a new position.
+func (t *Tx) forget() {
+	if t.view != nil {
+		t.view.Release()
+	}
+	for _, view := range t.earlier {
+		view.Release()
+	}
+	t.view, t.earlier, t.checkouts = nil, nil, nil
+}
+
+// Started reports whether the transaction has a position.
+func (t *Tx) Started() bool { return t.view != nil }
+
+// Unproven reports whether the node served the transaction's position without proof.
+func (t *Tx) Unproven() bool { return t.view != nil && t.view.Unproven() }
+
+// Finish ends a transaction that has nothing to commit.
+func (t *Tx) Finish() { t.finished = true }
+
+// Finished reports whether a commit was tried, so that only Close or Reopen may follow.
+func (t *Tx) Finished() bool { return t.finished }
+
+// View gives the refs at the transaction's position.
+func (t *Tx) View(ctx context.Context) (repo.View, error) {
+	if t.view == nil {
+		view, err := t.repo.node.Read(ctx, t.owner.Need())
+		if err != nil {
+			return nil, err
+		}
+		t.view = watch(view)
+	}
+	return t.view, nil
+}
+
+// StartWriting fails if the node or the owner may not write.
+func (t *Tx) StartWriting() error {
+	if t.stage == nil {
+		stage, err := t.repo.node.NewStage()
+		if err != nil {
+			return err
+		}
+		t.stage = &meteredStage{Stage: stage, limit: t.repo.maxBytes}
+	}
+	return t.owner.MayWrite()
+}
+
+// Open returns the same Checkout for every name of one branch.
+func (t *Tx) Open(ctx context.Context, name Name) (*Checkout, error) {
+	for _, c := range t.checkouts {
+		for _, known := range c.names {
+			if known == name {
+				return c, nil
+			}
+		}
+	}
+	revision, err := t.Resolve(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range t.checkouts {
+		if revision.Branch != "" && c.Source == revision.Source && c.Branch != "" {
+			c.names = append(c.names, name)
+			return c, nil
+		}
+	}
+	c, err := t.openRevision(ctx, revision)
+	if err != nil {
+		return nil, err
+	}
+	c.names = []Name{name}
+	t.checkouts = append(t.checkouts, c)
+	return c, nil
+}
+
+// OpenCommit returns a read-only Checkout.
+func (t *Tx) OpenCommit(ctx context.Context, database string, c *commit.Commit) (*Checkout, error) {
+	return t.openRevision(ctx, Revision{Database: database, Commit: c})
+}
+
+// openRevision returns a Checkout that Commit does not know of.
+func (t *Tx) openRevision(ctx context.Context, revision Revision) (*Checkout, error) {
+	store := t.store(revision.Database)
+	if revision.Branch == "" {
+		store.Writable = func() (chunk.ReadWriter, error) {
+			return nil, fmt.Errorf("%s/%s is read-only: %w", revision.Database, revision.Commit.Addr, ErrNotBranch)
+		}
+	}
+	root, err := table.Open(ctx, store, revision.Commit.Root)
+	if err != nil {
+		return nil, err
+	}
+	return &Checkout{Revision: revision, Root: root, view: t.view, opened: root.Savepoint()}, nil
+}
+
+func (t *Tx) store(database string) table.Store {
+	return table.Store{
+		Cache: t.repo.tables, Chunks: t.view, Writable: t.writable, ReadMode: &t.readMode,
+		Counters: counters{t, database}, Files: t.files,
+	}
+}
+
+func (t *Tx) writable() (chunk.ReadWriter, error) {
+	if err := t.StartWriting(); err != nil {
+		return nil, err
+	}
+	return t.staged(), nil
+}
+
+// staged is the stage, with the transaction's view behind it. A stage alone reads the node as it is now, which may have
+// collected what the transaction began on.
+func (t *Tx) staged() chunk.ReadWriter {
+	return struct {
+		chunk.Getter
+		chunk.Putter
+	}{either{t.stage, t.view}, t.stage}
+}
+
+func (t *Tx) source() tree.Source { return tree.Source{Chunks: t.view, Cache: t.repo.nodes} }
+
+// Edited returns the checkout that the transaction has written to, or nil.
+func (t *Tx) Edited() *Checkout {
+	for _, c := range t.checkouts {
+		if c.Root.Dirty() {
+			return c
+		}
+	}
+	return nil
+}
+
+// CheckOneBranch fails if the transaction has written to two branches, since it can become only one commit.
+func (t *Tx) CheckOneBranch() error {
+	first := t.Edited()
+	for _, c := range t.checkouts {
+		if c != first && c.Root.Dirty() {
+			a, b := first.Database+"/"+first.Branch, c.Database+"/"+c.Branch
+			return fmt.Errorf("a transaction can write to one branch, not to both %s and %s", min(a, b), max(a, b))
+		}
+	}
+	return nil
+}
+
+// meteredStage enforces the limit on a transaction's size.
+type meteredStage struct {
+	repo.Stage
+	limit   int64
+	written atomic.Int64
+}
+
+func (s *meteredStage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
+	if s.written.Add(int64(len(data))) > s.limit {
+		return chunk.Addr{}, fmt.Errorf("%w: the limit is %d bytes of chunks", ErrTooLarge, s.limit)
+	}
+	return s.Stage.Put(ctx, data)
+}

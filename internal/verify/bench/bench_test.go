@@ -1,0 +1,186 @@
+package bench_test
+
+import (
+	"database/sql"
+	"encoding/json"
+	"log/slog"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/verify/bench"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+const tiny = "--system relaychain --primaries 1 --relays 2 --replicas 2 --data 1MB --import 1MB --branches 30 --backlog 100 " +
+	"--changes 40/s --writers 4 --queries 200 --readers 1 --duration 1500ms --warmup 0s "
+
+func run(t *testing.T, flags string) (*bench.Result, error) {
+	var o bench.Options
+	if _, err := kong.Must(&o).Parse(strings.Fields(tiny + flags)); err != nil {
+		return nil, err
+	}
+	if o.System != "dolt" {
+		o.Binary = localtest.Binary(t)
+	}
+	return bench.Run(t.Context(), o, slog.New(slog.NewTextHandler(t.Output(), nil)))
+}
+
+func clean(t *testing.T, flags string) *bench.Result {
+	result, err := run(t, flags)
+	require.NoError(t, err)
+	require.Zero(t, result.Violations, result.Examples)
+	return result
+}
+
+// The scenarios share one directory, so each also shows that what the one before left can be taken up.
+func TestEveryScenarioGivesItsFigure(t *testing.T) {
+	dir := t.TempDir()
+	for _, c := range []struct{ flags, figure string }{
+		{"mixed --audit", "bytes_per_change_per_hop"},
+		{"mixed --round-trip 80ms --branches 40", "lag"},
+		{"import", "import_to_last_replica_seconds"},
+		{"big-commit --hops 3 --link-rate 100Mbit --node-rate 1Gbit", "whole_over_one_link"},
+		{"editing --commits 20/s --hops 2 --round-trip 10ms --link-rate 1Gbit", "limit"},
+		{"scattered --rows 50", "kb_per_commit"},
+		{"branch-lag", "readable"},
+		{"branch-writes", "commits_per_second"},
+		{"catch-up-big --link-rate 1Gbit --hops 1", "whole_over_one_link"},
+		{"empty-replicas", "first_query_seconds"},
+		{"empty-tree --node-rate 1Gbit", "whole_over_one_link"},
+		{"cache", "query_hit_percent"},
+		{"cold", "scan_seconds"},
+		{"restarts", "nodes_restarted"},
+		{"relay-killed", "event_lag"},
+		{"relay-silent", "event_lag"},
+		{"writes", "confirm"},
+		{"load", "load_rows_per_second"},
+		{"reads", "index_queries_per_second_per_core"},
+		{"catch-up", "first_query_seconds"},
+		{"new-replica", "copy_mb_per_second"},
+		{"own-copy", "collect_and_verify_seconds"},
+		{"collection", "collection_seconds"},
+	} {
+		t.Run(c.flags, func(t *testing.T) {
+			if c.flags != "mixed --audit" {
+				c.flags += " --branches 40"
+			}
+			result := clean(t, "--dir "+dir+" --scenario "+c.flags)
+			text, err := json.Marshal(result)
+			require.NoError(t, err)
+			require.Contains(t, string(text), `"`+c.figure+`":`)
+			if strings.Contains(c.flags, "80ms") {
+				require.GreaterOrEqual(t, result.Lag.P50, 80.0, "two links between regions")
+			}
+		})
+	}
+	_, err := run(t, "--dir "+dir+" --seed 2")
+	require.ErrorContains(t, err, "was prepared with --seed 1")
+}
+
+func TestARowThatIsNotInTheModelIsAViolation(t *testing.T) {
+	cluster := localtest.Up(t, config.Standard(1, 0, 1))
+	require.NoError(t, cluster.WriteManifest())
+	flags := "--cluster " + cluster.ManifestPath()
+	result := clean(t, flags)
+	require.EqualValues(t, 60, result.Lag.Samples)
+	require.Positive(t, result.Query.Samples)
+	clean(t, flags+" --changes 0/s")
+
+	db, err := sql.Open("mysql", cluster.Nodes()[0].DSN("atlas"))
+	require.NoError(t, err)
+	defer db.Close()
+	_, err = db.ExecContext(t.Context(), "UPDATE `atlas/b0`.places SET lat_e7 = 0")
+	require.NoError(t, err)
+
+	result, err = run(t, flags+" --changes 0/s")
+	require.NoError(t, err)
+	require.Positive(t, result.Violations)
+	require.Contains(t, result.Examples[0], "`atlas/b0`.places")
+}
+
+func TestHistoryLiesBehindEveryBranch(t *testing.T) {
+	cluster := localtest.Up(t, config.Standard(1, 0, 1))
+	require.NoError(t, cluster.WriteManifest())
+	flags := "--cluster " + cluster.ManifestPath()
+	clean(t, flags+" --history 200 --changes 0/s --duration 500ms --uniform")
+
+	db, err := sql.Open("mysql", cluster.Nodes()[0].DSN("atlas"))
+	require.NoError(t, err)
+	defer db.Close()
+	var commits int
+	require.NoError(t, db.QueryRowContext(t.Context(), "SELECT COUNT(*) FROM `atlas/b7`.dolt_log").Scan(&commits))
+	require.InDelta(t, 205, commits, 5)
+
+	_, err = run(t, flags)
+	require.ErrorContains(t, err, "--history 200")
+}
+
+func TestARunOutlivesTheLeader(t *testing.T) {
+	cluster := localtest.Up(t, config.Standard(3, 0, 1))
+	require.NoError(t, cluster.WriteManifest())
+	flags := "--cluster " + cluster.ManifestPath()
+	clean(t, flags+" --changes 0/s --duration 100ms")
+
+	client := cluster.Nodes()[0].Client
+	before, err := client.Status(t.Context())
+	require.NoError(t, err)
+	go func() {
+		_, _ = client.Log(t.Context(), httpapi.LogQuery{After: before.Cluster.Position + 5, Limit: 1, Wait: 20 * time.Second})
+		cluster.Node(before.Cluster.Leader).Kill()
+	}()
+	result := clean(t, flags+" --duration 4s")
+	require.Positive(t, result.Failures)
+	require.EqualValues(t, 160, result.Lag.Samples)
+}
+
+func TestBadFlagsAreNamed(t *testing.T) {
+	for flags, want := range map[string]string{
+		"--scenario fast":                   `no scenario "fast"`,
+		"--changes 200":                     "is not a rate",
+		"--changes NaN/s":                   "--changes",
+		"--changes 1e9/s":                   "--changes",
+		"--replicas 0":                      "--replicas must be from 1",
+		"--link-rate 100MB":                 "is not a link's rate",
+		"--system mariadb":                  "needs --hops",
+		"--ranges 2":                        "--ranges",
+		"--set hold=soon":                   "soon",
+		"--scenario catch-up --system dolt": "a RelayChain cluster of its own",
+	} {
+		_, err := run(t, flags)
+		require.ErrorContains(t, err, want, flags)
+	}
+}
+
+func TestOrdinaryDatabasesDoTheSameWork(t *testing.T) {
+	for system, program := range map[string]string{"postgresql": "initdb", "mariadb": "mariadbd"} {
+		t.Run(system, func(t *testing.T) {
+			if _, err := exec.LookPath(program); err != nil {
+				t.Skip(program, "is not on PATH")
+			}
+			result := clean(t, "--scenario big-commit --hops 2 --replicas 1 --system "+system)
+			require.Zero(t, result.Failures, result.Examples)
+			require.Positive(t, result.Figures["readable_seconds"])
+		})
+	}
+}
+
+func TestDoltDoesTheSameWork(t *testing.T) {
+	if _, err := exec.LookPath("dolt"); err != nil {
+		t.Skip("dolt is not on PATH")
+	}
+	// Its violations are its own affair, but it must agree with the model when it is alone.
+	dir := t.TempDir()
+	require.Positive(t, clean(t, "--system dolt --scenario writes --dir "+dir).Confirm.Samples)
+	result, err := run(t, "--system dolt --changes 10/s --dir "+dir)
+	require.NoError(t, err)
+	require.EqualValues(t, 15, result.Lag.Samples)
+}

@@ -1,0 +1,113 @@
+package drive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/verify/bench/workload"
+)
+
+// Depth is what an audit looks at, besides the rows of each branch that changed, on every replica.
+type Depth uint8
+
+// The depths, which combine.
+const (
+	RowsOnly Depth = 0
+	// RecentLog wants each change once in the primary's log, and the same entries on every replica.
+	RecentLog Depth = 1 << iota
+	// WholeLog compares the log from its start.
+	WholeLog
+	// Branches compares the list of branches, and has some replica read each.
+	Branches
+	Everything = RecentLog | WholeLog | Branches
+)
+
+// Audit examines a cluster after a plan was played from the given position on.
+func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, depth Depth) (Findings, error) {
+	if t.Dolt {
+		depth &^= RecentLog | WholeLog
+	}
+	var found findings
+	end, err := t.Position(ctx)
+	if err != nil {
+		return Findings{}, err
+	}
+	listings, err := t.listings(ctx, plan, from, depth, &found)
+	if err != nil {
+		return Findings{}, err
+	}
+	touched := plan.Touched()
+	err = t.onReplicas(ctx, func(ctx context.Context, c *conn, replica int) error {
+		if err := c.reach(ctx, end); err != nil {
+			return err
+		}
+		for statement, want := range listings {
+			got, err := c.query(ctx, statement)
+			if err != nil {
+				return err
+			}
+			if !bytes.Equal(got, want) {
+				found.violations.add(fmt.Errorf("%s: %s: %s", c.server.Name, statement, difference(got, want)))
+			}
+		}
+		branches := slices.Clone(touched)
+		for b := replica; depth&Branches != 0 && b < plan.Branches; b += len(t.Replicas) {
+			branches = append(branches, workload.Branch(b))
+		}
+		connect := func() *conn { return t.reader(c.server) }
+		return share(ctx, 1+reviewers/len(t.Replicas), len(branches), connect, func(ctx context.Context, c *conn, i int) error {
+			return c.review(ctx, plan, branches[i], &found)
+		})
+	})
+	return found.sum(), err
+}
+
+// listings returns statements with the primary's answers, which every replica must give too.
+func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, depth Depth, found *findings) (map[string][]byte, error) {
+	const log = "SELECT position, ref, incarnation, kind, old_hash, new_hash, time FROM relaychain_log"
+	recent := fmt.Sprintf("%s WHERE position > %d AND ref LIKE 'refs/heads/b%%'", log, from)
+	c, listings := t.writer(), map[string][]byte{}
+	defer c.close()
+	for part, statement := range map[Depth]string{RecentLog: recent, WholeLog: log, Branches: "SELECT name, hash FROM dolt_branches ORDER BY name"} {
+		if depth&part == 0 {
+			continue
+		}
+		answer, err := c.ask(ctx, statement)
+		if err != nil {
+			return nil, err
+		}
+		listings[statement] = bytes.Clone(answer)
+	}
+	if got := bytes.Count(listings[recent], []byte{'\n'}); depth&RecentLog != 0 && got != plan.Steps() {
+		found.violations.add(fmt.Errorf("the primary logged %d changes to refs, and %d were made", got, plan.Steps()))
+	}
+	return listings, nil
+}
+
+// reviewers is about how many connections read rows when there are few replicas.
+const reviewers = 8
+
+func (c *conn) review(ctx context.Context, plan *workload.Plan, b workload.Branch, found *findings) error {
+	checker := workload.Checker{Plan: plan}
+	for _, q := range plan.Review(b) {
+		answer, err := c.read(ctx, plan.Catalog, q, 0)
+		if err != nil {
+			return err
+		}
+		if err := checker.Check(q, answer, workload.Moment(len(plan.Changes))); err != nil {
+			found.violations.add(fmt.Errorf("%s, at the end: %w", c.server.Name, err))
+		}
+	}
+	return nil
+}
+
+func difference(got, want []byte) string {
+	gotRows, wantRows := bytes.Split(got, []byte{'\n'}), bytes.Split(want, []byte{'\n'})
+	row := 0
+	for row < min(len(gotRows), len(wantRows))-1 && bytes.Equal(gotRows[row], wantRows[row]) {
+		row++
+	}
+	return fmt.Sprintf("row %d is %q, and at the primary %q", row+1, gotRows[row], wantRows[row])
+}

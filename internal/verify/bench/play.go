@@ -1,0 +1,104 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"runtime"
+
+	"github.com/relaychain/relaychain/internal/verify/bench/drive"
+	"github.com/relaychain/relaychain/internal/verify/bench/testbed"
+	"github.com/relaychain/relaychain/internal/verify/bench/workload"
+)
+
+// event is something that happens beside the load. It is called when the clock starts.
+type event func(ctx context.Context, run *drive.Run, target drive.Target) error
+
+// aThirdIn puts an event off until a third of the way through the load.
+func (t *trial) aThirdIn(happen event) event {
+	return func(ctx context.Context, run *drive.Run, target drive.Target) error {
+		if !drive.Sleep(ctx, t.Duration/3) {
+			return nil
+		}
+		return happen(ctx, run, target)
+	}
+}
+
+// mixed plays changes and queries at their rates, with an event unless that is nil, and then audits the cluster.
+func (t *trial) mixed(ctx context.Context, depth drive.Depth, happen event) error {
+	target, err := t.bed.Target(ctx)
+	if err != nil {
+		return err
+	}
+	load := t.load()
+	load.ProbeEach = t.Audit || depth == drive.Everything
+	if t.Queries == 0 {
+		load.Readers = 0
+	}
+	before, err := t.bed.Received(ctx)
+	if err != nil {
+		return err
+	}
+	played, err := t.play(ctx, target, workload.Churn{Count: int(math.Ceil(t.changeCount())), Over: t.Duration}, load, happen)
+	if err != nil {
+		return err
+	}
+	after, err := t.bed.Received(ctx)
+	if err != nil {
+		return err
+	}
+	if happen == nil && played.plan.Count > 0 {
+		t.result.BytesPerChange = (after - before) / int64(played.plan.Count)
+	}
+	return t.audit(ctx, target, played, depth)
+}
+
+func (t *trial) load() drive.Load {
+	return drive.Load{
+		Warmup: t.Warmup, Duration: t.Duration, Writers: t.Writers, Readers: t.Readers, QueryRate: t.Queries,
+		Mix: workload.Mix{Ranges: t.Ranges, RangeLength: t.RangeLength, Skew: t.Skew, Uniform: t.Uniform},
+	}
+}
+
+// played is a plan that was carried out after a position.
+type played struct {
+	plan *workload.Plan
+	from uint64
+}
+
+// play puts its measures in the result, in place of any earlier ones. Findings add up.
+func (t *trial) play(ctx context.Context, target drive.Target, churn workload.Churn, load drive.Load, happen event) (p played, err error) {
+	if p.plan, err = t.newPlan(churn); err != nil {
+		return p, err
+	}
+	if p.from, err = target.Position(ctx); err != nil {
+		return p, err
+	}
+	t.logger.Info("running", "changes", churn.Count, "replicas", len(target.Replicas), "duration", load.Warmup+load.Duration)
+	if len(target.Replicas) > runtime.NumCPU() && t.Cluster == "" {
+		// Each idle processor of the generator spins whenever another wakes, on cores that the replicas need.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.NumCPU(), max(4, runtime.NumCPU()/4))))
+	}
+	run, stopMeter := drive.NewRun(target, p.plan, load), testbed.Meter(t.bed)
+	measures, err := run.Play(ctx, func(ctx context.Context) error {
+		if stopMeter = testbed.Meter(t.bed); happen == nil {
+			return nil
+		}
+		return happen(ctx, run, target)
+	})
+	measures.Add(t.result.Findings)
+	t.result.Measures, t.result.Usage, t.result.Seconds = measures, stopMeter(), load.Duration.Seconds()
+	return p, err
+}
+
+func (t *trial) audit(ctx context.Context, target drive.Target, p played, depth drive.Depth) error {
+	if target.Ordinary != "" { // it has played no plan
+		return nil
+	}
+	if t.Audit && depth == drive.RecentLog {
+		depth = drive.Everything
+	}
+	t.logger.Info("auditing")
+	found, err := target.Audit(ctx, p.plan, p.from, depth)
+	t.result.Add(found)
+	return err
+}

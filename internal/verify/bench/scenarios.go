@@ -1,0 +1,318 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/verify/bench/drive"
+	"github.com/relaychain/relaychain/internal/verify/bench/testbed"
+	"github.com/relaychain/relaychain/internal/verify/bench/workload"
+	"github.com/relaychain/relaychain/internal/verify/mapdata"
+)
+
+type scenario struct {
+	name, about string
+	// ownNodes says that it starts or stops nodes, and so needs a testbed.Local.
+	ownNodes bool
+	// positions says that it follows commits by their log positions, which Dolt lacks.
+	positions bool
+	// oneBranch says that its own transactions need no branches, so that an ordinary database can run them.
+	oneBranch bool
+	// startsEmpty says that the followers of a --cluster are not running yet.
+	startsEmpty bool
+	// shape overrides the flags that the scenario has no use for. It may be nil.
+	shape func(*trial)
+	// settle, which may be nil, runs while only the primaries do; run, once all nodes do.
+	settle, run func(*trial, context.Context) error
+}
+
+func scenarios() []scenario {
+	followers := func(relays, replicas int) func(*trial) {
+		return func(t *trial) { t.layout.Relays, t.layout.Replicas = relays, replicas }
+	}
+	allDiamonds := func(t *trial) { t.layout.Relays, t.layout.TwoUpstreams = max(t.Relays, 2), 1 }
+	return []scenario{
+		{name: "mixed", about: "lag to the last replica under queries", run: (*trial).steady},
+		{name: "import", about: "mixed, with one big commit", run: (*trial).bigCommit},
+		{name: "big-commit", about: "mixed, timing --import of new rows to the last replica, with --commits to the same branch",
+			positions: true, oneBranch: true, run: (*trial).bigInsert},
+		{name: "editing", about: "mixed, with --commits of every size up to --import, and merges", positions: true, run: (*trial).editing},
+		{name: "scattered", about: "mixed, with --commits that each update --rows far apart",
+			positions: true, oneBranch: true, run: (*trial).scattered},
+		{name: "branch-lag", about: "mixed, with --commits of one row to one branch",
+			positions: true, oneBranch: true, run: (*trial).branchLag},
+		{name: "branch-writes", about: "--writers make a --backlog of one-row commits to one branch",
+			positions: true, oneBranch: true, run: (*trial).branchWrites},
+		{name: "collection", about: "mixed, while all nodes collect garbage every 4 s", ownNodes: true,
+			shape: (*trial).shapeCollection, settle: (*trial).collectPrepared, run: (*trial).collection},
+		{name: "restarts", about: "mixed, killing and restarting a relay and some replicas, with --audit", ownNodes: true, run: (*trial).restarts},
+		{name: "relay-killed", about: "mixed, killing a relay; all replicas have two", ownNodes: true, shape: allDiamonds, run: (*trial).relayKilled},
+		{name: "relay-silent", about: "the same, freezing it", ownNodes: true, shape: allDiamonds, run: (*trial).relaySilent},
+		{name: "writes", about: "changes a second at the primaries alone", shape: followers(0, 0), run: (*trial).writes},
+		{name: "load", about: "LOAD DATA at the primaries alone", shape: followers(0, 0), run: (*trial).bulkLoad},
+		{name: "reads", about: "point, range and index queries a second per core", shape: (*trial).shapeReads, run: (*trial).reads},
+		{name: "catch-up", about: "a replica returns after --backlog changes", ownNodes: true, shape: followers(1, 1), run: (*trial).catchUp},
+		{name: "catch-up-big", about: "the same after --import of new rows, in commits of --rows", ownNodes: true,
+			shape: followers(1, 1), run: (*trial).catchUpBig},
+		{name: "new-replica", about: "an empty replica copies from a relay", ownNodes: true, shape: followers(1, 1), run: (*trial).emptyReplicas},
+		{name: "empty-replicas", about: "all replicas start at once, empty", positions: true, startsEmpty: true, run: (*trial).emptyReplicas},
+		{name: "empty-tree", about: "all relays and replicas do", positions: true, startsEmpty: true, run: (*trial).emptyTree},
+		{name: "cache", about: "mixed, on a full replica and one that only caches a twentieth of the data", ownNodes: true,
+			shape: shapeCache(2), run: (*trial).cache},
+		{name: "cold", about: "point reads and a scan on a replica that holds nothing", ownNodes: true, shape: shapeCache(1), run: (*trial).cold},
+		{name: "own-copy", about: "new-replica, then mixed on its unshared files while it collects in full and verifies", ownNodes: true,
+			shape: followers(1, 1), run: (*trial).ownCopy},
+	}
+}
+
+// Scenarios lists the scenarios, one a line, for a help text.
+func Scenarios() string {
+	var list strings.Builder
+	for _, s := range scenarios() {
+		fmt.Fprintf(&list, "  %-14s %s\n", s.name, s.about)
+	}
+	return list.String()
+}
+
+func findScenario(name string) (scenario, error) {
+	all := scenarios()
+	if i := slices.IndexFunc(all, func(s scenario) bool { return strings.EqualFold(s.name, name) }); i >= 0 {
+		return all[i], nil
+	}
+	return scenario{}, fmt.Errorf("there is no scenario %q; these are the ones:\n%s", name, Scenarios())
+}
+
+func (t *trial) cluster() *localcluster.Cluster { return t.local().Cluster }
+
+func (t *trial) local() *testbed.Local { return t.bed.(*testbed.Local) }
+
+func (t *trial) steady(ctx context.Context) error { return t.mixed(ctx, drive.RecentLog, nil) }
+
+// importAtlas has roads of the size to import, which no earlier run has loaded.
+func (t *trial) importAtlas() mapdata.Atlas {
+	return mapdata.Atlas{Seed: t.Seed + (t.record.Runs+1)<<32, Bytes: 2 * t.Import.Bytes}
+}
+
+func (t *trial) bigCommit(ctx context.Context) error {
+	return t.mixed(ctx, drive.RecentLog, t.aThirdIn(func(ctx context.Context, run *drive.Run, target drive.Target) error {
+		took, err := run.During(func() error {
+			if err := target.Import(ctx, t.importAtlas()); err != nil {
+				return err
+			}
+			return target.CheckImport(ctx, t.importAtlas())
+		})
+		t.result.Figures["import_to_last_replica_seconds"] = took.Seconds()
+		return err
+	}))
+}
+
+func (t *trial) bulkLoad(ctx context.Context) error {
+	target, err := t.bed.Target(ctx)
+	if err != nil {
+		return err
+	}
+	t.record.Runs++
+	if err := t.saveRecord(); err != nil {
+		return err
+	}
+	atlas, stopMeter := t.importAtlas(), t.meter()
+	if err := target.Import(ctx, atlas); err != nil {
+		return err
+	}
+	stopMeter()
+	t.result.Figures["load_rows_per_second"] = float64(atlas.Rows(mapdata.Roads)) / t.result.Seconds
+	t.result.Figures["load_mb_per_second"] = float64(t.Import.Bytes) / 1e6 / t.result.Seconds
+	target.Replicas = target.Primaries[:1]
+	return target.CheckImport(ctx, atlas)
+}
+
+const (
+	// shortHistory lets the floor follow the head, as it does a day behind in real use.
+	shortHistory = time.Second
+	// collectionGap is the time for which changes gather before each collection.
+	collectionGap = 4 * time.Second
+)
+
+func (t *trial) shapeCollection() {
+	t.layout.Settings = t.Set.Over(config.Overrides{"min_history": config.Value(shortHistory.String()), "gc_interval": "0s"})
+}
+
+// collectPrepared takes the prepared data through its first collection, so that the measured ones are routine.
+func (t *trial) collectPrepared(ctx context.Context) error {
+	for t.logger.Info("waiting for the floor to reach the head"); ; {
+		node, err := t.cluster().Nodes()[0].Client.Node(ctx)
+		if err != nil {
+			return err
+		}
+		if node.Floor == node.Position || !drive.Sleep(ctx, shortHistory/10) {
+			return t.collect(ctx)
+		}
+	}
+}
+
+func (t *trial) collect(ctx context.Context) error {
+	nodes := t.cluster().Nodes()
+	all, ctx := errgroup.WithContext(ctx)
+	for _, n := range nodes {
+		all.Go(func() error {
+			collected, err := n.Client.Collect(ctx, httpapi.CollectRequest{})
+			if n == nodes[0] {
+				t.result.Figures["chunks_examined"] = float64(collected.ChunksExamined)
+			}
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+// collection has all nodes collect at once, again and again, since one pass overlaps too few queries to give a p99.
+func (t *trial) collection(ctx context.Context) error {
+	gap := min(collectionGap, t.Duration/3)
+	return t.mixed(ctx, drive.RowsOnly, func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+		var times []time.Duration
+		for len(times) == 0 || run.Left() > gap+gap/4 {
+			drive.Sleep(ctx, gap)
+			took, err := run.During(func() error { return t.collect(ctx) })
+			if err != nil {
+				return err
+			}
+			times = append(times, took)
+		}
+		slices.Sort(times)
+		t.result.Figures["collections"] = float64(len(times))
+		t.result.Figures["collection_seconds"] = times[len(times)/2].Seconds()
+		t.result.Figures["slowest_collection_seconds"] = times[len(times)-1].Seconds()
+		return nil
+	})
+}
+
+// outage takes nodes away for a third of the run.
+func (t *trial) outage(ctx context.Context, depth drive.Depth, nodes []*localcluster.Node, down, up func(*localcluster.Node) error) error {
+	return t.mixed(ctx, depth, t.aThirdIn(func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+		_, err := run.During(func() (err error) {
+			for _, n := range nodes {
+				err = errors.Join(err, down(n))
+			}
+			drive.Sleep(ctx, min(t.Duration/3, 30*time.Second))
+			for _, n := range nodes {
+				err = errors.Join(err, up(n))
+			}
+			return errors.Join(err, t.cluster().Start(ctx, nodes...))
+		})
+		return err
+	}))
+}
+
+func kill(n *localcluster.Node) error {
+	n.Kill()
+	return nil
+}
+
+// firstRelay feeds replicas and other relays.
+func (t *trial) firstRelay() []*localcluster.Node {
+	relays := t.cluster().Nodes(status.Relay)
+	return relays[:min(1, len(relays))]
+}
+
+func (t *trial) restarts(ctx context.Context) error {
+	const oneIn = 19 // a prime, so that they are under different relays
+	victims := t.firstRelay()
+	for replicas := range slices.Chunk(t.cluster().Nodes(status.Replica), oneIn) {
+		victims = append(victims, replicas[0])
+	}
+	t.result.Figures["nodes_restarted"] = float64(len(victims))
+	return t.outage(ctx, drive.Everything, victims, kill, (*localcluster.Node).Start)
+}
+
+func (t *trial) relayKilled(ctx context.Context) error {
+	return t.outage(ctx, drive.RecentLog, t.firstRelay(), kill, (*localcluster.Node).Start)
+}
+
+func (t *trial) relaySilent(ctx context.Context) error {
+	return t.outage(ctx, drive.RecentLog, t.firstRelay(), (*localcluster.Node).Pause, (*localcluster.Node).Resume)
+}
+
+// backlog makes changes as fast as the primaries take them, and returns the whole target.
+func (t *trial) backlog(ctx context.Context) (drive.Target, played, error) {
+	target, err := t.bed.Target(ctx)
+	if err != nil {
+		return target, played{}, err
+	}
+	primaries := target
+	primaries.Replicas = nil
+	p, err := t.play(ctx, primaries, workload.Churn{Count: t.Backlog}, drive.Load{Writers: t.Writers}, nil)
+	t.result.Seconds = float64(t.Backlog) / t.result.ChangesPerSecond
+	return target, p, err
+}
+
+func (t *trial) writes(ctx context.Context) error {
+	target, p, err := t.backlog(ctx)
+	if err != nil {
+		return err
+	}
+	target.Replicas = target.Primaries[len(target.Primaries)-1:]
+	return t.audit(ctx, target, p, drive.RecentLog)
+}
+
+// shapeReads has one server on a few cores, which the readers can keep busy. Dolt's is a plain one, its fastest.
+func (t *trial) shapeReads() {
+	t.layout.Relays, t.layout.Replicas, t.layout.ReaderCPUs = 0, 1, min(4, (runtime.NumCPU()+1)/2)
+	if t.system == dolt {
+		t.layout.Replicas = 0
+	}
+}
+
+func (t *trial) reads(ctx context.Context) error {
+	target, err := t.bed.Target(ctx)
+	if err != nil {
+		return err
+	}
+	role, load := status.Replica, t.load()
+	if len(target.Replicas) == 0 {
+		role, target.Replicas = status.Primary, target.Primaries[:1]
+	}
+	load.QueryRate, load.Readers, load.Duration = 0, t.Readers*t.layout.ReaderCPUs*2, t.Duration/3
+	for _, shape := range []workload.Shape{workload.Index, workload.Range, workload.Point} {
+		load.Ranges, load.Indexes = map[workload.Shape]float64{workload.Range: 1}[shape], map[workload.Shape]float64{workload.Index: 1}[shape]
+		if _, err := t.play(ctx, target, workload.Churn{}, load, nil); err != nil {
+			return err
+		}
+		name := string(shape) + "_queries_per_second"
+		t.result.Figures[name] = t.result.QueriesPerSecond
+		if cores := t.result.Usage[role].Cores; cores > 0 {
+			t.result.Figures[name+"_per_core"] = t.result.QueriesPerSecond / cores
+		}
+	}
+	return nil
+}
+
+// ownCopy is for a replica under a memory cap. Seeded files would be in the page cache already, on another's account.
+func (t *trial) ownCopy(ctx context.Context) error {
+	if err := t.emptyReplicas(ctx); err != nil {
+		return err
+	}
+	replica := t.cluster().Nodes(status.Replica)[0].Client
+	return t.mixed(ctx, drive.RecentLog|drive.Branches, t.aThirdIn(func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+		took, err := run.During(func() error {
+			if _, err := replica.Collect(ctx, httpapi.CollectRequest{Full: true}); err != nil {
+				return err
+			}
+			verified, err := replica.Verify(ctx, nil)
+			t.result.Add(drive.Findings{Violations: len(verified.Problems), Examples: verified.Problems})
+			return err
+		})
+		t.result.Figures["collect_and_verify_seconds"] = took.Seconds()
+		return err
+	}))
+}

@@ -1,0 +1,179 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+)
+
+// Local is a cluster of processes on this machine. Its directory keeps only the primaries from one run to the next.
+type Local struct {
+	Existing
+	Cluster *localcluster.Cluster
+
+	layout    Layout
+	followers []config.Member
+	network   *network
+}
+
+// OpenLocal starts the primaries in dir, which it creates if need be. An empty binary means this process's own.
+func OpenLocal(ctx context.Context, dir, binary string, layout Layout, logger *slog.Logger) (_ *Local, err error) {
+	l := &Local{layout: layout, network: newNetwork(layout.Links)}
+	l.clients = map[string]*httpapi.Client{}
+	l.planFollowers()
+	l.Cluster, err = localcluster.Open(ctx, localcluster.Options{
+		Dir: dir, Binary: binary, Topology: config.Standard(layout.Primaries, 0, 0), Route: l.network.route,
+		OnExit: func(n *localcluster.Node, err error) {
+			logger.Error("a node died", "node", n.Name, "error", err, "log", n.LogTail(20))
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.manifest = l.Cluster.Manifest
+	if err := l.startPrimaries(ctx); err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Local) planFollowers() {
+	l.followers = config.Standard(l.layout.Primaries, l.layout.Relays, l.layout.Replicas).Nodes[l.layout.Primaries:]
+	regions := l.network.regions
+	for i := range l.followers {
+		m := &l.followers[i]
+		m.Settings, regions[m.Name] = l.layout.Settings, m.Name
+		if above := min(i, l.layout.Relays) - 1; l.layout.Chain && above >= 0 {
+			m.Upstreams = []string{l.followers[above].Name}
+		}
+		if m.Role != status.Replica {
+			continue
+		}
+		if l.layout.ReaderCPUs > 0 {
+			m.Settings = m.Settings.Over(config.Overrides{"cpus": config.Value(fmt.Sprint(l.layout.ReaderCPUs))})
+		}
+		if !l.layout.Chain {
+			regions[m.Name] = regions[m.Upstreams[0]]
+		}
+		// Multiples of the golden ratio spread evenly over [0, 1), and in step with no relay.
+		if _, place := math.Modf(float64(i) * math.Phi); l.layout.Relays > 0 && place >= l.layout.TwoUpstreams {
+			m.Upstreams = m.Upstreams[:1]
+		}
+	}
+}
+
+// openGateways makes the followers dial through the network, even to nodes that they were not told of.
+func (l *Local) openGateways(followers []*localcluster.Node) error {
+	names := map[string]string{}
+	for _, n := range l.Cluster.Nodes() {
+		names[n.Peer] = n.Name
+	}
+	for _, n := range followers {
+		address, err := l.network.gateway(n.Name, names)
+		if err != nil {
+			return err
+		}
+		n.Env = []string{peer.ProxyVariable + "=" + address}
+	}
+	return nil
+}
+
+// startPrimaries also undoes what earlier runs left: their settings, their followers, and the holds of those on the log.
+func (l *Local) startPrimaries(ctx context.Context) error {
+	primaries := l.Cluster.Nodes(status.Primary)
+	if len(primaries) != l.layout.Primaries {
+		return fmt.Errorf("%s was prepared with %d primaries, not %d", l.Cluster.Dir(), len(primaries), l.layout.Primaries)
+	}
+	err := l.removeFollowers()
+	for _, n := range primaries {
+		err = errors.Join(err, n.Edit(func(cfg *config.Node) error {
+			cfg.Settings = config.DefaultSettings()
+			return cfg.Apply(l.layout.Settings)
+		}))
+	}
+	if err != nil {
+		return err
+	}
+	if err := l.Cluster.Start(ctx); err != nil {
+		return err
+	}
+	cluster, err := leadersView(ctx, primaries[0].Client)
+	if err != nil {
+		return err
+	}
+	former := slices.DeleteFunc(cluster.Nodes, func(m status.Member) bool { return l.Cluster.Node(m.Name) != nil })
+	return Each(ctx, former, func(ctx context.Context, m status.Member) error {
+		if err := primaries[0].Client.Forget(ctx, httpapi.ForgetRequest{Name: m.Name}); err != nil {
+			return err
+		}
+		return primaries[0].Client.Forget(ctx, httpapi.ForgetRequest{Name: m.Name, Undo: true})
+	})
+}
+
+func (l *Local) removeFollowers() error {
+	return l.Cluster.Remove(l.Cluster.Nodes(status.Relay, status.Replica)...)
+}
+
+// Populate implements Bed. It seeds each follower by hard links.
+func (l *Local) Populate(ctx context.Context) error {
+	followers, err := l.Cluster.Add(l.followers...)
+	if err == nil && l.layout.capped() {
+		err = l.openGateways(followers)
+	}
+	if err = errors.Join(err, l.network.err); err != nil {
+		return err
+	}
+	source := l.Cluster.Nodes(status.Primary)[0]
+	if err := Each(ctx, followers, func(ctx context.Context, n *localcluster.Node) error { return n.SeedFrom(ctx, source) }); err != nil {
+		return err
+	}
+	// Replicas that started before their relays would settle on whichever came up first.
+	for _, relay := range l.Cluster.Nodes(status.Relay) {
+		if err := l.Cluster.Start(ctx, relay); err != nil {
+			return err
+		}
+	}
+	if err := l.Cluster.Start(ctx); err != nil {
+		return err
+	}
+	return l.Cluster.WriteManifest()
+}
+
+// Traffic implements Bed. Where every link has a proxy, the proxies count.
+func (l *Local) Traffic(ctx context.Context) (Traffic, error) {
+	if l.layout.capped() {
+		return l.network.traffic(), nil
+	}
+	return l.Existing.Traffic(ctx)
+}
+
+// Close implements Bed.
+func (l *Local) Close() {
+	_ = l.removeFollowers() // the next run tries again
+	l.Cluster.Close()
+	l.network.close()
+	l.Existing.Close()
+}
+
+// Each calls do for all items, as many at once as there are cores, and stops at the first error.
+func Each[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.NumCPU())
+	for _, item := range items {
+		group.Go(func() error { return do(ctx, item) })
+	}
+	return group.Wait()
+}

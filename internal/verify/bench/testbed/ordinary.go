@@ -1,0 +1,186 @@
+package testbed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/verify/bench/drive"
+)
+
+// Ordinary is a chain of PostgreSQL or MariaDB servers from PATH, on loopback and in a temporary directory.
+// The primary syncs each commit. The others get their best case, and never sync.
+type Ordinary struct {
+	kind   drive.Ordinary
+	dir    string
+	layout Layout
+	// servers has the primary, the relays and the replicas, in that order.
+	servers []*server
+}
+
+// nobody is the user that the servers run as in place of root, which they refuse.
+const nobody = 65534
+
+// OpenOrdinary starts all the servers, empty.
+func OpenOrdinary(ctx context.Context, kind drive.Ordinary, layout Layout) (_ *Ordinary, err error) {
+	o := &Ordinary{kind: kind, layout: layout}
+	if o.dir, err = os.MkdirTemp("", "relaychain-bench-"); err != nil {
+		return nil, err
+	}
+	if err := o.startAll(ctx); err != nil {
+		o.Close()
+		return nil, err
+	}
+	return o, nil
+}
+
+func (o *Ordinary) startAll(ctx context.Context) error {
+	if os.Getuid() == 0 {
+		if err := os.Chown(o.dir, nobody, nobody); err != nil {
+			return err
+		}
+	}
+	empty := filepath.Join(o.dir, "empty")
+	create := []string{"initdb", "--auth=trust", "--username=root", "--locale=C", "--encoding=UTF8", empty}
+	if o.kind == drive.MariaDB {
+		create = []string{"mariadb-install-db", "--no-defaults", "--skip-test-db", "--skip-name-resolve",
+			"--auth-root-authentication-method=normal", "--datadir=" + empty}
+	}
+	if err := o.run(ctx, create...); err != nil {
+		return err
+	}
+	for i := range 1 + o.layout.Relays + o.layout.Replicas {
+		dir := filepath.Join(o.dir, strconv.Itoa(i))
+		port, err := freePort()
+		if err = cmp.Or(err, o.run(ctx, "cp", "-a", empty, dir)); err != nil {
+			return err
+		}
+		upstreamPort := ""
+		if i > 0 {
+			_, upstreamPort, _ = strings.Cut(o.servers[min(i-1, o.layout.Relays)].Address, ":")
+		}
+		configure := postgres
+		if o.kind == drive.MariaDB {
+			configure = mariadb
+		}
+		args, err := configure(dir, port, upstreamPort)
+		if err != nil {
+			return err
+		}
+		s, err := startServer(
+			ctx,
+			fmt.Sprint(o.kind, " ", i),
+			port,
+			o.command(context.WithoutCancel(ctx), args),
+			dir+".log",
+		)
+		if err != nil {
+			return err
+		}
+		o.servers = append(o.servers, s)
+	}
+	return nil
+}
+
+// postgres returns the command of one server. The primary has no upstream.
+func postgres(dir string, port int, upstreamPort string) ([]string, error) {
+	args := []string{"postgres", "-D", dir, "-p", strconv.Itoa(port), "--listen_addresses=127.0.0.1",
+		"--unix_socket_directories=", "--shared_buffers=512MB", "--max_wal_size=4GB",
+		"--wal_keep_size=4GB", "--max_wal_senders=300", "--max_connections=1100"}
+	if upstreamPort == "" {
+		return args, nil
+	}
+	args = append(args, "--fsync=off", "--wal_retrieve_retry_interval=100ms",
+		"--primary_conninfo=host=127.0.0.1 user=root port="+upstreamPort)
+	return args, os.WriteFile(filepath.Join(dir, "standby.signal"), nil, 0o644)
+}
+
+// mariadb is like postgres. The primary's id is 1, which its positions carry, and each other server's is its port.
+func mariadb(dir string, port int, upstreamPort string) ([]string, error) {
+	args := []string{"mariadbd", "--no-defaults", "--datadir=" + dir, "--tmpdir=" + dir, "--socket=socket",
+		"--bind-address=127.0.0.1", fmt.Sprint("--port=", port),
+		"--skip-name-resolve", "--innodb-buffer-pool-size=512M", "--max-connections=1100",
+		"--log-bin=log", "--binlog-format=row", "--log-slave-updates"}
+	if upstreamPort == "" {
+		return append(args, "--server-id=1", "--sync-binlog=1"), nil
+	}
+	follow := filepath.Join(dir, "follow.sql")
+	args = append(args, fmt.Sprint("--server-id=", port), "--innodb-flush-log-at-trx-commit=0", "--init-file="+follow)
+	const statements = "CHANGE MASTER TO master_host='127.0.0.1', master_user='root', master_port=%s, " +
+		"master_use_gtid=slave_pos;\nSTART SLAVE;\n"
+	return args, os.WriteFile(follow, fmt.Appendf(nil, statements, upstreamPort), 0o644)
+}
+
+func (o *Ordinary) command(ctx context.Context, args []string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
+	cmd.Dir, cmd.Env = o.dir, append(os.Environ(), "TMPDIR="+o.dir) // MariaDB clears its temporary files from there
+	if os.Getuid() == 0 {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+	}
+	return cmd
+}
+
+func (o *Ordinary) run(ctx context.Context, args ...string) error {
+	if output, err := o.command(ctx, args).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", args[0], err, output)
+	}
+	return nil
+}
+
+// Target implements Bed.
+func (o *Ordinary) Target(context.Context) (drive.Target, error) {
+	target := drive.Target{
+		Ordinary:  o.kind,
+		Login:     drive.Login{User: "root"},
+		Primaries: []drive.Server{o.servers[0].Server},
+	}
+	for _, s := range o.servers[1+o.layout.Relays:] {
+		target.Replicas = append(target.Replicas, s.Server)
+	}
+	return target, nil
+}
+
+// Populate implements Bed. The servers got the data as it was written.
+func (*Ordinary) Populate(context.Context) error { return nil }
+
+// Processes implements Bed. PostgreSQL does its work in child processes, so they are listed too.
+func (o *Ordinary) Processes() (processes []Process) {
+	for i, s := range o.servers {
+		role := status.Replica
+		if i == 0 {
+			role = status.Primary
+		} else if i <= o.layout.Relays {
+			role = status.Relay
+		}
+		processes = append(processes, Process{role, s.process.Pid})
+		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", s.process.Pid)) // none if it has ended
+		for child := range strings.FieldsSeq(string(children)) {
+			pid, _ := strconv.Atoi(child)
+			processes = append(processes, Process{role, pid})
+		}
+	}
+	return processes
+}
+
+// Received implements Bed. Nothing counts bytes here.
+func (*Ordinary) Received(context.Context) (int64, error) { return 0, nil }
+
+// Traffic implements Bed.
+func (*Ordinary) Traffic(context.Context) (Traffic, error) { return Traffic{}, nil }
+
+// Close implements Bed. The data is thrown away, so no server needs to save it.
+func (o *Ordinary) Close() {
+	abort := map[drive.Ordinary]os.Signal{drive.PostgreSQL: syscall.SIGQUIT, drive.MariaDB: syscall.SIGKILL}[o.kind]
+	for _, s := range slices.Backward(o.servers) {
+		s.stop(abort)
+	}
+	_ = os.RemoveAll(o.dir)
+}

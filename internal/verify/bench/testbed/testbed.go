@@ -1,0 +1,63 @@
+// Package testbed provides the clusters that a benchmark runs on: one of local processes, one that runs already, and other databases'.
+package testbed
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/bench/drive"
+)
+
+// Bed is a cluster whose primaries are running.
+type Bed interface {
+	// Target says where the nodes are now.
+	Target(ctx context.Context) (drive.Target, error)
+	// Populate starts the other nodes, with the data that the primaries have.
+	Populate(ctx context.Context) error
+	// Processes lists the nodes that run on this machine.
+	Processes() []Process
+	// Received counts the bytes that have crossed the last hop to the last replica.
+	Received(ctx context.Context) (int64, error)
+	// Traffic counts the bytes that have passed between nodes.
+	Traffic(ctx context.Context) (Traffic, error)
+	Close()
+}
+
+// Traffic has the bytes of each flow.
+type Traffic map[Flow]int64
+
+// Flow is one direction of a link. From is empty where only the receiver has counted.
+type Flow struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// Process is a running node.
+type Process struct {
+	Role status.Role
+	PID  int
+}
+
+// Layout is the shape of a cluster to start.
+type Layout struct {
+	Primaries, Relays, Replicas int
+	// TwoUpstreams is the share of the replicas that list a second relay.
+	TwoUpstreams float64
+	// Chain puts the relays in a row, and all replicas under the last.
+	Chain bool
+	// Links separate the regions. The primaries are in one, and each relay, with its replicas, in another.
+	// In a chain, each replica has its own.
+	Links
+	// ReaderCPUs, unless 0, limits the cores of each node that answers queries.
+	ReaderCPUs int
+	Settings   config.Overrides
+}
+
+// Distance is the number of links between regions that the farthest replica is from the primaries.
+func (l Layout) Distance() int {
+	if l.Chain {
+		return l.Relays + 1
+	}
+	return min(l.Relays, 2)
+}

@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+const (
+	// settling covers messages that lag still holds, and a few copies in a row down the deepest chain.
+	settling = 5 * time.Minute
+	quiet    = 20 * time.Second
+	// A quiet link carries, each second, two offers and its share of reports, asks and answers.
+	heartbeatsPerSecond = 6
+)
+
+// checkConvergence demands that a healed cluster comes to one state, that the floor reaches it, that it falls quiet,
+// and that nothing is left of what was rolled back.
+func (w *world) checkConvergence() {
+	head, lagging := w.primary.store.Head().Position, w.now+min(w.LongestFault, 90*time.Second)
+	w.await("the cluster converges", settling+w.Limits.MinHistory, func() bool {
+		return w.now >= lagging && w.primary.roster.Rules.Floor == head && len(w.stragglers()) == 0
+	})
+	w.hushed = true
+	w.await("the clients end", settling+2*w.CollectGap, func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.process.open) > 0 })
+	})
+	w.checkReads(w.nodes...)
+	w.collectEverywhere()
+	w.runFor(quiet)
+	w.checkQuiet()
+	w.checkNothingIsLeft()
+	for _, n := range w.nodes {
+		problems := n.process.follower.Status().Problems
+		if slices.ContainsFunc(problems, func(p status.Problem) bool { return p.Kind == status.Cycle }) {
+			w.see("cycle named")
+		}
+	}
+}
+
+// await runs the world until a condition holds.
+func (w *world) await(what string, patience time.Duration, holds func() bool) {
+	for deadline := w.now + patience; !holds(); w.runFor(checkInterval) {
+		if w.now > deadline {
+			w.fail("waited %s in vain until %s; the head is %d and the floor %d, held by %q; %v", patience, what,
+				w.primary.truth.head(), w.primary.roster.Rules.Floor, w.primary.roster.HeldBy, w.stragglers())
+		}
+	}
+}
+
+// stragglers describes the running nodes that are not ready, whole, at the floor and on their own upstreams.
+func (w *world) stragglers() (nodes []string) {
+	for _, n := range w.nodes {
+		if p := n.process; p != nil && (!n.isCurrent() || p.borrows() || p.floor() != w.primary.roster.Rules.Floor) {
+			nodes = append(nodes, fmt.Sprintf("%+v", p.follower.Status()))
+		}
+	}
+	return nodes
+}
+
+func (p *process) borrows() bool {
+	return slices.ContainsFunc(p.follower.Status().Upstreams, func(u status.Upstream) bool { return u.Borrowed })
+}
+
+func (p *process) followed() string {
+	for _, u := range p.follower.Status().Upstreams {
+		if u.Following {
+			return u.Address
+		}
+	}
+	return ""
+}
+
+// runSteadily runs the world, in which a node may only move to an upstream that it lists earlier than its present one.
+func (w *world) runSteadily(d time.Duration) {
+	ranks := map[*node]int{}
+	for end := w.now + d; w.now < end; w.runFor(time.Second) {
+		for _, n := range w.nodes {
+			rank := slices.Index(n.Upstreams, n.process.followed())
+			if earlier, known := ranks[n]; rank < 0 || known && rank > earlier || n.process.borrows() {
+				w.fail("%s has left its upstream for no reason: %+v", n.Name, n.process.follower.Status())
+			}
+			ranks[n] = rank
+		}
+	}
+}
+
+// isCurrent reports whether the node answers at the primary's head, and has all that it keeps.
+func (n *node) isCurrent() bool {
+	p := n.process
+	return p != nil && p.store.Head() == n.w.primary.store.Head() && !p.store.HasGap() &&
+		p.follower.Status().State == status.Ready
+}
+
+// checkReads demands that each of the nodes can read all that it shows.
+func (w *world) checkReads(nodes ...*node) {
+	var all []*transaction
+	for _, n := range nodes {
+		tx := n.process.begin()
+		if tx == nil {
+			w.fail("%s refuses reads: %+v", n.Name, n.process.follower.Status())
+		}
+		all = append(all, tx)
+	}
+	w.finish(all...)
+	for _, tx := range all {
+		w.must(tx.err, tx.Name, "read all that it shows")
+	}
+}
+
+// finish has transactions read everything, and waits for them.
+func (w *world) finish(all ...*transaction) {
+	for _, tx := range all {
+		tx.readAll()
+	}
+	w.await("the reads end", settling, func() bool {
+		return !slices.ContainsFunc(all, func(tx *transaction) bool { return !tx.done })
+	})
+}
+
+func (w *world) collectEverywhere() {
+	w.primary.collect(true)
+	for _, n := range w.nodes {
+		if p := n.process; p != nil {
+			p.step(func() { p.collect(true) })
+		}
+	}
+}
+
+func (w *world) checkQuiet() {
+	for _, l := range w.network.wires {
+		l.messages, l.records = 0, 0
+	}
+	w.runSteadily(quiet)
+	// Each node's asks and answers cross every link above it, and relays pass reports on at each tick.
+	asks := 2 * len(w.nodes) * int(quiet/min(w.MaxStaleness/5, 2*time.Second)+1)
+	limit := int(quiet.Seconds())*heartbeatsPerSecond + int(quiet/protocol.TickInterval) + asks
+	for _, l := range w.network.wires {
+		if l.records > 0 || l.messages > limit {
+			w.fail("the link from %s to %s carried %d entries and %d messages in %s of quiet",
+				l.from, l.to, l.records, l.messages, quiet)
+		}
+	}
+}
+
+// checkNothingIsLeft runs once the floor has passed every entry, so that no shipment is worth keeping.
+func (w *world) checkNothingIsLeft() {
+	w.checkNoOpenFiles(w.shipmentsDir())
+	w.collectEverywhere()
+	w.checkNoNodeHas(w.primary.churn.abandoned...)
+}
+
+// checkNoOpenFiles looks at the descriptors of this process, since that is the only way to files without names.
+func (w *world) checkNoOpenFiles(dir string) {
+	descriptors, err := filepath.Glob("/proc/self/fd/*")
+	w.must(err, "the simulator", "list its files")
+	for _, descriptor := range descriptors {
+		if target, err := os.Readlink(descriptor); err == nil && strings.HasPrefix(target, dir+"/") {
+			w.fail("%s is left open", target)
+		}
+	}
+}
+
+func (w *world) checkNoNodeHas(roots ...chunk.Addr) {
+	w.checkLacks("the primary", w.primary.store, roots...)
+	for _, n := range w.nodes {
+		w.checkLacks(n.Name, n.process.store, roots...)
+	}
+}
+
+func (w *world) checkLacks(name string, st *store.Store, roots ...chunk.Addr) {
+	view := st.View()
+	defer view.Release()
+	for _, root := range roots {
+		has, err := view.Has(root)
+		if w.must(err, name, "look for a chunk"); has {
+			w.fail("%s still has %s, which nothing needs", name, root)
+		}
+	}
+}

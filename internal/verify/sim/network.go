@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/replication/peer"
+)
+
+const (
+	maxLatency = 40 * time.Millisecond
+	// resendAfter is how soon a sender finds that a cut has been mended.
+	resendAfter = 500 * time.Millisecond
+)
+
+var errUnreachable = errors.New("unreachable")
+
+// network lets any program dial any other by its name.
+type network struct {
+	listening map[string]*program
+	wires     map[[2]string]*wire
+}
+
+func newNetwork() network {
+	return network{listening: map[string]*program{}, wires: map[[2]string]*wire{}}
+}
+
+// wire is the path from a node to one that it dials. It outlasts connections and programs.
+type wire struct {
+	from, to string
+	latency  time.Duration
+	// rate is in bytes a second each way, and all connections share it.
+	rate     float64
+	up, down way
+	// sockets are the callers' ends.
+	sockets []*socket
+	// lag delays every frame. garbled spoils chunks on their way down, as a source with bad memory would.
+	lag     time.Duration
+	garbled bool
+
+	messages, records int
+}
+
+// way is one direction of a wire.
+type way struct {
+	cut       bool
+	busyUntil time.Duration
+}
+
+// wire draws from the plan for the links that are configured, since those are made first and in order.
+func (w *world) wire(d dice, from, to string) *wire {
+	key := [2]string{from, to}
+	if w.network.wires[key] == nil {
+		rate := float64(w.Rate) * math.Pow(100, d.Float64())
+		w.network.wires[key] = &wire{from: from, to: to, latency: d.upTo(maxLatency), rate: rate}
+	}
+	return w.network.wires[key]
+}
+
+func (l *wire) timeFor(frame []byte) time.Duration {
+	return time.Duration(float64(len(frame)) / l.rate * float64(time.Second))
+}
+
+func (l *wire) cut() { l.up.cut, l.down.cut = true, true }
+
+func (l *wire) mend() { l.up.cut, l.down.cut, l.garbled, l.lag = false, false, false, 0 }
+
+// reset ends all connections, and loses what they have in flight.
+func (l *wire) reset() {
+	for _, s := range slices.Clone(l.sockets) {
+		s.abort(false)
+		s.other.abort(false)
+	}
+}
+
+// connect is the program's peer.Credentials.Connect. It takes the two round trips of TCP and TLS.
+func (p *program) connect(dialling context.Context, address, service string) (peer.Stream, error) {
+	w := p.w
+	return ask(dialling, w, func(answer func(peer.Stream, error)) {
+		l := w.wire(w.dice, p.credentials.Name, address)
+		var try func()
+		try = func() {
+			switch server := w.network.listening[address]; {
+			case dialling.Err() != nil || p.dead():
+			case l.up.cut || l.down.cut || p.paused || server != nil && server.paused:
+				w.after(resendAfter, try)
+			case server == nil:
+				answer(peer.Stream{}, errUnreachable)
+			default:
+				answer(peer.Stream{Conn: l.open(p, server, service), Peer: server.credentials.Identity, Service: service}, nil)
+			}
+		}
+		w.after(4*l.latency, try)
+	})
+}
+
+// open makes a connection, has the server take its end, and returns the caller's.
+func (l *wire) open(caller, server *program, service string) *socket {
+	near, far := newSocket(caller, l, &l.up, service), newSocket(server, l, &l.down, service)
+	near.other, far.other = far, near
+	l.sockets = append(l.sockets, near)
+	server.tasks.Go(func() {
+		server.server.ServeStream(server.life, peer.Stream{Conn: far, Peer: caller.credentials.Identity, Service: service})
+	})
+	return near
+}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/roster"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// primary is the group as its followers see it.
+type primary struct {
+	w      *world
+	store  *store.Store
+	voters []*voter
+	roster roster.Roster
+	// tracker is the leader's, and nil while there is none.
+	tracker *roster.Tracker
+	// offset makes the leader's clock jump.
+	offset time.Duration
+	// staging lists the shipments that wait for their entries.
+	staging []bundle.Notice
+	feeders []protocol.Feeder
+
+	truth truth
+	holds holdWatch
+	churn churn
+}
+
+func newPrimary(w *world) *primary {
+	p := &primary{w: w, store: w.openStore("the primary", vfs.NewMem(), true), truth: newTruth(), holds: holdWatch{}}
+	for i := range w.Voters {
+		v := &voter{primary: p, name: fmt.Sprint("voter", i), rerouted: make(chan struct{})}
+		p.voters = append(p.voters, v)
+		v.start()
+	}
+	p.elect()
+	p.every(w.Limits.Interval(), p.progress)
+	p.every(w.CollectGap, func() { p.collect(w.chance(0.3)) })
+	return p
+}
+
+func (p *primary) clock() time.Duration { return p.w.now + p.offset }
+
+func (p *primary) every(interval time.Duration, do func()) {
+	p.w.after(interval, func() {
+		do()
+		p.every(interval, do)
+	})
+}
+
+func (p *primary) collect(full bool) {
+	_, err := p.store.Collect(ctx, store.CollectOptions{Floor: p.roster.Rules.Floor, Full: full})
+	p.w.must(err, "the primary", "collect")
+	p.w.checkStore("the primary", p.store, status.Primary)
+}
+
+func (p *primary) publishRoutes() {
+	for _, v := range p.voters {
+		v.publishRoute()
+	}
+}
+
+// listFeeders keeps the last leader's list until every relay has had time to report.
+func (p *primary) listFeeders() {
+	relays, known := p.tracker.Relays(p.clock())
+	if !known {
+		return
+	}
+	slices.SortFunc(relays, func(a, b protocol.Feeder) int { return strings.Compare(a.Name, b.Name) })
+	p.feeders = nil
+	for _, v := range p.voters {
+		p.feeders = append(p.feeders, protocol.Feeder{Name: v.name, Address: v.name, Role: status.Primary})
+	}
+	p.feeders = append(p.feeders, relays...)
+}
+
+// depose loses all that the leader had heard and not committed.
+func (p *primary) depose() {
+	p.tracker = nil
+	p.holds.deposed()
+	p.publishRoutes()
+}
+
+func (p *primary) elect() {
+	if p.tracker == nil {
+		p.offset = p.w.upTo(1000 * time.Hour)
+		p.tracker = roster.NewTracker(p.clock())
+		p.publishRoutes()
+	}
+}
+
+func (p *primary) progress() {
+	if p.tracker == nil {
+		return
+	}
+	defer p.publishRoutes()
+	p.listFeeders()
+	if names := p.tracker.Duplicates(p.clock()); len(names) > 0 {
+		p.w.fail("the leader takes %v for duplicates", names)
+	}
+	head, before := p.store.Head().Position, p.roster.Rules.Floor
+	progress, due := p.tracker.Progress(&p.roster, p.w.Limits, head, p.clock())
+	if !due {
+		return
+	}
+	p.roster.Advance(progress, roster.Log{Head: head})
+	p.holds.committed(head, p.w.now)
+	if p.roster.Rules.Floor != before {
+		p.checkFloor(before)
+	}
+}

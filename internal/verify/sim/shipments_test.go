@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+)
+
+// several is a tree whose shipment is on its way for a while, even on the fastest link.
+var several = chunktest.Shape{Depth: 1, Fanout: 40, LeafSize: 32 << 10}
+
+// The relays are each other's spare upstream.
+var diamond = []Placement{
+	relay("left", "voter0", "right"), relay("right", "voter0", "left"), replica("replica", "left", "right"),
+}
+
+func TestASpoiltShipmentLeavesNothingBehind(t *testing.T) {
+	faults := map[string]func(w *world){
+		"undisturbed": func(*world) {},
+		"reset":       func(w *world) { w.nodes[0].wires[0].reset() },
+		"cut": func(w *world) {
+			w.nodes[0].wires[0].cut()
+			w.nodes[1].wires[0].cut()
+		},
+		"corrupted": func(w *world) {
+			for _, l := range w.network.wires {
+				l.garbled = true
+			}
+		},
+		"relay killed": func(w *world) { w.nodes[0].crash(true) },
+		"origin restarted": func(w *world) {
+			w.primary.voters[0].stop()
+			w.primary.voters[0].start()
+		},
+	}
+	for name, fault := range faults {
+		for ending, end := range map[string]func(*shipping){"landed": (*shipping).land, "rolled back": (*shipping).rollBack} {
+			t.Run(name+" and "+ending, func(t *testing.T) {
+				result := script(t, diamond, func(w *world) {
+					s := w.primary.beginShipping(w.primary.voters[0], "import", w.graph.Tree(several))
+					w.runFor(time.Second)
+					s.pack(false)
+					w.runFor(30 * time.Millisecond)
+					fault(w)
+					w.runFor(time.Second)
+					end(s)
+					w.runFor(15 * time.Second)
+				})
+				require.Equal(t, 1, result.Seen["shipment "+ending])
+			})
+		}
+	}
+}
+
+func TestAShipmentThatItsOriginAbandonsLeavesNothingBehind(t *testing.T) {
+	script(t, diamond, func(w *world) {
+		s := w.primary.beginShipping(w.primary.voters[0], "import", w.graph.Tree(several))
+		w.runFor(time.Second)
+		s.pack(true)
+		s.rollBack()
+	})
+}
+
+func TestALinkHasItsRate(t *testing.T) {
+	script(t, []Placement{replica("replica", "voter0")}, func(w *world) {
+		const rate = 100_000
+		n, began := w.last(), w.now
+		n.wires[0].rate = rate
+		w.create("import", several)
+		w.awaitCurrent(n)
+		ideal := time.Duration(n.process.follower.Status().BytesReceived) * time.Second / rate
+		if took := w.now - began; ideal < 5*time.Second || took < ideal*9/10 || took > ideal*12/10 {
+			w.fail("the shipment took %s, and its bytes need %s", took, ideal)
+		}
+	})
+}
+
+func TestAFollowerThatTakesNothingKeepsNoShipmentUpstream(t *testing.T) {
+	script(t, []Placement{relay("relay", "voter0"), replica("stalled", "relay")}, func(w *world) {
+		w.runFor(time.Second)
+		w.last().pause()
+		for range 3 {
+			s := w.primary.beginShipping(w.primary.voters[0], "import", w.graph.Tree(several))
+			s.pack(false)
+			w.runFor(20 * time.Second)
+			s.rollBack()
+		}
+		w.runFor(30 * time.Second)
+		w.checkNothingIsLeft()
+	})
+}

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+func (w *world) buildTopology() {
+	for _, placement := range w.Nodes {
+		w.addNode(placement).start()
+	}
+	for _, placement := range w.randomPlacements() {
+		// Some start late, into a cluster that has already pruned.
+		latest := maxLatency
+		if w.plan.chance(0.2) {
+			latest = w.Duration
+		}
+		w.after(w.plan.upTo(latest), w.addNode(placement).start)
+	}
+}
+
+// randomPlacements gives every node a way to the primary, and then adds links at random: diamonds, cycles and self-loops.
+func (w *world) randomPlacements() (placements []Placement) {
+	var voters, relays []string
+	for _, v := range w.primary.voters {
+		voters = append(voters, v.name)
+	}
+	for i := range w.Relays + w.Replicas {
+		p := Placement{Role: status.Replica, Upstreams: slices.Clone(voters), Keeps: w.randomKeeps()}
+		if len(relays) > 0 && (i >= w.Relays || w.plan.chance(0.7)) {
+			p.Upstreams = []string{pick(w.plan, relays)}
+		}
+		if i < w.Relays {
+			p.Role = status.Relay
+		}
+		if p.Name = fmt.Sprint(p.Role, i); p.Role == status.Relay {
+			relays = append(relays, p.Name)
+		}
+		placements = append(placements, p)
+	}
+	for i := range placements {
+		for p := &placements[i]; len(relays) > 0 && w.plan.chance(0.4); {
+			if extra := pick(w.plan, relays); !slices.Contains(p.Upstreams, extra) {
+				p.Upstreams = slices.Insert(p.Upstreams, w.plan.IntN(len(p.Upstreams)+1), extra)
+			}
+		}
+	}
+	return placements
+}
+
+func (w *world) randomKeeps() reflog.Selection {
+	return pick(w.plan, []reflog.Selection{{}, {}, {}, {}, only(), only("b0", "b1", "b2"), only("b2", "b3")})
+}
+
+// only selects some branches.
+func only(names ...string) reflog.Selection {
+	keeps := reflog.Selection{Partial: true}
+	for _, name := range names {
+		keeps.Patterns = append(keeps.Patterns, reflog.Pattern{Database: database, Name: name})
+	}
+	return keeps
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/follower"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/roster"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
+)
+
+// voter is one way in to the primary, with shipments of its own. It is the replication.Source of its feeders.
+type voter struct {
+	*primary
+	name string
+	// program is nil while the voter is down.
+	program  *program
+	exchange *transfer.Exchange
+
+	mu       sync.Mutex
+	route    protocol.Route
+	rerouted chan struct{}
+}
+
+func (v *voter) start() {
+	if v.program != nil {
+		return
+	}
+	v.program = v.w.newProgram(v.name, status.Primary)
+	v.exchange = transfer.New(transfer.Options{
+		Credentials: v.program.credentials, Store: v.store, Format: chunktest.Format{}, Dir: v.w.shipmentsDir(),
+	})
+	v.program.closers = append(v.program.closers, v.exchange.Close)
+	follower.Feed(v.program.server, v.store, v.exchange, v)
+}
+
+func (v *voter) stop() {
+	if v.program != nil {
+		v.program.kill(false)
+		v.program = nil
+	}
+}
+
+func (v *voter) publishRoute() {
+	route := protocol.Route{Rules: v.roster.Rules, Staging: v.staging, Feeders: v.feeders}
+	if v.tracker != nil {
+		route.Path, route.Claims = []string{v.name}, v.tracker.Claims(v.clock())
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !reflect.DeepEqual(route, v.route) {
+		close(v.rerouted)
+		v.route, v.rerouted = route, make(chan struct{})
+	}
+}
+
+func (v *voter) Route() (protocol.Route, <-chan struct{}) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.route, v.rerouted
+}
+
+func (v *voter) Prove(ctx context.Context) (reflog.Mark, error) {
+	return ask(ctx, v.w, func(answer func(reflog.Mark, error)) {
+		if v.tracker == nil {
+			answer(reflog.Mark{}, errUnreachable)
+		} else {
+			answer(v.store.Head().Mark, nil)
+		}
+	})
+}
+
+func (v *voter) Report(reports []protocol.Report) {
+	v.w.post(func() {
+		for _, report := range reports {
+			if why := roster.Contradiction(v.store, report.Name, report.Shown); why != "" {
+				v.w.fail("a sound primary was contradicted: %s", why)
+			}
+			if v.tracker != nil {
+				v.tracker.Observe(&v.roster, report, v.clock())
+				v.holds.heard(report)
+			}
+		}
+	})
+}
+
+func (v *voter) Join(ctx context.Context, join protocol.Join) (uint64, error) {
+	return ask(ctx, v.w, func(answer func(uint64, error)) { answer(v.join(join)) })
+}
+
+func (v *voter) join(join protocol.Join) (start uint64, err error) {
+	if v.tracker == nil {
+		return 0, errUnreachable
+	}
+	if err := v.tracker.Admit(&v.roster, join, v.clock()); err != nil {
+		if errors.Is(err, protocol.ErrTaken) {
+			v.w.see("join refused")
+		}
+		return 0, err
+	}
+	start, err = v.roster.Join(join, 0)
+	v.joined(protocol.Process{Name: join.Name, Start: start})
+	return start, err
+}
+
+func (v *voter) Cluster(context.Context) (status.Cluster, error) {
+	return status.Cluster{}, errors.ErrUnsupported
+}
