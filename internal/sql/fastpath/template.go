@@ -235,7 +235,8 @@ func readItem(expr sqlparser.SelectExpr) (_ item, ok bool) {
 		return item{}, false
 	}
 	it := item{alias: named.As.String()}
-	if it.column, ok = columnOf(named.Expr); ok {
+	if column, isColumn := columnOf(named.Expr); isColumn {
+		it.column = column
 		return it, true
 	}
 	switch expr := named.Expr.(type) {
@@ -247,8 +248,9 @@ func readItem(expr sqlparser.SelectExpr) (_ item, ok bool) {
 		if it.kind == hashItem && it.alias == "" {
 			it.title = named.InputExpression
 		}
+		return it, ok
 	}
-	return it, ok
+	return it, false
 }
 
 func (it *item) readCall(call *sqlparser.FuncExpr) bool {

@@ -96,6 +96,20 @@ func compareLookups(t *testing.T, seed uint64) {
 	require.Zero(t, full.Stats().Direct)
 }
 
+// A client sends these with each write, or with each read that must see one.
+func TestStatementsAboutPositionsSkipThePlanner(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	client := server.withTable()
+	for _, query := range []string{
+		"SELECT @@relaychain_last_write", "SELECT @@relaychain_last_write AS p", "SELECT relaychain_position()",
+		"SELECT hashof('main'), @@relaychain_last_write", "SET @@relaychain_min_position = 1",
+	} {
+		before := server.Stats().Direct
+		client.must(query)
+		require.Equal(t, before+1, server.Stats().Direct, query)
+	}
+}
+
 type generator struct {
 	*rand.Rand
 	args     []any
