@@ -17,28 +17,62 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-// The README there says what the data holds.
-const (
-	releaseData    = "testdata/1252a5d"
-	releaseCluster = "6tqxudyfj6hj"
-)
+// release is a folder of testdata, whose README says what the data holds.
+type release struct {
+	folder           string
+	voters, replicas int
+}
+
+var releases = []release{{"1252a5d", 3, 2}, {"5677a85", 3, 2}, {"1252a5d-lone-voter", 1, 1}}
+
+func (r release) file(name string) string { return filepath.Join("testdata", r.folder, name) }
 
 func TestDataOfAnEarlierReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
-	c := openReleaseData(t)
+	for _, r := range releases {
+		t.Run(r.folder, r.testDataOpensWhole)
+		if r.voters > 1 {
+			t.Run(r.folder+" backup", r.testBackupIsRestored)
+		}
+	}
+}
+
+func (r release) testBackupIsRestored(t *testing.T) {
+	t.Parallel()
+	c := r.open(t)
+	first, backup := c.Node("primary-1"), filepath.Join(string(c.Dir()), "backup")
+	exits(t, 0, "verify", "--config", first.Config, "--data", backup)
+	for _, n := range c.Nodes() {
+		require.NoError(t, n.Wipe())
+	}
+	require.NoError(t, os.Rename(backup, first.Data))
+	exits(t, 0, "promote", "--config", first.Config, "--yes")
+	nodes := append(c.Nodes(status.Relay, status.Replica), first)
+	start(t, c, nodes...)
+	requireAnswers(t, r.answers(t, "backup.json"), nodes...)
+}
+
+func (r release) testDataOpensWhole(t *testing.T) {
+	t.Parallel()
+	c, recorded := r.open(t), r.answers(t, "answers.json")
 	nodes, primary := c.Nodes(), c.Node("primary-1")
+	// The followers' old data must be whole before any upstream could make up for it.
+	for _, n := range c.Nodes(status.Relay, status.Replica) {
+		exits(t, 0, "verify", "--config", n.Config)
+	}
 	firstPacks := readFirstPacks(t, nodes)
 	start(t, c, nodes...)
-	requireRecordedAnswers(t, nodes...)
+	requireAnswers(t, recorded, nodes...)
 	require.Equal(t, firstPacks, readFirstPacks(t, nodes), "no node may discard its data and copy afresh")
 
 	// A new node copies the old data, and the old nodes collect and restart.
-	added, err := c.Add(config.Standard(1, 1, 2).Nodes[3])
+	added, err := c.Add(config.Member{Name: "new", Role: status.Replica, Upstreams: []string{"relay-1"}})
 	require.NoError(t, err)
 	start(t, c, added...)
 	for _, n := range nodes {
@@ -47,7 +81,7 @@ func TestDataOfAnEarlierReleaseOpensWhole(t *testing.T) {
 		require.NoError(t, n.Stop())
 	}
 	start(t, c, nodes...)
-	requireRecordedAnswers(t, c.Nodes()...)
+	requireAnswers(t, recorded, c.Nodes()...)
 
 	db := connect(t, primary.DSN("atlas"))
 	_, err = db.Exec("INSERT INTO places VALUES (901, 'place 77', 0, 0, '', POINT(0, 0))")
@@ -68,10 +102,16 @@ func TestDataOfAnEarlierReleaseOpensWhole(t *testing.T) {
 	}, c.Nodes()...)
 }
 
-// openReleaseData gives the old data directories new certificates and ports.
-func openReleaseData(t *testing.T) *localcluster.Cluster {
-	c := localtest.Open(t, localcluster.Options{Topology: config.Standard(1, 1, 1)})
-	authority, err := peer.NewAuthority(releaseCluster)
+// open gives the old data directories new certificates and ports.
+func (r release) open(t *testing.T) *localcluster.Cluster {
+	topology := config.Standard(r.voters, 1, r.replicas)
+	if r.folder == "5677a85" {
+		topology.Nodes[len(topology.Nodes)-1].Settings = config.Overrides{"keep": `["*/main"]`}
+	}
+	c := localtest.Open(t, localcluster.Options{Topology: topology})
+	identity, err := os.ReadFile(r.file("cluster"))
+	require.NoError(t, err)
+	authority, err := peer.NewAuthority(string(identity))
 	require.NoError(t, err)
 	dir := string(c.Dir())
 	require.NoError(t, os.WriteFile(c.Dir().AuthorityCert(), authority.Cert, 0o600))
@@ -82,7 +122,7 @@ func openReleaseData(t *testing.T) *localcluster.Cluster {
 		require.NoError(t, provision.Install(authority, written, n.Config))
 		require.NoError(t, n.Wipe())
 	}
-	unpack(t, filepath.Join(releaseData, "data.tar.zst"), dir)
+	unpack(t, r.file("data.tar.zst"), dir)
 	return c
 }
 
@@ -126,13 +166,11 @@ type answer struct {
 	Rows  []string
 }
 
-func requireRecordedAnswers(t *testing.T, nodes ...*localcluster.Node) {
-	t.Helper()
-	recorded, err := os.ReadFile(filepath.Join(releaseData, "answers.json"))
+func (r release) answers(t *testing.T, name string) (answers []answer) {
+	recorded, err := os.ReadFile(r.file(name))
 	require.NoError(t, err)
-	var answers []answer
 	require.NoError(t, json.Unmarshal(recorded, &answers))
-	requireAnswers(t, answers, nodes...)
+	return answers
 }
 
 // requireAnswers also verifies each node.

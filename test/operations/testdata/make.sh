@@ -1,23 +1,27 @@
 #!/bin/bash
-# Usage: make.sh RELAYCHAIN SCRATCH_DIR. It needs the mysql client, jq and zstd. See README.md.
+# Usage: make.sh RELAYCHAIN SCRATCH_DIR NEW_FOLDER. It needs the mysql client, openssl, jq and zstd. See README.md.
 set -euo pipefail
-binary=$1 dir=$2 here=$(cd "$(dirname "$0")" && pwd)
+binary=$1 dir=$2 out=$3 voters=$(echo primary-{1..3}) here=$(cd "$(dirname "$0")" && pwd)
 declare -A pid
 trap 'kill -9 "${pid[@]}" 2>/dev/null || true' EXIT
 
 config() { echo "$dir/$1/relaychain.toml"; }
-sql() { mysql -h127.0.0.1 -uroot -P"$(jq -r '.nodes[0].sql | split(":")[1]' "$dir.json")" --default-character-set=utf8mb4 --batch --raw -N "$@"; }
+sql() { mysql --defaults-file="$dir/${at:-primary-1}/my.cnf" --default-character-set=utf8mb4 --batch --raw -N "$@"; }
 tell() { "$binary" "${@:2}" --node "$(jq -r ".nodes[] | select(.name == \"$1\").http" "$dir.json")"; }
 serve() { "$binary" serve --config "$(config "$1")" 2>>"$dir/$1.log" & pid[$1]=$!; }
 end() { kill "-$1" "${pid[$2]}"; wait "${pid[$2]}" || true; }
-set_on_primary() { sed -i -E "s/^#? ?$1 = .*/$1 = \"$2\"/" "$(config primary-1)"; }
+set_on_primary() { for node in $voters; do sed -i -E "s/^#? ?$1 = .*/$1 = \"$2\"/" "$(config $node)"; done; }
+answers() {
+  while read -r query; do at=${1:-} sql atlas -e "$query" </dev/null | jq -Rn --arg query "$query" '{$query, rows: [inputs]}'; done <"$here/queries.sql" | jq -s .
+}
 edit() { for id in $(seq "$2" 37 "$3"); do echo "UPDATE \`atlas/$1\`.places SET height = height + 1 WHERE id = $id;"; done | sql; }
 
-"$binary" up --dir "$dir" --primaries 1 --relays 1 --replicas 1 --set gc_interval=0 --set min_history=1s --set hold=2s & pid[up]=$!
+"$binary" up --dir "$dir" --primaries 3 --relays 1 --replicas 2 --set gc_interval=0 --set min_history=1s --set hold=2s & pid[up]=$!
 until cp "$dir/cluster.json" "$dir.json" 2>/dev/null; do sleep 0.2; done
 end INT up
-for node in primary-1 relay-1 replica-1; do serve $node; done
-sleep 3
+sed -i -E 's|^#? ?keep = .*|keep = ["*/main"]|' "$(config replica-2)" # 1252a5d has no such setting
+for node in $voters relay-1 replica-1 replica-2; do serve $node; done
+sleep 6
 
 sql <<'SQL'
 CREATE DATABASE atlas; CREATE DATABASE ledger; CREATE DATABASE dropped; DROP DATABASE dropped;
@@ -73,16 +77,22 @@ edit edit 2 900; edit again 5 100
 sql atlas -e "CALL dolt_branch('side', 'main'); UPDATE \`atlas/side\`.places SET zone = 3 WHERE id = 5; UPDATE places SET zone = 2 WHERE id = 3;
   CALL dolt_merge('side', '-m', 'join side'); CALL dolt_tag('v2')"
 sleep 3
-end KILL replica-1; end KILL relay-1
+mkdir "$out"
+answers >"$out/backup.json"
+tell relay-1 seed "$dir/backup"
+answers replica-2 >/dev/null # this fills its disk cache
+end KILL replica-1; end KILL replica-2; end KILL relay-1
 
 # These last writes reach only the Raft log.
-end TERM primary-1
+for node in $voters; do end TERM $node; done
 set_on_primary sync_interval 1m
-serve primary-1
-sleep 3
+for node in $voters; do serve $node; done
+sleep 6
 edit main 6 100
 sql atlas -e "INSERT INTO ledger.tickets (what) VALUES ('fourth'); CALL dolt_branch('-D', 'side'); CALL dolt_branch('last')"
-while read -r query; do sql atlas -e "$query" </dev/null | jq -Rn --arg query "$query" '{$query, rows: [inputs]}'; done <"$here/queries.sql" | jq -s . >"$here/answers.json"
-end KILL primary-1
+answers >"$out/answers.json"
+openssl x509 -in "$dir/ca.pem" -noout -subject | awk '{printf $NF}' >"$out/cluster"
+for node in $voters; do end KILL $node; done
 
-tar -C "$dir" --owner=0 --group=0 --sort=name -c {primary-1,relay-1,replica-1}/data | zstd -19 --long=25 >"$here/data.tar.zst"
+tar -C "$dir" --owner=0 --group=0 --sort=name --hard-dereference -c {primary-{1..3},relay-1,replica-{1,2}}/data backup |
+  zstd -19 --long=27 >"$out/data.tar.zst"
