@@ -46,9 +46,6 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err != nil || c.Check {
 		return err
 	}
-	if err := mapProgramHuge(); err != nil {
-		slog.New(handler).Debug("the program stays in small pages", "error", err)
-	}
 	return atomicfile.KeepOwner(n.Config().Data, func() error { return n.Run(ctx) })
 }
 
