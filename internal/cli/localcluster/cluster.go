@@ -34,6 +34,8 @@ type Options struct {
 	// Route, if set, returns the address that node from should dial to reach node to, which listens at address.
 	// It is asked once for each directed link, to an upstream or between voters, so a test can put a proxy there.
 	Route func(from, to, address string) string
+	// Host, if set, says where the node of that name runs. Without it, all run beside this process.
+	Host func(name string) Host
 	// OnExit, if set, is told of each process that ends without having been asked to.
 	OnExit func(n *Node, err error)
 }
@@ -162,6 +164,7 @@ func (c *Cluster) grow(settings config.Overrides, members []config.Member) (conf
 		if m.Address, err = c.ports.take(); err != nil {
 			return nil, err
 		}
+		m.Host = c.host(m.Name).IP()
 		share := shareOfMachine(m.Role, len(grown.Nodes))
 		if settings["memory_limit"] == "" { // from which the node sizes its cache
 			share["cache_size"] = shareOfCache(len(grown.Nodes))
@@ -203,6 +206,13 @@ func shareOfMachine(role status.Role, nodes int) config.Overrides {
 		return config.Overrides{"cpus": cpus(4)}
 	}
 	return config.Overrides{"cpus": cpus(1), "heap_growth_percent": "100", "sync_interval": "5s"}
+}
+
+func (c *Cluster) host(name string) Host {
+	if c.opts.Host == nil {
+		return c.spawner
+	}
+	return c.opts.Host(name)
 }
 
 func (c *Cluster) adopt(t config.Topology) {
@@ -255,6 +265,9 @@ func (c *Cluster) resume() error {
 			return err
 		}
 	}
+	for i, m := range t.Nodes {
+		t.Nodes[i].Host = c.host(m.Name).IP()
+	}
 	t.Settings = c.opts.Topology.Settings.Over(t.Settings)
 	if err := t.Check(); err != nil {
 		return err
@@ -262,7 +275,7 @@ func (c *Cluster) resume() error {
 	c.adopt(t)
 	for i, n := range c.nodes {
 		err := n.Edit(func(cfg *config.Node) error {
-			if len(homeless) > 0 || c.opts.Route != nil {
+			if len(homeless) > 0 || c.opts.Route != nil || c.opts.Host != nil {
 				cfg.Address = t.Nodes[i].Address
 				c.link(cfg, t.Nodes[i].Upstreams)
 			}

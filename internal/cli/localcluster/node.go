@@ -54,7 +54,7 @@ type process struct {
 
 func newNode(c *Cluster, m config.Member) *Node {
 	path := c.dir.Config(m.Name)
-	client, _ := httpapi.NewClient(m.HTTP(), httpapi.Login{}) // fails only on an address that ports cannot make
+	client, _ := httpapi.NewClient(m.HTTP(), httpapi.Login{Dial: c.host(m.Name).DialContext}) // the address is sound
 	return &Node{
 		Name: m.Name, Role: m.Role, Peer: m.Peer(), SQL: m.SQL(), HTTP: m.HTTP(), Client: client, cluster: c,
 		Config: path, Data: config.DefaultNode().From(filepath.Dir(path)).Data, Log: filepath.Join(filepath.Dir(path), "node.log"),
@@ -92,7 +92,9 @@ func (n *Node) Start() error {
 	if cfg.CPUs > 0 { // the runtime sizes itself before the node reads its file
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", cfg.CPUs))
 	}
-	if err := n.cluster.spawner.start(cmd); err != nil {
+	// In a process group of its own, a child does not get the terminal's interrupt, and is stopped in its turn.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if err := n.cluster.host(n.Name).Start(cmd); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	p := &process{Process: cmd.Process, done: make(chan struct{})}

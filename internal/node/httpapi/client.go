@@ -26,6 +26,8 @@ type Login struct {
 	User, Password string
 	// Authority is the path of the certificate to trust, if that is not one of the system's.
 	Authority string
+	// Dial, unless nil, opens the connections. It lets a benchmark reach nodes in other network namespaces.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client calls one node. A refusal comes back as an *Error. It is safe for concurrent use.
@@ -45,6 +47,9 @@ func NewClient(address string, login Login) (*Client, error) {
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 		TLSHandshakeTimeout: 10 * time.Second, ResponseHeaderTimeout: maxWait + 15*time.Second, IdleConnTimeout: idleTimeout / 2,
+	}
+	if login.Dial != nil {
+		transport.DialContext = login.Dial
 	}
 	c := &Client{base: "https://" + address, login: login, http: &http.Client{Transport: transport}}
 	if host, _, _ := net.SplitHostPort(address); login.Authority == "" && config.IsLoopback(host) {
