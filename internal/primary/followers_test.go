@@ -155,7 +155,7 @@ func TestAGroupWhoseLogHasNoSealsYetIsStoppedWithoutOne(t *testing.T) {
 	r := &rig{TB: t, authority: peertest.NewCluster(t)}
 	n := r.addNode()
 	st := n.openStore()
-	unsealed := reflog.BeginEpoch(st.Head(), 1, reflog.RequestID{}, time.Now())
+	unsealed := reflog.BeginEpoch(st.Head(), 1, reflog.Loss{}, time.Now())
 	require.NoError(t, st.Apply(t.Context(), store.Batch{Record: store.Record{Entry: unsealed}}))
 	require.NoError(t, bootstrap(t.Context(), st, n.fs(), n.dir, r.voters()))
 	require.NoError(t, st.Close())

@@ -3,7 +3,6 @@ package primary
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -157,10 +156,8 @@ func Promote(ctx context.Context, opts PromoteOptions) (reflog.Mark, error) {
 	if err := m.replay(ctx, log, math.MaxUint64); err != nil && !chunk.IsMissing(err) {
 		return reflog.Mark{}, err
 	}
-	var request reflog.RequestID
-	_, _ = rand.Read(request[:]) // it never fails
 	s := &step{progress: m.progress, shared: *m.state.Load()}
-	s.batch.Entry = reflog.BeginEpoch(opts.Store.Head(), plan.Epoch, request, time.Now())
+	s.batch.Entry = reflog.BeginEpoch(opts.Store.Head(), plan.Epoch, reflog.Loss{}, time.Now())
 	s.halted, s.roster = "", s.roster.Clone()
 	s.roster.Drop(opts.Self.Name)
 	s.roster.BeginEpoch(plan.Epoch, max(plan.Floor, s.roster.Rules.Floor))

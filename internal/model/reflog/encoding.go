@@ -12,8 +12,11 @@ import (
 
 // An encoded entry; numbers are uvarints, and names have their length in front:
 //
-//	version(1) epoch-number epoch-start position prev(32) digest(16) unix-microseconds(8) request(16) count change... [seal(8)]
+//	version(1) epoch-number epoch-start [epoch-parent] position prev(32) digest(16) unix-microseconds(8) request(16)
+//	count change... [count lost(20)...] [seal(8)]
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
+//
+// An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
 const (
 	entryVersion  = 1
 	minChangeSize = 6 + chunk.AddrSize
@@ -22,26 +25,33 @@ const (
 // Bytes returns the encoding. e.Hash is the hash of all of it but the seal. Callers must not change it.
 func (e *Entry) Bytes() []byte { return e.encoded }
 
-func newEntry(head Head, epoch Epoch, request RequestID, changes []Change, now time.Time) *Entry {
-	e := &Entry{
-		Mark: Mark{Epoch: epoch, Position: head.Position + 1},
-		Prev: head.Hash, Digest: head.Digest, Time: time.UnixMicro(now.UnixMicro()).UTC(), Request: request, Changes: changes,
-	}
-	for _, c := range changes {
+// finish places e after head, and encodes it. The caller has set its epoch and its contents.
+func (e *Entry) finish(head Head, now time.Time) *Entry {
+	e.Position, e.Prev, e.Digest, e.Time = head.Position+1, head.Hash, head.Digest, time.UnixMicro(now.UnixMicro()).UTC()
+	for _, c := range e.Changes {
 		e.Digest = e.Digest.Apply(c)
 	}
-	b := append(make([]byte, 0, 96+96*len(changes)+sealSize), entryVersion)
-	b = binary.AppendUvarint(b, epoch.Number)
-	b = binary.AppendUvarint(b, uint64(epoch.Start))
+	b := append(make([]byte, 0, 112+96*len(e.Changes)+sealSize), entryVersion)
+	b = binary.AppendUvarint(b, e.Epoch.Number)
+	b = binary.AppendUvarint(b, uint64(e.Epoch.Start))
+	if e.Epoch.isDated() {
+		b = binary.AppendUvarint(b, e.Epoch.Parent)
+	}
 	b = binary.AppendUvarint(b, uint64(e.Position))
 	b = append(b, e.Prev[:]...)
 	b = binary.LittleEndian.AppendUint64(b, e.Digest[0])
 	b = binary.LittleEndian.AppendUint64(b, e.Digest[1])
 	b = binary.LittleEndian.AppendUint64(b, uint64(e.Time.UnixMicro()))
-	b = append(b, request[:]...)
-	b = binary.AppendUvarint(b, uint64(len(changes)))
-	for _, c := range changes {
+	b = append(b, e.Request[:]...)
+	b = binary.AppendUvarint(b, uint64(len(e.Changes)))
+	for _, c := range e.Changes {
 		b = c.Append(b)
+	}
+	if e.listsLost() {
+		b = binary.AppendUvarint(b, uint64(len(e.Lost)))
+		for _, addr := range e.Lost {
+			b = append(b, addr[:]...)
+		}
 	}
 	e.encoded, e.Hash = b, sha256.Sum256(b)
 	return e
@@ -55,6 +65,9 @@ func Decode(data []byte) (*Entry, error) {
 	}
 	e := &Entry{encoded: data}
 	e.Epoch = Epoch{Number: r.Uvarint(), Start: Position(r.Uvarint())}
+	if e.Epoch.isDated() {
+		e.Epoch.Parent = r.Uvarint()
+	}
 	e.Position = Position(r.Uvarint())
 	r.Fill(e.Prev[:])
 	e.Digest = Digest{r.Uint64(), r.Uint64()}
@@ -65,6 +78,13 @@ func Decode(data []byte) (*Entry, error) {
 		e.Changes[i] = ReadChange(r)
 		if !e.Changes[i].possibleAt(e.Position) {
 			return nil, fmt.Errorf("decode entry %d: change %d is impossible", e.Position, i)
+		}
+	}
+	if e.listsLost() {
+		for range r.Count(chunk.AddrSize) {
+			var addr chunk.Addr
+			r.Fill(addr[:])
+			e.Lost = append(e.Lost, addr)
 		}
 	}
 	sealed := r.More()

@@ -31,13 +31,6 @@ func (h *Hash) UnmarshalText(text []byte) error {
 	return err
 }
 
-// Epoch is one reign of a primary group. The zero Epoch is the one that a cluster is created in.
-type Epoch struct {
-	Number uint64 `json:"number"`
-	// Start is the position of the entry that began the epoch.
-	Start Position `json:"start"`
-}
-
 // Mark names one entry, and so the whole history up to it.
 type Mark struct {
 	Epoch    Epoch    `json:"epoch"`
@@ -139,7 +132,7 @@ func (c Change) After() State {
 // RequestID lets a writer find the entry that its proposal became.
 type RequestID [16]byte
 
-// Entry is an atomic set of changes, each to a different ref. Only the first entry of an epoch has none.
+// Entry is an atomic set of changes, each to a different ref. Only the first entry of an epoch may have none.
 // Entries come from Next, BeginEpoch or Decode, and once sealed are never changed.
 type Entry struct {
 	Mark
@@ -150,7 +143,9 @@ type Entry struct {
 	Time    time.Time
 	Request RequestID
 	Changes []Change
-	Seal    Seal
+	// Lost is set only in the first entry of an epoch. It has the Targets of that promotion's Loss.
+	Lost []chunk.Addr
+	Seal Seal
 
 	encoded []byte
 }

@@ -158,7 +158,7 @@ func TestEncodingIsStable(t *testing.T) {
 
 // A voter of a release with seals may replay a write that one without them has already given to followers.
 func TestASealTravelsWithItsEntryAndLeavesTheHash(t *testing.T) {
-	e, sealer := reflog.BeginEpoch(reflog.Head{}, 1, reflog.RequestID{}, time.Unix(0, 0)), reflog.NewSealer([]byte("secret"))
+	e, sealer := reflog.BeginEpoch(reflog.Head{}, 1, reflog.Loss{}, time.Unix(0, 0)), reflog.NewSealer([]byte("secret"))
 	unsealed, err := reflog.Decode(e.Bytes())
 	require.NoError(t, err)
 	require.Zero(t, unsealed.Seal)

@@ -163,17 +163,12 @@ func Next(head Head, refs Catalog, p *Proposal, now time.Time) (*Entry, error) {
 	if err := p.checkTwins(refs, changes); err != nil {
 		return nil, err
 	}
-	entry := newEntry(head, head.Epoch, p.Request, changes, now)
+	entry := (&Entry{Mark: Mark{Epoch: head.Epoch}, Request: p.Request, Changes: changes}).finish(head, now)
 	if len(changes) > MaxChanges || len(entry.encoded) > MaxEntrySize {
 		return nil, fmt.Errorf("%w: %d changes in %d bytes; the limits are %d and %d",
 			ErrInvalid, len(changes), len(entry.encoded), MaxChanges, MaxEntrySize)
 	}
 	return entry, nil
-}
-
-// BeginEpoch makes the entry with which an operator starts epoch number after head.
-func BeginEpoch(head Head, number uint64, request RequestID, now time.Time) *Entry {
-	return newEntry(head, Epoch{Number: number, Start: head.Position + 1}, request, nil, now)
 }
 
 func (p *Proposal) checkScope(refs Refs) error {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/rowfeed"
@@ -128,7 +129,11 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 		}
 		shown, selected := q.show(event)
 		if q.Rows {
-			if err := addRows(rows, &shown, page.Resume); err != nil {
+			err := addRows(rows, &shown, page.Resume)
+			if chunk.IsMissing(err) && event.Position <= head.Epoch.Start {
+				return page, refusal(http.StatusConflict,
+					"the rows of position %d were lost in a promotion; read the branches afresh", event.Position)
+			} else if err != nil {
 				return page, err
 			}
 		}
@@ -154,7 +159,7 @@ func checkEpoch(q LogQuery, now reflog.Epoch) error {
 		return nil
 	case *q.Epoch > now.Number:
 		return refusal(http.StatusServiceUnavailable, "this node is still in epoch %d, not %d", now.Number, *q.Epoch)
-	case *q.Epoch+1 == now.Number && q.After < now.Start:
+	case now.Follows(*q.Epoch) && q.After < now.Start:
 		return nil
 	}
 	return refusal(http.StatusConflict, "a promotion began epoch %d at position %d, so changes that you read up to position %d of epoch %d may be undone; read the branches afresh",

@@ -22,7 +22,7 @@ func Diverged(log Log, mark reflog.Mark) bool {
 	if older.Epoch.Number == newer.Epoch.Number {
 		return older.Epoch != newer.Epoch
 	}
-	return older.Position >= newer.Epoch.Start
+	return older.Position >= newer.Epoch.Start || newer.Epoch.Skips(older.Epoch.Number)
 }
 
 func (f *Follower) checkHistory(u *upstream, mark reflog.Mark) {

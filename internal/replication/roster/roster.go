@@ -26,8 +26,9 @@ const (
 	// MaxName bounds a name and a Place in bytes.
 	MaxName = 256
 
-	// A start number has its epoch above these bits, so it exceeds all that earlier primaries gave out.
-	startBits = 48
+	// A start number adds its epoch's number, shifted by this much, so that it exceeds all that earlier primaries gave
+	// out. An epoch's number is a time in microseconds.
+	epochShift = 10
 )
 
 // ErrNotMember refuses to forget a name that never joined, or to readmit one that is not forgotten.
@@ -149,7 +150,7 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 		return 0, err
 	}
 	if m.Start == 0 || m.Instance != join.Instance {
-		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<startBits|atLeast%(1<<startBits))
+		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<epochShift+atLeast%(1<<48))
 		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
 		m.Began, m.Durable = join.Began, r.Rules.Floor
 	}

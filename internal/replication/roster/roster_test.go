@@ -248,7 +248,7 @@ func TestANewEpochOutnumbersOldStartsAndAdoptsRunningFollowers(t *testing.T) {
 	old, l := newLeader(Limits{}), newLeader(Limits{Hold: time.Hour})
 	start, err := old.Join(protocol.Join{Name: "r1", Instance: 1}, uint64(time.Now().UnixMilli()))
 	require.NoError(t, err)
-	l.BeginEpoch(1, 7)
+	l.BeginEpoch(reflog.NextEpoch(0, time.Unix(0, 0)), 7)
 	l.head = 20
 	l.hear(protocol.Report{Process: protocol.Process{Name: "r1", Start: start}, Durable: 9})
 	l.pass(4)

@@ -13,7 +13,7 @@ import (
 
 // FuzzSegment gives the reader a frame with a good checksum and any body, and then any bytes at all.
 func FuzzSegment(f *testing.F) {
-	entry := reflog.BeginEpoch(reflog.Head{}, 1, reflog.RequestID{}, time.Unix(0, 0)).Bytes()
+	entry := reflog.BeginEpoch(reflog.Head{}, 1, reflog.Loss{}, time.Unix(0, 0)).Bytes()
 	f.Add(stepFrame, append(append([]byte{byte(len(entry))}, entry...), 0, 0, 1, 1, 'n', 1, 'v'), []byte("torn"))
 	f.Add(resyncFrame, make([]byte, 10), make([]byte, 40))
 	f.Fuzz(func(t *testing.T, kind byte, body, rest []byte) {
