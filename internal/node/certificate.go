@@ -15,7 +15,7 @@ func (n *Node) clientTLS() *tls.Config {
 
 // readShownCertificate keeps the last certificate if the files are not a pair, as while they are being replaced.
 func (n *Node) readShownCertificate() (err error) {
-	shown := n.credentials.Certificate
+	shown := n.credentials.Keys().Certificate
 	if cfg := n.Config(); cfg.ClientCert != "" {
 		if shown, err = tls.LoadX509KeyPair(cfg.ClientCert, cfg.ClientKey); err != nil {
 			return fmt.Errorf("client_facing_cert, client_facing_key: %w", err)

@@ -37,7 +37,9 @@ type voterStatus struct {
 type bulletin struct {
 	protocol.Claims
 	Feeders []protocol.Feeder
-	at      time.Time
+	// Absences are for the next leader.
+	Absences []roster.Absence `cbor:",omitempty"`
+	at       time.Time
 }
 
 // maxFeeders keeps routes small.

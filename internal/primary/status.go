@@ -104,6 +104,7 @@ func (g *Group) refresh() {
 	} else if g.term == nil || g.term.number != s.Term {
 		g.opts.Logger.Info("leading the primary group", "term", s.Term)
 		g.term = &term{number: s.Term, began: time.Now(), tracker: roster.NewTracker(time.Since(g.opened)), voters: map[string]voterStatus{}}
+		g.term.tracker.Inherit(g.bulletin.Absences, g.bulletin.at.Sub(g.opened))
 	}
 	g.expireRounds()
 	old, route := g.route, protocol.Route{Writers: g.settings.Writers, Rules: g.machine.state.Load().roster.Rules}
@@ -137,8 +138,10 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		_ = g.barrier(attempt) // a late success counts too
 		g.tell(g.refresh)
 		var news bulletin
-		err := g.leading(func(t *term, _ *roster.Roster, now time.Duration) {
-			news = bulletin{Claims: t.tracker.Claims(now), Feeders: g.feeders(t, now), at: time.Now()}
+		err := g.leading(func(t *term, r *roster.Roster, now time.Duration) {
+			news = bulletin{
+				Claims: t.tracker.Claims(now), Feeders: g.feeders(t, now), Absences: t.tracker.Absences(r, now), at: time.Now(),
+			}
 			g.bulletin = news
 			duplicates := t.tracker.Duplicates(now)
 			for _, name := range duplicates {
@@ -202,7 +205,11 @@ func (g *Group) ownStatus() status.Node {
 	for _, part := range slices.Sorted(maps.Keys(g.troubles)) {
 		name, isLink := strings.CutPrefix(string(part), string(troubleLink))
 		if _, member := s.Find(name); !isLink || member || s.Doubting {
-			node.Problems = append(node.Problems, g.troubles[part])
+			problem := g.troubles[part]
+			if isLink {
+				problem.About = name
+			}
+			node.Problems = append(node.Problems, problem)
 		}
 	}
 	if err := cmp.Or(stats.Damage, stats.Failure); err != nil {
@@ -223,7 +230,7 @@ func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
 		t.voters[g.name] = voterStatus{Node: self, at: time.Now()}
 		followers, problems := t.tracker.Describe(r, g.settings.limits(), now)
 		cluster.Nodes, cluster.Problems, cluster.FloorHeldBy = append(g.describeVoters(t), followers...), problems, r.HeldBy
-		cluster.UnixMilli, cluster.Transfers = time.Now().UnixMilli(), g.describeTransfers(t, now)
+		cluster.UnixMilli, cluster.Transfers, cluster.Lost = time.Now().UnixMilli(), g.describeTransfers(t, now), t.tracker.Lost()
 		if err := g.refusal(); err != nil {
 			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Contradicted, Detail: err.Error()})
 		}
@@ -253,6 +260,7 @@ func (g *Group) describeTransfers(t *term, now time.Duration) (transfers []statu
 func (g *Group) describeVoters(t *term) (voters []status.Member) {
 	for _, m := range g.core.Status().Members {
 		voter := status.Member{Node: status.Node{State: status.Joining, Staleness: -1}, Age: -1, Suffrage: "voter"}
+		voter.Peer = m.Address
 		if heard, ok := t.voters[m.Name]; ok {
 			voter.Node, voter.Age = heard.Node, time.Since(heard.at)
 		}

@@ -145,7 +145,7 @@ func (d Dir) add(authority *peer.Authority, nodes []config.Node) (added []config
 
 // Install writes a node's configuration at path, and a new certificate for its name and role where that says.
 func Install(authority *peer.Authority, n config.Node, path string) error {
-	pair, err := authority.Issue(peer.Identity{Name: n.Name, Role: n.Role}, n.Host, "localhost", "127.0.0.1", "::1")
+	pair, err := authority.Issue(peer.Identity{Name: n.Name, Role: n.Role}, n.Host)
 	if err != nil {
 		return err
 	}

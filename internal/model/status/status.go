@@ -2,6 +2,7 @@
 package status
 
 import (
+	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -16,6 +17,10 @@ const (
 	Relay   Role = "relay"
 	Replica Role = "replica"
 )
+
+// Transient reports whether a name is that of a replica which joined with a token, and so leaves the cluster by itself.
+// Such names have a dot, as in "web.k3f9x2", and the names in a topology cannot.
+func Transient(name string) bool { return strings.Contains(name, ".") }
 
 // State is a node's condition in one word.
 type State string
@@ -55,7 +60,7 @@ const (
 type Problem struct {
 	Kind   ProblemKind `json:"kind"`
 	Detail string      `json:"detail"`
-	// About names the member, if the problem is one that the leader has with a member.
+	// About names the other node, if the problem is one that the leader has with a member, or a node with a link.
 	About string `json:"about,omitempty"`
 }
 
@@ -135,6 +140,8 @@ type Cluster struct {
 	Problems    []Problem `json:"problems,omitempty"`
 	// UnixMilli is when the picture was made, on the clock that gives entries their times.
 	UnixMilli int64 `json:"unix_ms"`
+	// Lost counts the transient replicas that this leader has let go because they fell silent.
+	Lost int `json:"lost,omitempty"`
 	// Transfers are the big commits on their way ahead of their entries, as far as the leader sends them.
 	Transfers []Transfer `json:"transfers,omitempty"`
 }

@@ -3,12 +3,14 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/status"
 )
@@ -33,12 +35,23 @@ func (e *ForeignError) Error() string {
 // Credentials prove a node's identity and check those of its peers.
 type Credentials struct {
 	Identity
-	Certificate tls.Certificate
-	Roots       *x509.CertPool
 	// GroupSecret is known to the primaries alone.
 	GroupSecret []byte
 	// Connect is nil except in the simulator, where it takes the place of TCP and TLS.
 	Connect func(ctx context.Context, address, service string) (Stream, error)
+
+	keys atomic.Pointer[Keys]
+}
+
+// Keys are the part of Credentials that may be replaced while a node runs.
+type Keys struct {
+	Certificate tls.Certificate
+	// Authority is the cluster's certificate in PEM.
+	Authority []byte
+	// Issuer is nil except at a primary whose certificate is from after release 5677a85.
+	Issuer *Issuer
+
+	roots *x509.CertPool
 }
 
 // NewCredentials reads the cluster's authority and the node's certificate and key, all in PEM.
@@ -47,19 +60,41 @@ func NewCredentials(authorityPEM, certPEM, keyPEM []byte) (*Credentials, error) 
 	if err != nil {
 		return nil, fmt.Errorf("read the node's certificate and key: %w", err)
 	}
-	c := &Credentials{Identity: identityOf(certificate.Leaf), Certificate: certificate, Roots: x509.NewCertPool()}
+	c := &Credentials{Identity: identityOf(certificate.Leaf)}
+	keys := &Keys{Certificate: certificate, Authority: authorityPEM, roots: x509.NewCertPool()}
 	for block, rest := pem.Decode(keyPEM); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == groupSecretBlock {
+		switch block.Type {
+		case groupSecretBlock:
 			c.GroupSecret = block.Bytes
+		case issuerBlock:
+			keys.Issuer = &Issuer{cluster: c.Cluster}
+			if keys.Issuer.signer, err = tls.X509KeyPair(block.Bytes, block.Bytes); err != nil {
+				return nil, fmt.Errorf("read the issuer in the node's key file: %w", err)
+			}
 		}
 	}
-	if !c.Roots.AppendCertsFromPEM(authorityPEM) {
+	if !keys.roots.AppendCertsFromPEM(authorityPEM) {
 		return nil, errors.New("read the cluster's authority: no PEM certificate found")
 	}
-	if err := c.verify(certificate.Leaf); err != nil {
-		return nil, err
+	c.keys.Store(keys)
+	chain, err := x509.ParseCertificates(bytes.Join(certificate.Certificate, nil))
+	if err != nil {
+		return nil, fmt.Errorf("read the node's certificate: %w", err)
 	}
-	return c, nil
+	return c, c.verify(chain)
+}
+
+// Keys returns those that new connections use.
+func (c *Credentials) Keys() *Keys { return c.keys.Load() }
+
+// Replace takes up the keys of other, which must be for the same node. Open connections go on.
+func (c *Credentials) Replace(other *Credentials) error {
+	if other.Identity != c.Identity || !bytes.Equal(other.GroupSecret, c.GroupSecret) {
+		return fmt.Errorf("the new certificate and key are those of %s %s in cluster %s, and do not replace this node's",
+			other.Role, other.Name, other.Cluster)
+	}
+	c.keys.Store(other.Keys())
+	return nil
 }
 
 func identityOf(cert *x509.Certificate) Identity {
@@ -70,12 +105,21 @@ func identityOf(cert *x509.Certificate) Identity {
 	return id
 }
 
-func (c *Credentials) verify(cert *x509.Certificate) error {
-	id := identityOf(cert)
+// verify accepts a certificate that the authority signed, or a transient replica's followed by that of its Issuer.
+func (c *Credentials) verify(chain []*x509.Certificate) error {
+	id := identityOf(chain[0])
 	if id.Cluster != c.Cluster {
 		return &ForeignError{Identity: id, Ours: c.Cluster}
 	}
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.Roots}); err != nil {
+	var err error
+	if len(chain) > 1 && id.Role == status.Replica && status.Transient(id.Name) {
+		// The two signatures are checked apart, so that a node need not have the authority's newest certificate.
+		err, chain = chain[0].CheckSignatureFrom(chain[1]), chain[1:]
+	}
+	if err == nil {
+		_, err = chain[0].Verify(x509.VerifyOptions{Roots: c.Keys().roots})
+	}
+	if err != nil {
 		return fmt.Errorf("the certificate of node %q is not valid in this cluster: %w", id.Name, err)
 	}
 	return nil
@@ -83,13 +127,16 @@ func (c *Credentials) verify(cert *x509.Certificate) error {
 
 func (c *Credentials) tlsConfig(services ...string) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.Certificate},
-		NextProtos:   services,
+		MinVersion:     tls.VersionTLS13,
+		NextProtos:     services,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.Keys().Certificate, nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.Keys().Certificate, nil
+		},
 		// VerifyConnection stands in for both standard checks: it checks the chain and the cluster, and no host name.
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
-		VerifyConnection:   func(s tls.ConnectionState) error { return c.verify(s.PeerCertificates[0]) },
+		VerifyConnection:   func(s tls.ConnectionState) error { return c.verify(s.PeerCertificates) },
 
 		SessionTicketsDisabled: true,
 		// Small first records help a browser draw early. Here they only cost system calls.

@@ -81,7 +81,9 @@ func TestOnlyTheClustersOwnCertificatesPass(t *testing.T) {
 	impostor := peertest.Cluster{Authority: namesake}.Node(t, "p", status.Primary)
 	_, err = greet.Call(t.Context(), relay, serve(t, impostor), "you")
 	require.ErrorContains(t, err, "not valid in this cluster")
-	impostor.Roots = relay.Roots
+	keys := *relay.Keys()
+	keys.Certificate = impostor.Keys().Certificate
+	*impostor.Keys() = keys // it trusts the real authority
 	_, err = greet.Call(t.Context(), impostor, address, "you")
 	require.ErrorContains(t, err, "bad certificate")
 }
@@ -104,7 +106,7 @@ func TestFramesUpToTheLimitArriveWhole(t *testing.T) {
 func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
 	relay := peertest.NewCluster(t).Node(t, "r", status.Relay)
 	conn, err := tls.Dial("tcp", serve(t, relay), &tls.Config{
-		Certificates: []tls.Certificate{relay.Certificate}, NextProtos: []string{echo.Name}, InsecureSkipVerify: true,
+		Certificates: []tls.Certificate{relay.Keys().Certificate}, NextProtos: []string{echo.Name}, InsecureSkipVerify: true,
 	})
 	require.NoError(t, err)
 	defer func() { _ = conn.Close() }()

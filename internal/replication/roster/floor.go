@@ -6,6 +6,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // Limits say how much log is kept.
@@ -33,6 +34,8 @@ type Progress struct {
 	Elapsed time.Duration
 	// Advances are the members whose reports differ from the roster.
 	Advances []Advance
+	// Departures are the transient members that have gone. One that has started again since then stays.
+	Departures []protocol.Process `cbor:",omitempty"`
 }
 
 // Advance is the part of a report that the roster keeps.
@@ -67,6 +70,11 @@ func (r *Roster) Advance(p Progress, log Log) {
 	}
 	for _, a := range p.Advances {
 		r.advance(a, log.Head)
+	}
+	for _, departed := range p.Departures {
+		if m, _ := r.Member(departed.Name); m.Start == departed.Start {
+			r.Drop(departed.Name)
+		}
 	}
 	if log.Head > r.Head {
 		r.Head = log.Head

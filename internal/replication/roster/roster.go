@@ -7,12 +7,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 	"unicode/utf8"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -67,23 +64,6 @@ type Member struct {
 	Reached reflog.Position
 	// Began is that of the latest Join.
 	Began time.Duration
-}
-
-// UnmarshalCBOR takes the fields that were added after a note was written as zero.
-func (m *Member) UnmarshalCBOR(data []byte) error {
-	type plain Member
-	var fields []cbor.RawMessage
-	if err := cbor.Unmarshal(data, &fields); err != nil {
-		return err
-	}
-	for len(fields) < reflect.TypeFor[Member]().NumField()-1 {
-		fields = append(fields, cbor.RawMessage{0})
-	}
-	data, err := cbor.Marshal(fields)
-	if err != nil {
-		return err
-	}
-	return cbor.Unmarshal(data, (*plain)(m))
 }
 
 // Log describes the log at the moment when a command is applied.
@@ -158,13 +138,14 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 }
 
 // Forget ends a member's hold and shuts it out. With force, the name need not be a member's.
+// Nor need a transient name, whose key still works after it has left.
 func (r *Roster) Forget(name string, force bool) error {
 	at, forgotten := slices.BinarySearch(r.Rules.Forgotten, name)
 	_, member := r.index(name)
 	switch {
 	case forgotten:
 		return nil
-	case !member && !force:
+	case !member && !force && !status.Transient(name):
 		return fmt.Errorf("%w: %q has never joined", ErrNotMember, name)
 	case len(r.Rules.Forgotten) >= MaxMembers:
 		return fmt.Errorf("%d names are forgotten, which is the limit", MaxMembers)

@@ -144,24 +144,6 @@ func TestAMemberWhoseHoldRanOutGetsAnotherByProgress(t *testing.T) {
 	}
 }
 
-func TestARosterOfTheFirstFormatIsRead(t *testing.T) {
-	type member struct {
-		_               struct{} `cbor:",toarray"`
-		Name, Role      string
-		Start, Instance uint64
-		Place           string
-		Durable, Copied uint64
-		Held            time.Duration
-	}
-	note, err := cbor.Marshal(struct{ Members []member }{[]member{{
-		Name: "r1", Role: "relay", Start: 1, Instance: 2, Place: "here", Durable: 3, Copied: 4, Held: 5,
-	}}})
-	require.NoError(t, err)
-	var r Roster
-	require.NoError(t, cbor.Unmarshal(note, &r))
-	require.Equal(t, []Member{{Name: "r1", Role: status.Relay, Start: 1, Instance: 2, Place: "here", Durable: 3, Copied: 4, Held: 5}}, r.Members)
-}
-
 func TestAJoinPinsTheFloorUntilTheNewProcessReports(t *testing.T) {
 	l := newLeader(Limits{Hold: time.Hour})
 	slow, old := l.mustJoin(t, "slow", 1), l.mustJoin(t, "r1", 1)

@@ -18,8 +18,14 @@ type Tracker struct {
 	since time.Duration
 	// counted is the time up to which Progress commands account.
 	counted time.Duration
-	latest  map[string]heard
-	claims  map[string]claim
+	// listening is the time since which this leader has run without a pause, and so could have heard reports.
+	listening time.Duration
+	// lost counts the transient members that went without a last report.
+	lost int
+	// inherited is what the previous leader had last heard of the members that were silent then.
+	inherited map[string]heard
+	latest    map[string]heard
+	claims    map[string]claim
 	// superseded has the latest reports of processes that have lost their name, and rivals the latest refusals of Joins.
 	// twins has those of rivals that know their name to be another live process's.
 	superseded recent[protocol.Process]
@@ -61,7 +67,8 @@ type claim struct {
 // NewTracker starts a term.
 func NewTracker(now time.Duration) *Tracker {
 	return &Tracker{
-		since: now, counted: now, latest: map[string]heard{}, claims: map[string]claim{},
+		since: now, counted: now, listening: now,
+		inherited: map[string]heard{}, latest: map[string]heard{}, claims: map[string]claim{},
 		superseded: recent[protocol.Process]{}, rivals: recent[protocol.Rival]{}, twins: recent[string]{},
 	}
 }
@@ -125,7 +132,11 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 // Progress returns the command to propose, or false if it would change nothing. Call it every limits.Interval().
 // It counts at most two intervals or two seconds, so a leader that was paused, or whose clock jumped, ends no hold.
 func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now time.Duration) (Progress, bool) {
-	p := Progress{Limits: limits, Elapsed: min(max(now-t.counted, 0), 2*max(limits.Interval(), time.Second))}
+	most := 2 * max(limits.Interval(), time.Second)
+	if now-t.counted > most {
+		t.listening = now
+	}
+	p := Progress{Limits: limits, Elapsed: min(max(now-t.counted, 0), most), Departures: t.departures(r, now)}
 	t.counted = now
 	for _, name := range slices.Sorted(maps.Keys(t.latest)) {
 		last := t.latest[name]
@@ -134,17 +145,18 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 		noted := member
 		if noted.note(a, head); r.Rules.Forgets(name) {
 			t.Drop(name)
-		} else if a.Start > member.Start || a.Start == member.Start && noted != member {
+		} else if !t.gone(name, now) && (a.Start > member.Start || a.Start == member.Start && noted != member) {
 			p.Advances = append(p.Advances, a)
 		}
 	}
-	return p, len(p.Advances) > 0 || !r.settled(limits, head)
+	return p, len(p.Advances)+len(p.Departures) > 0 || !r.settled(limits, head)
 }
 
 // Drop forgets what was heard from a follower, which Progress would otherwise enrol again.
 func (t *Tracker) Drop(name string) {
 	delete(t.latest, name)
 	delete(t.claims, name)
+	delete(t.inherited, name)
 }
 
 // Resume leaves out the time since Progress. Call it once that command is applied, since what it samples is that late.
@@ -196,11 +208,12 @@ func (t *Tracker) Relays(now time.Duration) (relays []protocol.Feeder, known boo
 // Describe returns the members as the leader sees them, in order of name, and the problems that it has with them.
 func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members []status.Member, problems []status.Problem) {
 	for _, m := range r.Members {
-		member := status.Member{Age: -1, Held: m.Held}
-		silent := now - max(t.since, t.claims[m.Name].at)
-		if last, ok := t.latest[m.Name]; ok {
+		if t.gone(m.Name, now) {
+			continue
+		}
+		member, silent := status.Member{Age: -1, Held: m.Held}, now-t.heardAt(m.Name)
+		if last, ok := t.lastReport(m.Name); ok {
 			member.Node, member.Age = last.Status, now-last.at
-			silent = min(silent, member.Age)
 		} else {
 			member.Node = status.Node{State: status.Joining, Position: m.Durable, Durable: m.Durable, Staleness: -1}
 		}
@@ -211,7 +224,7 @@ func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members
 				"%s has been behind without progress for over %s, and is resynced if the floor passes it", m.Name, limits.Hold)})
 		} else if silent >= protocol.Silence {
 			problems = append(problems, status.Problem{Kind: status.Silent, About: m.Name, Detail: fmt.Sprintf(
-				"%s has not reported for %s; if it is gone for good, forget it", m.Name, silent.Round(time.Second))})
+				"%s has not reported for %s; %s", m.Name, silent.Round(time.Second), cureOfSilence(m.Name))})
 		}
 	}
 	for _, name := range t.Duplicates(now) {

@@ -1,0 +1,116 @@
+package roster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// TransientSilence is how long a transient member may be silent before it leaves the roster. It outlasts a change of
+// upstream. A member that was only cut off comes back with its next report.
+const TransientSilence = 10 * time.Second
+
+func cureOfSilence(name string) string {
+	if status.Transient(name) {
+		return fmt.Sprintf("it joined with a token, so it leaves the cluster after %s", TransientSilence)
+	}
+	return "if it is gone for good, forget it"
+}
+
+func (t *Tracker) lastReport(name string) (heard, bool) {
+	if last, ok := t.latest[name]; ok {
+		return last, true
+	}
+	last, ok := t.inherited[name]
+	return last, ok
+}
+
+// heardAt is the time of a member's last report or Join, or else the start of the term.
+func (t *Tracker) heardAt(name string) time.Duration {
+	at := t.since
+	if last, ok := t.lastReport(name); ok {
+		at = last.at
+	}
+	if join, ok := t.claims[name]; ok {
+		at = max(at, join.at)
+	}
+	return at
+}
+
+// saidGoodbye reports whether the last that was heard of a member is that it stops.
+func (t *Tracker) saidGoodbye(name string) bool {
+	last := t.latest[name]
+	return last.Leaving && last.at >= t.heardAt(name)
+}
+
+// gone reports whether a name is transient, and its process has stopped or has been silent for too long.
+func (t *Tracker) gone(name string, now time.Duration) bool {
+	return status.Transient(name) && (t.saidGoodbye(name) || now-max(t.heardAt(name), t.listening) >= TransientSilence)
+}
+
+// departures lists the members that are gone, and drops what was heard of those whose departure is in the roster.
+func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.Process) {
+	for _, m := range r.Members {
+		if t.gone(m.Name, now) {
+			departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
+		}
+	}
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(t.latest)), maps.Keys(t.claims)) {
+		if _, member := r.Member(name); member || !t.gone(name, now) {
+			continue
+		}
+		if last, reported := t.latest[name]; reported && !last.Leaving {
+			t.lost++
+		}
+		t.Drop(name)
+	}
+	return departed
+}
+
+// Lost counts the transient members that have left the roster in this term because they fell silent.
+func (t *Tracker) Lost() int { return t.lost }
+
+// Absence is the gist of a silent member's last report. A leader tells the other voters, so that after an election
+// the member's silence does not start from zero.
+type Absence struct {
+	_               struct{} `cbor:",toarray"`
+	Name            string
+	Age             time.Duration
+	Epoch           uint64
+	Position, Whole reflog.Position
+	Partial         bool
+	// Upstream is the first that the member lists.
+	Upstream string
+}
+
+// Absences lists the silent members, up to maxRecent of them.
+func (t *Tracker) Absences(r *Roster, now time.Duration) (absences []Absence) {
+	for _, m := range r.Members {
+		last, ok := t.lastReport(m.Name)
+		if !ok || now-last.at < protocol.Silence || len(absences) == maxRecent {
+			continue
+		}
+		n := last.Status
+		a := Absence{Name: m.Name, Age: now - last.at, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Partial: n.Partial}
+		if len(n.Upstreams) > 0 {
+			a.Upstream = n.Upstreams[0].Name
+		}
+		absences = append(absences, a)
+	}
+	return absences
+}
+
+// Inherit takes the Absences that an earlier leader made at a time. No decision on names or holds rests on them.
+func (t *Tracker) Inherit(absences []Absence, madeAt time.Duration) {
+	for _, a := range absences {
+		t.inherited[a.Name] = heard{at: madeAt - a.Age, Report: protocol.Report{Status: status.Node{
+			State: status.Stale, Staleness: -1, Epoch: a.Epoch, Position: a.Position, Whole: a.Whole, Partial: a.Partial,
+			Upstreams: []status.Upstream{{Name: a.Upstream}},
+		}}}
+	}
+}

@@ -1,0 +1,83 @@
+package roster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+func (l *leader) shown() (names []string) {
+	members, _ := l.tracker.Describe(&l.Roster, l.Limits, l.now)
+	for _, m := range members {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
+func TestTransientMembersLeaveNoTraceAndHoldNoFloor(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	listed := l.mustJoin(t, "listed", 1)
+	for i := range 50 {
+		process := l.mustJoin(t, fmt.Sprint("web.", i), 1)
+		if i > 0 { // the first dies before it reports
+			l.hear(protocol.Report{Process: process, Leaving: i%2 == 0})
+		}
+	}
+	require.Len(t, l.shown(), 27, "those that said goodbye are not shown")
+	l.head = 9
+	l.hear(protocol.Report{Process: listed, Durable: 9, Leaving: true})
+	l.pass(9)
+	require.Len(t, l.Members, 27)
+	require.Zero(t, l.Rules.Floor)
+
+	require.False(t, l.pass(3))
+	require.Len(t, l.Members, 1)
+	require.Equal(t, []string{"listed"}, l.shown())
+	require.EqualValues(t, 9, l.Rules.Floor)
+	require.Equal(t, 25, l.tracker.Lost())
+	require.Len(t, l.tracker.latest, 1)
+	require.Len(t, l.tracker.claims, 1)
+}
+
+func TestATransientMemberThatLivesStays(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	first := l.mustJoin(t, "web.a", 1)
+	l.hear(protocol.Report{Process: first, Leaving: true})
+	l.now += time.Second
+	departure, _ := l.tracker.Progress(&l.Roster, l.Limits, 0, l.now)
+	second := l.mustJoin(t, "web.a", 2)
+	l.Advance(departure, Log{})
+	l.pass(2)
+	require.Equal(t, []string{"web.a"}, l.shown(), "it started again before its departure was applied")
+
+	l.now += time.Hour
+	l.pass(2)
+	require.Len(t, l.Members, 1, "a leader that was paused could not have heard it")
+
+	l.pass(12)
+	require.Empty(t, l.Members)
+	l.hear(protocol.Report{Process: second})
+	l.pass(1)
+	require.Equal(t, []string{"web.a"}, l.shown(), "it was only cut off")
+}
+
+func TestSilenceOutlastsElections(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	dead := l.mustJoin(t, "dead", 1)
+	l.hear(protocol.Report{Process: dead, Status: status.Node{Position: 7, Whole: 7}})
+	for range 2 {
+		l.pass(20)
+		absences := l.tracker.Absences(&l.Roster, l.now)
+		l.tracker = NewTracker(l.now)
+		l.tracker.Inherit(absences, l.now)
+	}
+	members, problems := l.tracker.Describe(&l.Roster, l.Limits, l.now)
+	require.Equal(t, 40*time.Second, members[0].Age)
+	require.EqualValues(t, 7, members[0].Whole)
+	require.Contains(t, problems[0].Detail, "dead has not reported for 40s")
+}
