@@ -28,6 +28,8 @@ It exits with 0 only if the record has no violation.`
 type commands struct {
 	Run   runCommand   `cmd:"" help:"Write to a new database, read it from every node, and judge the record."`
 	Judge judgeCommand `cmd:"" help:"Judge a record again."`
+
+	BenchPostgres benchPostgres `cmd:"" name:"bench-postgresql" help:"Run 'relaychain bench' on PostgreSQL."`
 }
 
 type output struct {

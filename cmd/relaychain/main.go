@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/relaychain/relaychain/internal/verify/bench"
 )
 
 // version is set by the Makefile.
@@ -19,11 +21,11 @@ var version = "dev"
 type cli struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
-	Up    upCmd    `cmd:"" group:"Run" help:"Run a cluster on this machine."`
-	Init  initCmd  `cmd:"" group:"Run" help:"Write a configuration and a certificate for each node of a topology."`
-	Serve serveCmd `cmd:"" group:"Run" help:"Run one node."`
-	Demo  demoCmd  `cmd:"" group:"Run" help:"Watch changes cross a small cluster."`
-	Bench benchCmd `cmd:"" group:"Run" help:"Measure a cluster under load, checking every answer."`
+	Up    upCmd         `cmd:"" group:"Run" help:"Run a cluster on this machine."`
+	Init  initCmd       `cmd:"" group:"Run" help:"Write a configuration and a certificate for each node of a topology."`
+	Serve serveCmd      `cmd:"" group:"Run" help:"Run one node."`
+	Demo  demoCmd       `cmd:"" group:"Run" help:"Watch changes cross a small cluster."`
+	Bench bench.Command `cmd:"" group:"Run" help:"Measure a cluster under load, checking every answer."`
 
 	Status statusCmd `cmd:"" group:"Watch" help:"Show the whole cluster, problems first."`
 	Log    logCmd    `cmd:"" group:"Watch" help:"Print or follow the changes to branches and tags."`

@@ -150,7 +150,7 @@ func (t *trial) settledTraffic(
 		}
 	}
 	t.logger.Info("starting nodes", "count", len(stopped))
-	return t.bed.Traffic(ctx)
+	return t.traffic(ctx)
 }
 
 // meter starts the clock of the result's seconds and usage. The function that stops it returns when it was started.

@@ -22,10 +22,11 @@ import (
 const (
 	relayChain = "relaychain"
 	dolt       = "dolt"
+	both       = "both"
 )
 
 // Run measures one scenario, and tells logger of its progress. Wrong answers are in the Result, and are no error.
-// If only the comparison with Dolt fails, Run returns both a Result and an error.
+// If only the audit or the comparison with Dolt fails, Run returns both a Result and an error.
 func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, err error) {
 	s, err := findScenario(o.Scenario)
 	if err = errors.Join(err, o.check()); err != nil {
@@ -33,19 +34,27 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 	}
 	ordinary := drive.Ordinary(o.System)
 	isOrdinary := ordinary == drive.PostgreSQL || ordinary == drive.MariaDB
-	doltBinary, noDolt := exec.LookPath(dolt)
+	_, noDolt := exec.LookPath(dolt)
 	switch {
 	case s.ownNodes && (o.Cluster != "" || o.System == dolt):
 		return nil, fmt.Errorf("the %s scenario needs a RelayChain cluster of its own: it works with neither --cluster nor --system dolt", s.name)
 	case s.positions && o.System == dolt:
 		return nil, fmt.Errorf("the %s scenario does not work with --system dolt", s.name)
+	case o.System == dolt && o.links().Exist():
+		return nil, errors.New("--system dolt runs only on loopback, without slow links")
 	case o.System == dolt && noDolt != nil:
 		return nil, noDolt
-	case isOrdinary && (!s.oneBranch || o.Hops == 0 || o.Cluster != "" || o.slowLinks()):
-		return nil, fmt.Errorf("--system %s needs --hops, runs only on loopback, and has only the scenarios big-commit, scattered, branch-lag and branch-writes", o.System)
+	case isOrdinary && (!s.oneBranch || o.Cluster != ""):
+		return nil, fmt.Errorf("--system %s works without --cluster, and has only the scenarios "+
+			"big-commit, scattered, branch-lag and branch-writes", o.System)
+	case ordinary == drive.PostgreSQL && o.Driver == nil:
+		return nil, errors.New("this program has no driver for PostgreSQL: " +
+			"give the same flags to `relaychain-check bench-postgresql`")
+	case o.Pause > 0 && (o.Cluster != "" || o.Hops == 1 || o.Hops == 0 && o.Relays == 0):
+		return nil, errors.New("--pause needs a relay that the benchmark itself has started")
 	case o.Dir == "" && o.Cluster != "":
 		o.Dir = filepath.Dir(o.Cluster)
-	case o.Dir == "":
+	case o.Dir == "" || isOrdinary: // An ordinary database keeps nothing from one run to the next.
 		if o.Dir, err = os.MkdirTemp("", "relaychain-bench-"); err != nil {
 			return nil, err
 		}
@@ -53,24 +62,19 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 	}
 	if isOrdinary {
 		o.Changes, o.Queries = 0, 0 // they need branches
-		return newTrial(o.System, s, o, logger).run(ctx, func(_ string, layout testbed.Layout) (testbed.Bed, error) {
-			return testbed.OpenOrdinary(ctx, ordinary, layout)
-		})
 	}
 	if o.System != dolt {
-		result, err = newTrial(relayChain, s, o, logger).run(ctx, func(dir string, layout testbed.Layout) (testbed.Bed, error) {
-			if o.Cluster != "" {
-				return testbed.OpenExisting(o.Cluster, o.Login)
-			}
-			return testbed.OpenLocal(ctx, dir, o.Binary, layout, logger)
-		})
-		if err != nil || o.System == relayChain || noDolt != nil || s.ownNodes || s.positions || o.Cluster != "" || o.slowLinks() {
+		system := o.System
+		if system == both {
+			system = relayChain
+		}
+		result, err = newTrial(system, s, o, logger).run(ctx)
+		suitsDolt := noDolt == nil && !s.ownNodes && !s.positions && o.Cluster == "" && !o.links().Exist()
+		if err != nil || o.System != both || !suitsDolt {
 			return result, err
 		}
 	}
-	peer, err := newTrial(dolt, s, o.forDolt(), logger).run(ctx, func(dir string, layout testbed.Layout) (testbed.Bed, error) {
-		return testbed.OpenDolt(ctx, dir, doltBinary, layout)
-	})
+	peer, err := newTrial(dolt, s, o.forDolt(), logger).run(ctx)
 	if result == nil {
 		return peer, err
 	}
@@ -86,15 +90,16 @@ type trial struct {
 	layout   testbed.Layout
 	logger   *slog.Logger
 
-	bed    testbed.Bed
-	record record
-	result Result
+	network *testbed.Network
+	bed     testbed.Bed
+	record  record
+	result  Result
 }
 
 func newTrial(system string, s scenario, o Options, logger *slog.Logger) *trial {
 	t := &trial{Options: o, system: system, scenario: s, logger: logger.With("system", system), layout: testbed.Layout{
 		Primaries: o.Primaries, Relays: o.Relays, Replicas: o.Replicas, TwoUpstreams: o.TwoUpstreams, Settings: o.Set,
-		Links: testbed.Links{RoundTrip: o.RoundTrip, Rate: o.LinkRate.bytesPerSecond(), NodeRate: o.NodeRate.bytesPerSecond(), Queue: o.Queue},
+		Links: o.links(),
 	}}
 	if s.shape != nil {
 		s.shape(t)
@@ -105,7 +110,7 @@ func newTrial(system string, s scenario, o Options, logger *slog.Logger) *trial 
 	return t
 }
 
-func (t *trial) run(ctx context.Context, open func(dir string, layout testbed.Layout) (testbed.Bed, error)) (_ *Result, err error) {
+func (t *trial) run(ctx context.Context) (_ *Result, err error) {
 	t.result = Result{
 		Format: resultFormat, System: t.system, Scenario: t.scenario.name, Seed: t.Seed, Cores: runtime.NumCPU(),
 		Branches: t.Branches, DataBytes: t.Data.Bytes, Figures: map[string]float64{},
@@ -113,20 +118,43 @@ func (t *trial) run(ctx context.Context, open func(dir string, layout testbed.La
 	if err := t.readRecord(); err != nil {
 		return nil, err
 	}
-	if t.bed, err = open(filepath.Join(t.Dir, t.system), t.layout); err != nil {
+	if t.Cluster == "" {
+		if t.network, err = testbed.OpenNetwork(t.layout); err != nil {
+			return nil, err
+		}
+		defer t.network.Close()
+	}
+	if t.bed, err = t.open(ctx); err != nil {
 		return nil, err
 	}
 	defer t.bed.Close()
-	for _, step := range []func(*trial, context.Context) error{(*trial).prepare, t.scenario.settle, (*trial).populate, t.scenario.run} {
-		if step == nil {
-			continue
-		}
-		if err := step(t, ctx); err != nil {
-			return nil, fmt.Errorf("measure %s: %w", t.system, err)
+	steps := []func(*trial, context.Context) error{(*trial).prepare, t.scenario.settle, (*trial).populate, (*trial).measure}
+	for _, step := range steps {
+		if step != nil && err == nil {
+			err = step(t, ctx)
 		}
 	}
+	if err != nil {
+		err = fmt.Errorf("measure %s: %w", t.system, err)
+	}
+	if err != nil && !errors.Is(err, errAudit) {
+		return nil, err
+	}
 	t.result.LagP99 = max(t.result.Lag.P99, t.result.EventLag.P99)
-	return &t.result, nil
+	return &t.result, err
+}
+
+func (t *trial) open(ctx context.Context) (testbed.Bed, error) {
+	switch dir := filepath.Join(t.Dir, t.system); {
+	case t.system == dolt:
+		return testbed.OpenDolt(ctx, dir, dolt, t.layout)
+	case t.system != relayChain:
+		return testbed.OpenOrdinary(ctx, drive.Ordinary(t.system), t.Driver, t.layout, t.network)
+	case t.Cluster != "":
+		return testbed.OpenExisting(t.Cluster, t.Login)
+	default:
+		return testbed.OpenLocal(ctx, dir, t.Binary, t.layout, t.network, t.logger)
+	}
 }
 
 func (t *trial) populate(ctx context.Context) error {

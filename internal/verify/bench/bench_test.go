@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"encoding/json"
 	"log/slog"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/verify/bench"
+	"github.com/relaychain/relaychain/internal/verify/bench/postgres"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
@@ -27,6 +29,12 @@ func run(t *testing.T, flags string) (*bench.Result, error) {
 	var o bench.Options
 	if _, err := kong.Must(&o).Parse(strings.Fields(tiny + flags)); err != nil {
 		return nil, err
+	}
+	if (o.RoundTrip > 0 || o.LinkRate > 0 || o.NodeRate > 0) && os.Getuid() != 0 {
+		t.Skip("links need root")
+	}
+	if o.System == "postgresql" {
+		o.Driver = postgres.Connector
 	}
 	if o.System != "dolt" {
 		o.Binary = localtest.Binary(t)
@@ -47,6 +55,8 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 	for _, c := range []struct{ flags, figure string }{
 		{"mixed --audit", "bytes_per_change_per_hop"},
 		{"mixed --round-trip 80ms --branches 40", "lag"},
+		{"branch-lag --round-trip 20ms --loss 2 --burst 5ms --jitter 2ms --pause 100ms --congestion reno", "links"},
+		{"new-replica --hops 2 --link-rate 100Mbit --rival --plain-tcp", "whole_over_plain_tcp"},
 		{"import", "import_to_last_replica_seconds"},
 		{"big-commit --hops 3 --link-rate 100Mbit --node-rate 1Gbit", "whole_over_one_link"},
 		{"editing --commits 20/s --hops 2 --round-trip 10ms --link-rate 1Gbit", "limit"},
@@ -107,6 +117,16 @@ func TestARowThatIsNotInTheModelIsAViolation(t *testing.T) {
 	require.Contains(t, result.Examples[0], "`atlas/b0`.places")
 }
 
+func TestARunWhoseLogWasPrunedKeepsItsMeasures(t *testing.T) {
+	topology := config.Standard(1, 0, 1)
+	topology.Settings = config.Overrides{"min_history": "1s", "gc_interval": "1s"}
+	cluster := localtest.Up(t, topology)
+	require.NoError(t, cluster.WriteManifest())
+	result := clean(t, "--cluster "+cluster.ManifestPath()+" --duration 8s")
+	require.EqualValues(t, 320, result.Lag.Samples)
+	require.Contains(t, strings.Join(result.Examples, "\n"), "was pruned")
+}
+
 func TestHistoryLiesBehindEveryBranch(t *testing.T) {
 	cluster := localtest.Up(t, config.Standard(1, 0, 1))
 	require.NoError(t, cluster.WriteManifest())
@@ -150,7 +170,9 @@ func TestBadFlagsAreNamed(t *testing.T) {
 		"--changes 1e9/s":                   "--changes",
 		"--replicas 0":                      "--replicas must be from 1",
 		"--link-rate 100MB":                 "is not a link's rate",
-		"--system mariadb":                  "needs --hops",
+		"--system mariadb":                  "has only the scenarios",
+		"--rival":                           "--rival needs --link-rate",
+		"--loss 101":                        "--loss must be from 0",
 		"--ranges 2":                        "--ranges",
 		"--set hold=soon":                   "soon",
 		"--scenario catch-up --system dolt": "a RelayChain cluster of its own",
@@ -166,9 +188,13 @@ func TestOrdinaryDatabasesDoTheSameWork(t *testing.T) {
 			if _, err := exec.LookPath(program); err != nil {
 				t.Skip(program, "is not on PATH")
 			}
-			result := clean(t, "--scenario big-commit --hops 2 --replicas 1 --system "+system)
+			flags := "--dir " + t.TempDir() + " --system " + system
+			result := clean(t, flags+" --scenario big-commit --hops 2 --replicas 1")
 			require.Zero(t, result.Failures, result.Examples)
 			require.Positive(t, result.Figures["readable_seconds"])
+
+			result = clean(t, flags+" --scenario branch-lag --round-trip 40ms --loss 1")
+			require.GreaterOrEqual(t, result.Commits[0].Readable.P50, 40.0, "two links between regions")
 		})
 	}
 }

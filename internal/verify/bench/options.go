@@ -12,12 +12,15 @@ import (
 
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/verify/bench/drive"
+	"github.com/relaychain/relaychain/internal/verify/bench/testbed"
+	"github.com/relaychain/relaychain/internal/verify/packetnet"
 )
 
 // Options are the flags of `relaychain bench`. The defaults are Ferngate Atlas, and want about 32 cores.
 type Options struct {
 	Scenario string        `default:"mixed" help:"What to measure; see the list above."`
-	System   string        `default:"both" enum:"both,relaychain,dolt,postgresql,mariadb" help:"What to measure it on: ${enum}. Dolt is part of \"both\" only if it is on PATH and has such a scenario. The last two must be on PATH."`
+	System   string        `default:"both" enum:"both,relaychain,dolt,postgresql,mariadb" help:"What to measure it on: ${enum}. Dolt is part of \"both\" only if it is on PATH and has such a scenario. The last two must be on PATH, and PostgreSQL needs 'relaychain-check bench-postgresql'."`
 	Duration time.Duration `default:"5m" help:"How long the timed load runs."`
 	Warmup   time.Duration `default:"10s" help:"How long queries run before that."`
 	Seed     uint64        `default:"1" help:"Decides the data, the changes and the queries."`
@@ -30,12 +33,20 @@ type Options struct {
 	Relays       int              `group:"Cluster" default:"6" help:"Half of them feed from other relays."`
 	Replicas     int              `group:"Cluster" default:"240" help:"Each is a process."`
 	TwoUpstreams float64          `group:"Cluster" default:"0.25" help:"The share of replicas with a second relay."`
-	RoundTrip    time.Duration    `group:"Cluster" help:"Between regions. The primaries have one, and each relay with its replicas."`
 	Hops         int              `group:"Cluster" help:"In place of --relays: a chain with so many links from the primaries to each replica, and every node in a region of its own."`
-	LinkRate     BitRate          `group:"Cluster" placeholder:"RATE" help:"Caps each link between regions, each way, as in 100Mbit or 1Gbit."`
-	NodeRate     BitRate          `group:"Cluster" placeholder:"RATE" help:"Caps all that one node sends, and all that it receives, but for the traffic between primaries."`
-	Queue        time.Duration    `group:"Cluster" default:"100ms" help:"How much waits at a cap, in one line for all connections, before senders are held back."`
 	Set          config.Overrides `group:"Cluster" placeholder:"KEY=VALUE" mapsep:"none" help:"A setting for every node. May be repeated."`
+
+	RoundTrip  time.Duration `group:"Links" help:"Between regions. The primaries have one, and each relay with its replicas. Links carry real packets, and need root or 'unshare -r'."`
+	LinkRate   BitRate       `group:"Links" placeholder:"RATE" help:"Caps each link between regions, each way, as in 100Mbit or 1Gbit."`
+	NodeRate   BitRate       `group:"Links" placeholder:"RATE" help:"Caps all that one node sends, and all that it receives. The primaries count as one."`
+	Queue      time.Duration `group:"Links" default:"100ms" help:"How long packets may wait at a cap before they are dropped."`
+	Loss       float64       `group:"Links" placeholder:"PERCENT" help:"Packets lost between regions, each way."`
+	Burst      time.Duration `group:"Links" help:"Lose them in outages of this length, not one by one."`
+	Jitter     time.Duration `group:"Links" help:"Delay each packet between regions by a random extra of up to this much."`
+	Rival      bool          `group:"Links" help:"Run an endless TCP flow on each link that feeds a follower. It needs --link-rate."`
+	Congestion string        `group:"Links" placeholder:"NAME" help:"TCP's default congestion control, such as reno or bbr, if not this machine's."`
+	Pause      time.Duration `group:"Links" help:"Stop the first relay for this long, once in 3 s."`
+	PlainTCP   bool          `group:"Links" name:"plain-tcp" help:"After a timed copy, send as many bytes over one plain TCP connection, as a yardstick."`
 
 	Data           config.Size `group:"Data" default:"2GB" help:"The size of the rows, as text."`
 	Branches       int         `group:"Data" default:"40000" help:"Live branches."`
@@ -64,6 +75,8 @@ type Options struct {
 
 	// Login is for Cluster.
 	Login httpapi.Login `kong:"-"`
+	// Driver is for PostgreSQL.
+	Driver drive.Driver `kong:"-"`
 }
 
 // Rate is a number of events a second, written as in "200/s" or "3000/h".
@@ -103,9 +116,25 @@ func (o Options) changeCount() float64 { return float64(o.Changes) * o.Duration.
 
 func (o Options) commitCount() int { return int(math.Ceil(float64(o.Commits) * o.Duration.Seconds())) }
 
-func (o Options) slowLinks() bool { return o.RoundTrip > 0 || o.LinkRate > 0 || o.NodeRate > 0 }
+func (o Options) links() testbed.Links {
+	return testbed.Links{
+		Conditions: packetnet.Conditions{
+			Delay: o.RoundTrip / 2, Jitter: o.Jitter, BytesPerSecond: o.LinkRate.bytesPerSecond(), Queue: o.Queue,
+			Loss: o.Loss / 100, Burst: o.Burst,
+		},
+		NodeRate: o.NodeRate.bytesPerSecond(), Rival: o.Rival, Congestion: o.Congestion,
+	}
+}
 
 func (o Options) check() error {
+	switch {
+	case o.Rival && o.LinkRate == 0:
+		return errors.New("--rival needs --link-rate")
+	case o.Burst > 0 && o.Loss == 0:
+		return errors.New("--burst needs --loss")
+	case o.Cluster != "" && (o.Loss > 0 || o.Jitter > 0 || o.Rival || o.PlainTCP):
+		return errors.New("--loss, --jitter, --rival and --plain-tcp do not work with --cluster")
+	}
 	settings := config.DefaultSettings()
 	return errors.Join(
 		settings.Apply(o.Set),
@@ -120,6 +149,10 @@ func (o Options) check() error {
 		within("link-rate", o.LinkRate, 0, 1e12),
 		within("node-rate", o.NodeRate, 0, 1e12),
 		within("queue", o.Queue, time.Millisecond, 5*time.Second),
+		within("loss", o.Loss, 0, 50),
+		within("burst", o.Burst, 0, time.Minute),
+		within("jitter", o.Jitter, 0, time.Second),
+		within("pause", o.Pause, 0, pauseEvery/2),
 		within("data", o.Data.Bytes, 1, 500e9),
 		within("branches", o.Branches, 1, 100_000_000),
 		within("edited-branches", o.EditedBranches, 0, 100_000_000),
@@ -151,7 +184,7 @@ func within[T ~int | ~int64 | ~float64](flag string, value, least, most T) error
 
 // forDolt is the same work at a size that Dolt can bear.
 func (o Options) forDolt() Options {
-	o.Primaries, o.Relays, o.RoundTrip = 1, 0, 0
+	o.Primaries, o.Relays = 1, 0
 	o.Data.Bytes = min(o.Data.Bytes, o.DoltData.Bytes)
 	o.Branches = min(o.Branches, o.DoltBranches)
 	o.Replicas = min(o.Replicas, o.DoltReplicas)

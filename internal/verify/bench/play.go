@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"runtime"
 
@@ -90,6 +92,9 @@ func (t *trial) play(ctx context.Context, target drive.Target, churn workload.Ch
 	return p, err
 }
 
+// errAudit marks a failure that leaves the measures standing.
+var errAudit = errors.New("the audit did not finish")
+
 func (t *trial) audit(ctx context.Context, target drive.Target, p played, depth drive.Depth) error {
 	if target.Ordinary != "" { // it has played no plan
 		return nil
@@ -100,5 +105,8 @@ func (t *trial) audit(ctx context.Context, target drive.Target, p played, depth 
 	t.logger.Info("auditing")
 	found, err := target.Audit(ctx, p.plan, p.from, depth)
 	t.result.Add(found)
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: %w", errAudit, err)
+	}
+	return nil
 }

@@ -76,8 +76,8 @@ func scenarios() []scenario {
 	}
 }
 
-// Scenarios lists the scenarios, one a line, for a help text.
-func Scenarios() string {
+// listScenarios lists the scenarios, one a line, for a help text.
+func listScenarios() string {
 	var list strings.Builder
 	for _, s := range scenarios() {
 		fmt.Fprintf(&list, "  %-14s %s\n", s.name, s.about)
@@ -90,7 +90,7 @@ func findScenario(name string) (scenario, error) {
 	if i := slices.IndexFunc(all, func(s scenario) bool { return strings.EqualFold(s.name, name) }); i >= 0 {
 		return all[i], nil
 	}
-	return scenario{}, fmt.Errorf("there is no scenario %q; these are the ones:\n%s", name, Scenarios())
+	return scenario{}, fmt.Errorf("there is no scenario %q; these are the ones:\n%s", name, listScenarios())
 }
 
 func (t *trial) cluster() *localcluster.Cluster { return t.local().Cluster }

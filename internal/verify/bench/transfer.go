@@ -44,7 +44,7 @@ func (t *trial) transact(
 	if err != nil {
 		return err
 	}
-	before, err := t.bed.Traffic(ctx)
+	before, err := t.traffic(ctx)
 	if err != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func (t *trial) sendingTime(bytes int64) (slowest time.Duration) {
 
 // noteTraffic reports the bytes that have moved since an earlier count. One copy is the least that a replica received.
 func (t *trial) noteTraffic(ctx context.Context, before testbed.Traffic) error {
-	after, err := t.bed.Traffic(ctx)
+	after, err := t.traffic(ctx)
 	if err != nil {
 		return err
 	}
@@ -149,8 +149,12 @@ func (t *trial) noteTraffic(ctx context.Context, before testbed.Traffic) error {
 	t.result.Links = nil
 	for flow, bytes := range after {
 		bytes -= before[flow]
-		received[flow.To] += bytes
-		t.result.Links = append(t.result.Links, LinkBytes{flow, bytes})
+		if flow.From == "" {
+			received[flow.To] = bytes
+		}
+		if flow.From != "" || t.network == nil {
+			t.result.Links = append(t.result.Links, LinkBytes{flow, bytes})
+		}
 	}
 	slices.SortFunc(t.result.Links, func(a, b LinkBytes) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	if len(target.Replicas) == 0 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 )
@@ -45,6 +46,10 @@ func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, dep
 		}
 		for statement, want := range listings {
 			got, err := c.query(ctx, statement)
+			if isPruned(err) {
+				found.failures.add(err)
+				continue
+			}
 			if err != nil {
 				return err
 			}
@@ -75,16 +80,25 @@ func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, 
 			continue
 		}
 		answer, err := c.ask(ctx, statement)
+		if isPruned(err) {
+			found.failures.add(err)
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
 		listings[statement] = bytes.Clone(answer)
 	}
-	if got := bytes.Count(listings[recent], []byte{'\n'}); depth&RecentLog != 0 && got != plan.Steps() {
+	logged, wasRead := listings[recent]
+	if got := bytes.Count(logged, []byte{'\n'}); wasRead && got != plan.Steps() {
 		found.violations.add(fmt.Errorf("the primary logged %d changes to refs, and %d were made", got, plan.Steps()))
 	}
 	return listings, nil
 }
+
+// isPruned reports whether a node no longer has the part of the log that it was asked for. That part cannot be
+// audited there, which counts as a failed statement.
+func isPruned(err error) bool { return err != nil && strings.Contains(err.Error(), "was pruned") }
 
 // reviewers is about how many connections read rows when there are few replicas.
 const reviewers = 8

@@ -40,9 +40,19 @@ type Target struct {
 	Dolt bool
 	// Ordinary is empty for RelayChain and Dolt.
 	Ordinary Ordinary
+	// Driver is nil for servers that speak MySQL's protocol.
+	Driver Driver
+	// Dial is nil unless the servers are on hosts of a packetnet.Network.
+	Dial DialFunc
 	// WaitWhole asks a node what SQL does not tell. It is nil for servers that have all the data that they show.
 	WaitWhole func(ctx context.Context, node string, position uint64) error
 }
+
+// DialFunc opens a connection.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Driver connects to a server that does not speak MySQL's protocol.
+type Driver func(user, address string, dial DialFunc) (driver.Connector, error)
 
 // Patience is how long a change may take to be confirmed, or to reach a replica, before the run fails.
 const Patience = 5 * time.Minute
@@ -95,12 +105,8 @@ func (c *conn) open(ctx context.Context) error {
 	if c.session != nil {
 		return nil
 	}
-	connect := c.mysqlConnector
-	if c.target.Ordinary == PostgreSQL {
-		connect = c.postgresConnector
-	}
-	connector, err := connect(func(dialing context.Context, network, address string) (net.Conn, error) {
-		socket, err := c.dialer().DialContext(dialing, network, address)
+	connector, err := c.connector(func(dialing context.Context, network, address string) (net.Conn, error) {
+		socket, err := c.dialer()(dialing, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -122,7 +128,10 @@ func (c *conn) open(ctx context.Context) error {
 	return err
 }
 
-func (c *conn) mysqlConnector(dial dialFunc) (driver.Connector, error) {
+func (c *conn) connector(dial DialFunc) (driver.Connector, error) {
+	if c.target.Driver != nil {
+		return c.target.Driver(c.target.User, c.server.Address, dial)
+	}
 	config := mysql.NewConfig()
 	config.Addr, config.DBName, config.Timeout, config.Logger = c.server.Address, c.database, silence, &mysql.NopLogger{}
 	config.User, config.Passwd, config.TLS = c.target.User, c.target.Password, c.target.TLS
@@ -133,11 +142,14 @@ func (c *conn) mysqlConnector(dial dialFunc) (driver.Connector, error) {
 // silence is how long a server's machine may acknowledge nothing before its connections fail. A slow statement is not silence.
 const silence = 2 * time.Second
 
-func (c *conn) dialer() *net.Dialer {
-	if c.uploads {
-		return new(net.Dialer)
+func (c *conn) dialer() DialFunc {
+	if c.target.Dial != nil {
+		return c.target.Dial
 	}
-	return &net.Dialer{
+	if c.uploads {
+		return new(net.Dialer).DialContext
+	}
+	impatient := net.Dialer{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: silence / 2, Interval: silence / 2},
 		Control: func(_, _ string, raw syscall.RawConn) (err error) {
 			controlErr := raw.Control(func(fd uintptr) {
@@ -146,6 +158,7 @@ func (c *conn) dialer() *net.Dialer {
 			return cmp.Or(controlErr, err)
 		},
 	}
+	return impatient.DialContext
 }
 
 func (c *conn) close() {
@@ -201,10 +214,11 @@ func (c *conn) collect(rows driver.Rows) error {
 
 // ask is query for a session with the primaries. It turns from one to the next until it is answered.
 func (c *conn) ask(ctx context.Context, statement string) (answer []byte, err error) {
-	err = persist(ctx, func() error {
-		if answer, err = c.query(ctx, statement); err != nil {
-			c.failOver()
+	_ = persist(ctx, func() error { // err keeps the last failure
+		if answer, err = c.query(ctx, statement); err == nil || isPruned(err) {
+			return nil
 		}
+		c.failOver()
 		return err
 	})
 	return answer, err

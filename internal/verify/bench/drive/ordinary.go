@@ -7,10 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"time"
-
-	"github.com/lib/pq"
 
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 	"github.com/relaychain/relaychain/internal/verify/mapdata"
@@ -90,27 +87,6 @@ func (t Target) catchUpOrdinary(ctx context.Context) error {
 		}
 		return err
 	})
-}
-
-func (c *conn) postgresConnector(dial dialFunc) (driver.Connector, error) {
-	connector, err := pq.NewConnector(
-		fmt.Sprintf("postgres://%s@%s/postgres?sslmode=disable", c.target.User, c.server.Address),
-	)
-	if err == nil {
-		connector.Dialer(dial)
-	}
-	return connector, err
-}
-
-// dialFunc is a pq.Dialer too.
-type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
-
-func (d dialFunc) Dial(network, address string) (net.Conn, error) {
-	return d(context.Background(), network, address)
-}
-
-func (d dialFunc) DialTimeout(network, address string, _ time.Duration) (net.Conn, error) {
-	return d.Dial(network, address)
 }
 
 // copyIn is PostgreSQL's LOAD DATA, which takes the same text. The session must be in a transaction.

@@ -66,7 +66,7 @@ func (d *Dolt) start(ctx context.Context, name, variables string, cpus int) erro
 	if cpus > 0 {
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", cpus))
 	}
-	started, err := startServer(ctx, "dolt "+name, port, cmd, d.path(name+".log"))
+	started, err := startServer(ctx, loopback{}, "dolt "+name, port, cmd, d.path(name+".log"))
 	if err == nil {
 		d.servers = append(d.servers, started)
 	}
@@ -124,7 +124,7 @@ func (d *Dolt) Populate(ctx context.Context) error {
 func (d *Dolt) Processes() (processes []Process) {
 	role := status.Primary
 	for _, server := range d.servers {
-		processes, role = append(processes, Process{role, server.process.Pid}), status.Replica
+		processes, role = append(processes, Process{server.Name, role, server.process.Pid}), status.Replica
 	}
 	return processes
 }

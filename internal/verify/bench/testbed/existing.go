@@ -63,7 +63,7 @@ func (e *Existing) targetFrom(ctx context.Context, informant localcluster.Listin
 		return drive.Target{}, err
 	}
 	target := drive.Target{Login: drive.Login{User: e.login.User, Password: e.login.Password, TLS: client.TLS()}}
-	target.WaitWhole = e.WaitWhole
+	target.WaitWhole, target.Dial = e.WaitWhole, e.login.Dial
 	if target.User == "" {
 		target.User = "root"
 	}
@@ -100,7 +100,7 @@ func (*Existing) Populate(context.Context) error { return nil }
 func (e *Existing) Processes() (processes []Process) {
 	for _, n := range e.manifest().Nodes {
 		if host, _, _ := net.SplitHostPort(n.SQL); n.PID != 0 && config.IsLoopback(host) {
-			processes = append(processes, Process{n.Role, n.PID})
+			processes = append(processes, Process{n.Name, n.Role, n.PID})
 		}
 	}
 	return processes

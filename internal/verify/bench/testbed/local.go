@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"runtime"
 	"slices"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
 // Local is a cluster of processes on this machine. Its directory keeps only the primaries from one run to the next.
@@ -23,23 +21,25 @@ type Local struct {
 	Existing
 	Cluster *localcluster.Cluster
 
-	layout    Layout
-	followers []config.Member
-	network   *network
+	layout Layout
 }
 
 // OpenLocal starts the primaries in dir, which it creates if need be. An empty binary means this process's own.
-func OpenLocal(ctx context.Context, dir, binary string, layout Layout, logger *slog.Logger) (_ *Local, err error) {
-	l := &Local{layout: layout, network: newNetwork(layout.Links)}
-	l.clients = map[string]*httpapi.Client{}
-	l.planFollowers()
-	l.Cluster, err = localcluster.Open(ctx, localcluster.Options{
-		Dir: dir, Binary: binary, Topology: config.Standard(layout.Primaries, 0, 0), Route: l.network.route,
+func OpenLocal(
+	ctx context.Context, dir, binary string, layout Layout, network *Network, logger *slog.Logger,
+) (_ *Local, err error) {
+	l := &Local{layout: layout}
+	l.clients, l.login.Dial = map[string]*httpapi.Client{}, network.dialer()
+	options := localcluster.Options{
+		Dir: dir, Binary: binary, Topology: config.Standard(layout.Primaries, 0, 0),
 		OnExit: func(n *localcluster.Node, err error) {
 			logger.Error("a node died", "node", n.Name, "error", err, "log", n.LogTail(20))
 		},
-	})
-	if err != nil {
+	}
+	if network != nil {
+		options.Host = network.place
+	}
+	if l.Cluster, err = localcluster.Open(ctx, options); err != nil {
 		return nil, err
 	}
 	l.manifest = l.Cluster.Manifest
@@ -48,47 +48,6 @@ func OpenLocal(ctx context.Context, dir, binary string, layout Layout, logger *s
 		return nil, err
 	}
 	return l, nil
-}
-
-func (l *Local) planFollowers() {
-	l.followers = config.Standard(l.layout.Primaries, l.layout.Relays, l.layout.Replicas).Nodes[l.layout.Primaries:]
-	regions := l.network.regions
-	for i := range l.followers {
-		m := &l.followers[i]
-		m.Settings, regions[m.Name] = l.layout.Settings, m.Name
-		if above := min(i, l.layout.Relays) - 1; l.layout.Chain && above >= 0 {
-			m.Upstreams = []string{l.followers[above].Name}
-		}
-		if m.Role != status.Replica {
-			continue
-		}
-		if l.layout.ReaderCPUs > 0 {
-			m.Settings = m.Settings.Over(config.Overrides{"cpus": config.Value(fmt.Sprint(l.layout.ReaderCPUs))})
-		}
-		if !l.layout.Chain {
-			regions[m.Name] = regions[m.Upstreams[0]]
-		}
-		// Multiples of the golden ratio spread evenly over [0, 1), and in step with no relay.
-		if _, place := math.Modf(float64(i) * math.Phi); l.layout.Relays > 0 && place >= l.layout.TwoUpstreams {
-			m.Upstreams = m.Upstreams[:1]
-		}
-	}
-}
-
-// openGateways makes the followers dial through the network, even to nodes that they were not told of.
-func (l *Local) openGateways(followers []*localcluster.Node) error {
-	names := map[string]string{}
-	for _, n := range l.Cluster.Nodes() {
-		names[n.Peer] = n.Name
-	}
-	for _, n := range followers {
-		address, err := l.network.gateway(n.Name, names)
-		if err != nil {
-			return err
-		}
-		n.Env = []string{peer.ProxyVariable + "=" + address}
-	}
-	return nil
 }
 
 // startPrimaries also undoes what earlier runs left: their settings, their followers, and the holds of those on the log.
@@ -129,11 +88,8 @@ func (l *Local) removeFollowers() error {
 
 // Populate implements Bed. It seeds each follower by hard links.
 func (l *Local) Populate(ctx context.Context) error {
-	followers, err := l.Cluster.Add(l.followers...)
-	if err == nil && l.layout.capped() {
-		err = l.openGateways(followers)
-	}
-	if err = errors.Join(err, l.network.err); err != nil {
+	followers, err := l.Cluster.Add(l.layout.followers()...)
+	if err != nil {
 		return err
 	}
 	source := l.Cluster.Nodes(status.Primary)[0]
@@ -152,19 +108,10 @@ func (l *Local) Populate(ctx context.Context) error {
 	return l.Cluster.WriteManifest()
 }
 
-// Traffic implements Bed. Where every link has a proxy, the proxies count.
-func (l *Local) Traffic(ctx context.Context) (Traffic, error) {
-	if l.layout.capped() {
-		return l.network.traffic(), nil
-	}
-	return l.Existing.Traffic(ctx)
-}
-
 // Close implements Bed.
 func (l *Local) Close() {
 	_ = l.removeFollowers() // the next run tries again
 	l.Cluster.Close()
-	l.network.close()
 	l.Existing.Close()
 }
 

@@ -1,138 +1,160 @@
 package testbed
 
 import (
-	"sync"
-	"time"
+	"context"
+	"errors"
+	"math"
+	"net"
+	"os/exec"
 
-	"github.com/relaychain/relaychain/internal/verify/faultnet"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/verify/packetnet"
 )
 
-// Links is what lies between the nodes. Rates are in bytes a second, each way, and zero is no cap.
+// Links is what lies between the nodes.
 type Links struct {
-	// RoundTrip and Rate are those of each link between two regions.
-	RoundTrip time.Duration
-	Rate      int64
-	// NodeRate caps all the links of one node together, but for those between primaries.
+	// Conditions are those of each link between two regions, each way.
+	packetnet.Conditions
+	// NodeRate caps all the links of one node together, in bytes a second. The primaries count as one node.
 	NodeRate int64
-	// Queue is how much a capped link or node holds, as the time that it takes to send it.
-	Queue time.Duration
+	// Rival puts an endless TCP flow on the link to each follower from its first upstream.
+	Rival bool
+	// Congestion is as in packetnet.HostOptions.
+	Congestion string
 }
 
-func (l Links) capped() bool { return l.Rate > 0 || l.NodeRate > 0 }
-
-// network has a proxy for each link of a local cluster that is slowed.
-type network struct {
-	Links
-	// regions has each follower's. The primaries' region is "".
-	regions map[string]string
-
-	mu       sync.Mutex
-	proxies  map[link]*faultnet.Proxy
-	ports    map[string]port
-	gateways []*faultnet.Gateway
-	err      error
+// Exist reports whether the links differ from plain loopback.
+func (l Links) Exist() bool {
+	return l.Delay > 0 || l.Jitter > 0 || l.Loss > 0 || l.BytesPerSecond > 0 || l.NodeRate > 0
 }
 
-type link struct{ dialler, target string }
-
-// port is a node's own connection to the network.
-type port struct{ out, in *faultnet.Bottleneck }
-
-func newNetwork(links Links) *network {
-	return &network{
-		Links:   links,
-		regions: map[string]string{},
-		proxies: map[link]*faultnet.Proxy{},
-		ports:   map[string]port{},
-	}
+// Network places the nodes of a layout on hosts that are joined by links of real packets.
+// The nil Network has all nodes on this machine's loopback.
+type Network struct {
+	packets *packetnet.Network
+	links   Links
+	// hosts are by the names of the followers. The primaries' is under primariesRegion.
+	hosts map[string]*packetnet.Host
+	names map[*packetnet.Host]string
+	// feeding has the paths between hosts from the followers' first upstreams.
+	feeding []packetnet.Path
 }
 
-// route is a localcluster.Options.Route.
-func (n *network) route(from, to, address string) string {
-	_, isFollower := n.regions[from]
-	if delayed := n.RoundTrip > 0 && n.regions[from] != n.regions[to]; !isFollower || !delayed && !n.capped() {
-		return address
-	}
-	if proxy := n.proxy(link{from, to}, address); proxy != nil {
-		return proxy.Addr()
-	}
-	return address
-}
+const primariesRegion = "primaries"
 
-// proxy returns nil, and sets n.err, if it cannot listen.
-func (n *network) proxy(l link, address string) *faultnet.Proxy {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.proxies[l] != nil {
-		return n.proxies[l]
+// OpenNetwork returns nil if the layout has no links. The links are clean until Disturb.
+func OpenNetwork(layout Layout) (*Network, error) {
+	if !layout.Exist() {
+		return nil, nil
 	}
-	proxy, err := faultnet.Listen(address)
+	n := &Network{
+		packets: packetnet.New(layout.clean()), links: layout.Links,
+		hosts: map[string]*packetnet.Host{}, names: map[*packetnet.Host]string{},
+	}
+	err := n.addHost(primariesRegion, primariesRegion)
+	for _, m := range layout.followers() {
+		upstream := m.Upstreams[0]
+		switch {
+		case err != nil:
+			continue
+		case m.Role == status.Relay || layout.Chain:
+			err = n.addHost(m.Name, m.Name)
+		case layout.NodeRate > 0:
+			err = n.addHost(m.Name, n.names[n.host(upstream)])
+		default: // A replica beside its upstream needs no host, and so spares the forwarder its packets.
+			n.hosts[m.Name] = n.host(upstream)
+			continue
+		}
+		n.feeding = append(n.feeding, packetnet.Path{From: n.host(upstream), To: n.host(m.Name)})
+	}
+	if err == nil && len(n.feeding) == 0 {
+		err = errors.New("no link lies between these nodes: give --relays or --hops")
+	}
 	if err != nil {
-		n.err = err
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func (l Links) clean() packetnet.Conditions {
+	return packetnet.Conditions{Delay: l.Delay, BytesPerSecond: l.BytesPerSecond, Queue: l.Queue}
+}
+
+func (n *Network) addHost(name, region string) error {
+	options := packetnet.HostOptions{Region: region, BytesPerSecond: n.links.NodeRate, Congestion: n.links.Congestion}
+	host, err := n.packets.Add(options)
+	n.hosts[name], n.names[host] = host, name
+	return err
+}
+
+func (n *Network) host(node string) *packetnet.Host {
+	if host := n.hosts[node]; host != nil {
+		return host
+	}
+	return n.hosts[primariesRegion]
+}
+
+// place says where a node runs.
+func (n *Network) place(node string) localcluster.Host {
+	if n == nil {
+		return loopback{}
+	}
+	return n.host(node)
+}
+
+// dialer connects as a client beside the node. It is nil without a network.
+func (n *Network) dialer() func(ctx context.Context, network, address string) (net.Conn, error) {
+	if n == nil {
 		return nil
 	}
-	proxy.SetOneWay(faultnet.Up, n.conditions(l.dialler, l.target))
-	proxy.SetOneWay(faultnet.Down, n.conditions(l.target, l.dialler))
-	n.proxies[l] = proxy
-	return proxy
+	return n.packets.DialContext
 }
 
-func (n *network) conditions(sender, receiver string) faultnet.Conditions {
-	c := faultnet.Conditions{Shared: [2]*faultnet.Bottleneck{n.port(sender).out, n.port(receiver).in}}
-	if n.regions[sender] != n.regions[receiver] {
-		c.Delay, c.BytesPerSecond = n.RoundTrip/2, n.Rate
+// Disturb starts the loss and the jitter, and runs the rival flows until ctx ends.
+func (n *Network) Disturb(ctx context.Context, running *errgroup.Group) {
+	n.packets.SetAll(n.links.Conditions)
+	if !n.links.Rival {
+		return
 	}
-	if c.BytesPerSecond > 0 || n.NodeRate > 0 {
-		c.Queue = n.Queue
-	}
-	return c
-}
-
-func (n *network) port(node string) port {
-	if _, known := n.ports[node]; !known {
-		n.ports[node] = port{faultnet.NewBottleneck(n.NodeRate), faultnet.NewBottleneck(n.NodeRate)}
-	}
-	return n.ports[node]
-}
-
-// gateway starts the SOCKS proxy through which one node reaches the others, whose names are given by their addresses.
-func (n *network) gateway(from string, names map[string]string) (address string, err error) {
-	gateway, err := faultnet.ListenGateway(func(address string) *faultnet.Proxy {
-		if to, isNode := names[address]; isNode {
-			return n.proxy(link{from, to}, address)
-		}
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		for l, proxy := range n.proxies {
-			if proxy.Addr() == address && l.dialler == from {
-				return proxy
+	for _, path := range n.feeding {
+		running.Go(func() error {
+			if _, err := path.Flow(ctx, math.MaxInt64); ctx.Err() == nil {
+				return err
 			}
-		}
-		return nil
-	})
-	if err != nil {
-		return "", err
+			return nil
+		})
 	}
-	n.gateways = append(n.gateways, gateway)
-	return gateway.Addr(), nil
 }
 
-func (n *network) traffic() Traffic {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+// FirstLink leads from the primaries to the first follower that is not beside them.
+func (n *Network) FirstLink() packetnet.Path { return n.feeding[0] }
+
+// Traffic counts the bytes on each link, with their headers.
+func (n *Network) Traffic() Traffic {
 	traffic := Traffic{}
-	for l, proxy := range n.proxies {
-		traffic[Flow{l.dialler, l.target}] += proxy.Bytes(faultnet.Up)
-		traffic[Flow{l.target, l.dialler}] += proxy.Bytes(faultnet.Down)
+	for path, bytes := range n.packets.Bytes() {
+		traffic[Flow{n.names[path.From], n.names[path.To]}] = bytes
 	}
 	return traffic
 }
 
-func (n *network) close() {
-	for _, gateway := range n.gateways {
-		_ = gateway.Close()
+// Close may be called on the nil Network.
+func (n *Network) Close() {
+	if n != nil {
+		n.packets.Close()
 	}
-	for _, proxy := range n.proxies {
-		_ = proxy.Close()
-	}
+}
+
+// loopback is this machine as a host.
+type loopback struct{}
+
+func (loopback) IP() string                { return "127.0.0.1" }
+func (loopback) Start(cmd *exec.Cmd) error { return cmd.Start() }
+
+func (loopback) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, network, address)
 }

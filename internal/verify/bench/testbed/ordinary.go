@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,12 +17,14 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 )
 
-// Ordinary is a chain of PostgreSQL or MariaDB servers from PATH, on loopback and in a temporary directory.
-// The primary syncs each commit. The others get their best case, and never sync.
+// Ordinary is a cascade of PostgreSQL or MariaDB servers from PATH, in a temporary directory. It has one primary, which
+// syncs each commit. Each of the others follows its first upstream, and gets its best case: it never syncs.
 type Ordinary struct {
-	kind   drive.Ordinary
-	dir    string
-	layout Layout
+	kind    drive.Ordinary
+	dir     string
+	layout  Layout
+	network *Network
+	driver  drive.Driver
 	// servers has the primary, the relays and the replicas, in that order.
 	servers []*server
 }
@@ -29,9 +32,11 @@ type Ordinary struct {
 // nobody is the user that the servers run as in place of root, which they refuse.
 const nobody = 65534
 
-// OpenOrdinary starts all the servers, empty.
-func OpenOrdinary(ctx context.Context, kind drive.Ordinary, layout Layout) (_ *Ordinary, err error) {
-	o := &Ordinary{kind: kind, layout: layout}
+// OpenOrdinary starts all the servers, empty. Only PostgreSQL needs a driver.
+func OpenOrdinary(
+	ctx context.Context, kind drive.Ordinary, driver drive.Driver, layout Layout, network *Network,
+) (_ *Ordinary, err error) {
+	o := &Ordinary{kind: kind, layout: layout, network: network, driver: driver}
 	if o.dir, err = os.MkdirTemp("", "relaychain-bench-"); err != nil {
 		return nil, err
 	}
@@ -57,66 +62,72 @@ func (o *Ordinary) startAll(ctx context.Context) error {
 	if err := o.run(ctx, create...); err != nil {
 		return err
 	}
-	for i := range 1 + o.layout.Relays + o.layout.Replicas {
-		dir := filepath.Join(o.dir, strconv.Itoa(i))
-		port, err := freePort()
-		if err = cmp.Or(err, o.run(ctx, "cp", "-a", empty, dir)); err != nil {
+	if err := o.start(ctx, empty, "primary", netip.AddrPort{}); err != nil {
+		return err
+	}
+	for _, m := range o.layout.followers() {
+		// Any name that is not a follower's is a primary's.
+		upstream := max(0, slices.IndexFunc(o.servers, func(s *server) bool { return s.Name == m.Upstreams[0] }))
+		if err := o.start(ctx, empty, m.Name, netip.MustParseAddrPort(o.servers[upstream].Address)); err != nil {
 			return err
 		}
-		upstreamPort := ""
-		if i > 0 {
-			_, upstreamPort, _ = strings.Cut(o.servers[min(i-1, o.layout.Relays)].Address, ":")
-		}
-		configure := postgres
-		if o.kind == drive.MariaDB {
-			configure = mariadb
-		}
-		args, err := configure(dir, port, upstreamPort)
-		if err != nil {
-			return err
-		}
-		s, err := startServer(
-			ctx,
-			fmt.Sprint(o.kind, " ", i),
-			port,
-			o.command(context.WithoutCancel(ctx), args),
-			dir+".log",
-		)
-		if err != nil {
-			return err
-		}
-		o.servers = append(o.servers, s)
 	}
 	return nil
 }
 
-// postgres returns the command of one server. The primary has no upstream.
-func postgres(dir string, port int, upstreamPort string) ([]string, error) {
-	args := []string{"postgres", "-D", dir, "-p", strconv.Itoa(port), "--listen_addresses=127.0.0.1",
+// start runs a server on a copy of the directory empty. The primary has the zero upstream.
+func (o *Ordinary) start(ctx context.Context, empty, name string, upstream netip.AddrPort) error {
+	dir, host := filepath.Join(o.dir, name), o.network.place(name)
+	port, err := freePort()
+	if err = cmp.Or(err, o.run(ctx, "cp", "-a", empty, dir)); err != nil {
+		return err
+	}
+	configure := postgres
+	if o.kind == drive.MariaDB {
+		configure = mariadb
+	}
+	args, err := configure(dir, host.IP(), port, upstream)
+	if err != nil {
+		return err
+	}
+	s, err := startServer(ctx, host, name, port, o.command(context.WithoutCancel(ctx), args), dir+".log")
+	if err == nil {
+		o.servers = append(o.servers, s)
+	}
+	return err
+}
+
+// postgres returns the command of one server.
+func postgres(dir, ip string, port int, upstream netip.AddrPort) ([]string, error) {
+	args := []string{"postgres", "-D", dir, "-p", strconv.Itoa(port), "--listen_addresses=" + ip,
 		"--unix_socket_directories=", "--shared_buffers=512MB", "--max_wal_size=4GB",
 		"--wal_keep_size=4GB", "--max_wal_senders=300", "--max_connections=1100"}
-	if upstreamPort == "" {
-		return args, nil
+	const trusted = "host all,replication root 127.0.0.0/8 trust\n"
+	err := os.WriteFile(filepath.Join(dir, "pg_hba.conf"), []byte(trusted), 0o644)
+	if !upstream.IsValid() {
+		return args, err
 	}
 	args = append(args, "--fsync=off", "--wal_retrieve_retry_interval=100ms",
-		"--primary_conninfo=host=127.0.0.1 user=root port="+upstreamPort)
-	return args, os.WriteFile(filepath.Join(dir, "standby.signal"), nil, 0o644)
+		fmt.Sprintf("--primary_conninfo=host=%s port=%d user=root", upstream.Addr(), upstream.Port()))
+	return args, cmp.Or(err, os.WriteFile(filepath.Join(dir, "standby.signal"), nil, 0o644))
 }
 
 // mariadb is like postgres. The primary's id is 1, which its positions carry, and each other server's is its port.
-func mariadb(dir string, port int, upstreamPort string) ([]string, error) {
+func mariadb(dir, ip string, port int, upstream netip.AddrPort) ([]string, error) {
+	setup := filepath.Join(dir, "setup.sql")
 	args := []string{"mariadbd", "--no-defaults", "--datadir=" + dir, "--tmpdir=" + dir, "--socket=socket",
-		"--bind-address=127.0.0.1", fmt.Sprint("--port=", port),
+		"--bind-address=" + ip, fmt.Sprint("--port=", port), "--init-file=" + setup,
 		"--skip-name-resolve", "--innodb-buffer-pool-size=512M", "--max-connections=1100",
 		"--log-bin=log", "--binlog-format=row", "--log-slave-updates"}
-	if upstreamPort == "" {
-		return append(args, "--server-id=1", "--sync-binlog=1"), nil
+	statements := "SET sql_log_bin = 0;\nRENAME USER root@'127.0.0.1' TO root@'127.%';\n"
+	if upstream.IsValid() {
+		args = append(args, fmt.Sprint("--server-id=", port), "--innodb-flush-log-at-trx-commit=0")
+		statements += fmt.Sprintf("CHANGE MASTER TO master_host='%s', master_port=%d, master_user='root', "+
+			"master_use_gtid=slave_pos;\nSTART SLAVE;\n", upstream.Addr(), upstream.Port())
+	} else {
+		args = append(args, "--server-id=1", "--sync-binlog=1")
 	}
-	follow := filepath.Join(dir, "follow.sql")
-	args = append(args, fmt.Sprint("--server-id=", port), "--innodb-flush-log-at-trx-commit=0", "--init-file="+follow)
-	const statements = "CHANGE MASTER TO master_host='127.0.0.1', master_user='root', master_port=%s, " +
-		"master_use_gtid=slave_pos;\nSTART SLAVE;\n"
-	return args, os.WriteFile(follow, fmt.Appendf(nil, statements, upstreamPort), 0o644)
+	return args, os.WriteFile(setup, []byte(statements), 0o644)
 }
 
 func (o *Ordinary) command(ctx context.Context, args []string) *exec.Cmd {
@@ -138,7 +149,7 @@ func (o *Ordinary) run(ctx context.Context, args ...string) error {
 // Target implements Bed.
 func (o *Ordinary) Target(context.Context) (drive.Target, error) {
 	target := drive.Target{
-		Ordinary:  o.kind,
+		Ordinary: o.kind, Driver: o.driver, Dial: o.network.dialer(),
 		Login:     drive.Login{User: "root"},
 		Primaries: []drive.Server{o.servers[0].Server},
 	}
@@ -160,11 +171,11 @@ func (o *Ordinary) Processes() (processes []Process) {
 		} else if i <= o.layout.Relays {
 			role = status.Relay
 		}
-		processes = append(processes, Process{role, s.process.Pid})
+		processes = append(processes, Process{s.Name, role, s.process.Pid})
 		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", s.process.Pid)) // none if it has ended
 		for child := range strings.FieldsSeq(string(children)) {
 			pid, _ := strconv.Atoi(child)
-			processes = append(processes, Process{role, pid})
+			processes = append(processes, Process{s.Name, role, pid})
 		}
 	}
 	return processes

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 )
 
@@ -28,7 +29,9 @@ func freePort() (int, error) {
 }
 
 // startServer returns once the command listens on the port. It leaves nothing running if it fails.
-func startServer(ctx context.Context, name string, port int, cmd *exec.Cmd, logPath string) (*server, error) {
+func startServer(
+	ctx context.Context, host localcluster.Host, name string, port int, cmd *exec.Cmd, logPath string,
+) (*server, error) {
 	log, err := os.Create(logPath)
 	if err != nil {
 		return nil, err
@@ -38,16 +41,16 @@ func startServer(ctx context.Context, name string, port int, cmd *exec.Cmd, logP
 		cmd.SysProcAttr = &syscall.SysProcAttr{}
 	}
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr.Pdeathsig = log, log, syscall.SIGKILL
-	if err := cmd.Start(); err != nil {
+	if err := host.Start(cmd); err != nil {
 		return nil, err
 	}
-	s := &server{drive.Server{Name: name, Address: fmt.Sprint("127.0.0.1:", port)}, cmd.Process, make(chan struct{})}
+	s := &server{drive.Server{Name: name, Address: fmt.Sprint(host.IP(), ":", port)}, cmd.Process, make(chan struct{})}
 	go func() {
 		_ = cmd.Wait() // its log says why
 		close(s.ended)
 	}()
 	for {
-		if probe, err := net.Dial("tcp", s.Address); err == nil {
+		if probe, err := host.DialContext(ctx, "tcp", s.Address); err == nil {
 			_ = probe.Close()
 			return s, nil
 		}

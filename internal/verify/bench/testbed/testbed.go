@@ -3,6 +3,8 @@ package testbed
 
 import (
 	"context"
+	"fmt"
+	"math"
 
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -19,7 +21,7 @@ type Bed interface {
 	Processes() []Process
 	// Received counts the bytes that have crossed the last hop to the last replica.
 	Received(ctx context.Context) (int64, error)
-	// Traffic counts the bytes that have passed between nodes.
+	// Traffic has the bytes that each node says it has received.
 	Traffic(ctx context.Context) (Traffic, error)
 	Close()
 }
@@ -35,6 +37,7 @@ type Flow struct {
 
 // Process is a running node.
 type Process struct {
+	Name string
 	Role status.Role
 	PID  int
 }
@@ -52,6 +55,30 @@ type Layout struct {
 	// ReaderCPUs, unless 0, limits the cores of each node that answers queries.
 	ReaderCPUs int
 	Settings   config.Overrides
+}
+
+// followers lists the relays and then the replicas, each after its upstreams.
+func (l Layout) followers() []config.Member {
+	followers := config.Standard(l.Primaries, l.Relays, l.Replicas).Nodes[l.Primaries:]
+	for i := range followers {
+		m := &followers[i]
+		m.Settings = l.Settings
+		if above := min(i, l.Relays) - 1; l.Chain && above >= 0 {
+			m.Upstreams = []string{followers[above].Name}
+		}
+		if m.Role != status.Replica {
+			continue
+		}
+		if l.ReaderCPUs > 0 {
+			m.Settings = m.Settings.Over(config.Overrides{"cpus": config.Value(fmt.Sprint(l.ReaderCPUs))})
+		}
+		// Multiples of the golden ratio spread evenly over [0, 1), and in step with no relay.
+		_, place := math.Modf(float64(i) * math.Phi)
+		if l.Relays > 0 && place >= l.TwoUpstreams {
+			m.Upstreams = m.Upstreams[:1]
+		}
+	}
+	return followers
 }
 
 // Distance is the number of links between regions that the farthest replica is from the primaries.

@@ -44,7 +44,7 @@ type reading struct{ cpuSeconds, privateMB float64 }
 
 func sample(bed Bed) map[Process]reading {
 	readings := map[Process]reading{}
-	for _, process := range append(bed.Processes(), Process{Generator, os.Getpid()}) {
+	for _, process := range append(bed.Processes(), Process{Role: Generator, PID: os.Getpid()}) {
 		proc, err := procfs.NewProc(process.PID)
 		if err != nil {
 			continue

@@ -132,14 +132,20 @@ func (e *Editor) Merge(at time.Duration) *Transaction {
 	return t
 }
 
-// Bystanders returns one-row commits to the places of the editor's branch. They are evenly spaced.
+// Bystanders returns one-row commits to the places of the editor's branch. They come at random times, since how
+// soon TCP repairs a loss depends on when the next packet follows.
 func (e *Editor) Bystanders(c Catalog, count int, over time.Duration) []*Transaction {
 	all, places := make([]*Transaction, count), c.Rows(mapdata.Places)
+	times := make([]time.Duration, count)
+	for i := range times {
+		times[i] = time.Duration(e.rand.Float64() * float64(over))
+	}
+	slices.Sort(times)
 	for i := range all {
 		key := mapdata.Scatter(int64(i), places)
 		e.revision++
 		all[i] = &Transaction{
-			Class: "1 row, same branch", At: over / time.Duration(count) * time.Duration(i), Branch: e.Branch, Rows: 1, News: newsPerUpdate,
+			Class: "1 row, same branch", At: times[i], Branch: e.Branch, Rows: 1, News: newsPerUpdate,
 			Statements: []string{rename(mapdata.Places, e.revision, fmt.Sprint("id = ", key))},
 			Proof:      Proof{mapdata.Places, []int64{key}, e.revision},
 		}
