@@ -203,3 +203,9 @@ warnings were compared, but not column types. The last three rows were judged by
 | `TestTheDashboardInABrowser` is rewritten (`e558212` to `902c308`) | Stricter. Every check remains, and the lacking node must now be named. The count is of 250 nodes, not 247, as the page now counts. 200 folded updates became 202 because three are shown, not five |
 | The fixture's `create` calls `update` | As strict: the same proposal, and the same signal |
 | The cache's figure is `query_hit_percent` (`da269e2`) | As strict. `b1c7f95` had replaced the figure, and both versions demand only that it is there |
+
+## Epochs are no longer counted
+
+`TestRestoreTheWholeClusterFromABackup`, `TestPromoteGoesOnFromOneSurvivor`, `TestPromotingAReplicaRaisesTheFloorToItsHead` and
+`TestANewEpochOutnumbersOldStartsAndAdoptsRunningFollowers` expected or used epoch 1. Counting was the fault that gave two promotions one
+identity. They now demand the number that the promotion reported, and that the new epoch follows the old one.

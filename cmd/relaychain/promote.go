@@ -24,7 +24,7 @@ type promoteCmd struct {
 }
 
 func (*promoteCmd) Help() string {
-	return `The node becomes the only voter. Changes after its position are lost, even confirmed ones, so choose the node that has the most. First make sure that the lost primaries stay down.
+	return `The node becomes the only voter. Changes after its position are lost, even confirmed ones, so choose the node that has the most. A commit that it shows but lacks is fetched from the other nodes; if none has it, its branch goes back to the last whole commit. First make sure that the lost primaries stay down.
 
 Example:
 
@@ -57,13 +57,14 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 	}
 	if c.Yes {
 		if err = plan.Objection(); err == nil || c.Force {
-			err = candidate.Promote(ctx, plan.Epoch-1)
+			plan.Epoch, err = candidate.Promote(ctx, plan.Epoch-1)
 		}
 		plan.Done = err == nil
 	}
 	return cmp.Or(err, report(c.output, plan, func(w io.Writer) {
 		if plan.Done {
-			fmt.Fprintf(w, "Done. Start %s if it is stopped, list it among the upstreams of its followers, and add voters: see docs/runbook.md.\n", plan.Name)
+			fmt.Fprintf(w, "Done: the epoch is %d. Start %s if it is stopped, list it among the upstreams of its followers, and add voters: see docs/runbook.md.\n",
+				plan.Epoch, plan.Name)
 		} else {
 			fmt.Fprintln(w, "Nothing has changed. To act, run again with --yes.")
 		}

@@ -6,19 +6,35 @@ import (
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
-// PlanPromotion says what Promote would do to a node that is not running.
-func (n *Node) PlanPromotion(aboveEpoch uint64) (primary.Promotion, error) {
-	options, err := n.openForPromotion(aboveEpoch, false)
+// PlanPromotion says what Promote would do to a node that is not running. First it fetches what the node lacks from the
+// survivors, which are peer addresses, the most likely first.
+func (n *Node) PlanPromotion(ctx context.Context, survivors []string) (primary.Promotion, error) {
+	options, err := n.openForPromotion()
 	if err != nil {
 		return primary.Promotion{}, err
 	}
-	plan, err := primary.PlanPromotion(options)
+	exchange := transfer.New(transfer.Options{
+		Credentials: n.credentials, Store: options.Store, Format: options.Format, Dir: options.Dir,
+	})
+	options.Fetch = func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error {
+		// No address is the first try, since the chunks at hand may be enough.
+		for _, address := range append([]string{""}, survivors...) {
+			lease, err := exchange.Pull(ctx, address, roots, atHand)
+			if lease.Release(); err == nil || transfer.IsOwnFault(err) {
+				return err
+			}
+		}
+		return ctx.Err()
+	}
+	plan, err := primary.PlanPromotion(ctx, options)
+	exchange.Close()
 	return plan, errors.Join(err, options.Store.Close())
 }
 
@@ -29,22 +45,22 @@ func (n *Node) Promote(ctx context.Context, aboveEpoch uint64) (reflog.Mark, err
 
 // PromoteWith is Promote for a follower, which does not know the group's secret. It then needs a primary's certificate.
 func (n *Node) PromoteWith(ctx context.Context, aboveEpoch uint64, groupSecret []byte) (reflog.Mark, error) {
-	options, err := n.openForPromotion(aboveEpoch, true)
+	options, err := n.openForPromotion()
 	if err != nil {
 		return reflog.Mark{}, err
 	}
-	options.GroupSecret = groupSecret
+	options.AboveEpoch, options.GroupSecret = aboveEpoch, groupSecret
 	mark, err := primary.Promote(ctx, options)
 	return mark, errors.Join(err, options.Store.Close())
 }
 
-func (n *Node) openForPromotion(aboveEpoch uint64, asPrimary bool) (primary.PromoteOptions, error) {
+func (n *Node) openForPromotion() (primary.PromoteOptions, error) {
 	cfg, options := n.Config(), n.storeOptions()
-	options.KeepHistory = options.KeepHistory || asPrimary
+	options.HistoryAsFound = true
 	st, err := openExisting(options)
 	return primary.PromoteOptions{
-		Store: st, Format: serial.Format{}, Dir: cfg.Data, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()}, AboveEpoch: aboveEpoch,
-		Peers: votersOf(cfg), Replica: cfg.Role == status.Replica,
+		Store: st, Format: serial.Format{}, Dir: cfg.Data, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
+		Peers: votersOf(cfg),
 	}, err
 }
 
@@ -59,6 +75,8 @@ func (i *instance) orderPromotion(_ context.Context, request httpapi.PromoteRequ
 	}
 	if epoch := i.store.Head().Epoch.Number; request.AboveEpoch == nil || *request.AboveEpoch < epoch {
 		return request, fmt.Errorf("above_epoch must be at least the node's own epoch, %d", epoch)
+	} else if *request.AboveEpoch >= 1<<52 {
+		return request, fmt.Errorf("above_epoch is %d, which no epoch can have been", *request.AboveEpoch)
 	}
 	i.stop(&promotionOrder{request})
 	return request, nil

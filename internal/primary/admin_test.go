@@ -62,14 +62,15 @@ func (n *node) promote(wantRecovered bool) reflog.Mark {
 	opts := PromoteOptions{Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: n.fs(), Self: n.voter, Peers: r.voters()}
 	opts.GroupSecret = n.credentials.GroupSecret
 	before := st.Head()
-	plan, err := PlanPromotion(opts)
+	plan, err := PlanPromotion(r.Context(), opts)
 	require.NoError(r, err)
 	require.Equal(r, before, st.Head())
 	require.Equal(r, wantRecovered, plan.Recovered > 0)
 	require.Len(r, plan.Dropped, len(r.nodes)-1)
 	mark, err := Promote(r.Context(), opts)
 	require.NoError(r, err)
-	require.Equal(r, reflog.Epoch{Number: plan.Epoch, Start: plan.Head.Position + reflog.Position(plan.Recovered) + 1}, mark.Epoch)
+	require.Equal(r, plan.Head.Position+reflog.Position(plan.Recovered)+1, mark.Epoch.Start)
+	require.True(r, mark.Epoch.Follows(plan.Head.Epoch.Number))
 	require.Equal(r, reflog.NewSealer(opts.GroupSecret).Of(mark), st.Head().Seal)
 	require.NoError(r, st.Close())
 	return mark
@@ -120,11 +121,11 @@ func TestPromotingAReplicaRaisesTheFloorToItsHead(t *testing.T) {
 	main := r.applyTo(st, 4)
 	require.NoError(t, st.Close())
 
-	n.promote(false)
+	mark := n.promote(false)
 	n.start()
 	n.edit(main, 1)
 	route, _ := n.Route()
-	require.Equal(t, protocol.Rules{Epoch: 1, Version: 1, Floor: 4}, route.Rules)
+	require.Equal(t, protocol.Rules{Epoch: mark.Epoch.Number, Version: 1, Floor: 4}, route.Rules)
 	require.EqualValues(t, 4, n.store.Oldest())
 }
 

@@ -170,16 +170,23 @@ func (s *Store) Gap(floor reflog.Position) (Gap, error) {
 			}
 		}
 	}
+	lost, err := view.lostTargets()
+	if err != nil {
+		return gap, err
+	}
 	for logged, err := range view.changesAfter(max(now.wholeAt(), now.saved.oldest()), keeps) {
 		if err != nil {
 			return gap, err
 		}
 		if s.opts.KeepHistory && logged.position > floor {
-			add(logged.Old)
-			add(logged.New)
-			continue
-		}
-		if s.opts.KeepHistory {
+			if !lost[logged.Old] {
+				add(logged.Old)
+			}
+			if !lost[logged.New] {
+				add(logged.New)
+				continue
+			}
+		} else if s.opts.KeepHistory {
 			gap.forgone = logged.position
 		}
 		if current, err := view.Ref(logged.Ref); err != nil {

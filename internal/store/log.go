@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
@@ -161,9 +160,9 @@ func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) er
 		return nil
 	}
 	if s.opts.KeepHistory && obtain != nil {
-		var targets []chunk.Addr
-		for _, r := range records {
-			targets = append(append(targets, r.Entry.OldTargets()...), r.Entry.Targets()...)
+		targets, err := s.neededTargets(records)
+		if err != nil {
+			return err
 		}
 		lease, err := obtain(ctx, targets)
 		if err != nil {

@@ -71,9 +71,13 @@ func (s *Store) recover() error {
 		return err
 	}
 	if s.opts.KeepHistory && !saved.History {
-		// This log never kept its chunks, so followers cannot be served from it.
+		// This log never kept its chunks, so followers cannot be served from it. The entry of a promotion needs none.
+		floor := now.head.Position
+		if floor > 0 && floor == now.head.Epoch.Start {
+			floor--
+		}
 		return s.commit(s.life, func(next *catalog) {
-			if next.prune(next.Head.Position); now.hasGap() {
+			if next.prune(floor); now.hasGap() {
 				next.Notes = withNotes(next.Notes, map[string][]byte{noteGap: encodePosition(0)})
 			}
 		})

@@ -114,6 +114,8 @@ func (v *verifier) checkLog(ctx context.Context) {
 	onDisk := *now
 	onDisk.recent = now.recent[len(now.recent)-int(now.head.Position-now.saved.Head.Position):]
 	last := now.head.Hash
+	lost, err := v.view.lostTargets()
+	v.report(err)
 	for item, err := range whileOpen(v.view, onDisk.entries(now.saved.oldest())) {
 		if v.report(err); err != nil || ctx.Err() != nil {
 			return
@@ -124,7 +126,7 @@ func (v *verifier) checkLog(ctx context.Context) {
 		}
 		last = entry.Hash
 		if v.view.store.opts.KeepHistory && v.view.HasAll() {
-			if err := v.absent(append(entry.OldTargets(), entry.Targets()...)...); err != nil {
+			if err := v.absent(loggedTargets(entry, lost)...); err != nil {
 				v.report(fmt.Errorf("entry %d: %w", entry.Position, err))
 			}
 		}

@@ -117,7 +117,8 @@ func TestRestoreTheWholeClusterFromABackup(t *testing.T) {
 	}
 
 	require.NoError(t, os.CopyFS(first.Data, os.DirFS(backup)))
-	exits(t, 0, "promote", "--config", first.Config, "--yes")
+	promoted := asJSON[operate.Promotion](t, 0, "promote", "--config", first.Config, "--yes")
+	require.NotZero(t, promoted.Epoch)
 	start(t, c, first)
 	for _, n := range c.Nodes(status.Primary)[1:] {
 		require.NoError(t, n.Start())
@@ -133,5 +134,5 @@ func TestRestoreTheWholeClusterFromABackup(t *testing.T) {
 	require.NoError(t, ahead.Wipe())
 	start(t, c)
 	awaitPlaces(t, "1,2,5,6,7", c.Nodes()...)
-	assert.EqualValues(t, 1, awaitHealthy(t, ahead).Cluster.Epoch)
+	assert.Equal(t, promoted.Epoch, awaitHealthy(t, ahead).Cluster.Epoch)
 }

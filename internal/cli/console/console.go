@@ -59,9 +59,17 @@ func Collected(w io.Writer, c store.Collected) {
 
 // Promotion prints a plan.
 func Promotion(w io.Writer, p operate.Promotion) {
-	fmt.Fprintf(w, "%s would begin epoch %d as the only voter, keeping the log up to position %d.\n", p.Name, p.Epoch, p.Position)
+	fmt.Fprintf(w, "%s would begin a new epoch as the only voter, keeping the log up to position %d.\n", p.Name, p.Position)
 	if len(p.Dropped) > 0 {
 		fmt.Fprintf(w, "Voters that lose their place: %s\n", Names(p.Dropped))
+	}
+	for _, lost := range p.LostRefs {
+		fate := "is deleted"
+		if !lost.BackTo.IsZero() {
+			fate = "goes back to " + lost.BackTo.String()
+		}
+		fmt.Fprintf(w, "LOST: no node that answered could give commit %s, so %s/%s %s.\n",
+			lost.Lost, plain(lost.Database), plain(lost.Ref), fate)
 	}
 	var silent []string
 	for _, s := range p.Survivors {
@@ -76,7 +84,7 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	case answered == 0:
 		fmt.Fprintln(w, "No other node answered, so what would be lost is unknown. Name some with --dir or --survivor.")
 	default:
-		fmt.Fprintf(w, "No node has more, of the %d that answered.\n", answered)
+		fmt.Fprintf(w, "No node has more of the log, of the %d that answered.\n", answered)
 	}
 	if len(silent) > 0 {
 		fmt.Fprintf(w, "Anything later that only these have is lost; they did not answer: %s\n", Names(silent))

@@ -39,8 +39,8 @@ func TestWaitCountsAWriteThatTheLeaderHasYetToApply(t *testing.T) {
 
 type laggingRelay struct{ Candidate }
 
-func (laggingRelay) Describe(context.Context) (Survivor, []string, error) {
-	return Survivor{Name: "relay-1", Position: 5}, nil, nil
+func (laggingRelay) Describe(context.Context, []string) (Description, error) {
+	return Description{Survivor: Survivor{Name: "relay-1", Position: 5}}, nil
 }
 
 func TestOnlyANodeThatIsDownIsLeftOutOfAPromotion(t *testing.T) {

@@ -21,14 +21,24 @@ const promotionPatience = 2 * time.Minute
 
 // Candidate is a node that may be promoted.
 type Candidate interface {
-	// Describe says what the node has, and which voters would lose their place.
-	Describe(ctx context.Context) (self Survivor, dropped []string, err error)
-	Promote(ctx context.Context, aboveEpoch uint64) error
+	// Describe says what the node has, once it has fetched what it lacks from the peer addresses of the survivors.
+	Describe(ctx context.Context, survivors []string) (Description, error)
+	// Promote returns the number of the new epoch.
+	Promote(ctx context.Context, aboveEpoch uint64) (epoch uint64, err error)
+}
+
+// Description is what a Candidate says of itself.
+type Description struct {
+	Survivor
+	// Dropped names the voters that would lose their place.
+	Dropped []string
+	Lost    []primary.LostRef
 }
 
 // Promotion says what promoting a node keeps and loses.
 type Promotion struct {
-	Name  string `json:"name"`
+	Name string `json:"name"`
+	// Epoch is the number of the new epoch. Until Done it is the lowest that this can be.
 	Epoch uint64 `json:"epoch"`
 	// Position is the last that is sure to be kept. A voter also keeps what only its Raft log has so far.
 	Position reflog.Position `json:"position"`
@@ -37,27 +47,43 @@ type Promotion struct {
 	// Ahead names the survivors that have such entries. They stop, until they are wiped.
 	Ahead   []string `json:"ahead"`
 	Dropped []string `json:"dropped"`
+	// LostRefs are moved back or deleted, because no node that answered could give their commits.
+	LostRefs []primary.LostRef `json:"lost_refs"`
 	// Leader names a leader that still works.
 	Leader    string     `json:"leader,omitempty"`
 	Survivors []Survivor `json:"survivors"`
 	Done      bool       `json:"done"`
 }
 
-// PlanPromotion changes nothing.
+// PlanPromotion changes nothing that any node shows.
 func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivor) (Promotion, error) {
-	self, dropped, err := candidate.Describe(ctx)
+	self, err := candidate.Describe(ctx, sourcesAmong(survivors))
 	if err != nil {
 		return Promotion{}, err
 	}
-	plan := Promotion{Name: self.Name, Epoch: self.Epoch + 1, Position: self.Position, Ahead: []string{}, Dropped: dropped, Leader: self.Leader}
+	plan := Promotion{
+		Name: self.Name, Epoch: self.Epoch + 1, Position: self.Position, Leader: self.Leader,
+		Ahead: []string{}, Dropped: self.Dropped, LostRefs: append([]primary.LostRef{}, self.Lost...),
+	}
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
 	for _, s := range plan.Survivors {
 		plan.Epoch, plan.Leader = max(plan.Epoch, s.Epoch+1), cmp.Or(plan.Leader, s.Leader)
-		if s.compare(self) > 0 {
+		if s.compare(self.Survivor) > 0 {
 			plan.Ahead, plan.Lost = append(plan.Ahead, s.Name), max(plan.Lost, uint64(s.Position-min(s.Position, self.Position)))
 		}
 	}
 	return plan, nil
+}
+
+// sourcesAmong lists the peer addresses of the survivors that answered, those that hold the most first.
+func sourcesAmong(survivors []Survivor) (addresses []string) {
+	byHolding := func(a, b Survivor) int { return cmp.Compare(b.Whole, a.Whole) }
+	for _, s := range slices.SortedStableFunc(slices.Values(survivors), byHolding) {
+		if s.peer != "" {
+			addresses = append(addresses, s.peer)
+		}
+	}
+	return addresses
 }
 
 // Unasked returns the first of the survivors that could not be asked.
@@ -81,8 +107,20 @@ func (p Promotion) Objection() error {
 				return fmt.Errorf("%s has more of the log; promote it instead, or use --force", s.Name)
 			}
 		}
-		return fmt.Errorf("%s has more of the log, but not all of its data, and cannot be promoted; "+
+		return fmt.Errorf("%s has more of the log, but keeps only some refs, and cannot be promoted; "+
 			"bring back a node that has it, or use --force to give it up", p.Ahead[0])
+	}
+	for _, lost := range p.LostRefs {
+		if lost.Since == 0 {
+			return fmt.Errorf("%s had not finished copying %s/%s, which would be deleted; promote another node, or use --force",
+				p.Name, lost.Database, lost.Ref)
+		}
+		for _, s := range p.Survivors {
+			if !s.Lacking && s.Whole >= p.Position {
+				return fmt.Errorf("%s has the commit of %s/%s, but could not give it; promote it instead, or use --force",
+					s.Name, lost.Database, lost.Ref)
+			}
+		}
 	}
 	if s, found := p.Unasked(); found {
 		return fmt.Errorf("%s may be running, and could not be asked what it has (%s); correct that, or use --force", s.Name, s.Error)
@@ -94,37 +132,40 @@ func (p Promotion) Objection() error {
 type Running struct{ Client *httpapi.Client }
 
 // Describe implements Candidate.
-func (r Running) Describe(ctx context.Context) (self Survivor, dropped []string, err error) {
+func (r Running) Describe(ctx context.Context, _ []string) (self Description, err error) {
 	answer, err := r.Client.Status(ctx)
 	if err != nil {
-		return self, nil, err
+		return self, err
 	}
 	if n := answer.Node; n.Role != status.Primary {
-		return self, nil, fmt.Errorf("%s is a %s at position %d, and needs a primary's certificate: stop it, and promote it with --config and --dir", n.Name, n.Role, n.Position)
+		return self, fmt.Errorf("%s is a %s at position %d, and needs a primary's certificate: "+
+			"stop it, and promote it with --config and --dir", n.Name, n.Role, n.Position)
 	}
 	voters, err := httpapi.Get[[]primary.Voter](ctx, r.Client, "/v1/voters")
 	for _, voter := range voters {
 		if voter.Name != answer.Node.Name {
-			dropped = append(dropped, voter.Name)
+			self.Dropped = append(self.Dropped, voter.Name)
 		}
 	}
-	return survivorOf(answer), dropped, err
+	self.Survivor = survivorOf(answer)
+	return self, err
 }
 
 // Promote returns once the node serves in its new epoch.
-func (r Running) Promote(ctx context.Context, aboveEpoch uint64) error {
+func (r Running) Promote(ctx context.Context, aboveEpoch uint64) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, promotionPatience)
 	defer cancel()
-	if _, err := httpapi.Operate[httpapi.PromoteRequest](ctx, r.Client, "/v1/promote", httpapi.PromoteRequest{AboveEpoch: &aboveEpoch}, nil); err != nil {
-		return err
+	request := httpapi.PromoteRequest{AboveEpoch: &aboveEpoch}
+	if _, err := httpapi.Operate[httpapi.PromoteRequest](ctx, r.Client, "/v1/promote", request, nil); err != nil {
+		return 0, err
 	}
 	for ticks := time.Tick(pollInterval); ; {
 		if self, err := r.Client.Node(ctx); err == nil && self.Epoch > aboveEpoch && self.State == status.Ready {
-			return nil
+			return self.Epoch, nil
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("the node took the order, but is not ready in a new epoch; see its log: %w", ctx.Err())
+			return 0, fmt.Errorf("the node took the order, but is not ready in a new epoch; see its log: %w", ctx.Err())
 		case <-ticks:
 		}
 	}
@@ -140,38 +181,40 @@ type Stopped struct {
 }
 
 // Describe implements Candidate.
-func (s Stopped) Describe(context.Context) (self Survivor, dropped []string, err error) {
-	plan, err := s.Node.PlanPromotion(0)
-	return Survivor{Name: s.Node.Config().Name, Epoch: plan.Epoch - 1, Position: plan.Head.Position}, plan.Dropped, err
+func (s Stopped) Describe(ctx context.Context, survivors []string) (Description, error) {
+	plan, err := s.Node.PlanPromotion(ctx, survivors)
+	self := Survivor{Name: s.Node.Config().Name, Epoch: plan.Head.Epoch.Number, Position: plan.Head.Position}
+	return Description{Survivor: self, Dropped: plan.Dropped, Lost: plan.Lost}, err
 }
 
 // Promote also rewrites a follower's configuration and certificate.
-func (s Stopped) Promote(ctx context.Context, aboveEpoch uint64) error {
+func (s Stopped) Promote(ctx context.Context, aboveEpoch uint64) (uint64, error) {
 	cfg, err := config.Read(s.Path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if cfg.Role == status.Primary {
-		_, err := s.Node.Promote(ctx, aboveEpoch)
-		return err
+		mark, err := s.Node.Promote(ctx, aboveEpoch)
+		return mark.Epoch.Number, err
 	}
 	if s.Dir == "" {
-		return errors.New("a follower needs a primary's certificate: name the directory with the cluster's authority in --dir")
+		return 0, errors.New("a follower needs a primary's certificate: name the directory with the cluster's authority in --dir")
 	}
 	authority, err := s.Dir.Authority()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if authority.Cluster != s.Node.ClusterID() {
-		return fmt.Errorf("%s holds the authority of cluster %s, but the node is of %s", s.Dir, authority.Cluster, s.Node.ClusterID())
+		return 0, fmt.Errorf("%s holds the authority of cluster %s, but the node is of %s", s.Dir, authority.Cluster, s.Node.ClusterID())
 	}
 	secret, err := authority.GroupSecret()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if _, err := s.Node.PromoteWith(ctx, aboveEpoch, secret); err != nil {
-		return err
+	mark, err := s.Node.PromoteWith(ctx, aboveEpoch, secret)
+	if err != nil {
+		return 0, err
 	}
 	cfg.Role, cfg.Upstreams, cfg.Voters = status.Primary, nil, map[string]string{cfg.Name: cfg.Peer()}
-	return provision.Install(authority, cfg, s.Path)
+	return mark.Epoch.Number, provision.Install(authority, cfg, s.Path)
 }

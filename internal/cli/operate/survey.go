@@ -17,17 +17,21 @@ const surveyPatience = 10 * time.Second
 
 // Survivor is what another node has, as far as it would say.
 type Survivor struct {
-	// Lacking means that it reads some data through, and so cannot be promoted.
+	// Lacking means that it keeps only some refs, and so cannot be promoted.
 	Lacking bool `json:"lacking,omitempty"`
 	// Name is the address or path that was asked, if the node did not answer.
 	Name     string          `json:"name"`
 	Epoch    uint64          `json:"epoch"`
 	Position reflog.Position `json:"position"`
+	// Whole is the latest position at which the node had all the data that it keeps.
+	Whole reflog.Position `json:"whole"`
 	// Leader names the leader that the node still reaches.
 	Leader string `json:"leader,omitempty"`
 	Error  string `json:"error,omitempty"`
 	// Unasked means that Error is the fault of the question, such as a wrong password. The node may well be running.
 	Unasked bool `json:"unasked,omitempty"`
+
+	peer string
 }
 
 // Survey asks the nodes in dir, which may be empty, and those at addresses. The most advanced comes first.
@@ -75,8 +79,8 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 }
 
 func survivorOf(answer httpapi.Status) Survivor {
-	s := Survivor{Name: answer.Node.Name, Epoch: answer.Node.Epoch, Position: answer.Node.Position}
-	s.Lacking = answer.Node.Partial || answer.Node.Whole < answer.Node.Position
+	n := answer.Node
+	s := Survivor{Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial, peer: n.Peer}
 	broken := func(f httpapi.Finding) bool { return f.Kind == status.Contradicted || f.Kind == status.NoQuorum }
 	if answer.Cluster != nil && !slices.ContainsFunc(answer.Findings, broken) {
 		s.Leader = answer.Cluster.Leader

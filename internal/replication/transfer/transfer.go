@@ -106,15 +106,21 @@ func (x *Exchange) Serve(peers *peer.Server) {
 		conn.Patience = idlePatience
 		return x.serve(ctx, conn, conn.Peer, urgent)
 	})
-	bulk.Handle(peers, bulkService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
-		return x.serve(ctx, link, link.Peer, background)
-	})
+	x.serveBulk(peers)
 	peers.Handle(snapshotService, x.serveSnapshot)
 	peers.Handle(backfillService, x.serveBackfill)
 }
 
-// ServeSiblings lets other replicas take from this one, when their upstream refers them to it.
+func (x *Exchange) serveBulk(peers *peer.Server) {
+	bulk.Handle(peers, bulkService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
+		return x.serve(ctx, link, link.Peer, background)
+	})
+}
+
+// ServeSiblings lets other replicas take from this one, when their upstream refers them to it. A node that is being
+// promoted may Pull from it too.
 func (x *Exchange) ServeSiblings(peers *peer.Server) {
+	x.serveBulk(peers)
 	bulk.Handle(peers, siblingService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
 		link.AllowQueue(siblingQueue)
 		return x.serve(ctx, link, link.Peer, background)

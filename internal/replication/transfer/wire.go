@@ -15,7 +15,7 @@ import (
 // The two services for chunks speak alike. They are two so that a query's chunks never queue behind bulk.
 var (
 	urgentService = peer.Service{Name: "relaychain.read.1", Servers: peer.Feeders, Callers: peer.Everyone}
-	bulkService   = peer.Service{Name: "relaychain.bulk.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	bulkService   = peer.Service{Name: "relaychain.bulk.1", Servers: peer.Everyone, Callers: peer.Everyone}
 	// A replica serves bulk to its siblings under a name of its own, so that it is never taken for an upstream.
 	siblingService  = peer.Service{Name: "relaychain.sibling.1", Servers: peer.Replicas, Callers: peer.Replicas}
 	snapshotService = peer.Service{Name: "relaychain.snapshot.1", Servers: peer.Feeders, Callers: peer.Everyone}
