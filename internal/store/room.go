@@ -46,6 +46,12 @@ func (s *Store) spareBytes() (spare, reserve int64) {
 	return free - reserve, reserve
 }
 
+// SpareBytes is the free space that others may use without taking the store's reserve.
+func (s *Store) SpareBytes() int64 {
+	spare, _ := s.spareBytes()
+	return spare
+}
+
 // maxAllowance is how much is stored between two looks at the disk, which others may be filling too.
 const maxAllowance = 16 << 20
 

@@ -24,6 +24,15 @@ func NewNotice(shipment Reference, refs []reflog.Ref) Notice {
 	return Notice{Reference: shipment, Refs: refs}
 }
 
+// NoticeOf describes a shipment for the refs that an entry changes.
+func NoticeOf(shipment Reference, entry *reflog.Entry) Notice {
+	refs := make([]reflog.Ref, len(entry.Changes))
+	for i, change := range entry.Changes {
+		refs[i] = change.Ref
+	}
+	return NewNotice(shipment, refs)
+}
+
 // Concerns reports whether the commit may be for a selected ref.
 func (n Notice) Concerns(selected reflog.Selection) bool {
 	if n.Refs == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -50,27 +51,41 @@ const shipmentPatience = 20 * time.Millisecond
 func (f *Follower) apply(ctx context.Context, record store.Record) error {
 	bases := f.store.Borrow()
 	defer bases.Release()
-	contents, err := bundle.Unpack(ctx, f.opts.Format, bases, record.Cargo)
-	if err != nil && !chunk.IsMissing(err) && !errors.Is(err, store.ErrCorrupt) {
+	contents, err := f.transfer.Unpack(ctx, bases, record.Cargo)
+	if err != nil && !chunk.IsMissing(err) {
 		return err
 	}
-	if err != nil {
-		if contents, err = bundle.Unpack(ctx, f.opts.Format, f.transfer.Nearby(), record.Cargo); err != nil && !chunk.IsMissing(err) {
-			return err
-		}
-	}
 	f.expect(ctx, record.Entry, contents.Shipments)
-	if f.store.Keeps().Touches(record.Entry.Changes) && f.store.ClaimRoom(contents.Chunks) == nil {
+	kept := f.store.Keeps().Touches(record.Entry.Changes)
+	if kept && f.store.ClaimRoom(contents.Chunks) == nil {
 		err := f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
+		if err == nil {
+			f.supersede(record.Entry)
+		}
 		if !chunk.IsMissing(err) {
 			return err
 		}
 	}
 	// The entry is for refs that this node does not keep, or it needs chunks that have yet to come, were pruned or do
 	// not fit on the disk.
+	if kept {
+		f.transfer.Defer(record, contents.Shipments)
+	}
 	f.cache(contents)
 	f.rewarm(record.Entry)
 	return f.store.Apply(ctx, store.Batch{Record: record, MayLack: true})
+}
+
+// supersede stops a replica from fetching the imports that an entry, which it has whole, has made garbage.
+func (f *Follower) supersede(entry *reflog.Entry) {
+	if f.opts.Self.Role != status.Replica || !f.store.HasGap() {
+		return
+	}
+	for _, change := range entry.Changes {
+		if (change.Kind == reflog.Delete || change.Kind == reflog.Force) && f.transfer.Supersede(change.Ref) {
+			f.restartFill()
+		}
+	}
 }
 
 // cache keeps chunks that cannot count as present, for queries and for the filling of the gap.
@@ -89,12 +104,8 @@ func (f *Follower) expect(ctx context.Context, entry *reflog.Entry, shipments []
 	if len(shipments) == 0 {
 		return
 	}
-	refs := make([]reflog.Ref, len(entry.Changes))
-	for i, change := range entry.Changes {
-		refs[i] = change.Ref
-	}
 	for _, reference := range shipments {
-		shipment := f.transfer.Receive(bundle.NewNotice(reference, refs), "")
+		shipment := f.transfer.Receive(bundle.NoticeOf(reference, entry), "")
 		f.transfer.Landed(reference.ID, entry.Position)
 		shipment.Release()
 	}

@@ -3,8 +3,10 @@ package follower
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
@@ -29,10 +31,14 @@ func (f *Follower) Keep(ctx context.Context, keeps reflog.Selection) error {
 	}
 	err := f.store.Keep(ctx, keeps)
 	f.transfer.Rewatch()
+	f.restartFill()
+	return err
+}
+
+func (f *Follower) restartFill() {
 	if interrupt := f.interruptFill.Load(); interrupt != nil {
 		(*interrupt)()
 	}
-	return err
 }
 
 // fillGaps fetches what the store shows and lacks, for as long as ctx lasts.
@@ -46,6 +52,7 @@ func (f *Follower) fillGaps(ctx context.Context) {
 			// What was read through may be taking the room that the same data needs in the store.
 			f.opts.Cache.Clear()
 		}
+		_, rerouted := f.Route()
 		err := f.fill(attempt)
 		wait := min(max(2*pause, shortestPause), longestPause)
 		switch {
@@ -56,7 +63,7 @@ func (f *Follower) fillGaps(ctx context.Context) {
 		case transfer.IsOwnFault(err):
 			f.makeRoom(ctx, err)
 			diskPause = min(max(2*diskPause, shortestDiskPause), longestDiskPause)
-			wait = max(diskPause, pausePerTry*time.Since(began))
+			wait, rerouted = max(diskPause, pausePerTry*time.Since(began)), nil
 		default:
 			pause = wait
 		}
@@ -65,26 +72,22 @@ func (f *Follower) fillGaps(ctx context.Context) {
 		}
 		select {
 		case <-time.After(wait):
+		case <-rerouted:
 		case <-attempt.Done():
 		}
 		interrupt()
 	}
 }
 
-// awaitGap returns once there is a gap and a way to fill it, or false once ctx has ended.
+// awaitGap returns once there is a gap, or false once ctx has ended. Any source can fill it, with or without a leader.
 func (f *Follower) awaitGap(ctx context.Context) bool {
-	for ctx.Err() == nil {
-		route, rerouted := f.Route()
-		if len(route.Path) > 0 && f.store.HasGap() {
-			return true
-		}
+	for ctx.Err() == nil && !f.store.HasGap() {
 		select {
 		case <-f.store.GapOpened():
-		case <-rerouted:
 		case <-ctx.Done():
 		}
 	}
-	return false
+	return ctx.Err() == nil
 }
 
 // fill makes the store whole at the position that it shows now.
@@ -95,11 +98,12 @@ func (f *Follower) fill(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := f.transfer.AwaitLanded(ctx, gap.Until); err != nil {
+	if err := f.transfer.Replay(ctx, gap.Until); err != nil {
 		return err
 	}
 	lease, err := f.transfer.Fill(ctx, gap.Targets)
 	if err != nil {
+		f.salvage(ctx, gap.Targets, err)
 		return err
 	}
 	defer lease.Release()
@@ -110,6 +114,22 @@ func (f *Follower) fill(ctx context.Context) error {
 		f.opts.Cache.Clear() // the store has it all now
 	}
 	return nil
+}
+
+// salvage fills in those targets of a failed fill that can still be had. Without the primaries some may be lost for
+// good, and they must not hold back the others.
+func (f *Follower) salvage(ctx context.Context, targets []chunk.Addr, failure error) {
+	f.mu.Lock()
+	stranded := len(f.route.Path) == 0 && len(f.core.Sources()) > 0
+	f.mu.Unlock()
+	if failure == nil || transfer.IsOwnFault(failure) || ctx.Err() != nil || !stranded || len(targets) < 2 {
+		return
+	}
+	for half := range slices.Chunk(targets, (len(targets)+1)/2) {
+		lease, err := f.transfer.Fill(ctx, half)
+		lease.Release()
+		f.salvage(ctx, half, err)
+	}
 }
 
 // neededToFill is the position whose chunks the upstreams must keep meanwhile. Only a relay fills in the past.

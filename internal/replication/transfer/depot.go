@@ -77,7 +77,7 @@ func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 		s.holds++
 		return s, false
 	}
-	s = &Shipment{Notice: notice, x: x, spool: newSpool(x.opts.Dir), openedAt: time.Now(), holds: 1}
+	s = &Shipment{Notice: notice, x: x, spool: newSpool(x.opts.Dir, &x.spoolRoom), openedAt: time.Now(), holds: 1}
 	s.life, s.drop = context.WithCancel(x.life)
 	context.AfterFunc(s.life, s.spool.close)
 	d.shipments[notice.ID] = s
@@ -143,6 +143,7 @@ func (d *depot) awaitUnloaded(ctx context.Context, matches func(*Shipment) bool)
 	for _, s := range d.shipments {
 		if s.unloading != nil && matches(s) {
 			awaited = append(awaited, s.unloading)
+			s.fillsGap.Store(s.position != 0)
 		}
 	}
 	d.mu.Unlock()
@@ -156,17 +157,11 @@ func (d *depot) awaitUnloaded(ctx context.Context, matches func(*Shipment) bool)
 	return nil
 }
 
-// AwaitLanded returns once the shipments of the entries up to a position have brought all that they will.
-func (x *Exchange) AwaitLanded(ctx context.Context, until reflog.Position) error {
-	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool {
-		awaited := s.position != 0 && s.position <= until
-		s.fillsGap.Store(awaited)
-		return awaited
-	})
-}
-
-// Await is AwaitLanded for some shipments, as far as they are here.
+// Await returns once some shipments, as far as they are here, have brought all that they will.
 func (x *Exchange) Await(ctx context.Context, shipments []bundle.Reference) error {
+	if len(shipments) == 0 {
+		return nil
+	}
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return slices.Contains(shipments, s.Reference) })
 }
 

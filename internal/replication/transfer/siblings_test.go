@@ -188,7 +188,7 @@ func forge(link *bulk.Server, request want) error {
 	if err != nil {
 		return err
 	}
-	forged := newSpool("")
+	forged := newSpool("", endlessRoom())
 	defer forged.close()
 	forged.size = request.Offset
 	if err := forged.add(secret, partEnd, nil); err != nil {
@@ -230,7 +230,7 @@ func TestASiblingCannotForgeAPart(t *testing.T) {
 func TestASignatureHoldsOnlyForItsOwnPartAndOffset(t *testing.T) {
 	key, secret, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	sp := newSpool(t.TempDir())
+	sp := newSpool(t.TempDir(), endlessRoom())
 	defer sp.close()
 	require.NoError(t, sp.add(secret, partKey, key))
 	offset := sp.size
@@ -240,7 +240,7 @@ func TestASignatureHoldsOnlyForItsOwnPartAndOffset(t *testing.T) {
 
 	require.NoError(t, sp.authenticate(offset, p))
 	require.ErrorIs(t, sp.authenticate(sp.size, p), errForged)
-	require.ErrorIs(t, newSpool("").authenticate(offset, p), errForged, "without a key")
+	require.ErrorIs(t, newSpool("", nil).authenticate(offset, p), errForged, "without a key")
 	for at := kindAt; at < len(p); at++ {
 		require.ErrorIs(t, sp.authenticate(offset, p[:at]), errForged)
 		p[at]++
@@ -248,3 +248,5 @@ func TestASignatureHoldsOnlyForItsOwnPartAndOffset(t *testing.T) {
 		p[at]--
 	}
 }
+
+func endlessRoom() *spoolRoom { return &spoolRoom{spare: func() int64 { return 1 << 60 }} }

@@ -11,6 +11,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -56,7 +58,8 @@ func checkPart(part []byte, offset int64) error {
 
 // spool is the bytes of a shipment so far, in a file. Each reader has its own offset, so a slow one costs no memory.
 type spool struct {
-	dir string
+	dir  string
+	room *spoolRoom
 	// appending is held while a part is made and written. It is apart from mu, so that readers do not wait for that.
 	// Changes to file and size need both.
 	appending sync.Mutex
@@ -72,7 +75,22 @@ type spool struct {
 	readers []chan<- struct{}
 }
 
-func newSpool(dir string) *spool { return &spool{dir: dir, ended: make(chan struct{})} }
+func newSpool(dir string, room *spoolRoom) *spool {
+	return &spool{dir: dir, room: room, ended: make(chan struct{})}
+}
+
+// spoolRoom keeps all spools together to half of the disk that the store can spare.
+type spoolRoom struct {
+	spare func() int64
+	used  atomic.Int64
+}
+
+func (r *spoolRoom) check(more int) error {
+	if r.used.Load()+2*int64(more) > r.spare() {
+		return syscall.ENOSPC
+	}
+	return nil
+}
 
 // add makes a part of body. It is for the origin.
 func (sp *spool) add(secret ed25519.PrivateKey, kind byte, body []byte) error {
@@ -100,7 +118,7 @@ func (sp *spool) take(offset int64, part []byte) error {
 }
 
 func (sp *spool) write(p part) (err error) {
-	if err = sp.open(); err == nil {
+	if err = cmp.Or(sp.room.check(len(p)), sp.open()); err == nil {
 		_, err = sp.file.WriteAt(p, sp.size)
 	}
 	sp.mu.Lock()
@@ -114,6 +132,7 @@ func (sp *spool) write(p part) (err error) {
 	if sp.size == 0 && p.kind() == partKey && len(p.body()) == ed25519.PublicKeySize {
 		sp.key = slices.Clone(p.body())
 	}
+	sp.room.used.Add(int64(len(p)))
 	if sp.size += int64(len(p)); p.kind() == partEnd {
 		sp.endLocked(nil)
 	}
@@ -228,6 +247,7 @@ func (sp *spool) close() {
 	sp.endLocked(errors.New("the shipment was dropped"))
 	if sp.file != nil {
 		_ = sp.file.Close()
+		sp.room.used.Add(-sp.size)
 	}
 }
 

@@ -53,9 +53,12 @@ type Exchange struct {
 	nearby   nearby
 	flights  flights
 	depot    depot
+	backlog  backlog
 	pins     pins
 	progress progress
 	received atomic.Uint64
+	// spoolRoom is shared by all spools.
+	spoolRoom spoolRoom
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
 	repairing sync.Map
 }
@@ -71,6 +74,7 @@ type sources struct {
 func New(opts Options) *Exchange {
 	x := &Exchange{opts: opts, store: opts.Store, nearby: nearby{store: opts.Store, cache: opts.Cache}}
 	x.life, x.end = context.WithCancel(context.Background())
+	x.spoolRoom.spare = opts.Store.SpareBytes
 	x.depot.unloading = semaphore.NewWeighted(maxUnloading)
 	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
 	x.sources.Store(&sources{replaced: make(chan struct{})})

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"time"
 
@@ -83,6 +82,9 @@ func (s *Shipment) awaitTurn(ctx context.Context) error {
 	if err := s.x.store.Await(limited, s.After); err != nil {
 		return err
 	}
+	if err := s.x.backlog.awaitBases(limited, s.Notice); err != nil {
+		return err
+	}
 	isEarlier := func(other *Shipment) bool {
 		return other.position != 0 && other.position <= s.After && other.After < s.After && s.Overlaps(other.Notice)
 	}
@@ -130,9 +132,9 @@ func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chun
 func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []byte) error {
 	bases := x.store.Borrow()
 	defer bases.Release()
-	contents, err := bundle.Unpack(ctx, x.opts.Format, fallback{bases, &x.nearby}, part)
+	contents, err := x.Unpack(ctx, bases, part)
 	if err != nil && !chunk.IsMissing(err) {
-		return errors.Join(errOutage, errors.New(err.Error()))
+		return err
 	}
 	for i, c := range contents.Chunks {
 		if err := stage.PutPacked(ctx, c, contents.Packed[i]); err != nil {
@@ -140,6 +142,15 @@ func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []by
 		}
 	}
 	return nil
+}
+
+// Unpack is bundle.Unpack with the bases that are anywhere on this node. Bad bytes are their source's fault.
+func (x *Exchange) Unpack(ctx context.Context, stored chunk.Getter, packed []byte) (bundle.Contents, error) {
+	contents, err := bundle.Unpack(ctx, x.opts.Format, fallback{stored, &x.nearby}, packed)
+	if err != nil && !chunk.IsMissing(err) {
+		err = outage("its source", err)
+	}
+	return contents, err
 }
 
 // fallback asks second for what first cannot give.

@@ -1,0 +1,126 @@
+package follower_test
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+func (n *node) holds(addr chunk.Addr) bool {
+	view := n.store.View()
+	defer view.Release()
+	present, _ := view.Has(addr)
+	return present
+}
+
+// shipHalf lands a commit whose shipment stalls half way, until finish is called.
+func (o *origin) shipHalf(id uint64, name string, commit chunktest.Commit) (finish func()) {
+	notice := o.notice(id, name)
+	require.NoError(o.t, o.store.Apply(o.t.Context(), store.Batch{Chunks: commit.Chunks}))
+	shipment, stream := o.exchange.Ship(notice), bundletest.Commit(o.graph, o.update(name, commit.Root), commit.Chunks)
+	stall := stalling{stream.Fresh, commit.Chunks[len(commit.Chunks)/2].Addr, make(chan struct{})}
+	stream.Fresh = stall
+	packed := make(chan error)
+	go func() { packed <- shipment.Pack(o.t.Context(), stream) }()
+	o.set(name, commit.Root, nil, notice.Reference)
+	return func() {
+		defer shipment.Release()
+		close(stall.resume)
+		require.NoError(o.t, <-packed)
+	}
+}
+
+func TestAGapIsFilledWithoutALeader(t *testing.T) {
+	o := newOrigin(t)
+	relay := o.start("relay", status.Relay, o.address)
+	leaf := o.start("leaf", status.Replica, relay.address)
+	require.NoError(t, leaf.Keep(t.Context(), keeping()))
+	o.create("b", 3)
+	relay.requireCurrent()
+	eventually(t, func() bool { return leaf.store.WholeAt() == 3 }, "the leaf shows it")
+	o.stop()
+	eventually(t, func() bool { route, _ := leaf.Route(); return len(route.Path) == 0 }, "the leaf has no leader")
+
+	require.NoError(t, leaf.Keep(t.Context(), reflog.Selection{}))
+	eventually(t, func() bool { return leaf.store.RequireAll() == nil }, "the leaf fills in from the relay")
+}
+
+func TestACommitThatNobodyHasHoldsBackNoOther(t *testing.T) {
+	o := newOrigin(t)
+	relay := o.start("relay", status.Relay, o.address)
+	leaf := o.start("leaf", status.Replica, relay.address)
+	require.NoError(t, relay.Keep(t.Context(), keeping("b", "d")))
+	require.NoError(t, leaf.Keep(t.Context(), keeping()))
+	var roots []chunk.Addr
+	for _, name := range []string{"a", "b", "c", "d"} {
+		commit, notice := o.graph.Tree(small), o.notice(uint64(name[0]), name)
+		o.ship(notice, commit)
+		o.set(name, commit.Root, nil, notice.Reference)
+		roots = append(roots, commit.Root)
+	}
+	eventually(t, func() bool { return leaf.store.WholeAt() == 4 && relay.store.WholeAt() == 4 }, "both show it")
+	o.stop()
+	eventually(t, func() bool { route, _ := leaf.Route(); return len(route.Path) == 0 }, "the leaf has no leader")
+
+	require.NoError(t, leaf.Keep(t.Context(), reflog.Selection{}))
+	eventually(t, func() bool { return leaf.holds(roots[1]) && leaf.holds(roots[3]) }, "the leaf has what the relay has")
+	require.True(t, leaf.store.HasGap())
+}
+
+func TestCommitsBehindAnImportNeedNoSecondFetch(t *testing.T) {
+	o := newOrigin(t)
+	leaf := o.start("leaf", status.Replica, o.address)
+	o.create("small", 1)
+	leaf.requireCurrent()
+	commit := o.graph.Tree(big)
+	finish, size := o.shipHalf(7, "b", commit), packedSize(commit)
+	for id := range uint64(300) {
+		if commit = o.graph.Edit(commit.Root); id%100 != 50 {
+			o.set("b", commit.Root, commit.Chunks)
+			continue
+		}
+		notice := o.notice(100+id, "b")
+		o.ship(notice, commit)
+		o.set("b", commit.Root, nil, notice.Reference)
+	}
+	eventually(t, func() bool { return leaf.store.Head() == o.store.Head() }, "the leaf shows it all")
+
+	// Nothing can be had by hash any more.
+	require.NoError(t, o.store.Keep(t.Context(), keeping()))
+	collect(t, o.store, 0)
+	require.Zero(t, o.store.Stats().Chunks)
+	finish()
+	eventually(t, func() bool { return !leaf.store.HasGap() }, "the leaf fills in")
+	leaf.requireCurrent()
+	require.Less(t, leaf.Status().BytesReceived, size*3/2)
+}
+
+func TestAReplicaGivesUpImportsThatWereDeleted(t *testing.T) {
+	o := newOrigin(t)
+	leaf := o.start("leaf", status.Replica, o.address)
+	o.create("small", 1)
+	leaf.requireCurrent()
+	var size uint64
+	for id := range uint64(3) {
+		commit := o.graph.Tree(big)
+		defer o.shipHalf(1+id, strconv.Itoa(int(id)), commit)()
+		edit := o.graph.Edit(commit.Root)
+		o.set(strconv.Itoa(int(id)), edit.Root, edit.Chunks)
+		size += packedSize(commit)
+	}
+	for id := range 3 {
+		o.set(strconv.Itoa(id), chunk.Addr{}, nil)
+	}
+	o.create("live", 2)
+	leaf.requireCurrent()
+	require.Less(t, leaf.Status().BytesReceived, size*99/100)
+	require.Less(t, leaf.store.Stats().Chunks, uint64(100))
+}

@@ -1,0 +1,150 @@
+package transfer
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// maxBacklog bounds the memory of the backlog. Beyond it the oldest entries leave, and their chunks are fetched instead.
+const maxBacklog = 32 << 20
+
+// backlog has the bundles of the entries that were shown without their chunks, oldest first. A commit is an edit of the
+// one before it, so while one is missing all that follow it wait here. Replaying them needs no other node, which is why
+// a gap closes however fast commits come.
+type backlog struct {
+	mu      sync.Mutex
+	entries []*deferred
+	bytes   int
+	// crossedAt is the latest entry that may build on a shipment for another ref, as a merge does.
+	crossedAt reflog.Position
+}
+
+type deferred struct {
+	position  reflog.Position
+	bundle    []byte
+	shipments []bundle.Reference
+	notice    bundle.Notice
+	// replayed is closed when the entry has left the backlog.
+	replayed chan struct{}
+}
+
+func (d *deferred) weight() int { return len(d.bundle) + 512 }
+
+// Defer keeps the bundle of an entry that is shown without its chunks, for Replay.
+func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference) {
+	view := x.store.View()
+	defer view.Release()
+	followsLacking := slices.ContainsFunc(record.Entry.OldTargets(), func(old chunk.Addr) bool {
+		present, _ := view.Has(old)
+		return !present
+	})
+	d := &deferred{
+		position: record.Entry.Position, bundle: record.Cargo, shipments: shipments,
+		notice: bundle.NoticeOf(bundle.Reference{}, record.Entry), replayed: make(chan struct{}),
+	}
+	b := &x.backlog
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n := len(b.entries); n > 0 && b.entries[n-1].position >= d.position {
+		return // it came on two links
+	}
+	if len(shipments) == 0 && !followsLacking {
+		b.crossedAt = d.position
+	}
+	b.entries, b.bytes = append(b.entries, d), b.bytes+d.weight()
+	for b.bytes > maxBacklog {
+		b.dropFirst()
+	}
+}
+
+func (b *backlog) dropFirst() {
+	first := b.entries[0]
+	b.entries[0] = nil
+	b.entries, b.bytes = b.entries[1:], b.bytes-first.weight()
+	close(first.replayed)
+}
+
+// advance removes done, if that is still there, and returns the oldest entry, or nil.
+func (b *backlog) advance(done *deferred) *deferred {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.entries) > 0 && b.entries[0] == done {
+		b.dropFirst()
+	}
+	if len(b.entries) == 0 {
+		return nil
+	}
+	return b.entries[0]
+}
+
+// awaitBases waits until the entries that a shipment may build on have been replayed.
+func (b *backlog) awaitBases(ctx context.Context, notice bundle.Notice) error {
+	var last *deferred
+	b.mu.Lock()
+	for _, d := range b.entries {
+		if d.position <= notice.After && d.notice.Overlaps(notice) {
+			last = d
+		}
+	}
+	b.mu.Unlock()
+	if last == nil {
+		return nil
+	}
+	select {
+	case <-last.replayed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Replay stores the chunks of the deferred entries up to a position, each after its shipments. It passes over an entry
+// that still lacks something.
+func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
+	for d := x.backlog.advance(nil); d != nil && d.position <= until; d = x.backlog.advance(d) {
+		if err := x.Await(ctx, d.shipments); err != nil {
+			return err
+		}
+		if _, err := x.applyBundle(ctx, d.bundle); err != nil && !chunk.IsMissing(err) {
+			return err
+		}
+	}
+	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })
+}
+
+// applyBundle stores the chunks of a small commit as the log would have, so its edits stay deltas. It returns the first.
+func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.Addr, err error) {
+	bases := x.store.Borrow()
+	defer bases.Release()
+	contents, err := x.Unpack(ctx, bases, packed)
+	if err != nil || len(contents.Chunks) == 0 {
+		return root, err
+	}
+	if err := x.store.ClaimRoom(contents.Chunks); err != nil {
+		return root, err
+	}
+	return contents.Chunks[0].Addr, x.store.Apply(ctx, store.Batch{Chunks: contents.Chunks, Edits: contents.Edits})
+}
+
+// Supersede stops the shipments for a ref that no longer needs them, since it was deleted or forced to a commit that is
+// present. It reports whether there were any. It is only for a node that keeps no history.
+func (x *Exchange) Supersede(ref reflog.Ref) (found bool) {
+	x.backlog.mu.Lock()
+	neededUntil := max(x.backlog.crossedAt, x.store.WholeAt())
+	x.backlog.mu.Unlock()
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	for _, s := range x.depot.shipments {
+		if s.position > neededUntil && s.life.Err() == nil && slices.Equal(s.Refs, []reflog.Ref{ref}) {
+			s.drop()
+			found = true
+		}
+	}
+	return found
+}
