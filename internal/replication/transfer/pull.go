@@ -130,10 +130,10 @@ func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
 
 func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
 	crawler := p.crawl.NewCrawler()
-	var size uint64
 	l := &load{Exchange: p.Exchange, urgency: background, pin: p.pin, patience: sessionPatience, publish: crawler.Publish}
 	l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
-		size += uint64(len(packed))
+		p.progress.note(p.pulled.Add(uint64(len(packed))), false)
+		p.worked.Store(int64(time.Since(p.began)))
 		return crawler.Put(ctx, c, packed)
 	}
 	for batch := (batching{size: firstBatch}); ; {
@@ -144,14 +144,10 @@ func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
 			return err
 		}
 		p.addWorkers(ctx, group)
-		l.from, size = p.from(), 0
+		l.from = p.from()
 		asked := time.Now()
 		err := l.run(ctx, slices.Clone(crawler.Wanted()))
 		batch.adapt(time.Since(asked))
-		if size > 0 {
-			p.progress.note(p.pulled.Add(size), false)
-			p.worked.Store(int64(time.Since(p.began)))
-		}
 		if err != nil && !p.sitOut(ctx, err) {
 			return err
 		}

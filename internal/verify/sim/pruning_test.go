@@ -288,24 +288,28 @@ func TestASlowFirstCopyKeepsItsHold(t *testing.T) {
 	for way, create := range map[string]func(*world, string, chunktest.Shape) chunk.Addr{
 		"as a shipment": (*world).create, "by hash": (*world).createUnshipped,
 	} {
-		t.Run(way, func(t *testing.T) {
-			result := script(t, []Placement{relay("relay", "voter0"), replica("fresh", "relay")}, func(w *world) {
-				n := w.last()
-				n.wipe()
-				create(w, "doomed", chunktest.Shape{Depth: 2, Fanout: 100, LeafSize: 600})
-				w.Limits.Hold = 30 * time.Second
-				w.nodes[0].wires[0].rate = 10 << 20
-				w.awaitCurrent(w.nodes[0])
-				n.wires[0].rate = 50_000
-				n.start()
-				w.runFor(10 * time.Second)
-				w.delete("doomed")
-				w.churnFor(w.Limits.Hold + 10*time.Second)
-				if !n.process.store.HasGap() {
-					w.fail("the copy was not slow")
-				}
+		for role, place := range map[string]func(string, ...string) Placement{"relay": relay, "replica": replica} {
+			t.Run(way+" to a "+role, func(t *testing.T) {
+				result := script(t, []Placement{relay("relay", "voter0"), place("fresh", "relay")}, func(w *world) {
+					n := w.last()
+					n.wipe()
+					create(w, "doomed", chunktest.Shape{Depth: 2, Fanout: 100, LeafSize: 600})
+					w.Limits.Hold = 30 * time.Second
+					w.nodes[0].wires[0].rate = 10 << 20
+					w.awaitCurrent(w.nodes[0])
+					n.wires[0].rate = 50_000
+					n.start()
+					w.runFor(10 * time.Second)
+					if role == "relay" { // a replica would give the branch up, and be done
+						w.delete("doomed")
+					}
+					w.churnFor(w.Limits.Hold + 10*time.Second)
+					if !n.process.store.HasGap() {
+						w.fail("the copy was not slow")
+					}
+				})
+				require.Zero(t, result.Seen["hold ran out"])
 			})
-			require.Zero(t, result.Seen["hold ran out"])
-		})
+		}
 	}
 }
