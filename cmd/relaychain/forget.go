@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -10,17 +11,17 @@ import (
 
 type forgetCmd struct {
 	remote
-	Name string `arg:"" help:"The node's name."`
-	Undo bool   `help:"Let a forgotten name join again."`
+	Names []string `arg:"" help:"The names of nodes, or patterns such as 'web-*'."`
+	Undo  bool     `help:"Let a forgotten name join again."`
 	output
 }
 
 func (*forgetCmd) Help() string {
-	return `Use it for a node that is retired, or whose key was lost. The floor may then rise past it, and its certificate is refused.
+	return `Use it for a node that is retired, or whose key was lost. The floor may then rise past it, and its certificate is refused. A pattern matches every relay and replica of such a name, running or not.
 
 Example:
 
-  relaychain forget --node 127.0.0.1:7400 replica-17`
+  relaychain forget --node 127.0.0.1:7400 replica-17 'east-*'`
 }
 
 func (c *forgetCmd) Run(ctx context.Context) error {
@@ -28,15 +29,17 @@ func (c *forgetCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	request := httpapi.ForgetRequest{Name: c.Name, Undo: c.Undo}
-	if err := client.Forget(ctx, request); err != nil {
-		return err
-	}
-	return report(c.output, request, func(w io.Writer) {
-		if c.Undo {
-			fmt.Fprintf(w, "%s may join again.\n", c.Name)
-		} else {
-			fmt.Fprintf(w, "%s is forgotten.\n", c.Name)
+	var failures []error
+	for _, name := range c.Names {
+		result, err := client.Forget(ctx, httpapi.ForgetRequest{Name: name, Undo: c.Undo})
+		if err == nil {
+			err = report(c.output, result, func(w io.Writer) {
+				for _, name := range result.Names {
+					fmt.Fprintln(w, name, map[bool]string{true: "may join again.", false: "is forgotten."}[c.Undo])
+				}
+			})
 		}
-	})
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"path"
+	"path/filepath"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -17,9 +19,10 @@ import (
 )
 
 type initCmd struct {
-	Topology string `required:"" placeholder:"FILE" help:"The nodes and their links."`
-	Dir      string `required:"" placeholder:"DIR" help:"Where to write. It holds the cluster's authority, so keep it safe."`
-	Password string `env:"RELAYCHAIN_PASSWORD" help:"The password of root. Beyond loopback, one is made up if none is given."`
+	Topology string   `required:"" placeholder:"FILE" help:"The nodes and their links."`
+	Dir      string   `required:"" placeholder:"DIR" help:"Where to write. It holds the cluster's authority, so keep it safe."`
+	Password string   `env:"RELAYCHAIN_PASSWORD" help:"The password of root. Beyond loopback, one is made up if none is given."`
+	Renew    []string `placeholder:"NAME" help:"Give nodes that exist new certificates and keys: names, or patterns such as 'primary-*'."`
 	output
 }
 
@@ -61,6 +64,9 @@ func (c *initCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", c.Topology, err)
 	}
 	dir := provision.Dir(c.Dir)
+	if len(c.Renew) > 0 {
+		return c.renew(dir, nodes)
+	}
 	result := initialized{Created: !dir.Exists(), Configs: []string{}}
 	err = atomicfile.KeepOwner(c.Dir, func() (err error) {
 		if result.Created {
@@ -99,4 +105,29 @@ func (c *initCmd) create(ctx context.Context, dir provision.Dir, nodes []config.
 		return "", err
 	}
 	return madeUp, dir.Create(ctx, nodes, users)
+}
+
+func (c *initCmd) renew(dir provision.Dir, all []config.Node) error {
+	var nodes []config.Node
+	result := initialized{}
+	for _, pattern := range c.Renew {
+		before := len(nodes)
+		for _, n := range all {
+			if matches, _ := path.Match(pattern, n.Name); matches {
+				nodes, result.Configs = append(nodes, n), append(result.Configs, dir.Config(n.Name))
+			}
+		}
+		if len(nodes) == before {
+			return fmt.Errorf("--renew: no node in %s matches %q", c.Topology, pattern)
+		}
+	}
+	if err := atomicfile.KeepOwner(c.Dir, func() error { return dir.Renew(nodes) }); err != nil {
+		return err
+	}
+	return report(c.output, result, func(w io.Writer) {
+		fmt.Fprintln(w, "Copy ca.pem, node.pem and node-key.pem from each directory to its machine. A running node takes them up.")
+		for _, n := range nodes {
+			fmt.Fprintf(w, "  to %s: %s\n", n.Host, filepath.Dir(dir.Config(n.Name)))
+		}
+	})
 }

@@ -24,6 +24,7 @@ type cli struct {
 	Up    upCmd         `cmd:"" group:"Run" help:"Run a cluster on this machine."`
 	Init  initCmd       `cmd:"" group:"Run" help:"Write a configuration and a certificate for each node of a topology."`
 	Serve serveCmd      `cmd:"" group:"Run" help:"Run one node."`
+	Join  joinCmd       `cmd:"" group:"Run" help:"Make this machine a replica, with a token, and run it."`
 	Demo  demoCmd       `cmd:"" group:"Run" help:"Watch changes cross a small cluster."`
 	Bench bench.Command `cmd:"" group:"Run" help:"Measure a cluster under load, checking every answer."`
 
@@ -35,7 +36,8 @@ type cli struct {
 	Verify  verifyCmd  `cmd:"" group:"Operate" help:"Check a node's data, and repair it from upstream."`
 	Seed    seedCmd    `cmd:"" group:"Operate" help:"Copy a running node's data, for a new node or a backup."`
 	GC      gcCmd      `cmd:"" group:"Operate" name:"gc" help:"Prune a node's log and remove unreachable chunks now."`
-	Forget  forgetCmd  `cmd:"" group:"Operate" help:"Shut a relay or replica out, and stop keeping the log for it."`
+	Token   tokenCmd   `cmd:"" group:"Operate" help:"Make a token with which replicas can join."`
+	Forget  forgetCmd  `cmd:"" group:"Operate" help:"Shut relays or replicas out, and stop keeping the log for them."`
 	Voter   voterCmd   `cmd:"" group:"Operate" help:"Change the primary group while it runs."`
 	Promote promoteCmd `cmd:"" group:"Operate" help:"Start a new epoch from a surviving node, after the primary group is lost."`
 	User    userCmd    `cmd:"" group:"Operate" help:"Change a users file."`

@@ -41,7 +41,7 @@ type Node struct {
 	users       *access.Users
 
 	config atomic.Pointer[config.Node]
-	// shown is the certificate that clients see.
+	// shown is the certificate that clients see, or nil if that is the node's own.
 	shown atomic.Pointer[tls.Certificate]
 	// misread is why the files on disk are not what the node runs with, or nil.
 	misread atomic.Pointer[status.Problem]
@@ -61,28 +61,11 @@ func Open(opts Options) (*Node, error) {
 	if n.users, err = access.Open(cfg.Users, cfg.Exposed()); err != nil {
 		return nil, fmt.Errorf("%s: users: %w", opts.Config, err)
 	}
-	if err := n.readCertificates(cfg); err != nil {
+	if err := n.readCertificates(); err != nil {
 		return nil, fmt.Errorf("%s: %w", opts.Config, err)
 	}
 	n.tune()
 	return n, nil
-}
-
-func (n *Node) readCertificates(cfg config.Node) (err error) {
-	authority, authorityErr := os.ReadFile(cfg.Authority)
-	cert, certErr := os.ReadFile(cfg.Cert)
-	key, keyErr := os.ReadFile(cfg.Key)
-	if err := errors.Join(authorityErr, certErr, keyErr); err != nil {
-		return fmt.Errorf("authority, cert, key: these are the files that `relaychain init` made: %w", err)
-	}
-	if n.credentials, err = peer.NewCredentials(authority, cert, key); err != nil {
-		return err
-	}
-	if id := n.credentials.Identity; id.Name != cfg.Name || id.Role != cfg.Role {
-		return fmt.Errorf("name, role: the file says %s %s, but %s is for %s %s; correct the file, or add a new node with `relaychain init`",
-			cfg.Role, cfg.Name, cfg.Cert, id.Role, id.Name)
-	}
-	return n.readShownCertificate()
 }
 
 // Config is the configuration that the node runs with.

@@ -22,11 +22,13 @@ func (i *instance) handleOperations() {
 	i.http.Handle("POST /v1/verify", access.Admin, httpapi.Operation(i.verify))
 	i.http.Handle("POST /v1/seed", access.Admin, httpapi.Operation(i.seed))
 	i.http.Handle("POST /v1/forget", access.Admin, httpapi.Operation(i.forget))
+	i.http.Handle("POST /v1/token", access.Admin, httpapi.Call(i.makeToken))
+	i.http.Handle("POST /v1/join", access.None, httpapi.Call(i.admit))
 	i.http.Handle("POST /v1/voters", access.Admin, httpapi.Operation(i.changeVoters))
 	i.http.Handle("POST /v1/promote", access.Admin, httpapi.Operation(i.orderPromotion))
 	i.http.Handle("GET /v1/voters", access.ReadOnly, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
 		if err := i.needGroup(); err != nil {
-			return nil, &httpapi.Error{Status: http.StatusMisdirectedRequest, Message: err.Error()}
+			return nil, refusalOf(http.StatusMisdirectedRequest, err)
 		}
 		return i.group.Voters(), nil
 	}))
@@ -84,16 +86,6 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest, _ func
 	}
 	head, err := i.store.Seed(ctx, dir)
 	return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err
-}
-
-func (i *instance) forget(ctx context.Context, request httpapi.ForgetRequest, _ func(httpapi.Progress)) (httpapi.ForgetRequest, error) {
-	if err := cmp.Or(i.needGroup(), config.CheckName("name", request.Name)); err != nil {
-		return request, err
-	}
-	if request.Undo {
-		return request, i.group.Readmit(ctx, request.Name)
-	}
-	return request, i.group.Forget(ctx, request.Name)
 }
 
 func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterRequest, _ func(httpapi.Progress)) ([]primary.Voter, error) {

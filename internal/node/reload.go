@@ -23,10 +23,13 @@ const BadConfig status.ProblemKind = "config"
 // fileStamp tells versions of a file apart. It is zero for a file that is absent.
 type fileStamp struct{ modified, size int64 }
 
-type fileStamps struct{ config, users, shownCert, shownKey fileStamp }
+type fileStamps struct{ config, users, authority, cert, key, shownCert, shownKey fileStamp }
 
 func stampsOf(configStamp fileStamp, cfg config.Node) fileStamps {
-	return fileStamps{configStamp, stamp(cfg.Users), stamp(cfg.ClientCert), stamp(cfg.ClientKey)}
+	return fileStamps{
+		configStamp, stamp(cfg.Users), stamp(cfg.Authority), stamp(cfg.Cert), stamp(cfg.Key),
+		stamp(cfg.ClientCert), stamp(cfg.ClientKey),
+	}
 }
 
 func stamp(path string) fileStamp {
@@ -64,7 +67,7 @@ func (i *instance) watch(ctx context.Context) {
 // reload takes up each file that is good, so that a mistake in one does not keep a removed user in.
 func (i *instance) reload(stamps fileStamps) {
 	i.read = stamps
-	if err := errors.Join(i.users.Reload(), i.reloadConfig(), i.readShownCertificate()); err != nil {
+	if err := errors.Join(i.users.Reload(), i.reloadConfig(), i.readCertificates()); err != nil {
 		i.misread.Store(&status.Problem{Kind: BadConfig, Detail: fmt.Sprintf("%s has not taken up a changed file: %v", i.Config().Name, err)})
 		i.logger.Error("a changed file was not taken up", "error", err)
 		return

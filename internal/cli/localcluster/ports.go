@@ -84,3 +84,8 @@ func (p *ports) release() {
 		_ = listener.Close()
 	}
 }
+
+// FreePorts returns a loopback address whose ports no local cluster will take while this process runs.
+func FreePorts() (config.Address, error) { return ownPorts.take() }
+
+var ownPorts ports

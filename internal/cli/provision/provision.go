@@ -32,6 +32,8 @@ import (
 // ConfigName is the name of the configuration in a node's directory.
 const ConfigName = "relaychain.toml"
 
+const authorityKeyName = "ca-key.pem"
+
 // UsersFromNode is the users file as a node's configuration names it.
 const UsersFromNode = "../users.toml"
 
@@ -50,7 +52,7 @@ func (d Dir) Users() string { return filepath.Join(string(d), "users.toml") }
 // AuthorityCert is the path of the certificate that clients should trust.
 func (d Dir) AuthorityCert() string { return filepath.Join(string(d), "ca.pem") }
 
-func (d Dir) authorityKey() string { return filepath.Join(string(d), "ca-key.pem") }
+func (d Dir) authorityKey() string { return filepath.Join(string(d), authorityKeyName) }
 
 // Exists reports whether a cluster was created in d.
 func (d Dir) Exists() bool { return exists(d.AuthorityCert()) }
@@ -143,21 +145,46 @@ func (d Dir) add(authority *peer.Authority, nodes []config.Node) (added []config
 	return added, writers.Wait()
 }
 
+// Renew gives nodes new certificates and keys in their directories, and leaves their other files alone.
+func (d Dir) Renew(nodes []config.Node) error {
+	authority, err := d.Authority()
+	if err != nil {
+		return err
+	}
+	for _, n := range nodes {
+		path := d.Config(n.Name)
+		if !exists(path) {
+			return fmt.Errorf("%s has no directory in %s; run init without --renew to make one", n.Name, d)
+		}
+		if err := certify(authority, n, path); err != nil {
+			return err
+		}
+	}
+	return atomicfile.Write(d.AuthorityCert(), authority.Cert, 0o644)
+}
+
 // Install writes a node's configuration at path, and a new certificate for its name and role where that says.
 func Install(authority *peer.Authority, n config.Node, path string) error {
+	if err := certify(authority, n, path); err != nil {
+		return err
+	}
+	return n.Write(path)
+}
+
+func certify(authority *peer.Authority, n config.Node, path string) error {
 	pair, err := authority.Issue(peer.Identity{Name: n.Name, Role: n.Role}, n.Host)
 	if err != nil {
 		return err
 	}
-	files := n.From(filepath.Dir(path))
-	if err := errors.Join(
-		atomicfile.Write(files.Authority, authority.Cert, 0o644),
+	return writeKeys(n.From(filepath.Dir(path)), authority.Cert, pair)
+}
+
+func writeKeys(files config.Paths, authority []byte, pair peer.KeyPair) error {
+	return errors.Join(
+		atomicfile.Write(files.Authority, authority, 0o644),
 		atomicfile.Write(files.Key, pair.Key, 0o600),
 		atomicfile.Write(files.Cert, pair.Cert, 0o644),
-	); err != nil {
-		return err
-	}
-	return n.Write(path)
+	)
 }
 
 func bootstrap(ctx context.Context, path, cluster string, voters []primary.Voter) error {

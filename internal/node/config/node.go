@@ -209,7 +209,7 @@ func checkNode(name string, role status.Role, upstreams []string) error {
 }
 
 var (
-	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
+	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}(\.[a-z0-9]{8})?$`)
 	validHost = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,252}$`)
 )
 
@@ -219,6 +219,14 @@ func CheckName(key, name string) error {
 		return fmt.Errorf("%s: %q is not a node's name; use 1 to 63 letters, digits, - and _", key, name)
 	}
 	return nil
+}
+
+// CheckListedName also refuses a name of the form that only `relaychain join` gives out.
+func CheckListedName(key, name string) error {
+	if status.Transient(name) {
+		return fmt.Errorf("%s: %q has a dot, which only `relaychain join` adds; use letters, digits, - and _", key, name)
+	}
+	return CheckName(key, name)
 }
 
 // CheckHostPort refuses what is not "host:port".

@@ -126,7 +126,11 @@ func (t Topology) Check() error {
 	}
 	for _, m := range t.Nodes {
 		own := shared
-		if err := errors.Join(checkNode(m.Name, m.Role, m.Upstreams), m.checkLinks(roles), own.Apply(m.Settings)); err != nil {
+		err := checkNode(m.Name, m.Role, m.Upstreams)
+		if m.Role != status.Primary { // a joined replica may have been promoted
+			err = cmp.Or(err, CheckListedName("name", m.Name))
+		}
+		if err := errors.Join(err, m.checkLinks(roles), own.Apply(m.Settings)); err != nil {
 			return fmt.Errorf("node %q: %w", m.Name, err)
 		}
 	}

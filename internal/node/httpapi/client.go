@@ -119,10 +119,9 @@ func (c *Client) Seed(ctx context.Context, dir string) (Seeded, error) {
 	return Operate[Seeded](ctx, c, "/v1/seed", SeedRequest{Dir: dir}, nil)
 }
 
-// Forget shuts a follower out, or lets it in again. The node must be a primary.
-func (c *Client) Forget(ctx context.Context, request ForgetRequest) error {
-	_, err := Operate[ForgetRequest](ctx, c, "/v1/forget", request, nil)
-	return err
+// Forget shuts followers out, or lets them in again. The node must be a primary.
+func (c *Client) Forget(ctx context.Context, request ForgetRequest) (Forgotten, error) {
+	return Operate[Forgotten](ctx, c, "/v1/forget", request, nil)
 }
 
 // ChangeVoters changes the primary group, and returns its members. The node must be a primary.
@@ -131,8 +130,20 @@ func (c *Client) ChangeVoters(ctx context.Context, request VoterRequest) ([]prim
 }
 
 // Get fetches a JSON document.
-func Get[Reply any](ctx context.Context, c *Client, path string) (reply Reply, err error) {
-	body, err := c.send(ctx, http.MethodGet, path, nil)
+func Get[Reply any](ctx context.Context, c *Client, path string) (Reply, error) {
+	return decode[Reply](c.send(ctx, http.MethodGet, path, nil))
+}
+
+// post sends a request to what Call serves.
+func post[Reply, Request any](ctx context.Context, c *Client, path string, request Request) (reply Reply, err error) {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	return decode[Reply](c.send(ctx, http.MethodPost, path, encoded))
+}
+
+func decode[Reply any](body io.ReadCloser, err error) (reply Reply, _ error) {
 	if err != nil {
 		return reply, err
 	}

@@ -23,6 +23,18 @@ func Document[Reply any](get func(*http.Request) (Reply, error)) http.Handler {
 	})
 }
 
+// Call serves a short request whose body is JSON, and answers as Document does.
+func Call[Request, Reply any](run func(*http.Request, Request) (Reply, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		request, err := readRequest[Request](w, r)
+		if err != nil {
+			refuse(w, err)
+			return
+		}
+		Document(func(r *http.Request) (Reply, error) { return run(r, request) }).ServeHTTP(w, r)
+	})
+}
+
 func refuse(w http.ResponseWriter, err error) {
 	e, ok := errors.AsType[*Error](err)
 	if !ok {

@@ -20,7 +20,7 @@ func Operation[Request, Result any](run func(ctx context.Context, request Reques
 		control := http.NewResponseController(w)
 		request, err := readRequest[Request](w, r)
 		if err != nil {
-			refuse(w, refusal(http.StatusBadRequest, "read the request: %v", err))
+			refuse(w, err)
 			return
 		}
 		var latest atomic.Pointer[Progress]
@@ -59,10 +59,10 @@ func readRequest[Request any](w http.ResponseWriter, r *http.Request) (request R
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&request); err != nil && !errors.Is(err, io.EOF) {
-		return request, err
+		return request, refusal(http.StatusBadRequest, "read the request: %v", err)
 	}
 	if _, err := io.Copy(io.Discard, body); err != nil { // net/http notices a client that has gone only after the body
-		return request, err
+		return request, refusal(http.StatusBadRequest, "read the request: %v", err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
 	return request, nil

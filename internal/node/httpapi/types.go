@@ -129,9 +129,17 @@ type Seeded struct {
 
 // ForgetRequest is the body of /v1/forget.
 type ForgetRequest struct {
+	// Name may be a pattern, such as "web-*".
 	Name string `json:"name"`
 	// Undo lets the name join again.
 	Undo bool `json:"undo"`
+}
+
+// Forgotten is the result of /v1/forget.
+type Forgotten struct {
+	ForgetRequest
+	// Names are those that matched.
+	Names []string `json:"names"`
 }
 
 // VoterRequest is the body of /v1/voters. With both Add and Remove, the one replaces the other once it has caught up.

@@ -75,10 +75,11 @@ func (l *Local) startPrimaries(ctx context.Context) error {
 	}
 	former := slices.DeleteFunc(cluster.Nodes, func(m status.Member) bool { return l.Cluster.Node(m.Name) != nil })
 	return Each(ctx, former, func(ctx context.Context, m status.Member) error {
-		if err := primaries[0].Client.Forget(ctx, httpapi.ForgetRequest{Name: m.Name}); err != nil {
+		if _, err := primaries[0].Client.Forget(ctx, httpapi.ForgetRequest{Name: m.Name}); err != nil {
 			return err
 		}
-		return primaries[0].Client.Forget(ctx, httpapi.ForgetRequest{Name: m.Name, Undo: true})
+		_, err := primaries[0].Client.Forget(ctx, httpapi.ForgetRequest{Name: m.Name, Undo: true})
+		return err
 	})
 }
 

@@ -1,0 +1,155 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+const maxTokenLifetime = 366 * 24 * time.Hour
+
+// transientName adds a random suffix to label, so that nobody can choose the name of another node.
+func transientName(label string) string { return label + "." + strings.ToLower(rand.Text()[:8]) }
+
+func refusalOf(code int, err error) error { return &httpapi.Error{Status: code, Message: err.Error()} }
+
+// clusterToJoin fails unless this node can admit replicas now.
+func (i *instance) clusterToJoin(ctx context.Context) (status.Cluster, error) {
+	if err := i.needGroup(); err != nil {
+		return status.Cluster{}, refusalOf(http.StatusMisdirectedRequest, err)
+	}
+	if i.credentials.Keys().Issuer == nil {
+		return status.Cluster{}, refusalOf(http.StatusConflict, fmt.Errorf(
+			"the certificate of %s is older than joining by token; renew it with `relaychain init --renew`, "+
+				"as docs/runbook.md describes", i.Config().Name))
+	}
+	cluster, err := i.Cluster(ctx)
+	if err != nil {
+		return cluster, refusalOf(http.StatusServiceUnavailable, err)
+	}
+	return cluster, nil
+}
+
+func (i *instance) makeToken(r *http.Request, request httpapi.TokenRequest) (httpapi.IssuedToken, error) {
+	cluster, err := i.clusterToJoin(r.Context())
+	if err != nil {
+		return httpapi.IssuedToken{}, err
+	}
+	_, err = upstreamsFor(cluster, request.Upstreams)
+	if request.Lifetime < time.Second || request.Lifetime > maxTokenLifetime {
+		err = errors.New("a token lasts from a second to a year")
+	}
+	if err != nil {
+		return httpapi.IssuedToken{}, refusalOf(http.StatusBadRequest, err)
+	}
+	authority, _ := pem.Decode(i.credentials.Keys().Authority)
+	token := httpapi.Token{
+		ID: transientName("token"), Expires: time.Now().Add(request.Lifetime).Round(time.Second).UTC(),
+		Primaries: []string{i.Config().HTTP()}, Authority: authority.Bytes, Upstreams: request.Upstreams,
+	}
+	for _, m := range cluster.Nodes {
+		if m.Role == status.Primary && m.HTTP != "" && m.Name != i.Config().Name {
+			token.Primaries = append(token.Primaries, m.HTTP)
+		}
+	}
+	return httpapi.IssuedToken{Token: token.Sign(i.credentials.GroupSecret), ID: token.ID, Expires: token.Expires}, nil
+}
+
+// upstreamsFor gives the peer addresses of names. Without names it gives the relays that serve, or else the primaries.
+func upstreamsFor(cluster status.Cluster, names []string) (addresses []string, err error) {
+	byName, serving := map[string]string{}, map[status.Role][]string{}
+	for _, m := range cluster.Nodes {
+		if m.Role != status.Replica {
+			byName[m.Name] = m.Peer
+		}
+		if m.Role == status.Primary || m.State == status.Ready && !httpapi.Silent(m) {
+			serving[m.Role] = append(serving[m.Role], m.Peer)
+		}
+	}
+	for _, name := range names {
+		address, known := byName[name]
+		if !known {
+			return nil, fmt.Errorf("upstream: the cluster has no relay or primary named %q", name)
+		}
+		if address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	switch {
+	case len(addresses) > 0:
+		return addresses, nil
+	case len(serving[status.Relay]) > 0:
+		return serving[status.Relay], nil
+	}
+	return serving[status.Primary], nil
+}
+
+func (i *instance) checkToken(token httpapi.Token) error {
+	route, _ := i.Route()
+	switch {
+	case i.group == nil || !token.SignedWith(i.credentials.GroupSecret):
+		return errors.New("the token was changed, or is not one of this node's primary group")
+	case time.Now().After(token.Expires):
+		return fmt.Errorf("the token expired at %s; make another", token.Expires.UTC().Format(time.RFC3339))
+	case route.Rules.Forgets(token.ID):
+		return fmt.Errorf("the token %s was revoked", token.ID)
+	}
+	return nil
+}
+
+// admit gives a new replica its certificate. The roster learns of it only when it starts.
+func (i *instance) admit(r *http.Request, request httpapi.JoinRequest) (a httpapi.Admission, err error) {
+	token, err := httpapi.ParseToken(request.Token)
+	if err = cmp.Or(err, i.checkToken(token)); err != nil {
+		return a, refusalOf(http.StatusForbidden, err)
+	}
+	cluster, err := i.clusterToJoin(r.Context())
+	if err != nil {
+		return a, err
+	}
+	key, keyErr := x509.ParsePKIXPublicKey(request.PublicKey)
+	a.Upstreams, err = upstreamsFor(cluster, token.Upstreams)
+	if err = cmp.Or(err, keyErr, config.CheckListedName("name", request.Name)); err != nil {
+		return a, refusalOf(http.StatusBadRequest, err)
+	}
+	var hosts []string
+	if a.HostCertified = comesFrom(r, request.Host); a.HostCertified {
+		hosts = []string{request.Host}
+	}
+	cfg, keys := i.Config(), i.credentials.Keys()
+	a.Name, a.Authority = transientName(request.Name), keys.Authority
+	a.Settings = config.Overrides{
+		"max_staleness": config.Value(cfg.MaxStaleness.String()), "discover": config.Value(fmt.Sprint(cfg.Discover)),
+		"max_staleness_cap": config.Value(cfg.MaxStalenessCap.String()),
+	}
+	_, a.Passwordless = i.users.Login(access.Root, "")
+	if a.Cert, err = keys.Issuer.Issue(a.Name, key, hosts...); err != nil {
+		return a, err
+	}
+	i.logger.Info("admitted a replica", "name", a.Name, "token", token.ID, "from", r.RemoteAddr)
+	return a, nil
+}
+
+// comesFrom reports whether host resolves to the caller's address. With a certificate for any other host, the holder
+// of a token could pose as a primary to clients, and read their passwords.
+func comesFrom(r *http.Request, host string) bool {
+	caller, _, _ := net.SplitHostPort(r.RemoteAddr)
+	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+	defer cancel()
+	addresses, _ := net.DefaultResolver.LookupHost(ctx, host)
+	return slices.Contains(addresses, caller)
+}
