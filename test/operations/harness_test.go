@@ -70,7 +70,7 @@ func start(t *testing.T, c *localcluster.Cluster, nodes ...*localcluster.Node) {
 	require.NoError(t, c.Start(ctx, nodes...))
 }
 
-func connect(t *testing.T, dsn string) *sql.DB {
+func connect(t testing.TB, dsn string) *sql.DB {
 	db, err := sql.Open("mysql", dsn)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = db.Close() })

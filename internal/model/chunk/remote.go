@@ -1,6 +1,7 @@
 package chunk
 
 // Remote is a Getter whose chunks may have to come from another node, at a round trip for each Get.
+// Before it waits for one, it calls Postpone.
 type Remote interface {
 	Getter
 	// IsCold reports whether a Get has had to wait for another node.

@@ -31,6 +31,9 @@ func Finds(ctx context.Context, chunks Chunks, addr chunk.Addr) (bool, error) {
 type Caching interface {
 	// ReadsThrough reports whether a view that is opened now would be a RemoteView.
 	ReadsThrough() bool
+	// ReadThrough takes over a view that is no RemoteView, and gives one of the same position. That can also read the
+	// commits which refs have left, as long as the log names them.
+	ReadThrough(whole View) RemoteView
 	// Consult tells the node how to learn what a cache in memory holds, whose hits it does not see.
 	Consult(inUse func(chunk.Addr) bool)
 }

@@ -113,15 +113,17 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 	if err := checkEpoch(q, head.Epoch); err != nil || page.Next >= head.Position {
 		return page, err
 	}
+	events := view.Events(page.Next)
 	var rows *rowfeed.Page
 	if q.Rows {
 		if rows, err = s.rows.NewPage(ctx, view, q.Tables); err != nil {
 			return page, err
 		}
 		defer rows.Close()
+		events = prefetchRows(ctx, view, rows, q, events)
 	}
 	scanned := 0
-	for event, err := range view.Events(page.Next) {
+	for event, err := range events {
 		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok {
 			return page, &Error{Status: http.StatusGone, Message: pruned.Error(), Oldest: pruned.Oldest}
 		} else if err != nil {

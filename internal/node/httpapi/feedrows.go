@@ -1,15 +1,18 @@
 package httpapi
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/rowfeed"
 )
@@ -52,7 +55,7 @@ func addRows(page *rowfeed.Page, event *Event, resume string) error {
 	}
 	for i := range event.Changes {
 		c := &event.Changes[i]
-		if c.Old.IsZero() || c.New.IsZero() || !strings.HasPrefix(c.Ref, "refs/heads/") {
+		if !c.hasRows() {
 			continue
 		}
 		tables, rest, err := page.List(c.Old, c.New, from)
@@ -66,6 +69,37 @@ func addRows(page *rowfeed.Page, event *Event, resume string) error {
 		}
 	}
 	return nil
+}
+
+func (c Change) hasRows() bool {
+	return !c.Old.IsZero() && !c.New.IsZero() && strings.HasPrefix(c.Ref, "refs/heads/")
+}
+
+// prefetchRows yields as many events as a page can take, and prefetches their rows on a node that lacks them.
+func prefetchRows(
+	ctx context.Context, view repo.View, page *rowfeed.Page, q LogQuery, events iter.Seq2[reflog.Event, error],
+) iter.Seq2[reflog.Event, error] {
+	limited := func(yield func(reflog.Event, error) bool) {
+		room := q.Limit
+		for event, err := range events {
+			if _, selected := q.show(event); selected {
+				room--
+			}
+			if !yield(event, err) || room == 0 {
+				return
+			}
+		}
+	}
+	return chunk.Prefetching(ctx, view, limited, func(ctx context.Context, event reflog.Event) error {
+		shown, _ := q.show(event)
+		_, err := chunk.Prefetch(ctx, view, shown.Changes, func(ctx context.Context, c Change) error {
+			if !c.hasRows() {
+				return nil
+			}
+			return page.Peek(ctx, c.Old, c.New)
+		})
+		return err
+	})
 }
 
 func rowsError(event Event, c Change, err error) error {

@@ -20,6 +20,16 @@ func (f *Follower) Caching() repo.Caching { return f }
 // ReadsThrough implements repo.Caching.
 func (f *Follower) ReadsThrough() bool { return f.store.HasGap() || f.store.Keeps().Partial }
 
+// ReadThrough implements repo.Caching.
+func (f *Follower) ReadThrough(whole repo.View) repo.RemoteView {
+	marked, isUnproven := whole.(unproven)
+	if isUnproven {
+		whole = marked.View
+	}
+	unpin := sync.OnceFunc(f.pins.hold(whole.Head().Position))
+	return &throughView{View: whole, stored: whole.(*store.View), follower: f, unpin: unpin, unproven: isUnproven}
+}
+
 // Consult implements repo.Caching.
 func (f *Follower) Consult(inUse func(chunk.Addr) bool) { f.opts.Cache.Consult(inUse) }
 
@@ -65,6 +75,11 @@ func (v *throughView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) 
 func (v *throughView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
 	f := v.follower
 	data, err := v.stored.GetInto(ctx, addr, buf)
+	if chunk.IsMissing(err) && chunk.IsDryRun(ctx) {
+		if data, err = f.transfer.Nearby().Get(ctx, addr); err != nil {
+			return nil, chunk.Postpone(ctx, addr)
+		}
+	}
 	var remote bool
 	if chunk.IsMissing(err) {
 		if data, remote, err = f.transfer.Read(ctx, addr); err != nil && ctx.Err() == nil {

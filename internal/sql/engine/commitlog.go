@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -97,7 +99,16 @@ func (c *call) log() (*computedTable, error) {
 	}
 	const refsColumn = 7
 	list := func(ctx *sql.Context, _ conditions, emit emitter) error {
-		for entry, err := range commit.LogExcept(ctx, c.session.tx.History(), heads, excluded) {
+		history := c.session.tx.History()
+		entries := commit.LogExcept(ctx, history, heads, excluded)
+		if len(*tables) > 0 {
+			reads := func(ctx context.Context, entry *commit.Commit) error {
+				_, err := touches(ctx, c.session.tx.Tx, entry, *tables)
+				return err
+			}
+			entries = chunk.Prefetching(ctx, history.Chunks, entries, reads)
+		}
+		for entry, err := range entries {
 			if err != nil {
 				return err
 			}
@@ -159,9 +170,13 @@ func (c *call) labels(full bool) (targets []*commit.Commit, _ map[chunk.Addr][]s
 	if err = cmp.Or(err, viewErr); err != nil {
 		return nil, nil, err
 	}
+	peel := func(ctx context.Context, ref reflog.LiveRef) error {
+		_, err := commit.Peel(ctx, view, ref.Target)
+		return err
+	}
 	labels := make(map[chunk.Addr][]string)
 	for _, kind := range []string{refname.BranchPrefix, refname.TagPrefix} {
-		for ref, err := range view.Refs(head.Database, kind) {
+		for ref, err := range chunk.Prefetching(c.ctx, view, view.Refs(head.Database, kind), peel) {
 			if err = cmp.Or(err, c.ctx.Err()); err != nil {
 				return nil, nil, err
 			}
@@ -187,7 +202,7 @@ func (c *call) labels(full bool) (targets []*commit.Commit, _ map[chunk.Addr][]s
 }
 
 // touches reports whether a commit differs from any of its parents in one of the tables.
-func touches(ctx *sql.Context, tx *vcs.Tx, c *commit.Commit, tables []string) (bool, error) {
+func touches(ctx context.Context, tx *vcs.Tx, c *commit.Commit, tables []string) (bool, error) {
 	for _, addr := range c.Parents {
 		parent, err := commit.Load(ctx, tx.History().Chunks, addr)
 		if err != nil {

@@ -66,6 +66,7 @@ func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	}
 	names, err := view.Databases()
 	s.failLater(err)
+	s.failLater(s.prefetchDatabases(ctx, names))
 	var all []sql.Database
 	for _, name := range names {
 		all = append(all, described{database{name}, true})

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -107,7 +108,11 @@ func (s step) emitTables(
 	if err != nil {
 		return err
 	}
-	for _, diff := range diffs {
+	peek := table.InContext(ctx, func(ctx *sql.Context, diff *table.Diff) error { return diff.Peek(ctx, nil) })
+	for diff, err := range chunk.Prefetching(ctx, sessionOf(ctx).tx.History().Chunks, chunk.Each(diffs), peek) {
+		if err != nil {
+			return err
+		}
 		row, err := describe(ctx, diff)
 		if row != nil && err == nil {
 			err = emit(row)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"iter"
@@ -62,40 +63,72 @@ func (p past) commits(ctx *sql.Context, hashes []string) iter.Seq2[*commit.Commi
 	if hashes == nil {
 		return commit.Log(ctx, p.tx.History().Chunks, p.head.Commit)
 	}
+	find := func(ctx context.Context, hash string) (*commit.Commit, error) {
+		return p.tx.Ancestor(ctx, p.head.Commit, hash)
+	}
+	reads := func(ctx context.Context, hash string) error {
+		_, err := find(ctx, hash)
+		return err
+	}
 	return func(yield func(*commit.Commit, error) bool) {
-		for _, hash := range hashes {
-			named, err := p.tx.Resolve(ctx, vcs.Name{Database: p.head.Database, Revision: hash})
-			if vcs.IsNotFound(err) || err == nil && named.Commit.Addr.String() != hash {
-				continue
-			}
-			reached := false
+		for hash, err := range chunk.Prefetching(vcs.Probing(ctx), p.tx.History().Chunks, chunk.Each(hashes), reads) {
+			var found *commit.Commit
 			if err == nil {
-				reached, err = commit.IsAncestor(ctx, p.tx.History(), named.Commit, p.head.Commit)
+				found, err = find(ctx, hash)
 			}
-			if (reached || err != nil) && !yield(named.Commit, err) {
+			if (found != nil || err != nil) && !yield(found, err) {
 				return
 			}
 		}
 	}
 }
 
-// eachStep visits the steps to each commit from each of its parents, the latest commit first.
-func (p past) eachStep(ctx *sql.Context, hashes []string, visit func(step) error) error {
-	for c, err := range p.commits(ctx, hashes) {
+// eachCommit visits what commits yields. peek makes the first reads of a visit, so that they can be prefetched.
+func (p past) eachCommit(
+	ctx *sql.Context, hashes []string, peek, visit func(*sql.Context, *commit.Commit) error,
+) error {
+	commits := p.commits(ctx, hashes)
+	for c, err := range chunk.Prefetching(ctx, p.tx.History().Chunks, commits, table.InContext(ctx, peek)) {
+		if err == nil {
+			err = visit(ctx, c)
+		}
 		if err != nil {
 			return err
 		}
-		for _, addr := range c.Parents {
-			parent, err := commit.Load(ctx, p.tx.History().Chunks, addr)
-			if err == nil {
-				err = visit(step{parent, c, addr.String(), c.Addr.String()})
-			}
-			if err != nil {
-				return err
-			}
-		}
 	}
 	return nil
+}
+
+// eachStep is eachCommit for the steps to each commit from each of its parents.
+func (p past) eachStep(ctx *sql.Context, hashes []string, peek, visit func(*sql.Context, step) error) error {
+	fromParents := func(do func(*sql.Context, step) error) func(*sql.Context, *commit.Commit) error {
+		return func(ctx *sql.Context, c *commit.Commit) error {
+			for _, addr := range c.Parents {
+				parent, err := commit.Load(ctx, p.tx.History().Chunks, addr)
+				if err == nil {
+					err = do(ctx, step{parent, c, addr.String(), c.Addr.String()})
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+	}
+	return p.eachCommit(ctx, hashes, fromParents(peek), fromParents(visit))
+}
+
+// peek reads the first rows of the table that differ between two root values.
+func (p past) peek(ctx *sql.Context, from, to chunk.Addr, limits []table.KeyLimits) error {
+	diff, err := p.diff(ctx, from, to)
+	if err != nil {
+		return err
+	}
+	return diff.Peek(ctx, limits)
+}
+
+func (p past) peekStep(limits []table.KeyLimits) func(*sql.Context, step) error {
+	return func(ctx *sql.Context, at step) error { return p.peek(ctx, at.from.Root, at.to.Root, limits) }
 }
 
 func (p past) diff(ctx *sql.Context, from, to chunk.Addr) (*table.Diff, error) {
@@ -106,8 +139,8 @@ func (p past) diff(ctx *sql.Context, from, to chunk.Addr) (*table.Diff, error) {
 func (p past) changedTables() *computedTable {
 	schema := slices.Concat(texts("commit_hash", "table_name", "committer", "email"), instants("date"), texts("message"),
 		changeFlags(), texts("author", "author_email"), instants("author_date"))
-	list := func(ctx *sql.Context, where conditions, emit emitter) error {
-		return p.eachStep(ctx, where.texts(ctx, "commit_hash"), func(at step) error {
+	emitTo := func(emit emitter) func(*sql.Context, step) error {
+		return func(ctx *sql.Context, at step) error {
 			c := at.to
 			if at.from.Addr != c.Parents[0] {
 				return nil
@@ -122,7 +155,11 @@ func (p past) changedTables() *computedTable {
 					flags[0], flags[1], c.Author.Name, c.Author.Email, c.Author.Time.UTC(),
 				}, nil
 			}, emit)
-		})
+		}
+	}
+	list := func(ctx *sql.Context, where conditions, emit emitter) error {
+		discard := func(sql.Row) error { return nil }
+		return p.eachStep(ctx, where.texts(ctx, "commit_hash"), emitTo(discard), emitTo(emit))
 	}
 	return &computedTable{schema: schema, rows: emitting(list)}
 }
@@ -132,7 +169,7 @@ func (p past) diffs() (*computedTable, error) {
 	shape := diffShape{p.columns, p.columns}
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		limits, parents := shape.limits(ctx, where), where.texts(ctx, "from_commit")
-		return p.eachStep(ctx, where.texts(ctx, "to_commit"), func(at step) error {
+		return p.eachStep(ctx, where.texts(ctx, "to_commit"), p.peekStep(limits), func(ctx *sql.Context, at step) error {
 			if parents != nil && !slices.Contains(parents, at.fromName) {
 				return nil
 			}
@@ -217,18 +254,13 @@ func (p past) history() (*computedTable, error) {
 		texts("commit_hash", "committer"), nullable(types.Datetime3, "commit_date"))
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		limits := keyLimits(ctx, where, p.columns, "")
-		for c, err := range p.commits(ctx, where.texts(ctx, "commit_hash")) {
-			if err == nil {
-				hash := c.Addr.String()
-				err = p.eachRow(ctx, c, limits, p.presentColumns, func(row sql.Row) error {
-					return emit(append(row, hash, c.Committer.Name, c.Committer.Time.UTC()))
-				})
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+		peek := func(ctx *sql.Context, c *commit.Commit) error { return p.peek(ctx, chunk.Addr{}, c.Root, limits) }
+		return p.eachCommit(ctx, where.texts(ctx, "commit_hash"), peek, func(ctx *sql.Context, c *commit.Commit) error {
+			hash := c.Addr.String()
+			return p.eachRow(ctx, c, limits, p.presentColumns, func(row sql.Row) error {
+				return emit(append(row, hash, c.Committer.Name, c.Committer.Time.UTC()))
+			})
+		})
 	}
 	return &computedTable{schema: schema, rows: emitting(list)}, nil
 }
@@ -251,7 +283,7 @@ func (p past) blame() (*computedTable, error) {
 		if err != nil {
 			return err
 		}
-		err = p.eachStep(ctx, nil, func(at step) error {
+		err = p.eachStep(ctx, nil, p.peekStep(limits), func(ctx *sql.Context, at step) error {
 			if len(unexplained) == 0 {
 				return io.EOF
 			}

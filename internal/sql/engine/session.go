@@ -95,9 +95,9 @@ type statementState struct {
 	params Params
 	// share is nil for a direct lookup.
 	share *limits.Share
-	// mayList marks a statement that needs the list of databases.
-	mayList bool
-	views   int
+	// mayList marks a statement that needs the list of databases, and prefetchedDatabases one that has had it.
+	mayList, prefetchedDatabases bool
+	views                        int
 	// commit ends the transaction with the statement, whatever @@autocommit says.
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().

@@ -20,11 +20,15 @@ type systemTable struct {
 
 	database string
 	checkout *vcs.Checkout
+	// columns are those that the query uses, or nil for all.
+	columns []string
 }
 
 var _ interface {
 	sql.IndexAddressableTable
 	sql.IndexedTable
+	sql.ProjectedTable
+	sql.PrimaryKeyTable
 } = (*systemTable)(nil)
 
 func (t *systemTable) bind(database string, checkout *vcs.Checkout) *systemTable {
@@ -35,11 +39,48 @@ func (t *systemTable) bind(database string, checkout *vcs.Checkout) *systemTable
 	return t
 }
 
-func (t *systemTable) Name() string                   { return t.name }
-func (t *systemTable) String() string                 { return t.name }
-func (t *systemTable) Schema(*sql.Context) sql.Schema { return t.schema }
-func (t *systemTable) Collation() sql.CollationID     { return sql.Collation_Default }
-func (t *systemTable) PreciseMatch() bool             { return false }
+func (t *systemTable) Name() string               { return t.name }
+func (t *systemTable) String() string             { return t.name }
+func (t *systemTable) Projections() []string      { return t.columns }
+func (t *systemTable) Collation() sql.CollationID { return sql.Collation_Default }
+func (t *systemTable) PreciseMatch() bool         { return false }
+
+func (t *systemTable) WithProjections(_ *sql.Context, columns []string) (sql.Table, error) {
+	projected := *t
+	projected.columns = columns
+	return &projected, nil
+}
+
+func (t *systemTable) Schema(*sql.Context) sql.Schema { return pick(t.schema, t.positions()) }
+
+// PrimaryKeySchema is where the planner finds the columns that a projection has left out.
+func (t *systemTable) PrimaryKeySchema(*sql.Context) sql.PrimaryKeySchema {
+	return sql.NewPrimaryKeySchema(t.schema)
+}
+
+// positions gives the place of each wanted column among all. It is nil if all are wanted.
+func (t *systemTable) positions() []int {
+	if t.columns == nil {
+		return nil
+	}
+	positions := make([]int, len(t.columns))
+	for i, name := range t.columns {
+		positions[i] = t.schema.IndexOfColName(name)
+	}
+	return positions
+}
+
+// pick returns the elements at some positions, or all if those are nil.
+func pick[S ~[]E, E any](all S, positions []int) S {
+	if positions == nil {
+		return all
+	}
+	picked := make(S, len(positions))
+	for i, position := range positions {
+		picked[i] = all[position]
+	}
+	return picked
+}
 
 func (t *systemTable) IndexedAccess(*sql.Context, sql.IndexLookup) sql.IndexedTable { return t }
 
@@ -84,7 +125,7 @@ func (t *systemTable) PartitionRows(ctx *sql.Context, partition sql.Partition) (
 	if err != nil {
 		return nil, err
 	}
-	s := scan{ctx: ctx, view: view, checkout: t.checkout, reverse: r.reverse}
+	s := scan{ctx: ctx, view: view, checkout: t.checkout, reverse: r.reverse, columns: t.columns}
 	// The keys that the range touches but leaves out.
 	var excluded [2]any
 	switch lower := r.LowerBound.(type) {
@@ -116,7 +157,7 @@ func (t *systemTable) PartitionRows(ctx *sql.Context, partition sql.Partition) (
 		return nil, err
 	}
 	next, stop := iter.Pull2(t.rows(s))
-	pulled := &pulledRows{next: next, stop: stop, excluded: excluded}
+	pulled := &pulledRows{next: next, stop: stop, excluded: excluded, positions: t.positions()}
 	sessionOf(ctx).current.closeLater(pulled)
 	return pulled, nil
 }
@@ -127,9 +168,10 @@ func (t *systemTable) key(ctx *sql.Context, value any) (any, error) {
 }
 
 type pulledRows struct {
-	next     func() (sql.Row, error, bool)
-	stop     func()
-	excluded [2]any
+	next      func() (sql.Row, error, bool)
+	stop      func()
+	excluded  [2]any
+	positions []int
 }
 
 func (p *pulledRows) Next(ctx *sql.Context) (sql.Row, error) {
@@ -138,8 +180,11 @@ func (p *pulledRows) Next(ctx *sql.Context) (sql.Row, error) {
 		if !more {
 			return nil, io.EOF
 		}
-		if err != nil || row[0] != p.excluded[0] && row[0] != p.excluded[1] {
-			return row, err
+		if err != nil {
+			return nil, err
+		}
+		if row[0] != p.excluded[0] && row[0] != p.excluded[1] {
+			return pick(row, p.positions), nil
 		}
 	}
 	return nil, ctx.Err()

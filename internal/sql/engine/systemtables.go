@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"slices"
@@ -30,6 +31,8 @@ type scan struct {
 	// low and high are included, and nil where the range is open.
 	low, high any
 	reverse   bool
+	// columns are those that are wanted, or nil for all. A row may end after the last of them.
+	columns []string
 }
 
 func isSystemTable(name string) bool { return findSystemTable(name) != nil }
@@ -66,7 +69,7 @@ func findSystemTable(name string) *systemTable {
 }
 
 func (s scan) branches() rows {
-	return s.refs(refname.BranchPrefix, func(name string, target chunk.Addr) (sql.Row, error) {
+	return s.refs(refname.BranchPrefix, []string{"name", "hash"}, func(name string, target chunk.Addr) (sql.Row, error) {
 		c, err := commit.Load(s.ctx, s.view, target)
 		if err != nil {
 			return nil, err
@@ -79,7 +82,7 @@ func (s scan) branches() rows {
 }
 
 func (s scan) tags() rows {
-	return s.refs(refname.TagPrefix, func(name string, target chunk.Addr) (sql.Row, error) {
+	return s.refs(refname.TagPrefix, []string{"tag_name"}, func(name string, target chunk.Addr) (sql.Row, error) {
 		tag, err := commit.LoadTag(s.ctx, s.view, target)
 		if err != nil {
 			return nil, err
@@ -88,44 +91,69 @@ func (s scan) tags() rows {
 	})
 }
 
-// refs reads only the names that begin as both ends of the range do.
-func (s scan) refs(kind string, describe func(name string, target chunk.Addr) (sql.Row, error)) rows {
+// refs yields a row for each ref of a kind. The row begins with the columns inRef, which are the ref's name and perhaps
+// its target. If no others are wanted, no chunk is read.
+func (s scan) refs(kind string, inRef []string, describe func(name string, target chunk.Addr) (sql.Row, error)) rows {
+	refs := s.refsInRange(kind)
+	if s.reverse {
+		refs = reversed(refs)
+	}
+	needsChunk := func(column string) bool { return !slices.Contains(inRef, column) }
+	if s.columns == nil || slices.ContainsFunc(s.columns, needsChunk) {
+		refs = chunk.Prefetching(s.ctx, s.view, refs, func(ctx context.Context, ref reflog.LiveRef) error {
+			_, err := s.view.Get(ctx, ref.Target)
+			return err
+		})
+	} else {
+		describe = func(name string, target chunk.Addr) (sql.Row, error) { return sql.Row{name, target.String()}, nil }
+	}
+	return func(yield func(sql.Row, error) bool) {
+		for ref, err := range refs {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(describe(ref.Name[len(kind):], ref.Target)) {
+				return
+			}
+		}
+	}
+}
+
+// refsInRange reads only the names that begin as both ends of the range do.
+func (s scan) refsInRange(kind string) iter.Seq2[reflog.LiveRef, error] {
 	low, _ := s.low.(string)
 	high, bounded := s.high.(string)
 	shared := 0
 	for shared < min(len(low), len(high)) && low[shared] == high[shared] {
 		shared++
 	}
-	ascending := func(yield func(sql.Row, error) bool) {
-		for live, err := range s.view.Refs(s.checkout.Database, kind+low[:shared]) {
+	return func(yield func(reflog.LiveRef, error) bool) {
+		for ref, err := range s.view.Refs(s.checkout.Database, kind+low[:shared]) {
 			if err != nil {
-				yield(nil, err)
+				yield(ref, err)
 				return
 			}
-			name := live.Name[len(kind):]
-			if bounded && name > high || name >= low && !yield(describe(name, live.Target)) {
+			name := ref.Name[len(kind):]
+			if bounded && name > high || name >= low && !yield(ref, nil) {
 				return
 			}
 		}
 	}
-	if s.reverse {
-		return reversed(ascending)
-	}
-	return ascending
 }
 
-func reversed(source rows) rows {
-	return func(yield func(sql.Row, error) bool) {
-		var all []sql.Row
-		for row, err := range source {
+func reversed[T any](source iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		var all []T
+		for item, err := range source {
 			if err != nil {
-				yield(nil, err)
+				yield(item, err)
 				return
 			}
-			all = append(all, row)
+			all = append(all, item)
 		}
-		for _, row := range slices.Backward(all) {
-			if !yield(row, nil) {
+		for _, item := range slices.Backward(all) {
+			if !yield(item, nil) {
 				return
 			}
 		}

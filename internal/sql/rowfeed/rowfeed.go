@@ -3,9 +3,11 @@
 package rowfeed
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -117,15 +119,11 @@ func (p *Page) Full() bool {
 
 // List compares two commits from a place on. If the page fills up, rest is where the next one starts.
 func (p *Page) List(before, after chunk.Addr, from Place) (tables []Table, rest *Place, err error) {
-	old, err := commit.Load(p.ctx, p.store.Chunks, before)
+	oldRoot, newRoot, err := p.roots(p.ctx, before, after)
 	if err != nil {
 		return nil, nil, err
 	}
-	current, err := commit.Load(p.ctx, p.store.Chunks, after)
-	if err != nil {
-		return nil, nil, err
-	}
-	for name, err := range table.ChangedTables(p.ctx, p.store, old.Root, current.Root) {
+	for name, err := range p.changedTables(p.ctx, oldRoot, newRoot) {
 		if err != nil {
 			return nil, nil, err
 		}
@@ -139,7 +137,7 @@ func (p *Page) List(before, after chunk.Addr, from Place) (tables []Table, rest 
 		if p.Full() {
 			return tables, &at, nil
 		}
-		listed, rest, err := p.listTable(old.Root, current.Root, at)
+		listed, rest, err := p.listTable(oldRoot, newRoot, at)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -152,6 +150,44 @@ func (p *Page) List(before, after chunk.Addr, from Place) (tables []Table, rest 
 	}
 	p.bytes += overheadBytes
 	return tables, nil, nil
+}
+
+// Peek makes the first reads of List, so that those of many changes can be prefetched together. It is for a dry run.
+func (p *Page) Peek(ctx context.Context, before, after chunk.Addr) error {
+	oldRoot, newRoot, err := p.roots(ctx, before, after)
+	if err != nil {
+		return err
+	}
+	for _, err := range p.changedTables(ctx, oldRoot, newRoot) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Page) roots(ctx context.Context, before, after chunk.Addr) (oldRoot, newRoot chunk.Addr, _ error) {
+	old, oldErr := commit.Load(ctx, p.store.Chunks, before)
+	current, newErr := commit.Load(ctx, p.store.Chunks, after)
+	if err := cmp.Or(oldErr, newErr); err != nil {
+		return oldRoot, newRoot, err
+	}
+	return old.Root, current.Root, nil
+}
+
+// changedTables yields the names of the tables that differ, and prefetches the first rows of those that are shown.
+func (p *Page) changedTables(ctx context.Context, oldRoot, newRoot chunk.Addr) iter.Seq2[string, error] {
+	peek := table.InContext(p.ctx, func(ctx *sql.Context, name string) error {
+		if !p.shows(name) {
+			return nil
+		}
+		diff, err := table.DiffTable(ctx, p.store, oldRoot, newRoot, name, name)
+		if err != nil {
+			return err
+		}
+		return diff.Peek(ctx, nil)
+	})
+	return chunk.Prefetching(ctx, p.store.Chunks, table.ChangedTables(ctx, p.store, oldRoot, newRoot), peek)
 }
 
 // shows leaves out Dolt's own tables unless they are named.

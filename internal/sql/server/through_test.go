@@ -35,6 +35,8 @@ func (n *farNode) Caching() repo.Caching         { return n }
 func (n *farNode) Consult(func(chunk.Addr) bool) {}
 func (n *farNode) ReadsThrough() bool            { return true }
 
+func (n *farNode) ReadThrough(whole repo.View) repo.RemoteView { return &farView{View: whole, node: n} }
+
 func (n *farNode) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 	view, err := n.Node.Read(ctx, need)
 	return &farView{View: view, node: n}, err
@@ -69,6 +71,9 @@ func (v *farView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !n.here[addr] {
+		if err := chunk.Postpone(ctx, addr); err != nil {
+			return nil, err
+		}
 		v.cold.Store(true)
 		if n.roundTrips++; n.await != nil {
 			if err := n.await(ctx, n.roundTrips); err != nil {

@@ -19,7 +19,11 @@ func (d *Diff) Name() string { return cmp.Or(d.To.Name, d.From.Name) }
 // the same, renamed, if they share a column's tag.
 func DiffTables(ctx context.Context, store Store, from, to chunk.Addr) ([]*Diff, error) {
 	var diffs, dropped []*Diff
-	for name, err := range ChangedTables(ctx, store, from, to) {
+	open := func(ctx context.Context, name string) error {
+		_, err := DiffTable(ctx, store, from, to, name, name)
+		return err
+	}
+	for name, err := range chunk.Prefetching(ctx, store.Chunks, ChangedTables(ctx, store, from, to), open) {
 		if err != nil {
 			return nil, err
 		}

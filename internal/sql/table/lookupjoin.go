@@ -117,14 +117,30 @@ func (j *lookupJoin) startProbes(ctx *sql.Context) {
 			j.probes, size = append(j.probes, p), size+roughSize(p.left)
 		}
 	}
-	j.size = maxProbes
-	each := parallel.Each
-	if chunk.Cold(j.table.root.storage.Source.Chunks) != nil {
-		each = parallel.AllAtOnce
+	var err error
+	if chunks := j.table.root.storage.Source.Chunks; chunk.Cold(chunks) != nil {
+		j.size = min(8*j.size, chunk.MaxPrefetched/2)
+		err = prefetch(ctx, chunks, j.probes, scoutProbe)
+	} else {
+		j.size = maxProbes
 	}
-	if err := each(len(j.probes), func(i int) error { j.probes[i].begin(ctx); return nil }); err != nil {
+	if err == nil {
+		err = parallel.Each(len(j.probes), func(i int) error { j.probes[i].begin(ctx); return nil })
+	}
+	if err != nil {
 		j.probes, j.err = nil, err
 	}
+}
+
+// scoutProbe reads what the first matches of a probe will need.
+func scoutProbe(ctx *sql.Context, p probe) error {
+	if p.matches == nil || len(p.matches.spans) == 0 {
+		return nil
+	}
+	if err := p.matches.readFirst(ctx, p.matches.spans[0]); err != nil {
+		return err
+	}
+	return p.matches.scout(ctx, maxProbes)
 }
 
 func (j *lookupJoin) find(ctx *sql.Context, left sql.Row) (*Rows, error) {

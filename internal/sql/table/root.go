@@ -71,6 +71,9 @@ func Open(ctx context.Context, store Store, addr chunk.Addr) (*Root, error) {
 	}
 	r := &Root{store: store, storage: edits.Storage{Source: tree.Source{Chunks: store.Chunks, Cache: store.Cache.nodes}}}
 	r.storage.Files = store.Files
+	if _, remote := store.Chunks.(chunk.Remote); remote {
+		r.storage.Source.Around = new(tree.ReadAround)
+	}
 	base, err := store.Cache.root(ctx, r.storage.Source, addr)
 	if err != nil {
 		return nil, err

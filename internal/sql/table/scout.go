@@ -1,7 +1,7 @@
 package table
 
 import (
-	"bytes"
+	"context"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -51,61 +51,52 @@ func (r *Rows) scoutIfDue(ctx *sql.Context) error {
 	return r.scout(ctx, r.scouting)
 }
 
-// scout sends for what the next count entries lead to.
+// scout prefetches what the next count entries lead to.
 func (r *Rows) scout(ctx *sql.Context, count int) error {
-	listsKeys := r.position == 0 && len(r.spans) > 1
-	if !r.findsRows() && !listsKeys && !r.mayHaveBlobs() {
-		return nil
-	}
-	scout := *r
-	scout.spans, scout.rowKey = slices.Clone(r.spans[:min(count, len(r.spans))]), nil
-	if r.cursor != nil {
-		scout.cursor = r.cursor.Clone()
-	}
-	if listsKeys {
-		if err := r.prefetchRows(ctx, scout.listedKeys()); err != nil {
+	spans := r.spans[:min(count, len(r.spans))]
+	if len(spans) > 1 {
+		if err := prefetch(ctx, r.storage.Source.Chunks, spans, r.readFirst); err != nil {
 			return err
 		}
 	}
+	if !r.findsRows() && !r.mayHaveBlobs() {
+		return nil
+	}
+	scout := *r
+	scout.spans, scout.rowKey = slices.Clone(spans), nil
+	if r.cursor != nil {
+		scout.cursor = r.cursor.Clone()
+	}
 	var entries []layout.Row
-	var keys [][]byte
-	for (r.findsRows() || r.mayHaveBlobs()) && len(entries) < count && len(scout.spans) > 0 {
+	for len(entries) < count && len(scout.spans) > 0 {
 		entry, err := scout.nextEntry(ctx, &scout.spans[0])
 		if err != nil {
 			return err
 		}
-		if !entry.Exists() || entry.Key.Check() != nil {
-			continue
-		}
-		if entries = append(entries, entry); r.findsRows() {
-			keys = append(keys, r.index.AppendRowKey(nil, entry.Key))
+		if entry.Exists() {
+			entries = append(entries, entry)
 		}
 	}
-	if err := r.prefetchRows(ctx, keys); err != nil || !r.mayHaveBlobs() {
-		return err
-	}
-	return scout.prefetchBlobs(ctx, entries)
+	return prefetch(ctx, r.storage.Source.Chunks, entries, scout.readRow)
 }
 
-// listedKeys has the keys of the spans that are a single row.
-func (r *Rows) listedKeys() (keys [][]byte) {
-	for i := range r.spans {
-		if key := r.spans[i].onlyKey(len(r.index.Fields)); key != nil {
-			keys = append(keys, bytes.Clone(key))
-		}
-	}
-	return keys
+// prefetch is chunk.Prefetch for reads that need the engine's context.
+func prefetch[T any](ctx *sql.Context, chunks chunk.Getter, items []T, reads func(*sql.Context, T) error) error {
+	_, err := chunk.Prefetch(ctx, chunks, items, InContext(ctx, reads))
+	return err
 }
 
-func (r *Rows) prefetchRows(ctx *sql.Context, keys [][]byte) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	rows, err := r.table.maps[0].Tree(ctx, r.storage, r.table.layout.Primary)
-	if err != nil {
-		return err
-	}
-	return rows.Prefetch(ctx, keys)
+// InContext adapts reads that need the engine's context to package chunk.
+func InContext[T any](ctx *sql.Context, reads func(*sql.Context, T) error) chunk.Reads[T] {
+	return func(dry context.Context, item T) error { return reads(ctx.WithContext(dry), item) }
+}
+
+// readFirst reads the first entry of a span, and leaves r as it is.
+func (r *Rows) readFirst(ctx *sql.Context, s span) error {
+	scout := *r
+	scout.spans, scout.cursor = []span{s}, nil
+	_, err := scout.nextEntry(ctx, &scout.spans[0])
+	return err
 }
 
 func (r *Rows) mayHaveBlobs() bool {
@@ -114,20 +105,16 @@ func (r *Rows) mayHaveBlobs() bool {
 
 func (o *output) mayBeBlob() bool { return o.codec.Encoding.IsAddr() || o.codec.Encoding.IsAdaptive() }
 
-func (r *Rows) prefetchBlobs(ctx *sql.Context, entries []layout.Row) (err error) {
+// readRow moves a scout to the row of an entry, and prefetches the large values that are wanted of it.
+func (r *Rows) readRow(ctx *sql.Context, entry layout.Row) (err error) {
+	if r.row, err = r.rowOf(ctx, entry); err != nil || !r.row.Exists() || !r.passesSieve() {
+		return err
+	}
 	var blobs []chunk.Addr
-	for _, entry := range entries {
-		if r.row, err = r.rowOf(ctx, entry); err != nil {
-			return err
-		}
-		if !r.row.Exists() || !r.passesSieve() {
-			continue
-		}
-		for i := range r.outputs {
-			if field := r.Field(i); field != nil && r.outputs[i].mayBeBlob() {
-				if _, blob, err := tuple.Content(r.outputs[i].codec.Encoding, field); err == nil && !blob.IsZero() {
-					blobs = append(blobs, blob)
-				}
+	for i := range r.outputs {
+		if field := r.Field(i); field != nil && r.outputs[i].mayBeBlob() {
+			if _, blob, err := tuple.Content(r.outputs[i].codec.Encoding, field); err == nil && !blob.IsZero() {
+				blobs = append(blobs, blob)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -59,11 +60,10 @@ func ChangedTables(ctx context.Context, store Store, from, to chunk.Addr) iter.S
 }
 
 func openBoth(ctx context.Context, store Store, from, to chunk.Addr) (before, after *Root, err error) {
-	if before, err = Open(ctx, store, from); err != nil {
-		return nil, nil, err
-	}
-	after, err = Open(ctx, store, to)
-	return before, after, err
+	// A dry run thus asks for both sides in one round.
+	before, fromErr := Open(ctx, store, from)
+	after, toErr := Open(ctx, store, to)
+	return before, after, cmp.Or(fromErr, toErr)
 }
 
 // DiffTable compares a table of one root value with a table of another. The names must be exactly as stored.
@@ -73,11 +73,10 @@ func DiffTable(ctx context.Context, store Store, from, to chunk.Addr, fromName, 
 		return nil, err
 	}
 	d := &Diff{root: after}
-	if d.From, err = before.diffSide(ctx, fromName); err != nil {
-		return nil, err
-	}
-	d.To, err = after.diffSide(ctx, toName)
-	return d, err
+	var fromErr, toErr error
+	d.From, fromErr = before.diffSide(ctx, fromName)
+	d.To, toErr = after.diffSide(ctx, toName)
+	return d, cmp.Or(fromErr, toErr)
 }
 
 func (r *Root) diffSide(ctx context.Context, name string) (DiffSide, error) {
@@ -159,19 +158,25 @@ func (d *Diff) eachRow(ctx *sql.Context, after tree.Progress, visit func(RowDiff
 		return err
 	}
 	differ.Narrow(d.within)
-	for ctx.Err() == nil {
-		difference, found, err := differ.Next(ctx)
-		if !found {
+	changes := storedChanges(ctx, differ)
+	if hasLargeValues(d.From.Layout) || hasLargeValues(d.To.Layout) {
+		decode := InContext(ctx, func(ctx *sql.Context, p storedChange) error {
+			_, _, fromErr := decodeCopies(ctx, fromCoder, d.From.Layout, p.before)
+			_, _, toErr := decodeCopies(ctx, toCoder, d.To.Layout, p.after)
+			return cmp.Or(fromErr, toErr)
+		})
+		changes = chunk.Prefetching(ctx, d.root.store.Chunks, changes, decode)
+	}
+	for p, err := range changes {
+		if err != nil {
 			return err
 		}
-		before := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
-		after := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
-		row := RowDiff{Copies: 1, Progress: differ.Progress()}
+		row := RowDiff{Copies: 1, Progress: p.progress}
 		var had, has uint64
-		if row.Before, had, err = decodeCopies(ctx, fromCoder, d.From.Layout, before); err != nil {
+		if row.Before, had, err = decodeCopies(ctx, fromCoder, d.From.Layout, p.before); err != nil {
 			return err
 		}
-		if row.After, has, err = decodeCopies(ctx, toCoder, d.To.Layout, after); err != nil {
+		if row.After, has, err = decodeCopies(ctx, toCoder, d.To.Layout, p.after); err != nil {
 			return err
 		}
 		if had > has {
@@ -184,6 +189,46 @@ func (d *Diff) eachRow(ctx *sql.Context, after tree.Progress, visit func(RowDiff
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// storedChange is a row that differs, as each side stores it.
+type storedChange struct {
+	before, after layout.Row
+	progress      tree.Progress
+}
+
+func storedChanges(ctx context.Context, differ *tree.Differ) iter.Seq2[storedChange, error] {
+	return func(yield func(storedChange, error) bool) {
+		for ctx.Err() == nil {
+			d, found, err := differ.Next(ctx)
+			next := storedChange{
+				before:   layout.Row{Key: d.From.Key, Value: d.From.Value},
+				after:    layout.Row{Key: d.To.Key, Value: d.To.Value},
+				progress: differ.Progress(),
+			}
+			if !found && err == nil || !yield(next, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func hasLargeValues(l *layout.Layout) bool {
+	return l != nil && slices.ContainsFunc(l.Columns, func(c layout.Column) bool { return c.MayBeLarge() })
+}
+
+// maxPeeked is how many rows Peek reads. A diff that has more prefetches for itself.
+const maxPeeked = 256
+
+// Peek reads the first rows that Changes would give. It is the part of a diff that a walk over many can prefetch.
+func (d *Diff) Peek(ctx *sql.Context, limits []KeyLimits) error {
+	count := 0
+	for _, err := range d.Changes(ctx, limits) {
+		if count++; err != nil || count == maxPeeked {
+			return err
+		}
+	}
+	return nil
 }
 
 // open returns a side's rows. A table that does not exist is an empty one like the other side.

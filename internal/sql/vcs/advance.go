@@ -21,7 +21,7 @@ func (t *Tx) Advance(ctx *sql.Context, keep []Savepoint) error {
 		return err
 	}
 	behind := t.checkouts
-	t.earlier, t.view, t.checkouts = append(t.earlier, t.view), view, nil
+	t.earlier, t.view, t.checkouts = append(t.earlier, t.view), watch(view), nil
 	for _, c := range behind {
 		if c.Branch == "" || !c.Root.Dirty() && len(c.Root.Footprint()) == 0 {
 			continue

@@ -40,8 +40,8 @@ func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (*comm
 	} else if err != nil {
 		return nil, err
 	}
-	head, err := commit.Load(ctx, t.view, held)
-	if chunk.IsMissing(err) {
+	head, err := t.oldCommit(ctx, held)
+	if head == nil && err == nil {
 		return nil, fmt.Errorf("commit %s %w: %s has left it since, and it was collected", held, ErrNotFound, revision.Branch)
 	}
 	if err != nil || existed {
@@ -122,21 +122,20 @@ func (t *Tx) heldAt(
 }
 
 func (t *Tx) isDated(ctx context.Context, addr chunk.Addr, when time.Time) bool {
-	c, err := commit.Load(ctx, t.view, addr)
-	return err == nil && c.Committer.Time.Equal(when)
+	if addr.IsZero() {
+		return false
+	}
+	// A read that fails for want of an upstream fails the statement: see watchedView.
+	c, _ := t.oldCommit(ctx, addr)
+	return c != nil && c.Committer.Time.Equal(when)
 }
 
 // firstParentAt goes back from c to a commit that was made at or before a time. It passes over what merges brought in.
 func (t *Tx) firstParentAt(ctx context.Context, c *commit.Commit, when time.Time) (*commit.Commit, error) {
-	for c.Committer.Time.After(when) {
-		if len(c.Parents) == 0 {
-			return nil, fmt.Errorf("commit %w at or before %s UTC", ErrNotFound, when.UTC().Format(time.DateTime))
+	for c, err := range commit.FirstParents(ctx, t.source(), c) {
+		if err != nil || !c.Committer.Time.After(when) {
+			return c, err
 		}
-		parent, err := commit.Load(ctx, t.view, c.Parents[0])
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return nil, err
-		}
-		c = parent
 	}
-	return c, nil
+	return nil, fmt.Errorf("commit %w at or before %s UTC", ErrNotFound, when.UTC().Format(time.DateTime))
 }

@@ -1,14 +1,15 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/addrcache"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -22,46 +23,78 @@ const (
 	recentEntries = 256
 )
 
-// newHomes returns a cache for the database that each commit was last found in.
-func newHomes() *addrcache.Cache[string] {
-	return addrcache.New(homeCacheBytes, homeBytes, func(database string) int { return homeBytes + len(database) })
+// home says that a ref of a database reached a commit at a position.
+type home struct {
+	database string
+	position reflog.Position
+}
+
+// newHomes returns a cache for where each commit was last found.
+func newHomes() *addrcache.Cache[home] {
+	return addrcache.New(homeCacheBytes, homeBytes, func(h home) int { return homeBytes + len(h.database) })
 }
 
 // commitAt finds a commit by its hash. All databases share one store, so having the chunk is not enough: a ref of this
 // database must reach the commit, now or at some position that the node's log still has.
 func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commit, error) {
-	c, err := t.storedCommit(ctx, hash)
-	if err != nil {
-		return nil, err
-	}
-	if home, _ := t.repo.homes.Get(c.Addr); home == database {
-		return c, nil
-	}
-	s := search{view: t.view, source: t.source(), database: database, wanted: c, tried: make(map[chunk.Addr]bool)}
-	if found, err := s.run(ctx); err != nil {
-		return nil, err
-	} else if !found {
-		return nil, noSuchRevision(hash)
-	}
-	t.repo.homes.Set(c.Addr, database)
-	return c, nil
-}
-
-func (t *Tx) storedCommit(ctx context.Context, hash string) (*commit.Commit, error) {
 	addr, err := chunk.ParseAddr(hash)
 	if err != nil {
 		return nil, noSuchRevision(hash)
 	}
-	if present, err := repo.Finds(probing(ctx), t.view, addr); err != nil {
+	c, err := t.oldCommit(ctx, addr)
+	if err != nil || c == nil {
+		return nil, cmp.Or(err, noSuchRevision(hash))
+	}
+	if last, _ := t.repo.homes.Get(addr); last.database == database && last.position >= t.view.OldestEvent() {
+		return c, nil
+	}
+	position, err := search{t, database, c}.run(ctx)
+	if err != nil || position == 0 {
+		return nil, cmp.Or(err, noSuchRevision(hash))
+	}
+	t.repo.homes.Set(addr, home{database, position})
+	return c, nil
+}
+
+// oldCommit is storedCommit for a commit that the refs may have left. A replica collects those, and its
+// upstreams keep them.
+func (t *Tx) oldCommit(ctx context.Context, addr chunk.Addr) (*commit.Commit, error) {
+	present, err := t.view.Has(addr)
+	if err != nil {
 		return nil, err
-	} else if !present {
-		return nil, noSuchRevision(hash)
+	}
+	if !present {
+		t.readThrough()
+	}
+	return t.storedCommit(ctx, addr)
+}
+
+// storedCommit returns nil if there is no such chunk, or it is not a commit.
+func (t *Tx) storedCommit(ctx context.Context, addr chunk.Addr) (*commit.Commit, error) {
+	if present, err := repo.Finds(Probing(ctx), t.view, addr); !present || err != nil {
+		return nil, err
 	}
 	c, err := commit.Load(ctx, t.view, addr)
 	if errors.Is(err, serial.ErrMalformed) {
-		return nil, noSuchRevision(hash)
+		return nil, nil
 	}
 	return c, err
+}
+
+// Ancestor returns the commit with a hash if that is head or one of its ancestors, and else nil.
+func (t *Tx) Ancestor(ctx context.Context, head *commit.Commit, hash string) (*commit.Commit, error) {
+	addr, malformed := chunk.ParseAddr(hash)
+	if malformed != nil || addr.String() != hash {
+		return nil, nil
+	}
+	c, err := t.storedCommit(ctx, addr)
+	if c == nil {
+		return nil, err
+	}
+	if reached, err := commit.IsAncestor(ctx, t.source(), c, head); !reached {
+		return nil, err
+	}
+	return c, nil
 }
 
 func noSuchRevision(name string) error {
@@ -73,79 +106,123 @@ func noSuchRevision(name string) error {
 
 // search looks for one commit in the history of one database.
 type search struct {
-	view     repo.View
-	source   tree.Source
+	*Tx
 	database string
 	wanted   *commit.Commit
-	// tried has the targets that were looked under. Many refs share one.
-	tried map[chunk.Addr]bool
 }
 
-// run tries the cheap and likely places first.
-func (s search) run(ctx context.Context) (bool, error) {
+// sighting is a commit or a tag that a ref pointed at, at a position.
+type sighting struct {
+	target   chunk.Addr
+	position reflog.Position
+}
+
+type sightings = iter.Seq2[sighting, error]
+
+// run returns a position at which a ref reached the commit, or zero. It tries the cheap and likely places first.
+func (s search) run(ctx context.Context) (reflog.Position, error) {
+	head, oldest := s.view.Head().Position, s.view.OldestEvent()
 	main, err := defaultbranch.Find(ctx, s.view, s.database)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
-	if found, err := s.under(ctx, main.Target); found || err != nil {
-		return found, err
+	if position, err := s.under(ctx, chunk.Each([]sighting{{main.Target, head}})); position != 0 || err != nil {
+		return position, err
 	}
-	head, oldest := s.view.Head().Position, s.view.OldestEvent()
-	if found, err := s.inLog(ctx, max(oldest, head-min(head, recentEntries))); found || unlessPruned(err) != nil {
-		return found, err
+	recent := s.inLog(ctx, max(oldest, head-min(head, recentEntries)), true)
+	if position, err := s.among(recent); position != 0 || unlessPruned(err) != nil {
+		return position, err
 	}
-	for ref, err := range s.view.Refs(s.database, "refs/") {
-		if err != nil {
-			return false, err
-		}
-		if found, err := s.under(ctx, ref.Target); found || err != nil {
-			return found, err
-		}
+	if position, err := s.among(s.inRefs()); position != 0 || err != nil {
+		return position, err
 	}
-	return s.inLog(ctx, oldest)
+	if position, err := s.among(s.inLog(ctx, oldest, true)); position != 0 || err != nil {
+		return position, err
+	}
+	if position, err := s.under(ctx, s.inRefs()); position != 0 || err != nil {
+		return position, err
+	}
+	s.readThrough()
+	return s.under(Probing(ctx), s.inLog(ctx, oldest, false))
 }
 
-// inLog reports whether an entry after a position gave a ref the commit, or left it behind by a delete or a forced move.
-func (s search) inLog(ctx context.Context, after reflog.Position) (bool, error) {
-	for event, err := range s.view.Events(after) {
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return false, err
+func (s search) inRefs() sightings {
+	return func(yield func(sighting, error) bool) {
+		head := s.view.Head().Position
+		for ref, err := range s.view.Refs(s.database, "refs/") {
+			if !yield(sighting{ref.Target, head}, err) {
+				return
+			}
 		}
-		for _, c := range event.Changes {
-			switch {
-			case c.Ref.Database != s.database || c.Ref.IsProperty():
-			case c.New == s.wanted.Addr:
-				return true, nil
-			case c.Kind != reflog.Move:
-				// What a ref has left may have been collected.
-				if found, err := s.under(probing(ctx), c.Old); found || unlessMissing(err) != nil {
-					return found, err
+	}
+}
+
+// inLog yields the targets that refs left after a position. Those that they left by moving forwards are under a later
+// target, and come only if moves is set.
+func (s search) inLog(ctx context.Context, after reflog.Position, moves bool) sightings {
+	return func(yield func(sighting, error) bool) {
+		for event, err := range s.view.Events(after) {
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				yield(sighting{}, err)
+				return
+			}
+			for _, c := range event.Changes {
+				wanted := c.Ref.Database == s.database && !c.Ref.IsProperty() && (moves || c.Kind != reflog.Move)
+				if wanted && !yield(sighting{c.Old, event.After}, nil) {
+					return
 				}
 			}
 		}
 	}
-	return false, nil
 }
 
-// under reports whether a ref's target reaches the commit. One that is zero reaches nothing.
-func (s search) under(ctx context.Context, target chunk.Addr) (bool, error) {
-	if err := ctx.Err(); err != nil || target.IsZero() || s.tried[target] {
-		return false, err
+// among finds the commit itself among some targets. It reads no chunk.
+func (s search) among(targets sightings) (reflog.Position, error) {
+	for seen, err := range targets {
+		if err != nil {
+			return 0, err
+		}
+		if seen.target == s.wanted.Addr {
+			return seen.position, nil
+		}
 	}
+	return 0, nil
+}
+
+// under finds the commit among the ancestors of some targets.
+func (s search) under(ctx context.Context, targets sightings) (reflog.Position, error) {
+	// Many refs share one target.
+	tried := map[chunk.Addr]bool{{}: true}
+	reads := func(ctx context.Context, seen sighting) (err error) {
+		if !tried[seen.target] {
+			_, err = s.isUnder(ctx, seen.target)
+		}
+		return err
+	}
+	for seen, err := range chunk.Prefetching(ctx, s.view, targets, reads) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return 0, err
+		}
+		if tried[seen.target] {
+			continue
+		}
+		tried[seen.target] = true
+		// What a ref has left may have been collected.
+		if found, err := s.isUnder(ctx, seen.target); err != nil && !(isProbing(ctx) && chunk.IsMissing(err)) {
+			return 0, err
+		} else if found {
+			return seen.position, nil
+		}
+	}
+	return 0, nil
+}
+
+func (s search) isUnder(ctx context.Context, target chunk.Addr) (bool, error) {
 	head, err := commit.Peel(ctx, s.view, target)
 	if err != nil {
 		return false, err
 	}
-	found, err := commit.IsAncestor(ctx, s.source, s.wanted, head)
-	s.tried[target] = err == nil
-	return found, err
-}
-
-func unlessMissing(err error) error {
-	if chunk.IsMissing(err) {
-		return nil
-	}
-	return err
+	return commit.IsAncestor(ctx, s.source(), s.wanted, head)
 }
 
 func unlessPruned(err error) error {

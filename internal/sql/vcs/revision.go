@@ -152,17 +152,22 @@ func (t *Tx) step(ctx context.Context, from *commit.Commit, steps string) (_ *co
 	if err != nil {
 		return nil, "", fmt.Errorf("ancestor %w: %s", ErrNotFound, steps)
 	}
-	generations, parent := int(n), 0
 	if steps[0] == '^' && n > 0 {
-		generations, parent = 1, int(n-1)
-	}
-	for range generations {
-		if parent >= len(from.Parents) {
-			return nil, "", fmt.Errorf("ancestor %w: commit %s has no parent number %d", ErrNotFound, from.Addr, parent+1)
+		if int(n) > len(from.Parents) {
+			return nil, "", noParent(from, n)
 		}
-		if from, err = commit.Load(ctx, t.view, from.Parents[parent]); err != nil {
-			return nil, "", err
-		}
+		parent, err := commit.Load(ctx, t.view, from.Parents[n-1])
+		return parent, rest, err
 	}
-	return from, rest, nil
+	for from, err = range commit.FirstParents(ctx, t.source(), from) {
+		if err != nil || n == 0 {
+			return from, rest, err
+		}
+		n--
+	}
+	return nil, "", noParent(from, 1)
+}
+
+func noParent(c *commit.Commit, number uint64) error {
+	return fmt.Errorf("ancestor %w: commit %s has no parent number %d", ErrNotFound, c.Addr, number)
 }

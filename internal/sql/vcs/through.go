@@ -38,7 +38,7 @@ func (v *watchedView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) 
 	case err == nil:
 	case ctx.Err() != nil:
 		v.interrupted.Store(true)
-	case errors.Is(err, repo.ErrStale) && (!chunk.IsMissing(err) || ctx.Value(probingKey{}) == nil):
+	case errors.Is(err, repo.ErrStale) && (!chunk.IsMissing(err) || !isProbing(ctx)):
 		v.failure.CompareAndSwap(nil, new(err))
 	}
 	return data, err
@@ -46,8 +46,24 @@ func (v *watchedView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) 
 
 type probingKey struct{}
 
-// probing marks the reads for which a chunk that no node has is an answer, and not a failure.
-func probing(ctx context.Context) context.Context { return context.WithValue(ctx, probingKey{}, true) }
+// Probing marks the reads for which a chunk that no node has is an answer, and not a failure.
+func Probing(ctx context.Context) context.Context { return context.WithValue(ctx, probingKey{}, true) }
+
+func isProbing(ctx context.Context) bool { return ctx.Value(probingKey{}) != nil }
+
+// readThrough lets a follower that has all its data read, for the rest of the transaction, what only upstreams keep.
+func (t *Tx) readThrough() {
+	if _, already := t.view.(repo.RemoteView); already || t.repo.caching == nil || t.borrowed {
+		return
+	}
+	whole := t.view
+	t.view = watch(t.repo.caching.ReadThrough(whole))
+	for _, c := range t.checkouts {
+		if c.view == whole {
+			c.view = t.view
+		}
+	}
+}
 
 // EndReads returns why the statement of ctx could not read some chunk through, if so. The next statement starts afresh.
 func (t *Tx) EndReads(ctx context.Context) error {

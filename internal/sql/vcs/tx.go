@@ -43,7 +43,7 @@ type Repo struct {
 	tempDir   string
 	nodes     *tree.Cache
 	tables    *table.Cache
-	homes     *addrcache.Cache[string]
+	homes     *addrcache.Cache[home]
 	heads     *addrcache.Cache[*commit.Commit]
 	queues    queues
 	supplies  supplies
@@ -94,6 +94,8 @@ type Tx struct {
 	// clashed is the branch on which Commit met a clash.
 	clashed  reflog.LiveRef
 	finished bool
+	// borrowed marks a Tx that reads the view of another, and so must not replace it.
+	borrowed bool
 }
 
 // Checkout is one revision of a database, as a transaction sees it.

@@ -98,7 +98,7 @@ func MergeBase(ctx context.Context, source tree.Source, a, b *Commit) (*Commit, 
 		if _, found, err := theirs.Get(ctx, candidate.Key()); err != nil {
 			return nil, err
 		} else if found {
-			return Load(ctx, source.Chunks, chunk.Addr(candidate.Key()[serial.ClosureKeySize-chunk.AddrSize:]))
+			return Load(ctx, source.Chunks, addrInKey(candidate.Key()))
 		}
 	}
 	if err == nil {
@@ -118,7 +118,7 @@ func First(ctx context.Context, source tree.Source, c *Commit) (chunk.Addr, erro
 		if err != nil {
 			return chunk.Addr{}, err
 		}
-		return chunk.Addr(entry.Key[serial.ClosureKeySize-chunk.AddrSize:]), nil
+		return addrInKey(entry.Key), nil
 	}
 	return c.Addr, nil
 }

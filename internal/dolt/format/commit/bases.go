@@ -4,9 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // MergeBases returns the common ancestors of a and b from which no other descends, the highest first. There are several
@@ -32,7 +30,7 @@ func MergeBases(ctx context.Context, source tree.Source, a, b *Commit) ([]*Commi
 		if covered {
 			continue
 		}
-		base, err := Load(ctx, source.Chunks, chunk.Addr(key[serial.ClosureKeySize-chunk.AddrSize:]))
+		base, err := Load(ctx, source.Chunks, addrInKey(key))
 		if err != nil {
 			return nil, err
 		}

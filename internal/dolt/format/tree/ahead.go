@@ -3,7 +3,6 @@ package tree
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -169,71 +168,10 @@ func (s Source) appendUncached(addrs []chunk.Addr, parent *Node, i int) []chunk.
 	return addrs
 }
 
-// Prefetch sends for the leaves of some keys together, at one round trip for each level of inner nodes that is missing.
-func (t Tree) Prefetch(ctx context.Context, keys [][]byte) error {
-	remote, source := chunk.Cold(t.Source.Chunks), t.Source.Lasting()
-	if remote == nil {
-		return nil
-	}
-	places := slices.Repeat([]frame{{node: t.Root}}, len(keys))
-	for level := t.Root.level; level > 0; level-- {
-		var addrs []chunk.Addr
-		for k, key := range keys {
-			at := &places[k]
-			i, err := at.node.search(0, t.Layout.atLeast(ctx, key))
-			if err != nil {
-				return err
-			}
-			at.index = min(i, at.node.count-1)
-			addrs = source.appendUncached(addrs, at.node, at.index)
-		}
-		remote.Prefetch(addrs)
-		for k := 0; k < len(places) && level > 1; k++ {
-			child, err := source.child(ctx, places[k].node, places[k].index)
-			if err != nil {
-				return err
-			}
-			places[k].node = child
-		}
-	}
-	return nil
-}
-
 // Clone returns a cursor that moves on its own, and shares c's read-ahead.
 func (c *Cursor) Clone() *Cursor {
 	clone := &Cursor{source: c.source, ahead: c.ahead, unaided: c.unaided}
 	clone.path = append(clone.inline[:0], c.path...)
 	clone.leaf = &clone.path[len(clone.path)-1]
 	return clone
-}
-
-// prefetchUnshared sends for the children that two nodes of one level do not share, from their present places on.
-// For a side that has ended, it sends for all of the other's.
-func (d *Differ) prefetchUnshared(remote chunk.Remote) {
-	from, to := d.from.top(), d.to.top()
-	if from.node != nil && to.node != nil && from.node.level != to.node.level {
-		return
-	}
-	if [2]*Node{from.node, to.node} == d.prefetched {
-		return
-	}
-	d.prefetched = [2]*Node{from.node, to.node}
-	sides := map[chunk.Addr]int{}
-	var addrs []chunk.Addr
-	for _, f := range []frame{from, to} {
-		for i := f.index; f.node != nil && i < f.node.count; i++ {
-			addr := chunk.Addr(f.node.values.at(i))
-			addrs = append(addrs, addr)
-			sides[addr]++
-		}
-	}
-	remote.Prefetch(slices.DeleteFunc(addrs, func(addr chunk.Addr) bool { return sides[addr] > 1 }))
-}
-
-// top is the zero frame at the end.
-func (s *side) top() frame {
-	if len(s.path) == 0 {
-		return frame{}
-	}
-	return s.path[len(s.path)-1]
 }

@@ -29,6 +29,9 @@ func (f *farChunks) Prefetch(addrs []chunk.Addr) {
 }
 
 func (f *farChunks) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if !f.sentFor[addr] && chunk.IsDryRun(ctx) {
+		return nil, chunk.Postpone(ctx, addr)
+	}
 	if f.read[addr] = true; !f.sentFor[addr] {
 		f.surprises++
 	}

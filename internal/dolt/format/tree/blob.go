@@ -17,8 +17,6 @@ const (
 
 	blobLeafSize = 4000
 	blobFanOut   = blobLeafSize / chunk.AddrSize
-	// blobsAhead is how many full inner nodes have their leaves sent for together.
-	blobsAhead = maxWindow / 2 / blobFanOut
 )
 
 // BlobAdmission may delay or refuse the reading of a value of about size bytes.
@@ -26,17 +24,24 @@ type BlobAdmission func(ctx context.Context, size int64) error
 
 type admissionKey struct{}
 
+// maxDryRunBlob is the largest value that a dry run reads. It drops the value at once, so it needs no admission.
+const maxDryRunBlob = 1 << 20
+
 // WithBlobAdmission makes ReadBlob ask admit before it takes memory for a value of more than one chunk.
 func WithBlobAdmission(ctx context.Context, admit BlobAdmission) context.Context {
 	return context.WithValue(ctx, admissionKey{}, admit)
 }
 
 func admitBlob(ctx context.Context, root serial.Node) error {
+	size := int64(min(root.Total, MaxBlobSize/blobLeafSize)) * blobLeafSize
 	admit, found := ctx.Value(admissionKey{}).(BlobAdmission)
-	if !found {
+	switch dry := chunk.IsDryRun(ctx); {
+	case dry && size > maxDryRunBlob:
+		return chunk.ErrPostponed
+	case dry || !found:
 		return nil
 	}
-	return admit(ctx, int64(min(root.Total, MaxBlobSize/blobLeafSize))*blobLeafSize)
+	return admit(ctx, size)
 }
 
 // ReadBlob returns the bytes, text or JSON document at addr. The zero address is the empty value.
@@ -77,53 +82,43 @@ func appendBlob(ctx context.Context, dst []byte, chunks chunk.Getter, addr chunk
 		}
 	}
 	dst = slices.Grow(dst, min(len(n.Values)/chunk.AddrSize, blobFanOut)*blobLeafSize)
-	children := blobChildren(nil, n)
-	for i, prefetched := 0, 0; i < len(children); i++ {
-		// Inner nodes are taken a few at a time, with their leaves, and before those of the last few have run out.
-		if remote := chunk.Cold(chunks); remote != nil && n.Level == 1 && prefetched == 0 {
-			remote.Prefetch(children[i:])
-			prefetched = len(children)
-		} else if remote != nil && n.Level > 1 && prefetched <= i+blobsAhead {
-			remote.Prefetch(children[i:])
-			from := max(prefetched, i)
-			prefetched = min(from+blobsAhead, len(children))
-			if err := PrefetchBlobs(ctx, chunks, children[from:prefetched]); err != nil {
-				return nil, err
-			}
+	for child, err := range chunk.Prefetching(ctx, chunks, chunk.Each(blobChildren(n)), blobReads(chunks)) {
+		if err == nil {
+			dst, err = appendBlob(ctx, dst, chunks, child, int(n.Level))
 		}
-		if dst, err = appendBlob(ctx, dst, chunks, children[i], int(n.Level)); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
 	return dst, nil
 }
 
-func blobChildren(dst []chunk.Addr, n serial.Node) []chunk.Addr {
+func blobChildren(n serial.Node) (children []chunk.Addr) {
 	for child := range slices.Chunk(n.Values, chunk.AddrSize) {
-		dst = append(dst, chunk.Addr(child))
+		children = append(children, chunk.Addr(child))
 	}
-	return dst
+	return children
 }
 
-// PrefetchBlobs sends for the top two levels of some blobs, as far as a window goes. It waits for the first level.
-func PrefetchBlobs(ctx context.Context, chunks chunk.Getter, blobs []chunk.Addr) error {
-	remote := chunk.Cold(chunks)
-	if remote == nil {
-		return nil
-	}
-	remote.Prefetch(blobs)
-	var children []chunk.Addr
-	for i := 0; i < len(blobs) && len(children) < maxWindow/2; i++ {
-		data, err := chunks.Get(ctx, blobs[i])
+// blobReads reads a part of a blob, and keeps none of it.
+func blobReads(chunks chunk.Getter) chunk.Reads[chunk.Addr] {
+	return func(ctx context.Context, addr chunk.Addr) error {
+		data, err := chunks.Get(ctx, addr)
 		if err != nil {
 			return err
 		}
-		if n, err := serial.DecodeNode(data); err == nil && n.Level > 0 {
-			children = blobChildren(children, n)
+		n, err := serial.DecodeNode(data)
+		if err != nil || n.Level == 0 {
+			return err
 		}
+		return PrefetchBlobs(ctx, chunks, blobChildren(n))
 	}
-	remote.Prefetch(children)
-	return nil
+}
+
+// PrefetchBlobs brings some blobs to this node together.
+func PrefetchBlobs(ctx context.Context, chunks chunk.Getter, blobs []chunk.Addr) error {
+	_, err := chunk.Prefetch(ctx, chunks, blobs, blobReads(chunks))
+	return err
 }
 
 // WriteBlob stores data, which it does not keep. The empty value has the zero address.

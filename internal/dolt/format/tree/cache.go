@@ -50,6 +50,8 @@ type Source struct {
 	Cache  *Cache
 	// Scratch, if not nil, takes the nodes that the Cache does not want. They are valid only until its Reset.
 	Scratch *Scratch
+	// Around may be nil.
+	Around *ReadAround
 }
 
 // node loads a node. Whether it is expected to be a leaf only says where to look in the cache.

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-
-	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // Difference is a key whose entry is not the same in two trees. From.Key is nil if it was added, To.Key if it was removed.
@@ -25,8 +23,7 @@ func (d Difference) Key() []byte {
 type Differ struct {
 	compare  Compare
 	from, to side
-	// prefetched are the nodes whose children were last sent for.
-	prefetched [2]*Node
+	ahead    diffAhead
 	// exhaustive makes equal entries count as differences.
 	exhaustive bool
 	within     Range
@@ -92,11 +89,6 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 		}
 		from, fromLevel := d.from.head()
 		to, toLevel := d.to.head()
-		if fromLevel > 0 || toLevel > 0 {
-			if remote := chunk.Cold(d.to.source.Chunks); remote != nil && d.within == nil {
-				d.prefetchUnshared(remote)
-			}
-		}
 		var err error
 		switch {
 		case fromLevel < 0 && toLevel < 0:
@@ -105,9 +97,9 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 			d.from.skip()
 			d.to.skip()
 		case fromLevel > 0 && fromLevel >= toLevel:
-			err = d.from.descend(ctx)
+			err = d.descend(ctx, &d.from)
 		case toLevel > 0:
-			err = d.to.descend(ctx)
+			err = d.descend(ctx, &d.to)
 		default:
 			difference, err := d.take(ctx, from, to)
 			return difference, err == nil, err
