@@ -45,7 +45,7 @@ func TestAnOldCommitReadsAlikeOnEveryNode(t *testing.T) {
 	for i, branch := range []string{"forced", "deleted"} {
 		execAll(t, db, fmt.Sprintf("CALL dolt_branch('%s')", branch))
 		for id := 2; id <= 3; id++ {
-			execAll(t, db, fmt.Sprintf("INSERT INTO `atlas/%s`.places VALUES (%d, 'on %[1]s')", branch, 10*i+id))
+			execAll(t, db, fmt.Sprintf("INSERT INTO `atlas/%s`.places VALUES (%d, 'on %[1]s')", branch, 10*i+10+id))
 			hash := answerOf(db, fmt.Sprintf("SELECT HASHOF('%s')", branch))
 			byHash["SELECT COUNT(name) FROM places AS OF '"+hash+"'"] = fmt.Sprint(id)
 			byHash["SELECT name FROM `atlas/"+hash+"`.places ORDER BY id DESC LIMIT 1"] = "on " + branch
