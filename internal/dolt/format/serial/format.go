@@ -26,6 +26,18 @@ func (Format) Children(dst []chunk.Addr, data []byte) ([]chunk.Addr, error) {
 	return w.found, nil
 }
 
+// Parents takes the commit of a tag for its parent.
+func (Format) Parents(data []byte) []chunk.Addr {
+	var w walker
+	root := w.open(data)
+	if w.kind == KindCommit {
+		w.list(root, 2)
+	} else if w.kind == KindTag {
+		w.single(root, 0)
+	}
+	return w.found
+}
+
 type walker struct {
 	reader
 	found []chunk.Addr

@@ -32,6 +32,15 @@ func (Format) Children(dst []chunk.Addr, data []byte) ([]chunk.Addr, error) {
 	return dst, nil
 }
 
+// Parents knows the commits of a Graph by the size of their payload.
+func (f Format) Parents(data []byte) []chunk.Addr {
+	children, _ := f.Children(nil, data)
+	if len(children) == 0 || len(data) != 1+len(children)*chunk.AddrSize+commitPayloadSize {
+		return nil
+	}
+	return children[1:]
+}
+
 // New makes a chunk.
 func New(payload []byte, children ...chunk.Addr) chunk.Chunk {
 	data := make([]byte, 0, binary.MaxVarintLen32+len(children)*chunk.AddrSize+len(payload))
