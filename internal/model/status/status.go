@@ -101,7 +101,9 @@ type Node struct {
 	// BytesReceived counts from the node's start, over all its upstream links.
 	BytesReceived uint64     `json:"bytes_received"`
 	Upstreams     []Upstream `json:"upstreams,omitempty"`
-	Problems      []Problem  `json:"problems,omitempty"`
+	// Feeds names the upstreams from which the node takes small entries at once, the main one first.
+	Feeds    []string  `json:"feeds,omitempty"`
+	Problems []Problem `json:"problems,omitempty"`
 }
 
 // Upstream is one link as its follower sees it.
