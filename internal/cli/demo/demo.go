@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -15,17 +17,14 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
-	"github.com/relaychain/relaychain/internal/verify/bench/drive"
-	"github.com/relaychain/relaychain/internal/verify/bench/workload"
-	"github.com/relaychain/relaychain/internal/verify/mapdata"
 )
 
 // Topology is the cluster to show it on. Its last replica is three hops from the primaries.
 func Topology() config.Topology { return config.Standard(3, 2, 3) }
 
 const (
-	dataBytes = 20e6
-	question  = "SELECT name FROM `atlas/survey`.places WHERE id = 7"
+	places   = 50_000
+	question = "SELECT name FROM `atlas/survey`.places WHERE id = 7"
 )
 
 // Show loads map data into a new, running cluster, takes a branch through its life, and says how to connect.
@@ -33,25 +32,15 @@ func Show(ctx context.Context, cluster *localcluster.Cluster, w io.Writer) error
 	replicas := cluster.Nodes(status.Replica)
 	primary, last := cluster.Nodes(status.Primary)[0], replicas[len(replicas)-1]
 
-	atlas := mapdata.Atlas{Seed: 1, Bytes: dataBytes}
-	fmt.Fprintf(w, "Loading %d places and %d roads at %s.\n", atlas.Rows(mapdata.Places), atlas.Rows(mapdata.Roads), primary.Name)
-	target := drive.Target{
-		Login:     drive.Login{User: "root"},
-		Primaries: []drive.Server{{Name: primary.Name, Address: primary.SQL}},
-		Replicas:  []drive.Server{{Name: last.Name, Address: last.SQL}},
-	}
-	if err := target.LoadAtlas(ctx, workload.Catalog{Atlas: atlas}); err != nil {
-		return err
-	}
-	if err := target.CatchUp(ctx); err != nil {
-		return err
-	}
-
+	fmt.Fprintf(w, "Loading %d places at %s.\n", places, primary.Name)
 	writer, err := connect(ctx, primary)
 	if err != nil {
 		return err
 	}
 	defer writer.Close()
+	if err := load(ctx, writer); err != nil {
+		return err
+	}
 	reader, err := connect(ctx, last)
 	if err != nil {
 		return err
@@ -80,9 +69,27 @@ func Show(ctx context.Context, cluster *localcluster.Cluster, w io.Writer) error
 	return nil
 }
 
+func load(ctx context.Context, writer *sql.DB) error {
+	rows := make([]string, places)
+	for id := range rows {
+		kind := [...]string{"Bridge", "Mill", "School", "Well", "Harbour"}[id%5]
+		rows[id] = fmt.Sprintf("(%d, '%s %[1]d', %[3]f, %f)", id, kind, 51+rand.Float64(), -2+rand.Float64())
+	}
+	for _, statement := range []string{
+		"CREATE DATABASE atlas", "USE atlas",
+		"CREATE TABLE places (id INT PRIMARY KEY, name VARCHAR(80) NOT NULL, lat DOUBLE, lon DOUBLE)",
+		"INSERT INTO places VALUES " + strings.Join(rows, ","),
+	} {
+		if _, err := writer.ExecContext(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // connect returns a pool of one session, so that what is set on it stays set.
 func connect(ctx context.Context, n *localcluster.Node) (*sql.DB, error) {
-	db, err := sql.Open("mysql", n.DSN(workload.Database))
+	db, err := sql.Open("mysql", n.DSN(""))
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +121,7 @@ func changeAndAsk(ctx context.Context, writer, reader *sql.DB, statement string)
 }
 
 func showLog(ctx context.Context, reader *sql.DB, w io.Writer) error {
-	rows, err := reader.QueryContext(ctx, "SELECT position, kind, incarnation FROM relaychain_log WHERE ref = 'refs/heads/survey' ORDER BY position")
+	rows, err := reader.QueryContext(ctx, "SELECT position, kind, incarnation FROM atlas.relaychain_log WHERE ref = 'refs/heads/survey' ORDER BY position")
 	if err != nil {
 		return err
 	}
@@ -132,5 +139,5 @@ func showLog(ctx context.Context, reader *sql.DB, w io.Writer) error {
 
 func client(n *localcluster.Node) string {
 	host, port, _ := net.SplitHostPort(n.SQL)
-	return fmt.Sprintf("mysql -h %s -P %s -u root %s", host, port, workload.Database)
+	return fmt.Sprintf("mysql -h %s -P %s -u root atlas", host, port)
 }
