@@ -35,6 +35,30 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} followers are silent or not current. Run relaychain status."}
 
+      # Replicas that joined with a token leave the count of their region after 10 s of silence, too soon for the rules
+      # above. Those that stop cleanly are not lost.
+      - alert: RelayChainJoinedReplicasWereLost
+        expr: |
+          round(sum(increase(relaychain_cluster_replicas_lost_total[5m]))) >= 2
+            and sum(increase(relaychain_cluster_replicas_lost_total[5m]))
+              >= 0.1 * max(max_over_time(relaychain_cluster_nodes[5m]))
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} joined replicas fell silent within 5 minutes. A region may be lost."}
+
+      - alert: RelayChainMirrorIsPaused
+        expr: max by (database) (relaychain_mirror_paused) == 1
+        labels: {severity: page}
+        annotations: {summary: "The mirror of {{ $labels.database }} waits for an operator. Run relaychain status."}
+
+      - alert: RelayChainMirrorIsBehind
+        expr: |
+          max by (database) (relaychain_mirror_lag_seconds) > 60
+            unless max by (database) (relaychain_mirror_paused) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The mirror of {{ $labels.database }} last had all of its source {{ $value | humanizeDuration }} ago."
+
       # A node that cannot be scraped has no series of its own, so no rule on those would notice it.
       - alert: RelayChainManyNodesCannotBeScraped
         expr: count(up{job="relaychain"} == 0) >= 2 and avg(up{job="relaychain"}) <= 0.9

@@ -152,3 +152,48 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "No primary leads. Writes fail, and reads will once max_staleness has passed."}
+
+  - name: one joined replica dies, and later a region of 40, which leaves the roster before the other rules can fire
+    interval: 15s
+    input_series:
+      - series: 'relaychain_cluster_replicas_lost_total{instance="primary-1"}'
+        values: 0x19 1x39 41x40
+      - series: 'relaychain_cluster_nodes{instance="primary-1"}'
+        values: 249x59 209x40
+    alert_rule_test:
+      - {eval_time: 6m, alertname: RelayChainJoinedReplicasWereLost}
+      - eval_time: 15m
+        alertname: RelayChainJoinedReplicasWereLost
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "40 joined replicas fell silent within 5 minutes. A region may be lost."}
+      - {eval_time: 21m, alertname: RelayChainJoinedReplicasWereLost}
+
+  - name: one mirror is paused, one falls behind across an election, and one catches up after a big commit
+    interval: 15s
+    input_series:
+      - series: 'relaychain_mirror_paused{instance="primary-1", database="restored"}'
+        values: 0x3 1x16
+      - series: 'relaychain_mirror_paused{instance="primary-2", database="restored"}'
+        values: 0x3 1x16
+      - series: 'relaychain_mirror_lag_seconds{instance="primary-1", database="restored"}'
+        values: 0+15x20
+      - series: 'relaychain_mirror_lag_seconds{instance="primary-1", database="slow"}'
+        values: 0+15x6 stale
+      - series: 'relaychain_mirror_lag_seconds{instance="primary-2", database="slow"}'
+        values: _x7 105+15x13
+      - series: 'relaychain_mirror_lag_seconds{instance="primary-1", database="busy"}'
+        values: 0+15x6 0x13
+    alert_rule_test:
+      - {eval_time: 45s, alertname: RelayChainMirrorIsPaused}
+      - eval_time: 1m
+        alertname: RelayChainMirrorIsPaused
+        exp_alerts:
+          - exp_labels: {severity: page, database: restored}
+            exp_annotations: {summary: "The mirror of restored waits for an operator. Run relaychain status."}
+      - {eval_time: 2m, alertname: RelayChainMirrorIsBehind}
+      - eval_time: 2m15s
+        alertname: RelayChainMirrorIsBehind
+        exp_alerts:
+          - exp_labels: {severity: page, database: slow}
+            exp_annotations: {summary: "The mirror of slow last had all of its source 2m 15s ago."}

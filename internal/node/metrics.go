@@ -88,6 +88,7 @@ func (s scraper) collectCluster(out samples, self status.Node) {
 	}
 	out.gauge("cluster_nodes", "Members of the cluster. Only the leader has the cluster_ metrics.", float64(len(cluster.Nodes)))
 	out.gauge("cluster_hold_used_ratio", "The largest share of its hold that a member has used.", held.Seconds()/s.Config().Hold.Seconds())
+	out.counter("cluster_replicas_lost_total", "Joined replicas that left by falling silent.", uint64(cluster.Lost))
 	out.countByKind("cluster_faults", "Faults of all members.", faults)
 	collectRegions(out, cluster.Nodes)
 }
