@@ -34,7 +34,7 @@ func Status(w io.Writer, s httpapi.Status, all bool) {
 	for _, m := range members {
 		t.below[parent(m)] = append(t.below[parent(m)], m)
 	}
-	fmt.Fprintln(t.out, "NODE\tSTATE\tPOSITION\tWHOLE\tHITS\tSTALENESS\tDISK\tVERSION\tHTTP")
+	fmt.Fprintln(t.out, "NODE\tSTATE\tPOSITION\tWHOLE\tHITS\tSTALENESS\tDISK\tVERSION\tHTTP\tFEEDS")
 	for _, m := range members {
 		if m.Role == status.Primary {
 			t.node(m, "", "")
@@ -94,10 +94,10 @@ func upstreams(w io.Writer, n status.Node) {
 	}
 }
 
-// parent names the upstream that m takes its entries from, if any.
+// parent names the upstream that m follows, or the only one that is known of a silent node.
 func parent(m status.Member) string {
 	for _, u := range m.Upstreams {
-		if u.Following {
+		if u.Following || len(m.Upstreams) == 1 && httpapi.Silent(m) {
 			return u.Name
 		}
 	}
@@ -113,8 +113,9 @@ type tree struct {
 
 func (t tree) node(m status.Member, branch, indent string) {
 	t.shown[m.Name] = true
-	fmt.Fprintf(t.out, "%s%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", branch, plain(m.Name), plain(strings.TrimSuffix(state(m)+", "+m.Suffrage, ", ")),
-		m.Position, wholeness(m), hits(m.LocalReads, m.RemoteReads), staleness(m), size(m.DiskBytes+m.CacheBytes), plain(m.Version), plain(m.HTTP))
+	fmt.Fprintf(t.out, "%s%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+		branch, plain(m.Name), plain(strings.TrimSuffix(state(m)+", "+m.Suffrage, ", ")), m.Position, wholeness(m),
+		hits(m.LocalReads, m.RemoteReads), staleness(m), size(m.DiskBytes+m.CacheBytes), plain(m.Version), plain(m.HTTP), feeds(m))
 	t.children(t.below[m.Name], indent)
 }
 
@@ -168,13 +169,29 @@ func (t tree) summary(replicas []status.Member, branch string) {
 			worst = m
 		}
 	}
-	fmt.Fprintf(t.out, "%s%d replicas\t%s\t≥ %d\t%s\t%s\t≤ %s\t≤ %s\t%s\t-\n", branch, len(replicas), plain(state(worst)), lowest,
-		wholeness(leastWhole), hits(local, remote), staleness(worst), size(disk), plain(worst.Version))
+	fmt.Fprintf(t.out, "%s%d replicas\t%s\t≥ %d\t%s\t%s\t≤ %s\t≤ %s\t%s\t-\t%s\n",
+		branch, len(replicas), plain(state(worst)), lowest,
+		wholeness(leastWhole), hits(local, remote), staleness(worst), size(disk), plain(worst.Version), feeds(replicas...))
+}
+
+// feeds names the upstreams from which any of the members takes entries now.
+func feeds(members ...status.Member) string {
+	var names []string
+	for _, m := range members {
+		for _, name := range m.Feeds {
+			if !httpapi.Silent(m) && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return cmp.Or(Names(names), "-")
 }
 
 // wholeness says whether a node has all the data, or all that it keeps, or else when it last had that.
 func wholeness(m status.Member) string {
 	switch {
+	case m.Age < 0:
+		return "unknown"
 	case m.Whole == 0 && m.Position > 0:
 		return "filling"
 	case m.Whole < m.Position:
@@ -197,6 +214,9 @@ func hits(local, remote uint64) string {
 
 // state does not repeat the last words of a node that has fallen silent.
 func state(m status.Member) string {
+	if m.Age < 0 {
+		return string(httpapi.Unheard)
+	}
 	if httpapi.Silent(m) {
 		return string(status.Silent)
 	}

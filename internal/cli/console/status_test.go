@@ -24,6 +24,7 @@ func show(topology config.Topology, all bool, spoil func(*status.Member)) string
 		}}
 		for i, upstream := range m.Upstreams {
 			member.Upstreams = append(member.Upstreams, status.Upstream{Name: upstream, Following: i == 0})
+			member.Feeds = append(member.Feeds, upstream)
 		}
 		spoil(&member)
 		cluster.Nodes = append(cluster.Nodes, member)
@@ -40,13 +41,13 @@ Floor 4, held by replica-1, which has used 1m0s of its hold
 PROBLEM [not_ready] replica-1 is stale: it refuses reads until it has a new proof from the primary
 note    [resync] clear  [2J
 
-NODE                 STATE  POSITION  WHOLE      HITS    STALENESS  DISK   VERSION  HTTP
-primary-1            ready  9         yes        -       1s         0 B    v1       h:1
-└─ relay-1           ready  9         yes        -       1s         0 B    v1       h:1
-   ├─ replica-1      stale  4         at 3       -       1m0s       0 B    v1       h:1
-   ├─ 5 replicas     ready  ≥ 9       yes        -       ≤ 1s       ≤ 0 B  v1       -
-   └─ relay-2        ready  9         kept refs  99.99%  1s         0 B    v1       h:1
-      └─ 6 replicas  ready  ≥ 9       yes        -       ≤ 1s       ≤ 0 B  v1       -
+NODE                 STATE  POSITION  WHOLE      HITS    STALENESS  DISK   VERSION  HTTP  FEEDS
+primary-1            ready  9         yes        -       1s         0 B    v1       h:1   -
+└─ relay-1           ready  9         yes        -       1s         0 B    v1       h:1   primary-1
+   ├─ replica-1      stale  4         at 3       -       1m0s       0 B    v1       h:1   relay-1, relay-2
+   ├─ 5 replicas     ready  ≥ 9       yes        -       ≤ 1s       ≤ 0 B  v1       -     relay-1, relay-2
+   └─ relay-2        ready  9         kept refs  99.99%  1s         0 B    v1       h:1   relay-1
+      └─ 6 replicas  ready  ≥ 9       yes        -       ≤ 1s       ≤ 0 B  v1       -     relay-2, relay-1
 `, show(config.Standard(1, 2, 12), false, func(m *status.Member) {
 		switch m.Name {
 		case "replica-1":

@@ -33,6 +33,7 @@ func traceCauses(s *Status) {
 		}
 		switch f.Kind {
 		case status.Unreachable:
+			f.Cause = f.About
 			c.nameUpstream(f, member)
 		case status.Borrowed:
 			if i := slices.IndexFunc(member.Upstreams, func(u status.Upstream) bool { return !u.Borrowed }); i >= 0 {
@@ -85,7 +86,8 @@ func (c census) failedAbove(member status.Member) (cause string) {
 // explains does not blame an upstream for a silence that began well before its own.
 func explains(above, below status.Member) bool {
 	if Silent(below) {
-		return above.Age < 0 || Silent(above) && below.Age < above.Age+protocol.Silence
+		return above.State == status.Stopped || above.Age < 0 && above.Role == status.Relay ||
+			above.Age >= protocol.Silence && below.Age < above.Age+protocol.Silence
 	}
 	return Silent(above) || above.State != status.Ready
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -45,6 +46,20 @@ func TestFindingsNameTheNodeToMend(t *testing.T) {
 	assert.Equal(t, "hidden has not reported for 1m1s; its reports came through upper, so look at that first",
 		details["hidden"])
 	assert.Equal(t, "moved cannot follow upper (upper:1): refused", details["moved"])
+}
+
+func TestAnElectionIsOneFindingAndADeadVoterIsTheCauseOfItsLinks(t *testing.T) {
+	link := []status.Problem{{Kind: status.Unreachable, About: "primary-1", Detail: "primary-2 cannot reach primary-1"}}
+	leader := status.Node{Self: status.Self{Name: "primary-2"}, State: status.Ready, Problems: link}
+	cluster := status.Cluster{Leader: "primary-2", Nodes: []status.Member{{Node: leader}}}
+	for _, name := range []string{"primary-1", "relay-1", "replica-1"} {
+		cluster.Nodes = append(cluster.Nodes, status.Member{Node: status.Node{Self: status.Self{Name: name}}, Age: -1})
+	}
+	s := httpapi.Diagnose(leader, cluster, nil)
+	assert.False(t, s.Healthy)
+	require.Len(t, s.Findings, 2)
+	assert.Contains(t, s.Findings[0].Detail, "primary-2 has yet to hear from 3 of 4 nodes")
+	assert.Equal(t, httpapi.Finding{Node: "primary-2", Problem: link[0], Cause: "primary-1"}, s.Findings[1])
 }
 
 func TestARefIsToldFromAMistypedOne(t *testing.T) {

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -108,6 +109,18 @@ func (d dashboard) alter(change func()) {
 	change()
 }
 
+// alterNodes changes the members whose names match a pattern.
+func (d dashboard) alterNodes(pattern string, change func(*status.Member)) {
+	d.alter(func() {
+		d.cluster.Nodes = slices.Clone(d.cluster.Nodes)
+		for i, m := range d.cluster.Nodes {
+			if regexp.MustCompile("^(" + pattern + ")$").MatchString(m.Name) {
+				change(&d.cluster.Nodes[i])
+			}
+		}
+	})
+}
+
 func TestTheDashboardInABrowser(t *testing.T) {
 	d := openDashboard(t, "node=replica-1")
 	d.awaitCount(".node", 250)
@@ -123,6 +136,8 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	d.awaitCount(".node.lacking", 1)
 	d.awaitCount("img", 0)
 
+	d.page.Keyboard.MustType(input.Escape) // a key ends the scrolling to the answer
+	d.page.MustElement("#changes").MustHover()
 	d.create("newer")
 	d.awaitText("#feed-state", "Held still") // the pointer is on the table
 	d.page.MustReload()
@@ -156,11 +171,12 @@ func TestTheDashboardGroupsFindingsAndShowsTransfers(t *testing.T) {
 		for i, m := range d.cluster.Nodes {
 			if m.Name == "relay-7" || len(m.Upstreams) > 0 && m.Upstreams[0].Name == "relay-7" {
 				d.cluster.Nodes[i].Age = time.Minute
+				d.cluster.Problems = append(d.cluster.Problems, status.Problem{Kind: status.Silent, About: m.Name})
 			}
 		}
 		d.cluster.Transfers = []status.Transfer{{Refs: []string{"atlas/refs/heads/load"}, Have: 3, Live: 200}}
 	})
-	d.awaitText("#findings summary", `^relay-7 is silent. Below it: 35 nodes silent.$`)
+	d.awaitText("#findings summary", `^relay-7 is silent. Because of it: 35 nodes silent.$`)
 	d.awaitText("#health", "^1 problem$") // replica-2 is one of them
 	d.awaitText("#figures", "214 of 250")
 	d.awaitText("#findings li:last-child", "heads/load is on its way: 3 of 200")
@@ -195,14 +211,12 @@ func TestTheDashboardByKeyboardAndOnAPhone(t *testing.T) {
 
 	// Focus follows a node to another relay's row, and selected text outlasts the redraws.
 	d.page.MustEval(`() => getSelection().selectAllChildren(document.querySelector("#detail dd"))`)
-	d.alter(func() {
-		d.cluster.Nodes = slices.Clone(d.cluster.Nodes)
-		moved := slices.IndexFunc(d.cluster.Nodes, func(m status.Member) bool { return m.Name == "replica-84" })
-		d.cluster.Nodes[moved].Upstreams = []status.Upstream{{Name: "primary-2", Following: true, Borrowed: true}}
+	d.alterNodes("replica-84", func(m *status.Member) {
+		m.Upstreams = []status.Upstream{{Name: "primary-2", Following: true, Borrowed: true}}
 	})
 	d.awaitText(`[data-key="row primary-2"] .node.borrowing:focus`, "^84$")
 	assert.Equal(t, "replica-77", d.page.MustEval(`() => getSelection().toString()`).Str())
 
 	d.alter(func() { d.cluster.Nodes = d.cluster.Nodes[:10] })
-	d.awaitText("#detail", "replica-77 is not a member")
+	d.awaitText("#detail", "No member is named “replica-77”")
 }

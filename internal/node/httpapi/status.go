@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -21,6 +20,8 @@ const (
 	CutOff status.ProblemKind = "cut_off"
 	// NotReady means that a node answers no reads, or answers without proof.
 	NotReady status.ProblemKind = "not_ready"
+	// Unheard means that the leader has had no time yet to hear from some members, so their state is unknown.
+	Unheard status.ProblemKind = "unheard"
 )
 
 func (s *Server) status(r *http.Request) (Status, error) {
@@ -34,20 +35,29 @@ func (s *Server) status(r *http.Request) (Status, error) {
 func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Status {
 	s := Status{Node: self, Findings: []Finding{}}
 	if unreachable != nil {
-		s.find(self.Name, true, status.Problem{Kind: CutOff, Detail: fmt.Sprintf("%s cannot reach the leader, and shows only itself: %v", self.Name, unreachable)})
+		s.find(self.Name, true, status.Problem{Kind: CutOff, Detail: fmt.Sprintf(
+			"%s cannot reach the leader, and shows only itself: %v", self.Name, unreachable)})
 	} else {
 		s.Cluster = &cluster
-		for _, problem := range cluster.Problems {
-			s.find(problem.About, true, problem)
-		}
+	}
+	named := map[string]bool{}
+	for _, problem := range cluster.Problems {
+		s.find(problem.About, true, problem)
+		named[problem.About] = true
 	}
 	s.examine(self)
+	unheard := 0
 	for _, member := range cluster.Nodes {
 		if !Silent(member) {
 			s.examine(member.Node)
-		} else if !slices.ContainsFunc(cluster.Problems, func(p status.Problem) bool { return strings.Contains(" "+p.Detail, " "+member.Name+" ") }) {
-			s.find(member.Name, true, status.Problem{Kind: status.Silent, Detail: member.Name + " has not reported to this leader lately"})
+		} else if !named[member.Name] {
+			unheard++
 		}
+	}
+	if unheard > 0 {
+		s.find("", true, status.Problem{Kind: Unheard, Detail: fmt.Sprintf(
+			"%s has yet to hear from %d of %d nodes, after an election or their start; ask again in a few seconds",
+			cluster.Leader, unheard, len(cluster.Nodes))})
 	}
 	traceCauses(&s)
 	rank := map[bool]int{true: 0, false: 1}

@@ -19,3 +19,5 @@ export async function get(path, query = {}, signal = undefined) {
   if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   return body;
 }
+
+export const refusesLogin = (error) => [401, 403].includes(error?.status);

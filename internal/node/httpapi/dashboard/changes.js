@@ -2,10 +2,15 @@
 
 import { html, show } from "./dom.js";
 import { linkTo } from "./route.js";
-import { count, shortRef, utc } from "./words.js";
+import { count, plural, shortRef, utc } from "./words.js";
 
 // A finger cannot hover, so a touch holds the rows for a while.
 const TOUCH_HOLD_MS = 4000;
+
+function summarize(changes, shown) {
+  const kinds = [...Map.groupBy(changes, (change) => change.kind)].map(([kind, alike]) => plural(alike.length, kind));
+  return `${kinds.join(", ")} at once in ${changes[0].database}; ${count(changes.length - shown)} are not listed`;
+}
 
 // rowsOf flattens events into rows, the oldest first, with at most the last `most` changes of each event.
 export function rowsOf(events, most = Infinity) {
@@ -14,6 +19,7 @@ export function rowsOf(events, most = Infinity) {
       ...(resync ? [{ kind: "resync", note: `changes after ${count(after)} were skipped` }] : []),
       ...gaps.map((database) => ({ kind: "gap", note: `the mirror of ${database} may have merged changes` })),
       ...changes.slice(-most),
+      ...(changes.length > most ? [{ kind: "…", note: summarize(changes, most) }] : []),
     ].map((row, i) => ({ ...row, position, time, key: `${position}.${i}` })),
   );
 }
@@ -83,7 +89,8 @@ export class ChangeTable {
   }
 
   #draw({ key, position, time, kind, note, database, ref, incarnation, new_hash: hash = "" }) {
-    const link = (choice, text) => html("a", { href: linkTo(choice) }, text);
+    const link = (choice, text) =>
+      html("a", { href: linkTo(choice), "data-reveals": choice.branch ? "branch" : "position" }, text);
     const branch = () =>
       html(
         "td",

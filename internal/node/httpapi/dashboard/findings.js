@@ -10,7 +10,7 @@ const MOST_DETAILS = 20,
 const EFFECTS = {
   silent: "silent",
   not_ready: "not ready",
-  unreachable: "unable to reach an upstream",
+  unreachable: "unable to reach it",
   borrowed_upstream: "on a borrowed upstream",
 };
 
@@ -28,9 +28,11 @@ export function groupFindings(findings) {
     .sort((a, b) => b.fault - a.fault || !a.cause - !b.cause || compareNames(a.key, b.key));
 }
 
-// countFaults counts all that one node causes as one.
+// countFaults counts all that one node causes as one. What is only unknown is no problem yet.
 export const countFaults = (groups) =>
-  groups.filter((group) => group.fault).reduce((sum, group) => sum + (group.cause ? 1 : group.findings.length), 0);
+  groups
+    .filter((group) => group.fault && group.findings[0].kind !== "unheard")
+    .reduce((sum, group) => sum + (group.cause ? 1 : group.findings.length), 0);
 
 function headline({ cause, findings }) {
   if (!cause) {
@@ -45,14 +47,14 @@ function headline({ cause, findings }) {
     .map(([kind, alike]) => `${plural(namesOf(alike).length, "node")} ${EFFECTS[kind] ?? kind}`);
   return [
     html("b", {}, cause),
-    own ? ` is ${EFFECTS[own.kind] ?? `in trouble (${own.kind})`}` : " is not feeding all its followers",
-    `. Below it: ${effects.join(", ")}.`,
+    own ? ` is ${EFFECTS[own.kind] ?? `in trouble (${own.kind})`}` : " has a link that is down",
+    `. Because of it: ${effects.join(", ")}.`,
   ];
 }
 
 function entry(group) {
   const { key, cause, findings, fault } = group,
-    attributes = { "data-key": key, class: fault ? "failing" : "silent" };
+    attributes = { "data-key": key, class: fault && findings[0].kind !== "unheard" ? "failing" : "silent" };
   if (findings.length === 1 && !cause) {
     const [{ kind, detail, node }] = findings;
     return html("li", attributes, html("b", {}, kind), ` ${detail} `, node ? nodeLink(node) : "");

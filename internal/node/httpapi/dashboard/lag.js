@@ -4,6 +4,8 @@
 import { get } from "./api.js";
 import { duration } from "./words.js";
 
+export const LATE_MS = 2000;
+
 const KEPT_TIMES = 20000,
   LOOKUPS_PER_PICTURE = 8,
   CLOSE_ENOUGH_MS = 250;
@@ -68,7 +70,6 @@ export async function lookUpTimes({ node, cluster }) {
 export function measure(member, cluster, silent) {
   if (member.age_ns < 0 || member.epoch !== cluster.epoch) return { ms: 0, exact: false };
   if (member.position >= cluster.position) return { ms: 0, exact: true };
-  if (!cluster.unix_ms) return { ms: 0, exact: false }; // a leader that is yet to be upgraded does not tell its time
   const { time, exact } = nextMade(member.position);
   return { ms: Math.max(0, cluster.unix_ms - (silent ? 0 : member.age_ns / 1e6) - time), exact };
 }

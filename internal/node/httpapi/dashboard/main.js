@@ -8,6 +8,7 @@ import { drawMatches, drawNode, findNodes } from "./node.js";
 import { followStatus, picture, trust } from "./picture.js";
 import { drawReach } from "./reach.js";
 import { drawRecent, followRecent } from "./recent.js";
+import { reveal } from "./reveal.js";
 import { linkTo, route } from "./route.js";
 import { drawSummary, lagsOf } from "./summary.js";
 import { drawTopology } from "./topology.js";
@@ -27,6 +28,7 @@ function draw() {
   drawNode(now);
   drawChart();
   drawRecent(now);
+  if (now.answer) reveal();
 }
 
 function followAddress() {
@@ -47,7 +49,7 @@ onSubmit("pick", () => ({
   branch: byId("branch").value.trim(),
   position: "",
 }));
-onSubmit("find", () => ({ node: findNodes(picture().nodes)[0] ?? byId("search").value.trim() }));
+onSubmit("find", () => ({ node: findNodes(picture().nodes)[0] ?? "" }));
 byId("search").addEventListener("input", draw);
 addEventListener("hashchange", followAddress);
 addEventListener("visibilitychange", draw);

@@ -3,15 +3,33 @@
 import { byId, html, show, terms } from "./dom.js";
 import { lagText } from "./lag.js";
 import { linkTo, nodeLink, nodeLinks, route } from "./route.js";
-import { count, duration, plural, utc } from "./words.js";
+import { bytes, count, duration, plural, utc } from "./words.js";
 
 const MOST_MATCHES = 12;
 
-// findNodes lists the names that contain the search text, the closest first.
+const simplify = (text) => text.toLowerCase().replace(/[\s_-]+/g, "-");
+
+// closeness is lower for a better match, and Infinity for none. A number alone is a replica's label on the map.
+function closeness(node, text) {
+  const name = simplify(node.name),
+    addresses = [node.sql, node.http, node.peer].filter(Boolean).map(simplify);
+  const tests = [
+    [text, `replica-${text}`].includes(name) || name.replace("-", "") === text,
+    addresses.some((address) => address === text || address.startsWith(`${text}:`) || address.endsWith(`:${text}`)),
+    name.includes(text),
+    !/^\d+$/.test(text) && addresses.some((address) => address.includes(text)),
+  ];
+  return tests.includes(true) ? tests.indexOf(true) : Infinity;
+}
+
+// findNodes lists the names of the nodes whose name or address has the search text, the closest first.
 export function findNodes(nodes) {
-  const text = byId("search").value.trim().toLowerCase();
-  const names = text ? nodes.map((node) => node.name).filter((name) => name.toLowerCase().includes(text)) : [];
-  return names.sort((a, b) => a.length - b.length);
+  const text = simplify(byId("search").value.trim().replace(/^https?:\/\/|\/$/g, ""));
+  return (text ? nodes : [])
+    .map((node) => ({ name: node.name, rank: closeness(node, text) }))
+    .filter(({ rank }) => rank < Infinity)
+    .sort((a, b) => a.rank - b.rank || a.name.length - b.name.length)
+    .map(({ name }) => name);
 }
 
 export function drawMatches(names, { cluster }) {
@@ -24,35 +42,51 @@ export function drawMatches(names, { cluster }) {
   );
 }
 
-function wholeness({ whole, position, partial }) {
-  if (whole === 0 && position > 0) return "still fetching";
-  if (whole < position) return `still fetching; last whole at ${count(whole)}`;
-  return partial ? "has the refs that it keeps" : "has all the data";
+function wholeness({ whole, position, partial, disk_bytes: fetched, wholeBytes }) {
+  if (position === 0) return "none yet";
+  if (whole >= position) return partial ? "only what its keep setting names; reads the rest from upstream" : "all";
+  const amount = fetched > 0 ? `; has ${bytes(fetched)}${wholeBytes ? ` of about ${bytes(wholeBytes)}` : ""}` : "";
+  return `still fetching${amount}${whole > 0 ? `; last whole at ${count(whole)}` : ""}`;
 }
 
-function upstream({ name, address, following, connected, borrowed }) {
-  const use = following ? "following" : connected ? "connected" : "down";
-  return html("span", {}, name ? nodeLink(name) : address, ` (${use}${borrowed ? ", borrowed" : ""}) `);
+function hitRate({ local_reads: local, remote_reads: remote, partial }) {
+  if (local + remote === 0) return partial ? "no reads yet" : "";
+  return `${Math.floor((1e4 * local) / (local + remote)) / 100}% of ${plural(local + remote, "read")} needed no upstream`;
 }
 
-function account(node) {
+// upstream believes the leader, if that calls an upstream silent, over a follower that has yet to notice.
+function upstream({ name, address, following, connected, borrowed }, node, nodes) {
+  const [use] = Object.entries({
+    silent: nodes.find((other) => other.name === name)?.silent,
+    following,
+    "also feeding": node.feeds?.includes(name),
+    connected,
+    down: true,
+  }).find(([, holds]) => holds);
+  const note = node.overdue ? "" : ` (${use}${borrowed ? ", borrowed" : ""})`;
+  return html("span", {}, name ? nodeLink(name) : address, `${note} `);
+}
+
+function account(node, nodes) {
   return {
     Position: count(node.position),
     Data: wholeness(node),
-    Upstreams: node.upstreams?.map(upstream) ?? "",
-    Disk: `${count(Math.round((node.disk_bytes + node.cache_bytes) / 2 ** 20))} MiB`,
+    "Hit rate": hitRate(node),
+    Upstreams: node.upstreams?.map((link) => upstream(link, node, nodes)) ?? "",
+    Disk: node.disk_bytes > 0 ? bytes(node.disk_bytes + node.cache_bytes) : "",
+    Cache: node.cache_bytes > 0 ? bytes(node.cache_bytes) : "",
     Version: node.version,
     SQL: node.sql,
     HTTP: node.http,
   };
 }
 
-function condition(node, { cluster, answeredAt }) {
+function condition(node, { cluster }) {
   if (!cluster) return { State: `unknown; the rest is as last heard, when it was ${node.state}` };
-  if (node.age_ns < 0) return { State: "silent; this leader has never heard from it" };
+  if (node.unheard) return { State: `${node.grade}; ${cluster.leader} has not heard from it since it began to lead` };
   if (node.overdue) {
     const lag = node.lag.ms > 0 ? `${lagText(node.lag)}, unless it has caught up unheard` : "unknown";
-    const since = `${utc((cluster.unix_ms || answeredAt) - node.age_ns / 1e6)} UTC`;
+    const since = `${utc(cluster.unix_ms - node.age_ns / 1e6)} UTC`;
     return { State: `silent since ${since}; the rest is as last heard`, Lag: lag };
   }
   const proof = node.staleness_ns < 0 ? "none yet" : `${duration((node.staleness_ns + node.age_ns) / 1e6)} old`;
@@ -64,16 +98,17 @@ export function drawNode(picture) {
     node = picture.nodes.find((candidate) => candidate.name === name);
   if (!node) {
     const absent = picture.cluster
-      ? `${name} is not a member of the cluster. It may have been forgotten.`
+      ? `No member is named “${name}”. It may be misspelt, or have left or been forgotten.`
       : `${name}: unknown.`;
     show(byId("detail"), name ? absent : "Choose a node for its details.");
     return;
   }
+  const known = node.unheard ? {} : account(node, picture.nodes);
   const findings = picture.answer.findings.filter((finding) => finding.node === name && picture.trust !== "old");
   show(
     byId("detail"),
     html("a", { class: "close", href: linkTo({ node: "" }) }, "Close"),
-    html("dl", {}, ...terms({ Node: name, ...condition(node, picture), ...(node.age_ns < 0 ? {} : account(node)) })),
+    html("dl", {}, ...terms({ Node: name, ...condition(node, picture), ...known })),
     ...findings.map(({ kind, detail }) => html("p", {}, html("b", {}, kind), ` ${detail}`)),
   );
 }

@@ -1,7 +1,7 @@
 // The picture is what the page knows of the cluster, and how far that can be trusted. Every panel draws from it.
 
-import { get, sleep, isFresh, FRESH_MS } from "./api.js";
-import { forgetTimes, headAt, lookUpTimes, measure } from "./lag.js";
+import { get, sleep, isFresh, refusesLogin, FRESH_MS } from "./api.js";
+import { forgetTimes, headAt, lookUpTimes, measure, LATE_MS } from "./lag.js";
 import { compareNames, count } from "./words.js";
 
 const POLL_MS = 500;
@@ -25,7 +25,7 @@ export const GRADES = {
 const openedAt = Date.now();
 let answer = null,
   answeredAt = openedAt,
-  failure = "";
+  failure = null;
 // These outlast an answer without a cluster, so that an election does not empty the page.
 let members = [],
   history = "";
@@ -34,16 +34,27 @@ function gradeOf({ silent, overdue, state, lag }) {
   if (silent) return "silent";
   if (overdue) return "unknown";
   if (state !== "ready") return "failing";
-  if (lag.ms >= 2000) return "late";
+  if (lag.ms >= LATE_MS) return "late";
   if (!lag.exact) return "unknown";
   return lag.ms < 250 ? "current" : "behind";
 }
 
-function assess(member, cluster) {
-  const silent = member.age_ns < 0 || member.age_ns / 1e6 >= SILENCE_MS,
-    lag = measure(member, cluster, silent);
-  const node = { ...member, silent, lag, overdue: member.age_ns / 1e6 >= OVERDUE_MS };
-  return { ...node, grade: gradeOf(node) };
+// share estimates how much of its data a node has fetched, from the disks of the whole nodes of its role.
+function share(member, { nodes }) {
+  const isWhole = (node) => node.disk_bytes > 0 && node.whole > 0 && node.whole >= node.position && !node.partial;
+  const sizes = nodes.filter((node) => node.role === member.role && isWhole(node)).map((node) => node.disk_bytes);
+  const wholeBytes = sizes.sort((a, b) => a - b)[sizes.length >> 1];
+  return wholeBytes && !member.partial ? { wholeBytes, share: Math.min(0.95, member.disk_bytes / wholeBytes) } : {};
+}
+
+// A node that the leader has not heard from is silent only once the leader says so. Until then it is unknown.
+function assess(member, cluster, calledSilent) {
+  const unheard = member.age_ns < 0,
+    silent = unheard ? calledSilent.has(member.name) : member.age_ns / 1e6 >= SILENCE_MS,
+    overdue = unheard || member.age_ns / 1e6 >= OVERDUE_MS;
+  const filling = !overdue && (member.whole < member.position || (member.position === 0 && cluster.position > 0));
+  const node = { ...member, unheard, silent, overdue, filling, lag: measure(member, cluster, silent) };
+  return { ...node, ...(filling ? share(member, cluster) : {}), grade: gradeOf(node) };
 }
 
 async function poll() {
@@ -54,15 +65,18 @@ async function poll() {
     if (history && history !== `${cluster.id} ${cluster.epoch}`) forgetTimes();
     history = `${cluster.id} ${cluster.epoch}`;
     await lookUpTimes(status);
-    members = cluster.nodes.map((member) => assess(member, cluster)).sort((a, b) => compareNames(a.name, b.name));
+    const calledSilent = new Set(cluster.problems?.map((problem) => problem.about));
+    members = cluster.nodes
+      .map((member) => assess(member, cluster, calledSilent))
+      .sort((a, b) => compareNames(a.name, b.name));
   }
-  [answer, answeredAt, failure] = [status, cluster ? askedAt : Date.now(), ""];
+  [answer, answeredAt, failure] = [status, cluster ? askedAt : Date.now(), null];
 }
 
 export async function followStatus(redraw) {
   for (; ; await sleep(POLL_MS)) {
     await poll().catch((error) => {
-      failure = error.message;
+      failure = error;
     });
     redraw();
   }
@@ -88,12 +102,18 @@ export function picture() {
     failure,
     history,
     cluster: live ? answer.cluster : null,
-    nodes: live ? members : lastKnown.map((node) => ({ ...node, grade: "unknown", lag: { ms: 0, exact: false } })),
+    nodes: live
+      ? members
+      : lastKnown.map((node) => ({ ...node, grade: "unknown", filling: false, lag: { ms: 0, exact: false } })),
   };
 }
 
+// feedsOf names the upstreams from which a node is known to take entries now, the main one first.
+export const feedsOf = (node) => (["unknown", "silent"].includes(node?.grade) ? [] : (node?.feeds ?? []));
+
 // doubtOf says why a reader of the log, which is {position, answeredAt, failure}, may lack changes. It may be empty.
-export function doubtOf(reader, { trust, answer, cluster }) {
+export function doubtOf(reader, { trust, answer, cluster, failure }) {
+  if (refusesLogin(failure)) return "Not up to date: the node refuses your login.";
   if (reader.failure) return `Not up to date: ${reader.failure}. Trying again.`;
   if (trust === "old" || !isFresh(reader.answeredAt)) return "Not up to date: the node does not answer.";
   if (trust === "none" || reader.position === undefined) return "Reading the log.";

@@ -24,14 +24,15 @@ export function drawReach({ cluster, nodes }, lastChange) {
   const change =
     asked === undefined ? `The last change (${lastChange.kind}, ${count(position)})` : `Position ${count(position)}`;
   if (!cluster) return say(`${change}: which nodes have it is unknown.`);
-  if (position > cluster.position)
+  // A branch's change comes from the log, which is often a moment ahead of the leader's picture.
+  if (asked !== undefined && position > cluster.position)
     return say(`${change} is beyond the leader's last report, ${count(cluster.position)}.`);
 
   const has = (node) => node.position >= position && node.epoch === cluster.epoch && node.state !== "stopped";
   // A node that was current at its last report most likely has the change by now, and would drown those that lack it.
   const pending = nodes.filter((node) => !has(node) && node.grade === "current");
   const others = nodes.filter((node) => !has(node) && node.grade !== "current");
-  const lacks = (node) => !node.silent && node.position < position;
+  const lacks = (node) => !node.overdue && node.position < position;
   const list = (title, some) =>
     some.length === 0
       ? ""

@@ -6,7 +6,8 @@ import { byId, show } from "./dom.js";
 import { noteEvents } from "./lag.js";
 import { doubtOf } from "./picture.js";
 
-const ROWS = 17;
+const ROWS = 17,
+  ROWS_OF_ONE_ENTRY = 5;
 
 const table = new ChangeTable(byId("changes"), true);
 const reader = { answeredAt: Date.now(), rows: [] };
@@ -16,7 +17,7 @@ async function read(redraw) {
   for (let after = Math.max(oldest, position - ROWS), rows = [], wait = "0s"; ; wait = "1s") {
     const page = await get("/v1/log", { after, epoch, wait });
     noteEvents(page.events);
-    rows = [...rows, ...rowsOf(page.events.slice(-ROWS), ROWS)].slice(-ROWS);
+    rows = [...rows, ...rowsOf(page.events.slice(-ROWS), ROWS_OF_ONE_ENTRY)].slice(-ROWS);
     if (reader.epoch !== epoch) table.clear();
     Object.assign(reader, { epoch, rows, position: Math.min(page.next, page.position) });
     Object.assign(reader, { answeredAt: Date.now(), failure: "" });

@@ -9,6 +9,7 @@ export const route = () => Object.fromEntries(new URLSearchParams(location.hash.
 export const linkTo = (changes) =>
   `#${new URLSearchParams(Object.entries({ ...route(), ...changes }).filter(([, value]) => value !== ""))}`;
 
-export const nodeLink = (name) => html("a", { href: linkTo({ node: name }), "data-key": name }, name);
+export const nodeLink = (name) =>
+  html("a", { href: linkTo({ node: name }), "data-key": name, "data-reveals": "node" }, name);
 
 export const nodeLinks = (names) => html("span", { class: "names" }, ...names.flatMap((name) => [nodeLink(name), " "]));

@@ -1,35 +1,48 @@
 // The top of the page: one word on the cluster, its figures, and a warning if those cannot be trusted.
 
+import { refusesLogin } from "./api.js";
 import { byId, show, terms } from "./dom.js";
-import { lagText } from "./lag.js";
+import { lagText, LATE_MS } from "./lag.js";
 import { count, duration, plural, utc } from "./words.js";
 
 // lagsOf gives the worst and the median lag of relays and replicas, silent ones included, or null without any.
 export function lagsOf(nodes) {
-  const lags = nodes
-    .filter((node) => node.role !== "primary")
-    .map((node) => node.lag)
-    .sort((a, b) => a.ms - b.ms);
+  const followers = nodes.filter((node) => node.role !== "primary"),
+    lags = followers.map((node) => node.lag).sort((a, b) => a.ms - b.ms);
   if (lags.length === 0) return null;
-  return { worst: { ms: lags.at(-1).ms, exact: lags.every((lag) => lag.exact) }, median: lags[lags.length >> 1] };
+  // A small lower bound would read as good news, while a node that has not been heard may lag by any time.
+  const known = lags.at(-1).ms >= LATE_MS || !followers.some((node) => node.unheard);
+  const worst = { ms: known ? lags.at(-1).ms : 0, exact: lags.every((lag) => lag.exact) };
+  return { worst, median: lags[lags.length >> 1] };
+}
+
+function adviceOn({ node }) {
+  if (node.role !== "primary") return "There may be an election. If this lasts, open this page on a primary.";
+  return (
+    "There may be an election. If this lasts, it has no majority: start the missing primaries or mend their links, " +
+    "and restart none that runs."
+  );
 }
 
 function verdict({ trust, answer, answeredAt, failure, nodes }, faults) {
   if (trust === "none") return ["unknown", "connecting", ""];
   if (trust === "old") {
-    const since = `No status for ${duration(Date.now() - answeredAt)}: ${failure || "the node does not answer"}.`;
     const shown = answer ? ` What is below is from ${answer.node.name} at ${utc(answeredAt)} UTC.` : "";
+    if (refusesLogin(failure)) {
+      const advice = "Reload the page to log in again, or ask an admin.";
+      return ["unknown", "not logged in", `The node refuses your login: ${failure.message}.${shown} ${advice}`];
+    }
+    const why = failure?.message ?? "the node does not answer",
+      since = `No status for ${duration(Date.now() - answeredAt)}: ${why}.`;
     return ["unknown", "no answer", `${since}${shown} Open this page on another node.`];
   }
   if (trust === "partial") {
-    return [
-      "unknown",
-      "partial view",
-      `${answer.node.name} cannot reach the leader, so the state of the cluster is ` +
-        "unknown. There may be an election. If this lasts, open this page on a primary.",
-    ];
+    const cause = `${answer.node.name} cannot reach the leader, so the state of the cluster is unknown.`;
+    return ["unknown", "partial view", `${cause} ${adviceOn(answer)}`];
   }
   if (faults > 0) return ["failing", plural(faults, "problem"), ""];
+  const unheard = nodes.filter((node) => node.unheard).length;
+  if (unheard > 0) return ["unknown", `${plural(unheard, "node")} not heard yet`, ""];
   const overdue = nodes.filter((node) => node.overdue).length;
   if (overdue > 0) return ["unknown", `${plural(overdue, "report")} overdue`, ""];
   const late = nodes.filter((node) => node.grade === "late").length;
@@ -47,17 +60,18 @@ export function drawSummary(picture, faults) {
 
   const known = (value) => (cluster ? value() : "unknown"),
     lags = lagsOf(nodes);
-  const ready = nodes.filter((node) => node.state === "ready" && !node.silent);
+  const ready = nodes.filter((node) => node.state === "ready" && !node.silent && !node.unheard),
+    awaited = nodes.filter((node) => node.unheard && !node.silent).length;
   show(
     byId("figures"),
     ...terms({
-      "Nodes ready": known(() => `${count(ready.length)} of ${count(nodes.length)}`),
+      "Nodes ready": known(() => `${awaited > 0 ? "at least " : ""}${count(ready.length)} of ${count(nodes.length)}`),
       "Worst lag": known(() => (lags ? lagText(lags.worst) : "no followers")),
       Position: known(() => count(cluster.position)),
       "Branches and tags": known(() => count((nodes.find((node) => node.name === cluster.leader) ?? answer.node).refs)),
       Leader: known(() => cluster.leader),
       Floor: known(() => `${count(cluster.floor)}, by ${cluster.floor_held_by || "min_history"}`),
-      Epoch: known(() => count(cluster.epoch)),
+      Epoch: known(() => String(cluster.epoch)),
       "Seen from": answer?.node.name ?? "unknown",
     }),
   );

@@ -1,13 +1,16 @@
 // Each primary and relay has a row, at its depth from the primary, with the replicas that follow it beside it.
 
 import { byId, html, show } from "./dom.js";
-import { GRADES } from "./picture.js";
+import { feedsOf, GRADES } from "./picture.js";
 import { linkTo, route } from "./route.js";
-import { plural } from "./words.js";
+import { compareNames, plural } from "./words.js";
 
 const MOST_INDENTS = 6;
 
-export const followed = (node) => node.upstreams?.find((upstream) => upstream.following);
+const followed = (node) => node.upstreams?.find((upstream) => upstream.following);
+
+// moved says that a node follows another upstream than the first that it lists.
+const moved = (node) => !node.overdue && followed(node) && (followed(node).borrowed || !node.upstreams[0].following);
 
 const upstreamOf = (node) => (followed(node) ?? node.upstreams?.[0])?.name;
 
@@ -31,10 +34,25 @@ function arrange(nodes) {
   return rows;
 }
 
+// caption counts a row's replicas and those that have left it, and names the other feeds of both it and them.
+function caption(feeder, replicas, nodes) {
+  const left = nodes.filter((node) => moved(node) && feeder && node.upstreams[0].name === feeder.name).length;
+  const others = (some) => [...new Set(some.flatMap((node) => feedsOf(node).slice(1)))].sort(compareNames).join(", ");
+  const also = others(replicas) && `, also fed by ${others(replicas)}`;
+  return [
+    replicas.length > 0 && `${plural(replicas.length, "replica")}${also}`,
+    left > 0 && `${plural(left, "follower")} left it`,
+    others([feeder]) && `${feeder.name} is also fed by ${others([feeder])}`,
+  ]
+    .filter(Boolean)
+    .join(" · ");
+}
+
 // drawTopology marks the nodes in `lacking` and in `matching`, which are sets of names.
 export function drawTopology(nodes, lacking, matching) {
   const rows = arrange(nodes),
-    chosen = route().node;
+    chosen = route().node,
+    feedsOfChosen = feedsOf(nodes.find((node) => node.name === chosen));
   // The whole map is one stop for the Tab key, and the arrows move within it.
   const stop = [document.activeElement?.dataset.name, chosen, (rows[0]?.node ?? nodes[0])?.name].find((name) =>
     nodes.some((node) => node.name === name),
@@ -43,7 +61,10 @@ export function drawTopology(nodes, lacking, matching) {
     const traits = Object.entries({
       lacking: lacking.has(node.name),
       borrowing: followed(node)?.borrowed,
-      filling: node.whole < node.position,
+      moved: moved(node),
+      partial: node.partial,
+      filling: node.filling,
+      feeding: feedsOfChosen.includes(node.name),
       matching: matching.has(node.name),
       chosen: node.name === chosen,
     })
@@ -62,6 +83,7 @@ export function drawTopology(nodes, lacking, matching) {
         tabindex: node.name === stop ? 0 : -1,
       },
       label,
+      node.filling ? html("progress", node.share === undefined ? {} : { value: node.share.toFixed(2) }) : "",
     );
   };
   show(
@@ -81,7 +103,7 @@ export function drawTopology(nodes, lacking, matching) {
           "div",
           { class: "replicas" },
           ...replicas.map((replica) => mark(replica, replica.name.replace(/^replica-(?=\d+$)/, ""))),
-          html("span", { class: "quiet" }, replicas.length > 0 ? plural(replicas.length, "replica") : ""),
+          html("span", { class: "quiet" }, caption(node, replicas, nodes)),
         ),
       ),
     ),
@@ -111,7 +133,10 @@ byId("legend").append(
   ...Object.entries({
     ...GRADES,
     "current lacking": "lacks the change",
-    "current borrowing": "borrowed upstream",
-    "current filling": "still fetching data",
+    "current moved borrowing": "borrowed upstream",
+    "current moved": "left its first upstream",
+    "current partial": "keeps only some data",
+    "current feeding": "feeds the chosen node",
   }).map(([look, meaning]) => html("span", {}, html("i", { class: `key ${look}` }), meaning)),
+  html("span", {}, html("i", { class: "key current" }, html("progress", { value: 0.6 })), "still fetching data"),
 );

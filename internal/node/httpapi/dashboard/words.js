@@ -10,6 +10,11 @@ export function duration(ms) {
   return ms < 7200e3 ? `${Math.round(ms / 60e3)} min` : `${Math.round(ms / 3600e3)} h`;
 }
 
+export function bytes(n) {
+  const power = Math.min(4, Math.max(1, Math.floor(Math.log2(n) / 10)));
+  return `${+(n / 1024 ** power).toPrecision(3)} ${["KiB", "MiB", "GiB", "TiB"][power - 1]}`;
+}
+
 // utc reads the same to everyone who is sent a link, wherever they are.
 export const utc = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
 
