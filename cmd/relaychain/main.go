@@ -40,7 +40,9 @@ type cli struct {
 	Forget  forgetCmd  `cmd:"" group:"Operate" help:"Shut relays or replicas out, and stop keeping the log for them."`
 	Voter   voterCmd   `cmd:"" group:"Operate" help:"Change the primary group while it runs."`
 	Promote promoteCmd `cmd:"" group:"Operate" help:"Start a new epoch from a surviving node, after the primary group is lost."`
-	User    userCmd    `cmd:"" group:"Operate" help:"Change a users file."`
+	User    userCmd    `cmd:"" group:"Operate" help:"Change the cluster's users and their rights, or one node's users file."`
+	Protect protectCmd `cmd:"" group:"Operate" help:"Keep branches and tags from being deleted or rewritten."`
+	Undo    undoCmd    `cmd:"" group:"Operate" help:"Put a database's branches and tags back as they were."`
 }
 
 // errUnhealthy ends a command that worked, and has printed what is wrong with the cluster or its data.

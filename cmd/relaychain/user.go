@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,38 +14,103 @@ import (
 
 	"golang.org/x/term"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 type userCmd struct {
 	Add    userAddCmd    `cmd:"" help:"Add a user."`
 	Passwd userPasswdCmd `cmd:"" help:"Change a password, which ends that user's sessions."`
 	Remove userRemoveCmd `cmd:"" help:"Remove a user, and end that user's sessions."`
+	Grant  userGrantCmd  `cmd:"" help:"Give a user of the cluster a role on a database, or on some of its branches and tags."`
+	Revoke userRevokeCmd `cmd:"" help:"Take a grant back."`
+	Import userImportCmd `cmd:"" help:"Add the accounts of a users file to the cluster, with their roles and passwords."`
 	List   userListCmd   `cmd:"" help:"List the users and their roles."`
 }
 
 func (*userCmd) Help() string {
-	return `SQL, HTTP and the Dolt remote share these users. A node takes up a change to its users file within about a second; copy the file to your other machines. Passwords are read from the terminal or standard input.
+	return `SQL, HTTP and the Dolt remote share these users. Those of the cluster travel in the log, so a change reaches every node. With --users, the commands change one node's own file instead, which is for emergencies. Passwords are read from the terminal or standard input.
 
 Example:
 
-  relaychain user add --users atlas/users.toml tiles --role read-only`
+  relaychain user add --node 127.0.0.1:7400 tiles --role read-only`
 }
 
-// usersFile is what the user commands share.
-type usersFile struct {
-	Users string `required:"" placeholder:"FILE" env:"RELAYCHAIN_USERS" help:"The users file."`
+// accessCmd is what the commands share that change the cluster's users or protections.
+type accessCmd struct {
+	remote
 	output
 }
 
-func (c usersFile) update(change func(*access.File) error) error {
-	if err := access.Update(c.Users, change); err != nil {
+func (c accessCmd) edit(ctx context.Context, edit access.Edit) error {
+	client, err := c.voter(ctx)
+	if err != nil {
 		return err
 	}
-	return c.list()
+	edited, err := client.EditAccess(ctx, edit)
+	if err != nil {
+		return err
+	}
+	return report(c.output, edited, func(w io.Writer) {
+		fmt.Fprintf(w, "Done. It holds from position %d on.\n", edited.Position)
+		if edited.AlsoOwn {
+			fmt.Fprintf(w, "The primary's own users file also has %s. That account is unchanged, and still gets in.\n", edit.User)
+		}
+		if edit.Action == access.AddUser && edit.Role == access.None {
+			fmt.Fprintf(w, "%s can read nothing until `relaychain user grant` gives a role.\n", edit.User)
+		}
+	})
 }
 
-func (c usersFile) list() error {
+func (c accessCmd) fetch(ctx context.Context) (httpapi.Access, error) {
+	client, err := c.client()
+	if err != nil {
+		return httpapi.Access{}, err
+	}
+	return client.Access(ctx)
+}
+
+// usersCmd is what the commands share that work on either the cluster or a file.
+type usersCmd struct {
+	accessCmd
+	Users string `placeholder:"FILE" env:"RELAYCHAIN_USERS" help:"Work on this users file of a node, and not on the cluster."`
+}
+
+// AfterApply lets --node prevail over a file that only the environment names.
+func (c *usersCmd) AfterApply(parsed *kong.Context) error {
+	given := func(name string) bool {
+		return slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == name })
+	}
+	if given("node") && given("users") {
+		return errors.New("give --node for the users of the cluster, or --users for a node's own file, but not both")
+	} else if given("node") {
+		c.Users = ""
+	}
+	return nil
+}
+
+func (c usersCmd) change(ctx context.Context, edit access.Edit) error {
+	if edit.Action != access.RemoveUser {
+		password, err := readPassword(ctx)
+		if err != nil {
+			return err
+		}
+		if edit.Hash, err = access.Hash(password); err != nil {
+			return err
+		}
+	}
+	if c.Users == "" {
+		return c.edit(ctx, edit)
+	}
+	if err := access.Update(c.Users, edit); err != nil {
+		return err
+	}
+	return c.listFile()
+}
+
+func (c usersCmd) listFile() error {
 	file, err := access.ReadFile(c.Users)
 	if err != nil {
 		return err
@@ -61,25 +127,21 @@ func (c usersFile) list() error {
 }
 
 type userAddCmd struct {
-	usersFile
+	usersCmd
 	Name string      `arg:""`
-	Role access.Role `default:"read-only" help:"read-only, read-write or admin."`
+	Role access.Role `placeholder:"ROLE" help:"The role on everything: read-only, read-write or admin. Without it, a user of the cluster has only later grants, and one in a file is read-only."`
 }
 
 func (*userAddCmd) Help() string {
-	return "Example:\n\n  relaychain user add --users atlas/users.toml editor --role read-write < password.txt"
+	return "Example:\n\n  relaychain user add --node 127.0.0.1:7400 editor --role read-write < password.txt"
 }
 
 func (c *userAddCmd) Run(ctx context.Context) error {
-	password, err := readPassword(ctx)
-	if err != nil {
-		return err
-	}
-	return c.update(func(f *access.File) error { return f.Add(c.Name, c.Role, password) })
+	return c.change(ctx, access.Edit{Action: access.AddUser, User: c.Name, Role: c.Role})
 }
 
 type userPasswdCmd struct {
-	usersFile
+	usersCmd
 	Name string `arg:""`
 }
 
@@ -88,33 +150,125 @@ func (*userPasswdCmd) Help() string {
 }
 
 func (c *userPasswdCmd) Run(ctx context.Context) error {
-	password, err := readPassword(ctx)
-	if err != nil {
-		return err
-	}
-	return c.update(func(f *access.File) error { return f.SetPassword(c.Name, password) })
+	return c.change(ctx, access.Edit{Action: access.SetPassword, User: c.Name})
 }
 
 type userRemoveCmd struct {
-	usersFile
+	usersCmd
 	Name string `arg:""`
 }
 
 func (*userRemoveCmd) Help() string {
-	return "Example:\n\n  relaychain user remove --users atlas/users.toml editor"
+	return "Example:\n\n  relaychain user remove --node 127.0.0.1:7400 editor"
 }
 
-func (c *userRemoveCmd) Run() error {
-	return c.update(func(f *access.File) error { return f.Remove(c.Name) })
+func (c *userRemoveCmd) Run(ctx context.Context) error {
+	return c.change(ctx, access.Edit{Action: access.RemoveUser, User: c.Name})
 }
 
-type userListCmd struct{ usersFile }
+type userGrantCmd struct {
+	accessCmd
+	Name    string         `arg:""`
+	Pattern access.Pattern `arg:"" help:"DATABASE or DATABASE/PATTERN. A * stands for any run of characters."`
+	Role    access.Role    `required:"" placeholder:"ROLE" help:"read-only, read-write, or for whole databases admin."`
+}
+
+func (*userGrantCmd) Help() string {
+	return `Grants only add: of those that match a ref, the highest role holds. A new grant on the same pattern replaces the old one.
+
+Example:
+
+  relaychain user grant --node 127.0.0.1:7400 bot 'atlas/bots/*' --role read-write`
+}
+
+func (c *userGrantCmd) Run(ctx context.Context) error {
+	return c.edit(ctx, access.Edit{Action: access.Grant, User: c.Name, Pattern: c.Pattern, Role: c.Role})
+}
+
+type userRevokeCmd struct {
+	accessCmd
+	Name    string         `arg:""`
+	Pattern access.Pattern `arg:"" help:"The grant's pattern. That of the role on everything is *."`
+}
+
+func (*userRevokeCmd) Help() string {
+	return "Example:\n\n  relaychain user revoke --node 127.0.0.1:7400 bot 'atlas/bots/*'"
+}
+
+func (c *userRevokeCmd) Run(ctx context.Context) error {
+	return c.edit(ctx, access.Edit{Action: access.Revoke, User: c.Name, Pattern: c.Pattern})
+}
+
+type userImportCmd struct {
+	accessCmd
+	File string `arg:"" help:"The users file, which stays as it is."`
+}
+
+func (*userImportCmd) Help() string {
+	return `It skips accounts without a password, and names that the cluster has. Afterwards remove the accounts from the nodes' files.
+
+Example:
+
+  relaychain user import --node 127.0.0.1:7400 atlas/users.toml`
+}
+
+func (c *userImportCmd) Run(ctx context.Context) error {
+	file, err := access.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	client, err := c.voter(ctx)
+	if err != nil {
+		return err
+	}
+	known, err := client.Access(ctx)
+	if err != nil {
+		return err
+	}
+	added := []string{}
+	for _, name := range slices.Sorted(maps.Keys(file.Users)) {
+		user := file.Users[name]
+		if user.Hash == "" || known.Users[name] != nil {
+			continue
+		}
+		edit := access.Edit{Action: access.AddUser, User: name, Hash: user.Hash, Role: user.Role}
+		if _, err := client.EditAccess(ctx, edit); err != nil {
+			return err
+		}
+		added = append(added, name)
+	}
+	return report(c.output, added, func(w io.Writer) {
+		fmt.Fprintf(w, "Added %d of %d accounts: %s\n", len(added), len(file.Users), strings.Join(added, " "))
+	})
+}
+
+type userListCmd struct{ usersCmd }
 
 func (*userListCmd) Help() string {
-	return "Example:\n\n  relaychain user list --users atlas/users.toml"
+	return "Example:\n\n  relaychain user list --node 127.0.0.1:7400"
 }
 
-func (c *userListCmd) Run() error { return c.list() }
+func (c *userListCmd) Run(ctx context.Context) error {
+	if c.Users != "" {
+		return c.listFile()
+	}
+	known, err := c.fetch(ctx)
+	if err != nil {
+		return err
+	}
+	return report(c.output, known, func(w io.Writer) {
+		for _, name := range slices.Sorted(maps.Keys(known.Users)) {
+			grants := known.Users[name]
+			if len(grants) == 0 {
+				fmt.Fprintf(w, "%-16s  no grants\n", name)
+			}
+			for _, pattern := range slices.Sorted(maps.Keys(grants)) {
+				fmt.Fprintf(w, "%-16s  %-10s  %s\n", name, grants[pattern], pattern)
+			}
+		}
+		fmt.Fprintf(w, "In this node's own file: %s\n", cmp.Or(strings.Join(known.Own, " "), "nobody"))
+	})
+}
 
 func readPassword(ctx context.Context) (password string, err error) {
 	if stdin := int(os.Stdin.Fd()); term.IsTerminal(stdin) {

@@ -94,9 +94,10 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	if err := i.assembleReplicator(cfg, listeners); err != nil {
 		return err
 	}
+	i.users.Follow(i.store.Head, func() repo.View { return i.store.View() })
 	capped := repo.CapStaleness(i.replicator, func() time.Duration { return i.config.Load().MaxStalenessCap.Duration })
 	i.sql, err = server.NewServer(server.Options{
-		Node: capped, Listener: listeners.sql, TLS: i.clientTLS(), RequireTLS: cfg.Exposed(), Users: sqlUsers{i.users},
+		Node: capped, Listener: listeners.sql, TLS: i.clientTLS(), RequireTLS: cfg.Exposed(), Users: i.users,
 		CacheBytes: cfg.CacheBytes(), TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
 		Limits: server.Limits{
 			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
@@ -111,6 +112,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	})
 	i.http.Handle("GET /metrics", access.ReadOnly, i.metrics())
 	i.handleOperations()
+	i.handleGovernance()
 	i.tasks = append(i.tasks, i.watch, i.collectRegularly)
 	i.assembleDolt(cfg)
 	return nil
@@ -126,14 +128,4 @@ func (i *instance) problems() []status.Problem {
 		problems = append(problems, *problem)
 	}
 	return problems
-}
-
-// sqlUsers gives the users the types of the SQL server.
-type sqlUsers struct{ *access.Users }
-
-var sqlRoles = [...]server.Role{access.None: server.NoAccess, access.ReadOnly: server.ReadOnly, access.ReadWrite: server.ReadWrite, access.Admin: server.Admin}
-
-func (u sqlUsers) Login(name, password string) (func() server.Role, bool) {
-	rights, ok := u.Users.Login(name, password)
-	return func() server.Role { return sqlRoles[rights()] }, ok
 }

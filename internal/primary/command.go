@@ -19,8 +19,9 @@ import (
 // A command is a byte for its kind and version, and then:
 //
 //	write: unix-microseconds(8) staged request(16) database scope(1) no-tombstone-since mirror
-//	       count (name incarnation old(20) new(20) force(1))...  count (name incarnation)...  cargo
+//	       count (name incarnation old(20) new(20) flags(1))...  count (name incarnation)...  cargo
 //	chained write: the same, and then  term  count borrowed(20)...
+//	either, if it has an author, ends in:  user account
 //	order: CBOR
 //
 // Numbers are uvarints, and names and the cargo have their length in front.
@@ -30,6 +31,12 @@ const (
 	commandOrder
 	commandWrite
 	commandChainedWrite
+)
+
+// The flags of an update.
+const (
+	flagForce = 1 << iota
+	flagRenew
 )
 
 // errLaterRelease holds a voter up: to skip a command that others apply would fork the history.
@@ -80,7 +87,7 @@ func (o *order) encode() ([]byte, error) {
 }
 
 func (w *write) encode() []byte {
-	b := append(make([]byte, 0, 128+len(w.cargo)+96*len(w.Updates)), commandWrite)
+	b := append(make([]byte, 0, 176+len(w.cargo)+96*len(w.Updates)), commandWrite)
 	if w.AllowTwins {
 		b[0] = commandTwinWrite
 	}
@@ -93,20 +100,27 @@ func (w *write) encode() []byte {
 	b = binary.AppendUvarint(b, uint64(len(w.Updates)))
 	for _, u := range w.Updates {
 		b = binary.AppendUvarint(codec.AppendBytes(b, u.Name), uint64(u.Expect.Incarnation))
-		if b = append(append(append(b, u.Expect.Target[:]...), u.Target[:]...), 0); u.Force {
-			b[len(b)-1] = 1
+		b = append(append(append(b, u.Expect.Target[:]...), u.Target[:]...), 0)
+		if u.Force {
+			b[len(b)-1] |= flagForce
+		}
+		if u.Renew {
+			b[len(b)-1] |= flagRenew
 		}
 	}
 	b = binary.AppendUvarint(b, uint64(len(w.Guards)))
 	for _, guard := range w.Guards {
 		b = binary.AppendUvarint(codec.AppendBytes(b, guard.Name), uint64(guard.Incarnation))
 	}
-	if b = codec.AppendBytes(b, w.cargo); !w.chained {
-		return b
+	b = codec.AppendBytes(b, w.cargo)
+	if w.chained {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, w.term), uint64(len(w.borrowed)))
+		for _, addr := range w.borrowed {
+			b = append(b, addr[:]...)
+		}
 	}
-	b = binary.AppendUvarint(binary.AppendUvarint(b, w.term), uint64(len(w.borrowed)))
-	for _, addr := range w.borrowed {
-		b = append(b, addr[:]...)
+	if w.Author.Name != "" {
+		b = binary.AppendUvarint(codec.AppendBytes(b, w.Author.Name), uint64(w.Author.Account))
 	}
 	return b
 }
@@ -130,7 +144,8 @@ func decodeWrite(data []byte) (*write, error) {
 		u.Name, u.Expect.Incarnation = string(r.Bytes()), reflog.Position(r.Uvarint())
 		r.Fill(u.Expect.Target[:])
 		r.Fill(u.Target[:])
-		u.Force = r.Byte() != 0
+		flags := r.Byte()
+		u.Force, u.Renew = flags&flagForce != 0, flags&flagRenew != 0
 	}
 	w.Guards = make([]reflog.Guard, r.Count(minGuardSize))
 	for i := range w.Guards {
@@ -141,6 +156,9 @@ func decodeWrite(data []byte) (*write, error) {
 		for i := range w.borrowed {
 			r.Fill(w.borrowed[i][:])
 		}
+	}
+	if r.More() {
+		w.Author = reflog.Author{Name: string(r.Bytes()), Account: reflog.Position(r.Uvarint())}
 	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("decode a write: %w", err)

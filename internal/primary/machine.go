@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -24,7 +25,8 @@ type machine struct {
 	format chunk.Format
 	sealer *reflog.Sealer
 	progress
-	state atomic.Pointer[shared]
+	state    atomic.Pointer[shared]
+	policies access.Policies
 }
 
 // outcome is what a command came to: a position, a start number or first value, or the reason why it did nothing.
@@ -155,7 +157,7 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 	}
 	view := m.store.View()
 	defer view.Release()
-	entry, err := s.next(view, t.write)
+	entry, err := m.next(view, t.write)
 	if isRefusal(err) {
 		s.outcome.err = err
 		return nil
@@ -173,7 +175,8 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 }
 
 // next makes the entry that w becomes at view.
-func (s *shared) next(view *store.View, w *write) (*reflog.Entry, error) {
+func (m *machine) next(view *store.View, w *write) (*reflog.Entry, error) {
+	s := m.state.Load()
 	if s.halted != "" {
 		return nil, fmt.Errorf("%w: %s", repo.ErrUnavailable, s.halted)
 	}
@@ -181,7 +184,11 @@ func (s *shared) next(view *store.View, w *write) (*reflog.Entry, error) {
 		// the source may hold a password, so it is not named
 		return nil, fmt.Errorf("%w, or its source has changed: %s", repo.ErrMirrored, w.Database)
 	}
-	return reflog.Next(view.Head(), view, w.Proposal, w.time)
+	policy, err := m.policies.At(view)
+	if err != nil {
+		return nil, err
+	}
+	return policy.Next(view.Head(), view, w.Proposal, w.time)
 }
 
 // isRefusal tells the errors that every voter gets alike from those of one disk.
@@ -189,7 +196,7 @@ func isRefusal(err error) bool {
 	_, conflict := errors.AsType[*reflog.ConflictError](err)
 	return conflict || err != nil && slices.ContainsFunc([]error{
 		reflog.ErrNoChange, reflog.ErrNoDatabase, reflog.ErrDatabaseExists, reflog.ErrTombstoneSince, reflog.ErrInvalid,
-		repo.ErrUnavailable, repo.ErrMirrored,
+		repo.ErrUnavailable, repo.ErrMirrored, access.ErrDenied,
 	}, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 

@@ -41,7 +41,7 @@ func (g *Group) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stag
 	}
 	view := g.store.View()
 	defer view.Release()
-	if _, err := g.machine.state.Load().next(view, &write{Proposal: p}); isRefusal(err) {
+	if _, err := g.machine.next(view, &write{Proposal: p}); isRefusal(err) {
 		return 0, err
 	}
 	return g.submit(ctx, p, own)

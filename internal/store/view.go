@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -72,7 +73,8 @@ func (v *View) Databases() ([]string, error) {
 		return nil, ErrClosed
 	}
 	names, err := v.state.refs.Databases()
-	return names, v.store.noteDamage(err)
+	isCluster := func(name string) bool { return name == reflog.ClusterDatabase }
+	return slices.DeleteFunc(names, isCluster), v.store.noteDamage(err)
 }
 
 // whileOpen passes on a sequence that reads the view's refs, log or index. It ends at the first error.

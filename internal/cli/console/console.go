@@ -21,16 +21,21 @@ const ClearScreen = "\x1b[H\x1b[2J"
 // Event prints one line for each change.
 func Event(w io.Writer, e httpapi.Event) {
 	lead := fmt.Sprintf("%d  %s", e.Position, e.Time.Format("2006-01-02T15:04:05.000Z07:00"))
+	by := ""
+	if e.User != "" {
+		by = "  by " + plain(e.User)
+	}
 	if e.Resync {
 		fmt.Fprintf(w, "%s  resync  skipped here from position %d, which amounts to %d changes\n", lead, e.After, len(e.Changes))
 	} else if len(e.Changes) == 0 && len(e.Gaps) == 0 {
-		fmt.Fprintf(w, "%s  other   no branch or tag changed: a promotion, or a property of a database such as its default branch\n", lead)
+		fmt.Fprintf(w, "%s  other   no branch or tag changed: a promotion, or a property such as users or a default branch%s\n", lead, by)
 	}
 	for _, database := range e.Gaps {
 		fmt.Fprintf(w, "%s  gap     %s may lack changes of its source here\n", lead, plain(database))
 	}
 	for _, c := range e.Changes {
-		fmt.Fprintf(w, "%s  %-6s  %s %s #%d  %s %s\n", lead, plain(c.Kind), plain(c.Database), plain(c.Ref), c.Incarnation, hash(c.Old), hash(c.New))
+		fmt.Fprintf(w, "%s  %-6s  %s %s #%d  %s %s%s\n",
+			lead, plain(c.Kind), plain(c.Database), plain(c.Ref), c.Incarnation, hash(c.Old), hash(c.New), by)
 	}
 }
 

@@ -45,12 +45,15 @@ type Write struct {
 	Database string
 	// Request names the write. If the log has it after Since, it is not made again.
 	Request reflog.RequestID
+	Author  reflog.Author
 	// Since is the position at which the writer saw the refs.
 	Since reflog.Position
 	// Moves are sorted by ref.
 	Moves []Move
 	// Source has the chunks that the node lacks.
 	Source pull.Source
+	// Withheld, if set, picks chunks of the node that the writer may not build on without bringing them.
+	Withheld func(chunk.Addr) (bool, error)
 	// Mirror is as in ledger.Proposal.
 	Mirror string
 	// Properties are given these texts in the same entry. An empty one is unset.
@@ -163,7 +166,7 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 	if err != nil {
 		return nil, err
 	}
-	p := &reflog.Proposal{Request: w.Request, Database: w.Database, Mirror: w.Mirror}
+	p := &reflog.Proposal{Request: w.Request, Author: w.Author, Database: w.Database, Mirror: w.Mirror}
 	if !exists {
 		p.Scope = reflog.CreateDatabase
 	}
@@ -199,7 +202,13 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 	walk := pull.Walk{
 		Source: w.Source, Progress: w.Progress,
 		Skip: func(addr chunk.Addr) (bool, error) {
-			if present, err := view.Has(addr); present || err != nil {
+			present, err := view.Has(addr)
+			if present && w.Withheld != nil {
+				var withheld bool
+				withheld, err = w.Withheld(addr)
+				present = !withheld
+			}
+			if present || err != nil {
 				return present, err
 			}
 			return stage.Holds(addr)

@@ -331,6 +331,7 @@ func (c *copier) submit(
 		chunks = done
 		c.progress(done, known)
 	}
+	write.Author.Name = "(mirror)" // no user can have this name
 	rand.Read(write.Request[:])
 	if _, local := c.store.(fileStore); !local {
 		spool := openSpool(c.spoolDir, write.Source)

@@ -15,7 +15,7 @@ import (
 type caller struct {
 	user string
 	// rights is nil if the login failed.
-	rights func() access.Role
+	rights func() *access.Rights
 	// address is the client's end of the connection, and origin the server's as the client names it.
 	address, origin string
 }
@@ -40,21 +40,24 @@ func (s *Server) identify(r *http.Request) *caller {
 	return c
 }
 
-func authorize(ctx context.Context, need access.Role) (*caller, error) {
+// authorize lets in a caller who has a role on at least some refs of the database.
+func authorize(ctx context.Context, database string, need access.Role) (*caller, error) {
 	c, _ := ctx.Value(callerKey{}).(*caller)
-	if c == nil || c.rights == nil || c.rights() == access.None {
+	if c == nil || c.rights == nil || c.rights().Role == access.None {
 		return nil, status.Error(codes.Unauthenticated,
 			"wrong user or password: give Dolt --user NAME, and the password in DOLT_REMOTE_PASSWORD")
 	}
-	if c.rights() < need {
+	if role := c.rights().Within(database); role < access.ReadOnly {
+		return nil, status.Errorf(codes.PermissionDenied, "user %s may not read %q", c.user, database)
+	} else if role < need {
 		return nil, status.Errorf(codes.PermissionDenied, "user %s may not push", c.user)
 	}
 	return c, nil
 }
 
 // authorizeChunks begins a call that asks about chunks.
-func authorizeChunks(ctx context.Context, raw [][]byte) (*caller, []chunk.Addr, error) {
-	c, err := authorize(ctx, access.ReadOnly)
+func authorizeChunks(ctx context.Context, database string, raw [][]byte) (*caller, []chunk.Addr, error) {
+	c, err := authorize(ctx, database, access.ReadOnly)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -62,8 +65,8 @@ func authorizeChunks(ctx context.Context, raw [][]byte) (*caller, []chunk.Addr, 
 	return c, addrs, err
 }
 
-func (s *Server) authorizePush(ctx context.Context) (*caller, error) {
-	c, err := authorize(ctx, access.ReadWrite)
+func (s *Server) authorizePush(ctx context.Context, database string) (*caller, error) {
+	c, err := authorize(ctx, database, access.ReadWrite)
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,7 @@ func (l *listing) files() [][]chunk.Addr {
 
 // ListTableFiles lists the files of the root that the client read its refs from, whatever has changed since.
 func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListRequest) (*remotesapi.ListReply, error) {
-	c, err := authorize(ctx, access.ReadOnly)
+	c, err := authorize(ctx, request.Path, access.ReadOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -76,6 +76,11 @@ func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListReq
 	defer done()
 	if session == nil {
 		return nil, errCloneExpired()
+	}
+	finder, leave := s.newFinder(request.Path, root)
+	defer leave()
+	if err := s.checkReach(ctx, c, finder, []chunk.Addr{root}); err != nil { // the rights may have changed since
+		return nil, err
 	}
 	l, err := s.listingOf(ctx, session)
 	if err != nil {

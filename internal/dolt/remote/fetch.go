@@ -124,7 +124,7 @@ func (s *Server) StreamDownloadLocations(stream remotesapi.ChunkStoreService_Str
 }
 
 func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) (*remotesapi.LocateReply, error) {
-	c, addrs, err := authorizeChunks(ctx, request.Addrs)
+	c, addrs, err := authorizeChunks(ctx, request.Path, request.Addrs)
 	if err != nil {
 		return nil, err
 	}
@@ -132,6 +132,9 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) 
 	finder, done := s.newFinder(request.Path, root)
 	defer done()
 	finder.prefetch(addrs)
+	if err := s.checkReach(ctx, c, finder, addrs); err != nil {
+		return nil, err
+	}
 	reply := new(remotesapi.LocateReply)
 	for len(addrs) > 0 {
 		file := new(remotesapi.RangedFile)

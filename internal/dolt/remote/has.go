@@ -14,7 +14,7 @@ import (
 // HasChunks reports a chunk only if everything under it is there too, because Dolt sends nothing below such a chunk.
 // A follower, which takes no push, also reports what it can read through.
 func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) (*remotesapi.HasReply, error) {
-	c, addrs, err := authorizeChunks(ctx, request.Addrs)
+	c, addrs, err := authorizeChunks(ctx, request.Path, request.Addrs)
 	if err != nil {
 		return nil, err
 	}
@@ -30,6 +30,12 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) 
 		if present[i], err = has(view, files, addr); err != nil {
 			return nil, err
 		} else if present[i] {
+			withheld, err := withholds(ctx, c.rights(), view, request.Path, addr)
+			if err != nil {
+				return nil, err
+			}
+			uploaded, _ := files.holder(addr)
+			present[i] = !withheld || uploaded != nil
 			continue
 		}
 		if data, err := s.shelf.Get(ctx, addr); err == nil {

@@ -20,7 +20,7 @@ import (
 
 // GetUploadLocations hands out a URL for each file.
 func (s *Server) GetUploadLocations(ctx context.Context, request *remotesapi.UploadRequest) (*remotesapi.UploadReply, error) {
-	c, err := s.authorizePush(ctx)
+	c, err := s.authorizePush(ctx, request.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +59,7 @@ func (s *Server) namedFiles(c *caller, database string, named []*remotesapi.Uplo
 
 // AddTableFiles checks the files of a push, whose chunks then count as present although no ref reaches them yet.
 func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddRequest) (*remotesapi.Outcome, error) {
-	c, err := s.authorizePush(ctx)
+	c, err := s.authorizePush(ctx, request.Path)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
@@ -20,7 +21,7 @@ const maxAddrsPerCall = 32768
 
 // GetRepoMetadata is a client's first call.
 func (s *Server) GetRepoMetadata(ctx context.Context, request *remotesapi.MetadataRequest) (*remotesapi.Metadata, error) {
-	c, err := authorize(ctx, access.ReadOnly)
+	c, err := authorize(ctx, request.Path, access.ReadOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +48,7 @@ func (s *Server) openDatabase(ctx context.Context, c *caller, database string) (
 		return nil, false, err
 	}
 	exists, err = ingest.Exists(view, database)
-	if err == nil && !exists && (c.rights() < access.ReadWrite || s.refusesWrites() != nil) {
+	if err == nil && !exists && (c.rights().Within(database) < access.ReadWrite || s.refusesWrites() != nil) {
 		err = status.Errorf(codes.NotFound, "there is no database %q; only a push to the primary, by a user who may write, creates one", database)
 	}
 	if err != nil {
@@ -71,7 +72,7 @@ func (s *Server) refusesWrites() error {
 
 // Root returns the database as it is now.
 func (s *Server) Root(ctx context.Context, request *remotesapi.RootRequest) (*remotesapi.RootReply, error) {
-	c, err := authorize(ctx, access.ReadOnly)
+	c, err := authorize(ctx, request.Path, access.ReadOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -83,19 +84,36 @@ func (s *Server) Root(ctx context.Context, request *remotesapi.RootRequest) (*re
 }
 
 func (s *Server) serveRoot(ctx context.Context, c *caller, database string) (chunk.Addr, error) {
-	from, primary := c.on(database), s.refusesWrites() == nil
+	from, rights := c.on(database), c.rights()
 	var writer *connection
-	if primary && c.rights() >= access.ReadWrite {
+	if s.refusesWrites() == nil && rights.Within(database) >= access.ReadWrite {
 		writer = &from
 	}
-	served, view, err := s.roots.serve(ctx, database, func() (repo.View, error) {
-		view, _, err := s.openDatabase(ctx, c, database)
-		return view, err
-	}, primary, writer)
+	served, view, err := s.makeRoot(ctx, c, database, writer)
 	if err == nil {
 		s.sessions.begin(from, served, view)
+		s.reaches.of(c.rights(), database).allow(served.addr)
 	}
 	return served.addr, err
+}
+
+// makeRoot returns a root with the refs that the caller may read, and the view that it was made from.
+func (s *Server) makeRoot(ctx context.Context, c *caller, database string, writer *connection) (root, repo.View, error) {
+	rights, of := c.rights(), scope{database: database}
+	if !rights.Reads(reflog.Ref{Database: database}) {
+		of.user = c.user
+	}
+	return s.roots.serve(ctx, of, func() (repo.View, error) {
+		view, _, err := s.openDatabase(ctx, c, database)
+		if err == nil && !c.rights().Equal(rights) {
+			view.Release()
+			return nil, status.Error(codes.Unavailable, "the user's rights have just changed")
+		}
+		if err == nil && of.user != "" {
+			view = rights.Filter(view)
+		}
+		return view, err
+	}, s.refusesWrites() == nil, writer)
 }
 
 func parseAddr(raw []byte) (chunk.Addr, error) {

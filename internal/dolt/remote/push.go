@@ -18,6 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -26,6 +27,7 @@ import (
 // push is one Commit: a swap of the root that the client read for one that it made.
 type push struct {
 	server           *Server
+	rights           *access.Rights
 	database         string
 	oldRoot, newRoot chunk.Addr
 	request          reflog.RequestID
@@ -40,7 +42,7 @@ type push struct {
 // In that case it answers false, upon which Dolt reads the root again and redoes its edit, without limit: so
 // whatever would fail again must be an error.
 func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) (*remotesapi.Outcome, error) {
-	c, err := s.authorizePush(ctx)
+	c, err := s.authorizePush(ctx, request.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +57,8 @@ func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) 
 	// The old root has a position in it, so the same roots can only be the same Commit again.
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %s", request.Path, c.user, roots[0], roots[1]))
 	p := &push{
-		server: s, database: request.Path, oldRoot: roots[0], newRoot: roots[1], request: reflog.RequestID(sum[:]),
+		server: s, rights: c.rights(),
+		database: request.Path, oldRoot: roots[0], newRoot: roots[1], request: reflog.RequestID(sum[:]),
 		named: named, known: slices.Concat(named, s.uploads.added(request.Path)), used: make(map[*upload]bool),
 	}
 	firstTry := allHere && !slices.ContainsFunc(named, func(file *upload) bool { return file.tried.Load() })
@@ -69,7 +72,7 @@ func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) 
 			"this Commit was sent before, and the node can no longer tell whether it took effect: fetch, and push again if it did not")
 	case errors.Is(err, ingest.ErrUnseen), errors.Is(err, ingest.ErrChanged):
 		s.uploads.drop(named...)
-	case codeOf(err) == codes.FailedPrecondition:
+	case codeOf(err) == codes.FailedPrecondition, errors.Is(err, access.ErrDenied):
 		// Files that turned out not to be whole must stop counting as present, or no later push would send the rest.
 		s.uploads.drop(slices.AppendSeq(named, maps.Keys(p.used))...)
 		return nil, withCure(err)
@@ -96,6 +99,8 @@ func (p *push) apply(ctx context.Context) error {
 		return ingest.ErrUnseen // its position may belong to a history that was cut off
 	}
 	write := ingest.Write{Database: p.database, Request: p.request, Since: stamp.Position, Source: pull.Local(p.read)}
+	write.Author = p.rights.Author
+	write.Withheld = func(addr chunk.Addr) (bool, error) { return withholds(ctx, p.rights, view, p.database, addr) }
 	// Look for an earlier answer first: the files of a Commit that succeeded are gone.
 	if position, err := write.Check(view); position != 0 || err != nil {
 		return err

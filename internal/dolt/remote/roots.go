@@ -31,6 +31,9 @@ type root struct {
 	head reflog.Head
 }
 
+// scope is what a root shows: a whole database, or if user is set, the part of it that this user may read.
+type scope struct{ database, user string }
+
 // roots makes each root from the one before and the log between them.
 type roots struct {
 	shelf   *shelf
@@ -38,7 +41,7 @@ type roots struct {
 
 	// mu keeps a sweep from seeing half a root.
 	mu     sync.Mutex
-	latest map[string]root
+	latest map[scope]root
 	served map[chunk.Addr]time.Time
 	swept  time.Time
 	// discards is the shelf's count when latest was last known to be on it.
@@ -46,11 +49,11 @@ type roots struct {
 }
 
 func newRoots(shelf *shelf, cluster string) *roots {
-	return &roots{shelf: shelf, cluster: cluster, latest: make(map[string]root), served: make(map[chunk.Addr]time.Time)}
+	return &roots{shelf: shelf, cluster: cluster, latest: make(map[scope]root), served: make(map[chunk.Addr]time.Time)}
 }
 
 // serve returns the root at a view that open gives, with that view. A writer gets a claim on the root.
-func (r *roots) serve(ctx context.Context, database string, open func() (repo.View, error), primary bool, writer *connection) (root, repo.View, error) {
+func (r *roots) serve(ctx context.Context, of scope, open func() (repo.View, error), primary bool, writer *connection) (root, repo.View, error) {
 	view, err := open()
 	if err != nil {
 		return root{}, nil, err
@@ -61,7 +64,7 @@ func (r *roots) serve(ctx context.Context, database string, open func() (repo.Vi
 		r.discards = discards
 		clear(r.latest)
 	}
-	next, known := r.latest[database]
+	next, known := r.latest[of]
 	if view.Head().Position < next.head.Position { // another call overtook this one, and the log only leads forward
 		view.Release()
 		if view, err = open(); err != nil {
@@ -70,7 +73,7 @@ func (r *roots) serve(ctx context.Context, database string, open func() (repo.Vi
 	}
 	out, now := r.shelf.newBatch(), time.Now()
 	if !known || next.head != view.Head() {
-		next, err = r.build(ctx, database, view, primary, out)
+		next, err = r.build(ctx, of, view, primary, out)
 	}
 	var claims []claim
 	if writer != nil {
@@ -83,16 +86,16 @@ func (r *roots) serve(ctx context.Context, database string, open func() (repo.Vi
 		err = out.save(claims...)
 	}
 	if err != nil {
-		delete(r.latest, database)
+		delete(r.latest, of)
 		view.Release()
 		return root{}, nil, err
 	}
-	r.latest[database], r.served[next.addr] = next, now
+	r.latest[of], r.served[next.addr] = next, now
 	return next, view, nil
 }
 
-func (r *roots) build(ctx context.Context, database string, view repo.View, keepHeads bool, out *batch) (root, error) {
-	base, changes, err := r.changes(database, view)
+func (r *roots) build(ctx context.Context, of scope, view repo.View, keepHeads bool, out *batch) (root, error) {
+	base, changes, err := r.changes(of, view)
 	if err != nil {
 		return root{}, err
 	}
@@ -101,7 +104,7 @@ func (r *roots) build(ctx context.Context, database string, view repo.View, keep
 			return root{}, err
 		}
 	}
-	origins, err := property.Origins.Read(ctx, view, database)
+	origins, err := property.Origins.Read(ctx, view, of.database)
 	if err != nil {
 		return root{}, err
 	}
@@ -110,7 +113,7 @@ func (r *roots) build(ctx context.Context, database string, view repo.View, keep
 		return root{}, fmt.Errorf("update the map of refs: %w", err)
 	}
 	next.refs.Source.Chunks = r.shelf
-	stamp := ingest.Stamp{Database: database, Mark: view.Head().Mark, Cluster: r.cluster, Origins: origins.Text}
+	stamp := ingest.Stamp{Database: of.database, Mark: view.Head().Mark, Cluster: r.cluster, Origins: origins.Text}
 	data, err := stamp.Attach(serial.EncodeStoreRoot(next.refs.Root.Bytes()))
 	if err != nil {
 		return root{}, err
@@ -121,16 +124,16 @@ func (r *roots) build(ctx context.Context, database string, view repo.View, keep
 
 // changes returns a map of refs and what turns it into the view's: the latest map if the log leads on from it,
 // which the digest confirms, and otherwise the empty one.
-func (r *roots) changes(database string, view repo.View) (tree.Tree, map[string]chunk.Addr, error) {
+func (r *roots) changes(of scope, view repo.View) (tree.Tree, map[string]chunk.Addr, error) {
 	changes := make(map[string]chunk.Addr)
-	if latest, known := r.latest[database]; known {
+	if latest, known := r.latest[of]; known {
 		digest := latest.head.Digest
 		for event, err := range ingest.Entries(view, latest.head.Position) {
 			if err != nil && !errors.Is(err, ingest.ErrUnseen) {
 				return tree.Tree{}, nil, err
 			}
 			for _, change := range event.Changes {
-				if digest = digest.Apply(change); change.Ref.Database == database && !change.Ref.IsProperty() {
+				if digest = digest.Apply(change); change.Ref.Database == of.database && !change.Ref.IsProperty() {
 					changes[change.Ref.Name] = change.New
 				}
 			}
@@ -140,7 +143,7 @@ func (r *roots) changes(database string, view repo.View) (tree.Tree, map[string]
 		}
 		clear(changes)
 	}
-	for ref, err := range view.Refs(database, "") {
+	for ref, err := range view.Refs(of.database, "") {
 		if err != nil {
 			return tree.Tree{}, nil, err
 		}
@@ -195,6 +198,6 @@ func (r *roots) sweep(ctx context.Context, now time.Time, inUse []chunk.Addr) er
 	}
 	r.swept = now
 	maps.DeleteFunc(r.served, func(_ chunk.Addr, at time.Time) bool { return now.Sub(at) > rootLifetime })
-	maps.DeleteFunc(r.latest, func(_ string, latest root) bool { return r.served[latest.addr].IsZero() })
+	maps.DeleteFunc(r.latest, func(_ scope, latest root) bool { return r.served[latest.addr].IsZero() })
 	return r.shelf.sweep(ctx, slices.AppendSeq(inUse, maps.Keys(r.served)))
 }

@@ -27,15 +27,10 @@ import (
 
 const tidyInterval = 10 * time.Second
 
-// Users checks logins, as access.Users does.
-type Users interface {
-	Login(name, password string) (rights func() access.Role, ok bool)
-}
-
 // Options configure NewServer.
 type Options struct {
 	Node  repo.Node
-	Users Users
+	Users access.Authenticator
 	// Cluster is the cluster's ID, by which a mirror knows its own data.
 	Cluster string
 	// Dir is the server's own directory. It is made when a client first calls.
@@ -56,6 +51,7 @@ type Server struct {
 	sessions *sessions
 	uploads  *uploads
 	clones   *clones
+	reaches  *reaches
 
 	// closing ends every request. Each holds running, shared, so that Close can wait for them.
 	closing   context.Context
@@ -70,6 +66,7 @@ func NewServer(opts Options) *Server {
 	s := &Server{
 		opts: opts, data: http.NewServeMux(), signer: newSigner(), shelf: newShelf(opts.Dir),
 		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(),
+		reaches: &reaches{byScope: map[scope]*reach{}},
 	}
 	s.roots = newRoots(s.shelf, opts.Cluster)
 	s.closing, s.stop = context.WithCancel(context.Background())
@@ -130,6 +127,8 @@ func (s *Server) call(work func() error) error {
 func codeOf(err error) codes.Code {
 	_, readOnly := errors.AsType[*repo.ReadOnlyError](err)
 	switch {
+	case errors.Is(err, access.ErrDenied):
+		return codes.PermissionDenied
 	case readOnly, chunk.IsMissing(err), errors.Is(err, repo.ErrMirrored), errors.Is(err, reflog.ErrInvalid),
 		errors.Is(err, serial.ErrMalformed), errors.Is(err, serial.ErrUnsupported):
 		return codes.FailedPrecondition
@@ -158,6 +157,7 @@ func (s *Server) keepTidy() {
 func (s *Server) tidy(ctx context.Context, now time.Time) error {
 	s.sessions.expire(now)
 	s.uploads.expire(now)
+	s.reaches.expire(now)
 	return s.roots.sweep(ctx, now, s.sessions.roots())
 }
 

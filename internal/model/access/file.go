@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -18,7 +19,7 @@ const Root = "root"
 // MySQL limits a name to 32 characters, and HTTP Basic authentication cannot carry a colon in one.
 var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@-]{0,31}$`)
 
-// File is the content of a users file.
+// File is the content of a users file: the accounts of one node, which work whatever the log says. It may have none.
 type File struct {
 	Format tomlfile.Format `toml:"format"`
 	Users  map[string]User `toml:"users"`
@@ -31,24 +32,24 @@ type User struct {
 	Hash string `toml:"hash"`
 }
 
-// NewUser hashes password, which may be empty.
-func NewUser(role Role, password string) (User, error) {
+// Hash returns what is stored of a password. That of an empty one is empty.
+func Hash(password string) (string, error) {
 	if password == "" {
-		return User{Role: role}, nil
+		return "", nil
 	}
 	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
-	return User{Role: role, Hash: string(hash)}, err
+	return string(hash), err
 }
 
 // RootOnly returns a file whose one user is Root.
 func RootOnly(password string) (File, error) {
-	root, err := NewUser(Admin, password)
-	return File{Users: map[string]User{Root: root}}, err
+	hash, err := Hash(password)
+	return File{Users: map[string]User{Root: {Role: Admin, Hash: hash}}}, err
 }
 
 // ReadFile reads and checks a users file.
 func ReadFile(path string) (File, error) {
-	var f File
+	f := File{Users: map[string]User{}}
 	if err := tomlfile.Read(path, &f); err != nil {
 		return f, err
 	}
@@ -68,7 +69,7 @@ func (f File) Write(path string) error {
 }
 
 // Update changes the users file at path. Concurrent updates take turns.
-func Update(path string, change func(*File) error) error {
+func Update(path string, edit Edit) error {
 	lock, err := lockFile(path)
 	if err != nil {
 		return err
@@ -78,7 +79,7 @@ func Update(path string, change func(*File) error) error {
 	if err != nil {
 		return err
 	}
-	if err := change(&f); err != nil {
+	if err := f.apply(edit); err != nil {
 		return err
 	}
 	return f.Write(path)
@@ -105,47 +106,48 @@ func lockFile(path string) (*os.File, error) {
 	}
 }
 
-// Add adds a user whose name is not taken.
-func (f *File) Add(name string, role Role, password string) (err error) {
-	if _, taken := f.Users[name]; taken {
-		return fmt.Errorf("user %q exists already", name)
+func (f File) apply(e Edit) error {
+	user, exists := f.Users[e.User]
+	switch {
+	case e.Action == AddUser && exists:
+		return fmt.Errorf("user %q exists already", e.User)
+	case e.Action == AddUser:
+		f.Users[e.User] = User{Role: cmp.Or(e.Role, ReadOnly), Hash: e.Hash}
+	case !exists:
+		return fmt.Errorf("there is no user %q", e.User)
+	case e.Action == SetPassword:
+		f.Users[e.User] = User{Role: user.Role, Hash: e.Hash}
+	case e.Action == RemoveUser && len(f.Users) == 1:
+		return errors.New("there must be at least one user; a node that needs none of its own takes a file of `format = 1` alone")
+	case e.Action == RemoveUser:
+		delete(f.Users, e.User)
+	default:
+		return fmt.Errorf("%q is not an action on a users file", e.Action)
 	}
-	f.Users[name], err = NewUser(role, password)
-	return err
-}
-
-// SetPassword changes the password of a user who exists.
-func (f *File) SetPassword(name, password string) error {
-	role := f.Users[name].Role
-	if err := f.Remove(name); err != nil {
-		return err
-	}
-	return f.Add(name, role, password)
-}
-
-// Remove removes a user who exists.
-func (f *File) Remove(name string) error {
-	if _, found := f.Users[name]; !found {
-		return fmt.Errorf("there is no user %q", name)
-	}
-	delete(f.Users, name)
 	return nil
 }
 
 func (f File) check() error {
-	if len(f.Users) == 0 {
-		return errors.New("there must be at least one user")
+	if len(f.Users) == 0 && f.Format == 0 { // more likely cut short than meant
+		return errors.New("there must be at least one user, or else the line `format = 1`")
 	}
 	for name, user := range f.Users {
-		if !validName.MatchString(name) {
-			return fmt.Errorf("user %q: a name is 1 to 32 letters, digits and _ . @ -", name)
-		}
-		if user.Role == None || user.Role > Admin {
+		if user.Role < ReadOnly || user.Role > Admin {
 			return fmt.Errorf("user %q: set role to read-only, read-write or admin", name)
 		}
-		if _, err := bcrypt.Cost([]byte(user.Hash)); err != nil && user.Hash != "" {
-			return fmt.Errorf("user %q: hash is not a bcrypt hash; set the password with `relaychain user passwd`", name)
+		if err := checkAccount(name, cmp.Or(user.Hash, decoy)); err != nil {
+			return err
 		}
 	}
 	return f.Format.Check()
+}
+
+func checkAccount(name, hash string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("user %q: a name is 1 to 32 letters, digits and _ . @ -", name)
+	}
+	if _, err := bcrypt.Cost([]byte(hash)); err != nil {
+		return fmt.Errorf("user %q: hash is not a bcrypt hash; set the password with `relaychain user passwd`", name)
+	}
+	return nil
 }

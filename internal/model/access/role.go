@@ -1,4 +1,5 @@
-// Package access is the one set of users that SQL, HTTP and the Dolt remote share.
+// Package access says who may do what, for SQL, HTTP and the Dolt remote alike. The cluster's users and protected refs
+// are a Policy, which travels in the log. Each node may also have accounts of its own, in a File.
 package access
 
 import (
@@ -13,22 +14,23 @@ type Role uint8
 // The roles.
 const (
 	None      Role = iota // a user who was removed, or whose password changed
+	Limited               // log in, and do only what grants on some refs allow
 	ReadOnly              // query, clone, read the status and the change feed
 	ReadWrite             // also write and push
-	Admin                 // also operate the cluster
+	Admin                 // also drop databases and operate the cluster
 )
 
-var roleNames = []string{"none", "read-only", "read-write", "admin"}
+var roleNames = []string{"none", "limited", "read-only", "read-write", "admin"}
 
 func (r Role) String() string { return roleNames[r] }
 
 // MarshalText gives the form of String.
 func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 
-// UnmarshalText reads the name of any role but None.
+// UnmarshalText reads the name of a role that can be given.
 func (r *Role) UnmarshalText(text []byte) error {
 	i := slices.Index(roleNames, strings.ToLower(string(text)))
-	if i <= int(None) {
+	if i < int(ReadOnly) {
 		return fmt.Errorf("%q is not a role: use read-only, read-write or admin", text)
 	}
 	*r = Role(i)

@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
 	"os"
@@ -16,6 +17,8 @@ import (
 	"golang.org/x/crypto/bcrypt"
 
 	"github.com/relaychain/relaychain/internal/base/tomlfile"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 const (
@@ -28,24 +31,45 @@ const (
 	decoy = "$2a$10$AAAAAAAAAAAAAAAAAAAAAOAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 )
 
-// Users checks logins against a users file. It is safe for concurrent use.
+// Authenticator is what a server needs of Users.
+type Authenticator interface {
+	// Login checks a password. rights tells what the user may do at each later moment. It is cheap enough for every
+	// statement, and is as current as any view that was opened before it is called.
+	Login(name, password string) (rights func() *Rights, ok bool)
+}
+
+// Users checks logins against the cluster's policy and the node's own users file. It is safe for concurrent use.
 type Users struct {
 	path     string
 	exposed  bool
 	accounts atomic.Pointer[map[string]*account]
-	hashing  chan struct{}
+	// unreadable is set while the file cannot be read.
+	unreadable atomic.Bool
+	policy     func() *Policy
+	hashing    chan struct{}
 }
 
 type account struct {
-	User
+	hash   string
+	rights *Rights
 	// known is the digest of the password, once a login has shown it.
 	known atomic.Pointer[[sha256.Size]byte]
+}
+
+// newAccount spares the user of an earlier account, which may be nil, another wait for a hash.
+func newAccount(hash string, rights *Rights, earlier *account) *account {
+	a := &account{hash: hash, rights: rights}
+	if earlier != nil {
+		a.known.Store(earlier.known.Load()) // it covers the hash, so it fits no other
+	}
+	return a
 }
 
 // Open reads the users file at path. With an empty path the one user is Root, without a password.
 // exposed says that the node listens beyond loopback, where every user must have a password.
 func Open(path string, exposed bool) (*Users, error) {
 	u := &Users{path: path, exposed: exposed, hashing: make(chan struct{}, maxHashing)}
+	u.policy = func() *Policy { return &Policy{} }
 	u.accounts.Store(&map[string]*account{})
 	return u, u.takeUp()
 }
@@ -54,9 +78,11 @@ func Open(path string, exposed bool) (*Users, error) {
 // it can. One with a mistake in it adds and changes nobody, but those whom it plainly leaves out are removed.
 func (u *Users) Reload() error {
 	err := u.takeUp()
-	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+	_, unreadable := errors.AsType[*fs.PathError](err)
+	u.unreadable.Store(unreadable)
+	if unreadable {
 		u.accounts.Store(&map[string]*account{})
-		return fmt.Errorf("nobody can log in until the users file can be read: %w", err)
+		return fmt.Errorf("nobody can log in with the node's own accounts until the users file can be read: %w", err)
 	}
 	if err != nil {
 		u.dropUnlisted()
@@ -64,8 +90,32 @@ func (u *Users) Reload() error {
 	return err
 }
 
-// ShutOut reports whether the file has left nobody who can log in.
-func (u *Users) ShutOut() bool { return len(*u.accounts.Load()) == 0 }
+// ShutOut reports whether the file could not be read at the last try.
+func (u *Users) ShutOut() bool { return u.unreadable.Load() }
+
+// Follow lets the cluster's users in, as a node's data has them. head must be cheaper than open.
+// No login may be in use meanwhile.
+func (u *Users) Follow(head func() reflog.Head, open func() repo.View) {
+	type reading struct {
+		at     reflog.Hash
+		policy *Policy
+	}
+	var policies Policies
+	var last atomic.Pointer[reading]
+	u.policy = func() *Policy {
+		if known := last.Load(); known != nil && known.at == head().Hash {
+			return known.policy
+		}
+		view := open()
+		defer view.Release()
+		policy, err := policies.At(view)
+		if err != nil { // the refs are damaged, which the store reports
+			return &Policy{}
+		}
+		last.Store(&reading{view.Head().Hash, policy})
+		return policy
+	}
+}
 
 // dropUnlisted goes by the file's names if its syntax is right, and otherwise by its hashes.
 func (u *Users) dropUnlisted() {
@@ -79,7 +129,7 @@ func (u *Users) dropUnlisted() {
 		text, _ := os.ReadFile(u.path) // if it cannot be read either, nobody stays
 		text = tomlComment.ReplaceAll(text, nil)
 		maps.DeleteFunc(accounts, func(name string, a *account) bool {
-			return !bytes.Contains(text, []byte(name)) || !bytes.Contains(text, []byte(a.Hash))
+			return !bytes.Contains(text, []byte(name)) || !bytes.Contains(text, []byte(a.hash))
 		})
 	}
 	u.accounts.Store(&accounts)
@@ -100,41 +150,50 @@ func (u *Users) takeUp() error {
 		if u.exposed && user.Hash == "" {
 			return fmt.Errorf("%s: user %q has no password, and this node listens beyond loopback; set one with `relaychain user passwd`", u.path, name)
 		}
-		accounts[name] = &account{User: user}
-		if same := old[name]; same != nil && same.User == user {
-			accounts[name] = same
-		}
+		accounts[name] = newAccount(user.Hash, Holding(name, user.Role), old[name])
 	}
 	u.accounts.Store(&accounts)
 	return nil
 }
 
-// Login checks a password. rights gives the user's role at each later moment, and is cheap enough for every statement.
-func (u *Users) Login(name, password string) (rights func() Role, ok bool) {
-	found := (*u.accounts.Load())[name]
-	if found == nil {
-		u.accepts(&account{User: User{Hash: decoy}}, password)
-		return nil, false
+// Login implements Authenticator. If the cluster and the node both have the name, the cluster's account is tried first.
+func (u *Users) Login(name, password string) (rights func() *Rights, ok bool) {
+	inCluster := func() *account { return u.policy().accounts[name] }
+	inFile := func() *account { return (*u.accounts.Load())[name] }
+	if inCluster() == nil && inFile() == nil {
+		u.accepts(&account{hash: decoy}, password)
 	}
-	if !u.accepts(found, password) {
-		return nil, false
-	}
-	return func() Role {
-		if now := (*u.accounts.Load())[name]; now != nil && now.Hash == found.Hash {
-			return now.Role
+	for _, find := range []func() *account{inCluster, inFile} {
+		if found := find(); found != nil && u.accepts(found, password) {
+			return func() *Rights {
+				if now := find(); now != nil && now.hash == found.hash && now.rights.Author == found.rights.Author {
+					return now.rights
+				}
+				// A write that was under way still names its author, so that the primary refuses it.
+				return &Rights{Author: found.rights.Author}
+			}, true
 		}
-		return None
-	}, true
+	}
+	return nil, false
+}
+
+// Own maps the names of the node's own accounts to short digests, which differ if their roles or passwords do.
+func (u *Users) Own() map[string]uint32 {
+	own := map[string]uint32{}
+	for name, a := range *u.accounts.Load() {
+		own[name] = crc32.ChecksumIEEE([]byte(a.rights.Role.String() + a.hash))
+	}
+	return own
 }
 
 func (u *Users) accepts(a *account, password string) bool {
-	if a.Hash == "" {
+	if a.hash == "" {
 		return password == ""
 	}
 	if password == "" || len(password) > maxPassword {
 		return false
 	}
-	digest := sha256.Sum256([]byte(a.Hash + password))
+	digest := sha256.Sum256([]byte(a.hash + password))
 	if a.knows(digest) {
 		return true
 	}
@@ -145,7 +204,7 @@ func (u *Users) accepts(a *account, password string) bool {
 		return a.knows(digest)
 	}
 	// Of a crowd that logs in at once, only the first pays for a hash.
-	if !a.knows(digest) && bcrypt.CompareHashAndPassword([]byte(a.Hash), []byte(password)) == nil {
+	if !a.knows(digest) && bcrypt.CompareHashAndPassword([]byte(a.hash), []byte(password)) == nil {
 		a.known.Store(&digest)
 	}
 	return a.knows(digest)

@@ -22,6 +22,12 @@ func newFile(t *testing.T, rootPassword string) string {
 	return path
 }
 
+func hashOf(t *testing.T, password string) string {
+	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.MinCost)
+	require.NoError(t, err)
+	return string(hash)
+}
+
 func TestOnlyTheRightPasswordGetsIn(t *testing.T) {
 	longest := strings.Repeat("é", maxPassword/2)
 	path := newFile(t, longest)
@@ -30,7 +36,7 @@ func TestOnlyTheRightPasswordGetsIn(t *testing.T) {
 	for range 2 { // the second time the password is known
 		rights, ok := users.Login(Root, longest)
 		require.True(t, ok)
-		assert.Equal(t, Admin, rights())
+		assert.Equal(t, Admin, rights().Role)
 		for _, wrong := range [][2]string{{Root, ""}, {Root, "x"}, {Root, longest + "x"}, {"Root", longest}, {"", ""}} {
 			_, ok := users.Login(wrong[0], wrong[1])
 			assert.False(t, ok, wrong)
@@ -46,26 +52,30 @@ func TestChangesReachOpenSessions(t *testing.T) {
 	path := newFile(t, "root's")
 	users, err := Open(path, true)
 	require.NoError(t, err)
-	change := func(change func(*File) error) {
-		require.NoError(t, Update(path, change))
+	change := func(edit Edit) {
+		require.NoError(t, Update(path, edit))
 		require.NoError(t, users.Reload())
 	}
-	change(func(f *File) error { return f.Add("ann", ReadWrite, "first") })
+	change(Edit{Action: AddUser, User: "ann", Role: ReadWrite, Hash: hashOf(t, "first")})
 	first, ok := users.Login("ann", "first")
 	require.True(t, ok)
 
-	change(func(f *File) error { f.Users["ann"] = User{ReadOnly, f.Users["ann"].Hash}; return nil })
-	assert.Equal(t, ReadOnly, first())
+	file, err := ReadFile(path)
+	require.NoError(t, err)
+	file.Users["ann"] = User{ReadOnly, file.Users["ann"].Hash}
+	require.NoError(t, file.Write(path))
+	require.NoError(t, users.Reload())
+	assert.Equal(t, ReadOnly, first().Role)
 
-	change(func(f *File) error { return f.SetPassword("ann", "second") })
-	assert.Equal(t, None, first())
+	change(Edit{Action: SetPassword, User: "ann", Hash: hashOf(t, "second")})
+	assert.Equal(t, None, first().Role)
 	_, ok = users.Login("ann", "first")
 	assert.False(t, ok)
 	second, ok := users.Login("ann", "second")
 	require.True(t, ok)
 
-	change(func(f *File) error { return f.Remove("ann") })
-	assert.Equal(t, None, second())
+	change(Edit{Action: RemoveUser, User: "ann"})
+	assert.Equal(t, None, second().Role)
 }
 
 func TestABadFileChangesNothing(t *testing.T) {
@@ -90,7 +100,7 @@ func TestABadFileChangesNothing(t *testing.T) {
 
 func TestABadFileKeepsNoRemovedUserIn(t *testing.T) {
 	path := newFile(t, "secret")
-	require.NoError(t, Update(path, func(f *File) error { return f.Add("ann", ReadOnly, "first") }))
+	require.NoError(t, Update(path, Edit{Action: AddUser, User: "ann", Hash: hashOf(t, "first")}))
 	whole, err := os.ReadFile(path)
 	require.NoError(t, err)
 	users, err := Open(path, true)
@@ -100,22 +110,22 @@ func TestABadFileKeepsNoRemovedUserIn(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(path, []byte("[users.root]\nrole = 'boss'"), 0o600))
 	require.Error(t, users.Reload())
-	assert.Equal(t, []Role{Admin, None}, []Role{root(), ann()})
+	assert.Equal(t, []Role{Admin, None}, []Role{root().Role, ann().Role})
 
 	require.NoError(t, os.WriteFile(path, whole, 0o600))
 	require.NoError(t, users.Reload())
 	mistyped := strings.Replace(string(whole), "[users.ann]", "# [users.ann]", 1) + "\n[oops"
 	require.NoError(t, os.WriteFile(path, []byte(mistyped), 0o600))
 	require.Error(t, users.Reload())
-	assert.Equal(t, []Role{Admin, None}, []Role{root(), ann()})
+	assert.Equal(t, []Role{Admin, None}, []Role{root().Role, ann().Role})
 
 	require.NoError(t, os.Remove(path))
 	require.ErrorContains(t, users.Reload(), "nobody can log in")
-	assert.Equal(t, []Role{None, None}, []Role{root(), ann()})
+	assert.Equal(t, []Role{None, None}, []Role{root().Role, ann().Role})
 
 	require.NoError(t, os.WriteFile(path, whole, 0o600))
 	require.NoError(t, users.Reload())
-	assert.Equal(t, []Role{Admin, ReadOnly}, []Role{root(), ann()})
+	assert.Equal(t, []Role{Admin, ReadOnly}, []Role{root().Role, ann().Role})
 }
 
 func TestRootNeedsNoPasswordOnlyOnLoopback(t *testing.T) {
@@ -132,7 +142,7 @@ func TestConcurrentUpdatesAllLand(t *testing.T) {
 	var updates sync.WaitGroup
 	for i := range 8 {
 		updates.Go(func() {
-			assert.NoError(t, Update(path, func(f *File) error { return f.Add(fmt.Sprint("user", i), ReadOnly, "") }))
+			assert.NoError(t, Update(path, Edit{Action: AddUser, User: fmt.Sprint("user", i)}))
 		})
 	}
 	updates.Wait()

@@ -25,10 +25,13 @@ func (h Head) Extend(e *Entry, refs Refs) (Head, error) {
 		return h, fmt.Errorf("%w: entry %d follows %s, and this node has %s", ErrFork, e.Position, e.Prev, h.Hash)
 	}
 	next := Head{Mark: e.Mark, Digest: h.Digest, LastTombstone: h.LastTombstone, Seal: e.Seal}
-	for _, c := range e.Changes {
+	for i, c := range e.Changes {
 		found, err := refs.Ref(c.Ref)
 		if err != nil {
 			return h, err
+		}
+		if i > 0 && e.Changes[i-1].Ref == c.Ref {
+			found = e.Changes[i-1].After()
 		}
 		if found != c.Before() {
 			return h, fmt.Errorf("%w: entry %d finds %s as %v, not %v", ErrMismatch, e.Position, c.Ref, found, c.Before())

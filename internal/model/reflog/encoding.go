@@ -13,12 +13,14 @@ import (
 // An encoded entry; numbers are uvarints, and names have their length in front:
 //
 //	version(1) epoch-number epoch-start [epoch-parent] position prev(32) digest(16) unix-microseconds(8) request(16)
-//	count change... [count lost(20)...] [seal(8)]
+//	[user] count change... [count lost(20)...] [seal(8)]
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 //
 // An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
+// An entry has a user if its version is 2.
 const (
-	entryVersion  = 1
+	versionPlain  = 1
+	versionOfUser = 2
 	minChangeSize = 6 + chunk.AddrSize
 )
 
@@ -31,7 +33,7 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 	for _, c := range e.Changes {
 		e.Digest = e.Digest.Apply(c)
 	}
-	b := append(make([]byte, 0, 112+96*len(e.Changes)+sealSize), entryVersion)
+	b := append(make([]byte, 0, 144+96*len(e.Changes)+sealSize), versionPlain)
 	b = binary.AppendUvarint(b, e.Epoch.Number)
 	b = binary.AppendUvarint(b, uint64(e.Epoch.Start))
 	if e.Epoch.isDated() {
@@ -43,6 +45,10 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 	b = binary.LittleEndian.AppendUint64(b, e.Digest[1])
 	b = binary.LittleEndian.AppendUint64(b, uint64(e.Time.UnixMicro()))
 	b = append(b, e.Request[:]...)
+	if e.User != "" {
+		b[0] = versionOfUser
+		b = codec.AppendBytes(b, e.User)
+	}
 	b = binary.AppendUvarint(b, uint64(len(e.Changes)))
 	for _, c := range e.Changes {
 		b = c.Append(b)
@@ -60,8 +66,9 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 // Decode reads an entry and keeps data.
 func Decode(data []byte) (*Entry, error) {
 	r := codec.NewReader(data)
-	if version := r.Byte(); version != entryVersion {
-		return nil, fmt.Errorf("decode entry: format version %d, and this release reads %d", version, entryVersion)
+	version := r.Byte()
+	if version != versionPlain && version != versionOfUser {
+		return nil, fmt.Errorf("decode entry: format version %d, and this release reads up to %d", version, versionOfUser)
 	}
 	e := &Entry{encoded: data}
 	e.Epoch = Epoch{Number: r.Uvarint(), Start: Position(r.Uvarint())}
@@ -73,6 +80,9 @@ func Decode(data []byte) (*Entry, error) {
 	e.Digest = Digest{r.Uint64(), r.Uint64()}
 	e.Time = time.UnixMicro(int64(r.Uint64())).UTC()
 	r.Fill(e.Request[:])
+	if version == versionOfUser {
+		e.User = string(r.Bytes())
+	}
 	e.Changes = make([]Change, r.Count(minChangeSize))
 	for i := range e.Changes {
 		e.Changes[i] = ReadChange(r)

@@ -54,7 +54,13 @@ type Ref struct {
 	Name     string
 }
 
-func (r Ref) String() string { return r.Database + "/" + r.Name }
+// String leaves out a name that may hold the hash of a password.
+func (r Ref) String() string {
+	if r.Database == ClusterDatabase {
+		return "the list of users and protections"
+	}
+	return r.Database + "/" + r.Name
+}
 
 // Compare orders refs by database and then name.
 func (r Ref) Compare(other Ref) int {
@@ -132,7 +138,8 @@ func (c Change) After() State {
 // RequestID lets a writer find the entry that its proposal became.
 type RequestID [16]byte
 
-// Entry is an atomic set of changes, each to a different ref. Only the first entry of an epoch may have none.
+// Entry is an atomic set of changes. Each is to a different ref, except that a Delete may be followed at once by the
+// Create of the same name. Only the first entry of an epoch may have none.
 // Entries come from Next, BeginEpoch or Decode, and once sealed are never changed.
 type Entry struct {
 	Mark
@@ -142,6 +149,8 @@ type Entry struct {
 	// Time is for display only.
 	Time    time.Time
 	Request RequestID
+	// User made the changes. It is empty if the cluster itself did, and in the entries of earlier releases.
+	User    string
 	Changes []Change
 	// Lost is set only in the first entry of an epoch. It has the Targets of that promotion's Loss.
 	Lost []chunk.Addr
@@ -157,12 +166,15 @@ type Event struct {
 	Resync          bool
 	Time            time.Time
 	Request         RequestID
+	User            string
 	Changes         []Change
 }
 
 // Event returns e as the change feed shows it.
 func (e *Entry) Event() Event {
-	return Event{After: e.Position - 1, Position: e.Position, Time: e.Time, Request: e.Request, Changes: e.Changes}
+	return Event{
+		After: e.Position - 1, Position: e.Position, Time: e.Time, Request: e.Request, User: e.User, Changes: e.Changes,
+	}
 }
 
 // Targets lists the chunks that the changes point refs at.

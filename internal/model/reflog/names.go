@@ -13,6 +13,8 @@ const (
 	PropertyPrefix = "properties/"
 	// GapRef is the property that an entry sets if it may stand for more changes of a mirror's source than it shows.
 	GapRef = PropertyPrefix + "gap"
+	// ClusterDatabase has the properties of the cluster as a whole, and nothing else. No user can name a database so.
+	ClusterDatabase = "/cluster"
 )
 
 // MarksGap reports whether c says that changes of its database's source may be missing before its entry.

@@ -54,6 +54,16 @@ type Update struct {
 	Target chunk.Addr
 	// Force marks a move that is not a fast-forward.
 	Force bool
+	// Renew deletes a live ref and creates it again at Target, as a new incarnation.
+	Renew bool
+}
+
+// Author is the user who makes a proposal.
+type Author struct {
+	Name string
+	// Account is the position at which the cluster's user got the password that was shown. It is zero for an account
+	// of the node's own, and for the cluster itself.
+	Account Position
 }
 
 // Guard demands that a ref still has an incarnation, wherever it points.
@@ -65,6 +75,7 @@ type Guard struct {
 // Proposal asks for one entry. All of it takes effect, or none.
 type Proposal struct {
 	Request  RequestID
+	Author   Author
 	Database string
 	Scope    Scope
 	Updates  []Update
@@ -125,6 +136,9 @@ func (p *Proposal) Validate() error {
 	if p.Scope > DropDatabase || p.Scope == DropDatabase && len(p.Updates) > 0 {
 		return fmt.Errorf("%w: scope %d with %d updates", ErrInvalid, p.Scope, len(p.Updates))
 	}
+	if p.Database == ClusterDatabase && !p.OnlyProperties() {
+		return fmt.Errorf("%w: %s is not a valid database name", ErrInvalid, p.Database)
+	}
 	seen := make(map[string]bool, len(p.Updates))
 	for _, u := range p.Updates {
 		if err := checkName("ref", u.Name, MaxRefName); err != nil {
@@ -163,7 +177,8 @@ func Next(head Head, refs Catalog, p *Proposal, now time.Time) (*Entry, error) {
 	if err := p.checkTwins(refs, changes); err != nil {
 		return nil, err
 	}
-	entry := (&Entry{Mark: Mark{Epoch: head.Epoch}, Request: p.Request, Changes: changes}).finish(head, now)
+	entry := &Entry{Mark: Mark{Epoch: head.Epoch}, Request: p.Request, User: p.Author.Name, Changes: changes}
+	entry.finish(head, now)
 	if len(changes) > MaxChanges || len(entry.encoded) > MaxEntrySize {
 		return nil, fmt.Errorf("%w: %d changes in %d bytes; the limits are %d and %d",
 			ErrInvalid, len(changes), len(entry.encoded), MaxChanges, MaxEntrySize)
@@ -211,6 +226,10 @@ func (p *Proposal) changes(head Head, refs Refs) ([]Change, error) {
 		}
 		if found != u.Expect {
 			return nil, &ConflictError{Ref: ref, Expected: u.Expect, Found: found}
+		}
+		if u.Renew && found.Exists() {
+			changes = append(changes, Change{Ref: ref, Incarnation: found.Incarnation, Kind: Delete, Old: found.Target})
+			found, u.Expect = State{}, State{}
 		}
 		if u.Target == found.Target {
 			continue

@@ -97,9 +97,9 @@ func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
 }
 
 func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (LogPage, error) {
-	view, err := s.opts.Node.Read(ctx, repo.Need{History: q.Rows, HistoryAfter: q.After})
+	view, err := s.read(ctx, repo.Need{History: q.Rows, HistoryAfter: q.After})
 	if err != nil {
-		return LogPage{}, refusal(http.StatusServiceUnavailable, "%v", err)
+		return LogPage{}, err
 	}
 	defer view.Release()
 	head := view.Head()
@@ -171,7 +171,10 @@ func checkEpoch(q LogQuery, now reflog.Epoch) error {
 // show returns what q selects of an event. A resync is always shown, and a gap whichever ref is selected, as they
 // may hide changes that cancelled out.
 func (q LogQuery) show(event reflog.Event) (Event, bool) {
-	shown := Event{After: event.After, Position: event.Position, Resync: event.Resync, Time: event.Time.UTC(), Changes: []Change{}}
+	shown := Event{
+		After: event.After, Position: event.Position, Resync: event.Resync, Time: event.Time.UTC(), User: event.User,
+		Changes: []Change{},
+	}
 	for _, c := range event.Changes {
 		if q.Database != "" && !strings.EqualFold(q.Database, c.Ref.Database) {
 			continue

@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/node/config"
 )
 
@@ -49,10 +51,32 @@ func (s *Server) require(role access.Role, next http.Handler) http.Handler {
 		case !ok:
 			w.Header().Set("WWW-Authenticate", `Basic realm="RelayChain", charset="UTF-8"`)
 			refuse(w, refusal(http.StatusUnauthorized, "access denied: the user or the password is wrong or missing"))
-		case rights() < role:
-			refuse(w, refusal(http.StatusForbidden, "this needs the role %s, and user %s is %s", role, name, rights()))
+		case rights().Role < role:
+			refuse(w, refusal(http.StatusForbidden,
+				"this needs the role %s, and user %s is %s", role, name, rights().Role))
 		default:
-			next.ServeHTTP(w, r)
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), rightsKey{}, rights)))
 		}
 	})
+}
+
+type rightsKey struct{}
+
+// RightsOf returns what the user who made a request may do now. The request's route must need a role.
+func RightsOf(ctx context.Context) *access.Rights {
+	return ctx.Value(rightsKey{}).(func() *access.Rights)()
+}
+
+// read opens a view of what the user may read. It asks for the rights afterwards, so a long poll ends with them.
+func (s *Server) read(ctx context.Context, need repo.Need) (repo.View, error) {
+	view, err := s.opts.Node.Read(ctx, need)
+	if err != nil {
+		return nil, refusal(http.StatusServiceUnavailable, "%v", err)
+	}
+	rights := RightsOf(ctx)
+	if rights.Role == access.None {
+		view.Release()
+		return nil, refusal(http.StatusUnauthorized, "access denied: the user was removed, or has a new password")
+	}
+	return rights.Filter(view), nil
 }

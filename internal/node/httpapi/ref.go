@@ -24,9 +24,9 @@ func (s *Server) ref(r *http.Request) (RefState, error) {
 	if database == "" || name == "" {
 		return RefState{}, refusal(http.StatusBadRequest, "database and ref are both required")
 	}
-	view, err := s.opts.Node.Read(r.Context(), repo.Need{})
+	view, err := s.read(r.Context(), repo.Need{})
 	if err != nil {
-		return RefState{}, refusal(http.StatusServiceUnavailable, "%v", err)
+		return RefState{}, err
 	}
 	defer view.Release()
 	head := view.Head()

@@ -86,7 +86,9 @@ func newFixture(t *testing.T, host string, withUsers bool) *fixture {
 	if withUsers {
 		file := access.File{Users: map[string]access.User{}}
 		for _, role := range []access.Role{access.ReadOnly, access.ReadWrite, access.Admin} {
-			require.NoError(t, file.Add(role.String(), role, role.String()))
+			hash, err := access.Hash(role.String())
+			require.NoError(t, err)
+			file.Users[role.String()] = access.User{Role: role, Hash: hash}
 		}
 		path = filepath.Join(dir, "users.toml")
 		require.NoError(t, file.Write(path))

@@ -84,9 +84,11 @@ type Event struct {
 	Position reflog.Position `json:"position"`
 	Resync   bool            `json:"resync,omitempty"`
 	// Gaps lists the mirrored databases whose sources may have made changes here that the log lacks.
-	Gaps    []string  `json:"gaps,omitempty"`
-	Time    time.Time `json:"time"`
-	Changes []Change  `json:"changes"`
+	Gaps []string  `json:"gaps,omitempty"`
+	Time time.Time `json:"time"`
+	// User made the changes. It is empty if the cluster itself did, for a resync, and in entries of earlier releases.
+	User    string   `json:"user,omitempty"`
+	Changes []Change `json:"changes"`
 	// Resume is set if this is only a part of the event. A query with it and with After gives the rest.
 	Resume string `json:"resume,omitempty"`
 }

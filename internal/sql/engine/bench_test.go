@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
@@ -18,7 +19,7 @@ import (
 func BenchmarkStatements(b *testing.B) {
 	const rows, branches = 20_000, 500
 	e := New(Config{Node: repotest.New(serial.Format{}), MaxTransactionBytes: 1 << 30, MaxTransactionAge: time.Hour, Logger: slog.Default()})
-	s := e.NewSession(Client{User: "root", Rights: func() Role { return Admin }})
+	s := e.NewSession(Client{User: "root", Rights: access.Fixed("root", access.Admin)})
 	defer s.Close()
 	planned := func(query string) {
 		statement, _, err := s.Parse(query, false)

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -204,7 +205,8 @@ func (d database) GetTableNames(ctx *sql.Context) ([]string, error) {
 // information_schema fail for all the others.
 func (d database) unlessBranchless(ctx *sql.Context, err error) error {
 	s := sessionOf(ctx)
-	if at := s.locate(d.name); sql.ErrDatabaseNotFound.Is(err) && at.Revision == "" {
+	noBranch := sql.ErrDatabaseNotFound.Is(err) || errors.Is(err, access.ErrDenied)
+	if at := s.locate(d.name); noBranch && at.Revision == "" {
 		if _, missing := s.tx.Database(ctx, at.Database); missing == nil {
 			return nil
 		}
@@ -287,7 +289,7 @@ func (d database) AllViews(ctx *sql.Context) (views []sql.ViewDefinition, err er
 func (d database) GetCollation(ctx *sql.Context) sql.CollationID {
 	checkout, err := d.open(ctx)
 	if err != nil {
-		if d.name != "" && !sql.ErrDatabaseNotFound.Is(err) {
+		if d.name != "" && !sql.ErrDatabaseNotFound.Is(err) && !errors.Is(err, access.ErrDenied) {
 			sessionOf(ctx).failLater(err)
 		}
 		return sql.Collation_Default

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -56,6 +57,8 @@ func MySQLError(err error) *mysql.SQLError {
 		return as(erTemporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")
 	case is[*repo.ReadOnlyError](err), errors.Is(err, repo.ErrMirrored), errors.Is(err, vcs.ErrNotBranch):
 		return as(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState, "")
+	case errors.Is(err, access.ErrDenied):
+		return as(mysql.ERSpecifiedAccessDenied, "42000", "")
 	case errors.Is(err, vcs.ErrMergeRefused):
 		return as(mysql.ERUnknownError, mysql.SSUnknownSQLState, "")
 	case is[*table.ClashError](err), is[*reflog.ConflictError](err), errors.Is(err, errTooOld):

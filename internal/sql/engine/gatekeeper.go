@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/loaddata"
@@ -14,19 +15,6 @@ import (
 
 var errServerFiles = mysql.NewSQLError(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState,
 	"SQL has no access to the server's files; to load a file of the client's, use LOAD DATA LOCAL")
-
-var errUsers = unsupported("users are kept in the node's users file, not in SQL")
-
-func (s *Session) require(role Role, action string) error {
-	if s.current.role >= role {
-		return nil
-	}
-	needed := "read-write"
-	if role == Admin {
-		needed = "admin"
-	}
-	return mysql.NewSQLError(mysql.ERSpecifiedAccessDenied, "42000", "Access denied for user '%s': %s needs the %s role", s.client.User, action, needed)
-}
 
 // admit refuses a statement by its syntax, so that a write on a replica fails even if it would change no row.
 // What really guards the data is rules.MayWrite, which every stage passes.
@@ -131,7 +119,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 	case *plan.Kill:
 		return nil, s.checkKill(node.ConnID)
 	case *plan.DropDB, *plan.DropSchema:
-		return nil, s.require(Admin, "dropping a database")
+		return nil, s.require(access.Admin, s.current.rights.Highest(), "dropping a database")
 	case *plan.Call:
 		if db := node.Database(); db != nil {
 			s.current.callDatabase = db.Name()

@@ -2,11 +2,15 @@ package engine
 
 import (
 	"fmt"
-	"strings"
+	"maps"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/model/access"
 )
 
 // isAboutUsers picks the tables of information_schema that go-mysql-server would fill from its database "mysql".
@@ -18,19 +22,61 @@ func isAboutUsers(table string) bool {
 	return false
 }
 
-// showGrants gives the session's role as the nearest of MySQL's privileges.
+var errUsers = unsupported("users are managed with `relaychain user`, not in SQL")
+
+// CheckAccess fails once the session's user has been removed.
+func (s *Session) CheckAccess() error { return unlessPresent(s.client.Rights(), s.client.User) }
+
+func unlessPresent(rights *access.Rights, user string) error {
+	if rights.Role == access.None {
+		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", user)
+	}
+	return nil
+}
+
+func (r rules) Rights() (*access.Rights, error) {
+	rights := r.s.client.Rights()
+	return rights, unlessPresent(rights, r.s.client.User)
+}
+
+// checkRights fails if the open transaction cannot go on with the rights that the statement began with.
+func (s *Session) checkRights() error {
+	err := unlessPresent(s.current.rights, s.client.User)
+	if err == nil && s.tx != nil {
+		return s.tx.CheckRights(s.current.rights)
+	}
+	return err
+}
+
+func (s *Session) require(needed, held access.Role, action string) error {
+	if held >= needed {
+		return nil
+	}
+	return mysql.NewSQLError(mysql.ERSpecifiedAccessDenied, "42000",
+		"Access denied for user '%s': %s needs the %s role", s.client.User, action, needed)
+}
+
+// privileges are the nearest of MySQL's to each role.
+var privileges = [...]string{
+	access.Limited:   "USAGE",
+	access.ReadOnly:  "SELECT, SHOW DATABASES, SHOW VIEW",
+	access.ReadWrite: "SELECT, SHOW DATABASES, SHOW VIEW, INSERT, UPDATE, DELETE, CREATE, DROP, INDEX, ALTER, CREATE VIEW, EXECUTE",
+	access.Admin:     "ALL PRIVILEGES",
+}
+
 func (s *Session) showGrants(ctx *sql.Context, show *sqlparser.ShowGrants, consume Consumer) error {
 	if show.For != nil && show.For.Name != s.client.User {
 		return errUsers
 	}
-	privileges := "SELECT, SHOW DATABASES, SHOW VIEW"
-	switch s.current.role {
-	case Admin:
-		privileges = "ALL PRIVILEGES"
-	case ReadWrite:
-		privileges += ", INSERT, UPDATE, DELETE, CREATE, DROP, INDEX, ALTER, CREATE VIEW, EXECUTE"
+	quote := sql.DefaultMySQLSchemaFormatter.QuoteIdentifier
+	grant := func(role access.Role, on string) sql.Row {
+		return sql.Row{fmt.Sprintf("GRANT %s ON %s.* TO %s@`%%`", privileges[role], on, quote(s.client.User))}
+	}
+	rights := s.current.rights
+	rows := []sql.Row{grant(rights.Role, "*")}
+	for _, pattern := range slices.Sorted(maps.Keys(rights.Grants)) {
+		rows = append(rows, grant(rights.Grants[pattern], quote(string(pattern))))
 	}
 	schema := sql.Schema{{Name: fmt.Sprintf("Grants for %s@%%", s.client.User), Type: types.LongText}}
-	grant := fmt.Sprintf("GRANT %s ON *.* TO `%s`@`%%`", privileges, strings.ReplaceAll(s.client.User, "`", "``"))
-	return consume(ctx, schema, sql.RowsToRowIter(sql.Row{grant}))
+	return consume(ctx, schema, sql.RowsToRowIter(rows...))
 }

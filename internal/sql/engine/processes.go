@@ -9,6 +9,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/model/access"
 )
 
 // activity is what other sessions may see of one.
@@ -69,7 +71,7 @@ func (s *Session) process() sql.Process {
 }
 
 func (s *Session) sees(other *Session) bool {
-	return s.current.role == Admin || other.client.User == s.client.User
+	return s.current.rights.Role == access.Admin || other.client.User == s.client.User
 }
 
 func (s *Session) checkKill(id uint32) error {
@@ -78,7 +80,7 @@ func (s *Session) checkKill(id uint32) error {
 		return mysql.NewSQLError(mysql.ERNoSuchThread, mysql.SSUnknownSQLState, "Unknown thread id: %d", id)
 	}
 	if !s.sees(other) {
-		return s.require(Admin, "ending another user's connection")
+		return s.require(access.Admin, s.current.rights.Role, "ending another user's connection")
 	}
 	return nil
 }

@@ -29,15 +29,6 @@ func (st Statement) IsQuery() bool {
 	return isSelect && query.GetInto() == nil
 }
 
-// CheckAccess fails once the session's user has been removed.
-func (s *Session) CheckAccess() error {
-	if s.client.Rights() == NoAccess {
-		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError,
-			"Access denied for user '%s'", s.client.User)
-	}
-	return nil
-}
-
 // Undelivered is the error of a statement that succeeded, but whose result could not be sent.
 func (s *Session) Undelivered(cause error) error {
 	if s.current.wrote == "" {

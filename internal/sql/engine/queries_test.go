@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
@@ -62,7 +63,7 @@ func sessionWithPlaces(b *testing.B) *Session {
 		Node: repotest.New(serial.Format{}), MaxTransactionBytes: 1 << 30, MaxTransactionAge: time.Hour,
 		CacheBytes: 512 << 20, Logger: slog.Default(),
 	})
-	s := e.NewSession(Client{User: "root", Rights: func() Role { return Admin }})
+	s := e.NewSession(Client{User: "root", Rights: access.Fixed("root", access.Admin)})
 	b.Cleanup(s.Close)
 	runPlanned(b, s, "CREATE DATABASE db")
 	runPlanned(b, s, "USE db")

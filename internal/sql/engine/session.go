@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
@@ -20,23 +21,12 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
-// Role is what a user may do.
-type Role uint8
-
-// The roles, each with the rights of those before it.
-const (
-	NoAccess Role = iota
-	ReadOnly
-	ReadWrite
-	Admin
-)
-
 // Client is the connection that a session serves.
 type Client struct {
 	ID            uint32
 	User, Address string
 	// Rights is asked at each statement.
-	Rights func() Role
+	Rights func() *access.Rights
 	// FoundRows makes an UPDATE count the rows that it matched, not those that it changed.
 	FoundRows bool
 	// OpenFile reads one of the client's files, for LOAD DATA LOCAL.
@@ -85,8 +75,8 @@ type Session struct {
 
 // statementState lasts for one statement.
 type statementState struct {
-	role Role
-	text string
+	rights *access.Rights
+	text   string
 	// meant is the statement, or for EXECUTE the prepared one. It is empty on the direct path.
 	meant Statement
 	// revisions are the names of the form `database/revision` that the statement uses.
@@ -260,7 +250,7 @@ func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) e
 	return nil
 }
 
-// GetPrivilegeSet implements sql.Session. information_schema shows what it allows, and every user may read everything.
+// GetPrivilegeSet implements sql.Session. information_schema shows what it allows of the databases that the user sees.
 func (s *Session) GetPrivilegeSet() (sql.PrivilegeSet, uint64) {
 	return mysql_db.NewPrivilegeSetWithAllPrivileges(), 1
 }

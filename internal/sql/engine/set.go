@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/model/access"
 )
 
 const erTraitsInTransaction = 1568
@@ -84,7 +86,7 @@ func (s *Session) checkedValue(
 ) (any, error) {
 	name := strings.ToLower(variable.Name)
 	if !variable.Scope.IsSessionOnly() {
-		if err := s.require(Admin, "setting @@global."+name); err != nil {
+		if err := s.require(access.Admin, s.current.rights.Role, "setting @@global."+name); err != nil {
 			return nil, err
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
@@ -142,11 +141,11 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 
 // enter checks the user's rights, and makes sure that there is a transaction.
 func (s *Session) enter(statement Statement) error {
-	s.current = statementState{role: s.client.Rights(), text: statement.Text, meant: s.meant(statement)}
+	s.current = statementState{rights: s.client.Rights(), text: statement.Text, meant: s.meant(statement)}
 	s.times.StartStatement()
-	if s.current.role == NoAccess {
+	if err := s.checkRights(); err != nil {
 		s.endTransaction()
-		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", s.client.User)
+		return err
 	}
 	if s.expired {
 		s.expired = false

@@ -62,7 +62,7 @@ func findSystemTable(name string) *systemTable {
 	case "relaychain_log":
 		return &systemTable{name: name, keyed: true, rows: scan.changes, schema: sql.Schema{
 			key("position", types.Uint64), text("ref"), number("incarnation"), text("kind"), text("old_hash"), text("new_hash"),
-			{Name: "time", Type: types.DatetimeMaxPrecision},
+			{Name: "time", Type: types.DatetimeMaxPrecision}, text("user"),
 		}}
 	}
 	return nil
@@ -229,16 +229,20 @@ func (s scan) changesIn(after, last reflog.Position) rows {
 				return
 			}
 			position, when := uint64(event.Position), event.Time.UTC()
-			if event.Position > last || event.Resync && !yield(sql.Row{position, nil, nil, "resync", nil, nil, when}, nil) {
+			var user any
+			if event.User != "" {
+				user = event.User
+			}
+			if event.Position > last || event.Resync && !yield(sql.Row{position, nil, nil, "resync", nil, nil, when, user}, nil) {
 				return
 			}
 			gap := func(c reflog.Change) bool { return c.Ref.Database == s.checkout.Database && c.MarksGap() }
-			if slices.ContainsFunc(event.Changes, gap) && !yield(sql.Row{position, nil, nil, "gap", nil, nil, when}, nil) {
+			if slices.ContainsFunc(event.Changes, gap) && !yield(sql.Row{position, nil, nil, "gap", nil, nil, when, user}, nil) {
 				return
 			}
 			for _, c := range event.Changes {
 				if c.Ref.Database == s.checkout.Database && !c.Ref.IsProperty() &&
-					!yield(sql.Row{position, c.Ref.Name, uint64(c.Incarnation), c.Kind.String(), hashOrNull(c.Old), hashOrNull(c.New), when}, nil) {
+					!yield(sql.Row{position, c.Ref.Name, uint64(c.Incarnation), c.Kind.String(), hashOrNull(c.Old), hashOrNull(c.New), when, user}, nil) {
 					return
 				}
 			}

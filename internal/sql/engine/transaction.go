@@ -13,6 +13,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
@@ -79,7 +80,7 @@ func (r rules) MayWrite() error {
 	if err := r.s.checkNamedLocks(); err != nil {
 		return err
 	}
-	return r.s.require(ReadWrite, "writing")
+	return r.s.require(access.ReadWrite, r.s.current.rights.Highest(), "writing")
 }
 
 func (r rules) Wrote(position reflog.Position) {

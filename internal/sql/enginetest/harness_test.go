@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 )
@@ -46,7 +47,7 @@ func newDatabase(t testing.TB) *database {
 
 func (d *database) newSession() *engine.Session {
 	return d.engine.NewSession(engine.Client{
-		ID: 1, User: "root", Address: "localhost", Rights: func() engine.Role { return engine.Admin },
+		ID: 1, User: "root", Address: "localhost", Rights: access.Fixed("root", access.Admin),
 		OpenFile: func(name string) (io.ReadCloser, error) { return os.Open(name) },
 	})
 }

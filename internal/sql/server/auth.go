@@ -6,26 +6,10 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/wire"
 )
-
-// Role is what a user may do.
-type Role = engine.Role
-
-// The roles, each with the rights of those before it.
-const (
-	NoAccess  = engine.NoAccess
-	ReadOnly  = engine.ReadOnly
-	ReadWrite = engine.ReadWrite
-	Admin     = engine.Admin
-)
-
-// Users checks credentials.
-type Users interface {
-	// Login returns a function that gives the user's present role. It is called for every statement.
-	Login(name, password string) (rights func() Role, ok bool)
-}
 
 const erSecureTransportRequired = 3159
 
@@ -59,7 +43,7 @@ func (c *client) logIn(login wire.Login) error {
 	return c.socket.SetDeadline(time.Time{})
 }
 
-func (c *client) authenticate(login wire.Login) (rights func() Role, err error) {
+func (c *client) authenticate(login wire.Login) (rights func() *access.Rights, err error) {
 	options := &c.server.options
 	refuse := func(number int, cause string) error {
 		c.server.refused.Add(1)
@@ -73,7 +57,7 @@ func (c *client) authenticate(login wire.Login) (rights func() Role, err error) 
 	case err != nil && !errors.Is(err, wire.ErrPasswordWithoutTLS):
 		return nil, err
 	case options.Users == nil:
-		return func() Role { return Admin }, nil
+		return access.Fixed(login.User, access.Admin), nil
 	case err != nil:
 		return nil, refuse(mysql.ERAccessDeniedError, ": "+err.Error())
 	}

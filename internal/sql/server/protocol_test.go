@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
@@ -223,20 +224,20 @@ func TestResetAndChangeOfUserStartAfresh(t *testing.T) {
 func TestChangeOfUserNeedsThePassword(t *testing.T) {
 	node, users := newNode(t), &testUsers{}
 	serve(t, Options{Node: node}).withTable()
-	users.roles.Store("admin", Admin)
+	users.roles.Store("admin", access.Admin)
 	c, _ := serve(t, Options{Node: node, Users: rootIsOpen{users}}).dialRaw(t, utf8mb4Collation)
 	assert.Equal(t, "error 1045 28000", c.ask(comChangeUser, "admin\x00\x00db\x00"))
 	_, err := c.Read(make([]byte, 1))
 	assert.ErrorIs(t, err, io.EOF)
 }
 
-type rootIsOpen struct{ Users }
+type rootIsOpen struct{ access.Authenticator }
 
-func (u rootIsOpen) Login(name, password string) (func() Role, bool) {
+func (u rootIsOpen) Login(name, password string) (func() *access.Rights, bool) {
 	if name == "root" {
-		return func() Role { return ReadOnly }, true
+		return access.Fixed(name, access.ReadOnly), true
 	}
-	return u.Users.Login(name, password)
+	return u.Authenticator.Login(name, password)
 }
 
 func TestCharacterSets(t *testing.T) {

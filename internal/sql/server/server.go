@@ -19,6 +19,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/base/rawio"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/wire"
@@ -57,7 +58,7 @@ type Options struct {
 	TLS        *tls.Config
 	RequireTLS bool
 	// Users may be nil, to let anyone in as an admin.
-	Users  Users
+	Users  access.Authenticator
 	Limits Limits
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64

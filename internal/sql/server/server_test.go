@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -31,12 +32,12 @@ func eventually(t *testing.T, condition func() bool) {
 // testUsers have the password "secret", but for "open".
 type testUsers struct{ roles sync.Map }
 
-func (u *testUsers) Login(name, password string) (func() Role, bool) {
-	rights := func() Role {
-		role, _ := u.roles.LoadOrStore(name, NoAccess)
-		return role.(Role)
+func (u *testUsers) Login(name, password string) (func() *access.Rights, bool) {
+	rights := func() *access.Rights {
+		role, _ := u.roles.LoadOrStore(name, access.None)
+		return access.Holding(name, role.(access.Role))
 	}
-	return rights, rights() != NoAccess && (password == "secret" && name != "open" || password == "" && name == "open")
+	return rights, rights().Role != access.None && (password == "secret" && name != "open" || password == "" && name == "open")
 }
 
 func selfSigned() *tls.Config {
@@ -47,7 +48,9 @@ func selfSigned() *tls.Config {
 
 func secured(t *testing.T, requireTLS bool) (*testUsers, func(user, password string, useTLS bool) (testClient, error)) {
 	users := &testUsers{}
-	for name, role := range map[string]Role{"admin": Admin, "writer": ReadWrite, "reader": ReadOnly, "open": ReadOnly} {
+	for name, role := range map[string]access.Role{
+		"admin": access.Admin, "writer": access.ReadWrite, "reader": access.ReadOnly, "open": access.ReadOnly,
+	} {
 		users.roles.Store(name, role)
 	}
 	server := serve(t, Options{Node: newNode(t), Users: users, RequireTLS: requireTLS, TLS: selfSigned()})
@@ -113,10 +116,10 @@ func TestRights(t *testing.T) {
 	admin.expect("SELECT COUNT(*) FROM information_schema.processlist", "3")
 
 	writer.must("BEGIN", "INSERT INTO t VALUES (2)")
-	users.roles.Store("writer", ReadOnly)
+	users.roles.Store("writer", access.ReadOnly)
 	writer.refused("COMMIT", 1227, "read-write")
 	reader.expect("SELECT id FROM t WHERE id > 0", "1")
-	users.roles.Store("reader", NoAccess)
+	users.roles.Store("reader", access.None)
 	reader.refused("SELECT id FROM t WHERE id > 0", 1045, "")
 	reader.refused("SELECT 1", 1045, "")
 }

@@ -16,7 +16,7 @@ import (
 // Its edits and its footprint go with it, so it meets the clashes that a commit would, and is then finished.
 // Of the earlier savepoints, only those in keep may still be used.
 func (t *Tx) Advance(ctx *sql.Context, keep []Savepoint) error {
-	view, err := t.repo.node.Read(ctx, t.owner.Need())
+	view, err := t.read(ctx)
 	if err != nil {
 		return err
 	}

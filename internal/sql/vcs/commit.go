@@ -78,6 +78,11 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 
 func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
 	_, _ = rand.Read(p.Request[:])
+	rights, err := t.owner.Rights()
+	if err != nil {
+		return 0, err
+	}
+	p.Author = rights.Author
 	position, err := t.repo.node.Submit(ctx, p, t.stage.Stage)
 	if err == nil {
 		t.owner.Wrote(position)

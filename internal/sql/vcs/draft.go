@@ -18,6 +18,7 @@ import (
 // land it, besides the new chunks.
 type draft struct {
 	Request reflog.RequestID
+	Author  reflog.Author
 	Ref     reflog.Ref
 	Branch  string
 	// Read is the branch as the transaction found it, at Position or before.
@@ -48,7 +49,7 @@ type branchHead struct {
 
 func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
 	d := draft{
-		Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State, Position: t.view.Head().Position,
+		Author: t.rights.Author, Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State, Position: t.view.Head().Position,
 		Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
 		stage: t.stage, chunks: either{t.stage, either{c.view, t.view}},
 	}
@@ -72,7 +73,7 @@ func (d *draft) checkIncarnation(found reflog.State) error {
 
 func (d *draft) proposal(from reflog.State, to chunk.Addr) *reflog.Proposal {
 	move := reflog.Update{Name: d.Ref.Name, Expect: from, Target: to}
-	return &reflog.Proposal{Request: d.Request, Database: d.Ref.Database, Updates: []reflog.Update{move}}
+	return &reflog.Proposal{Request: d.Request, Author: d.Author, Database: d.Ref.Database, Updates: []reflog.Update{move}}
 }
 
 func (d *draft) changedSince(cause error) error {

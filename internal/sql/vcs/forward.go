@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -178,7 +179,7 @@ func (r *Repo) drawForwarded(ctx context.Context, want drawRequest) response {
 		return response{}
 	}
 	t := r.Begin(nil) // it only reads its view, and so needs no owner
-	t.view = view
+	t.view, t.rights = view, access.Holding("", access.ReadOnly)
 	defer t.Close()
 	first, err := counters{t, want.Database}.drawHere(ctx, want)
 	if err != nil {

@@ -35,7 +35,7 @@ func newHomes() *addrcache.Cache[home] {
 }
 
 // commitAt finds a commit by its hash. All databases share one store, so having the chunk is not enough: a ref of this
-// database must reach the commit, now or at some position that the node's log still has.
+// database that the user may read must reach the commit, now or at some position that the node's log still has.
 func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commit, error) {
 	addr, err := chunk.ParseAddr(hash)
 	if err != nil {
@@ -45,7 +45,8 @@ func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commi
 	if err != nil || c == nil {
 		return nil, cmp.Or(err, noSuchRevision(hash))
 	}
-	if last, _ := t.repo.homes.Get(addr); last.database == database && last.position >= t.view.OldestEvent() {
+	last, _ := t.repo.homes.Get(addr)
+	if last.database == database && last.position >= t.view.OldestEvent() && t.rights.Reads(reflog.Ref{Database: database}) {
 		return c, nil
 	}
 	position, err := search{t, database, c}.run(ctx)
@@ -122,7 +123,7 @@ type sightings = iter.Seq2[sighting, error]
 // run returns a position at which a ref reached the commit, or zero. It tries the cheap and likely places first.
 func (s search) run(ctx context.Context) (reflog.Position, error) {
 	head, oldest := s.view.Head().Position, s.view.OldestEvent()
-	main, err := defaultbranch.Find(ctx, s.view, s.database)
+	main, err := defaultbranch.Find(ctx, s.rights.Filter(s.view), s.database)
 	if err != nil {
 		return 0, err
 	}
@@ -149,7 +150,7 @@ func (s search) run(ctx context.Context) (reflog.Position, error) {
 func (s search) inRefs() sightings {
 	return func(yield func(sighting, error) bool) {
 		head := s.view.Head().Position
-		for ref, err := range s.view.Refs(s.database, "refs/") {
+		for ref, err := range s.rights.Filter(s.view).Refs(s.database, "refs/") {
 			if !yield(sighting{ref.Target, head}, err) {
 				return
 			}
@@ -161,7 +162,7 @@ func (s search) inRefs() sightings {
 // target, and come only if moves is set.
 func (s search) inLog(ctx context.Context, after reflog.Position, moves bool) sightings {
 	return func(yield func(sighting, error) bool) {
-		for event, err := range s.view.Events(after) {
+		for event, err := range s.rights.Filter(s.view).Events(after) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				yield(sighting{}, err)
 				return

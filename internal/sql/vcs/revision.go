@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -103,7 +104,7 @@ func (t *Tx) Unedited(ctx context.Context, name Name) (head table.Commit, found 
 func (t *Tx) findRef(ctx context.Context, database, name string) (reflog.LiveRef, error) {
 	switch {
 	case name == "":
-		return defaultbranch.Find(ctx, t.view, database)
+		return t.defaultBranch(ctx, database)
 	case strings.HasPrefix(name, refname.BranchPrefix), strings.HasPrefix(name, refname.TagPrefix):
 		return t.ref(database, name)
 	}
@@ -113,9 +114,23 @@ func (t *Tx) findRef(ctx context.Context, database, name string) (reflog.LiveRef
 	return t.ref(database, refname.Tag(name))
 }
 
+// defaultBranch looks at all refs, since a bare name must mean the same branch to every user.
+func (t *Tx) defaultBranch(ctx context.Context, database string) (reflog.LiveRef, error) {
+	branch, err := defaultbranch.Find(ctx, t.view, database)
+	switch {
+	case err != nil || !branch.Exists() || t.rights.Reads(branch.Ref):
+		return branch, err
+	case t.rights.Within(database) < access.ReadOnly:
+		return reflog.LiveRef{}, nil
+	}
+	return reflog.LiveRef{}, fmt.Errorf("%w: user '%s' may not read the default branch of %s; name another, as `%[3]s/BRANCH`",
+		access.ErrDenied, t.rights.Name, database)
+}
+
+// ref finds no ref that the user may not read.
 func (t *Tx) ref(database, name string) (reflog.LiveRef, error) {
 	ref := reflog.Ref{Database: database, Name: name}
-	state, err := t.view.Ref(ref)
+	state, err := t.rights.Filter(t.view).Ref(ref)
 	return reflog.LiveRef{Ref: ref, State: state}, err
 }
 

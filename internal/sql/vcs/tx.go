@@ -3,6 +3,7 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/addrcache"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -72,6 +74,8 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 type Owner interface {
 	// Need is asked when a view is opened.
 	Need() repo.Need
+	// Rights is asked once a view is open, so that a user whom the view shows as removed reads nothing of it.
+	Rights() (*access.Rights, error)
 	// MayWrite is asked before anything is staged or submitted.
 	MayWrite() error
 	// Wrote is told the position of each confirmed write.
@@ -80,9 +84,11 @@ type Owner interface {
 
 // Tx is a transaction, for one goroutine. Its position is fixed by the first read.
 type Tx struct {
-	repo      *Repo
-	owner     Owner
+	repo  *Repo
+	owner Owner
+	// view has all refs. A client may learn only of those that rights lets through: see View and ref.
 	view      repo.View
+	rights    *access.Rights
 	stage     *meteredStage
 	checkouts []*Checkout
 	readMode  table.ReadMode
@@ -151,16 +157,39 @@ func (t *Tx) Finish() { t.finished = true }
 // Finished reports whether a commit was tried, so that only Close or Reopen may follow.
 func (t *Tx) Finished() bool { return t.finished }
 
-// View gives the refs at the transaction's position.
+// View gives the refs at the transaction's position that its user may read.
 func (t *Tx) View(ctx context.Context) (repo.View, error) {
 	if t.view == nil {
-		view, err := t.repo.node.Read(ctx, t.owner.Need())
+		view, err := t.read(ctx)
 		if err != nil {
 			return nil, err
 		}
 		t.view = watch(view)
 	}
-	return t.view, nil
+	return t.rights.Filter(t.view), nil
+}
+
+// read opens a view, and then takes up the rights that the user has at its position or later.
+func (t *Tx) read(ctx context.Context) (repo.View, error) {
+	view, err := t.repo.node.Read(ctx, t.owner.Need())
+	if err != nil {
+		return nil, err
+	}
+	rights, err := t.owner.Rights()
+	if err = cmp.Or(err, t.CheckRights(rights)); err != nil {
+		view.Release()
+		return nil, err
+	}
+	t.rights = rights
+	return view, nil
+}
+
+// CheckRights fails if the transaction may have opened what its user, with these rights, may no longer read.
+func (t *Tx) CheckRights(rights *access.Rights) error {
+	if t.view != nil && rights.Role < access.ReadOnly && !rights.Equal(t.rights) {
+		return fmt.Errorf("%w: the rights of user '%s' have changed, which ends the transaction", access.ErrDenied, rights.Name)
+	}
+	return nil
 }
 
 // StartWriting fails if the node or the owner may not write.
@@ -214,6 +243,12 @@ func (t *Tx) openRevision(ctx context.Context, revision Revision) (*Checkout, er
 	if revision.Branch == "" {
 		store.Writable = func() (chunk.ReadWriter, error) {
 			return nil, fmt.Errorf("%s/%s is read-only: %w", revision.Database, revision.Commit.Addr, ErrNotBranch)
+		}
+	} else if t.rights.Role < access.ReadWrite {
+		// The primary would refuse the commit. This says so sooner, and before any AUTO_INCREMENT value is used up.
+		store.Writable = func() (chunk.ReadWriter, error) {
+			stage, err := t.writable()
+			return stage, cmp.Or(err, t.rights.Require(access.ReadWrite, revision.Source.Ref))
 		}
 	}
 	root, err := table.Open(ctx, store, revision.Commit.Root)

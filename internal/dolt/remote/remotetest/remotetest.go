@@ -18,16 +18,21 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// Password is that of the users "reader" and "writer". Root has none.
+// Password is that of the users "reader", "writer" and "limited". Root has none.
 const Password = "open-sesame"
 
 type users struct{}
 
-func (users) Login(name, password string) (func() access.Role, bool) {
+func (users) Login(name, password string) (func() *access.Rights, bool) {
+	if name == "limited" {
+		rights := access.Holding(name, access.Limited)
+		rights.Grants = access.Grants{"atlas/main": access.ReadOnly, "atlas/own/*": access.ReadWrite}
+		return func() *access.Rights { return rights }, password == Password
+	}
 	role := map[[2]string]access.Role{
 		{access.Root, ""}: access.Admin, {"reader", Password}: access.ReadOnly, {"writer", Password}: access.ReadWrite,
 	}[[2]string{name, password}]
-	return func() access.Role { return role }, role != access.None
+	return access.Fixed(name, role), role != access.None
 }
 
 // Remote is a server on a loopback port.

@@ -1,0 +1,105 @@
+package access
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Limits on a policy. Each read by a limited user tries that user's grants, and each delete all protections.
+const (
+	maxUsers     = 10_000
+	maxGrants    = 256
+	maxProtected = 256
+)
+
+// Action is the kind of an Edit.
+type Action string
+
+// The actions.
+const (
+	AddUser     Action = "add"
+	SetPassword Action = "passwd"
+	RemoveUser  Action = "remove"
+	Grant       Action = "grant"
+	Revoke      Action = "revoke"
+	Protect     Action = "protect"
+	Unprotect   Action = "unprotect"
+)
+
+// Edit is one change of a Policy.
+type Edit struct {
+	Action Action `json:"action"`
+	User   string `json:"user,omitempty"`
+	// Hash is the bcrypt hash of a new password.
+	Hash    string  `json:"hash,omitempty"`
+	Pattern Pattern `json:"pattern,omitempty"`
+	// Role is granted on Pattern. With AddUser it is optional, and holds for Everything.
+	Role Role `json:"role,omitempty"`
+}
+
+// plan returns the facts that an edit takes away, and those that it states.
+func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _ error) {
+	e.Pattern = e.Pattern.Canonical()
+	if err := p.check(e); err != nil {
+		return nil, nil, err
+	}
+	passwords, grants, protection := userPrefix+e.User+"/", grantPrefix+e.User+"/", protectedPrefix+string(e.Pattern)
+	grant := func(role Role, pattern Pattern) string { return grants + role.String() + "/" + string(pattern) }
+	switch e.Action {
+	case AddUser, SetPassword:
+		added = append(added, passwords+e.Hash)
+		if e.Action == AddUser && e.Role != None {
+			added = append(added, grant(e.Role, Everything))
+		}
+	case Grant:
+		added = append(added, grant(e.Role, e.Pattern))
+	case Protect:
+		added = append(added, protection)
+	}
+	granted := grant(p.Users()[e.User][e.Pattern], e.Pattern)
+	return func(fact string) bool {
+		switch e.Action {
+		case SetPassword:
+			return strings.HasPrefix(fact, passwords)
+		case RemoveUser:
+			return strings.HasPrefix(fact, passwords) || strings.HasPrefix(fact, grants)
+		case Grant, Revoke:
+			return fact == granted
+		}
+		return e.Action == Unprotect && fact == protection
+	}, added, nil
+}
+
+func (p *Policy) check(e Edit) error {
+	grants, exists := p.Users()[e.User]
+	protected := slices.Contains(p.Protected, e.Pattern)
+	_, refs := e.Pattern.Split()
+	switch {
+	case !slices.Contains([]Action{AddUser, SetPassword, RemoveUser, Grant, Revoke, Protect, Unprotect}, e.Action):
+		return fmt.Errorf("%.40q is not an action", e.Action)
+	case e.Action == Protect && !protected && len(p.Protected) >= maxProtected:
+		return fmt.Errorf("%d patterns are protected, which is the limit; use * to join some", maxProtected)
+	case e.Action == Unprotect && !protected:
+		return fmt.Errorf("%q is not among the protected patterns, which are %q", e.Pattern, p.Protected)
+	case e.Action == Protect || e.Action == Unprotect:
+		return nil
+	case e.Action == AddUser && exists:
+		return fmt.Errorf("user %q exists already", e.User)
+	case e.Action == AddUser && len(p.accounts) >= maxUsers:
+		return fmt.Errorf("the cluster has %d users, which is the limit", maxUsers)
+	case e.Action != AddUser && !exists:
+		return fmt.Errorf("the cluster has no user %q; the accounts in a node's own file are changed with --users", e.User)
+	case e.Action == AddUser || e.Action == SetPassword:
+		return checkAccount(e.User, e.Hash)
+	case e.Action == Revoke && grants[e.Pattern] == None:
+		return fmt.Errorf("user %q has no grant on %q; `relaychain user list` shows the grants", e.User, e.Pattern)
+	case e.Action == Grant && e.Role < ReadOnly:
+		return fmt.Errorf("a grant on %q needs a role", e.Pattern)
+	case e.Action == Grant && e.Role == Admin && refs != "*":
+		return fmt.Errorf("admin is a role on whole databases, and %q selects only some refs", e.Pattern)
+	case e.Action == Grant && grants[e.Pattern] == None && len(grants) >= maxGrants:
+		return fmt.Errorf("user %q has %d grants, which is the limit; use * to join some", e.User, maxGrants)
+	}
+	return nil
+}

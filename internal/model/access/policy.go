@@ -1,0 +1,190 @@
+package access
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// A policy is kept in the names of the refs of reflog.ClusterDatabase, one for each fact:
+//
+//	properties/user/NAME/HASH
+//	properties/grant/NAME/ROLE/PATTERN
+//	properties/protected/PATTERN
+//
+// Every node has all refs, whichever chunks it lacks, and no chunk that a client could ask for holds a password's hash.
+// The targets of these refs mean nothing. That of VersionRef is new after each change.
+const (
+	VersionRef      = reflog.PropertyPrefix + "version"
+	userPrefix      = reflog.PropertyPrefix + "user/"
+	grantPrefix     = reflog.PropertyPrefix + "grant/"
+	protectedPrefix = reflog.PropertyPrefix + "protected/"
+)
+
+// Policy is the cluster's users and protected refs at one position. It is never changed.
+type Policy struct {
+	// Version is the state of VersionRef.
+	Version reflog.State
+	// Protected selects the refs that nobody may delete, rename or move by force. It is sorted.
+	Protected []Pattern
+
+	accounts map[string]*account
+	facts    map[string]reflog.State
+}
+
+func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Policy, error) {
+	p := &Policy{Version: version, accounts: map[string]*account{}, facts: map[string]reflog.State{}}
+	grants := map[string]Grants{}
+	for live, err := range refs.Refs(reflog.ClusterDatabase, reflog.PropertyPrefix) {
+		if err != nil {
+			return nil, err
+		}
+		p.facts[live.Name] = live.State
+		if pattern, is := strings.CutPrefix(live.Name, protectedPrefix); is {
+			p.Protected = append(p.Protected, Pattern(pattern))
+		} else if fact, is := strings.CutPrefix(live.Name, userPrefix); is {
+			name, hash, _ := strings.Cut(fact, "/")
+			rights := &Rights{Author: reflog.Author{Name: name, Account: live.Incarnation}, Role: Limited}
+			p.accounts[name] = newAccount(hash, rights, earlier.accounts[name])
+		} else if fact, is := strings.CutPrefix(live.Name, grantPrefix); is {
+			name, fact, _ := strings.Cut(fact, "/")
+			role, pattern, _ := strings.Cut(fact, "/")
+			if grants[name] == nil {
+				grants[name] = Grants{}
+			}
+			grants[name][Pattern(pattern)] = Role(max(slices.Index(roleNames, role), 0))
+		}
+	}
+	for name, a := range p.accounts {
+		a.rights.Role, a.rights.Grants = max(Limited, grants[name][Everything]), grants[name]
+		delete(a.rights.Grants, Everything)
+	}
+	return p, nil
+}
+
+// Policies remembers the policy that was last read. It is safe for concurrent use.
+type Policies struct{ last atomic.Pointer[Policy] }
+
+// At returns the policy that refs hold. While that stays the same, it costs the look-up of one ref.
+func (c *Policies) At(refs reflog.Refs) (*Policy, error) {
+	version, err := refs.Ref(reflog.Ref{Database: reflog.ClusterDatabase, Name: VersionRef})
+	if err != nil {
+		return nil, err
+	}
+	last := c.last.Load()
+	if last == nil {
+		last = &Policy{}
+	} else if last.Version == version {
+		return last, nil
+	}
+	p, err := readPolicy(refs, version, last)
+	if err == nil {
+		c.last.Store(p)
+	}
+	return p, err
+}
+
+// Users returns the grants of each user. Those on Everything are among them.
+func (p *Policy) Users() map[string]Grants {
+	users := make(map[string]Grants, len(p.accounts))
+	for name, a := range p.accounts {
+		users[name] = Grants{}
+		maps.Copy(users[name], a.rights.Grants)
+		if a.rights.Role > Limited {
+			users[name][Everything] = a.rights.Role
+		}
+	}
+	return users
+}
+
+// Updates returns what makes an edit, but for the move of VersionRef that must go with it. New refs point at filler.
+func (p *Policy) Updates(edit Edit, filler chunk.Addr) (updates []reflog.Update, _ error) {
+	dropped, added, err := p.plan(edit)
+	if err != nil {
+		return nil, err
+	}
+	for name, state := range p.facts {
+		if dropped(name) && !slices.Contains(added, name) {
+			updates = append(updates, reflog.Update{Name: name, Expect: state})
+		}
+	}
+	for _, name := range added {
+		if !p.facts[name].Exists() {
+			updates = append(updates, reflog.Update{Name: name, Target: filler})
+		}
+	}
+	return updates, nil
+}
+
+// Next is reflog.Next, unless the policy at head forbids the proposal: then it fails with ErrDenied.
+// Every entry is made here, so no way of writing gets round the rights or the protections.
+func (p *Policy) Next(
+	head reflog.Head, refs reflog.Catalog, proposal *reflog.Proposal, now time.Time,
+) (*reflog.Entry, error) {
+	// Rights come first, since a conflict would tell of a ref that the author may not see.
+	if err := p.checkAuthor(proposal); err != nil {
+		return nil, err
+	}
+	entry, err := reflog.Next(head, refs, proposal, now)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range entry.Changes {
+		if err := p.checkProtection(c); err != nil {
+			return nil, err
+		}
+	}
+	return entry, nil
+}
+
+// checkAuthor trusts the voter for an account of its own, which the others cannot know.
+func (p *Policy) checkAuthor(proposal *reflog.Proposal) error {
+	author, database := proposal.Author, reflog.Ref{Database: proposal.Database}
+	if author.Account == 0 {
+		return nil
+	}
+	a := p.accounts[author.Name]
+	switch {
+	case a == nil || a.rights.Author != author:
+		return fmt.Errorf("%w: user '%s' was removed, or has a new password", ErrDenied, author.Name)
+	case proposal.Database == reflog.ClusterDatabase && a.rights.Role < Admin:
+		return fmt.Errorf("%w: user '%s' is not an admin of the cluster", ErrDenied, author.Name)
+	case proposal.Scope == reflog.DropDatabase:
+		return a.rights.Require(Admin, database)
+	}
+	// A property may change as a side effect of a write to a ref. By itself it concerns the whole database.
+	movesRefs := false
+	for _, u := range proposal.Updates {
+		ref := reflog.Ref{Database: proposal.Database, Name: u.Name}
+		if ref.IsProperty() || u.Target == u.Expect.Target {
+			continue
+		}
+		if err := a.rights.Require(ReadWrite, ref); err != nil {
+			return err
+		}
+		movesRefs = true
+	}
+	if movesRefs {
+		return nil
+	}
+	return a.rights.Require(ReadWrite, database)
+}
+
+func (p *Policy) checkProtection(c reflog.Change) error {
+	if c.Kind == reflog.Create || c.Kind == reflog.Move || c.Ref.IsProperty() {
+		return nil
+	}
+	for _, pattern := range p.Protected {
+		if pattern.Matches(c.Ref) {
+			return fmt.Errorf("%w: %s is protected by %q, and cannot be deleted, renamed or moved by force",
+				ErrDenied, c.Ref, pattern)
+		}
+	}
+	return nil
+}

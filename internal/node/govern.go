@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/dolt/property"
+	"github.com/relaychain/relaychain/internal/dolt/undo"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+// policyVersion gets a new text with each change of the policy.
+const policyVersion = property.Property(access.VersionRef)
+
+func (i *instance) handleGovernance() {
+	i.http.Handle("GET /v1/access", access.Admin, httpapi.Document(func(r *http.Request) (httpapi.Access, error) {
+		return i.showAccess(r.Context())
+	}))
+	i.http.Handle("POST /v1/access", access.Admin, httpapi.Operation(i.editAccess))
+	i.http.Handle("POST /v1/undo", access.Admin, httpapi.Operation(i.undo))
+}
+
+func (i *instance) showAccess(ctx context.Context) (httpapi.Access, error) {
+	view, err := i.replicator.Read(ctx, repo.Need{})
+	if err != nil {
+		return httpapi.Access{}, &httpapi.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
+	}
+	defer view.Release()
+	policy, err := new(access.Policies).At(view)
+	if err != nil {
+		return httpapi.Access{}, err
+	}
+	return httpapi.Access{
+		Position: view.Head().Position, Users: policy.Users(), Protected: policy.Protected,
+		Own: slices.Sorted(maps.Keys(i.users.Own())),
+	}, nil
+}
+
+func (i *instance) editAccess(ctx context.Context, edit access.Edit, _ func(httpapi.Progress)) (httpapi.Edited, error) {
+	if err := i.needGroup(); err != nil {
+		return httpapi.Edited{}, err
+	}
+	if edit.Pattern != "" || edit.Action == access.Grant || edit.Action == access.Protect {
+		if _, err := refname.Select([]string{string(edit.Pattern)}); err != nil {
+			return httpapi.Edited{}, err
+		}
+	}
+	_, own := i.users.Own()[edit.User]
+	for author := httpapi.RightsOf(ctx).Author; ; { // each conflict means that another admin's edit has landed
+		position, err := i.tryEdit(ctx, author, edit)
+		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
+			return httpapi.Edited{Position: position, AlsoOwn: own}, err
+		}
+	}
+}
+
+func (i *instance) tryEdit(ctx context.Context, author reflog.Author, edit access.Edit) (reflog.Position, error) {
+	view, err := i.group.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return 0, err
+	}
+	defer view.Release()
+	stage, err := i.group.NewStage()
+	if err != nil {
+		return 0, err
+	}
+	defer stage.Close()
+	policy, policyErr := new(access.Policies).At(view)
+	filler, fillerErr := policyVersion.Change(ctx, stage, property.Value{}, "filler")
+	if err := errors.Join(policyErr, fillerErr); err != nil {
+		return 0, err
+	}
+	updates, err := policy.Updates(edit, filler.Target)
+	if err != nil || len(updates) == 0 {
+		return view.Head().Position, err
+	}
+	version, err := policyVersion.Change(ctx, stage, property.Value{State: policy.Version}, rand.Text())
+	if err != nil {
+		return 0, err
+	}
+	p := &reflog.Proposal{Author: author, Database: reflog.ClusterDatabase, Scope: reflog.AnyDatabase}
+	p.Updates = append([]reflog.Update{version}, updates...)
+	_, _ = rand.Read(p.Request[:])
+	return i.group.Submit(ctx, p, stage)
+}
+
+func (i *instance) undo(ctx context.Context, request undo.Request, _ func(httpapi.Progress)) (undo.Plan, error) {
+	if err := i.needGroup(); err != nil {
+		return undo.Plan{}, err
+	}
+	return undo.Run(ctx, i.group, httpapi.RightsOf(ctx).Author, request)
+}

@@ -1,0 +1,124 @@
+package operations_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/dolt/undo"
+	"github.com/relaychain/relaychain/internal/node/config"
+)
+
+var undoneBranches = flag.Int("undone-branches", 60, "how many branches TestUndoADroppedDatabase brings back")
+
+const allRefs = `SELECT CONCAT_WS(' ', active_branch(), (SELECT GROUP_CONCAT(name, '=', hash) FROM dolt_branches),
+	(SELECT GROUP_CONCAT(tag_name, '=', tag_hash) FROM dolt_tags))`
+
+func TestUndoWhatABotDid(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 1, 1))
+	first, replica := c.Node("primary-1"), c.Node("replica-1")
+	addPlaces(t, first, 1, 3)
+	db := connect(t, first.DSN("atlas"))
+	execAll(t, db, "CALL dolt_branch('bots/deleted')", "CALL dolt_branch('bots/rewritten')", "CALL dolt_branch('bots/replaced')",
+		"CALL dolt_branch('bots/untouched')", "CALL dolt_tag('bots/tag')", "INSERT INTO `atlas/bots/deleted`.places VALUES (9, 'place 9')")
+	good, position, when := valueOf(t, db, allRefs), valueOf(t, db, "SELECT relaychain_position()"), time.Now()
+	execAll(t, db, "CALL dolt_branch('-D', 'bots/deleted')", "CALL dolt_branch('-f', 'bots/rewritten', 'main~2')",
+		"CALL dolt_branch('-D', 'bots/replaced')", "CALL dolt_branch('bots/replaced', 'main~1')", "CALL dolt_branch('bots/new')",
+		"CALL dolt_tag('-d', 'bots/tag')", "CALL dolt_branch('other')", "CALL relaychain_default_branch('other')")
+	command := func(pattern, to string, more ...string) []string {
+		return append([]string{"undo", "--node", replica.HTTP, pattern, "--to", to}, more...)
+	}
+
+	bad := valueOf(t, db, allRefs)
+	assert.Contains(t, exits(t, 0, command("atlas/bots/*", position)...), "restore 2, replace 1, move 1, delete 1")
+	old := asJSON[undo.Plan](t, 0, command("ATLAS/bots/*", when.Format(time.RFC3339Nano))...)
+	assert.Equal(t, position, fmt.Sprint(old.To))
+	govern(t, first, "protect atlas/bots/new")
+	assert.Contains(t, exits(t, 2, command("atlas/bots/*", position)...), "is protected")
+	assert.Contains(t, exits(t, 1, command("atlas/bots/*", position, "--yes")...), "is protected")
+	govern(t, first, "protect --undo atlas/bots/new")
+	for reason, args := range map[string][]string{
+		"default branch": command("atlas/o*", position, "--yes"), "future": command("atlas", "9999"),
+		"no database": command("atlantis", position), "one database": command("at*", position),
+		"had no branch": command("atlas", "1h", "--yes"), "not a position": command("atlas", "yesterday"),
+	} {
+		assert.Contains(t, exits(t, 1, args...), reason)
+	}
+	assert.Equal(t, bad, valueOf(t, db, allRefs))
+
+	execAll(t, db, "CALL dolt_branch('bots/later')")
+	assert.Contains(t, exits(t, 1, command("atlas/bots/*", position, "--yes", "--plan", old.ID)...), "have changed")
+	onImpostor, err := connect(t, first.DSN("atlas%2Fbots%2Freplaced")).Begin()
+	require.NoError(t, err)
+	_, err = onImpostor.Exec("INSERT INTO places VALUES (8, 'place 8')")
+	require.NoError(t, err)
+	plan := asJSON[undo.Plan](t, 0, command("atlas/bots/*", position)...)
+	done := asJSON[undo.Plan](t, 0, command("atlas/bots/*", position, "--yes", "--plan", plan.ID)...)
+	assert.ErrorContains(t, onImpostor.Commit(), "deleted and created again")
+	assert.Equal(t, "bots/deleted,bots/replaced,bots/tag", valueOf(t, db, fmt.Sprintf(
+		"SELECT GROUP_CONCAT(SUBSTRING_INDEX(ref, '/', -2)) FROM relaychain_log WHERE position = %d AND incarnation = position AND user = 'root'", done.Entry)))
+	assert.Equal(t, "1", valueOf(t, db, "SELECT COUNT(*) FROM dolt_branches WHERE name = 'other'"))
+
+	exits(t, 0, command("atlas", position, "--yes")...)
+	assert.Contains(t, exits(t, 0, command("atlas", position, "--yes")...), "nothing to do")
+	first.Kill() // it makes the entries again from its Raft log
+	start(t, c, first)
+	for _, n := range c.Nodes() {
+		shown := connect(t, n.DSN("atlas"))
+		eventually(t, func(c *assert.CollectT) { assert.Equal(c, good, valueOf(t, shown, allRefs), n.Name) })
+		exits(t, 0, "gc", "--full", "--node", n.HTTP)
+		exits(t, 0, "verify", "--node", n.HTTP)
+	}
+}
+
+func TestUndoADroppedDatabase(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 1, 1))
+	first, replica := c.Node("primary-1"), c.Node("replica-1")
+	addPlaces(t, first, 1, 1)
+	db := connect(t, first.DSN(""))
+	var writers errgroup.Group
+	writers.SetLimit(32)
+	db.SetMaxIdleConns(32)
+	for i := range *undoneBranches {
+		writers.Go(func() error {
+			_, branchErr := db.Exec(fmt.Sprintf("CALL atlas.dolt_branch('edit/%d')", i))
+			_, err := db.Exec(fmt.Sprintf("INSERT INTO `atlas/edit/%d`.places VALUES (2, 'on %[1]d')", i))
+			return errors.Join(branchErr, err)
+		})
+	}
+	require.NoError(t, writers.Wait())
+	const digest = "SELECT CONCAT(COUNT(*), ' ', SUM(CRC32(CONCAT(name, hash)))) FROM atlas.dolt_branches"
+	good, position := valueOf(t, db, digest), valueOf(t, db, "SELECT relaychain_position()")
+	execAll(t, db, "DROP DATABASE atlas")
+	exits(t, 0, "wait", "--node", first.HTTP, valueOf(t, db, "SELECT relaychain_position()"))
+	for _, n := range c.Nodes() {
+		exits(t, 0, "gc", "--full", "--node", n.HTTP) // the replica now has none of the chunks
+	}
+
+	began := time.Now()
+	timed := func(what string) {
+		t.Logf("%s: %s", what, time.Since(began).Round(time.Millisecond))
+		began = time.Now()
+	}
+	assert.Contains(t, exits(t, 0, "undo", "--node", first.HTTP, "atlas", "--to", position), fmt.Sprint("restore ", *undoneBranches+1))
+	timed("plan")
+	done := asJSON[undo.Plan](t, 0, "undo", "--node", first.HTTP, "atlas", "--to", position, "--yes")
+	timed("undo")
+	exits(t, 0, "wait", "--node", first.HTTP, fmt.Sprint(done.Entry))
+	timed("on every node")
+	exits(t, 0, "wait", "--node", first.HTTP, fmt.Sprint(done.Entry), "--whole")
+	timed("whole on every node")
+	shown := connect(t, replica.DSN(""))
+	assert.Equal(t, good, valueOf(t, shown, digest))
+	assert.Equal(t, "on 7", valueOf(t, shown, "SELECT name FROM `atlas/edit/7`.places WHERE id = 2"))
+	exits(t, 0, "verify", "--node", replica.HTTP)
+}
