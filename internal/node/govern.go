@@ -8,17 +8,14 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
-	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/undo"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
-
-// policyVersion gets a new text with each change of the policy.
-const policyVersion = property.Property(access.VersionRef)
 
 func (i *instance) handleGovernance() {
 	i.http.Handle("GET /v1/access", access.Admin, httpapi.Document(func(r *http.Request) (httpapi.Access, error) {
@@ -74,20 +71,17 @@ func (i *instance) tryEdit(ctx context.Context, author reflog.Author, edit acces
 	}
 	defer stage.Close()
 	policy, policyErr := new(access.Policies).At(view)
-	filler, fillerErr := policyVersion.Change(ctx, stage, property.Value{}, "filler")
+	filler, fillerErr := commit.Initial(ctx, stage, 0, commit.Meta{}) // the same chunks every time
 	if err := errors.Join(policyErr, fillerErr); err != nil {
 		return 0, err
 	}
-	updates, err := policy.Updates(edit, filler.Target)
-	if err != nil || len(updates) == 0 {
-		return view.Head().Position, err
-	}
-	version, err := policyVersion.Change(ctx, stage, property.Value{State: policy.Version}, rand.Text())
-	if err != nil {
+	p, err := policy.Propose(edit, filler.Addr)
+	if errors.Is(err, reflog.ErrNoChange) {
+		return view.Head().Position, nil
+	} else if err != nil {
 		return 0, err
 	}
-	p := &reflog.Proposal{Author: author, Database: reflog.ClusterDatabase, Scope: reflog.AnyDatabase}
-	p.Updates = append([]reflog.Update{version}, updates...)
+	p.Author = author
 	_, _ = rand.Read(p.Request[:])
 	return i.group.Submit(ctx, p, stage)
 }

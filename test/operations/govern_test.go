@@ -285,6 +285,9 @@ func TestDoltClientsMeetTheSameRights(t *testing.T) {
 	refused(bot, "is protected", "push", "--user", "bot", "--force", "origin", "main:release/1")
 	refused(bot, "is protected", "push", "--user", "bot", "origin", ":release/1")
 	bot.Run("push", "--user", "bot", "origin", "main")
+
+	// A backup replaces all refs with those of the clone, which has no release branch of its own.
+	refused(bot, "is protected", "backup", "sync-url", "http://"+primary.HTTP+"/atlas")
 }
 
 func TestAMirrorCannotDeleteAProtectedRef(t *testing.T) {

@@ -1,6 +1,7 @@
 package remote_test
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -47,4 +48,15 @@ func TestAHashIsNotEnoughToPutABranchOnAHiddenCommit(t *testing.T) {
 
 	require.True(t, limited.has(older))
 	limited.expect(true, limited.prepare(targets{"refs/heads/own/1": older}))
+}
+
+func TestADataURLEndsWithItsUser(t *testing.T) {
+	w := newWorld(t, 0)
+	limited := w.open("limited")
+	url, err := limited.locate(w.main)
+	require.NoError(t, err)
+	before, _ := limited.send(http.MethodGet, url, nil)
+	w.Removed.Store(true)
+	after, _ := limited.send(http.MethodGet, url, nil)
+	assert.Equal(t, []int{http.StatusOK, http.StatusForbidden}, []int{before, after})
 }

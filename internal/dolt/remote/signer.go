@@ -10,8 +10,10 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -22,19 +24,28 @@ const (
 )
 
 // signer vouches for data URLs, since Dolt sends no credentials with them. Its key ends with the process.
-type signer struct{ key []byte }
+type signer struct {
+	key []byte
+	// holders maps each account that was given a URL to the rights of its latest login.
+	holders *sync.Map
+}
 
-func newSigner() signer { return signer{[]byte(rand.Text())} }
+func newSigner() signer { return signer{[]byte(rand.Text()), new(sync.Map)} }
 
-// url returns an address that allows one method for urlLifetime. Its parts come back through pathPart.
+// url returns an address that allows one method for urlLifetime, while the caller may read the same.
+// Its parts come back through pathPart.
 func (s signer) url(c *caller, method, kind string, parts ...string) string {
 	path := dataPrefix + kind
 	for _, part := range parts {
 		// The dash keeps an empty part from vanishing.
 		path += "/-" + base64.RawURLEncoding.EncodeToString([]byte(part))
 	}
+	rights := c.rights()
+	holder := fmt.Sprintf("%s:%d", c.user, rights.Account)
+	s.holders.Store(holder, c.rights)
 	expires := strconv.FormatInt(time.Now().Add(urlLifetime).Unix(), 10)
-	return c.origin + path + "?" + url.Values{"expires": {expires}, "signature": {s.sign(method, path, expires)}}.Encode()
+	query := url.Values{"expires": {expires}, "holder": {holder}, "signature": {s.sign(method, path, expires, rights)}}
+	return c.origin + path + "?" + query.Encode()
 }
 
 func pathPart(r *http.Request, name string) string {
@@ -47,15 +58,23 @@ func pathAddr(r *http.Request, name string) (addr chunk.Addr) {
 	return addr
 }
 
-func (s signer) sign(method, path, expires string) string {
+func (s signer) sign(method, path, expires string, rights *access.Rights) string {
 	mac := hmac.New(sha256.New, s.key)
-	fmt.Fprintf(mac, "%s %s %s", method, expires, path)
+	fmt.Fprintf(mac, "%s %s %s %v", method, expires, path, rights.Author)
+	if rights.Role < access.ReadOnly {
+		fmt.Fprint(mac, rights.Role, rights.Grants)
+	}
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
 func (s signer) allows(r *http.Request, now time.Time) bool {
 	query := r.URL.Query()
 	expires, err := strconv.ParseInt(query.Get("expires"), 10, 64)
-	return err == nil && now.Unix() <= expires &&
-		hmac.Equal([]byte(query.Get("signature")), []byte(s.sign(r.Method, r.URL.Path, query.Get("expires"))))
+	current, known := s.holders.Load(query.Get("holder"))
+	if err != nil || now.Unix() > expires || !known {
+		return false
+	}
+	rights := current.(func() *access.Rights)()
+	signature := s.sign(r.Method, r.URL.Path, query.Get("expires"), rights)
+	return rights.Role != access.None && hmac.Equal([]byte(query.Get("signature")), []byte(signature))
 }

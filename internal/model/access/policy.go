@@ -19,9 +19,9 @@ import (
 //	properties/protected/PATTERN
 //
 // Every node has all refs, whichever chunks it lacks, and no chunk that a client could ask for holds a password's hash.
-// The targets of these refs mean nothing. That of VersionRef is new after each change.
+// Their targets mean nothing. Each change renews versionRef, so its incarnation names the policy.
 const (
-	VersionRef      = reflog.PropertyPrefix + "version"
+	versionRef      = reflog.PropertyPrefix + "version"
 	userPrefix      = reflog.PropertyPrefix + "user/"
 	grantPrefix     = reflog.PropertyPrefix + "grant/"
 	protectedPrefix = reflog.PropertyPrefix + "protected/"
@@ -29,17 +29,16 @@ const (
 
 // Policy is the cluster's users and protected refs at one position. It is never changed.
 type Policy struct {
-	// Version is the state of VersionRef.
-	Version reflog.State
 	// Protected selects the refs that nobody may delete, rename or move by force. It is sorted.
 	Protected []Pattern
 
+	version  reflog.State
 	accounts map[string]*account
 	facts    map[string]reflog.State
 }
 
 func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Policy, error) {
-	p := &Policy{Version: version, accounts: map[string]*account{}, facts: map[string]reflog.State{}}
+	p := &Policy{version: version, accounts: map[string]*account{}, facts: map[string]reflog.State{}}
 	grants := map[string]Grants{}
 	for live, err := range refs.Refs(reflog.ClusterDatabase, reflog.PropertyPrefix) {
 		if err != nil {
@@ -73,14 +72,14 @@ type Policies struct{ last atomic.Pointer[Policy] }
 
 // At returns the policy that refs hold. While that stays the same, it costs the look-up of one ref.
 func (c *Policies) At(refs reflog.Refs) (*Policy, error) {
-	version, err := refs.Ref(reflog.Ref{Database: reflog.ClusterDatabase, Name: VersionRef})
+	version, err := refs.Ref(reflog.Ref{Database: reflog.ClusterDatabase, Name: versionRef})
 	if err != nil {
 		return nil, err
 	}
 	last := c.last.Load()
 	if last == nil {
 		last = &Policy{}
-	} else if last.Version == version {
+	} else if last.version == version {
 		return last, nil
 	}
 	p, err := readPolicy(refs, version, last)
@@ -103,12 +102,13 @@ func (p *Policy) Users() map[string]Grants {
 	return users
 }
 
-// Updates returns what makes an edit, but for the move of VersionRef that must go with it. New refs point at filler.
-func (p *Policy) Updates(edit Edit, filler chunk.Addr) (updates []reflog.Update, _ error) {
+// Propose returns what makes an edit, unless another comes first. New refs point at filler.
+func (p *Policy) Propose(edit Edit, filler chunk.Addr) (*reflog.Proposal, error) {
 	dropped, added, err := p.plan(edit)
 	if err != nil {
 		return nil, err
 	}
+	updates := []reflog.Update{{Name: versionRef, Expect: p.version, Target: filler, Renew: true}}
 	for name, state := range p.facts {
 		if dropped(name) && !slices.Contains(added, name) {
 			updates = append(updates, reflog.Update{Name: name, Expect: state})
@@ -119,7 +119,10 @@ func (p *Policy) Updates(edit Edit, filler chunk.Addr) (updates []reflog.Update,
 			updates = append(updates, reflog.Update{Name: name, Target: filler})
 		}
 	}
-	return updates, nil
+	if len(updates) == 1 {
+		return nil, reflog.ErrNoChange
+	}
+	return &reflog.Proposal{Database: reflog.ClusterDatabase, Scope: reflog.AnyDatabase, Updates: updates}, nil
 }
 
 // Next is reflog.Next, unless the policy at head forbids the proposal: then it fails with ErrDenied.

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -52,12 +53,13 @@ func (g *group) newTarget() (addr chunk.Addr) {
 }
 
 func (g *group) edit(e Edit) error {
-	updates, err := g.policy().Updates(e, chunk.Addr{1})
-	if err != nil {
+	p, err := g.policy().Propose(e, chunk.Addr{1})
+	if errors.Is(err, reflog.ErrNoChange) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	updates = append(updates, reflog.Update{Name: VersionRef, Expect: g.policy().Version, Target: g.newTarget()})
-	return g.submit(reflog.Proposal{Database: reflog.ClusterDatabase, Scope: reflog.AnyDatabase, Updates: updates})
+	return g.submit(*p)
 }
 
 // write changes one ref of atlas.

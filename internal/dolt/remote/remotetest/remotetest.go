@@ -21,13 +21,18 @@ import (
 // Password is that of the users "reader", "writer" and "limited". Root has none.
 const Password = "open-sesame"
 
-type users struct{}
+type users struct{ removed *atomic.Bool }
 
-func (users) Login(name, password string) (func() *access.Rights, bool) {
+func (u users) Login(name, password string) (func() *access.Rights, bool) {
 	if name == "limited" {
 		rights := access.Holding(name, access.Limited)
 		rights.Grants = access.Grants{"atlas/main": access.ReadOnly, "atlas/own/*": access.ReadWrite}
-		return func() *access.Rights { return rights }, password == Password
+		return func() *access.Rights {
+			if u.removed.Load() {
+				return access.Holding(name, access.None)
+			}
+			return rights
+		}, password == Password
 	}
 	role := map[[2]string]access.Role{
 		{access.Root, ""}: access.Admin, {"reader", Password}: access.ReadOnly, {"writer", Password}: access.ReadWrite,
@@ -41,6 +46,8 @@ type Remote struct {
 	Address string
 	// Intercept, if set, sees each request first, and returns false if it has answered.
 	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
+	// Removed takes all rights from the user "limited".
+	Removed atomic.Bool
 
 	opts   remote.Options
 	server atomic.Pointer[remote.Server]
@@ -52,8 +59,9 @@ func Start(t testing.TB, node repo.Node) *Remote { return StartIn(t, node, "") }
 // StartIn is Start for a node of a cluster.
 func StartIn(t testing.TB, node repo.Node, cluster string) *Remote {
 	r := &Remote{opts: remote.Options{
-		Node: node, Users: users{}, Cluster: cluster, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Node: node, Cluster: cluster, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}}
+	r.opts.Users = users{&r.Removed}
 	r.server.Store(remote.NewServer(r.opts))
 	listener := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if intercept := r.Intercept.Load(); intercept == nil || (*intercept)(w, request) {
