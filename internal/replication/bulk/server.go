@@ -126,7 +126,9 @@ func (s *Server) readAcks(conn *peer.Conn) error {
 			return conn.Unexpected(kind)
 		}
 		total, readAt := binary.LittleEndian.Uint64(body), time.Duration(binary.LittleEndian.Uint64(body[8:]))
+		queue := s.kernelQueue()
 		s.mu.Lock()
+		s.window.kernelQueue = queue
 		s.window.acknowledge(time.Since(s.began), total, readAt)
 		s.mu.Unlock()
 		select {

@@ -33,6 +33,8 @@ type window struct {
 	size float64
 	// allowed is the queue that it may keep on the shortest link.
 	allowed time.Duration
+	// kernelQueue bounds the delay, which would otherwise include the time that TCP takes to repair a loss.
+	kernelQueue time.Duration
 	// baseTrip is the round trip of the empty link, and zero until it is known. lastTrip is the latest.
 	baseTrip, lastTrip time.Duration
 	// baseWay is the way to the receiver over the empty link, plus the unknown difference between the two clocks.
@@ -62,7 +64,7 @@ type segment struct {
 }
 
 func newWindow() *window {
-	return &window{size: firstWindow, allowed: leastTarget, roundSize: firstWindow, boost: fullBoost, roundCalm: true}
+	return &window{size: firstWindow, allowed: leastTarget, kernelQueue: time.Hour, roundSize: firstWindow, boost: fullBoost, roundCalm: true}
 }
 
 // target is the delay that the window aims at.
@@ -113,6 +115,7 @@ func (w *window) acknowledge(now time.Duration, total uint64, readAt time.Durati
 	way := readAt - latest.sentAt
 	delay := min(max(way-w.baseWay, 0), w.lastTrip-w.baseTrip)
 	w.baseWay = way - delay
+	delay = min(delay, w.kernelQueue)
 	if delay <= w.target() {
 		w.lateSince, w.starvedSince = 0, 0
 	}

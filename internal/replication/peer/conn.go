@@ -2,13 +2,16 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -66,6 +69,20 @@ func newConn(ctx context.Context, stream Stream, limit int) *Conn {
 func (c *Conn) Close() {
 	c.unwatch()
 	_ = c.stream.socket().Close() // TLS's own goodbye could block, and frames make it needless
+}
+
+// Control calls f with the socket's descriptor, to read or set its options. It fails if the stream is not a socket.
+func (c *Conn) Control(f func(fd int) error) error {
+	socket, isSocket := c.stream.socket().(syscall.Conn)
+	if !isSocket {
+		return errors.ErrUnsupported
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = f(int(fd)) })
+	return cmp.Or(closed, err)
 }
 
 // Queue adds a frame, whose body is parts joined, to those that Flush will send.
