@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -18,6 +17,9 @@ import (
 // lanePatience is how long the lanes of a link wait for each other.
 const lanePatience = 30 * time.Second
 
+// segmentSize fills one TLS record, with the header of its frame.
+const segmentSize = 16<<10 - 5
+
 // Server is the end of a link that sends the bulk. One goroutine may receive while any number send.
 type Server struct {
 	Peer peer.Identity
@@ -28,16 +30,11 @@ type Server struct {
 	complete chan struct{}
 	life     context.Context
 	close    context.CancelFunc
-	began    time.Time
 
 	// sending is held for a whole frame, and guards next and scratch.
 	sending *semaphore.Weighted
 	next    int
 	scratch [][]byte
-
-	mu     sync.Mutex
-	window *window
-	opened chan struct{}
 }
 
 // Handle serves links on server. A link is closed after patience without a frame in each direction.
@@ -49,20 +46,15 @@ func Handle(server *peer.Server, service peer.Service, patience time.Duration, h
 			return err
 		}
 		conn.Patience = patience
+		tune(conn)
 		s, err := forming.join(ctx, conn, greeting)
 		if err != nil {
 			return err
 		}
 		defer s.close()
 		defer context.AfterFunc(s.life, conn.Close)()
-		switch greeting.Lane {
-		case requestLane:
-			if err := s.Send(kindProbe); err != nil {
-				return err
-			}
+		if greeting.Lane == requestLane {
 			return handler(s.life, s)
-		case ackLane:
-			return s.readAcks(conn)
 		}
 		<-s.life.Done()
 		return nil
@@ -90,7 +82,7 @@ func (f *forming) join(ctx context.Context, conn *peer.Conn, greeting hello) (*S
 		return nil, fmt.Errorf("%s opened lane %d, which is impossible", conn.Peer.Name, greeting.Lane)
 	}
 	if s == nil {
-		s = &Server{Peer: conn.Peer, complete: make(chan struct{}), began: time.Now(), window: newWindow(), opened: make(chan struct{}, 1)}
+		s = &Server{Peer: conn.Peer, complete: make(chan struct{})}
 		s.sending = semaphore.NewWeighted(1)
 		s.life, s.close = context.WithCancel(ctx)
 		f.links[key] = s
@@ -115,35 +107,8 @@ func (f *forming) join(ctx context.Context, conn *peer.Conn, greeting hello) (*S
 	return nil, errors.New("the other lanes of the link did not come")
 }
 
-func (s *Server) readAcks(conn *peer.Conn) error {
-	var buffer [ackSize]byte
-	for {
-		kind, body, err := conn.ReceiveInto(buffer[:])
-		if err != nil {
-			return err
-		}
-		if kind != kindAck || len(body) != len(buffer) {
-			return conn.Unexpected(kind)
-		}
-		total, readAt := binary.LittleEndian.Uint64(body), time.Duration(binary.LittleEndian.Uint64(body[8:]))
-		queue := s.kernelQueue()
-		s.mu.Lock()
-		s.window.kernelQueue = queue
-		s.window.acknowledge(time.Since(s.began), total, readAt)
-		s.mu.Unlock()
-		select {
-		case s.opened <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// AllowQueue lets the link keep a longer queue than others do, which bridges longer stalls of either end.
-func (s *Server) AllowQueue(queue time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.window.allowed = queue
-}
+// AllowQueue does nothing.
+func (s *Server) AllowQueue(time.Duration) {}
 
 // ReceiveInto returns the caller's next frame, in buf if it fits.
 func (s *Server) ReceiveInto(buf []byte) (peer.Kind, []byte, error) {
@@ -161,10 +126,7 @@ func (s *Server) Send(kind peer.Kind, parts ...[]byte) error {
 		rest += len(part)
 	}
 	for parts, last := slices.Clone(parts), false; !last; {
-		size, err := s.awaitRoom(rest)
-		if err != nil {
-			return err
-		}
+		size := min(rest, segmentSize)
 		s.scratch, parts = cut(s.scratch[:0], parts, size)
 		rest -= size
 		segmentKind := kindMore
@@ -178,35 +140,6 @@ func (s *Server) Send(kind peer.Kind, parts ...[]byte) error {
 		s.next = (s.next + 1) % lanes
 	}
 	return nil
-}
-
-// awaitRoom returns how much of wanted may go as the next segment, and counts that as sent.
-func (s *Server) awaitRoom(wanted int) (int, error) {
-	for {
-		s.mu.Lock()
-		now := time.Since(s.began)
-		room, wait := s.window.room(now)
-		if room > 0 {
-			// A frame that is a little over goes whole, rather than leave a sliver.
-			if wanted > room+room/2 {
-				wanted = room
-			}
-			s.window.send(now, wanted+segmentOverhead)
-			s.mu.Unlock()
-			return wanted, nil
-		}
-		s.mu.Unlock()
-		opened, due := s.opened, (<-chan time.Time)(nil)
-		if wait > 0 {
-			opened, due = nil, time.After(wait)
-		}
-		select {
-		case <-opened:
-		case <-due:
-		case <-s.life.Done():
-			return 0, net.ErrClosed
-		}
-	}
 }
 
 // cut moves the first size bytes of parts, which it changes, to the end of front.

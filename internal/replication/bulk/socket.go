@@ -1,22 +1,18 @@
 package bulk
 
 import (
-	"time"
-
 	"golang.org/x/sys/unix"
+
+	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-// kernelQueue is how much longer the kernel's round trip is now than at its shortest, on the lane where that is least.
-func (s *Server) kernelQueue() time.Duration {
-	queue := time.Hour
-	for _, lane := range s.lanes {
-		_ = lane.Control(func(fd int) error { // a stream that is no socket bounds nothing
-			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-			if err == nil {
-				queue = min(queue, time.Duration(int64(info.Rtt)-int64(info.Min_rtt))*time.Microsecond)
-			}
-			return err
-		})
-	}
-	return max(queue, 0)
+// unsentLimit bounds what waits in a lane's socket, so that a new frame or a change of plan soon takes effect.
+const unsentLimit = 128 << 10
+
+// tune asks for BBR, which does not take a random loss for congestion. A lane that is refused keeps what it has.
+func tune(lane *peer.Conn) {
+	_ = lane.Control(func(fd int) error {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
+	})
 }
