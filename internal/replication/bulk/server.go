@@ -35,6 +35,8 @@ type Server struct {
 	sending *semaphore.Weighted
 	next    int
 	scratch [][]byte
+	// sent wakes pace.
+	sent chan struct{}
 }
 
 // Handle serves links on server. A link is closed after patience without a frame in each direction.
@@ -54,6 +56,7 @@ func Handle(server *peer.Server, service peer.Service, patience time.Duration, h
 		defer s.close()
 		defer context.AfterFunc(s.life, conn.Close)()
 		if greeting.Lane == requestLane {
+			go s.pace()
 			return handler(s.life, s)
 		}
 		<-s.life.Done()
@@ -82,7 +85,7 @@ func (f *forming) join(ctx context.Context, conn *peer.Conn, greeting hello) (*S
 		return nil, fmt.Errorf("%s opened lane %d, which is impossible", conn.Peer.Name, greeting.Lane)
 	}
 	if s == nil {
-		s = &Server{Peer: conn.Peer, complete: make(chan struct{})}
+		s = &Server{Peer: conn.Peer, complete: make(chan struct{}), sent: make(chan struct{}, 1)}
 		s.sending = semaphore.NewWeighted(1)
 		s.life, s.close = context.WithCancel(ctx)
 		f.links[key] = s
@@ -126,6 +129,10 @@ func (s *Server) Send(kind peer.Kind, parts ...[]byte) error {
 		rest += len(part)
 	}
 	for parts, last := slices.Clone(parts), false; !last; {
+		select {
+		case s.sent <- struct{}{}:
+		default:
+		}
 		size := min(rest, segmentSize)
 		s.scratch, parts = cut(s.scratch[:0], parts, size)
 		rest -= size
