@@ -1,13 +1,17 @@
 // Package bulk carries much data from a server to its caller at the full rate of the link between them, without
 // making other connections on that link wait.
 //
-// One TCP connection holds too little for a long, fast link, so the data goes over several lanes in turn.
+// The data goes over several TCP connections in turn, called lanes, since one holds too little for a long, fast link
+// and slows too much after a loss. TCP alone would fill the queue at the link's bottleneck, and entries would stand in
+// it behind the bulk. So the server watches TCP's round trip, and sends no faster than keeps its own queue short.
 package bulk
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,14 +22,24 @@ import (
 // lanes hold 12 MB in flight with Linux's usual limits on sockets, which is 1 Gbit/s at 100 ms.
 const lanes = 4
 
-// requestLane carries the caller's frames.
-const requestLane = 0
+// The caller's frames go on the first lane, and its acknowledgements on the second.
+const (
+	requestLane = iota
+	ackLane
+)
 
 // The kinds of frame that a link keeps for itself. A service must use others.
 const (
 	kindHello peer.Kind = 255 - iota // a hello as CBOR, first on each lane
+	kindAck                          // how much the caller has read(8), and when(8) by its clock, which a server may ignore
 	kindMore                         // a segment that is not the last of its frame
+	kindProbe                        // nothing; its acknowledgement times the empty link
 )
+
+const ackSize = 16
+
+// segmentOverhead counts for each segment, so that an empty one can be acknowledged too.
+const segmentOverhead = 32
 
 // hello joins a connection to a link.
 type hello struct {
@@ -40,14 +54,16 @@ type Caller struct {
 	// Heard, if not nil, is called for each piece of a frame.
 	Heard func()
 
-	lanes [lanes]*peer.Conn
-	next  int
-	close context.CancelFunc
+	lanes    [lanes]*peer.Conn
+	next     int
+	received atomic.Uint64
+	unacked  chan struct{}
+	close    context.CancelFunc
 }
 
 // Dial connects to a service that Handle serves. The link closes when ctx ends, or after patience of silence.
 func Dial(ctx context.Context, credentials *peer.Credentials, address string, service peer.Service, patience time.Duration) (*Caller, error) {
-	c := &Caller{Limit: peer.MaxRequest}
+	c := &Caller{Limit: peer.MaxRequest, unacked: make(chan struct{}, 1)}
 	ctx, c.close = context.WithCancel(ctx)
 	var dialling errgroup.Group
 	link := rand.Uint64()
@@ -64,7 +80,24 @@ func Dial(ctx context.Context, credentials *peer.Credentials, address string, se
 		c.close()
 		return nil, err
 	}
+	go c.acknowledge(ctx)
 	return c, nil
+}
+
+// acknowledge tells of all that was read since its last call, so it sends less often the faster data comes.
+func (c *Caller) acknowledge(ctx context.Context) {
+	defer c.close()
+	for began := time.Now(); ; {
+		select {
+		case <-c.unacked:
+		case <-ctx.Done():
+			return
+		}
+		ack := binary.LittleEndian.AppendUint64(make([]byte, 0, ackSize), c.received.Load())
+		if c.lanes[ackLane].Send(kindAck, binary.LittleEndian.AppendUint64(ack, uint64(time.Since(began)))) != nil {
+			return
+		}
+	}
 }
 
 // Send sends a frame to the server, at once.
@@ -81,6 +114,11 @@ func (c *Caller) ReceiveInto(buf []byte) (peer.Kind, []byte, error) {
 			return 0, nil, err
 		}
 		c.next = (c.next + 1) % lanes
+		c.received.Add(uint64(len(segment)) + segmentOverhead)
+		select {
+		case c.unacked <- struct{}{}:
+		default:
+		}
 		if c.Heard != nil {
 			c.Heard()
 		}
@@ -88,7 +126,7 @@ func (c *Caller) ReceiveInto(buf []byte) (peer.Kind, []byte, error) {
 			return 0, nil, fmt.Errorf("%s sent a message of over %d bytes, which is the limit", lane.Peer.Name, c.Limit)
 		}
 		// If the segment was read in place, this copies it onto itself.
-		if body = append(body, segment...); kind != kindMore {
+		if body = append(body, segment...); kind != kindMore && kind != kindProbe {
 			return kind, body, nil
 		}
 	}

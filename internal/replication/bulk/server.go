@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -17,9 +18,6 @@ import (
 // lanePatience is how long the lanes of a link wait for each other.
 const lanePatience = 30 * time.Second
 
-// segmentSize fills one TLS record, with the header of its frame.
-const segmentSize = 16<<10 - 5
-
 // Server is the end of a link that sends the bulk. One goroutine may receive while any number send.
 type Server struct {
 	Peer peer.Identity
@@ -30,13 +28,12 @@ type Server struct {
 	complete chan struct{}
 	life     context.Context
 	close    context.CancelFunc
+	pacer    *pacer
 
 	// sending is held for a whole frame, and guards next and scratch.
 	sending *semaphore.Weighted
 	next    int
 	scratch [][]byte
-	// sent wakes pace.
-	sent chan struct{}
 }
 
 // Handle serves links on server. A link is closed after patience without a frame in each direction.
@@ -48,16 +45,21 @@ func Handle(server *peer.Server, service peer.Service, patience time.Duration, h
 			return err
 		}
 		conn.Patience = patience
-		tune(conn)
+		chooseBBR(conn)
 		s, err := forming.join(ctx, conn, greeting)
 		if err != nil {
 			return err
 		}
 		defer s.close()
 		defer context.AfterFunc(s.life, conn.Close)()
-		if greeting.Lane == requestLane {
-			go s.pace()
+		switch greeting.Lane {
+		case requestLane:
+			if err := s.Send(kindProbe); err != nil {
+				return err
+			}
 			return handler(s.life, s)
+		case ackLane:
+			return s.readAcks(conn)
 		}
 		<-s.life.Done()
 		return nil
@@ -85,8 +87,8 @@ func (f *forming) join(ctx context.Context, conn *peer.Conn, greeting hello) (*S
 		return nil, fmt.Errorf("%s opened lane %d, which is impossible", conn.Peer.Name, greeting.Lane)
 	}
 	if s == nil {
-		s = &Server{Peer: conn.Peer, complete: make(chan struct{}), sent: make(chan struct{}, 1)}
-		s.sending = semaphore.NewWeighted(1)
+		s = &Server{Peer: conn.Peer, complete: make(chan struct{})}
+		s.sending, s.pacer = semaphore.NewWeighted(1), newPacer(s.lanes[:])
 		s.life, s.close = context.WithCancel(ctx)
 		f.links[key] = s
 	}
@@ -110,8 +112,22 @@ func (f *forming) join(ctx context.Context, conn *peer.Conn, greeting hello) (*S
 	return nil, errors.New("the other lanes of the link did not come")
 }
 
-// AllowQueue does nothing.
-func (s *Server) AllowQueue(time.Duration) {}
+func (s *Server) readAcks(conn *peer.Conn) error {
+	var buffer [ackSize]byte
+	for {
+		kind, body, err := conn.ReceiveInto(buffer[:])
+		if err != nil {
+			return err
+		}
+		if kind != kindAck || len(body) != len(buffer) {
+			return conn.Unexpected(kind)
+		}
+		s.pacer.acknowledge(binary.LittleEndian.Uint64(body))
+	}
+}
+
+// AllowQueue lets the link keep a longer queue than others do, which bridges longer stalls of either end.
+func (s *Server) AllowQueue(queue time.Duration) { s.pacer.allowQueue(queue) }
 
 // ReceiveInto returns the caller's next frame, in buf if it fits.
 func (s *Server) ReceiveInto(buf []byte) (peer.Kind, []byte, error) {
@@ -129,11 +145,10 @@ func (s *Server) Send(kind peer.Kind, parts ...[]byte) error {
 		rest += len(part)
 	}
 	for parts, last := slices.Clone(parts), false; !last; {
-		select {
-		case s.sent <- struct{}{}:
-		default:
+		size, err := s.pacer.await(s.life, rest)
+		if err != nil {
+			return net.ErrClosed
 		}
-		size := min(rest, segmentSize)
 		s.scratch, parts = cut(s.scratch[:0], parts, size)
 		rest -= size
 		segmentKind := kindMore

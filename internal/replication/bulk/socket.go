@@ -1,8 +1,6 @@
 package bulk
 
 import (
-	"fmt"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,67 +8,33 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-func tune(lane *peer.Conn) {
-	_ = lane.Control(func(fd int) error {
-		if !noBBR {
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		}
-		return nil
-	})
-	limit(lane, firstRate/lanes)
+// chooseBBR asks for a congestion control that does not take a random loss for congestion.
+// Linux refuses if it lacks BBR or keeps it for root, and the lane then keeps the machine's default.
+func chooseBBR(lane *peer.Conn) {
+	_ = lane.Control(func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
 }
 
-func limit(lane *peer.Conn, rate float64) {
-	_ = lane.Control(func(fd int) error {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(min(max(rate*unsentTime, 16<<10), 1<<20)))
-		return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(rate, 2e9)))
-	})
+// limitUnsent makes a write wait while so many bytes in the lane's socket have yet to be sent.
+func limitUnsent(lane *peer.Conn, bytes int) {
+	// It fails only for a lane that has ended, which the next write finds out.
+	_ = lane.Control(func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
-func (s *Server) read() (r reading, err error) {
-	r.trip = time.Hour
-	for _, lane := range s.lanes {
-		err := lane.Control(func(fd int) error {
-			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-			if err == nil {
-				r.trip = min(r.trip, time.Duration(max(info.Rtt, 1))*time.Microsecond)
-				r.rate += float64(info.Delivery_rate)
-				r.backlog = r.backlog || info.Notsent_bytes > 0
-				r.busy = r.busy || r.backlog || info.Unacked > 0
-			}
+// read sums up the lanes. It fails if they have ended, or are not sockets.
+func read(lanes []*peer.Conn) (reading, error) {
+	r := reading{at: time.Now(), trip: time.Hour}
+	for _, lane := range lanes {
+		var info *unix.TCPInfo
+		err := lane.Control(func(fd int) (err error) {
+			info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 			return err
 		})
 		if err != nil {
 			return r, err
 		}
+		r.trip = min(r.trip, time.Duration(max(info.Rtt, 1))*time.Microsecond)
+		r.delivered += info.Bytes_acked + uint64(info.Sacked)*uint64(info.Snd_mss)
+		r.backlog = r.backlog || info.Notsent_bytes > 0
 	}
 	return r, nil
-}
-
-func (s *Server) pace() {
-	p := pacer{rate: firstRate}
-	began := time.Now()
-	for {
-		r, err := s.read()
-		if err != nil {
-			return
-		}
-		rate := p.limit(time.Now(), r)
-		if debug && r.backlog {
-			f, _ := os.OpenFile("/tmp/scratch/links/trace", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
-			fmt.Fprintf(f, "%.2f trip %.0f base %.0f got %.1f est %.1f limit %.1f\n", time.Since(began).Seconds(), r.trip.Seconds()*1e3, p.base.Seconds()*1e3, r.rate/1e6, p.rate/1e6, rate/1e6)
-			f.Close()
-		}
-		for _, lane := range s.lanes {
-			limit(lane, rate/lanes)
-		}
-		if !r.busy {
-			select {
-			case <-s.sent:
-			case <-s.life.Done():
-				return
-			}
-		}
-		time.Sleep(5 * time.Millisecond)
-	}
 }

@@ -1,0 +1,61 @@
+package bulk
+
+import "time"
+
+const (
+	// A segment may go unread for tripsUnread round trips, which lets TCP resend a packet twice, and for queuesUnread
+	// times the queue that the link may keep.
+	tripsUnread  = 4
+	queuesUnread = 3
+
+	firstCredit = 64 << 10
+	leastCredit = 8 << 10
+)
+
+// credit bounds the bytes that the caller has yet to read. It matters only where TCP cannot see the bottleneck, which
+// is then a proxy or the caller itself, and has buffers that would take megabytes.
+// It has no I/O or clock, and is not safe for concurrent use.
+type credit struct {
+	size int
+	// shortest is the least time that the caller has taken to acknowledge a segment, or zero before the first.
+	shortest   time.Duration
+	sent, read uint64
+	unread     []segment
+}
+
+type segment struct {
+	end    uint64
+	sentAt time.Time
+	// ahead is what was unread when the segment was sent, itself included.
+	ahead int
+}
+
+func (c *credit) left() int { return c.size - int(c.sent-c.read) }
+
+func (c *credit) spend(now time.Time, size int) {
+	c.sent += uint64(size)
+	c.unread = append(c.unread, segment{c.sent, now, int(c.sent - c.read)})
+}
+
+// acknowledge says that the caller has read total bytes. trip is TCP's, and queue is what the link may keep.
+func (c *credit) acknowledge(now time.Time, total uint64, trip, queue time.Duration) {
+	var last segment
+	for len(c.unread) > 0 && c.unread[0].end <= total {
+		last, c.unread = c.unread[0], c.unread[1:]
+	}
+	if last.end == 0 {
+		return
+	}
+	took := max(now.Sub(last.sentAt), time.Microsecond)
+	if c.shortest == 0 {
+		c.shortest, c.size = took, max(c.size, int(2*firstRate*trip.Seconds()))
+	}
+	c.read, c.shortest = last.end, min(c.shortest, took)
+	patience := tripsUnread*max(trip, c.shortest) + queuesUnread*queue
+	fitting := int(float64(last.ahead) * min(float64(patience)/float64(took), 3))
+	if took < patience {
+		c.size = max(c.size, fitting)
+	} else {
+		c.size = max(min(c.size, fitting), leastCredit)
+	}
+}
