@@ -9,7 +9,7 @@ import (
 )
 
 // ProxyVariable names the environment variable that may hold the host:port of a SOCKS5 proxy for all calls to peers.
-// The benchmark uses it to slow the links that a node makes by its own choice.
+// The fault tests use it to spoil the links that a node makes by its own choice.
 const ProxyVariable = "RELAYCHAIN_PEER_PROXY"
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
