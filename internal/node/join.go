@@ -56,6 +56,9 @@ func (i *instance) makeToken(r *http.Request, request httpapi.TokenRequest) (htt
 	if err != nil {
 		return httpapi.IssuedToken{}, refusalOf(http.StatusBadRequest, err)
 	}
+	if err := i.needUsers(r.Context()); err != nil {
+		return httpapi.IssuedToken{}, err
+	}
 	authority, _ := pem.Decode(i.credentials.Keys().Authority)
 	token := httpapi.Token{
 		ID: transientName("token"), Expires: time.Now().Add(request.Lifetime).Round(time.Second).UTC(),
@@ -67,6 +70,22 @@ func (i *instance) makeToken(r *http.Request, request httpapi.TokenRequest) (htt
 		}
 	}
 	return httpapi.IssuedToken{Token: token.Sign(i.credentials.GroupSecret), ID: token.ID, Expires: token.Expires}, nil
+}
+
+// needUsers fails if nobody could log in to a new replica, which gets no copy of this node's users file.
+func (i *instance) needUsers(ctx context.Context) error {
+	shown, err := i.showAccess(ctx)
+	if err != nil || len(shown.Users) > 0 || i.passwordless() {
+		return err
+	}
+	return refusalOf(http.StatusConflict, fmt.Errorf(
+		"a replica that joins knows only the cluster's users, and there are none; "+
+			"first run `relaychain user import --node %s DIR/users.toml`", i.Config().HTTP()))
+}
+
+func (i *instance) passwordless() bool {
+	rights, ok := i.users.Login(access.Root, "")
+	return ok && rights().Role == access.Admin
 }
 
 // upstreamsFor gives the peer addresses of names. Without names it gives the relays that serve, or else the primaries.
@@ -136,7 +155,7 @@ func (i *instance) admit(r *http.Request, request httpapi.JoinRequest) (a httpap
 		"max_staleness": config.Value(cfg.MaxStaleness.String()), "discover": config.Value(fmt.Sprint(cfg.Discover)),
 		"max_staleness_cap": config.Value(cfg.MaxStalenessCap.String()),
 	}
-	_, a.Passwordless = i.users.Login(access.Root, "")
+	a.Passwordless = i.passwordless()
 	if a.Cert, err = keys.Issuer.Issue(a.Name, key, hosts...); err != nil {
 		return a, err
 	}

@@ -250,3 +250,22 @@ func TestForgetTakesSeveralNamesOrAPattern(t *testing.T) {
 	start(t, c, c.Nodes(status.Replica)...)
 	awaitMembers(t, primary, 6)
 }
+
+func TestAJoinedReplicaHasTheClustersUsersAndNoOthers(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	primary, users := c.Node("primary-1"), c.Dir().Users()
+	require.Zero(t, runWith(t, "secret\n", "user", "passwd", "--users", users, "root").code)
+	login := []string{"--node", primary.HTTP, "--password", "secret"}
+	eventually(t, func(c *assert.CollectT) {
+		assert.Contains(c, runWith(t, "", append([]string{"token"}, login...)...).stderr, "user import")
+	})
+	exits(t, 0, append([]string{"user", "import", users}, login...)...)
+
+	r := join(t, t.TempDir(), tokenOf(t, primary, "--password", "secret").Token)
+	statusWith := func(password string) result {
+		return runWith(t, "", "status", "--node", r.HTTP, "--password", password)
+	}
+	eventually(t, func(c *assert.CollectT) { assert.Zero(c, statusWith("secret").code) })
+	assert.Contains(t, statusWith("").stderr, "access denied")
+}

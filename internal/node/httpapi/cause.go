@@ -15,11 +15,13 @@ import (
 type census struct {
 	members map[string]status.Member
 	names   map[string]string
+	// silent has those for whom the leader has waited long enough, unlike those whom it has only not heard yet.
+	silent map[string]bool
 }
 
 // traceCauses points each finding at the node to mend, since one lost relay gives a finding for every node below it.
-func traceCauses(s *Status) {
-	c := census{members: map[string]status.Member{}, names: map[string]string{}}
+func traceCauses(s *Status, silent map[string]bool) {
+	c := census{members: map[string]status.Member{}, names: map[string]string{}, silent: silent}
 	if s.Cluster != nil {
 		for _, m := range s.Cluster.Nodes {
 			c.members[m.Name], c.names[m.Peer] = m, m.Name
@@ -75,7 +77,7 @@ func (c census) failedAbove(member status.Member) (cause string) {
 	for len(member.Upstreams) > 0 {
 		followed := max(0, slices.IndexFunc(member.Upstreams, func(u status.Upstream) bool { return u.Following }))
 		above, known := c.members[c.nameOf(member.Upstreams[followed])]
-		if !known || seen[above.Name] || !explains(above, member) {
+		if !known || seen[above.Name] || !c.explains(above, member) {
 			break
 		}
 		seen[above.Name], cause, member = true, above.Name, above
@@ -84,10 +86,12 @@ func (c census) failedAbove(member status.Member) (cause string) {
 }
 
 // explains does not blame an upstream for a silence that began well before its own.
-func explains(above, below status.Member) bool {
-	if Silent(below) {
-		return above.State == status.Stopped || above.Age < 0 && above.Role == status.Relay ||
-			above.Age >= protocol.Silence && below.Age < above.Age+protocol.Silence
+func (c census) explains(above, below status.Member) bool {
+	switch {
+	case Silent(above):
+		return c.silent[above.Name] && (above.Age < 0 || below.Age < above.Age+protocol.Silence)
+	case Silent(below):
+		return above.State == status.Stopped
 	}
-	return Silent(above) || above.State != status.Ready
+	return above.State != status.Ready
 }

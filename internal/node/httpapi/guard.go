@@ -49,7 +49,10 @@ func (s *Server) require(role access.Role, next http.Handler) http.Handler {
 		rights, ok := s.opts.Users.Login(name, password)
 		switch {
 		case !ok:
-			w.Header().Set("WWW-Authenticate", `Basic realm="RelayChain", charset="UTF-8"`)
+			// A browser would hold back the answer to the dashboard's script while it asks for another password.
+			if !given || r.Header.Get("Sec-Fetch-Dest") != "empty" {
+				w.Header().Set("WWW-Authenticate", `Basic realm="RelayChain", charset="UTF-8"`)
+			}
 			refuse(w, refusal(http.StatusUnauthorized, "access denied: the user or the password is wrong or missing"))
 		case rights().Role < role:
 			refuse(w, refusal(http.StatusForbidden,

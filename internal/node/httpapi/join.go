@@ -99,7 +99,7 @@ type Admission struct {
 	// Upstreams are peer addresses: those of the token in order, or else all that the replica may choose from.
 	Upstreams []string         `json:"upstreams"`
 	Settings  config.Overrides `json:"settings"`
-	// Passwordless says that the primary lets root in without a password, as under `relaychain up`.
+	// Passwordless says that the primary lets root in as an admin without a password, as under `up`.
 	Passwordless bool `json:"passwordless"`
 }
 

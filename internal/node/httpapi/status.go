@@ -59,7 +59,7 @@ func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Statu
 			"%s has yet to hear from %d of %d nodes, after an election or their start; ask again in a few seconds",
 			cluster.Leader, unheard, len(cluster.Nodes))})
 	}
-	traceCauses(&s)
+	traceCauses(&s, named)
 	rank := map[bool]int{true: 0, false: 1}
 	slices.SortStableFunc(s.Findings, func(a, b Finding) int { return rank[a.Fault] - rank[b.Fault] })
 	s.Healthy = len(s.Findings) == 0 || !s.Findings[0].Fault

@@ -47,8 +47,8 @@ function headline({ cause, findings }) {
     .map(([kind, alike]) => `${plural(namesOf(alike).length, "node")} ${EFFECTS[kind] ?? kind}`);
   return [
     html("b", {}, cause),
-    own ? ` is ${EFFECTS[own.kind] ?? `in trouble (${own.kind})`}` : " has a link that is down",
-    `. Because of it: ${effects.join(", ")}.`,
+    own ? ` is ${EFFECTS[own.kind] ?? `in trouble (${own.kind})`}. Because of it` : "",
+    `: ${effects.join(", ")}.`,
   ];
 }
 

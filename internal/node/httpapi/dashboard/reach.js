@@ -43,8 +43,10 @@ export function drawReach({ cluster, nodes }, lastChange) {
           nodeLinks(some.map((node) => node.name)),
         );
   say(
-    `${change} is reported on ${count(nodes.filter(has).length)} of ${count(nodes.length)} nodes.`,
-    pending.length > 0 ? ` ${count(pending.length)} more were current, and have yet to report it.` : "",
+    position > cluster.position
+      ? `${change} is newer than the nodes' last reports.`
+      : `${change} is reported on ${count(nodes.filter(has).length)} of ${count(nodes.length)} nodes.`,
+    pending.length > 0 ? ` ${count(pending.length)} were current, and have yet to report it.` : "",
     list("Lacked it when they last reported", others.filter(lacks)),
     list(
       "Not known to have it",
