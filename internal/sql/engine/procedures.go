@@ -264,12 +264,10 @@ func (c *call) switchTo(branch string) {
 }
 
 func (c *call) commit() (sql.Row, error) {
-	const usage = "'-m', message, ['--author', 'Name <email>'], ['--date', time], ['--allow-empty'], ['--amend']"
+	const usage = "'-m', message, ['-a'], ['--author', 'Name <email>'], ['--date', time], ['--allow-empty'], ['--amend']"
 	meta, allowEmpty, amend := c.signing(), c.Bool("allow-empty", false, ""), c.Bool("amend", false, "")
-	// Every change is always staged, and a commit with nothing to describe always skipped.
-	c.BoolP("all", "a", false, "")
-	c.BoolP("ALL", "A", false, "")
-	c.Bool("skip-empty", false, "")
+	all, allAndNew := c.BoolP("all", "a", false, ""), c.BoolP("ALL", "A", false, "")
+	c.Bool("skip-empty", false, "") // a commit with nothing to describe is always skipped
 	if _, err := c.parse(0, 0, usage); err != nil {
 		return nil, err
 	}
@@ -293,8 +291,8 @@ func (c *call) commit() (sql.Row, error) {
 		}
 		options.Message = options.Branch.Commit.Message
 	}
-	// The writes that the message is meant for may be committed already. An empty commit then records it after them.
-	options.AllowEmpty = options.AllowEmpty || isUnnamed(options.Branch.Commit)
+	// The writes that the message is meant for may be committed already.
+	options.Adopt = *all || *allAndNew || s.tx.Edited() == nil && !*allowEmpty
 	outcome, err := s.tx.Commit(c.ctx, options)
 	if err == nil && !outcome.Moved {
 		c.ctx.Warn(mysql.ERUnknownError, "nothing to commit")

@@ -4,14 +4,11 @@ import (
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
-// What Dolt keeps in a working set until dolt_commit is here a run of commits that have the default message.
-
-// maxUnnamed bounds the search for the start of such a run.
+// maxUnnamed bounds the search for the last commit that has a message.
 const maxUnnamed = 10_000
-
-func isUnnamed(c *commit.Commit) bool { return c.Message == defaultMessage && len(c.Parents) == 1 }
 
 // refuseIdleReset fails for a reset of a branch to itself, if in Dolt that would undo something.
 func (c *call) refuseIdleReset() error {
@@ -22,7 +19,7 @@ func (c *call) refuseIdleReset() error {
 	}
 	to, err := tx.Resolve(c.ctx, c.at.Relative(c.revision(0)))
 	head := current.Commit
-	if err != nil || current.Branch == "" || !isUnnamed(head) {
+	if err != nil || current.Branch == "" || !vcs.IsUnnamed(head) {
 		return err
 	}
 	if to.Source != current.Source || to.Commit.Addr != head.Addr {
@@ -33,13 +30,13 @@ func (c *call) refuseIdleReset() error {
 		return err
 	}
 	start := head
-	for steps := 0; steps < maxUnnamed && isUnnamed(start); steps++ {
+	for steps := 0; steps < maxUnnamed && vcs.IsUnnamed(start); steps++ {
 		if start, err = commit.Load(c.ctx, view, start.Parents[0]); err != nil {
 			return err
 		}
 	}
 	advice := fmt.Sprintf("to undo the last one, CALL dolt_reset('--hard', '%s')", head.Parents[0])
-	if start.Addr != head.Parents[0] && !isUnnamed(start) {
+	if start.Addr != head.Parents[0] && !vcs.IsUnnamed(start) {
 		advice += fmt.Sprintf("; the last commit with a message of its own is %s", start.Addr)
 	}
 	return fmt.Errorf("nothing was undone, since every transaction is committed when it ends; %s", advice)

@@ -16,11 +16,13 @@ import (
 // CommitOptions describes the commit that a transaction becomes.
 type CommitOptions struct {
 	commit.Meta
-	// Branch takes the commit if the transaction has edited none. Only AllowEmpty and Amend make a commit then.
+	// Branch takes the commit if the transaction has edited none. Only the options below make a commit then.
 	Branch     *Checkout
 	AllowEmpty bool
 	// Amend replaces the head that the transaction read, which must not have moved.
 	Amend bool
+	// Adopt makes the changes of the unnamed commits at the branch's head those of this commit too.
+	Adopt bool
 }
 
 // Outcome is the end of a commit or a merge.
@@ -54,7 +56,8 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 			return Outcome{}, err
 		}
 	}
-	if root == c.Commit.Root && !options.AllowEmpty && !options.Amend {
+	adopts := options.Adopt && !options.Amend && IsUnnamed(c.Commit)
+	if root == c.Commit.Root && !options.AllowEmpty && !options.Amend && !adopts {
 		return Outcome{Head: c.Commit.Addr}, t.checkLocks(ctx)
 	}
 	if err := t.StartWriting(); err != nil {
@@ -64,8 +67,11 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 		return Outcome{}, ErrNotBranch
 	}
 	d := t.draft(c, root)
-	d.Meta = options.Meta
-	landed, err := t.land(ctx, c, d, options.Amend)
+	d.Meta, d.amend = options.Meta, options.Amend
+	if adopts {
+		d.adoption = new(adoption)
+	}
+	landed, err := t.land(ctx, c, d)
 	if _, clash := errors.AsType[*table.ClashError](err); !clash {
 		t.releaseTurns()
 	}

@@ -29,6 +29,10 @@ type draft struct {
 	Footprint  table.Footprint
 	Meta       commit.Meta
 
+	// A draft that amends its parent, or adopts unnamed commits, is landed by its own voter.
+	amend    bool
+	adoption *adoption
+
 	stage *meteredStage
 	// chunks reads the stage, and all that Base and Root reach.
 	chunks chunk.Getter

@@ -20,9 +20,10 @@ const (
 )
 
 // land makes the commit of a draft.
-func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft, amend bool) (landing, error) {
+func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
-	queued := !amend && len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes && len(t.othersProtected(c)) == 0
+	queued := !d.amend && d.adoption == nil &&
+		len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes && len(t.othersProtected(c)) == 0
 	for tries := 0; queued && tries < maxQueuedTries; tries++ {
 		landed, err := t.repo.landQueued(ctx, d)
 		if errors.Is(err, errMustHold) {
@@ -33,11 +34,11 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft, amend bool) (landing, 
 		}
 	}
 	if len(t.turns) == 0 {
-		if err := t.catchUp(ctx, &d, amend); err != nil {
+		if err := t.catchUp(ctx, &d); err != nil {
 			return landing{}, err
 		}
 	}
-	return t.landAlone(ctx, c, &d, amend)
+	return t.landAlone(ctx, c, &d)
 }
 
 func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
@@ -54,10 +55,10 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 
 // catchUp does the slow work before the turn, while others write. Each round replays what they did during the one
 // before, and sends its new chunks ahead.
-func (t *Tx) catchUp(ctx *sql.Context, d *draft, amend bool) error {
+func (t *Tx) catchUp(ctx *sql.Context, d *draft) error {
 	for range maxRounds {
 		began := time.Now()
-		p, err := t.propose(ctx, d, 0, amend)
+		p, err := t.propose(ctx, d, 0)
 		if err != nil {
 			return err
 		}
@@ -69,13 +70,13 @@ func (t *Tx) catchUp(ctx *sql.Context, d *draft, amend bool) error {
 }
 
 // landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded.
-func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft, amend bool) (landing, error) {
+func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
 	for {
 		position, err := t.holdTurn(ctx, d.Ref)
 		if err != nil {
 			return landing{}, err
 		}
-		p, err := t.propose(ctx, d, position, amend)
+		p, err := t.propose(ctx, d, position)
 		if err != nil {
 			return landing{}, err
 		}
@@ -93,7 +94,7 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft, amend bool) (lan
 }
 
 // propose replays a draft on the head that this voter knows, once it has applied a position, and writes its commit.
-func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position, amend bool) (*reflog.Proposal, error) {
+func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*reflog.Proposal, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -107,12 +108,16 @@ func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position, amend 
 		return nil, err
 	}
 	parents := []*commit.Commit{head.Commit}
-	if !amend {
-		err = t.repo.replay(ctx, d, head.Commit)
-	} else if head.state != d.Read {
+	switch {
+	case d.amend && head.state != d.Read:
 		err = &reflog.ConflictError{Ref: d.Ref, Expected: d.Read, Found: head.state}
-	} else {
+	case d.amend:
 		parents, err = d.parentsOf(ctx, head.Commit)
+	default:
+		err = t.repo.replay(ctx, d, head.Commit)
+	}
+	if err == nil && d.adoption != nil {
+		parents, err = d.adoption.parents(ctx, view, t.repo.nodes, d.Ref, head)
 	}
 	if err != nil {
 		return nil, err
@@ -122,7 +127,7 @@ func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position, amend 
 		return nil, err
 	}
 	p := d.proposal(head.state, made.Addr)
-	p.Updates[0].Force = amend
+	p.Updates[0].Force = d.amend
 	return p, nil
 }
 

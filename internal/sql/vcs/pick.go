@@ -104,7 +104,11 @@ func (c *change) findSpan(ctx *sql.Context, at Name, spec string) (span, error) 
 			return span{}, fmt.Errorf("%s has no parent, so it is no change", spec)
 		}
 		parent, err := commit.Load(ctx, c.view, to.Commit.Parents[0])
-		return span{from: parent, to: to.Commit, isMerge: len(to.Commit.Parents) > 1}, err
+		if err != nil {
+			return span{}, err
+		}
+		isMerge, err := c.isMerge(ctx, to.Commit, parent)
+		return span{from: parent, to: to.Commit, isMerge: isMerge}, err
 	}
 	from, err := c.Resolve(ctx, at.Relative(start))
 	if err != nil {
@@ -120,8 +124,7 @@ func (c *change) findSpan(ctx *sql.Context, at Name, spec string) (span, error) 
 // pick commits on head the change that leads from one commit to another.
 func (c *change) pick(ctx *sql.Context, head, from, to *commit.Commit, options PickOptions) (*commit.Commit, error) {
 	if from.Root == to.Root && !options.AllowEmpty {
-		return nil, errors.New("nothing to commit: that revision changes no table. If it only gives a message to " +
-			"writes that were committed before it, name them all with a range such as 'HEAD~3..HEAD'")
+		return nil, errors.New("nothing to commit: that revision changes no table")
 	}
 	root, err := c.merging().mergeOn(ctx, from, head, to, options.Winners)
 	if err != nil {
