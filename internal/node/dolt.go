@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"time"
@@ -19,6 +20,9 @@ const FailingMirror status.ProblemKind = "mirror"
 
 // gapShownFor is how long status reports a gap. The list of mirrors always has the latest.
 const gapShownFor = time.Hour
+
+// leastMirrorLag is no problem whatever max_staleness says, since a quiet source is polled only once a second.
+const leastMirrorLag = 3 * time.Second
 
 // assembleDolt adds the Dolt remote and the mirrors.
 func (i *instance) assembleDolt(cfg config.Node) {
@@ -64,10 +68,27 @@ func (i *instance) mirrorProblems() (problems []status.Problem) {
 	for _, m := range i.mirrors.Statuses() {
 		if m.State == mirror.Failing || m.State == mirror.Paused {
 			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: m.Database + ": " + m.Error})
+		} else if m.Lag > max(i.Config().MaxStaleness.Duration, leastMirrorLag) {
+			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: fmt.Sprintf(
+				"%s: the mirror is %s behind its source", m.Database, m.Lag.Round(time.Second))})
 		}
 		if time.Since(m.Gap.Time) < gapShownFor {
 			problems = append(problems, status.Problem{Kind: status.MirrorGap, Detail: m.Database + ": " + m.Gap.String()})
 		}
 	}
 	return problems
+}
+
+func (s scraper) collectMirrors(out samples) {
+	if s.mirrors == nil {
+		return
+	}
+	for _, m := range s.mirrors.Statuses() {
+		out.gauge("mirror_paused", "1 if the mirror waits for an operator.", oneIf(m.State == mirror.Paused),
+			"database", m.Database)
+		if m.Lag > 0 {
+			out.gauge("mirror_lag_seconds", "Time since the database was last known to have every change of its source.",
+				m.Lag.Seconds(), "database", m.Database)
+		}
+	}
 }

@@ -62,6 +62,7 @@ func (s scraper) Collect(metrics chan<- prometheus.Metric) {
 	for _, upstream := range node.Upstreams {
 		out.gauge("upstream_connected", "1 if the link is up.", oneIf(upstream.Connected), "address", upstream.Address)
 	}
+	s.collectMirrors(out)
 	out.countByKind("problems", "The node's own problems.", node.Problems)
 	if s.group != nil && s.group.Leading() {
 		s.collectCluster(out, node)

@@ -60,6 +60,12 @@ func (s *Server) Start() {
 	require.Eventually(t, func() bool { return s.DB.Ping() == nil }, time.Minute, 50*time.Millisecond)
 }
 
+// Dir is the directory of the server's database.
+func (s *Server) Dir() string { return s.dolt.Dir }
+
+// PID is that of the running server.
+func (s *Server) PID() int { return s.cmd.Process.Pid }
+
 // Kill ends the server as a crash would.
 func (s *Server) Kill() {
 	_ = s.cmd.Process.Kill() // it may have ended with the test

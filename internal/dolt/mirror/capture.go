@@ -31,6 +31,11 @@ type capture struct {
 	last journal.Root
 	// ahead is the part that was read while the last one was submitted, or nil.
 	ahead *journalPart
+	// goal is a size that the journal had at some time, and that the mirror has yet to reach.
+	goal struct {
+		size int64
+		seen time.Time
+	}
 }
 
 type journalPart struct {
@@ -214,6 +219,10 @@ func (c *copier) search(ctx context.Context, file *journalFile, was cursor) (at 
 	if err != nil {
 		return at, err
 	}
+	collected, err := file.hasCollected(ctx)
+	if err != nil {
+		return at, err
+	}
 	for tail := journal.NewTail(file, journal.Place{}); ; {
 		roots, err := tail.Next(ctx, func(journal.Record) {})
 		if err != nil {
@@ -221,7 +230,7 @@ func (c *copier) search(ctx context.Context, file *journalFile, was cursor) (at 
 		}
 		if len(roots) > 0 && at.First.Offset == 0 {
 			at.First = roots[0]
-			if c.caution == refuseRestores && was.precedes(at.First) {
+			if c.caution == refuseRestores && was.precedes(at.First, collected) {
 				return cursor{First: at.First, Last: at.First}, nil
 			}
 		}

@@ -141,6 +141,42 @@ func TestACollectionLeavesAGapNoLongerThanItMust(t *testing.T) {
 	require.EqualValues(t, 5, next.Statuses()[0].Gap.After)
 }
 
+func TestWhatACollectionTookIsAGapAndNoRestore(t *testing.T) {
+	for want, undo := range map[string]func(d *fakeDolt){
+		"delete topic": func(d *fakeDolt) { d.set(targets{topic: {}}) },
+		"force topic":  func(d *fakeDolt) { d.set(targets{topic: {}}); d.set(targets{topic: d.main}) },
+	} {
+		for _, writesAfter := range []bool{false, true} {
+			d, v := followFakeDolt(t)
+			d.set(targets{topic: d.commit("work")})
+			v.awaitLog("create topic")
+			log := []string{"create topic", want + ", gap"}
+			v.during(d, func() {
+				undo(d)
+				d.collect()
+				if writesAfter {
+					d.set(targets{"refs/heads/later": d.main})
+					log = append(log, "create later")
+				}
+			})
+			v.awaitLog(log...)
+		}
+	}
+}
+
+func TestARestoreAfterAnEarlierCollectionPauses(t *testing.T) {
+	d, v := followFakeDolt(t)
+	v.during(d, func() {
+		d.collect()
+		d.flicker()
+	})
+	backup := d.backup()
+	d.set(targets{mainRef: d.commit("lost")})
+	v.awaitLog("gap", "create topic", "delete topic", "move main")
+	d.edit(func(k *disk) { *k = backup })
+	v.await(mirror.Paused, "restored from an older backup")
+}
+
 func TestARestoredJournalPausesAndIsNeverReplayed(t *testing.T) {
 	d, v := followFakeDolt(t)
 	d.flicker()

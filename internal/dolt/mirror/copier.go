@@ -159,7 +159,7 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	if err != nil {
 		return Round{}, err
 	}
-	write, err := c.plan(ctx, view, next)
+	write, err := c.plan(ctx, view, next, was, at)
 	if err != nil {
 		return Round{}, err
 	}
@@ -203,7 +203,9 @@ func (c *copier) differences(ctx context.Context, view repo.View, next *synced) 
 }
 
 // plan is differences with the checks that a state needs when nothing shows that it follows from the database's.
-func (c *copier) plan(ctx context.Context, view repo.View, next *synced) (write ingest.Write, _ error) {
+func (c *copier) plan(
+	ctx context.Context, view repo.View, next *synced, was, at cursor,
+) (write ingest.Write, _ error) {
 	origins, err := c.originsBehind(next.stamp)
 	if err != nil {
 		return write, err
@@ -221,7 +223,16 @@ func (c *copier) plan(ctx context.Context, view repo.View, next *synced) (write 
 	}
 	switch c.caution {
 	case refuseRestores:
-		write.Approve = func(updates []reflog.Update) error { return c.checkRestored(ctx, view, next, updates) }
+		write.Approve = func(updates []reflog.Update) error {
+			suspicion := c.checkRestored(ctx, view, next, updates)
+			if !errors.Is(suspicion, ErrRestored) {
+				return suspicion
+			}
+			if collected, err := c.wasCollected(ctx, was, at); collected || err != nil {
+				return err
+			}
+			return suspicion
+		}
 	case refuseLosses:
 		write.Approve = func(updates []reflog.Update) error { return checkLosses(view, c.database, updates) }
 	}

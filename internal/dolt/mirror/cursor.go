@@ -34,9 +34,10 @@ func (c cursor) equal(other cursor) bool {
 	return sameRoot(c.First, other.First) && sameRoot(c.Last, other.Last)
 }
 
-// precedes reports whether the journal with this first root began after the cursor. A restored one did not.
-func (c cursor) precedes(first journal.Root) bool {
-	began := first.Addr == c.Last.Addr || c.Last.Time != 0 && first.Time >= c.Last.Time
+// precedes reports whether the journal with this first root began after the cursor. An older copy's did not.
+// A late beginning counts only in a store that was collected, since one that was restored anew has that too.
+func (c cursor) precedes(first journal.Root, collected bool) bool {
+	began := first.Addr == c.Last.Addr || collected && c.Last.Time != 0 && first.Time >= c.Last.Time
 	return began && !sameRoot(first, c.First)
 }
 

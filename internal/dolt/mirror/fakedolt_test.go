@@ -50,6 +50,8 @@ type disk struct {
 	journal []byte
 	// stored has the chunks that the server has.
 	stored map[chunk.Addr]bool
+	// collected gives the server an old generation.
+	collected bool
 }
 
 func newFakeDolt(t *testing.T) *fakeDolt {
@@ -124,7 +126,7 @@ func (d *fakeDolt) edit(change func(*disk)) {
 // collect drops the journal, and the chunks that the root does not reach.
 func (d *fakeDolt) collect() {
 	d.edit(func(k *disk) {
-		k.journal, k.stored = nil, make(map[chunk.Addr]bool)
+		k.journal, k.stored, k.collected = nil, make(map[chunk.Addr]bool), true
 		for _, c := range dolttest.Reach(d.t, d.chunks, k.root) {
 			k.stored[c.Addr] = true
 		}
@@ -132,7 +134,7 @@ func (d *fakeDolt) collect() {
 }
 
 func (d *fakeDolt) backup() (copied disk) {
-	d.edit(func(k *disk) { copied = disk{k.root, slices.Clone(k.journal), maps.Clone(k.stored)} })
+	d.edit(func(k *disk) { copied = disk{k.root, slices.Clone(k.journal), maps.Clone(k.stored), k.collected} })
 	return copied
 }
 
@@ -165,6 +167,9 @@ func (d *fakeDolt) ListTableFiles(context.Context, *remotesapi.ListRequest) (*re
 	reply := new(remotesapi.ListReply)
 	if d.backup().journal != nil {
 		reply.Files = []*remotesapi.WholeFile{{Id: journal.FileID, Url: d.fileURL(journal.FileID)}}
+	}
+	if d.backup().collected {
+		reply.Files = append(reply.Files, &remotesapi.WholeFile{Id: "old", Url: d.fileURL("oldgen/old")})
 	}
 	if d.restartAfterList.Swap(false) {
 		d.starts.Add(1)

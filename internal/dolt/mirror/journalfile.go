@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,30 +34,43 @@ type journalFile struct {
 	url string
 }
 
+// listFiles returns the files of the source's store, or none if it does not list them.
+func (c *client) listFiles(ctx context.Context) ([]*remotesapi.WholeFile, error) {
+	ctx, cancel := context.WithTimeout(c.authorized(ctx), callTimeout)
+	defer cancel()
+	reply, err := c.rpc.ListTableFiles(ctx, &remotesapi.ListRequest{Path: c.path})
+	if err != nil && status.Code(err) != codes.Unimplemented {
+		return nil, callFailed(err)
+	}
+	return reply.GetFiles(), nil
+}
+
+// hasCollected reports whether Dolt has ever collected the store. Only that puts files in the directory of its old
+// generation: `dolt backup restore` and `dolt clone` make stores without one.
+func (c *client) hasCollected(ctx context.Context) (bool, error) {
+	files, err := c.listFiles(ctx)
+	return slices.ContainsFunc(files, func(file *remotesapi.WholeFile) bool {
+		location, err := url.Parse(file.Url)
+		return err == nil && path.Base(path.Dir(location.Path)) == "oldgen"
+	}), err
+}
+
 // find asks where the journal is, and fails with journal.ErrReplaced if there is none.
 func (f *journalFile) find(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(f.authorized(ctx), callTimeout)
-	defer cancel()
-	reply, err := f.rpc.ListTableFiles(ctx, &remotesapi.ListRequest{Path: f.path})
-	if status.Code(err) == codes.Unimplemented {
-		return journal.ErrReplaced
-	} else if err != nil {
-		return callFailed(err)
-	}
-	for _, file := range reply.Files {
+	files, err := f.listFiles(ctx)
+	for _, file := range files {
 		if file.Id == journal.FileID {
 			f.url = file.Url
 			return nil
 		}
 	}
-	return journal.ErrReplaced
+	return cmp.Or(err, journal.ErrReplaced)
 }
 
 // ReadRange implements journal.File. Dolt answers alike to a range past the end and to a URL that has expired or is
 // from before a restart. So a refusal means a shorter file only if the same URL then gives the first byte.
 func (f *journalFile) ReadRange(ctx context.Context, start, end int64) (data []byte, size int64, err error) {
 	f.retireLocators()
-	f.keepLocatorReady(ctx)
 	for range maxURLTries {
 		if f.url == "" {
 			if err := f.find(ctx); err != nil {

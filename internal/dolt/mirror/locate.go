@@ -9,11 +9,16 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// locatorLifetime is long enough for a few rounds, and short enough not to hold up the source's collection.
-const locatorLifetime = time.Second
+const (
+	// locatorLifetime is long enough for a few rounds, and short enough not to hold up the source's collection.
+	locatorLifetime = time.Second
+	// smallLocate is the most addresses that a request on a shared stream has. It must end within pollTimeout.
+	smallLocate = 256
+)
 
 // locator is a stream for finding chunks. A Dolt server starts a SQL session for each stream, at a cost that grows with
 // its branches, so streams are used again. But dolt_gc waits for every such session, so they must also end.
+// Each has a deadline, at which the server ends it even if this node is paused or cut off.
 type locator struct {
 	stream remotesapi.ChunkStoreService_StreamDownloadLocationsClient
 	cancel context.CancelFunc
@@ -24,6 +29,10 @@ type locator struct {
 var noChunk = []chunk.Addr{{}}
 
 func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (*remotesapi.LocateReply, error) {
+	if len(addrs) > smallLocate {
+		return c.locateOn(ctx, locator{}, addrs)
+	}
+	c.retireLocators()
 	select {
 	case l := <-c.idle:
 		return c.locateOn(ctx, l, addrs)
@@ -48,11 +57,13 @@ func (c *client) locateOn(
 	request := &remotesapi.LocateRequest{Path: c.path, Addrs: rawAddrs(addrs)}
 	var lasting context.Context
 	if l.stream == nil {
+		limit := locatorLifetime + pollTimeout
+		if len(addrs) > smallLocate {
+			limit = callTimeout
+		}
 		l.opened = time.Now()
-		lasting, l.cancel = context.WithCancel(c.authorized(context.WithoutCancel(ctx)))
+		lasting, l.cancel = context.WithTimeout(c.authorized(context.WithoutCancel(ctx)), limit)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	keep := context.AfterFunc(ctx, l.cancel)
 	if l.stream == nil {
 		l.stream, err = c.rpc.StreamDownloadLocations(lasting)
@@ -62,10 +73,13 @@ func (c *client) locateOn(
 		reply, err = l.stream.Recv()
 	}
 	if err != nil {
+		l.cancel()
 		return nil, callFailed(cmp.Or(ctx.Err(), err))
 	}
-	if keep() {
+	if keep() && len(addrs) <= smallLocate {
 		c.putBack(l)
+	} else {
+		l.cancel()
 	}
 	return reply, nil
 }

@@ -41,11 +41,21 @@ func checkLosses(view repo.View, database string, updates []reflog.Update) error
 		ErrWouldLose, listSome(describe(losses), "\n  "))
 }
 
+// wasCollected reports whether a Dolt server has dropped the journal of the cursor was by a collection, as far as it
+// shows. A copy of its directory that was put back has an earlier journal instead.
+func (c *copier) wasCollected(ctx context.Context, was, at cursor) (bool, error) {
+	server, isServer := c.store.(*client)
+	if !isServer || at.Last.Offset != 0 && (sameRoot(at.First, was.First) || at.First.Time < was.Last.Time) {
+		return false, nil
+	}
+	return server.hasCollected(ctx)
+}
+
 // checkRestored tells a source that went back in time from one whose users delete, force and create again.
 //
 // The refs alone can be the same in both cases. But a restored source has lost the chunks of what it undid, which
 // otherwise stay until a collection. And it has undone the latest changes, since a backup that has one change has all
-// before it. Only a collection right after the latest change was undone looks the same, and then pausing is the safe error.
+// before it. A collection right after the latest change was undone looks the same, which wasCollected tells.
 func (c *copier) checkRestored(ctx context.Context, view repo.View, next *synced, updates []reflog.Update) error {
 	if !slices.ContainsFunc(updates, func(u reflog.Update) bool { return drops(u) || !u.Expect.Exists() }) {
 		return nil

@@ -14,14 +14,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 const (
-	// pollInterval is how often a source is asked for its root, and so the lag that a mirror adds at most when idle.
-	pollInterval = 50 * time.Millisecond
-	// journalInterval takes its place while a journal is followed, where a poll reads a few bytes of a file.
-	journalInterval = 4 * time.Millisecond
 	// superviseInterval is how soon a new leader starts copying.
 	superviseInterval = 100 * time.Millisecond
 	maxRetryDelay     = time.Second
@@ -56,6 +53,7 @@ type Runner struct {
 type job struct {
 	copier
 	cancel context.CancelFunc
+	began  time.Time
 	ended  chan struct{}
 
 	mu     sync.Mutex
@@ -133,7 +131,8 @@ func (r *Runner) begin(ctx context.Context, database string, c claim) (context.C
 	if r.jobs[database] != nil {
 		return ctx, nil
 	}
-	j := &job{ended: make(chan struct{}), status: Status{Database: database, Source: c.source.String(), State: Copying}}
+	j := &job{began: time.Now(), ended: make(chan struct{})}
+	j.status = Status{Database: database, Source: c.source.String(), State: Copying}
 	j.copier = copier{
 		node: r.opts.Node, cluster: r.opts.Cluster, database: database, claim: c, lasting: c.follow,
 		secret: r.opts.Secret, spoolDir: r.spoolDir(database), refMaps: make(refMaps),
@@ -194,8 +193,11 @@ func (r *Runner) pause(ctx context.Context, j *job, reason error) error {
 func (r *Runner) follow(ctx context.Context, j *job) {
 	defer r.end(j)
 	logger := r.opts.Logger.With("database", j.database)
-	polls, journalPolls, retryDelay := time.Tick(pollInterval), time.Tick(journalInterval), time.Duration(0)
+	var retryDelay time.Duration
+	var lastRoot chunk.Addr
+	lastChange := time.Now()
 	for {
+		began := time.Now()
 		round, err := j.round(ctx)
 		if ctx.Err() != nil {
 			return
@@ -209,7 +211,7 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 				logger.Warn("a mirror is failing, and will keep trying", "error", err)
 			}
 			j.update(func(s *Status) { s.State, s.Error = Failing, err.Error() })
-			retryDelay = min(2*retryDelay+pollInterval, maxRetryDelay)
+			retryDelay = min(2*retryDelay+statePolls.quickest, maxRetryDelay)
 			wait(ctx, time.After(retryDelay))
 			continue
 		}
@@ -218,19 +220,17 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		}
 		retryDelay = 0
 		j.update(func(s *Status) {
-			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position, Synced: s.Synced}
-			if !j.behind() {
-				s.Synced = time.Now()
-			}
+			synced := s.Synced
+			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position}
+			s.Synced = j.syncedAt(began, synced)
 			s.Exact, s.Gap = round.Exact, j.gap
 			if round.Withheld != "" {
 				s.State, s.Error = Failing, round.Withheld
 			}
 		})
-		if !round.Exact {
-			wait(ctx, polls)
-		} else if j.capture != nil && !j.behind() {
-			wait(ctx, journalPolls)
+		if round.Changes > 0 || j.synced.root != lastRoot || j.behind() {
+			lastRoot, lastChange = j.synced.root, time.Now()
 		}
+		j.awaitPoll(ctx, round, began, time.Since(lastChange))
 	}
 }

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,9 +31,11 @@ type Status struct {
 	Database string `json:"database"`
 	Source   string `json:"source"`
 	State    State  `json:"state"`
-	// Position is that of the last round that succeeded, and Synced is when one last left nothing to take.
+	// Position is that of the last round that succeeded, and Synced the last time of which it has every change.
 	Position reflog.Position `json:"position,omitempty"`
 	Synced   time.Time       `json:"synced,omitzero"`
+	// Lag is the time since Synced, or since this node began to follow. Only the leader knows it.
+	Lag time.Duration `json:"lag_ns,omitempty"`
 	// Exact says that the mirror follows the source's journal, change by change. Gap is the last time that it did not.
 	Exact bool `json:"exact"`
 	Gap   Gap  `json:"gap,omitzero"`
@@ -60,6 +63,9 @@ func (r *Runner) Statuses() []Status {
 				"take the source as it is, or keep what is here with `relaychain mirror --stop %s`", c.pause, database)
 		case j != nil:
 			status = j.update(func(*Status) {})
+			if c.follow {
+				status.Lag = time.Since(cmp.Or(status.Synced, j.began))
+			}
 		case c.follow && r.opts.Mirrors.Leading():
 			status.State = Copying
 		case c.follow:

@@ -66,6 +66,9 @@ func (t *Tail) Check(ctx context.Context) error {
 	return err
 }
 
+// Size is that of the journal when it was last read.
+func (t *Tail) Size() int64 { return t.size }
+
 // More reports whether Next is known to have more to read.
 func (t *Tail) More() bool { return t.size > t.at.Offset }
 

@@ -1,0 +1,58 @@
+package mirror
+
+import (
+	"context"
+	"time"
+)
+
+// A source cannot tell a mirror of a change, so it is polled. After it has been quiet for quietAfter, the polls slow down
+// until it changes again. That delays the next change by at most a sixteenth of the quiet time.
+const (
+	quietAfter = 2 * time.Second
+	slowdown   = 16
+)
+
+// polls bounds the time from one poll to the next.
+type polls struct{ quickest, slowest time.Duration }
+
+var (
+	// A poll of a journal reads a few bytes of a file.
+	journalPolls = polls{4 * time.Millisecond, 250 * time.Millisecond}
+	// A poll of any other source asks for its root.
+	statePolls = polls{50 * time.Millisecond, time.Second}
+)
+
+func (p polls) after(quiet time.Duration) time.Duration {
+	return min(max((quiet-quietAfter)/slowdown, p.quickest), p.slowest)
+}
+
+// awaitPoll returns when the round after one that began at some time is due.
+func (c *copier) awaitPoll(ctx context.Context, round Round, began time.Time, quiet time.Duration) {
+	interval := statePolls.after(quiet)
+	if round.Exact {
+		if server, isServer := c.store.(*client); isServer && quiet < quietAfter {
+			server.keepLocatorReady(ctx)
+		}
+		if c.capture == nil || c.behind() {
+			return
+		}
+		interval = journalPolls.after(quiet)
+	}
+	wait(ctx, time.After(interval-time.Since(began)))
+}
+
+// syncedAt returns the latest time of which the database is known to have all the source's changes. It is called after
+// a round, with the time at which that began, and its own last answer.
+func (c *copier) syncedAt(began, last time.Time) time.Time {
+	if !c.behind() {
+		return began
+	}
+	// A busy journal always has more, so the mirror measures when it passes a size that the journal had earlier.
+	if goal := &c.capture.goal; c.capture.last.Offset >= goal.size {
+		if goal.seen.After(last) {
+			last = goal.seen
+		}
+		goal.size, goal.seen = c.capture.tail.Size(), began
+	}
+	return last
+}
