@@ -221,7 +221,7 @@ func (s *Session) commitIfDue(ctx *sql.Context) error {
 		s.tx.Finish()
 		return nil
 	}
-	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(defaultMessage)})
+	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(vcs.DefaultMessage)})
 	return err
 }
 

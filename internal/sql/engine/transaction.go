@@ -151,7 +151,7 @@ func (s *Session) commitEarlierWork(ctx *sql.Context) error {
 	if !s.spansStatements() {
 		return nil
 	}
-	outcome, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(defaultMessage)})
+	outcome, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(vcs.DefaultMessage)})
 	if outcome.Moved {
 		s.current.wrote = "the open transaction was committed"
 	}
@@ -165,9 +165,6 @@ func (s *Session) restart() {
 	s.begin()
 	s.current.commit = true
 }
-
-// defaultMessage is for the commit of a transaction that gave none.
-const defaultMessage = "Transaction commit"
 
 // meta describes a commit by the session's user, now.
 func (s *Session) meta(message string) commit.Meta {
