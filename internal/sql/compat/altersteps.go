@@ -2,6 +2,7 @@ package compat
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -16,13 +17,12 @@ func init() {
 }
 
 // AlterSteps cuts an ALTER TABLE into statements that the engine gets right, to be run in turn.
-// A clause about a key stays with the one before, since an AUTO_INCREMENT column is valid only with its key.
 func AlterSteps(alter *sqlparser.AlterTable) []*sqlparser.AlterTable {
 	var steps []*sqlparser.AlterTable
 	rest := *alter
+	rest.Statements = withUniqueClauses(alter)
 	for i := 1; i < len(rest.Statements); i++ {
-		earlier, isKey := rest.Statements[:i], rest.Statements[i].IndexSpec != nil
-		if !isKey && slices.ContainsFunc(earlier, rearrangesColumns) {
+		if earlier := rest.Statements[:i]; needsNewPlan(earlier, rest.Statements[i]) {
 			step := rest
 			step.Statements, rest.Statements, i = earlier, rest.Statements[i:], 0
 			steps = append(steps, &step)
@@ -30,6 +30,46 @@ func AlterSteps(alter *sqlparser.AlterTable) []*sqlparser.AlterTable {
 	}
 	return append(steps, &rest)
 }
+
+// needsNewPlan leaves most clauses about keys with the ones before, since an AUTO_INCREMENT column is valid only with
+// its key, and an index may be dropped together with its column.
+func needsNewPlan(earlier []*sqlparser.DDL, clause *sqlparser.DDL) bool {
+	if clause.IndexSpec == nil {
+		return slices.ContainsFunc(earlier, rearrangesColumns)
+	}
+	counts := func(c *sqlparser.DDL) bool {
+		return c.TableSpec != nil && len(c.TableSpec.Columns) > 0 && bool(c.TableSpec.Columns[0].Type.Autoincrement)
+	}
+	renames := func(c *sqlparser.DDL) bool {
+		return c.ColumnAction == sqlparser.ChangeStr || c.ColumnAction == sqlparser.RenameStr
+	}
+	return clause.IndexSpec.Action == sqlparser.CreateStr && slices.ContainsFunc(earlier, renames) &&
+		!slices.ContainsFunc(earlier, counts)
+}
+
+// withUniqueClauses moves the word UNIQUE from a column's definition to a clause of its own. The engine would give the
+// index the column's name even if that is taken.
+func withUniqueClauses(alter *sqlparser.AlterTable) (clauses []*sqlparser.DDL) {
+	for _, clause := range alter.Statements {
+		if clause.TableSpec == nil || len(clause.TableSpec.Columns) != 1 ||
+			!slices.Contains(uniqueOptions(), clause.TableSpec.Columns[0].Type.KeyOpt) {
+			clauses = append(clauses, clause)
+			continue
+		}
+		plain, spec, column := *clause, *clause.TableSpec, *clause.TableSpec.Columns[0]
+		plain.TableSpec, spec.Columns, column.Type.KeyOpt = &spec, []*sqlparser.ColumnDefinition{&column}, keyOption("")
+		clauses = append(clauses, &plain, &sqlparser.DDL{
+			Action: sqlparser.AlterStr, Table: clause.Table, IndexSpec: &sqlparser.IndexSpec{
+				Action: sqlparser.CreateStr, Type: sqlparser.UniqueStr, Fields: []*sqlparser.IndexField{{Column: column.Name}},
+			},
+		})
+	}
+	return clauses
+}
+
+var uniqueOptions = sync.OnceValue(func() []sqlparser.ColumnKeyOption {
+	return []sqlparser.ColumnKeyOption{keyOption("UNIQUE"), keyOption("UNIQUE KEY")}
+})
 
 // keepColumnOrder shows a change of the primary key the columns in the order that the clause before has left them in.
 func keepColumnOrder(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {

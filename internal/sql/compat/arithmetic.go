@@ -234,7 +234,7 @@ func (a *formulaArgs) exactResult(d *apd.Decimal) any {
 }
 
 func (a *formulaArgs) divisionByZero() any {
-	a.ctx.Warn(expression.ERDivisionByZero, "Division by 0")
+	a.ctx.Warn(expression.ERDivisionByZero, "a number was divided by zero")
 	return nil
 }
 

@@ -153,7 +153,7 @@ func toDecimal(a *formulaArgs) any {
 	typ := a.call.typ.(sql.DecimalType)
 	d, limit := coerce.Round(a.decimal(0), int32(typ.Scale()), apd.RoundHalfUp), coerce.PowerOfTen(int32(typ.Precision()))
 	if d.Coeff.Cmp(limit) >= 0 {
-		a.ctx.Warn(erWarnDataOutOfRange, "Out of range value for %s", typ)
+		a.ctx.Warn(erWarnDataOutOfRange, "the number does not fit %s", typ)
 		d.Coeff.Sub(limit, apd.NewBigInt(1))
 	}
 	return d
@@ -185,7 +185,7 @@ func (t castTarget) toText(a *formulaArgs) any {
 		return nil
 	}
 	if end := (characters{text: text}).offset(t.length); t.length >= 0 && end < len(text) {
-		a.ctx.Warn(mysql.ERTruncatedWrongValue, "Truncated incorrect CHAR(%d) value: '%.128s'", t.length, text)
+		a.ctx.Warn(mysql.ERTruncatedWrongValue, "'%.128s' does not fit CHAR(%d)", text, t.length)
 		return text[:end]
 	}
 	return text

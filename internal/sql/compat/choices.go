@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -111,7 +112,7 @@ func ofOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 	results = slices.Clone(results)
 	for i, e := range results {
 		if own := e.Type(ctx); typ != nil && !own.Equals(typ) && !(types.IsTextOnly(own) && types.IsTextOnly(typ)) {
-			results[i] = &cast{expression.UnaryExpressionStub{Child: e}, typ}
+			results[i] = castTo(e, typ)
 		}
 	}
 	return results
@@ -131,13 +132,13 @@ func typeOfChoice(ctx *sql.Context, results []sql.Expression) sql.Type {
 		return nil
 	case all(isCounted):
 		return typeOfNumbers(ctx, results)
-	case all(types.IsTime):
+	case all(isMoment):
 		typ := results[0].Type(ctx)
 		for _, e := range results {
-			typ = common(operandColumn{typ: typ}, operandColumn{typ: e.Type(ctx)})
+			typ = cmp.Or(common(operandColumn{typ: typ}, operandColumn{typ: e.Type(ctx)}), typ)
 		}
 		return typ
-	case all(isMoment), all(types.IsGeometry), all(types.IsTextOnly):
+	case all(types.IsGeometry), all(types.IsTextOnly):
 		return nil
 	}
 	collation, _ := sharedCollation(ctx, results)

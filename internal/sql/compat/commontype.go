@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
@@ -33,8 +34,10 @@ func common(a, b operandColumn) sql.Type {
 			}
 		}
 		return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, scale)
-	case types.IsTime(a.typ) && types.IsTime(b.typ):
-		return types.MustCreateDatetimeType(types.Datetime.Type(), max(a.typ.(sql.DatetimeType).Precision(), b.typ.(sql.DatetimeType).Precision()))
+	case coerce.IsTimespan(a.typ) && coerce.IsTimespan(b.typ):
+		return types.Time
+	case isMoment(a.typ) && isMoment(b.typ):
+		return datetimeType(max(digitsOfMoment(a.typ), digitsOfMoment(b.typ)))
 	}
 	return nil
 }
@@ -47,6 +50,10 @@ func needsDecimal(a, b sql.Type) bool {
 type cast struct {
 	expression.UnaryExpressionStub
 	typ sql.Type
+}
+
+func castTo(e sql.Expression, typ sql.Type) sql.Expression {
+	return &cast{expression.UnaryExpressionStub{Child: e}, typ}
 }
 
 func (c *cast) String() string             { return c.Child.String() }
@@ -83,6 +90,9 @@ func castValue(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 			d = coerce.Round(d, places, apd.RoundHalfUp)
 		}
 		return d, err
+	case types.IsTime(to) && coerce.IsTimespan(from):
+		reading, _ := operand{value, from}.parseDate(ctx)
+		return reading.Date, nil
 	case to == types.Float64:
 		n, err := coerce.NumberOf(ctx, value, from)
 		return n.Float(ctx), err
@@ -92,7 +102,7 @@ func castValue(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 }
 
 func (c *cast) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &cast{expression.UnaryExpressionStub{Child: children[0]}, c.typ}, nil
+	return castTo(children[0], c.typ), nil
 }
 
 // textCollation takes any type that calls itself a text, an ENUM or a SET. Some variables have such a type with no collation.
@@ -101,4 +111,11 @@ func textCollation(typ sql.Type) sql.CollationID {
 		return text.Collation()
 	}
 	return sql.Collation_utf8mb4_0900_ai_ci
+}
+
+func digitsOfMoment(typ sql.Type) int {
+	if places, known := coerce.Places(typ); known {
+		return int(places)
+	}
+	return calendar.MaxDigits
 }

@@ -122,6 +122,9 @@ func using(uses func(*Correction) bool) (found []*Correction) {
 	return found
 }
 
+// EngineFunctions are the engine's own, by name, as Dolt has them.
+var EngineFunctions = function.NewRegistry()
+
 // installFunctions changes the engine's global list, since stored defaults and checks know no other.
 func installFunctions() {
 	owners := make(map[string]string)
@@ -141,6 +144,12 @@ func installFunctions() {
 			function.BuiltIns[i] = c.WrapFunction(f)
 		}
 	}
+}
+
+// Session is what corrections need to know of one of our sessions.
+type Session interface {
+	// Statement returns the one that is running.
+	Statement() sqlparser.Statement
 }
 
 // Unsupported is the error that refuses a construct.

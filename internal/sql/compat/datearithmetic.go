@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // The engine's sums and differences of dates misread their arguments (see operand.go), lose fractions of a second,
@@ -22,12 +23,12 @@ func init() {
 		Functions: append(formulaFunctions(
 			subtime,
 			formula{names: "timestamp", fewest: 1, most: 2, result: datetimeLike, evaluate: timestamp},
-			formula{names: "timediff", fewest: 2, most: 2, result: alwaysOf(types.Time), evaluate: timeDiff},
+			formula{names: "timediff", fewest: 2, most: 2, result: timeLike, evaluate: timeDiff},
 			formula{names: "datediff", fewest: 2, most: 2, result: alwaysOf(types.Int64), evaluate: dateDiff},
 			formula{names: "from_days", fewest: 1, most: 1, result: alwaysOf(types.Date), evaluate: fromDays},
 			formula{names: "makedate", fewest: 2, most: 2, result: alwaysOf(types.Date), evaluate: makeDate},
-			formula{names: "maketime", fewest: 3, most: 3, result: alwaysOf(types.Time), evaluate: makeTime},
-			formula{names: "sec_to_time", fewest: 1, most: 1, result: alwaysOf(types.Time), evaluate: secToTime},
+			formula{names: "maketime", fewest: 3, most: 3, result: timeLike, evaluate: makeTime},
+			formula{names: "sec_to_time", fewest: 1, most: 1, result: timeLike, evaluate: secToTime},
 			formula{names: "period_add", fewest: 2, most: 2, result: alwaysOf(types.Int64), evaluate: periods},
 			formula{names: "period_diff", fewest: 2, most: 2, result: alwaysOf(types.Int64), evaluate: periods},
 		), intervalFunction("date_add", "date_add"), intervalFunction("adddate", "date_add"),
@@ -106,16 +107,23 @@ func (s intervalSum) typ(ctx *sql.Context, args []sql.Expression) sql.Type {
 	switch from := args[0].Type(ctx); {
 	case types.IsDateType(from) && !s.units.HasTime():
 		return types.Date
-	case types.IsTimespan(from) && (s.units.HasTime() && !s.units.HasDays() || s.units.Last() == "MICROSECOND"):
-		return types.Time
-	case !types.IsTime(from) && !types.IsTimespan(from):
+	case coerce.IsTimespan(from) && (s.units.HasTime() && !s.units.HasDays() || s.units.Last() == "MICROSECOND"):
+		return timeType(s.digits(ctx, args))
+	case !types.IsTime(from) && !coerce.IsTimespan(from):
 		return types.LongText
-	case s.units.Last() == "MICROSECOND", s.units[0] == "SECOND" && types.IsText(args[1].Type(ctx)):
-		return types.DatetimeMaxPrecision
-	case s.units[0] == "SECOND":
-		return datetimeLike(ctx, args)
 	}
-	return datetimeLike(ctx, args[:1])
+	return datetimeType(s.digits(ctx, args))
+}
+
+// digits says how long the fraction of a second can be in the result.
+func (s intervalSum) digits(ctx *sql.Context, args []sql.Expression) int {
+	switch {
+	case s.units.Last() == "MICROSECOND", s.units[0] == "SECOND" && types.IsText(args[1].Type(ctx)):
+		return calendar.MaxDigits
+	case s.units[0] == "SECOND":
+		return max(fractionDigits(ctx, args[0]), fractionDigits(ctx, args[1]))
+	}
+	return fractionDigits(ctx, args[0])
 }
 
 func (s intervalSum) interval(ctx *sql.Context, count operand) (interval calendar.Interval, ok bool) {
@@ -135,7 +143,7 @@ func (s intervalSum) interval(ctx *sql.Context, count operand) (interval calenda
 
 func (s intervalSum) eval(c *evaluation) (any, error) {
 	interval, ok := s.interval(c.ctx, c.args[1])
-	if types.IsTimespan(c.typ) {
+	if coerce.IsTimespan(c.typ) {
 		clock, valid := c.args[0].time(c.ctx)
 		sum, limit := clock.Microseconds()+interval.Microseconds, calendar.MaxTime.Microseconds()
 		if !ok || !valid || sum > limit || sum < -limit {
@@ -153,7 +161,7 @@ func (s intervalSum) eval(c *evaluation) (any, error) {
 	}
 	switch {
 	case !ok || !fits:
-		c.ctx.Warn(erDatetimeFunctionOverflow, "Datetime function: datetime field overflow")
+		c.ctx.Warn(erDatetimeFunctionOverflow, "the result is outside the range of dates")
 		return nil, nil
 	case types.IsTime(c.typ):
 		return fitDate(sum, c.typ), nil
@@ -220,8 +228,8 @@ func addTimeType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	switch from := args[0].Type(ctx); {
 	case types.IsTime(from):
 		return datetimeLike(ctx, args)
-	case types.IsTimespan(from):
-		return types.Time
+	case coerce.IsTimespan(from):
+		return timeLike(ctx, args)
 	}
 	return types.LongText
 }
@@ -315,12 +323,8 @@ func periods(c *evaluation) (any, error) {
 		result = (result+second)/12*100 + (result+second)%12 + 1
 	}
 	if !valid {
-		return nil, mysql.NewSQLError(
-			mysql.ERWrongArguments,
-			mysql.SSUnknownSQLState,
-			"Incorrect arguments to %s",
-			c.name,
-		)
+		return nil, mysql.NewSQLError(mysql.ERWrongArguments, mysql.SSUnknownSQLState,
+			"%s takes a period written as YYMM or YYYYMM", c.name)
 	}
 	return result, nil
 }

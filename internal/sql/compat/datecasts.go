@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
 
@@ -24,7 +25,7 @@ func init() {
 		Name: "datecasts", Order: -1, Syntax: restateCast, Expression: convertOperands,
 		Functions: append(formulaFunctions(
 			formula{names: "date", fewest: 1, most: 1, result: alwaysOf(types.Date), evaluate: castToDate},
-			formula{names: "time", fewest: 1, most: 1, result: alwaysOf(types.Time), evaluate: castToTime(calendar.MaxDigits)},
+			formula{names: "time", fewest: 1, most: 1, result: timeLike, evaluate: castToTime(calendar.MaxDigits)},
 		), sql.Function3{Name: castFunction, Fn: newCast}),
 	})
 }
@@ -58,7 +59,7 @@ func newCast(ctx *sql.Context, value, target, length sql.Expression) sql.Express
 	case "date":
 		f.result, f.evaluate = alwaysOf(types.Date), castToDate
 	case "time":
-		f.result, f.evaluate = alwaysOf(types.Time), castToTime(digits)
+		f.result, f.evaluate = alwaysOf(timeType(digits)), castToTime(digits)
 	case "year":
 		f.result, f.evaluate = alwaysOf(types.Year), castToYear
 	case "json":
@@ -97,7 +98,7 @@ func castToTime(digits int) func(*evaluation) (any, error) {
 func castToYear(c *evaluation) (any, error) {
 	arg := c.args[0].scalar(c.ctx)
 	year := arg.integer(c.ctx)
-	if types.IsTime(arg.typ) || types.IsTimespan(arg.typ) {
+	if types.IsTime(arg.typ) || coerce.IsTimespan(arg.typ) {
 		r, _ := arg.parseDate(c.ctx)
 		year = int64(r.Date.Year())
 	} else if year > 0 && year < 100 || year == 0 && arg.isText() && strings.HasPrefix(arg.text(c.ctx), "0") {

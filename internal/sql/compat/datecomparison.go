@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
 
@@ -162,6 +163,9 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 		if !isMoment(typ) || !types.IsText(otherType) && !types.IsNumber(otherType) || types.IsYear(otherType) {
 			return left, right, transform.SameTree
 		}
+		if typ == coerce.WholeTime && !isOfType[*expression.GetField](*moment) { // only a column rounds the constant
+			typ = types.Time
+		}
 		constant, known := constantOperand(ctx, *other)
 		switch literal, valid := dateLiteral(ctx, constant, typ); {
 		case known && valid:
@@ -171,7 +175,7 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 		case known && strict && types.IsTime(typ):
 			const erWrongValue = 1525
 			*failure = errIncorrectValue(erWrongValue, typ.Type().String(), constant.text(ctx))
-		case types.IsTimespan(typ):
+		case coerce.IsTimespan(typ):
 			*other = operandAsTime.of(ctx, *other)
 		case !isConstant(ctx, *other):
 			return left, right, transform.SameTree // which is left to kinds.go
@@ -202,9 +206,9 @@ func dateLiteral(ctx *sql.Context, constant operand, typ sql.Type) (sql.Expressi
 	if constant.value == nil {
 		return nil, false
 	}
-	if types.IsTimespan(typ) {
+	if coerce.IsTimespan(typ) {
 		r, ok := constant.parseTime(ctx)
-		return expression.NewLiteral(timeValue(r.Time), typ), ok
+		return expression.NewLiteral(coerce.WithDeclaredDigits(timeValue(r.Time), typ), typ), ok
 	}
 	r, ok := constant.parseDate(ctx)
 	held, _, err := typ.Convert(ctx, r.Date)

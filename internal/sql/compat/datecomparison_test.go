@@ -14,7 +14,7 @@ func TestComparisonsWithDates(t *testing.T) {
 		}, []compattest.Case{
 			{Query: "SELECT id FROM t WHERE d BETWEEN '2025-06-01' AND '2025-06-31'", Want: ""},
 			{Query: "SELECT id FROM t WHERE d <= '2025-06-31'", Want: "error: 1525"},
-			{Query: "DELETE FROM t WHERE d = '2025-06-31'", Want: "error: Incorrect"},
+			{Query: "DELETE FROM t WHERE d = '2025-06-31'", Want: "error: 1525"},
 			{Query: "SELECT id FROM t WHERE d IN ('2025-06-31', '2025-6-20')", Want: "2"},
 			{Query: "SELECT id FROM t WHERE d = s", Want: "2"},
 			{Query: "SELECT id FROM t WHERE d IN (SELECT s FROM t)", Want: "2"},

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // The engine's STR_TO_DATE ignores PM, rolls a day that a month lacks into the next, and lacks specifiers. Its
@@ -32,8 +33,10 @@ func strToDateType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	switch date, clock, fraction := calendar.Parts(format.text(ctx)); {
 	case !clock:
 		return types.Date
-	case !date:
+	case !date && fraction:
 		return types.Time
+	case !date:
+		return coerce.WholeTime
 	case fraction:
 		return types.DatetimeMaxPrecision
 	}
@@ -47,13 +50,13 @@ func strToDate(c *evaluation) (any, error) {
 		warnOfDate(c.ctx, "datetime", text)
 	}
 	clock := calendar.Clock(f.Hour, f.Minute, f.Second) + time.Duration(f.Microsecond)*time.Microsecond
-	if ok && types.IsTimespan(c.typ) {
+	if ok && coerce.IsTimespan(c.typ) {
 		return timeValue(clock), nil
 	}
 	if date, exists := calendar.Date(f.Year, f.Month, f.Day); ok && exists && f.Year > 0 {
 		return date.Add(clock), nil
 	}
-	c.ctx.Warn(erWrongValueForType, "Incorrect datetime value: '%.128s' for function str_to_date", text)
+	c.ctx.Warn(erWrongValueForType, "str_to_date cannot read '%.128s' by this format", text)
 	return nil, nil
 }
 

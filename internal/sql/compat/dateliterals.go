@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
@@ -63,8 +62,7 @@ func typeOfDateLiteral(keyword Token, value string) (string, error) {
 	reading, ok := calendar.ParseDate(value)
 	if !ok || reading.Truncated {
 		const erWrongValue = 1525
-		return "", mysql.NewSQLError(erWrongValue, mysql.SSUnknownSQLState, "Incorrect %s value: '%.128s'",
-			strings.ToUpper(keyword.Value), value)
+		return "", errIncorrectValue(erWrongValue, strings.ToUpper(keyword.Value), value)
 	}
 	if keyword.Kind == sqlparser.DATE {
 		return "DATE", nil

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
 
@@ -36,9 +37,9 @@ func ForColumn(ctx *sql.Context, value any, from, column sql.Type) (any, error) 
 		return o.forJSONColumn(ctx)
 	case types.IsTime(column):
 		return o.forDateColumn(ctx, column)
-	case types.IsTimespan(column):
+	case coerce.IsTimespan(column):
 		if r, ok := o.parseTime(ctx); ok && !r.Truncated {
-			return timeValue(r.Time), nil
+			return coerce.WithDeclaredDigits(timeValue(r.Time), column), nil
 		}
 		return nil, errIncorrectValue(mysql.ERTruncatedWrongValue, "time", o.text(ctx))
 	case types.IsText(column):

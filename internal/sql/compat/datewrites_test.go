@@ -35,7 +35,7 @@ func TestDatesAndDocumentsAreWritten(t *testing.T) {
 		},
 		{
 			Setup: []string{
-				"ALTER TABLE t ADD n BIGINT AS (j->'$.n'), ADD KEY (n)",
+				"ALTER TABLE t ADD n BIGINT AS (j->'$.n') STORED, ADD KEY (n)",
 				"UPDATE t SET j = '" + large + "'",
 			},
 			Query: "SELECT n FROM t WHERE n = 1234567890123456789", Want: "1234567890123456789",

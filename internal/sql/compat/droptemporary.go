@@ -16,5 +16,5 @@ func dropNoTemporaryTable(statement sqlparser.Statement) (sqlparser.Statement, e
 	if drop.IfExists {
 		return &sqlparser.Set{}, nil // which does nothing
 	}
-	return nil, mysql.NewSQLError(mysql.ERBadTable, "42S02", "Unknown temporary table '%s'", drop.FromTables[0].Name)
+	return nil, mysql.NewSQLError(mysql.ERBadTable, "42S02", "there is no temporary table %s", drop.FromTables[0].Name)
 }

@@ -127,5 +127,5 @@ func fitBits(
 		types.IsText(constant.Type(ctx)) {
 		return column, constant, transform.SameTree
 	}
-	return &cast{expression.UnaryExpressionStub{Child: column}, types.InternalDecimalType}, constant, transform.NewTree
+	return castTo(column, types.InternalDecimalType), constant, transform.NewTree
 }

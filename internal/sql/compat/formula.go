@@ -293,7 +293,7 @@ func resultOfType(ctx *sql.Context, typ sql.Type, n int) (any, error) {
 func (c *formulaCall) outOfRange() error {
 	const erDataOutOfRange = 1690
 	name, _, _ := strings.Cut(strings.ToUpper(c.typ.String()), "(")
-	return mysql.NewSQLError(erDataOutOfRange, "22003", "%s value is out of range in %s", name, c.shape())
+	return mysql.NewSQLError(erDataOutOfRange, "22003", "the result of %s does not fit a %s", c.shape(), name)
 }
 
 // unroundedCall is a call whose result keeps all its places.

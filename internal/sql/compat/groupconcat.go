@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
@@ -151,7 +152,7 @@ func (c *concat) Eval(ctx *sql.Context) (any, error) {
 	}
 	text := joined.String()
 	if len(text) > c.maxLength {
-		ctx.Warn(erCutByGroupConcat, "A result was cut by GROUP_CONCAT() at group_concat_max_len, %d bytes", c.maxLength)
+		ctx.Warn(erCutByGroupConcat, "GROUP_CONCAT cut a result at group_concat_max_len, %d bytes", c.maxLength)
 		end, binary := c.maxLength, slices.ContainsFunc(c.parts, func(e sql.Expression) bool { return types.IsBinaryType(e.Type(ctx)) })
 		for !binary && end > 0 && !utf8.RuneStart(text[end]) {
 			end--

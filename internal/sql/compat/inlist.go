@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 func init() {
@@ -26,7 +28,7 @@ func exactIn(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tree
 	switch typ := left.Type(ctx); {
 	case len(list) > 0 && holdsLenient(typ):
 		return anyEqual(left, list), transform.NewTree, nil
-	case hashed && (types.IsTimespan(typ) || types.IsNumber(typ) && slices.ContainsFunc(list, isFraction)):
+	case hashed && (coerce.IsTimespan(typ) || types.IsNumber(typ) && slices.ContainsFunc(list, isFraction)):
 		return expression.NewInTuple(left, list), transform.NewTree, nil
 	default:
 		return e, transform.SameTree, nil

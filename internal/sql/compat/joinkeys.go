@@ -76,7 +76,7 @@ func (k *mergeKey) skipNull(ctx *sql.Context, part *expression.Equals, row sql.R
 // one column with the very same type on both sides.
 func hashEqualsAlike(ctx *sql.Context, join *plan.JoinNode, lookup *plan.HashLookup) (sql.Node, transform.TreeIdentity, error) {
 	left, right, same := byWeights(ctx, lookup.LeftProbeKey, lookup.RightEntryKey)
-	left, right, sameNumbers := asDoubles(ctx, left, right)
+	left, right, sameNumbers := hashingAlike(ctx, left, right)
 	if same = same && sameNumbers; same == transform.SameTree {
 		return join, same, nil
 	}

@@ -104,7 +104,7 @@ const (
 )
 
 func (c *evaluation) errorf(number int, format string, args ...any) error {
-	return mysql.NewSQLError(number, "22032", "%s in function %s", fmt.Sprintf(format, args...), c.name)
+	return mysql.NewSQLError(number, "22032", "%s: %s", c.name, fmt.Sprintf(format, args...))
 }
 
 // restateArrows makes calls of -> and ->>, which the planner would build without asking for a function.
@@ -181,11 +181,11 @@ func (c *evaluation) document(i int) (jsondoc.Value, error) {
 		return document.ToInterface(c.ctx)
 	}
 	if !c.args[i].isText() {
-		return nil, c.errorf(erInvalidTypeForJSON, "Invalid data type for JSON data in argument %d", i+1)
+		return nil, c.errorf(erInvalidTypeForJSON, "argument %d is neither a document nor the text of one", i+1)
 	}
 	value, err := jsondoc.Parse(c.args[i].text(c.ctx))
 	if err != nil {
-		return nil, c.errorf(erInvalidJSONText, "Invalid JSON text in argument %d (%s)", i+1, err)
+		return nil, c.errorf(erInvalidJSONText, "argument %d is not JSON: %s", i+1, err)
 	}
 	return value, nil
 }
@@ -193,7 +193,7 @@ func (c *evaluation) document(i int) (jsondoc.Value, error) {
 func (c *evaluation) path(i int) (jsondoc.Path, error) {
 	path, err := jsondoc.ParsePath(c.args[i].text(c.ctx))
 	if err != nil {
-		return nil, c.errorf(erInvalidJSONPath, "Invalid JSON path expression (%s)", err)
+		return nil, c.errorf(erInvalidJSONPath, "the path cannot be read: %s", err)
 	}
 	return path, nil
 }
@@ -202,7 +202,7 @@ func (c *evaluation) path(i int) (jsondoc.Path, error) {
 func (c *evaluation) plainPath(i int) (jsondoc.Path, error) {
 	path, err := c.path(i)
 	if path.MatchesSeveral() {
-		return nil, c.errorf(erJSONPathHasWildcard, "A path may not contain *, ** or an array range")
+		return nil, c.errorf(erJSONPathHasWildcard, "the path must name one place, without a wildcard or a range")
 	}
 	return path, err
 }
@@ -236,7 +236,7 @@ func jsonEditor(name string, edit func(path jsondoc.Path, document, value jsondo
 				return nil, err
 			}
 			if name == "json_array_insert" && !path.EndsInCell() {
-				return nil, c.errorf(erJSONPathIsNotForCell, "A path expression is not a path to a cell in an array")
+				return nil, c.errorf(erJSONPathIsNotForCell, "the path must end in an index of an array")
 			}
 			var value jsondoc.Value
 			value, err = c.args[i+1].jsonScalar(c.ctx)
@@ -255,7 +255,7 @@ func jsonRemove(c *evaluation) (any, error) {
 			return nil, err
 		}
 		if len(path) == 0 {
-			return nil, c.errorf(erJSONPathIsRoot, "The path expression '$' is not allowed")
+			return nil, c.errorf(erJSONPathIsRoot, "the whole document cannot be removed")
 		}
 		document = path.Remove(document)
 	}
@@ -311,7 +311,7 @@ func jsonObject(c *evaluation) (_ any, err error) {
 	object := jsondoc.Object{}
 	for i := 0; i < len(c.args) && err == nil; i += 2 {
 		if c.args[i].value == nil {
-			return nil, c.errorf(erJSONNullKey, "JSON documents may not contain NULL member names")
+			return nil, c.errorf(erJSONNullKey, "a key is NULL")
 		}
 		object[c.args[i].text(c.ctx)], err = c.args[i+1].jsonScalar(c.ctx)
 	}
@@ -363,7 +363,7 @@ func unquoted(value jsondoc.Value) string {
 func jsonUnquote(c *evaluation) (any, error) {
 	if _, parsed := c.args[0].value.(sql.JSONWrapper); !parsed {
 		if !c.args[0].isText() {
-			return nil, c.errorf(erInvalidTypeForJSON, "Incorrect type for argument 1")
+			return nil, c.errorf(erInvalidTypeForJSON, "the argument must be a text")
 		}
 		if text := c.args[0].text(c.ctx); len(text) < 2 || text[0] != '"' || text[len(text)-1] != '"' {
 			return text, nil
@@ -375,7 +375,7 @@ func jsonUnquote(c *evaluation) (any, error) {
 
 func jsonQuote(c *evaluation) (any, error) {
 	if !c.args[0].isText() {
-		return nil, c.errorf(erInvalidTypeForJSON, "Incorrect type for argument 1")
+		return nil, c.errorf(erInvalidTypeForJSON, "the argument must be a text")
 	}
 	return string(jsondoc.AppendString(nil, c.args[0].text(c.ctx))), nil
 }
@@ -440,7 +440,7 @@ func jsonContains(c *evaluation) (any, error) {
 func (c *evaluation) wantsAll() (bool, error) {
 	word := strings.ToLower(c.args[1].text(c.ctx))
 	if word != "one" && word != "all" {
-		return false, c.errorf(erJSONOneOrAll, "The oneOrAll argument may take these values: 'one' or 'all'")
+		return false, c.errorf(erJSONOneOrAll, "the second argument must be 'one' or 'all'")
 	}
 	return word == "all", nil
 }

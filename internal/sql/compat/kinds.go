@@ -12,6 +12,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 func init() {
@@ -87,7 +89,7 @@ func ofOneKind(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expressio
 	return left, right, same, err
 }
 
-func isMoment(typ sql.Type) bool { return types.IsTime(typ) || types.IsTimespan(typ) }
+func isMoment(typ sql.Type) bool { return types.IsTime(typ) || coerce.IsTimespan(typ) }
 
 // mendKinds applies ofOneKind to a comparison. One with a constant stays, since that takes the type of the other side.
 func mendKinds(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
@@ -216,11 +218,15 @@ func besideIntegers(ctx *sql.Context, text string) (any, error) {
 	return types.InternalDecimalType.ConvertToDecimal(min(max(number, -beyondIntegers), beyondIntegers))
 }
 
-// asDoubles converts two numbers of different types, unless both are integers, and so each pair in two rows. Equal ones
-// then hash alike.
-func asDoubles(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+// hashingAlike gives one type to two numbers, unless both are integers, or to two times, and so to each pair in two
+// rows. Equal ones then hash alike.
+func hashingAlike(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 	return eachPair(left, right, func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 		a, b := left.Type(ctx), right.Type(ctx)
+		if isMoment(a) && isMoment(b) && (a == coerce.WholeTime) != (b == coerce.WholeTime) {
+			typ := common(operandColumn{typ: a}, operandColumn{typ: b})
+			return castTo(left, typ), castTo(right, typ), transform.NewTree
+		}
 		if !types.IsNumber(a) || !types.IsNumber(b) || a.Equals(b) || types.IsInteger(a) && types.IsInteger(b) {
 			return left, right, transform.SameTree
 		}

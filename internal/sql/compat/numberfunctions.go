@@ -95,7 +95,7 @@ func commonLogarithm(x float64) float64 {
 const ErInvalidLogarithm = 3020
 
 func (a *formulaArgs) invalidLogarithm() any {
-	a.ctx.Warn(ErInvalidLogarithm, "Invalid argument for logarithm")
+	a.ctx.Warn(ErInvalidLogarithm, "this logarithm does not exist")
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
 
@@ -42,7 +43,7 @@ func WireValue(ctx *sql.Context, typ sql.Type, dst []byte, value any) (sqltypes.
 		}
 		value = operand{v, typ}.text(ctx)
 	case types.Timespan:
-		if types.IsTimespan(typ) {
+		if coerce.IsTimespan(typ) {
 			clock := v.AsTimeDuration()
 			return sqltypes.MakeTrusted(sqltypes.Time, calendar.AppendTime(dst, clock, digitsIfAny(clock))), nil
 		}
@@ -57,7 +58,7 @@ func WireValue(ctx *sql.Context, typ sql.Type, dst []byte, value any) (sqltypes.
 			return sqltypes.MakeTrusted(sqltypes.TypeJSON, jsondoc.Append(dst, document)), err
 		}
 	}
-	return typ.SQL(ctx, dst, value)
+	return typ.SQL(ctx, dst, coerce.WithDeclaredDigits(value, typ))
 }
 
 func appendDate(dst []byte, t time.Time, typ sql.Type) []byte {
@@ -167,7 +168,7 @@ func statementTime(ctx *sql.Context) time.Time {
 }
 
 func warnOfDate(ctx *sql.Context, kind, text string) {
-	ctx.Warn(mysql.ERTruncatedWrongValue, "Incorrect %s value: '%.128s'", kind, text)
+	ctx.Warn(mysql.ERTruncatedWrongValue, "'%.128s' is not a valid %s", text, kind)
 }
 
 // parseDate takes a TIME as one of today.
@@ -299,7 +300,7 @@ func fractionDigits(ctx *sql.Context, e sql.Expression) int {
 	case sql.DecimalType:
 		return min(int(typ.Scale()), calendar.MaxDigits)
 	default:
-		if types.IsInteger(typ) || types.IsNullType(typ) {
+		if types.IsInteger(typ) || types.IsNullType(typ) || typ == coerce.WholeTime {
 			return 0
 		}
 		return calendar.MaxDigits
@@ -334,7 +335,7 @@ func fitDate(t time.Time, typ sql.Type) any {
 }
 
 func errIncorrectValue(number int, kind, text string) error {
-	return mysql.NewSQLError(number, "22007", "Incorrect %s value: '%.128s'", kind, text)
+	return mysql.NewSQLError(number, "22007", "'%.128s' is not a valid %s", text, kind)
 }
 
 // operand is a value, and the type of the expression that gave it.
@@ -360,4 +361,16 @@ func constantOperand(ctx *sql.Context, e sql.Expression) (operand, bool) {
 	}
 	value, err := e.Eval(ctx, nil)
 	return operand{value, e.Type(ctx)}, err == nil && value != nil
+}
+
+// timeLike is the type of a TIME that has a fraction if any of the arguments may.
+func timeLike(ctx *sql.Context, args []sql.Expression) sql.Type {
+	return timeType(datetimeLike(ctx, args).(sql.DatetimeType).Precision())
+}
+
+func timeType(digits int) sql.Type {
+	if digits == 0 {
+		return coerce.WholeTime
+	}
+	return types.Time
 }

@@ -23,9 +23,9 @@ func init() {
 func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
 	case *expression.Not, *expression.And, *expression.Or, *expression.Xor, *expression.IsTrue:
-		return castChildren(ctx, e, len(e.Children()), types.IsTimespan, types.Float64)
+		return castChildren(ctx, e, len(e.Children()), coerce.IsTimespan, types.Float64)
 	case *function.If:
-		return castChildren(ctx, e, 1, types.IsTimespan, types.Float64)
+		return castChildren(ctx, e, 1, coerce.IsTimespan, types.Float64)
 	case *expression.Like:
 		return castChildren(ctx, e, 2, isMisspelt, types.LongText)
 	case sql.FunctionExpression:
@@ -68,7 +68,7 @@ func castChildren(
 				typ = longStringOf(from.(sql.TypeWithCollation).Collation())
 			}
 			children, same = slices.Clone(children), transform.NewTree
-			children[i] = &cast{expression.UnaryExpressionStub{Child: child}, typ}
+			children[i] = castTo(child, typ)
 		}
 	}
 	if same == transform.SameTree {

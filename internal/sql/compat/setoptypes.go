@@ -109,5 +109,5 @@ func selectList(node sql.Node) []sql.Expression {
 }
 
 func (s operandColumn) as(ctx *sql.Context, typ sql.Type) sql.Expression {
-	return expression.NewAlias(ctx, s.field.Name(), &cast{expression.UnaryExpressionStub{Child: s.field}, typ})
+	return expression.NewAlias(ctx, s.field.Name(), castTo(s.field, typ))
 }

@@ -6,10 +6,12 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// The parser lacks a query that stands in parentheses as a whole, N'text', and DESCRIBE with a column.
+// The parser lacks a query that stands in parentheses as a whole, N'text', CONVERT TO CHARSET, and DESCRIBE with a
+// column. In some places it refuses a name that is a keyword, although not a reserved one.
 func init() {
 	Register(Correction{Name: "spellings", Tokens: func(tokens []Token) ([]Token, error) {
-		return restateDescribe(dropNationalPrefixes(dropOuterParentheses(tokens))), nil
+		tokens = dropNationalPrefixes(dropOuterParentheses(tokens))
+		return restateDescribe(quoteKeywordNames(restateConvertTo(tokens))), nil
 	}})
 }
 
@@ -42,6 +44,15 @@ func dropNationalPrefixes(tokens []Token) []Token {
 	return tokens
 }
 
+func restateConvertTo(tokens []Token) []Token {
+	for i := len(tokens) - 1; i > 1; i-- {
+		if tokens[i-2].Kind == sqlparser.CONVERT && tokens[i-1].Kind == sqlparser.TO && tokens[i].Kind == sqlparser.CHARSET {
+			tokens = slices.Replace(tokens, i, i+1, Tokens("CHARACTER SET")...)
+		}
+	}
+	return tokens
+}
+
 func restateDescribe(tokens []Token) []Token {
 	named := len(tokens) == 3 || len(tokens) == 5 && tokens[2].Kind == '.'
 	if !named || !tokens[0].Is("describe") && !tokens[0].Is("desc") {
@@ -50,4 +61,29 @@ func restateDescribe(tokens []Token) []Token {
 	last := len(tokens) - 1
 	pattern := sqlparser.String(sqlparser.NewStrVal([]byte(tokens[last].Value)))
 	return slices.Concat(Tokens("SHOW COLUMNS FROM"), tokens[1:last], Tokens("LIKE "+pattern))
+}
+
+// beforeNames are the words that a name follows, in the statements that are no queries.
+var beforeNames = []int{
+	sqlparser.AFTER, sqlparser.CHANGE, sqlparser.COLUMN, sqlparser.CONSTRAINT, sqlparser.DATABASE, sqlparser.SCHEMA,
+	sqlparser.EXISTS, sqlparser.SAVEPOINT, sqlparser.TO, sqlparser.PREPARE, sqlparser.EXECUTE,
+}
+
+func quoteKeywordNames(tokens []Token) []Token {
+	for i := 1; i < len(tokens); i++ {
+		token := tokens[i]
+		namesSavepoint := token.Kind == sqlparser.SAVEPOINT && tokens[i-1].Kind == sqlparser.TO && i+1 < len(tokens)
+		if slices.Contains(beforeNames, tokens[i-1].Kind) && isUnreservedKeyword(token) && !namesSavepoint {
+			tokens[i] = Token{Kind: sqlparser.ID, Value: token.Value, source: " `" + token.Value + "`"}
+		}
+	}
+	return tokens
+}
+
+func isUnreservedKeyword(token Token) bool {
+	if sqlparser.KeywordString(token.Kind) == "" {
+		return false
+	}
+	_, err := sqlparser.Parse("ALTER TABLE t RENAME COLUMN a TO " + token.Value)
+	return err == nil
 }

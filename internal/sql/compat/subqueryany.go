@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
 // anyCall is `sought operator ANY (subquery)`, of which IN is a case. It is true if the comparison holds for a row of
@@ -71,7 +71,7 @@ func (in isolator) newAnyCall(
 			return nil, sql.ErrInvalidOperandColumns.New(1, types.NumColumns(a))
 		}
 		if types.IsGeometry(a) != types.IsGeometry(b) && a != types.Null && b != types.Null {
-			return nil, limits.ErrNotShape
+			return nil, geometry.ErrNotShape
 		}
 		holds, err := in.planned(ctx, comparisons[operator](left, right))
 		if err != nil {
@@ -144,7 +144,7 @@ func equalityKeys(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expres
 		return nil, nil, false
 	case types.IsNumber(a) && types.IsNumber(b):
 		if types.IsFloat(a) || types.IsFloat(b) {
-			left, right, _ = asDoubles(ctx, left, right)
+			left, right, _ = hashingAlike(ctx, left, right)
 		}
 	case types.IsTime(a) && types.IsTime(b):
 		left, right = converted{left, types.DatetimeMaxPrecision}, converted{right, types.DatetimeMaxPrecision}

@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // How many digits MySQL gives a sum beyond those of its terms, and an average beyond their fraction.
@@ -103,11 +105,11 @@ func (s *floatSum) Update(ctx *sql.Context, row sql.Row) error {
 	}
 	term, ok := value.(float64)
 	if !ok {
-		converted, _, err := types.ConvertOrTruncate(ctx, value, types.Float64)
+		number, err := coerce.NumberOf(ctx, value, s.of.Type(ctx))
 		if err != nil {
 			return err
 		}
-		term, _ = converted.(float64)
+		term = number.Float(ctx)
 	}
 	s.terms, s.sum = s.terms+1, s.sum+term
 	return nil

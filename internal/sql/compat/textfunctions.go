@@ -20,6 +20,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/cockroachdb/apd/v3"
+
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/padspace"
 	"github.com/relaychain/relaychain/internal/sql/limits"
@@ -367,6 +368,9 @@ func weightsOf(text string, collation sql.CollationID) []int32 {
 func locating(sought, within int) func(*formulaArgs) any {
 	return func(a *formulaArgs) any {
 		collation, _ := sharedCollation(a.ctx, a.call.args[within:within+1])
+		if collation != sql.Collation_binary && !utf8.ValidString(a.text(sought)) {
+			return a.fail(Unsupported("%s cannot seek bytes that are not UTF-8 in a text", a.call.name))
+		}
 		needle, haystack := weightsOf(a.text(sought), collation), weightsOf(a.text(within), collation)
 		for at := a.countOr(2, 1) - 1; at >= 0 && at+len(needle) <= len(haystack); at++ {
 			if slices.Equal(haystack[at:at+len(needle)], needle) {

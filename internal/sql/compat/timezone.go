@@ -15,12 +15,16 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // The engine takes the machine's zone for the default, and gets the offset wrong near a change of the clocks. It has no
 // notion of a TIMESTAMP being an instant: the tables convert those, through the session's calendar.View.
 func init() {
-	clockType, dateType := alwaysOf(types.Time), alwaysOf(types.Date)
+	dateType := alwaysOf(types.Date)
+	clockType := func(ctx *sql.Context, args []sql.Expression) sql.Type {
+		return timeType(clockDigitsType(ctx, args).(sql.DatetimeType).Precision())
+	}
 	Register(Correction{
 		Name: "timezone", Expression: replaceNow, Node: sortByInstants,
 		Functions: append(formulaFunctions(
@@ -76,12 +80,7 @@ func (zoneType) Convert(_ context.Context, value any) (any, sql.ConvertInRange, 
 	switch zone, ok := calendar.Zone(name); {
 	case !ok:
 		const erUnknownTimeZone = 1298
-		return nil, sql.InRange, mysql.NewSQLError(
-			erUnknownTimeZone,
-			"HY000",
-			"Unknown or incorrect time zone: '%.64s'",
-			name,
-		)
+		return nil, sql.InRange, mysql.NewSQLError(erUnknownTimeZone, "HY000", "there is no time zone '%.64s'", name)
 	case zone == time.UTC && name != "UTC":
 		return utcOffset, sql.InRange, nil
 	default:
@@ -123,7 +122,7 @@ func clockFunction(name string, typ func(*sql.Context, []sql.Expression) sql.Typ
 		if now = now.Truncate(calendar.Unit(int(digits))).UTC(); !inUTC {
 			now = calendar.Wall(now, calendar.ViewOf(c.ctx).Zone())
 		}
-		if types.IsTimespan(c.typ) {
+		if coerce.IsTimespan(c.typ) {
 			return timeValue(calendar.TimeOfDay(now)), nil
 		}
 		return fitDate(now, c.typ), nil

@@ -10,11 +10,13 @@ import (
 // The engine makes one key of all the columns that say PRIMARY KEY, so that none of them is unique.
 func init() { Register(Correction{Name: "twoprimarykeys", Syntax: refuseTwoPrimaryKeys}) }
 
-// primaryKeyOption is the parser's value for those words after a column, for which it exports no name.
-var primaryKeyOption = sync.OnceValue(func() sqlparser.ColumnKeyOption {
-	statement, _ := sqlparser.Parse("CREATE TABLE t (id INT PRIMARY KEY)")
+var primaryKeyOption = sync.OnceValue(func() sqlparser.ColumnKeyOption { return keyOption("PRIMARY KEY") })
+
+// keyOption is the parser's value for some words after a column, for which it exports no name.
+func keyOption(words string) sqlparser.ColumnKeyOption {
+	statement, _ := sqlparser.Parse("CREATE TABLE t (id INT " + words + ")")
 	return statement.(*sqlparser.DDL).TableSpec.Columns[0].Type.KeyOpt
-})
+}
 
 func refuseTwoPrimaryKeys(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	table, ok := node.(*sqlparser.TableSpec)

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
@@ -23,7 +22,7 @@ func init() {
 func overDoubles[T sql.Aggregation](names string, build func(sql.Expression) T) (functions []sql.Function) {
 	for name := range strings.FieldsSeq(names) {
 		functions = append(functions, sql.Function1{Name: name, Fn: func(_ *sql.Context, e sql.Expression) sql.Expression {
-			return build(&cast{expression.UnaryExpressionStub{Child: e}, types.Float64})
+			return build(castTo(e, types.Float64))
 		}})
 	}
 	return functions

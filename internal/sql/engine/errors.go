@@ -70,7 +70,7 @@ func MySQLError(err error) *mysql.SQLError {
 	case errors.Is(err, vcs.ErrTooLarge):
 		return as(erTransactionLarge, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, context.Canceled):
-		return mysql.NewSQLError(mysql.ERQueryInterrupted, "70100", "Query execution was interrupted")
+		return mysql.NewSQLError(mysql.ERQueryInterrupted, "70100", "the statement was interrupted")
 	case errors.Is(err, errPanic):
 		return as(erInternal, mysql.SSUnknownSQLState, "")
 	}

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -53,16 +55,27 @@ func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 
 func (s *Session) admitDDL(statements ...*sqlparser.DDL) error {
 	for _, ddl := range statements {
-		// go-mysql-server would ignore the qualifier, and rename the table of the current database.
-		for _, names := range []sqlparser.TableNames{ddl.FromTables, ddl.ToTables} {
-			for _, name := range names {
-				if db := name.DbQualifier.String(); ddl.Action == sqlparser.RenameStr && db != "" && db != s.GetCurrentDatabase() {
-					return unsupported("a table can be renamed only within the current database; USE `%s` first", db)
-				}
+		for i := 0; ddl.Action == sqlparser.RenameStr && i < min(len(ddl.FromTables), len(ddl.ToTables)); i++ {
+			if err := s.checkRename(ddl.FromTables[i], ddl.ToTables[i]); err != nil {
+				return err
 			}
 		}
 	}
 	return s.tx.StartWriting()
+}
+
+// checkRename is needed since go-mysql-server ignores the qualifiers, and renames the table of the current database.
+func (s *Session) checkRename(from, to sqlparser.TableName) error {
+	current := s.GetCurrentDatabase()
+	source, target := cmp.Or(from.DbQualifier.String(), current), cmp.Or(to.DbQualifier.String(), current)
+	switch {
+	case source != target:
+		return unsupported("a table cannot move to another database, since each has its own history; " +
+			"copy it with CREATE TABLE ... LIKE and INSERT ... SELECT, and drop the old one")
+	case source != current:
+		return unsupported("a table can be renamed only within the current database; USE `%s` first", source)
+	}
+	return nil
 }
 
 // gatekeeper sees each node of a plan before it runs, however the statement arrived. For most it returns no iterator,

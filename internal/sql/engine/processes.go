@@ -77,7 +77,7 @@ func (s *Session) sees(other *Session) bool {
 func (s *Session) checkKill(id uint32) error {
 	other := s.engine.session(id)
 	if other == nil {
-		return mysql.NewSQLError(mysql.ERNoSuchThread, mysql.SSUnknownSQLState, "Unknown thread id: %d", id)
+		return mysql.NewSQLError(mysql.ERNoSuchThread, mysql.SSUnknownSQLState, "there is no connection %d", id)
 	}
 	if !s.sees(other) {
 		return s.require(access.Admin, s.current.rights.Role, "ending another user's connection")

@@ -177,7 +177,7 @@ func (s *Session) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 			field.Decimals = uint32(t.Scale())
 		case sql.DatetimeType:
 			field.Decimals = uint32(t.Precision())
-		case types.TimeType:
+		case types.TimespanType_:
 			field.Decimals = timePrecision
 		}
 		if types.IsFloat(column.Type) {

@@ -23,6 +23,8 @@ type clauses struct {
 	chain, release choice
 	// snapshot marks START TRANSACTION WITH CONSISTENT SNAPSHOT.
 	snapshot bool
+	// converts marks ALTER TABLE ... CONVERT TO, which the tree does not tell from a new default collation.
+	converts bool
 	// unscoped has the variables that a SET names as @@name, without a scope.
 	unscoped []string
 }
@@ -94,7 +96,7 @@ func (s *Session) tokens(statement Statement) iter.Seq2[int, []byte] {
 
 func (s *Session) clausesOf(statement Statement) (found clauses) {
 	switch statement.AST.(type) {
-	case *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Set:
+	case *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Set, *sqlparser.AlterTable:
 	default:
 		return found
 	}
@@ -109,6 +111,8 @@ func (s *Session) clausesOf(statement Statement) (found clauses) {
 			found.chain = said
 		case sqlparser.RELEASE:
 			found.release = said
+		case sqlparser.TO:
+			found.converts = found.converts || previous == sqlparser.CONVERT
 		case sqlparser.SNAPSHOT:
 			found.snapshot = true
 		case sqlparser.ID:
@@ -133,3 +137,6 @@ func (s *Session) hasRevisionParameter(statement Statement) bool {
 	}
 	return false
 }
+
+// Statement implements compat.Session.
+func (s *Session) Statement() sqlparser.Statement { return s.current.meant.AST }

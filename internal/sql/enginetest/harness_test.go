@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,6 +143,7 @@ func (h *harness) QueryWithBindings(ctx *sql.Context, query string, _ sqlparser.
 	}
 	dateSumAsText(query, schema, rows)
 	withoutIndexDirection(schema, rows)
+	withEnginesDefaults(schema, rows)
 	if sumOrAverage.MatchString(query) {
 		schema = sumsAsFloats(schema, rows)
 	}
@@ -163,6 +165,23 @@ func withoutIndexDirection(schema sql.Schema, rows []sql.Row) {
 		}
 	}
 }
+
+// withEnginesDefaults is for the suite, which expects SHOW COLUMNS to put a text in quotes and an expression in
+// parentheses. TestColumnsAreDescribed checks MySQL's spelling.
+func withEnginesDefaults(schema sql.Schema, rows []sql.Row) {
+	typ, value, extra := schema.IndexOfColName("Type"), schema.IndexOfColName("Default"), schema.IndexOfColName("Extra")
+	for i := 0; i < len(rows) && min(typ, value, extra) >= 0; i++ {
+		switch text, has := rows[i][value].(string); {
+		case !has || strings.HasPrefix(text, "CURRENT_TIMESTAMP"):
+		case rows[i][extra] == "DEFAULT_GENERATED":
+			rows[i][value] = "(" + text + ")"
+		case quotedType.MatchString(rows[i][typ].(string)):
+			rows[i][value] = "'" + text + "'"
+		}
+	}
+}
+
+var quotedType = regexp.MustCompile(`^(varchar|char|enum|set|date|time)`)
 
 var sumOrAverage = regexp.MustCompile(`(?i)\b(sum|avg) ?\(`)
 

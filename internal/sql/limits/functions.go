@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
 // LimitFunctions puts limits on those of the engine's functions that can make a value larger or deeper than their
@@ -58,12 +60,12 @@ func forecastFor(name string) forecast {
 	case strings.HasSuffix(name, "fromwkb"):
 		return func(a arguments) (float64, error) {
 			if data, ok := a.values[0].([]byte); ok {
-				return 0, checkWKB(data)
+				return 0, geometry.CheckWKB(data)
 			}
 			return 0, nil
 		}
 	case strings.HasPrefix(name, "st_") && (strings.HasSuffix(name, "fromtext") || strings.HasSuffix(name, "fromtxt")):
-		return func(a arguments) (float64, error) { return 0, checkWKT(a.text(0)) }
+		return func(a arguments) (float64, error) { return 0, geometry.CheckWKT(a.text(0)) }
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package limits
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -10,10 +9,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-)
 
-// ErrNotShape refuses to take values of another type for geometries, where CheckShape could not see them.
-var ErrNotShape = errors.New("only a geometry can become a geometry here; ST_GeomFromWKB and ST_GeomFromText make one")
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+)
 
 // Gathers reports whether a node of a plan keeps rows in memory.
 func Gathers(node sql.Node) bool {
@@ -35,13 +33,13 @@ func Guard(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, e
 		return guardInsert(ctx, n)
 	case *plan.JSONTable:
 		if slices.ContainsFunc(n.Schema(ctx), isShapeColumn) {
-			return nil, transform.SameTree, ErrNotShape
+			return nil, transform.SameTree, geometry.ErrNotShape
 		}
 	case *plan.RecursiveCte:
 		recursive := n.Union().Right().Schema(ctx)
 		for i, column := range n.Schema(ctx) {
-			if isShapeColumn(column) && i < len(recursive) && MayBeBytes(recursive[i].Type) {
-				return nil, transform.SameTree, ErrNotShape
+			if isShapeColumn(column) && i < len(recursive) && geometry.MayBeBytes(recursive[i].Type) {
+				return nil, transform.SameTree, geometry.ErrNotShape
 			}
 		}
 	}
@@ -49,9 +47,6 @@ func Guard(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, e
 }
 
 func isShapeColumn(column *sql.Column) bool { return types.IsGeometry(column.Type) }
-
-// MayBeBytes reports whether a geometry type might decode the values of a type.
-func MayBeBytes(t sql.Type) bool { return !types.IsGeometry(t) && t != types.Null }
 
 // guardInsert relies on the analyzer, which makes the source a projection with an expression for each column.
 func guardInsert(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, transform.TreeIdentity, error) {
@@ -99,8 +94,8 @@ func guardExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transf
 
 // checkFallback takes a value and its fallback, which has the value's type whatever it is.
 func checkFallback(ctx *sql.Context, args []sql.Expression) error {
-	if types.IsGeometry(args[0].Type(ctx)) && MayBeBytes(args[len(args)-1].Type(ctx)) {
-		return ErrNotShape
+	if types.IsGeometry(args[0].Type(ctx)) && geometry.MayBeBytes(args[len(args)-1].Type(ctx)) {
+		return geometry.ErrNotShape
 	}
 	return nil
 }
@@ -110,7 +105,7 @@ func admit(ctx *sql.Context, value any) error {
 	return err
 }
 
-func checkShape(_ *sql.Context, value any) error { return CheckShape(value) }
+func checkShape(_ *sql.Context, value any) error { return geometry.CheckShape(value) }
 
 func checkShapeIn(ctx *sql.Context, e sql.Expression, child int) (sql.Expression, transform.TreeIdentity, error) {
 	children := slices.Clone(e.Children())
@@ -119,7 +114,7 @@ func checkShapeIn(ctx *sql.Context, e sql.Expression, child int) (sql.Expression
 	if wrapper, ok := value.(interface{ UnlessNull() sql.Expression }); ok {
 		value = wrapper.UnlessNull()
 	}
-	if _, done := value.(checked); done || !MayBeBytes(children[child].Type(ctx)) {
+	if _, done := value.(checked); done || !geometry.MayBeBytes(children[child].Type(ctx)) {
 		return e, transform.SameTree, nil
 	}
 	children[child] = checked{children[child], checkShape}

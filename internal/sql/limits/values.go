@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
 const (
@@ -15,13 +17,10 @@ const (
 	defaultMaxValue = 64 << 20
 	// maxJSONDepth is encoding/json's limit. A deeper document could be stored, but never read.
 	maxJSONDepth = 10_000
-	// maxShapeDepth bounds the nesting of geometry collections.
-	maxShapeDepth = 100
 )
 
 var (
-	errDeepJSON  = fmt.Errorf("the JSON document has more than %d levels", maxJSONDepth)
-	errDeepShape = fmt.Errorf("the geometry has more than %d levels of collections", maxShapeDepth)
+	errDeepJSON = fmt.Errorf("the JSON document has more than %d levels", maxJSONDepth)
 )
 
 // Session is a sql.Session that has limits.
@@ -123,7 +122,7 @@ func (m *meter) add(value any, depth int, path int64) {
 			m.add(member, depth+1, path+2+int64(len(key)))
 		}
 	case types.GeomColl:
-		m.enter(depth, maxShapeDepth, errDeepShape, len(v.Geoms)*types.WKBHeaderSize)
+		m.enter(depth, geometry.MaxDepth, geometry.ErrTooDeep, len(v.Geoms)*types.WKBHeaderSize)
 		for i := 0; i < len(v.Geoms) && !m.done(); i++ {
 			m.add(v.Geoms[i], depth+1, 0)
 		}

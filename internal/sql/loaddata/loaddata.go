@@ -23,7 +23,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
-	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
 // Rows are the values for an INSERT, in the order of the statement's column list.
@@ -284,7 +284,7 @@ func convert(ctx *sql.Context, column *sql.Column, field any, from sql.Type) (an
 		return nil, fmt.Errorf("column %s: %.40q is not a number", column.Name, text)
 	}
 	if types.IsGeometry(column.Type) {
-		if err := limits.CheckShape(field); err != nil {
+		if err := geometry.CheckShape(field); err != nil {
 			return nil, fmt.Errorf("column %s: %w", column.Name, err)
 		}
 	}

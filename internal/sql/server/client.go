@@ -80,7 +80,7 @@ func (c *client) serve() {
 		case err != nil:
 			return
 		case c.socket.draining.Load():
-			err = mysql.NewSQLError(mysql.ERServerShutdown, mysql.SSServerShutdown, "Server shutdown in progress")
+			err = mysql.NewSQLError(mysql.ERServerShutdown, mysql.SSServerShutdown, "the node is stopping")
 		default:
 			err = c.obey(wire.NewParser(packet))
 		}
@@ -149,7 +149,7 @@ func (c *client) obey(p wire.Parser) error {
 	case mysql.ComQuit:
 		c.leaving = true
 	default:
-		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "Unknown command %d", command)
+		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "the protocol command %d is not supported", command)
 	}
 	return nil
 }
@@ -216,7 +216,7 @@ func (c *client) setOption(option uint16) error {
 	case multiStatementsOff:
 		c.conn.Capabilities &^= mysql.CapabilityClientMultiStatements
 	default:
-		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "Unknown option %d", option)
+		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "the connection option %d is not supported", option)
 	}
 	c.setStatus(false)
 	c.conn.WriteEnd(0)

@@ -45,7 +45,7 @@ type preparedStatements struct {
 func (ps *preparedStatements) find(id uint32) (*prepared, error) {
 	statement := ps.byID[id]
 	if statement == nil {
-		return nil, mysql.NewSQLError(erUnknownStatement, "", "Unknown prepared statement handler (%d)", id)
+		return nil, mysql.NewSQLError(erUnknownStatement, "", "this connection has no prepared statement %d", id)
 	}
 	return statement, nil
 }
@@ -204,7 +204,7 @@ func (c *client) fetch(id, count uint32) error {
 		return err
 	}
 	if statement.cursor == nil {
-		return mysql.NewSQLError(erNoOpenCursor, "", "The statement (%d) has no open cursor.", id)
+		return mysql.NewSQLError(erNoOpenCursor, "", "statement %d has no cursor to fetch from", id)
 	}
 	if err := c.session.CheckAccess(); err != nil {
 		return err

@@ -165,7 +165,7 @@ func (s *Server) Serve() error {
 func (s *Server) turnAway(socket *socket) {
 	s.refused.Add(1)
 	conn := wire.NewConn(socket)
-	conn.Refuse(mysql.ERConCount, "Too many connections")
+	conn.Refuse(mysql.ERConCount, "the node has as many connections as it allows")
 	_ = conn.Close(farewellWait)
 }
 

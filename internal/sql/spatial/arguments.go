@@ -46,7 +46,7 @@ func (a *arguments) fail(number int, format string, args ...any) any {
 }
 
 func (a *arguments) invalid() any {
-	return a.fail(erInvalidData, "Invalid GIS data provided to function %s.")
+	return a.fail(erInvalidData, "%s was given something that is not a valid geometry")
 }
 
 func (a *arguments) number(i int) float64 {
@@ -75,7 +75,7 @@ func (a *arguments) integer(i int) int64 {
 func (a *arguments) integerBetween(i int, low, high int64) int64 {
 	n := a.integer(i)
 	if n < low || n > high {
-		a.fail(erWrongValue, "Incorrect value for function %s: %d is not between %d and %d", n, low, high)
+		a.fail(erWrongValue, "%s was given %d, which is not between %d and %d", n, low, high)
 		return low
 	}
 	return n
@@ -125,9 +125,9 @@ func (a *arguments) inRange(g value) value {
 
 func (a *arguments) checkPlace(p types.Point) {
 	if math.Abs(p.X) > 180 {
-		a.fail(erLongitudeRange, "Longitude %[2]f is out of range in function %[1]s. It must be within [-180, 180].", p.X)
+		a.fail(erLongitudeRange, "%s was given the longitude %v, which is not between -180 and 180", p.X)
 	} else if math.Abs(p.Y) > 90 {
-		a.fail(erLatitudeRange, "Latitude %[2]f is out of range in function %[1]s. It must be within [-90, 90].", p.Y)
+		a.fail(erLatitudeRange, "%s was given the latitude %v, which is not between -90 and 90", p.Y)
 	}
 }
 
@@ -151,8 +151,8 @@ func (a *arguments) shape(i int) *geometry.Shape {
 func (a *arguments) shapes() (first, second *geometry.Shape, ok bool) {
 	first, second = a.shape(0), a.shape(1)
 	if first.SRID() != second.SRID() {
-		a.fail(erDifferentSRIDs, "Binary geometry function %s given two geometries of different srids: %d and %d, "+
-			"which should have been identical.", first.SRID(), second.SRID())
+		a.fail(erDifferentSRIDs, "%s needs both shapes in one reference system, but their SRIDs are %d and %d",
+			first.SRID(), second.SRID())
 	}
 	return first, second, a.err == nil
 }

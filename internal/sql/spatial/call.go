@@ -96,7 +96,7 @@ func (c *call) String() string {
 
 func (c *call) WithChildren(_ *sql.Context, args ...sql.Expression) (sql.Expression, error) {
 	if len(args) < c.least || len(args) > c.most {
-		return nil, newError(erParameterCount, "Incorrect parameter count in the call to native function '%s'", c.name)
+		return nil, newError(erParameterCount, "%s was called with the wrong number of arguments", c.name)
 	}
 	return &call{function: c.function, name: c.name, args: slices.Clone(args)}, nil
 }
@@ -119,7 +119,7 @@ func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	case a.err == nil:
 		return result, nil
 	case errors.Is(a.err, geometry.ErrInvalid):
-		return nil, newError(erInvalidData, "Invalid GIS data provided to function %s: %v.", c.name, a.err)
+		return nil, newError(erInvalidData, "%s cannot use this geometry: %v", c.name, a.err)
 	case errors.Is(a.err, geometry.ErrBothPoles), errors.Is(a.err, geometry.ErrTooComplex):
 		return nil, newError(erNotSupported, "%s is not supported here: %v", c.name, a.err)
 	}

@@ -34,7 +34,7 @@ func constructors() map[string]function {
 			first, second, ok := a.shapes()
 			corners, arePoints := assemble(multiPointKind, []value{a.unchecked(0), a.unchecked(1)})
 			if a.requirePlane(first.SRID()); !ok || !arePoints {
-				return a.fail(erWrongArguments, "Incorrect arguments to %s")
+				return a.fail(erWrongArguments, "%s cannot make a shape of these parts")
 			}
 			return envelope(geometry.New(corners).Box()).SetSRID(second.SRID())
 		}},
@@ -50,7 +50,7 @@ func fromParts(kind string, least int) function {
 		}
 		g, ok := assemble(kind, parts)
 		if !ok {
-			return a.fail(erWrongArguments, "Incorrect arguments to %s")
+			return a.fail(erWrongArguments, "%s cannot make a shape of these parts")
 		}
 		return a.inRange(g.SetSRID(0))
 	}}

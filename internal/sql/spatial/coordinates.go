@@ -35,8 +35,7 @@ func coordinates() map[string]function {
 
 func (a *arguments) requireGeographic(srid uint32) {
 	if a.requireComputable(srid); a.system(srid) == plane {
-		a.fail(erNotGeographic, "Function %s is only defined for geographic spatial reference systems, "+
-			"but one of its arguments is in SRID %d, which is not geographic.", srid)
+		a.fail(erNotGeographic, "%s needs longitudes and latitudes, but SRID %d is a plane", srid)
 	}
 }
 
@@ -44,7 +43,7 @@ func (a *arguments) point(i int) types.Point {
 	g := a.geometry(i)
 	p, ok := g.(types.Point)
 	if !ok {
-		a.fail(erUnexpectedType, "%s takes a POINT, not a %s.", kindOf(g))
+		a.fail(erUnexpectedType, "%s takes a POINT, not a %s", kindOf(g))
 	}
 	return p
 }

@@ -65,7 +65,7 @@ func encodeGeohash(a *arguments) any {
 	if a.has(2) {
 		place = types.Point{X: a.number(0), Y: a.number(1)}
 	} else if place = a.point(0); place.SRID != 0 && place.SRID != geometry.WGS84 {
-		return a.fail(erWrongArguments, "Function %s is only defined for SRID 0 and SRID 4326.")
+		return a.fail(erWrongArguments, "%s takes a point in SRID 0 or 4326")
 	}
 	a.checkPlace(place)
 	length := a.integerBetween(len(a.values)-1, 1, longestGeohash)
@@ -92,7 +92,7 @@ func encodeGeohash(a *arguments) any {
 func (a *arguments) geohash() types.Point {
 	hash, open := strings.ToLower(a.text(0)), wholeGlobe()
 	if hash == "" || strings.Trim(hash, geohashDigits) != "" {
-		a.fail(erWrongValue, "Incorrect geohash value for function %s: '%.40s'", hash)
+		a.fail(erWrongValue, "%s was given '%.40s', which is not a geohash", hash)
 	}
 	for position := range len(hash) {
 		digit := strings.IndexByte(geohashDigits, hash[position])

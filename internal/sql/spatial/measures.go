@@ -20,7 +20,7 @@ func measures() map[string]function {
 		"st_perimeter":       length(polygonKind, multiPolygonKind), // Dolt has it, and MySQL has not
 		"st_area": ofShape(types.Float64, func(a *arguments, s *geometry.Shape) any {
 			if kind := kindOf(a.unchecked(0)); kind != polygonKind && kind != multiPolygonKind {
-				return a.fail(erUnexpectedType, "%s takes a POLYGON or MULTIPOLYGON, not a %s.", kind)
+				return a.fail(erUnexpectedType, "%s takes a POLYGON or MULTIPOLYGON, not a %s", kind)
 			}
 			return a.finite(s.Area())
 		}),
@@ -139,19 +139,19 @@ func distanceOnSphere(a *arguments) any {
 	if first.SRID() == geometry.WGS84 {
 		radius = geometry.MeanRadius
 	} else if first.SRID() != 0 {
-		return a.fail(erNotForCartesian, "%s has not been implemented for projected spatial reference systems.")
+		return a.fail(erNotForCartesian, "%s needs longitudes and latitudes, not a projection")
 	}
 	if a.has(2) {
 		radius = a.number(2)
 	}
 	if radius <= 0 {
-		return a.fail(erNonPositiveRadius, "Invalid radius provided to function %s: Radius must be greater than zero.")
+		return a.fail(erNonPositiveRadius, "%s needs a radius above zero")
 	}
 	var places [2][]types.Point
 	for i := range places {
 		g := a.unchecked(i)
 		if kind := kindOf(g); kind != pointKind && kind != multiPointKind {
-			return a.fail(erNotForCartesian, "%s has not been implemented for a %s.", kind)
+			return a.fail(erNotForCartesian, "%s takes points, not a %s", kind)
 		}
 		eachVertex(g, a.checkPlace)
 		eachVertex(g, func(p types.Point) { places[i] = append(places[i], p) })

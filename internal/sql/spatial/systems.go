@@ -32,7 +32,7 @@ func (a *arguments) system(srid uint32) system {
 	}
 	described, ok := types.SupportedSRIDs[srid]
 	if !ok {
-		a.fail(erNoSuchSRS, "%s: there's no spatial reference system with SRID %d.", srid)
+		a.fail(erNoSuchSRS, "%s does not know the SRID %d", srid)
 	} else if strings.HasPrefix(described.Definition, "GEOGCS") {
 		return otherGeographic
 	}
@@ -42,7 +42,7 @@ func (a *arguments) system(srid uint32) system {
 func (a *arguments) srid(i int) uint32 {
 	srid := a.integer(i)
 	if srid < 0 || srid > math.MaxUint32 {
-		a.fail(erOutOfRange, "SRID value is out of range in '%s'")
+		a.fail(erOutOfRange, "%s needs an SRID from 0 to 4294967295")
 		return 0
 	}
 	a.system(uint32(srid))
@@ -57,7 +57,7 @@ func (a *arguments) requireComputable(srid uint32) {
 
 func (a *arguments) requirePlane(srid uint32) {
 	if a.system(srid) != plane {
-		a.fail(erNotForGeographic, "%s has not been implemented for geographic spatial reference systems.")
+		a.fail(erNotForGeographic, "%s works only on a plane")
 	}
 }
 
@@ -70,7 +70,7 @@ func (a *arguments) swapsAxes(srid uint32, i int) bool {
 		order = strings.TrimSpace(setting)
 		known := order == "srid-defined" || order == "lat-long" || order == "long-lat"
 		if strings.TrimSpace(key) != "axis-order" || !known {
-			a.fail(erInvalidOption, "Invalid option for function %s: '%s'. Use axis-order=lat-long, long-lat or srid-defined.",
+			a.fail(erInvalidOption, "%s has no option '%s'; use axis-order=lat-long, long-lat or srid-defined",
 				a.text(i))
 		}
 	}
@@ -105,11 +105,11 @@ func (a *arguments) inUnit(length float64, srid uint32, i int) any {
 		return a.finite(length)
 	}
 	if srid == 0 {
-		return a.fail(erNoUnit, "The geometry passed to function %s is in SRID 0, which doesn't specify a length unit.")
+		return a.fail(erNoUnit, "%s cannot convert a length in SRID 0, which has no unit")
 	}
 	unit, ok := metresPer[strings.ToLower(a.text(i))]
 	if !ok {
-		return a.fail(erUnknownUnit, "%s knows no unit of measure named '%s'.", a.text(i))
+		return a.fail(erUnknownUnit, "%s knows no unit called '%s'", a.text(i))
 	}
 	if a.system(srid) == plane {
 		metres, err := strconv.ParseFloat(lastUnit.FindStringSubmatch(types.SupportedSRIDs[srid].Definition)[1], 64)
@@ -121,7 +121,7 @@ func (a *arguments) inUnit(length float64, srid uint32, i int) any {
 
 func (a *arguments) finite(result float64) any {
 	if !isFinite(result) {
-		return a.fail(erOutOfRange, "Result value is out of range in '%s'")
+		return a.fail(erOutOfRange, "the result of %s is too large for a DOUBLE")
 	}
 	return result
 }

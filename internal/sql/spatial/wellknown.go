@@ -5,7 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
 // textAndBinary has the functions that read and write well-known text (WKT) and well-known binary (WKB).
@@ -57,7 +57,7 @@ func reader(kind string, parse func(string) (value, bool)) function {
 			return a.invalid()
 		}
 		if kind != "" && kind != kindOf(g) && (kind != collectionKind || !isCollection(g)) {
-			return a.fail(erUnexpectedType, "Unexpected geometry type in %s: %s.", kindOf(g))
+			return a.fail(erUnexpectedType, "%s does not read a %s", kindOf(g))
 		}
 		if a.swapsAxes(srid, 2) {
 			g = g.Swap()
@@ -72,7 +72,7 @@ func parseBinary(data string) (value, bool) {
 
 // decode reads the bytes of a stored geometry: its SRID, and then WKB.
 func decode(stored []byte) (value, bool) {
-	if limits.CheckShape(stored) != nil {
+	if geometry.CheckShape(stored) != nil {
 		return nil, false
 	}
 	decoded, _, err := types.GeometryType{}.Convert(context.Background(), stored)

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -8,9 +9,12 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -26,7 +30,7 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 		return err
 	}
 	next := table.copy()
-	if next.layout, err = definition.Build(ctx); err != nil {
+	if next.layout, err = definition.Build(); err != nil {
 		return err
 	}
 	next.maps = next.maps[:1]
@@ -187,9 +191,45 @@ func (t *Table) ModifyDefaultCollation(ctx *sql.Context, collation sql.Collation
 	})
 }
 
-// ModifyStoredCollation refuses.
-func (t *Table) ModifyStoredCollation(*sql.Context, sql.CollationID) error {
-	return errors.New("CONVERT TO CHARACTER SET is not supported; modify each column instead")
+// ModifyStoredCollation is CONVERT TO CHARACTER SET. It gives the collation to the table and to all its texts.
+func (t *Table) ModifyStoredCollation(ctx *sql.Context, collation sql.CollationID) (err error) {
+	if collation == sql.Collation_binary {
+		return compat.Unsupported("a table cannot be converted to binary; MODIFY each column instead")
+	}
+	before, after := t.PrimaryKeySchema(ctx), t.PrimaryKeySchema(ctx)
+	for _, column := range after.Schema {
+		if column.Type, err = coerce.WithCollation(column.Type, collation); err != nil {
+			return fmt.Errorf("column %s: %w", column.Name, err)
+		}
+	}
+	inserter, err := t.RewriteInserter(ctx, before, after, nil, nil, nil)
+	if err != nil {
+		return err
+	}
+	old := newCoder(t.currentLayout(), t.name, &t.root.storage)
+	err = t.eachRow(ctx, func(row layout.Row) error {
+		values, err := old.DecodeStored(ctx, row)
+		for i := 0; i < len(values) && err == nil; i++ {
+			if from := before.Schema[i].Type; types.IsTextOnly(from) {
+				values[i], err = coerce.ForColumn(ctx, values[i], from, after.Schema[i].Type)
+			}
+		}
+		copies := uint64(1)
+		if old.layout.Keyless {
+			copies = tuple.Copies(row.Value)
+		}
+		for ; copies > 0 && err == nil; copies-- {
+			err = inserter.Insert(ctx, values)
+		}
+		return err
+	})
+	if err != nil {
+		return cmp.Or(inserter.DiscardChanges(ctx, err), err)
+	}
+	if err := inserter.Close(ctx); err != nil {
+		return err
+	}
+	return t.ModifyDefaultCollation(ctx, collation)
 }
 
 // HasTargetRowSize implements sql.TargetRowSizeTable.

@@ -47,7 +47,7 @@ func (t *Table) buildIndex(ctx *sql.Context, table *contents, index *layout.Inde
 
 func (b *indexBuilder) putEntries(ctx *sql.Context, share int, put edits.Put) error {
 	l := b.table.layout
-	coder, value := l.NewCoder(b.name, b.storage), noValue()
+	coder, value := newCoder(l, b.name, b.storage), noValue()
 	var key tuple.Tuple
 	first, end := b.shareOf(share)
 	return eachEntry(ctx, b.rows, first, end, func(row layout.Row) (err error) {
@@ -118,7 +118,7 @@ func (b *indexBuilder) duplicate(ctx *sql.Context, entry tuple.Tuple) error {
 	if err != nil {
 		return err
 	}
-	return errDuplicate(ctx, l.NewCoder(b.name, b.storage), l, b.index, row)
+	return errDuplicate(ctx, newCoder(l, b.name, b.storage), l, b.index, row)
 }
 
 // eachEntry visits the entries with the numbers from first to end, without filling the cache. Each is valid only

@@ -73,7 +73,7 @@ func (c *Cache) layout(ctx context.Context, source tree.Source, addr chunk.Addr)
 		if err != nil {
 			return nil, err
 		}
-		return layout.Parse(ctx, data)
+		return layout.Parse(data)
 	})
 }
 

@@ -54,7 +54,7 @@ func (r *Root) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeyS
 	for _, position := range schema.PkOrdinals {
 		definition.PrimaryKey = append(definition.PrimaryKey, definition.Columns[position].Tag)
 	}
-	l, err := definition.Build(ctx)
+	l, err := definition.Build()
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,14 @@
 package table
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -25,7 +26,7 @@ func (t *Table) ShouldRewriteTable(_ *sql.Context, _, after sql.PrimaryKeySchema
 	if oldColumn == nil {
 		return position != len(l.Columns) || newColumn.PrimaryKey
 	}
-	if position != columnNamed(l, oldColumn.Name) {
+	if position != l.ColumnByName(oldColumn.Name) {
 		return true
 	}
 	old := l.Columns[position]
@@ -99,8 +100,8 @@ func (t *Table) RewriteInserter(ctx *sql.Context, before, after sql.PrimaryKeySc
 			return nil, err
 		} else if newColumn == nil {
 			definition.DropColumn(position)
-		} else if types.IsGeometry(newColumn.Type) && limits.MayBeBytes(oldColumn.Type) {
-			return nil, limits.ErrNotShape
+		} else if types.IsGeometry(newColumn.Type) && geometry.MayBeBytes(oldColumn.Type) {
+			return nil, geometry.ErrNotShape
 		} else {
 			definition.Columns[position].Name = newColumn.Name
 			definition.FitPrefixes(definition.Columns[position].Tag, newColumn.Type)
@@ -109,7 +110,7 @@ func (t *Table) RewriteInserter(ctx *sql.Context, before, after sql.PrimaryKeySc
 	if err := t.redefineColumns(ctx, definition, after); err != nil {
 		return nil, err
 	}
-	l, err := definition.Build(ctx)
+	l, err := definition.Build()
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +152,7 @@ type rewriter struct {
 
 // Insert computes the generated columns itself, since their expressions or their inputs may be what changed.
 func (r *rewriter) Insert(ctx *sql.Context, row sql.Row) error {
-	if err := r.writer.coder.Generate(ctx, row); err != nil {
+	if err := cmp.Or(r.writer.coder.Generate(ctx, row), r.writer.coder.Admit(row, row)); err != nil {
 		return err
 	}
 	return r.writer.insert(ctx, row)

@@ -79,7 +79,7 @@ func counterpart(l *layout.Layout, column layout.Column) int {
 	if position := l.ColumnByTag(column.Tag); position >= 0 {
 		return position
 	}
-	return columnNamed(l, column.Name)
+	return l.ColumnByName(column.Name)
 }
 
 // keyRange returns nil if the limits say nothing about this version's keys.

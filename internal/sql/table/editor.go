@@ -137,7 +137,7 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 	if err := e.open(ctx); err != nil {
 		return err
 	}
-	if err := e.writer.testHiddenChecks(ctx, row); err != nil {
+	if err := e.writer.admit(ctx, nil, row); err != nil {
 		return err
 	}
 	if e.enforcer != nil {
@@ -150,7 +150,7 @@ func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 	if err := e.open(ctx); err != nil {
 		return err
 	}
-	if err := e.writer.testHiddenChecks(ctx, after); err != nil {
+	if err := e.writer.admit(ctx, before, after); err != nil {
 		return err
 	}
 	if e.enforcer != nil {

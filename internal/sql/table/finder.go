@@ -23,7 +23,7 @@ type finder struct {
 	end end
 	// readsRows is false if the engine only asks whether there is a row.
 	readsRows bool
-	coder     *layout.Coder
+	coder     *coder
 
 	snapshot edits.Map
 	// written has the keys of rows by the sort keys of their references. It is nil while there is no snapshot.
@@ -92,12 +92,16 @@ func (f *finder) find(ctx *sql.Context, position int, key tuple.Tuple) (layout.R
 func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[tuple.Tuple, error] {
 	return func(yield func(tuple.Tuple, error) bool) {
 		if f.end.isUniqueIn(f.end.index()) {
-			if entry, err := f.find(ctx, f.end.position, reference); err != nil {
+			switch entry, err := f.find(ctx, f.end.position, reference); {
+			case err != nil:
 				yield(nil, err)
-			} else if entry.Exists() {
+				return
+			case entry.Exists():
 				yield(slices.Clone(f.end.rowKey(entry.Key)), nil)
+				return
+			case !hasPadding(f.end.index()): // or else the key may be stored with trailing spaces
+				return
 			}
-			return
 		}
 		if f.written == nil {
 			if err := f.takeSnapshot(ctx); err != nil {
@@ -156,7 +160,7 @@ func (f *finder) decode(ctx *sql.Context, row layout.Row) (sql.Row, error) {
 		return nil, nil
 	}
 	if f.coder == nil {
-		f.coder = f.end.table.layout.NewCoder(f.end.name, &f.table.root.storage)
+		f.coder = newCoder(f.end.table.layout, f.end.name, &f.table.root.storage)
 	}
 	return f.coder.Decode(ctx, row)
 }
@@ -189,7 +193,7 @@ func (s *found) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.
 		}
 		fields[i] = field
 	}
-	s.reference = tuple.Append(nil, fields...)
+	s.reference = s.finder.end.referenceOf(fields)
 	return &partition{}, nil
 }
 

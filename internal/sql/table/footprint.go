@@ -120,7 +120,7 @@ func (r *Root) checkRanges(ctx *sql.Context, name string, ranges map[string]KeyR
 	if err != nil {
 		return err
 	}
-	coder := l.NewCoder(name, &r.storage)
+	coder := newCoder(l, name, &r.storage)
 	for difference, err := range tree.Diff(ctx, before, after) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -144,7 +144,7 @@ func (r *Root) checkRanges(ctx *sql.Context, name string, ranges map[string]KeyR
 	return nil
 }
 
-func liesIn(ctx *sql.Context, ranges map[string]KeyRanges, t *contents, c *layout.Coder, row layout.Row) (bool, error) {
+func liesIn(ctx *sql.Context, ranges map[string]KeyRanges, t *contents, c *coder, row layout.Row) (bool, error) {
 	for name, keys := range ranges {
 		position := t.indexNamed(name)
 		if position < 0 || len(keys) > 0 && len(keys[0].Low)+len(keys[0].High) == 0 {

@@ -91,7 +91,7 @@ func (t *Table) exactEquality(ctx *sql.Context, l *layout.Layout, filter sql.Exp
 	if !ok {
 		return -1, nil
 	}
-	if position = columnNamed(l, equality.Col); position >= 0 {
+	if position = l.ColumnByName(equality.Col); position >= 0 {
 		if value, ok := exactValue(ctx, l.Columns[position].Codec.Type, equality.Lit); ok {
 			return position, value
 		}
@@ -120,7 +120,7 @@ func (ix *index) CanSupport(*sql.Context, ...sql.Range) bool                    
 func (ix *index) CanSupportOrderBy(sql.Expression) bool                         { return false }
 
 func (ix *index) CoversColumns(names []string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return ix.index.FieldOf(columnNamed(ix.layout, name)) < 0 })
+	return !slices.ContainsFunc(names, func(name string) bool { return ix.index.FieldOf(ix.layout.ColumnByName(name)) < 0 })
 }
 
 func (ix *index) Order(ctx *sql.Context) sql.IndexOrder {

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
@@ -85,7 +86,7 @@ func areComparable(a, b layout.Codec) bool {
 	if types.IsTextOnly(a.Type) && types.IsTextOnly(b.Type) {
 		return a.Type.(sql.StringType).Collation() == b.Type.(sql.StringType).Collation()
 	}
-	return a.Type.Equals(b.Type) || types.IsInteger(a.Type) && types.IsInteger(b.Type) ||
+	return a.Type.Equals(b.Type) || types.IsInteger(a.Type) && types.IsInteger(b.Type) || a.Encoding == tuple.Time ||
 		a.Type.Type() == sqltypes.VarBinary && b.Type.Type() == sqltypes.VarBinary
 }
 
@@ -99,7 +100,7 @@ func (r *Root) end(ctx *sql.Context, key string, stored serial.ForeignKeyEnd) (e
 	}
 	if len(stored.Tags) == 0 {
 		for _, name := range stored.Columns {
-			e.columns = append(e.columns, columnNamed(l, name))
+			e.columns = append(e.columns, l.ColumnByName(name))
 		}
 	}
 	if len(e.columns) == 0 || slices.Contains(e.columns, -1) {
@@ -163,7 +164,8 @@ func (e *end) stored() serial.ForeignKeyEnd {
 	return stored
 }
 
-// reference returns a row's values in the key's columns. It is nil if there is no row, or one of them is NULL.
+// reference returns a row's values in the key's columns, without the trailing spaces that do not count.
+// It is nil if there is no row, or one of them is NULL.
 func (e *end) reference(row layout.Row) tuple.Tuple {
 	if !row.Exists() {
 		return nil
@@ -174,7 +176,11 @@ func (e *end) reference(row layout.Row) tuple.Tuple {
 			return nil
 		}
 	}
-	return tuple.Append(nil, fields...)
+	return e.referenceOf(fields)
+}
+
+func (e *end) referenceOf(fields [][]byte) tuple.Tuple {
+	return edits.Trimmed(e.index(), len(fields), tuple.Append(nil, fields...))
 }
 
 // rowKey returns the key of the row that an entry of the end's index stands for.
@@ -195,11 +201,15 @@ func (e *end) search(
 			yield(nil, err)
 			return
 		}
-		order := e.order()
-		cursor, err := t.Seek(ctx, func(key []byte) (bool, error) { return order.Compare(key, reference) >= 0, nil })
-		for ; err == nil && cursor.Valid() && order.Compare(cursor.Key(), reference) == 0; err = cursor.Next(ctx) {
-			if !yield(cursor.Key(), nil) {
-				return
+		twins, err := edits.Twins(ctx, t, e.index(), len(e.columns), reference)
+		for i := 0; i < len(twins) && err == nil; i++ {
+			place := func(key []byte) int { return e.order().Compare(key, twins[i]) }
+			var cursor *tree.Cursor
+			cursor, err = t.Seek(ctx, func(key []byte) (bool, error) { return place(key) >= 0, nil })
+			for ; err == nil && cursor.Valid() && place(cursor.Key()) == 0; err = cursor.Next(ctx) {
+				if !yield(cursor.Key(), nil) {
+					return
+				}
 			}
 		}
 		if err != nil {

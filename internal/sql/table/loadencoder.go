@@ -61,7 +61,7 @@ func (e *loadEncoder) encode(ctx *sql.Context, rows []sql.Row, textSize int) []l
 	if e == nil {
 		return nil
 	}
-	coder, values := e.layout.NewCoder(e.name, e.storage), e.defaults.Copy()
+	coder, values := newCoder(e.layout, e.name, e.storage), e.defaults.Copy()
 	encoded := make([]layout.Row, len(rows))
 	kept := keeper{block: make([]byte, 0, min(textSize, aheadBytes)+roomForAValue*len(rows)*len(values))}
 	var scratch layout.Row
@@ -70,6 +70,9 @@ func (e *loadEncoder) encode(ctx *sql.Context, rows []sql.Row, textSize int) []l
 			if source >= 0 {
 				values[column] = row[source]
 			}
+		}
+		if coder.Admit(nil, values) != nil {
+			continue
 		}
 		var err error
 		if scratch, err = coder.Encode(ctx, values, scratch); err == nil {

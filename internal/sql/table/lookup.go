@@ -41,7 +41,7 @@ func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, erro
 		read.rows.rechecked = wanted.Declared
 		if box, ok := boxOf(lookup, ranges); ok && wanted.Searchable {
 			read.rows.spans = []span{{box: &cellSearch{box: box}}}
-		} else if !wanted.Searchable || wanted.Spatial {
+		} else if !wanted.Searchable || wanted.Spatial || wanted.HasJSONText && mayMissNumbers(ranges) {
 			position, read.rows.spans = 0, scanFor(lookup, ranges)
 		} else if read.rows.spans, err = spansOf(ctx, wanted, ranges); err != nil {
 			return nil, err

@@ -227,7 +227,7 @@ func (s *orphanSearch) test(ctx *sql.Context, at end, row layout.Row, reference 
 			return err
 		}
 	}
-	values, err := at.table.layout.NewCoder(at.name, storage).Decode(ctx, row)
+	values, err := newCoder(at.table.layout, at.name, storage).Decode(ctx, row)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ type rowMerger struct {
 	// few has their differences if those are not many, and is otherwise nil.
 	few []tree.Difference
 	// coders has one for each layout of base and theirs that is not that of ours.
-	coders map[*layout.Layout]*layout.Coder
+	coders map[*layout.Layout]*coder
 }
 
 // rowClash says why one row cannot be merged.
@@ -52,10 +52,10 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 	ours, theirs = r.ours, r.theirs
 	r.writer = m.root.newWriter(name, ours)
 	defer r.writer.abandon()
-	r.coders = map[*layout.Layout]*layout.Coder{}
+	r.coders = map[*layout.Layout]*coder{}
 	for _, l := range []*layout.Layout{base.layout, theirs.layout} {
 		if l.Addr != ours.layout.Addr {
-			r.coders[l] = l.NewCoder(name, &m.root.storage)
+			r.coders[l] = newCoder(l, name, &m.root.storage)
 		}
 	}
 	if m.preview != nil {
@@ -204,7 +204,7 @@ func (r *rowMerger) describe(ctx *sql.Context, base, theirs layout.Row) string {
 }
 
 func (r *Root) describeRow(ctx *sql.Context, name string, l *layout.Layout, row layout.Row) string {
-	values, err := l.NewCoder(name, &r.storage).Decode(ctx, row)
+	values, err := newCoder(l, name, &r.storage).Decode(ctx, row)
 	if err != nil {
 		return "(unreadable)"
 	}

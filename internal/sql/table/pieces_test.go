@@ -84,7 +84,7 @@ func TestLongReadsAnswerAsPlainOnesDo(t *testing.T) {
 		selected, where := a.pick("id, name, CRC32(note)", "id, tile, tiny", "id, big"), span+" AND "+a.condition(2)
 		want := s.ask(fmt.Sprintf("SELECT %s FROM plain WHERE IF(%s, 1, 0) ORDER BY id + 0", selected, where))
 		got := s.ask(fmt.Sprintf("SELECT %s FROM t WHERE %s ORDER BY id + 0", selected, where))
-		if strings.Contains(want, "out of range") { // whether an overflow is met depends on the rows that a plan looks at
+		if strings.Contains(want, "errno 1690") { // whether an overflow is met depends on the rows that a plan looks at
 			continue
 		}
 		require.Equal(t, want, got, where)

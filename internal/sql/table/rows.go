@@ -28,7 +28,7 @@ type Rows struct {
 	sieve   []test
 	// rechecked are the columns that the spans' recheck ranges are about.
 	rechecked []int
-	coder     *layout.Coder
+	coder     *coder
 
 	outputs []output
 	// covering reports that a secondary index has all the outputs, so that its entry stands in for the row.
@@ -231,7 +231,7 @@ func errDanglingEntry(table string, index *layout.Index) error {
 
 func (r *Rows) recheck(ctx *sql.Context, ranges []sql.MySQLRange) (bool, error) {
 	if r.coder == nil {
-		r.coder = r.table.layout.NewCoder(r.name, r.storage)
+		r.coder = newCoder(r.table.layout, r.name, r.storage)
 	}
 	values, err := r.coder.Decode(ctx, r.row)
 	if err != nil {

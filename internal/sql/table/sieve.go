@@ -62,7 +62,7 @@ func (s sieveMaker) split(filter sql.Expression) (sieve []test, rest []sql.Expre
 // column returns the stored column that a reference means, with its position among those read, or nil.
 func (s sieveMaker) column(field *expression.GetField) (_ *layout.Column, output int) {
 	l := s.table.currentLayout()
-	output, position := s.table.Schema(s.ctx).IndexOfColName(field.Name()), columnNamed(l, field.Name())
+	output, position := s.table.Schema(s.ctx).IndexOfColName(field.Name()), l.ColumnByName(field.Name())
 	if field.TableId() != s.id || output < 0 || position < 0 || l.Columns[position].Virtual {
 		return nil, 0
 	}

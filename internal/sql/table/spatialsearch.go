@@ -25,7 +25,7 @@ func (t *Table) spatialLookup(ctx *sql.Context, l *layout.Layout, filters []sql.
 		}
 		for _, filter := range filters {
 			search, ok := spatial.SearchFor(ctx, filter)
-			if !ok || columnNamed(l, search.Column.Name()) != index.Declared[0] || listsKeys(l, filters) {
+			if !ok || l.ColumnByName(search.Column.Name()) != index.Declared[0] || listsKeys(l, filters) {
 				continue
 			}
 			corners := rangeOf(search.Box, l.Columns[index.Declared[0]].Codec.Type)
@@ -44,7 +44,7 @@ func listsKeys(l *layout.Layout, filters []sql.Expression) bool {
 			return false
 		}
 		isKey := func(index *layout.Index) bool {
-			return (index.Unique || index == l.Primary) && slices.Equal(index.Declared, []int{columnNamed(l, column.Name())})
+			return (index.Unique || index == l.Primary) && slices.Equal(index.Declared, []int{l.ColumnByName(column.Name())})
 		}
 		return isKey(l.Primary) || slices.ContainsFunc(l.Indexes, isKey)
 	})

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -141,7 +140,7 @@ func (t *Table) columns(l *layout.Layout) ([]int, error) {
 	}
 	positions := make([]int, len(t.projection))
 	for i, name := range t.projection {
-		if positions[i] = columnNamed(l, name); positions[i] < 0 {
+		if positions[i] = l.ColumnByName(name); positions[i] < 0 {
 			return nil, sql.ErrTableColumnNotFound.New(t.name, name)
 		}
 	}
@@ -154,10 +153,6 @@ func allColumns(l *layout.Layout) []int {
 		positions[i] = i
 	}
 	return positions
-}
-
-func columnNamed(l *layout.Layout, name string) int {
-	return slices.IndexFunc(l.Columns, func(c layout.Column) bool { return strings.EqualFold(c.Name, name) })
 }
 
 // RowCount implements sql.StatisticsTable. A keyless table counts equal rows once. A protected read must not

@@ -232,17 +232,17 @@ func (d *Diff) Peek(ctx *sql.Context, limits []KeyLimits) error {
 }
 
 // open returns a side's rows. A table that does not exist is an empty one like the other side.
-func (d *Diff) open(ctx context.Context, side, other DiffSide) (tree.Tree, *layout.Coder, error) {
+func (d *Diff) open(ctx context.Context, side, other DiffSide) (tree.Tree, *coder, error) {
 	table := side.contents
 	if table == nil {
 		table = emptyContents(other.Layout)
 	}
 	rows, err := table.maps[0].Tree(ctx, &d.root.storage, table.layout.Primary)
-	return rows, table.layout.NewCoder(side.Name, &d.root.storage), err
+	return rows, newCoder(table.layout, side.Name, &d.root.storage), err
 }
 
 // decodeCopies returns a row's values, and how often its table has it.
-func decodeCopies(ctx *sql.Context, coder *layout.Coder, l *layout.Layout, row layout.Row) (sql.Row, uint64, error) {
+func decodeCopies(ctx *sql.Context, coder *coder, l *layout.Layout, row layout.Row) (sql.Row, uint64, error) {
 	if !row.Exists() {
 		return nil, 0, nil
 	}

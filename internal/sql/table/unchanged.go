@@ -10,7 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
-	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // The engine tells a table nothing of a row that an UPDATE sets to the values that it had. Such a row is written
@@ -44,7 +43,7 @@ func watchUnchanged(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 type updateTarget struct {
 	alias string
 	table *Table
-	coder *layout.Coder
+	coder *coder
 	// first is where its columns begin in a joined row, and assigned are those that the statement sets.
 	first    int
 	assigned []int
@@ -71,12 +70,12 @@ func updateTargets(source *plan.UpdateSource, schema sql.Schema) (targets []upda
 			if t == nil {
 				continue
 			}
-			first := column.Index() - columnNamed(t.currentLayout(), column.Name())
+			first := column.Index() - t.currentLayout().ColumnByName(column.Name())
 			if first < 0 || first+len(t.layout.Columns) > len(schema) {
 				t.root.LockTable(t.name)
 				continue
 			}
-			coder := t.layout.NewCoder(t.name, &t.root.storage)
+			coder := newCoder(t.layout, t.name, &t.root.storage)
 			i, targets = len(targets), append(targets, updateTarget{alias: alias, table: t, coder: coder, first: first})
 		}
 		targets[i].assigned = append(targets[i].assigned, column.Index())

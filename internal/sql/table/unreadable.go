@@ -22,7 +22,7 @@ var _ sql.Table = Unreadable{}
 func (r *Root) FindUnreadable(ctx *sql.Context, name string) (_ Unreadable, found bool) {
 	stored, table, err := r.find(ctx, name)
 	if table != nil {
-		err = table.layout.NewCoder(stored, nil).CheckExpressions(ctx)
+		err = newCoder(table.layout, stored, nil).CheckExpressions(ctx)
 		return Unreadable{stored, err}, err != nil
 	}
 	return Unreadable{stored, err}, isBadDefinition(err)

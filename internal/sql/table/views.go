@@ -43,7 +43,7 @@ func fragmentLayout(ctx *sql.Context) (*layout.Layout, error) {
 		}
 		definition.Columns = append(definition.Columns, added)
 	}
-	return definition.Build(ctx)
+	return definition.Build()
 }
 
 // fragments lists the definitions of one kind; with a name, only that one.

@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -19,7 +23,7 @@ import (
 type writer struct {
 	name    string
 	storage *edits.Storage
-	coder   *layout.Coder
+	coder   *coder
 	// table is the version being made. Its maps are filled in by finish.
 	table   *contents
 	rows    *edits.Writer
@@ -44,7 +48,7 @@ type indexWriter struct {
 func noValue() tuple.Tuple { return tuple.Tuple{0, 0} }
 
 func (r *Root) newWriter(name string, table *contents) *writer {
-	w := &writer{name: name, storage: &r.storage, coder: table.layout.NewCoder(name, &r.storage), table: table.copy()}
+	w := &writer{name: name, storage: &r.storage, coder: newCoder(table.layout, name, &r.storage), table: table.copy()}
 	limit := r.store.EditMemory * maxBatchesPending / max(len(table.maps), maxBatchesPending)
 	w.rows = edits.NewWriter(w.storage, table.layout.Primary, table.maps[0], limit)
 	for i, index := range table.layout.Indexes {
@@ -270,7 +274,7 @@ func (w *writer) duplicate(ctx *sql.Context, index *layout.Index, rival layout.R
 }
 
 // errDuplicate is the error that REPLACE and upserts act on, which carries the row that is in the way.
-func errDuplicate(ctx *sql.Context, coder *layout.Coder, l *layout.Layout, index *layout.Index, rival layout.Row) error {
+func errDuplicate(ctx *sql.Context, coder *coder, l *layout.Layout, index *layout.Index, rival layout.Row) error {
 	values, err := coder.Decode(ctx, rival)
 	if err != nil {
 		return err
@@ -281,11 +285,22 @@ func errDuplicate(ctx *sql.Context, coder *layout.Coder, l *layout.Layout, index
 func describeKey(ctx *sql.Context, l *layout.Layout, columns []int, values sql.Row) string {
 	parts := make([]string, len(columns))
 	for i, column := range columns {
-		if text, err := l.Columns[column].Codec.Type.SQL(ctx, nil, values[column]); err == nil && !text.IsNull() {
-			parts[i] = text.ToString()
-		} else {
-			parts[i] = fmt.Sprint(values[column])
-		}
+		parts[i] = describeValue(ctx, l.Columns[column].Codec.Type, values[column])
 	}
 	return "[" + strings.Join(parts, ",") + "]"
+}
+
+// describeValue is for a message, so it is short and has no raw bytes.
+func describeValue(ctx *sql.Context, typ sql.Type, value any) string {
+	if value == nil {
+		return "NULL"
+	}
+	if types.IsGeometry(typ) {
+		return "<geometry>"
+	}
+	text, _ := coerce.Text(ctx, value, typ) // a value that cannot be shown is left out
+	if coerce.IsBinary(typ) && (!utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl)) {
+		return fmt.Sprintf("0x%.64X", text)
+	}
+	return fmt.Sprintf("%.256s", text)
 }

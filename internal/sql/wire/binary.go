@@ -87,6 +87,8 @@ func (p *payload) binaryDate(text []byte) bool {
 		size = dateToFraction
 	case parts[3]+parts[4]+parts[5] > 0:
 		size = dateToSecond
+	case parts[0]+parts[1]+parts[2] == 0: // drivers know 0000-00-00 only by its having no bytes
+		size = 0
 	}
 	end := len(p.bytes) + 1 + size
 	p.byte(byte(size)).uint16(uint16(parts[0]))

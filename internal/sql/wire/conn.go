@@ -27,7 +27,7 @@ var (
 	// ErrTooLarge stands for a packet that was over the limit and has been skipped. The connection is still usable.
 	ErrTooLarge = errors.New("the client sent more than the packet limit")
 	// ErrMalformed is the answer to a packet that breaks the protocol.
-	ErrMalformed = mysql.NewSQLError(1835, mysql.SSUnknownSQLState, "Malformed communication packet")
+	ErrMalformed = mysql.NewSQLError(1835, mysql.SSUnknownSQLState, "a packet does not follow the protocol")
 
 	errFlood      = errors.New("the client sent more than twice the packet limit")
 	errOutOfOrder = errors.New("the client sent packets out of order")

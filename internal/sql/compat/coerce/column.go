@@ -92,7 +92,7 @@ func prepare(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 		from = types.Uint64
 	case types.IsJSON(to) && (isTemporal(from) || IsBinary(from)):
 		return nil, errUnfit(ctx, value, from, to)
-	case isTemporal(to) && !types.IsText(from) && !IsMember(from) && !(types.IsTimespan(from) && types.IsTimespan(to)),
+	case isTemporal(to) && !types.IsText(from) && !IsMember(from) && !(IsTimespan(from) && IsTimespan(to)),
 		types.IsYear(to) && isTemporal(from), types.IsBit(to) && !types.IsInteger(from) && !types.IsBit(from),
 		IsMember(to) && counted && !types.IsInteger(from), types.IsNumber(to) && hasFraction(value):
 		return nil, errNotConverted(from, to)
@@ -115,6 +115,9 @@ func prepare(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 	}
 	if !utf8.ValidString(text) {
 		return nil, errUnfit(ctx, value, from, to)
+	}
+	if err := CheckCharacters(text, to); err != nil {
+		return nil, err
 	}
 	if types.IsJSON(to) {
 		document, err := jsondoc.Parse(text)
@@ -142,7 +145,7 @@ func hasFraction(value any) bool {
 	return ok && moment.Nanosecond() != 0
 }
 
-func isTemporal(typ sql.Type) bool { return types.IsTime(typ) || types.IsTimespan(typ) }
+func isTemporal(typ sql.Type) bool { return types.IsTime(typ) || IsTimespan(typ) }
 
 func hasMembers(ctx *sql.Context, typ sql.Type, text string) bool {
 	names, members := []string{text}, typ.(interface{ Values() []string }).Values()

@@ -31,7 +31,7 @@ func ClassOf(typ sql.Type) Class {
 		return Unsigned
 	case types.IsSigned(typ):
 		return Signed
-	case types.IsDecimal(typ), types.IsTimespan(typ):
+	case types.IsDecimal(typ), IsTimespan(typ):
 		return Exact
 	case types.IsTime(typ):
 		if places, _ := Places(typ); places > 0 {
@@ -43,7 +43,7 @@ func ClassOf(typ sql.Type) Class {
 }
 
 // Places gives the digits after the point that all values of a type have. They are not known where the engine has
-// chosen its widest DECIMAL, nor for a TIME.
+// chosen its widest DECIMAL, nor for its TIME.
 func Places(typ sql.Type) (places int32, known bool) {
 	switch t := typ.(type) {
 	case sql.DecimalType:
@@ -85,7 +85,7 @@ func NumberOf(ctx *sql.Context, value any, typ sql.Type) (Number, error) {
 	}
 	text, err := Text(ctx, value, typ)
 	_, moment := value.(time.Time)
-	if _, span := value.(types.Timespan); (moment || span || types.IsTime(typ) || types.IsTimespan(typ)) && text != "" {
+	if _, span := value.(types.Timespan); (moment || span || types.IsTime(typ) || IsTimespan(typ)) && text != "" {
 		d, _, err := apd.NewFromString(text[:1] + separators.Replace(text[1:]))
 		return Number{d}, err
 	}
@@ -138,10 +138,10 @@ func prefix(pattern *regexp.Regexp, text string) (number string, whole bool) {
 	return match[1], strings.TrimSpace(text[len(match[0]):]) == ""
 }
 
-func warnedPrefix(ctx *sql.Context, pattern *regexp.Regexp, text, typeName string) string {
+func warnedPrefix(ctx *sql.Context, pattern *regexp.Regexp, text string) string {
 	number, whole := prefix(pattern, text)
 	if !whole && text != "" && ctx != nil && ctx.Session != nil {
-		ctx.Warn(mysql.ERTruncatedWrongValue, "Truncated incorrect %s value: %.128s", typeName, text)
+		ctx.Warn(mysql.ERTruncatedWrongValue, "'%.128s' is not wholly a number", text)
 	}
 	return number
 }
@@ -158,7 +158,7 @@ func (n Number) Float(ctx *sql.Context) (f float64) {
 	case *apd.Decimal:
 		f, _ = v.Float64()
 	case string:
-		f, _ = strconv.ParseFloat(warnedPrefix(ctx, leadingNumber, v, "double"), 64)
+		f, _ = strconv.ParseFloat(warnedPrefix(ctx, leadingNumber, v), 64)
 	}
 	return min(max(f, -math.MaxFloat64), math.MaxFloat64)
 }
@@ -174,7 +174,7 @@ func (n Number) Decimal(ctx *sql.Context) *apd.Decimal {
 	case *apd.Decimal:
 		return v
 	case string:
-		text := warnedPrefix(ctx, leadingNumber, v, "decimal")
+		text := warnedPrefix(ctx, leadingNumber, v)
 		d, _, err := apd.NewFromString(text)
 		if err == nil && d.NumDigits() < mostDigits && -mostDigits < d.Exponent && d.Exponent < mostDigits {
 			return d
@@ -198,7 +198,7 @@ func (n Number) Integer(ctx *sql.Context) (bits int64, large bool) {
 	case *apd.Decimal:
 		bits, _ = strconv.ParseInt(Round(v, 0, apd.RoundHalfUp).Text('f'), 10, 64)
 	case string:
-		digits := strings.TrimPrefix(warnedPrefix(ctx, leadingInteger, v, "int"), "+")
+		digits := strings.TrimPrefix(warnedPrefix(ctx, leadingInteger, v), "+")
 		if digits[0] != '-' {
 			unsigned, _ := strconv.ParseUint(digits, 10, 64)
 			return Number{unsigned}.Integer(ctx)

@@ -13,12 +13,12 @@ import (
 	"github.com/dolthub/go-mysql-server/memory"
 	gmsserver "github.com/dolthub/go-mysql-server/server"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/server"
 )
 
@@ -47,13 +47,10 @@ func MySQL(t testing.TB) *Server {
 	return dial(t, address)
 }
 
-// originalFunctions is made before any engine of ours changes the global list.
-var originalFunctions = function.NewRegistry()
-
 type bareProvider struct{ *memory.DbProvider }
 
 func (bareProvider) Function(ctx *sql.Context, schema, name string) (sql.Function, bool) {
-	return originalFunctions.Function(ctx, schema, strings.ToLower(name))
+	return compat.EngineFunctions.Function(ctx, schema, strings.ToLower(name))
 }
 
 // Bare starts go-mysql-server without any correction.

@@ -99,7 +99,8 @@ func (s *Shape) geographicBox() Box {
 			include(pole)
 		}
 	}
-	box.West, box.East = aroundWidestGap(spans)
+	// An edge over a pole would fit in either half of the globe. As in MySQL, it takes the one that its ends name.
+	box.West, box.East = aroundWidestGap(append(spans, s.halves...))
 	return box
 }
 

@@ -2,6 +2,7 @@ package geometry
 
 import (
 	"math"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
@@ -11,13 +12,17 @@ func isPole(p types.Point) bool { return math.Abs(p.Y) == 90 }
 // normalize removes the special cases from a geographic shape. Afterwards the date line is always at 180, and a path
 // reaches and leaves a pole along meridians, with an edge of no length between them.
 func (s *Shape) normalize() {
+	special := false
 	for path := range s.paths() {
-		for i, p := range path {
-			if p.X == -180 || isPole(p) || i > 0 && math.Abs(p.X-path[i-1].X) == 180 {
-				*s = *s.withPaths(normalizePath)
-				return
+		special = special || slices.ContainsFunc(path, func(p types.Point) bool { return p.X == -180 || isPole(p) })
+		for a, b := range edges(path) {
+			if math.Abs(a.X-b.X) == 180 && !isPole(a) && !isPole(b) {
+				s.halves = append(s.halves, interval{min(a.X, b.X), max(a.X, b.X)})
 			}
 		}
+	}
+	if special || s.halves != nil {
+		*s = *s.withPaths(normalizePath)
 	}
 }
 

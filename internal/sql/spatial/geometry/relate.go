@@ -161,6 +161,10 @@ func relate(a, b *Shape, holds func(matrix) bool) (bool, error) {
 			return false, fmt.Errorf("merging the polygons of a collection: %w", err)
 		}
 	}
+	// Relate joins what is a rounding error apart, and so could find a contact between shapes that are disjoint.
+	if meet, err := Intersects(a, b); !meet {
+		return false, err
+	}
 	cells, err := geom.Relate(drawn[0], drawn[1])
 	if err != nil {
 		return false, fmt.Errorf("relating the geometries: %w", err)

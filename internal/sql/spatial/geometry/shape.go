@@ -33,6 +33,8 @@ type Shape struct {
 	geographic bool
 	srid       uint32
 	box        Box
+	// halves has the longitudes of the edges that join opposite meridians, as they were written.
+	halves []interval
 }
 
 // New takes a geometry apart. If it is geographic, its coordinates must be in range.

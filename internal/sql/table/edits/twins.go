@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/padspace"
@@ -16,7 +17,7 @@ import (
 // Twins are keys that differ only in trailing spaces which their columns' collations ignore. A tree tells them apart,
 // as Dolt's does, but a unique index may take only one.
 
-// paddedField is a declared field of a unique index whose trailing spaces do not count.
+// paddedField is a field of an index whose trailing spaces do not count.
 type paddedField struct {
 	padspace.Order
 	position int
@@ -25,9 +26,17 @@ type paddedField struct {
 // padding has the number of trailing spaces in each paddedField of a key.
 type padding []int
 
-func paddedFields(index *layout.Index) (fields []paddedField) {
-	for i, field := range index.Fields[:len(index.Declared)] {
-		if index.Unique && !index.HasLargeField && compat.Pads(field.Codec.Type) {
+// uniquePadding is nil unless an index must keep twins out.
+func uniquePadding(index *layout.Index) []paddedField {
+	if !index.Unique || index.HasLargeField {
+		return nil
+	}
+	return paddedFields(index, len(index.Declared))
+}
+
+func paddedFields(index *layout.Index, count int) (fields []paddedField) {
+	for i, field := range index.Fields[:count] {
+		if compat.Pads(field.Codec.Type) {
 			fields = append(fields, paddedField{padspace.Of(field.Codec.Type.(sql.StringType).Collation()), i})
 		}
 	}
@@ -89,8 +98,6 @@ func (w *Writer) FindTwin(ctx context.Context, key, leaving tuple.Tuple) (layout
 	return layout.Row{}, nil
 }
 
-// settledTwins lists keys among which are all twins in the tree. For each field it seeks from one number of spaces that
-// occurs to the next, which is one search where there are none.
 func (w *Writer) settledTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple, error) {
 	if err := w.readyToSearch(ctx); err != nil {
 		return nil, err
@@ -99,10 +106,24 @@ func (w *Writer) settledTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tup
 	if err != nil {
 		return nil, err
 	}
-	keys, count := []tuple.Tuple{key}, identifying(w.index)
-	for _, field := range w.padded {
+	return Twins(ctx, t, w.index, identifying(w.index), key)
+}
+
+// Trimmed removes the trailing spaces that do not count from the first count fields of an index, none of them NULL.
+func Trimmed(index *layout.Index, count int, key tuple.Tuple) tuple.Tuple {
+	for _, field := range paddedFields(index, count) {
+		key = field.with(0, key, count)
+	}
+	return key
+}
+
+// Twins lists keys of count fields, among which are the starts of all twins of a key in the tree. For each field it
+// seeks from one number of spaces that occurs to the next, which is one search where there are none.
+func Twins(ctx context.Context, t tree.Tree, index *layout.Index, count int, key tuple.Tuple) ([]tuple.Tuple, error) {
+	keys := []tuple.Tuple{key}
+	for _, field := range paddedFields(index, count) {
 		var found []tuple.Tuple
-		text, through := field.Trim(field.textIn(key)), w.index.Order[:field.position+1]
+		text, through := field.Trim(field.textIn(key)), index.Order[:field.position+1]
 		for _, start := range keys {
 			for spaces, tried := 0, -1; spaces > tried; {
 				found, tried = append(found, field.with(spaces, start, count)), spaces

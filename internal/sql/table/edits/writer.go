@@ -53,7 +53,7 @@ func NewWriter(storage *Storage, index *layout.Index, base Map, limit int) *Writ
 	return &Writer{
 		storage: storage, index: index, limit: limit,
 		base: base, recent: &hashedBatch{}, room: limit - base.unspilled(), inherited: base.spilled,
-		padded: paddedFields(index), paddings: base.paddings,
+		padded: uniquePadding(index), paddings: base.paddings,
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/spatial"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
@@ -26,8 +25,6 @@ type Coder struct {
 	// Scratch space for the tuple being built.
 	bytes  []byte
 	fields [][]byte
-
-	expressions *expressions
 }
 
 // NewCoder returns a coder for the table of that name.
@@ -56,7 +53,7 @@ func (c *Coder) EncodeKeeping(ctx context.Context, values sql.Row, kept Kept, re
 	if err != nil {
 		return Row{}, err
 	}
-	return row, c.checkNulls(values, kept)
+	return row, c.CheckNulls(values, kept)
 }
 
 // MayBeLarge reports whether the column's values can be in blobs, and so are worth keeping.
@@ -81,7 +78,8 @@ func (c *Coder) admitTimestamps(ctx context.Context, values sql.Row) (_ sql.Row,
 	return values, nil
 }
 
-func (c *Coder) checkNulls(values sql.Row, kept Kept) error {
+// CheckNulls refuses a NULL where none may be, except in the kept columns.
+func (c *Coder) CheckNulls(values sql.Row, kept Kept) error {
 	for i, value := range values {
 		if value != nil || slices.Contains(kept.Columns, i) {
 			continue
@@ -188,8 +186,8 @@ func (c *Coder) finishKey(reuse tuple.Tuple) (tuple.Tuple, error) {
 
 func errTooLarge(size int) error { return analyzererrors.ErrInvalidRowLength.New(tuple.MaxSize, size) }
 
-// Decode gives all of a row's values, virtual ones too.
-func (c *Coder) Decode(ctx *sql.Context, row Row) (values sql.Row, err error) {
+// DecodeStored gives a row's values, with NULL for the virtual ones.
+func (c *Coder) DecodeStored(ctx *sql.Context, row Row) (values sql.Row, err error) {
 	if err := row.Check(); err != nil {
 		return nil, err
 	}
@@ -199,10 +197,7 @@ func (c *Coder) Decode(ctx *sql.Context, row Row) (values sql.Row, err error) {
 			return nil, err
 		}
 	}
-	if c.layout.HasVirtual {
-		err = c.generate(ctx, values, true)
-	}
-	return values, err
+	return values, nil
 }
 
 // Same reports whether two rows have, byte for byte, the same value in a column, wherever each keeps it.
@@ -220,11 +215,14 @@ func (c *Coder) Same(ctx context.Context, column int, a, b Row) (bool, error) {
 	return bytes.Equal(left, right), err
 }
 
-// IndexKey returns a row's entry in a secondary index, in the memory of reuse. Its adaptive fields are inline.
-func (c *Coder) IndexKey(ctx *sql.Context, index *Index, row Row, reuse tuple.Tuple) (tuple.Tuple, error) {
+// EncodeIndexKey returns a row's entry in a secondary index, in the memory of reuse. Its adaptive fields are inline.
+// Virtual columns are taken from values.
+func (c *Coder) EncodeIndexKey(
+	ctx context.Context, index *Index, row Row, values sql.Row, reuse tuple.Tuple,
+) (tuple.Tuple, error) {
 	c.bytes, c.fields = c.bytes[:0], c.fields[:0]
 	for _, part := range index.Fields {
-		field, err := c.keyField(ctx, part, row)
+		field, err := c.keyField(ctx, part, row, values)
 		if err != nil {
 			return nil, err
 		}
@@ -233,21 +231,13 @@ func (c *Coder) IndexKey(ctx *sql.Context, index *Index, row Row, reuse tuple.Tu
 	return c.finishKey(reuse)
 }
 
-func (c *Coder) keyField(ctx *sql.Context, part KeyField, row Row) ([]byte, error) {
+func (c *Coder) keyField(ctx context.Context, part KeyField, row Row, values sql.Row) (_ []byte, err error) {
 	if part.Column < 0 {
 		return row.Key.Field(0), nil
 	}
 	column := &c.layout.Columns[part.Column]
 	field := row.At(column.Place)
 	if column.Virtual {
-		// An entry must be found again by a session in another time zone.
-		if !calendar.ViewOf(ctx).IsUTC() {
-			ctx = ctx.WithContext(calendar.WithView(ctx.Context, nil))
-		}
-		values, err := c.Decode(ctx, row)
-		if err != nil {
-			return nil, err
-		}
 		if field, err = column.Codec.Append(ctx, c.blobs, nil, values[part.Column]); err != nil {
 			return nil, err
 		}
@@ -275,6 +265,7 @@ func cellOf(ctx context.Context, content []byte) (tuple.Cell, error) {
 	if err != nil {
 		return tuple.Cell{}, err
 	}
-	box := spatial.FindBBox(value.(types.GeometryValue))
-	return tuple.Box{MinX: box[0], MinY: box[1], MaxX: box[2], MaxY: box[3]}.Cell(), nil
+	var box tuple.Box
+	box.MinX, box.MinY, box.MaxX, box.MaxY = value.(types.GeometryValue).BBox()
+	return box.Cell(), nil
 }

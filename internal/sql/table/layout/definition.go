@@ -16,7 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
 const (
@@ -96,12 +96,12 @@ func NewColumn(ctx context.Context, column *sql.Column, tag uint64) (serial.Colu
 	if column.Generated != nil {
 		expression = column.Generated
 	}
-	if types.IsGeometry(column.Type) && expression != nil && expression.Resolved() && limits.MayBeBytes(expression.Expr.Type(sql.NewEmptyContext())) {
-		return serial.Column{}, fmt.Errorf("column %s: %w", column.Name, limits.ErrNotShape)
+	if types.IsGeometry(column.Type) && expression != nil && expression.Resolved() && geometry.MayBeBytes(expression.Expr.Type(sql.NewEmptyContext())) {
+		return serial.Column{}, fmt.Errorf("column %s: %w", column.Name, geometry.ErrNotShape)
 	}
 	return serial.Column{
 		Name: column.Name, SQLType: typeString(column.Type), Tag: tag, Encoding: uint8(encoding), Comment: column.Comment,
-		Default: storedDefault(ctx, column), Generated: column.Generated != nil, OnUpdate: column.OnUpdate.String(),
+		Default: storedDefault(ctx, column), Generated: column.Generated != nil, OnUpdate: textOf(column.OnUpdate),
 		Nullable: column.Nullable, AutoIncrement: column.AutoIncrement,
 		Virtual: column.Virtual, Hidden: column.Hidden, SystemHidden: column.HiddenSystem,
 	}, nil
@@ -132,7 +132,7 @@ func Widens(from, to sql.Type) bool {
 }
 
 // Build turns the definition into a layout, and refuses one whose rows could not be written.
-func (d *Definition) Build(ctx context.Context) (*Layout, error) {
+func (d *Definition) Build() (*Layout, error) {
 	for i, column := range d.Columns {
 		if d.ColumnByName(column.Name) != i {
 			return nil, sql.ErrColumnExists.New(column.Name)
@@ -166,7 +166,7 @@ func (d *Definition) Build(ctx context.Context) (*Layout, error) {
 	}
 	slices.SortFunc(message.Indexes, func(a, b serial.Index) int { return strings.Compare(a.Name, b.Name) })
 
-	l, err := Parse(ctx, message.Encode())
+	l, err := Parse(message.Encode())
 	if err != nil {
 		return nil, err
 	}

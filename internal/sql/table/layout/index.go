@@ -22,8 +22,12 @@ type Index struct {
 	Declared []int
 	Fields   []KeyField
 	Order    tuple.Order
-	// Searchable is false if lookups must scan the table instead: the tree lacks rows, or its keys may be unreadable.
+	// Searchable is false if lookups must scan the table instead: the tree lacks rows, its keys may be unreadable,
+	// or Dolt may have computed them otherwise than we do.
 	Searchable bool
+	// HasJSONText reports that a field is the text of a part of a document. Dolt spells very large and very small
+	// numbers otherwise there, so the entries of those are out of place.
+	HasJSONText bool
 	// HasPrefix reports that some field holds only the start of its column.
 	HasPrefix bool
 	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
@@ -37,7 +41,9 @@ type Index struct {
 }
 
 // IsOrdered reports whether the index's entries come in the order of its columns' values.
-func (ix *Index) IsOrdered() bool { return ix.Searchable && !ix.HasPrefix && !ix.Spatial }
+func (ix *Index) IsOrdered() bool {
+	return ix.Searchable && !ix.HasPrefix && !ix.Spatial && !ix.HasJSONText
+}
 
 // KeyField is one field of an index's keys.
 type KeyField struct {
@@ -90,7 +96,10 @@ func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
 	misplaced := l.Keyless && slices.ContainsFunc(index.Fields, func(f KeyField) bool {
 		return f.Prefix > 0 && isLarge(l.Columns[f.Column].Codec.Encoding)
 	})
-	index.Searchable = index.Searchable && index.unwritable == "" && !misplaced
+	computed := l.VirtualInputs(index)
+	index.Searchable = index.Searchable && index.unwritable == "" && !misplaced &&
+		!slices.ContainsFunc(computed, l.mayDifferInDolt)
+	index.HasJSONText = slices.ContainsFunc(computed, l.unquotesJSON)
 	return index, nil
 }
 

@@ -3,16 +3,19 @@
 package layout
 
 import (
-	"context"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // The hidden columns that end the schema of a table without a primary key.
@@ -83,7 +86,7 @@ func (r Row) Check() error {
 }
 
 // Parse decodes a DSCH message, and refuses one with a column that it could not read.
-func Parse(ctx context.Context, data []byte) (*Layout, error) {
+func Parse(data []byte) (*Layout, error) {
 	message, err := serial.DecodeSchema(data)
 	if err != nil {
 		return nil, err
@@ -95,7 +98,7 @@ func Parse(ctx context.Context, data []byte) (*Layout, error) {
 	}
 	for i := range count {
 		column := &message.Columns[i]
-		codec, err := parseCodec(ctx, column)
+		codec, err := parseCodec(column)
 		if err != nil {
 			return nil, fmt.Errorf("column %s: %w", column.Name, err)
 		}
@@ -125,8 +128,8 @@ func Parse(ctx context.Context, data []byte) (*Layout, error) {
 	return l, nil
 }
 
-func parseCodec(ctx context.Context, column *serial.Column) (Codec, error) {
-	typ, err := planbuilder.ParseColumnTypeString(ctx, column.SQLType)
+func parseCodec(column *serial.Column) (Codec, error) {
+	typ, err := parseType(column.SQLType)
 	if err != nil {
 		return Codec{}, fmt.Errorf("%w: type %q: %w", serial.ErrUnsupported, column.SQLType, err)
 	}
@@ -140,6 +143,24 @@ func parseCodec(ctx context.Context, column *serial.Column) (Codec, error) {
 		return Codec{}, fmt.Errorf("%w: type %s in encoding %d", serial.ErrUnsupported, typ, stored)
 	}
 	return Codec{Type: typ, Encoding: stored}, nil
+}
+
+// parseType undoes typeString.
+func parseType(text string) (sql.Type, error) {
+	if text == coerce.WholeTime.String() {
+		return coerce.WholeTime, nil
+	}
+	statement, err := sqlparser.Parse("CREATE TABLE t (c " + text + ")")
+	if err != nil {
+		return nil, err
+	}
+	declared := statement.(*sqlparser.DDL).TableSpec.Columns[0].Type
+	typ, err := types.ColumnTypeToType(&declared)
+	if shape, isSpatial := typ.(sql.SpatialColumnType); isSpatial && declared.SRID != nil {
+		srid, err := strconv.ParseUint(string(declared.SRID.Val), 10, 32)
+		return shape.SetSRID(uint32(srid)), err
+	}
+	return typ, err
 }
 
 func (l *Layout) placeColumns() error {
@@ -178,6 +199,11 @@ func (l *Layout) TargetRowSize() int {
 		return serial.DefaultTargetRowSize
 	}
 	return int(l.Message.TargetRowSize)
+}
+
+// ColumnByName returns the position of a column, or -1.
+func (l *Layout) ColumnByName(name string) int {
+	return slices.IndexFunc(l.Columns, func(c Column) bool { return strings.EqualFold(c.Name, name) })
 }
 
 // ColumnByTag returns the position of a column, or -1.

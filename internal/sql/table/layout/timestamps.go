@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // A TIMESTAMP column's constant default is an instant, as its values are. It is stored in UTC too.
@@ -28,9 +29,19 @@ func shiftDefault(typ sql.Type, text string, shift func(time.Time) time.Time) st
 
 func storedDefault(ctx context.Context, column *sql.Column) string {
 	if column.Generated != nil {
-		return column.Generated.String()
+		return textOf(column.Generated)
 	}
-	return shiftDefault(column.Type, column.Default.String(), calendar.ViewOf(ctx).Instant)
+	return shiftDefault(column.Type, textOf(coerce.QuotedDefault(column.Default)), calendar.ViewOf(ctx).Instant)
+}
+
+// textOf gives an expression that was never resolved exactly as it was stored.
+func textOf(value *sql.ColumnDefaultValue) string {
+	if value != nil {
+		if stored, ok := value.Expr.(*sql.UnresolvedColumnDefault); ok {
+			return stored.ExprString
+		}
+	}
+	return value.String()
 }
 
 // InSessionZone gives a schema whose defaults are as the session sees them. The engine may pass no context.

@@ -18,7 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
-	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
 // Blobs keeps the values that are too long for their row.
@@ -203,7 +203,7 @@ func (c Codec) decodeContent(ctx context.Context, blobs Blobs, field []byte) (an
 	case tuple.AdaptiveJSON:
 		return jsondoc.NewStored(content), nil
 	case tuple.AdaptiveGeometry:
-		if err := limits.CheckShape(content); err != nil {
+		if err := geometry.CheckShape(content); err != nil {
 			return nil, err
 		}
 		shape, _, err := types.GeometryType{}.Convert(ctx, content)

@@ -1,11 +1,19 @@
-package limits
+package geometry
 
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
+
+// MaxDepth bounds the nesting of geometry collections.
+const MaxDepth = 100
+
+// ErrTooDeep is for a shape beyond MaxDepth.
+var ErrTooDeep = fmt.Errorf("the geometry has more than %d levels of collections", MaxDepth)
 
 var errShape = errors.New("invalid GIS data: the bytes are not a geometry; ST_GeomFromWKB and ST_GeomFromText make one")
 
@@ -19,10 +27,11 @@ func CheckShape(value any) error {
 	if !ok {
 		return nil
 	}
-	return checkWKB(data[min(len(data), types.SRIDSize):])
+	return CheckWKB(data[min(len(data), types.SRIDSize):])
 }
 
-func checkWKB(data []byte) error {
+// CheckWKB is CheckShape for well-known binary, which has no SRID.
+func CheckWKB(data []byte) error {
 	r := wkbReader{rest: data}
 	r.shape(0, 0)
 	return r.err
@@ -69,21 +78,21 @@ func (r *wkbReader) shape(depth int, wanted uint32) {
 		each(points)
 	case kind != types.WKBGeomCollID:
 		each(func() { r.shape(depth, kind-types.WKBMultiPointID+types.WKBPointID) })
-	case depth >= maxShapeDepth:
-		r.err = errDeepShape
+	case depth >= MaxDepth:
+		r.err = ErrTooDeep
 	default:
 		each(func() { r.shape(depth+1, 0) })
 	}
 }
 
-// checkWKT bounds the parentheses. A multipolygon has three levels of its own.
-func checkWKT(text string) error {
+// CheckWKT bounds the parentheses. A multipolygon has three levels of its own.
+func CheckWKT(text string) error {
 	depth := 0
 	for _, c := range []byte(text) {
 		switch c {
 		case '(':
-			if depth++; depth > maxShapeDepth+3 {
-				return errDeepShape
+			if depth++; depth > MaxDepth+3 {
+				return ErrTooDeep
 			}
 		case ')':
 			depth = max(depth-1, 0)
@@ -91,3 +100,9 @@ func checkWKT(text string) error {
 	}
 	return nil
 }
+
+// ErrNotShape refuses to take values of another type for geometries, where CheckShape could not see them.
+var ErrNotShape = errors.New("only a geometry can become a geometry here; ST_GeomFromWKB and ST_GeomFromText make one")
+
+// MayBeBytes reports whether a geometry type might decode the values of a type.
+func MayBeBytes(t sql.Type) bool { return !types.IsGeometry(t) && t != types.Null }

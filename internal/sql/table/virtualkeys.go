@@ -1,0 +1,103 @@
+package table
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// The key of an index on a virtual column is computed by whoever writes or removes the row, here or in Dolt. Dolt has
+// the engine's functions as they come, and many of ours differ. So no entry is written or removed unless both give the
+// same key, and no index is searched unless they do for every row: see layout.Index.Searchable.
+
+// IndexKey returns a row's entry in a secondary index, in the memory of reuse.
+func (c *coder) IndexKey(ctx *sql.Context, index *layout.Index, row layout.Row, reuse tuple.Tuple) (tuple.Tuple, error) {
+	if !slices.ContainsFunc(index.Declared, func(i int) bool { return c.layout.Columns[i].Virtual }) {
+		return c.EncodeIndexKey(ctx, index, row, nil, reuse)
+	}
+	// An entry must be found again by a session in another time zone.
+	ctx = ctx.WithContext(calendar.WithView(ctx.Context, nil))
+	values, err := c.Decode(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	key, err := c.EncodeIndexKey(ctx, index, row, values, reuse)
+	if err != nil {
+		return nil, err
+	}
+	if inDolt, err := c.keyInDolt(ctx, index, row, values.Copy()); err != nil || !bytes.Equal(inDolt, key) {
+		return nil, compat.Unsupported("index %s of %s cannot hold the key %s, since Dolt would compute another; "+
+			"drop the index, and index a STORED generated column instead",
+			index.Name, c.table, describeKey(ctx, c.layout, index.Declared, values))
+	}
+	return key, nil
+}
+
+// keyInDolt overwrites the documents and the virtual columns among values.
+func (c *coder) keyInDolt(ctx *sql.Context, index *layout.Index, row layout.Row, values sql.Row) (_ tuple.Tuple, err error) {
+	needed := c.layout.VirtualInputs(index)
+	if c.dolts == nil {
+		c.dolts = make([]sql.Expression, len(values))
+	}
+	for i, value := range values {
+		if stored, ok := value.(*jsondoc.Stored); ok {
+			text, _ := stored.GetBytes(ctx) // which has them at hand
+			if values[i], _, err = types.JSON.Convert(ctx, text); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, position := range needed {
+		if c.dolts[position] == nil {
+			if c.dolts[position], err = c.resolveAsDolt(ctx, position); err != nil {
+				return nil, err
+			}
+		}
+		if values[position], err = c.dolts[position].Eval(ctx, values); err != nil {
+			return nil, err
+		}
+	}
+	return c.EncodeIndexKey(ctx, index, row, values, nil)
+}
+
+func (c *coder) resolveAsDolt(ctx *sql.Context, position int) (sql.Expression, error) {
+	schema := c.layout.Schema("", c.table)
+	for i, column := range schema {
+		if coerce.IsTimespan(column.Type) {
+			column.Type = types.Time
+		}
+		if i != position {
+			column.Default, column.Generated, column.OnUpdate = nil, nil, nil
+		}
+	}
+	all, err := c.resolve(ctx, planbuilder.New(ctx, sql.MapCatalog{Funcs: compat.EngineFunctions}, nil), schema)
+	if err != nil {
+		return nil, err
+	}
+	return all[position], nil
+}
+
+// oddNumber matches both spellings of the JSON values that Dolt prints otherwise, such as 1e21, or an array with one.
+var oddNumber = regexp.MustCompile(`^[\[{]|^-?[\d.]+e-?\d+$|^-?[\d.]{16,}$`)
+
+// mayMissNumbers is false if a search is only for texts that cannot be such a value.
+func mayMissNumbers(ranges []sql.MySQLRange) bool {
+	return slices.ContainsFunc(slices.Concat(ranges...), func(column sql.MySQLRangeColumnExpr) bool {
+		low, _ := column.LowerBound.(sql.Below)
+		high, _ := column.UpperBound.(sql.Above)
+		text, isText := low.Key.(string)
+		isNarrowed := column.Type() != sql.RangeType_All
+		return types.IsText(column.Typ) && isNarrowed && (!isText || high.Key != text || oddNumber.MatchString(text))
+	})
+}
