@@ -93,6 +93,12 @@ func (c *Crawl) Close() {
 // Stage has the chunks that have come so far.
 func (c *Crawl) Stage() *Stage { return c.stage }
 
+// Feed lets put add chunks to the stage before any crawler starts. Admit then walks them all.
+func (c *Crawl) Feed(put func(*Stage) error) error {
+	c.unproven = true
+	return put(c.stage)
+}
+
 // Backlog is about how many chunks are known to be needed, and are in no batch yet.
 func (c *Crawl) Backlog() int {
 	c.mu.Lock()

@@ -82,6 +82,21 @@ func (s *Store) lease(roots []chunk.Addr) *Lease {
 	return l
 }
 
+// NewLease returns a lease on nothing.
+func (s *Store) NewLease() *Lease {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lease(nil)
+}
+
+// Add extends the lease to another root, unless a pass has removed that already.
+func (l *Lease) Add(root chunk.Addr) {
+	l.store.mu.Lock()
+	defer l.store.mu.Unlock()
+	l.roots = append(l.roots, root)
+	l.store.guard.spare(root)
+}
+
 // Release ends the lease. It may be called on nil, and more than once.
 func (l *Lease) Release() {
 	if l == nil || l.store == nil {

@@ -92,6 +92,9 @@ func (st *Stage) durableSnapshot(ctx context.Context) (*spill, error) {
 	return st.spill.snapshot(ctx)
 }
 
+// HasSavedCrawl reports whether ResumeCrawl would begin with anything.
+func (s *Store) HasSavedCrawl() bool { return s.state.Load().saved.Partial != nil }
+
 // DropSavedCrawl gives up what Crawl.Save has kept.
 func (s *Store) DropSavedCrawl(ctx context.Context) error {
 	return s.save(ctx, func(next *catalog) { next.Partial = nil }, func(now *state) bool { return now.saved.Partial != nil })

@@ -22,7 +22,7 @@ import (
 
 const (
 	// MaxSize bounds the uncompressed chunks of one cargo. It leaves room for the largest chunk at the end of a part.
-	MaxSize = chunk.MaxSize + 2*partSize
+	MaxSize = chunk.MaxSize + recordSize
 	// itemOverhead is the least that an item counts for, which bounds their number.
 	itemOverhead = 64
 	// maxBases bounds the bytes of the bases of one cargo, which a receiver holds all at once.

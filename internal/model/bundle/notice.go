@@ -14,6 +14,8 @@ type Notice struct {
 	Reference
 	// Refs are those that the commit is for. Nil stands for too many to list.
 	Refs []reflog.Ref `cbor:",omitempty"`
+	// IsCopy marks a stream of History, which goes only to the nodes that ask for it.
+	IsCopy bool `cbor:",omitempty"`
 }
 
 // NewNotice describes a shipment for some refs.
@@ -35,6 +37,9 @@ func NoticeOf(shipment Reference, entry *reflog.Entry) Notice {
 
 // Concerns reports whether the commit may be for a selected ref.
 func (n Notice) Concerns(selected reflog.Selection) bool {
+	if n.IsCopy {
+		return false
+	}
 	if n.Refs == nil {
 		return !selected.Partial || len(selected.Patterns) > 0
 	}

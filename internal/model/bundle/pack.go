@@ -99,13 +99,19 @@ func (c Commit) packTask(ctx context.Context, t task, emit func(task int, part *
 	if t.number < maxPackers {
 		limit = firstPartBytes
 	}
-	p := packer{Commit: c, cargo: make([]byte, 0, len(t.items)*(limit+limit/2)/itemsPerShipmentTask)}
-	for i, it := range t.items {
+	return c.packItems(ctx, t.items, limit, partSize, func(part *packer) error { return emit(t.number, part) })
+}
+
+// packItems calls emit with each cargo, which ends at maxBytes, or at maxSize uncompressed. emit must not keep it.
+func (c Commit) packItems(ctx context.Context, items []item, maxBytes, maxSize int, emit func(*packer) error) error {
+	const usualItemBytes = 512
+	p := packer{Commit: c, cargo: make([]byte, 0, min(len(items)*usualItemBytes, 2*partBytes))}
+	for i, it := range items {
 		if err := p.add(ctx, it); err != nil {
 			return err
 		}
-		if len(p.cargo) >= limit || p.size >= partSize || i == len(t.items)-1 {
-			if err := emit(t.number, &p); err != nil {
+		if len(p.cargo) >= maxBytes || p.size >= maxSize || i == len(items)-1 {
+			if err := emit(&p); err != nil {
 				return err
 			}
 			p = packer{Commit: c, cargo: p.cargo[:0]}

@@ -37,20 +37,24 @@ type item struct {
 // the top of it soon. It knows nothing of the format but a chunk's children: a new target replaces the old one, and
 // a new child replaces the child that stood in its place. A wrong guess costs only bytes.
 func (c Commit) walk(ctx context.Context) iter.Seq2[item, error] {
-	return func(yield func(item, error) bool) {
-		var todo []item
-		for _, u := range slices.Backward(c.Updates) {
-			if !u.Target.IsZero() {
-				todo = append(todo, item{chunk.Chunk{Addr: u.Target}, chunk.Chunk{Addr: u.Expect.Target}})
-			}
+	var todo []item
+	for _, u := range slices.Backward(c.Updates) {
+		if !u.Target.IsZero() {
+			todo = append(todo, item{chunk.Chunk{Addr: u.Target}, chunk.Chunk{Addr: u.Expect.Target}})
 		}
-		var children childPairs
+	}
+	return c.walkDown(ctx, todo, &childPairs{})
+}
+
+// walkDown is walk from a stack of items. children is scratch space.
+func (c Commit) walkDown(ctx context.Context, todo []item, children *childPairs) iter.Seq2[item, error] {
+	return func(yield func(item, error) bool) {
 		for len(todo) > 0 {
 			next := todo[len(todo)-1]
 			todo = todo[:len(todo)-1]
 			fresh, leaf, err := c.Fresh.Mark(ctx, next.Addr)
 			if err == nil && fresh && !leaf {
-				todo, err = c.descend(ctx, todo, &next, &children)
+				todo, err = c.descend(ctx, todo, &next, children)
 			}
 			if (fresh || err != nil) && !yield(next, err) || err != nil {
 				return

@@ -126,7 +126,7 @@ func (f *Follower) salvage(ctx context.Context, targets []chunk.Addr, failure er
 		return
 	}
 	for half := range slices.Chunk(targets, (len(targets)+1)/2) {
-		lease, err := f.transfer.Fill(ctx, half)
+		lease, err := f.transfer.Pull(ctx, "", half, nil)
 		lease.Release()
 		f.salvage(ctx, half, err)
 	}

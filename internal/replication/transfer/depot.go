@@ -33,7 +33,9 @@ const (
 
 // depot has the shipments that are on this node. It is only a faster way: whatever one does not bring is loaded by hash.
 type depot struct {
-	unloading *semaphore.Weighted
+	unloading, packing *semaphore.Weighted
+	// beginning is held to find or begin a first copy.
+	beginning *semaphore.Weighted
 
 	// mu also guards the fields of each Shipment that say so.
 	mu        sync.Mutex
@@ -41,6 +43,8 @@ type depot struct {
 	// watchers are told of each new shipment, under mu.
 	watchers map[*shipper]struct{}
 	sweeping bool
+	// firstCopy is the latest, or nil.
+	firstCopy *Shipment
 }
 
 // Shipment is the stream of one commit's chunks, as far as it has reached this node.

@@ -115,7 +115,7 @@ func FuzzParts(f *testing.F) {
 	tree := graph.Tree(chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 8})
 	packed, _, err := bundletest.Commit(graph, []reflog.Update{{Target: tree.Root}}, tree.Chunks).Pack(f.Context())
 	require.NoError(f, err)
-	f.Add(appendFrame(appendFrame(nil, partRoots, tree.Root[:]), partChunks, packed))
+	f.Add(appendFrame(appendFrame(nil, peer.Kind(partRoots), tree.Root[:]), peer.Kind(partChunks), packed))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		onARelay(t, func(t *testing.T, x *Exchange) {
 			notice := bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}

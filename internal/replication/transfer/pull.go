@@ -32,12 +32,12 @@ func (x *Exchange) Pull(ctx context.Context, address string, roots []chunk.Addr,
 		return nil, err
 	}
 	defer crawl.Close()
-	return (&pull{Exchange: x, address: address, crawl: crawl}).finish(ctx)
+	return (&pull{route: route{Exchange: x, address: address}, crawl: crawl}).finish(ctx, nil)
 }
 
 // Fill is Pull from the sources, for one caller at a time. It goes on where the last call was interrupted, even by a restart.
 func (x *Exchange) Fill(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
-	return (&pull{Exchange: x}).resume(ctx, roots)
+	return route{Exchange: x}.obtain(ctx, roots)
 }
 
 // IsOwnFault reports whether a pull failed because of this node's disk, and not of a link or another node.
@@ -46,12 +46,17 @@ func IsOwnFault(err error) bool {
 		!errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
 }
 
-// pull fetches what a crawl wants.
-type pull struct {
+// route says where to fetch from.
+type route struct {
 	*Exchange
 	// address is the only source, unless it is empty.
-	address   string
-	pin       pin
+	address string
+	pin     pin
+}
+
+// pull fetches what a crawl wants.
+type pull struct {
+	route
 	resumable bool
 
 	crawl   *store.Crawl
@@ -62,13 +67,14 @@ type pull struct {
 	worked, saved atomic.Int64
 }
 
-func (p *pull) resume(ctx context.Context, roots []chunk.Addr) (lease *store.Lease, err error) {
+// resume is a pull that keeps what it has if it fails. It begins with the chunks that are next in parts, unless that is nil.
+func (r route) resume(ctx context.Context, roots []chunk.Addr, parts *partReader) (lease *store.Lease, err error) {
+	p := &pull{route: r, resumable: true}
 	if p.crawl, err = p.store.ResumeCrawl(ctx, roots); err != nil {
 		return nil, err
 	}
 	defer p.crawl.Close()
-	p.resumable = true
-	switch lease, err = p.finish(ctx); {
+	switch lease, err = p.finish(ctx, parts); {
 	case err == nil:
 	case IsOwnFault(err):
 		// This disk may be full, or what was saved damaged.
@@ -91,9 +97,23 @@ func (p *pull) saveIfDue(ctx context.Context) error {
 	return err
 }
 
-func (p *pull) finish(ctx context.Context) (*store.Lease, error) {
+func (p *pull) took(bytes int) {
+	p.progress.note(p.pulled.Add(uint64(bytes)), false)
+	p.worked.Store(int64(time.Since(p.began)))
+}
+
+func (p *pull) finish(ctx context.Context, parts *partReader) (*store.Lease, error) {
 	p.began = time.Now()
 	defer p.nearby.add(p.crawl.Stage())()
+	if parts != nil {
+		took := func(bytes int) error {
+			p.took(bytes)
+			return p.saveIfDue(ctx)
+		}
+		if err := p.crawl.Feed(func(stage *store.Stage) error { return p.unpackChunks(ctx, parts, stage, took) }); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		group, working := errgroup.WithContext(ctx)
 		p.workers.Store(0)
@@ -132,8 +152,7 @@ func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
 	crawler := p.crawl.NewCrawler()
 	l := &load{Exchange: p.Exchange, urgency: background, pin: p.pin, patience: sessionPatience, publish: crawler.Publish}
 	l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
-		p.progress.note(p.pulled.Add(uint64(len(packed))), false)
-		p.worked.Store(int64(time.Since(p.began)))
+		p.took(len(packed))
 		return crawler.Put(ctx, c, packed)
 	}
 	for batch := (batching{size: firstBatch}); ; {
@@ -178,11 +197,11 @@ func (b *batching) adapt(took time.Duration) {
 	}
 }
 
-func (p *pull) from() []string {
-	if p.address != "" {
-		return []string{p.address}
+func (r route) from() []string {
+	if r.address != "" {
+		return []string{r.address}
 	}
-	return p.sources.Load().addresses
+	return r.sources.Load().addresses
 }
 
 // sitOut pauses and returns true if err may pass, and the pull has come too far to be given up yet.

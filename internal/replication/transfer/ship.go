@@ -18,29 +18,36 @@ func (x *Exchange) Ship(notice bundle.Notice) *Shipment {
 }
 
 // Pack makes the stream of a commit. Other nodes take its first parts while the later ones are being made.
-func (s *Shipment) Pack(ctx context.Context, commit bundle.Commit) (err error) {
+func (s *Shipment) Pack(ctx context.Context, commit bundle.Commit) error {
+	return s.produce(func(emit func(kind byte, body []byte) error) error {
+		var roots []chunk.Addr
+		for _, u := range commit.Updates {
+			if !u.Target.IsZero() {
+				roots = append(roots, u.Target)
+			}
+		}
+		for some := range slices.Chunk(roots, frameSize/chunk.AddrSize) {
+			if err := emit(partRoots, appendAddrs(nil, some)); err != nil {
+				return err
+			}
+		}
+		return commit.PackParts(ctx, func(body []byte) error { return emit(partChunks, body) })
+	})
+}
+
+// produce fills the spool with what write emits, signed, between the key and the end.
+func (s *Shipment) produce(write func(emit func(kind byte, body []byte) error) error) (err error) {
 	defer func() { s.spool.end(err) }()
 	key, secret, err := ed25519.GenerateKey(nil)
-	if err == nil {
-		err = s.spool.add(secret, partKey, key)
-	}
 	if err != nil {
 		return err
 	}
-	var roots []chunk.Addr
-	for _, u := range commit.Updates {
-		if !u.Target.IsZero() {
-			roots = append(roots, u.Target)
-		}
-	}
-	for some := range slices.Chunk(roots, frameSize/chunk.AddrSize) {
-		if err := s.spool.add(secret, partRoots, appendAddrs(nil, some)); err != nil {
-			return err
-		}
-	}
-	emit := func(body []byte) error { return s.spool.add(secret, partChunks, body) }
-	if err := commit.PackParts(ctx, emit); err != nil {
+	emit := func(kind byte, body []byte) error { return s.spool.add(secret, kind, body) }
+	if err := emit(partKey, key); err != nil {
 		return err
 	}
-	return s.spool.add(secret, partEnd, nil)
+	if err := write(emit); err != nil {
+		return err
+	}
+	return emit(partEnd, nil)
 }

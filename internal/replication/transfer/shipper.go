@@ -178,7 +178,7 @@ func (sh *shipper) start(request want) bool {
 // mayPassUp reports whether this node should fetch a shipment for its caller. If it has the commit, loads by hash are nearer.
 func (sh *shipper) mayPassUp(request want) bool {
 	hasCommit := request.Position != 0 && request.Position <= sh.store.WholeAt() && request.Concerns(sh.store.Keeps())
-	return sh.role() == status.Relay && !hasCommit
+	return sh.role() == status.Relay && !hasCommit && !request.IsCopy
 }
 
 func (sh *shipper) run(ctx context.Context) error {

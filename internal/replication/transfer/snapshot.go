@@ -92,7 +92,7 @@ func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string,
 	}
 	var obtain store.Obtain
 	if x.role() == status.Primary {
-		obtain = (&pull{Exchange: x, address: address, pin: header.Pin}).resume
+		obtain = route{x, address, header.Pin}.obtain
 	}
 	return x.store.Replace(ctx, header.Head, x.receiveRefs(conn), header.Notes, obtain)
 }

@@ -30,10 +30,12 @@ const (
 	partHeader = kindAt + 1 + ed25519.SignatureSize
 	maxPart    = partHeader + 2*bundle.MaxSize
 
-	partRoots  = 1 // addresses of the commit's targets
-	partChunks = 2 // a cargo
-	partKey    = 3 // the first part: the public key for the signatures
-	partEnd    = 4 // the last part, with no body
+	partRoots   = byte(bundle.Root)    // addresses of the commit's targets
+	partChunks  = byte(bundle.Chunks)  // a bundle
+	partKey     = 3                    // the first part: the public key for the signatures
+	partEnd     = 4                    // the last part, with no body
+	partCommits = byte(bundle.Commits) // small commits of a copy
+	partCut     = 6                    // a copy ends here, although there is more
 )
 
 // part is at least a header.

@@ -76,6 +76,7 @@ func New(opts Options) *Exchange {
 	x.life, x.end = context.WithCancel(context.Background())
 	x.spoolRoom.spare = opts.Store.SpareBytes
 	x.depot.unloading = semaphore.NewWeighted(maxUnloading)
+	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
 	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
 	x.sources.Store(&sources{replaced: make(chan struct{})})
 	if x.role() != status.Primary {
@@ -112,6 +113,7 @@ func (x *Exchange) Serve(peers *peer.Server) {
 	})
 	x.serveBulk(peers)
 	peers.Handle(snapshotService, x.serveSnapshot)
+	peers.Handle(copyService, x.serveCopy)
 	peers.Handle(backfillService, x.serveBackfill)
 }
 

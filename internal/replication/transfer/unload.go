@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"time"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -97,35 +97,64 @@ func (s *Shipment) awaitTurn(ctx context.Context) error {
 	return s.x.depot.unloading.Acquire(ctx, 1)
 }
 
-// unpack reads the parts as they come. It leaves a processor to the log and to queries.
+// unpack puts the chunks of a commit's shipment in a stage.
 func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chunk.Addr, err error) {
+	parts := &partReader{spool: s.spool}
+	if parts.nextKind(ctx) == partKey {
+		parts.take()
+	}
+	for parts.nextKind(ctx) == partRoots {
+		roots = append(roots, addrsIn(parts.take())...)
+	}
+	if err := s.x.unpackChunks(ctx, parts, stage, func(int) error { return nil }); err != nil {
+		return nil, err
+	}
+	return roots, parts.err
+}
+
+// partReader reads the parts of a spool in order, as they come.
+type partReader struct {
+	spool  *spool
+	offset int64
+	next   part
+	// err is why the parts have ended early.
+	err error
+}
+
+// nextKind waits for the next part. It returns zero if there is none.
+func (r *partReader) nextKind(ctx context.Context) byte {
+	if r.next == nil && r.err == nil {
+		now, err := r.spool.await(ctx, r.offset)
+		if r.offset < now.size {
+			r.next, err = r.spool.read(r.offset, nil)
+		} else if now.failure != nil {
+			err = outage("its source", now.failure)
+		}
+		r.err = err
+	}
+	if r.next == nil || r.err != nil {
+		return 0
+	}
+	return r.next.kind()
+}
+
+// take returns the body of the part that nextKind has found.
+func (r *partReader) take() []byte {
+	p := r.next
+	r.next, r.offset = nil, r.offset+int64(len(p))
+	return p.body()
+}
+
+// unpackChunks takes parts for as long as they have chunks, and tells took the size of each. It leaves a processor to
+// the log and to queries.
+func (x *Exchange) unpackChunks(ctx context.Context, parts *partReader, stage *store.Stage, took func(int) error) error {
 	unpackers, ctx := errgroup.WithContext(ctx)
 	unpackers.SetLimit(max(1, min(runtime.GOMAXPROCS(0)-1, maxUnpackers)))
-	var offset int64
-	for err == nil {
-		var now extent
-		if now, err = s.spool.await(ctx, offset); err != nil || offset == now.size {
-			if now.failure != nil {
-				err = outage("its source", now.failure)
-			}
-			break
-		}
-		var p part
-		if p, err = s.spool.read(offset, nil); err != nil {
-			break
-		}
-		offset += int64(len(p))
-		switch p.kind() {
-		case partRoots:
-			roots = readAddrs(roots, codec.NewReader(p.body()))
-		case partChunks:
-			unpackers.Go(func() error { return s.x.unpackPart(ctx, stage, p.body()) })
-		}
+	for ctx.Err() == nil && parts.nextKind(ctx) == partChunks {
+		body := parts.take()
+		unpackers.Go(func() error { return cmp.Or(x.unpackPart(ctx, stage, body), took(len(body))) })
 	}
-	if failure := unpackers.Wait(); failure != nil {
-		return nil, failure
-	}
-	return roots, err
+	return cmp.Or(context.Cause(ctx), unpackers.Wait())
 }
 
 // unpackPart passes over a delta whose base is not here. What that leaves missing is loaded by hash.

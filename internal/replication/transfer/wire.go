@@ -19,6 +19,7 @@ var (
 	// A replica serves bulk to its siblings under a name of its own, so that it is never taken for an upstream.
 	siblingService  = peer.Service{Name: "relaychain.sibling.1", Servers: peer.Replicas, Callers: peer.Replicas}
 	snapshotService = peer.Service{Name: "relaychain.snapshot.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	copyService     = peer.Service{Name: "relaychain.copy.1", Servers: peer.Feeders, Callers: peer.Everyone}
 	backfillService = peer.Service{Name: "relaychain.backfill.1", Servers: peer.Feeders, Callers: peer.Everyone}
 )
 
@@ -91,18 +92,19 @@ type get struct {
 	addrs []chunk.Addr
 }
 
+const getHeader = 17
+
 func (g get) encode() []byte {
-	body := append(appendNumbers(make([]byte, 0, 17+len(g.addrs)*chunk.AddrSize), g.id, uint64(g.pin)), g.hops)
+	body := append(appendNumbers(make([]byte, 0, getHeader+len(g.addrs)*chunk.AddrSize), g.id, uint64(g.pin)), g.hops)
 	return appendAddrs(body, g.addrs)
 }
 
 func decodeGet(body []byte) (get, error) {
-	r := codec.NewReader(body)
-	g := get{id: r.Uint64(), pin: pin(r.Uint64()), hops: r.Byte()}
-	if g.addrs = readAddrs(nil, r); r.Close() != nil || len(g.addrs) > batchSize {
-		return g, fmt.Errorf("request for chunks: %w", codec.ErrMalformed)
+	if size := len(body) - getHeader; size < 0 || size%chunk.AddrSize != 0 || size > batchSize*chunk.AddrSize {
+		return get{}, fmt.Errorf("request for chunks: %w", codec.ErrMalformed)
 	}
-	return g, nil
+	r := codec.NewReader(body)
+	return get{id: r.Uint64(), pin: pin(r.Uint64()), hops: r.Byte(), addrs: addrsIn(body[getHeader:])}, nil
 }
 
 // want asks for a shipment from an offset on.
@@ -135,10 +137,10 @@ func appendAddrs(dst []byte, addrs []chunk.Addr) []byte {
 	return dst
 }
 
-func readAddrs(dst []chunk.Addr, r *codec.Reader) []chunk.Addr {
-	for r.More() {
-		dst = append(dst, chunk.Addr{})
-		r.Fill(dst[len(dst)-1][:])
+// addrsIn undoes appendAddrs. It ignores an incomplete address at the end.
+func addrsIn(list []byte) (addrs []chunk.Addr) {
+	for ; len(list) >= chunk.AddrSize; list = list[chunk.AddrSize:] {
+		addrs = append(addrs, chunk.Addr(list))
 	}
-	return dst
+	return addrs
 }

@@ -1,0 +1,294 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// A copy is a shipment of many commits, which a node makes when one that is empty or far behind asks for it. All empty
+// nodes get the same one, so it passes through empty relays and along chains of siblings as a big commit does.
+
+// copyRequest has addresses end to end. Without Wants it asks for a first copy, of all refs.
+type copyRequest struct{ Wants, Haves []byte }
+
+const (
+	// maxListed bounds each list of a request. What that leaves out comes with the next.
+	maxListed = 1 << 20
+	// maxCopyBytes bounds the spool of one copy. A longer history takes several.
+	maxCopyBytes = 4 << 30
+	// maxPacking bounds the copies that a node makes at once.
+	maxPacking = 4
+	// A copy begins with a look at all refs, at both ends. That is not worth it for fewer than shortGap entries.
+	shortGap = 256
+	// A store with fewer chunks than nearlyEmpty takes a first copy.
+	nearlyEmpty = 1024
+	// noteCopied has the latest commit of a copy under way, so that an interrupted one goes on from there.
+	noteCopied = "transfer.copied"
+)
+
+func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
+	conn.Limit = 2*maxListed*chunk.AddrSize + frameSize
+	request, err := peer.ReceiveValue[copyRequest](conn, kindRequest)
+	if err != nil {
+		return err
+	}
+	var s *Shipment
+	if len(request.Wants) > 0 {
+		s, err = x.makeCopy(x.store.View(), addrsIn(request.Wants), addrsIn(request.Haves))
+	} else {
+		s, err = x.firstCopy(ctx, x.provideFirstCopy)
+	}
+	if err != nil {
+		return err
+	}
+	defer s.Release()
+	return peer.SendValue(conn, kindHeader, s.Notice)
+}
+
+// firstCopy returns, held, the first copy that is in use on this node or still current, or else the one that begin returns.
+func (x *Exchange) firstCopy(ctx context.Context, begin func(context.Context) (*Shipment, error)) (*Shipment, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallPatience)
+	defer cancel()
+	if err := x.depot.beginning.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer x.depot.beginning.Release(1)
+	x.depot.mu.Lock()
+	s := x.depot.firstCopy
+	joinable := s != nil && s.life.Err() == nil && s.spool.extent().failure == nil &&
+		(s.holds > 0 || time.Since(s.idleAt) < time.Second || s.After >= x.store.Head().Position)
+	if joinable {
+		s.holds++
+	}
+	x.depot.mu.Unlock()
+	if joinable {
+		return s, nil
+	}
+	s, err := begin(ctx)
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	x.depot.firstCopy = s
+	return s, err
+}
+
+// provideFirstCopy makes one, unless this is a relay that lacks most of the data itself. That asks its own source.
+func (x *Exchange) provideFirstCopy(ctx context.Context) (*Shipment, error) {
+	view := x.store.View()
+	var wants []chunk.Addr
+	for live, err := range view.All() {
+		if err != nil {
+			view.Release()
+			return nil, err
+		}
+		wants = append(wants, live.Target)
+	}
+	sources := x.sources.Load().addresses
+	if x.role() == status.Relay && len(sources) > 0 && 2*len(x.lacking(wants)) > len(wants) {
+		view.Release()
+		return x.requestCopy(ctx, sources[0], copyRequest{})
+	}
+	return x.makeCopy(view, wants, nil)
+}
+
+func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr {
+	view := x.store.View()
+	defer view.Release()
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
+		present, _ := view.Has(addr)
+		return present
+	})
+}
+
+var errCopyIsFull = errors.New("the copy has reached its limit")
+
+// makeCopy takes over view, and returns a held shipment that is being made from it.
+func (x *Exchange) makeCopy(view *store.View, wants, haves []chunk.Addr) (*Shipment, error) {
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	if x.life.Err() != nil || len(x.depot.shipments) >= maxShipments {
+		view.Release()
+		return nil, errors.New("it has no room for another shipment")
+	}
+	s, _ := x.open(bundle.Notice{Reference: bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}, IsCopy: true})
+	x.spawn(func() {
+		defer view.Release()
+		_ = s.produce(func(emit func(kind byte, body []byte) error) error { // the spool has the failure
+			if err := x.depot.packing.Acquire(s.life, 1); err != nil {
+				return err
+			}
+			defer x.depot.packing.Release(1)
+			room := min(maxCopyBytes, x.store.SpareBytes()/3)
+			history := bundle.History{Format: x.opts.Format, Wants: wants, Haves: haves, Stored: view.NewMarker(s.life)}
+			err := history.Pack(s.life, func(piece bundle.Piece) error {
+				if room -= int64(len(piece.Body)); room < 0 {
+					return errCopyIsFull
+				}
+				return emit(byte(piece.Kind), piece.Body)
+			})
+			if errors.Is(err, errCopyIsFull) {
+				return emit(partCut, nil)
+			}
+			return err
+		})
+	})
+	return s, nil
+}
+
+// requestCopy returns a held shipment that is on its way from address.
+func (x *Exchange) requestCopy(ctx context.Context, address string, request copyRequest) (*Shipment, error) {
+	conn, err := x.opts.Credentials.Dial(ctx, address, copyService)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	if err := peer.SendValue(conn, kindRequest, request); err != nil {
+		return nil, err
+	}
+	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindHeader)
+	if err != nil {
+		return nil, err
+	}
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	if s := x.fetchShipment(notice, address); s != nil {
+		return s, nil
+	}
+	return nil, errGone
+}
+
+// copier makes roots present. It takes copies for as long as they help, and loads the rest by hash.
+type copier struct {
+	route
+	// taken keeps what the copies have brought, since no ref may reach it yet.
+	taken *store.Lease
+	// commits counts those that the latest copy brought.
+	commits int
+}
+
+func (r route) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
+	c := &copier{route: r, taken: r.store.NewLease()}
+	defer c.taken.Release()
+	if unfinished := c.lacking(addrsIn(c.store.Note(noteCopied))); len(unfinished) > 0 && c.store.HasSavedCrawl() {
+		if err := c.takeBigCommit(ctx, unfinished[0], nil); err != nil && !chunk.IsMissing(err) {
+			return nil, err
+		}
+	}
+	wholeAt := c.store.WholeAt()
+	isFar := c.address != "" || wholeAt == 0 || c.store.Head().Position-wholeAt > shortGap
+	for more := isFar && !c.store.HasSavedCrawl(); more; {
+		var err error
+		if more, err = c.takeCopy(ctx, roots); err != nil {
+			return nil, err
+		}
+	}
+	lease, err := c.resume(ctx, roots, nil)
+	if err == nil && c.store.Note(noteCopied) != nil {
+		err = c.note(ctx, nil)
+	}
+	if err != nil {
+		lease.Release()
+		return nil, err
+	}
+	return lease, nil
+}
+
+func (c *copier) note(ctx context.Context, commit []byte) error {
+	return c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: commit}})
+}
+
+// takeCopy reports whether another copy would help. That a source gives none is no failure.
+func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, err error) {
+	wants, from, head := c.lacking(roots), c.from(), c.store.Head().Position
+	if len(wants) == 0 || len(from) == 0 {
+		return false, nil
+	}
+	var s *Shipment
+	copied := addrsIn(c.store.Note(noteCopied))
+	isFirst := len(copied) == 0 && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial
+	if isFirst {
+		s, _ = c.firstCopy(ctx, func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) })
+	} else {
+		haves, err := c.store.Landmarks()
+		if err != nil {
+			return false, err
+		}
+		list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }
+		if len(c.lacking(copied)) == 0 {
+			haves = append(copied, haves...)
+		}
+		s, _ = c.requestCopy(ctx, from[0], copyRequest{list(wants), list(haves)})
+	}
+	if s == nil {
+		return false, ctx.Err()
+	}
+	defer s.Release()
+	c.commits = 0
+	parts := &partReader{spool: s.spool}
+	if err := c.takeCommits(ctx, parts); err != nil && !chunk.IsMissing(err) {
+		return false, err
+	}
+	// A first copy was made for another node, perhaps long ago, and has none of the past that a relay keeps.
+	fallsShort := isFirst && (s.After+shortGap < head || len(c.lacking(wants)) > shortGap)
+	return c.commits > 0 && (parts.nextKind(ctx) != partEnd || fallsShort), ctx.Err()
+}
+
+// takeCommits stores the commits of a copy until that ends or breaks off.
+func (c *copier) takeCommits(ctx context.Context, parts *partReader) (err error) {
+	for err == nil {
+		switch parts.nextKind(ctx) {
+		case partKey:
+			parts.take()
+		case partCommits:
+			err = c.takeSmallCommits(ctx, codec.NewReader(parts.take()))
+		case partRoots:
+			var root chunk.Addr
+			copy(root[:], parts.take())
+			err = c.takeBigCommit(ctx, root, parts)
+		default:
+			return nil
+		}
+	}
+	return err
+}
+
+func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (err error) {
+	var last chunk.Addr
+	for commits.More() && err == nil {
+		var root chunk.Addr
+		packed := commits.Bytes()
+		if root, err = c.applyBundle(ctx, packed); err == nil {
+			c.taken.Add(root)
+			c.progress.add(uint64(len(packed)))
+			last, c.commits = root, c.commits+1
+		}
+	}
+	if last.IsZero() {
+		return err
+	}
+	return cmp.Or(c.note(ctx, last[:]), err)
+}
+
+// takeBigCommit loads by hash whatever the parts, which may be nil, do not bring.
+func (c *copier) takeBigCommit(ctx context.Context, root chunk.Addr, parts *partReader) error {
+	if err := c.note(ctx, root[:]); err != nil {
+		return err
+	}
+	lease, err := c.resume(ctx, []chunk.Addr{root}, parts)
+	if err == nil {
+		c.taken.Add(root)
+		c.commits++
+	}
+	lease.Release()
+	return err
+}
