@@ -117,7 +117,7 @@ func (n *Node) storeOptions() store.Options {
 	cfg := n.Config()
 	return store.Options{
 		Dir: cfg.Data, Cluster: n.credentials.Cluster, Format: serial.Format{}, Logger: n.logger,
-		KeepHistory: cfg.Role != status.Replica, KeepDeltas: cfg.Role != status.Primary, SyncInterval: cfg.SyncInterval.Duration,
+		KeepHistory: cfg.Role != status.Replica, SyncInterval: cfg.SyncInterval.Duration,
 		Repair: func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 			return transfer.Fetch(ctx, n.credentials, sourcesOf(n.Config()), addr)
 		},

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/files"
@@ -10,17 +11,17 @@ import (
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
 
-// A store with KeepDeltas keeps a chunk that arrived as a small edit as a delta. Its base is the latest version of the
+// A store keeps a chunk that arrived as a small edit as a delta. Its base is the latest version of the
 // chunk that is stored whole, so the versions that a line of commits makes share one base. Three rules make this safe:
 //
 //   - The base was present when the delta was written, so it is in the same run or an older one, and a pass that was
 //     marking then has spared it.
-//   - The base is whole, so a read takes two records and never more.
+//   - The base is whole, so a read takes two records. It takes three if a pass shrank the base just as a flush chose it.
 //   - A delta does not keep its base alive. The pass that removes the base stores the chunk whole, in the same step.
 
 // isWorthKeeping is false for small chunks, which cost little whole and are on the way of every query.
 func (s *Store) isWorthKeeping(c chunk.Chunk, edit chunk.Edit) bool {
-	return s.opts.KeepDeltas && len(edit.Delta) > 0 && len(c.Data) >= s.limits.deltaBytes && 2*len(edit.Delta) <= len(c.Data)
+	return len(edit.Delta) > 0 && len(c.Data) >= s.limits.deltaBytes && 2*len(edit.Delta) <= len(c.Data)
 }
 
 // recordWriter chooses the form of each chunk of one flush.
@@ -58,7 +59,7 @@ func (w *recordWriter) append(t *tail, c freshChunk) index.Entry {
 		entry.Location = pack.Append(t.pack, c.Addr, t.packed)
 		base = deltaBase{c.Addr, entry.Length}
 	}
-	if s := w.cut.store; s.opts.KeepDeltas && len(c.Data) >= s.limits.deltaBytes {
+	if len(c.Data) >= w.cut.store.limits.deltaBytes {
 		w.bases[c.Addr] = base
 	}
 	return entry
@@ -84,7 +85,7 @@ func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
 		return base, c.delta
 	}
 	delta := w.diff(base.addr, c.Data)
-	if 2*len(delta) > len(c.Data) || isNewBaseDue(c, len(delta), int(base.length)) {
+	if isNewBaseDue(c, len(delta), int(base.length)) {
 		return deltaBase{}, nil
 	}
 	return base, delta
@@ -93,7 +94,7 @@ func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
 // isNewBaseDue weighs storing a chunk whole against the deltas that the versions after it would need.
 func isNewBaseDue(c freshChunk, deltaBytes, baseBytes int) bool {
 	// If each version adds an edit to the delta, the cost of a version is least when the base changes at this size.
-	if deltaBytes*deltaBytes > 2*baseBytes*len(c.delta) {
+	if 2*deltaBytes > len(c.Data) || deltaBytes*deltaBytes > 2*baseBytes*len(c.delta) {
 		return true
 	}
 	// If the edits are all in one place, the delta stops growing. Then the chunk's address draws lots, and the base changes
@@ -142,19 +143,28 @@ func (w *recordWriter) diff(base chunk.Addr, data []byte) chunk.Delta {
 	return differ.Diff(data)
 }
 
-// rebuild returns the chunk that a delta record stands for, in buf if it fits.
-func (v *View) rebuild(record pack.Record, buf []byte) ([]byte, error) {
+// maxDepth is more deltas than ever lie on top of each other.
+const maxDepth = 4
+
+// rebuild returns the chunk that a record stands for, in buf if it fits. depth counts the deltas that wait for it.
+func (v *View) rebuild(record pack.Record, buf []byte, depth int) ([]byte, error) {
+	if !record.IsDelta() {
+		return chunk.Packed(record.Block).Unpack(buf)
+	}
+	if mended, found := v.state.unflushed.Get(record.Base); found {
+		return chunk.Delta(record.Block).Unpack(buf, slices.Clip(mended))
+	}
 	packed, unpacked := v.store.buffers.get(), v.store.buffers.get()
 	defer v.store.buffers.put(packed)
 	defer v.store.buffers.put(unpacked)
 	// A pass may have hidden the base, and has yet to replace this record.
 	base, err := v.read(record.Base, nil, packed[:])
-	if chunk.IsMissing(err) || err == nil && base.IsDelta() {
+	if chunk.IsMissing(err) || depth == maxDepth {
 		return nil, fmt.Errorf("%w: chunk %s, the base of a delta, is not there whole", files.ErrCorrupt, record.Base)
 	} else if err != nil {
 		return nil, err
 	}
-	data, err := chunk.Packed(base.Block).Unpack(unpacked[:])
+	data, err := v.rebuild(base, unpacked[:], depth+1)
 	if err != nil {
 		return nil, err
 	}

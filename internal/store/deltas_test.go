@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -70,11 +71,7 @@ func TestALongLineOfEditsStaysSmallThroughCollection(t *testing.T) {
 			}
 		}
 		f.mustCollect(CollectOptions{Full: true})
-		var size int64
-		for _, p := range f.state.Load().saved.Packs {
-			size += p.Size
-		}
-		require.Less(t, size, int64(edits*shape.Fanout*chunk.AddrSize/5))
+		require.Less(t, f.packBytes(), int64(edits*shape.Fanout*chunk.AddrSize/5))
 		f.requireSound()
 	}
 }
@@ -126,9 +123,11 @@ func TestALoanGivesEachChunkItsOwnBytes(t *testing.T) {
 func BenchmarkGetEdited(b *testing.B) {
 	for _, keepDeltas := range []bool{false, true} {
 		b.Run(fmt.Sprint("delta=", keepDeltas), func(b *testing.B) {
-			opts := testOptions(nil)
-			opts.Dir, opts.KeepDeltas = b.TempDir(), keepDeltas
-			f := newFixture(b, opts, defaultLimits())
+			opts, limits := testOptions(nil), defaultLimits()
+			if opts.Dir = b.TempDir(); !keepDeltas {
+				limits.deltaBytes = chunk.MaxSize
+			}
+			f := newFixture(b, opts, limits)
 			root := f.push("main", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 200, LeafSize: 20}))
 			require.NoError(b, f.Sync(b.Context()))
 			_, _, edited := amend(f, root)
@@ -159,4 +158,80 @@ func TestADeltaNeverLeansOnABaseThatAPassRemoves(t *testing.T) {
 		f.reopen()
 		f.requireSound()
 	}
+}
+
+func (f *fixture) packBytes() (size int64) {
+	require.NoError(f.t, f.Sync(f.t.Context()))
+	for _, p := range f.state.Load().saved.Packs {
+		size += p.Size
+	}
+	return size
+}
+
+// swollen has a line of edits, all stored whole, as by an earlier release.
+func swollen(t *testing.T, deltaBytes int) (f *fixture, root chunk.Addr) {
+	limits := defaultLimits()
+	limits.deltaBytes = deltaBytes
+	f = newFixture(t, testOptions(vfs.NewMem()), limits)
+	root = f.push("main", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 200, LeafSize: 20}))
+	for range 300 {
+		root = f.push("main", f.origin.Edit(root))
+	}
+	require.NoError(t, f.Sync(t.Context()))
+	f.Store.limits.deltaBytes = defaultLimits().deltaBytes
+	return f, root
+}
+
+func TestAFullPassShrinksHistoryThatWasStoredWhole(t *testing.T) {
+	live, _ := swollen(t, defaultLimits().deltaBytes)
+	f, _ := swollen(t, chunk.MaxSize)
+	require.Greater(t, f.packBytes(), 4*live.packBytes())
+	for range 2 {
+		f.mustCollect(CollectOptions{Full: true, Hurry: true})
+		require.Less(t, f.packBytes(), live.packBytes()*11/10)
+		f.reopen()
+		f.requireSound()
+	}
+}
+
+func TestADeltaSurvivesTheShrinkingOfItsBase(t *testing.T) {
+	var stacked bool
+	for editAfter := range 4 {
+		f, root := swollen(t, chunk.MaxSize)
+		var base, edited chunk.Addr
+		p := &pass{store: f.Store, result: &Collected{Full: true}}
+		for i, phase := range p.phases() {
+			require.NoError(t, phase(t.Context()))
+			if i == editAfter {
+				_, base, edited = amend(f, root)
+			}
+		}
+		p.end()
+		stacked = stacked || f.entry(base).IsDelta && f.entry(edited).IsDelta && editAfter < 3
+		f.requireSound()
+		f.mustCollect(CollectOptions{Floor: f.Head().Position, Full: true})
+		f.reopen()
+		f.requireSound()
+	}
+	require.True(t, stacked, "a delta came to lie on another")
+}
+
+func TestADamagedBaseNeedsNoOtherCopyOfItsDeltas(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+	_, base, edited := amended(f)
+	at := f.entry(base)
+	flip(t, f.opts.FS, filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+10)
+	f.opts.Repair = func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+		if addr != base {
+			return nil, ErrNoCopy
+		}
+		return f.origin.repair(ctx, addr)
+	}
+	view := f.View()
+	defer view.Release()
+	data, err := view.Get(t.Context(), edited)
+	require.NoError(t, err)
+	require.Equal(t, edited, chunktest.Format{}.Hash(data))
+	f.opts.Repair = nil
+	f.requireSound()
 }

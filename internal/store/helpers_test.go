@@ -33,7 +33,7 @@ func tinyLimits() limits {
 }
 
 func testOptions(fs vfs.FS) Options {
-	return Options{Dir: "/node", FS: fs, Cluster: "test", Format: chunktest.Format{}, KeepDeltas: true, Logger: slog.New(slog.DiscardHandler)}
+	return Options{Dir: "/node", FS: fs, Cluster: "test", Format: chunktest.Format{}, Logger: slog.New(slog.DiscardHandler)}
 }
 
 // refMap is the plain model of a set of refs.

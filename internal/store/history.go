@@ -45,16 +45,14 @@ func (m *ViewMarker) GetPacked(addr chunk.Addr) (chunk.Packed, error) {
 
 // Landmarks lists the commits that are present, of those that the refs point at or have left since the store was whole.
 // They tell another node what this one has.
-func (s *Store) Landmarks() (present []chunk.Addr, _ error) {
-	view := s.View()
-	defer view.Release()
-	now := view.state
+func (v *View) Landmarks() (present []chunk.Addr, _ error) {
+	now := v.state
 	add := func(target chunk.Addr) {
 		if n := len(present); (n == 0 || present[n-1] != target) && now.surelyHas(target) {
 			present = append(present, target)
 		}
 	}
-	for live, err := range view.All() {
+	for live, err := range v.All() {
 		if err != nil {
 			return nil, err
 		}
@@ -64,7 +62,7 @@ func (s *Store) Landmarks() (present []chunk.Addr, _ error) {
 	if resyncs := now.saved.Resynced; len(resyncs) > 0 && now.isUnanchored() {
 		after = resyncs[len(resyncs)-1].After
 	}
-	for event, err := range view.Events(after) {
+	for event, err := range v.Events(after) {
 		if err != nil {
 			break // a shorter list costs only bytes
 		}

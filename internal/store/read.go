@@ -41,13 +41,10 @@ func (v *View) unpack(addr chunk.Addr, buf []byte) ([]byte, error) {
 	packed := v.store.buffers.get()
 	defer v.store.buffers.put(packed)
 	record, err := v.read(addr, v.state.sweep, packed[:])
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case record.IsDelta():
-		return v.rebuild(record, buf)
 	}
-	return chunk.Packed(record.Block).Unpack(buf)
+	return v.rebuild(record, buf, 0)
 }
 
 // GetPacked is Get in the form that packs have.
@@ -77,7 +74,7 @@ func (v *View) PeekInto(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
 	}
 	unpacked := v.store.buffers.get()
 	defer v.store.buffers.put(unpacked)
-	data, err := v.rebuild(record, unpacked[:])
+	data, err := v.rebuild(record, unpacked[:], 0)
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +128,12 @@ func (v *View) repair(ctx context.Context, addr chunk.Addr, cause error) ([]byte
 	}
 	if s.opts.Repair == nil {
 		return nil, cause
+	}
+	// If only its base is damaged, one repair serves all the deltas on that, and needs no other node to have them.
+	if record, err := v.read(addr, v.state.sweep, nil); err == nil && record.IsDelta() {
+		if base, err := s.fetchAndMend(ctx, record.Base, cause); err == nil {
+			return chunk.Delta(record.Block).Unpack(nil, base)
+		}
 	}
 	return s.fetchAndMend(ctx, addr, cause)
 }

@@ -37,7 +37,7 @@ type Options struct {
 	KeepHistory bool
 	// HistoryAsFound takes KeepHistory from the directory instead, for looking at one that may be another node's.
 	HistoryAsFound bool
-	// KeepDeltas stores small edits as deltas. Damage to a base then takes other chunks with it, so primaries leave it off.
+	// KeepDeltas has no effect: every store keeps them.
 	KeepDeltas bool
 	// SyncInterval is how long an applied entry may wait for the disk.
 	// Zero means until Sync is called or too much is waiting, and that the store does nothing in the background.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
@@ -17,8 +18,14 @@ func (p *pass) sweep(ctx context.Context) error {
 	if err != nil || p.result.DryRun {
 		return err
 	}
-	out := &survivors{repacker: p.store.newRepacker(p.runs, p.pacer), pass: p, usage: usage}
+	out := &survivors{repacker: p.store.newRepacker(p.runs, p.pacer), pass: p, usage: usage, shrunk: shrinking{pass: p}}
 	defer out.made.release()
+	// This takes several times as long as the marking, so only a pass that may keep a processor busy does it.
+	if p.result.Full && p.pacer == nil {
+		if err := out.shrunk.choose(ctx); err != nil {
+			return err
+		}
+	}
 	out.choosePacks()
 	replacements := make([][]*index.Run, len(p.runs))
 	for i := range p.runs {
@@ -92,8 +99,9 @@ func (p *pass) measure() ([]map[uint32]packUsage, error) {
 // survivors writes the new runs. Each gets new packs of its own, so that a later pass can start at any run.
 type survivors struct {
 	*repacker
-	pass  *pass
-	usage []map[uint32]packUsage
+	pass   *pass
+	usage  []map[uint32]packUsage
+	shrunk shrinking
 	// The live records of the packs in moving are copied one by one. joinable has, for each run, packs that only it names.
 	moving   map[uint32]bool
 	joinable [][]packFile
@@ -123,7 +131,7 @@ func (sv *survivors) choosePacks() {
 		}
 		// The runs of a full pass name all that lives in a sealed pack, whatever the catalog has counted.
 		sv.gain[id] += total.named - p.Live
-		if p.Live = total.live; p.isWasteful() {
+		if p.Live = total.live - sv.shrunk.saved[id]; p.isWasteful() {
 			sv.moving[id] = sv.takeRoom(p.Live)
 		} else if len(users[id]) == 1 {
 			sv.joinable[users[id][0]] = append(sv.joinable[users[id][0]], p)
@@ -165,7 +173,7 @@ func (sv *survivors) entries(ctx context.Context, run *index.Run) iter.Seq2[inde
 	}
 }
 
-// move copies a record as it is, unless it is damaged or loses its base. Then it stores the chunk whole.
+// move copies a record as it is, unless it is damaged or loses its base and so is stored whole, or it is to shrink.
 func (sv *survivors) move(ctx context.Context, entry index.Entry) (pack.Location, error) {
 	view := sv.pass.view
 	record, err := view.readEntry(entry, sv.pass.data[:])
@@ -173,6 +181,12 @@ func (sv *survivors) move(ctx context.Context, entry index.Entry) (pack.Location
 		record = pack.Record{}
 		if record.Block, err = view.GetPacked(ctx, entry.Addr); err != nil {
 			return pack.Location{}, err
+		}
+	}
+	if base, chosen := sv.shrunk.bases[entry.Addr]; chosen && !record.IsDelta() {
+		data, err := chunk.Packed(record.Block).Unpack(nil)
+		if delta := view.diff(base, data); err == nil && delta != nil {
+			record = pack.Record{Base: base, Block: delta}
 		}
 	}
 	return sv.put(entry.Addr, record)

@@ -219,7 +219,9 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	if isFirst {
 		s, _ = c.firstCopy(ctx, func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) })
 	} else {
-		haves, err := c.store.Landmarks()
+		view := c.store.View()
+		haves, err := view.Landmarks()
+		view.Release()
 		if err != nil {
 			return false, err
 		}

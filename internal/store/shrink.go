@@ -1,0 +1,112 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// shrinking chooses the whole chunks that a full pass stores as deltas instead. Loads by hash and earlier releases leave
+// every version of a chunk whole. So it goes through the history, oldest first, and decides as a flush would have.
+type shrinking struct {
+	*pass
+	// inUse marks the bases of the deltas that there are, which must stay whole.
+	inUse *index.Marks
+	// bases has the base for each chosen chunk, and saved the bytes that this frees in each pack.
+	bases map[chunk.Addr]chunk.Addr
+	saved map[uint32]int64
+}
+
+// maxShrunk bounds the memory of one pass, at about 150 MB. The next one goes on from there.
+const maxShrunk = 2 << 20
+
+var errShrunkEnough = errors.New("the pass has chosen all the chunks that it may")
+
+func (sh *shrinking) choose(ctx context.Context) error {
+	sh.inUse, sh.bases, sh.saved = index.NewMarks(sh.runs), map[chunk.Addr]chunk.Addr{}, map[uint32]int64{}
+	for entry, err := range paced(sh.pass, sh.marks.Entries(sh.runs...)) {
+		if err == nil && entry.IsDelta {
+			_, _, err = sh.inUse.Mark(sh.baseOf(entry))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	targets, err := sh.view.Landmarks()
+	if err != nil {
+		return err
+	}
+	history := bundle.History{Format: sh.store.opts.Format, Wants: targets, Stored: sh.view.NewMarker(ctx)}
+	err = history.Replacements(ctx, sh.consider)
+	if errors.Is(err, errShrunkEnough) || chunk.IsMissing(err) {
+		return nil
+	}
+	return err
+}
+
+// baseOf is the chunk itself if that stays whole, and zero if its record cannot be read.
+func (sh *shrinking) baseOf(entry index.Entry) chunk.Addr {
+	if base, chosen := sh.bases[entry.Addr]; chosen {
+		return base
+	}
+	if !entry.IsDelta {
+		return entry.Addr
+	}
+	record, _ := sh.view.readEntry(entry, sh.data[:])
+	return record.Base
+}
+
+// survivor returns the entry of a chunk that the pass keeps, and the place of its run. That is -1 for any other chunk.
+func (sh *shrinking) survivor(addr chunk.Addr) (index.Entry, int) {
+	for i := range slices.Backward(sh.runs) {
+		if entry, found, _ := index.Find(sh.runs[i:i+1], sh.marks, addr, index.Checked); found {
+			return entry, i
+		}
+	}
+	return index.Entry{}, -1
+}
+
+func (sh *shrinking) consider(r bundle.Replacement) error {
+	entry, run := sh.survivor(r.New)
+	if run < 0 || entry.IsDelta || entry.Mended || !sh.inUse.Omits(r.New) {
+		return nil
+	}
+	old, _ := sh.survivor(r.Old)
+	base, baseRun := sh.survivor(sh.baseOf(old))
+	if _, chosen := sh.bases[base.Addr]; chosen || baseRun < 0 || baseRun > run || base.IsDelta || base.Addr == r.New {
+		return nil
+	}
+	data, err := sh.view.unpack(r.New, nil)
+	if err != nil || len(data) < sh.store.limits.deltaBytes {
+		return nil //nolint:nilerr // a damaged chunk is repaired when it moves
+	}
+	c := freshChunk{Chunk: chunk.Chunk{Addr: r.New, Data: data}, delta: sh.view.diff(r.Old, data)}
+	delta := c.delta
+	if base.Addr != r.Old {
+		delta = sh.view.diff(base.Addr, data)
+	}
+	gain := int(entry.Length) - len(delta) - chunk.AddrSize
+	if delta == nil || gain <= 0 || isNewBaseDue(c, len(delta), int(base.Length)) {
+		return nil
+	}
+	sh.bases[r.New] = base.Addr
+	sh.saved[entry.Pack] += int64(gain)
+	_, _, err = sh.inUse.Mark(base.Addr)
+	if err == nil && len(sh.bases) >= maxShrunk {
+		return errShrunkEnough
+	}
+	return err
+}
+
+// diff returns nil if the base cannot be read.
+func (v *View) diff(base chunk.Addr, data []byte) chunk.Delta {
+	baseData, err := v.unpack(base, nil)
+	if err != nil {
+		return nil
+	}
+	return chunk.Diff(baseData, data)
+}
