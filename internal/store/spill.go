@@ -27,10 +27,11 @@ type spill struct {
 	unsyncable error
 
 	mu sync.RWMutex
-	// packs are synced, except for those that lanes have open.
-	packs  map[uint32]*files.File
-	runs   []*index.Run
-	latest index.Map[index.Entry]
+	// packs are synced, except for those that lanes have open, and those that were adopted from a spool.
+	packs   map[uint32]*files.File
+	adopted []*files.File
+	runs    []*index.Run
+	latest  index.Map[index.Entry]
 }
 
 type lane struct {
@@ -104,11 +105,16 @@ func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location,
 	if err != nil {
 		return at, err
 	}
-	if sp.firstCopy {
-		l.open.Hurry()
-	}
+	l.open.SetStep(sp.writebackStep())
 	at = pack.Append(l.open, addr, packed)
 	return at, l.open.Err()
+}
+
+func (sp *spill) writebackStep() int64 {
+	if sp.firstCopy {
+		return files.HurriedStep
+	}
+	return files.WritebackStep
 }
 
 func (sp *spill) lockLane(addr chunk.Addr) *lane {
@@ -236,24 +242,33 @@ func (sp *spill) snapshot(ctx context.Context) (*spill, error) {
 
 // seal makes the packs durable and final. Later chunks go to new ones.
 func (sp *spill) seal() error {
+	if err := sp.syncPacks(); err != nil {
+		return err
+	}
 	for i := range sp.lanes {
-		if l := &sp.lanes[i]; l.open != nil {
-			if err := l.open.Sync(); err != nil {
-				return err
-			}
-			l.open = nil
-		}
+		sp.lanes[i].open = nil
 	}
 	return nil
 }
 
-// sync makes the packs and runs durable as they are. A failure is final, as a second try would report success.
-func (sp *spill) sync() error {
+// syncPacks makes the packs durable as they are. A failure is final, as a second try would report success.
+func (sp *spill) syncPacks() error {
 	for i := range sp.lanes {
 		if open := sp.lanes[i].open; open != nil && sp.unsyncable == nil {
 			sp.unsyncable = open.Sync()
 		}
 	}
+	for _, file := range sp.adopted {
+		if sp.unsyncable == nil {
+			sp.unsyncable = file.Sync()
+		}
+	}
+	return sp.unsyncable
+}
+
+// sync is syncPacks for the runs too.
+func (sp *spill) sync() error {
+	_ = sp.syncPacks()
 	for _, run := range sp.runs {
 		if sp.unsyncable == nil {
 			sp.unsyncable = run.File.Sync()

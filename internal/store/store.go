@@ -112,6 +112,8 @@ type Store struct {
 
 	// allowance is the bytes that may be claimed without a look at the disk.
 	allowance atomic.Int64
+	// spooled is the sum of all spools' loose bytes.
+	spooled atomic.Int64
 	// refused is when a write last found the disk full, or nil.
 	refused    atomic.Pointer[time.Time]
 	roomWanted chan struct{}

@@ -33,6 +33,7 @@ const (
 //
 //	whole(1) length bytes          bytes is a chunk.Packed
 //	delta(1) base(20) length bytes bytes is a chunk.Delta
+//	record(1) length bytes         bytes is a chunk.Packed and its checksum, as a pack has them
 //	reference(1) id(8) after       a Reference
 const (
 	version = 1
@@ -40,6 +41,7 @@ const (
 	whole     = 0
 	delta     = 1
 	reference = 2
+	record    = 3
 )
 
 // Reference names a shipment that went ahead of an entry.
@@ -72,6 +74,8 @@ type Contents struct {
 	Packed    []chunk.Packed
 	Edits     []chunk.Edit
 	Shipments []Reference
+	// RecordAt[i] is where Packed[i] is in the cargo if its checksum follows it there, and else zero.
+	RecordAt []int
 }
 
 // Unpack decodes and hashes the chunks of a cargo. It leaves out the deltas whose bases old lacks, and then returns
@@ -80,13 +84,13 @@ func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, cargo []
 	if len(cargo) == 0 {
 		return Contents{}, nil
 	}
-	u := unpacker{format: format, old: old, reader: codec.NewReader(cargo), room: MaxSize, baseRoom: maxBases}
+	u := unpacker{format: format, old: old, reader: codec.NewReader(cargo), size: len(cargo), room: MaxSize, baseRoom: maxBases}
 	if got := u.reader.Byte(); got != version {
 		return Contents{}, fmt.Errorf("unpack cargo: format version %d, and this release reads %d", got, version)
 	}
 	const usual = 8
 	u.Chunks, u.Packed = make([]chunk.Chunk, 0, usual), make([]chunk.Packed, 0, usual)
-	u.Edits = make([]chunk.Edit, 0, usual)
+	u.Edits, u.RecordAt = make([]chunk.Edit, 0, usual), make([]int, 0, usual)
 	var missing error
 	for u.reader.More() {
 		if err := u.next(ctx); chunk.IsMissing(err) {
@@ -103,10 +107,10 @@ func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, cargo []
 
 type unpacker struct {
 	Contents
-	format         chunk.Format
-	old            chunk.Getter
-	reader         *codec.Reader
-	room, baseRoom int
+	format               chunk.Format
+	old                  chunk.Getter
+	reader               *codec.Reader
+	size, room, baseRoom int
 }
 
 func (u *unpacker) next(ctx context.Context) error {
@@ -115,7 +119,11 @@ func (u *unpacker) next(ctx context.Context) error {
 		u.Shipments = append(u.Shipments, Reference{ID: r.Uint64(), After: reflog.Position(r.Uvarint())})
 		return u.charge(0)
 	case whole:
-		return u.takeWhole(r.Bytes())
+		return u.takeWhole(r.Bytes(), 0)
+	case record:
+		if bytes := r.Bytes(); len(bytes) > chunk.ChecksumSize {
+			return u.takeWhole(bytes[:len(bytes)-chunk.ChecksumSize], u.size-r.Len()-len(bytes))
+		}
 	case delta:
 		var base chunk.Addr
 		r.Fill(base[:])
@@ -124,13 +132,13 @@ func (u *unpacker) next(ctx context.Context) error {
 	return codec.ErrMalformed
 }
 
-func (u *unpacker) takeWhole(packed chunk.Packed) error {
+func (u *unpacker) takeWhole(packed chunk.Packed, recordAt int) error {
 	if err := u.chargeBlock(packed); err != nil {
 		return err
 	}
 	data, err := packed.Unpack(nil)
 	if err == nil {
-		u.add(data, packed, chunk.Edit{})
+		u.add(data, packed, chunk.Edit{}, recordAt)
 	}
 	return err
 }
@@ -148,14 +156,15 @@ func (u *unpacker) takeDelta(ctx context.Context, base chunk.Addr, block chunk.D
 	}
 	data, err := block.Unpack(nil, baseData)
 	if err == nil {
-		u.add(data, nil, chunk.Edit{Base: chunk.Chunk{Addr: base, Data: baseData}, Delta: block})
+		u.add(data, nil, chunk.Edit{Base: chunk.Chunk{Addr: base, Data: baseData}, Delta: block}, 0)
 	}
 	return err
 }
 
-func (u *unpacker) add(data []byte, packed chunk.Packed, edit chunk.Edit) {
+func (u *unpacker) add(data []byte, packed chunk.Packed, edit chunk.Edit, recordAt int) {
 	u.Chunks = append(u.Chunks, chunk.Chunk{Addr: u.format.Hash(data), Data: data})
 	u.Packed, u.Edits = append(u.Packed, packed), append(u.Edits, edit)
+	u.RecordAt = append(u.RecordAt, recordAt)
 }
 
 func (u *unpacker) chargeBlock(block []byte) error {

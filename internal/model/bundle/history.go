@@ -245,6 +245,7 @@ func (b batch) pack(ctx context.Context, c Commit) (pieces []Piece, err error) {
 	if !b.bigRoot.IsZero() {
 		pieces = append(pieces, Piece{Root, b.bigRoot[:]})
 	}
+	c.asRecords = true
 	err = c.packItems(ctx, b.big, partBytes, partSize, addChunks)
 	return pieces, err
 }

@@ -3,6 +3,7 @@ package bundle
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"runtime"
 	"sync"
@@ -62,6 +63,7 @@ func (c Commit) Pack(ctx context.Context) (cargo []byte, fits bool, err error) {
 
 // PackParts cuts the stream into cargoes, and calls emit with each from several goroutines. emit must not keep it.
 func (c Commit) PackParts(ctx context.Context, emit func(part []byte) error) error {
+	c.asRecords = true
 	return c.pack(ctx, itemsPerShipmentTask, func(_ int, part *packer) error { return emit(part.cargo) })
 }
 
@@ -151,7 +153,13 @@ func (p *packer) add(ctx context.Context, it item) error {
 		return nil
 	}
 	size, err := s2.DecodedLen(packed)
-	p.cargo, p.size = codec.AppendBytes(append(begun(p.cargo), whole), packed), p.size+max(size, itemOverhead)
+	p.size += max(size, itemOverhead)
+	if !p.asRecords {
+		p.cargo = codec.AppendBytes(append(begun(p.cargo), whole), packed)
+		return err
+	}
+	p.cargo = binary.AppendUvarint(append(begun(p.cargo), record), uint64(len(packed)+chunk.ChecksumSize))
+	p.cargo = binary.LittleEndian.AppendUint32(append(p.cargo, packed...), packed.Checksum(it.Addr))
 	return err
 }
 

@@ -25,6 +25,9 @@ type Commit struct {
 	Fresh   Fresh
 	// Old has what the old targets of Updates reach.
 	Old chunk.Getter
+
+	// asRecords gives whole chunks their checksums, so that a receiver can store them as they come.
+	asRecords bool
 }
 
 // item is a new chunk, and the old one that it probably replaces. The bytes of either are there only if the walk read them.

@@ -78,6 +78,9 @@ func (r *Reader) Uint64() uint64 {
 // More reports whether bytes remain.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 
+// Len counts the bytes that are left.
+func (r *Reader) Len() int { return len(r.rest) }
+
 // Close returns ErrMalformed unless every read succeeded and nothing remains.
 func (r *Reader) Close() error {
 	if r.failed || r.More() {

@@ -81,7 +81,7 @@ func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 		s.holds++
 		return s, false
 	}
-	s = &Shipment{Notice: notice, x: x, spool: newSpool(x.opts.Dir, &x.spoolRoom), openedAt: time.Now(), holds: 1}
+	s = &Shipment{Notice: notice, x: x, spool: newSpool(x.store.NewSpool()), openedAt: time.Now(), holds: 1}
 	s.life, s.drop = context.WithCancel(x.life)
 	context.AfterFunc(s.life, s.spool.close)
 	d.shipments[notice.ID] = s

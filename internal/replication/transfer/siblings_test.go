@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"net"
@@ -188,16 +189,8 @@ func forge(link *bulk.Server, request want) error {
 	if err != nil {
 		return err
 	}
-	forged := newSpool("", endlessRoom())
-	defer forged.close()
-	forged.size = request.Offset
-	if err := forged.add(secret, partEnd, nil); err != nil {
-		return err
-	}
-	p, err := forged.read(request.Offset, nil)
-	if err != nil {
-		return err
-	}
+	p := newPart(partEnd, nil)
+	p.sign(secret, request.Offset, sha256.Sum256(nil))
 	return link.Send(kindPart, appendNumbers(nil, request.ID, uint64(request.Offset)), p)
 }
 
@@ -230,7 +223,7 @@ func TestASiblingCannotForgeAPart(t *testing.T) {
 func TestASignatureHoldsOnlyForItsOwnPartAndOffset(t *testing.T) {
 	key, secret, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	sp := newSpool(t.TempDir(), endlessRoom())
+	sp := newSpool(newFamily(t).upstream.store.NewSpool())
 	defer sp.close()
 	require.NoError(t, sp.add(secret, partKey, key))
 	offset := sp.size
@@ -240,7 +233,7 @@ func TestASignatureHoldsOnlyForItsOwnPartAndOffset(t *testing.T) {
 
 	require.NoError(t, sp.authenticate(offset, p))
 	require.ErrorIs(t, sp.authenticate(sp.size, p), errForged)
-	require.ErrorIs(t, newSpool("", nil).authenticate(offset, p), errForged, "without a key")
+	require.ErrorIs(t, newSpool(nil).authenticate(offset, p), errForged, "without a key")
 	for at := kindAt; at < len(p); at++ {
 		require.ErrorIs(t, sp.authenticate(offset, p[:at]), errForged)
 		p[at]++
@@ -248,5 +241,3 @@ func TestASignatureHoldsOnlyForItsOwnPartAndOffset(t *testing.T) {
 		p[at]--
 	}
 }
-
-func endlessRoom() *spoolRoom { return &spoolRoom{spare: func() int64 { return 1 << 60 }} }

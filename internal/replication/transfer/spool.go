@@ -8,16 +8,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"syscall"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // A shipment is a series of parts, with the same bytes and offsets on every node, so any node can go on where another stopped:
@@ -45,6 +42,19 @@ func (p part) kind() byte        { return p[kindAt] }
 func (p part) signature() []byte { return p[kindAt+1 : partHeader] }
 func (p part) body() []byte      { return p[partHeader:] }
 
+func newPart(kind byte, body []byte) part {
+	p := part(append(make([]byte, partHeader, partHeader+len(body)), body...))
+	binary.LittleEndian.PutUint32(p[8:], uint32(len(body)))
+	p[kindAt] = kind
+	return p
+}
+
+// sign completes a part for its offset. digest is the SHA-256 of its body.
+func (p part) sign(secret ed25519.PrivateKey, offset int64, digest [sha256.Size]byte) {
+	copy(p.signature(), ed25519.Sign(secret, statement(offset, p.kind(), digest)))
+	binary.LittleEndian.PutUint64(p, xxh3.HashSeed(p[8:], uint64(offset)))
+}
+
 var (
 	errBadPart = errors.New("a part of a shipment is damaged")
 	errEnded   = errors.New("the shipment has ended")
@@ -58,16 +68,16 @@ func checkPart(part []byte, offset int64) error {
 	return nil
 }
 
-// spool is the bytes of a shipment so far, in a file. Each reader has its own offset, so a slow one costs no memory.
+// spool is the parts of a shipment so far, on disk. Each reader has its own offset, so a slow one costs no memory.
 type spool struct {
-	dir  string
-	room *spoolRoom
+	disk *store.Spool
 	// appending is held while a part is made and written. It is apart from mu, so that readers do not wait for that.
-	// Changes to file and size need both.
+	// Changes to size need both.
 	appending sync.Mutex
+	// commitBytes counts the parts with chunks that have come in a row.
+	commitBytes int
 
 	mu   sync.Mutex
-	file *os.File
 	size int64
 	key  ed25519.PublicKey
 	// ended is closed when no more will come, and failure then says why, unless the shipment is complete.
@@ -77,51 +87,41 @@ type spool struct {
 	readers []chan<- struct{}
 }
 
-func newSpool(dir string, room *spoolRoom) *spool {
-	return &spool{dir: dir, room: room, ended: make(chan struct{})}
-}
+func newSpool(disk *store.Spool) *spool { return &spool{disk: disk, ended: make(chan struct{})} }
 
-// spoolRoom keeps all spools together to half of the disk that the store can spare.
-type spoolRoom struct {
-	spare func() int64
-	used  atomic.Int64
-}
-
-func (r *spoolRoom) check(more int) error {
-	if r.used.Load()+2*int64(more) > r.spare() {
-		return syscall.ENOSPC
-	}
-	return nil
-}
+// ownPacksAfter is the size from which a commit is worth packs of its own.
+const ownPacksAfter = 2 << 20
 
 // add makes a part of body. It is for the origin.
 func (sp *spool) add(secret ed25519.PrivateKey, kind byte, body []byte) error {
-	p, digest := part(append(make([]byte, partHeader, partHeader+len(body)), body...)), sha256.Sum256(body)
-	binary.LittleEndian.PutUint32(p[8:], uint32(len(body)))
-	p[kindAt] = kind
+	p, digest := newPart(kind, body), sha256.Sum256(body)
 	sp.appending.Lock()
 	defer sp.appending.Unlock()
-	copy(p.signature(), ed25519.Sign(secret, statement(sp.size, kind, digest)))
-	binary.LittleEndian.PutUint64(p, xxh3.HashSeed(p[8:], uint64(sp.size)))
-	return sp.write(p)
+	p.sign(secret, sp.size, digest)
+	return sp.write(p, false)
 }
 
 // take adds a part that came from another node, if it is the next one. A failure of this node's disk ends the spool.
-func (sp *spool) take(offset int64, part []byte) error {
-	if err := checkPart(part, offset); err != nil {
+func (sp *spool) take(offset int64, p part) error {
+	if err := checkPart(p, offset); err != nil {
 		return err
 	}
 	sp.appending.Lock()
 	defer sp.appending.Unlock()
-	if offset == sp.size {
-		_ = sp.write(part)
+	if offset != sp.size {
+		return nil
 	}
+	if sp.commitBytes += len(p); p.kind() != partChunks {
+		sp.commitBytes = 0
+	}
+	_ = sp.write(p, sp.commitBytes > ownPacksAfter)
 	return nil
 }
 
-func (sp *spool) write(p part) (err error) {
-	if err = cmp.Or(sp.room.check(len(p)), sp.open()); err == nil {
-		_, err = sp.file.WriteAt(p, sp.size)
+func (sp *spool) write(p part, hasRecords bool) error {
+	err := errEnded
+	if !isClosed(sp.ended) {
+		err = sp.disk.Append(p, hasRecords)
 	}
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
@@ -134,25 +134,11 @@ func (sp *spool) write(p part) (err error) {
 	if sp.size == 0 && p.kind() == partKey && len(p.body()) == ed25519.PublicKeySize {
 		sp.key = slices.Clone(p.body())
 	}
-	sp.room.used.Add(int64(len(p)))
 	if sp.size += int64(len(p)); p.kind() == partEnd {
 		sp.endLocked(nil)
 	}
 	sp.wakeReaders()
 	return nil
-}
-
-// open makes the file for the first part.
-func (sp *spool) open() (err error) {
-	sp.mu.Lock()
-	defer sp.mu.Unlock()
-	if isClosed(sp.ended) {
-		return errEnded
-	}
-	if sp.file == nil {
-		sp.file, err = atomicfile.Anonymous(sp.dir)
-	}
-	return err
 }
 
 // end says that the shipment is complete, or else why it never will be. Only the first call counts.
@@ -228,7 +214,7 @@ func (sp *spool) await(ctx context.Context, offset int64) (extent, error) {
 // read returns the part at an offset below the size, in buf if it fits.
 func (sp *spool) read(offset int64, buf []byte) (part, error) {
 	var header [partHeader]byte
-	if _, err := sp.file.ReadAt(header[:], offset); err != nil {
+	if err := sp.disk.Read(header[:], offset); err != nil {
 		return nil, err
 	}
 	size := partHeader + int(binary.LittleEndian.Uint32(header[8:]))
@@ -236,7 +222,7 @@ func (sp *spool) read(offset int64, buf []byte) (part, error) {
 		return nil, errBadPart
 	}
 	p := slices.Grow(buf[:0], size)[:size]
-	if _, err := sp.file.ReadAt(p, offset); err != nil {
+	if err := sp.disk.Read(p, offset); err != nil {
 		return nil, err
 	}
 	return p, checkPart(p, offset)
@@ -244,13 +230,8 @@ func (sp *spool) read(offset int64, buf []byte) (part, error) {
 
 // close gives the space back. Reads fail from then on.
 func (sp *spool) close() {
-	sp.mu.Lock()
-	defer sp.mu.Unlock()
-	sp.endLocked(errors.New("the shipment was dropped"))
-	if sp.file != nil {
-		_ = sp.file.Close()
-		sp.room.used.Add(-sp.size)
-	}
+	sp.end(errors.New("the shipment was dropped"))
+	sp.disk.Close()
 }
 
 func isClosed(c <-chan struct{}) bool {

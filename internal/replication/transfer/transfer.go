@@ -57,8 +57,6 @@ type Exchange struct {
 	pins     pins
 	progress progress
 	received atomic.Uint64
-	// spoolRoom is shared by all spools.
-	spoolRoom spoolRoom
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
 	repairing sync.Map
 }
@@ -74,7 +72,6 @@ type sources struct {
 func New(opts Options) *Exchange {
 	x := &Exchange{opts: opts, store: opts.Store, nearby: nearby{store: opts.Store, cache: opts.Cache}}
 	x.life, x.end = context.WithCancel(context.Background())
-	x.spoolRoom.spare = opts.Store.SpareBytes
 	x.depot.unloading = semaphore.NewWeighted(maxUnloading)
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
 	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
@@ -94,6 +91,11 @@ func (x *Exchange) Close() {
 	x.depot.mu.Unlock()
 	x.sessions.mu.Unlock()
 	x.tasks.Wait()
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	for _, s := range x.depot.shipments {
+		s.spool.close()
+	}
 }
 
 func (x *Exchange) role() status.Role { return x.opts.Credentials.Role }

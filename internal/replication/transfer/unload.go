@@ -151,14 +151,15 @@ func (x *Exchange) unpackChunks(ctx context.Context, parts *partReader, stage *s
 	unpackers, ctx := errgroup.WithContext(ctx)
 	unpackers.SetLimit(max(1, min(runtime.GOMAXPROCS(0)-1, maxUnpackers)))
 	for ctx.Err() == nil && parts.nextKind(ctx) == partChunks {
+		at := parts.offset + partHeader
 		body := parts.take()
-		unpackers.Go(func() error { return cmp.Or(x.unpackPart(ctx, stage, body), took(len(body))) })
+		unpackers.Go(func() error { return cmp.Or(x.unpackPart(ctx, stage, body, parts.spool.disk, at), took(len(body))) })
 	}
 	return cmp.Or(context.Cause(ctx), unpackers.Wait())
 }
 
 // unpackPart passes over a delta whose base is not here. What that leaves missing is loaded by hash.
-func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []byte) error {
+func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []byte, from *store.Spool, at int64) error {
 	bases := x.store.Borrow()
 	defer bases.Release()
 	contents, err := x.Unpack(ctx, bases, part)
@@ -166,7 +167,12 @@ func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []by
 		return err
 	}
 	for i, c := range contents.Chunks {
-		if err := stage.PutPacked(ctx, c, contents.Packed[i]); err != nil {
+		if start := contents.RecordAt[i]; start == 0 {
+			err = stage.PutPacked(ctx, c, contents.Packed[i])
+		} else {
+			err = stage.PutSpooled(ctx, c, part[start:][:len(contents.Packed[i])+chunk.ChecksumSize], from, at+int64(start))
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -11,9 +11,10 @@ const HeaderSize = 32
 
 const (
 	bufferSize = 256 << 10
-	// writebackStep feeds a big file to the disk bit by bit, so that others' syncs do not queue behind all of it.
-	writebackStep = 256 << 10
-	hurriedStep   = 4 << 20
+	// WritebackStep feeds a big file to the disk bit by bit, so that others' syncs do not queue behind all of it.
+	WritebackStep = 256 << 10
+	// HurriedStep writes faster, and delays others' syncs more.
+	HurriedStep = 4 << 20
 )
 
 // Writer appends to a new file, on which it has one hold. Its first failure is final.
@@ -38,11 +39,11 @@ func (d *Dir) Create(kind Kind) (*Writer, error) {
 	f.Hold()
 	header := make([]byte, HeaderSize)
 	copy(header, fmt.Sprintf("relaychain %s %d\n", kind, Version))
-	return &Writer{File: f, buffer: header, step: writebackStep}, nil
+	return &Writer{File: f, buffer: header, step: WritebackStep}, nil
 }
 
-// Hurry writes faster, and delays others' syncs more.
-func (w *Writer) Hurry() { w.step = hurriedStep }
+// SetStep replaces WritebackStep.
+func (w *Writer) SetStep(step int64) { w.step = step }
 
 // Offset is where the next byte goes.
 func (w *Writer) Offset() int64 { return w.written + int64(len(w.buffer)) }
@@ -71,9 +72,24 @@ func (w *Writer) Flush() error {
 		w.buffer = nil
 	}
 	if w.err == nil && w.written/w.step > before/w.step {
-		_, w.err = w.handle.SyncTo(w.written)
+		w.err = w.WriteBack(w.written)
 	}
 	return w.err
+}
+
+// WriteThrough hands data to the operating system without a copy, and leaves it to others to call WriteBack.
+func (w *Writer) WriteThrough(data []byte) error {
+	if w.Flush() == nil {
+		_, w.err = w.handle.Write(data)
+	}
+	w.written += int64(len(data))
+	return w.err
+}
+
+// WriteBack has the disk begin to write the file up to an offset.
+func (f *File) WriteBack(offset int64) error {
+	_, err := f.handle.SyncTo(offset)
+	return err
 }
 
 // Sync makes all that was appended durable.

@@ -18,7 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
-const checksumSize = 4
+const checksumSize = chunk.ChecksumSize
 
 // Location is where a record is.
 type Location struct {
@@ -76,12 +76,19 @@ func Read(file *files.File, addr chunk.Addr, at Location, buf []byte) (Record, e
 	return Record{}, fmt.Errorf("%w: chunk %s in pack %d fails its checksum", files.ErrCorrupt, addr, at.Pack)
 }
 
-func seed(addr chunk.Addr, at Location) (seed uint32) {
-	for word := 0; word < chunk.AddrSize; word += 4 {
-		seed ^= binary.LittleEndian.Uint32(addr[word:])
+// Whole returns the chunk in the bytes of a whole record, and whether their checksum is right.
+func Whole(addr chunk.Addr, record []byte) (packed chunk.Packed, isSound bool) {
+	end := len(record) - checksumSize
+	if end <= 0 {
+		return nil, false
 	}
+	packed = record[:end]
+	return packed, binary.LittleEndian.Uint32(record[end:]) == packed.Checksum(addr)
+}
+
+func seed(addr chunk.Addr, at Location) uint32 {
 	if at.IsDelta {
-		return ^seed
+		return ^addr.Seed()
 	}
-	return seed
+	return addr.Seed()
 }
