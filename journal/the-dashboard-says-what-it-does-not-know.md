@@ -31,7 +31,23 @@ alert fired for 40 lost nodes of 249: the rule averaged only the nodes that coul
 - With discovery on, pausing relays no longer silences their replicas, which borrow other upstreams. Showing the blame for
   silence on real processes took `discover = false`.
 
+## A second look, as the operator on call
+
+Most of what was still wrong was in the status, not the page.
+
+- **An election gave 24 to 30 false problems.** A new leader has heard nobody, and each such node was a fault. They are now one finding, `unheard`,
+  and hatched. It is still not healthy, since nothing is known. My first version blamed a dead replica on its relay, which was only unheard;
+  that showed for one frame on 253 real nodes, and in no test. A node is now a cause only once the leader calls it silent.
+- **An election reset a dead node's silence,** and with it the worst lag. Putting silence in the roster would survive any restart, but the roster has no
+  clock while the cluster is idle: it would take a Raft command every 5 s for as long as any node is down. The leader instead adds about 50 bytes for each
+  silent member to what it tells the voters twice a second. Whole reports would be ten times that, on the links that carry commits, just when a region is lost.
+  On 253 nodes, a replica's silence read 26 s before the leader was killed and 27 s after.
+- **A dead voter made the healthy two look unreachable,** because a link's fault was filed under the node that reported it. It now names the other end.
+- **A name blinked** in the list of nodes that lack a change, whenever the log was ahead of the leader's picture, which for a busy branch is half of the time.
+- **A removed user saw "no answer".** The browser holds a 401 with a challenge back from the script while it prompts. The script's requests now get none.
+- **The bar of a filling node** has no true denominator, since a node does not know the size of what it lacks. It uses the median disk of the whole nodes of its role,
+  says "about", and is left indeterminate if there are none.
+
 ## Left open
 
-A new leader has no upstreams for nodes that it has never heard, so those are grouped by kind, and alert under no relay's
-name. A replica below a forked relay does not itself say that a fork is why it is stale.
+After a restart of all primaries, the leader knows nothing of a node that is down, so that is grouped by kind, and alerts under no relay's name.
