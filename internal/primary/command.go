@@ -21,7 +21,7 @@ import (
 //	write: unix-microseconds(8) staged request(16) database scope(1) no-tombstone-since mirror
 //	       count (name incarnation old(20) new(20) flags(1))...  count (name incarnation)...  cargo
 //	chained write: the same, and then  term  count borrowed(20)...
-//	either, if it has an author, ends in:  user account
+//	either, if its kind has the bit withAuthor, ends in:  user account
 //	order: CBOR
 //
 // Numbers are uvarints, and names and the cargo have their length in front.
@@ -31,6 +31,9 @@ const (
 	commandOrder
 	commandWrite
 	commandChainedWrite
+
+	// withAuthor makes a kind that a voter of an earlier release knows to be from a later one.
+	withAuthor = 0x80
 )
 
 // The flags of an update.
@@ -120,21 +123,26 @@ func (w *write) encode() []byte {
 		}
 	}
 	if w.Author.Name != "" {
+		b[0] |= withAuthor
 		b = binary.AppendUvarint(codec.AppendBytes(b, w.Author.Name), uint64(w.Author.Account))
 	}
 	return b
 }
 
 func isWrite(data []byte) bool {
-	return len(data) > 0 && (data[0] == commandWrite || data[0] == commandTwinWrite || data[0] == commandChainedWrite)
+	if len(data) == 0 {
+		return false
+	}
+	kind := data[0] &^ withAuthor
+	return kind == commandWrite || kind == commandTwinWrite || kind == commandChainedWrite
 }
 
 // decodeWrite keeps data.
 func decodeWrite(data []byte) (*write, error) {
 	const minUpdateSize, minGuardSize = 43, 2
-	r := codec.NewReader(data[1:])
+	kind, r := data[0]&^withAuthor, codec.NewReader(data[1:])
 	w := &write{Proposal: &reflog.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), staged: int64(r.Uvarint())}
-	w.AllowTwins = data[0] == commandTwinWrite
+	w.AllowTwins = kind == commandTwinWrite
 	r.Fill(w.Request[:])
 	w.Database, w.Scope = string(r.Bytes()), reflog.Scope(r.Byte())
 	w.NoTombstoneSince, w.Mirror = reflog.Position(r.Uvarint()), string(r.Bytes())
@@ -151,13 +159,13 @@ func decodeWrite(data []byte) (*write, error) {
 	for i := range w.Guards {
 		w.Guards[i] = reflog.Guard{Name: string(r.Bytes()), Incarnation: reflog.Position(r.Uvarint())}
 	}
-	if w.cargo, w.chained = r.Bytes(), data[0] == commandChainedWrite; w.chained {
+	if w.cargo, w.chained = r.Bytes(), kind == commandChainedWrite; w.chained {
 		w.term, w.borrowed = r.Uvarint(), make([]chunk.Addr, r.Count(chunk.AddrSize))
 		for i := range w.borrowed {
 			r.Fill(w.borrowed[i][:])
 		}
 	}
-	if r.More() {
+	if data[0]&withAuthor != 0 {
 		w.Author = reflog.Author{Name: string(r.Bytes()), Account: reflog.Position(r.Uvarint())}
 	}
 	if err := r.Close(); err != nil {

@@ -85,6 +85,8 @@ func TestUndoADroppedDatabase(t *testing.T) {
 	first, replica := c.Node("primary-1"), c.Node("replica-1")
 	addPlaces(t, first, 1, 1)
 	db := connect(t, first.DSN(""))
+	execAll(t, db, "CREATE TABLE atlas.ids (id INT PRIMARY KEY AUTO_INCREMENT)", "CALL atlas.dolt_branch('ids')",
+		"INSERT INTO `atlas/ids`.ids VALUES (NULL), (NULL), (NULL)")
 	var writers errgroup.Group
 	writers.SetLimit(32)
 	db.SetMaxIdleConns(32)
@@ -109,7 +111,7 @@ func TestUndoADroppedDatabase(t *testing.T) {
 		t.Logf("%s: %s", what, time.Since(began).Round(time.Millisecond))
 		began = time.Now()
 	}
-	assert.Contains(t, exits(t, 0, "undo", "--node", first.HTTP, "atlas", "--to", position), fmt.Sprint("restore ", *undoneBranches+1))
+	assert.Contains(t, exits(t, 0, "undo", "--node", first.HTTP, "atlas", "--to", position), fmt.Sprint("restore ", *undoneBranches+2))
 	timed("plan")
 	done := asJSON[undo.Plan](t, 0, "undo", "--node", first.HTTP, "atlas", "--to", position, "--yes")
 	timed("undo")
@@ -121,4 +123,6 @@ func TestUndoADroppedDatabase(t *testing.T) {
 	assert.Equal(t, good, valueOf(t, shown, digest))
 	assert.Equal(t, "on 7", valueOf(t, shown, "SELECT name FROM `atlas/edit/7`.places WHERE id = 2"))
 	exits(t, 0, "verify", "--node", replica.HTTP)
+	execAll(t, db, "INSERT INTO atlas.ids VALUES (NULL)")
+	assert.Equal(t, "1", valueOf(t, db, "SELECT id > 3 FROM atlas.ids"), "a value of a branch that came back is not given again")
 }

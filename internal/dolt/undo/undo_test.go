@@ -1,0 +1,94 @@
+package undo
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+)
+
+// point gives a branch of atlas a commit of its own.
+func point(t *testing.T, node *repotest.Node, branch string) {
+	remotetest.Set(t, node, "atlas", func(stage chunk.ReadWriter) map[string]chunk.Addr {
+		_, position := remotetest.Refs(t, node, "atlas")
+		made, err := commit.Initial(t.Context(), stage, 0, commit.Meta{Message: fmt.Sprint(position)})
+		require.NoError(t, err)
+		return map[string]chunk.Addr{"refs/heads/" + branch: made.Addr}
+	})
+}
+
+func newNode(t *testing.T) *repotest.Node {
+	node := repotest.New(serial.Format{})
+	t.Cleanup(func() { assert.Zero(t, node.Open(), "views or stages leaked") })
+	point(t, node, "main")
+	return node
+}
+
+func TestAnUndoGivesTheRefsOfAnyEarlierPosition(t *testing.T) {
+	node, random := newNode(t), rand.New(rand.NewPCG(3, 4))
+	history := map[reflog.Position]map[string]chunk.Addr{}
+	for range 400 {
+		refs, position := remotetest.Refs(t, node, "atlas")
+		history[position] = refs
+		branch := fmt.Sprint("b", random.IntN(5))
+		switch choice := random.IntN(5); {
+		case choice == 0:
+			to := 1 + reflog.Position(random.IntN(int(position)))
+			_, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: "atlas", Position: to, Apply: true})
+			require.NoError(t, err)
+			refs, after := remotetest.Refs(t, node, "atlas")
+			require.Equal(t, history[to], refs)
+			require.LessOrEqual(t, after, position+1)
+		case choice < 3 && !refs["refs/heads/"+branch].IsZero():
+			remotetest.Point(t, node, "atlas", "refs/heads/"+branch, chunk.Addr{})
+		default:
+			point(t, node, branch)
+		}
+	}
+}
+
+func TestAnUndoThatIsOvertakenPlansAgain(t *testing.T) {
+	node := newNode(t)
+	good, _ := remotetest.Refs(t, node, "atlas")
+	point(t, node, "main")
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
+		node.SetFaults(repotest.Faults{})
+		point(t, node, "main")
+		point(t, node, "late")
+		return nil
+	}})
+	plan, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: "atlas", Position: 1, Apply: true})
+	require.NoError(t, err)
+	refs, position := remotetest.Refs(t, node, "atlas")
+	assert.Equal(t, good, refs)
+	assert.Equal(t, position, plan.Entry)
+}
+
+func TestAnUndoRefusesWhatTheLogCannotTell(t *testing.T) {
+	node := newNode(t)
+	early := time.Now()
+	time.Sleep(time.Millisecond) // entries' times are in microseconds
+	point(t, node, "main")
+	point(t, node, "main")
+	refused := func(request Request, reason string) {
+		t.Helper()
+		request.Pattern = "atlas"
+		_, err := Run(t.Context(), node, reflog.Author{}, request)
+		assert.ErrorContains(t, err, reason)
+	}
+	node.Resync(0, 1)
+	refused(Request{Time: early}, "does not go back")
+	node.Prune()
+	refused(Request{Time: early}, "does not go back")
+	refused(Request{Position: 1}, "min_history")
+}
