@@ -90,5 +90,9 @@ func (i *instance) undo(ctx context.Context, request undo.Request, _ func(httpap
 	if err := i.needGroup(); err != nil {
 		return undo.Plan{}, err
 	}
-	return undo.Run(ctx, i.group, httpapi.RightsOf(ctx).Author, request)
+	plan, err := undo.Run(ctx, i.group, httpapi.RightsOf(ctx).Author, request)
+	if _, mirrored := i.group.Mirrors()[plan.Database]; mirrored && plan.Entry == 0 {
+		plan.Objection = repo.ErrMirrored.Error()
+	}
+	return plan, err
 }

@@ -303,8 +303,10 @@ func TestAMirrorCannotDeleteAProtectedRef(t *testing.T) {
 	awaitFinding(t, copied, "mirror", "is protected")
 	assert.Equal(t, "(mirror)", valueOf(t, reader, "SELECT GROUP_CONCAT(user) FROM relaychain_log WHERE ref = 'refs/heads/release/1'"))
 
+	before := valueOf(t, reader, "SELECT relaychain_position()")
 	govern(t, copied, "protect --undo atlas/release/*")
 	eventually(t, func(c *assert.CollectT) {
 		assert.Equal(c, "main", valueOf(t, reader, "SELECT GROUP_CONCAT(name) FROM dolt_branches"))
 	})
+	assert.Contains(t, exits(t, 2, "undo", "--node", copied.HTTP, "atlas", "--to", before), "is a mirror")
 }
