@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
 
@@ -37,7 +36,7 @@ func (i *instance) showAccess(ctx context.Context) (httpapi.Access, error) {
 	}
 	return httpapi.Access{
 		Position: view.Head().Position, Users: policy.Users(), Protected: policy.Protected,
-		Own: slices.Sorted(maps.Keys(i.users.Own())),
+		Own: i.users.Own(),
 	}, nil
 }
 
@@ -50,7 +49,7 @@ func (i *instance) editAccess(ctx context.Context, edit access.Edit, _ func(http
 			return httpapi.Edited{}, err
 		}
 	}
-	_, own := i.users.Own()[edit.User]
+	own := slices.Contains(i.users.Own(), edit.User)
 	for author := httpapi.RightsOf(ctx).Author; ; { // each conflict means that another admin's edit has landed
 		position, err := i.tryEdit(ctx, author, edit)
 		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {

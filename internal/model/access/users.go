@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 	hashingWait = 5 * time.Second
 	// maxPassword is where bcrypt stops reading.
 	maxPassword = 72
+	maxDigests  = 100
 	// decoy is checked for unknown names, so that they take as long to refuse as wrong passwords.
 	decoy = "$2a$10$AAAAAAAAAAAAAAAAAAAAAOAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 )
@@ -177,13 +179,21 @@ func (u *Users) Login(name, password string) (rights func() *Rights, ok bool) {
 	return nil, false
 }
 
-// Own maps the names of the node's own accounts to short digests, which differ if their roles or passwords do.
-func (u *Users) Own() map[string]uint32 {
-	own := map[string]uint32{}
-	for name, a := range *u.accounts.Load() {
-		own[name] = crc32.ChecksumIEEE([]byte(a.rights.Role.String() + a.hash))
+// Own lists the names of the node's own accounts.
+func (u *Users) Own() []string { return slices.Sorted(maps.Keys(*u.accounts.Load())) }
+
+// Digests gives each of the node's own accounts a number, which changes with its role or its password.
+// Those beyond maxDigests share one, since every report of the node carries them.
+func (u *Users) Digests() map[string]uint32 {
+	accounts, digests := *u.accounts.Load(), map[string]uint32{}
+	for i, name := range slices.Sorted(maps.Keys(accounts)) {
+		digest := crc32.ChecksumIEEE([]byte(name + accounts[name].rights.Role.String() + accounts[name].hash))
+		if i >= maxDigests {
+			name = "(others)"
+		}
+		digests[name] += digest
 	}
-	return own
+	return digests
 }
 
 func (u *Users) accepts(a *account, password string) bool {

@@ -104,6 +104,8 @@ type Node struct {
 	// Feeds names the upstreams from which the node takes small entries at once, the main one first.
 	Feeds    []string  `json:"feeds,omitempty"`
 	Problems []Problem `json:"problems,omitempty"`
+	// Accounts has a digest for each account in the node's own users file. Only nodes are told.
+	Accounts map[string]uint32 `json:"-" cbor:",omitempty"`
 }
 
 // Upstream is one link as its follower sees it.

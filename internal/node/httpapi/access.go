@@ -2,9 +2,14 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 // Access is the answer of GET /v1/access: the cluster's users and protected refs at a position.
@@ -22,6 +27,30 @@ type Edited struct {
 	Position reflog.Position `json:"position"`
 	// AlsoOwn says that the node's own file has an account of the edited user's name, which the edit does not touch.
 	AlsoOwn bool `json:"also_own,omitempty"`
+}
+
+// OwnAccounts is the finding of a node whose users file lets somebody in whom the leader's does not.
+const OwnAccounts status.ProblemKind = "own_accounts"
+
+// compareAccounts finds no faults, since such an account may be meant.
+func (s *Status) compareAccounts(cluster status.Cluster) {
+	leader := slices.IndexFunc(cluster.Nodes, func(m status.Member) bool { return m.Name == cluster.Leader })
+	if leader < 0 {
+		return
+	}
+	for _, member := range cluster.Nodes {
+		var extra []string
+		for _, name := range slices.Sorted(maps.Keys(member.Accounts)) {
+			if digest, found := cluster.Nodes[leader].Accounts[name]; !found || digest != member.Accounts[name] {
+				extra = append(extra, name)
+			}
+		}
+		if len(extra) > 0 {
+			s.find(member.Name, false, status.Problem{Kind: OwnAccounts, Detail: fmt.Sprintf(
+				"%s has accounts in its own users file that %s lacks, or has with another role or password: %s",
+				member.Name, cluster.Leader, strings.Join(extra, ", "))})
+		}
+	}
 }
 
 // Access returns the cluster's users and protected refs.

@@ -46,6 +46,7 @@ func Diagnose(self status.Node, cluster status.Cluster, unreachable error) Statu
 		named[problem.About] = true
 	}
 	s.examine(self)
+	s.compareAccounts(cluster)
 	unheard := 0
 	for _, member := range cluster.Nodes {
 		if !Silent(member) {
