@@ -118,6 +118,7 @@ func votersOf(cfg config.Node) (voters []primary.Voter) {
 
 func followerSettings(cfg config.Node) follower.Settings {
 	return follower.Settings{
-		Upstreams: cfg.Upstreams, Discover: cfg.Discover, MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof,
+		Upstreams: cfg.Upstreams, Discover: cfg.Discover, Feeds: cfg.Feeds,
+		MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof,
 	}
 }

@@ -20,7 +20,13 @@ import (
 func isStale(s status.Node) bool { return s.State == status.Stale }
 
 func TestADiamondAppliesEachEntryOnce(t *testing.T) {
-	r := start(t, shape(nil, voters("p1"), relay("left", "p1"), relay("right", "p1"), replica("tip", "left", "right")))
+	t.Run("one feed", func(t *testing.T) { runDiamond(t, config.Overrides{"feeds": "1"}, 1) })
+	t.Run("two feeds, by default", func(t *testing.T) { runDiamond(t, nil, 2) })
+}
+
+// runDiamond allows the tip one copy of each small entry for each feed.
+func runDiamond(t *testing.T, settings config.Overrides, feeds int64) {
+	r := start(t, shape(settings, voters("p1"), relay("left", "p1"), relay("right", "p1"), replica("tip", "left", "right")))
 	tip := r.Node("tip")
 	r.run.Watch("tip")
 	after := r.run.Confirmed()
@@ -42,7 +48,7 @@ func TestADiamondAppliesEachEntryOnce(t *testing.T) {
 	r.reach(r.run.Confirmed(), r.Nodes()...)
 	once, both = once+received("left", "p1"), both+received("tip", "left")+received("tip", "right")
 	t.Logf("a relay got %d bytes, and the tip %d from both relays", once, both)
-	require.Less(t, both, once*3/2, "the chunks came down both sides")
+	require.Less(t, both, once*feeds+once/2, "the chunks came more than once from a feed")
 	r.run.Idle(false)
 
 	for _, side := range []string{"left", "right", "left", "right"} {

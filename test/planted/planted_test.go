@@ -44,7 +44,7 @@ var bugs = []struct {
 		{"store/whole.go", "return fresh, s.checkPresent(now, needed)", "return fresh, nil"},
 	}, random, "TestPrunedChunksComeBack"},
 	{"apply a duplicate", []edit{
-		{"replication/protocol/follower.go", "return e.Position == head.Position+1 &&", "return e.Position <= head.Position+1 &&"},
+		{"replication/protocol/follower.go", "case e.Position <= head.Position ||", "case false ||"},
 		{"model/reflog/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
 	}, "TestAnEntryThatComesTwice", "TestNemesis"},
 	{"answer before the first proof", []edit{

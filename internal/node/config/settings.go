@@ -26,7 +26,8 @@ type Live struct {
 	MaxStaleness      Duration   `toml:"max_staleness" comment:"Reads fail once the node cannot prove that it was current this recently."`
 	MaxStalenessCap   Duration   `toml:"max_staleness_cap" comment:"The most staleness that a connection may accept, or a read by hash. 0 is no cap."`
 	ServeWithoutProof bool       `toml:"serve_without_proof" comment:"For emergencies: answer reads while stale, with a warning."`
-	Discover          bool       `toml:"discover" comment:"Followers: borrow another relay while none of the upstreams is sound."`
+	Discover          bool       `toml:"discover" comment:"Followers: find quicker feeds, and borrow a relay while no upstream is sound."`
+	Feeds             int        `toml:"feeds" comment:"Followers: from how many upstreams at once to take small changes. 0 is 3 on a relay, 2 on a replica."`
 	Keep              []string   `toml:"keep" comment:"Followers: the branches and tags to hold whole, such as 'atlas/release/*'. The rest is read from upstream."`
 	DiskCache         Size       `toml:"disk_cache" comment:"Followers: the most disk for data that was read from upstream."`
 	Hold              Duration   `toml:"hold" comment:"Primaries: how long the log is kept for a node that is absent or stuck."`
@@ -84,6 +85,7 @@ func (s Settings) check() error {
 		within("disk_cache", s.DiskCache.Bytes, 1<<20, 1<<50),
 		within("max_staleness", s.MaxStaleness.Duration, 100*time.Millisecond, 3650*day),
 		within("hold", s.Hold.Duration, time.Second, 3650*day),
+		within("feeds", s.Feeds, 0, 8),
 		within("cpus", s.CPUs, 0, 1024),
 		within("heap_growth_percent", s.HeapGrowthPercent, 10, 10_000),
 		within("cache_size", cmp.Or(s.CacheSize.Bytes, leastCacheBytes), leastCacheBytes, 1<<44),

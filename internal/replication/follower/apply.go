@@ -2,8 +2,6 @@ package follower
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
@@ -12,37 +10,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
-
-// receiveRecord is the live path. It runs on the goroutine that read the record, and touches no disk but to read.
-func (f *Follower) receiveRecord(ctx context.Context, address string, record store.Record) error {
-	f.mu.Lock()
-	admitted := f.core.Admit(f.opts.Clock(), address, record.Entry)
-	f.mu.Unlock()
-	if !admitted {
-		return nil
-	}
-	err := f.apply(ctx, record)
-	switch {
-	case errors.Is(err, reflog.ErrNotNext):
-		return nil // another link was quicker
-	case errors.Is(err, reflog.ErrMismatch):
-		f.fail(fmt.Errorf("%w: %w", store.ErrCorrupt, err))
-		return err
-	case err != nil:
-		if ctx.Err() == nil {
-			f.complaints.Do(func() {
-				f.opts.Logger.Warn("cannot apply an entry; will try again", "position", record.Entry.Position, "error", err)
-			})
-		}
-		return err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.core.Applied(f.opts.Clock()) {
-		f.publishFreshness()
-	}
-	return nil
-}
 
 // shipmentPatience is how long the log waits for a shipment, before its entry is shown without it.
 const shipmentPatience = 20 * time.Millisecond

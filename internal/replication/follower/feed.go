@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
@@ -33,8 +35,9 @@ func Feed(server *peer.Server, st *store.Store, exchange *transfer.Exchange, sou
 		conn.Patience = followerPatience
 		f := &feeder{
 			conn: conn, began: time.Now(), store: st, source: source,
-			feed:  protocol.Feed{Name: conn.Peer.Name, Role: conn.Peer.Role},
-			moved: make(chan struct{}, 1),
+			feed:   protocol.Downstream{Name: conn.Peer.Name, Role: conn.Peer.Role},
+			budget: rate.NewLimiter(protocol.SmallRate, protocol.SmallBurst),
+			moved:  make(chan struct{}, 1),
 		}
 		return f.run(ctx)
 	})
@@ -81,10 +84,15 @@ type feeder struct {
 	began  time.Time
 	// moved wakes the sender when the subscription changes.
 	moved chan struct{}
+	// budget limits the small entries that race, and unsent is the latest entry that was left out of the race.
+	budget *rate.Limiter
+	unsent reflog.Position
 
 	mu   sync.Mutex
-	feed protocol.Feed
+	feed protocol.Downstream
 }
+
+func (f *feeder) now() time.Duration { return time.Since(f.began) + 1 }
 
 func (f *feeder) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -112,12 +120,12 @@ func (f *feeder) receive(ctx context.Context) error {
 			return err
 		}
 		f.mu.Lock()
-		err = f.feed.Receive(m)
+		err = f.feed.Receive(f.now(), m)
 		f.mu.Unlock()
 		if err != nil {
 			return err
 		}
-		if m.Subscribe != nil {
+		if m.Subscription != 0 {
 			select {
 			case f.moved <- struct{}{}:
 			default:
@@ -150,7 +158,7 @@ func (f *feeder) send(ctx context.Context) error {
 	var offered protocol.Offer
 	for offerDue := true; ; {
 		changed := f.store.Changed()
-		subscribed, more, err := f.sendRecords()
+		wants, more, err := f.sendRecords()
 		if err != nil {
 			return err
 		}
@@ -161,13 +169,16 @@ func (f *feeder) send(ctx context.Context) error {
 			}
 			heartbeat.Reset(untilHeartbeat(routeChanged != earlierRoute))
 		}
-		if !subscribed && spacing == nil && f.store.Head().Position != offered.Head.Position {
+		if wants == protocol.NoEntries {
+			f.unsent = f.store.Head().Position
+		}
+		if spacing == nil && f.unsent > offered.Head.Position {
 			spacing = time.After(protocol.OfferSpacing)
 		}
 		switch {
 		case more:
 			changed = alreadyClosed
-		case spacing != nil && !subscribed:
+		case spacing != nil && wants == protocol.NoEntries:
 			changed = nil
 		}
 		select {
@@ -197,28 +208,38 @@ func untilHeartbeat(rerouted bool) time.Duration {
 }
 
 // sendRecords sends one window of what the follower is owed.
-func (f *feeder) sendRecords() (subscribed, more bool, err error) {
+func (f *feeder) sendRecords() (wants protocol.Entries, more bool, err error) {
+	head := f.store.Head().Position
 	f.mu.Lock()
-	after, subscribed := f.feed.Cursor()
+	after, wants := f.feed.Cursor(head)
 	f.mu.Unlock()
 	// Below Oldest the offers tell the follower to wait, or to take a snapshot.
-	if !subscribed || after >= f.store.Head().Position || after < f.store.Oldest() {
-		return subscribed, false, nil
+	if wants == protocol.NoEntries || after >= head || after < f.store.Oldest() {
+		return wants, false, nil
 	}
 	records, err := f.store.Records(after, feedWindow)
 	if err != nil {
-		return true, false, err
+		return wants, false, err
 	}
 	for _, record := range records {
-		if err := transfer.QueueRecord(f.conn, kindRecord, record); err != nil {
-			return true, false, err
+		if wants == protocol.SmallEntries && !f.races(record) {
+			f.unsent = record.Entry.Position
+		} else if err := transfer.QueueRecord(f.conn, kindRecord, record); err != nil {
+			return wants, false, err
 		}
 	}
 	last := after + reflog.Position(len(records))
 	f.mu.Lock()
 	f.feed.Sent(after, last)
 	f.mu.Unlock()
-	return true, last < f.store.Head().Position, f.conn.Flush()
+	return wants, last < f.store.Head().Position, f.conn.Flush()
+}
+
+// races reports whether a record is worth a second copy. One whose chunks went ahead is not: they come down the tree,
+// and an entry that overtook them could only be read through.
+func (f *feeder) races(record store.Record) bool {
+	size := recordSize(record)
+	return size <= protocol.MaxSmallRecord && bundle.IsInline(record.Cargo) && f.budget.AllowN(time.Now(), size)
 }
 
 func (f *feeder) offer() (protocol.Offer, <-chan struct{}, error) {
@@ -227,8 +248,7 @@ func (f *feeder) offer() (protocol.Offer, <-chan struct{}, error) {
 		return protocol.Offer{}, nil, err
 	}
 	f.mu.Lock()
-	offer := f.feed.Offer(f.store, route)
+	offer := f.feed.Offer(f.now(), f.store, route)
 	f.mu.Unlock()
-	offer.At = time.Since(f.began) + 1
 	return offer, changed, peer.SendValue(f.conn, kindOffer, offer)
 }

@@ -64,6 +64,8 @@ type Follower struct {
 	complaints rate.Sometimes
 	// currentUntil is the uptime until which reads need not ask the core.
 	currentUntil atomic.Int64
+	// turn is held by the link that applies an entry.
+	turn chan struct{}
 	// lateJoins belongs to the one join that runs at a time.
 	lateJoins int
 
@@ -80,6 +82,8 @@ type Follower struct {
 	tickAt time.Duration
 
 	links map[string]*link
+	// early has the records that came before their turn, each at its position modulo the length.
+	early [protocol.MaxEarly]arrival
 	// stagings holds the shipments that the route lists. It has nil for one that this node does not take.
 	stagings     map[uint64]*transfer.Shipment
 	route        protocol.Route
@@ -98,6 +102,7 @@ func NewFollower(opts Options) *Follower {
 		opts: opts, store: opts.Store, links: map[string]*link{}, stagings: map[uint64]*transfer.Shipment{},
 		transfer:   opts.Exchange,
 		warmer:     newWarmer(),
+		turn:       make(chan struct{}, 1),
 		tick:       time.NewTimer(protocol.TickInterval),
 		complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -185,7 +190,11 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	}
 	f.logProblems(now)
 	f.publishFreshness()
-	if route := f.core.Route(); !reflect.DeepEqual(route, f.route) {
+	route := f.core.Route()
+	route.Lacking = f.ReadsThrough()
+	// A new route wakes every node below. These two change often, and can wait for the next heartbeat.
+	f.route.Delay, f.route.Lacking = route.Delay, route.Lacking
+	if !reflect.DeepEqual(route, f.route) {
 		f.route = route
 		f.routeChanged.raise()
 	}

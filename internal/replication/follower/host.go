@@ -23,6 +23,20 @@ func (h host) Send(address string, m protocol.Up) {
 	}
 }
 
+func (h host) Unread(address string) uint64 {
+	if l := h.f.links[address]; l != nil && l.conn != nil {
+		framed := l.framed.Load()
+		return l.conn.Received() - framed
+	}
+	return 0
+}
+
+func (h host) HangUp(address string) {
+	if l := h.f.links[address]; l != nil && l.conn != nil {
+		l.conn.Close()
+	}
+}
+
 // Copied stands still while a view needs an earlier position than any copy. Copies renew the hold, and a forgotten
 // transaction would otherwise keep the floor down for ever.
 func (h host) Copied() uint64 {

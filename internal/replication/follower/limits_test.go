@@ -58,10 +58,10 @@ func TestWordyReportsDoNotBreakARelaysLink(t *testing.T) {
 }
 
 func TestAnOversizedReportIsRefused(t *testing.T) {
-	feed := protocol.Feed{Name: "leaf", Role: status.Replica}
-	require.ErrorContains(t, feed.Receive(protocol.Up{Reports: []protocol.Report{wordyReport("leaf", 30_000)}}), "limit")
+	feed := protocol.Downstream{Name: "leaf", Role: status.Replica}
+	require.ErrorContains(t, feed.Receive(0, protocol.Up{Reports: []protocol.Report{wordyReport("leaf", 30_000)}}), "limit")
 	twice := []protocol.Report{wordyReport("leaf", 1), wordyReport("leaf", 1)}
-	require.ErrorContains(t, feed.Receive(protocol.Up{Reports: twice}), "limit")
+	require.ErrorContains(t, feed.Receive(0, protocol.Up{Reports: twice}), "limit")
 }
 
 func TestANodeWithManyUpstreamsShortensItsOwnReport(t *testing.T) {
@@ -82,7 +82,7 @@ func FuzzUp(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		m, err := peer.Decode[protocol.Up](body)
-		if feed := (protocol.Feed{Role: status.Relay}); err != nil || feed.Receive(m) != nil {
+		if feed := (protocol.Downstream{Role: status.Relay}); err != nil || feed.Receive(0, m) != nil {
 			return
 		}
 		body, err = cbor.Marshal(protocol.Up{Reports: m.Reports})
@@ -101,6 +101,8 @@ func (emptyHost) Durable() reflog.Head                         { return reflog.H
 func (emptyHost) Oldest() reflog.Position                      { return 0 }
 func (emptyHost) HashAt(p reflog.Position) (reflog.Hash, bool) { return reflog.Hash{}, p == 0 }
 func (emptyHost) Send(string, protocol.Up)                     {}
+func (emptyHost) Unread(string) uint64                         { return 0 }
+func (emptyHost) HangUp(string)                                {}
 func (emptyHost) Start(protocol.Job)                           {}
 func (emptyHost) Describe(*status.Node)                        {}
 func (emptyHost) Needed() reflog.Position                      { return 0 }

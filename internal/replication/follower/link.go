@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -31,6 +32,10 @@ type link struct {
 	address string
 	stop    context.CancelFunc
 	outbox  chan outgoing
+	// conn is the present connection or the last one, and is guarded by the follower's lock.
+	conn *peer.Conn
+	// framed is how many bytes conn had received when its last message was complete.
+	framed atomic.Uint64
 }
 
 type outgoing struct {
@@ -173,12 +178,19 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 		defer hangUp()
 		l.send(ctx, conn)
 	})
-	l.f.tell(func(now time.Duration) { l.f.core.Connected(now, l.address, conn.Peer.Name) })
+	l.f.tell(func(now time.Duration) {
+		// The upstream may have another history now, and must not be judged by what it sent before.
+		clear(l.f.early[:])
+		l.conn = conn
+		l.framed.Store(0)
+		l.f.core.Connected(now, l.address, conn.Peer.Name)
+	})
 	for {
 		kind, body, err := conn.Receive()
 		if err != nil {
 			return err
 		}
+		l.framed.Store(conn.Received())
 		l.f.received.Add(uint64(len(body)))
 		if err := l.handle(ctx, conn, kind, body); err != nil {
 			return err
@@ -215,7 +227,7 @@ func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		if err != nil {
 			return err
 		}
-		return f.receiveRecord(ctx, l.address, record)
+		return f.receive(ctx, arrival{record, l.address})
 	case kindOffer:
 		offer, err := peer.Decode[protocol.Offer](body)
 		if err == nil {

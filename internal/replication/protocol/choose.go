@@ -1,53 +1,43 @@
 package protocol
 
 import (
+	"cmp"
+	"slices"
 	"time"
-
-	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
+// Small entries race down several feeds, so no timer here decides how soon a change shows. These rules only replace a
+// parent that no longer brings the rest: big entries, backlogs, chunks and proofs.
 const (
-	// silentAfter is how long an upstream may say nothing before its route is not believed.
-	silentAfter = 4 * HeartbeatInterval
-	// overtakenAfter is how long another upstream may stay ahead once the followed one has nothing more to give.
-	overtakenAfter = 100 * time.Millisecond
-	// outpacedAfter is the same while the followed one still has more: the node may just be catching up.
-	outpacedAfter = 5 * time.Second
-	// unprovenAfter is how long an ask may go unanswered before another upstream is tried.
+	// overdueAfter is how long an idle parent may fail to send an entry that another upstream has.
+	overdueAfter = 100 * time.Millisecond
+	// unprovenAfter is how long an idle parent may leave an ask unanswered.
 	unprovenAfter = 2 * time.Second
-	// stalledAfter is how long offered entries may fail to arrive before they are asked for again. It doubles with each
-	// try, up to maxStallDoublings times, since on a slow link every try brings another copy.
-	stalledAfter      = time.Second
-	maxStallDoublings = 5
-	// A preferred upstream is returned to once it has kept up for steadyFor, but not within shunFor of letting the node down.
-	steadyFor    = 2 * time.Second
-	shunFor      = time.Minute
-	firstAwayFor = 4 * time.Second
+	// busyFor is how long a parent counts as busy after it has sent something new. It outlasts a lost packet.
+	busyFor = 500 * time.Millisecond
+	// longMessage is more bytes than a heartbeat has.
+	longMessage = 2 << 10
+	// steadyFor is how long a preferred upstream must have been sound before the node goes back to it.
+	steadyFor = 2 * time.Second
+	// longestAvoided bounds the time for which a parent that let the node down is passed over.
+	longestAvoided = time.Minute
+	// lostAfter is how long a voter must make no progress in fetching the old log before the node stops waiting for it.
+	lostAfter = 15 * time.Second
 
 	// replayLimit is the longest log that an empty node replays rather than take a snapshot. It answers nothing until
 	// it has replayed all, and each entry may bring 256 KiB.
 	replayLimit = 32
 )
 
-// following is the one link that entries, proofs and reports use.
-type following struct {
-	upstream   *upstream
-	since      time.Duration
-	subscribed bool
-	progressAt time.Duration
-	stalls     int
-}
-
-// recentPositions gives a position that the node had long enough ago for any upstream that keeps up to have offered it.
-type recentPositions struct {
-	momentAgo, latest reflog.Position
-	at                time.Duration
-}
-
-func (r *recentPositions) note(now time.Duration, position reflog.Position) {
-	if now-r.at >= 2*OfferSpacing {
-		*r = recentPositions{momentAgo: r.latest, latest: position, at: now}
-	}
+// parent is the one upstream that sends every entry, and that takes this node's asks and reports.
+type parent struct {
+	*upstream
+	since time.Duration
+	// busyUntil is when the parent stops counting as busy, unless a new entry or more of a long record comes.
+	busyUntil time.Duration
+	// unread is what the host last had of an unfinished record.
+	unread    uint64
+	failedJob bool
 }
 
 // use ranks what an upstream is good for.
@@ -62,7 +52,7 @@ const (
 )
 
 func (f *Follower) useOf(u *upstream) use {
-	if !u.heard() || u.fork != "" || f.rules.Forgets(u.name) {
+	if u == nil || !u.heard() || u.fork != "" || f.rules.Forgets(u.name) {
 		return useless
 	}
 	position := f.position()
@@ -76,143 +66,155 @@ func (f *Follower) useOf(u *upstream) use {
 		return forSnapshot
 	case hasLog:
 		return forEverything
-	case position < f.rules.Floor:
+	case position < f.rules.Floor, position < u.offer.Route.Lost && f.now-u.lostAt >= lostAfter:
 		return forSnapshot
 	}
-	return forRequests // at or above the floor the log exists, and the upstream is filling it in
+	return forRequests // the log exists, and the upstream is filling it in
 }
 
-// wayUp returns the followed upstream if it reaches the leader.
+// wayUp returns the parent if it reaches the leader.
 func (f *Follower) wayUp() *upstream {
-	if u := f.following.upstream; u != nil && f.useOf(u) >= forRequests {
-		return u
+	if f.useOf(f.parent.upstream) >= forRequests {
+		return f.parent.upstream
 	}
 	return nil
 }
 
-func (f *Follower) choose() {
-	current, rival := f.following.upstream, f.bestRival()
-	currentUse, rivalUse := useless, useless
-	if current != nil {
-		currentUse = f.useOf(current)
+// isSound reports whether u reaches the leader and, as far as can be told, passes on its changes without delay.
+func (f *Follower) isSound(u *upstream) bool {
+	if f.useOf(u) < forRequests || f.now-u.heardAt >= quietAfter || u.offer.Route.Lagging {
+		return false
 	}
-	if rival != nil {
-		rivalUse = f.useOf(rival)
+	if u == f.parent.upstream {
+		return !f.isLetDown() && (u.lateness < lateAfter || f.parentIsBusy())
 	}
+	return u.lateness < lateAfter && u.roundTrip() < unprovenAfter
+}
+
+func (f *Follower) isSteady(u *upstream) bool {
+	return f.isSound(u) && f.now-u.unsoundAt >= steadyFor && f.now >= u.avoided.until
+}
+
+func (f *Follower) parentIsBusy() bool { return f.now < f.parent.busyUntil }
+
+// parentHasBacklog reports whether entries are queued for this node, at the parent or on the way from it.
+func (f *Follower) parentHasBacklog() bool {
+	p := f.parent
+	return f.parentIsBusy() && (p.unread > longMessage || p.offer.Head.Position > f.position() ||
+		max(p.lateness, f.behindFor()) >= crowdedAfter)
+}
+
+// behindFor is how long the node has lacked an entry that it could have had.
+func (f *Follower) behindFor() (longest time.Duration) {
+	for _, u := range f.upstreams {
+		longest = max(longest, u.waited(f.now, f.position()))
+	}
+	return longest
+}
+
+// isLetDown reports whether the node has waited too long for its parent.
+//
+// A busy parent gets until a third of max_staleness. The narrow place may be this node's own line, and another parent
+// would then only send the same bytes again. That patience doubles for each busy parent that was left in vain.
+func (f *Follower) isLetDown() bool {
+	var forProof, forEntry time.Duration
+	if f.freshness.unanswered() {
+		forProof = f.now - max(f.freshness.waitingSince, f.parent.since)
+	}
+	busy, parentUse := f.parentIsBusy(), f.useOf(f.parent.upstream)
+	for _, u := range f.upstreams {
+		// A short cut is ahead of the listed tree by design.
+		if u != f.parent.upstream && f.useOf(u) >= parentUse && (busy || f.mayBeParent(u)) {
+			forEntry = max(forEntry, min(u.waited(f.now, f.position()), f.now-f.parent.since))
+		}
+	}
+	if forProof >= unprovenAfter && !f.parentHasBacklog() {
+		return true
+	}
+	if busy {
+		return max(forProof, forEntry, f.parent.lateness) >= f.config.Settings.MaxStaleness/3<<f.busyParentsLeft
+	}
+	return forEntry >= overdueAfter && !f.jobs[Snapshot].running
+}
+
+// isLagging reports whether the nodes below would do better elsewhere.
+func (f *Follower) isLagging() bool {
+	u := f.parent.upstream
+	return u != nil && (!f.isSound(u) || max(u.lateness, u.waited(f.now, f.position())) >= lateAfter)
+}
+
+// watchParent notes that a long record is still arriving, during which the parent can send no offer.
+func (f *Follower) watchParent() {
+	p := &f.parent
+	if p.upstream == nil {
+		return
+	}
+	unread := f.host.Unread(p.address)
+	if unread > longMessage && unread != p.unread {
+		p.heardAt, p.busyUntil = f.now, f.now+busyFor
+	}
+	p.unread = unread
+	if f.now-p.since > longestAvoided && !f.parentHasBacklog() {
+		f.busyParentsLeft = 0
+	}
+}
+
+func (f *Follower) chooseParent() {
+	current, rival := f.parent.upstream, f.bestRival()
+	currentUse, rivalUse := f.useOf(current), f.useOf(rival)
 	switch {
 	case rivalUse > currentUse:
 		f.follow(rival)
 	case currentUse == useless:
 		f.follow(nil)
-	case f.jobs[Snapshot].running:
-		// Being behind is this node's own doing.
-	default:
-		if better := f.betterThan(current, currentUse); better != nil {
-			f.follow(better)
+	case rivalUse < currentUse || f.jobs[Snapshot].running:
+	case f.parent.failedJob || f.isLetDown():
+		if f.parentHasBacklog() {
+			f.busyParentsLeft = min(f.busyParentsLeft+1, 10)
 		}
+		current.avoided.begin(f.now, longestAvoided)
+		f.follow(rival)
+	case !f.isSound(current) && f.isSound(rival) && f.now >= rival.avoided.until,
+		f.isSteady(rival) && f.comparePreference(rival, current) < 0 && !f.parentHasBacklog():
+		f.follow(rival)
 	}
 }
 
-// bestRival returns the most useful upstream besides the followed one; of equals, the one shunned least recently.
+// bestRival returns the upstream that would be the parent if the present one were gone, or nil.
 func (f *Follower) bestRival() (best *upstream) {
-	bestUse := useless
 	for _, u := range f.upstreams {
-		if u == f.following.upstream {
-			continue
-		}
-		use := f.useOf(u)
-		if use > bestUse || use == bestUse && best != nil && max(u.shunnedUntil, f.now) < best.shunnedUntil {
-			best, bestUse = u, use
+		if u != f.parent.upstream && f.mayBeParent(u) && (best == nil || cmp.Or(
+			cmp.Compare(f.useOf(best), f.useOf(u)),
+			falseFirst(!f.isSound(u), !f.isSound(best)),
+			cmp.Compare(max(u.avoided.until, f.now), max(best.avoided.until, f.now)),
+			falseFirst(!f.isSteady(u), !f.isSteady(best)),
+			f.comparePreference(u, best),
+		) < 0) {
+			best = u
 		}
 	}
 	return best
 }
 
-// betterThan returns an equally useful upstream that is worth the switch, if there is one.
-func (f *Follower) betterThan(current *upstream, currentUse use) *upstream {
-	position := f.position()
-	patience := outpacedAfter
-	if current.offer.Head.Position <= position || current.isLate() {
-		patience = overtakenAfter
+// comparePreference orders upstreams that work equally well. The listed ones come first, in the operator's order.
+// But a relay prefers a route without a borrowed link: if it followed one of its own followers it would be no use to
+// that one, which would then borrow for ever.
+func (f *Follower) comparePreference(a, b *upstream) int {
+	if !a.listed() || !b.listed() {
+		return cmp.Or(falseFirst(!a.listed(), !b.listed()), f.compareDiscovered(a, b))
 	}
-	preferred := true
-	for _, u := range f.upstreams {
-		switch {
-		case u == current:
-			preferred = false
-		case f.useOf(u) != currentUse:
-		case u.aheadOf > position && f.now-max(u.aheadAt, f.following.since) >= patience:
-			return f.leave(current, u)
-		case current.isLate() && f.isSound(u) && f.now-f.following.since >= overtakenAfter:
-			return f.leave(current, u)
-		case preferred && currentUse >= forRequests && f.now >= u.shunnedUntil && f.now-u.behindAt >= steadyFor:
-			return u
-		}
-	}
-	if rival := f.bestRival(); rival != nil && f.useOf(rival) == currentUse && f.letDownBy(current) {
-		return f.leave(current, rival)
-	}
-	return nil
+	return cmp.Or(
+		falseFirst(f.isRelay() && a.offer.Route.Borrowed, f.isRelay() && b.offer.Route.Borrowed),
+		cmp.Compare(slices.Index(f.upstreams, a), slices.Index(f.upstreams, b)),
+	)
 }
-
-// letDownBy reports whether asks go unanswered through the followed upstream, or a job on it has just failed.
-func (f *Follower) letDownBy(current *upstream) bool {
-	failedJob := current.shunnedUntil-shunFor > f.following.since
-	return failedJob || f.freshness.unanswered() && f.now-max(f.freshness.waitingSince, f.following.since) >= unprovenAfter
-}
-
-// leave shuns current for a rival, which it returns. A borrowed rival may be far away, and one election can send many
-// followers there. So they go back soon, unless this keeps happening.
-func (f *Follower) leave(current, rival *upstream) *upstream {
-	f.shun(current)
-	if rival.borrowed && !current.borrowed {
-		state := &f.borrowing
-		if f.now-state.leftAt > 2*shunFor {
-			state.awayFor = 0
-		}
-		state.leftAt, state.awayFor = f.now, min(max(2*state.awayFor, firstAwayFor), shunFor)
-		current.shunnedUntil = f.now + state.awayFor
-	}
-	return rival
-}
-
-func (f *Follower) shun(u *upstream) { u.shunnedUntil = f.now + shunFor }
 
 func (f *Follower) follow(u *upstream) {
-	old := f.following
-	if u == old.upstream {
+	if u == f.parent.upstream {
 		return
 	}
-	if old.subscribed {
-		f.host.Send(old.upstream.address, Up{Unsubscribe: true})
+	if f.parentHasBacklog() || f.parent.unread > longMessage {
+		f.host.HangUp(f.parent.address) // its sockets may hold megabytes that the new parent will send too
 	}
-	f.following = following{upstream: u, since: f.now}
-}
-
-// subscribe asks for what follows the node's own position, which is why an upstream can never take it backwards.
-func (f *Follower) subscribe() {
-	state := &f.following
-	u := state.upstream
-	if u == nil {
-		return
-	}
-	position := f.position()
-	// An empty node waits for an offer to choose between the log and a snapshot. The first entry would make the choice for it.
-	undecided := position == 0 && u.offer.Head.Position == 0
-	if !f.mayCopy() || f.jobs[Snapshot].running || f.useOf(u) == forSnapshot || undecided {
-		if state.subscribed {
-			f.host.Send(u.address, Up{Unsubscribe: true})
-		}
-		state.subscribed = false
-		return
-	}
-	stalled := u.offer.Oldest <= position && position < u.offer.Head.Position &&
-		f.now-max(state.progressAt, u.aheadAt) >= stalledAfter<<state.stalls
-	if stalled {
-		state.stalls = min(state.stalls+1, maxStallDoublings)
-	}
-	if !state.subscribed || stalled {
-		f.host.Send(u.address, Up{Subscribe: &position})
-		state.subscribed, state.progressAt = true, f.now
-	}
+	f.parent = parent{upstream: u, since: f.now}
 }

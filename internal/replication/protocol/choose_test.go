@@ -20,6 +20,8 @@ func (h *idleHost) Head() reflog.Head                        { return h.head }
 func (h *idleHost) Durable() reflog.Head                     { return h.head }
 func (h *idleHost) Oldest() reflog.Position                  { return 0 }
 func (*idleHost) HashAt(reflog.Position) (reflog.Hash, bool) { return reflog.Hash{}, false }
+func (*idleHost) Unread(string) uint64                       { return 0 }
+func (*idleHost) HangUp(string)                              {}
 func (*idleHost) Send(string, Up)                            {}
 func (h *idleHost) Start(job Job)                            { h.jobs = append(h.jobs, job) }
 func (*idleHost) Describe(*status.Node)                      {}
@@ -94,5 +96,35 @@ func TestAnEmptyNodeAsksForNoEntryUntilItKnowsTheLogIsShort(t *testing.T) {
 		offer.Sequence, offer.Head.Position = 2, head
 		f.Offered(TickInterval, "relay", offer)
 		require.Equal(t, replays, host.subscribed)
+	}
+}
+
+func TestANodeResyncsOnceNoVoterCanGetTheLogThatItNeeds(t *testing.T) {
+	const position, floor, oldest = 50, 40, 100
+	for name, c := range map[string]struct {
+		lost    func(now time.Duration) reflog.Position
+		resyncs bool
+	}{
+		"the relay is filling it in": {lost: func(time.Duration) reflog.Position { return 0 }},
+		"the voter is filling it in": {lost: func(now time.Duration) reflog.Position { return oldest - reflog.Position(now/(lostAfter/2)) }},
+		"nobody has it":              {lost: func(time.Duration) reflog.Position { return oldest }, resyncs: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := &idleHost{}
+			host.head.Position = position
+			f := NewFollower(0, Config{
+				Self:     status.Self{Name: "replica", Role: status.Replica},
+				Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
+			}, host)
+			f.Connected(0, "relay", "relay")
+			for now := time.Duration(0); now < 4*lostAfter; now += HeartbeatInterval {
+				route := Route{Path: []string{"primary", "relay"}, Rules: Rules{Version: 1, Floor: floor}, Lost: c.lost(now)}
+				f.Offered(now, "relay", Offer{Sequence: 1 + uint64(now), Head: reflog.Mark{Position: 200}, Oldest: oldest, Route: route})
+				if now == 0 {
+					f.Finished(now, host.jobs[0], 1, nil)
+				}
+			}
+			require.Equal(t, c.resyncs, host.jobs[len(host.jobs)-1].Kind == Snapshot)
+		})
 	}
 }

@@ -15,6 +15,10 @@ const TickInterval = 100 * time.Millisecond
 type Host interface {
 	Log
 	Send(address string, m Up)
+	// Unread counts the bytes that a link has brought of a message that is not complete yet.
+	Unread(address string) uint64
+	// HangUp ends a link's connection. The host then dials again.
+	HangUp(address string)
 	// Start begins a job. The host calls Finished when it ends.
 	Start(job Job)
 	// Describe adds what only the host knows to the node's status.
@@ -43,8 +47,10 @@ type Settings struct {
 	MaxStaleness time.Duration
 	// ServeUnproven lets a stale node answer reads, with a warning.
 	ServeUnproven bool
-	// Discover lets the node borrow an upstream that it does not list.
+	// Discover lets the node use upstreams that it does not list.
 	Discover bool
+	// Feeds is from how many upstreams at once the node takes small entries. Zero chooses by its role.
+	Feeds int
 }
 
 // Follower is the mind of a relay or a replica. Links are named by their upstream's address.
@@ -55,11 +61,14 @@ type Follower struct {
 	now    time.Duration
 	began  time.Duration
 
-	upstreams []*upstream // in order of preference
-	following following
-	recent    recentPositions
-	rules     Rules
-	writers   string
+	upstreams []*upstream // the listed ones, in order of preference, and then the discovered ones
+	parent    parent
+	feeds     feeds
+	// busyParentsLeft counts the parents that the node has left since it fell behind, although they were sending.
+	busyParentsLeft uint
+
+	rules   Rules
+	writers string
 
 	// start is zero until the primary gives one. Without it the node copies and proves nothing.
 	start uint64
@@ -73,13 +82,13 @@ type Follower struct {
 	jobs      [jobKinds]jobState
 	freshness freshness
 	reports   reports
-	borrowing borrowing
+	discovery discovery
 }
 
 // NewFollower returns a follower with no link up. The caller has locked the data directory, and its clock is the machine's uptime.
 func NewFollower(now time.Duration, config Config, host Host) *Follower {
 	f := &Follower{config: config, host: host, began: now}
-	f.borrowing = borrowing{feeders: config.Feeders, restingUntil: map[string]time.Duration{}}
+	f.discovery = discovery{feeders: config.Feeders, listedSoundAt: now, anySoundAt: now, known: map[string]*discovered{}}
 	f.Reconfigure(now, config.Settings)
 	return f
 }
@@ -92,15 +101,15 @@ func (f *Follower) Reconfigure(now time.Duration, settings Settings) {
 		if upstreams[i] = f.upstream(address); upstreams[i] == nil {
 			upstreams[i] = &upstream{address: address, downAt: now}
 		}
-		upstreams[i].borrowed = false
+		upstreams[i].found = nil
 	}
 	for _, u := range f.upstreams {
-		if u.borrowed {
+		if !u.listed() && settings.Discover {
 			upstreams = append(upstreams, u)
 		}
 	}
-	if !slices.Contains(upstreams, f.following.upstream) {
-		f.following = following{}
+	if !slices.Contains(upstreams, f.parent.upstream) {
+		f.parent = parent{}
 	}
 	f.config.Settings, f.upstreams = settings, upstreams
 }
@@ -115,18 +124,17 @@ func (f *Follower) Tick(now time.Duration) {
 // from its upstream's heartbeats, since hundreds of idle nodes on one machine would otherwise keep it busy.
 func (f *Follower) NextTick() time.Duration {
 	position := f.position()
-	if f.config.Self.Role == status.Relay || f.freshness.Settled == 0 || f.isUneasy() ||
+	if f.isRelay() || f.freshness.Settled == 0 || f.isUneasy() ||
 		slices.ContainsFunc(f.upstreams, func(u *upstream) bool { return u.aheadOf > position }) {
 		return TickInterval
 	}
 	return max(TickInterval, min(f.askInterval(), HeartbeatInterval+2*TickInterval))
 }
 
-// isUneasy reports whether the followed upstream has missed a heartbeat, or the node has had to borrow.
+// isUneasy reports whether the parent has missed a heartbeat, or is not sound, or is borrowed.
 func (f *Follower) isUneasy() bool {
-	u := f.following.upstream
-	return u == nil || f.now-u.heardAt > HeartbeatInterval || f.borrowing.neededSince < f.now ||
-		len(f.upstreams) > len(f.config.Settings.Upstreams)
+	u := f.parent.upstream
+	return u == nil || f.now-u.heardAt > HeartbeatInterval || u.unsoundAt == f.now || !u.listed()
 }
 
 // Connected says that a link is up, to the node called name.
@@ -135,9 +143,7 @@ func (f *Follower) Connected(now time.Duration, address, name string) {
 		defer f.step(now)()
 		f.reset(u)
 		u.name, u.connected, u.heardAt = name, true, now
-		if u.borrowed && u.distance == 0 {
-			u.distance = now - u.dialledAt
-		}
+		u.unsoundAt = now
 	}
 }
 
@@ -157,26 +163,37 @@ func (f *Follower) Offered(now time.Duration, address string, offer Offer) {
 		return
 	}
 	defer f.step(now)()
-	u.hear(now, offer, f.config.Self.Name)
+	u.hear(now, offer, f.config.Self.Name, f.position())
 	f.checkHistory(u, offer.Head)
 	if u.fork != "" {
 		return
 	}
-	u.compare(now, f.position(), f.recent.momentAgo)
-	if offer.Subscribed && u != f.following.upstream {
-		f.host.Send(address, Up{Unsubscribe: true})
-	}
-	if u.delay >= lateAfter {
+	f.checkSubscription(u)
+	if u.wantsProbe(now) {
+		u.probedAt = now
 		f.host.Send(address, Up{Probe: now})
 	}
 	f.learn(offer.Route)
 }
 
-// Admit reports whether the host should apply an entry that arrived on a link. If so it calls Applied afterwards.
-func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) bool {
+// Verdict is what the host should do with an entry.
+type Verdict int
+
+// The verdicts.
+const (
+	// Drop is for a second copy, and for an entry that the node may not use.
+	Drop Verdict = iota
+	// Apply is for the next entry. The host calls Applied afterwards.
+	Apply
+	// Early is for an entry that has overtaken others on a quicker path. The host may bring it again in its turn.
+	Early
+)
+
+// Admit judges an entry that arrived on a link.
+func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) Verdict {
 	u := f.upstream(address)
 	if u == nil || !u.connected {
-		return false
+		return Drop
 	}
 	f.now, u.heardAt = now, now
 	head := f.host.Head()
@@ -184,25 +201,33 @@ func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) boo
 	if e.Position == head.Position+1 && e.Prev != head.Hash {
 		f.forked(u, e.Epoch, head.Position)
 	}
-	if u.fork != "" {
+	switch {
+	case u.fork != "":
 		f.decide()
-		return false
+		return Drop
+	case e.Position <= head.Position || e.Position > head.Position+MaxEarly || !f.mayCopy() || f.jobs[Snapshot].running:
+		return Drop
+	case e.Position > head.Position+1:
+		return Early
+	case u == f.parent.upstream:
+		f.parent.busyUntil = now + busyFor
 	}
-	return e.Position == head.Position+1 && f.mayCopy() && !f.jobs[Snapshot].running
+	return Apply
 }
 
 // Applied says that the head moved. It reports whether the node's freshness changed with it.
 func (f *Follower) Applied(now time.Duration) bool {
-	f.now, f.following.progressAt, f.following.stalls = now, now, 0
+	f.now = now
 	return f.settleProofs()
 }
 
 // Route is what this node passes down. Its path is empty unless the node could pass requests up.
 func (f *Follower) Route() Route {
-	route := Route{Writers: f.writers, Rules: f.rules, Feeders: f.borrowing.feeders, Lagging: f.isLagging()}
+	route := Route{Writers: f.writers, Rules: f.rules, Feeders: f.discovery.feeders, Lagging: f.isLagging()}
 	if u := f.wayUp(); u != nil && f.mayCopy() {
 		route.Path = append(slices.Clip(u.offer.Route.Path), f.config.Self.Name)
-		route.Borrowed = u.borrowed || u.offer.Route.Borrowed
+		route.Borrowed, route.Lost = !u.listed() || u.offer.Route.Borrowed, u.offer.Route.Lost
+		route.Delay = f.quickestDelay()
 		route.Claims, route.Staging = u.offer.Route.Claims, u.offer.Route.Staging
 	}
 	return route
@@ -217,18 +242,33 @@ func (f *Follower) WayUp() (address string, ok bool) {
 	return u.address, true
 }
 
-// Sources lists the upstreams that chunks may be asked of: the followed one, and then the others that can be heard.
+// Sources lists the upstreams that chunks may be asked of: the parent, and then the others that can be heard.
 // Any chunk is right if its hash is, so this only leaves out those that would cost time.
 func (f *Follower) Sources() (addresses []string) {
-	if u := f.following.upstream; u != nil && u.cycle == nil {
+	if u := f.parent.upstream; u != nil && u.cycle == nil {
 		addresses = append(addresses, u.address)
 	}
 	for _, u := range f.upstreams {
-		if u != f.following.upstream && f.useOf(u) != useless && u.cycle == nil {
+		if u != f.parent.upstream && f.useOf(u) != useless && u.cycle == nil {
 			addresses = append(addresses, u.address)
 		}
 	}
 	return addresses
+}
+
+// Nearest returns the upstream that a query should ask first for a chunk: the nearest sound one that holds all the
+// data. It is the parent unless another is clearly better.
+func (f *Follower) Nearest() (address string, ok bool) {
+	pool := slices.DeleteFunc(slices.Clone(f.upstreams), func(u *upstream) bool {
+		inUse := u.listed() || u == f.parent.upstream || slices.Contains(f.feeds.extra, u)
+		return !inUse || !f.isSound(u)
+	})
+	if len(pool) == 0 {
+		return "", false
+	}
+	pool = preferring(pool, func(u *upstream) bool { return !u.offer.Route.Lacking })
+	pool = preferring(nearTheLeast(pool, (*upstream).roundTrip), func(u *upstream) bool { return u == f.parent.upstream })
+	return pool[0].address, true
 }
 
 // step sets the clock, and returns what to do once the caller has recorded its event.
@@ -238,16 +278,18 @@ func (f *Follower) step(now time.Duration) func() {
 }
 
 func (f *Follower) decide() {
-	f.recent.note(f.now, f.position())
-	f.borrow()
-	f.choose()
-	// Each voter names itself. Heeding the spares too would change the route at their every offer, and a change of route
+	f.watchParent()
+	f.noteSoundness()
+	f.chooseParent()
+	f.chooseFeeds()
+	f.discover()
+	// Each voter names itself. Heeding the other upstreams too would change the route at their every offer, and a change of route
 	// wakes every node below.
-	if u := f.following.upstream; u != nil && u.offer.Route.Writers != "" {
+	if u := f.parent.upstream; u != nil && u.offer.Route.Writers != "" {
 		f.writers = u.offer.Route.Writers
 	}
 	if u := f.wayUp(); u != nil && u.offer.Route.Feeders != nil {
-		f.borrowing.feeders = u.offer.Route.Feeders
+		f.discovery.feeders = u.offer.Route.Feeders
 	}
 	f.startJobs()
 	f.subscribe()
@@ -270,6 +312,8 @@ func (f *Follower) learn(route Route) {
 
 func (f *Follower) mayCopy() bool { return f.start != 0 && f.outlived == nil }
 
+func (f *Follower) isRelay() bool { return f.config.Self.Role == status.Relay }
+
 func (f *Follower) position() reflog.Position { return f.host.Head().Position }
 
 func (f *Follower) upstream(address string) *upstream {
@@ -286,8 +330,8 @@ func (f *Follower) reset(u *upstream) {
 	if u.heard() {
 		u.downAt = f.now
 	}
-	*u = upstream{address: u.address, name: u.name, downAt: u.downAt, failure: u.failure, shunnedUntil: u.shunnedUntil, loan: u.loan}
-	if f.following.upstream == u {
-		f.following = following{}
+	u.connection = connection{}
+	if f.parent.upstream == u {
+		f.parent = parent{}
 	}
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -99,21 +100,23 @@ func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error)
 	if err != nil || job.Kind == Backfill {
 		f.jobs[job.Kind].notBefore = now + retryJobAfter
 	}
+	if u := f.parent.upstream; u != nil && u.address == job.Address && job.Kind != Backfill {
+		f.parent.failedJob = err != nil && !slices.ContainsFunc(JoinRefusals, func(refusal error) bool {
+			return errors.Is(err, refusal)
+		})
+	}
 	switch {
-	case errors.Is(err, ErrTaken):
 	case errors.Is(err, ErrDuplicate), errors.Is(err, ErrForgotten):
 		f.refuse(err)
 	case err != nil:
-		if u := f.upstream(job.Address); u != nil && job.Kind != Backfill {
-			f.shun(u)
-		}
 	case job.Kind == JoinCluster:
 		f.start, f.refusal, f.reports.due = start, nil, now
 	case job.Kind == Snapshot:
 		f.settleProofs()
 		if job.From > 0 {
 			f.resyncAt, f.resync = now, &status.Problem{Kind: status.Resynced, Detail: fmt.Sprintf(
-				"%s was at position %d, below the floor %d, and was resynced to %d", f.config.Self.Name, job.From, job.Floor, f.position())}
+				"%s was at position %d, whose log no upstream has (the floor is %d), and was resynced to %d",
+				f.config.Self.Name, job.From, job.Floor, f.position())}
 		}
 	}
 }

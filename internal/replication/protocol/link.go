@@ -18,12 +18,15 @@ type Log interface {
 
 // Up is a message from a follower to one of its upstreams. Any may be lost, repeated or overtaken.
 type Up struct {
-	// Subscribe asks for the entries after a position, for as long as the link lasts.
-	Subscribe   *reflog.Position `cbor:",omitempty"`
-	Unsubscribe bool             `cbor:",omitempty"`
-	Ask         *Ask             `cbor:",omitempty"`
-	Reports     []Report         `cbor:",omitempty"`
-	// Probe is the follower's clock. Its echo tells a link that is late from an upstream whose clock has stood still.
+	// Subscription, if not zero, numbers a subscription that replaces those with lower numbers. Subscribe then asks for
+	// the entries after a position, or for none if it is nil. SmallOnly leaves out all but SmallEntries.
+	Subscription uint64           `cbor:",omitempty"`
+	Subscribe    *reflog.Position `cbor:",omitempty"`
+	SmallOnly    bool             `cbor:",omitempty"`
+
+	Ask     *Ask     `cbor:",omitempty"`
+	Reports []Report `cbor:",omitempty"`
+	// Probe is the follower's clock. Its echo gives the round trip.
 	Probe time.Duration `cbor:",omitempty"`
 }
 
@@ -42,16 +45,18 @@ type Proof struct {
 	Head reflog.Mark
 }
 
-// Offer is an upstream's heartbeat. It is all that a follower hears from an upstream that it is not following.
+// Offer is an upstream's heartbeat. It is all that a follower hears from an upstream that is not a feed.
 type Offer struct {
 	// Sequence rises with each offer on a link.
 	Sequence uint64
 	// At is the sender's clock. Only its rate matters: it shows how much later than usual the offer arrives.
 	At time.Duration `cbor:",omitempty"`
-	// Echo is the latest Probe.
-	Echo       time.Duration `cbor:",omitempty"`
-	Head       reflog.Mark
-	Oldest     reflog.Position
-	Subscribed bool
-	Route      Route
+	// Echo is the latest Probe, and EchoHeld how long the sender has had it.
+	Echo, EchoHeld time.Duration `cbor:",omitempty"`
+	Head           reflog.Mark
+	Oldest         reflog.Position
+	// Subscription is the number of the one in force, and Sent how far the sender has got with it.
+	Subscription uint64          `cbor:",omitempty"`
+	Sent         reflog.Position `cbor:",omitempty"`
+	Route        Route
 }

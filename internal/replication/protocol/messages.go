@@ -31,7 +31,13 @@ type Route struct {
 	Feeders []Feeder `cbor:",omitempty"`
 	// Lagging says that changes reach the sender late.
 	Lagging bool `cbor:",omitempty"`
-	// Borrowed says that some link of Path is.
+	// Delay estimates how long a small entry takes from a voter to the sender, by its quickest feed.
+	Delay time.Duration `cbor:",omitempty"`
+	// Lacking says that the sender does not hold all the data, and would pass requests for chunks on.
+	Lacking bool `cbor:",omitempty"`
+	// Lost, if not zero, is where the log of the voter at the start of Path begins, although the floor is lower.
+	Lost reflog.Position `cbor:",omitempty"`
+	// Borrowed says that some node on Path follows an upstream that it does not list.
 	Borrowed bool `cbor:",omitempty"`
 	// Staging lists the shipments that wait for their entries, oldest first.
 	Staging []bundle.Notice

@@ -129,6 +129,9 @@ func (r *Report) size() int {
 	for _, u := range node.Upstreams {
 		size += len(u.Address) + len(u.Name)
 	}
+	for _, name := range node.Feeds {
+		size += len(name) + 2
+	}
 	for _, problem := range node.Problems {
 		size += len(problem.Kind) + len(problem.Detail)
 	}

@@ -21,15 +21,18 @@ func (f *Follower) Status(now time.Duration) status.Node {
 	node := status.Node{
 		Self: f.config.Self, State: f.State(now), Epoch: head.Epoch.Number, Position: head.Position,
 		Durable: f.host.Durable().Position, Oldest: f.host.Oldest(), Floor: f.rules.Floor,
-		Staleness: -1, Problems: f.Problems(now),
+		Staleness: -1, Problems: f.Problems(now), Feeds: f.Feeds(),
 	}
 	if f.freshness.Settled != 0 {
 		node.Staleness = now - f.freshness.CurrentAt
 	}
 	for _, u := range f.upstreams {
+		if !u.listed() && u != f.parent.upstream {
+			continue // a short cut shows among the feeds
+		}
 		node.Upstreams = append(node.Upstreams, status.Upstream{
-			Address: u.address, Name: u.name, Connected: u.heard(), Following: u == f.following.upstream, Position: u.offer.Head.Position,
-			Borrowed: u.borrowed,
+			Address: u.address, Name: u.name, Connected: u.heard() && now-u.heardAt < silentAfter,
+			Following: u == f.parent.upstream, Borrowed: !u.listed(), Position: u.offer.Head.Position,
 		})
 	}
 	f.host.Describe(&node)
@@ -75,14 +78,17 @@ func (f *Follower) Problems(now time.Duration) []status.Problem {
 func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.Problem, found bool) {
 	self := f.config.Self.Name
 	switch {
-	case u.borrowed:
+	case !u.listed():
 		return status.Problem{Kind: status.Borrowed, Detail: fmt.Sprintf(
-			"%s follows %s, which it does not list, until one of its own upstreams has recovered", self, u.name)}, u == f.following.upstream
+			"%s follows %s, which it does not list, until one of its own upstreams has recovered", self, u.name)}, u == f.parent.upstream
 	case !u.heard():
 		return u.failure, u.failure.Kind != "" && (u.failure.Kind != status.Unreachable || now-u.downAt >= unreachableAfter)
+	case now-u.heardAt >= unreachableAfter:
+		return status.Problem{Kind: status.Unreachable, Detail: fmt.Sprintf(
+			"%s cannot follow %s: it has sent nothing lately", self, u.address)}, true
 	case u.fork != "":
 		return status.Problem{Kind: status.Fork, Detail: u.fork}, true
-	case u.cycle != nil:
+	case u.listedCycle:
 		return status.Problem{Kind: status.Cycle, Detail: fmt.Sprintf("%s -> %s is a cycle", strings.Join(u.cycle, " -> "), self)}, true
 	case f.rules.Forgets(u.name):
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %s, which was forgotten, as an upstream", self, u.name)}, true

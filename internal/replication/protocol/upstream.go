@@ -8,91 +8,160 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
+const (
+	// quietAfter is two missed heartbeats, after which an upstream is no longer sound.
+	quietAfter = 2*HeartbeatInterval + TickInterval
+	// silentAfter is how long an upstream may say nothing before its route is not believed.
+	silentAfter = 4 * HeartbeatInterval
+	// lateAfter is the lateness at which a link, or a relay, counts as lagging.
+	lateAfter = time.Second
+	// clockDrift lets two clocks run apart by one part in so many, without that being taken for lateness.
+	clockDrift = 1000
+	// The round trip of a link is measured with each of its first offers, and then once in probeInterval.
+	firstProbes   = 4
+	probeInterval = 5 * time.Second
+	// unmeasured stands for the round trip of a link that has not answered a probe, so that it ranks last.
+	unmeasured = time.Second
+)
+
 // upstream is what a follower knows of one link.
 type upstream struct {
 	address, name string
-	connected     bool
 	// failure is why the link was last down, and downAt when it last worked.
 	failure status.Problem
 	downAt  time.Duration
+	// avoided keeps the node from going straight back to a parent that let it down.
+	avoided backoff
+	// found is nil for an upstream that the settings list.
+	found *discovered
+	connection
+}
 
-	offer   Offer
-	heardAt time.Duration
+// connection is the part of an upstream that is forgotten when its link goes down.
+type connection struct {
+	connected bool
+	offer     Offer
+	heardAt   time.Duration
+	// unsoundAt is when the upstream was last seen not to be sound.
+	unsoundAt time.Duration
 	// fork says how its history differs from this node's.
 	fork string
-	// cycle is the last path that it offered, if that ran through this node.
-	cycle []string
+	// cycle is the last path that it offered, if that ran through this node. listedCycle says that no link in that
+	// path was borrowed, and so that the operator has made the cycle.
+	cycle       []string
+	listedCycle bool
 
-	// At aheadAt it had aheadOf, and this node had not.
+	// At aheadAt the upstream had the entry at aheadOf, and this node did not.
 	aheadOf reflog.Position
 	aheadAt time.Duration
-	// behindAt is when it was last seen without entries that this node had.
-	behindAt time.Duration
-	// shunnedUntil keeps a follower from going straight back to an upstream that let it down.
-	shunnedUntil time.Duration
+	// lostAt is when the Lost of its route last changed.
+	lostAt time.Duration
 
-	// clockGap is the least by which this node's clock has been ahead of an offer's, and delay how much more it was for the last.
-	clockGap, delay time.Duration
-	loan
+	// clockGap is the least by which this node's clock has been ahead of an offer's. lateness is how much more it was
+	// for the last offer.
+	clockGap, lateness time.Duration
+	// measured is the smoothed round trip, or zero.
+	measured, probedAt time.Duration
+
+	subscription subscription
 }
 
-// loan is what a follower knows of an upstream that it does not list. It outlasts connections.
-type loan struct {
-	borrowed, isVoter bool
-	lot               uint64
-	dialledAt         time.Duration
-	// distance is how long the first connection took.
-	distance time.Duration
-	// soundAt is when the upstream was last sound, or else when it was dialled.
-	soundAt time.Duration
-}
-
-const (
-	// lateAfter is the delay at which a link, or a relay, counts as lagging.
-	lateAfter = time.Second
-	// clockDrift lets two clocks run apart by one part in so many, without that being taken for a delay.
-	clockDrift = 1000
-)
-
-// isLate reports whether the link has fallen behind since it was made, or the upstream says that it has.
-func (u *upstream) isLate() bool { return u.delay >= lateAfter || u.offer.Route.Lagging }
+func (u *upstream) listed() bool { return u.found == nil }
 
 func (u *upstream) heard() bool { return u.offer.Sequence != 0 }
 
-func (u *upstream) hear(now time.Duration, offer Offer, self string) {
-	if !u.heard() {
-		u.behindAt = now
+func (u *upstream) roundTrip() time.Duration {
+	if u.measured == 0 {
+		return unmeasured
 	}
-	if !u.heard() || offer.At == 0 || offer.Echo != 0 && now-offer.Echo < lateAfter {
-		u.clockGap = now - offer.At
-	} else {
-		u.clockGap = min(u.clockGap+(offer.At-u.offer.At)/clockDrift, now-offer.At)
-	}
-	if offer.Route.Feeders == nil {
-		offer.Route.Feeders = u.offer.Route.Feeders
-	}
-	u.offer, u.heardAt, u.delay = offer, now, now-offer.At-u.clockGap
-	// An empty path leaves the cycle on record: a ring that is cut off is still a ring.
-	if at := slices.Index(offer.Route.Path, self); at >= 0 {
-		u.cycle = offer.Route.Path[at:]
-	} else if len(offer.Route.Path) > 0 {
-		u.cycle = nil
-	}
+	return u.measured
 }
 
-// compare notes how the latest offer stands to the node's position now, and a moment ago.
-func (u *upstream) compare(now time.Duration, position, momentAgo reflog.Position) {
-	offered := u.offer.Head.Position
-	if offered > position && u.aheadOf <= position {
-		u.aheadOf, u.aheadAt = offered, now
-	}
-	if offered < momentAgo || !u.routed(now) || u.isLate() {
-		u.behindAt = now
-	}
-}
+// delay estimates how long a small entry takes from a voter to this node, by way of u.
+func (u *upstream) delay() time.Duration { return u.offer.Route.Delay + u.roundTrip()/2 }
 
 // routed reports whether the leader can be reached through u. A path through this node does not count,
 // so no request goes round a cycle, and a ring that is cut off has no route at all.
 func (u *upstream) routed(now time.Duration) bool {
 	return len(u.offer.Route.Path) > 0 && u.cycle == nil && now-u.heardAt < silentAfter
+}
+
+// hear takes an offer, which came while this node was at position.
+func (u *upstream) hear(now time.Duration, offer Offer, self string, position reflog.Position) {
+	u.measure(now, offer)
+	if offer.Route.Feeders == nil {
+		offer.Route.Feeders = u.offer.Route.Feeders
+	}
+	if offer.Route.Lost != u.offer.Route.Lost {
+		u.lostAt = now
+	}
+	if offer.Head.Position > position && u.aheadOf <= position {
+		u.aheadOf, u.aheadAt = offer.Head.Position, now
+	}
+	// An empty path leaves the cycle on record: a ring that is cut off is still a ring.
+	if at := slices.Index(offer.Route.Path, self); at >= 0 {
+		u.cycle, u.listedCycle = offer.Route.Path[at:], !offer.Route.Borrowed
+	} else if len(offer.Route.Path) > 0 {
+		u.cycle, u.listedCycle = nil, false
+	}
+	u.offer, u.heardAt = offer, now
+}
+
+// measure takes the link's round trip and lateness from an offer.
+func (u *upstream) measure(now time.Duration, offer Offer) {
+	gap := now - offer.At
+	if !u.heard() || offer.At == 0 {
+		u.clockGap = gap
+	}
+	u.clockGap = min(u.clockGap+(offer.At-u.offer.At)/clockDrift, gap)
+	if offer.Echo > u.offer.Echo {
+		// Queues and lost packets only add to a sample, so a lower one is believed at once and a higher one slowly.
+		sample := max(now-offer.Echo-offer.EchoHeld, 1)
+		if u.measured == 0 {
+			u.measured = sample
+		}
+		u.measured = min(sample, u.measured+u.measured/16+100*time.Microsecond)
+		// The offer is no later than the probe's trip was long. Any more is a clock that stood still or jumped.
+		u.clockGap = max(u.clockGap, gap-(sample-u.measured))
+	}
+	u.lateness = gap - u.clockGap
+}
+
+// wantsProbe reports whether the offer that was just heard should be answered with a probe.
+func (u *upstream) wantsProbe(now time.Duration) bool {
+	return u.offer.Sequence <= firstProbes || u.lateness >= lateAfter || now-u.probedAt >= probeInterval
+}
+
+// waited is how long u has had an entry that this node, at position, still lacks.
+func (u *upstream) waited(now time.Duration, position reflog.Position) time.Duration {
+	if u.aheadOf <= position || u.fork != "" || now-u.heardAt >= silentAfter {
+		return 0
+	}
+	return now - u.aheadAt
+}
+
+// closeTo reports whether a delay is too little above the best one to matter, or to be measured reliably.
+func closeTo(delay, best time.Duration) bool { return delay <= best+best/4+10*time.Millisecond }
+
+// backoff is a pause that doubles each time that it is needed again soon.
+type backoff struct{ until, length time.Duration }
+
+func (b *backoff) begin(now, longest time.Duration) {
+	const shortest = 4 * time.Second
+	if now-b.until > longest {
+		b.length = 0
+	}
+	b.length = min(max(2*b.length, shortest), longest)
+	b.until = now + b.length
+}
+
+// falseFirst orders two flags.
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
 }

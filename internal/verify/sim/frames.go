@@ -90,7 +90,7 @@ func (s *socket) carry(frame []byte, arrival time.Duration) {
 		arrival += w.upTo(300 * time.Millisecond)
 	}
 	// A doubled frame could land between the pieces of another.
-	if took := s.wire.timeFor(frame); took > time.Second && w.Duplication == 0 {
+	if took := s.wire.timeFor(frame); took > s.wire.grain && w.Duplication == 0 {
 		s.trickle(frame, arrival-took, took)
 		return
 	}
@@ -108,7 +108,7 @@ func (s *socket) carry(frame []byte, arrival time.Duration) {
 
 // trickle delivers a long frame in pieces, so that its receiver can tell that the link is alive.
 func (s *socket) trickle(frame []byte, from, took time.Duration) {
-	pieces := int(took/time.Second) + 1
+	pieces := int(took/s.wire.grain) + 1
 	for piece := range slices.Chunk(frame, len(frame)/pieces+1) {
 		from += took / time.Duration(pieces)
 		s.lastArrival = max(s.lastArrival, from)

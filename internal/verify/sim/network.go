@@ -35,6 +35,8 @@ type wire struct {
 	// rate is in bytes a second each way, and all connections share it.
 	rate     float64
 	up, down way
+	// grain is the longest that a frame may take without arriving in pieces.
+	grain time.Duration
 	// sockets are the callers' ends.
 	sockets []*socket
 	// lag delays every frame. garbled spoils chunks on their way down, as a source with bad memory would.
@@ -55,7 +57,7 @@ func (w *world) wire(d dice, from, to string) *wire {
 	key := [2]string{from, to}
 	if w.network.wires[key] == nil {
 		rate := float64(w.Rate) * math.Pow(100, d.Float64())
-		w.network.wires[key] = &wire{from: from, to: to, latency: d.upTo(maxLatency), rate: rate}
+		w.network.wires[key] = &wire{from: from, to: to, latency: d.upTo(maxLatency), rate: rate, grain: time.Second}
 	}
 	return w.network.wires[key]
 }

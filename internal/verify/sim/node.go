@@ -106,7 +106,9 @@ func (n *node) start() {
 	exchange := transfer.New(opts)
 	p.closers = append(p.closers, func() { _ = p.store.Close() }, p.releaseViews, cache.Close, exchange.Close)
 	p.follower = follower.NewFollower(follower.Options{
-		Settings:    follower.Settings{Upstreams: n.Upstreams, MaxStaleness: w.MaxStaleness, Discover: w.Discover},
+		Settings: follower.Settings{
+			Upstreams: n.Upstreams, MaxStaleness: w.MaxStaleness, Discover: w.Discover, Feeds: w.Feeds,
+		},
 		Self:        status.Self{Name: n.Name, Role: n.Role, Peer: n.Name},
 		Credentials: p.credentials, Store: p.store, Exchange: exchange,
 		Cache: cache, Format: chunktest.Format{}, Place: fmt.Sprint(n.Name, n.place), Logger: silent, Clock: p.clock,

@@ -43,6 +43,8 @@ type Scenario struct {
 	Shipping, Bare float64
 	// Discover lets followers borrow upstreams.
 	Discover bool
+	// Feeds is every follower's setting.
+	Feeds int
 }
 
 // Placement is a follower. Its name is also its address, and the voters are voter0, voter1 and so on.
@@ -64,6 +66,7 @@ func Random(seed uint64) Scenario {
 		MaxStaleness: seconds(2, 40), ChangeGap: seconds(2, 20) / 10, FaultGap: seconds(2, 15), CollectGap: seconds(3, 30),
 		LongestFault: seconds(10, 150), Loss: share(), Duplication: share(), Reordering: share(),
 		Rate: 50_000 << r.IntN(6), Shipping: 0.1, Bare: 0.05, Discover: r.IntN(2) == 0,
+		Feeds: []int{0, 0, 1, 4}[r.IntN(4)],
 	}
 }
 

@@ -1,0 +1,197 @@
+package protocol
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+// With discover, a follower dials feeders that it does not list, a few at a time, and measures them. It keeps one for
+// either of two reasons. A short cut is a feed that is quicker than the listed ones, or that they are too few to
+// supply. A borrowed upstream is the parent, for as long as no listed one is sound.
+const (
+	// unlinkedAfter lets a link that was reset, or a node that has just started, connect before the node borrows.
+	unlinkedAfter = 3 * TickInterval
+	// troubledAfter lets an upstream that still talks mend its own way up. Otherwise every election would set all
+	// followers dialling.
+	troubledAfter = 7 * TickInterval
+	// A replica leaves the voters alone, unless the relays have been no use for votersAfter.
+	votersAfter = 500 * time.Millisecond
+	// maxOnTrial bounds the feeders that are tried at once. Each has trialFor to become a feed or the parent.
+	maxOnTrial = 6
+	trialFor   = 4 * time.Second
+	// A feeder that was let go is not dialled within restFor, however great the need.
+	restFor = 4 * time.Second
+	// surveyInterval is how often each feeder is measured again. One that was not sound is tried sooner.
+	surveyInterval = 20 * time.Minute
+)
+
+// Feeder is a voter or a relay, which any follower may use.
+type Feeder struct {
+	Name, Address string
+	Role          status.Role
+}
+
+type discovery struct {
+	// feeders is the latest list from the leader.
+	feeders []Feeder
+	// listedSoundAt is when a listed upstream was last sound, and anySoundAt when any was.
+	listedSoundAt, anySoundAt time.Duration
+	// borrowing says that the listed upstreams have been unsound for too long.
+	borrowing bool
+	// known has the feeders that were ever dialled, by address.
+	known map[string]*discovered
+}
+
+// discovered is what a follower knows of a feeder that it does not list. It outlasts links.
+type discovered struct {
+	isVoter bool
+	lot     uint64
+	// usedAt is when the feeder was last dialled, a feed or the parent.
+	usedAt time.Duration
+	// The rest describes its last trial.
+	roundTrip time.Duration
+	wasSound  bool
+	retry     backoff
+}
+
+// Addresses lists the upstreams that the host should keep links to.
+func (f *Follower) Addresses() []string {
+	addresses := make([]string, len(f.upstreams))
+	for i, u := range f.upstreams {
+		addresses[i] = u.address
+	}
+	return addresses
+}
+
+func (f *Follower) mayBeParent(u *upstream) bool { return u.listed() || f.discovery.borrowing }
+
+// noteSoundness records which upstreams are sound, and whether the node must borrow.
+func (f *Follower) noteSoundness() {
+	state := &f.discovery
+	for _, u := range f.upstreams {
+		switch {
+		case !f.isSound(u):
+			u.unsoundAt = f.now
+		case u.listed():
+			state.listedSoundAt, state.anySoundAt = f.now, f.now
+		default:
+			state.anySoundAt = f.now
+		}
+	}
+	state.borrowing = state.listedSoundAt < f.now && f.now-state.listedSoundAt >= f.patience()
+}
+
+// patience is how long the node goes without a sound listed upstream before it borrows. A silent one has had its time.
+func (f *Follower) patience() time.Duration {
+	patience := unlinkedAfter
+	for _, u := range f.upstreams {
+		switch {
+		case !u.listed() || !u.heard():
+		case f.now-u.heardAt < quietAfter:
+			return troubledAfter
+		default:
+			patience = 0
+		}
+	}
+	return patience
+}
+
+// discover lets go of the feeders that are of no use, and dials others.
+func (f *Follower) discover() {
+	onTrial, listedSound := 0, 0
+	f.upstreams = slices.DeleteFunc(f.upstreams, func(u *upstream) bool {
+		switch {
+		case u.listed():
+			if f.isSound(u) {
+				listedSound++
+			}
+		case u == f.parent.upstream || slices.Contains(f.feeds.extra, u):
+			u.found.usedAt = f.now
+		case f.now-u.found.usedAt < trialFor:
+			onTrial++
+		default:
+			u.found.roundTrip, u.found.wasSound = u.roundTrip(), f.isSound(u)
+			u.found.retry.begin(f.now, surveyInterval)
+			return true
+		}
+		return false
+	})
+	if !f.config.Settings.Discover || f.outlived != nil {
+		return
+	}
+	unsoundFor, wanted := f.now-f.discovery.anySoundAt, f.wantedFeeds()
+	switch {
+	case f.discovery.borrowing && unsoundFor > 0:
+		votersToo := f.isRelay() || unsoundFor >= f.patience()+votersAfter
+		f.dial(maxOnTrial-onTrial, votersToo, func(*discovered) bool { return true })
+	case wanted > 1 && f.freshness.Settled != 0 && unsoundFor == 0 && (f.isRelay() || listedSound < wanted):
+		tooFew := 1+len(f.feeds.extra) < wanted && f.position() > 0 && onTrial == 0
+		f.dial(maxOnTrial-onTrial, f.isRelay(), func(d *discovered) bool {
+			if d.wasSound {
+				return tooFew || f.now-d.usedAt >= surveyInterval
+			}
+			return f.now >= d.retry.until
+		})
+	}
+}
+
+// dial adds up to count feeders that are due to the upstreams, those known to be near first.
+func (f *Follower) dial(count int, votersToo bool, due func(*discovered) bool) {
+	self := f.config.Self.Name
+	var candidates []*upstream
+	for _, feeder := range f.discovery.feeders {
+		d, isVoter := f.discovery.known[feeder.Address], feeder.Role == status.Primary
+		linked := func(u *upstream) bool { return u.name == feeder.Name || u.address == feeder.Address }
+		if count <= 0 || isVoter && !votersToo || d != nil && (f.now-d.usedAt < trialFor+restFor || !due(d)) ||
+			feeder.Name == self || f.rules.Forgets(feeder.Name) || slices.ContainsFunc(f.upstreams, linked) {
+			continue
+		}
+		if d == nil {
+			d = &discovered{isVoter: isVoter, lot: lot(self, feeder.Name), roundTrip: unmeasured}
+		}
+		candidates = append(candidates, &upstream{address: feeder.Address, name: feeder.Name, downAt: f.now, found: d})
+	}
+	slices.SortFunc(candidates, func(a, b *upstream) int {
+		return cmp.Or(
+			f.compareRoles(a, b), cmp.Compare(a.found.roundTrip, b.found.roundTrip), cmp.Compare(a.found.lot, b.found.lot),
+		)
+	})
+	for _, u := range candidates[:min(len(candidates), max(count, 0))] {
+		u.found.usedAt, f.discovery.known[u.address] = f.now, u.found
+		f.upstreams = append(f.upstreams, u)
+	}
+}
+
+// compareDiscovered orders two feeders that the node does not list. Chunks and proofs come from the parent, so nearness
+// counts most. Of the near ones, those that get changes first are better.
+func (f *Follower) compareDiscovered(a, b *upstream) int {
+	if a.listed() || b.listed() {
+		return 0
+	}
+	return cmp.Or(
+		f.compareRoles(a, b),
+		falseFirst(!closeTo(a.roundTrip(), b.roundTrip()), !closeTo(b.roundTrip(), a.roundTrip())),
+		falseFirst(!closeTo(a.delay(), b.delay()), !closeTo(b.delay(), a.delay())),
+		falseFirst(a != f.parent.upstream, b != f.parent.upstream),
+		cmp.Compare(a.found.lot, b.found.lot),
+	)
+}
+
+// compareRoles has a replica prefer any relay to a voter, so that the voters' load does not grow with the replicas.
+func (f *Follower) compareRoles(a, b *upstream) int {
+	return falseFirst(!f.isRelay() && a.found.isVoter, !f.isRelay() && b.found.isVoter)
+}
+
+// lot orders equally good feeders differently for each follower, so that the followers spread out.
+func lot(follower, feeder string) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(follower + "\x00" + feeder))
+	// FNV leaves the last byte in the low bits, so they are mixed upwards.
+	const golden = 0x9e3779b97f4a7c15
+	sum := hash.Sum64() * golden
+	return (sum ^ sum>>32) * golden
+}

@@ -1,0 +1,123 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+const (
+	// HeartbeatInterval is the longest that an upstream goes without an Offer.
+	HeartbeatInterval = 500 * time.Millisecond
+	// OfferSpacing is how long an upstream waits before it tells a follower of new entries that it has not sent.
+	OfferSpacing = 50 * time.Millisecond
+
+	// MaxSmallRecord is the longest record that races, in bytes. It fits in the first flight of an idle TCP connection.
+	MaxSmallRecord = 14 << 10
+	// SmallRate bounds the bytes a second that a feed other than the parent sends, and SmallBurst those at once.
+	// That is room for some 400 one-row changes a second. What is over comes from the parent alone.
+	SmallRate, SmallBurst = 256 << 10, 128 << 10
+	// MaxEarly is how far beyond its own position a follower keeps the small entries that come before their turn.
+	MaxEarly = 256
+)
+
+// Entries says which entries a follower wants from an upstream.
+type Entries int
+
+// A follower wants all from its parent, small ones from its other feeds, and none from the rest.
+const (
+	NoEntries Entries = iota
+	SmallEntries
+	AllEntries
+)
+
+// Downstream is the upstream's end of one link. Its whole state is a cursor, so a slow follower costs no memory,
+// and an entry is only ever sent to a node that asked for what follows its own position.
+type Downstream struct {
+	// Name and Role are the follower's, from its certificate.
+	Name string
+	Role status.Role
+
+	subscription uint64
+	wants        Entries
+	sent         reflog.Position
+	offers       uint64
+	// echo is the latest probe, which came at echoAt.
+	echo, echoAt time.Duration
+	// feeders is the last list that the follower was sent.
+	feeders []Feeder
+}
+
+// Receive takes the follower's subscription and probe from m. It refuses a replica that reports for another node,
+// and reports beyond the limits.
+func (d *Downstream) Receive(now time.Duration, m Up) error {
+	if n := len(m.Reports); n > MaxReports || n > 1 && d.Role != status.Relay {
+		return fmt.Errorf("%s sent %d reports at once, which is over the limit for a %s", d.Name, n, d.Role)
+	}
+	for _, report := range m.Reports {
+		if report.size() > maxReportSize {
+			return fmt.Errorf("%s sent a report over the limit of %d bytes", d.Name, maxReportSize)
+		}
+		if err := MaySpeakFor(d.Name, d.Role, report.Name); err != nil {
+			return err
+		}
+	}
+	if m.Subscription > d.subscription {
+		d.subscription, d.wants = m.Subscription, NoEntries
+		if m.Subscribe != nil {
+			d.wants, d.sent = AllEntries, *m.Subscribe
+		}
+		if m.SmallOnly {
+			d.wants = SmallEntries
+		}
+	}
+	if m.Probe > d.echo {
+		d.echo, d.echoAt = m.Probe, now
+	}
+	return nil
+}
+
+// MaySpeakFor checks that a caller may report or join under a name. Only a relay has nodes below it.
+func MaySpeakFor(caller string, role status.Role, name string) error {
+	if role != status.Relay && name != caller {
+		return fmt.Errorf("%s is a %s, and may not speak for %q", caller, role, name)
+	}
+	return nil
+}
+
+// Cursor returns which entries the follower wants, and after which position. A feed that is not the parent sends no
+// backlog: it skips to the latest entries.
+func (d *Downstream) Cursor(head reflog.Position) (after reflog.Position, wants Entries) {
+	if d.wants == SmallEntries && head > d.sent+MaxEarly {
+		d.sent = head
+	}
+	return d.sent, d.wants
+}
+
+// Sent moves the cursor past the entries in (after, last], unless the follower has moved it meanwhile.
+func (d *Downstream) Sent(after, last reflog.Position) {
+	if d.sent == after {
+		d.sent = last
+	}
+}
+
+// Offer makes the next heartbeat. now must be positive.
+func (d *Downstream) Offer(now time.Duration, log Log, route Route) Offer {
+	d.offers++
+	if slices.Equal(route.Feeders, d.feeders) {
+		route.Feeders = nil
+	} else {
+		d.feeders = route.Feeders
+	}
+	oldest := log.Oldest()
+	if isVoter := len(route.Path) == 1; isVoter && oldest > route.Rules.Floor {
+		route.Lost = oldest
+	}
+	return Offer{
+		Sequence: d.offers, At: now, Echo: d.echo, EchoHeld: now - d.echoAt,
+		Oldest: oldest, Head: log.Head().Mark, Subscription: d.subscription, Sent: d.sent, Route: route,
+	}
+}

@@ -1,0 +1,175 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// A feed is an upstream that sends small entries as soon as it has them. The parent is one, and the others race it.
+// An entry has the same position and bytes on every path, so the node applies the first copy and drops the rest.
+const (
+	// A relay has two feeds by the quickest path, and one by another. A replica relies on its relays for that.
+	relayFeeds, replicaFeeds = 3, 2
+
+	// When every link is crowdedAfter late, the queue is on the node's own line, and second copies would add to it.
+	crowdedAfter = 200 * time.Millisecond
+	// longestCrowded bounds the time for which such a node then takes entries from its parent alone.
+	longestCrowded = time.Minute
+	// behindAfter is how long the node may lack an entry before it stops racing, since it cannot use the newest ones.
+	behindAfter = 2 * time.Second
+	// repeatAfter is how long a subscription may go unacknowledged before it is sent again.
+	repeatAfter = time.Second
+)
+
+// feeds is the state of the race.
+type feeds struct {
+	// extra are the feeds besides the parent.
+	extra []*upstream
+	// crowdedSince is when all links became late, or zero.
+	crowdedSince time.Duration
+	crowded      backoff
+}
+
+// subscription is what the node last asked of an upstream.
+type subscription struct {
+	number uint64
+	wants  Entries
+	sentAt time.Duration
+}
+
+func (f *Follower) wantedFeeds() int {
+	if f.isRelay() {
+		return cmp.Or(f.config.Settings.Feeds, relayFeeds)
+	}
+	return cmp.Or(f.config.Settings.Feeds, replicaFeeds)
+}
+
+// Feeds names the upstreams that send small entries now, the parent first.
+func (f *Follower) Feeds() (names []string) {
+	for _, u := range append([]*upstream{f.parent.upstream}, f.feeds.extra...) {
+		if u != nil && u.subscription.wants != NoEntries {
+			names = append(names, u.name)
+		}
+	}
+	return names
+}
+
+// quickestDelay estimates how long a small entry takes from a voter to this node. There must be a parent.
+func (f *Follower) quickestDelay() time.Duration {
+	delay := f.parent.delay()
+	for _, u := range f.feeds.extra {
+		delay = min(delay, u.delay())
+	}
+	return delay
+}
+
+func (f *Follower) chooseFeeds() {
+	candidates := slices.DeleteFunc(slices.Clone(f.upstreams), func(u *upstream) bool {
+		sparedVoter := !f.isRelay() && !u.listed() && u.found.isVoter
+		return u == f.parent.upstream || sparedVoter || !f.isSound(u) || f.useOf(u) != forEverything
+	})
+	var chosen []*upstream
+	for room := f.wantedFeeds() - 1; room > 0 && len(candidates) > 0; room-- {
+		pool := candidates
+		switch {
+		case !f.isRelay():
+			pool = preferring(pool, (*upstream).listed) // the operator knows which relays are meant to carry it
+		case room == 1 && f.parent.upstream != nil:
+			pool = preferring(pool, func(u *upstream) bool { return addsAPath(u, f.parent.upstream, chosen) })
+		}
+		best := f.quickest(pool)
+		chosen = append(chosen, best)
+		candidates = slices.DeleteFunc(candidates, func(u *upstream) bool { return u == best })
+	}
+	f.feeds.extra = chosen
+}
+
+// addsAPath reports whether the feeds would take at least two paths with u among them. Feeds over one path fail
+// together, and the only sign of one path that a node can see is the same delay.
+func addsAPath(u, parent *upstream, chosen []*upstream) bool {
+	differs := func(other *upstream) bool {
+		return !closeTo(max(other.delay(), parent.delay()), min(other.delay(), parent.delay()))
+	}
+	return differs(u) || slices.ContainsFunc(chosen, differs)
+}
+
+// quickest picks from those with the least delay a near one, and keeps to a feed that the node already has.
+func (f *Follower) quickest(pool []*upstream) *upstream {
+	pool = nearTheLeast(nearTheLeast(pool, (*upstream).delay), (*upstream).roundTrip)
+	pool = preferring(pool, func(u *upstream) bool { return slices.Contains(f.feeds.extra, u) })
+	return slices.MinFunc(pool, f.comparePreference)
+}
+
+func nearTheLeast(pool []*upstream, measure func(*upstream) time.Duration) []*upstream {
+	least := measure(slices.MinFunc(pool, func(a, b *upstream) int { return cmp.Compare(measure(a), measure(b)) }))
+	return preferring(pool, func(u *upstream) bool { return closeTo(measure(u), least) })
+}
+
+// preferring returns those of pool that are wanted, or all if none is.
+func preferring(pool []*upstream, wanted func(*upstream) bool) []*upstream {
+	if len(pool) < 2 || !slices.ContainsFunc(pool, wanted) {
+		return pool
+	}
+	return slices.DeleteFunc(slices.Clone(pool), func(u *upstream) bool { return !wanted(u) })
+}
+
+// mayRace reports whether second copies would do the node any good.
+func (f *Follower) mayRace() bool {
+	state, crowded := &f.feeds, len(f.feeds.extra) > 0
+	for _, u := range f.upstreams {
+		crowded = crowded && (!u.heard() || u.lateness >= crowdedAfter)
+	}
+	switch {
+	case !crowded || f.now < state.crowded.until:
+		state.crowdedSince = 0
+	case state.crowdedSince == 0:
+		state.crowdedSince = f.now
+	case f.now-state.crowdedSince >= HeartbeatInterval:
+		state.crowded.begin(f.now, longestCrowded)
+	}
+	return f.behindFor() < behindAfter && f.now >= state.crowded.until
+}
+
+// subscribe tells each upstream what to send. The node asks only for what follows its own position, which is why an
+// upstream can never take it backwards.
+func (f *Follower) subscribe() {
+	position, racing := f.position(), f.mayRace()
+	for _, u := range f.upstreams {
+		wants := NoEntries
+		// An empty node waits for an offer to choose between the log and a snapshot.
+		undecided := position == 0 && u.offer.Head.Position == 0
+		switch {
+		case !f.mayCopy() || f.jobs[Snapshot].running || f.useOf(u) == forSnapshot || undecided:
+		case u == f.parent.upstream:
+			wants = AllEntries
+		case racing && slices.Contains(f.feeds.extra, u):
+			wants = SmallEntries
+		}
+		if wants != u.subscription.wants {
+			f.sendSubscription(u, wants)
+		}
+	}
+}
+
+// checkSubscription subscribes again if an offer shows that the last subscription, or an entry, did not arrive.
+// Offers and entries share a stream, so a slow link is never mistaken for that, and no backlog is sent twice.
+func (f *Follower) checkSubscription(u *upstream) {
+	sent, offer := u.subscription, u.offer
+	unacknowledged := offer.Subscription != sent.number && f.now-u.lateness-u.measured-sent.sentAt >= repeatAfter
+	entryLost := offer.Subscription == sent.number && sent.wants == AllEntries && offer.Sent > f.position()
+	if unacknowledged || entryLost {
+		f.sendSubscription(u, sent.wants)
+	}
+}
+
+func (f *Follower) sendSubscription(u *upstream, wants Entries) {
+	u.subscription = subscription{number: u.subscription.number + 1, wants: wants, sentAt: f.now}
+	var after *reflog.Position
+	if wants != NoEntries {
+		after = new(f.position())
+	}
+	f.host.Send(u.address, Up{Subscription: u.subscription.number, Subscribe: after, SmallOnly: wants == SmallEntries})
+}
