@@ -209,3 +209,9 @@ warnings were compared, but not column types. The last three rows were judged by
 `TestRestoreTheWholeClusterFromABackup`, `TestPromoteGoesOnFromOneSurvivor`, `TestPromotingAReplicaRaisesTheFloorToItsHead` and
 `TestANewEpochOutnumbersOldStartsAndAdoptsRunningFollowers` expected or used epoch 1. Counting was the fault that gave two promotions one
 identity. They now demand the number that the promotion reported, and that the new epoch follows the old one.
+
+## A replica serves chunks to any node
+
+`TestAReplicaServesOnlySiblingsThatAreNotForgotten` demanded that a replica refuse the bulk service. A replica may be the only survivor with a
+commit, so a node that is being promoted now fetches from it. The test demands that this works, and is refused to a forgotten node. A replica
+must still refuse to feed the log or a snapshot.

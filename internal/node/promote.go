@@ -24,12 +24,9 @@ func (n *Node) PlanPromotion(ctx context.Context, survivors []string) (primary.P
 		Credentials: n.credentials, Store: options.Store, Format: options.Format, Dir: options.Dir,
 	})
 	options.Fetch = func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error {
-		// No address is the first try, since the chunks at hand may be enough.
-		for _, address := range append([]string{""}, survivors...) {
-			lease, err := exchange.Pull(ctx, address, roots, atHand)
-			if lease.Release(); err == nil || transfer.IsOwnFault(err) {
-				return err
-			}
+		lease, err := exchange.Salvage(ctx, survivors, roots, atHand)
+		if lease.Release(); transfer.IsOwnFault(err) {
+			return err
 		}
 		return ctx.Err()
 	}

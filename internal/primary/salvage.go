@@ -146,6 +146,9 @@ func (s *salvage) loss() (loss reflog.Loss, lostRefs []LostRef, _ error) {
 		if way.BackTo.IsZero() {
 			change.Kind = reflog.Delete
 		}
+		if live.Database == reflog.ClusterDatabase {
+			way.Ref = live.Ref.String() // the name may hold the hash of a password
+		}
 		loss.Changes, lostRefs, lost[live.Target] = append(loss.Changes, change), append(lostRefs, way), true
 	}
 	loss.Changes = s.dropEmptyDatabases(loss.Changes)
@@ -182,6 +185,7 @@ func (s *salvage) dropEmptyDatabases(changes []reflog.Change) []reflog.Change {
 	for _, c := range changes {
 		byRef[c.Ref], databases[c.Ref.Database] = c, true
 	}
+	delete(databases, reflog.ClusterDatabase) // it never has more
 	for database := range databases {
 		var tombstones []reflog.Change
 		for live, err := range view.Refs(database, "") {

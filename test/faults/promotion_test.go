@@ -91,6 +91,7 @@ func TestPromoteWhileACommitIsOnItsWay(t *testing.T) {
 				r.awaitSound(last, r.Node(c.lucky))
 			}
 			require.NoError(t, primary.Wipe())
+			r.links("p1", nil, silence) // as when a machine is gone, nothing refuses a connection
 			require.Less(t, checker.Position(r.status(heir).Whole), loaded)
 
 			plan := r.promote(heir)
@@ -124,6 +125,12 @@ func TestPromoteWhileACommitIsOnItsWay(t *testing.T) {
 				require.NoError(t, err)
 				require.False(t, page.Events[0].Resync, n.Name)
 				require.Len(t, page.Events[0].Changes, len(plan.LostRefs))
+			}
+
+			for _, n := range followers {
+				if _, err := n.Client.Log(r.ctx, httpapi.LogQuery{After: reflog.Position(last), Rows: true}); c.lucky == "" {
+					requireHTTPStatus(t, http.StatusConflict, err)
+				}
 			}
 
 			if c.heir == "direct" { // the topology still has it as a replica, which no new node may list

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/rowfeed"
@@ -131,11 +130,7 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 		}
 		shown, selected := q.show(event)
 		if q.Rows {
-			err := addRows(rows, &shown, page.Resume)
-			if chunk.IsMissing(err) && event.Position <= head.Epoch.Start {
-				return page, refusal(http.StatusConflict,
-					"the rows of position %d were lost in a promotion; read the branches afresh", event.Position)
-			} else if err != nil {
+			if err := addRows(rows, &shown, page.Resume, head.Epoch); err != nil {
 				return page, err
 			}
 		}

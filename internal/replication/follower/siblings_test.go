@@ -38,7 +38,9 @@ func TestAReplicaServesOnlySiblingsThatAreNotForgotten(t *testing.T) {
 	require.NoError(t, greet("sibling", status.Replica, "relaychain.sibling.1"))
 	require.ErrorContains(t, greet("forgotten", status.Replica, "relaychain.sibling.1"), "forgotten")
 	require.ErrorContains(t, greet("relay", status.Relay, "relaychain.sibling.1"), "may not use")
-	for _, service := range []string{"relaychain.follow.1", "relaychain.bulk.1", "relaychain.snapshot.1"} {
+	require.NoError(t, greet("heir", status.Relay, "relaychain.bulk.1"), "a node that is being promoted")
+	require.ErrorContains(t, greet("forgotten", status.Relay, "relaychain.bulk.1"), "forgotten")
+	for _, service := range []string{"relaychain.follow.1", "relaychain.snapshot.1"} {
 		require.ErrorContains(t, greet("sibling", status.Replica, service), "no application protocol")
 	}
 }
