@@ -32,14 +32,25 @@ func (g *Group) runMachine(ctx context.Context) {
 				g.applyAll(ctx, j.entries)
 				continue
 			}
-			if err := g.catchUp(ctx, j.copyFrom); g.failed(troubleApply, status.Resynced, err) {
+			err := g.download(&g.copying, j.copyFrom, func() error { return g.catchUp(ctx, j.copyFrom) })
+			kind := status.Resynced
+			if isDiskFull(err) {
+				kind = status.Disk
+			}
+			if g.failed(troubleApply, kind, err) {
 				sleep(ctx, retryInterval)
 			}
-			g.tell(func() { g.core.Restored(g.machine.checkpoint) })
+			g.tell(g.restored)
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// restored tells the core of a snapshot. The caller holds mu.
+func (g *Group) restored() {
+	g.core.SetLacksHistory(g.lacksHistory())
+	g.core.Restored(g.machine.checkpoint)
 }
 
 func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
@@ -63,7 +74,7 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 				return
 			}
 		case resynced:
-			finish(func() { g.core.Restored(g.machine.checkpoint) })
+			finish(g.restored)
 			return
 		default:
 			outcomes = append(outcomes, o)
@@ -91,15 +102,21 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 	sources := g.otherMembers()
 	for _, name := range sources {
 		var lease *store.Lease
-		if lease, err = g.fetch(ctx, name, e.Command); err == nil {
+		err = g.download(&g.fetching, name, func() (err error) {
+			lease, err = g.fetch(ctx, name, e.Command)
+			return err
+		})
+		if err == nil {
 			defer lease.Release()
 			o, err = g.machine.apply(ctx, e, nil)
 			return o, false, err
 		}
 	}
 	for _, name := range sources {
-		if err = g.takeSnapshot(ctx, name, g.store.Head().Position+1); err == nil {
-			return outcome{}, true, nil
+		// Chunks that do not fit may have been deleted since, so this is worth a try then too.
+		err = g.download(&g.applying, name, func() error { return g.takeSnapshot(ctx, name, g.store.Head().Position+1) })
+		if err == nil || isDiskFull(err) {
+			return outcome{}, err == nil, err
 		}
 	}
 	return outcome{}, false, fmt.Errorf("no other voter could give the chunks of Raft entry %d: %w", e.Index, err)
@@ -141,27 +158,4 @@ func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast reflog.Po
 	}
 	g.opts.Logger.Info("copied the state of another voter", "from", from, "was_at", before, "position", g.store.Head().Position)
 	return nil
-}
-
-// backfill extends the log back to the floor after a snapshot, so that followers can use this voter as well as any.
-func (g *Group) backfill(ctx context.Context) {
-	const shortest, longest = 250 * time.Millisecond, 30 * time.Second
-	var tried reflog.Position
-	var notBefore time.Time
-	for wait := shortest; sleep(ctx, shortest); {
-		route, _ := g.Route()
-		floor, oldest := route.Rules.Floor, g.store.Oldest()
-		if len(route.Path) == 0 || oldest <= floor || oldest == tried && time.Now().Before(notBefore) {
-			continue
-		}
-		for _, name := range g.otherMembers() {
-			if g.store.Oldest() > floor {
-				_ = g.transfer.Backfill(ctx, g.address(name), floor) // the next voter, or the next round, may do better
-			}
-		}
-		if wait = min(2*wait, longest); oldest != tried {
-			wait = shortest
-		}
-		tried, notBefore = g.store.Oldest(), time.Now().Add(wait)
-	}
 }

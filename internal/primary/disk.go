@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"runtime/debug"
@@ -52,15 +51,13 @@ func (g *Group) appendRecord(ctx context.Context, record consensus.Record) error
 	return nil
 }
 
-func (g *Group) raftLogBytes() int64 { return cmp.Or(g.opts.RaftLogBytes, defaultRaftLogBytes) }
-
 // tidyLog drops old entries once the store has their effects on disk.
 func (g *Group) tidyLog(ctx context.Context) {
 	var compacted uint64
 	var busyAt time.Time
 	var sizeWhenBusy int64
 	for sleep(ctx, tidyInterval) {
-		keep := g.raftLogBytes()
+		keep := g.opts.RaftLogBytes
 		var index uint64
 		var surplus int64
 		g.tell(func() {
@@ -76,7 +73,7 @@ func (g *Group) tidyLog(ctx context.Context) {
 		if surplus >= min(keep, wal.SegmentSize) && g.store.Sync(ctx) == nil {
 			g.tell(func() { g.core.Compact(index) })
 			compacted = index
-			if keep < g.raftLogBytes() && surplus >= 2*wal.SegmentSize {
+			if keep < g.opts.RaftLogBytes && surplus >= 2*wal.SegmentSize {
 				// A rush is over. By itself Go would take half a minute to give its memory back.
 				debug.FreeOSMemory()
 			}

@@ -3,6 +3,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -76,7 +77,8 @@ type Options struct {
 	Dir string
 	// FS is nil for the real disk.
 	FS vfs.FS
-	// RaftLogBytes is how much applied Raft log is kept for a voter that falls behind. Zero means 32 MiB.
+	// RaftLogBytes is how much applied Raft log is kept for a voter that falls behind. Zero means 32 MiB, or less on
+	// a small disk.
 	RaftLogBytes int64
 	Logger       *slog.Logger
 	// Problems, if not nil, adds to the status what other parts of the node know.
@@ -94,7 +96,12 @@ type Group struct {
 	tickets  tickets
 	opened   time.Time
 	contests contests
-	answerer atomic.Pointer[repo.Answerer]
+	rooms    rooms
+	// These space out the downloads of one write's chunks, of a snapshot in place of those, and of one that Raft asks for.
+	fetching, applying, copying backoff
+	// historyEnd is a position below which no voter in touch had the log.
+	historyEnd atomic.Uint64
+	answerer   atomic.Pointer[repo.Answerer]
 
 	// writes and jobs have room for the one of each that the core hands out at a time.
 	writes  chan consensus.Record
@@ -156,6 +163,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	if opts.FS == nil {
 		opts.FS = vfs.Default
 	}
+	opts.RaftLogBytes = cmp.Or(opts.RaftLogBytes, min(defaultRaftLogBytes, opts.Store.Room().Total/32))
 	g := &Group{
 		opts: opts, name: opts.Self.Name, store: opts.Store, settings: opts.Settings, opened: time.Now(),
 		transfer: opts.Exchange,
@@ -180,7 +188,8 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		return nil, err
 	}
 	// What the rest of the log needs can be leased only once these entries have put their chunks back.
-	if err := g.machine.replay(g.life, record, record.Commit); err != nil {
+	// An entry that was committed without this voter enters its log before its chunks come. Those are fetched later.
+	if err := g.machine.replay(g.life, record, record.Commit); err != nil && !chunk.IsMissing(err) {
 		opts.Logger.Warn("cannot replay the Raft log yet", "error", err)
 	}
 	var seed [32]byte
@@ -225,7 +234,7 @@ func (g *Group) Run(ctx context.Context) error {
 	close(g.started)
 	for _, task := range []func(context.Context){
 		g.keepTime, g.writeLog, g.tidyLog, g.runMachine, g.backfill, g.keepCurrent, g.takeReports, g.keepFloor,
-		g.tickets.unpackAhead,
+		g.tickets.unpackAhead, g.watchRoom,
 	} {
 		g.spawn(task)
 	}
@@ -282,8 +291,8 @@ func (g *Group) keepTime(ctx context.Context) {
 	for tick := 0; ; tick++ {
 		g.tell(func() {
 			g.core.Tick()
+			g.core.SetLacksHistory(g.lacksHistory())
 			if g.refresh(); tick%pingTicks == 0 {
-				g.pingMembers()
 				g.noteSources()
 			}
 		})

@@ -20,7 +20,7 @@ var linkService = peer.Service{Name: "relaychain.raft.1", Servers: peer.Voters, 
 
 const (
 	kindHello peer.Kind = iota + 1
-	kindPing
+	kindPing            // may have the sender's room
 	kindMessage
 	kindReports  // to the leader: []protocol.Report
 	kindStatus   // to the leader: status.Node
@@ -29,8 +29,9 @@ const (
 )
 
 const (
-	linkQueue = 4096
-	pingTicks = 10
+	linkQueue  = 4096
+	pingTicks  = 10
+	pingRounds = int(pingTicks * consensus.TickInterval / tidyInterval)
 	// linkPatience ends a silent connection, which TCP would retry ever more slowly after a partition.
 	linkPatience   = 3 * time.Second
 	redialInterval = 50 * time.Millisecond
@@ -84,11 +85,12 @@ func postValue[T any](g *Group, to string, kind peer.Kind, v T) {
 	}
 }
 
-// pingMembers keeps all links up, so that an election need not wait for handshakes. The caller holds mu.
-func (g *Group) pingMembers() {
+// pingMembers is called with mu held.
+func (g *Group) pingMembers(own room) {
+	body, _ := cbor.Marshal(own) // a struct of numbers always encodes
 	for _, member := range g.core.Status().Members {
 		if member.Name != g.name {
-			g.post(linkKey{name: member.Name}, frame{kind: kindPing})
+			g.post(linkKey{name: member.Name}, frame{kind: kindPing, body: body})
 			g.post(linkKey{name: member.Name, bulky: true}, frame{kind: kindPing})
 		}
 	}
@@ -261,6 +263,9 @@ func (g *Group) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, bo
 	}
 	switch kind {
 	case kindPing:
+		if news, err := peer.Decode[room](body); err == nil {
+			g.rooms.note(from, news)
+		}
 		return nil
 	case kindMessage:
 		m, err := consensus.ParseMessage(body)

@@ -47,7 +47,7 @@ func (g *Group) serveSpool(ctx context.Context, conn *peer.Conn) error {
 		for {
 			var batch consensus.Message
 			err := errStopping
-			if g.tell(func() { batch, err = g.core.Excerpt(after, g.raftLogBytes()/batchesPerLog) }); err != nil {
+			if g.tell(func() { batch, err = g.core.Excerpt(after, g.opts.RaftLogBytes/batchesPerLog) }); err != nil {
 				return err
 			}
 			if batch.Raft == nil {
@@ -98,7 +98,7 @@ func (g *Group) catchUp(ctx context.Context, from string) error {
 	filled := make(chan struct{})
 	go func() {
 		defer close(filled)
-		if err := s.fill(conn); !errors.Is(err, net.ErrClosed) {
+		if err := s.fill(conn, g.spareBytes); !errors.Is(err, net.ErrClosed) {
 			g.complain("no longer spooling the Raft log; this voter may need another snapshot", err)
 		}
 		conn.Close()
@@ -148,7 +148,7 @@ func (g *Group) applySpool(ctx context.Context, s *spool) error {
 }
 
 // fill returns why no more batches will be added.
-func (s *spool) fill(conn *peer.Conn) (err error) {
+func (s *spool) fill(conn *peer.Conn, spareBytes func() int64) (err error) {
 	if err := s.disk.MkdirAll(s.dir, 0o750); err != nil {
 		return err
 	}
@@ -156,6 +156,9 @@ func (s *spool) fill(conn *peer.Conn) (err error) {
 	var body []byte
 	for number := 0; err == nil; number++ {
 		if kind, body, err = conn.ReceiveInto(body); err == nil && kind == kindBatch {
+			if spareBytes() < copiesOnDisk*s.bytes.Load() {
+				return errors.New("the disk has no room for more")
+			}
 			err = s.put(s.disk.PathJoin(s.dir, strconv.Itoa(number)), body)
 		}
 	}

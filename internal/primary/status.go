@@ -27,10 +27,12 @@ const (
 type trouble string
 
 const (
-	troubleLog   trouble = "log"
-	troubleTidy  trouble = "tidy"
-	troubleApply trouble = "apply"
-	troubleLink  trouble = "link to "
+	troubleLog     trouble = "log"
+	troubleTidy    trouble = "tidy"
+	troubleApply   trouble = "apply"
+	troubleRoom    trouble = "room"
+	troubleHistory trouble = "history"
+	troubleLink    trouble = "link to "
 )
 
 func (g *Group) setTrouble(part trouble, kind status.ProblemKind, err error) {
@@ -201,6 +203,11 @@ func (g *Group) ownStatus() status.Node {
 		} else if s.Doubting {
 			node.State = status.Joining
 		}
+	} else if g.lacksHistory() {
+		node.State = status.Copying
+	}
+	if s.Copying || g.lacksHistory() {
+		node.Whole = 0
 	}
 	for _, part := range slices.Sorted(maps.Keys(g.troubles)) {
 		name, isLink := strings.CutPrefix(string(part), string(troubleLink))

@@ -164,7 +164,11 @@ func (ts *tickets) find(id consensus.ID) *ticket {
 // fetchForCore implements consensus.Host.Fetch.
 func (g *Group) fetchForCore(from string, c consensus.Command) {
 	g.spawn(func(ctx context.Context) {
-		lease, err := g.fetchNeeds(ctx, from, c)
+		var lease *store.Lease
+		err := g.download(&g.fetching, from, func() (err error) {
+			lease, err = g.fetchNeeds(ctx, from, c)
+			return err
+		})
 		defer lease.Release()
 		if err != nil {
 			g.complain("cannot get the chunks of a write", err)

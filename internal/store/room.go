@@ -52,6 +52,27 @@ func (s *Store) SpareBytes() int64 {
 	return spare
 }
 
+// Room describes the disk, in bytes.
+type Room struct {
+	// Spare is what is free beyond the reserve, and Used what the store's own files take. Both count
+	// what waits in memory as written.
+	Spare, Used, Total int64
+	// Collecting says that a pass may have taken some of the spare bytes, and will give them back.
+	Collecting bool
+}
+
+// Room looks at the disk.
+func (s *Store) Room() Room {
+	spare, _ := s.spareBytes()
+	_, total := s.diskSpace()
+	idle := s.collecting.TryAcquire(1)
+	if idle {
+		s.collecting.Release(1)
+	}
+	waiting := int64(s.state.Load().waitingBytes)
+	return Room{Spare: spare - waiting, Used: s.Stats().DiskBytes + waiting, Total: total, Collecting: !idle}
+}
+
 // maxAllowance is how much is stored between two looks at the disk, which others may be filling too.
 const maxAllowance = 16 << 20
 
@@ -76,11 +97,12 @@ func (s *Store) claimBytes(bytes int) error {
 		s.allowance.Store(min((spare-int64(bytes))/2, maxAllowance))
 		return nil
 	}
-	s.askForRoom()
+	s.AskForRoom()
 	return fmt.Errorf("store chunks in %s: %w, but for %d kB that are kept for collection", s.opts.Dir, syscall.ENOSPC, reserve>>10)
 }
 
-func (s *Store) askForRoom() {
+// AskForRoom brings the next pass forward, as a write does that finds the disk full.
+func (s *Store) AskForRoom() {
 	s.refused.Store(new(time.Now()))
 	select {
 	case s.roomWanted <- struct{}{}:

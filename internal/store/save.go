@@ -128,7 +128,7 @@ func (s *Store) saveCut(cut *state, edit func(*catalog)) error {
 	if err != nil {
 		s.tail.pack, s.tail.log = nil, nil
 		if errors.Is(err, syscall.ENOSPC) {
-			s.askForRoom()
+			s.AskForRoom()
 		}
 		err = fmt.Errorf("write to %s: %w", s.opts.Dir, err)
 		if s.failure.Swap(&err) == nil {

@@ -86,13 +86,14 @@ type Core struct {
 	// names has every voter heard of, by Raft ID.
 	names map[uint64]string
 
-	recovery recovery
-	election election
-	disk     diskQueue
-	machine  machineQueue
-	gate     gate
-	pending  pendingCommands
-	reads    reads
+	recovery     recovery
+	election     election
+	disk         diskQueue
+	machine      machineQueue
+	gate         gate
+	pending      pendingCommands
+	reads        reads
+	lacksHistory bool
 	// reign is nil unless this voter leads.
 	reign *reign
 }
@@ -284,8 +285,15 @@ func (c *Core) deliver(m *pb.Message) {
 
 func (c *Core) send(to string, m Message) {
 	m.Group, m.Fit = c.checkpoint.Group, c.fit() && c.disk.sound
+	if m.Fit && c.lacksHistory {
+		self, _ := c.checkpoint.Find(c.name)
+		m.Fit = !self.Learner
+	}
 	c.host.Send(to, m)
 }
+
+// SetLacksHistory keeps a learner from its vote, and so keeps the member that it replaces, while the host has more to copy.
+func (c *Core) SetLacksHistory(lacks bool) { c.lacksHistory = lacks }
 
 func (c *Core) learn(name string) { c.names[idOf(name)] = name }
 

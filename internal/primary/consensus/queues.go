@@ -20,6 +20,18 @@ type diskQueue struct {
 	waiting, inFlight []*pb.Message
 	busy              bool
 	since             ticks
+	// full is set while the voter sits out for want of room.
+	full bool
+}
+
+// SitOut says whether the voter should take no more entries, and avoid leading, because its disk is full.
+func (c *Core) SitOut(full bool) { c.disk.full = full }
+
+// CopyFromLeader asks for a snapshot, by which a voter that sits out can skip what it has no room for.
+func (c *Core) CopyFromLeader() {
+	if c.leader != "" && c.reign == nil {
+		c.copyFrom(c.leader)
+	}
 }
 
 func (c *Core) flush() {
@@ -161,7 +173,9 @@ func (c *Core) learnMembers() {
 	}
 }
 
-func (c *Core) diskStalled() bool { return c.disk.busy && c.now-c.disk.since > stallTicks }
+func (c *Core) diskStalled() bool {
+	return c.disk.full || c.disk.busy && c.now-c.disk.since > stallTicks
+}
 
 func (c *Core) stalled() bool {
 	return c.diskStalled() || c.machine.busy() && c.now-c.machine.since > stallTicks

@@ -1,0 +1,238 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// A voter must store whatever its group commits, and can give space back only by applying a delete. So it keeps a margin
+// above the store's reserve, and tells the others how much room it has beyond that.
+//
+//   - A write that adds data is refused if a voter has no room for it. The margin is then left for deletes.
+//   - But one small disk does not stop a majority that has ample room. Its voter sits out once it has used half its
+//     margin: it takes no more entries. When the data would fit again it takes a snapshot, which skips what was deleted.
+//
+// Disks of one size fill and are collected out of step, so a bare majority with room would leave one of them behind.
+
+const (
+	// The margin is an eighth of the disk and ample room a quarter, up to these sizes.
+	maxMargin = 256 << 20
+	maxAmple  = 1 << 30
+	// copiesOnDisk counts the places of a small commit's bytes: the Raft log, the store's log and a pack.
+	copiesOnDisk = 3
+	// maxFreeingBytes is the largest cargo that a delete may bring to a full group. It has room for a database's properties.
+	maxFreeingBytes = 64 << 10
+	// roomPatience is how long a voter's word on its disk is believed.
+	roomPatience       = 3 * time.Second
+	collectionPatience = time.Second
+)
+
+// room is what a voter says of its disk.
+type room struct {
+	// Spare is the free bytes beyond the reserve and the margin, and may be negative. Used is the size of the store.
+	Spare, Used    int64
+	Ample, SitsOut bool
+
+	at time.Time
+}
+
+// rooms has the latest word on every voter's disk, this one's too. Its lock is taken last.
+type rooms struct {
+	mu     sync.Mutex
+	byName map[string]room
+}
+
+func (r *rooms) note(name string, news room) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byName == nil {
+		r.byName = map[string]room{}
+	}
+	news.at = time.Now()
+	r.byName[name] = news
+}
+
+func (r *rooms) of(name string) (_ room, known bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	found := r.byName[name]
+	return found, time.Since(found.at) < roomPatience
+}
+
+// haveMajority reports whether most of the voters are in touch and meet a condition, not counting one of them.
+func (r *rooms) haveMajority(voters []string, except string, meets func(room) bool) bool {
+	count := 0
+	for _, name := range voters {
+		if found, known := r.of(name); known && name != except && meets(found) {
+			count++
+		}
+	}
+	return count > len(voters)/2
+}
+
+func isAmple(r room) bool      { return r.Ample }
+func takesEntries(r room) bool { return !r.SitsOut }
+
+// claim counts bytes against every disk until its voter next speaks, or else names the voters that have no room for them.
+func (r *rooms) claim(voters []string, bytes int64) (full []string) {
+	outvoted := r.haveMajority(voters, "", func(found room) bool { return found.Ample && found.Spare >= bytes })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range voters {
+		found := r.byName[name]
+		if !outvoted && time.Since(found.at) < roomPatience && !found.SitsOut && found.Spare < bytes {
+			full = append(full, name)
+		}
+	}
+	if full != nil {
+		return full
+	}
+	for name, found := range r.byName {
+		found.Spare -= bytes
+		r.byName[name] = found
+	}
+	return nil
+}
+
+// claimRoom refuses a write of so many bytes if the voters have no room for it, unless it makes room.
+func (g *Group) claimRoom(ctx context.Context, p *reflog.Proposal, bytes int64) error {
+	frees := func(u reflog.Update) bool { return u.Target.IsZero() || u.Force }
+	if bytes <= maxFreeingBytes && (p.Scope == reflog.DropDatabase || slices.ContainsFunc(p.Updates, frees)) {
+		return nil
+	}
+	var full []string
+	// A collection that is under way may soon give room back.
+	for range collectionPatience / tidyInterval {
+		if full = g.rooms.claim(g.consensusStatus().Voters(), copiesOnDisk*bytes); full == nil {
+			return nil
+		}
+		sleep(ctx, tidyInterval)
+	}
+	return fmt.Errorf("%w: there is no room for this write on the disk of %s. Free some space there, or delete branches, "+
+		"whose space comes back after min_history", repo.ErrUnavailable, strings.Join(full, " and "))
+}
+
+// watchRoom measures the disk, tells the other voters, and has this one sit out while it must.
+func (g *Group) watchRoom(ctx context.Context) {
+	// Between two snapshots there is time for a collection, which may be all that it takes.
+	const copyRounds = int(3 * time.Second / tidyInterval)
+	var atRest store.Room
+	for round, satOut := 0, 0; ; round++ {
+		disk := g.store.Room()
+		margin := min(disk.Total/8, maxMargin)
+		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0}
+		own.Ample = own.Spare > min(disk.Total/4, maxAmple)
+		g.rooms.note(g.name, own)
+		if !disk.Collecting {
+			atRest = disk
+		}
+		// A collection borrows room for its copies, which is no reason to sit out.
+		lasting := max(disk.Spare, atRest.Spare+atRest.Used-disk.Used) - margin
+		// The voter stays out even when the others have filled up too, since it has no room for what it has missed.
+		s, goOnWithout := g.consensusStatus(), isAmple
+		if satOut > 0 {
+			goOnWithout = takesEntries
+		}
+		var problem error
+		if lasting < -margin/2 && g.rooms.haveMajority(s.Voters(), g.name, goOnWithout) {
+			satOut++
+			problem = fmt.Errorf("the disk of %s is full, so it takes no more changes. Free some space there, or delete branches. "+
+				"If that was done, stop it, empty its data directory and start it again", g.name)
+		} else if satOut = 0; lasting < margin/8 {
+			problem = fmt.Errorf("the disk of %s is nearly full. Free some space there, or delete branches", g.name)
+		}
+		if g.setTrouble(troubleRoom, status.Disk, problem); problem != nil {
+			g.store.AskForRoom()
+		}
+		g.tell(func() {
+			g.core.SitOut(satOut > 0 || g.applying.isResting())
+			if satOut%copyRounds == copyRounds-1 && !g.copying.isResting() && g.wouldFit(s.Leader) {
+				g.core.CopyFromLeader()
+			}
+			// Pings keep all links up, so that an election need not wait for handshakes.
+			if round%pingRounds == 0 || !own.Ample {
+				g.pingMembers(own)
+			}
+		})
+		if !sleep(ctx, tidyInterval) {
+			return
+		}
+	}
+}
+
+func (g *Group) spareBytes() int64 {
+	own, _ := g.rooms.of(g.name)
+	return own.Spare
+}
+
+// wouldFit reports whether this voter's disk could hold another's store in place of its own.
+func (g *Group) wouldFit(other string) bool {
+	own, _ := g.rooms.of(g.name)
+	theirs, known := g.rooms.of(other)
+	return known && theirs.Used < own.Used+own.Spare
+}
+
+const (
+	// After a download has filled the disk, the next waits for a time that doubles from shortestRest to longestRest, and
+	// for at least restPerTry times as long as it took.
+	shortestRest = time.Second
+	longestRest  = 5 * time.Minute
+	restPerTry   = 4
+	hopelessRest = time.Minute
+)
+
+// backoff spaces out one kind of download while the disk is too small for it, since each try throws its bytes away.
+type backoff struct {
+	mu      sync.Mutex
+	rest    time.Duration
+	until   time.Time
+	failure error
+	// hopeless says that the source's data would not have fitted. The rest then ends as soon as it would.
+	hopeless bool
+}
+
+func (b *backoff) isResting() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Now().Before(b.until)
+}
+
+// download runs work, which copies from a voter. While b rests it fails at once, as the last try did.
+func (g *Group) download(b *backoff, from string, work func() error) error {
+	b.mu.Lock()
+	failure, resting := b.failure, time.Now().Before(b.until) && (!b.hopeless || !g.wouldFit(from))
+	b.mu.Unlock()
+	if resting {
+		return failure
+	}
+	began, hopeless := time.Now(), !g.wouldFit(from)
+	err := work()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if isDiskFull(err) {
+		b.rest = min(max(2*b.rest, shortestRest), longestRest)
+		if hopeless {
+			b.rest = max(b.rest, hopelessRest)
+		}
+		b.until, b.hopeless = time.Now().Add(max(b.rest, restPerTry*time.Since(began))), hopeless
+		b.failure = fmt.Errorf("the disk of %s is too small for what it must copy: %w", g.name, syscall.ENOSPC)
+		return b.failure
+	}
+	if b.until = (time.Time{}); err == nil {
+		b.rest = 0
+	}
+	return err
+}
+
+func isDiskFull(err error) bool { return errors.Is(err, syscall.ENOSPC) }

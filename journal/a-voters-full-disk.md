@@ -1,0 +1,43 @@
+# A voter's full disk, and its history
+
+## What went wrong
+
+With pruning every 2 s, a voter with 100 MB that met an import of 130 MB downloaded 33 GB in 4.5 minutes: it tried each other voter for
+the chunks, then each for a snapshot, and began again after 200 ms. Meanwhile it went on taking entries, up to 256 MB of them, so its Raft
+log took the last block. A collection must write before it can remove, so it never recovered. Three voters with 200 MB ate their reserves
+with small commits, which nothing refused, and then could not commit the delete.
+
+## Who refuses
+
+A voter cannot refuse an entry for want of room, since the delete comes behind it in the same log. So the write is refused where it begins,
+and voters put their room in their pings. The trials are `TestFullVotersRefuseWritesAndGoOnDeleting`, with disks of 100 MB.
+
+| Rule | Outcome |
+|---|---|
+| Refuse unless a majority has room. A voter past half its margin sits out while the others have room | Two of three cases failed. When the others filled up too, it came back for what it had missed, and took the last block |
+| The same, but it stays out; count what waits in memory; ignore the copies of a collection | Two of three failed, now with no disk full. The wrong guess was that equal disks fill together. Each holds seconds of log and is collected out of step, so two always had room while the third was at its peak. That one sat out, and so stopped learning the floor that would have freed it |
+| **Any voter refuses, unless a majority has ample room** | No voter sat out. One write was refused just after the delete, during a collection, so a write now waits up to a second for room |
+
+The price is that one full voter stops writes when the others have under a quarter of their disks, or 1 GB, to spare.
+
+## How long to rest
+
+A rest that doubled from 1 s still downloaded 454 MiB in 8 s onto a disk of 60 MB. Pings also give the size of each store, so a voter
+can tell that a copy is hopeless. It then rests for a minute at once, and wakes early when the size falls. That left 0 to 126 MiB in those
+8 s, the most just after a restart.
+
+A voter does not empty its own directory to make room, though that would always work. It may hold one of the two copies of a confirmed
+write, and a blank voter cannot vote.
+
+## Ready without the log
+
+A wiped voter was called ready as soon as it had a snapshot, while it still copied the log. Wiping each in turn lost all of `min_history`.
+Its state is now `copying` until it has the log above the floor. `voter replace` had the same fault, since the old member left as soon as the
+new one had a snapshot. Waiting only for voters that are in touch is what lets a dead one be replaced.
+
+## "Cannot replay the Raft log yet: chunk is missing"
+
+This was seen after a plain kill. An entry that a majority has committed enters a voter's Raft log before its chunks, so that a slow voter
+can catch up, and the chunks are fetched when it is applied. A start replays the log with no network, and stops at such an entry. Nothing
+was lost or promised: the voter had not acknowledged the entry before it was committed, and it fetches the chunks once it runs. The warning
+is now only for other errors. `TestAVoterThatWasKilledBeforeItHadAnEntrysChunksStartsQuietly` kills a voter in that state.
