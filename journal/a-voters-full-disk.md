@@ -18,6 +18,8 @@ and voters put their room in their pings. The trials are `TestFullVotersRefuseWr
 | The same, but it stays out; count what waits in memory; ignore the copies of a collection | Two of three failed, now with no disk full. The wrong guess was that equal disks fill together. Each holds seconds of log and is collected out of step, so two always had room while the third was at its peak. That one sat out, and so stopped learning the floor that would have freed it |
 | **Any voter refuses, unless a majority has ample room** | No voter sat out. One write was refused just after the delete, during a collection, so a write now waits up to a second for room |
 
+On a starved machine a voter's collection can still fall far enough behind for it to sit out. So pings carry the floor too.
+
 The price is that one full voter stops writes when the others have under a quarter of their disks, or 1 GB, to spare.
 
 ## How long to rest

@@ -60,6 +60,9 @@ func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (s
 	if route, _ := i.Route(); route.Rules.Epoch == i.store.Head().Epoch.Number { // another epoch's positions are not ours
 		options.Floor = route.Rules.Floor
 	}
+	if i.group != nil {
+		options.Floor = i.group.Floor()
+	}
 	collected, err := i.store.Collect(ctx, options)
 	switch {
 	case err != nil:

@@ -43,6 +43,8 @@ type room struct {
 	// Spare is the free bytes beyond the reserve and the margin, and may be negative. Used is the size of the store.
 	Spare, Used    int64
 	Ample, SitsOut bool
+	// Floor lets a voter that sits out, and so applies no new floor, go on pruning.
+	Floor reflog.Position
 
 	at time.Time
 }
@@ -132,6 +134,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		disk := g.store.Room()
 		margin := min(disk.Total/8, maxMargin)
 		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0}
+		own.Floor = g.machine.state.Load().roster.Rules.Floor
 		own.Ample = own.Spare > min(disk.Total/4, maxAmple)
 		g.rooms.note(g.name, own)
 		if !disk.Collecting {
@@ -169,6 +172,16 @@ func (g *Group) watchRoom(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// Floor is the position up to which the log may be pruned. It may be ahead of the one in the route.
+func (g *Group) Floor() reflog.Position {
+	leaders, _ := g.rooms.of(g.consensusStatus().Leader)
+	own := g.machine.state.Load().roster.Rules.Floor
+	if g.isCutOff() {
+		return max(own, leaders.Floor)
+	}
+	return own
 }
 
 func (g *Group) spareBytes() int64 {
