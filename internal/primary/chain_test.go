@@ -18,7 +18,8 @@ func (n *node) stageOf(commit chunktest.Commit) repo.Stage {
 	require.NoError(n.rig, err)
 	n.rig.Cleanup(stage.Close)
 	for _, c := range commit.Chunks {
-		require.NoError(n.rig, stage.PutPacked(n.rig.Context(), c, nil))
+		_, err := stage.Put(n.rig.Context(), c.Data)
+		require.NoError(n.rig, err)
 	}
 	return stage
 }

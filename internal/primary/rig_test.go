@@ -269,7 +269,7 @@ func (n *node) submit(ctx context.Context, update reflog.Update, chunks []chunk.
 	}
 	defer stage.Close()
 	for _, c := range chunks {
-		if err := stage.PutPacked(ctx, c, nil); err != nil {
+		if _, err := stage.Put(ctx, c.Data); err != nil {
 			return 0, err
 		}
 	}

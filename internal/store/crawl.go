@@ -27,8 +27,10 @@ const (
 type Crawl struct {
 	stage *Stage
 	roots []chunk.Addr
-	met   atomic.Uint64
-	sieve func() *chunk.Sieve
+	// withheld, unless it is nil, picks chunks of the store at which the crawl must not stop.
+	withheld func(chunk.Addr) (bool, error)
+	met      atomic.Uint64
+	sieve    func() *chunk.Sieve
 	// claimed has the addresses in the crawlers' batches.
 	claimed claims
 	// resuming means that the crawl holds Store.resuming.
@@ -160,7 +162,13 @@ func (c *Crawl) noteEdge(addrs []chunk.Addr) ([]chunk.Addr, error) {
 	var present []chunk.Addr
 	absent := addrs[:0]
 	for _, addr := range addrs {
-		if has, err := view.Has(addr); err != nil {
+		has, err := view.Has(addr)
+		if has && c.withheld != nil {
+			var withheld bool
+			withheld, err = c.withheld(addr)
+			has = !withheld
+		}
+		if err != nil {
 			return nil, err
 		} else if has {
 			present = append(present, addr)

@@ -5,6 +5,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
@@ -19,7 +21,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/property"
-	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -51,7 +52,7 @@ type Write struct {
 	// Moves are sorted by ref.
 	Moves []Move
 	// Source has the chunks that the node lacks.
-	Source pull.Source
+	Source Source
 	// Withheld, if set, picks chunks of the node that the writer may not build on without bringing them.
 	Withheld func(chunk.Addr) (bool, error)
 	// Mirror is as in ledger.Proposal.
@@ -60,7 +61,7 @@ type Write struct {
 	Properties map[property.Property]string
 	// Approve, if set, sees what the moves amount to once their chunks are here, and may refuse them.
 	Approve func([]reflog.Update) error
-	// Progress is as in pull.Walk.
+	// Progress is as in chunk.Supplier.
 	Progress func(done, known uint64)
 }
 
@@ -199,33 +200,31 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 		}
 		p.Updates = append(p.Updates, update)
 	}
-	walk := pull.Walk{
-		Source: w.Source, Progress: w.Progress,
-		Skip: func(addr chunk.Addr) (bool, error) {
-			present, err := view.Has(addr)
-			if present && w.Withheld != nil {
-				var withheld bool
-				withheld, err = w.Withheld(addr)
-				present = !withheld
-			}
-			if present || err != nil {
-				return present, err
-			}
-			return stage.Holds(addr)
-		},
-		Keep: func(record tablefile.Record) error { return stage.PutPacked(ctx, record.Chunk, record.Packed) },
-	}
-	if err := walk.Run(ctx, p.Targets()); err != nil {
+	if err := stage.Fill(ctx, p.Targets(), w.supplier(view)); err != nil {
 		return nil, err
 	}
-	return p, pull.InParallel(ctx, len(w.Moves), func(ctx context.Context, first, last int) error {
-		for i := first; i < last; i++ {
-			if err := classify(ctx, view, stage, &p.Updates[i]); err != nil {
-				return fmt.Errorf("%s: %w", p.Updates[i].Name, err)
-			}
+	return p, parallel.EachInBulk(len(w.Moves), func(i int) error {
+		if err := cmp.Or(ctx.Err(), classify(ctx, view, stage, &p.Updates[i])); err != nil {
+			return fmt.Errorf("%s: %w", p.Updates[i].Name, err)
 		}
 		return nil
 	})
+}
+
+// supplier gives what a view lacks. A chunk that came to the node later is not held by the view, and may be collected.
+func (w *Write) supplier(view repo.View) chunk.Supplier {
+	return chunk.Supplier{
+		Progress: w.Progress,
+		Fetch: func(ctx context.Context, addrs []chunk.Addr, take func(chunk.Chunk, chunk.Packed) error) error {
+			return FetchAll(ctx, w.Source, addrs, func(r tablefile.Record) error { return take(r.Chunk, r.Packed) })
+		},
+		Withheld: func(addr chunk.Addr) (bool, error) {
+			if present, err := view.Has(addr); !present || w.Withheld == nil {
+				return !present, err
+			}
+			return w.Withheld(addr)
+		},
+	}
 }
 
 // keepDefault demands that the database has a default branch after the write, and the same as before if it had one.

@@ -74,7 +74,7 @@ func dial(u url.URL) (*client, error) {
 		idle: make(chan locator, concurrentCalls),
 		http: &http.Client{
 			Transport: &http.Transport{
-				Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: concurrentDownloads,
+				Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: concurrentCalls * concurrentDownloads,
 				ResponseHeaderTimeout: callTimeout, IdleConnTimeout: 30 * time.Second,
 			},
 			CheckRedirect: followRedirect,

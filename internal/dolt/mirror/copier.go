@@ -16,7 +16,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/property"
-	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -259,7 +258,7 @@ func (c *copier) look(ctx context.Context) (*synced, error) {
 }
 
 // load reads the refs of a root.
-func (c *copier) load(ctx context.Context, source pull.Source, root chunk.Addr) (*synced, error) {
+func (c *copier) load(ctx context.Context, source ingest.Source, root chunk.Addr) (*synced, error) {
 	refs, err := c.refMaps.load(ctx, source, root)
 	if err != nil {
 		return nil, err
@@ -359,7 +358,7 @@ func (c *copier) compact(ctx context.Context) error {
 		return nil
 	}
 	kept := make(refMaps)
-	refs, err := kept.load(ctx, pull.Local(c.refMaps.record), c.synced.root)
+	refs, err := kept.load(ctx, ingest.Local(c.refMaps.record), c.synced.root)
 	if err == nil {
 		c.refMaps, c.compacted, c.synced.refs = kept, len(kept), refs
 	}

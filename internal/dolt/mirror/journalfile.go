@@ -145,7 +145,7 @@ func (r *recentChunks) keep(record journal.Record) {
 	r.newerBytes += len(record.Payload) + chunk.AddrSize
 }
 
-// Fetch implements pull.Source.
+// Fetch implements ingest.Source.
 func (r *recentChunks) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
 	var rest []chunk.Addr
 	for _, addr := range addrs {

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A source cannot tell a mirror of a change, so it is polled. After it has been quiet for quietAfter, the polls slow down
-// until it changes again. That delays the next change by at most a sixteenth of the quiet time.
+// A source cannot tell a mirror of a change, so it is polled. After it has been quiet for quietAfter, the polls slow
+// down until it changes again. That delays the next change by at most a sixteenth of the quiet time.
 const (
 	quietAfter = 2 * time.Second
 	slowdown   = 16

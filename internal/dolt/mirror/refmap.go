@@ -11,7 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
-	"github.com/relaychain/relaychain/internal/dolt/pull"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -31,14 +31,14 @@ func (m refMaps) record(_ context.Context, addr chunk.Addr) (tablefile.Record, e
 }
 
 // load fetches the map of a store root, a level at a time.
-func (m refMaps) load(ctx context.Context, source pull.Source, root chunk.Addr) (tree.Tree, error) {
+func (m refMaps) load(ctx context.Context, source ingest.Source, root chunk.Addr) (tree.Tree, error) {
 	var mu sync.Mutex
 	var size int
 	fetched := make(refMaps)
 	for level := []chunk.Addr{root}; len(level) > 0; {
 		wanted := slices.DeleteFunc(level, func(addr chunk.Addr) bool { return addr.IsZero() || m[addr] != nil || fetched[addr] != nil })
 		level = nil
-		err := pull.FetchAll(ctx, source, wanted, func(record tablefile.Record) error {
+		err := ingest.FetchAll(ctx, source, wanted, func(record tablefile.Record) error {
 			children, err := innerChildren(record.Data)
 			mu.Lock()
 			defer mu.Unlock()
@@ -53,7 +53,7 @@ func (m refMaps) load(ctx context.Context, source pull.Source, root chunk.Addr) 
 		}
 	}
 	maps.Copy(m, fetched)
-	return commit.LoadRefs(ctx, tree.Source{Chunks: pull.Local(m.record)}, root)
+	return commit.LoadRefs(ctx, tree.Source{Chunks: ingest.Local(m.record)}, root)
 }
 
 // innerChildren lists the nodes under a node of a ref map, or under a store root. A leaf has none.

@@ -8,7 +8,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
-	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -20,7 +19,7 @@ const maxSampledRefs = 32
 // The two are related if a ref stays as it is, or if refs on both sides go back to the same first commit.
 // A ref whose change is withheld does not count as staying.
 func checkRelated(
-	ctx context.Context, view repo.View, database string, source pull.Source, moves []ingest.Move, held []withheld,
+	ctx context.Context, view repo.View, database string, source ingest.Source, moves []ingest.Move, held []withheld,
 ) error {
 	var ours, theirs []chunk.Addr
 	for ref, err := range view.Refs(database, "") {

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
-	"github.com/relaychain/relaychain/internal/dolt/pull"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -38,7 +38,7 @@ func (s Source) String() string {
 
 // store is an open source.
 type store interface {
-	pull.Source
+	ingest.Source
 	// Root is the address of the store root now. It must not be called during a Fetch.
 	Root(ctx context.Context) (chunk.Addr, error)
 	// Lacks picks the chunks that the source does not have.
@@ -63,7 +63,7 @@ func (s Source) open(secret []byte) (store, error) {
 
 type fileStore struct {
 	*tablefile.Dir
-	pull.Local
+	ingest.Local
 }
 
 func (f fileStore) Root(context.Context) (chunk.Addr, error) {
@@ -84,10 +84,10 @@ func (f fileStore) Lacks(ctx context.Context, addrs []chunk.Addr) (map[chunk.Add
 }
 
 // oneByOne reads single chunks of a source, at a round trip each.
-type oneByOne struct{ pull.Source }
+type oneByOne struct{ ingest.Source }
 
 func (o oneByOne) Get(ctx context.Context, addr chunk.Addr) (data []byte, err error) {
-	err = pull.FetchAll(ctx, o.Source, []chunk.Addr{addr}, func(record tablefile.Record) error {
+	err = ingest.FetchAll(ctx, o.Source, []chunk.Addr{addr}, func(record tablefile.Record) error {
 		data = record.Data
 		return nil
 	})

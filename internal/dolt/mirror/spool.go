@@ -9,8 +9,9 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
-	"github.com/relaychain/relaychain/internal/dolt/pull"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -25,7 +26,7 @@ const (
 // even a crash, the next round takes from them what it can. A file that is cut short or damaged is simply not used.
 type spool struct {
 	dir    string
-	source pull.Source
+	source ingest.Source
 	// saved are the files of earlier rounds.
 	saved   []*tablefile.File
 	handles []*os.File
@@ -43,7 +44,7 @@ type spoolFile struct {
 	full int64
 }
 
-func openSpool(dir string, source pull.Source) *spool {
+func openSpool(dir string, source ingest.Source) *spool {
 	s := &spool{dir: dir, source: source}
 	entries, _ := os.ReadDir(dir) // usually there is none
 	for _, entry := range entries {
@@ -71,7 +72,7 @@ func (s *spool) reopen(path string) error {
 	return err
 }
 
-// Fetch implements pull.Source.
+// Fetch implements ingest.Source.
 func (s *spool) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
 	if len(s.saved) > 0 {
 		var err error
@@ -89,16 +90,13 @@ func (s *spool) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablef
 
 // replay visits the chunks that were saved, and returns the others.
 func (s *spool) replay(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) (rest []chunk.Addr, err error) {
-	err = pull.InParallel(ctx, len(addrs), func(_ context.Context, first, last int) error {
-		for _, addr := range addrs[first:last] {
-			if record, found := s.find(addr); !found {
-				s.mu.Lock()
-				rest = append(rest, addr)
-				s.mu.Unlock()
-			} else if err := visit(record); err != nil {
-				return err
-			}
+	err = parallel.EachInBulk(len(addrs), func(i int) error {
+		if record, found := s.find(addrs[i]); found {
+			return cmp.Or(ctx.Err(), visit(record))
 		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		rest = append(rest, addrs[i])
 		return nil
 	})
 	return rest, err

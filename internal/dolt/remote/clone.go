@@ -2,8 +2,10 @@ package remote
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -13,8 +15,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
-	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -123,49 +126,54 @@ func (s *Server) listingOf(ctx context.Context, session *session) (*listing, err
 	return l, nil
 }
 
+// fill lists all that the session's root reaches. The list is also the queue of the chunks that are yet to be read.
 func (l *listing) fill(ctx context.Context, session *session, shelf *shelf) error {
-	var mu sync.RWMutex
+	var mu sync.Mutex
 	seen := make(map[chunk.Addr]bool)
-	return pull.Walk{
-		Source: listedChunks{session.view, shelf},
-		Skip: func(addr chunk.Addr) (bool, error) {
-			mu.RLock()
-			defer mu.RUnlock()
-			return seen[addr], nil
-		},
-		Keep: func(record tablefile.Record) error {
-			mu.Lock()
-			defer mu.Unlock()
-			if seen[record.Addr], l.addrs = true, append(l.addrs, record.Addr); l.clones.listed.Add(1) > maxListedChunks {
-				return status.Errorf(codes.FailedPrecondition, "the clones in progress would have over %d chunks; "+
-					"try later, or use `dolt init`, `dolt remote add` and `dolt fetch`, which have no limit", maxListedChunks)
+	add := func(addrs ...chunk.Addr) error {
+		mu.Lock()
+		defer mu.Unlock()
+		before := len(l.addrs)
+		for _, addr := range addrs {
+			if !seen[addr] {
+				seen[addr], l.addrs = true, append(l.addrs, addr)
 			}
-			return nil
-		},
-	}.Run(ctx, []chunk.Addr{session.root.addr})
+		}
+		if l.clones.listed.Add(int64(len(l.addrs)-before)) > maxListedChunks {
+			return status.Errorf(codes.FailedPrecondition, "the clones in progress would have over %d chunks; "+
+				"try later, or use `dolt init`, `dolt remote add` and `dolt fetch`, which have no limit", maxListedChunks)
+		}
+		return nil
+	}
+	err := add(session.root.addr)
+	for read := 0; err == nil && read < len(l.addrs); {
+		batch := l.addrs[read:min(read+chunk.MaxPrefetched, len(l.addrs))]
+		read += len(batch)
+		prefetch(session.view, batch)
+		err = parallel.EachInBulk(len(batch), func(i int) error {
+			data, err := readListed(ctx, session.view, shelf, batch[i])
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			children, err := serial.Format{}.Children(nil, data)
+			if err != nil {
+				return fmt.Errorf("chunk %s: %w", batch[i], err)
+			}
+			return add(children...)
+		})
+	}
+	return err
 }
 
-// listedChunks is the pull.Source of a listing.
-type listedChunks struct {
-	view  repo.View
-	shelf *shelf
-}
-
-func (c listedChunks) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
-	prefetch(c.view, addrs)
-	return pull.Local(c.read).Fetch(ctx, addrs, visit)
-}
-
-func (c listedChunks) read(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {
-	record.Addr = addr
-	present, err := c.view.Has(addr)
+func readListed(ctx context.Context, view repo.View, shelf *shelf, addr chunk.Addr) (data []byte, err error) {
+	present, err := view.Has(addr)
 	if !present && err == nil {
-		record.Data, err = c.shelf.Get(ctx, addr)
+		data, err = shelf.Get(ctx, addr)
 	}
-	if _, remote := c.view.(chunk.Remote); present || remote && chunk.IsMissing(err) {
-		record.Data, err = c.view.Get(ctx, addr)
+	if _, remote := view.(chunk.Remote); present || remote && chunk.IsMissing(err) {
+		return view.Get(ctx, addr)
 	}
-	return record, err
+	return data, err
 }
 
 func (s *Server) serveFile(t *transfer, r *http.Request) error {

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -90,10 +91,11 @@ func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddReque
 
 // checkWhole reads each chunk of a file, and looks for its children.
 func checkWhole(ctx context.Context, view repo.View, known fileSet, file *upload) error {
-	return pull.InParallel(ctx, file.Count(), func(_ context.Context, first, last int) error {
+	const share = 64
+	return parallel.EachInBulk((file.Count()+share-1)/share, func(part int) error {
 		var children []chunk.Addr
-		for item, err := range file.Items(first, last) {
-			if err != nil {
+		for item, err := range file.Items(part*share, min((part+1)*share, file.Count())) {
+			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
 			record, err := item.Load()

@@ -16,7 +16,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
-	"github.com/relaychain/relaychain/internal/dolt/pull"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -98,7 +97,7 @@ func (p *push) apply(ctx context.Context) error {
 	if stamp.Epoch != view.Head().Epoch {
 		return ingest.ErrUnseen // its position may belong to a history that was cut off
 	}
-	write := ingest.Write{Database: p.database, Request: p.request, Since: stamp.Position, Source: pull.Local(p.read)}
+	write := ingest.Write{Database: p.database, Request: p.request, Since: stamp.Position, Source: ingest.Local(p.read)}
 	write.Author = p.rights.Author
 	write.Withheld = func(addr chunk.Addr) (bool, error) { return withholds(ctx, p.rights, view, p.database, addr) }
 	// Look for an earlier answer first: the files of a Commit that succeeded are gone.
@@ -122,7 +121,7 @@ func (p *push) apply(ctx context.Context) error {
 
 // moves are the differences in branches and tags. Working sets, remote refs and the like are not carried.
 func (p *push) moves(ctx context.Context, old tree.Tree) ([]ingest.Move, error) {
-	pushed, err := commit.LoadRefs(ctx, tree.Source{Chunks: pull.Local(p.readRefMap)}, p.newRoot)
+	pushed, err := commit.LoadRefs(ctx, tree.Source{Chunks: ingest.Local(p.readRefMap)}, p.newRoot)
 	if err != nil {
 		return nil, err
 	}

@@ -79,10 +79,8 @@ type Chunks interface {
 // Get looks in the stage and then on the node. Chunks that the targets do not reach may be dropped.
 type Stage interface {
 	chunk.ReadWriter
-	// PutPacked is Put for a chunk that the caller has verified and has in both forms. It keeps neither slice.
-	PutPacked(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error
-	// Holds reports whether the stage itself has the chunk. That says nothing of its children.
-	Holds(addr chunk.Addr) (bool, error)
+	// Fill fetches what roots reach, as far as the node and the stage lack it. Nothing else may use the stage meanwhile.
+	Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplier) error
 	// SendAhead starts the chunks that p's targets reach on their way to the other nodes, if they are many, and returns
 	// once the voters have them. A later Submit with this stage, of p or of a proposal that builds on its chunks, then
 	// costs only what was put since. Submit does this by itself; a writer calls it before it takes a turn that others

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
@@ -27,7 +28,7 @@ func (f *Follower) followStagings(now time.Duration) {
 			f.stagings[notice.ID] = shipment
 			f.reportWhenUnloaded(shipment)
 		}
-		if shipment == nil || isClosed(shipment.Unloaded()) {
+		if shipment == nil || parallel.IsClosed(shipment.Unloaded()) {
 			staged = append(staged, notice.ID)
 		}
 	}
@@ -45,13 +46,4 @@ func (f *Follower) reportWhenUnloaded(shipment *transfer.Shipment) {
 		case <-ctx.Done():
 		}
 	})
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -205,7 +206,7 @@ func (x *Exchange) sweep(diskIsFull bool) {
 	for _, s := range slices.SortedFunc(maps.Values(d.shipments), latestFirst) {
 		idle := s.holds == 0 && !s.spool.isAwaited() && (diskIsFull || time.Since(s.idleAt) >= shipmentGrace)
 		if u := s.unloading; s.position != 0 && u != nil && u.life.Err() == nil {
-			if !isClosed(u.done) {
+			if !parallel.IsClosed(u.done) {
 				continue
 			}
 			if u.err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
@@ -43,7 +44,7 @@ func (d *detour) follow(to referral) {
 		if to.Address != "" && d.takeFrom(ctx, to) != nil && ctx.Err() == nil {
 			_ = d.upstream.send(ctx, kindRefused, appendNumbers(nil, d.ID))
 		}
-		if d.taken && ctx.Err() == nil && !isClosed(d.spool.ended) {
+		if d.taken && ctx.Err() == nil && !parallel.IsClosed(d.spool.ended) {
 			d.taken = d.ask(ctx, d.upstream) != nil
 		}
 	}()
@@ -64,7 +65,7 @@ func (d *detour) takeFrom(ctx context.Context, to referral) error {
 	_, c, leave := sibling.begin(d.ID)
 	defer func() {
 		sibling.answered(leave)
-		if !isClosed(d.spool.ended) {
+		if !parallel.IsClosed(d.spool.ended) {
 			sibling.post(kindDrop, appendNumbers(nil, d.ID))
 		}
 	}()

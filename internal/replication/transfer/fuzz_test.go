@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -121,7 +122,7 @@ func FuzzParts(f *testing.F) {
 			notice := bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}
 			shipment := x.Ship(notice)
 			secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-			for parts := codec.NewReader(input); parts.More() && !isClosed(shipment.spool.ended); {
+			for parts := codec.NewReader(input); parts.More() && !parallel.IsClosed(shipment.spool.ended); {
 				require.NoError(t, shipment.spool.add(secret, parts.Byte(), parts.Bytes()))
 			}
 			shipment.spool.end(nil)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -102,7 +103,7 @@ func (s *Shipment) landedPosition() reflog.Position {
 
 // downloadFrom asks for the rest, which the session's reader then puts in the spool.
 func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err error) {
-	if isClosed(s.spool.ended) {
+	if parallel.IsClosed(s.spool.ended) {
 		return nil
 	}
 	_, c, leave := source.begin(s.ID)
@@ -111,7 +112,7 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err 
 		return err
 	}
 	detour := &detour{Shipment: s, upstream: source, stop: func() {}}
-	for err == nil && !isClosed(s.spool.ended) {
+	for err == nil && !parallel.IsClosed(s.spool.ended) {
 		select {
 		case <-s.spool.ended:
 		case f := <-c.frames:

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
@@ -138,7 +139,7 @@ func (f *family) ship(meanwhile func(), lost ...int) (copies float64) {
 		if len(lost) > 0 && i == lost[0] {
 			continue
 		}
-		unloaded := func() bool { return isClosed(s.Unloaded()) }
+		unloaded := func() bool { return parallel.IsClosed(s.Unloaded()) }
 		require.Eventually(f, unloaded, time.Minute, time.Millisecond, "replica %d", i)
 		require.NoError(f, s.unloading.err)
 		require.Equal(f, size, s.spool.extent().size)

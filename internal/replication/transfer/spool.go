@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -120,7 +121,7 @@ func (sp *spool) take(offset int64, p part) error {
 
 func (sp *spool) write(p part, hasRecords bool) error {
 	err := errEnded
-	if !isClosed(sp.ended) {
+	if !parallel.IsClosed(sp.ended) {
 		err = sp.disk.Append(p, hasRecords)
 	}
 	sp.mu.Lock()
@@ -128,7 +129,7 @@ func (sp *spool) write(p part, hasRecords bool) error {
 	if err != nil {
 		sp.endLocked(fmt.Errorf("keep a shipment: %w", err))
 	}
-	if isClosed(sp.ended) {
+	if parallel.IsClosed(sp.ended) {
 		return cmp.Or(sp.failure, errEnded)
 	}
 	if sp.size == 0 && p.kind() == partKey && len(p.body()) == ed25519.PublicKeySize {
@@ -149,7 +150,7 @@ func (sp *spool) end(failure error) {
 }
 
 func (sp *spool) endLocked(failure error) {
-	if !isClosed(sp.ended) {
+	if !parallel.IsClosed(sp.ended) {
 		sp.failure = failure
 		close(sp.ended)
 		sp.wakeReaders()
@@ -179,7 +180,7 @@ func (sp *spool) notify(reader chan<- struct{}) (stop func()) {
 func (sp *spool) isAwaited() bool {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	return len(sp.readers) > 0 && !isClosed(sp.ended)
+	return len(sp.readers) > 0 && !parallel.IsClosed(sp.ended)
 }
 
 // extent is how far a spool has come.
@@ -192,7 +193,7 @@ type extent struct {
 func (sp *spool) extent() extent {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	return extent{sp.size, isClosed(sp.ended), sp.failure}
+	return extent{sp.size, parallel.IsClosed(sp.ended), sp.failure}
 }
 
 // await returns once there is a part at offset, or the spool has ended.
@@ -232,13 +233,4 @@ func (sp *spool) read(offset int64, buf []byte) (part, error) {
 func (sp *spool) close() {
 	sp.end(errors.New("the shipment was dropped"))
 	sp.disk.Close()
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }

@@ -181,19 +181,9 @@ func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []by
 
 // Unpack is bundle.Unpack with the bases that are anywhere on this node. Bad bytes are their source's fault.
 func (x *Exchange) Unpack(ctx context.Context, stored chunk.Getter, packed []byte) (bundle.Contents, error) {
-	contents, err := bundle.Unpack(ctx, x.opts.Format, fallback{stored, &x.nearby}, packed)
+	contents, err := bundle.Unpack(ctx, x.opts.Format, chunk.Either(stored, &x.nearby), packed)
 	if err != nil && !chunk.IsMissing(err) {
 		err = outage("its source", err)
 	}
 	return contents, err
-}
-
-// fallback asks second for what first cannot give.
-type fallback struct{ first, second chunk.Getter }
-
-func (f fallback) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
-	if data, err := f.first.Get(ctx, addr); err == nil {
-		return data, nil
-	}
-	return f.second.Get(ctx, addr)
 }

@@ -65,7 +65,7 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 	next.names = c.names
 	next.Root.Succeed(c.Root)
 	if !c.Root.Dirty() {
-		store := table.Store{Cache: t.repo.tables, Chunks: either{t.view, c.view}}
+		store := table.Store{Cache: t.repo.tables, Chunks: chunk.Either(t.view, c.view)}
 		return next, c.Root.Footprint().Check(ctx, store, c.Commit.Root, next.Commit.Root)
 	}
 	var root chunk.Addr

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -160,7 +161,7 @@ func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error
 			return first, nil
 		}
 		reserved := s.reserved
-		if reserved == nil || isClosed(reserved) {
+		if reserved == nil || parallel.IsClosed(reserved) {
 			return c.reserve(ctx, s, want.Draw)
 		}
 		s.mu.Unlock()

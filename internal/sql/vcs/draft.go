@@ -55,7 +55,7 @@ func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
 	d := draft{
 		Author: t.rights.Author, Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State, Position: t.view.Head().Position,
 		Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
-		stage: t.stage, chunks: either{t.stage, either{c.view, t.view}},
+		stage: t.stage, chunks: chunk.Either(t.stage, chunk.Either(c.view, t.view)),
 	}
 	_, _ = rand.Read(d.Request[:])
 	return d

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -102,7 +103,7 @@ func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*refl
 	if err != nil {
 		return nil, err
 	}
-	t.earlier, d.chunks = append(t.earlier, view), either{d.chunks, view}
+	t.earlier, d.chunks = append(t.earlier, view), chunk.Either(d.chunks, view)
 	head, err := t.repo.headIn(ctx, view, d)
 	if err != nil {
 		return nil, err

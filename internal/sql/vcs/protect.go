@@ -1,7 +1,6 @@
 package vcs
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -98,22 +97,11 @@ func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (expectations
 		if err != nil {
 			return nil, err
 		}
-		store := table.Store{Cache: t.repo.tables, Chunks: either{view, t.view}}
+		store := table.Store{Cache: t.repo.tables, Chunks: chunk.Either(view, t.view)}
 		if err := c.Root.Footprint().Check(ctx, store, c.Commit.Root, head.Root); err != nil {
 			return nil, fmt.Errorf("branch %s changed since the transaction began: %w", c.Branch, err)
 		}
 		expectations = append(expectations, reflog.Update{Name: c.Source.Name, Expect: state, Target: state.Target})
 	}
 	return expectations, nil
-}
-
-// either reads the chunks of a node at two times. After a reset, the newer may lack some that the older still holds.
-type either struct{ newer, older chunk.Getter }
-
-func (e either) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
-	data, err := e.newer.Get(ctx, addr)
-	if chunk.IsMissing(err) {
-		return e.older.Get(ctx, addr)
-	}
-	return data, err
 }

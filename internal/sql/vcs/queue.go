@@ -10,6 +10,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -100,19 +101,10 @@ func (q *queue) pass() {
 
 // underWay returns the commit that the next one should build on, or nil if that is the branch's head.
 func (q *queue) underWay() *queuedCommit {
-	if q.last == nil || q.last.broken.Load() || isClosed(q.last.ended) {
+	if q.last == nil || q.last.broken.Load() || parallel.IsClosed(q.last.ended) {
 		q.last = nil
 	}
 	return q.last
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }
 
 func (c *queuedCommit) await(ctx context.Context) error {
@@ -178,13 +170,13 @@ func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft
 		return nil, err
 	}
 	defer view.Release()
-	d.chunks = either{d.chunks, view}
+	d.chunks = chunk.Either(d.chunks, view)
 	made := &queuedCommit{ended: make(chan struct{})}
 	var head branchHead
 	var link repo.Link
 	if earlier != nil {
 		head, link, made.broken = branchHead{earlier.state, earlier.Commit}, earlier.link, earlier.broken
-		d.chunks = either{link, d.chunks}
+		d.chunks = chunk.Either(link, d.chunks)
 		err = d.checkIncarnation(head.state)
 	} else {
 		made.broken = new(atomic.Bool)

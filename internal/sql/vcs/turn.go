@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -28,7 +29,7 @@ func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref) (reflog.Position, err
 	for _, turn := range t.turns {
 		if turn.ref != ref {
 			refs = append(refs, turn.ref)
-		} else if !isClosed(turn.lost) {
+		} else if !parallel.IsClosed(turn.lost) {
 			return turn.position, nil
 		}
 	}

@@ -278,7 +278,7 @@ func (t *Tx) staged() chunk.ReadWriter {
 	return struct {
 		chunk.Getter
 		chunk.Putter
-	}{either{t.stage, t.view}, t.stage}
+	}{chunk.Either(t.stage, t.view), t.stage}
 }
 
 func (t *Tx) source() tree.Source { return tree.Source{Chunks: t.view, Cache: t.repo.nodes} }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -139,14 +140,40 @@ func (s *stage) Put(_ context.Context, data []byte) (chunk.Addr, error) {
 	return addr, nil
 }
 
-func (s *stage) PutPacked(ctx context.Context, c chunk.Chunk, _ chunk.Packed) error {
-	_, err := s.Put(ctx, bytes.Clone(c.Data))
-	return err
-}
-
-func (s *stage) Holds(addr chunk.Addr) (bool, error) {
-	_, held := s.chunks.Load(addr)
-	return held, nil
+func (s *stage) Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplier) error {
+	var mu sync.Mutex
+	asked := map[chunk.Addr]bool{}
+	for level := slices.Clone(roots); len(level) > 0; {
+		var wanted []chunk.Addr
+		for _, addr := range level {
+			_, present := s.node.chunks.Load(addr)
+			if present && from.Withheld != nil {
+				withheld, err := from.Withheld(addr)
+				if err != nil {
+					return err
+				}
+				present = !withheld
+			}
+			if _, held := s.chunks.Load(addr); !present && !held && !asked[addr] {
+				asked[addr], wanted = true, append(wanted, addr)
+			}
+		}
+		level = nil
+		err := from.Fetch(ctx, wanted, func(c chunk.Chunk, _ chunk.Packed) (err error) {
+			mu.Lock()
+			defer mu.Unlock()
+			s.chunks.Store(c.Addr, bytes.Clone(c.Data))
+			level, err = s.node.format.Children(level, c.Data)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if from.Progress != nil {
+			from.Progress(uint64(len(asked)), uint64(len(asked)+len(level)))
+		}
+	}
+	return nil
 }
 
 func (s *stage) SendAhead(context.Context, *reflog.Proposal) error { return nil }

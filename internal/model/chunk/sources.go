@@ -1,0 +1,34 @@
+package chunk
+
+import (
+	"context"
+	"errors"
+)
+
+// Supplier is a source of chunks outside the cluster, such as a push or a mirror's remote.
+type Supplier struct {
+	// Fetch, unless it fails, calls take once for each of addrs, from any goroutines, with the verified chunk in both
+	// forms. It may use their memory again afterwards.
+	Fetch func(ctx context.Context, addrs []Addr, take func(Chunk, Packed) error) error
+	// Withheld, if set, picks chunks that the supplier must give although the node has them.
+	Withheld func(Addr) (bool, error)
+	// Progress, if set, is told after each batch how many chunks have come, and how many are known of.
+	Progress func(done, known uint64)
+}
+
+// Either returns a Getter that asks second for what first cannot give.
+func Either(first, second Getter) Getter { return either{first, second} }
+
+type either struct{ first, second Getter }
+
+func (e either) Get(ctx context.Context, addr Addr) ([]byte, error) {
+	data, err := e.first.Get(ctx, addr)
+	if err == nil {
+		return data, nil
+	}
+	data, secondErr := e.second.Get(ctx, addr)
+	if secondErr != nil && !IsMissing(err) {
+		return nil, errors.Join(err, secondErr)
+	}
+	return data, secondErr
+}
