@@ -86,6 +86,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 ## Running it
 
 - [joining-with-a-token](joining-with-a-token.md): what signs on line, and how a replica leaves
+- [slow-stops](slow-stops.md): a drain that waited for machines that were lost
 - [the-dashboard-says-what-it-does-not-know](the-dashboard-says-what-it-does-not-know.md): showing what is old, partial or unknown
 
 ## Measuring and checking

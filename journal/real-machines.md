@@ -305,4 +305,4 @@ The benchmark offered 50,000 queries a second beside the checker. In 13 samples,
 **Those queries were only load.** The benchmark's last step reads the log from the start of its run, which had been pruned. It kept retrying, and gave no figures when it was interrupted.
 
 Three things in the logs were not followed up. A voter said "cannot replay the Raft log yet: chunk is missing" once, at a start after a kill, and recovered. Followers warned of a cycle
-57 times, although the listed upstreams have none. Two replicas were still stopping 12 s or more after SIGTERM, and were killed.
+57 times, although the listed upstreams have none. Two replicas were still stopping 12 s or more after SIGTERM, and were killed; [slow-stops](slow-stops.md) has the likely cause.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
@@ -97,6 +98,12 @@ func TestTheExampleAlertsUseMetricsThatExist(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 0, 1))
 	c.Node("replica-1").Kill()
+	source := httptest.NewServer(http.NotFoundHandler())
+	defer source.Close()
+	require.NoError(t, c.Node("primary-1").Edit(func(cfg *config.Node) error {
+		cfg.Mirrors = map[string]string{"atlas": source.URL + "/atlas"}
+		return nil
+	}))
 	alerts, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)
 	names := regexp.MustCompile(`relaychain_\w+`).FindAllString(string(alerts), -1)

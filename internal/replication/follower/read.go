@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/drain"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -47,7 +48,7 @@ func refusal(node status.Node, bound string) error {
 }
 
 func (f *Follower) await(ctx context.Context, need repo.Need) error {
-	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
+	ctx, cancel := drain.WithTimeout(ctx, maxReadWait)
 	defer cancel()
 	if need.Latest {
 		if _, err := f.awaitProof(ctx, func(f protocol.Freshness) protocol.Ticket { return f.Settled }); err != nil {

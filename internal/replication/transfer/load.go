@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/drain"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/store"
@@ -222,7 +223,7 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 	if data, err := x.nearby.Get(ctx, addr); err == nil {
 		return data, false, nil
 	}
-	limited, cancel := context.WithTimeout(ctx, ReadPatience)
+	limited, cancel := drain.WithTimeout(ctx, ReadPatience)
 	defer cancel()
 	l := &load{Exchange: x, urgency: urgent, patience: firstPatience, cached: true}
 	l.take = func(_ int, c chunk.Chunk, _ chunk.Packed) error {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/base/drain"
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -90,8 +91,9 @@ type Server struct {
 	largeValues largeValues
 
 	// ctx ends when a shutdown runs out of time, and cancels the statements that still run.
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx        context.Context
+	cancel     context.CancelFunc
+	beginDrain func()
 
 	mu      sync.Mutex
 	sockets map[*socket]struct{}
@@ -117,6 +119,7 @@ func NewServer(options Options) (*Server, error) {
 	s := &Server{options: options, sockets: make(map[*socket]struct{})}
 	s.cursors = wire.NewCursorSpace(options.TempDir, maxCursorBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ctx, s.beginDrain = drain.Announce(s.ctx)
 	s.engine = engine.New(engine.Config{
 		Node:                options.Node,
 		MaxTransactionBytes: limits.MaxTransactionBytes,
@@ -173,6 +176,7 @@ func (s *Server) turnAway(socket *socket) {
 // When ctx ends first, it cancels those commands and returns the context's error.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.cancel()
+	s.beginDrain()
 	s.forEachSocket((*socket).drain)
 	_ = s.options.Listener.Close()
 	stop := context.AfterFunc(ctx, func() {

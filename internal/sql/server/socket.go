@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/base/drain"
 )
 
 // writeStep is the least that a client must take to count as reading.
@@ -25,6 +27,9 @@ func (s *socket) Write(p []byte) (written int, err error) {
 	defer s.writeBegan.Store(0)
 	for step := range slices.Chunk(p, writeStep) {
 		s.writeBegan.Store(int64(time.Since(processStart)))
+		if s.draining.Load() {
+			_ = s.SetWriteDeadline(time.Now().Add(drain.Grace))
+		}
 		n, err := s.Conn.Write(step)
 		if written += n; err != nil {
 			return written, err
@@ -42,9 +47,10 @@ func (s *socket) stalledFor() time.Duration {
 	return time.Since(processStart) - began
 }
 
-// drain ends an idle connection now, and a busy one after its answer.
+// drain ends an idle connection now, and a busy one after its answer, or once its client has stopped reading.
 func (s *socket) drain() {
 	s.draining.Store(true)
+	_ = s.SetWriteDeadline(time.Now().Add(drain.Grace))
 	if !s.busy.Load() {
 		_ = s.SetReadDeadline(time.Now())
 	}
