@@ -121,11 +121,11 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 // Changed implements httpapi.Node.
 func (i *instance) Changed() <-chan struct{} { return i.store.Changed() }
 
-// problems are those that the replicator does not know of, and passes on to the leader.
-func (i *instance) problems() []status.Problem {
-	problems := i.mirrorProblems()
+// describe adds to a status what the replicator does not know of, and passes on to the leader.
+func (i *instance) describe(node *status.Node) {
+	node.Accounts = i.users.Digests()
+	node.Problems = append(node.Problems, i.mirrorProblems()...)
 	if problem := i.misread.Load(); problem != nil {
-		problems = append(problems, *problem)
+		node.Problems = append(node.Problems, *problem)
 	}
-	return problems
 }

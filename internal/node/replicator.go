@@ -70,7 +70,7 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *transfer.Exchange) (err error) {
 	i.group, err = primary.Open(primary.Options{
 		Settings: voterSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
-		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Problems: i.problems,
+		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Describe: i.describe,
 	}, i.peers)
 	i.replicator = i.group
 	i.reconfigure = func(cfg config.Node) error {
@@ -87,7 +87,7 @@ func (i *instance) assembleFollower(cfg config.Node, self status.Self, exchange 
 	}
 	follower := follower.NewFollower(follower.Options{
 		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange, Cache: cache,
-		Format: serial.Format{}, Place: place, Logger: i.logger, Problems: i.problems,
+		Format: serial.Format{}, Place: place, Logger: i.logger, Describe: i.describe,
 	})
 	i.replicator = follower
 	i.reconfigure = func(cfg config.Node) error {

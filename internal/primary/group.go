@@ -81,8 +81,8 @@ type Options struct {
 	// a small disk.
 	RaftLogBytes int64
 	Logger       *slog.Logger
-	// Problems, if not nil, adds to the status what other parts of the node know.
-	Problems func() []status.Problem
+	// Describe, if not nil, adds to the status what other parts of the node know.
+	Describe func(*status.Node)
 }
 
 // Group is one voter's part in the group.

@@ -175,8 +175,8 @@ func (g *Group) noteVoter(name string, node status.Node) {
 // Status is the node's account of itself.
 func (g *Group) Status() status.Node {
 	node := g.ownStatus()
-	if g.opts.Problems != nil {
-		node.Problems = append(node.Problems, g.opts.Problems()...)
+	if g.opts.Describe != nil {
+		g.opts.Describe(&node)
 	}
 	return node
 }

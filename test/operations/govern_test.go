@@ -310,3 +310,41 @@ func TestAMirrorCannotDeleteAProtectedRef(t *testing.T) {
 	})
 	assert.Contains(t, exits(t, 2, "undo", "--node", copied.HTTP, "atlas", "--to", before), "is a mirror")
 }
+
+func TestMovingUsersFromFilesIntoTheCluster(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 1, 1))
+	first, replica := c.Node("primary-1"), c.Node("replica-1")
+	addPlaces(t, first, 1, 1)
+	shared, oldCopy := filepath.Join(string(c.Dir()), "users.toml"), filepath.Join(t.TempDir(), "users.toml")
+	require.Zero(t, runWith(t, userPassword, "user", "add", "--users", shared, "tiles").code)
+	text, err := os.ReadFile(shared)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(oldCopy, text, 0o600))
+	require.NoError(t, replica.Stop())
+	require.NoError(t, replica.Edit(func(n *config.Node) error { n.Users = oldCopy; return nil }))
+	start(t, c, replica)
+
+	assert.Equal(t, []string{"tiles"}, asJSON[[]string](t, 0, "user", "import", "--node", replica.HTTP, shared))
+	exits(t, 0, "user", "remove", "--users", shared, "tiles")
+	eventually(t, func(c *assert.CollectT) {
+		s, err := first.Client.Status(t.Context())
+		require.NoError(c, err)
+		require.Len(c, s.Findings, 1)
+		assert.Equal(c, httpapi.OwnAccounts, s.Findings[0].Kind)
+		assert.Regexp(c, "^replica-1 has accounts .*: tiles$", s.Findings[0].Detail)
+		assert.True(c, s.Healthy)
+	})
+	awaitPlaces(t, "1", c.Nodes()...)
+	assert.Equal(t, "1", valueOf(t, connectAs(t, "tiles", first, "atlas"), "SELECT COUNT(*) FROM places"))
+
+	govern(t, first, "user remove tiles", replica)
+	assert.ErrorContains(t, connectAs(t, "tiles", first, "").Ping(), "Access denied")
+	assert.NoError(t, connectAs(t, "tiles", replica, "").Ping(), "the old copy still lets the user in")
+	exits(t, 0, "user", "remove", "--users", oldCopy, "tiles")
+	eventually(t, func(c *assert.CollectT) {
+		s, err := first.Client.Status(t.Context())
+		require.NoError(c, err)
+		assert.Empty(c, s.Findings)
+	})
+}

@@ -39,8 +39,8 @@ type Options struct {
 	// Place is the result of PlaceOf for the data directory.
 	Place  string
 	Logger *slog.Logger
-	// Problems, if not nil, adds to the status what other parts of the node know.
-	Problems func() []status.Problem
+	// Describe, if not nil, adds to the status what other parts of the node know.
+	Describe func(*status.Node)
 	// Clock is the machine's uptime. It is nil except in the simulator.
 	Clock func() time.Duration
 }

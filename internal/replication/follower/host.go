@@ -65,8 +65,8 @@ func (h host) Describe(node *status.Node) {
 	if stats.Failure != nil {
 		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf("%s cannot write: %v", node.Name, stats.Failure)})
 	}
-	if h.f.opts.Problems != nil {
-		node.Problems = append(node.Problems, h.f.opts.Problems()...)
+	if h.f.opts.Describe != nil {
+		h.f.opts.Describe(node)
 	}
 }
 

@@ -132,6 +132,9 @@ func (r *Report) size() int {
 	for _, name := range node.Feeds {
 		size += len(name) + 2
 	}
+	for name := range node.Accounts {
+		size += len(name) + 8
+	}
 	for _, problem := range node.Problems {
 		size += len(problem.Kind) + len(problem.Detail)
 	}
