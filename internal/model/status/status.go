@@ -60,7 +60,7 @@ const (
 type Problem struct {
 	Kind   ProblemKind `json:"kind"`
 	Detail string      `json:"detail"`
-	// About names the other node, if the problem is one that the leader has with a member, or a node with a link.
+	// About names the other node, if the problem is one that the leader has with a member, or a node with another.
 	About string `json:"about,omitempty"`
 }
 

@@ -34,6 +34,8 @@ func traceCauses(s *Status, silent map[string]bool) {
 			member.Node = s.Node
 		}
 		switch f.Kind {
+		case status.Fork:
+			f.Cause = f.About
 		case status.Unreachable:
 			f.Cause = f.About
 			c.nameUpstream(f, member)

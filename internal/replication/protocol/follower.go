@@ -229,6 +229,8 @@ func (f *Follower) Route() Route {
 		route.Borrowed, route.Lost = !u.listed() || u.offer.Route.Borrowed, u.offer.Route.Lost
 		route.Delay = f.quickestDelay()
 		route.Claims, route.Staging = u.offer.Route.Claims, u.offer.Route.Staging
+	} else {
+		route.Forked = f.forkedRelay()
 	}
 	return route
 }

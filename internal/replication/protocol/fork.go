@@ -43,3 +43,16 @@ func (f *Follower) forked(u *upstream, epoch reflog.Epoch, at reflog.Position) {
 			f.config.Self.Name, head.Position, epoch.Number, epoch.Start)}
 	}
 }
+
+// forkedRelay names the relay that has stopped at a fork: this one, or one that an upstream names.
+func (f *Follower) forkedRelay() string {
+	if f.outlived != nil {
+		return f.config.Self.Name
+	}
+	for _, u := range f.upstreams {
+		if u.offer.Route.Forked != "" {
+			return u.offer.Route.Forked
+		}
+	}
+	return ""
+}

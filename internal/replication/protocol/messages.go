@@ -39,6 +39,8 @@ type Route struct {
 	Lost reflog.Position `cbor:",omitempty"`
 	// Borrowed says that some node on Path follows an upstream that it does not list.
 	Borrowed bool `cbor:",omitempty"`
+	// Forked names a relay that has stopped at a fork, if that leaves the sender without a Path.
+	Forked string `cbor:",omitempty"`
 	// Staging lists the shipments that wait for their entries, oldest first.
 	Staging []bundle.Notice
 }

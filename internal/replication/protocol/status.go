@@ -88,6 +88,10 @@ func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.P
 			"%s cannot follow %s: it has sent nothing lately", self, u.address)}, true
 	case u.fork != "":
 		return status.Problem{Kind: status.Fork, Detail: u.fork}, true
+	case u.offer.Route.Forked != "" && f.wayUp() == nil:
+		return status.Problem{Kind: status.Fork, About: u.offer.Route.Forked, Detail: fmt.Sprintf(
+			"%s is below %s, which has another history than the primary and has stopped; mend that first",
+			self, u.offer.Route.Forked)}, true
 	case u.listedCycle:
 		return status.Problem{Kind: status.Cycle, Detail: fmt.Sprintf("%s -> %s is a cycle", strings.Join(u.cycle, " -> "), self)}, true
 	case f.rules.Forgets(u.name):

@@ -11,6 +11,7 @@ const EFFECTS = {
   silent: "silent",
   not_ready: "not ready",
   unreachable: "unable to reach it",
+  fork: "cut off by a fork",
   borrowed_upstream: "on a borrowed upstream",
 };
 
