@@ -48,7 +48,7 @@ func (m *ViewMarker) GetPacked(addr chunk.Addr) (chunk.Packed, error) {
 func (v *View) Landmarks() (present []chunk.Addr, _ error) {
 	now := v.state
 	add := func(target chunk.Addr) {
-		if n := len(present); (n == 0 || present[n-1] != target) && now.surelyHas(target) {
+		if now.surelyHas(target) {
 			present = append(present, target)
 		}
 	}

@@ -46,12 +46,6 @@ func (s *Store) spareBytes() (spare, reserve int64) {
 	return free - reserve, reserve
 }
 
-// SpareBytes is the free space that others may use without taking the store's reserve.
-func (s *Store) SpareBytes() int64 {
-	spare, _ := s.spareBytes()
-	return spare
-}
-
 // Room describes the disk, in bytes.
 type Room struct {
 	// Spare is what is free beyond the reserve, and Used what the store's own files take. Both count

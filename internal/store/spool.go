@@ -51,9 +51,15 @@ type stretch struct {
 // NewSpool returns an empty spool, which must be closed before the store.
 func (s *Store) NewSpool() *Spool { return &Spool{store: s} }
 
+// SpoolsAreCrowded reports that spools have taken half of what they may. The rest is for those that cannot wait.
+func (s *Store) SpoolsAreCrowded() bool {
+	spare, _ := s.spareBytes()
+	return 3*s.spooled.Load() >= spare
+}
+
 // Append adds bytes to the stream, one call at a time. Records go to the pack that the last call used, if it used one.
 func (sp *Spool) Append(data []byte, hasRecords bool) error {
-	if s := sp.store; s.spooled.Load()+2*int64(len(data)) > s.SpareBytes() {
+	if spare, _ := sp.store.spareBytes(); sp.store.spooled.Load()+2*int64(len(data)) > spare {
 		return fmt.Errorf("%w for data in transit", syscall.ENOSPC)
 	}
 	file, err := sp.reserve(len(data), hasRecords)

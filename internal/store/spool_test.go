@@ -28,7 +28,8 @@ func TestSpoolsTakeHalfOfTheSpareDiskAtMost(t *testing.T) {
 	disk := &spoolDisk{FS: vfs.NewMem(), used: func() int64 { return 0 }}
 	f := newFixture(t, testOptions(disk), defaultLimits())
 	disk.used = f.spooled.Load
-	spare, first, second := f.SpareBytes(), f.NewSpool(), f.NewSpool()
+	spare, _ := f.spareBytes()
+	first, second := f.NewSpool(), f.NewSpool()
 	defer second.Close()
 	var err error
 	for i := 0; err == nil; i++ {

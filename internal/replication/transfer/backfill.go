@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -24,6 +25,8 @@ const (
 	readWindow = 64
 	// prependSize is the bytes of records that a client adds to its log in one step.
 	prependSize = 2 << 20
+	// backfillDelay is the longest that a backfill gives way to a first copy.
+	backfillDelay = 30 * time.Second
 )
 
 func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
@@ -69,6 +72,12 @@ func (x *Exchange) recordsIn(after, last reflog.Position) (records []store.Recor
 
 // Backfill extends the store's log back to floor, or as far as the node at address has it.
 func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Position) error {
+	// On a replica only the change feed reads the old log. Siblings do not share it, so it would slow their first copy.
+	for until := time.Now().Add(backfillDelay); x.role() == status.Replica && x.store.WholeAt() == 0; {
+		if time.Now().After(until) || !pause(ctx, retryInterval) {
+			break
+		}
+	}
 	conn, err := x.opts.Credentials.Dial(ctx, address, backfillService)
 	if err != nil {
 		return err

@@ -85,20 +85,17 @@ func (x *Exchange) firstCopy(ctx context.Context, begin func(context.Context) (*
 // provideFirstCopy makes one, unless this is a relay that lacks most of the data itself. That asks its own source.
 func (x *Exchange) provideFirstCopy(ctx context.Context) (*Shipment, error) {
 	view := x.store.View()
-	var wants []chunk.Addr
-	for live, err := range view.All() {
-		if err != nil {
-			view.Release()
-			return nil, err
-		}
-		wants = append(wants, live.Target)
-	}
+	present, err := view.Landmarks()
 	sources := x.sources.Load().addresses
-	if x.role() == status.Relay && len(sources) > 0 && 2*len(x.lacking(wants)) > len(wants) {
-		view.Release()
-		return x.requestCopy(ctx, sources[0], copyRequest{})
+	lacksMost := (x.store.WholeAt() == 0 || x.store.Keeps().Partial) && uint64(2*len(present)) < x.store.Stats().Refs
+	if err == nil && (x.role() != status.Relay || len(sources) == 0 || !lacksMost) {
+		return x.makeCopy(view, present, nil)
 	}
-	return x.makeCopy(view, wants, nil)
+	view.Release()
+	if err != nil {
+		return nil, err
+	}
+	return x.requestCopy(ctx, sources[0], copyRequest{})
 }
 
 func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr {
@@ -128,10 +125,9 @@ func (x *Exchange) makeCopy(view *store.View, wants, haves []chunk.Addr) (*Shipm
 				return err
 			}
 			defer x.depot.packing.Release(1)
-			room := min(maxCopyBytes, x.store.SpareBytes()/3)
 			history := bundle.History{Format: x.opts.Format, Wants: wants, Haves: haves, Stored: view.NewMarker(s.life)}
 			err := history.Pack(s.life, func(piece bundle.Piece) error {
-				if room -= int64(len(piece.Body)); room < 0 {
+				if s.spool.extent().size > maxCopyBytes || x.store.SpoolsAreCrowded() {
 					return errCopyIsFull
 				}
 				return emit(byte(piece.Kind), piece.Body)
@@ -235,6 +231,9 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 		return false, ctx.Err()
 	}
 	defer s.Release()
+	if !isFirst {
+		defer s.drop() // nobody else takes it
+	}
 	c.commits = 0
 	parts := &partReader{spool: s.spool}
 	if err := c.takeCommits(ctx, parts); err != nil && !chunk.IsMissing(err) {
