@@ -9,6 +9,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - intrange
@@ -19,6 +20,77 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # Each folder imports only what stands below it: see "The folders" in docs/architecture.md.
+    depguard:
+      rules:
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          deny: &internal
+            - pkg: github.com/relaychain/relaychain/internal/
+              desc: a folder imports only what stands below it
+          allow:
+            - github.com/relaychain/relaychain/internal/base
+        model:
+          files: ["**/internal/model/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/relaychain/relaychain/internal/base
+            - github.com/relaychain/relaychain/internal/model
+        store:
+          files: ["**/internal/store/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/relaychain/relaychain/internal/base
+            - github.com/relaychain/relaychain/internal/model
+            - github.com/relaychain/relaychain/internal/store
+        replication:
+          files: ["**/internal/replication/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/relaychain/relaychain/internal/base
+            - github.com/relaychain/relaychain/internal/model
+            - github.com/relaychain/relaychain/internal/store
+            - github.com/relaychain/relaychain/internal/replication
+        primary:
+          files: ["**/internal/primary/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/relaychain/relaychain/internal/base
+            - github.com/relaychain/relaychain/internal/model
+            - github.com/relaychain/relaychain/internal/store
+            - github.com/relaychain/relaychain/internal/replication
+            - github.com/relaychain/relaychain/internal/primary
+        dolt:
+          files: ["**/internal/dolt/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/relaychain/relaychain/internal/base
+            - github.com/relaychain/relaychain/internal/model
+            - github.com/relaychain/relaychain/internal/dolt
+        sql:
+          files: ["**/internal/sql/**", "!$test", "!**/engine/staleness.go"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/relaychain/relaychain/internal/base
+            - github.com/relaychain/relaychain/internal/model
+            - github.com/relaychain/relaychain/internal/dolt
+            - github.com/relaychain/relaychain/internal/sql
+        node:
+          files: ["**/internal/node/**", "!$test"]
+          deny:
+            - pkg: github.com/relaychain/relaychain/internal/cli
+            - pkg: github.com/relaychain/relaychain/internal/verify
+        cli:
+          files: ["**/internal/cli/**", "!$test", "!**/demo/**"] # the demo loads the benchmark's tables
+          deny:
+            - pkg: github.com/relaychain/relaychain/internal/verify
     staticcheck:
       checks: [all, -QF*, -ST1003, -ST1020, -ST1021, -ST1022]
   exclusions:

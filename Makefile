@@ -3,15 +3,24 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 GOARCH  ?= $(shell go env GOARCH)
 TAGS    := -tags gms_pure_go -buildvcs=false
 RELEASE := relaychain-$(VERSION)-linux-$(GOARCH)
+GO_TEST ?= go test
+CORE    := $(foreach folder,base model store replication primary,./internal/$(folder)/...)
 export CGO_ENABLED ?= 0
 
-.PHONY: build test lint demo release clean
+.PHONY: build test race planted lint demo release clean
 
 build:
 	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/relaychain ./cmd/relaychain
 
 test:
-	go test $(TAGS) -timeout 30m ./...
+	$(GO_TEST) $(TAGS) -timeout 30m ./...
+
+# The race detector needs a C compiler.
+race:
+	CGO_ENABLED=1 $(GO_TEST) $(TAGS) -race -timeout 30m $(CORE)
+
+planted:
+	$(GO_TEST) $(TAGS) -timeout 60m ./test/planted -plant sim,faults
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }
@@ -21,10 +30,18 @@ lint:
 demo: build
 	bin/relaychain demo
 
+# The archive has the licences of Go and of every module that is linked in.
+release: DEPENDENCY := {{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}
 release:
 	rm -rf dist/$(RELEASE)
 	GOOS=linux GOARCH=$(GOARCH) go build $(TAGS) -trimpath -ldflags '-s -w -X main.version=$(VERSION)' -o dist/$(RELEASE)/relaychain ./cmd/relaychain
 	cp -R LICENSE README.md CHANGELOG.md docs journal deploy dist/$(RELEASE)/
+	install -D -m 644 "$$(go env GOROOT)/LICENSE" dist/$(RELEASE)/licences/go/LICENSE
+	GOOS=linux GOARCH=$(GOARCH) go list $(TAGS) -deps -f '$(DEPENDENCY)' ./cmd/relaychain | sort -u | grep . | while read -r module dir; do \
+		texts=$$(find "$$dir" -type f | grep -iE '/(licen[cs]e|copying|notice|patents)[^/]*$$' | grep -v '\.go$$') || \
+			{ echo "$$module has no licence"; exit 1; }; \
+		for text in $$texts; do install -D -m 644 "$$text" "dist/$(RELEASE)/licences/$$module$${text#"$$dir"}"; done; \
+	done
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
 	cd dist && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
 

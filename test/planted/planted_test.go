@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -117,9 +118,13 @@ func overlay(t *testing.T, edits []edit) string {
 	return path
 }
 
+// turns bounds how many checks run at once, since each keeps several cores busy.
+var turns = make(chan struct{}, 1+runtime.NumCPU()/6)
+
 func TestEveryPlantedBugIsCaught(t *testing.T) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
 			// Even without -plant, this checks that the edits still fit the code.
 			flags := "GOFLAGS=-buildvcs=false -tags=gms_pure_go -overlay=" + overlay(t, bug.edits)
 			for check, tests := range map[string]struct{ dir, pattern string }{
@@ -130,8 +135,10 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 					continue
 				}
 				t.Run(check, func(t *testing.T) {
-					test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", tests.dir, "-run", tests.pattern)
-					test.Dir, test.Env = root, append(os.Environ(), flags)
+					turns <- struct{}{}
+					defer func() { <-turns }()
+					test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-failfast", tests.dir, "-run", tests.pattern)
+					test.Dir, test.Env = root, append(os.Environ(), flags, "RELAYCHAIN_BINARY=") // that one has no bug
 					output, _ := test.CombinedOutput()
 					t.Logf("%s", output)
 					require.Contains(t, string(output), "--- FAIL", "the bug went unnoticed")
