@@ -15,11 +15,11 @@ import (
 )
 
 // enoughSeeds reach every rare path.
-const enoughSeeds = 32
+const enoughSeeds = 100
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", 100, "how many seeds to run")
+	seeds     = flag.Uint64("seeds", enoughSeeds, "how many seeds to run")
 	long      = flag.Bool("long", false, "simulate four days, and 1,000 replicas for ten minutes")
 )
 
@@ -27,10 +27,13 @@ func TestRandomClustersKeepEveryPromise(t *testing.T) {
 	var mu sync.Mutex
 	var steps uint64
 	seen := map[string]int{}
-	t.Run("seed", func(t *testing.T) {
+	t.Run("seed", func(all *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			all.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
+				if all.Failed() {
+					return // one seed is enough to look into
+				}
 				result, err := sim.Run(t, sim.Random(seed))
 				assert.NoError(t, err)
 				mu.Lock()
@@ -49,7 +52,7 @@ func TestRandomClustersKeepEveryPromise(t *testing.T) {
 	for _, rare := range []string{
 		"resync", "first copy", "log filled in", "hold ran out", "chunks fetched by hash", "chunks collected", "log pruned",
 		"entry dropped", "cycle named", "restored", "join refused", "latest read", "read refused", "gap filled",
-		"read through", "shipment landed", "shipment rolled back", "frame garbled",
+		"read through", "shipment landed", "shipment rolled back", "frame garbled", "chunks pruned past a hold",
 		"cached file spoilt", "killed while filling in", "upstream borrowed",
 	} {
 		assert.Positive(t, seen[rare], "no seed reached: %s", rare)
