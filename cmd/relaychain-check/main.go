@@ -49,6 +49,7 @@ type runCommand struct {
 	Branches     int           `default:"1000" help:"Branches to make first."`
 	Writes       int           `default:"50" help:"Writes a second."`
 	Reads        int           `default:"1000" help:"Reads a second, over all nodes."`
+	Queries      int           `help:"Plain lookups a second, over all replicas, beside the reads. Each answer is checked."`
 	Consumers    int           `default:"4" help:"Feed consumers that move between nodes."`
 	Releases     time.Duration `help:"Also import, merge and tag large tables, with this pause between two. The user must be an admin."`
 	Tellers      int           `help:"Clients that write to one branch at once, with counters, locks and generated keys."`
@@ -72,7 +73,7 @@ func (c *runCommand) Run() error {
 		Nodes: manifest.Nodes, Login: httpapi.Login{User: c.User, Password: c.Password, Authority: c.CA},
 		Record: c.Record, MaxStaleness: c.MaxStaleness, Branches: c.Branches,
 		WritesPerSecond: c.Writes, ReadsPerSecond: c.Reads, Consumers: c.Consumers, Releases: releases, Seed: c.Seed,
-		Tellers: c.Tellers, LargestCommit: c.LargestMiB << 20, OwnBounds: true,
+		Tellers: c.Tellers, LargestCommit: c.LargestMiB << 20, OwnBounds: true, QueriesPerSecond: c.Queries,
 	})
 	if err != nil {
 		return err
@@ -92,10 +93,19 @@ func (c *runCommand) Run() error {
 
 type judgeCommand struct {
 	Record string `arg:"" type:"existingfile"`
+	Faults string `type:"existingfile" help:"Judge refused reads too. Each line is JSON with node, cause, from and until."`
 	output
 }
 
-func (c *judgeCommand) Run() error { return c.print(checker.JudgeFile(c.Record)) }
+func (c *judgeCommand) Run() (err error) {
+	var strikes []checker.Strike
+	if c.Faults != "" {
+		if strikes, err = checker.ReadStrikes(c.Faults); err != nil {
+			return err
+		}
+	}
+	return c.print(checker.JudgeFile(c.Record, strikes))
+}
 
 func (o output) print(report *checker.Report, err error) error {
 	switch {

@@ -208,6 +208,8 @@ func (f *filler) grow() {
 	}
 }
 
+func (f *filler) shrink(by int64) error { return unix.Ftruncate(f.fd, max(0, f.size-by)) }
+
 func (f *filler) close() error { return unix.Close(f.fd) }
 
 // volumesWork returns why this machine cannot give a node a volume, if it cannot.

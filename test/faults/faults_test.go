@@ -60,17 +60,11 @@ var faults = []fault{
 		defer r.isolate(n.Name)()
 		during()
 	}},
-	linkFault("one-way partition, out", func(p *faultnet.Proxy, out faultnet.Direction) {
-		p.SetOneWay(out, faultnet.Conditions{Blackhole: true})
-	}),
-	linkFault("one-way partition, in", func(p *faultnet.Proxy, out faultnet.Direction) {
-		p.SetOneWay(out.Opposite(), faultnet.Conditions{Blackhole: true})
-	}),
-	linkFault("broken links", func(p *faultnet.Proxy, _ faultnet.Direction) { p.Cut() }),
-	linkFault("slow links", func(p *faultnet.Proxy, _ faultnet.Direction) {
-		p.Set(faultnet.Conditions{Delay: 400 * time.Millisecond, BytesPerSecond: 100 << 10})
-	}),
-	linkFault("flipped message", func(p *faultnet.Proxy, out faultnet.Direction) { p.FlipByte(out.Opposite()) }),
+	linkFault("one-way partition, out", Harm{Out: silence.Out}),
+	linkFault("one-way partition, in", Harm{In: silence.In}),
+	linkFault("broken links", Harm{Cut: true}),
+	linkFault("slow links", bothWays(faultnet.Conditions{Delay: 400 * time.Millisecond, BytesPerSecond: 100 << 10})),
+	linkFault("flipped message", Harm{FlipIn: true}),
 	{name: "wiped disk", losesData: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
 		r.wipe(n)
 		during()
@@ -119,11 +113,11 @@ var faults = []fault{
 	}},
 }
 
-// linkFault applies spoil to every link of a node.
-func linkFault(name string, spoil func(p *faultnet.Proxy, out faultnet.Direction)) fault {
+// linkFault harms every link of a node.
+func linkFault(name string, harm Harm) fault {
 	return fault{name: name, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
 		r.note(n.Name, name)
-		defer r.spoil(n.Name, nil, spoil)()
+		defer r.spoil(n.Name, nil, harm)()
 		during()
 	}}
 }

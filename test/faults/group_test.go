@@ -16,7 +16,6 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/verify/checker"
-	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func group() config.Topology {
@@ -69,7 +68,7 @@ func TestAMajorityThatForgotAnEntryDoesNotGoOn(t *testing.T) {
 			confirmed := r.run.Confirmed()
 			b.Kill()
 			healA := r.isolate(a.Name)
-			r.links(c.Name, []string{b.Name, "hub"}, func(p *faultnet.Proxy, _ faultnet.Direction) { p.Heal() })
+			r.harm(LinkFault{Node: c.Name, Others: []string{b.Name, "hub"}})
 			forget()
 			require.NoError(t, b.Start())
 			r.requireStandstill(b, c)

@@ -1,82 +1,202 @@
 package faults
 
 import (
+	"errors"
+	"io"
+	"net/rpc"
+	"net/rpc/jsonrpc"
+	"os"
+	"os/exec"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
-// spoiler is a fault on the links between a node and the others (all, if none is named).
-type spoiler struct {
-	others []string
-	apply  func(p *faultnet.Proxy, out faultnet.Direction)
+// link runs from the node that dials.
+type link struct{ from, to string }
+
+// Harm is what a fault does to a node's links. The zero value heals them.
+type Harm struct {
+	// Out and In apply to what the node sends and receives, and so do FlipOut and FlipIn, to one byte.
+	Out, In              faultnet.Conditions
+	Cut, FlipOut, FlipIn bool
 }
 
-func silence(p *faultnet.Proxy, _ faultnet.Direction) { p.Set(faultnet.Conditions{Blackhole: true}) }
+func bothWays(c faultnet.Conditions) Harm { return Harm{Out: c, In: c} }
 
-func (s spoiler) covers(other string) bool {
-	return s.apply != nil && (len(s.others) == 0 || slices.Contains(s.others, other))
+var silence = bothWays(faultnet.Conditions{Blackhole: true})
+
+func (h Harm) apply(p *faultnet.Proxy, out faultnet.Direction) {
+	switch {
+	case h == Harm{}:
+		p.Heal()
+	case h.Cut:
+		p.Cut()
+	case h.FlipOut:
+		p.FlipByte(out)
+	case h.FlipIn:
+		p.FlipByte(out.Opposite())
+	}
+	for direction, c := range map[faultnet.Direction]faultnet.Conditions{out: h.Out, out.Opposite(): h.In} {
+		if c != (faultnet.Conditions{}) {
+			p.SetOneWay(direction, c)
+		}
+	}
 }
 
-// spoil applies a fault to a node's links, present and future, and returns what heals them.
-func (r *rig) spoil(name string, others []string, apply func(*faultnet.Proxy, faultnet.Direction)) (heal func()) {
-	set := func(s spoiler) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.spoilt[name] = s
+// LinkFault harms the links between a node and the others (all, if none is named).
+type LinkFault struct {
+	Node   string
+	Others []string
+	Harm
+}
+
+func (f LinkFault) covers(other string) bool {
+	return len(f.Others) == 0 || slices.Contains(f.Others, other)
+}
+
+// spoil harms a node's links, present and future, and returns what heals them.
+func (r *rig) spoil(name string, others []string, harm Harm) (heal func()) {
+	r.harm(LinkFault{name, others, harm})
+	return func() { r.harm(LinkFault{Node: name, Others: others}) }
+}
+
+// Switchboard has a proxy for each link. Its exported methods can be called from another process.
+type Switchboard struct {
+	mu      sync.Mutex
+	proxies map[link]*faultnet.Proxy
+	// faults are in force on each node. They also apply to the links that are made meanwhile.
+	faults map[string]LinkFault
+}
+
+func newSwitchboard() *Switchboard {
+	return &Switchboard{proxies: map[link]*faultnet.Proxy{}, faults: map[string]LinkFault{}}
+}
+
+// Spoil replaces the fault on a node's links.
+func (s *Switchboard) Spoil(f LinkFault, _ *struct{}) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.faults[f.Node] = f
+	for l, proxy := range s.proxies {
+		f.applyTo(l, proxy)
 	}
-	set(spoiler{others, apply})
-	r.links(name, others, apply)
-	return func() {
-		set(spoiler{})
-		r.links(name, others, func(p *faultnet.Proxy, _ faultnet.Direction) { p.Heal() })
+	return nil
+}
+
+func (f LinkFault) applyTo(l link, proxy *faultnet.Proxy) {
+	if l.from == f.Node && f.covers(l.to) {
+		f.apply(proxy, faultnet.Up)
+	} else if l.to == f.Node && f.covers(l.from) {
+		f.apply(proxy, faultnet.Down)
 	}
 }
 
-// openGateways has every node dial through a proxy, even to those that it was not told of: siblings and borrowed upstreams.
-// All that a node sends shares one cap, without which no upstream would have its replicas form a chain.
-func (r *rig) openGateways(bytesPerSecond int64) {
-	byAddress, normal := map[string]*localcluster.Node{}, map[string]faultnet.Conditions{}
-	for _, n := range r.Nodes() {
-		sending := [2]*faultnet.Bottleneck{faultnet.NewBottleneck(bytesPerSecond)}
-		byAddress[n.Peer], normal[n.Name] = n, faultnet.Conditions{Shared: sending, Queue: 20 * time.Millisecond}
+// Region is the nodes that dial through one switchboard.
+type Region struct {
+	Diallers []string
+	// Names has every node of the cluster, by its peer address.
+	Names map[string]string
+	// BytesPerSecond caps all that a node sends on the region's links. Without a cap, no replicas would form a chain.
+	BytesPerSecond int64
+}
+
+// Open gives each dialler the address of a gateway, which lasts as long as the process. It puts a proxy even on the
+// links that the node was not told of: those to siblings and to borrowed upstreams.
+func (s *Switchboard) Open(region Region, gateways *map[string]string) error {
+	normal := map[string]faultnet.Conditions{}
+	for _, name := range region.Names {
+		sending := [2]*faultnet.Bottleneck{faultnet.NewBottleneck(region.BytesPerSecond)}
+		normal[name] = faultnet.Conditions{Shared: sending, Queue: 20 * time.Millisecond}
 	}
-	for _, from := range r.Nodes() {
+	for _, from := range region.Diallers {
 		gateway, err := faultnet.ListenGateway(func(address string) *faultnet.Proxy {
-			to := byAddress[address]
-			if !assert.NotNil(r.t, to, "%s dialled %s, which is no node", from.Name, address) {
-				return nil
+			if region.Names[address] == "" {
+				panic(from + " dialled " + address + ", which is no node") // the test's next call then fails
 			}
-			return r.lateLink(link{from.Name, to.Name}, address, normal)
+			return s.proxyFor(link{from, region.Names[address]}, address, normal)
 		})
-		require.NoError(r.t, err)
-		r.gateways = append(r.gateways, gateway)
-		from.Env = append(from.Env, peer.ProxyVariable+"="+gateway.Addr())
+		if err != nil {
+			return err
+		}
+		(*gateways)[from] = gateway.Addr()
+	}
+	return nil
+}
+
+// proxyFor makes a link's proxy when it is first dialled. normal has the conditions by sender.
+func (s *Switchboard) proxyFor(l link, address string, normal map[string]faultnet.Conditions) *faultnet.Proxy {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.proxies[l] == nil {
+		s.proxies[l] = faultnet.NewProxy(address)
+		s.proxies[l].SetNormal(faultnet.Up, normal[l.from])
+		s.proxies[l].SetNormal(faultnet.Down, normal[l.to])
+		for _, f := range []LinkFault{s.faults[l.from], s.faults[l.to]} {
+			if f.Harm != (Harm{}) {
+				f.applyTo(l, s.proxies[l])
+			}
+		}
+	}
+	return s.proxies[l]
+}
+
+// switchboardVariable makes the test's program serve a Switchboard on its standard input and output, until they close.
+const switchboardVariable = "RELAYCHAIN_TEST_SWITCHBOARD"
+
+type pipes struct {
+	io.Reader
+	io.WriteCloser
+}
+
+func serveSwitchboard() error {
+	err := rpc.Register(newSwitchboard())
+	jsonrpc.ServeConn(pipes{os.Stdin, os.Stdout})
+	return err
+}
+
+// openGateways has every node dial through a proxy. A proxy takes two open files for each connection, and hundreds of
+// nodes need more than one process may have. So the replicas of each relay have a process of their own.
+func (r *rig) openGateways(bytesPerSecond int64) {
+	const nodesInOneProcess = 60
+	names, diallers, nodes := map[string]string{}, map[string][]string{}, r.Manifest().Nodes
+	for _, n := range nodes {
+		region := ""
+		if len(nodes) > nodesInOneProcess && n.Role == status.Replica {
+			region = n.Upstreams[0]
+		}
+		names[r.Node(n.Name).Peer], diallers[region] = n.Name, append(diallers[region], n.Name)
+	}
+	var boards []*rpc.Client
+	for _, members := range diallers {
+		board, gateways := r.startSwitchboard(), map[string]string{}
+		require.NoError(r.t, board.Call("Switchboard.Open", Region{members, names, bytesPerSecond}, &gateways))
+		for name, address := range gateways {
+			r.Node(name).Env = append(r.Node(name).Env, peer.ProxyVariable+"="+address)
+		}
+		boards = append(boards, board)
+	}
+	r.harm = func(f LinkFault) {
+		for _, board := range boards {
+			assert.NoError(r.t, board.Call("Switchboard.Spoil", f, nil))
+		}
 	}
 }
 
-// lateLink returns the proxy of a link, which is made when it is first dialled. normal has the conditions by sender.
-func (r *rig) lateLink(l link, address string, normal map[string]faultnet.Conditions) *faultnet.Proxy {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.proxies[l] != nil {
-		return r.proxies[l]
-	}
-	proxy := faultnet.NewProxy(address)
-	proxy.SetNormal(faultnet.Up, normal[l.from])
-	proxy.SetNormal(faultnet.Down, normal[l.to])
-	if s := r.spoilt[l.from]; s.covers(l.to) {
-		s.apply(proxy, faultnet.Up)
-	}
-	if s := r.spoilt[l.to]; s.covers(l.from) {
-		s.apply(proxy, faultnet.Down)
-	}
-	r.proxies[l] = proxy
-	return proxy
+func (r *rig) startSwitchboard() *rpc.Client {
+	cmd := exec.Command(os.Args[0])
+	cmd.Env, cmd.Stderr = append(os.Environ(), switchboardVariable+"=1"), os.Stderr
+	in, inErr := cmd.StdinPipe()
+	out, outErr := cmd.StdoutPipe()
+	require.NoError(r.t, errors.Join(inErr, outErr, cmd.Start()))
+	board := jsonrpc.NewClient(pipes{out, in})
+	r.t.Cleanup(func() { assert.NoError(r.t, errors.Join(board.Close(), cmd.Wait()), "the switchboard") })
+	return board
 }

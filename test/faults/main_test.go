@@ -25,7 +25,14 @@ var (
 var clusters = make(chan struct{}, min(max(runtime.NumCPU()/4, 2), 6))
 
 func TestMain(m *testing.M) {
-	if flag.Parse(); *clocks {
+	if os.Getenv(switchboardVariable) != "" {
+		if err := serveSwitchboard(); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	flag.Parse()
+	if *clocks {
 		dir, err := os.MkdirTemp("", "relaychain-clocks-")
 		if err == nil {
 			defer os.RemoveAll(dir)

@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -40,8 +42,6 @@ var (
 type nemesis struct {
 	*rig
 	faults []fault
-	// busy has the nodes that a lane is working on.
-	busy sync.Map
 	// voterDisk is held from a voter's loss of data until it has recovered: the promises need a majority's disks.
 	voterDisk sync.Mutex
 	// strikes counts each kind of fault on each role. It is guarded by mu.
@@ -54,7 +54,7 @@ type nemesis struct {
 func TestNemesis(t *testing.T) {
 	topology := config.Standard(3, cmp.Or(*relays, 4), cmp.Or(*replicas, 4))
 	topology.Settings = config.Overrides{"hold": "5s"}.Over(pruning) // some faults outlast the hold, and some do not
-	n := &nemesis{rig: open(t, topology), strikes: map[string]map[status.Role]int{}}
+	n := &nemesis{rig: open(t, topology)}
 	n.churn(workload.Options{
 		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, Consumers: 4, Releases: n.releases(), Seed: *seed,
 	})
@@ -81,7 +81,8 @@ func (n *nemesis) rage(faults []fault, lanes []lane) {
 	schedule, err := os.Create(filepath.Join(n.dir, "schedule.jsonl"))
 	require.NoError(t, err)
 	defer schedule.Close()
-	n.began, n.schedule = time.Now(), json.NewEncoder(schedule)
+	n.began, n.schedule, n.strikes = time.Now(), json.NewEncoder(schedule), map[string]map[status.Role]int{}
+	defer n.watchForDamage()()
 	ctx, cancel := context.WithTimeout(n.ctx, *duration)
 	defer cancel()
 	var striking sync.WaitGroup
@@ -128,14 +129,37 @@ func (n *nemesis) work(ctx context.Context, number int, l lane, random *rand.Ran
 }
 
 // releases has Dolt take part if it is installed.
-func (n *nemesis) releases() *workload.Releases {
-	releases := &workload.Releases{Pause: time.Duration(len(n.Nodes())) * 20 * time.Millisecond}
+func (r *rig) releases() *workload.Releases {
+	releases := &workload.Releases{Pause: time.Duration(len(r.Nodes())) * 20 * time.Millisecond}
 	if _, err := exec.LookPath("dolt"); err != nil {
-		n.t.Log("no clones or pushes here:", err)
+		r.t.Log("no clones or pushes here:", err)
 	} else {
-		releases.Dolt = dolttest.NewDolt(n.t).Command
+		releases.Dolt = dolttest.NewDolt(r.t).Command
 	}
 	return releases
+}
+
+// watchForDamage tells the judge when a node logs that it must copy its data afresh. It cannot use the time in the log,
+// since the node's clock may be wrong.
+func (n *nemesis) watchForDamage() (stop func()) {
+	logs, looked := map[string]*os.File{}, time.Now()
+	for _, node := range n.Nodes() {
+		file, err := os.Open(node.Log)
+		require.NoError(n.t, err)
+		n.t.Cleanup(func() { _ = file.Close() })
+		logs[node.Name] = file
+	}
+	finding := regexp.MustCompile(`data (directory must be copied )?afresh`)
+	return n.meanwhile(func(context.Context) {
+		now := time.Now()
+		for name, log := range logs {
+			if news, _ := io.ReadAll(log); finding.Match(news) {
+				n.run.DamageFound(name, time.Since(looked))
+			}
+		}
+		looked = now
+		time.Sleep(100 * time.Millisecond)
+	})
 }
 
 // leader asks a voter who leads, and returns nil if it cannot say.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
@@ -61,20 +62,20 @@ type rig struct {
 	settings config.Settings
 	run      *workload.Run
 
+	// busy has the nodes that a fault is working on.
+	busy sync.Map
+
+	// board has the proxies of the links that the topology lists. harm spoils links there, or wherever else they run.
+	board *Switchboard
+	harm  func(LinkFault)
+
 	mu      sync.Mutex
-	proxies map[link]*faultnet.Proxy
-	// spoilt has the faults that are in force on links, which also apply to those that are made meanwhile.
-	spoilt   map[string]spoiler
-	gateways []*faultnet.Gateway
-	volumes  map[string]*volume
+	volumes map[string]*volume
 	// abused has the nodes whose disk was damaged or filled since it was last wiped. They may exit, and are started again as a supervisor would.
 	abused map[string]bool
 	// gone has the nodes that are not expected back.
 	gone []string
 }
-
-// link runs from the node that dials.
-type link struct{ from, to string }
 
 // start returns a ready cluster under light churn.
 func start(t *testing.T, topology config.Topology) *rig {
@@ -86,7 +87,7 @@ func start(t *testing.T, topology config.Topology) *rig {
 // open returns a ready cluster, once it is the test's turn.
 func open(t *testing.T, topology config.Topology) *rig {
 	r := newRig(t, topology)
-	r.provision(topology, r.route)
+	r.provision(localcluster.Options{Topology: topology, Route: r.route})
 	r.up(r.Nodes()...)
 	return r
 }
@@ -99,9 +100,9 @@ func newRig(t *testing.T, topology config.Topology) *rig {
 
 	r := &rig{
 		t: t, ctx: t.Context(), dir: t.TempDir(), settings: config.DefaultSettings(),
-		proxies: map[link]*faultnet.Proxy{}, volumes: map[string]*volume{}, abused: map[string]bool{},
-		spoilt: map[string]spoiler{},
+		board: newSwitchboard(), volumes: map[string]*volume{}, abused: map[string]bool{},
 	}
+	r.harm = func(f LinkFault) { assert.NoError(t, r.board.Spoil(f, nil)) }
 	if *keep != "" {
 		var err error
 		r.dir, err = os.MkdirTemp(*keep, strings.ReplaceAll(t.Name(), "/", "-")+"-")
@@ -112,29 +113,29 @@ func newRig(t *testing.T, topology config.Topology) *rig {
 	return r
 }
 
-func (r *rig) provision(topology config.Topology, route func(from, to, address string) string) {
-	r.Cluster = localtest.Open(r.t, localcluster.Options{
-		Dir: filepath.Join(r.dir, "cluster"), Topology: topology, Route: route, OnExit: r.exited,
-	})
+func (r *rig) provision(opts localcluster.Options) {
+	opts.Dir, opts.OnExit = filepath.Join(r.dir, "cluster"), r.exited
+	r.Cluster = localtest.Open(r.t, opts)
 }
 
+// churn starts a record. Each loss of the voters ends one, so the number of lost nodes tells them apart.
 func (r *rig) churn(opts workload.Options) {
-	opts.Nodes, opts.MaxStaleness, opts.Record = r.Manifest().Nodes, r.settings.MaxStaleness.Duration, filepath.Join(r.dir, "record.gz")
+	isGone := func(n localcluster.Listing) bool { return slices.Contains(r.gone, n.Name) }
+	opts.Nodes, opts.MaxStaleness = slices.DeleteFunc(r.Manifest().Nodes, isGone), r.settings.MaxStaleness.Duration
+	opts.Record = filepath.Join(r.dir, fmt.Sprintf("record-%d.gz", len(r.gone)))
 	ctx, cancel := context.WithTimeout(r.ctx, 5**patience)
 	defer cancel()
 	var err error
 	r.run, err = workload.Start(ctx, opts)
 	require.NoError(r.t, err)
-	r.t.Cleanup(func() { assert.NoError(r.t, r.run.Close()) })
-	r.reach(r.run.Confirmed(), r.Nodes()...)
+	run := r.run
+	r.t.Cleanup(func() { assert.NoError(r.t, run.Close()) })
+	r.reach(run.Confirmed(), r.survivors()...)
 }
 
 // release runs after the nodes have ended.
 func (r *rig) release() {
-	for _, gateway := range r.gateways {
-		assert.NoError(r.t, gateway.Close())
-	}
-	for _, proxy := range r.proxies {
+	for _, proxy := range r.board.proxies {
 		assert.NoError(r.t, proxy.Close())
 	}
 	for _, v := range r.volumes {
@@ -143,34 +144,21 @@ func (r *rig) release() {
 }
 
 func (r *rig) route(from, to, address string) string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.proxies[link{from, to}] == nil {
+	r.board.mu.Lock()
+	defer r.board.mu.Unlock()
+	if r.board.proxies[link{from, to}] == nil {
 		proxy, err := faultnet.Listen(address)
 		require.NoError(r.t, err)
-		r.proxies[link{from, to}] = proxy
+		r.board.proxies[link{from, to}] = proxy
 	}
-	return r.proxies[link{from, to}].Addr()
+	return r.board.proxies[link{from, to}].Addr()
 }
 
 func (r *rig) link(from, to string) *faultnet.Proxy {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	require.Contains(r.t, r.proxies, link{from, to})
-	return r.proxies[link{from, to}]
-}
-
-// links calls use for each link between a node and the others (all, if none is named), with the direction that leaves the node.
-func (r *rig) links(name string, others []string, use func(proxy *faultnet.Proxy, out faultnet.Direction)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for l, proxy := range r.proxies {
-		if l.from == name && (len(others) == 0 || slices.Contains(others, l.to)) {
-			use(proxy, faultnet.Up)
-		} else if l.to == name && (len(others) == 0 || slices.Contains(others, l.from)) {
-			use(proxy, faultnet.Down)
-		}
-	}
+	r.board.mu.Lock()
+	defer r.board.mu.Unlock()
+	require.Contains(r.t, r.board.proxies, link{from, to})
+	return r.board.proxies[link{from, to}]
 }
 
 // isolate silences the links between a node and the others (all, if none is named), and returns what heals them.
@@ -223,6 +211,10 @@ func (r *rig) destroy(n *localcluster.Node) {
 	r.gone = append(r.gone, n.Name)
 }
 
+func (r *rig) survivors() []*localcluster.Node {
+	return slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return slices.Contains(r.gone, n.Name) })
+}
+
 func (r *rig) abuse(n *localcluster.Node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -253,21 +245,31 @@ func (r *rig) finish() {
 	report, err := r.run.Finish(ctx, r.gone...)
 	require.NoError(r.t, err)
 	r.t.Log(report)
-	require.Zero(r.t, report.Violations(), "violations")
-	for _, n := range r.Nodes() {
-		switch {
-		case slices.Contains(r.gone, n.Name):
-		case r.wasAbused(n): // the check may be the first to read the damage, and the node must then mend it
-			r.await(n.Name+" has a sound disk", func(ctx context.Context) error { return mended(ctx, n) })
-		default:
-			ctx, cancel := context.WithTimeout(r.ctx, *patience)
-			verified, err := n.Client.Verify(ctx, nil)
-			cancel()
-			require.NoError(r.t, err, "verify %s", n.Name)
-			assert.Empty(r.t, verified.Problems, "verify %s", n.Name)
-			assert.Zero(r.t, verified.Repaired, "%s had to repair chunks on a sound disk", n.Name)
-		}
+	assert.Zero(r.t, report.Violations(), "violations") // the disks are worth checking all the same
+	var checking errgroup.Group
+	checking.SetLimit(8)
+	for _, n := range r.survivors() {
+		checking.Go(func() error {
+			assert.NoError(r.t, r.verify(n), "the disk of %s", n.Name)
+			return nil
+		})
 	}
+	_ = checking.Wait()
+	if r.t.Failed() {
+		r.t.FailNow()
+	}
+	r.t.Log("disks verified:", len(r.survivors()))
+}
+
+func (r *rig) verify(n *localcluster.Node) error {
+	if r.wasAbused(n) { // the check may be the first to read the damage, and the node must then mend it
+		return r.eventually(func(ctx context.Context) error { return mended(ctx, n) })
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, *patience)
+	defer cancel()
+	verified, err := n.Client.Verify(ctx, nil)
+	return errors.Join(err, unless(len(verified.Problems) == 0 && verified.Repaired == 0,
+		"on a sound disk, verify found %v and repaired %d chunks", verified.Problems, verified.Repaired))
 }
 
 func mended(ctx context.Context, n *localcluster.Node) error {

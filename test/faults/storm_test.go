@@ -6,24 +6,28 @@ import (
 	"flag"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
-	"github.com/relaychain/relaychain/internal/verify/checker"
 	"github.com/relaychain/relaychain/internal/verify/checker/workload"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 var (
 	voterCount = flag.Int("voters", 5, "the storm's voters")
+	queries    = flag.Int("queries", 500, "the storm's plain lookups a second")
 	tellers    = flag.Int("tellers", 6, "the storm's writers on one branch")
 	largest    = flag.Int("largest", 5, "the storm's largest commit, in MiB")
 	uplink     = flag.Int64("uplink", 40, "the MiB a second that each node of the storm can send")
@@ -37,21 +41,49 @@ const keepAll, keepNone, keepSome = `["*"]`, `[]`, `["*/main", "*/edit-1*", "*/l
 // that keep little. Commits of every size are in flight, many clients write to one branch, and refused reads are judged.
 func TestStorm(t *testing.T) {
 	topology := stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8))
-	n := &nemesis{rig: newRig(t, topology), strikes: map[string]map[status.Role]int{}}
-	n.provision(topology, nil)
-	n.openGateways(*uplink << 20)
-	n.up(n.Nodes()...)
-	n.churn(workload.Options{
-		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, Consumers: 4, Releases: n.releases(), Seed: *seed,
-		Tellers: *tellers, LargestCommit: *largest << 20, OwnBounds: true,
-		Availability: &checker.Availability{Voters: topology.Named(status.Primary), Grace: 5 * time.Second},
-	})
+	r := newRig(t, topology)
+	r.provision(localcluster.Options{Topology: topology})
+	r.openGateways(*uplink << 20)
+	opts := stormWorkload(r)
+	opts.Mirror = r.mirror()
+	storm(r, opts)
+}
+
+// stormWorkload starts the nodes.
+func stormWorkload(r *rig) workload.Options {
+	r.up(r.Nodes()...)
+	return workload.Options{
+		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, QueriesPerSecond: *queries, Consumers: 4,
+		Releases: r.releases(), Tellers: *tellers, LargestCommit: *largest << 20, OwnBounds: true, HasOutages: true,
+		Seed: *seed,
+	}
+}
+
+// mirror has the cluster follow a Dolt server, if there can be one.
+func (r *rig) mirror() *workload.Mirror {
+	interfaces, err := net.Interfaces()
+	require.NoError(r.t, err)
+	if _, err := exec.LookPath("dolt"); err != nil || len(interfaces) > 1 {
+		r.t.Log("no mirror here: it needs dolt, and a network namespace with only loopback")
+		return nil
+	}
+	dolt := dolttest.NewDolt(r.t).In("source")
+	dolt.Run("init")
+	source := dolt.ServeRemote()
+	output, err := r.relaychain("mirror", "--node", r.Nodes()[0].HTTP, "--follow", "http://root@"+source.Remote+"/source", "source")
+	require.NoError(r.t, err, output)
+	output, err = r.relaychain("wait", "--node", r.Nodes()[0].HTTP)
+	require.NoError(r.t, err, output)
+	return &workload.Mirror{Source: source.DB, Database: "source"}
+}
+
+func storm(r *rig, opts workload.Options) {
+	r.churn(opts)
 	// The last lane on the voters takes the majority away, but seldom, since that excuses every refusal.
 	lanes := slices.Repeat([]lane{{status.Primary, 4 * time.Second}}, *voterCount/2)
 	lanes = append(lanes, lane{status.Primary, time.Minute}, lane{status.Relay, 2 * time.Second}, lane{status.Relay, 8 * time.Second})
 	lanes = append(lanes, slices.Repeat([]lane{{status.Replica, time.Second}}, 2+*replicas/15)...)
-	defer n.logRoutes()
-	n.rage(slices.Concat(faults, stormFaults), lanes)
+	(&nemesis{rig: r}).rage(slices.Concat(faults, stormFaults), lanes)
 }
 
 // stormTopology gives each relay, of every four replicas, two that share, one that keeps nothing and one that keeps some.
@@ -71,45 +103,58 @@ func stormTopology(relays, replicas int) config.Topology {
 	return topology
 }
 
-// logRoutes shows whether the run used the links that nodes make by themselves.
-func (n *nemesis) logRoutes() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	mib := map[string]int64{}
-	for l, proxy := range n.proxies {
-		mib[string(n.Node(l.to).Role+" to "+n.Node(l.from).Role)] += proxy.Bytes(faultnet.Down) >> 20
-	}
-	n.t.Log("MiB sent:", mib)
-}
-
 var stormFaults = []fault{
-	linkFault("late links", func(p *faultnet.Proxy, _ faultnet.Direction) { p.Set(faultnet.Conditions{Delay: 3 * time.Second}) }),
-	linkFault("capped links", func(p *faultnet.Proxy, _ faultnet.Direction) {
-		p.Set(faultnet.Conditions{BytesPerSecond: 1 << 20, Queue: 200 * time.Millisecond})
-	}),
+	linkFault("late links", bothWays(faultnet.Conditions{Delay: 3 * time.Second})),
+	linkFault("capped links", bothWays(faultnet.Conditions{BytesPerSecond: 1 << 20, Queue: 200 * time.Millisecond})),
 	detourFault("silent replicas", status.Replica, silence),
-	detourFault("broken links to replicas", status.Replica, func(p *faultnet.Proxy, _ faultnet.Direction) { p.Cut() }),
-	detourFault("slow links to replicas", status.Replica, func(p *faultnet.Proxy, _ faultnet.Direction) {
-		p.Set(faultnet.Conditions{Delay: 100 * time.Millisecond, BytesPerSecond: 200 << 10})
-	}),
-	detourFault("flipped messages of replicas", status.Replica, func(p *faultnet.Proxy, out faultnet.Direction) { p.FlipByte(out) }),
+	detourFault("broken links to replicas", status.Replica, Harm{Cut: true}),
+	detourFault("slow links to replicas", status.Replica,
+		bothWays(faultnet.Conditions{Delay: 100 * time.Millisecond, BytesPerSecond: 200 << 10})),
+	detourFault("flipped messages of replicas", status.Replica, Harm{FlipOut: true}),
 	detourFault("silent relays", status.Relay, silence),
+	{name: "nearly full disks", needsVolume: true, strike: crowdDisks},
 	{name: "another keep", followersOnly: true, harmless: true, strike: changeKeep},
 	{name: "spoilt cache", followersOnly: true, harmless: true, strike: spoilCache},
 }
 
 // detourFault spoils a follower's links to all nodes of a role. It still has the voters, so it has no excuse.
-func detourFault(name string, role status.Role, spoil func(*faultnet.Proxy, faultnet.Direction)) fault {
+func detourFault(name string, role status.Role, harm Harm) fault {
 	strike := func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
 		var others []string
 		for _, other := range r.Nodes(role) {
 			others = append(others, other.Name)
 		}
 		r.note(n.Name, name)
-		defer r.spoil(n.Name, others, spoil)()
+		defer r.spoil(n.Name, others, harm)()
 		during()
 	}
 	return fault{name: name, followersOnly: true, harmless: true, strike: strike}
+}
+
+// crowdDisks leaves a node a few megabytes, which its own writes then use up. At a voter, half of the time, it does the
+// same to every voter that is under no other fault.
+func crowdDisks(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+	victims := []*localcluster.Node{n}
+	if n.Role == status.Primary && random.IntN(2) == 0 {
+		for _, other := range r.Nodes(status.Primary) {
+			if _, taken := r.busy.LoadOrStore(other, true); !taken {
+				victims = append(victims, other)
+				defer r.busy.Delete(other)
+				defer r.run.Outage(other.Name, "nearly full disk")()
+				defer func() { assert.NoError(r.t, r.revive(other)) }()
+			}
+		}
+	}
+	for _, victim := range victims {
+		r.abuse(victim)
+		r.note(victim.Name, "nearly full disk")
+		filler, err := r.volume(victim).newFiller()
+		require.NoError(r.t, err)
+		filler.grow()
+		defer func() { assert.NoError(r.t, filler.close()) }()
+		require.NoError(r.t, filler.shrink(1<<20<<random.IntN(7)))
+	}
+	during()
 }
 
 // changeKeep has a follower drop data or fill it in, while it runs.

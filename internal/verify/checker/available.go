@@ -6,13 +6,14 @@ import (
 	"time"
 )
 
-// Availability says when a node may refuse a read: while it is struck, or so many voters are that the rest are no
-// majority. No other node's outage is an excuse, since a follower can borrow any voter as its upstream.
-type Availability struct {
-	Voters []string `json:"voters"`
-	// Grace is the time that a node has to come back once its excuse has ended.
-	Grace time.Duration `json:"grace"`
-}
+// A node may refuse a read while it is struck, or while so many voters are that the rest are no majority. No other
+// node's outage is an excuse, since a follower can borrow any voter as its upstream.
+const (
+	// grace is the time that a node has to come back once its outage has ended.
+	grace = 5 * time.Second
+	// restartLimit is the time that a node has to serve again, from the moment when it finds its data damaged.
+	restartLimit = 10 * time.Second
+)
 
 // Outage is the time, from an event's Call to its Return, during which its node was struck.
 type Outage struct {
@@ -24,19 +25,53 @@ const Clients = "the clients"
 
 type period struct{ from, until Time }
 
+func (p period) overlaps(e *Event) bool { return p.from <= e.Return && e.Call <= p.until }
+
 // checkAvailable counts only the reads that no outage excuses.
-func (j *judge) checkAvailable(e *Event) {
-	rules, r := j.header.Availability, e.Read
-	// A session that asks for less staleness than the node's own may be refused while the node changes its upstream.
-	if rules == nil || r.MaxStaleness != 0 && r.MaxStaleness < j.header.MaxStaleness {
-		return
-	}
+func (j *judge) checkAvailable(e *Event, refused bool, reads int) {
 	if _, known := j.excuses[e.Node]; !known {
-		j.excuses[e.Node] = slices.Concat(j.outages[e.Node], j.outages[Clients], j.withoutMajority(rules.Voters))
+		excuses := slices.Concat(j.outages[e.Node], j.outages[Clients], j.withoutMajority(j.header.Voters))
+		for i := range excuses {
+			excuses[i].until += grace
+		}
+		j.excuses[e.Node] = excuses
 	}
-	excuses := func(p period) bool { return p.from <= e.Return && e.Call <= p.until+rules.Grace }
-	if !slices.ContainsFunc(j.excuses[e.Node], excuses) {
-		j.check(Available, r.Outcome != Refused, e, "neither the node nor a majority was struck")
+	if j.header.HasOutages && !during(j.excuses[e.Node], e) {
+		j.check(Available, !refused, e, "neither the node nor a majority was struck")
+		j.Verdicts[Available].Checks += reads - 1
+	}
+}
+
+func during(periods []period, e *Event) bool {
+	return slices.ContainsFunc(periods, func(p period) bool { return p.overlaps(e) })
+}
+
+// excuseRestarts gives a node one restart for each time that its disk was damaged, from the moment when it finds that.
+// To start afresh with no such cause is a violation. A finding during an outage uses up no cause, because a node that
+// is killed before it has discarded its data finds the same damage again.
+func (j *judge) excuseRestarts() {
+	causes, restarts := map[string]int{}, map[string][]period{}
+	for _, e := range j.damage {
+		if e.Fault.DamagesDisk {
+			causes[e.Node]++
+			continue
+		}
+		if during(restarts[e.Node], e) {
+			continue
+		}
+		if !during(j.outages[e.Node], e) {
+			j.check(Recovers, causes[e.Node] > 0, e, "the node discarded data that no fault had damaged")
+			if causes[e.Node] == 0 {
+				continue
+			}
+			causes[e.Node]--
+		}
+		restarts[e.Node] = append(restarts[e.Node], period{e.Call, e.Call + restartLimit})
+	}
+	for node, periods := range restarts {
+		for _, p := range periods { // the limit includes the grace that every outage gets
+			j.outages[node] = append(j.outages[node], period{p.from, p.until - grace})
+		}
 	}
 }
 

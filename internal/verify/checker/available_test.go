@@ -1,6 +1,8 @@
 package checker_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -35,7 +37,7 @@ func TestARefusedReadNeedsAnExcuse(t *testing.T) {
 		"three of the five voters": {five, []outage{{"p1", 90, 110}, {"p2", 90, 110}, {"p3", 90, 110}}, 0},
 	} {
 		s, h := lawful(), header
-		h.Availability = &Availability{Voters: c.voters, Grace: 5 * time.Second}
+		h.Voters, h.HasOutages = c.voters, true
 		s.read("refused", "r1", 100, Read{Branch: "b", Count: 1, Outcome: Refused})
 		events := s.events()
 		for _, o := range c.outages {
@@ -44,6 +46,56 @@ func TestARefusedReadNeedsAnExcuse(t *testing.T) {
 		}
 		require.Equal(t, c.violations, Judge(h, slices.Values(events)).Verdicts[Available].Violations, name)
 	}
+}
+
+func TestDamageExcusesOneRestartFromWhenItIsFound(t *testing.T) {
+	for name, c := range map[string]struct {
+		flips, findings       []int // seconds
+		unavailable, needless int
+	}{
+		"never found":           {[]int{99}, nil, 1, 0},
+		"found much later":      {[]int{10}, []int{91}, 0, 0},
+		"the restart is late":   {[]int{10}, []int{89}, 1, 0},
+		"said twice":            {[]int{10}, []int{85, 94}, 1, 0},
+		"found after the read":  {[]int{10}, []int{101}, 1, 0},
+		"two restarts for one":  {[]int{10}, []int{20, 95}, 1, 1},
+		"two restarts for two":  {[]int{10, 15}, []int{20, 95}, 0, 0},
+		"a restart for nothing": {nil, []int{95}, 1, 1},
+	} {
+		s, h := lawful(), header
+		h.Voters, h.HasOutages = []string{"p1"}, true
+		s.read("refused", "r1", 100, Read{Branch: "b", Count: 1, Outcome: Refused})
+		events := s.events()
+		for i, second := range slices.Concat(c.flips, c.findings) {
+			at, fault := Time(second)*time.Second, &Fault{DamagesDisk: i < len(c.flips), FindsDamage: i >= len(c.flips)}
+			events = append(events, Event{Node: "r1", Call: at, Return: at, Fault: fault})
+		}
+		report := Judge(h, slices.Values(events))
+		require.Equal(t, c.unavailable, report.Verdicts[Available].Violations, name)
+		require.Equal(t, c.unavailable+c.needless, report.Violations(), name)
+	}
+}
+
+func TestAFileOfFaultsExcusesRefusals(t *testing.T) {
+	record, faults := filepath.Join(t.TempDir(), "record.gz"), filepath.Join(t.TempDir(), "faults.jsonl")
+	recorder, err := NewRecorder(record, Header{Voters: []string{"p1"}})
+	require.NoError(t, err)
+	for _, node := range []string{"r1", "r2"} {
+		recorder.Add(Event{Node: node, Read: &Read{Outcome: Refused}})
+	}
+	require.NoError(t, recorder.Close())
+	read := func(line string) ([]Strike, error) {
+		require.NoError(t, os.WriteFile(faults, []byte(line), 0o600))
+		return ReadStrikes(faults)
+	}
+	_, err = read(`{"node": "r1", "from": "2020-01-01T00:00:00Z"}`)
+	require.ErrorContains(t, err, "fault 1")
+	strikes, err := read("\ufeff" + `{"node": "r1", "from": "2020-01-01T00:00:00Z", "until": "2200-01-01T00:00:00Z"}` + "\r\n")
+	require.NoError(t, err)
+	report, err := JudgeFile(record, strikes)
+	require.NoError(t, err)
+	require.Equal(t, 1, report.Verdicts[Available].Violations)
+	require.Contains(t, report.Verdicts[Available].Examples[0], "r2")
 }
 
 func TestASessionsOwnBoundOnStalenessIsJudged(t *testing.T) {

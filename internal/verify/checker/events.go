@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the format of a record.
-const Version = 1
+const Version = 2
 
 // Cells is the number of rows on each branch.
 const Cells = 32
@@ -40,11 +40,12 @@ type Header struct {
 	RootIncarnation Position `json:"root_incarnation"`
 	// MaxStaleness is the highest max_staleness of any node.
 	MaxStaleness time.Duration `json:"max_staleness"`
-	// Availability is set if the record has every outage, so that refused reads can be judged.
-	Availability *Availability `json:"availability,omitempty"`
+	Voters       []string      `json:"voters"`
+	// HasOutages says that the record has every outage, so that refused reads can be judged.
+	HasOutages bool `json:"has_outages,omitempty"`
 }
 
-// Event is one line of a record. Exactly one of its pointers is set.
+// Event is one line of a record. It has one of the fields from Write on.
 type Event struct {
 	Node string `json:"node"`
 	// Call is no later than the request was sent, and Return no earlier than the answer came. A record is in the
@@ -59,6 +60,8 @@ type Event struct {
 	Fault    *Fault    `json:"fault,omitempty"`
 	Final    *Final    `json:"final,omitempty"`
 	Outage   *Outage   `json:"outage,omitempty"`
+	// Queries counts reads that their client knew to be right, and so did not record one by one.
+	Queries int `json:"queries,omitempty"`
 }
 
 // Outcome is what a client was told.
@@ -190,6 +193,10 @@ type Fault struct {
 	// DamagesDisk allows the node to fail reads, until a fault that EmptiesDisk. It never allows a wrong answer.
 	DamagesDisk bool `json:"damages_disk,omitempty"`
 	EmptiesDisk bool `json:"empties_disk,omitempty"`
+	// FindsDamage marks the moment when the node said that it must copy its data afresh.
+	FindsDamage bool `json:"finds_damage,omitempty"`
+	// EndsHistory marks the loss of all voters. The log may then go on past what any feed has shown.
+	EndsHistory bool `json:"ends_history,omitempty"`
 }
 
 // Final says whether a node reached the end of the log, and served all of it, once every fault was undone.

@@ -29,6 +29,10 @@ type judge struct {
 	damagedUntil map[string]Time
 	// outages has the times at which each node was struck, and excuses those at which it may refuse reads.
 	outages, excuses map[string][]period
+	// damage has the faults that damaged a disk, and the findings of damage.
+	damage []*Event
+	// cutShort says that the voters were lost before the record ended.
+	cutShort bool
 }
 
 // Judge checks a record against every promise. It ranges over events twice: first to learn the log and the content of
@@ -43,13 +47,20 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 	for e := range events {
 		j.learn(&e)
 	}
+	j.excuseRestarts()
 	j.buildReference()
 	j.checkWrites()
 	for e := range events {
 		switch {
 		case e.Read != nil:
 			j.checkRead(&e)
-			j.checkAvailable(&e)
+			// A session that asks for less staleness than the node's own may be refused during a change of upstream.
+			if bound := e.Read.MaxStaleness; bound == 0 || bound >= header.MaxStaleness {
+				j.checkAvailable(&e, e.Read.Outcome == Refused, 1)
+			}
+		case e.Queries > 0:
+			j.Queries += e.Queries
+			j.checkAvailable(&e, false, e.Queries)
 		case e.Delivery != nil:
 			j.checkDelivery(&e)
 		case e.Step != nil:
@@ -67,7 +78,7 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 }
 
 func (j *judge) learn(e *Event) {
-	j.Duration = e.Return
+	j.Duration = max(j.Duration, e.Return)
 	switch {
 	case e.Write != nil:
 		j.Writes[e.Write.Outcome]++
@@ -79,6 +90,11 @@ func (j *judge) learn(e *Event) {
 	case e.Read != nil:
 		j.Reads[e.Read.Outcome]++
 		j.show(e, max(e.Read.Position, e.Read.AtMost))
+	case e.Fault != nil:
+		j.cutShort = j.cutShort || e.Fault.EndsHistory
+		if e.Fault.DamagesDisk || e.Fault.FindsDamage {
+			j.damage = append(j.damage, e)
+		}
 	case e.Outage != nil:
 		j.outages[e.Node] = append(j.outages[e.Node], period{e.Call, e.Return})
 	case e.Delivery != nil:

@@ -204,13 +204,13 @@ func TestARecordSurvivesItsFile(t *testing.T) {
 	}
 	require.NoError(t, recorder.Close())
 
-	report, err := JudgeFile(path)
+	report, err := JudgeFile(path, nil)
 	require.NoError(t, err)
 	require.Equal(t, []Promise{WholeData}, violated(report), report.String())
 
 	whole, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, whole[:len(whole)-20], 0o600))
-	_, err = JudgeFile(path)
+	_, err = JudgeFile(path, nil)
 	require.ErrorContains(t, err, "unexpected EOF")
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,14 +62,52 @@ func (r *Recorder) Close() error {
 	return r.err
 }
 
+// Strike is one line of a file of faults: a node that was struck, and when, by the wall clock.
+type Strike struct {
+	Node  string    `json:"node"`
+	Cause string    `json:"cause"`
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
+}
+
+// ReadStrikes reads a file that has one Strike on each line.
+func ReadStrikes(path string) ([]Strike, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	strikes := []Strike{}
+	lines := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff"))))
+	for lines.DisallowUnknownFields(); lines.More(); {
+		var s Strike
+		if err := lines.Decode(&s); err != nil {
+			return nil, fmt.Errorf("%s, fault %d: %w", path, len(strikes)+1, err)
+		}
+		if s.Node == "" || s.From.IsZero() || s.Until.Before(s.From) {
+			return nil, fmt.Errorf("%s, fault %d: it needs a node, a from and a later until", path, len(strikes)+1)
+		}
+		strikes = append(strikes, s)
+	}
+	return strikes, nil
+}
+
 // JudgeFile judges the record at path. It reads the file twice, and keeps few of its reads in memory.
-func JudgeFile(path string) (*Report, error) {
+// Unless strikes is nil, it must have every fault of the run, and refused reads are judged by it.
+func JudgeFile(path string, strikes []Strike) (*Report, error) {
 	var header Header
 	if err := scan(path, &header, func(Event) bool { return false }); err != nil {
 		return nil, err
 	}
+	header.HasOutages = header.HasOutages || strikes != nil
 	var failure error
 	var events iter.Seq[Event] = func(yield func(Event) bool) {
+		for _, s := range strikes {
+			from, until := s.From.Sub(header.Began), s.Until.Sub(header.Began)
+			outage := Event{Node: s.Node, Call: from, Return: until, Outage: &Outage{Cause: s.Cause}}
+			if !yield(outage) || !yield(Event{Node: s.Node, Fault: &Fault{Kind: s.Cause}}) {
+				return
+			}
+		}
 		failure = errors.Join(failure, scan(path, new(Header), yield))
 	}
 	report := Judge(header, events)

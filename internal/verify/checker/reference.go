@@ -8,7 +8,7 @@ import (
 // reference is the log as the feeds showed it, from the record's start up to its first hole.
 type reference struct {
 	start, end Position
-	// complete is false if entries past a hole were left out.
+	// complete is false if the log may go on past end.
 	complete bool
 	// entries and digests are indexed by position - start.
 	entries [][]Change
@@ -75,6 +75,7 @@ func (j *judge) buildReference() {
 		j.log.complete = j.log.complete && p <= j.log.end
 	}
 	j.check(Conclusive, j.log.complete, nil, "no feed delivered entry %d, so nothing after it was judged", j.log.end+1)
+	j.log.complete = j.log.complete && !j.cutShort
 }
 
 func (j *judge) replay(e *Event) {

@@ -38,6 +38,10 @@ const (
 	AutoIncrement       Promise = "no value is generated twice"
 	DefaultBranch       Promise = "the default branch"
 	BigCommits          Promise = "big commits"
+	ForeignKeys         Promise = "foreign keys"
+	FeedRows            Promise = "the feed's rows"
+	Mirrors             Promise = "mirrors"
+	Access              Promise = "users and protections"
 	// Conclusive is asked of the record itself: what cannot be judged does not pass.
 	Conclusive Promise = "record is conclusive"
 )
@@ -60,6 +64,8 @@ type Report struct {
 	Branches int             `json:"branches"`
 	Writes   map[Outcome]int `json:"writes"`
 	Reads    map[Outcome]int `json:"reads"`
+	// Queries counts the further reads whose right answer their client knew, and got.
+	Queries int `json:"queries"`
 	// Steps counts the checks of releases, by the step that came before.
 	Steps    map[string]int       `json:"steps"`
 	Faults   map[string]int       `json:"faults"`
@@ -107,7 +113,8 @@ func (r *Report) check(p Promise, holds bool, e *Event, format string, args ...a
 func (r *Report) String() string {
 	var out strings.Builder
 	fmt.Fprintf(&out, "%v, %d entries, %d branches at the end\n", r.Duration.Round(time.Second), r.Entries, r.Branches)
-	fmt.Fprintf(&out, "writes: %s\nreads:  %s\nsteps:  %s\nfaults: %s\n", tally(r.Writes), tally(r.Reads), tally(r.Steps), tally(r.Faults))
+	fmt.Fprintf(&out, "writes: %s\nreads:  %s; %d known answers\n", tally(r.Writes), tally(r.Reads), r.Queries)
+	fmt.Fprintf(&out, "steps:  %s\nfaults: %s\n", tally(r.Steps), tally(r.Faults))
 	promises := slices.Sorted(maps.Keys(r.Verdicts))
 	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(table, "PROMISE\tCHECKS\tVIOLATIONS")

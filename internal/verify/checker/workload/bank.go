@@ -42,6 +42,9 @@ func (r *Run) startBank(ctx context.Context) error {
 		"CREATE TABLE counters (id INT PRIMARY KEY, n BIGINT NOT NULL)",
 		"CREATE TABLE tickets (id BIGINT AUTO_INCREMENT PRIMARY KEY, token BIGINT NOT NULL)",
 		"CREATE VIEW wealth AS SELECT owner, SUM(balance) AS total FROM accounts GROUP BY owner",
+		"CREATE TABLE routes (id INT PRIMARY KEY)",
+		"CREATE TABLE stops (id INT PRIMARY KEY, route INT NOT NULL, "+
+			"FOREIGN KEY (route) REFERENCES routes (id) ON DELETE CASCADE)",
 		"INSERT INTO accounts VALUES "+strings.Join(accounts, ", "),
 		"INSERT INTO counters VALUES (0, 0), (1, 0), (2, 0)",
 		"CALL dolt_branch('"+sideBranch+"')")
@@ -49,20 +52,28 @@ func (r *Run) startBank(ctx context.Context) error {
 		return err
 	}
 	b.opened = after(at)
+	jobs := []func(context.Context, *node, *rand.Rand){b.count, b.transfer, b.transfer, b.issue}
 	for i := range r.opts.Tellers {
-		random, jobs := r.random(-100-i), []func(context.Context, *node, *rand.Rand){b.count, b.transfer, b.transfer, b.issue}
+		random := r.random(-100 - i)
 		r.keep(tellerPause, func(ctx context.Context) { jobs[random.IntN(len(jobs))](ctx, r.pickVoter(random), random) })
+	}
+	for i := range 1 + r.opts.Tellers/3 {
+		random := r.random(-1000 - i)
+		r.keep(tellerPause, func(ctx context.Context) { b.editRoute(ctx, r.pickVoter(random), random) })
 	}
 	for i := range 1 + r.opts.Tellers/4 {
 		random := r.random(-10_000 - i)
 		r.keep(tellerPause, func(ctx context.Context) {
 			_ = b.checkAccounts(ctx, r.pickNode(random))
 			_ = b.checkCounters(ctx, r.pickNode(random))
+			_ = b.checkRoutes(ctx, r.pickNode(random))
 		})
 	}
 	random := r.random(-4)
 	r.keep(time.Second, func(ctx context.Context) { b.chooseDefault(ctx, random) })
-	r.lastChecks = append(r.lastChecks, b.checkAccounts, b.checkCounters, b.checkTickets)
+	copied, roaming := &bankCopy{bank: b}, r.random(-6)
+	r.keep(tellerPause, func(ctx context.Context) { copied.advance(ctx, r.pickNode(roaming), r.pickNode(roaming)) })
+	r.lastChecks = append(r.lastChecks, b.checkAccounts, b.checkCounters, b.checkTickets, b.checkRoutes)
 	return nil
 }
 

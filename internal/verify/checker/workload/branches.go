@@ -81,6 +81,13 @@ func (b *branches) name(offset int) string {
 	return branchName((b.planned/writesPerName + offset + b.names) % b.names)
 }
 
+// untouched reports whether no write has been planned yet for the branch of that number, so that it is as it was made.
+func (b *branches) untouched(number int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return number > b.planned/writesPerName+hotNames && number < b.names-2*hotNames
+}
+
 // toRead picks a name, mostly a hot one or one that just was.
 func (b *branches) toRead(random *rand.Rand) string {
 	b.mu.Lock()

@@ -74,7 +74,7 @@ func openSQL(address, database string, login httpapi.Login) (*sql.DB, error) {
 	}
 	c := mysql.NewConfig()
 	c.Net, c.Addr, c.DBName, c.User, c.Passwd = "tcp", address, database, cmp.Or(login.User, "root"), login.Password
-	c.InterpolateParams, c.Logger = true, &mysql.NopLogger{}
+	c.InterpolateParams, c.Logger, c.DialFunc = true, &mysql.NopLogger{}, login.Dial
 	if login.Authority != "" || !config.IsLoopback(host) {
 		c.TLS = &tls.Config{ServerName: host, MinVersion: tls.VersionTLS12}
 	}

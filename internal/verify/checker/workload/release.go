@@ -162,6 +162,10 @@ func (l *release) check(ctx context.Context, name string, random *rand.Rand) err
 
 func (l *release) checkAt(ctx context.Context, n *node, name string, random *rand.Rand) error {
 	return l.inspect(ctx, n, name, checker.Releases, func(s *session) error {
+		// The node never goes back, so one proof that it is current serves all the queries that follow.
+		if err := s.execAll("SELECT relaychain_position()", "SET @@relaychain_consistency = 'bounded'"); err != nil {
+			return err
+		}
 		if err := l.lookUp(s, random); err != nil {
 			return err
 		}

@@ -44,9 +44,13 @@ type Options struct {
 	LargestCommit int
 	// OwnBounds adds a tenth as many reads, by sessions that choose their own bound on staleness.
 	OwnBounds bool
-	// Availability, if set, has refused reads judged. The caller must then report each fault with Outage.
-	Availability *checker.Availability
-	Seed         uint64
+	// QueriesPerSecond adds plain lookups, as an application sends them, spread evenly over the replicas.
+	QueriesPerSecond int
+	// Mirror, if set, is written to, and must be followed by the cluster.
+	Mirror *Mirror
+	// HasOutages has refused reads judged. The caller must then report each fault with Outage.
+	HasOutages bool
+	Seed       uint64
 }
 
 // Run is a workload in progress. It is safe for concurrent use.
@@ -74,7 +78,7 @@ type Run struct {
 func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 	r := &Run{opts: opts, traffic: newCrew(ctx), feeds: newCrew(ctx)}
 	r.header = checker.Header{Database: "check_" + strings.ToLower(rand.Text()[:8]), MaxStaleness: opts.MaxStaleness}
-	r.header.Availability = opts.Availability
+	r.header.HasOutages = opts.HasOutages
 	r.nodes.Store(new([]*node))
 	r.Watch()
 	defer func() {
@@ -85,6 +89,9 @@ func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 	for _, listing := range opts.Nodes {
 		if _, err := r.connect(listing); err != nil {
 			return nil, err
+		}
+		if listing.Role == status.Primary {
+			r.header.Voters = append(r.header.Voters, listing.Name)
 		}
 	}
 	if err := r.createDatabase(ctx); err != nil {
@@ -100,6 +107,7 @@ func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 	if err := r.createBranches(ctx); err != nil {
 		return nil, err
 	}
+	r.awaitDatabase(ctx)
 	if opts.Releases != nil {
 		if err := r.startReleases(ctx); err != nil {
 			return nil, err
@@ -115,6 +123,12 @@ func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 			return nil, fmt.Errorf("prepare for big commits: %w", err)
 		}
 	}
+	if opts.Mirror != nil {
+		if err := r.startMirror(ctx); err != nil {
+			return nil, fmt.Errorf("write to the mirror's source: %w", err)
+		}
+	}
+	r.startQueries()
 	for i := range opts.Consumers {
 		r.feeds.start(func(ctx context.Context) { r.roam(ctx, r.random(i)) })
 	}
@@ -160,6 +174,12 @@ func (r *Run) Outage(node, cause string) (end func()) {
 	return func() { r.recorder.Add(checker.Event{Node: node, Call: call, Outage: &checker.Outage{Cause: cause}}) }
 }
 
+// DamageFound notes that a node has said, at some time in the last span, that it must copy its data afresh.
+func (r *Run) DamageFound(node string, span time.Duration) {
+	finding := &checker.Fault{Kind: "(damage found)", FindsDamage: true}
+	r.recorder.Add(checker.Event{Node: node, Call: r.recorder.Now() - span, Fault: finding})
+}
+
 // Add lets the clients use one more node.
 func (r *Run) Add(listing localcluster.Listing) error {
 	n, err := r.connect(listing)
@@ -191,10 +211,24 @@ func (r *Run) Finish(ctx context.Context, gone ...string) (*checker.Report, erro
 	ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
 	_, _ = r.mark(ending)
+	return r.judge()
+}
+
+// Abandon calls lose, which must end all voters for good, and judges what the clients had seen until then.
+func (r *Run) Abandon(lose func()) (*checker.Report, error) {
+	stopped := r.Outage(checker.Clients, "the voters are lost")
+	r.Fault("the primary group", checker.Fault{Kind: "lost for good", EndsHistory: true})
+	lose()
+	r.traffic.stop()
+	stopped()
+	return r.judge()
+}
+
+func (r *Run) judge() (*checker.Report, error) {
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
-	return checker.JudgeFile(r.opts.Record)
+	return checker.JudgeFile(r.opts.Record, nil)
 }
 
 // Close stops all clients and completes the record. It may be called again.

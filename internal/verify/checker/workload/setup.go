@@ -73,6 +73,16 @@ func (r *Run) createDatabaseAt(ctx context.Context, voter *node) error {
 	})
 }
 
+// awaitDatabase gives the nodes time to learn of the database, since the clients name it when they connect. A node that
+// takes longer shows in the record, by the reads that it refuses.
+func (r *Run) awaitDatabase(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, n := range *r.nodes.Load() {
+		_ = retry(ctx, func(int) error { return n.db.PingContext(ctx) })
+	}
+}
+
 func (r *Run) createBranches(ctx context.Context) error {
 	return r.burst(ctx, r.opts.Branches, func(i int) []checker.Write {
 		return []checker.Write{{Op: checker.Create, Branch: branchName(i), Target: r.Root()}}

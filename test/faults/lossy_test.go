@@ -1,0 +1,67 @@
+package faults
+
+import (
+	"cmp"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
+	"github.com/relaychain/relaychain/internal/verify/packetnet"
+)
+
+// lossy is every link of a follower, when no fault is in force.
+var lossy = packetnet.Conditions{Delay: 20 * time.Millisecond, Jitter: 5 * time.Millisecond, Loss: 0.01}
+
+// TestLossyStorm is the storm on real packets, so that TCP itself meets loss, jitter and silence.
+func TestLossyStorm(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("network namespaces need root")
+	}
+	topology := stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8))
+	r, network, hosts := newRig(t, topology), packetnet.New(lossy), map[string]*packetnet.Host{}
+	t.Cleanup(network.Close)
+	region := func(name string) string {
+		if slices.Contains(topology.Named(status.Primary), name) {
+			return "the voters"
+		}
+		return name
+	}
+	for _, m := range topology.Nodes {
+		host, err := network.Add(packetnet.HostOptions{Region: region(m.Name), BytesPerSecond: *uplink << 20})
+		require.NoError(t, err)
+		hosts[m.Name] = host
+	}
+	r.provision(localcluster.Options{Topology: topology, Host: func(name string) localcluster.Host { return hosts[name] }})
+	r.harm = func(f LinkFault) {
+		for other, host := range hosts {
+			normal := lossy
+			if region(other) == region(f.Node) {
+				normal = packetnet.Conditions{}
+			}
+			if other != f.Node && f.covers(other) {
+				network.Set(packetnet.Path{From: hosts[f.Node], To: host}, onPackets(normal, f.Out, f.Cut || f.FlipOut))
+				network.Set(packetnet.Path{From: host, To: hosts[f.Node]}, onPackets(normal, f.In, f.Cut || f.FlipIn))
+			}
+		}
+	}
+	opts := stormWorkload(r)
+	opts.Login.Dial, opts.Releases.Dolt = network.DialContext, nil // Dolt's client cannot reach the nodes' hosts
+	storm(r, opts)
+}
+
+// onPackets adds a proxy's conditions to a link. Packets cannot be cut or flipped, so those faults lose them in bursts.
+func onPackets(link packetnet.Conditions, c faultnet.Conditions, bursts bool) packetnet.Conditions {
+	link.Delay, link.BytesPerSecond = link.Delay+c.Delay, c.BytesPerSecond
+	if c.Blackhole {
+		link.Loss = 1
+	} else if bursts {
+		link.Loss, link.Burst = 0.1, 50*time.Millisecond
+	}
+	return link
+}
