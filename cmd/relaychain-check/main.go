@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -54,6 +55,7 @@ type runCommand struct {
 	Releases     time.Duration `help:"Also import, merge and tag large tables, with this pause between two. The user must be an admin."`
 	Tellers      int           `help:"Clients that write to one branch at once, with counters, locks and generated keys."`
 	LargestMiB   int           `name:"largest-mib" help:"Also make commits of every size up to this many MiB."`
+	Users        bool          `help:"Also add and remove users and protections. It needs --ca, and an admin."`
 	Seed         uint64        `default:"1"`
 	output
 }
@@ -69,11 +71,19 @@ func (c *runCommand) Run() error {
 	if c.Releases > 0 {
 		releases = &workload.Releases{Pause: c.Releases}
 	}
+	var authority string
+	if c.Users {
+		if c.CA == "" {
+			return errors.New("--users needs --ca, since a password travels only over TLS")
+		}
+		authority = c.CA
+	}
 	run, err := workload.Start(churning, workload.Options{
 		Nodes: manifest.Nodes, Login: httpapi.Login{User: c.User, Password: c.Password, Authority: c.CA},
 		Record: c.Record, MaxStaleness: c.MaxStaleness, Branches: c.Branches,
 		WritesPerSecond: c.Writes, ReadsPerSecond: c.Reads, Consumers: c.Consumers, Releases: releases, Seed: c.Seed,
 		Tellers: c.Tellers, LargestCommit: c.LargestMiB << 20, OwnBounds: true, QueriesPerSecond: c.Queries,
+		Authority: authority,
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -78,7 +79,15 @@ func TestPrunedChunksComeBack(t *testing.T) {
 	reinsert := func() { a.requireRows(p, a.load(p), leaf) }
 	for _, revive := range []func(){recreate, reinsert} {
 		r.reach(a.drop(p), leaf)
-		a.awaitCollected(orphan, leaf)
+		// The replica would read the orphan from upstream, so only without one does it show that it lacks it.
+		db, line := r.sql(leaf, ""), r.link("leaf", "lower")
+		line.Cut()
+		r.await("leaf has pruned the orphan", func(ctx context.Context) error {
+			r.collect(leaf)
+			_, err := db.ExecContext(ctx, "SELECT COUNT(*) FROM `atlas/"+orphan+"`.places")
+			return unless(strings.Contains(fmt.Sprint(err), "no source could give"), "it answers with %v", err)
+		})
+		line.Heal()
 		revive()
 	}
 

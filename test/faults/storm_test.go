@@ -55,7 +55,7 @@ func stormWorkload(r *rig) workload.Options {
 	return workload.Options{
 		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, QueriesPerSecond: *queries, Consumers: 4,
 		Releases: r.releases(), Tellers: *tellers, LargestCommit: *largest << 20, OwnBounds: true, HasOutages: true,
-		Seed: *seed,
+		Authority: r.Dir().AuthorityCert(), Seed: *seed,
 	}
 }
 

@@ -48,14 +48,22 @@ type node struct {
 	reading, writing chan struct{}
 }
 
-func (r *Run) connect(listing localcluster.Listing) (*node, error) {
+func newNode(listing localcluster.Listing, database string, login httpapi.Login) (*node, error) {
 	n := &node{Listing: listing, reading: make(chan struct{}, callsPerNode), writing: make(chan struct{}, callsPerNode)}
 	var err error
-	if n.http, err = httpapi.NewClient(listing.HTTP, r.opts.Login); err != nil {
+	if n.http, err = httpapi.NewClient(listing.HTTP, login); err != nil {
 		return nil, fmt.Errorf("node %s: %w", listing.Name, err)
 	}
-	if n.db, err = openSQL(listing.SQL, r.header.Database, r.opts.Login); err != nil {
+	if n.db, err = openSQL(listing.SQL, database, login); err != nil {
 		return nil, fmt.Errorf("node %s: %w", listing.Name, err)
+	}
+	return n, nil
+}
+
+func (r *Run) connect(listing localcluster.Listing) (*node, error) {
+	n, err := newNode(listing, r.Database(), r.opts.Login)
+	if err != nil {
+		return nil, err
 	}
 	n.db.SetMaxIdleConns(callsPerNode)
 	if listing.Role == status.Primary {

@@ -48,6 +48,9 @@ type Options struct {
 	QueriesPerSecond int
 	// Mirror, if set, is written to, and must be followed by the cluster.
 	Mirror *Mirror
+	// Authority, if set, adds users and protections that come and go. It is the path of the certificate that those
+	// users trust. Login must then be an admin.
+	Authority string
 	// HasOutages has refused reads judged. The caller must then report each fault with Outage.
 	HasOutages bool
 	Seed       uint64
@@ -126,6 +129,11 @@ func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 	if opts.Mirror != nil {
 		if err := r.startMirror(ctx); err != nil {
 			return nil, fmt.Errorf("write to the mirror's source: %w", err)
+		}
+	}
+	if opts.Authority != "" {
+		if err := r.startGovernor(ctx); err != nil {
+			return nil, fmt.Errorf("prepare for users and protections: %w", err)
 		}
 	}
 	r.startQueries()

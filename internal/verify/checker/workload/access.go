@@ -1,0 +1,151 @@
+package workload
+
+import (
+	"context"
+	secret "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/crypto/bcrypt"
+
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+)
+
+// noLogin is a text, since an error of connecting carries no code.
+const codeDenied, noLogin = 1227, "Error 1045"
+
+// governor makes users and protections, and takes them away again while they are in use. An unanswered edit may land
+// at any later time, so each round has a user and a branch of its own, and ends at its first failed edit.
+type governor struct {
+	run                      *Run
+	random                   *rand.Rand
+	database, password, hash string
+}
+
+func (r *Run) startGovernor(ctx context.Context) error {
+	g := &governor{run: r, random: r.random(-8), database: r.Database() + "_guarded", password: secret.Text()}
+	hash, err := bcrypt.GenerateFromPassword([]byte(g.password), bcrypt.MinCost)
+	if err != nil {
+		return err
+	}
+	g.hash = string(hash)
+	if _, err := r.prepare(ctx, g.database, "CREATE TABLE notes (n INT PRIMARY KEY)", "INSERT INTO notes VALUES (0)"); err != nil {
+		return err
+	}
+	r.keep(300*time.Millisecond, func(ctx context.Context) {
+		name := fmt.Sprint(r.Database(), "_", r.token.Add(1))
+		_ = g.protect(ctx, name) // what was wrong is in the record
+		_ = g.admit(ctx, name)
+	})
+	return nil
+}
+
+func (g *governor) edit(ctx context.Context, e access.Edit) (checker.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	edited, err := g.run.pickVoter(g.random).http.EditAccess(ctx, e)
+	return checker.Position(edited.Position), err
+}
+
+// forbid makes an edit at about the same time as a write that it forbids. The write must not land after the edit.
+func (g *governor) forbid(ctx context.Context, e access.Edit, writer *node, write string) (checker.Position, error) {
+	var writing sync.WaitGroup
+	var landed checker.Position
+	delay := time.Duration(g.random.Int64N(int64(time.Millisecond) << g.random.IntN(8)))
+	writing.Go(func() {
+		sleep(ctx, delay)
+		_, landed, _ = writer.send(ctx, callTimeout, statement(write))
+	})
+	at, err := g.edit(ctx, e)
+	writing.Wait()
+	if err == nil {
+		g.run.note(writer, inspection{name: fmt.Sprint(e.Action), promise: checker.Access, subject: g.database},
+			wrongUnless(landed < at, "%s landed at %d, and was forbidden at %d", write, landed, at))
+	}
+	return at, err
+}
+
+func (g *governor) protect(ctx context.Context, branch string) error {
+	create, remove := "CALL %s.dolt_branch('%s')", fmt.Sprintf("CALL %s.dolt_branch('-D', '%s')", g.database, branch)
+	_, _, err := g.run.pickVoter(g.random).send(ctx, callTimeout, statement(fmt.Sprintf(create, g.database, branch)))
+	if err != nil {
+		return err
+	}
+	e := access.Edit{Action: access.Protect, Pattern: access.Pattern(g.database + "/" + branch)}
+	if _, err := g.forbid(ctx, e, g.run.pickVoter(g.random), remove); err != nil {
+		return err
+	}
+	e.Action = access.Unprotect
+	if _, err := g.edit(ctx, e); err != nil {
+		return err
+	}
+	voter := g.run.pickVoter(g.random)
+	_, _, err = voter.send(ctx, callTimeout, statement(remove))
+	g.run.note(voter, inspection{name: "unprotect", promise: checker.Access, subject: branch},
+		wrongUnless(errorCode(err) != codeDenied, "%v", err))
+	return err
+}
+
+// admit lets a new user in, and shuts them out while they have a session open on some node.
+func (g *governor) admit(ctx context.Context, user string) error {
+	pattern := access.Pattern(g.database)
+	if _, err := g.edit(ctx, access.Edit{Action: access.AddUser, User: user, Hash: g.hash}); err != nil {
+		return err
+	}
+	remove := access.Edit{Action: access.RemoveUser, User: user}
+	defer func() { _, _ = g.edit(context.WithoutCancel(ctx), remove) }() // it may be gone already
+	granted, err := g.edit(ctx, access.Edit{Action: access.Grant, User: user, Pattern: pattern, Role: access.ReadWrite})
+	if err != nil {
+		return err
+	}
+	n := g.run.pickNode(g.random)
+	reader, err := g.as(user, n)
+	if err != nil {
+		return err
+	}
+	defer reader.close()
+	writer, err := g.as(user, g.run.pickVoter(g.random))
+	if err != nil {
+		return err
+	}
+	defer writer.close()
+	read := func(s *session) error { return s.scan("SELECT MIN(n) FROM "+g.database+".notes", new(int)) }
+
+	// A login cannot ask for a position, so another session first waits until the node has the grant.
+	what := inspection{name: "grant", promise: checker.Access, subject: user, freshness: after(granted)}
+	if err := g.run.inspect(ctx, n, what, read); err != nil {
+		return err
+	}
+	err = reader.session(ctx, func(s *session) error {
+		if err := read(s); err != nil {
+			return err
+		}
+		withdraw := []access.Edit{remove, {Action: access.Revoke, User: user, Pattern: pattern}}[g.random.IntN(2)]
+		write := fmt.Sprintf("INSERT INTO %s.notes VALUES (%d)", g.database, g.run.token.Add(1))
+		withdrawn, err := g.forbid(ctx, withdraw, writer, write)
+		if err != nil {
+			return nil
+		}
+		if err = s.require(after(withdrawn)); err == nil {
+			err = read(s)
+		}
+		what.name = "read without rights"
+		g.run.note(n, what, wrongUnless(err != nil, "the user read at position %d or later", withdrawn))
+		return nil
+	})
+	if code := errorCode(err); code == codeDenied || code == codeMissing || strings.Contains(fmt.Sprint(err), noLogin) {
+		g.run.note(n, what, err)
+	}
+	return err
+}
+
+// as returns a user's end of a node. SQL takes a password only over TLS.
+func (g *governor) as(user string, n *node) (*node, error) {
+	login := g.run.opts.Login
+	login.User, login.Password, login.Authority = user, g.password, g.run.opts.Authority
+	return newNode(n.Listing, "", login)
+}
