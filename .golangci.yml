@@ -88,7 +88,7 @@ linters:
             - pkg: github.com/relaychain/relaychain/internal/cli
             - pkg: github.com/relaychain/relaychain/internal/verify
         cli:
-          files: ["**/internal/cli/**", "!$test", "!**/demo/**"] # the demo loads the benchmark's tables
+          files: ["**/internal/cli/**", "!$test"]
           deny:
             - pkg: github.com/relaychain/relaychain/internal/verify
     staticcheck:
