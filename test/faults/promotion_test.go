@@ -91,7 +91,7 @@ func TestPromoteWhileACommitIsOnItsWay(t *testing.T) {
 				r.awaitSound(last, r.Node(c.lucky))
 			}
 			require.NoError(t, primary.Wipe())
-			r.links("p1", nil, silence) // as when a machine is gone, nothing refuses a connection
+			r.spoil("p1", nil, silence) // as when a machine is gone, nothing refuses a connection
 			require.Less(t, checker.Position(r.status(heir).Whole), loaded)
 
 			plan := r.promote(heir)

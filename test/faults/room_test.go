@@ -153,9 +153,7 @@ func TestAVoterIsNotReadyBeforeItHasTheLog(t *testing.T) {
 	last := a.drop(places{branch: "history"})
 	for _, n := range r.Nodes(status.Primary) {
 		require.NoError(t, n.Wipe())
-		heal := r.spoil(n.Name, nil, func(p *faultnet.Proxy, _ faultnet.Direction) {
-			p.Set(faultnet.Conditions{BytesPerSecond: 10 << 20})
-		})
+		heal := r.spoil(n.Name, nil, bothWays(faultnet.Conditions{BytesPerSecond: 10 << 20}))
 		require.NoError(t, n.Start())
 		ready := r.awaitStatus(n, "is ready", func(s status.Node) bool { return s.State == status.Ready })
 		require.Zero(t, ready.Oldest, "%s is called ready without the log", n.Name)
@@ -180,7 +178,7 @@ func TestAVoterThatWasKilledBeforeItHadAnEntrysChunksStartsQuietly(t *testing.T)
 	}
 	require.Less(t, checker.Position(r.status(behind).Position), loaded)
 	behind.Kill()
-	r.links(behind.Name, nil, func(p *faultnet.Proxy, _ faultnet.Direction) { p.Heal() })
+	r.harm(LinkFault{Node: behind.Name}) // that heals its links
 	r.up(behind)
 	r.await("it has the rows", func(ctx context.Context) error { return big.scan(ctx, r.sql(behind, "")) })
 	require.NotContains(t, behind.LogTail(200), "cannot replay")
