@@ -42,7 +42,8 @@ func (c *undoCmd) Run(ctx context.Context) error {
 	} else if ago, err := time.ParseDuration(c.To); err == nil {
 		request.Time = time.Now().Add(-ago)
 	} else if request.Time, err = time.Parse(time.RFC3339, c.To); err != nil {
-		return fmt.Errorf("--to: %q is not a position, a time with its zone such as 2027-01-05T14:30:00Z, or a duration", c.To)
+		return fmt.Errorf("--to: %q is not a position, a time with its zone such as 2027-01-05T14:30:00Z, or a duration",
+			c.To)
 	}
 	client, err := c.voter(ctx)
 	if err != nil {

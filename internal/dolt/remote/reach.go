@@ -92,7 +92,8 @@ func (r *reach) open(ctx context.Context, f *finder, addr chunk.Addr) error {
 	if len(r.opened) > maxListedChunks {
 		r.opened, r.queue = map[chunk.Addr]bool{}, nil
 		return status.Errorf(codes.FailedPrecondition,
-			"a user who may not read all databases can fetch %d chunks at a time; fetch fewer branches", maxListedChunks)
+			"a user without a role on everything can fetch %d chunks at a time; fetch fewer branches",
+			maxListedChunks)
 	}
 	packed, err := f.find(ctx, addr)
 	if chunk.IsMissing(err) {
@@ -159,7 +160,9 @@ func (s *Server) search(ctx context.Context, c *caller, f *finder, r *reach, add
 // withholds reports whether a chunk of the node is a commit or a tag that the user cannot read in the database. A push
 // must bring such a chunk itself, or its hash would be enough to put a branch on it. The addresses of other chunks are
 // known only to those who have their content or a parent's.
-func withholds(ctx context.Context, rights *access.Rights, view repo.View, database string, addr chunk.Addr) (bool, error) {
+func withholds(
+	ctx context.Context, rights *access.Rights, view repo.View, database string, addr chunk.Addr,
+) (bool, error) {
 	if rights.Role >= access.ReadOnly {
 		return false, nil
 	}

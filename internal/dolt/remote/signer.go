@@ -44,7 +44,8 @@ func (s signer) url(c *caller, method, kind string, parts ...string) string {
 	holder := fmt.Sprintf("%s:%d", c.user, rights.Account)
 	s.holders.Store(holder, c.rights)
 	expires := strconv.FormatInt(time.Now().Add(urlLifetime).Unix(), 10)
-	query := url.Values{"expires": {expires}, "holder": {holder}, "signature": {s.sign(method, path, expires, rights)}}
+	query := url.Values{"expires": {expires}, "holder": {holder}}
+	query.Set("signature", s.sign(method, path, expires, rights))
 	return c.origin + path + "?" + query.Encode()
 }
 

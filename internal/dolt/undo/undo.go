@@ -78,7 +78,7 @@ func Run(ctx context.Context, node repo.Node, author reflog.Author, request Requ
 			return plan, err
 		}
 	}
-	return Plan{}, errors.New("nothing was undone, as the refs keep changing; stop their writers, or revoke their grants")
+	return Plan{}, errors.New("nothing was undone, as the refs keep changing; stop their writers first")
 }
 
 type undoing struct {
@@ -108,7 +108,7 @@ func (u *undoing) try(ctx context.Context, node repo.Node) (Plan, error) {
 	}
 	plan, proposal := u.plan()
 	if u.Only != "" && u.Only != plan.ID {
-		return plan, fmt.Errorf("nothing was undone: the refs have changed since plan %s was made; look at the new one", u.Only)
+		return plan, fmt.Errorf("nothing was undone: the refs have changed since plan %s was made", u.Only)
 	}
 	if len(plan.Steps) == 0 {
 		return plan, u.checkExists(view)

@@ -89,7 +89,7 @@ func (p *Policy) check(e Edit) error {
 	case e.Action == AddUser && len(p.accounts) >= maxUsers:
 		return fmt.Errorf("the cluster has %d users, which is the limit", maxUsers)
 	case e.Action != AddUser && !exists:
-		return fmt.Errorf("the cluster has no user %q; the accounts in a node's own file are changed with --users", e.User)
+		return fmt.Errorf("the cluster has no user %q; --users changes those in a node's own file", e.User)
 	case e.Action == AddUser || e.Action == SetPassword:
 		return checkAccount(e.User, e.Hash)
 	case e.Action == Revoke && grants[e.Pattern] == None:

@@ -118,7 +118,8 @@ func (f File) apply(e Edit) error {
 	case e.Action == SetPassword:
 		f.Users[e.User] = User{Role: user.Role, Hash: e.Hash}
 	case e.Action == RemoveUser && len(f.Users) == 1:
-		return errors.New("there must be at least one user; a node that needs none of its own takes a file of `format = 1` alone")
+		return errors.New("there must be at least one user; " +
+			"a node that needs none of its own takes a file of `format = 1` alone")
 	case e.Action == RemoveUser:
 		delete(f.Users, e.User)
 	default:

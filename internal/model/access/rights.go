@@ -110,5 +110,6 @@ func (r *Rights) Require(role Role, ref reflog.Ref) error {
 	if r.On(ref) >= role {
 		return nil
 	}
-	return fmt.Errorf("%w: user '%s' lacks the role %s on %s", ErrDenied, r.Name, role, strings.TrimSuffix(ref.String(), "/"))
+	return fmt.Errorf("%w: user '%s' lacks the role %s on %s",
+		ErrDenied, r.Name, role, strings.TrimSuffix(ref.String(), "/"))
 }

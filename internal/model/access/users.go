@@ -150,7 +150,8 @@ func (u *Users) takeUp() error {
 	old, accounts := *u.accounts.Load(), map[string]*account{}
 	for name, user := range file.Users {
 		if u.exposed && user.Hash == "" {
-			return fmt.Errorf("%s: user %q has no password, and this node listens beyond loopback; set one with `relaychain user passwd`", u.path, name)
+			return fmt.Errorf("%s: user %q has no password, and this node listens beyond loopback; "+
+				"set one with `relaychain user passwd`", u.path, name)
 		}
 		accounts[name] = newAccount(user.Hash, Holding(name, user.Role), old[name])
 	}

@@ -60,7 +60,8 @@ func (f filtered) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error]
 
 func (f filtered) Databases() ([]string, error) {
 	names, err := f.View.Databases()
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return f.rights.Within(name) < ReadOnly }), err
+	hidden := func(name string) bool { return f.rights.Within(name) < ReadOnly }
+	return slices.DeleteFunc(slices.Clone(names), hidden), err
 }
 
 // Events keeps an event of which nothing is visible, since readers rely on dense positions.

@@ -46,7 +46,8 @@ func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commi
 		return nil, cmp.Or(err, noSuchRevision(hash))
 	}
 	last, _ := t.repo.homes.Get(addr)
-	if last.database == database && last.position >= t.view.OldestEvent() && t.rights.Reads(reflog.Ref{Database: database}) {
+	readsAll := t.rights.Reads(reflog.Ref{Database: database})
+	if readsAll && last.database == database && last.position >= t.view.OldestEvent() {
 		return c, nil
 	}
 	position, err := search{t, database, c}.run(ctx)

@@ -123,7 +123,8 @@ func (t *Tx) defaultBranch(ctx context.Context, database string) (reflog.LiveRef
 	case t.rights.Within(database) < access.ReadOnly:
 		return reflog.LiveRef{}, nil
 	}
-	return reflog.LiveRef{}, fmt.Errorf("%w: user '%s' may not read the default branch of %s; name another, as `%[3]s/BRANCH`",
+	return reflog.LiveRef{}, fmt.Errorf(
+		"%w: user '%s' may not read the default branch of %s; name another, as `%[3]s/BRANCH`",
 		access.ErrDenied, t.rights.Name, database)
 }
 
