@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
@@ -83,6 +84,10 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest, _ func
 	}
 	if holdsFiles(dir) {
 		return httpapi.Seeded{}, fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
+	}
+	// Such a node's directory is sound in itself, and would pass for a backup.
+	if self := i.Status(); self.State == status.Copying || self.Position == 0 && self.State != status.Ready {
+		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still %s", store.ErrNotWhole, self.Name, self.State)
 	}
 	head, err := i.store.Seed(ctx, dir)
 	return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err

@@ -141,8 +141,9 @@ func TestFullVotersRefuseWritesAndGoOnDeleting(t *testing.T) {
 	}
 }
 
-func TestAVoterIsNotReadyBeforeItHasTheLog(t *testing.T) {
-	r := open(t, shape(config.Overrides{"min_history": "1h"}, voters(threeVoters...), relay("away", threeVoters...)))
+// openWithHistory returns three voters whose log has megabytes that no ref reaches, and a relay that was away meanwhile.
+func openWithHistory(t *testing.T) (r *rig, away *localcluster.Node, last checker.Position) {
+	r = open(t, shape(config.Overrides{"min_history": "1h"}, voters(threeVoters...), relay("away", threeVoters...)))
 	away, a := r.Node("away"), r.atlas(r.Node("p1"))
 	r.awaitSound(a.exec("CALL dolt_branch('history')"), away)
 	require.NoError(t, away.Stop())
@@ -150,7 +151,11 @@ func TestAVoterIsNotReadyBeforeItHasTheLog(t *testing.T) {
 		_, err := a.addRows("history", round)
 		require.NoError(t, err)
 	}
-	last := a.drop(places{branch: "history"})
+	return r, away, a.drop(places{branch: "history"})
+}
+
+func TestAVoterIsNotReadyBeforeItHasTheLog(t *testing.T) {
+	r, away, last := openWithHistory(t)
 	for _, n := range r.Nodes(status.Primary) {
 		require.NoError(t, n.Wipe())
 		heal := r.spoil(n.Name, nil, bothWays(faultnet.Conditions{BytesPerSecond: 10 << 20}))
@@ -162,6 +167,31 @@ func TestAVoterIsNotReadyBeforeItHasTheLog(t *testing.T) {
 	r.up(away)
 	r.awaitSound(last, away)
 	require.False(t, hasProblem(r.status(away), status.Resynced))
+}
+
+func TestNobodyWaitsForALogThatNoVoterHas(t *testing.T) {
+	r, away, last := openWithHistory(t)
+	var heals []func()
+	for _, n := range r.Nodes(status.Primary) { // the operator does not wait until each is ready
+		require.NoError(t, n.Wipe())
+		heals = append(heals, r.spoil(n.Name, nil, bothWays(faultnet.Conditions{BytesPerSecond: 100 << 10})))
+		require.NoError(t, n.Start())
+		if n.Name == "p1" {
+			r.awaitStatus(n, "is copying", func(s status.Node) bool { return s.State == status.Copying && s.Position > 0 })
+			_, err := n.Client.Seed(r.ctx, t.TempDir())
+			require.ErrorContains(t, err, "still copying")
+		}
+		r.awaitWritable(n, "after-"+n.Name)
+	}
+	for _, heal := range heals {
+		heal()
+	}
+	r.up(r.Nodes(status.Primary)...)
+	r.awaitFinding(r.Node("p1"), status.Resynced, "no voter in touch has more")
+	r.up(away)
+	r.awaitStatus(away, "was resynced", func(s status.Node) bool {
+		return hasProblem(s, status.Resynced) && checker.Position(s.Whole) > last
+	})
 }
 
 func TestAVoterThatWasKilledBeforeItHadAnEntrysChunksStartsQuietly(t *testing.T) {

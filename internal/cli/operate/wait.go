@@ -30,7 +30,8 @@ type Goal struct {
 	Whole bool
 }
 
-// Wait returns once every follower has reached goal, or when ctx ends. It fails only if it never saw the cluster.
+// Wait returns once every follower has reached goal, and for Whole every voter has finished copying, or when ctx
+// ends. It fails only if it never saw the cluster.
 func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(httpapi.Progress)) (Spread, error) {
 	var spread Spread
 	unseen := errors.New("the node gave no answer in time")
@@ -72,7 +73,7 @@ func spreadOf(position reflog.Position, whole bool, cluster *status.Cluster) Spr
 	spread := Spread{Position: position, Lacking: []string{}}
 	for _, member := range cluster.Nodes {
 		switch {
-		case whole && member.Role != status.Primary && member.Whole < position:
+		case whole && member.Whole < position && (member.Role != status.Primary || member.State == status.Copying):
 			spread.Lacking = append(spread.Lacking, member.Name)
 		case member.Role == status.Primary: // a read there is always of the latest position
 		case member.Position >= position && member.Epoch == cluster.Epoch && member.State != status.Stopped:
