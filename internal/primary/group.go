@@ -124,7 +124,7 @@ type Group struct {
 	// introduced has the addresses that voters gave for themselves.
 	introduced map[string]string
 	waiters    map[consensus.ID]chan<- outcome
-	rounds     []round
+	rounds     []*round
 	// provenAt is when the latest successful read barrier began.
 	provenAt time.Time
 	pulls    map[chunk.Addr]chan struct{}

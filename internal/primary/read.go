@@ -17,32 +17,43 @@ const readPatience = 5 * time.Second
 type round struct {
 	number uint64
 	began  time.Time
-	done   chan struct{}
+	// position has all that was confirmed before the round began. It may be read once done is closed.
+	position reflog.Position
+	done     chan struct{}
 }
 
 // barrier returns once all that was confirmed before the call is applied here. No clock is trusted: a leader
 // hears from a majority every time.
 func (g *Group) barrier(ctx context.Context) error {
-	var done chan struct{}
-	err := errStopping
+	r, err := g.beginRound()
+	if err != nil {
+		return err
+	}
+	return g.awaitRound(ctx, r)
+}
+
+// beginRound joins the next read round.
+func (g *Group) beginRound() (r *round, err error) {
+	err = errStopping
 	g.tell(func() {
 		if err = g.refusal(); err != nil {
 			return
 		}
 		// The round is listed first, because a lone voter confirms it at once.
 		if number, n := g.core.NextRound(), len(g.rounds); n == 0 || g.rounds[n-1].number != number {
-			g.rounds = append(g.rounds, round{number: number, began: time.Now(), done: make(chan struct{})})
+			g.rounds = append(g.rounds, &round{number: number, began: time.Now(), done: make(chan struct{})})
 		}
-		done = g.rounds[len(g.rounds)-1].done
+		r = g.rounds[len(g.rounds)-1]
 		g.core.Read()
 	})
-	if err != nil {
-		return err
-	}
+	return r, err
+}
+
+func (g *Group) awaitRound(ctx context.Context, r *round) error {
 	patience := time.NewTimer(readPatience)
 	defer patience.Stop()
 	select {
-	case <-done:
+	case <-r.done:
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-g.life.Done():
@@ -61,7 +72,7 @@ func (g *Group) barrier(ctx context.Context) error {
 // confirm implements consensus.Host.Confirm.
 func (g *Group) confirm(number uint64) {
 	for len(g.rounds) > 0 && g.rounds[0].number <= number {
-		g.provenAt = g.rounds[0].began
+		g.provenAt, g.rounds[0].position = g.rounds[0].began, g.store.Head().Position
 		close(g.rounds[0].done)
 		g.rounds = g.rounds[1:]
 	}

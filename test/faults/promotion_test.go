@@ -180,6 +180,19 @@ func TestTwoPromotionsNeverShareAnIdentity(t *testing.T) {
 		requireHTTPStatus(t, http.StatusConflict, err)
 		_, err = n.Client.Log(r.ctx, httpapi.LogQuery{After: reflog.Position(common), Epoch: new(uint64(0))})
 		require.NoError(t, err, "a cursor from before both promotions")
+		db := r.sql(n, "")
+		readFrom := func(epoch uint64, position checker.Position) error {
+			_, err := db.ExecContext(r.ctx, "SET @@relaychain_min_epoch = ?, @@relaychain_min_position = ?", epoch, position)
+			require.NoError(t, err)
+			return db.QueryRowContext(r.ctx, "SELECT COUNT(*) FROM atlas.places").Scan(new(int))
+		}
+		require.ErrorContains(t, readFrom(one.Epoch, lost), "a promotion may have undone")
+		require.ErrorContains(t, readFrom(0, lost), "a promotion may have undone")
+		require.NoError(t, readFrom(0, common))
+		require.NoError(t, readFrom(other.Epoch, lost))
+		var epoch uint64
+		require.NoError(t, db.QueryRowContext(r.ctx, "SELECT relaychain_epoch()").Scan(&epoch))
+		require.Equal(t, other.Epoch, epoch)
 	}
 
 	require.NoError(t, misled.Follow("second"))

@@ -31,6 +31,11 @@ func (e Epoch) Follows(number uint64) bool {
 	return number+1 == e.Number
 }
 
+// Includes reports whether a position that was read in the epoch with that number is known to be of e's history.
+func (e Epoch) Includes(number uint64, position Position) bool {
+	return number == e.Number || e.Follows(number) && position < e.Start
+}
+
 // Skips reports whether an epoch with that number is known to be older than e, and yet no part of its history.
 func (e Epoch) Skips(number uint64) bool {
 	return e.isDated() && e.Parent < number && number < e.Number

@@ -14,6 +14,8 @@ type Sequencer interface {
 	// Applied opens a view of what this voter has applied, once that includes a position. It asks no other voter, so
 	// the view may lack confirmed changes.
 	Applied(ctx context.Context, atLeast reflog.Position) (View, error)
+	// Early opens such a view, and starts to find out whether it is the latest. It returns nil if that is unlikely.
+	Early() EarlyView
 	// Chain prepares a proposal that moves one ref to a descendant of its old target. That target may be the one of
 	// earlier, which is still under way; else earlier is nil. The caller must call Submit.
 	Chain(p *reflog.Proposal, stage Stage, earlier Link) Link
@@ -28,6 +30,14 @@ type Sequencer interface {
 	Serve(Answerer)
 	// TermOver reports whether this voter has applied everything that the leader of a term will ever have committed.
 	TermOver(term uint64) bool
+}
+
+// EarlyView is a view that a writer may work on while the voter hears from a majority.
+type EarlyView interface {
+	View
+	// Confirm waits for that, and reports whether the view has all that was confirmed before it was opened. It fails
+	// with ErrStale, as Node.Read would have.
+	Confirm(ctx context.Context) (latest bool, err error)
 }
 
 // Link is one proposal of a chain. As a Getter it has the new chunks of the links up to it that have yet to land.

@@ -152,12 +152,10 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 // checkEpoch refuses to continue from a position that may belong to another history than the node's.
 func checkEpoch(q LogQuery, now reflog.Epoch) error {
 	switch {
-	case q.Epoch == nil || *q.Epoch == now.Number:
+	case q.Epoch == nil || now.Includes(*q.Epoch, q.After):
 		return nil
 	case *q.Epoch > now.Number:
 		return refusal(http.StatusServiceUnavailable, "this node is still in epoch %d, not %d", now.Number, *q.Epoch)
-	case now.Follows(*q.Epoch) && q.After < now.Start:
-		return nil
 	}
 	return refusal(http.StatusConflict, "a promotion began epoch %d at position %d, so changes that you read up to position %d of epoch %d may be undone; read the branches afresh",
 		now.Number, now.Start, q.After, *q.Epoch)

@@ -33,6 +33,9 @@ func (c *Core) Read() {
 	c.drain()
 }
 
+// IsIdle reports whether every entry that the voter has is applied.
+func (c *Core) IsIdle() bool { return c.log.last().Index == c.checkpoint.Applied.Index }
+
 // mayRead holds back a new leader. Raft does that too, but not for a lone voter, whose saved commit index lags.
 func (c *Core) mayRead() bool {
 	term, _ := c.log.term(c.state.Commit)

@@ -27,6 +27,7 @@ import (
 // Our session variables.
 const (
 	varMinPosition = fastpath.MinPositionVariable
+	varMinEpoch    = "relaychain_min_epoch"
 	varConsistency = "relaychain_consistency"
 	varLastWrite   = fastpath.LastWriteVariable
 )
@@ -108,6 +109,10 @@ func DeclareVariables() {
 	sql.SystemVariables.AddSystemVariables(compat.TimeZoneVariables())
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
 		&sql.MysqlSystemVariable{Name: varMinPosition, Scope: session, Dynamic: true, Type: position(varMinPosition), Default: int64(0)},
+		&sql.MysqlSystemVariable{
+			Name: varMinEpoch, Scope: session, Dynamic: true,
+			Type: types.NewSystemIntType(varMinEpoch, -1, math.MaxInt64, false), Default: int64(-1),
+		},
 		&sql.MysqlSystemVariable{Name: varLastWrite, Scope: session, Type: position(varLastWrite), Default: int64(0)},
 		&sql.MysqlSystemVariable{
 			Name: varConsistency, Scope: session, Dynamic: true,

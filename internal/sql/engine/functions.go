@@ -31,6 +31,8 @@ func findFunction(name string) *function {
 		return &function{name: name, arity: 2, kind: types.Text, eval: (*Session).mergeBase, steady: true}
 	case "relaychain_position":
 		return &function{name: name, kind: types.Uint64, eval: (*Session).position}
+	case "relaychain_epoch":
+		return &function{name: name, kind: types.Uint64, eval: (*Session).epoch}
 	case "load_file":
 		refuse := func(*Session, *sql.Context, []string) (any, error) { return nil, errServerFiles }
 		return &function{name: name, arity: 1, kind: types.LongBlob, eval: refuse}
@@ -75,6 +77,14 @@ func (s *Session) position(ctx *sql.Context, _ []string) (any, error) {
 		return nil, err
 	}
 	return uint64(view.Head().Position), s.tx.Outdated()
+}
+
+func (s *Session) epoch(ctx *sql.Context, _ []string) (any, error) {
+	view, err := s.tx.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return view.Head().Epoch.Number, s.tx.Outdated()
 }
 
 func (f *function) Resolved() bool {

@@ -136,7 +136,9 @@ type settings struct {
 	autocommit bool
 	// minPosition is kept only here, since some clients set it before every read.
 	minPosition reflog.Position
-	latest      bool
+	// minEpoch, if it is not nil, is the epoch that minPosition is of.
+	minEpoch *uint64
+	latest   bool
 	// maxStaleness is zero where the node's bound applies.
 	maxStaleness time.Duration
 	traits       traits
@@ -310,6 +312,9 @@ func (s *Session) readSettings(ctx *sql.Context) {
 		parser:       mode.ParserOptions(),
 		ordinary: selectLimit >= noSelectLimit && executionTime == 0 && !mode.ModeEnabled(sql.NoBackslashEscapes) &&
 			s.GetCharacterSetResults() == sql.CharacterSet_utf8mb4 && get("character_set_connection") == "utf8mb4",
+	}
+	if epoch, _ := get(varMinEpoch).(int64); epoch >= 0 {
+		s.settings.minEpoch = new(uint64(epoch))
 	}
 }
 

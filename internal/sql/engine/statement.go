@@ -42,7 +42,7 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 			if err := s.admit(ctx, s.current.meant.AST); err != nil {
 				return err
 			}
-			schema, rows, err := s.execute(ctx, statement, bindings, consume)
+			schema, rows, err := s.executeEarly(ctx, statement, bindings, consume)
 			if err != nil || rows == nil {
 				return err
 			}

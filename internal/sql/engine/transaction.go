@@ -226,14 +226,20 @@ func (t *transaction) findSavepoint(name string) int {
 	return slices.IndexFunc(t.savepoints, func(p savepoint) bool { return strings.EqualFold(p.name, name) })
 }
 
-// checkPosition refuses to go on at a position below the one that the session has since asked for.
+// checkPosition refuses to go on at a position below the one that the session has since asked for, or in a history
+// that does not have it.
 func (s *Session) checkPosition(ctx context.Context) error {
-	if !s.tx.Started() {
+	epoch := s.settings.minEpoch
+	if !s.tx.Started() && epoch == nil {
 		return nil
 	}
 	view, err := s.tx.View(ctx)
 	if err != nil {
 		return err
+	}
+	if now := view.Head().Epoch; epoch != nil && !now.Includes(*epoch, s.settings.minPosition) {
+		return fmt.Errorf("%w: it is in epoch %d, so a promotion may have undone position %d of epoch %d",
+			repo.ErrStale, now.Number, s.settings.minPosition, *epoch)
 	}
 	if position := view.Head().Position; position < s.settings.minPosition {
 		return fmt.Errorf("%w: the open transaction reads position %d, below @@%s; end it first", repo.ErrStale, position, varMinPosition)

@@ -71,6 +71,9 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	if adopts {
 		d.adoption = new(adoption)
 	}
+	if err := t.confirmEarly(ctx); err != nil {
+		return Outcome{}, err
+	}
 	landed, err := t.land(ctx, c, d)
 	if _, clash := errors.AsType[*table.ClashError](err); !clash {
 		t.releaseTurns()
@@ -83,6 +86,9 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 }
 
 func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
+	if err := t.confirmEarly(ctx); err != nil {
+		return 0, err
+	}
 	_, _ = rand.Read(p.Request[:])
 	rights, err := t.owner.Rights()
 	if err != nil {
