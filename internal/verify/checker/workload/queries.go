@@ -9,8 +9,9 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
-// queriesPerConnection is the most that one connection is asked to send in a second. That leaves each query 10 ms.
-const queriesPerConnection = 100
+// queriesPerConnection is the most that one connection is asked to send in a second. That leaves a query the time
+// to reach another region.
+const queriesPerConnection = 10
 
 // startQueries offers the application's load. Most of it reads branches that the churn has not reached, whose rows the
 // client knows. It only counts those answers, and records every other one for the judge.
@@ -28,7 +29,13 @@ func (r *Run) startQueries() {
 	gap := time.Second * time.Duration(connections) / time.Duration(r.opts.QueriesPerSecond)
 	for i := range connections {
 		n, random := replicas[i%len(replicas)], r.random(-100_000-i)
-		r.keep(time.Nanosecond, func(ctx context.Context) { r.query(ctx, n, random, gap) })
+		n.db.SetMaxIdleConns(callsPerNode + connections/len(replicas))
+		r.traffic.start(func(ctx context.Context) {
+			sleep(ctx, time.Duration(random.Int64N(int64(time.Second)))) // so that the connections are out of step
+			for ctx.Err() == nil {
+				r.query(ctx, n, random, gap)
+			}
+		})
 	}
 }
 
