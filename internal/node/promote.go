@@ -21,7 +21,7 @@ func (n *Node) PlanPromotion(ctx context.Context, survivors []string) (primary.P
 		return primary.Promotion{}, err
 	}
 	exchange := transfer.New(transfer.Options{
-		Credentials: n.credentials, Store: options.Store, Format: options.Format, Dir: options.Dir,
+		Credentials: n.credentials, Store: options.Store, Format: options.Format,
 	})
 	options.Fetch = func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error {
 		lease, err := exchange.Salvage(ctx, survivors, roots, atHand)

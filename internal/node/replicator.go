@@ -42,7 +42,7 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 		siblingAddress = cfg.Peer()
 	}
 	exchange := transfer.New(transfer.Options{
-		Credentials: i.credentials, Store: i.store, Format: serial.Format{}, Cache: cache, Dir: cfg.Data,
+		Credentials: i.credentials, Store: i.store, Format: serial.Format{}, Cache: cache,
 		SiblingAddress: siblingAddress,
 	})
 	i.closers = append(i.closers, func() error {

@@ -101,7 +101,7 @@ func (c *catalog) files() iter.Seq2[*files.File, int64] {
 
 // open opens the files of a catalog that was read from a manifest. Beyond so many, it leaves the smallest packs to be
 // opened for each read, so that a node with too many can start, and join them.
-func (c *catalog) open(dir *files.Dir, pinned *pins, most int) error {
+func (c *catalog) open(dir *files.Dir, held *fileSet, most int) error {
 	for range c.files() {
 		most--
 	}
@@ -118,7 +118,7 @@ func (c *catalog) open(dir *files.Dir, pinned *pins, most int) error {
 		if err := open(f); err != nil {
 			return err
 		}
-		pinned.files = append(pinned.files, f)
+		held.files = append(held.files, f)
 		if f.Kind == files.Index || f.Kind == files.Refs {
 			if err := f.Map(size); err != nil {
 				return err
@@ -214,15 +214,15 @@ func segmentsAfter(segments []segment.Segment, after reflog.Position) []segment.
 	return segments
 }
 
-// pins hold the files of one manifest for the states that read them.
-type pins struct {
+// fileSet holds the files of one manifest for the states that read them.
+type fileSet struct {
 	holders atomic.Int64
 	files   []*files.File
 }
 
-// pin holds the catalog's files for one holder.
-func (c *catalog) pin() *pins {
-	p := &pins{}
+// hold keeps the catalog's files for one holder.
+func (c *catalog) hold() *fileSet {
+	p := &fileSet{}
 	p.holders.Store(1)
 	for f := range c.files() {
 		f.Hold()
@@ -232,7 +232,7 @@ func (c *catalog) pin() *pins {
 }
 
 // join fails if the last holder has left.
-func (p *pins) join() bool {
+func (p *fileSet) join() bool {
 	for {
 		holders := p.holders.Load()
 		if holders == 0 || p.holders.CompareAndSwap(holders, holders+1) {
@@ -241,7 +241,7 @@ func (p *pins) join() bool {
 	}
 }
 
-func (p *pins) release() {
+func (p *fileSet) release() {
 	if p.holders.Add(-1) == 0 {
 		for _, f := range p.files {
 			f.Release()

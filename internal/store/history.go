@@ -72,3 +72,18 @@ func (v *View) Landmarks() (present []chunk.Addr, _ error) {
 	}
 	return present, nil
 }
+
+// LeasedView opens a view, and keeps what its refs reach present for later views too.
+func (s *Store) LeasedView() (*View, *Lease, error) {
+	defer s.holdOffSweeps()()
+	view := s.View()
+	targets, err := view.Landmarks()
+	if err != nil {
+		view.Release()
+		return nil, nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.guard.spare(targets...)
+	return view, s.lease(targets), nil
+}

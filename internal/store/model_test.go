@@ -431,5 +431,5 @@ func (m *model) finish() {
 	}
 	names, err := m.dir.List()
 	require.NoError(m.t, err)
-	require.Len(m.t, names, len(view.state.pins.files))
+	require.Len(m.t, names, len(view.state.held.files))
 }

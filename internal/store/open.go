@@ -51,14 +51,14 @@ func (s *Store) recover() error {
 	if s.opts.HistoryAsFound {
 		s.opts.KeepHistory = saved.History
 	}
-	pinned := &pins{}
-	pinned.holders.Store(1)
-	now := stateOf(saved, pinned)
+	held := &fileSet{}
+	held.holders.Store(1)
+	now := stateOf(saved, held)
 	s.state.Store(now)
-	if err := saved.open(s.dir, pinned, s.limits.openFiles); err != nil {
+	if err := saved.open(s.dir, held, s.limits.openFiles); err != nil {
 		return err
 	}
-	if err := s.removeStrays(pinned); err != nil {
+	if err := s.removeStrays(held); err != nil {
 		return err
 	}
 	if saved.Appending {
@@ -109,13 +109,13 @@ func (s *Store) loadCatalog() (*catalog, error) {
 	return saved, s.dir.Sync()
 }
 
-func (s *Store) removeStrays(pinned *pins) error {
+func (s *Store) removeStrays(held *fileSet) error {
 	found, err := s.dir.List()
 	if err != nil {
 		return err
 	}
 	named := map[files.Name]bool{}
-	for _, f := range pinned.files {
+	for _, f := range held.files {
 		named[f.Name] = true
 	}
 	for _, name := range found {
@@ -185,9 +185,9 @@ func (s *Store) release() error {
 	defer s.mu.Unlock()
 	if last := s.state.Load(); last != nil {
 		closed := *last
-		closed.pins = nil
+		closed.held = nil
 		s.state.Store(&closed)
-		last.pins.release()
+		last.held.release()
 	}
 	return err
 }

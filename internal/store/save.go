@@ -26,13 +26,13 @@ type tail struct {
 	// logged is the bytes of log since the last checkpoint.
 	logged int64
 	// doubtful hold the files of manifests that may or may not have reached the disk.
-	doubtful []*pins
+	doubtful []*fileSet
 	packed   []byte
 }
 
 func (t *tail) releaseDoubtful() {
-	for _, pinned := range t.doubtful {
-		pinned.release()
+	for _, held := range t.doubtful {
+		held.release()
 	}
 	t.doubtful = nil
 }
@@ -108,13 +108,13 @@ func (s *Store) save(ctx context.Context, edit func(*catalog), needed func(*stat
 	}
 	cut := s.state.Load()
 	var err error
-	if cut.pins == nil {
+	if cut.held == nil {
 		err = ErrClosed
 	} else if needed(cut) {
 		err = s.saveCut(cut, edit)
 	}
 	s.writing.Release(1)
-	if err == nil && s.state.Load().pins != cut.pins {
+	if err == nil && s.state.Load().held != cut.held {
 		s.tidy()
 	}
 	return err
@@ -143,9 +143,9 @@ func (s *Store) saveCut(cut *state, edit func(*catalog)) error {
 		s.opts.Logger.Info("the store can write again", "dir", s.opts.Dir)
 	}
 	s.adopt(next, cut, started)
-	if next.pins != cut.pins {
+	if next.held != cut.held {
 		s.tail.releaseDoubtful()
-		cut.pins.release()
+		cut.held.release()
 	}
 	return nil
 }
@@ -164,7 +164,7 @@ func (s *Store) write(cut *state, edit func(*catalog), made *scratch) (*state, e
 	}
 	// A file counts only once a manifest names it.
 	if edit == nil && len(*made) == 0 && !s.isCheckpointDue(cut) {
-		next := stateOf(saved, cut.pins)
+		next := stateOf(saved, cut.held)
 		next.refs, next.flushed = cut.refs, cut.flushed
 		next.addFlushed(stored)
 		return next, nil
@@ -295,15 +295,15 @@ func (s *Store) writeCatalog(saved *catalog, edit func(*catalog)) (*state, error
 	if saved.openPack = 0; t.pack != nil {
 		saved.openPack = t.pack.ID
 	}
-	pinned := saved.pin()
+	held := saved.hold()
 	if swapped, err := writeManifest(s.dir, saved); err != nil && swapped {
-		t.doubtful = append(t.doubtful, pinned)
+		t.doubtful = append(t.doubtful, held)
 		return nil, err
 	} else if err != nil {
-		pinned.release()
+		held.release()
 		return nil, err
 	}
-	return stateOf(saved, pinned), nil
+	return stateOf(saved, held), nil
 }
 
 // adopt publishes next, which is cut made durable, with the steps that were applied meanwhile.

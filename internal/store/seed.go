@@ -20,11 +20,11 @@ func (s *Store) Seed(ctx context.Context, dir string) (head reflog.Head, err err
 	if err := checkUnused(target); err != nil {
 		return head, fmt.Errorf("seed %s: %w", dir, err)
 	}
-	sealed, pinned, err := s.seal(ctx)
+	sealed, held, err := s.seal(ctx)
 	if err != nil {
 		return head, err
 	}
-	defer pinned.release()
+	defer held.release()
 	if err := requireAll(sealed.Notes); err != nil {
 		return head, fmt.Errorf("seed %s: %w", dir, err)
 	}
@@ -46,20 +46,20 @@ func checkUnused(dir *files.Dir) error {
 }
 
 // seal makes a checkpoint after which no file of it grows, and returns its catalog with a hold on its files.
-func (s *Store) seal(ctx context.Context) (*catalog, *pins, error) {
+func (s *Store) seal(ctx context.Context) (*catalog, *fileSet, error) {
 	var sealed *catalog
-	var pinned *pins
-	keep := func(c *catalog) { c.Appending = false; sealed, pinned = c, c.pin() }
+	var held *fileSet
+	keep := func(c *catalog) { c.Appending = false; sealed, held = c, c.hold() }
 	err := s.save(ctx, keep, func(now *state) bool {
 		if now.isCheckpointed() && s.tail.pack == nil && s.tail.log == nil {
 			keep(now.saved.clone())
 		}
 		return sealed == nil
 	})
-	if err != nil && pinned != nil {
-		pinned.release()
+	if err != nil && held != nil {
+		held.release()
 	}
-	return sealed, pinned, err
+	return sealed, held, err
 }
 
 func copyInto(ctx context.Context, target *files.Dir, sealed *catalog) error {

@@ -34,8 +34,8 @@ type state struct {
 	recent []Record
 
 	saved *catalog
-	// pins is nil once the store is closed.
-	pins *pins
+	// held is nil once the store is closed.
+	held *fileSet
 }
 
 // step is a checked change on its way to the disk. Its Chunks are set only in the log.
@@ -69,10 +69,10 @@ func (p *step) weight() int {
 }
 
 // stateOf returns the state that a manifest describes.
-func stateOf(saved *catalog, pinned *pins) *state {
+func stateOf(saved *catalog, held *fileSet) *state {
 	return &state{
 		head: saved.Head, refs: refs.NewSet(saved.Refs...), refCount: saved.RefCount, notes: saved.Notes,
-		saved: saved, pins: pinned,
+		saved: saved, held: held,
 	}
 }
 

@@ -37,8 +37,6 @@ type Options struct {
 	KeepHistory bool
 	// HistoryAsFound takes KeepHistory from the directory instead, for looking at one that may be another node's.
 	HistoryAsFound bool
-	// KeepDeltas has no effect: every store keeps them.
-	KeepDeltas bool
 	// SyncInterval is how long an applied entry may wait for the disk.
 	// Zero means until Sync is called or too much is waiting, and that the store does nothing in the background.
 	SyncInterval time.Duration
@@ -202,6 +200,8 @@ func (s *Store) publish(next *state) {
 type Stats struct {
 	Refs, Chunks, Repairs uint64
 	DiskBytes             int64
+	// SpooledBytes are on their way through the node, and are not among DiskBytes.
+	SpooledBytes int64
 	// Failure is why the store cannot write now, such as a full disk; it keeps trying.
 	Failure error
 	// Damage is set for good once damage is found that cannot be repaired: Discard the directory and copy afresh.
@@ -211,7 +211,7 @@ type Stats struct {
 // Stats returns the store's size and health.
 func (s *Store) Stats() Stats {
 	now := s.state.Load()
-	stats := Stats{Refs: now.refCount, Chunks: now.chunkCount(), Repairs: s.repairs.Load()}
+	stats := Stats{Refs: now.refCount, Chunks: now.chunkCount(), Repairs: s.repairs.Load(), SpooledBytes: s.spooled.Load()}
 	for _, size := range now.saved.files() {
 		stats.DiskBytes += size
 	}

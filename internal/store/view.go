@@ -22,11 +22,11 @@ var _ repo.View = (*View)(nil)
 func (s *Store) View() *View {
 	for {
 		v := &View{store: s, state: s.state.Load()}
-		if v.state.pins == nil {
+		if v.state.held == nil {
 			v.released.Store(true)
 			return v
 		}
-		if v.state.pins.join() {
+		if v.state.held.join() {
 			return v
 		}
 	}
@@ -35,7 +35,7 @@ func (s *Store) View() *View {
 // Release ends the view, once its reads have returned. It may be called more than once.
 func (v *View) Release() {
 	if !v.released.Swap(true) {
-		v.state.pins.release()
+		v.state.held.release()
 	}
 }
 
@@ -80,12 +80,12 @@ func (v *View) Databases() ([]string, error) {
 // whileOpen passes on a sequence that reads the view's refs, log or index. It ends at the first error.
 func whileOpen[T any](v *View, sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		if v.released.Load() || !v.state.pins.join() {
+		if v.released.Load() || !v.state.held.join() {
 			var none T
 			yield(none, ErrClosed)
 			return
 		}
-		defer v.state.pins.release()
+		defer v.state.held.release()
 		for item, err := range sequence {
 			if !yield(item, v.store.noteDamage(err)) || err != nil {
 				return

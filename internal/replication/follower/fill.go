@@ -120,13 +120,14 @@ func (f *Follower) fill(ctx context.Context) error {
 // good, and they must not hold back the others.
 func (f *Follower) salvage(ctx context.Context, targets []chunk.Addr, failure error) {
 	f.mu.Lock()
-	stranded := len(f.route.Path) == 0 && len(f.core.Sources()) > 0
+	sources := f.core.Sources()
+	stranded := len(f.route.Path) == 0 && len(sources) > 0
 	f.mu.Unlock()
 	if failure == nil || transfer.IsOwnFault(failure) || ctx.Err() != nil || !stranded || len(targets) < 2 {
 		return
 	}
 	for half := range slices.Chunk(targets, (len(targets)+1)/2) {
-		lease, err := f.transfer.Pull(ctx, "", half, nil)
+		lease, err := f.transfer.Salvage(ctx, sources, half, nil)
 		lease.Release()
 		f.salvage(ctx, half, err)
 	}

@@ -39,7 +39,7 @@ func eventually(t testing.TB, condition func() bool, what string) {
 
 func openStore(t testing.TB, role status.Role) *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: t.TempDir(), Cluster: "test", Format: chunktest.Format{}, KeepHistory: role != status.Replica, KeepDeltas: role != status.Primary,
+		Dir: t.TempDir(), Cluster: "test", Format: chunktest.Format{}, KeepHistory: role != status.Replica,
 		SyncInterval: 20 * time.Millisecond, Logger: quiet,
 	})
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -74,7 +75,7 @@ func (x *Exchange) recordsIn(after, last reflog.Position) (records []store.Recor
 func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Position) error {
 	// On a replica only the change feed reads the old log. Siblings do not share it, so it would slow their first copy.
 	for until := time.Now().Add(backfillDelay); x.role() == status.Replica && x.store.WholeAt() == 0; {
-		if time.Now().After(until) || !pause(ctx, retryInterval) {
+		if time.Now().After(until) || !parallel.Sleep(ctx, retryInterval) {
 			break
 		}
 	}

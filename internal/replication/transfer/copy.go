@@ -181,7 +181,7 @@ func (r route) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, er
 		}
 	}
 	wholeAt := c.store.WholeAt()
-	isFar := c.address != "" || wholeAt == 0 || c.store.Head().Position-wholeAt > shortGap
+	isFar := c.addresses != nil || wholeAt == 0 || c.store.Head().Position-wholeAt > shortGap
 	for more := isFar && !c.store.HasSavedCrawl(); more; {
 		var err error
 		if more, err = c.takeCopy(ctx, roots); err != nil {

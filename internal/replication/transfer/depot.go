@@ -182,7 +182,7 @@ func (x *Exchange) AwaitFrom(ctx context.Context, address string, shipments []bu
 }
 
 func (x *Exchange) sweepRegularly() {
-	for more := true; more && pause(x.life, sweepInterval); {
+	for more := true; more && parallel.Sleep(x.life, sweepInterval); {
 		x.sweep(x.store.Stats().Failure != nil)
 		x.depot.mu.Lock()
 		more = len(x.depot.shipments) > 0

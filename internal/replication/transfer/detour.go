@@ -59,7 +59,7 @@ func (d *detour) takeFrom(ctx context.Context, to referral) error {
 		return err
 	}
 	// A chain of distant siblings is slow, so it must not add more time than the shipment has taken without it.
-	if !pause(ctx, time.Duration(to.Hops)*trip/2-time.Since(d.openedAt)) {
+	if !parallel.Sleep(ctx, time.Duration(to.Hops)*trip/2-time.Since(d.openedAt)) {
 		return ctx.Err()
 	}
 	_, c, leave := sibling.begin(d.ID)

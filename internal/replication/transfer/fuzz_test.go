@@ -135,3 +135,29 @@ func FuzzParts(f *testing.F) {
 		})
 	})
 }
+
+// Whatever parts a copy has, the store stays whole.
+func FuzzCopies(f *testing.F) {
+	graph := chunktest.NewGraph(1)
+	tree := graph.Tree(chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 8})
+	packed, _, err := bundletest.Commit(graph, []reflog.Update{{Target: tree.Root}}, tree.Chunks).Pack(f.Context())
+	require.NoError(f, err)
+	f.Add(appendFrame(nil, peer.Kind(partCommits), codec.AppendBytes(nil, packed)))
+	f.Add(appendFrame(appendFrame(nil, peer.Kind(partRoots), tree.Root[:]), peer.Kind(partChunks), packed))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		onARelay(t, func(t *testing.T, x *Exchange) {
+			sp, secret := newSpool(x.store.NewSpool()), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+			defer sp.close()
+			for parts := codec.NewReader(input); parts.More() && !parallel.IsClosed(sp.ended); {
+				require.NoError(t, sp.add(secret, parts.Byte(), parts.Bytes()))
+			}
+			sp.end(nil)
+			c := &copier{route: route{Exchange: x}, taken: x.store.NewLease()}
+			defer c.taken.Release()
+			require.False(t, IsOwnFault(c.takeCommits(t.Context(), &partReader{spool: sp})))
+			verified, err := x.store.Verify(t.Context(), nil)
+			require.NoError(t, err)
+			require.Empty(t, verified.Problems)
+		})
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/drain"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/store"
@@ -48,7 +49,6 @@ type load struct {
 	*Exchange
 	urgency  urgency
 	from     []string
-	pin      pin
 	hops     byte
 	patience time.Duration
 	// cached puts what comes from other nodes in the cache.
@@ -156,7 +156,7 @@ func (l *load) fetch(ctx context.Context, indexes []int) error {
 }
 
 func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) error {
-	request := get{pin: l.pin, hops: l.hops, addrs: make([]chunk.Addr, len(indexes))}
+	request := get{hops: l.hops, addrs: make([]chunk.Addr, len(indexes))}
 	for at, i := range indexes {
 		request.addrs[at] = l.addrs[i]
 	}
@@ -238,7 +238,7 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 		} else if err == nil || limited.Err() == nil {
 			return data, true, err
 		}
-		if !pause(limited, retryInterval) {
+		if !parallel.Sleep(limited, retryInterval) {
 			return nil, true, errors.Join(ctx.Err(), cause)
 		}
 	}
@@ -267,14 +267,4 @@ func Fetch(ctx context.Context, credentials *peer.Credentials, addresses []strin
 		return nil, errors.Join(err, chunk.Missing(addr))
 	}
 	return nil, fmt.Errorf("%w: %w", store.ErrNoCopy, chunk.Missing(addr))
-}
-
-// pause returns false if ctx ended first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

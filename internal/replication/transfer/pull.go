@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -27,15 +28,19 @@ const (
 // Pull makes all that roots reach present, starting from the chunks at hand and fetching the rest from the node at
 // address. It makes no connection if nothing is missing. If that node lacks a chunk too: *chunk.MissingError.
 func (x *Exchange) Pull(ctx context.Context, address string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
-	crawl, err := x.store.NewCrawl(ctx, roots, atHand)
-	if err != nil {
-		return nil, err
-	}
-	defer crawl.Close()
-	return (&pull{route: route{Exchange: x, address: address}, crawl: crawl}).finish(ctx, nil)
+	return route{Exchange: x, addresses: []string{address}}.pull(ctx, roots, atHand)
 }
 
-// Fill is Pull from the sources, for one caller at a time. It goes on where the last call was interrupted, even by a restart.
+// Salvage is Pull for a cluster that has lost its primaries. Each chunk may come from any of the nodes at addresses,
+// which may have any role. They give only what they have themselves, since their upstreams may never answer.
+func (x *Exchange) Salvage(
+	ctx context.Context, addresses []string, roots []chunk.Addr, atHand []chunk.Chunk,
+) (*store.Lease, error) {
+	return route{Exchange: x, addresses: append([]string{}, addresses...), hops: maxHops}.pull(ctx, roots, atHand)
+}
+
+// Fill is Pull from the sources, for one caller at a time, and begins with a copy if the gap is long. It goes on where
+// the last call was interrupted, even by a restart.
 func (x *Exchange) Fill(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
 	return route{Exchange: x}.obtain(ctx, roots)
 }
@@ -49,9 +54,25 @@ func IsOwnFault(err error) bool {
 // route says where to fetch from.
 type route struct {
 	*Exchange
-	// address is the only source, unless it is empty.
-	address string
-	pin     pin
+	// addresses are nil for the node's sources, as they are at each moment.
+	addresses []string
+	hops      byte
+}
+
+func (r route) from() []string {
+	if r.addresses != nil {
+		return r.addresses
+	}
+	return r.sources.Load().addresses
+}
+
+func (r route) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
+	crawl, err := r.store.NewCrawl(ctx, roots, atHand)
+	if err != nil {
+		return nil, err
+	}
+	defer crawl.Close()
+	return (&pull{route: r, crawl: crawl}).finish(ctx, nil)
 }
 
 // pull fetches what a crawl wants.
@@ -150,7 +171,7 @@ func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
 
 func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
 	crawler := p.crawl.NewCrawler()
-	l := &load{Exchange: p.Exchange, urgency: background, pin: p.pin, patience: sessionPatience, publish: crawler.Publish}
+	l := &load{Exchange: p.Exchange, urgency: background, hops: p.hops, patience: sessionPatience, publish: crawler.Publish}
 	l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
 		p.took(len(packed))
 		return crawler.Put(ctx, c, packed)
@@ -197,16 +218,9 @@ func (b *batching) adapt(took time.Duration) {
 	}
 }
 
-func (r route) from() []string {
-	if r.address != "" {
-		return []string{r.address}
-	}
-	return r.sources.Load().addresses
-}
-
 // sitOut pauses and returns true if err may pass, and the pull has come too far to be given up yet.
 func (p *pull) sitOut(ctx context.Context, err error) bool {
 	worked := time.Duration(p.worked.Load())
 	outage := time.Since(p.began) - worked
-	return errors.Is(err, errOutage) && worked > 0 && outage < min(max(worked, minOutage), maxOutage) && pause(ctx, retryInterval)
+	return errors.Is(err, errOutage) && worked > 0 && outage < min(max(worked, minOutage), maxOutage) && parallel.Sleep(ctx, retryInterval)
 }

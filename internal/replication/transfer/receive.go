@@ -89,7 +89,7 @@ func (s *Shipment) download() error {
 		if errors.Is(err, errGone) && (own != nil || s.landedPosition() != 0) || time.Since(progressAt) >= stallPatience {
 			return err
 		}
-		if !errors.Is(err, errRerouted) && !pause(s.life, retryInterval) {
+		if !errors.Is(err, errRerouted) && !parallel.Sleep(s.life, retryInterval) {
 			return err
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
 const (
@@ -59,7 +61,7 @@ func (s *Shipment) startReferring() {
 	s.referring = true
 	r := &referrer{Shipment: s, seats: map[*shipper]seat{}}
 	s.x.spawn(func() {
-		for began := time.Now(); r.step(time.Since(began)) && pause(s.life, referInterval); {
+		for began := time.Now(); r.step(time.Since(began)) && parallel.Sleep(s.life, referInterval); {
 		}
 	})
 }

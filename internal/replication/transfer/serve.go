@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -108,7 +109,7 @@ func (c *caller) keepAlive(ctx context.Context) error {
 			case <-ctx.Done():
 			}
 		}
-		if !pause(ctx, aliveInterval) {
+		if !parallel.Sleep(ctx, aliveInterval) {
 			return nil
 		}
 		if c.owed.Load() > 0 {
@@ -140,8 +141,8 @@ func (c *caller) answer(ctx context.Context, request get) error {
 
 // answerFromStore returns the indexes of the chunks that are not present.
 func (c *caller) answerFromStore(ctx context.Context, request get, out *reply) (lacking []int, err error) {
-	view, release := c.pins.borrow(request.pin, c.store)
-	defer release()
+	view := c.store.View()
+	defer view.Release()
 	var buffer []byte
 	for i, addr := range request.addrs {
 		packed, err := view.PeekInto(addr, buffer)

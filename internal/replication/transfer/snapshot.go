@@ -14,7 +14,7 @@ import (
 )
 
 // A snapshot is a request and a header. A second request is answered with all refs, in frames of data and an end.
-// The view stays pinned while the connection lasts.
+// What the refs reach stays while the connection lasts.
 type snapshotRequest struct {
 	Notes []string
 }
@@ -22,10 +22,9 @@ type snapshotRequest struct {
 type snapshotHeader struct {
 	Head  reflog.Head
 	Notes map[string][]byte
-	Pin   pin
 }
 
-// maxSnapshotTime bounds how long a follower can pin a view. TCP's keep-alive ends that of a dead one sooner.
+// maxSnapshotTime bounds how long a caller can hold a snapshot. TCP's keep-alive ends that of a dead one sooner.
 const maxSnapshotTime = 7 * 24 * time.Hour
 
 func (x *Exchange) serveSnapshot(_ context.Context, conn *peer.Conn) error {
@@ -36,11 +35,19 @@ func (x *Exchange) serveSnapshot(_ context.Context, conn *peer.Conn) error {
 	if len(request.Notes) > 0 && conn.Peer.Role != status.Primary {
 		return fmt.Errorf("%s is a %s, and only a voter may have the group's notes", conn.Peer.Name, conn.Peer.Role)
 	}
-	view := x.store.View()
+	// Only a voter fetches the chunks before it takes the refs. What a follower shows is kept by the floor.
+	var view *store.View
+	if conn.Peer.Role == status.Primary {
+		var lease *store.Lease
+		if view, lease, err = x.store.LeasedView(); err != nil {
+			return err
+		}
+		defer lease.Release()
+	} else {
+		view = x.store.View()
+	}
 	defer view.Release()
-	id, drop := x.pins.hold(view)
-	defer drop()
-	header := snapshotHeader{Head: view.Head(), Notes: map[string][]byte{}, Pin: id}
+	header := snapshotHeader{Head: view.Head(), Notes: map[string][]byte{}}
 	for _, name := range request.Notes {
 		if note := view.Note(name); note != nil {
 			header.Notes[name] = note
@@ -92,7 +99,7 @@ func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string,
 	}
 	var obtain store.Obtain
 	if x.role() == status.Primary {
-		obtain = route{x, address, header.Pin}.obtain
+		obtain = route{Exchange: x, addresses: []string{address}}.obtain
 	}
 	return x.store.Replace(ctx, header.Head, x.receiveRefs(conn), header.Notes, obtain)
 }

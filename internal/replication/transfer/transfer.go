@@ -1,11 +1,12 @@
 // Package transfer moves all data that does not travel in an entry's record, on connections of its own so that the log
 // never queues behind it. Chunks move in two ways.
 //
-// A shipment is the stream of a commit's new chunks, pushed from its origin. Every node passes the bytes on as they come,
-// so a commit crosses the whole tree in the time of its slowest link.
+// A shipment is a stream of chunks, mostly as deltas, that its origin encodes once. Every node passes the bytes on as they
+// come, so it crosses the whole tree in the time of the slowest link. A big commit is pushed as one, and a node that is
+// empty or far behind asks for one, which is called a copy.
 //
-// A load asks for chunks by hash. It serves queries on a node that lacks data, first copies, repairs, and whatever a
-// shipment did not bring. A node that lacks a chunk asks its own source, so loads also pass through the tree.
+// A load asks for chunks by hash. It serves queries on a node that lacks data, repairs, and whatever a shipment did not
+// bring. A node that lacks a chunk asks its own source, so loads also pass through the tree.
 //
 // Snapshots of the refs, and old parts of the log, have a conversation each.
 package transfer
@@ -33,8 +34,6 @@ type Options struct {
 	Format      chunk.Format
 	// Cache may be nil.
 	Cache *diskcache.Cache
-	// Dir is where shipments are kept, in files without names. Empty means the system's temporary directory.
-	Dir string
 	// SiblingAddress is where a replica serves ServeSiblings. Empty means that it does not share.
 	SiblingAddress string
 }
@@ -54,7 +53,6 @@ type Exchange struct {
 	flights  flights
 	depot    depot
 	backlog  backlog
-	pins     pins
 	progress progress
 	received atomic.Uint64
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.

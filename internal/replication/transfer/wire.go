@@ -45,7 +45,7 @@ const (
 // The frames of a session, on which any number of requests and shipments are under way at once.
 const (
 	// From the caller:
-	kindGet   peer.Kind = iota + 5 // request(8) pin(8) hops(1) address(20)...
+	kindGet   peer.Kind = iota + 5 // request(8) unused(8) hops(1) address(20)...
 	kindWatch                      // a ledger.Selection as CBOR: push the new shipments that concern it
 	kindWant                       // a want as CBOR
 	kindDrop                       // shipment(8): send no more of it
@@ -87,7 +87,6 @@ const (
 // get asks for chunks by hash.
 type get struct {
 	id    uint64
-	pin   pin
 	hops  byte
 	addrs []chunk.Addr
 }
@@ -95,7 +94,7 @@ type get struct {
 const getHeader = 17
 
 func (g get) encode() []byte {
-	body := append(appendNumbers(make([]byte, 0, getHeader+len(g.addrs)*chunk.AddrSize), g.id, uint64(g.pin)), g.hops)
+	body := append(appendNumbers(make([]byte, 0, getHeader+len(g.addrs)*chunk.AddrSize), g.id, 0), g.hops)
 	return appendAddrs(body, g.addrs)
 }
 
@@ -103,8 +102,7 @@ func decodeGet(body []byte) (get, error) {
 	if size := len(body) - getHeader; size < 0 || size%chunk.AddrSize != 0 || size > batchSize*chunk.AddrSize {
 		return get{}, fmt.Errorf("request for chunks: %w", codec.ErrMalformed)
 	}
-	r := codec.NewReader(body)
-	return get{id: r.Uint64(), pin: pin(r.Uint64()), hops: r.Byte(), addrs: addrsIn(body[getHeader:])}, nil
+	return get{id: binary.LittleEndian.Uint64(body), hops: body[getHeader-1], addrs: addrsIn(body[getHeader:])}, nil
 }
 
 // want asks for a shipment from an offset on.

@@ -153,7 +153,12 @@ func (w *world) checkQuiet() {
 
 // checkNothingIsLeft runs once the floor has passed every entry, so that no shipment is worth keeping.
 func (w *world) checkNothingIsLeft() {
-	w.checkNoOpenFiles(w.shipmentsDir())
+	for _, v := range w.primary.voters {
+		w.checkNoSpools("a voter", v.store)
+	}
+	for _, n := range w.nodes {
+		w.checkNoSpools(n.Name, n.process.store)
+	}
 	w.collectEverywhere()
 	w.checkNoNodeHas(w.primary.churn.abandoned...)
 }
@@ -166,6 +171,13 @@ func (w *world) checkNoOpenFiles(dir string) {
 		if target, err := os.Readlink(descriptor); err == nil && strings.HasPrefix(target, dir+"/") {
 			w.fail("%s is left open", target)
 		}
+	}
+}
+
+// checkNoSpools sees every spool that has a file, since no stage adopts the first part of a shipment.
+func (w *world) checkNoSpools(name string, st *store.Store) {
+	if bytes := st.Stats().SpooledBytes; bytes != 0 {
+		w.fail("%s still has %d bytes of shipments", name, bytes)
 	}
 }
 

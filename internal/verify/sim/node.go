@@ -61,7 +61,7 @@ func (n *node) boot() {
 
 func (w *world) openStore(name string, disk vfs.FS, keepHistory bool) *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: "data", FS: disk, Cluster: cluster, Format: chunktest.Format{}, KeepHistory: keepHistory, KeepDeltas: true,
+		Dir: "data", FS: disk, Cluster: cluster, Format: chunktest.Format{}, KeepHistory: keepHistory,
 		Logger: silent,
 	})
 	w.must(err, name, "open its store")
@@ -98,7 +98,7 @@ func (n *node) start() {
 	p.store = w.openStore(n.Name, n.disk, n.Role == status.Relay)
 	cache := diskcache.New(n.cacheDir, n.cacheSize)
 	opts := transfer.Options{
-		Credentials: p.credentials, Store: p.store, Format: chunktest.Format{}, Cache: cache, Dir: w.shipmentsDir(),
+		Credentials: p.credentials, Store: p.store, Format: chunktest.Format{}, Cache: cache,
 	}
 	if n.Role == status.Replica {
 		opts.SiblingAddress = n.Name
@@ -135,8 +135,6 @@ func (p *process) releaseViews() {
 		tx.view.Release()
 	}
 }
-
-func (w *world) shipmentsDir() string { return w.subdir("shipments") }
 
 // keep changes the node's setting.
 func (n *node) keep(keeps reflog.Selection) {

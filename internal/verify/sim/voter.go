@@ -34,7 +34,7 @@ func (v *voter) start() {
 	}
 	v.program = v.w.newProgram(v.name, status.Primary)
 	v.exchange = transfer.New(transfer.Options{
-		Credentials: v.program.credentials, Store: v.store, Format: chunktest.Format{}, Dir: v.w.shipmentsDir(),
+		Credentials: v.program.credentials, Store: v.store, Format: chunktest.Format{},
 	})
 	v.program.closers = append(v.program.closers, v.exchange.Close)
 	follower.Feed(v.program.server, v.store, v.exchange, v)
