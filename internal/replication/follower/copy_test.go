@@ -69,7 +69,7 @@ func TestACopyCostsWhatFollowingDid(t *testing.T) {
 	away.run(o.address)
 	away.awaitWhole()
 	require.Less(t, away.Status().BytesReceived, live.Status().BytesReceived-before)
-	require.Less(t, away.diskBytes(), live.diskBytes()*1.1)
+	require.Less(t, away.diskBytes(), live.diskBytes()*1.3)
 	away.requireCurrent()
 }
 

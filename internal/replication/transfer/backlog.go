@@ -105,14 +105,14 @@ func (b *backlog) awaitBases(ctx context.Context, notice bundle.Notice) error {
 }
 
 // Replay stores the chunks of the deferred entries up to a position, each after its shipments. It passes over an entry
-// that still lacks something.
+// that cannot be stored, since the fill that follows loads what is needed, or finds the cause.
 func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 	for d := x.backlog.advance(nil); d != nil && d.position <= until; d = x.backlog.advance(d) {
 		if err := x.Await(ctx, d.shipments); err != nil {
 			return err
 		}
-		if _, err := x.applyBundle(ctx, d.bundle); err != nil && !chunk.IsMissing(err) {
-			return err
+		if _, err := x.applyBundle(ctx, d.bundle); err != nil && ctx.Err() != nil {
+			return ctx.Err()
 		}
 	}
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
@@ -170,6 +172,8 @@ type copier struct {
 	taken *store.Lease
 	// commits counts those that the latest copy brought.
 	commits int
+	// failures counts the copies that brought none for want of a source.
+	failures int
 }
 
 func (r route) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
@@ -228,7 +232,7 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 		s, _ = c.requestCopy(ctx, from[0], copyRequest{list(wants), list(haves)})
 	}
 	if s == nil {
-		return false, ctx.Err()
+		return c.mayRetry(ctx), ctx.Err()
 	}
 	defer s.Release()
 	if !isFirst {
@@ -236,12 +240,22 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	}
 	c.commits = 0
 	parts := &partReader{spool: s.spool}
-	if err := c.takeCommits(ctx, parts); err != nil && !chunk.IsMissing(err) {
+	// A big commit that was saved half way must be finished first, which the next call does.
+	if err := c.takeCommits(ctx, parts); errors.Is(err, syscall.ENOSPC) || err != nil && c.store.HasSavedCrawl() {
 		return false, err
+	}
+	if c.commits == 0 {
+		return parts.err != nil && c.mayRetry(ctx), ctx.Err()
 	}
 	// A first copy was made for another node, perhaps long ago, and has none of the past that a relay keeps.
 	fallsShort := isFirst && (s.After+shortGap < head || len(c.lacking(wants)) > shortGap)
-	return c.commits > 0 && (parts.nextKind(ctx) != partEnd || fallsShort), ctx.Err()
+	return parts.nextKind(ctx) != partEnd || fallsShort, ctx.Err()
+}
+
+// mayRetry bears a few failures, since loading everything by hash would cost much more than the wait.
+func (c *copier) mayRetry(ctx context.Context) bool {
+	c.failures++
+	return c.failures < 3 && parallel.Sleep(ctx, aliveInterval)
 }
 
 // takeCommits stores the commits of a copy until that ends or breaks off.

@@ -124,14 +124,18 @@ func TestASnapshotOutlastsCollectionAtItsSource(t *testing.T) {
 	p := newPair(t)
 	tree := p.graph.Tree(chunktest.Shape{Depth: 2, Fanout: 8, LeafSize: 50})
 	p.point(t, tree)
+	collect := func() error {
+		_, err := p.from.Collect(t.Context(), store.CollectOptions{Floor: 2, Full: true})
+		return err
+	}
 	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, func(reflog.Head) error {
 		p.point(t, chunktest.Commit{})
-		collected, err := p.from.Collect(t.Context(), store.CollectOptions{Floor: 2, Full: true})
-		require.EqualValues(t, len(tree.Chunks), collected.ChunksRemoved)
-		return err
+		return collect()
 	}))
 	require.EqualValues(t, 1, p.to.Head().Position)
 	p.requireWhole(t, tree.Root)
+	isEmptied := func() bool { return collect() == nil && p.from.Stats().Chunks == 0 }
+	require.Eventually(t, isEmptied, time.Minute, 10*time.Millisecond, "only the snapshot kept the chunks")
 }
 
 func TestNotesAreForVotersOnly(t *testing.T) {
