@@ -215,3 +215,13 @@ identity. They now demand the number that the promotion reported, and that the n
 `TestAReplicaServesOnlySiblingsThatAreNotForgotten` demanded that a replica refuse the bulk service. A replica may be the only survivor with a
 commit, so a node that is being promoted now fetches from it. The test demands that this works, and is refused to a forgotten node. A replica
 must still refuse to feed the log or a snapshot.
+
+## Copies
+
+These three have not yet been judged by a second reader.
+
+| Test | Why it failed | Now |
+|---|---|---|
+| `TestASlowFirstCopyKeepsItsHold` | It deleted the branch that a replica was copying, and wanted the copy to go on. A replica now gives such a branch up | A relay, which keeps history, copies the deleted branch, and a replica copies one that stays. The relay's case found a fault that `5677a85` has too: progress counted only at the end of a batch, so a slow copy lost its hold |
+| `TestASnapshotOutlastsCollectionAtItsSource` | It wanted a pass to remove the chunks of a snapshot under way, which an open view could still read. A lease now keeps them | The pass runs at the same moment, the snapshot must be whole, and the chunks must go afterwards |
+| The simulator's check that no shipment is left | It did not fail, but looked in a directory that spools no longer use | Every store must count no spooled bytes |

@@ -57,7 +57,7 @@ func TestAStageTakesRecordsWhereASpoolHasThem(t *testing.T) {
 		require.NoError(t, spool.Append(record, i%100 > 0))
 		read := make([]byte, len(record))
 		require.NoError(t, spool.Read(read, at))
-		require.Equal(t, []byte(record), read)
+		require.Equal(t, record, read)
 		require.NoError(t, stage.PutSpooled(t.Context(), c, record, spool, at))
 		require.NoError(t, rival.PutSpooled(t.Context(), c, record, spool, at))
 		at += int64(len(record))

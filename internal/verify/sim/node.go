@@ -2,8 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -66,13 +64,6 @@ func (w *world) openStore(name string, disk vfs.FS, keepHistory bool) *store.Sto
 	})
 	w.must(err, name, "open its store")
 	return st
-}
-
-// subdir makes a real directory.
-func (w *world) subdir(names ...string) string {
-	dir := filepath.Join(w.dir, filepath.Join(names...))
-	w.must(os.MkdirAll(dir, 0o700), "the simulator", "make a directory")
-	return dir
 }
 
 // process is one run of a node.
