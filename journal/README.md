@@ -17,6 +17,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [streaming-before-commit](streaming-before-commit.md): built, measured and removed
 - [what-the-disk-cache-keeps](what-the-disk-cache-keeps.md): policies for a disk a twentieth of the data
 - [reading-ahead](reading-ahead.md): cold scans over a long link
+- [prefetching-by-dry-runs](prefetching-by-dry-runs.md): one way for every other cold walk to fetch ahead, and old commits on a replica
 - [borrowing-an-upstream](borrowing-an-upstream.md): following another relay while one's own is dead or late
 - [first-copy](first-copy.md): the speed of a first copy, and an import beside small edits
 - [resuming-a-copy](resuming-a-copy.md): keeping what an interrupted copy has fetched
@@ -75,6 +76,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [writers-on-one-branch](writers-on-one-branch.md): taking turns instead of retrying
 - [foreign-keys](foreign-keys.md): checks and cascades, also in replays and merges
 - [finishing-a-merge](finishing-a-merge.md): conflicts without a working set
+- [commits-that-own-earlier-writes](commits-that-own-earlier-writes.md): `dolt_commit` after autocommit, without a working set or a rewrite
 - [history-queries](history-queries.md): Dolt's diff, log and blame tables
 - [rows-in-the-feed](rows-in-the-feed.md): the rows of each change, in pages
 - [table-speed-beside-dolt](table-speed-beside-dolt.md): loads, scans and joins, with the cases that are slower

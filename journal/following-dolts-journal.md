@@ -68,3 +68,18 @@ all 1,280 changes arrived, and three gaps were marked all the same, since nothin
   needless gap. A refusal now counts only if the same URL then gives the first byte.
 - A withheld delete of the default branch, followed by its re-creation, would have passed as exact. Withholding is now a gap.
 - The check for an unrelated source passed if any ref stayed, and it counted properties. With a cursor in every database it would never have refused.
+
+## What it costs the source
+
+Dolt starts a SQL session for every request, even a read of 40 bytes. `BenchmarkIdleMirror` gives the share of a core for one idle database, in three runs of 10 s each,
+with the two builds running side by side:
+
+| | Dolt | The leader, with all its other work |
+|---|---|---|
+| A poll every 4 ms (5677a85) | 17.4, 15.0, 17.4% | 15.1, 13.1, 15.2% |
+| Slowing to 250 ms after 2 s of quiet | 0.3, 0.4, 0.4% | 2.1, 1.7, 2.1% |
+
+The protocol has no call that waits for a change. At Ferngate's rate a source is seldom quiet for 2 s, so it keeps the quick poll and its lag.
+
+`dolt_gc()` waits for every session. The mirror closed its streams after a second, but a paused process closes nothing. Each stream now has a gRPC deadline, which the
+server enforces: with all primaries paused the collection took 5.9 s, where it had hung. Dolt's HTTP downloads hold a session too, and have no deadline that a client can set.

@@ -56,3 +56,10 @@ After each run all eight surviving nodes had the source's branches and hashes, a
 A stage ends with its write, and committing part of a copy would show a state that the source never had. So a round that has fetched
 over 4 MiB also writes what it gets to table files, each as large as all before it, and the next round reads those first. That costs a
 second write of a first copy. The files are on one voter: a new leader starts a large download again.
+
+## One walk for all copies
+
+A push and a mirror had a walk of their own, beside the store's crawl. They now feed that crawl. Copying 104,110 chunks from another cluster over loopback, in turns, at a load
+of about 40, took 2.3, 2.6 and 2.2 s with the old walk, and 2.2, 3.4 and 2.7 s with the crawl. So the crawl is no faster, and may be a fifth slower there.
+
+The mirror's spool stays. The store can save one interrupted copy, and its voter needs that one to catch up. A mirror's download of hours would hold it, and several mirrors would need one each.

@@ -37,3 +37,24 @@ is asked does not have it. A Dolt server in the loop makes its own roots, and is
 
 A source may delete the default branch, or have twins. Refusing the whole round would be simplest, but after a rename at the source
 the new branch would never arrive, and so could never be made the default. So only those changes are withheld, and status says so.
+
+## A collection is no restore
+
+The ambiguous case above was no rare one: bots delete the branch that they last wrote, and Dolt collects by itself. The mirror then paused, and the replicas
+went on serving the deleted branch. A Dolt server gives two more signs, and the mirror now pauses only if one of them speaks against a collection.
+
+| Sign | Means |
+|---|---|
+| Its journal begins as the cursor's did, or earlier than the cursor | An older copy of the directory was put back |
+| None of its files is under `oldgen/`, which their URLs show | It was never collected, as after `dolt backup restore` |
+
+Comparing the names of its files with those that the mirror last saw would catch one more restore, a copy that was taken right after a collection. But files are
+named by their content, so creating a branch, deleting it and collecting can give the same names again. That restore is now followed, with a gap.
+
+The test with a real `dolt backup restore` found an older fault. The new store's journal begins with an empty root, and is later than the cursor, so the mirror
+went on from that root and failed for ever with "the source has no branches". It now starts from a later journal's first root only in a store that was collected.
+
+## Lag
+
+"Synced" was set only by a round that left nothing to read, which a busy source on a long link never has. As a measure of lag it would have raised false alarms.
+The mirror now notes a size of the journal, and counts as synced to that moment once it has passed that size.

@@ -94,6 +94,7 @@ func BenchmarkColdWalks(b *testing.B) {
 		{"ancestor", "SELECT name FROM `atlas/main~300`.p WHERE id = 2"},
 		{"history", "SELECT SUM(CRC32(name)) FROM atlas.dolt_history_p WHERE id = 2"},
 		{"blame", "SELECT commit FROM atlas.dolt_blame_p WHERE id = 1"},
+		{"diffs", "SELECT COUNT(*) FROM atlas.dolt_diff"},
 		{"subquery", "SELECT SUM((SELECT CRC32(name) FROM atlas.p WHERE p.id = a.id * 299)) " +
 			"FROM atlas.p a WHERE a.id < 300"},
 	} {

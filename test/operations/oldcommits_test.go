@@ -35,6 +35,7 @@ func TestAnOldCommitReadsAlikeOnEveryNode(t *testing.T) {
 		{Name: "primary", Role: status.Primary},
 		{Name: "relay", Role: status.Relay, Upstreams: []string{"primary"}},
 		{Name: "full", Role: status.Replica, Upstreams: []string{"relay"}},
+		{Name: "wiped", Role: status.Replica, Upstreams: []string{"relay"}},
 		{Name: "caching", Role: status.Replica, Upstreams: []string{"relay"}, Settings: config.Overrides{"keep": "[]"}},
 	}})
 	primary := c.Node("primary")
@@ -56,6 +57,19 @@ func TestAnOldCommitReadsAlikeOnEveryNode(t *testing.T) {
 	byTime := "SELECT COUNT(name) FROM `atlas/forced`.places AS OF '" + answerOf(db, "SELECT NOW(6)") + "'"
 	execAll(t, db, "CALL dolt_branch('-f', 'forced', 'main')", "CALL dolt_branch('-D', 'deleted')")
 	addPlaces(t, primary, 2, 2)
+	// After this many entries, an empty replica starts from a snapshot, and then fetches the log before it.
+	for i := range 50 {
+		execAll(t, db, fmt.Sprintf("CALL dolt_tag('v%d')", i))
+	}
+	wiped := c.Node("wiped")
+	require.NoError(t, wiped.Stop())
+	require.NoError(t, wiped.Wipe())
+	start(t, c, wiped)
+	eventually(t, func(c *assert.CollectT) {
+		node, err := wiped.Client.Node(t.Context())
+		require.NoError(c, err)
+		assert.Zero(c, node.Oldest)
+	})
 	awaitPlaces(t, "1,2", c.Nodes()...)
 
 	collect := func(n *localcluster.Node) { exits(t, 0, "gc", "--node", n.HTTP, "--full") }

@@ -90,7 +90,7 @@ func prefetchRows(
 			}
 		}
 	}
-	return chunk.Prefetching(ctx, view, limited, func(ctx context.Context, event reflog.Event) error {
+	reads := func(ctx context.Context, event reflog.Event) error {
 		shown, _ := q.show(event)
 		_, err := chunk.Prefetch(ctx, view, shown.Changes, func(ctx context.Context, c Change) error {
 			if !c.hasRows() {
@@ -99,7 +99,17 @@ func prefetchRows(
 			return page.Peek(ctx, c.Old, c.New)
 		})
 		return err
-	})
+	}
+	return func(yield func(reflog.Event, error) bool) {
+		for event, err := range chunk.Prefetching(ctx, view, limited, reads) {
+			if errors.Is(err, repo.ErrStale) {
+				err = refusal(http.StatusServiceUnavailable, "cannot list rows: %v", err)
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
 }
 
 func rowsError(event Event, c Change, now reflog.Epoch, err error) error {

@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,81 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
-// farNode has no chunks of its own, like a follower that keeps nothing.
-type farNode struct {
-	repo.Node
-	// await runs before a read of a chunk that was not sent for, which is given its number.
-	await func(ctx context.Context, number int) error
-
-	mu sync.Mutex
-	// here has true for the chunks that have come, and false for those on their way.
-	here       map[chunk.Addr]bool
-	roundTrips int
-}
-
-func (n *farNode) Caching() repo.Caching         { return n }
-func (n *farNode) Consult(func(chunk.Addr) bool) {}
-func (n *farNode) ReadsThrough() bool            { return true }
-
-func (n *farNode) ReadThrough(whole repo.View) repo.RemoteView { return &farView{View: whole, node: n} }
-
-func (n *farNode) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-	view, err := n.Node.Read(ctx, need)
-	return &farView{View: view, node: n}, err
-}
-
-type farView struct {
-	repo.View
-	node *farNode
-	cold atomic.Bool
-}
-
-func (v *farView) Has(chunk.Addr) (bool, error) { return false, nil }
-func (v *farView) IsCold() bool                 { return v.cold.Load() }
-
-func (v *farView) Prefetch(addrs []chunk.Addr) {
-	v.node.mu.Lock()
-	defer v.node.mu.Unlock()
-	for _, addr := range addrs {
-		if !v.node.here[addr] {
-			v.node.here[addr] = false
-		}
-	}
-}
-
-func (v *farView) GetInto(ctx context.Context, addr chunk.Addr, _ []byte) ([]byte, error) {
-	return v.Get(ctx, addr)
-}
-
-// Get counts a round trip for a chunk that has not come. All that is on its way comes with it.
-func (v *farView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
-	n := v.node
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if !n.here[addr] {
-		if err := chunk.Postpone(ctx, addr); err != nil {
-			return nil, err
-		}
-		v.cold.Store(true)
-		if n.roundTrips++; n.await != nil {
-			if err := n.await(ctx, n.roundTrips); err != nil {
-				return nil, err
-			}
-		}
-		for coming := range n.here {
-			n.here[coming] = true
-		}
-		n.here[addr] = true
-	}
-	return v.View.Get(ctx, addr)
-}
-
-func serveFar(t *testing.T, whole repo.Node, await func(context.Context, int) error) (*farNode, testServer) {
-	far := &farNode{Node: whole, await: await, here: map[chunk.Addr]bool{}}
+func serveFar(t *testing.T, whole repo.Node, await func(context.Context, int) error) (*repotest.Far, testServer) {
+	far := repotest.NewFar(whole, await)
 	return far, serve(t, Options{Node: far})
 }
 
@@ -139,9 +69,9 @@ func TestColdReadsTakeFewRoundTripsAndLittleElse(t *testing.T) {
 	} {
 		far, server := serveFar(t, whole, nil)
 		require.Equal(t, c.ask(want.query), server.connect("db").ask(want.query), want.query)
-		t.Logf("%.70s: %d round trips, %d chunks", want.query, far.roundTrips, len(far.here))
-		assert.LessOrEqual(t, far.roundTrips, want.roundTrips, "%.70s", want.query)
-		assert.LessOrEqual(t, len(far.here), want.chunks, "%.70s", want.query)
+		t.Logf("%.70s: %d round trips, %d chunks", want.query, far.RoundTrips(), far.Fetched())
+		assert.LessOrEqual(t, far.RoundTrips(), want.roundTrips, "%.70s", want.query)
+		assert.LessOrEqual(t, far.Fetched(), want.chunks, "%.70s", want.query)
 	}
 }
 
@@ -224,8 +154,8 @@ func failEachReadInTurn(t *testing.T) {
 				assert.Regexp(t, "^error 1297", got, "read %d of %s", failing, query)
 			}
 			answered.Store(true)
-			assert.LessOrEqual(t, far.roundTrips, failing+underWay, "it waited again: %s", query)
-			reached = far.roundTrips >= failing
+			assert.LessOrEqual(t, far.RoundTrips(), failing+underWay, "it waited again: %s", query)
+			reached = far.RoundTrips() >= failing
 			assert.Equal(t, want, client.askEach(query), "after read %d of %s", failing, query)
 		}
 	}

@@ -3,7 +3,9 @@ package server
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -57,7 +59,7 @@ func (w walked) roundTrips(t *testing.T, query string) int {
 	require.NotRegexp(t, "^error", want, query)
 	far, server := serveFar(t, w.node, nil)
 	require.Equal(t, want, server.connect("db").ask(query), query)
-	return far.roundTrips
+	return far.RoundTrips()
 }
 
 // A loop that waits for each item takes hundreds of round trips more at the larger size. One that prefetches takes a
@@ -123,4 +125,15 @@ func TestNoColdWalkWaitsForEachItem(t *testing.T) {
 	} {
 		assert.Equal(t, opening, large.roundTrips(t, query), "names and hashes need no chunk: %s", query)
 	}
+}
+
+func TestAStaleNodePrefetchesACommitThatIsReadByHash(t *testing.T) {
+	whole, age := newNode(t), new(atomic.Int64)
+	c := serve(t, Options{Node: whole}).connect("")
+	fillPlaces(c, 5000)
+	query := fmt.Sprintf("SELECT SUM(CRC32(name)) FROM `db/%s`.p", c.ask("SELECT HASHOF('main')"))
+	age.Store(int64(time.Hour))
+	far, server := serveFar(t, agingNode{whole, age}, nil)
+	server.connect("").expect(query, c.ask(query))
+	assert.LessOrEqual(t, far.RoundTrips(), 15)
 }

@@ -9,4 +9,4 @@ import (
 func (t *Tx) History() tree.Source { return t.source() }
 
 // Committed reads the tables of commits, without the transaction's edits. It must have resolved a name already.
-func (t *Tx) Committed() table.Store { return table.Store{Cache: t.repo.tables, Chunks: t.view} }
+func (t *Tx) Committed() table.Store { return table.Store{Cache: t.repo.tables, Chunks: t.chunks()} }

@@ -22,6 +22,14 @@ func (t *Tx) ForgetOutdated() {
 	}
 }
 
+// chunks reads the transaction's chunks. An outdated view would hide that they can be prefetched.
+func (t *Tx) chunks() chunk.Getter {
+	if view, outdated := t.view.(repo.Outdated); outdated {
+		return view.Old
+	}
+	return t.view
+}
+
 // resolveOutdated finds a commit that a name gives by its hash. It does not say that there is none, since the commit
 // may be newer than the view.
 func (t *Tx) resolveOutdated(ctx context.Context, view repo.Outdated, name Name) (Revision, error) {

@@ -260,7 +260,7 @@ func (t *Tx) openRevision(ctx context.Context, revision Revision) (*Checkout, er
 
 func (t *Tx) store(database string) table.Store {
 	return table.Store{
-		Cache: t.repo.tables, Chunks: t.view, Writable: t.writable, ReadMode: &t.readMode,
+		Cache: t.repo.tables, Chunks: t.chunks(), Writable: t.writable, ReadMode: &t.readMode,
 		Counters: counters{t, database}, Files: t.files,
 	}
 }
@@ -281,7 +281,7 @@ func (t *Tx) staged() chunk.ReadWriter {
 	}{chunk.Either(t.stage, t.view), t.stage}
 }
 
-func (t *Tx) source() tree.Source { return tree.Source{Chunks: t.view, Cache: t.repo.nodes} }
+func (t *Tx) source() tree.Source { return tree.Source{Chunks: t.chunks(), Cache: t.repo.nodes} }
 
 // Edited returns the checkout that the transaction has written to, or nil.
 func (t *Tx) Edited() *Checkout {

@@ -87,7 +87,7 @@ func (t Tree) descend(ctx context.Context, choose func(*Node) (int, error)) (*Cu
 		}
 		i = min(i, n.count-1)
 		c.path = append(c.path, frame{n, i})
-		if n, err = t.Source.searchChild(ctx, n, i); err != nil {
+		if n, err = t.searchChild(ctx, n, i); err != nil {
 			return nil, err
 		}
 	}

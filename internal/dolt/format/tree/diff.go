@@ -146,19 +146,22 @@ func (s *side) head() (Entry, int) {
 	return Entry{}, -1
 }
 
-// narrow skips what lies before a range, and ends at the first leaf entry after it. A subtree has its last key.
+// narrow skips what lies before a range, and ends once a key after it has been seen. A subtree has its last key.
 func (s *side) narrow(within Range) {
 	for entry, level := s.head(); level >= 0; entry, level = s.head() {
 		switch place := within(entry.Key); {
 		case place < 0:
 			s.skip()
-		case place > 0 && level == 0:
+		case place > 0 && (level == 0 || s.path[len(s.path)-1].isPast(within)):
 			s.path = nil
 		default:
 			return
 		}
 	}
 }
+
+// isPast reports whether the entry before a frame's place lies after a range, and so all from there on does too.
+func (f frame) isPast(within Range) bool { return f.index > 0 && within(f.node.keys.at(f.index-1)) > 0 }
 
 // weight counts the leaf entries under the head.
 func (s *side) weight() uint64 {

@@ -86,7 +86,7 @@ func (s *side) height() int {
 // appendSubtrees appends the entries of a frame, from its place on, that may have keys in the Differ's range.
 func (d *Differ) appendSubtrees(dst []subtree, f frame) []subtree {
 	for ; f.valid(); f.index++ {
-		if d.within != nil && f.index > 0 && d.within(f.node.keys.at(f.index-1)) > 0 {
+		if d.within != nil && f.isPast(d.within) {
 			break
 		}
 		if d.within == nil || d.within(f.node.keys.at(f.index)) >= 0 {

@@ -131,7 +131,7 @@ func (t Tree) Find(ctx context.Context, key []byte) (stored, value []byte, found
 		case found:
 			return n.keys.at(i), n.values.at(i), true, nil
 		}
-		if n, err = t.Source.searchChild(ctx, n, i); err != nil {
+		if n, err = t.searchChild(ctx, n, i); err != nil {
 			return nil, nil, false, err
 		}
 	}

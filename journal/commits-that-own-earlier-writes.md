@@ -1,0 +1,28 @@
+# Commits that own earlier writes
+
+## The problem
+
+Dolt's users write under autocommit, and then call `dolt_commit`. Here each of those writes was a commit already, so the call made an empty one. Blame named
+"Transaction commit", and revert and cherry-pick had nothing to do.
+
+## Options
+
+Only the last was built. The others fail on what they mean, and not on a number.
+
+| | Why not |
+|---|---|
+| Working sets, as in Dolt | Every replica, the feed and the log would need a second kind of state for each branch |
+| Replace the unnamed commits with one | It gives Dolt's history exactly. But each `dolt_commit` is then a forced move: a protected branch refuses it, clones that pulled in between diverge, and hashes from the feed are collected |
+| Keep the empty commit, and have blame, revert and cherry-pick look behind it | Each reader of history needs the rule, and a clone in Dolt has none of it |
+| **Two parents: the commit before the writes, and the last of them** | Taken. It is a fast-forward, and whatever goes by the first parent finds the writes in it |
+
+The price is that `dolt_log` still lists the unnamed commits, that `dolt_diff_T` shows their rows twice, as after any merge, and that Dolt will not cherry-pick it.
+
+## Where the run begins
+
+My first idea was the last commit with a message. But a database that is loaded under autocommit has no such commit after its first, and a branch inherits
+that load. Reverting the branch's first `dolt_commit` would then have dropped every table. So the run also stops at the commit that the branch was created at,
+and at what it shares with the default branch, which still works once the log has pruned the creation.
+
+`BEGIN`, an edit and `dolt_commit('-m', ...)` was the documented way to name one transaction, and it must not start to own other writers' work. So a transaction
+with edits adopts earlier ones only with `-a` or `-A`, which is also what Dolt needs before it takes anything that was not added.
