@@ -184,9 +184,6 @@ func (f *feeder) send(ctx context.Context) error {
 		select {
 		case <-changed:
 			offerDue = false
-			if wants == protocol.StandbyEntries {
-				time.Sleep(protocol.StandbyDelay)
-			}
 		case <-spacing:
 			offerDue, spacing = true, nil
 		case <-f.moved:
@@ -225,7 +222,7 @@ func (f *feeder) sendRecords() (wants protocol.Entries, more bool, err error) {
 		return wants, false, err
 	}
 	for _, record := range records {
-		if wants != protocol.AllEntries && !f.races(record) {
+		if wants == protocol.SmallEntries && !f.races(record) {
 			f.unsent = record.Entry.Position
 		} else if err := transfer.QueueRecord(f.conn, kindRecord, record); err != nil {
 			return wants, false, err

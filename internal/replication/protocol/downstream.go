@@ -20,8 +20,6 @@ const (
 	// SmallRate bounds the bytes a second that a feed other than the parent sends, and SmallBurst those at once.
 	// That is room for some 400 one-row changes a second. What is over comes from the parent alone.
 	SmallRate, SmallBurst = 256 << 10, 128 << 10
-	// StandbyDelay lets a relay serve the nodes whose parent it is before those that will most likely drop the copy.
-	StandbyDelay = 25 * time.Millisecond
 	// MaxEarly is how far beyond its own position a follower keeps the small entries that come before their turn.
 	MaxEarly = 256
 )
@@ -32,8 +30,6 @@ type Entries int
 // A follower wants all from its parent, small ones from its other feeds, and none from the rest.
 const (
 	NoEntries Entries = iota
-	// StandbyEntries are SmallEntries that wait for StandbyDelay.
-	StandbyEntries
 	SmallEntries
 	AllEntries
 )
@@ -77,9 +73,6 @@ func (d *Downstream) Receive(now time.Duration, m Up) error {
 		if m.SmallOnly {
 			d.wants = SmallEntries
 		}
-		if m.Standby {
-			d.wants = StandbyEntries
-		}
 	}
 	if m.Probe > d.echo {
 		d.echo, d.echoAt = m.Probe, now
@@ -98,7 +91,7 @@ func MaySpeakFor(caller string, role status.Role, name string) error {
 // Cursor returns which entries the follower wants, and after which position. A feed that is not the parent sends no
 // backlog: it skips to the latest entries.
 func (d *Downstream) Cursor(head reflog.Position) (after reflog.Position, wants Entries) {
-	if d.wants != AllEntries && head > d.sent+MaxEarly {
+	if d.wants == SmallEntries && head > d.sent+MaxEarly {
 		d.sent = head
 	}
 	return d.sent, d.wants

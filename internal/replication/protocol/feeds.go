@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"time"
 
@@ -148,22 +147,11 @@ func (f *Follower) subscribe() {
 			wants = AllEntries
 		case racing && slices.Contains(f.feeds.extra, u):
 			wants = SmallEntries
-			if f.isStandby(u) {
-				wants = StandbyEntries
-			}
 		}
 		if wants != u.subscription.wants {
 			f.sendSubscription(u, wants)
 		}
 	}
-}
-
-// isStandby reports whether a replica's extra feed can win only if the parent stalls: both are on the local network,
-// where packets are rarely lost, and the feed is no quicker.
-func (f *Follower) isStandby(u *upstream) bool {
-	parent := f.parent.upstream
-	return os.Getenv("STANDBY") != "" && !f.isRelay() && parent != nil && f.isSound(parent) &&
-		closeTo(max(u.roundTrip(), parent.roundTrip()), 0) && closeTo(parent.delay(), u.delay())
 }
 
 // checkSubscription subscribes again if an offer shows that the last subscription, or an entry, did not arrive.
@@ -183,8 +171,5 @@ func (f *Follower) sendSubscription(u *upstream, wants Entries) {
 	if wants != NoEntries {
 		after = new(f.position())
 	}
-	f.host.Send(u.address, Up{
-		Subscription: u.subscription.number, Subscribe: after,
-		SmallOnly: wants == SmallEntries, Standby: wants == StandbyEntries,
-	})
+	f.host.Send(u.address, Up{Subscription: u.subscription.number, Subscribe: after, SmallOnly: wants == SmallEntries})
 }

@@ -23,8 +23,6 @@ type Up struct {
 	Subscription uint64           `cbor:",omitempty"`
 	Subscribe    *reflog.Position `cbor:",omitempty"`
 	SmallOnly    bool             `cbor:",omitempty"`
-	// Standby asks that each small entry wait for StandbyDelay.
-	Standby bool `cbor:",omitempty"`
 
 	Ask     *Ask     `cbor:",omitempty"`
 	Reports []Report `cbor:",omitempty"`
