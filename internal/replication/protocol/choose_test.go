@@ -128,3 +128,25 @@ func TestANodeResyncsOnceNoVoterCanGetTheLogThatItNeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeSubscribesAgainWhenItsParentSkipsWhatAnotherFeedBrought(t *testing.T) {
+	host := &listeningHost{}
+	host.head.Position = 10
+	f := NewFollower(0, Config{
+		Self:     status.Self{Name: "replica", Role: status.Replica},
+		Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
+	}, host)
+	f.Connected(0, "relay", "relay")
+	offer := Offer{Sequence: 1, Head: host.head.Mark, Route: Route{Path: []string{"primary", "relay"}}}
+	f.Offered(0, "relay", offer)
+	f.Finished(0, host.jobs[0], 1, nil)
+
+	host.head.Position, host.subscribed = 16, false
+	offer.Sequence, offer.Subscription, offer.Sent = 2, 1, 10
+	f.Offered(TickInterval, "relay", offer)
+	require.False(t, host.subscribed)
+
+	offer.Sequence, offer.Oldest, offer.Head.Position = 3, 16, 17
+	f.Offered(2*TickInterval, "relay", offer)
+	require.True(t, host.subscribed)
+}

@@ -159,8 +159,10 @@ func (f *Follower) subscribe() {
 func (f *Follower) checkSubscription(u *upstream) {
 	sent, offer := u.subscription, u.offer
 	unacknowledged := offer.Subscription != sent.number && f.now-u.lateness-u.measured-sent.sentAt >= repeatAfter
-	entryLost := offer.Subscription == sent.number && sent.wants == AllEntries && offer.Sent > f.position()
-	if unacknowledged || entryLost {
+	entryLost := sent.wants == AllEntries && offer.Sent > f.position()
+	// The upstream has pruned or skipped what it was to send next, but another feed has taken the node past that.
+	cursorLost := sent.wants != NoEntries && offer.Sent < offer.Oldest && offer.Oldest <= f.position()
+	if unacknowledged || offer.Subscription == sent.number && (entryLost || cursorLost) {
 		f.sendSubscription(u, sent.wants)
 	}
 }
