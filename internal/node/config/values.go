@@ -3,11 +3,12 @@ package config
 import (
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/relaychain/relaychain/internal/base/duration"
 )
 
 // Duration is written as in "90s" or "1h30m", or in whole days as in "7d".
@@ -25,18 +26,11 @@ func (d Duration) MarshalText() ([]byte, error) {
 
 // UnmarshalText refuses a negative duration.
 func (d *Duration) UnmarshalText(text []byte) error {
-	spelled := strings.ToLower(strings.TrimSpace(string(text)))
-	if digits, ok := strings.CutSuffix(spelled, "d"); ok {
-		if days, err := strconv.ParseUint(digits, 10, 32); err == nil {
-			spelled = fmt.Sprintf("%dh", days*24)
-		}
+	parsed, err := duration.Parse(string(text))
+	if err == nil {
+		d.Duration = parsed
 	}
-	parsed, err := time.ParseDuration(spelled)
-	if err != nil || parsed < 0 {
-		return fmt.Errorf(`%q is not a duration: write one such as "90s", "1h30m" or "7d"`, text)
-	}
-	d.Duration = parsed
-	return nil
+	return err
 }
 
 // Size is written as in "64MiB" or "2GB".

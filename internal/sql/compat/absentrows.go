@@ -12,7 +12,7 @@ import (
 // Where an outer join has no row of a table, the engine's UPDATE still tests that table's checks on the NULLs. Unless
 // that join is the outermost, it also assigns to them, and then fails on the key.
 func init() {
-	Register(Correction{Name: "absentrows", Order: orderOfGathering, Node: skipAbsentRows})
+	register(Correction{Name: "absentrows", Order: orderOfGathering, Node: skipAbsentRows})
 }
 
 func skipAbsentRows(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {

@@ -7,7 +7,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "aggregatetypes", Functions: []sql.Function{
+	register(Correction{Name: "aggregatetypes", Functions: []sql.Function{
 		typed("sum", aggregation.NewSum), typed("avg", aggregation.NewAvg),
 		typed("min", aggregation.NewMin), typed("max", aggregation.NewMax),
 	}})

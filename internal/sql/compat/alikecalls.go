@@ -15,7 +15,7 @@ const tagFunction = "relaychain_tag"
 // SUM(grade = 'A'), and it prints all frames that begin at UNBOUNDED PRECEDING the same. So wherever several calls have a
 // text, a parameter or a window, each but the first gets a number into its first argument.
 func init() {
-	Register(Correction{Name: "alikecalls", Order: orderOfTags, Statement: tagAlikeCalls, Functions: []sql.Function{
+	register(Correction{Name: "alikecalls", Order: orderOfTags, Statement: tagAlikeCalls, Functions: []sql.Function{
 		sql.Function2{Name: tagFunction, Fn: func(_ *sql.Context, e, tag sql.Expression) sql.Expression {
 			return tagged{e, tag.String()}
 		}},

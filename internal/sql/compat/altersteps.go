@@ -13,7 +13,7 @@ import (
 // The engine plans all clauses of an ALTER TABLE at once, and does not foresee where the earlier ones leave the columns,
 // or under which names. A later clause then copies values into the wrong column.
 func init() {
-	Register(Correction{Name: "altersteps", Statement: refuseTangledClauses, Node: keepColumnOrder})
+	register(Correction{Name: "altersteps", Statement: refuseTangledClauses, Node: keepColumnOrder})
 }
 
 // AlterSteps cuts an ALTER TABLE into statements that the engine gets right, to be run in turn.

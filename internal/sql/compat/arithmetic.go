@@ -27,7 +27,7 @@ func init() {
 		definition.format = func(args []string) string { return "(" + args[0] + " " + symbol + " " + args[1] + ")" }
 		definitions = append(definitions, definition)
 	}
-	Register(Correction{
+	register(Correction{
 		Name: "arithmetic", Order: orderOfOperators, Syntax: callOperators, Functions: formulaFunctions(definitions...),
 	})
 }
@@ -216,8 +216,8 @@ func (op ringOperation) compute(a *formulaArgs) any {
 
 // smallIntegers gives two operands of 32 bits, if the result is signed. No operator overflows with those.
 func (a *formulaArgs) smallIntegers() (x, y int64, ok bool) {
-	x, xSmall := smallInteger(a.values[0])
-	y, ySmall := smallInteger(a.values[1])
+	x, xSmall := coerce.Int64(a.values[0])
+	y, ySmall := coerce.Int64(a.values[1])
 	return x, y, xSmall && ySmall && min(x, y) >= math.MinInt32 && max(x, y) <= math.MaxInt32 && a.call.typ == types.Int64
 }
 

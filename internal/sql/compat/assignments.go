@@ -15,7 +15,7 @@ import (
 // The engine converts a value for a column without knowing the type that it comes from. So a member of an ENUM or a SET
 // is stored as its number, a date as seconds or with a time, and a BLOB as a binary number. A CHAR keeps its padding.
 func init() {
-	Register(Correction{Name: "assignments", Order: orderOfOperators, Expression: convertAssigned, Node: convertInserted})
+	register(Correction{Name: "assignments", Order: orderOfOperators, Expression: convertAssigned, Node: convertInserted})
 }
 
 func convertAssigned(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {

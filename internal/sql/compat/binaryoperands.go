@@ -14,7 +14,7 @@ import (
 // The engine compares a column with BINARY 'text' under the column's collation. MySQL compares their bytes.
 // This is mended before an index is chosen, since that is in the collation's order.
 func init() {
-	Register(Correction{Name: "binaryoperands", Plan: compareAsBytes, PlansSimpleWrites: true})
+	register(Correction{Name: "binaryoperands", Plan: compareAsBytes, PlansSimpleWrites: true})
 }
 
 func compareAsBytes(

@@ -20,7 +20,7 @@ import (
 // The engine's casts to texts and numbers ignore sizes and character sets, cut characters in two, and give NULL or 0 for
 // what they cannot convert. Each is restated as a call with the value and the parts of the type.
 func init() {
-	Register(Correction{Name: "casts", Order: orderOfOperators, Syntax: callCasts, Functions: []sql.Function{
+	register(Correction{Name: "casts", Order: orderOfOperators, Syntax: callCasts, Functions: []sql.Function{
 		sql.FunctionN{Name: convertFunction, Fn: newCastCall},
 	}})
 }

@@ -16,7 +16,7 @@ import (
 // IF, IFNULL, COALESCE and CASE choose one of several values. Where those differ in type, the engine gives an ENUM as its
 // number, a date with a time, and a decimal with the wrong places. So here they are brought to one type first.
 func init() {
-	Register(Correction{Name: "choices", Order: orderOfOperators, Syntax: callCase, Functions: []sql.Function{
+	register(Correction{Name: "choices", Order: orderOfOperators, Syntax: callCase, Functions: []sql.Function{
 		sql.FunctionN{Name: "coalesce", Fn: func(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
 			return function.NewCoalesce(ctx, ofOneType(ctx, args...)...)
 		}},

@@ -12,7 +12,7 @@ import (
 // The engine sorts, groups and often compares by an expression's type, and gives most computed texts a type with the
 // default collation or that of a literal. Here they get the one that MySQL's rules of coercibility give.
 func init() {
-	Register(Correction{Name: "collation", Order: orderOfCollations, Expression: mendCollation})
+	register(Correction{Name: "collation", Order: orderOfCollations, Expression: mendCollation})
 }
 
 // Coercibility is MySQL's: of two texts, the one with the lower number decides the collation.

@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "collationplan", Order: orderOfPlannedCollations, Plan: carryCollations})
+	register(Correction{Name: "collationplan", Order: orderOfPlannedCollations, Plan: carryCollations})
 }
 
 // carryCollations mends a plan's expressions, and carries their collations on to whatever refers to them

@@ -105,12 +105,9 @@ func (c *cast) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Exp
 	return castTo(children[0], c.typ), nil
 }
 
-// textCollation takes any type that calls itself a text, an ENUM or a SET. Some variables have such a type with no collation.
+// textCollation takes a text, an ENUM or a SET.
 func textCollation(typ sql.Type) sql.CollationID {
-	if text, ok := typ.(interface{ Collation() sql.CollationID }); ok {
-		return text.Collation()
-	}
-	return sql.Collation_utf8mb4_0900_ai_ci
+	return typ.(interface{ Collation() sql.CollationID }).Collation()
 }
 
 func digitsOfMoment(typ sql.Type) int {

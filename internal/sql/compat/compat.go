@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -29,9 +28,6 @@ type Correction struct {
 	// Order ranks the corrections that use the same hook, lowest first. Those of one rank go by name.
 	Order int
 
-	// Text restates what the parser would take without an error, but misread. It sees every statement, so it must rule
-	// most out cheaply, and then go by the tokens of the first.
-	Text func(text string, options sqlparser.ParserOptions) (string, error)
 	// Tokens restates syntax that the parser lacks. It is called only for a statement that did not parse, and returns
 	// its argument if it finds nothing.
 	Tokens func(tokens []Token) ([]Token, error)
@@ -85,25 +81,24 @@ const (
 var (
 	corrections []Correction
 	// hooks has, for each hook on a hot path, only the corrections that use it.
-	hooks struct{ text, syntax, expression, node, iterator []*Correction }
+	hooks struct{ syntax, expression, node, iterator []*Correction }
 )
 
-// Register adds a correction. It is for init functions.
-func Register(c Correction) {
+// register adds a correction. It is for init functions.
+func register(c Correction) {
 	if slices.ContainsFunc(corrections, func(other Correction) bool { return other.Name == c.Name }) {
 		panic(fmt.Sprintf("two corrections are called %q", c.Name))
 	}
 	corrections = append(corrections, c)
 }
 
-// Install puts the corrections in order, and changes the engine's globals. It must precede the first engine.
-func Install() { install() }
-
-var install = sync.OnceFunc(func() {
+// Install puts the corrections in order, and changes the engine's globals. A process calls it once, before its first
+// engine. The extensions are how other packages use the hooks, for what only they know of their tables.
+func Install(extensions ...Correction) {
+	corrections = append(corrections, extensions...)
 	slices.SortFunc(corrections, func(a, b Correction) int {
 		return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.Name, b.Name))
 	})
-	hooks.text = using(func(c *Correction) bool { return c.Text != nil })
 	hooks.syntax = using(func(c *Correction) bool { return c.Syntax != nil })
 	hooks.expression = using(func(c *Correction) bool { return c.Expression != nil })
 	hooks.node = using(func(c *Correction) bool { return c.Node != nil })
@@ -111,7 +106,7 @@ var install = sync.OnceFunc(func() {
 	installFunctions()
 	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault,
 		analyzer.Rule{Id: firstRuleID, Apply: planSimpleWrite})
-})
+}
 
 func using(uses func(*Correction) bool) (found []*Correction) {
 	for i := range corrections {

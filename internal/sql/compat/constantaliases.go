@@ -11,7 +11,7 @@ import (
 // When the engine moves a filter into a derived table, it spells out the aliases in it, except those that use no column.
 // It then takes such an alias for the table's column of the same name. So those are spelled out beforehand.
 func init() {
-	Register(Correction{Name: "constantaliases", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
+	register(Correction{Name: "constantaliases", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
 		"pushdownSubqueryAliasFilters": withConstantsSpelledOut,
 	}})
 }

@@ -8,7 +8,7 @@ import (
 
 // The planner takes the COUNT of any literal, even NULL, for that of the table's rows.
 func init() {
-	Register(Correction{Name: "countnull", Functions: []sql.Function{sql.Function1{Name: "count", Fn: newCount}}})
+	register(Correction{Name: "countnull", Functions: []sql.Function{sql.Function1{Name: "count", Fn: newCount}}})
 }
 
 func newCount(_ *sql.Context, e sql.Expression) sql.Expression {

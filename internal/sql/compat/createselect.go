@@ -13,8 +13,8 @@ import (
 // CREATE TABLE AS copies its columns from the query's first plan, before any correction has said which of them may be
 // NULL, and what the types of a union are.
 func init() {
-	Register(Correction{Name: "createselect", Order: -200, Plan: copyCorrectedColumns}) // while that plan is still there
-	Register(Correction{Name: "createselectorder", Node: refuseMisplacedColumns})
+	register(Correction{Name: "createselect", Order: -200, Plan: copyCorrectedColumns}) // while that plan is still there
+	register(Correction{Name: "createselectorder", Node: refuseMisplacedColumns})
 }
 
 // refuseMisplacedColumns is for declared columns, which MySQL fills by their names, and the engine by their positions.

@@ -11,7 +11,7 @@ import (
 // The engine moves a condition of WHERE into any cross join whose two sides it mentions, even one on the optional side of
 // an outer join, or one that lacks some of its columns. This rule takes the place of that one.
 func init() {
-	Register(Correction{Name: "crossjoins", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
+	register(Correction{Name: "crossjoins", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
 		"replaceCrossJoins": func(analyzer.RuleFunc) analyzer.RuleFunc { return conditionCrossJoins },
 	}})
 }

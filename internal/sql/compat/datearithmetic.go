@@ -18,7 +18,7 @@ import (
 // overflow after 292 years and have the wrong types. It lacks several of the functions.
 func init() {
 	subtime := formula{names: "subtime addtime", fewest: 2, most: 2, result: addTimeType, evaluate: addTime}
-	Register(Correction{
+	register(Correction{
 		Name: "datearithmetic", Order: -1, Tokens: quoteIntervalUnits, Syntax: restateDateArithmetic,
 		Functions: append(formulaFunctions(
 			subtime,

@@ -21,7 +21,7 @@ import (
 // The engine's conversions to and from dates and JSON misread texts (see operand.go), round large numbers, and print
 // otherwise than a result does.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name: "datecasts", Order: -1, Syntax: restateCast, Expression: convertOperands,
 		Functions: append(formulaFunctions(
 			formula{names: "date", fewest: 1, most: 1, result: alwaysOf(types.Date), evaluate: castToDate},

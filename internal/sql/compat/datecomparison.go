@@ -19,7 +19,7 @@ import (
 // The engine misreads a text or a number that is compared with a date (see operand.go), so a range that ends on
 // '2024-04-31' ends on the 3rd. The constant becomes a date before an index is chosen.
 func init() {
-	Register(Correction{Name: "datecomparison", Order: -1, Plan: planDates, PlansSimpleWrites: true})
+	register(Correction{Name: "datecomparison", Order: -1, Plan: planDates, PlansSimpleWrites: true})
 }
 
 func planDates(

@@ -13,7 +13,7 @@ import (
 // The engine's STR_TO_DATE ignores PM, rolls a day that a month lacks into the next, and lacks specifiers. Its
 // DATE_FORMAT and TIME_FORMAT misread their argument (see operand.go), and print some specifiers wrongly.
 func init() {
-	Register(Correction{Name: "dateformats", Functions: formulaFunctions(
+	register(Correction{Name: "dateformats", Functions: formulaFunctions(
 		formula{names: "str_to_date", fewest: 2, most: 2, result: strToDateType, evaluate: strToDate},
 		formula{names: "date_format", fewest: 2, most: 2, result: alwaysOf(types.LongText), evaluate: dateFormat},
 		formula{names: "time_format", fewest: 2, most: 2, result: alwaysOf(types.LongText), evaluate: timeFormat},

@@ -16,7 +16,7 @@ import (
 // The engine's functions that take a date apart misread their argument (see operand.go), and miscount weeks.
 func init() {
 	day := fieldFunction("day dayofmonth", "DAY")
-	Register(Correction{
+	register(Correction{
 		Name: "dateparts",
 		Syntax: func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 			if n, ok := node.(*sqlparser.ExtractFuncExpr); ok {

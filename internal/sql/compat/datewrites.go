@@ -20,7 +20,7 @@ import (
 // The engine converts a value to its column's type itself, and there it misreads dates (see operand.go) and rounds the
 // numbers in a JSON text. It gets values that are converted already.
 func init() {
-	Register(Correction{Name: "datewrites", Order: -1, Node: convertWrites, Expression: convertDefault})
+	register(Correction{Name: "datewrites", Order: -1, Node: convertWrites, Expression: convertDefault})
 }
 
 // ForColumn converts a value that is written to a column, if either of them is a date, a TIME or a document. Any other

@@ -13,7 +13,7 @@ import (
 const constantFunction = "relaychain_constant"
 
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name: "decimaldigits", Order: orderOfDigits, Syntax: keepComparedDigits, Expression: compareAllDigits,
 		Functions: []sql.Function{sql.Function1{Name: constantFunction, Fn: hideDecimal}},
 	})

@@ -12,7 +12,7 @@ const (
 )
 
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name: "definitions", Order: orderOfDigits, Definition: mendDefinition,
 		Functions: []sql.Function{
 			sql.Function1{Name: operandFunction, Fn: withAllDigits},

@@ -10,7 +10,7 @@ import (
 
 // The engine tells rows apart by a 64-bit hash of their printed form, mostly without a collation.
 func init() {
-	Register(Correction{Name: "distinct", Order: orderOfGathering, Iterator: runDistinct})
+	register(Correction{Name: "distinct", Order: orderOfGathering, Iterator: runDistinct})
 }
 
 func runDistinct(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {

@@ -6,7 +6,7 @@ import (
 )
 
 // The engine takes DROP TEMPORARY TABLE for DROP TABLE, unless the table says what it is. No table here is temporary.
-func init() { Register(Correction{Name: "droptemporary", Statement: dropNoTemporaryTable}) }
+func init() { register(Correction{Name: "droptemporary", Statement: dropNoTemporaryTable}) }
 
 func dropNoTemporaryTable(statement sqlparser.Statement) (sqlparser.Statement, error) {
 	drop, ok := statement.(*sqlparser.DDL)

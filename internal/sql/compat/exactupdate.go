@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "exactupdate", Node: updateExactly})
+	register(Correction{Name: "exactupdate", Node: updateExactly})
 }
 
 func updateExactly(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {

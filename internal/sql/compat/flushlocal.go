@@ -11,5 +11,5 @@ func init() {
 		}
 		return statement, nil
 	}
-	Register(Correction{Name: "flushlocal", Statement: forgetLocal})
+	register(Correction{Name: "flushlocal", Statement: forgetLocal})
 }

@@ -55,17 +55,17 @@ func (g *gathered) Next(ctx *sql.Context) (row sql.Row, err error) {
 
 func (g *gathered) Close(ctx *sql.Context) error { return g.input.Close(ctx) }
 
-// eachRow does not close rows.
+// eachRow does not close rows. A visit that returns io.EOF ends it early, without an error.
 func eachRow(ctx *sql.Context, rows sql.RowIter, visit func(sql.Row) error) error {
 	for {
 		row, err := rows.Next(ctx)
+		if err == nil {
+			err = visit(row)
+		}
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if err != nil {
-			return err
-		}
-		if err := visit(row); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // The engine's GREATEST and LEAST ignore collations, make a DOUBLE of any number but a small integer, and skip a text
 // that stands beside a number.
 func init() {
-	Register(Correction{Name: "greatest", Functions: formulaFunctions(
+	register(Correction{Name: "greatest", Functions: formulaFunctions(
 		formula{names: "greatest", fewest: 1, most: anyNumberOfArguments, result: extremeType, compute: extremeArgument(1)},
 		formula{names: "least", fewest: 1, most: anyNumberOfArguments, result: extremeType, compute: extremeArgument(-1)},
 	)})

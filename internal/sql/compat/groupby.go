@@ -10,7 +10,7 @@ import (
 
 // The engine forms groups by a hash that ignores most collations, and adds integers as floats.
 func init() {
-	Register(Correction{Name: "groupby", Order: orderOfGathering, Iterator: runGroupBy})
+	register(Correction{Name: "groupby", Order: orderOfGathering, Iterator: runGroupBy})
 }
 
 func runGroupBy(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {

@@ -22,7 +22,7 @@ const clausesFunction = "relaychain_concat_clauses"
 // The engine's GROUP_CONCAT leaves out empty texts, and every argument but the first. It keeps its clauses to itself, so
 // they reach ours as one more argument.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name: "groupconcat", Order: orderOfTags, Syntax: passConcatClauses,
 		Functions: []sql.Function{sql.Function3{Name: clausesFunction, Fn: newConcatClauses}},
 	})

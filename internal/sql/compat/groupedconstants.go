@@ -10,7 +10,7 @@ import (
 
 // The check of ONLY_FULL_GROUP_BY takes any expression without children for a column, such as NOW() or a variable.
 func init() {
-	Register(Correction{Name: "groupedconstants", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
+	register(Correction{Name: "groupedconstants", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
 		"validateGroupBy": withConstantLeaves,
 	}})
 }

@@ -14,7 +14,7 @@ import (
 // earlier table has an x too. It finds none for an aggregate that stands in a subquery, and forgets to compute a
 // GROUP_CONCAT. In ORDER BY it does all this, so such a condition passes the planner as the order's first key.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name:   "havingcolumns",
 		Order:  -100, // other corrections should see the condition in its place
 		Syntax: havingAsOrder,

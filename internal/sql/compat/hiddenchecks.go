@@ -10,7 +10,7 @@ import (
 // The engine wraps a table that has a virtual column, or an index on an expression, and then does not see its checks.
 // The table tests them itself.
 func init() {
-	Register(Correction{Name: "hiddenchecks", Plan: revealChecks, Node: showHiddenChecks})
+	register(Correction{Name: "hiddenchecks", Plan: revealChecks, Node: showHiddenChecks})
 }
 
 func showHiddenChecks(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {

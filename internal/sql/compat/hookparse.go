@@ -51,12 +51,9 @@ func (p correctedParser) ParseOneWithOptions(
 func parseCorrected(
 	text string, options sqlparser.ParserOptions, parse func(string) (sqlparser.Statement, error),
 ) (sqlparser.Statement, error) {
-	for _, c := range hooks.text {
-		restated, err := c.Text(text, options)
-		if err != nil {
-			return nil, err
-		}
-		text = restated
+	text, err := restateMisread(text, options)
+	if err != nil {
+		return nil, err
 	}
 	statement, err := parse(text)
 	if err != nil {
@@ -79,6 +76,14 @@ func parseCorrected(
 		return ddl, err
 	}
 	return applyStatementHooks(statement)
+}
+
+// Inspect visits every node of a statement, including those that the parser's own walk passes over.
+func Inspect(statement sqlparser.Statement, visit func(sqlparser.SQLNode)) {
+	_ = rewriteSyntax(&statement, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+		visit(node)
+		return node, nil
+	})
 }
 
 func applyStatementHooks(statement sqlparser.Statement) (_ sqlparser.Statement, err error) {

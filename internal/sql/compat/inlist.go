@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "inlist", Order: orderOfInLists, Expression: exactIn})
+	register(Correction{Name: "inlist", Order: orderOfInLists, Expression: exactIn})
 }
 
 // exactIn makes an IN list agree with = and with an index. The engine's ignores the collation of its left side,

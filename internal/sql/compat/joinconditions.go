@@ -14,7 +14,7 @@ import (
 // tested where no new order can lose them. If one needs the outer join's optional side, the optimizer may drop that
 // join's conditions too, and the joins are run as loops instead.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name:  "joinconditions",
 		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"optimizeJoins": withRepeatedConditions},
 	})

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "joinkeys", Node: exactJoin})
+	register(Correction{Name: "joinkeys", Node: exactJoin})
 }
 
 // exactJoin mends the two kinds of join that lose rows.

@@ -13,7 +13,7 @@ import (
 // it mistakes one side of a self-join for the other. And it forgets the NULLs that an outer join puts among the rows.
 // An outer merge join that runs backwards also makes up a row when it comes to NULL keys.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name: "joinorder", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"replaceIdxSort": keepingSortsOfJoins},
 	})
 }

@@ -14,7 +14,7 @@ import (
 // The engine looks for the target of a joined UPDATE or DELETE among all the tables of the join by their own names, even
 // those that an alias or a derived table hides. So beside `db/other`.t AS o, a change to t could go to the other branch.
 func init() {
-	Register(Correction{Name: "jointargets", Order: orderOfTargets, Node: aimJoinedWrite})
+	register(Correction{Name: "jointargets", Order: orderOfTargets, Node: aimJoinedWrite})
 }
 
 func aimJoinedWrite(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {

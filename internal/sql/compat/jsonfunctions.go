@@ -31,7 +31,7 @@ func init() {
 		result:   document,
 		evaluate: jsonMergePreserve,
 	}
-	Register(Correction{
+	register(Correction{
 		Name: "jsonfunctions", Order: -1, Syntax: restateArrows, Expression: convertAggregated,
 		Functions: formulaFunctions(
 			jsonEditor("json_set", jsondoc.Path.Set),

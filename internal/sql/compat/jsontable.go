@@ -15,7 +15,7 @@ import (
 
 // The engine's JSON_TABLE rounds integers, takes any array that a path finds for a list of rows, stores the nearest
 // value in place of one that does not fit, and makes rows for nested paths that find nothing.
-func init() { Register(Correction{Name: "jsontable", Iterator: runJSONTable}) }
+func init() { register(Correction{Name: "jsontable", Iterator: runJSONTable}) }
 
 func runJSONTable(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	table, ok := node.(*plan.JSONTable)

@@ -10,7 +10,7 @@ import (
 // MySQL's documents remember that a value was a date, a time or unsigned. The engine's and Dolt's do not, so JSON_TYPE
 // is refused for a document that the statement makes from such a value.
 func init() {
-	Register(Correction{Name: "jsontype", Expression: refuseLostTypes})
+	register(Correction{Name: "jsontype", Expression: refuseLostTypes})
 }
 
 func refuseLostTypes(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {

@@ -17,7 +17,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "kinds", Order: orderOfKinds, Expression: mendKinds})
+	register(Correction{Name: "kinds", Order: orderOfKinds, Expression: mendKinds})
 }
 
 // Values of different kinds, such as a text and a number, are converted before they are compared. The engine converts

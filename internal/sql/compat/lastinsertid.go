@@ -8,7 +8,7 @@ import (
 
 // The engine's LAST_INSERT_ID takes a date for its seconds since 1970, and fails on a text that only begins as a number.
 func init() {
-	Register(Correction{Name: "lastinsertid", Functions: []sql.Function{
+	register(Correction{Name: "lastinsertid", Functions: []sql.Function{
 		sql.FunctionN{Name: "last_insert_id", Fn: newLastInsertID},
 	}})
 }

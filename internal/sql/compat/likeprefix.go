@@ -15,7 +15,7 @@ import (
 // The engine turns LIKE into a comparison with the pattern's text, backslashes included, and so misses the rows that an
 // escaped character matches. Under most collations it also finds no end to the range, and reads on through the index.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name:  "likeprefix",
 		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"simplifyFilters": withLikeRanges},
 	})

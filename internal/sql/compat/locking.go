@@ -10,7 +10,7 @@ import (
 // The engine ignores a locking clause, and its parser lacks FOR SHARE. Here a lock is a check at commit, so the two
 // kinds are one, and there is no lock to skip or to wait for.
 func init() {
-	Register(Correction{Name: "locking", Tokens: restateForShare, Syntax: refuseLockOptions})
+	register(Correction{Name: "locking", Tokens: restateForShare, Syntax: refuseLockOptions})
 }
 
 func restateForShare(tokens []Token) ([]Token, error) {

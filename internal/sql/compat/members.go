@@ -8,7 +8,7 @@ import (
 
 // The engine prints the members of an ENUM or a SET without escaping a backslash. A type is stored and dumped as that
 // text, so the member would come back as another.
-func init() { Register(Correction{Name: "members", Syntax: refuseBackslashInMember}) }
+func init() { register(Correction{Name: "members", Syntax: refuseBackslashInMember}) }
 
 func refuseBackslashInMember(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	if column, ok := node.(*sqlparser.ColumnDefinition); ok {

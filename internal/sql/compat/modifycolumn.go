@@ -10,13 +10,14 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
+
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // When a column changes its type or its place, the engine keeps the bits of a SET instead of its members, converts a
 // value by the type of the column that stood in its new place, and has no conversion for many pairs of types.
 // So it is handed a table that copies its own rows, and then seems empty.
-func init() { Register(Correction{Name: "modifycolumn", Node: copyRowsOurselves}) }
+func init() { register(Correction{Name: "modifycolumn", Node: copyRowsOurselves}) }
 
 func copyRowsOurselves(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	modify, ok := node.(*plan.ModifyColumn)

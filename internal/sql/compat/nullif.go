@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "nullif", Functions: []sql.Function{sql.Function2{Name: "nullif", Fn: newNullIf}}})
+	register(Correction{Name: "nullif", Functions: []sql.Function{sql.Function2{Name: "nullif", Fn: newNullIf}}})
 }
 
 // nullIf is the engine's, but does not round one argument to the scale of the other, and compares texts and years as = does.

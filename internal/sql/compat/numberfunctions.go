@@ -43,7 +43,7 @@ func init() {
 	for name, f := range realFunctions {
 		definitions = append(definitions, formula{names: name, fewest: 1, most: 1, result: doubles, compute: ofReal(f)})
 	}
-	Register(Correction{
+	register(Correction{
 		Name: "numberfunctions", Syntax: passHexAsNumbers, Functions: formulaFunctions(definitions...),
 	})
 }

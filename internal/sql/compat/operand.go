@@ -208,7 +208,7 @@ func isRFC3339(text string) bool {
 
 // fields also takes the zero date, and a date whose month or day is 0.
 func (o operand) fields(ctx *sql.Context) (calendar.Fields, bool) {
-	if n, isInteger := smallInteger(o.value); isInteger && n == 0 { // which NO_ZERO_DATE forbids only as a text
+	if n, isInteger := coerce.Int64(o.value); isInteger && n == 0 { // which NO_ZERO_DATE forbids only as a text
 		return calendar.FieldsOf(calendar.Zero), true
 	}
 	r, ok := o.dateOrZero(ctx)

@@ -17,7 +17,7 @@ import (
 // some functions, and compares a signed
 // with an unsigned BIGINT as DOUBLEs.
 func init() {
-	Register(Correction{Name: "operandkinds", Order: orderOfOperators, Expression: castOperands})
+	register(Correction{Name: "operandkinds", Order: orderOfOperators, Expression: castOperands})
 }
 
 func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {

@@ -12,7 +12,7 @@ import (
 // The planner takes a NOT NULL column for one even on the optional side of an outer join, and thinks the same of
 // GROUP_CONCAT. CREATE TABLE AS then makes a column that refuses the rows.
 func init() {
-	Register(Correction{Name: "outerjoinnulls", Plan: allowJoinedNulls})
+	register(Correction{Name: "outerjoinnulls", Plan: allowJoinedNulls})
 }
 
 func allowJoinedNulls(

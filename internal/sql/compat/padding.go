@@ -18,7 +18,7 @@ import (
 // Under a PAD SPACE collation, such as utf8mb4_general_ci, MySQL compares texts as if spaces followed the shorter one.
 // The engine lets trailing spaces count under every collation.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name: "padding", Order: orderOfPadding, Plan: planPadding, PlansSimpleWrites: true,
 		Expression: comparePadded, Node: sortPadded,
 	})

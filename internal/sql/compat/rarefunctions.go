@@ -21,7 +21,7 @@ import (
 // and take only short values.
 func init() {
 	bytes := alwaysOf(types.LongBlob)
-	Register(Correction{Name: "rarefunctions", Functions: formulaFunctions(
+	register(Correction{Name: "rarefunctions", Functions: formulaFunctions(
 		formula{names: "inet_aton", fewest: 1, most: 1, result: alwaysOf(types.Uint32), compute: addressNumber},
 		formula{names: "inet_ntoa", fewest: 1, most: 1, result: plainText, compute: addressText},
 		formula{names: "inet6_aton", fewest: 1, most: 1, result: bytes, compute: addressBytes},

@@ -10,7 +10,7 @@ import (
 )
 
 // The engine makes a DATETIME(6) of each date in a recursive WITH. In MySQL a column has the type of the first query.
-func init() { Register(Correction{Name: "recursivedates", Plan: keepDateTypes}) }
+func init() { register(Correction{Name: "recursivedates", Plan: keepDateTypes}) }
 
 func keepDateTypes(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,

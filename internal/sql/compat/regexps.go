@@ -17,7 +17,7 @@ import (
 // Without cgo, the engine's regular expressions count bytes for characters, know only ASCII's letters and digits, and
 // copy $1 into a replacement as it stands.
 func init() {
-	Register(Correction{Name: "regexps", Order: orderOfOperators, Syntax: callRegexpLike, Functions: formulaFunctions(
+	register(Correction{Name: "regexps", Order: orderOfOperators, Syntax: callRegexpLike, Functions: formulaFunctions(
 		formula{names: "regexp_like", fewest: 2, most: 3, result: alwaysOf(types.Boolean), compute: regexpLike},
 		formula{names: "regexp_instr", fewest: 2, most: 6, result: alwaysOf(types.Int32), compute: regexpPosition},
 		formula{names: "regexp_substr", fewest: 2, most: 5, result: textOfFirst, compute: regexpPart},

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/compat/padspace"
 )
@@ -96,7 +97,7 @@ func (k *keyer) of(ctx *sql.Context, row sql.Row) (_ []byte, err error) {
 }
 
 func appendKey(ctx *sql.Context, key []byte, value any, weight sql.CollationSorter) ([]byte, error) {
-	if n, ok := smallInteger(value); ok {
+	if n, ok := coerce.Int64(value); ok {
 		return appendInteger(key, n), nil
 	}
 	switch v := value.(type) {
@@ -136,36 +137,6 @@ func appendKey(ctx *sql.Context, key []byte, value any, weight sql.CollationSort
 	default:
 		return appendSized(key, keyOther, fmt.Sprint(v)), nil
 	}
-}
-
-// smallInteger recognises a boolean, and an integer of any Go type that fits an int64.
-func smallInteger(value any) (_ int64, ok bool) {
-	switch v := value.(type) {
-	case int64:
-		return v, true
-	case int32:
-		return int64(v), true
-	case int16:
-		return int64(v), true
-	case int8:
-		return int64(v), true
-	case int:
-		return int64(v), true
-	case uint64:
-		return int64(v), v <= math.MaxInt64
-	case uint32:
-		return int64(v), true
-	case uint16:
-		return int64(v), true
-	case uint8:
-		return int64(v), true
-	case bool:
-		if v {
-			return 1, true
-		}
-		return 0, true
-	}
-	return 0, false
 }
 
 func appendInteger(key []byte, n int64) []byte {

@@ -14,7 +14,7 @@ import (
 // When a table chooses its own index, as ours do for spatial searches, the engine ignores the table's alias. The table
 // cannot tell its own columns from those of an outer query, and the alias is missing from the plan afterwards.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name:  "searchalias",
 		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"optimizeJoins": keepSearchAliases},
 	})

@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "searchequality", Order: orderOfKeptEqualities, Plan: keepEqualities})
+	register(Correction{Name: "searchequality", Order: orderOfKeptEqualities, Plan: keepEqualities})
 }
 
 // keepEqualities has an `=` tested again where a search of an index may find more than it allows. The engine takes it for

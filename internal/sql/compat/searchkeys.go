@@ -10,7 +10,7 @@ import (
 // When a join searches an index for each row, the engine converts the key to the column's type and drops the equality.
 // So 2.5 would find 3, a time would find its day, and a text that is too long for the column would fail the statement.
 func init() {
-	Register(Correction{Name: "searchkeys", Iterator: skipUnfitSearch})
+	register(Correction{Name: "searchkeys", Iterator: skipUnfitSearch})
 }
 
 // skipUnfitSearch gives no rows for a key that no value of its column equals, and otherwise no iterator.

@@ -15,7 +15,7 @@ import (
 
 // The engine's RAND(seed) gives every row the same number, and another one than MySQL's first.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name: "seededrandom", Node: drawBeforeSorting,
 		Functions: []sql.Function{sql.FunctionN{Name: "rand", Fn: newRandom}},
 	})

@@ -15,7 +15,7 @@ func init() {
 	) (sql.Node, transform.TreeIdentity, error) {
 		return node, transform.SameTree, nil
 	}
-	Register(Correction{Name: "selectlimit", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
+	register(Correction{Name: "selectlimit", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
 		"applyDefaultSelectLimit": func(analyzer.RuleFunc) analyzer.RuleFunc { return skip },
 	}})
 }

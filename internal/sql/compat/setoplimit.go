@@ -5,7 +5,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "setoplimit", Syntax: keepInnerLimit})
+	register(Correction{Name: "setoplimit", Syntax: keepInnerLimit})
 }
 
 func keepInnerLimit(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {

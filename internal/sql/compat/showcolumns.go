@@ -16,7 +16,7 @@ import (
 // for every text. information_schema.columns gives a DATE's default a time, and a key to every column of an index.
 // Neither tells of ON UPDATE or of a generated column.
 func init() {
-	Register(Correction{Name: "showcolumns", Iterator: showColumns})
+	register(Correction{Name: "showcolumns", Iterator: showColumns})
 	original := information_schema.NewColumnsTable
 	information_schema.NewColumnsTable = func() *information_schema.ColumnsTable {
 		table := original()

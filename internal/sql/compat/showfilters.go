@@ -15,7 +15,7 @@ import (
 // The engine drops the WHERE of SHOW INDEX and a LIKE with an empty pattern, and minds the case of a column's name.
 // It gives the WHERE of SHOW VARIABLES no value to look at.
 func init() {
-	Register(Correction{Name: "showfilters", Statement: keepShowFilter, Node: filterVariables, Iterator: runShowIndexes})
+	register(Correction{Name: "showfilters", Statement: keepShowFilter, Node: filterVariables, Iterator: runShowIndexes})
 }
 
 func keepShowFilter(statement sqlparser.Statement) (sqlparser.Statement, error) {

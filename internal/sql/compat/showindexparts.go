@@ -10,7 +10,7 @@ import (
 
 // The engine's SHOW INDEX leaves the columns Collation and Sub_part NULL.
 func init() {
-	Register(Correction{Name: "showindexparts", Iterator: completeShownIndexes})
+	register(Correction{Name: "showindexparts", Iterator: completeShownIndexes})
 }
 
 // showingIndexes is the key that marks a context in which the engine's own SHOW INDEX is wanted.

@@ -13,7 +13,7 @@ import (
 // The engine ignores the FROM of SHOW TRIGGERS if there is a current database. And it plans the definitions of triggers
 // and procedures in the current database, so that it fails or leaves them out where that is another, or none.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name:      "showprograms",
 		Statement: keepTriggersDatabase,
 		Rules:     map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"loadTriggers": inTriggersDatabase},

@@ -10,7 +10,7 @@ import (
 )
 
 // The engine computes an alias once to sort by it, and again to show it. One such as RAND() then comes out unsorted.
-func init() { Register(Correction{Name: "sortedalias", Node: showWhatWasSorted}) }
+func init() { register(Correction{Name: "sortedalias", Node: showWhatWasSorted}) }
 
 func showWhatWasSorted(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	outer, ok := node.(*plan.Project)

@@ -9,7 +9,7 @@ import (
 // The parser lacks a query that stands in parentheses as a whole, N'text', CONVERT TO CHARSET, and DESCRIBE with a
 // column. In some places it refuses a name that is a keyword, although not a reserved one.
 func init() {
-	Register(Correction{Name: "spellings", Tokens: func(tokens []Token) ([]Token, error) {
+	register(Correction{Name: "spellings", Tokens: func(tokens []Token) ([]Token, error) {
 		tokens = dropNationalPrefixes(dropOuterParentheses(tokens))
 		return restateDescribe(quoteKeywordNames(restateConvertTo(tokens))), nil
 	}})

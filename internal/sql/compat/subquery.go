@@ -1,7 +1,6 @@
 package compat
 
 import (
-	"errors"
 	"io"
 	"reflect"
 	"slices"
@@ -19,7 +18,7 @@ import (
 // answer. So it never gets to see one. Each subquery is planned as a statement of its own, whose outer references are
 // parameters, and stands in the outer plan as a function of those references.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name:  "subquery",
 		Order: 100, // after the corrections that carry types from an outer query into its subqueries
 		Plan:  isolateSubqueries, PlansSimpleWrites: true,
@@ -259,18 +258,13 @@ func (q *isolatedQuery) each(ctx *sql.Context, arguments sql.Row, visit func(sql
 			err = closeErr
 		}
 	}()
-	for {
-		row, err := rows.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			return nil
+	return eachRow(ctx, rows, func(row sql.Row) error {
+		more, err := visit(row)
+		if err == nil && !more {
+			return io.EOF
 		}
-		if err != nil {
-			return err
-		}
-		if more, err := visit(row); !more || err != nil {
-			return err
-		}
-	}
+		return err
+	})
 }
 
 // subqueryCall is what the expressions that run a subquery have in common. Its children are the outer references,

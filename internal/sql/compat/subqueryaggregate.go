@@ -13,7 +13,7 @@ import (
 // instead: it gives a subquery the outer query's aggregate if the two print alike, and otherwise one of its own.
 // So each aggregate in a subquery is spelled apart while the plan is made, and those of outer columns are then lifted.
 func init() {
-	Register(Correction{Name: "subqueryaggregate", Statement: spellAggregatesApart})
+	register(Correction{Name: "subqueryaggregate", Statement: spellAggregatesApart})
 }
 
 var errOuterAggregate = Unsupported("an aggregate in a subquery has only columns of an outer query, " +

@@ -18,7 +18,7 @@ import (
 // rows from one run to the next. So the parts of a plan that depend on a parameter are planned here, just before it
 // plans the rest: joins become loops that begin at a table which a parameter narrows, and filters become searches.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name:  "subquerysearch",
 		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"optimizeJoins": withSearches},
 	})

@@ -13,7 +13,7 @@ import (
 // The parser knows no comparison with ALL, ANY or SOME, and refuses a second pair of parentheses after EXISTS. After
 // IN, it takes a subquery in two pairs for a list of one value.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name:      "subquerysyntax",
 		Tokens:    restateSubqueries,
 		Syntax:    mendQuantifiers,

@@ -49,7 +49,7 @@ func (s *exactSum) change(ctx *sql.Context, row sql.Row, sign int64) error {
 		return err
 	}
 	s.terms += sign
-	if n, ok := smallInteger(value); ok && isHalfRange(n) && isHalfRange(s.small) {
+	if n, ok := coerce.Int64(value); ok && isHalfRange(n) && isHalfRange(s.small) {
 		s.small += sign * n
 		return nil
 	}

@@ -30,7 +30,7 @@ import (
 // is a BLOB, a number, a date or the member of a SET.
 func init() {
 	int32s, many := alwaysOf(types.Int32), anyNumberOfArguments
-	Register(Correction{Name: "textfunctions", Order: orderOfOperators, Syntax: callTextFunctions, Functions: formulaFunctions(
+	register(Correction{Name: "textfunctions", Order: orderOfOperators, Syntax: callTextFunctions, Functions: formulaFunctions(
 		formula{names: "length octet_length", fewest: 1, most: 1, result: int32s, compute: byteLength(1)},
 		formula{names: "bit_length", fewest: 1, most: 1, result: alwaysOf(types.Int64), compute: byteLength(8)},
 		formula{names: "char_length character_length", fewest: 1, most: 1, result: int32s, compute: charLength},

@@ -25,7 +25,7 @@ func init() {
 	clockType := func(ctx *sql.Context, args []sql.Expression) sql.Type {
 		return timeType(clockDigitsType(ctx, args).(sql.DatetimeType).Precision())
 	}
-	Register(Correction{
+	register(Correction{
 		Name: "timezone", Expression: replaceNow, Node: sortByInstants,
 		Functions: append(formulaFunctions(
 			clockFunction("sysdate", clockDigitsType),
@@ -49,42 +49,20 @@ func init() {
 	})
 }
 
-// TimeZoneVariables replace the engine's, which accept any text and depend on the machine.
-func TimeZoneVariables() []sql.SystemVariable {
-	return []sql.SystemVariable{
-		&sql.MysqlSystemVariable{
-			Name: "time_zone", Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
-			Type: zoneType{types.NewSystemStringType("time_zone").(textVariableType)}, Default: utcOffset,
-		},
-		&sql.MysqlSystemVariable{
-			Name: "system_time_zone", Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global),
-			Type: types.NewSystemStringType("system_time_zone"), Default: "UTC",
-		},
-	}
-}
-
 // utcOffset also stands for SYSTEM, which the engine's NOW would take for the machine's zone.
 const utcOffset = "+00:00"
 
-type zoneType struct{ textVariableType }
-
-// textVariableType has the methods of a text too, which the engine expects of any type that calls itself one.
-type textVariableType interface {
-	sql.SystemVariableType
-	sql.StringType
-	sql.CollationCoercible
-}
-
-func (zoneType) Convert(_ context.Context, value any) (any, sql.ConvertInRange, error) {
+// zoneName gives the value that @@time_zone shows for one that it is set to.
+func zoneName(_ context.Context, value any) (string, error) {
 	name := fmt.Sprint(value)
 	switch zone, ok := calendar.Zone(name); {
 	case !ok:
 		const erUnknownTimeZone = 1298
-		return nil, sql.InRange, mysql.NewSQLError(erUnknownTimeZone, "HY000", "there is no time zone '%.64s'", name)
+		return "", mysql.NewSQLError(erUnknownTimeZone, "HY000", "there is no time zone '%.64s'", name)
 	case zone == time.UTC && name != "UTC":
-		return utcOffset, sql.InRange, nil
+		return utcOffset, nil
 	default:
-		return zone.String(), sql.InRange, nil
+		return zone.String(), nil
 	}
 }
 

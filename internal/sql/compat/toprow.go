@@ -10,7 +10,7 @@ import (
 )
 
 // For ORDER BY with LIMIT 1, the engine ignores an error in a key and returns any row. Its way to find two does not.
-func init() { Register(Correction{Name: "toprow", Node: firstOfTwo}) }
+func init() { register(Correction{Name: "toprow", Node: firstOfTwo}) }
 
 func firstOfTwo(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	top, ok := node.(*plan.TopN)

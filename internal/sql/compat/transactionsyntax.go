@@ -7,7 +7,7 @@ import (
 )
 
 // The parser lacks LOCK TABLE and UNLOCK TABLE in the singular, and a START TRANSACTION with two characteristics.
-func init() { Register(Correction{Name: "transactionsyntax", Tokens: restateTransactionSyntax}) }
+func init() { register(Correction{Name: "transactionsyntax", Tokens: restateTransactionSyntax}) }
 
 func restateTransactionSyntax(tokens []Token) ([]Token, error) {
 	if len(tokens) < 2 {

@@ -8,7 +8,7 @@ import (
 )
 
 // The engine makes one key of all the columns that say PRIMARY KEY, so that none of them is unique.
-func init() { Register(Correction{Name: "twoprimarykeys", Syntax: refuseTwoPrimaryKeys}) }
+func init() { register(Correction{Name: "twoprimarykeys", Syntax: refuseTwoPrimaryKeys}) }
 
 var primaryKeyOption = sync.OnceValue(func() sqlparser.ColumnKeyOption { return keyOption("PRIMARY KEY") })
 

@@ -10,7 +10,7 @@ import (
 // A function of the engine's is used only if its answers have been compared with MySQL's. Any other is refused when it
 // is evaluated, and not before, so that a table whose definition names one still opens.
 func init() {
-	Register(Correction{Name: "unchecked", WrapFunction: refuseUnchecked})
+	register(Correction{Name: "unchecked", WrapFunction: refuseUnchecked})
 }
 
 // checkedFunctions are the engine's own that answer as MySQL's do.

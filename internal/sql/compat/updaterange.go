@@ -11,7 +11,7 @@ import (
 // An UPDATE or an upsert stores the nearest number that fits its column, and says nothing. That is right only for IGNORE,
 // and even then a negative number wraps around in an unsigned column.
 func init() {
-	Register(Correction{Name: "updaterange", Order: orderOfOperators + 1, Node: refuseOutOfRange})
+	register(Correction{Name: "updaterange", Order: orderOfOperators + 1, Node: refuseOutOfRange})
 }
 
 func refuseOutOfRange(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {

@@ -11,7 +11,7 @@ import (
 
 // The engine gives a variance or a deviation the type of its argument, and so rounds that of integers.
 func init() {
-	Register(Correction{Name: "variance", Functions: slices.Concat(
+	register(Correction{Name: "variance", Functions: slices.Concat(
 		overDoubles("std stddev stddev_pop", aggregation.NewStdDevPop),
 		overDoubles("stddev_samp", aggregation.NewStdDevSamp),
 		overDoubles("variance var_pop", aggregation.NewVarPop),

@@ -10,7 +10,7 @@ import (
 )
 
 // The engine leaves views out of SHOW TABLE STATUS, which is where mysqldump looks to tell a view from a table.
-func init() { Register(Correction{Name: "viewstatus", Iterator: showViewStatus}) }
+func init() { register(Correction{Name: "viewstatus", Iterator: showViewStatus}) }
 
 func showViewStatus(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	status, ok := node.(*plan.ShowTableStatus)

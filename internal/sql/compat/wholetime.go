@@ -13,7 +13,7 @@ import (
 
 // The engine makes a TIME(6) of every TIME column, and refuses TIME(0).
 func init() {
-	Register(Correction{Name: "wholetime", Syntax: dropZeroPrecision, Node: declareWholeTimes})
+	register(Correction{Name: "wholetime", Syntax: dropZeroPrecision, Node: declareWholeTimes})
 }
 
 func dropZeroPrecision(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {

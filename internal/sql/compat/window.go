@@ -11,7 +11,7 @@ import (
 
 // The engine gets several kinds of window frame wrong, and partitions rows without their collation.
 func init() {
-	Register(Correction{Name: "window", Order: orderOfGathering, Iterator: runWindow})
+	register(Correction{Name: "window", Order: orderOfGathering, Iterator: runWindow})
 }
 
 func runWindow(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {

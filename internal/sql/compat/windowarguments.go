@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	Register(Correction{Name: "windowarguments", Syntax: refuseWindowArguments})
+	register(Correction{Name: "windowarguments", Syntax: refuseWindowArguments})
 }
 
 var errDistinctInWindow = errors.New("a window function cannot take DISTINCT")

@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 var errFrameOffset = errors.New("a frame's offset must not be negative, and that of ROWS must be an integer")
@@ -56,7 +58,7 @@ func (s *sorted) rowsEdge(ctx *sql.Context, preceding, following sql.Expression,
 	distance := 0
 	if offset, sign := offsetOf(preceding, following); offset != nil {
 		value, err := offset.Eval(ctx, nil)
-		n, ok := smallInteger(value)
+		n, ok := coerce.Int64(value)
 		if !ok || n < 0 {
 			return nil, cmp.Or(err, errFrameOffset)
 		}

@@ -13,7 +13,7 @@ import (
 // The engine hurries an UPDATE or a DELETE of one table past the rules that turn BETWEEN, LIKE and NOT into ranges, and
 // ORDER BY into the order of an index. It then reads the whole table where a SELECT would search it.
 func init() {
-	Register(Correction{
+	register(Correction{
 		Name:  "writesearch",
 		Order: 200, // after all corrections of the conditions, as the engine's rules are
 		Plan:  searchLikeSelect, PlansSimpleWrites: true,

@@ -64,7 +64,7 @@ func (s *Session) pinRevisions(ctx *sql.Context, statement Statement, bindings B
 		case err != nil:
 			return restore, err
 		case then == nil:
-			return restore, unsupported("under EXECUTE, the AS OF of a view or of a search cannot be a parameter")
+			return restore, compat.Unsupported("under EXECUTE, the AS OF of a view or of a search cannot be a parameter")
 		}
 		originals[source] = *source
 		// The engine refuses a statement that does not use all its bindings.

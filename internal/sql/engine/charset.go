@@ -187,7 +187,7 @@ func Latin1(text string) string {
 	return string(encoded)
 }
 
-var errRecodedBytes = unsupported("on a latin1 connection, a statement with characters beyond ASCII cannot also " +
+var errRecodedBytes = compat.Unsupported("on a latin1 connection, a statement with characters beyond ASCII cannot also " +
 	"deal in bytes, as binary columns, HEX and LENGTH do; connect with utf8mb4, or write the bytes as X'...'")
 
 // byteFunctions answer by the bytes of a text, and not by its characters.

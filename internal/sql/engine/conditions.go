@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -16,11 +17,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-func init() {
-	// The other corrections restate comparisons, so this one goes first.
-	const first = -100
-	compat.Register(compat.Correction{Name: "conditions", Order: first, Plan: tellConditions})
-}
+// conditionsExtension goes before all corrections, since those restate comparisons.
+var conditionsExtension = compat.Correction{Name: "conditions", Order: math.MinInt, Plan: tellConditions}
 
 // conditions are what a WHERE demands of the rows of one computed table.
 type conditions struct {

@@ -96,7 +96,7 @@ var configureProcess = sync.OnceFunc(func() {
 	logrus.SetOutput(io.Discard)
 	logrus.SetLevel(logrus.PanicLevel)
 	variables.InitStatusVariables()
-	compat.Install()
+	compat.Install(append(table.Extensions, conditionsExtension)...)
 	limits.LimitFunctions()
 	DeclareVariables()
 })
@@ -106,7 +106,6 @@ func DeclareVariables() {
 	session := sql.GetMysqlScope(sql.SystemVariableScope_Session)
 	// An unsigned type would take -1 for a huge position.
 	position := func(name string) sql.Type { return types.NewSystemIntType(name, 0, math.MaxInt64, false) }
-	sql.SystemVariables.AddSystemVariables(compat.TimeZoneVariables())
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
 		&sql.MysqlSystemVariable{Name: varMinPosition, Scope: session, Dynamic: true, Type: position(varMinPosition), Default: int64(0)},
 		&sql.MysqlSystemVariable{
@@ -124,6 +123,7 @@ func DeclareVariables() {
 	})
 	declareInnoDBVariables()
 	declareSQLMode()
+	compat.DeclareTextVariables()
 	// No file lies under a device, which closes any way to the server's files that the gatekeeper does not know.
 	values := map[string]any{"local_infile": 1, "secure_file_priv": "/dev/null/none", "lc_time_names": "en_US"}
 	if err := sql.SystemVariables.AssignValues(values); err != nil {

@@ -89,7 +89,3 @@ func causeOf(err error) error {
 		}
 	}
 }
-
-func unsupported(format string, args ...any) error {
-	return mysql.NewSQLError(mysql.ERNotSupportedYet, "42000", format, args...)
-}

@@ -70,10 +70,10 @@ func (s *Session) checkRename(from, to sqlparser.TableName) error {
 	source, target := cmp.Or(from.DbQualifier.String(), current), cmp.Or(to.DbQualifier.String(), current)
 	switch {
 	case source != target:
-		return unsupported("a table cannot move to another database, since each has its own history; " +
+		return compat.Unsupported("a table cannot move to another database, since each has its own history; " +
 			"copy it with CREATE TABLE ... LIKE and INSERT ... SELECT, and drop the old one")
 	case source != current:
-		return unsupported("a table can be renamed only within the current database; USE `%s` first", source)
+		return compat.Unsupported("a table can be renamed only within the current database; USE `%s` first", source)
 	}
 	return nil
 }
@@ -103,7 +103,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		}
 		ast, ok := s.current.meant.AST.(*sqlparser.Load)
 		if !ok {
-			return nil, unsupported("LOAD DATA must be a statement of its own")
+			return nil, compat.Unsupported("LOAD DATA must be a statement of its own")
 		}
 		rows, err := loaddata.Open(ctx, node, ast)
 		if err != nil {
@@ -144,7 +144,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		*plan.Grant, *plan.GrantRole, *plan.GrantProxy, *plan.Revoke, *plan.RevokeRole, *plan.RevokeProxy, *plan.FlushPrivileges:
 		return nil, errUsers
 	case *plan.CreateSpatialRefSys:
-		return nil, unsupported("spatial reference systems cannot be added")
+		return nil, compat.Unsupported("spatial reference systems cannot be added")
 	}
 	return compat.Build(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
 }

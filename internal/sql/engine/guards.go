@@ -93,7 +93,7 @@ func (s *Session) limitTime(ctx context.Context) (context.Context, context.Cance
 func (s *Session) checkGuards(ast sqlparser.Statement) error {
 	for _, hint := range hintsOf(ast) {
 		if variableHint.Match(hint) {
-			return unsupported("the hint SET_VAR is not supported; use SET")
+			return compat.Unsupported("the hint SET_VAR is not supported; use SET")
 		}
 	}
 	where, limit, isEdit := editClauses(ast)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
@@ -39,6 +40,20 @@ func (c *call) choosing() func() (table.Winners, error) {
 	}
 }
 
+// merging declares the flags that all kinds of merge have. The function returned reads them, and begins the work.
+func (c *call) merging(meta *commit.Meta, winners *table.Winners) func() (*vcs.Tx, error) {
+	readMeta, readWinners := c.signing(), c.choosing()
+	return func() (_ *vcs.Tx, err error) {
+		if *meta, err = readMeta(); err != nil {
+			return nil, err
+		}
+		if *winners, err = readWinners(); err != nil {
+			return nil, err
+		}
+		return c.tx()
+	}
+}
+
 // checkTable catches a misspelt name, which would hand that table's rows to the winner of all others.
 func (c *call) checkTable(name string) error {
 	checkout, err := c.session.open(c.ctx, c.session.current.callDatabase)
@@ -56,7 +71,7 @@ func (c *call) merge() (sql.Row, error) {
 	const usage = "revision, ['--no-ff'|'--ff-only'|'--squash'], " + winnersUsage +
 		", ['-m', message], ['--author', 'Name <email>']"
 	var options vcs.MergeOptions
-	meta, winners := c.signing(), c.choosing()
+	begin := c.merging(&options.Meta, &options.Winners)
 	c.BoolVar(&options.NoFastForward, "no-ff", false, "")
 	c.BoolVar(&options.OnlyFastForward, "ff-only", false, "")
 	c.BoolVar(&options.Squash, "squash", false, "")
@@ -67,13 +82,7 @@ func (c *call) merge() (sql.Row, error) {
 	if options.Squash && (options.NoFastForward || options.OnlyFastForward) {
 		return nil, c.misuse("these arguments do not go together", usage)
 	}
-	if options.Meta, err = meta(); err != nil {
-		return nil, err
-	}
-	if options.Winners, err = winners(); err != nil {
-		return nil, err
-	}
-	tx, err := c.tx()
+	tx, err := begin()
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +115,7 @@ func (c *call) pick(
 	revisions string, most int, do func(*vcs.Tx, vcs.PickOptions) (chunk.Addr, error),
 ) (sql.Row, error) {
 	var options vcs.PickOptions
-	meta, winners := c.signing(), c.choosing()
+	begin := c.merging(&options.Meta, &options.Winners)
 	c.BoolVar(&options.AllowEmpty, "allow-empty", false, "")
 	usage := revisions + ", " + winnersUsage + ", ['--allow-empty'], ['-m', message], ['--author', 'Name <email>']"
 	_, err := c.parse(1, most, usage)
@@ -114,13 +123,7 @@ func (c *call) pick(
 		return nil, err
 	}
 	options.KeepAuthor = !c.Changed("author") && !c.Changed("date")
-	if options.Meta, err = meta(); err != nil {
-		return nil, err
-	}
-	if options.Winners, err = winners(); err != nil {
-		return nil, err
-	}
-	tx, err := c.tx()
+	tx, err := begin()
 	if err != nil {
 		return nil, err
 	}

@@ -58,7 +58,7 @@ func (s *Session) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowI
 			assignments = append(assignments, expression.NewSetField(other, literal))
 		}
 		if name == sql.AutoCommitSessionVar && variable.Scope.IsSessionOnly() && !s.settings.autocommit {
-			on, _ := normalSetting(ctx, variable.Type(ctx), value)
+			on, _, _ := variable.Type(ctx).Convert(ctx, value)
 			commits = commits || on == int8(1)
 		}
 		if name == "max_join_size" { // as in MySQL, setting the limit turns it on
@@ -102,7 +102,7 @@ func (s *Session) checkedValue(
 		value = min(limit, math.MaxInt64)
 	}
 	if name == "sql_mode" {
-		if value, err = normalSetting(ctx, variable.Type(ctx), value); err != nil {
+		if value, _, err = variable.Type(ctx).Convert(ctx, value); err != nil {
 			return nil, err
 		}
 		if flags, ok := value.(string); ok {
@@ -132,7 +132,7 @@ func (s *Session) isForNextTransaction(name string) bool {
 
 // set takes the value of a variable that is an isolation level, or else says whether writes are refused.
 func (t *traits) set(ctx *sql.Context, kind sql.Type, value any) {
-	switch value, _ := normalSetting(ctx, kind, value); value := value.(type) {
+	switch value, _, _ := kind.Convert(ctx, value); value := value.(type) {
 	case string:
 		t.isolation = isolation(value)
 	case int8:

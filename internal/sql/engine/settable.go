@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
 )
 
 // effectiveVariables do what they do in MySQL, or in Dolt. So do all that begin with ownPrefix.
@@ -60,7 +62,7 @@ func checkSetting(ctx *sql.Context, variable sql.SystemVariable, old, value any)
 	if _, err := variable.InitValue(ctx, value, false); err != nil {
 		return err
 	}
-	value, err := normalSetting(ctx, kind, value)
+	value, _, err := kind.Convert(ctx, value)
 	if err != nil {
 		return err
 	}
@@ -83,19 +85,9 @@ func checkSetting(ctx *sql.Context, variable sql.SystemVariable, old, value any)
 	case effectiveVariables[name] || harmlessVariables[name] || strings.HasPrefix(name, ownPrefix):
 		return nil
 	}
-	old, err = normalSetting(ctx, kind, old)
+	old, _, err = kind.Convert(ctx, old)
 	if err == nil && old == value {
 		return nil
 	}
-	return unsupported("setting %s to '%v' is not supported, as it would have no effect", name, value)
-}
-
-// normalSetting gives a value as its variable would show it.
-func normalSetting(ctx *sql.Context, kind sql.Type, value any) (any, error) {
-	value, _, err := kind.Convert(ctx, value)
-	set, isSet := kind.(sql.SetType)
-	if bits, ok := value.(uint64); ok && isSet {
-		return set.BitsToString(bits)
-	}
-	return value, err
+	return compat.Unsupported("setting %s to '%v' is not supported, as it would have no effect", name, value)
 }

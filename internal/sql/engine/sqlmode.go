@@ -5,6 +5,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
 )
 
 // acceptedModes are the flags that @@sql_mode may have.
@@ -38,7 +40,7 @@ func withImpliedModes(flags string) string {
 func checkSQLMode(flags string) error {
 	for flag := range strings.SplitSeq(strings.ToUpper(flags), ",") {
 		if flag != "" && !acceptedModes[flag] {
-			return unsupported("sql_mode %s is not supported", flag)
+			return compat.Unsupported("sql_mode %s is not supported", flag)
 		}
 	}
 	return nil
@@ -71,7 +73,7 @@ func (s *Session) applySQLMode(statement Statement) error {
 		switch kind {
 		case sqlparser.REAL:
 			if mode.realAsFloat {
-				return unsupported("under sql_mode ANSI or REAL_AS_FLOAT, write FLOAT or DOUBLE in place of REAL")
+				return compat.Unsupported("under sql_mode ANSI or REAL_AS_FLOAT, write FLOAT or DOUBLE in place of REAL")
 			}
 		case sqlparser.LIKE:
 			likes++
@@ -85,7 +87,7 @@ func (s *Session) applySQLMode(statement Statement) error {
 		return nil
 	}
 	if _, isLoad := statement.AST.(*sqlparser.Load); isLoad && !escaped {
-		return unsupported("under sql_mode NO_BACKSLASH_ESCAPES, LOAD DATA needs ESCAPED BY")
+		return compat.Unsupported("under sql_mode NO_BACKSLASH_ESCAPES, LOAD DATA needs ESCAPED BY")
 	}
 	if ddl, ok := statement.AST.(*sqlparser.DDL); isShow || ok && ddl.OptLike != nil {
 		return nil
@@ -95,7 +97,7 @@ func (s *Session) applySQLMode(statement Statement) error {
 		likes -= dropDefaultEscapes(statement.AST)
 	}
 	if likes > escapes {
-		return unsupported("under sql_mode NO_BACKSLASH_ESCAPES, this LIKE needs an ESCAPE clause")
+		return compat.Unsupported("under sql_mode NO_BACKSLASH_ESCAPES, this LIKE needs an ESCAPE clause")
 	}
 	return nil
 }

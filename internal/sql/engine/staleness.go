@@ -7,7 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/base/duration"
 )
 
 const varMaxStaleness = "relaychain_max_staleness"
@@ -18,12 +18,12 @@ func parseMaxStaleness(value any) (time.Duration, error) {
 	if isText && text == "" {
 		return 0, nil
 	}
-	var bound config.Duration
-	if !isText || bound.UnmarshalText([]byte(text)) != nil || bound.Duration == 0 {
+	bound, err := duration.Parse(text)
+	if err != nil || bound == 0 {
 		const hint = " (write a duration above zero such as '10m', or DEFAULT)"
 		return 0, sql.ErrInvalidSystemVariableValue.New(varMaxStaleness+hint, value)
 	}
-	return bound.Duration, nil
+	return bound, nil
 }
 
 // mayReadOutdated reports whether the statement could succeed on commits that it names by their hashes.

@@ -34,7 +34,7 @@ type abort struct{ cause error }
 // callStored runs a procedure to its end, with its own database as the current one.
 func (s *Session) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (_ sql.RowIter, err error) {
 	if node.AsOf() != nil {
-		return nil, unsupported("CALL takes no AS OF; write CALL `database/revision`.%s(...)", node.Name)
+		return nil, compat.Unsupported("CALL takes no AS OF; write CALL `database/revision`.%s(...)", node.Name)
 	}
 	runner, database := node.Runner, s.GetCurrentDatabase()
 	defer func() {
@@ -67,7 +67,7 @@ func (r procedureRunner) QueryWithBindings(
 		panic(abort{err})
 	}
 	if !onlyReads(ast) {
-		panic(abort{unsupported("a stored procedure may only SELECT, without locks, and SET user variables; it has: %.80s",
+		panic(abort{compat.Unsupported("a stored procedure may only SELECT, without locks, and SET user variables; it has: %.80s",
 			sqlparser.String(ast))})
 	}
 	schema, rows, err := r.session.query(r.call, Statement{AST: ast}, nil)

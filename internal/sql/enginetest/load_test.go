@@ -45,3 +45,15 @@ func TestLoadShortcutAgreesWithTheEngine(t *testing.T) {
 		require.Equal(t, results[1], results[0], key)
 	}
 }
+
+func TestLoadRefusesWhatTheCharacterSetLacks(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "rows")
+	require.NoError(t, os.WriteFile(file, []byte("1\tOslo\n2\tBern\n3\t京都\n"), 0o600))
+	for _, key := range []string{"id INT PRIMARY KEY", "id INT PRIMARY KEY AUTO_INCREMENT"} {
+		d := newAtlas(t)
+		must(t, d, "CREATE TABLE t ("+key+", name VARCHAR(20) CHARACTER SET latin1)")
+		_, err := d.ask("LOAD DATA LOCAL INFILE '" + file + "' INTO TABLE t")
+		require.ErrorContains(t, err, "latin1", key)
+		require.Equal(t, []string{"0"}, answer(d, "SELECT COUNT(*) FROM t", true))
+	}
+}

@@ -6,25 +6,16 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
-// comparison is the set of outcomes for which a comparison of two values holds.
-type comparison uint8
+const less, equal, greater = pushdown.Less, pushdown.Equal, pushdown.Greater
 
-const (
-	less comparison = 1 << iota
-	equal
-	greater
-	// isNull and isNotNull have no second value.
-	isNull
-	isNotNull
-)
-
-var comparisons = map[string]comparison{
+var comparisons = map[string]pushdown.Comparison{
 	sqlparser.EqualStr: equal, sqlparser.NotEqualStr: less | greater,
 	sqlparser.LessThanStr: less, sqlparser.LessEqualStr: less | equal,
 	sqlparser.GreaterThanStr: greater, sqlparser.GreaterEqualStr: greater | equal,
-	sqlparser.IsNullStr: isNull, sqlparser.IsNotNullStr: isNotNull,
+	sqlparser.IsNullStr: pushdown.IsNull, sqlparser.IsNotNullStr: pushdown.IsNotNull,
 }
 
 // inWhere is the place of a condition that drops rows of the result, as one of an inner join does too.
@@ -33,7 +24,7 @@ const inWhere = -1
 // condition is one of the terms that a statement joins with AND.
 type condition struct {
 	column     columnName
-	comparison comparison
+	comparison pushdown.Comparison
 	// The column is compared with any of the values, or else with the other column, or else related to a shape.
 	values   []slot
 	other    columnName
@@ -43,7 +34,7 @@ type condition struct {
 }
 
 func (t *template) readCondition(expr sqlparser.Expr, on int) bool {
-	add := func(left sqlparser.Expr, how comparison, values ...sqlparser.Expr) bool {
+	add := func(left sqlparser.Expr, how pushdown.Comparison, values ...sqlparser.Expr) bool {
 		column, ok := columnOf(left)
 		c := condition{column: column, comparison: how, on: on}
 		for _, value := range values {
@@ -83,24 +74,19 @@ func (t *template) readCondition(expr sqlparser.Expr, on int) bool {
 // test is a condition on the current row.
 type test struct {
 	left       register
-	comparison comparison
+	comparison pushdown.Comparison
 	// right has the values of which one must fit.
 	right []register
 	order tuple.FieldOrder
 }
 
-// holds is false where SQL's answer is NULL.
 func (t *test) holds(row [][]byte) bool {
-	left := row[t.left]
-	if left == nil || t.comparison >= isNull {
-		return t.comparison == isNull && left == nil || t.comparison == isNotNull && left != nil
-	}
 	for _, right := range t.right {
-		if row[right] != nil && t.comparison&(1<<(t.order.Compare(left, row[right])+1)) != 0 {
+		if t.comparison.Holds(&t.order, row[t.left], row[right]) {
 			return true
 		}
 	}
-	return false
+	return len(t.right) == 0 && t.comparison.Holds(&t.order, row[t.left], nil)
 }
 
 func allHold(tests []test, row [][]byte) bool {

@@ -15,7 +15,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -58,10 +57,8 @@ type drawn struct {
 // maxRowsAhead bounds a draw for a statement whose rows are not counted.
 const maxRowsAhead = 1 << 16
 
-// Drivers work out the keys of INSERT ... VALUES from the first, so its values must be consecutive, as in MySQL. The
-// engine asks for them one by one.
-func init() { compat.Register(compat.Correction{Name: "autoincrement", Node: countInsertedRows}) }
-
+// countInsertedRows keeps the values of an INSERT ... VALUES consecutive, as in MySQL, since drivers work out the
+// other keys from the first. The engine asks for them one by one.
 func countInsertedRows(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	insert, ok := node.(*plan.InsertInto)
 	if !ok {

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -94,7 +95,7 @@ func (e *enforcer) addReferences(ctx *sql.Context) error {
 	}
 	schema := e.table.Schema(ctx)
 	e.rules.Schema = schema.Copy()
-	compareExactly(e.rules.Schema) // a change of case alone is a change of the key
+	compat.CompareExactly(e.rules.Schema) // a change of case alone is a change of the key
 	for _, column := range e.rules.Schema {
 		column.Nullable = true // the writer tests that, and knows which columns were left unread
 	}

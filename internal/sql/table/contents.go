@@ -4,8 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -73,19 +72,19 @@ func (c *contents) settle(ctx context.Context, storage *edits.Storage) (*content
 		return c, nil
 	}
 	next := c.copy()
-	var group errgroup.Group
-	for i, m := range c.maps {
-		settle := func() (err error) {
-			next.maps[i], err = m.Settle(ctx, storage, c.index(i))
-			return err
-		}
-		if pending >= worthAGoroutine {
-			group.Go(settle)
-		} else if err := settle(); err != nil {
+	settle := func(i int) (err error) {
+		next.maps[i], err = c.maps[i].Settle(ctx, storage, c.index(i))
+		return err
+	}
+	if pending >= worthAGoroutine {
+		return next, parallel.EachInBulk(len(c.maps), settle)
+	}
+	for i := range c.maps {
+		if err := settle(i); err != nil {
 			return nil, err
 		}
 	}
-	return next, group.Wait()
+	return next, nil
 }
 
 // store writes the table, and returns it with its address.

@@ -11,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
 // KeyLimits says that a column of the primary key is at least one of Low, and at most one of High. Either may be nil.
@@ -128,7 +129,7 @@ func keyEdge(
 		var fields [][]byte
 		for _, literal := range end(limit) {
 			codec := index.Fields[i].Codec
-			value, exact := exactValue(ctx, codec.Type, literal)
+			value, exact := pushdown.ExactValue(ctx, codec.Type, literal)
 			if !exact {
 				return edge
 			}

@@ -13,10 +13,6 @@ import (
 )
 
 // Triggers and full-text indexes come only from Dolt, and keep their tables from being written. They can be dropped.
-func init() {
-	compat.Register(compat.Correction{Name: "dropunwritable", Iterator: dropFullText})
-}
-
 var errNewFullText = compat.Unsupported("a full-text index can be created only in Dolt; it can be dropped here")
 
 // dropFullText takes the place of the engine, which drops a full-text index only from tables that could maintain one.

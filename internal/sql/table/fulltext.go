@@ -13,13 +13,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 )
-
-func init() {
-	compat.Register(compat.Correction{Name: "fulltext", Expression: matchStoredRows, Node: searchByWords})
-}
 
 var _ fulltext.Index = (*index)(nil)
 
@@ -88,7 +83,7 @@ func searchByWords(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIde
 	if !scans {
 		return node, transform.SameTree, nil
 	}
-	if t, ours := scan.UnderlyingTable().(*Table); !ours || t.projection != nil || t.sieve != nil || t.backwards {
+	if t, ours := scan.UnderlyingTable().(*Table); !ours || t.projection != nil || t.filter != nil || t.backwards {
 		return node, transform.SameTree, nil
 	}
 	for _, term := range expression.SplitConjunction(ctx, filter.Expression) {

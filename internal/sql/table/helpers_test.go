@@ -19,7 +19,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	compat.Install()
+	compat.Install(Extensions...)
 	m.Run()
 }
 

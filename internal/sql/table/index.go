@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
 // index describes an index to the engine.
@@ -92,7 +93,7 @@ func (t *Table) exactEquality(ctx *sql.Context, l *layout.Layout, filter sql.Exp
 		return -1, nil
 	}
 	if position = l.ColumnByName(equality.Col); position >= 0 {
-		if value, ok := exactValue(ctx, l.Columns[position].Codec.Type, equality.Lit); ok {
+		if value, ok := pushdown.ExactValue(ctx, l.Columns[position].Codec.Type, equality.Lit); ok {
 			return position, value
 		}
 	}

@@ -127,6 +127,9 @@ func (s *shortcut) Next(ctx *sql.Context) (sql.Row, error) {
 		if err != nil || w == nil {
 			return row, err
 		}
+		if w.admit(ctx, nil, row) != nil {
+			return row, nil // for the engine's editor to refuse
+		}
 		switch err := w.insert(ctx, row); {
 		case err == nil:
 			s.inserted++

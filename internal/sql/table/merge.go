@@ -42,11 +42,7 @@ func (e *ClashError) Error() string {
 // Merge applies to ours what theirs changed since base, and returns the new root value or a *ClashError.
 // To replay, pass the transaction as theirs. A table that one side left alone costs nothing. Any other costs in
 // proportion to the smaller of the two changes, unless a side changed its schema.
-func Merge(ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr) (chunk.Addr, error) {
-	return RowChanges(nil).Merge(ctx, store, mode, base, ours, theirs)
-}
-
-// Merge is like the function, and does not look again for the changes that are listed.
+// It does not look again for the changes that are listed, of which there may be none.
 func (listed RowChanges) Merge(
 	ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr,
 ) (chunk.Addr, error) {

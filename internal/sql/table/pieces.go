@@ -149,7 +149,7 @@ func (p *pieces) fill(ctx *sql.Context, piece *piece, due bool) error {
 			if r.row, err = r.rowOf(ctx, layout.Row{Key: key, Value: cursor.Value()}); err != nil {
 				return err
 			}
-			if r.passesSieve() {
+			if r.filter.Passes(r) {
 				if !due && r.hasBlob() {
 					return nil
 				}

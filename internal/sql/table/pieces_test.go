@@ -70,7 +70,7 @@ func twoCopies(f *fixture, random *rand.Rand, rows int) chunk.Addr {
 	return s.flush()
 }
 
-// The reference has its conditions inside IF, where no sieve and no index sees them, and is joined by hashing.
+// The reference has its conditions inside IF, where no pushdown and no index sees them, and is joined by hashing.
 func TestLongReadsAnswerAsPlainOnesDo(t *testing.T) {
 	const rows = 1500
 	f, a := newFixture(t), asker{rand.New(rand.NewPCG(1, 1))}

@@ -4,23 +4,30 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
-// These hooks change no answer. They hand parts of a plan to our tables, which run them faster.
-func init() {
-	compat.Register(compat.Correction{Name: "tables", Order: compat.OrderOfSpeedUps, Node: pushDown, Iterator: runFaster})
+// Extensions are the hooks by which our tables take part in a plan. They are for compat.Install.
+var Extensions = []compat.Correction{
+	{Name: "autoincrement", Node: countInsertedRows},
+	{Name: "dropunwritable", Iterator: dropFullText},
+	{Name: "fulltext", Expression: matchStoredRows, Node: searchByWords},
+	{Name: "unchanged", Iterator: watchUnchanged},
+	// These two change no answer. They hand parts of a plan to our tables, which run them faster.
+	{Name: "tables", Order: compat.OrderOfSpeedUps, Node: pushDown, Iterator: runFaster},
 }
 
 func pushDown(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch n := node.(type) {
 	case *plan.Filter:
-		sieved, same := addSieve(ctx, n)
-		return sieved, same, nil
+		filtered, same := pushFilterDown(ctx, n)
+		return filtered, same, nil
 	case *plan.Update:
 		if len(n.Returning) == 0 {
 			return leaveBlobsUnread(ctx, n)
@@ -34,6 +41,39 @@ func pushDown(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity
 		return narrowed, transform.TreeIdentity(narrowed == node), nil
 	}
 	return node, transform.SameTree, nil
+}
+
+// pushFilterDown hands what it can of a filter to the table under it.
+func pushFilterDown(ctx *sql.Context, filter *plan.Filter) (sql.Node, transform.TreeIdentity) {
+	var rest []sql.Expression
+	read, id := compat.TableUnder(filter.Child)
+	filtered, same := swapTable(read, func(t *Table) bool {
+		if t.filter != nil {
+			return false
+		}
+		t.filter, rest = pushdown.Split(ctx, filter.Expression, t.storedColumns(ctx, id))
+		return t.filter != nil
+	})
+	switch {
+	case same == transform.SameTree:
+		return filter, same
+	case rest == nil:
+		return filtered, same
+	default:
+		return plan.NewFilter(ctx, expression.JoinAnd(rest...), filtered), same
+	}
+}
+
+// storedColumns takes the id that tells the table's columns from those of others.
+func (t *Table) storedColumns(ctx *sql.Context, id sql.TableId) pushdown.Columns {
+	return func(field *expression.GetField) (*layout.Column, int) {
+		l := t.currentLayout()
+		output, position := t.Schema(ctx).IndexOfColName(field.Name()), l.ColumnByName(field.Name())
+		if field.TableId() != id || output < 0 || position < 0 || l.Columns[position].Virtual {
+			return nil, 0
+		}
+		return &l.Columns[position], output
+	}
 }
 
 func runFaster(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
@@ -59,8 +99,6 @@ func swapTable(node sql.Node, change func(copied *Table) bool) (sql.Node, transf
 		return nil
 	})
 }
-
-func compareExactly(schema sql.Schema) { compat.CompareExactly(schema) }
 
 // IsSameAs implements compat.Table.
 func (t *Table) IsSameAs(other compat.Table) bool {

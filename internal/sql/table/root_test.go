@@ -120,7 +120,7 @@ func TestSmallChangesTouchFewChunks(t *testing.T) {
 	cost(func() { ours = f.commit(base, "UPDATE t SET name = 'ours', u = -1 WHERE id = 5") })
 	cost(func() { theirs = f.commit(base, "DELETE FROM t WHERE u = 77") })
 	cost(func() {
-		_, err := Merge(f.open(base).ctx, f.store, Replay, base, ours, theirs)
+		_, err := RowChanges(nil).Merge(f.open(base).ctx, f.store, Replay, base, ours, theirs)
 		require.NoError(t, err)
 	})
 	cost(func() {
@@ -150,7 +150,7 @@ func TestBoxSearchReadsOnlyItsPartOfTheIndex(t *testing.T) {
 	require.Less(t, gets, 40)
 }
 
-func TestSieveSparesTheDecoding(t *testing.T) {
+func TestPushdownSparesTheDecoding(t *testing.T) {
 	const rows = 20_000
 	f := newFixture(t)
 	s := f.open(manyThings(f, rows))

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
 // Rows reads some spans of one index, in one version of a table.
@@ -25,7 +26,7 @@ type Rows struct {
 	// spans are those not yet finished.
 	spans   []span
 	reverse bool
-	sieve   []test
+	filter  pushdown.Filter
 	// rechecked are the columns that the spans' recheck ranges are about.
 	rechecked []int
 	coder     *coder
@@ -111,7 +112,7 @@ func (r *Rows) try(ctx *sql.Context) (bool, error) {
 	if err != nil || !entry.Exists() {
 		return false, err
 	}
-	if r.row, err = r.rowOf(ctx, entry); err != nil || !r.row.Exists() || !r.passesSieve() {
+	if r.row, err = r.rowOf(ctx, entry); err != nil || !r.row.Exists() || !r.filter.Passes(r) {
 		return false, err
 	}
 	if current.recheck != nil {

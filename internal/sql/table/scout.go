@@ -107,7 +107,7 @@ func (o *output) mayBeBlob() bool { return o.codec.Encoding.IsAddr() || o.codec.
 
 // readRow moves a scout to the row of an entry, and prefetches the large values that are wanted of it.
 func (r *Rows) readRow(ctx *sql.Context, entry layout.Row) (err error) {
-	if r.row, err = r.rowOf(ctx, entry); err != nil || !r.row.Exists() || !r.passesSieve() {
+	if r.row, err = r.rowOf(ctx, entry); err != nil || !r.row.Exists() || !r.filter.Passes(r) {
 		return err
 	}
 	var blobs []chunk.Addr

@@ -72,8 +72,8 @@ func TestMerges(t *testing.T) {
 			default:
 				mode := map[string]MergeMode{"merge": MergeBranches, "replay": Replay}[place]
 				var err error
-				result, err = Merge(f.open(base).ctx, f.store, mode, base, ours, theirs)
-				mirrored, mirroredErr := Merge(f.open(base).ctx, f.store, mode, base, theirs, ours)
+				result, err = RowChanges(nil).Merge(f.open(base).ctx, f.store, mode, base, ours, theirs)
+				mirrored, mirroredErr := RowChanges(nil).Merge(f.open(base).ctx, f.store, mode, base, theirs, ours)
 				if step == "" {
 					require.NoError(f, err, line)
 					require.NoError(f, mirroredErr, line)

@@ -7,7 +7,9 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
 // Table is one table of a Root, for the engine and for direct reads. It always reads the Root's present version.
@@ -19,8 +21,8 @@ type Table struct {
 	// projection is nil for all columns.
 	projection []string
 	// exact makes the schema's text types compare by code point: see makeExact.
-	exact bool
-	sieve []test
+	exact  bool
+	filter pushdown.Filter
 	// backwards turns every read round: see readExtremeOnly.
 	backwards bool
 	// unread are the columns that read as NULL: see leaveBlobsUnread.
@@ -94,7 +96,7 @@ func (t *Table) Schema(ctx *sql.Context) sql.Schema {
 	}
 	schema := l.Schema(t.database, t.name)
 	if t.exact {
-		compareExactly(schema)
+		compat.CompareExactly(schema)
 	}
 	for _, position := range t.unread {
 		schema[position].Nullable = true

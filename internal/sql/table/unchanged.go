@@ -12,13 +12,11 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat"
 )
 
-// The engine tells a table nothing of a row that an UPDATE sets to the values that it had. Such a row is written
-// all the same, and must clash with another transaction's change.
-func init() { compat.Register(compat.Correction{Name: "unchanged", Iterator: watchUnchanged}) }
-
 // watched is a key of the context that an update's source is built with, once it is being watched.
 type watched struct{}
 
+// watchUnchanged finds the rows that an UPDATE sets to the values that they had, of which the engine tells a table
+// nothing. Such a row is written all the same, and must clash with another transaction's change.
 func watchUnchanged(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	source, ok := node.(*plan.UpdateSource)
 	if !ok || ctx.Value(watched{}) != nil {

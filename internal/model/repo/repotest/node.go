@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/RaduBerinde/btreemap"
+	"github.com/google/btree"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -47,7 +47,8 @@ type Faults struct {
 // New returns an empty node.
 func New(format chunk.Format) *Node {
 	n := &Node{format: format}
-	n.latest.Store(&snapshot{refs: btreemap.New[reflog.Ref, reflog.State](16, reflog.Ref.Compare)})
+	byRef := func(a, b reflog.LiveRef) bool { return a.Compare(b.Ref) < 0 }
+	n.latest.Store(&snapshot{refs: btree.NewG(16, byRef)})
 	n.faults.Store(&Faults{})
 	return n
 }
@@ -161,9 +162,9 @@ func (n *Node) commit(ctx context.Context, p *reflog.Proposal, source chunk.Gett
 	next.oldest, next.prunedUntil = latest.oldest, latest.prunedUntil
 	for _, c := range entry.Changes {
 		if c.Kind == reflog.Delete {
-			next.refs.Delete(c.Ref)
+			next.refs.Delete(reflog.LiveRef{Ref: c.Ref})
 		} else {
-			next.refs.ReplaceOrInsert(c.Ref, c.After())
+			next.refs.ReplaceOrInsert(reflog.LiveRef{Ref: c.Ref, State: c.After()})
 		}
 	}
 	n.latest.Store(next)

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/RaduBerinde/btreemap"
+	"github.com/google/btree"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -23,7 +23,7 @@ var errReleased = errors.New("the view or stage was used after its release")
 // snapshot is the refs and the log at one position. It never changes.
 type snapshot struct {
 	head        reflog.Head
-	refs        *btreemap.BTreeMap[reflog.Ref, reflog.State]
+	refs        *btree.BTreeG[reflog.LiveRef]
 	oldest      reflog.Position
 	prunedUntil time.Time
 	events      []reflog.Event
@@ -34,18 +34,18 @@ func (s *snapshot) OldestEvent() reflog.Position { return s.oldest }
 func (s *snapshot) PrunedUntil() time.Time       { return s.prunedUntil }
 
 func (s *snapshot) Ref(ref reflog.Ref) (reflog.State, error) {
-	_, state, _ := s.refs.Get(ref)
-	return state, nil
+	live, _ := s.refs.Get(reflog.LiveRef{Ref: ref})
+	return live.State, nil
 }
 
-func (s *snapshot) from(ref reflog.Ref) iter.Seq2[reflog.Ref, reflog.State] {
-	return s.refs.Ascend(btreemap.GE(ref), btreemap.Max[reflog.Ref]())
+func (s *snapshot) from(ref reflog.Ref) iter.Seq[reflog.LiveRef] {
+	return func(yield func(reflog.LiveRef) bool) { s.refs.AscendGreaterOrEqual(reflog.LiveRef{Ref: ref}, yield) }
 }
 
 func (s *snapshot) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
 	return func(yield func(reflog.LiveRef, error) bool) {
-		for ref, state := range s.from(reflog.Ref{Database: database, Name: prefix}) {
-			if ref.Database != database || !strings.HasPrefix(ref.Name, prefix) || !yield(reflog.LiveRef{Ref: ref, State: state}, nil) {
+		for ref := range s.from(reflog.Ref{Database: database, Name: prefix}) {
+			if ref.Database != database || !strings.HasPrefix(ref.Name, prefix) || !yield(ref, nil) {
 				return
 			}
 		}

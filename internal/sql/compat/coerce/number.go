@@ -99,6 +99,20 @@ func wholeNumber(value any) (_ any, ok bool) {
 	switch v := value.(type) {
 	case int64, uint64:
 		return value, true
+	case uint:
+		return uint64(v), true
+	}
+	if n, ok := Int64(value); ok {
+		return n, true
+	}
+	return nil, false
+}
+
+// Int64 recognises a boolean, and an integer of any Go type that fits an int64.
+func Int64(value any) (_ int64, ok bool) {
+	switch v := value.(type) {
+	case int64:
+		return v, true
 	case int32:
 		return int64(v), true
 	case int16:
@@ -107,21 +121,21 @@ func wholeNumber(value any) (_ any, ok bool) {
 		return int64(v), true
 	case int:
 		return int64(v), true
+	case uint64:
+		return int64(v), v <= math.MaxInt64
 	case uint32:
 		return int64(v), true
 	case uint16:
 		return int64(v), true
 	case uint8:
 		return int64(v), true
-	case uint:
-		return uint64(v), true
 	case bool:
 		if v {
-			return int64(1), true
+			return 1, true
 		}
-		return int64(0), true
+		return 0, true
 	}
-	return nil, false
+	return 0, false
 }
 
 var (

@@ -1,4 +1,4 @@
-package table
+package pushdown
 
 import (
 	"cmp"
@@ -15,65 +15,52 @@ import (
 
 // integer is an expression that is computed from stored fields, with the very result that the engine would get.
 type integer struct {
-	of func(*Rows) (value int64, null bool)
+	of func(Row) (value int64, null bool)
 	// bits bounds the value's magnitude, so that whatever could overflow is left to the engine.
 	bits int
 }
 
 // exactTest translates AND, OR, IS NULL and comparisons of integers, or returns nil. Unknown counts as false, which
 // is right as long as no NOT is above it.
-func (s sieveMaker) exactTest(e sql.Expression) test {
+func (s translator) exactTest(e sql.Expression) test {
 	switch e := e.(type) {
 	case *expression.And:
 		if a, b := s.exactTest(e.LeftChild), s.exactTest(e.RightChild); a != nil && b != nil {
-			return func(r *Rows) bool { return a(r) && b(r) }
+			return func(r Row) bool { return a(r) && b(r) }
 		}
 	case *expression.Or:
 		if a, b := s.exactTest(e.LeftChild), s.exactTest(e.RightChild); a != nil && b != nil {
-			return func(r *Rows) bool { return a(r) || b(r) }
+			return func(r Row) bool { return a(r) || b(r) }
 		}
 	case *expression.IsNull:
 		if n, ok := s.integer(e.Child); ok {
-			return func(r *Rows) bool { _, null := n.of(r); return null }
+			return func(r Row) bool { _, null := n.of(r); return null }
 		}
 	case *expression.Not:
-		if comparison, ok := e.Child.(expression.Comparer); ok {
-			return s.compareIntegers(comparison, true)
+		if comparison := comparisonOf(e.Child); comparison != 0 {
+			return s.compareIntegers(comparison^(Less|Equal|Greater), e.Child.Children())
 		}
-	case expression.Comparer:
-		return s.compareIntegers(e, false)
+	default:
+		if comparison := comparisonOf(e); comparison != 0 {
+			return s.compareIntegers(comparison, e.Children())
+		}
 	}
 	return nil
 }
 
-func (s sieveMaker) compareIntegers(comparison expression.Comparer, negated bool) test {
-	var holds [3]bool // if the left is less, equal, greater
-	switch comparison.(type) {
-	case *expression.Equals:
-		holds = [3]bool{false, true, false}
-	case *expression.LessThan:
-		holds = [3]bool{true, false, false}
-	case *expression.LessThanOrEqual:
-		holds = [3]bool{true, true, false}
-	case *expression.GreaterThan:
-		holds = [3]bool{false, false, true}
-	case *expression.GreaterThanOrEqual:
-		holds = [3]bool{false, true, true}
-	default:
-		return nil
-	}
-	left, right, ok := s.integers(comparison.Left(), comparison.Right())
+func (s translator) compareIntegers(comparison Comparison, operands []sql.Expression) test {
+	left, right, ok := s.integers(operands[0], operands[1])
 	if !ok {
 		return nil
 	}
-	return func(r *Rows) bool {
+	return func(r Row) bool {
 		a, aIsNull := left.of(r)
 		b, bIsNull := right.of(r)
-		return !aIsNull && !bIsNull && holds[1+cmp.Compare(a, b)] != negated
+		return !aIsNull && !bIsNull && comparison.admits(cmp.Compare(a, b))
 	}
 }
 
-func (s sieveMaker) integers(a, b sql.Expression) (left, right integer, ok bool) {
+func (s translator) integers(a, b sql.Expression) (left, right integer, ok bool) {
 	if left, ok = s.integer(a); ok {
 		right, ok = s.integer(b)
 	}
@@ -81,20 +68,20 @@ func (s sieveMaker) integers(a, b sql.Expression) (left, right integer, ok bool)
 }
 
 // integer leaves out BIGINT UNSIGNED, which an int64 does not hold.
-func (s sieveMaker) integer(e sql.Expression) (_ integer, ok bool) {
+func (s translator) integer(e sql.Expression) (_ integer, ok bool) {
 	switch e := e.(type) {
 	case *expression.GetField:
 		return s.integerColumn(e)
 	case *expression.Literal:
 		if value, ok := s.constant(e); ok {
-			return integer{func(*Rows) (int64, bool) { return value, false }, bits.Len64(uint64(max(value, -value)))}, true
+			return integer{func(Row) (int64, bool) { return value, false }, bits.Len64(uint64(max(value, -value)))}, true
 		}
 	}
 	switch operator, operands := compat.OperatorOf(e), e.Children(); operator {
 	case "%":
 		dividend, ok := s.integer(operands[0])
 		if divisor, constant := s.constant(operands[1]); ok && constant && divisor > 0 { // zero would raise a warning
-			return integer{func(r *Rows) (int64, bool) {
+			return integer{func(r Row) (int64, bool) {
 				value, null := dividend.of(r)
 				return value % divisor, null
 			}, bits.Len64(uint64(divisor))}, true
@@ -107,23 +94,23 @@ func (s sieveMaker) integer(e sql.Expression) (_ integer, ok bool) {
 	return integer{}, false
 }
 
-func (s sieveMaker) constant(e sql.Expression) (_ int64, ok bool) {
+func (s translator) constant(e sql.Expression) (_ int64, ok bool) {
 	literal, ok := e.(*expression.Literal)
 	if !ok || literal.Type(s.ctx).Equals(types.Uint64) {
 		return 0, false
 	}
-	value, ok := exactValue(s.ctx, types.Int64, literal)
+	value, ok := ExactValue(s.ctx, types.Int64, literal)
 	n, _ := value.(int64)
 	return n, ok && n != math.MinInt64
 }
 
-func (s sieveMaker) integerColumn(field *expression.GetField) (_ integer, ok bool) {
+func (s translator) integerColumn(field *expression.GetField) (_ integer, ok bool) {
 	column, output := s.column(field)
 	if column == nil || !types.IsInteger(column.Codec.Type) || column.Codec.Encoding == tuple.Uint64 {
 		return integer{}, false
 	}
 	signed := column.Codec.Encoding.IsSigned()
-	return integer{func(r *Rows) (int64, bool) {
+	return integer{func(r Row) (int64, bool) {
 		switch stored := r.Field(output); {
 		case stored == nil:
 			return 0, true
@@ -146,7 +133,7 @@ func arithmetic(operator string, left, right integer) (_ integer, ok bool) {
 	case "*":
 		apply, size = func(a, b int64) int64 { return a * b }, left.bits+right.bits
 	}
-	return integer{func(r *Rows) (int64, bool) {
+	return integer{func(r Row) (int64, bool) {
 		a, aIsNull := left.of(r)
 		b, bIsNull := right.of(r)
 		return apply(a, b), aIsNull || bIsNull

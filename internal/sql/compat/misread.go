@@ -1,0 +1,137 @@
+package compat
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+)
+
+// restateMisread mends the first statement of text where the parser would take it without an error, but lose something
+// that no later hook could restore:
+//   - It takes any two dashes or slashes for the start of a comment, so 5--3 is 5.
+//   - It drops the backslash of '\_' and '\%', which makes wildcards of them in a LIKE.
+//   - It drops the keyword of DATE '2024-04-03', and so leaves a text, which as a number is 2024.
+//   - It drops the COLLATE clause of SET NAMES, which decides how the connection's own texts compare.
+func restateMisread(text string, options sqlparser.ParserOptions) (string, error) {
+	text, failure := splitFalseComments(text, options)
+	if failure != nil || !mayBeMisread(text) {
+		return text, failure
+	}
+	var restated strings.Builder
+	// The last token is held back, until the next shows what it begins.
+	var earlier, before, last Token
+	isSet := false
+	rest := eachToken(text, options, func(token Token) {
+		isSet = isSet || last.Kind == 0 && token.Kind == sqlparser.SET
+		token.source = wildcardEscapes.Replace(token.source)
+		switch {
+		case token.Kind == sqlparser.ID && hasWildcardEscape(token.Value):
+			failure = cmp.Or(failure, Unsupported(`a name cannot have \_ or \%%`))
+		case token.Kind == sqlparser.STRING && beginsDateLiteral(before, last):
+			typ, err := typeOfDateLiteral(last, token.Value)
+			failure = cmp.Or(failure, err)
+			last.source, token.source = "", fmt.Sprintf(" CAST(%s AS %s)", strings.TrimSpace(token.source), typ)
+		case isSet && earlier.Is("names") && last.Kind == sqlparser.COLLATE && token.Kind != sqlparser.DEFAULT:
+			last.source = ", @@SESSION.collation_connection = "
+		}
+		restated.WriteString(last.source)
+		earlier, before, last = before, last, token
+	})
+	return restated.String() + last.source + rest, failure
+}
+
+// mayBeMisread spares most statements a second scan. Only their tokens decide what is changed.
+func mayBeMisread(text string) bool {
+	const longestSet = 4096
+	return hasWildcardEscape(text) || mayHaveDateLiteral(text) ||
+		len(text) <= longestSet && strings.Contains(strings.ToLower(text), "names")
+}
+
+var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
+
+func hasWildcardEscape(text string) bool {
+	return strings.Contains(text, `\_`) || strings.Contains(text, `\%`)
+}
+
+// beginsDateLiteral leaves out a column's name, which follows a dot, and a default, which gets its column's type.
+func beginsDateLiteral(before, word Token) bool {
+	return slices.Contains([]int{sqlparser.DATE, sqlparser.TIME, sqlparser.TIMESTAMP}, word.Kind) &&
+		!slices.Contains([]int{0, '.', sqlparser.DEFAULT}, before.Kind)
+}
+
+func mayHaveDateLiteral(text string) bool {
+	for {
+		before, after, found := strings.Cut(text, "'")
+		if !found {
+			return false
+		}
+		before, text = strings.TrimRight(before, " \t\r\n"), after
+		for _, word := range [...]string{"date", "time", "timestamp"} {
+			if len(before) >= len(word) && strings.EqualFold(before[len(before)-len(word):], word) {
+				return true
+			}
+		}
+	}
+}
+
+func typeOfDateLiteral(keyword Token, value string) (string, error) {
+	if keyword.Kind == sqlparser.TIME {
+		_, fraction, _ := strings.Cut(value, ".")
+		return fmt.Sprintf("TIME(%d)", min(len(fraction), 6)), nil
+	}
+	reading, ok := calendar.ParseDate(value)
+	if !ok || reading.Truncated {
+		const erWrongValue = 1525
+		return "", errIncorrectValue(erWrongValue, strings.ToUpper(keyword.Value), value)
+	}
+	if keyword.Kind == sqlparser.DATE {
+		return "DATE", nil
+	}
+	return fmt.Sprintf("DATETIME(%d)", reading.Digits), nil
+}
+
+// isTrueComment holds, as in MySQL, only for two dashes before a space or a control character.
+
+func isTrueComment(comment string) bool {
+	return comment[:2] == "--" && (len(comment) == 2 || comment[2] <= ' ')
+}
+
+// splitFalseComments puts a space between the two signs of each comment that is none in MySQL.
+func splitFalseComments(text string, options sqlparser.ParserOptions) (string, error) {
+	const mostSplits = 100 // each of which scans the rest of its line again
+	if !strings.Contains(text, "--") && !strings.Contains(text, "//") {
+		return text, nil
+	}
+	var split strings.Builder
+	for range mostSplits {
+		at := findFalseComment(text, options)
+		if at < 0 {
+			return split.String() + text, nil
+		}
+		split.WriteString(text[:at+1] + " ")
+		text = text[at+1:]
+	}
+	return "", Unsupported("write a space between the signs of -- and //, or after the -- that starts a comment")
+}
+
+func findFalseComment(text string, options sqlparser.ParserOptions) int {
+	scanner := newScanner(text, options)
+	for {
+		kind, value := scanner.Scan()
+		if kind == 0 || kind == ';' || kind == sqlparser.LEX_ERROR {
+			return -1
+		}
+		if kind != sqlparser.COMMENT || len(value) < 2 || value[0] != value[1] || value[0] == '#' {
+			continue
+		}
+		comment, end := string(value), min(scanner.Position-1, len(text))
+		if !isTrueComment(comment) {
+			return strings.LastIndex(text[:end], comment)
+		}
+	}
+}
