@@ -18,9 +18,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/text/encoding/charmap"
 
-	"github.com/relaychain/relaychain/internal/sql/fastpath"
-
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/fastpath"
 )
 
 const (
@@ -95,15 +94,21 @@ func isASCII[Text string | []byte](text Text) bool {
 	return true
 }
 
-func (s *Session) speaksLatin1() bool {
-	value, _ := s.BaseSession.GetSessionVariable(nil, varClientCharset)
+// Recoder translates between the character sets of a connection and UTF-8.
+type Recoder struct{ variables *sql.BaseSession }
+
+// Recoder follows the session's variables until the session is reset.
+func (s *Session) Recoder() Recoder { return Recoder{s.BaseSession} }
+
+func (c Recoder) speaksLatin1() bool {
+	value, _ := c.variables.GetSessionVariable(nil, varClientCharset)
 	name, _ := value.(string)
 	return strings.EqualFold(name, sql.CharacterSet_latin1.Name())
 }
 
 // FromClient gives a client's text as UTF-8, and reports whether that changed any byte.
-func (s *Session) FromClient(text string) (_ string, recoded bool) {
-	if isASCII(text) || !s.speaksLatin1() {
+func (c Recoder) FromClient(text string) (_ string, recoded bool) {
+	if isASCII(text) || !c.speaksLatin1() {
 		return text, false
 	}
 	// MySQL's latin1 is Windows-1252, with the five unused bytes standing for the control characters of their numbers.
@@ -118,22 +123,22 @@ func (s *Session) FromClient(text string) (_ string, recoded bool) {
 	return decoded.String(), true
 }
 
-func (s *Session) wantsLatin1() bool {
-	return s.BaseSession.GetCharacterSetResults() == sql.CharacterSet_latin1
+func (c Recoder) wantsLatin1() bool {
+	return c.variables.GetCharacterSetResults() == sql.CharacterSet_latin1
 }
 
 // GetCharacterSetResults implements sql.Session. Results for latin1 are made in UTF-8 and recoded afterwards, so that
-// such clients keep the direct path: latin1 is the default of MariaDB's C library.
+// such clients keep the fast path: latin1 is the default of MariaDB's C library.
 func (s *Session) GetCharacterSetResults() sql.CharacterSetID {
-	if s.wantsLatin1() {
+	if s.Recoder().wantsLatin1() {
 		return sql.CharacterSet_utf8mb4
 	}
 	return s.BaseSession.GetCharacterSetResults()
 }
 
 // RecodeRows puts a batch's text into the character set of the session's results.
-func (s *Session) RecodeRows(batch *sqltypes.Result) {
-	if !s.wantsLatin1() {
+func (c Recoder) RecodeRows(batch *sqltypes.Result) {
+	if !c.wantsLatin1() {
 		return
 	}
 	for _, row := range batch.Rows {
@@ -148,14 +153,14 @@ func (s *Session) RecodeRows(batch *sqltypes.Result) {
 func isTextField(field *querypb.Field) bool { return field.Charset == uint32(sql.CharacterSet_utf8mb4) }
 
 // FieldsForClient describes what RecodeRows gives. It leaves its argument as it is.
-func (s *Session) FieldsForClient(fields []*querypb.Field) []*querypb.Field {
-	if !s.wantsLatin1() {
+func (c Recoder) FieldsForClient(fields []*querypb.Field) []*querypb.Field {
+	if !c.wantsLatin1() {
 		return fields
 	}
 	recoded := fastpath.CopyFields(fields)
 	for _, field := range recoded {
 		for _, name := range []*string{&field.Name, &field.OrgName, &field.Table, &field.OrgTable, &field.Database} {
-			*name = s.ForClient(*name)
+			*name = c.ForClient(*name)
 		}
 		if isTextField(field) {
 			field.Charset = uint32(sql.CharacterSet_latin1)
@@ -165,8 +170,8 @@ func (s *Session) FieldsForClient(fields []*querypb.Field) []*querypb.Field {
 }
 
 // ForClient gives a name or a message in the character set of the session's results.
-func (s *Session) ForClient(text string) string {
-	if isASCII(text) || !s.wantsLatin1() {
+func (c Recoder) ForClient(text string) string {
+	if isASCII(text) || !c.wantsLatin1() {
 		return text
 	}
 	return Latin1(text)

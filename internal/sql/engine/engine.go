@@ -18,6 +18,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -60,7 +61,7 @@ type Engine struct {
 	repo   *vcs.Repo
 	shapes fastpath.Shapes
 	memory limits.Memory
-	locks  namedLocks
+	locks  namedlock.Table
 
 	mu       sync.Mutex
 	sessions map[uint32]*Session

@@ -118,11 +118,11 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 	case *plan.Set:
 		return s.runSet(ctx, node, row)
 	case *plan.Update, *plan.DeleteFrom, *plan.Truncate:
-		if err := s.checkSafeUpdate(ctx, node); err != nil {
+		if err := s.settings.guards.checkSafeUpdate(ctx, s.Statement(), node); err != nil {
 			return nil, err
 		}
 	case *plan.JoinNode:
-		if err := s.checkJoinSize(ctx, node); err != nil {
+		if err := s.settings.guards.checkJoinSize(ctx, node); err != nil {
 			return nil, err
 		}
 	case *plan.LockTables:

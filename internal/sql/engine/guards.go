@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
@@ -74,8 +73,8 @@ func hintsOf(ast sqlparser.Statement) sqlparser.Comments {
 }
 
 // limitTime gives a SELECT the deadline that its hint or @@max_execution_time asks for.
-func (s *Session) limitTime(ctx context.Context) (context.Context, context.CancelFunc) {
-	ast, limit := s.current.meant.AST, s.settings.guards.maxExecutionTime
+func (g guards) limitTime(ctx context.Context, ast sqlparser.Statement) (context.Context, context.CancelFunc) {
+	limit := g.maxExecutionTime
 	for _, hint := range hintsOf(ast) {
 		if match := timeHint.FindSubmatch(hint); match != nil {
 			if count, _ := strconv.ParseInt(string(match[1]), 10, 64); count > 0 {
@@ -89,15 +88,15 @@ func (s *Session) limitTime(ctx context.Context) (context.Context, context.Cance
 	return context.WithTimeoutCause(ctx, limit, errExecutionTime)
 }
 
-// checkGuards refuses a statement whose syntax shows that it would break or escape a guard.
-func (s *Session) checkGuards(ast sqlparser.Statement) error {
+// check refuses a statement whose syntax shows that it would break or escape a guard.
+func (g guards) check(ast sqlparser.Statement) error {
 	for _, hint := range hintsOf(ast) {
 		if variableHint.Match(hint) {
 			return compat.Unsupported("the hint SET_VAR is not supported; use SET")
 		}
 	}
 	where, limit, isEdit := editClauses(ast)
-	if isEdit && s.settings.guards.safeUpdates && where == nil && limit == nil {
+	if isEdit && g.safeUpdates && where == nil && limit == nil {
 		return errUnsafeUpdate
 	}
 	return nil
@@ -114,9 +113,9 @@ func editClauses(ast sqlparser.Statement) (_ *sqlparser.Where, _ *sqlparser.Limi
 }
 
 // checkSafeUpdate refuses the plan of an UPDATE or DELETE that would scan a whole table.
-func (s *Session) checkSafeUpdate(ctx *sql.Context, source sql.Node) error {
-	_, limit, isEdit := editClauses(s.current.meant.AST)
-	if !isEdit || !s.settings.guards.safeUpdates || limit != nil {
+func (g guards) checkSafeUpdate(ctx *sql.Context, ast sqlparser.Statement, source sql.Node) error {
+	_, limit, isEdit := editClauses(ast)
+	if !isEdit || !g.safeUpdates || limit != nil {
 		return nil
 	}
 	var err error
@@ -149,8 +148,8 @@ func searchesAllRows(ctx *sql.Context, node sql.Node) bool {
 }
 
 // checkJoinSize applies @@max_join_size.
-func (s *Session) checkJoinSize(ctx *sql.Context, join *plan.JoinNode) error {
-	if limit := s.settings.guards.maxJoinSize; limit > 0 && examinedRows(ctx, join) > float64(limit) {
+func (g guards) checkJoinSize(ctx *sql.Context, join *plan.JoinNode) error {
+	if limit := g.maxJoinSize; limit > 0 && examinedRows(ctx, join) > float64(limit) {
 		return errJoinSize
 	}
 	return nil
@@ -177,12 +176,12 @@ func examinedRows(ctx *sql.Context, node sql.Node) float64 {
 }
 
 // limitRows applies @@sql_select_limit to a statement's result. The engine does so for some shapes of plan only.
-func (s *Session) limitRows(rows sql.RowIter) sql.RowIter {
-	limit := s.settings.guards.selectLimit
-	if limit >= noSelectLimit || !takesSelectLimit(s.current.meant.AST) {
+func (g guards) limitRows(ast sqlparser.Statement, rows sql.RowIter) sql.RowIter {
+	limit := g.selectLimit
+	if limit >= noSelectLimit || !takesSelectLimit(ast) {
 		return rows
 	}
-	query, _ := s.current.meant.AST.(*sqlparser.Select)
+	query, _ := ast.(*sqlparser.Select)
 	return &firstRows{RowIter: rows, left: limit, readsAll: query != nil && query.QueryOpts.SQLCalcFoundRows}
 }
 
@@ -222,21 +221,4 @@ func (f *firstRows) Next(ctx *sql.Context) (sql.Row, error) {
 	}
 	f.left--
 	return f.RowIter.Next(ctx)
-}
-
-// failsStatement reports whether @@sql_mode makes an error of a warning.
-func (s *Session) failsStatement(warning *sql.Warning) bool {
-	undefined := warning.Code == expression.ERDivisionByZero || warning.Code == compat.ErInvalidLogarithm
-	if !undefined || !s.settings.mode.divisionByZeroFails {
-		return false
-	}
-	switch ast := s.current.meant.AST.(type) {
-	case *sqlparser.Insert:
-		return ast.Ignore == ""
-	case *sqlparser.Update:
-		return ast.Ignore == ""
-	case *sqlparser.Delete, *sqlparser.Load, *sqlparser.DDL, *sqlparser.AlterTable:
-		return true
-	}
-	return false
 }

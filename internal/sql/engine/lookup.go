@@ -15,8 +15,17 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// Lookup answers the first statement of text as Run would, if package direct can. Otherwise it returns
-// direct.ErrDeclined, and keeps any view that it opened for Run; Rest must follow.
+// lookups is what a session keeps from one statement on the fast path to the next.
+type lookups struct {
+	scanner fastpath.Scanner
+	// context serves them all. Its query and time are those of the first, and none of them uses either.
+	context *sql.Context
+	// questions and selects count those that SHOW STATUS does not have yet.
+	questions, selects int
+}
+
+// Lookup answers the first statement of text as Run would, if package fastpath can. Otherwise it returns
+// fastpath.ErrDeclined, and keeps any view that it opened for Run; Rest must follow.
 func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error) (last *fastpath.Reply, rest string, err error) {
 	statement, matched := s.match(text, multi, params)
 	if !matched {
@@ -36,20 +45,20 @@ func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Pa
 		s.activity.begin(strings.Clone(text), s.GetCurrentDatabase(), cancel)
 		defer s.activity.begin("", s.GetCurrentDatabase(), nil)
 	}
-	if s.lookupContext == nil || s.lookupContext.Context != ctx {
-		s.lookupContext = s.Context(ctx)
+	if s.lookups.context == nil || s.lookups.context.Context != ctx {
+		s.lookups.context = s.Context(ctx)
 	}
 	s.current.params = params
-	err = s.settle(s.lookupContext, func(ctx *sql.Context) (err error) {
+	err = s.settle(s.lookups.context, func(ctx *sql.Context) (err error) {
 		if s.checkPosition(ctx) != nil {
 			return fastpath.ErrDeclined
 		}
 		last, err = statement.Run(ctx, lookupSource{s}, send)
 		if !errors.Is(err, fastpath.ErrDeclined) {
-			s.uncounted.questions++
+			s.lookups.questions++
 		}
 		if err == nil && statement.IsSelect() {
-			s.uncounted.selects++
+			s.lookups.selects++
 		}
 		return err
 	})
@@ -57,7 +66,7 @@ func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Pa
 }
 
 func (s *Session) match(text string, multi bool, params Params) (fastpath.Statement, bool) {
-	statement, matched := s.engine.shapes.Match(&s.scanner, text, params)
+	statement, matched := s.engine.shapes.Match(&s.lookups.scanner, text, params)
 	if !matched || !s.settings.ordinary || s.locks != nil {
 		return statement, false
 	}
@@ -65,12 +74,12 @@ func (s *Session) match(text string, multi bool, params Params) (fastpath.Statem
 	return statement, multi || rest == ""
 }
 
-// countLookups brings SHOW STATUS up to date. Doing so for each lookup would be a noticeable part of its cost.
-func (s *Session) countLookups(ctx *sql.Context) {
-	if s.uncounted.questions > 0 {
-		sql.IncrementStatusVariable(ctx, "Questions", s.uncounted.questions)
-		sql.IncrementStatusVariable(ctx, "Com_select", s.uncounted.selects)
-		s.uncounted.questions, s.uncounted.selects = 0, 0
+// count brings SHOW STATUS up to date. Doing so for each lookup would be a noticeable part of its cost.
+func (l *lookups) count(ctx *sql.Context) {
+	if l.questions > 0 {
+		sql.IncrementStatusVariable(ctx, "Questions", l.questions)
+		sql.IncrementStatusVariable(ctx, "Com_select", l.selects)
+		l.questions, l.selects = 0, 0
 	}
 }
 
@@ -85,7 +94,7 @@ func (s *Session) Rest() {
 	}
 }
 
-// lookupSource is a session as package direct sees it.
+// lookupSource is a session as package fastpath sees it.
 type lookupSource struct{ s *Session }
 
 func (l lookupSource) SetMinPosition(position int64) {
@@ -153,8 +162,7 @@ func (l lookupSource) openInCheckout(ctx *sql.Context, reader *table.Reader, nam
 }
 
 // openAtHead is a short cut for a table at the head of a branch. It leaves all else to openInCheckout,
-// errors included, except that
-// the node may refuse the read.
+// errors included, except that the node may refuse the read.
 func (l lookupSource) openAtHead(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) (bool, error) {
 	at := l.s.locate(name)
 	head, found, err := l.s.tx.Unedited(ctx, at)
@@ -184,5 +192,5 @@ func (l lookupSource) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
 	if err != nil || len(s.Warnings()) != warnings {
 		return nil, fastpath.ErrDeclined
 	}
-	return s.fields(ctx, node.Schema(ctx)), nil
+	return s.current.fields(ctx, node.Schema(ctx)), nil
 }

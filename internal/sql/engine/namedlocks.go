@@ -2,11 +2,9 @@ package engine
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -18,107 +16,12 @@ import (
 )
 
 const (
-	maxLockName        = 64
-	maxLocksPerSession = 1024
-	erLockName         = 3057
-	erLockDeadlock     = 3058
+	maxLockName = 64
+	erLockName  = 3057
 )
 
-// namedLocks are those of GET_LOCK. Only the cluster's coordinator gives any out, so each has one holder in the whole
-// cluster, and ends with its connection.
-type namedLocks struct {
-	mu   sync.Mutex
-	held map[string]*namedLock
-	// awaited has the name of the lock that each waiting session wants.
-	awaited map[*Session]string
-}
-
-type namedLock struct {
-	holder *Session
-	// count is how many times the holder has taken it.
-	count int64
-	freed chan struct{}
-}
-
-// take returns nil if s now holds the lock, and otherwise a channel that closes once the holder has let it go.
-func (l *namedLocks) take(s *Session, name string, willWait bool) (freed <-chan struct{}, _ error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.held == nil {
-		l.held, l.awaited = make(map[string]*namedLock), make(map[*Session]string)
-	}
-	delete(l.awaited, s)
-	lock := l.held[name]
-	if lock == nil {
-		if s.namedLocks == maxLocksPerSession {
-			return nil, fmt.Errorf("a session may hold %d named locks; release some", maxLocksPerSession)
-		}
-		lock = &namedLock{holder: s, freed: make(chan struct{})}
-		l.held[name] = lock
-		s.namedLocks++
-	}
-	if lock.holder == s {
-		lock.count++
-		return nil, nil
-	}
-	if willWait {
-		for ahead := lock; ahead != nil; ahead = l.held[l.awaited[ahead.holder]] {
-			if ahead.holder == s {
-				return nil, mysql.NewSQLError(erLockDeadlock, mysql.SSUnknownSQLState,
-					"waiting for the lock '%s' would be a deadlock; release your locks and try again", name)
-			}
-		}
-		l.awaited[s] = name
-	}
-	return lock.freed, nil
-}
-
-func (l *namedLocks) stopWaiting(s *Session) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	delete(l.awaited, s)
-}
-
-// holder returns nil for a lock that is free.
-func (l *namedLocks) holder(name string) *Session {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if lock := l.held[name]; lock != nil {
-		return lock.holder
-	}
-	return nil
-}
-
-// release undoes one take by the lock's holder.
-func (l *namedLocks) release(name string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	lock := l.held[name]
-	if lock.count--; lock.count == 0 {
-		lock.free()
-		delete(l.held, name)
-	}
-}
-
-// releaseAll undoes every take by a session, and counts them.
-func (l *namedLocks) releaseAll(s *Session) (count int64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	maps.DeleteFunc(l.held, func(_ string, lock *namedLock) bool {
-		if lock.holder == s {
-			count += lock.count
-			lock.free()
-		}
-		return lock.holder == s
-	})
-	return count
-}
-
-func (l *namedLock) free() {
-	l.holder.namedLocks--
-	close(l.freed)
-}
-
+// findLockFunction knows GET_LOCK and its kin. Only the cluster's coordinator gives out locks, so each has one holder
+// in the whole cluster, and ends with its connection.
 func findLockFunction(name string) *function {
 	switch name {
 	case "get_lock":
@@ -130,7 +33,9 @@ func findLockFunction(name string) *function {
 	case "is_used_lock":
 		return &function{name: name, arity: 1, kind: types.Uint32, eval: (*Session).isUsedLock}
 	case "release_all_locks":
-		all := func(s *Session, _ *sql.Context, _ []string) (any, error) { return s.engine.locks.releaseAll(s), nil }
+		all := func(s *Session, _ *sql.Context, _ []string) (any, error) {
+			return s.engine.locks.ReleaseAll(&s.holder), nil
+		}
 		return &function{name: name, kind: types.Int64, eval: all}
 	}
 	return nil
@@ -161,7 +66,7 @@ func notCoordinator(cause error) error {
 
 // checkNamedLocks stops the writes of a session whose locks another node may have given out again.
 func (s *Session) checkNamedLocks() error {
-	if s.namedLocks == 0 {
+	if !s.holder.HoldsAny() {
 		return nil
 	}
 	if err := s.engine.config.Node.Coordinates(); err != nil {
@@ -181,9 +86,9 @@ func (s *Session) getLock(ctx *sql.Context, args []string) (any, error) {
 	}
 	timeout := time.NewTimer(time.Duration(seconds * float64(time.Second)))
 	defer timeout.Stop()
-	defer s.engine.locks.stopWaiting(s)
+	defer s.engine.locks.StopWaiting(&s.holder)
 	for {
-		freed, err := s.engine.locks.take(s, name, seconds > 0)
+		freed, err := s.engine.locks.Take(&s.holder, name, seconds > 0)
 		if err != nil {
 			return nil, err
 		}
@@ -204,11 +109,11 @@ func (s *Session) getLock(ctx *sql.Context, args []string) (any, error) {
 
 func (s *Session) releaseLock(_ *sql.Context, args []string) (any, error) {
 	name := strings.ToLower(args[0])
-	switch s.engine.locks.holder(name) {
+	switch s.engine.locks.Holder(name) {
 	case nil:
 		return nil, nil
-	case s:
-		s.engine.locks.release(name)
+	case &s.holder:
+		s.engine.locks.Release(name)
 		return int8(1), nil
 	}
 	return int8(0), nil
@@ -216,8 +121,8 @@ func (s *Session) releaseLock(_ *sql.Context, args []string) (any, error) {
 
 func (s *Session) isUsedLock(ctx *sql.Context, args []string) (any, error) {
 	name, err := s.lockName(ctx, args[0])
-	if holder := s.engine.locks.holder(name); holder != nil {
-		return holder.client.ID, nil
+	if holder := s.engine.locks.Holder(name); holder != nil {
+		return holder.Connection, nil
 	}
 	return nil, err
 }

@@ -45,7 +45,7 @@ func (s *Session) Run(ctx context.Context, statement Statement, params Params, s
 	}
 	var last *sqltypes.Result
 	err = s.Query(ctx, statement, bindings, func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) (err error) {
-		last, err = s.encode(ctx, schema, rows, send)
+		last, err = s.current.encode(ctx, schema, rows, send)
 		return err
 	})
 	return last, err
@@ -76,7 +76,7 @@ func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*
 	// go-mysql-server cannot plan without the revision. Clients take the columns from each result anyway.
 	// Nor can it describe an EXECUTE.
 	_, executes := statement.AST.(*sqlparser.Execute)
-	if statement.AST == nil || executes || s.hasRevisionParameter(statement) || hasTableFunction(statement.AST) {
+	if statement.AST == nil || executes || s.settings.mode.hasRevisionParameter(statement) || hasTableFunction(statement.AST) {
 		return nil, nil
 	}
 	err = s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
@@ -99,17 +99,19 @@ func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*
 			return nil
 		}
 		if schema := node.Schema(ctx); hasRows(schema) {
-			fields = s.fields(ctx, schema)
+			fields = s.current.fields(ctx, schema)
 		}
 		return nil
 	})
 	return fields, err
 }
 
-func (s *Session) encode(ctx *sql.Context, schema sql.Schema, rows sql.RowIter, send func(*sqltypes.Result) error) (*sqltypes.Result, error) {
+func (st *statementState) encode(
+	ctx *sql.Context, schema sql.Schema, rows sql.RowIter, send func(*sqltypes.Result) error,
+) (*sqltypes.Result, error) {
 	batch := &sqltypes.Result{}
 	if hasRows(schema) {
-		batch.Fields = s.fields(ctx, schema)
+		batch.Fields = st.fields(ctx, schema)
 	}
 	for size := 0; ; {
 		row, err := rows.Next(ctx)
@@ -132,7 +134,7 @@ func (s *Session) encode(ctx *sql.Context, schema sql.Schema, rows sql.RowIter, 
 				if size += values[i].Len(); size > maxBatchBytes {
 					return nil, errRowTooLarge
 				}
-				if err := s.current.share.Holds(int64(values[i].Len())); err != nil {
+				if err := st.share.Holds(int64(values[i].Len())); err != nil {
 					return nil, err
 				}
 			}
@@ -156,13 +158,13 @@ func okResult(ok types.OkResult) *sqltypes.Result {
 }
 
 // fields describes columns as the protocol does.
-func (s *Session) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
+func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 	fields := make([]*querypb.Field, len(schema))
 	for i, column := range schema {
 		field := &querypb.Field{
 			Name: column.Name, OrgName: column.Name,
 			Table: column.Source, OrgTable: column.Source,
-			Database:     s.current.shownSpelling(column.DatabaseSource),
+			Database:     st.shownSpelling(column.DatabaseSource),
 			Type:         column.Type.Type(),
 			Charset:      charsetOf(ctx, column.Type),
 			ColumnLength: column.Type.MaxTextResponseByteLength(ctx),

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -16,8 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
-	"github.com/relaychain/relaychain/internal/sql/fastpath"
-	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -58,72 +56,23 @@ type Session struct {
 	traits traits
 	// locks is nil unless LOCK TABLES is in force.
 	locks *tableLocks
-	// namedLocks counts those of GET_LOCK that the session holds.
-	namedLocks int
+	// holder stands for the session in the locks of GET_LOCK.
+	holder namedlock.Holder
 	// released is set by COMMIT RELEASE and ROLLBACK RELEASE.
 	released bool
 	// named has the statements of PREPARE.
 	named map[string]Statement
 	// variables are the user variables, and prepared the statements of PREPARE.
 	variables, prepared holdings
-	scanner             fastpath.Scanner
-	// lookupContext serves all lookups. Its query and time are those of the first, and none of them uses either.
-	lookupContext *sql.Context
-	// uncounted are the lookups since the last countLookups.
-	uncounted struct{ questions, selects int }
+	lookups             lookups
 }
-
-// statementState lasts for one statement.
-type statementState struct {
-	rights *access.Rights
-	text   string
-	// meant is the statement, or for EXECUTE the prepared one. It is empty on the direct path.
-	meant Statement
-	// revisions are the names of the form `database/revision` that the statement uses.
-	revisions []string
-	// params are set only for a direct lookup.
-	params Params
-	// share is nil for a direct lookup.
-	share *limits.Share
-	// mayList marks a statement that needs the list of databases, and prefetchedDatabases one that has had it.
-	mayList, prefetchedDatabases bool
-	views                        int
-	// commit ends the transaction with the statement, whatever @@autocommit says.
-	commit bool
-	// callDatabase is the database named in CALL db.procedure().
-	callDatabase string
-	// procedureParams are those of the stored procedure that the statement calls, by their lower-case names.
-	procedureParams map[string]*sql.StoredProcParam
-	// incidental marks a statement that looks at data without beginning a transaction, such as USE.
-	incidental bool
-	// setChecked marks a SET whose values runSet has checked.
-	setChecked bool
-	// firstRead marks the statement that ended transaction.unread.
-	firstRead bool
-	// wrote tells the client what is confirmed already, should the statement fail afterwards.
-	wrote string
-	// failure is an error that an interface of go-mysql-server had no way to return.
-	failure   error
-	iterators map[sql.RowIter]bool
-}
-
-// closeLater is for an iterator that must not outlive the statement: go-mysql-server does not close all of them after
-// an error. It may be closed twice.
-func (st *statementState) closeLater(rows sql.RowIter) {
-	if st.iterators == nil {
-		st.iterators = make(map[sql.RowIter]bool)
-	}
-	st.iterators[rows] = true
-}
-
-func (s *Session) failLater(err error) { s.current.failure = cmp.Or(s.current.failure, err) }
 
 // maxWarnings bounds what one statement keeps, such as a load that skips a million duplicates.
 const maxWarnings = 1024
 
 // Warn implements sql.Session.
 func (s *Session) Warn(warning *sql.Warning) {
-	if s.failsStatement(warning) {
+	if s.settings.mode.failsStatement(s.Statement(), warning) {
 		s.failLater(mysql.NewSQLError(warning.Code, "22012", "%s", warning.Message))
 	}
 	if s.WarningCount() < maxWarnings && (s.settings.notes || warning.Level != "Note") {
@@ -131,31 +80,11 @@ func (s *Session) Warn(warning *sql.Warning) {
 	}
 }
 
-// settings are the system variables that every statement needs, read again only when one is set.
-type settings struct {
-	autocommit bool
-	// minPosition is kept only here, since some clients set it before every read.
-	minPosition reflog.Position
-	// minEpoch, if it is not nil, is the epoch that minPosition is of.
-	minEpoch *uint64
-	latest   bool
-	// maxStaleness is zero where the node's bound applies.
-	maxStaleness time.Duration
-	traits       traits
-	completion   string
-	guards       guards
-	notes        bool
-	mode         sqlMode
-	parser       sqlparser.ParserOptions
-	// ordinary means that nothing is set which would make the engine's answer differ from the direct path's.
-	ordinary bool
-}
-
 var _ sql.TransactionSession = (*Session)(nil)
 
 // NewSession starts a session, which must be closed.
 func (e *Engine) NewSession(client Client) *Session {
-	s := &Session{engine: e, client: client}
+	s := &Session{engine: e, client: client, holder: namedlock.Holder{Connection: client.ID}}
 	s.start()
 	s.activity.since = time.Now()
 	e.mu.Lock()
@@ -214,9 +143,9 @@ func (s *Session) release() {
 	s.locks = nil
 	s.endTransaction()
 	ctx := s.Context(context.Background())
-	s.countLookups(ctx)
-	if s.namedLocks > 0 {
-		s.engine.locks.releaseAll(s)
+	s.lookups.count(ctx)
+	if s.holder.HoldsAny() {
+		s.engine.locks.ReleaseAll(&s.holder)
 	}
 }
 
@@ -232,90 +161,9 @@ func (s *Session) Context(ctx context.Context) *sql.Context {
 
 func sessionOf(ctx *sql.Context) *Session { return ctx.Session.(*Session) }
 
-// Autocommit reports @@autocommit.
-func (s *Session) Autocommit() bool { return s.settings.autocommit }
-
-// ParserOptions follow @@sql_mode.
-func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.settings.parser }
-
-// SetSessionVariable implements sql.Session.
-func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) error {
-	if err := s.BaseSession.SetSessionVariable(ctx, name, value); err != nil {
-		return err
-	}
-	if strings.EqualFold(name, varMinPosition) {
-		position, _ := s.BaseSession.GetSessionVariable(ctx, name)
-		s.settings.minPosition = reflog.Position(position.(int64))
-	} else {
-		s.readSettings(ctx)
-	}
-	return nil
-}
-
 // GetPrivilegeSet implements sql.Session. information_schema shows what it allows of the databases that the user sees.
 func (s *Session) GetPrivilegeSet() (sql.PrivilegeSet, uint64) {
 	return mysql_db.NewPrivilegeSetWithAllPrivileges(), 1
-}
-
-// GetSessionVariable implements sql.Session.
-func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
-	if strings.EqualFold(name, varLastWrite) {
-		return int64(s.lastWrite), nil
-	}
-	if strings.EqualFold(name, varMinPosition) {
-		return int64(s.settings.minPosition), nil
-	}
-	value, err := s.BaseSession.GetSessionVariable(ctx, name)
-	// One byte over the limit is enough for GROUP_CONCAT to be refused rather than cut.
-	if length, ok := value.(uint64); ok && name == "group_concat_max_len" {
-		value = min(length, uint64(s.MaxValue())+1)
-	}
-	return value, err
-}
-
-// GetAllSessionVariables implements sql.Session.
-func (s *Session) GetAllSessionVariables() map[string]any {
-	values := s.BaseSession.GetAllSessionVariables()
-	values[varMinPosition], values[varLastWrite] = int64(s.settings.minPosition), int64(s.lastWrite)
-	return values
-}
-
-func (s *Session) readSettings(ctx *sql.Context) {
-	get := func(name string) any {
-		value, _ := s.GetSessionVariable(ctx, name)
-		return value
-	}
-	autocommit, _ := sql.ConvertToBool(ctx, get(sql.AutoCommitSessionVar))
-	readOnly, _ := sql.ConvertToBool(ctx, get("transaction_read_only"))
-	selectLimit, _ := get("sql_select_limit").(int64)
-	executionTime, _ := get("max_execution_time").(int64)
-	joinSize, _ := get("max_join_size").(uint64)
-	if get("sql_big_selects") == int8(1) {
-		joinSize = 0
-	}
-	level, _ := get("transaction_isolation").(string)
-	completion, _ := get("completion_type").(string)
-	zone, _ := calendar.Zone(get("time_zone").(string))
-	s.times.SetZone(zone)
-	mode := sql.LoadSqlMode(ctx)
-	maxStaleness, _ := parseMaxStaleness(get(varMaxStaleness))
-	s.settings = settings{
-		maxStaleness: maxStaleness,
-		autocommit:   autocommit,
-		traits:       traits{isolation: isolation(level), readOnly: readOnly},
-		completion:   completion,
-		guards:       guards{get("sql_safe_updates") == int8(1), selectLimit, milliseconds(executionTime), joinSize},
-		notes:        get("sql_notes") == int8(1),
-		mode:         sqlModeOf(mode),
-		minPosition:  s.settings.minPosition,
-		latest:       get(varConsistency) == "latest",
-		parser:       mode.ParserOptions(),
-		ordinary: selectLimit >= noSelectLimit && executionTime == 0 && !mode.ModeEnabled(sql.NoBackslashEscapes) &&
-			s.GetCharacterSetResults() == sql.CharacterSet_utf8mb4 && get("character_set_connection") == "utf8mb4",
-	}
-	if epoch, _ := get(varMinEpoch).(int64); epoch >= 0 {
-		s.settings.minEpoch = new(uint64(epoch))
-	}
 }
 
 // UseDatabase implements sql.Session.

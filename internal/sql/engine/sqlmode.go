@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
@@ -46,11 +47,16 @@ func checkSQLMode(flags string) error {
 	return nil
 }
 
-// sqlMode has the flags that go-mysql-server would ignore.
-type sqlMode struct{ noBackslashEscapes, realAsFloat, divisionByZeroFails bool }
+// sqlMode decides how a session's statements are read. Beside the parser's options, it has the flags that
+// go-mysql-server would ignore.
+type sqlMode struct {
+	parser                                               sqlparser.ParserOptions
+	noBackslashEscapes, realAsFloat, divisionByZeroFails bool
+}
 
 func sqlModeOf(mode *sql.SqlMode) sqlMode {
 	return sqlMode{
+		parser:             mode.ParserOptions(),
 		noBackslashEscapes: mode.ModeEnabled(sql.NoBackslashEscapes),
 		realAsFloat:        mode.ModeEnabled(sql.RealAsFloat) || mode.ModeEnabled(sql.ANSI),
 		divisionByZeroFails: mode.ModeEnabled(sql.Traditional) ||
@@ -61,15 +67,14 @@ func sqlModeOf(mode *sql.SqlMode) sqlMode {
 // NoBackslashEscapes reports the flag of that name. Drivers must be told of it, to quote their parameters rightly.
 func (s *Session) NoBackslashEscapes() bool { return s.settings.mode.noBackslashEscapes }
 
-// applySQLMode refuses what the session's mode would give a meaning that the engine does not have.
-func (s *Session) applySQLMode(statement Statement) error {
-	mode := s.settings.mode
+// apply refuses what the mode would give a meaning that the engine does not have.
+func (mode sqlMode) apply(statement Statement) error {
 	if !mode.realAsFloat && !mode.noBackslashEscapes {
 		return nil
 	}
 	_, isShow := statement.AST.(*sqlparser.Show)
 	likes, escapes, escaped := 0, 0, false
-	for kind := range s.tokens(statement) {
+	for kind := range mode.tokens(statement) {
 		switch kind {
 		case sqlparser.REAL:
 			if mode.realAsFloat {
@@ -156,4 +161,21 @@ func firstPiece(text string) string {
 		return through(2, "*/")
 	}
 	return text[:1]
+}
+
+// failsStatement reports whether the mode makes an error of a warning.
+func (mode sqlMode) failsStatement(ast sqlparser.Statement, warning *sql.Warning) bool {
+	undefined := warning.Code == expression.ERDivisionByZero || warning.Code == compat.ErInvalidLogarithm
+	if !undefined || !mode.divisionByZeroFails {
+		return false
+	}
+	switch ast := ast.(type) {
+	case *sqlparser.Insert:
+		return ast.Ignore == ""
+	case *sqlparser.Update:
+		return ast.Ignore == ""
+	case *sqlparser.Delete, *sqlparser.Load, *sqlparser.DDL, *sqlparser.AlterTable:
+		return true
+	}
+	return false
 }

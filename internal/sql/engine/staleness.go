@@ -33,7 +33,7 @@ func (s *Session) mayReadOutdated() bool {
 		return false
 	}
 	switch s.current.meant.AST.(type) {
-	case nil, sqlparser.SelectStatement, *sqlparser.Use: // a direct statement has no syntax tree
+	case nil, sqlparser.SelectStatement, *sqlparser.Use: // a fast lookup has no syntax tree
 		return true
 	}
 	return false

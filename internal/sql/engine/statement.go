@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/limits"
@@ -32,7 +33,7 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 		if prepare, ok := statement.AST.(*sqlparser.Prepare); ok {
 			return s.prepare(ctx, statement, prepare, consume)
 		}
-		if err := s.checkGuards(s.current.meant.AST); err != nil {
+		if err := s.settings.guards.check(s.current.meant.AST); err != nil {
 			return err
 		}
 		if err := s.crossBoundary(ctx, s.current.meant); err != nil {
@@ -82,7 +83,7 @@ func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindin
 	if grants, ok := statement.AST.(*sqlparser.ShowGrants); ok {
 		return nil, nil, s.showGrants(ctx, grants, consume)
 	}
-	s.countLookups(ctx)
+	s.lookups.count(ctx)
 	defer s.protectReads()()
 	if len(bindings) > 0 {
 		s.PrepareQuery(statement.Text, statement.AST)
@@ -98,7 +99,7 @@ func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindin
 		}
 	}()
 	if hasRows(schema) && !isRepeatable(s.current.meant.AST) {
-		return nil, nil, consume(ctx, schema, s.limitRows(iter))
+		return nil, nil, consume(ctx, schema, s.settings.guards.limitRows(s.Statement(), iter))
 	}
 	var rows []sql.Row
 	for {
@@ -124,7 +125,7 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.deadline())
 	defer cancel()
-	ctx, cancelTimer := s.limitTime(ctx)
+	ctx, cancelTimer := s.settings.guards.limitTime(ctx, s.Statement())
 	defer cancelTimer()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -232,3 +233,48 @@ func (s *Session) contain(err *error) {
 		*err = fmt.Errorf("%w: %v", errPanic, cause)
 	}
 }
+
+// statementState lasts for one statement.
+type statementState struct {
+	rights *access.Rights
+	text   string
+	// meant is the statement, or for EXECUTE the prepared one. It is empty on the fast path.
+	meant Statement
+	// revisions are the names of the form `database/revision` that the statement uses.
+	revisions []string
+	// params are set only for a fast lookup.
+	params Params
+	// share is nil for a fast lookup.
+	share *limits.Share
+	// mayList marks a statement that needs the list of databases, and prefetchedDatabases one that has had it.
+	mayList, prefetchedDatabases bool
+	views                        int
+	// commit ends the transaction with the statement, whatever @@autocommit says.
+	commit bool
+	// callDatabase is the database named in CALL db.procedure().
+	callDatabase string
+	// procedureParams are those of the stored procedure that the statement calls, by their lower-case names.
+	procedureParams map[string]*sql.StoredProcParam
+	// incidental marks a statement that looks at data without beginning a transaction, such as USE.
+	incidental bool
+	// setChecked marks a SET whose values runSet has checked.
+	setChecked bool
+	// firstRead marks the statement that ended transaction.unread.
+	firstRead bool
+	// wrote tells the client what is confirmed already, should the statement fail afterwards.
+	wrote string
+	// failure is an error that an interface of go-mysql-server had no way to return.
+	failure   error
+	iterators map[sql.RowIter]bool
+}
+
+// closeLater is for an iterator that must not outlive the statement: go-mysql-server does not close all of them after
+// an error. It may be closed twice.
+func (st *statementState) closeLater(rows sql.RowIter) {
+	if st.iterators == nil {
+		st.iterators = make(map[sql.RowIter]bool)
+	}
+	st.iterators[rows] = true
+}
+
+func (s *Session) failLater(err error) { s.current.failure = cmp.Or(s.current.failure, err) }

@@ -54,12 +54,13 @@ func (s *Session) Parse(text string, multi bool) (statement Statement, rest stri
 	if comment, found := strings.CutPrefix(text, "/*M!"); found {
 		text = "/*M " + comment
 	}
+	mode := s.settings.mode
 	var unread string
-	if s.settings.mode.noBackslashEscapes {
-		text, unread = escapeBackslashes(text, s.settings.parser.AnsiQuotes, multi)
+	if mode.noBackslashEscapes {
+		text, unread = escapeBackslashes(text, mode.parser.AnsiQuotes, multi)
 	}
 	parser := s.engine.gms.Parser
-	ast, first, rest, err := parser.ParseWithOptions(context.Background(), text, ';', multi, s.settings.parser)
+	ast, first, rest, err := parser.ParseWithOptions(context.Background(), text, ';', multi, mode.parser)
 	if errors.Is(err, sqlparser.ErrEmpty) {
 		// The engine answers a statement that is only a comment with a warning.
 		return Statement{Text: first}, rest + unread, nil
@@ -71,18 +72,18 @@ func (s *Session) Parse(text string, multi bool) (statement Statement, rest stri
 		return Statement{}, "", mysql.NewSQLError(mysql.ERParseError, "42000", "%s", err.Error())
 	}
 	statement = Statement{Text: first, AST: ast}
-	statement.clauses = s.clausesOf(statement)
+	statement.clauses = mode.clausesOf(statement)
 	if statement.chain == yes && statement.release == yes {
 		return Statement{}, "", errChainAndRelease
 	}
-	return statement, rest + unread, s.applySQLMode(statement)
+	return statement, rest + unread, mode.apply(statement)
 }
 
 // tokens yields the kind and value of each of a statement's tokens, as the parser saw them, without comments.
-func (s *Session) tokens(statement Statement) iter.Seq2[int, []byte] {
+func (mode sqlMode) tokens(statement Statement) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		tokenizer := sqlparser.NewStringTokenizer(statement.Text)
-		if s.settings.parser.AnsiQuotes {
+		if mode.parser.AnsiQuotes {
 			tokenizer = sqlparser.NewStringTokenizerForAnsiQuotes(statement.Text)
 		}
 		for {
@@ -94,14 +95,14 @@ func (s *Session) tokens(statement Statement) iter.Seq2[int, []byte] {
 	}
 }
 
-func (s *Session) clausesOf(statement Statement) (found clauses) {
+func (mode sqlMode) clausesOf(statement Statement) (found clauses) {
 	switch statement.AST.(type) {
 	case *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Set, *sqlparser.AlterTable:
 	default:
 		return found
 	}
 	previous := 0
-	for kind, value := range s.tokens(statement) {
+	for kind, value := range mode.tokens(statement) {
 		said := yes
 		if previous == sqlparser.NO {
 			said = no
@@ -127,9 +128,9 @@ func (s *Session) clausesOf(statement Statement) (found clauses) {
 }
 
 // hasRevisionParameter reports whether a statement has AS OF ?.
-func (s *Session) hasRevisionParameter(statement Statement) bool {
+func (mode sqlMode) hasRevisionParameter(statement Statement) bool {
 	previous := 0
-	for kind := range s.tokens(statement) {
+	for kind := range mode.tokens(statement) {
 		if previous == sqlparser.OF && kind == sqlparser.VALUE_ARG {
 			return true
 		}

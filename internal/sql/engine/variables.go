@@ -19,10 +19,10 @@ const (
 
 var _ limits.Session = (*Session)(nil)
 
-// MaxValue implements bounds.Session.
+// MaxValue implements limits.Session.
 func (s *Session) MaxValue() int64 { return s.engine.config.MaxValueBytes }
 
-// Share implements bounds.Session.
+// Share implements limits.Session.
 func (s *Session) Share() *limits.Share { return s.current.share }
 
 // SetUserVariable implements sql.Session.

@@ -67,11 +67,24 @@ func (s scenario) soundInDolt(dolt asker) bool {
 	return strings.Contains(schema, "PRIMARY KEY") || !strings.Contains(schema, "UNIQUE") && !strings.Contains(schema, "`(")
 }
 
+var padding = regexp.MustCompile(`general_ci|swedish_ci`)
+
+// unpadded takes out the texts that a padding collation compares otherwise than Dolt, which never pads.
+func (s scenario) unpadded(text string) string {
+	if !slices.ContainsFunc(slices.Concat(s.statements, s.branches[0], s.branches[1]), padding.MatchString) {
+		return text
+	}
+	return strings.NewReplacer("'aB '", "'aB'", `'a\0b'`, "'a-b'").Replace(text)
+}
+
 // replay runs statements on Dolt and on ours, which must accept and refuse the same ones.
 // It gives up if Dolt panics, as that does on a duplicate key in some tables with virtual columns.
 func (s scenario) replay(t *testing.T, statements []string, dolt asker, ours ...asker) (finished bool) {
 	for _, statement := range statements {
 		statement = unrounded(statement)
+		if len(ours) > 0 {
+			statement = s.unpadded(statement)
+		}
 		_, want := dolt.ask(statement)
 		if errors.Is(want, mysql.ErrInvalidConn) {
 			t.Logf("leaving out %s: Dolt dropped the connection", s.table)
@@ -116,7 +129,7 @@ func TestTablesAgainstDolt(t *testing.T) {
 			for _, s := range scenarios {
 				schema, sound := answer(dolt, s.show(), true)[0], s.soundInDolt(dolt)
 				for _, q := range slices.Concat(s.comparable(), s.withIn()) {
-					q.scanned = unrounded(q.scanned)
+					q.scanned, q.indexed = s.unpadded(unrounded(q.scanned)), s.unpadded(q.indexed)
 					want, about := answer(dolt, q.scanned, q.ordered), schema+"\n"+q.indexed
 					assert.Equal(t, want, asDoltShows(answer(ours, q.indexed, q.ordered)), "written by us: %s", about)
 					assert.Equal(t, want, asDoltShows(answer(imported, q.indexed, q.ordered)), "written by Dolt: %s", about)

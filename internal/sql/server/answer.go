@@ -38,7 +38,7 @@ func (c *client) query(text string) error {
 		return c.tooLarge()
 	}
 	for r := (request{multi: c.conn.Has(mysql.CapabilityClientMultiStatements)}); ; {
-		r.text, r.recoded = c.session.FromClient(text)
+		r.text, r.recoded = c.session.Recoder().FromClient(text)
 		rest, err := c.answer(r)
 		if err != nil || rest == "" || c.leaving {
 			return err
@@ -154,14 +154,14 @@ func sizeOf(batch *sqltypes.Result) (size int64) {
 }
 
 func (r *results) write(batch *sqltypes.Result) error {
-	r.client.session.RecodeRows(batch)
+	r.client.session.Recoder().RecodeRows(batch)
 	if r.cursor != nil {
 		return r.cursor.Add(batch)
 	}
 	conn := r.client.conn
 	if !r.described {
 		r.described = true
-		conn.WriteColumns(r.client.session.FieldsForClient(batch.Fields))
+		conn.WriteColumns(r.client.session.Recoder().FieldsForClient(batch.Fields))
 	}
 	if r.binary {
 		return conn.WriteBinaryRows(batch)
@@ -180,7 +180,7 @@ func (r *results) finish(last *sqltypes.Result) error {
 		return r.client.session.Undelivered(err)
 	}
 	if r.cursor != nil {
-		conn.WriteCursor(r.client.session.FieldsForClient(last.Fields), warnings)
+		conn.WriteCursor(r.client.session.Recoder().FieldsForClient(last.Fields), warnings)
 	} else {
 		conn.WriteEnd(warnings)
 	}

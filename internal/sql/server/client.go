@@ -166,7 +166,7 @@ func (c *client) acknowledge(err error) error {
 func (c *client) writeError(err error) {
 	refusal := *engine.MySQLError(err)
 	if c.session != nil {
-		refusal.Message = c.session.ForClient(refusal.Message)
+		refusal.Message = c.session.Recoder().ForClient(refusal.Message)
 	}
 	c.conn.WriteError(&refusal)
 }
@@ -193,7 +193,7 @@ func (c *client) setStatus(moreResults bool) {
 }
 
 func (c *client) use(database string) error {
-	database, _ = c.session.FromClient(database)
+	database, _ = c.session.Recoder().FromClient(database)
 	return c.session.Use(c.ctx, database)
 }
 
@@ -225,7 +225,7 @@ func (c *client) setOption(option uint16) error {
 
 // listFields is how MySQL's command-line client learns the names that it completes.
 func (c *client) listFields(table string) error {
-	table, _ = c.session.FromClient(table)
+	table, _ = c.session.Recoder().FromClient(table)
 	statement, _, err := c.session.Parse("SELECT * FROM `"+strings.ReplaceAll(table, "`", "``")+"`", false)
 	if err != nil {
 		return err
@@ -235,14 +235,14 @@ func (c *client) listFields(table string) error {
 		return err
 	}
 	c.setStatus(false)
-	c.conn.WriteFieldList(c.session.FieldsForClient(fields))
+	c.conn.WriteFieldList(c.session.Recoder().FieldsForClient(fields))
 	return nil
 }
 
 // openFile asks the client for a file, which only the limits on transactions bound.
 func (c *client) openFile(name string) (io.ReadCloser, error) {
 	c.unwatch()
-	file, err := c.conn.RequestFile(c.session.ForClient(name))
+	file, err := c.conn.RequestFile(c.session.Recoder().ForClient(name))
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func TestDirectPathAnswersAsTheEngineDoes(t *testing.T) {
 
 func compareLookups(t *testing.T, seed uint64) {
 	node := newNode(t)
-	// A cache with room for next to nothing makes the direct path read into its scratch memory.
+	// A cache with room for next to nothing makes the fast path read into its scratch memory.
 	cacheBytes := []int64{0, 16 << 10, 128 << 10}[seed]
 	fast, full := serve(t, Options{Node: fillingNode{node}, CacheBytes: cacheBytes}), serve(t, Options{Node: node, engineOnly: true})
 	g := generator{rand.New(rand.NewPCG(seed, 0)), nil, false}

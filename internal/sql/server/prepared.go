@@ -107,7 +107,7 @@ func (c *client) prepare(text string) error {
 		return mysql.NewSQLError(mysql.ERNetPacketTooLarge, "",
 			"the text of a prepared statement may have %d bytes", maxPreparedText)
 	}
-	text, recoded := c.session.FromClient(text)
+	text, recoded := c.session.Recoder().FromClient(text)
 	statement, _, err := c.session.Parse(text, false)
 	if err != nil {
 		return err
@@ -128,7 +128,7 @@ func (c *client) prepare(text string) error {
 		return err
 	}
 	c.setStatus(false)
-	c.conn.WritePrepared(id, count, c.session.FieldsForClient(fields))
+	c.conn.WritePrepared(id, count, c.session.Recoder().FieldsForClient(fields))
 	return nil
 }
 
@@ -186,7 +186,7 @@ func (c *client) bind(statement *prepared, values []sqltypes.Value) (request, er
 	for i, value := range values {
 		size += value.Len()
 		if value.Type() == sqltypes.VarChar {
-			if text, recoded := c.session.FromClient(value.ToString()); recoded {
+			if text, recoded := c.session.Recoder().FromClient(value.ToString()); recoded {
 				value, r.recoded = sqltypes.NewVarChar(text), true
 			}
 		}

@@ -1,6 +1,6 @@
 // Package server serves a node's databases over the MySQL protocol.
 //
-// This package has the listener and the connections. Below it, wire has the protocol, engine runs statements, direct
+// This package has the listener and the connections. Below it, wire has the protocol, engine runs statements, fastpath
 // answers key lookups without planning them, vcs keeps transactions and refs, table reads and writes rows, and bounds
 // keeps a statement from exhausting the node.
 package server
@@ -69,7 +69,7 @@ type Options struct {
 	// Version is shown in @@version_comment.
 	Version string
 
-	// engineOnly turns the direct path off, for tests that compare the two.
+	// engineOnly turns the fast path off, for tests that compare the two.
 	engineOnly bool
 }
 

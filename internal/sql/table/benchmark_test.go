@@ -32,7 +32,7 @@ func BenchmarkTransaction(b *testing.B) {
 	}
 }
 
-// BenchmarkOpenAndGet is what a query on the direct path costs here, with everything cached.
+// BenchmarkOpenAndGet is what a query on the fast path costs here, with everything cached.
 func BenchmarkOpenAndGet(b *testing.B) {
 	const rows = 100_000
 	f := newFixture(b)

@@ -10,7 +10,7 @@ import (
 )
 
 // watchedView is a view that reads through, and remembers a read that failed until the statement ends. The engine and
-// the direct path pass over some errors and then try another way. Each try would wait in full, and an outage must never
+// the fast path pass over some errors and then try another way. Each try would wait in full, and an outage must never
 // read as "no such table".
 type watchedView struct {
 	repo.RemoteView

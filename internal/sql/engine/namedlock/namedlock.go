@@ -1,0 +1,119 @@
+// Package namedlock keeps the locks of GET_LOCK, and finds deadlocks among those who wait for them.
+package namedlock
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+const (
+	maxHeld        = 1024
+	erLockDeadlock = 3058
+)
+
+// Holder is a session as the locks know it. Only that session may pass it to a Table.
+type Holder struct {
+	Connection uint32
+	held       int
+}
+
+// HoldsAny reports whether it has a lock.
+func (h *Holder) HoldsAny() bool { return h.held > 0 }
+
+// Table has the locks of a node. Its zero value is ready for use.
+type Table struct {
+	mu   sync.Mutex
+	held map[string]*heldLock
+	// awaited has the name of the lock that each waiting session wants.
+	awaited map[*Holder]string
+}
+
+type heldLock struct {
+	holder *Holder
+	// count is how many times the holder has taken it.
+	count int64
+	freed chan struct{}
+}
+
+// Take returns nil if h now holds the lock, and otherwise a channel that closes once the holder has let it go.
+func (l *Table) Take(h *Holder, name string, willWait bool) (freed <-chan struct{}, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held == nil {
+		l.held, l.awaited = make(map[string]*heldLock), make(map[*Holder]string)
+	}
+	delete(l.awaited, h)
+	lock := l.held[name]
+	if lock == nil {
+		if h.held == maxHeld {
+			return nil, fmt.Errorf("a session may hold %d named locks; release some", maxHeld)
+		}
+		lock = &heldLock{holder: h, freed: make(chan struct{})}
+		l.held[name] = lock
+		h.held++
+	}
+	if lock.holder == h {
+		lock.count++
+		return nil, nil
+	}
+	if willWait {
+		for ahead := lock; ahead != nil; ahead = l.held[l.awaited[ahead.holder]] {
+			if ahead.holder == h {
+				return nil, mysql.NewSQLError(erLockDeadlock, mysql.SSUnknownSQLState,
+					"waiting for the lock '%s' would be a deadlock; release your locks and try again", name)
+			}
+		}
+		l.awaited[h] = name
+	}
+	return lock.freed, nil
+}
+
+// StopWaiting follows the last Take of a holder that was willing to wait.
+func (l *Table) StopWaiting(h *Holder) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.awaited, h)
+}
+
+// Holder returns nil for a lock that is free.
+func (l *Table) Holder(name string) *Holder {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if lock := l.held[name]; lock != nil {
+		return lock.holder
+	}
+	return nil
+}
+
+// Release undoes one take by the lock's holder.
+func (l *Table) Release(name string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lock := l.held[name]
+	if lock.count--; lock.count == 0 {
+		lock.free()
+		delete(l.held, name)
+	}
+}
+
+// ReleaseAll undoes every take by a session, and counts them.
+func (l *Table) ReleaseAll(h *Holder) (count int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.held, func(_ string, lock *heldLock) bool {
+		if lock.holder == h {
+			count += lock.count
+			lock.free()
+		}
+		return lock.holder == h
+	})
+	return count
+}
+
+func (l *heldLock) free() {
+	l.holder.held--
+	close(l.freed)
+}
