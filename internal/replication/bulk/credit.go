@@ -18,7 +18,9 @@ const (
 type credit struct {
 	size int
 	// shortest is the least time that the caller has taken to acknowledge a segment, or zero before the first.
-	shortest   time.Duration
+	shortest time.Duration
+	// lossAt is when TCP last resent a packet. A segment that is late for that reason says nothing of any buffer.
+	lossAt     time.Time
 	sent, read uint64
 	unread     []segment
 }
@@ -53,9 +55,12 @@ func (c *credit) acknowledge(now time.Time, total uint64, trip, queue time.Durat
 	c.read, c.shortest = last.end, min(c.shortest, took)
 	patience := tripsUnread*max(trip, c.shortest) + queuesUnread*queue
 	fitting := int(float64(last.ahead) * min(float64(patience)/float64(took), 3))
-	if took < patience {
+	switch {
+	case took < patience:
 		c.size = max(c.size, fitting)
-	} else {
+	case c.lossAt.After(last.sentAt.Add(-patience)):
+		c.size = max(c.size, 2*last.ahead)
+	default:
 		c.size = max(min(c.size, fitting), leastCredit)
 	}
 }

@@ -34,3 +34,16 @@ func TestCreditFillsALinkBehindAProxyAndNotItsBuffers(t *testing.T) {
 		}
 	}
 }
+
+func TestASegmentThatWaitedForALostPacketCostsNoCredit(t *testing.T) {
+	const trip = 80 * time.Millisecond
+	for _, lost := range []bool{true, false} {
+		c, now := credit{size: 1 << 20, shortest: trip}, time.Unix(100, 0)
+		c.spend(now, maxSegment)
+		if lost {
+			c.lossAt = now.Add(trip)
+		}
+		c.acknowledge(now.Add(20*trip), c.sent, trip, leastQueue)
+		assert.Equal(t, lost, c.size == 1<<20)
+	}
+}

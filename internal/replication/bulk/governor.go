@@ -31,6 +31,10 @@ type reading struct {
 	trip time.Duration
 	// delivered counts the bytes that have reached the other machine, in order or not.
 	delivered uint64
+	// resent counts the packets that were sent again.
+	resent uint32
+	// unsent is what waits in the socket of each lane.
+	unsent [lanes]int
 	// backlog says that there was more to send than could go.
 	backlog bool
 }
@@ -113,14 +117,15 @@ func (g *governor) measure(r reading) span {
 // not bulk's doing if the rate could still grow after it, or if it lasted while the rate was well below its best.
 func (g *governor) judge(r reading, now span, late time.Duration) {
 	before := g.recent[0]
+	grew := before.busy && now.rate > growth*before.best
+	slowed := before.busy && (max(before.rate, now.rate) < yieldTo*g.best || now.rate < 2*leastRate)
 	switch {
-	case before.busy && now.rate > growth*before.best:
-		g.base = max(g.base, now.least)
-	case r.trip <= late:
-	case before.busy && now.least > late && (max(before.rate, now.rate) < yieldTo*g.best || now.rate < 2*leastRate):
+	case now.least > late && (grew || slowed):
 		g.base = now.longest
 		g.rate, g.best, g.found = max(g.best, firstRate), now.rate, false
-	default:
+	case grew:
+		g.base = max(g.base, now.least)
+	case r.trip > late:
 		g.rate, g.found = now.rate, true
 	}
 }

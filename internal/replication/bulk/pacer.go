@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,10 @@ const (
 	minSegment = 1400
 	maxSegment = 16<<10 - 5
 
-	// The lanes' sockets hold about one round trip of unsent data. With less, a lane that is resending a lost packet
-	// would stop the others. With more, a new frame or a change of plan would wait for no gain.
+	leastShare = 1.0 / 16
+
+	// The lanes' sockets together hold about one round trip of unsent data. With less, a lane that waits to resend a
+	// packet would stop the others. More would only be out of the limit's reach.
 	minUnsent = 16 << 10
 	maxUnsent = 1 << 20
 )
@@ -26,7 +29,7 @@ const (
 // pacer holds a link's one sender to its credit and to the governor's limit. It does not use the kernel's pacing,
 // since BBR would take that for the rate of the link, and be slow to exceed it later.
 type pacer struct {
-	lanes   []*peer.Conn
+	lanes   *[lanes]*peer.Conn
 	limiter *rate.Limiter
 	// acknowledged wakes a sender that waits for credit.
 	acknowledged chan struct{}
@@ -35,21 +38,23 @@ type pacer struct {
 	governor governor
 	credit   credit
 	last     reading
+	// unsentLimit is for each lane.
+	unsentLimit int
 	// held says that the limit has made the sender wait since the last reading.
 	held bool
 }
 
-func newPacer(lanes []*peer.Conn) *pacer {
+func newPacer(conns *[lanes]*peer.Conn) *pacer {
 	return &pacer{
-		lanes: lanes, limiter: rate.NewLimiter(rate.Inf, maxSegment), acknowledged: make(chan struct{}, 1),
+		lanes: conns, limiter: rate.NewLimiter(rate.Inf, maxSegment), acknowledged: make(chan struct{}, 1),
 		governor: governor{queue: leastQueue}, credit: credit{size: firstCredit},
 	}
 }
 
-// await waits until the next segment may go, and returns its size, which is at most wanted.
-func (p *pacer) await(ctx context.Context, wanted int) (int, error) {
+// await waits until the next segment may go on a lane, and returns its size, which is at most wanted.
+func (p *pacer) await(ctx context.Context, lane, wanted int) (int, error) {
 	for {
-		if size, granted := p.grant(wanted); granted {
+		if size, granted := p.grant(lane, wanted); granted {
 			return size, p.limiter.WaitN(ctx, size)
 		}
 		select {
@@ -60,43 +65,57 @@ func (p *pacer) await(ctx context.Context, wanted int) (int, error) {
 	}
 }
 
-func (p *pacer) grant(wanted int) (size int, granted bool) {
+func (p *pacer) grant(lane, wanted int) (size int, granted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.credit.left() <= 0 {
 		return 0, false
 	}
 	now := time.Now()
-	if now.Sub(p.last.at) >= step {
-		p.renew()
-	}
-	size = min(wanted, maxSegment, max(minSegment, min(p.limiter.Burst()/2, p.credit.size/len(p.lanes))))
+	p.renew(now)
+	full := min(maxSegment, max(minSegment, min(p.limiter.Burst()/2, p.credit.size/lanes)))
+	size = min(wanted, int(float64(full)*p.share(lane)))
 	p.held = p.held || p.limiter.TokensAt(now) < float64(size)
 	p.credit.spend(now, size+segmentOverhead)
 	return size, true
 }
 
-func (p *pacer) renew() {
+func (p *pacer) renew(now time.Time) {
+	if now.Sub(p.last.at) < step {
+		return
+	}
 	r, err := read(p.lanes)
 	if err != nil {
 		return // streams that are not sockets have only their credit
 	}
-	r.backlog = r.backlog || p.held
+	if r.resent != p.last.resent {
+		p.credit.lossAt = now
+	}
+	r.backlog = r.backlog || p.held || p.limiter.TokensAt(now) < minSegment
 	p.last, p.held = r, false
 	limit := p.governor.limit(r)
 	p.limiter.SetLimit(rate.Limit(limit))
 	p.limiter.SetBurst(2 * max(minSegment, int(limit*step.Seconds()))) // a sender that overslept may make up for it
-	perLane := int(p.governor.best*r.trip.Seconds()) / len(p.lanes)
+	p.unsentLimit = min(max(int(p.governor.best*r.trip.Seconds())/lanes, minUnsent), maxUnsent)
 	for _, lane := range p.lanes {
-		limitUnsent(lane, min(max(perLane, minUnsent), maxUnsent))
+		limitUnsent(lane, p.unsentLimit)
 	}
+}
+
+// share is the part of a full segment that a lane gets in its turn. It is less for a lane whose socket is fuller than
+// the others', since the slowest lane would otherwise set the pace for all.
+func (p *pacer) share(lane int) float64 {
+	room := func(unsent int) float64 { return float64(max(p.unsentLimit-unsent, minUnsent/16)) }
+	return max(room(p.last.unsent[lane])/room(slices.Min(p.last.unsent[:])), leastShare)
 }
 
 // acknowledge says that the caller has read total bytes.
 func (p *pacer) acknowledge(total uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.credit.acknowledge(time.Now(), total, p.last.trip, p.governor.queue)
+	now := time.Now()
+	p.renew(now)
+	p.credit.acknowledge(now, total, p.last.trip, p.governor.queue)
 	select {
 	case p.acknowledged <- struct{}{}:
 	default:

@@ -88,7 +88,7 @@ func (f *forming) join(ctx context.Context, conn *peer.Conn, greeting hello) (*S
 	}
 	if s == nil {
 		s = &Server{Peer: conn.Peer, complete: make(chan struct{})}
-		s.sending, s.pacer = semaphore.NewWeighted(1), newPacer(s.lanes[:])
+		s.sending, s.pacer = semaphore.NewWeighted(1), newPacer(&s.lanes)
 		s.life, s.close = context.WithCancel(ctx)
 		f.links[key] = s
 	}
@@ -145,7 +145,7 @@ func (s *Server) Send(kind peer.Kind, parts ...[]byte) error {
 		rest += len(part)
 	}
 	for parts, last := slices.Clone(parts), false; !last; {
-		size, err := s.pacer.await(s.life, rest)
+		size, err := s.pacer.await(s.life, s.next, rest)
 		if err != nil {
 			return net.ErrClosed
 		}

@@ -21,9 +21,9 @@ func limitUnsent(lane *peer.Conn, bytes int) {
 }
 
 // read sums up the lanes. It fails if they have ended, or are not sockets.
-func read(lanes []*peer.Conn) (reading, error) {
+func read(conns *[lanes]*peer.Conn) (reading, error) {
 	r := reading{at: time.Now(), trip: time.Hour}
-	for _, lane := range lanes {
+	for i, lane := range conns {
 		var info *unix.TCPInfo
 		err := lane.Control(func(fd int) (err error) {
 			info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
@@ -34,6 +34,8 @@ func read(lanes []*peer.Conn) (reading, error) {
 		}
 		r.trip = min(r.trip, time.Duration(max(info.Rtt, 1))*time.Microsecond)
 		r.delivered += info.Bytes_acked + uint64(info.Sacked)*uint64(info.Snd_mss)
+		r.unsent[i] = int(info.Notsent_bytes)
+		r.resent += info.Total_retrans
 		r.backlog = r.backlog || info.Notsent_bytes > 0
 	}
 	return r, nil

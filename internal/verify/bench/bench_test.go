@@ -57,6 +57,7 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 		{"mixed --round-trip 80ms --branches 40", "lag"},
 		{"branch-lag --round-trip 20ms --loss 2 --burst 5ms --jitter 2ms --pause 100ms --congestion reno", "links"},
 		{"new-replica --hops 2 --link-rate 100Mbit --rival --plain-tcp", "whole_over_plain_tcp"},
+		{"big-commit --hops 2 --round-trip 20ms --link-rate 100Mbit --loss 3 --jitter 5ms", "whole_seconds"},
 		{"import", "import_to_last_replica_seconds"},
 		{"big-commit --hops 3 --link-rate 100Mbit --node-rate 1Gbit", "whole_over_one_link"},
 		{"editing --commits 20/s --hops 2 --round-trip 10ms --link-rate 1Gbit", "limit"},
