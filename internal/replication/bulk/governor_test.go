@@ -75,7 +75,8 @@ func TestBulkFillsTheLinkAndNotItsQueue(t *testing.T) {
 		for _, milliseconds := range []int{2, 10, 80, 200} {
 			for _, senders := range []int{1, 3} {
 				trip := time.Duration(milliseconds) * time.Millisecond
-				name, link := fmt.Sprint(megabits, " Mbit/s, ", trip, ", ", senders), newBottleneck(megabits, trip, senders)
+				name := fmt.Sprint(megabits, " Mbit/s, ", trip, ", ", senders)
+				link := newBottleneck(megabits, trip, senders)
 				link.run(3 * memory)
 				used, queue := link.run(4 * memory)
 				assert.Greater(t, used, 0.95, name)
@@ -108,7 +109,8 @@ func TestADelayThatIsNotItsOwnNeverStarvesBulk(t *testing.T) {
 			for _, period := range []time.Duration{700 * time.Millisecond, 7 * time.Second, time.Hour} {
 				link := newBottleneck(megabits, 80*time.Millisecond, 1)
 				link.foreign = func(elapsed time.Duration) time.Duration {
-					return time.Duration(float64(delay) * math.Abs(math.Cos(math.Pi*elapsed.Seconds()/period.Seconds())))
+					swing := math.Abs(math.Cos(math.Pi * elapsed.Seconds() / period.Seconds()))
+					return time.Duration(float64(delay) * swing)
 				}
 				link.run(2 * memory)
 				used, _ := link.run(4 * memory)

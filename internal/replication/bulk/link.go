@@ -31,7 +31,7 @@ const (
 // The kinds of frame that a link keeps for itself. A service must use others.
 const (
 	kindHello peer.Kind = 255 - iota // a hello as CBOR, first on each lane
-	kindAck                          // how much the caller has read(8), and when(8) by its clock, which a server may ignore
+	kindAck                          // how much the caller has read(8), and when(8) by its clock (unused)
 	kindMore                         // a segment that is not the last of its frame
 	kindProbe                        // nothing; its acknowledgement times the empty link
 )
@@ -62,7 +62,9 @@ type Caller struct {
 }
 
 // Dial connects to a service that Handle serves. The link closes when ctx ends, or after patience of silence.
-func Dial(ctx context.Context, credentials *peer.Credentials, address string, service peer.Service, patience time.Duration) (*Caller, error) {
+func Dial(
+	ctx context.Context, credentials *peer.Credentials, address string, service peer.Service, patience time.Duration,
+) (*Caller, error) {
 	c := &Caller{Limit: peer.MaxRequest, unacked: make(chan struct{}, 1)}
 	ctx, c.close = context.WithCancel(ctx)
 	var dialling errgroup.Group

@@ -17,7 +17,7 @@ const (
 	// The smallest segment fits one packet, and the largest fills one TLS record.
 	minSegment = 1400
 	maxSegment = 16<<10 - 5
-
+	// leastShare is the part of a segment that the slowest lane still gets.
 	leastShare = 1.0 / 16
 
 	// The lanes' sockets together hold about one round trip of unsent data. With less, a lane that waits to resend a
@@ -46,7 +46,7 @@ type pacer struct {
 
 func newPacer(conns *[lanes]*peer.Conn) *pacer {
 	return &pacer{
-		lanes: conns, limiter: rate.NewLimiter(rate.Inf, maxSegment), acknowledged: make(chan struct{}, 1),
+		lanes: conns, limiter: rate.NewLimiter(rate.Inf, 2*maxSegment), acknowledged: make(chan struct{}, 1),
 		governor: governor{queue: leastQueue}, credit: credit{size: firstCredit},
 	}
 }
@@ -54,32 +54,42 @@ func newPacer(conns *[lanes]*peer.Conn) *pacer {
 // await waits until the next segment may go on a lane, and returns its size, which is at most wanted.
 func (p *pacer) await(ctx context.Context, lane, wanted int) (int, error) {
 	for {
-		if size, granted := p.grant(lane, wanted); granted {
-			return size, p.limiter.WaitN(ctx, size)
+		size, wait, granted := p.grant(lane, wanted)
+		if granted && wait == 0 {
+			return size, nil
+		}
+		acknowledged, due := p.acknowledged, (<-chan time.Time)(nil)
+		if granted {
+			acknowledged, due = nil, time.After(wait)
 		}
 		select {
-		case <-p.acknowledged:
+		case <-acknowledged:
+		case <-due:
+			return size, nil
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
 	}
 }
 
-func (p *pacer) grant(lane, wanted int) (size int, granted bool) {
+// grant counts a segment as sent, unless there is no credit. It may go after the wait.
+func (p *pacer) grant(lane, wanted int) (size int, wait time.Duration, granted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.credit.left() <= 0 {
-		return 0, false
+		return 0, 0, false
 	}
 	now := time.Now()
 	p.renew(now)
 	full := min(maxSegment, max(minSegment, min(p.limiter.Burst()/2, p.credit.size/lanes)))
 	size = min(wanted, int(float64(full)*p.share(lane)))
-	p.held = p.held || p.limiter.TokensAt(now) < float64(size)
-	p.credit.spend(now, size+segmentOverhead)
-	return size, true
+	wait = p.limiter.ReserveN(now, size).DelayFrom(now)
+	p.held = p.held || wait > 0
+	p.credit.spend(now.Add(wait), size+segmentOverhead)
+	return size, wait, true
 }
 
+// renew takes a reading and sets the limits from it, at most once in a step.
 func (p *pacer) renew(now time.Time) {
 	if now.Sub(p.last.at) < step {
 		return
@@ -94,8 +104,8 @@ func (p *pacer) renew(now time.Time) {
 	r.backlog = r.backlog || p.held || p.limiter.TokensAt(now) < minSegment
 	p.last, p.held = r, false
 	limit := p.governor.limit(r)
-	p.limiter.SetLimit(rate.Limit(limit))
-	p.limiter.SetBurst(2 * max(minSegment, int(limit*step.Seconds()))) // a sender that overslept may make up for it
+	p.limiter.SetLimitAt(now, rate.Limit(limit))
+	p.limiter.SetBurstAt(now, 2*max(minSegment, int(limit*step.Seconds()))) // a sender that overslept may catch up
 	p.unsentLimit = min(max(int(p.governor.best*r.trip.Seconds())/lanes, minUnsent), maxUnsent)
 	for _, lane := range p.lanes {
 		limitUnsent(lane, p.unsentLimit)

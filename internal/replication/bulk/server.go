@@ -37,7 +37,9 @@ type Server struct {
 }
 
 // Handle serves links on server. A link is closed after patience without a frame in each direction.
-func Handle(server *peer.Server, service peer.Service, patience time.Duration, handler func(context.Context, *Server) error) {
+func Handle(
+	server *peer.Server, service peer.Service, patience time.Duration, handler func(context.Context, *Server) error,
+) {
 	forming := &forming{links: map[formingKey]*Server{}}
 	server.Handle(service, func(ctx context.Context, conn *peer.Conn) error {
 		greeting, err := peer.ReceiveValue[hello](conn, kindHello)

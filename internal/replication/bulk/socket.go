@@ -11,13 +11,17 @@ import (
 // chooseBBR asks for a congestion control that does not take a random loss for congestion.
 // Linux refuses if it lacks BBR or keeps it for root, and the lane then keeps the machine's default.
 func chooseBBR(lane *peer.Conn) {
-	_ = lane.Control(func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+	_ = lane.Control(func(fd int) error {
+		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	})
 }
 
 // limitUnsent makes a write wait while so many bytes in the lane's socket have yet to be sent.
 func limitUnsent(lane *peer.Conn, bytes int) {
 	// It fails only for a lane that has ended, which the next write finds out.
-	_ = lane.Control(func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+	_ = lane.Control(func(fd int) error {
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
+	})
 }
 
 // read sums up the lanes. It fails if they have ended, or are not sockets.
