@@ -23,6 +23,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [resuming-a-copy](resuming-a-copy.md): keeping what an interrupted copy has fetched
 - [restarts-holds-and-twins](restarts-holds-and-twins.md): why a start renews no hold and raises no duplicate
 - [copying-in-one-order](copying-in-one-order.md): why the tiers of an empty tree did not overlap
+- [a-copy-is-a-replay](a-copy-is-a-replay.md): copies as streams of deltas, closing a gap under writes, and writing a commit once
 - [catching-up](catching-up.md): entry by entry, or by snapshot, after days away
 
 ## The primary group
