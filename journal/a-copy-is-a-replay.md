@@ -51,7 +51,7 @@ A primary's packs now equal a replica's. Its excess is 12 MB of bundles in its l
 | | `5677a85` | Now |
 |---|---|---|
 | Three imports of 20 MB, each deleted, then 0.5 MB that stays; 20 Mbit/s. MB received | 63.8, 63.8, 63.8 | 3.5, 3.0, 2.9 |
-| Seconds from the last write until whole | 26.3, 29.4, DEAD3 | 0.4, 0.5, 0.5 |
+| Seconds from the last write until whole | 26.3, 29.4, 25.1 | 0.4, 0.5, 0.5 |
 | The same while the replica is stopped. MB received | 63.8, 63.8, 63.8 | 0.6, 0.6, 0.6 |
 | 10 MB, then 480 commits a second on that branch; 80 ms, 100 Mbit/s. Seconds until whole | not in 20, three times | 1.3, 1.1, 1.2 |
 | 80 MB pass a relay that keeps nothing on a disk of 42 MB. Least free, in MB; one run | 0 | 5.2, its reserve |
@@ -64,7 +64,6 @@ The 3 MB crossed the link before the deletes were made.
 |---|---|---|
 | `empty-replicas`: 40 under one relay, 30 MB, 100 branches. One copy takes 2.5 s | 108, 110, 104 | 7.8, 4.5, 5.4 |
 | `empty-tree`: 80 under 4 empty relays, 10 MB, 800 branches. The primary's two copies take 1.7 s | 57, 57, 56 | 4.8, 7.4, 8.2 |
-MORE
 
 ## Why 1,000 empty replicas took 170 s
 
