@@ -46,6 +46,34 @@ func (w *world) checkConvergence() {
 	}
 }
 
+// checkSurvivors demands what a promotion depends on: with no voter left, a follower still gets all that it keeps from
+// an upstream that has it. The model has one log, so the voters then come back in place of a promoted node.
+func (w *world) checkSurvivors() {
+	w.Shipping, w.Bare = 0.3, 0.5 // so that the last entries arrive before their chunks
+	for range 3 {
+		w.primary.change()
+	}
+	w.runFor(w.upTo(w.upTo(time.Second)))
+	w.heal()
+	w.votersLost = true
+	defer func() { w.votersLost = false }()
+	for _, v := range w.primary.voters {
+		v.stop()
+	}
+	couldFill := func(n *node) bool {
+		return n.process.store.HasGap() && slices.ContainsFunc(w.nodes, func(upstream *node) bool {
+			has := upstream.process.store
+			return slices.Contains(n.Upstreams, upstream.Name) && !has.HasGap() && !has.Keeps().Partial &&
+				has.Head() == n.process.store.Head()
+		})
+	}
+	w.runFor(min(w.LongestFault, 90*time.Second))
+	w.await("the survivors share what they have", settling, func() bool { return !slices.ContainsFunc(w.nodes, couldFill) })
+	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.process.store.HasGap() }) {
+		w.see("commit lost with the voters")
+	}
+}
+
 // await runs the world until a condition holds.
 func (w *world) await(what string, patience time.Duration, holds func() bool) {
 	for deadline := w.now + patience; !holds(); w.runFor(checkInterval) {

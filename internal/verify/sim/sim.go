@@ -41,6 +41,8 @@ type Scenario struct {
 	Rate int
 	// Shipping is the share of changes whose chunks go ahead of the entry, and Bare that of entries which bring none.
 	Shipping, Bare float64
+	// LosesVoters ends the faults with the loss of all voters, whatever is on its way from them.
+	LosesVoters bool
 	// Discover lets followers borrow upstreams.
 	Discover bool
 	// Feeds is every follower's setting.
@@ -65,8 +67,9 @@ func Random(seed uint64) Scenario {
 		Duration: seconds(120, 400), Limits: roster.Limits{Hold: seconds(5, 120), MinHistory: seconds(1, 20)},
 		MaxStaleness: seconds(2, 40), ChangeGap: seconds(2, 20) / 10, FaultGap: seconds(2, 15), CollectGap: seconds(3, 30),
 		LongestFault: seconds(10, 150), Loss: share(), Duplication: share(), Reordering: share(),
-		Rate: 50_000 << r.IntN(6), Shipping: 0.1, Bare: 0.05, Discover: r.IntN(2) == 0,
-		Feeds: []int{0, 0, 1, 4}[r.IntN(4)],
+		Rate: 50_000 << r.IntN(6), Shipping: 0.1, Bare: 0.05, LosesVoters: seed%3 == 0,
+		Discover: r.IntN(2) == 0,
+		Feeds:    []int{0, 0, 1, 4}[r.IntN(4)],
 	}
 }
 

@@ -53,7 +53,7 @@ func TestRandomClustersKeepEveryPromise(t *testing.T) {
 		"resync", "first copy", "log filled in", "hold ran out", "chunks fetched by hash", "chunks collected", "log pruned",
 		"entry dropped", "cycle named", "restored", "join refused", "latest read", "read refused", "gap filled",
 		"read through", "shipment landed", "shipment rolled back", "frame garbled", "chunks pruned past a hold",
-		"cached file spoilt", "killed while filling in", "upstream borrowed",
+		"cached file spoilt", "killed while filling in", "upstream borrowed", "commit lost with the voters",
 	} {
 		assert.Positive(t, seen[rare], "no seed reached: %s", rare)
 	}

@@ -29,7 +29,7 @@ type voter struct {
 }
 
 func (v *voter) start() {
-	if v.program != nil {
+	if v.program != nil || v.w.votersLost {
 		return
 	}
 	v.program = v.w.newProgram(v.name, status.Primary)

@@ -31,6 +31,8 @@ type world struct {
 	mail   mailbox
 	// healed ends faults, churn and message loss.
 	healed bool
+	// votersLost keeps the voters down, whatever fault ends meanwhile.
+	votersLost bool
 
 	graph   *chunktest.Graph
 	primary *primary
@@ -50,6 +52,9 @@ func Run(t *testing.T, scenario Scenario) (Result, error) {
 		w.repeat(w.dice, w.ChangeGap, w.primary.change)
 		w.repeat(w.plan, w.FaultGap, w.injectFault)
 		w.runUntil(w.Duration)
+		if w.LosesVoters {
+			w.checkSurvivors()
+		}
 	})
 }
 
