@@ -68,8 +68,30 @@ Other tests shared the machine in minutes 0 to 6 and 9 to 14 of the faults. That
 - **Nodes that started afresh.** Each had logged damage to its data directory. The judge's excuse ends 5 s after a byte is flipped, and a collection may find that byte much later.
   The judge was left as it is.
 
+## Widening it again
+
+Ordinary use found that no node could be promoted once the voters were lost with a commit on its way, and that a full voter wedged. No random test did either.
+The checks were compared with every promise in the manual, and these were added.
+
+| Added | Choice |
+|---|---|
+| Loss of all voters | A test of its own. Carrying one record across a promotion would have taught every client and every rule about lost writes. Instead the record is judged up to the loss, the heir's feed must only take refs back within their present lives, and a new record begins |
+| Real packets | A second test with the same faults, since a proxy hides loss from TCP. Packets cannot be cut or flipped, so those faults become bursts of loss |
+| 240 replicas | The proxies of each relay's replicas run in a process of their own, so faults became plain data that can be sent there. No process then had more than 3,335 open files. A sender's cap now holds for each such process, so it is looser when replicas of other relays borrow that sender |
+| The query load | Recording 50,000 reads a second would take 45 million lines in 15 minutes. Most go to branches that the churn has not reached, whose rows the client knows, so it counts those and records the rest |
+| A mirror | The source's branches never return to an earlier state, so the text of a node's list of branches says which state it shows |
+| Rights | A write races the edit that forbids it, and the two positions decide. No clock is needed |
+| The simulator | Its voters are one log without epochs or disks. A third of the seeds lose them all with commits on their way, and the survivors must fill from each other. A full voter is only a voter that is down there |
+
+The test of promotion found two faults in its first ten runs. `promote` hung, because a survivor that lacked a chunk waited for its own dead upstream. And a replica that a second
+feed had taken past its relay stayed one entry short for good, once that relay was resynced. The first lossy storm had one violation of "available": a replica that keeps nothing took over 15 s
+to read a table of 24,000 rows. That was before bulk stopped taking loss for its own queue.
+
+**The 25 late checks of releases.** The record was not kept, so this comes from the figures above and the client's code. The release that stays is checked with `latest`, and the client asked for that
+on each of its 35 queries. At the 0.65 s that such a read then took on average, they need 23 s, and the check had 15 s for all. That fits the late nodes answering all their other reads.
+It does not show that all 25 were of that kind.
+
 ## Not covered
 
 Refused writes are recorded but not judged. In a search of six records, those that had no excuse were clashes, missing branches, and the stall above.
-`relaychain-check` is told of no faults, so it cannot judge availability on real machines. CI's commits stop at 5 MiB, below the size at which a writer
-waits for the followers. Foreign keys, mirrors and changes of users are not in the workload.
+CI's commits stop at 5 MiB, below the size at which a writer waits for the followers. Undo, changes of voters and replicas that join are not in the workload.

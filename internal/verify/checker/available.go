@@ -25,8 +25,6 @@ const Clients = "the clients"
 
 type period struct{ from, until Time }
 
-func (p period) overlaps(e *Event) bool { return p.from <= e.Return && e.Call <= p.until }
-
 // checkAvailable counts only the reads that no outage excuses.
 func (j *judge) checkAvailable(e *Event, refused bool, reads int) {
 	if _, known := j.excuses[e.Node]; !known {
@@ -36,37 +34,36 @@ func (j *judge) checkAvailable(e *Event, refused bool, reads int) {
 		}
 		j.excuses[e.Node] = excuses
 	}
-	if j.header.HasOutages && !during(j.excuses[e.Node], e) {
+	if j.header.HasOutages && !(period{e.Call, e.Return}).meets(j.excuses[e.Node]) {
 		j.check(Available, !refused, e, "neither the node nor a majority was struck")
 		j.Verdicts[Available].Checks += reads - 1
 	}
 }
 
-func during(periods []period, e *Event) bool {
-	return slices.ContainsFunc(periods, func(p period) bool { return p.overlaps(e) })
+func (p period) meets(others []period) bool {
+	return slices.ContainsFunc(others, func(o period) bool { return o.from <= p.until && p.from <= o.until })
 }
 
 // excuseRestarts gives a node one restart for each time that its disk was damaged, from the moment when it finds that.
-// To start afresh with no such cause is a violation. A finding during an outage uses up no cause, because a node that
+// To start afresh with no such cause is a violation. A restart that meets an outage does not count, because a node that
 // is killed before it has discarded its data finds the same damage again.
 func (j *judge) excuseRestarts() {
 	causes, restarts := map[string]int{}, map[string][]period{}
 	for _, e := range j.damage {
-		if e.Fault.DamagesDisk {
+		outages, restart := j.outages[e.Node], period{e.Call, e.Call + restartLimit}
+		continues := func(p period) bool { return e.Call <= p.until && !(period{p.from, e.Call}).meets(outages) }
+		switch {
+		case e.Fault.DamagesDisk:
 			causes[e.Node]++
-			continue
-		}
-		if during(restarts[e.Node], e) {
-			continue
-		}
-		if !during(j.outages[e.Node], e) {
-			j.check(Recovers, causes[e.Node] > 0, e, "the node discarded data that no fault had damaged")
-			if causes[e.Node] == 0 {
-				continue
-			}
+		case slices.ContainsFunc(restarts[e.Node], continues): // a node says it twice
+		case restart.meets(outages):
+			restarts[e.Node] = append(restarts[e.Node], restart)
+		case causes[e.Node] > 0:
 			causes[e.Node]--
+			restarts[e.Node] = append(restarts[e.Node], restart)
+		default:
+			j.check(Recovers, false, e, "the node discarded data that no fault had damaged")
 		}
-		restarts[e.Node] = append(restarts[e.Node], period{e.Call, e.Call + restartLimit})
 	}
 	for node, periods := range restarts {
 		for _, p := range periods { // the limit includes the grace that every outage gets

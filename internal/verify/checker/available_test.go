@@ -60,12 +60,14 @@ func TestDamageExcusesOneRestartFromWhenItIsFound(t *testing.T) {
 		"found after the read":  {[]int{10}, []int{101}, 1, 0},
 		"two restarts for one":  {[]int{10}, []int{20, 95}, 1, 1},
 		"two restarts for two":  {[]int{10, 15}, []int{20, 95}, 0, 0},
+		"killed in the restart": {[]int{10}, []int{49, 95}, 0, 0},
+		"and one more after it": {[]int{10}, []int{49, 55, 95}, 1, 1},
 		"a restart for nothing": {nil, []int{95}, 1, 1},
 	} {
 		s, h := lawful(), header
 		h.Voters, h.HasOutages = []string{"p1"}, true
 		s.read("refused", "r1", 100, Read{Branch: "b", Count: 1, Outcome: Refused})
-		events := s.events()
+		events := append(s.events(), Event{Node: "r1", Call: 50 * time.Second, Return: 51 * time.Second, Outage: &Outage{}})
 		for i, second := range slices.Concat(c.flips, c.findings) {
 			at, fault := Time(second)*time.Second, &Fault{DamagesDisk: i < len(c.flips), FindsDamage: i >= len(c.flips)}
 			events = append(events, Event{Node: "r1", Call: at, Return: at, Fault: fault})
