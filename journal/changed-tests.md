@@ -225,3 +225,12 @@ These three have not yet been judged by a second reader.
 | `TestASlowFirstCopyKeepsItsHold` | It deleted the branch that a replica was copying, and wanted the copy to go on. A replica now gives such a branch up | A relay, which keeps history, copies the deleted branch, and a replica copies one that stays. The relay's case found a fault that `5677a85` has too: progress counted only at the end of a batch, so a slow copy lost its hold |
 | `TestASnapshotOutlastsCollectionAtItsSource` | It wanted a pass to remove the chunks of a snapshot under way, which an open view could still read. A lease now keeps them | The pass runs at the same moment, the snapshot must be whole, and the chunks must go afterwards |
 | The simulator's check that no shipment is left | It did not fail, but looked in a directory that spools no longer use | Every store must count no spooled bytes |
+
+## Entries without seals, and the Raft spool
+
+Both releases seal every entry, so the code that read unsealed ones is gone, and with it two tests of that alone:
+`TestAGroupWhoseLogHasNoSealsYetIsStoppedWithoutOne`, and `TestAnEarlierDirectoryOpensWhole`, whose files were from an unreleased build. The
+directories that the releases wrote are opened in `test/operations`.
+
+The Raft spool now uses the store's spool. `TestASpoolIsBoundedAndRefusesDamage` makes the same three checks, with the disk's room as the limit
+in bytes. `TestAVoterCatchesUpUnderWritesThatOutrunItsCopy` no longer checks that `raft.spool/` was removed, since there is no such directory.

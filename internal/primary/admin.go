@@ -35,9 +35,8 @@ func (g *Group) Mirrors() map[string]string { return maps.Clone(g.machine.state.
 
 // Leading reports whether this node leads the group now.
 func (g *Group) Leading() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.core.Status().Leader == g.name && g.current()
+	s := g.standing()
+	return s.Leader == g.name && s.current
 }
 
 // Forget shuts out a follower or a former voter, and ends its hold.
@@ -58,14 +57,12 @@ func (g *Group) Readmit(ctx context.Context, name string) error {
 
 // Voters lists the members that this node knows of, or before it knows any, the configured peers.
 func (g *Group) Voters() []Voter {
-	g.mu.Lock()
-	members, voters := g.core.Status().Members, slices.Clone(g.settings.Peers)
-	g.mu.Unlock()
+	members, voters := g.standing().Members, slices.Clone(g.settings.Load().Peers)
 	if len(members) > 0 {
 		voters = voters[:0]
 	}
 	for _, member := range members {
-		voters = append(voters, Voter{Name: member.Name, Address: g.address(member.Name), Learner: member.Learner, Replaces: member.Replaces})
+		voters = append(voters, Voter{Name: member.Name, Address: g.links.address(member.Name), Learner: member.Learner, Replaces: member.Replaces})
 	}
 	slices.SortFunc(voters, func(a, b Voter) int { return cmp.Compare(a.Name, b.Name) })
 	return voters
@@ -88,7 +85,7 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 	if err := voter.check(); err != nil {
 		return err
 	}
-	if g.machine.state.Load().roster.Rules.Forgets(voter.Name) {
+	if g.roster().Rules.Forgets(voter.Name) {
 		return fmt.Errorf("%s was forgotten: readmit it first", voter.Name)
 	}
 	if err := roster.CheckName(old); old != "" && err != nil {
@@ -99,20 +96,13 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 	}
 	// A member that is not running yet, or has much to copy, is left to finish by itself.
 	for began := time.Now(); sleep(ctx, consensus.TickInterval); {
-		done, reachable := g.hasJoined(voter.Name, old)
-		if waited := time.Since(began); done || waited > writePatience || !reachable && waited > linkPatience {
+		member, _ := g.standing().Find(voter.Name)
+		done := !member.Learner && (member.Replaces == "" || old == g.name) // a voter does not hear of its own leaving
+		if waited := time.Since(began); done || waited > writePatience || !g.links.reaches(voter.Name) && waited > linkPatience {
 			break
 		}
 	}
 	return nil
-}
-
-// hasJoined reports whether a member has its vote and old has left. A voter does not hear of its own leaving.
-func (g *Group) hasJoined(name, old string) (done, reachable bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	member, _ := g.core.Status().Find(name)
-	return !member.Learner && (member.Replaces == "" || old == g.name), g.reaches(name)
 }
 
 // RemoveVoter takes a member out of the group, unless the rest that are in touch would be no majority.
@@ -128,4 +118,19 @@ func (g *Group) RemoveVoter(ctx context.Context, name string) error {
 
 func (g *Group) change(ctx context.Context, change consensus.Change) error {
 	return g.execute(ctx, 0, func(consensus.ID) { g.core.SubmitChange(change) }).err
+}
+
+// Coordinates implements repo.Node. The coordinator is the voter whose name comes first, rather than the leader, so that
+// a client can be configured with its address, and no election takes a lock from its holder.
+func (g *Group) Coordinates() error {
+	for _, voter := range g.Voters() {
+		if voter.Learner {
+			continue
+		}
+		if voter.Name != g.opts.Self.Name {
+			return fmt.Errorf("connect to %s, the first primary by name", voter.Name)
+		}
+		return nil
+	}
+	return errors.New("this node does not know the primaries yet")
 }

@@ -56,14 +56,14 @@ func (g *Group) restored() {
 func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 	outcomes := make([]outcome, 0, len(entries))
 	finish := func(next func()) {
+		g.troubles.set(troubleApply, status.Disk, nil)
 		g.tell(func() {
-			delete(g.troubles, troubleApply)
 			for i, o := range outcomes {
 				g.settle(entries[i].ID, o)
 			}
 			next()
-			g.refresh()
 		})
+		g.reroute()
 	}
 	for len(outcomes) < len(entries) {
 		o, resynced, err := g.applyEntry(ctx, entries[len(outcomes)])
@@ -99,7 +99,7 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 	if !chunk.IsMissing(err) {
 		return o, false, err
 	}
-	sources := g.otherMembers()
+	sources := g.standing().others()
 	for _, name := range sources {
 		var lease *store.Lease
 		err = g.download(&g.fetching, name, func() (err error) {
@@ -122,25 +122,11 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 	return outcome{}, false, fmt.Errorf("no other voter could give the chunks of Raft entry %d: %w", e.Index, err)
 }
 
-// otherMembers lists the rest of the group, the leader first.
-func (g *Group) otherMembers() (names []string) {
-	s := g.consensusStatus()
-	if s.Leader != "" && s.Leader != g.name {
-		names = append(names, s.Leader)
-	}
-	for _, member := range s.Members {
-		if member.Name != g.name && member.Name != s.Leader {
-			names = append(names, member.Name)
-		}
-	}
-	return names
-}
-
 // takeSnapshot replaces the store's refs and notes with another voter's, if those have reached a position.
 func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast reflog.Position) error {
-	before, epoch := g.store.Head().Position, g.consensusStatus().Group.Epoch
+	before, epoch := g.store.Head().Position, g.standing().Group.Epoch
 	notes := []string{noteApplied, noteGroup, noteRoster, noteCounters}
-	err := g.transfer.Snapshot(ctx, g.address(from), notes, func(head reflog.Head) error {
+	err := g.transfer.Snapshot(ctx, g.links.address(from), notes, func(head reflog.Head) error {
 		switch {
 		case head.Epoch.Number != epoch || head.Position < atLeast:
 			return fmt.Errorf("it is at position %d of epoch %d", head.Position, head.Epoch.Number)

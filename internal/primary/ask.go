@@ -91,7 +91,7 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 // runAsker dials, and hands out replies until the connection ends.
 func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) error {
 	timeout := time.AfterFunc(askPatience, func() { end(context.DeadlineExceeded) })
-	conn, err := g.dial(a.life, leader, askService)
+	conn, err := g.links.dial(a.life, leader, askService)
 	if timeout.Stop(); err == nil {
 		conn.Patience = askPatience
 		err = sendNumbered(conn, kindTerm, a.term)
@@ -103,7 +103,7 @@ func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) e
 	}
 	a.conn = conn
 	close(a.ready)
-	g.tasks.Go(func() { end(g.pingInTerm(a.life, conn, a.term)) })
+	g.running.Go(func() { end(g.pingInTerm(a.life, conn, a.term)) })
 	for {
 		kind, number, body, err := receiveNumbered(conn)
 		if err != nil {
@@ -118,7 +118,7 @@ func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) e
 // pingInTerm returns when the connection is of no more use.
 func (g *Group) pingInTerm(ctx context.Context, conn *peer.Conn, term uint64) error {
 	for sleep(ctx, askPing) {
-		if g.consensusStatus().Term != term {
+		if g.standing().Term != term {
 			return errors.New("its term has ended")
 		}
 		if err := sendNumbered(conn, kindTerm, term); err != nil {

@@ -15,7 +15,7 @@ import (
 // lacksHistory reports whether the voter has yet to copy some of the log that it should keep.
 func (g *Group) lacksHistory() bool {
 	oldest := g.store.Oldest()
-	return oldest > g.machine.state.Load().roster.Rules.Floor && uint64(oldest) != g.historyEnd.Load()
+	return oldest > g.roster().Rules.Floor && uint64(oldest) != g.historyEnd.Load()
 }
 
 // backfill extends the log back to the floor, so that followers can use this voter as well as any.
@@ -28,7 +28,7 @@ func (g *Group) backfill(ctx context.Context) {
 		route, _ := g.Route()
 		floor, oldest := route.Rules.Floor, g.store.Oldest()
 		if oldest <= floor {
-			g.setTrouble(troubleHistory, status.Resynced, nil)
+			g.troubles.set(troubleHistory, status.Resynced, nil)
 			continue
 		}
 		if len(route.Path) == 0 || oldest == tried && time.Now().Before(notBefore) {
@@ -42,13 +42,13 @@ func (g *Group) backfill(ctx context.Context) {
 			wait = shortest
 		case isDiskFull(err):
 			wait = shortest // the backoff spaces the tries
-			g.setTrouble(troubleHistory, status.Disk, err)
+			g.troubles.set(troubleHistory, status.Disk, err)
 		case err != nil:
 			wait = min(wait, time.Second)
-			g.setTrouble(troubleHistory, status.Unreachable, fmt.Errorf("%s cannot copy the log before position %d yet: %w", g.name, now, err))
+			g.troubles.set(troubleHistory, status.Unreachable, fmt.Errorf("%s cannot copy the log before position %d yet: %w", g.name, now, err))
 		default:
 			g.historyEnd.Store(uint64(now))
-			g.setTrouble(troubleHistory, status.Resynced, fmt.Errorf("%s has the log only after position %d, which is above the floor, "+
+			g.troubles.set(troubleHistory, status.Resynced, fmt.Errorf("%s has the log only after position %d, which is above the floor, "+
 				"and no voter in touch has more. A follower that needs the rest is resynced", g.name, now))
 		}
 		tried, notBefore = now, time.Now().Add(wait)
@@ -57,12 +57,11 @@ func (g *Group) backfill(ctx context.Context) {
 
 // backfillFromAll returns nil once it has all that the voters in touch can give.
 func (g *Group) backfillFromAll(ctx context.Context, disk *backoff, floor reflog.Position) (failure error) {
-	for _, name := range g.otherMembers() {
-		var reached bool
-		if g.tell(func() { reached = g.reaches(name) }); !reached || g.store.Oldest() <= floor {
+	for _, name := range g.standing().others() {
+		if !g.links.reaches(name) || g.store.Oldest() <= floor {
 			continue
 		}
-		if err := g.download(disk, name, func() error { return g.transfer.Backfill(ctx, g.address(name), floor) }); err != nil {
+		if err := g.download(disk, name, func() error { return g.transfer.Backfill(ctx, g.links.address(name), floor) }); err != nil {
 			failure = err
 		}
 	}

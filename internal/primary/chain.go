@@ -109,7 +109,9 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 	marker := l.stage.NewMarker()
 	defer marker.Release()
 	walk := &borrowing{Fresh: marker, carried: make(map[chunk.Addr]bool)}
-	commit := bundle.Commit{Format: g.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: chainOrStore{earlier, l.stage}}
+	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
+	old := chunk.Either(earlier, l.stage)
+	commit := bundle.Commit{Format: g.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: old}
 	w := &write{Proposal: l.proposal, chained: true, term: l.stage.term}
 	if w.cargo, fits, err = commit.Pack(ctx); !fits {
 		return nil, false, err
@@ -139,17 +141,4 @@ func (b *borrowing) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool
 		b.others = append(b.others, addr)
 	}
 	return fresh, leaf, err
-}
-
-// chainOrStore reads the store only after the chain, so that it cannot miss a chunk that lands meanwhile.
-type chainOrStore struct {
-	chain *chainLink
-	store chunk.Getter
-}
-
-func (c chainOrStore) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
-	if data, err := c.chain.Get(ctx, addr); err == nil {
-		return data, nil
-	}
-	return c.store.Get(ctx, addr)
 }

@@ -124,7 +124,7 @@ func TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked(t *testing.T) {
 	p := moveOf(main, commit.Root)
 
 	late := leader.stageOf(commit).(*stage)
-	late.term = leader.consensusStatus().Term - 1
+	late.term = leader.standing().Term - 1
 	_, err := leader.Sequencer().Chain(p, late, nil).Submit(t.Context())
 	require.ErrorIs(t, err, repo.ErrUnavailable)
 	r.agree(main)

@@ -60,9 +60,10 @@ func (g *Group) tidyLog(ctx context.Context) {
 		keep := g.opts.RaftLogBytes
 		var index uint64
 		var surplus int64
+		needed := !g.reachesAll() || g.spooling.Load() > 0
 		g.tell(func() {
 			_, size := g.core.Surplus(0)
-			if size < sizeWhenBusy || size > sizeWhenBusy+quietLogBytes || !g.reachesAll() || g.spooling > 0 {
+			if size < sizeWhenBusy || size > sizeWhenBusy+quietLogBytes || needed {
 				busyAt, sizeWhenBusy = time.Now(), size
 			}
 			if time.Since(busyAt) > quietAfter {
@@ -84,7 +85,8 @@ func (g *Group) tidyLog(ctx context.Context) {
 	}
 }
 
-// reachesAll reports whether this voter is current and has a link to every other member. The caller holds mu.
+// reachesAll reports whether this voter is current and has a link to every other member.
 func (g *Group) reachesAll() bool {
-	return g.current() && !slices.ContainsFunc(g.core.Status().Members, func(m consensus.Member) bool { return !g.reaches(m.Name) })
+	s := g.standing()
+	return s.current && !slices.ContainsFunc(s.others(), func(name string) bool { return !g.links.reaches(name) })
 }

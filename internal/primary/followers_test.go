@@ -13,9 +13,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
 // reporter stands in for a follower.
@@ -148,22 +146,6 @@ func TestAGroupRestoredFromABackupIsStoppedByAReport(t *testing.T) {
 		return err == nil && cluster.Nodes[1].Age >= 0
 	})
 	n.edit(&backedUp, 1)
-}
-
-func TestAGroupWhoseLogHasNoSealsYetIsStoppedWithoutOne(t *testing.T) {
-	t.Parallel()
-	r := &rig{TB: t, authority: peertest.NewCluster(t)}
-	n := r.addNode()
-	st := n.openStore()
-	unsealed := reflog.BeginEpoch(st.Head(), 1, reflog.Loss{}, time.Now())
-	require.NoError(t, st.Apply(t.Context(), store.Batch{Record: store.Record{Entry: unsealed}}))
-	require.NoError(t, bootstrap(t.Context(), st, n.fs(), n.dir, r.voters()))
-	require.NoError(t, st.Close())
-	n.start()
-	r.awaitReady(n)
-	_, err := n.Join(t.Context(), protocol.Join{Name: "r1", Role: status.Replica, Shown: reflog.Mark{Epoch: unsealed.Epoch, Position: 2}})
-	require.ErrorContains(t, err, "restored from a backup")
-	require.Equal(t, status.Stopped, n.Status().State)
 }
 
 func TestAFalseReportStopsNothing(t *testing.T) {

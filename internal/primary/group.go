@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -85,60 +85,47 @@ type Options struct {
 	Describe func(*status.Node)
 }
 
-// Group is one voter's part in the group.
+// Group is one voter's part in the group. Each of its parts has a lock of its own. They are taken in the order leadership,
+// routing, mu, and then any one of the others.
 type Group struct {
+	*tasks
 	opts     Options
 	name     string
+	settings atomic.Pointer[Settings]
 	store    *store.Store
 	transfer *transfer.Exchange
 	log      *wal.Log
 	machine  *machine
-	tickets  tickets
-	opened   time.Time
-	contests contests
-	rooms    rooms
+
+	leadership leadership
+	routing    routing
+	links      *links
+	rounds     rounds
+	tickets    tickets
+	pulls      pulls
+	rooms      rooms
+	contests   contests
+	troubles   troubles
+
 	// These space out the downloads of one write's chunks, of a snapshot in place of those, and of one that Raft asks for.
 	fetching, applying, copying backoff
 	// historyEnd is a position below which no voter in touch had the log.
 	historyEnd atomic.Uint64
-	answerer   atomic.Pointer[repo.Answerer]
+	// spooling counts the voters that are taking a snapshot from this one.
+	spooling atomic.Int32
+	// halted is set as soon as this voter has a reason to stop, which the group may not have committed yet.
+	halted   atomic.Pointer[string]
+	answerer atomic.Pointer[repo.Answerer]
 
 	// writes and jobs have room for the one of each that the core hands out at a time.
-	writes  chan consensus.Record
-	jobs    chan job
-	reports chan []protocol.Report
+	writes chan consensus.Record
+	jobs   chan job
 
-	// life ends with Run, which is when tasks end. Nothing is started before started is closed.
-	life       context.Context
-	end        context.CancelCauseFunc
-	started    chan struct{}
-	tasks      sync.WaitGroup
-	complaints rate.Sometimes
-
-	// mu guards the core and all below. It is never held across I/O, except for look-ups of chunks.
-	mu       sync.Mutex
-	core     *consensus.Core
-	settings Settings
-	links    map[linkKey]*link
-	asker    *asker
-	// introduced has the addresses that voters gave for themselves.
-	introduced map[string]string
-	waiters    map[consensus.ID]chan<- outcome
-	rounds     []*round
-	// provenAt is when the latest successful read barrier began.
-	provenAt time.Time
-	pulls    map[chunk.Addr]chan struct{}
-	stagings []bundle.Notice
-	// spooling counts the voters that are taking a snapshot from this one.
-	spooling int
-	// term is nil unless this voter leads.
-	term     *term
-	bulletin bulletin
-	route    protocol.Route
-	rerouted chan struct{}
-	// halted is set as soon as this voter has a reason to stop, which the group may not have committed yet.
-	halted   string
-	troubles map[trouble]status.Problem
+	// mu guards the core, and what must change in step with it. It is never held across I/O, except for look-ups of chunks.
+	mu      sync.Mutex
+	core    *consensus.Core
+	waiters map[consensus.ID]chan<- outcome
+	asker   *asker
 }
 
 var (
@@ -165,22 +152,19 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	}
 	opts.RaftLogBytes = cmp.Or(opts.RaftLogBytes, min(defaultRaftLogBytes, opts.Store.Room().Total/32))
 	g := &Group{
-		opts: opts, name: opts.Self.Name, store: opts.Store, settings: opts.Settings, opened: time.Now(),
-		transfer: opts.Exchange,
+		tasks: newTasks(), opts: opts, name: opts.Self.Name, store: opts.Store, transfer: opts.Exchange,
+		leadership: leadership{opened: time.Now(), reports: make(chan []protocol.Report, reportQueue)},
+		routing:    routing{changed: make(chan struct{})},
 		tickets: tickets{
 			store: opts.Store, format: opts.Format, byID: map[consensus.ID]*ticket{}, toUnpack: make(chan *ticket, unpackQueue),
 		},
-		writes: make(chan consensus.Record, 1), jobs: make(chan job, 1), reports: make(chan []protocol.Report, reportQueue),
-		started: make(chan struct{}), complaints: rate.Sometimes{Interval: 10 * time.Second},
-		links: map[linkKey]*link{}, introduced: map[string]string{}, waiters: map[consensus.ID]chan<- outcome{},
-		pulls: map[chunk.Addr]chan struct{}{}, rerouted: make(chan struct{}), troubles: map[trouble]status.Problem{},
+		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
+		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), waiters: map[consensus.ID]chan<- outcome{},
 	}
-	g.life, g.end = context.WithCancelCause(context.Background())
+	g.settings.Store(&opts.Settings)
+	g.links = newLinks(opts.Credentials, g.tasks, host{g})
 	var err error
 	if g.machine, err = loadMachine(opts.Store, opts.Format, opts.Credentials.GroupSecret); err != nil {
-		return nil, err
-	}
-	if err := opts.FS.RemoveAll(g.spoolDir()); err != nil {
 		return nil, err
 	}
 	record, err := g.openLog()
@@ -198,8 +182,8 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.checkpoint, Log: record,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
 	}, host{g})
-	g.refresh()
-	server.Handle(linkService, g.serveLink)
+	g.reroute()
+	server.Handle(linkService, g.links.serve)
 	server.Handle(stageService, g.serveStage)
 	server.Handle(askService, g.serveAsker)
 	server.Handle(spoolService, g.serveSpool)
@@ -230,7 +214,6 @@ func (g *Group) openLog() (record consensus.Record, err error) {
 // the directory must be emptied, and is then copied afresh from the other voters.
 func (g *Group) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { g.end(errStopping) })()
-	g.mu.Lock()
 	close(g.started)
 	for _, task := range []func(context.Context){
 		g.keepTime, g.writeLog, g.tidyLog, g.runMachine, g.backfill, g.keepCurrent, g.takeReports, g.keepFloor,
@@ -238,30 +221,12 @@ func (g *Group) Run(ctx context.Context) error {
 	} {
 		g.spawn(task)
 	}
-	g.mu.Unlock()
-	<-g.life.Done()
-	g.mu.Lock()
-	g.refresh() // this also waits out the last spawn
-	g.mu.Unlock()
-	g.tasks.Wait()
+	g.wait()
+	g.reroute()
 	if cause := context.Cause(g.life); !errors.Is(cause, errStopping) {
 		return errors.Join(cause, g.log.Close())
 	}
 	return g.log.Close()
-}
-
-// spawn starts a task if the group is running. The caller holds mu.
-func (g *Group) spawn(task func(context.Context)) bool {
-	select {
-	case <-g.started:
-	default:
-		return false
-	}
-	if g.life.Err() != nil {
-		return false
-	}
-	g.tasks.Go(func() { task(g.life) })
-	return true
 }
 
 // tell runs f with the lock, unless the group has ended. Raft panics when it finds that its rules were broken, and
@@ -279,23 +244,17 @@ func (g *Group) tell(f func()) {
 	}
 }
 
-func (g *Group) consensusStatus() consensus.Status {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.core.Status()
-}
+func (g *Group) roster() *roster.Roster { return g.machine.state.Load().roster }
 
 func (g *Group) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
-	for tick := 0; ; tick++ {
+	for {
 		g.tell(func() {
 			g.core.Tick()
 			g.core.SetLacksHistory(g.lacksHistory())
-			if g.refresh(); tick%pingTicks == 0 {
-				g.noteSources()
-			}
 		})
+		g.reroute()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -304,21 +263,36 @@ func (g *Group) keepTime(ctx context.Context) {
 	}
 }
 
-// Reconfigure takes effect at once.
-func (g *Group) Reconfigure(settings Settings) {
-	g.tell(func() {
-		g.settings = settings
-		g.core.SetPeers(namesOf(settings.Peers))
-		g.refresh()
-	})
-}
+// keepCurrent finds out whether this voter is caught up, and swaps news with the leader.
+func (g *Group) keepCurrent(ctx context.Context) {
+	for ctx.Err() == nil {
+		// A chunk that a follower needs and this voter lacks is asked of the others.
+		var sources []string
+		for _, name := range g.standing().others() {
+			sources = append(sources, g.links.address(name))
+		}
+		slices.Sort(sources)
+		g.transfer.SetSources(sources)
 
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
+		attempt, cancel := context.WithTimeout(ctx, checkInterval)
+		_ = g.barrier(attempt) // a late success counts too
+		g.reroute()
+		if leader := g.standing().Leader; leader == g.name {
+			g.sendBulletin()
+		} else if leader != "" {
+			postValue(g.links, kindStatus, g.Status(), leader)
+		}
+		<-attempt.Done()
+		cancel()
 	}
 }
+
+// Reconfigure takes effect at once.
+func (g *Group) Reconfigure(settings Settings) {
+	g.settings.Store(&settings)
+	g.tell(func() { g.core.SetPeers(namesOf(settings.Peers)) })
+	g.reroute()
+}
+
+// Caching implements repo.Node. A primary has all the data.
+func (*Group) Caching() repo.Caching { return nil }

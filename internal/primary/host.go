@@ -1,25 +1,30 @@
 package primary
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
-// host is the Group as its core sees it. Every method is called with mu held.
+// host is the Group as its core and its links see it. The core's calls, which are the exported ones, come with mu held.
 type host struct{ g *Group }
 
 func (h host) Send(to string, m consensus.Message) {
-	h.g.post(linkKey{name: to, bulky: m.Bulky()}, frame{kind: kindMessage, message: m})
+	h.g.links.post(linkKey{name: to, bulky: m.Bulky()}, frame{kind: kindMessage, message: m})
 }
 
 func (h host) Write(r consensus.Record)                  { h.g.writes <- r }
 func (h host) Apply(entries []consensus.Committed)       { h.g.jobs <- job{entries: entries} }
 func (h host) Copy(from string)                          { h.g.jobs <- job{copyFrom: from} }
 func (h host) Fetch(from string, c consensus.Command)    { h.g.fetchForCore(from, c) }
-func (h host) Confirm(round uint64)                      { h.g.confirm(round) }
+func (h host) Confirm(round uint64)                      { h.g.rounds.confirm(round, h.g.store.Head().Position) }
 func (h host) Secure(c consensus.Command) (func(), bool) { return h.g.tickets.secure(h.g.life, c) }
 
 func (h host) Fail(id consensus.ID, err error) {
@@ -27,4 +32,87 @@ func (h host) Fail(id consensus.ID, err error) {
 		err = fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, err)
 	}
 	h.g.settle(id, outcome{err: err})
+}
+
+func (h host) recordedAddress(name string) string {
+	for _, voter := range h.g.settings.Load().Peers {
+		if voter.Name == name {
+			return voter.Address
+		}
+	}
+	member, _ := h.g.standing().Find(name)
+	return member.Address
+}
+
+func (h host) ownAddress() string {
+	self, _ := h.g.standing().Find(h.g.name)
+	return self.Address
+}
+
+func (h host) lost(name string) { h.g.tell(func() { h.g.core.Lost(name) }) }
+
+func (h host) outlived(by string) {
+	h.g.halt(by + " is in a later epoch, so this group has been replaced: stop this voter, save what you need, " +
+		"empty its data directory, start it again and add it to the new group")
+}
+
+func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
+	g, from := h.g, conn.Peer.Name
+	if g.roster().Rules.Forgets(from) { // the server checks only new connections
+		return fmt.Errorf("%s: %w", from, protocol.ErrForgotten)
+	}
+	switch kind {
+	case kindPing:
+		if news, err := peer.Decode[room](body); err == nil {
+			g.rooms.note(from, news)
+		}
+		return nil
+	case kindMessage:
+		m, err := consensus.ParseMessage(body)
+		if err != nil {
+			return err
+		}
+		return h.receiveMessage(ctx, from, m)
+	case kindReports:
+		reports, err := peer.Decode[[]protocol.Report](body)
+		g.leadership.queue(reports)
+		return err
+	case kindStatus:
+		node, err := peer.Decode[status.Node](body)
+		_ = g.leading(func(t *term) { t.voters[from] = voterStatus{Node: node, at: time.Now()} })
+		return err
+	case kindContest:
+		return g.contests.receive(body)
+	case kindBulletin:
+		news, err := peer.Decode[bulletin](body)
+		g.takeBulletin(news)
+		return err
+	}
+	return conn.Unexpected(kind)
+}
+
+func (h host) receiveMessage(ctx context.Context, from string, m consensus.Message) error {
+	g := h.g
+	for _, command := range m.Uncommitted() {
+		release, ok := g.tickets.secure(ctx, command)
+		if !ok {
+			break
+		}
+		if release != nil {
+			defer release()
+		}
+	}
+	var ours consensus.Group
+	g.tell(func() {
+		g.core.Receive(from, m)
+		ours = g.core.Status().Group
+	})
+	switch {
+	case ours.IsZero() || m.Group.IsZero():
+	case m.Group.Epoch < ours.Epoch:
+		return errLaterEpoch
+	case m.Group.Epoch > ours.Epoch:
+		h.outlived(from)
+	}
+	return nil
 }

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -18,14 +18,30 @@ import (
 // reportQueue bounds the batches of reports that wait for the leader's attention.
 const reportQueue = 4096
 
+// leadership is what a voter does for the followers while it leads: it admits them, hears their reports, and moves the
+// floor. What it has heard lasts for one term. What must outlast that is committed to the roster.
+type leadership struct {
+	// opened is where the tracker's clock starts.
+	opened  time.Time
+	reports chan []protocol.Report
+
+	// mu guards term. It is not the core's lock, so no write waits for the reports of a thousand followers.
+	mu   sync.Mutex
+	term *term
+}
+
 // term is what this voter has heard since it became the leader.
 type term struct {
-	number  uint64
 	began   time.Time
 	tracker *roster.Tracker
 	voters  map[string]voterStatus
 	// duplicates have been logged.
 	duplicates []string
+
+	// These are renewed at each use.
+	standing
+	roster *roster.Roster
+	now    time.Duration
 }
 
 type voterStatus struct {
@@ -33,98 +49,67 @@ type voterStatus struct {
 	at time.Time
 }
 
-// bulletin is what the leader last told the other voters to add to their routes.
-type bulletin struct {
-	protocol.Claims
-	Feeders []protocol.Feeder
-	// Absences are for the next leader.
-	Absences []roster.Absence `cbor:",omitempty"`
-	at       time.Time
+var errNotLeader = errors.New("this voter does not lead the group")
+
+// leading runs f with the leadership's lock, if this voter leads.
+func (g *Group) leading(f func(t *term)) error {
+	l := &g.leadership
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s, now := g.standing(), time.Since(l.opened)
+	if s.Leader != g.name || g.life.Err() != nil {
+		l.term = nil
+		return errNotLeader
+	}
+	if l.term == nil || l.term.Term != s.Term {
+		g.opts.Logger.Info("leading the primary group", "term", s.Term)
+		l.term = &term{began: time.Now(), tracker: roster.NewTracker(now), voters: map[string]voterStatus{}}
+		earlier, _ := g.routing.news()
+		l.term.tracker.Inherit(earlier.Absences, earlier.at.Sub(l.opened))
+	}
+	l.term.standing, l.term.roster, l.term.now = s, g.roster(), now
+	f(l.term)
+	return nil
+}
+
+// sendBulletin tells all voters what to add to their routes.
+func (g *Group) sendBulletin() {
+	_ = g.leading(func(t *term) {
+		earlier, _ := g.routing.news()
+		news := bulletin{
+			Claims: t.tracker.Claims(t.now), Feeders: t.feeders(earlier.Feeders), Absences: t.tracker.Absences(t.roster, t.now),
+		}
+		g.takeBulletin(news)
+		postValue(g.links, kindBulletin, news, t.others()...)
+		duplicates := t.tracker.Duplicates(t.now)
+		for _, name := range duplicates {
+			if !slices.Contains(t.duplicates, name) {
+				g.opts.Logger.Warn("refused a second process with the same identity", "name", name)
+			}
+		}
+		t.duplicates = duplicates
+	})
 }
 
 // maxFeeders keeps routes small.
 const maxFeeders = 256
 
-// feeders lists the voters and relays that followers may borrow. The caller holds mu, and leads.
-func (g *Group) feeders(t *term, now time.Duration) []protocol.Feeder {
-	feeders, known := t.tracker.Relays(now)
-	for _, earlier := range g.bulletin.Feeders {
-		sameName := func(f protocol.Feeder) bool { return f.Name == earlier.Name }
-		if !known && earlier.Role == status.Relay && !slices.ContainsFunc(feeders, sameName) {
-			feeders = append(feeders, earlier)
+// feeders lists the voters and relays that followers may borrow. A new leader keeps the earlier relays until it knows better.
+func (t *term) feeders(earlier []protocol.Feeder) []protocol.Feeder {
+	feeders, known := t.tracker.Relays(t.now)
+	for _, old := range earlier {
+		sameName := func(f protocol.Feeder) bool { return f.Name == old.Name }
+		if !known && old.Role == status.Relay && !slices.ContainsFunc(feeders, sameName) {
+			feeders = append(feeders, old)
 		}
 	}
-	for _, member := range g.core.Status().Members {
+	for _, member := range t.Members {
 		feeders = append(feeders, protocol.Feeder{Name: member.Name, Address: member.Address, Role: status.Primary})
 	}
 	slices.SortFunc(feeders, func(a, b protocol.Feeder) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
 	})
 	return feeders[:min(len(feeders), maxFeeders)]
-}
-
-var errNotLeader = errors.New("this voter does not lead the group")
-
-// leading runs f with the lock, if this voter leads.
-func (g *Group) leading(f func(t *term, r *roster.Roster, now time.Duration)) error {
-	err := errNotLeader
-	g.tell(func() {
-		if g.refresh(); g.term != nil {
-			f(g.term, g.machine.state.Load().roster, time.Since(g.opened))
-			err = nil
-		}
-	})
-	return err
-}
-
-// leaderCall is a question that any voter may be asked and only the leader can answer.
-type leaderCall[Request, Reply any] struct {
-	name   string
-	answer func(*Group, context.Context, Request) (Reply, error)
-}
-
-var (
-	joinCall    = leaderCall[protocol.Join, uint64]{"relaychain.leader.join.1", (*Group).admit}
-	clusterCall = leaderCall[struct{}, status.Cluster]{"relaychain.leader.cluster.1", (*Group).describe}
-	stagedCall  = leaderCall[uint64, stagedCount]{"relaychain.leader.staged.1", (*Group).countStaged}
-)
-
-func (c leaderCall[Request, Reply]) method() peer.Method[Request, Reply] {
-	return peer.Method[Request, Reply]{
-		Name: c.name, Servers: peer.Voters, Callers: peer.Voters,
-		Refusals: append([]error{errNotLeader}, protocol.JoinRefusals...),
-	}
-}
-
-func (c leaderCall[Request, Reply]) handle(g *Group, server *peer.Server) {
-	c.method().Handle(server, func(ctx context.Context, _ peer.Identity, request Request) (Reply, error) {
-		return c.answer(g, ctx, request)
-	})
-}
-
-// ask waits out an election.
-func (c leaderCall[Request, Reply]) ask(ctx context.Context, g *Group, request Request) (reply Reply, err error) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	for {
-		leader := g.consensusStatus().Leader
-		switch leader {
-		case "":
-			err = fmt.Errorf("%s knows of no leader", g.name)
-		case g.name:
-			if reply, err = c.answer(g, ctx, request); !errors.Is(err, errNotLeader) {
-				return reply, err
-			}
-		default:
-			reply, err = c.method().Call(ctx, g.opts.Credentials, g.address(leader), request)
-			if _, answered := errors.AsType[*peer.RemoteError](err); err == nil || answered && !errors.Is(err, errNotLeader) {
-				return reply, err
-			}
-		}
-		if !sleep(ctx, redialInterval) || g.life.Err() != nil {
-			return reply, err
-		}
-	}
 }
 
 // Join gives a follower its start number.
@@ -136,18 +121,16 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 	if err := g.barrier(ctx); err != nil {
 		return 0, err
 	}
-	if _, member := g.consensusStatus().Find(join.Name); member {
+	if _, member := g.standing().Find(join.Name); member {
 		return 0, fmt.Errorf("%s is in the primary group, and cannot also follow it", join.Name)
 	}
 	if err := g.checkShown(ctx, join.Name, join.Shown, join.Seal); err != nil {
 		return 0, err
 	}
 	var refusal error
-	if err := g.leading(func(t *term, r *roster.Roster, now time.Duration) { refusal = t.tracker.Admit(r, join, now) }); err != nil {
-		return 0, err
-	}
-	if refusal != nil {
-		return 0, refusal
+	err := g.leading(func(t *term) { refusal = t.tracker.Admit(t.roster, join, t.now) })
+	if err != nil || refusal != nil {
+		return 0, cmp.Or(err, refusal)
 	}
 	o := g.order(ctx, order{Join: &joinOrder{Join: join, AtLeast: uint64(max(0, time.Now().UnixMilli()))}})
 	return o.start, o.err
@@ -155,12 +138,12 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 
 // checkShown stops the group if a follower's head contradicts it, and is of the group's own making.
 func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, seal reflog.Seal) error {
-	if g.machine.state.Load().roster.Rules.Forgets(name) || roster.Contradiction(g.store, name, shown) == "" {
+	if g.roster().Rules.Forgets(name) || roster.Contradiction(g.store, name, shown) == "" {
 		return nil
 	}
-	// A group whose log ends in an entry from before there were seals may have lost only such entries.
-	if head := g.store.Head(); seal != reflog.NewSealer(g.opts.Credentials.GroupSecret).Of(shown) && (head.Seal != 0 || head.Position == 0) {
-		err := fmt.Errorf("%s names an entry at position %d of epoch %d that does not bear the group's seal", name, shown.Position, shown.Epoch.Number)
+	if seal != reflog.NewSealer(g.opts.Credentials.GroupSecret).Of(shown) {
+		err := fmt.Errorf("%s names an entry at position %d of epoch %d that does not bear the group's seal",
+			name, shown.Position, shown.Epoch.Number)
 		g.complain("ignoring a follower's false word, or that of a relay above it", err)
 		return err
 	}
@@ -178,33 +161,20 @@ func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, 
 	return errors.New(reason)
 }
 
-// halt stops this voter's answers at once, and has the group record why.
-func (g *Group) halt(reason string) {
-	data, err := (&order{Halt: reason}).encode()
-	g.tell(func() {
-		if g.halted == "" && err == nil {
-			g.opts.Logger.Error("stopped", "reason", reason)
-			g.halted = reason
-			g.core.Submit(data)
-			g.refresh()
-		}
-	})
-}
-
 // Report passes followers' reports to the leader.
 func (g *Group) Report(reports []protocol.Report) {
-	switch leader := g.consensusStatus().Leader; leader {
+	switch leader := g.standing().Leader; leader {
 	case "":
 	case g.name:
-		g.queueReports(slices.Clone(reports))
+		g.leadership.queue(slices.Clone(reports))
 	default:
-		postValue(g, leader, kindReports, reports)
+		postValue(g.links, kindReports, reports, leader)
 	}
 }
 
-func (g *Group) queueReports(reports []protocol.Report) {
+func (l *leadership) queue(reports []protocol.Report) {
 	select {
-	case g.reports <- reports:
+	case l.reports <- reports:
 	default:
 	}
 }
@@ -212,26 +182,28 @@ func (g *Group) queueReports(reports []protocol.Report) {
 func (g *Group) takeReports(ctx context.Context) {
 	for {
 		select {
-		case reports := <-g.reports:
-			reports = slices.DeleteFunc(reports, func(r protocol.Report) bool { return g.checkShown(ctx, r.Name, r.Shown, r.Seal) != nil })
-			for i, report := range reports {
-				// What an earlier epoch's follower has beyond the fork is no progress in this history.
-				if head := g.store.Head(); report.Shown.Epoch != head.Epoch && protocol.Diverged(g.store, report.Shown) {
-					reports[i].Durable = 0
-				}
-			}
-			_ = g.leading(func(t *term, r *roster.Roster, now time.Duration) {
-				members := g.core.Status().Membership
-				for _, report := range reports {
-					if _, voter := members.Find(report.Name); !voter {
-						t.tracker.Observe(r, report, now)
-					}
-				}
-			})
+		case reports := <-g.leadership.reports:
+			g.observe(ctx, reports)
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
+	isFalse := func(r protocol.Report) bool { return g.checkShown(ctx, r.Name, r.Shown, r.Seal) != nil }
+	reports = slices.DeleteFunc(reports, isFalse)
+	_ = g.leading(func(t *term) {
+		for _, report := range reports {
+			// What an earlier epoch's follower has beyond the fork is no progress in this history.
+			if report.Shown.Epoch != g.store.Head().Epoch && protocol.Diverged(g.store, report.Shown) {
+				report.Durable = 0
+			}
+			if _, voter := t.Find(report.Name); !voter {
+				t.tracker.Observe(t.roster, report, t.now)
+			}
+		}
+	})
 }
 
 // keepFloor commits the followers' progress and the passing of time.
@@ -240,18 +212,18 @@ func (g *Group) keepFloor(ctx context.Context) {
 	for sleep(ctx, tidyInterval) {
 		var progress roster.Progress
 		var due bool
-		_ = g.leading(func(t *term, r *roster.Roster, now time.Duration) {
-			if limits := g.settings.limits(); now-last >= limits.Interval() && g.current() {
-				for _, member := range g.core.Status().Members {
+		_ = g.leading(func(t *term) {
+			if limits := g.settings.Load().limits(); t.now-last >= limits.Interval() && t.current {
+				for _, member := range t.Members {
 					t.tracker.Drop(member.Name)
 				}
-				progress, due = t.tracker.Progress(r, limits, g.store.Head().Position, now)
-				last = now
+				progress, due = t.tracker.Progress(t.roster, limits, g.store.Head().Position, t.now)
+				last = t.now
 			}
 		})
 		if due {
 			g.order(ctx, order{Progress: &progress}) // if it is lost, the next one makes up for it
-			_ = g.leading(func(t *term, _ *roster.Roster, now time.Duration) { t.tracker.Resume(now) })
+			_ = g.leading(func(t *term) { t.tracker.Resume(t.now) })
 		}
 	}
 }
@@ -259,6 +231,6 @@ func (g *Group) keepFloor(ctx context.Context) {
 type stagedCount struct{ Have, Live int }
 
 func (g *Group) countStaged(_ context.Context, id uint64) (count stagedCount, err error) {
-	err = g.leading(func(t *term, _ *roster.Roster, now time.Duration) { count.Have, count.Live = t.tracker.Staged(id, now) })
+	err = g.leading(func(t *term) { count.Have, count.Live = t.tracker.Staged(id, t.now) })
 	return count, err
 }

@@ -1,17 +1,17 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/peer"
-	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // A link carries frames one way, after a hello; only pings and a final error come back. Each voter has two to each
@@ -29,9 +29,8 @@ const (
 )
 
 const (
-	linkQueue  = 4096
-	pingTicks  = 10
-	pingRounds = int(pingTicks * consensus.TickInterval / tidyInterval)
+	linkQueue    = 4096
+	pingInterval = 500 * time.Millisecond
 	// linkPatience ends a silent connection, which TCP would retry ever more slowly after a partition.
 	linkPatience   = 3 * time.Second
 	redialInterval = 50 * time.Millisecond
@@ -63,15 +62,52 @@ type frame struct {
 	body    []byte
 }
 
-// post queues a frame, or drops it. The caller holds mu.
-func (g *Group) post(to linkKey, f frame) {
-	l := g.links[to]
+// linkOwner is the voter as its links see it. Its methods are called with no lock held.
+type linkOwner interface {
+	// recordedAddress is where the configuration or the group has a voter, or empty.
+	recordedAddress(name string) string
+	// ownAddress is where the group has this voter, or empty.
+	ownAddress() string
+	// receive does not keep body.
+	receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error
+	// lost says that the connection which brings a voter's heartbeats has ended.
+	lost(name string)
+	outlived(by string)
+}
+
+// links are a voter's connections to the others. Posting never blocks, so the core may do it under its lock. A frame may be
+// lost, but those that arrive on one link are in order.
+type links struct {
+	credentials *peer.Credentials
+	tasks       *tasks
+	owner       linkOwner
+
+	// mu is held only to use the maps, and to start a link's task.
+	mu       sync.Mutex
+	outgoing map[linkKey]*link
+	// introduced has the addresses that voters gave for themselves, and broken why each link that is down failed.
+	introduced map[string]string
+	broken     map[string]error
+}
+
+func newLinks(credentials *peer.Credentials, tasks *tasks, owner linkOwner) *links {
+	return &links{
+		credentials: credentials, tasks: tasks, owner: owner,
+		outgoing: map[linkKey]*link{}, introduced: map[string]string{}, broken: map[string]error{},
+	}
+}
+
+// post queues a frame, or drops it.
+func (ls *links) post(to linkKey, f frame) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l := ls.outgoing[to]
 	if l == nil {
 		l = &link{linkKey: to, queue: make(chan frame, linkQueue)}
-		if !g.spawn(func(ctx context.Context) { g.runLink(ctx, l) }) {
+		if !ls.tasks.spawn(func(ctx context.Context) { ls.run(ctx, l) }) {
 			return
 		}
-		g.links[to] = l
+		ls.outgoing[to] = l
 	}
 	select {
 	case l.queue <- f:
@@ -79,65 +115,53 @@ func (g *Group) post(to linkKey, f frame) {
 	}
 }
 
-func postValue[T any](g *Group, to string, kind peer.Kind, v T) {
+func postValue[T any](ls *links, kind peer.Kind, v T, to ...string) {
 	if body, err := cbor.Marshal(v); err == nil {
-		g.tell(func() { g.post(linkKey{name: to}, frame{kind: kind, body: body}) })
-	}
-}
-
-// pingMembers is called with mu held.
-func (g *Group) pingMembers(own room) {
-	body, _ := cbor.Marshal(own) // a struct of numbers always encodes
-	for _, member := range g.core.Status().Members {
-		if member.Name != g.name {
-			g.post(linkKey{name: member.Name}, frame{kind: kindPing, body: body})
-			g.post(linkKey{name: member.Name, bulky: true}, frame{kind: kindPing})
+		for _, name := range to {
+			ls.post(linkKey{name: name}, frame{kind: kind, body: body})
 		}
 	}
 }
 
-// reaches reports whether the link to a voter is up, as far as is known. The caller holds mu.
-func (g *Group) reaches(name string) bool {
-	_, broken := g.troubles[troubleLink+trouble(name)]
-	return !broken
-}
-
-// address prefers the configuration to the group's record, and that to a voter's own word.
-func (g *Group) address(name string) string {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.addressLocked(name)
-}
-
-// noteSources lets this voter ask the others for a chunk that a follower needs and it lacks. The caller holds mu.
-func (g *Group) noteSources() {
-	var addresses []string
-	for _, member := range g.core.Status().Members {
-		if member.Name != g.name {
-			addresses = append(addresses, g.addressLocked(member.Name))
-		}
+// ping tells voters of this one's room. It also keeps both links to each up, so that an election waits for no handshake.
+func (ls *links) ping(own room, to []string) {
+	postValue(ls, kindPing, own, to...)
+	for _, name := range to {
+		ls.post(linkKey{name: name, bulky: true}, frame{kind: kindPing})
 	}
-	g.transfer.SetSources(addresses)
 }
 
-func (g *Group) addressLocked(name string) string {
-	for _, voter := range g.settings.Peers {
-		if voter.Name == name {
-			return voter.Address
-		}
-	}
-	if member, ok := g.core.Status().Find(name); ok {
-		return member.Address
-	}
-	return g.introduced[name]
+// failure says why the link to a voter is down, as far as is known, or is nil.
+func (ls *links) failure(name string) error {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return ls.broken[name]
 }
 
-func (g *Group) dial(ctx context.Context, name string, service peer.Service) (*peer.Conn, error) {
-	address := g.address(name)
+func (ls *links) reaches(name string) bool { return ls.failure(name) == nil }
+
+func (ls *links) noteFailure(l *link, err error) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if !l.bulky {
+		ls.broken[l.name] = err
+	}
+}
+
+// address prefers what is recorded to a voter's own word.
+func (ls *links) address(name string) string {
+	recorded := ls.owner.recordedAddress(name)
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return cmp.Or(recorded, ls.introduced[name])
+}
+
+func (ls *links) dial(ctx context.Context, name string, service peer.Service) (*peer.Conn, error) {
+	address := ls.address(name)
 	if address == "" {
 		return nil, fmt.Errorf("the address of %s is not known", name)
 	}
-	conn, err := g.opts.Credentials.Dial(ctx, address, service)
+	conn, err := ls.credentials.Dial(ctx, address, service)
 	if err == nil && conn.Peer.Name != name {
 		conn.Close()
 		return nil, fmt.Errorf("the node at %s is %s, not %s", address, conn.Peer.Name, name)
@@ -145,17 +169,17 @@ func (g *Group) dial(ctx context.Context, name string, service peer.Service) (*p
 	return conn, err
 }
 
-// runLink dials whenever there is something to send. What waited for a connection that failed is dropped.
-func (g *Group) runLink(ctx context.Context, l *link) {
+// run dials whenever there is something to send. What waited for a connection that failed is dropped.
+func (ls *links) run(ctx context.Context, l *link) {
 	for {
 		select {
 		case first := <-l.queue:
-			err := g.carry(ctx, l, first)
+			err := ls.carry(ctx, l, first)
 			if errors.Is(err, errLaterEpoch) {
-				g.halt(outlived(l.name))
+				ls.owner.outlived(l.name)
 			}
-			if !l.bulky && ctx.Err() == nil {
-				g.setTrouble(troubleLink+trouble(l.name), status.Unreachable, fmt.Errorf("%s cannot reach %s: %w", g.name, l.name, err))
+			if ctx.Err() == nil {
+				ls.noteFailure(l, err)
 			}
 			for len(l.queue) > 0 {
 				<-l.queue
@@ -168,18 +192,17 @@ func (g *Group) runLink(ctx context.Context, l *link) {
 }
 
 // carry sends frames over one connection, and returns why that ended.
-func (g *Group) carry(ctx context.Context, l *link, f frame) error {
+func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := time.AfterFunc(linkPatience, func() { cancel(context.DeadlineExceeded) })
-	conn, err := g.dial(ctx, l.name, linkService)
+	conn, err := ls.dial(ctx, l.name, linkService)
 	if timeout.Stop(); err != nil {
 		return err
 	}
 	conn.Patience = linkPatience
-	g.tasks.Go(func() { cancel(g.hearPings(l, conn)) })
-	self, _ := g.consensusStatus().Find(g.name)
-	err = peer.SendValue(conn, kindHello, hello{Address: self.Address, Bulky: l.bulky})
+	ls.tasks.running.Go(func() { cancel(ls.hearPings(l, conn)) })
+	err = peer.SendValue(conn, kindHello, hello{Address: ls.owner.ownAddress(), Bulky: l.bulky})
 	var buffer []byte
 	for err == nil {
 		if f.kind == kindMessage {
@@ -205,119 +228,52 @@ func (g *Group) carry(ctx context.Context, l *link, f frame) error {
 	return context.Cause(ctx)
 }
 
-func (g *Group) hearPings(l *link, conn *peer.Conn) error {
+func (ls *links) hearPings(l *link, conn *peer.Conn) error {
 	for {
 		if _, _, err := conn.Receive(); err != nil {
 			return err
 		}
-		if !l.bulky {
-			g.setTrouble(troubleLink+trouble(l.name), status.Unreachable, nil)
-		}
+		ls.noteFailure(l, nil)
 	}
 }
 
-func (g *Group) serveLink(ctx context.Context, conn *peer.Conn) error {
+func (ls *links) serve(ctx context.Context, conn *peer.Conn) error {
 	conn.Limit, conn.Patience = peer.MaxFrame, linkPatience
 	h, err := peer.ReceiveValue[hello](conn, kindHello)
 	if err != nil {
 		return err
 	}
 	select {
-	case <-g.started:
+	case <-ls.tasks.started:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	from := conn.Peer.Name
-	g.tell(func() { g.introduced[from] = h.Address })
+	ls.mu.Lock()
+	ls.introduced[from] = h.Address
+	ls.mu.Unlock()
 	if !h.Bulky {
-		defer g.tell(func() { g.core.Lost(from) })
+		defer ls.owner.lost(from)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for conn.Send(kindPing) == nil && sleep(ctx, pingTicks*consensus.TickInterval) {
+		for conn.Send(kindPing) == nil && sleep(ctx, pingInterval) {
 			continue
 		}
 	}()
 	var kind peer.Kind
 	var body []byte
-	for g.life.Err() == nil {
+	for ls.tasks.life.Err() == nil {
 		if cap(body) > peer.MaxRequest {
 			body = nil
 		}
 		if kind, body, err = conn.ReceiveInto(body); err != nil {
 			return err
 		}
-		if err := g.receive(ctx, conn, kind, body); err != nil {
+		if err := ls.owner.receive(ctx, conn, kind, body); err != nil {
 			return err
 		}
 	}
 	return errStopping
-}
-
-// receive does not keep body.
-func (g *Group) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
-	from := conn.Peer.Name
-	if g.machine.state.Load().roster.Rules.Forgets(from) { // the server checks only new connections
-		return fmt.Errorf("%s: %w", from, protocol.ErrForgotten)
-	}
-	switch kind {
-	case kindPing:
-		if news, err := peer.Decode[room](body); err == nil {
-			g.rooms.note(from, news)
-		}
-		return nil
-	case kindMessage:
-		m, err := consensus.ParseMessage(body)
-		if err != nil {
-			return err
-		}
-		return g.receiveMessage(ctx, from, m)
-	case kindReports:
-		reports, err := peer.Decode[[]protocol.Report](body)
-		g.queueReports(reports)
-		return err
-	case kindStatus:
-		node, err := peer.Decode[status.Node](body)
-		g.tell(func() { g.noteVoter(from, node) })
-		return err
-	case kindContest:
-		return g.contests.receive(body)
-	case kindBulletin:
-		news, err := peer.Decode[bulletin](body)
-		news.at = time.Now()
-		g.tell(func() { g.bulletin = news })
-		return err
-	}
-	return conn.Unexpected(kind)
-}
-
-func (g *Group) receiveMessage(ctx context.Context, from string, m consensus.Message) error {
-	for _, command := range m.Uncommitted() {
-		release, ok := g.tickets.secure(ctx, command)
-		if !ok {
-			break
-		}
-		if release != nil {
-			defer release()
-		}
-	}
-	var ours consensus.Group
-	g.tell(func() {
-		g.core.Receive(from, m)
-		ours = g.core.Status().Group
-	})
-	switch {
-	case ours.IsZero() || m.Group.IsZero():
-	case m.Group.Epoch < ours.Epoch:
-		return errLaterEpoch
-	case m.Group.Epoch > ours.Epoch:
-		g.halt(outlived(from))
-	}
-	return nil
-}
-
-func outlived(by string) string {
-	return fmt.Sprintf("%s is in a later epoch, so this group has been replaced: stop this voter, save what you need, "+
-		"empty its data directory, start it again and add it to the new group", by)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"io/fs"
 	"testing"
 	"time"
 
@@ -191,14 +190,12 @@ func TestAVoterCatchesUpUnderWritesThatOutrunItsCopy(t *testing.T) {
 			r.await("the voter to catch up", func() bool {
 				level := late.store.Head() == leader.store.Head()
 				leader.edit(main, 2)
-				return level && !late.consensusStatus().Copying
+				return level && !late.standing().Copying
 			})
 			for _, n := range r.nodes {
 				n.distance.Store(0)
 			}
 			r.agree(main)
-			_, err := late.disk.Stat(late.spoolDir())
-			require.ErrorIs(t, err, fs.ErrNotExist)
 
 			// What it told the leader that it has must be on its disk.
 			late.restartFrom(late.copyDisk())

@@ -241,7 +241,7 @@ func (r *rig) await(what string, condition func() bool) {
 func (r *rig) awaitReady(nodes ...*node) {
 	r.Helper()
 	for _, n := range nodes {
-		r.await(n.voter.Name+" to be ready", func() bool { return n.Status().State == status.Ready && !n.consensusStatus().Blank })
+		r.await(n.voter.Name+" to be ready", func() bool { return n.Status().State == status.Ready && !n.standing().Blank })
 	}
 }
 

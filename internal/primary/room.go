@@ -116,7 +116,7 @@ func (g *Group) claimRoom(ctx context.Context, p *reflog.Proposal, bytes int64) 
 	var full []string
 	// A collection that is under way may soon give room back.
 	for range collectionPatience / tidyInterval {
-		if full = g.rooms.claim(g.consensusStatus().Voters(), copiesOnDisk*bytes); full == nil {
+		if full = g.rooms.claim(g.standing().Voters(), copiesOnDisk*bytes); full == nil {
 			return nil
 		}
 		sleep(ctx, tidyInterval)
@@ -134,7 +134,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		disk := g.store.Room()
 		margin := min(disk.Total/8, maxMargin)
 		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0}
-		own.Floor = g.machine.state.Load().roster.Rules.Floor
+		own.Floor = g.roster().Rules.Floor
 		own.Ample = own.Spare > min(disk.Total/4, maxAmple)
 		g.rooms.note(g.name, own)
 		if !disk.Collecting {
@@ -143,7 +143,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		// A collection borrows room for its copies, which is no reason to sit out.
 		lasting := max(disk.Spare, atRest.Spare+atRest.Used-disk.Used) - margin
 		// The voter stays out even when the others have filled up too, since it has no room for what it has missed.
-		s, goOnWithout := g.consensusStatus(), isAmple
+		s, goOnWithout := g.standing(), isAmple
 		if satOut > 0 {
 			goOnWithout = takesEntries
 		}
@@ -152,10 +152,14 @@ func (g *Group) watchRoom(ctx context.Context) {
 			satOut++
 			problem = fmt.Errorf("the disk of %s is full, so it takes no more changes. Free some space there, or delete branches. "+
 				"If that was done, stop it, empty its data directory and start it again", g.name)
-		} else if satOut = 0; lasting < margin/8 {
+		} else {
+			satOut = 0
+		}
+		if satOut == 0 && lasting < margin/8 {
 			problem = fmt.Errorf("the disk of %s is nearly full. Free some space there, or delete branches", g.name)
 		}
-		if g.setTrouble(troubleRoom, status.Disk, problem); problem != nil {
+		g.troubles.set(troubleRoom, status.Disk, problem)
+		if problem != nil {
 			g.store.AskForRoom()
 		}
 		g.tell(func() {
@@ -163,11 +167,10 @@ func (g *Group) watchRoom(ctx context.Context) {
 			if satOut%copyRounds == copyRounds-1 && !g.copying.isResting() && g.wouldFit(s.Leader) {
 				g.core.CopyFromLeader()
 			}
-			// Pings keep all links up, so that an election need not wait for handshakes.
-			if round%pingRounds == 0 || !own.Ample {
-				g.pingMembers(own)
-			}
 		})
+		if round%int(pingInterval/tidyInterval) == 0 || !own.Ample {
+			g.links.ping(own, s.others())
+		}
 		if !sleep(ctx, tidyInterval) {
 			return
 		}
@@ -176,17 +179,12 @@ func (g *Group) watchRoom(ctx context.Context) {
 
 // Floor is the position up to which the log may be pruned. It may be ahead of the one in the route.
 func (g *Group) Floor() reflog.Position {
-	leaders, _ := g.rooms.of(g.consensusStatus().Leader)
-	own := g.machine.state.Load().roster.Rules.Floor
-	if g.isCutOff() {
+	leaders, _ := g.rooms.of(g.standing().Leader)
+	own := g.roster().Rules.Floor
+	if !g.standing().current {
 		return max(own, leaders.Floor)
 	}
 	return own
-}
-
-func (g *Group) spareBytes() int64 {
-	own, _ := g.rooms.of(g.name)
-	return own.Spare
 }
 
 // wouldFit reports whether this voter's disk could hold another's store in place of its own.

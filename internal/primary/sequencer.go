@@ -31,7 +31,7 @@ func (g sequencer) Applied(ctx context.Context, atLeast reflog.Position) (repo.V
 	return g.store.View(), nil
 }
 
-func (g sequencer) TermOver(term uint64) bool { return g.consensusStatus().Applied.Term > term }
+func (g sequencer) TermOver(term uint64) bool { return g.standing().Applied.Term > term }
 
 func (g sequencer) Contested(ref reflog.Ref) bool { return g.contests.age(ref) < contestedFor }
 
@@ -41,13 +41,9 @@ func (g sequencer) Contest(ref reflog.Ref) {
 	}
 	g.contests.note(ref)
 	notice := frame{kind: kindContest, body: codec.AppendBytes(codec.AppendBytes(nil, ref.Database), ref.Name)}
-	g.tell(func() {
-		for _, member := range g.core.Status().Members {
-			if member.Name != g.name {
-				g.post(linkKey{name: member.Name}, notice)
-			}
-		}
-	})
+	for _, name := range g.standing().others() {
+		g.links.post(linkKey{name: name}, notice)
+	}
 }
 
 // contests has the time at which each ref was last said to be contested.

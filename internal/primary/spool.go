@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"strconv"
-	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -33,16 +29,15 @@ const (
 	// The Raft log that a voter keeps is batchesPerLog batches. One that is at most handOverBatches behind leaves the rest to Raft.
 	batchesPerLog   = 8
 	handOverBatches = 2
-	// A spool that has this much waiting takes no more. Its voter then needs another snapshot, of what changed since.
-	maxSpoolBytes   = 4 << 30
+	// A spool takes no more once this many batches wait, or the disk is short. Its voter then needs another snapshot.
 	maxSpoolBatches = 4096
 	spoolPoll       = 20 * time.Millisecond
 )
 
 func (g *Group) serveSpool(ctx context.Context, conn *peer.Conn) error {
-	var after uint64
-	g.tell(func() { after = g.core.Status().Applied.Index; g.spooling++ })
-	defer g.tell(func() { g.spooling-- })
+	g.spooling.Add(1)
+	defer g.spooling.Add(-1)
+	after := g.standing().Applied.Index
 	for conn.Send(kindWaiting) == nil && sleep(ctx, spoolPoll) {
 		for {
 			var batch consensus.Message
@@ -66,26 +61,29 @@ func (g *Group) serveSpool(ctx context.Context, conn *peer.Conn) error {
 	return nil
 }
 
-// spool is a queue of batches, each in a file of its own. Nothing in it is synced, or used after a restart.
+// spool is a queue of batches on disk. Nothing in it is synced, or used after a restart.
 type spool struct {
-	disk    vfs.FS
-	dir     string
+	bytes   spoolBytes
+	size    int64
 	waiting chan spooled
-	bytes   atomic.Int64
+}
+
+// spoolBytes is a *store.Spool.
+type spoolBytes interface {
+	Append(data []byte, hasRecords bool) error
+	Read(p []byte, at int64) error
+	Close()
 }
 
 type spooled struct {
-	path     string
-	size     int64
+	at, size int64
 	checksum uint64
 }
-
-func (g *Group) spoolDir() string { return g.opts.FS.PathJoin(g.opts.Dir, "raft.spool") }
 
 // catchUp takes a snapshot from a voter, and then applies what that one has applied since.
 // Whatever it returns, the machine's checkpoint is durable unless ctx has ended.
 func (g *Group) catchUp(ctx context.Context, from string) error {
-	conn, err := g.dial(ctx, from, spoolService)
+	conn, err := g.links.dial(ctx, from, spoolService)
 	if err != nil {
 		return err
 	}
@@ -94,11 +92,11 @@ func (g *Group) catchUp(ctx context.Context, from string) error {
 	if _, _, err := conn.Receive(); err != nil {
 		return fmt.Errorf("copy from %s: %w", from, err)
 	}
-	s := &spool{disk: g.opts.FS, dir: g.spoolDir(), waiting: make(chan spooled, maxSpoolBatches)}
+	s := &spool{bytes: g.store.NewSpool(), waiting: make(chan spooled, maxSpoolBatches)}
 	filled := make(chan struct{})
 	go func() {
 		defer close(filled)
-		if err := s.fill(conn, g.spareBytes); !errors.Is(err, net.ErrClosed) {
+		if err := s.fill(conn); !errors.Is(err, net.ErrClosed) {
 			g.complain("no longer spooling the Raft log; this voter may need another snapshot", err)
 		}
 		conn.Close()
@@ -106,7 +104,7 @@ func (g *Group) catchUp(ctx context.Context, from string) error {
 	defer func() {
 		conn.Close()
 		<-filled
-		_ = s.disk.RemoveAll(s.dir) // or else the next start does
+		s.bytes.Close()
 	}()
 	if err := g.takeSnapshot(ctx, from, 0); err != nil {
 		return err
@@ -148,53 +146,38 @@ func (g *Group) applySpool(ctx context.Context, s *spool) error {
 }
 
 // fill returns why no more batches will be added.
-func (s *spool) fill(conn *peer.Conn, spareBytes func() int64) (err error) {
-	if err := s.disk.MkdirAll(s.dir, 0o750); err != nil {
-		return err
-	}
+func (s *spool) fill(conn *peer.Conn) (err error) {
 	var kind peer.Kind
 	var body []byte
-	for number := 0; err == nil; number++ {
+	for err == nil {
 		if kind, body, err = conn.ReceiveInto(body); err == nil && kind == kindBatch {
-			if spareBytes() < copiesOnDisk*s.bytes.Load() {
-				return errors.New("the disk has no room for more")
-			}
-			err = s.put(s.disk.PathJoin(s.dir, strconv.Itoa(number)), body)
+			err = s.put(body)
 		}
 	}
 	return err
 }
 
-func (s *spool) put(path string, body []byte) error {
-	batch := spooled{path: path, size: int64(len(body)), checksum: xxh3.Hash(body)}
-	if s.bytes.Add(batch.size) > maxSpoolBytes || len(s.waiting) == cap(s.waiting) {
-		return fmt.Errorf("the spool is at its limit of %d bytes or %d batches", int64(maxSpoolBytes), maxSpoolBatches)
+func (s *spool) put(body []byte) error {
+	if len(s.waiting) == cap(s.waiting) {
+		return fmt.Errorf("the spool is at its limit of %d batches", cap(s.waiting))
 	}
-	file, err := s.disk.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	batch := spooled{at: s.size, size: int64(len(body)), checksum: xxh3.Hash(body)}
+	if err := s.bytes.Append(body, false); err != nil {
 		return err
 	}
-	_, err = file.Write(body)
-	if err = errors.Join(err, file.Close()); err == nil {
-		s.waiting <- batch
-	}
-	return err
+	s.size += batch.size
+	s.waiting <- batch
+	return nil
 }
 
 func (s *spool) take() (consensus.Message, error) {
 	batch := <-s.waiting
-	defer s.bytes.Add(-batch.size)
-	file, err := s.disk.Open(batch.path)
-	if err != nil {
-		return consensus.Message{}, err
-	}
 	body := make([]byte, batch.size)
-	_, err = io.ReadFull(file, body)
-	if err = errors.Join(err, file.Close(), s.disk.Remove(batch.path)); err != nil {
+	if err := s.bytes.Read(body, batch.at); err != nil {
 		return consensus.Message{}, err
 	}
 	if xxh3.Hash(body) != batch.checksum {
-		return consensus.Message{}, fmt.Errorf("%s fails its checksum", batch.path)
+		return consensus.Message{}, errors.New("a spooled batch of the Raft log fails its checksum")
 	}
 	return consensus.ParseMessage(body)
 }

@@ -1,26 +1,40 @@
 package primary
 
 import (
+	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
-func TestASpoolIsBoundedAndRefusesDamage(t *testing.T) {
-	disk := vfs.NewMem()
-	s := &spool{disk: disk, waiting: make(chan spooled, 1)}
-	require.NoError(t, s.put("0", []byte("a batch")))
-	require.ErrorContains(t, s.put("1", []byte("another")), "at its limit")
+// smallDisk holds as many bytes as its capacity.
+type smallDisk []byte
 
-	file, err := disk.OpenReadWrite("0", vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	_, err = file.WriteAt([]byte("A"), 0)
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
-	_, err = s.take()
+func (d *smallDisk) Append(data []byte, _ bool) error {
+	if len(*d)+len(data) > cap(*d) {
+		return syscall.ENOSPC
+	}
+	*d = append(*d, data...)
+	return nil
+}
+
+func (d *smallDisk) Read(p []byte, at int64) error {
+	copy(p, (*d)[at:])
+	return nil
+}
+
+func (*smallDisk) Close() {}
+
+func TestASpoolIsBoundedAndRefusesDamage(t *testing.T) {
+	disk := make(smallDisk, 0, 10)
+	s := &spool{bytes: &disk, waiting: make(chan spooled, 1)}
+	require.NoError(t, s.put([]byte("a batch")))
+	require.ErrorContains(t, s.put([]byte("b")), "at its limit")
+
+	disk[0] = 'A'
+	_, err := s.take()
 	require.ErrorContains(t, err, "fails its checksum")
 
-	s.bytes.Store(maxSpoolBytes)
-	require.ErrorContains(t, s.put("2", []byte("a third")), "at its limit")
+	require.ErrorIs(t, s.put([]byte("a third")), syscall.ENOSPC)
+	require.Empty(t, s.waiting)
 }

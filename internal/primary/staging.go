@@ -23,8 +23,6 @@ const (
 const (
 	// A writer waits for the followers only from awaitedBytes on. A smaller commit is there moments after its entry.
 	awaitedBytes = 32 << 20
-	// maxAnnounced keeps routes small. Shipments past it are pushed all the same.
-	maxAnnounced = 32
 
 	// Voters get votersPatience and a second for each patienceBytes; followers a second, and another for each followerBytes.
 	votersPatience = 30 * time.Second
@@ -34,22 +32,6 @@ const (
 	// stagingGrace keeps a voter's copy after the origin has let go, since the entry may still be on its way.
 	stagingGrace = 2 * time.Second
 )
-
-// announce lists a shipment in the route, so that followers keep it until its entry comes.
-func (g *Group) announce(notice bundle.Notice) (retract func()) {
-	g.tell(func() {
-		if len(g.stagings) < maxAnnounced {
-			g.stagings = append(slices.Clip(g.stagings), notice)
-			g.refresh()
-		}
-	})
-	return func() {
-		g.tell(func() {
-			g.stagings = slices.DeleteFunc(slices.Clone(g.stagings), func(n bundle.Notice) bool { return n.ID == notice.ID })
-			g.refresh()
-		})
-	}
-}
 
 // askedVoters are the other members while they take a shipment from this one.
 type askedVoters struct {
@@ -67,7 +49,7 @@ type voterAnswer struct {
 
 func (g *Group) askVoters(notice bundle.Notice) *askedVoters {
 	ctx, dismiss := context.WithCancel(g.life)
-	names := g.otherMembers()
+	names := g.standing().others()
 	asked := &askedVoters{group: g, names: names, answers: make(chan voterAnswer, len(names)), dismiss: dismiss}
 	for _, name := range names {
 		go func() { asked.answers <- voterAnswer{name, g.stageOn(ctx, name, notice)} }()
@@ -82,7 +64,7 @@ func (a *askedVoters) awaitMajority(ctx context.Context, size int64) error {
 	answered := map[string]error{g.name: g.store.SyncAdmitted(ctx)}
 	deadline := time.After(votersPatience + time.Duration(size/patienceBytes)*time.Second)
 	for {
-		s := g.consensusStatus()
+		s := g.standing()
 		voters := s.Voters()
 		var have int
 		var failures []error
@@ -113,7 +95,7 @@ func (a *askedVoters) awaitMajority(ctx context.Context, size int64) error {
 
 // stageOn leaves its connection open until ctx ends.
 func (g *Group) stageOn(ctx context.Context, name string, notice bundle.Notice) error {
-	conn, err := g.dial(ctx, name, stageService)
+	conn, err := g.links.dial(ctx, name, stageService)
 	if err != nil {
 		return err
 	}
@@ -131,7 +113,7 @@ func (g *Group) serveStage(ctx context.Context, conn *peer.Conn) error {
 	if err != nil {
 		return err
 	}
-	shipment := g.transfer.Receive(notice, g.address(conn.Peer.Name))
+	shipment := g.transfer.Receive(notice, g.links.address(conn.Peer.Name))
 	if shipment == nil {
 		return fmt.Errorf("%s has too many commits under way", g.name)
 	}

@@ -212,7 +212,7 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command) (*s
 	if err != nil {
 		return nil, err
 	}
-	if err := g.transfer.AwaitFrom(ctx, g.address(from), contents.Shipments); err != nil {
+	if err := g.transfer.AwaitFrom(ctx, g.links.address(from), contents.Shipments); err != nil {
 		return nil, err
 	}
 	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
@@ -222,10 +222,10 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command) (*s
 // the log waits for the fetch, while the new leader has the chunks of all its entries.
 func (g *Group) untilAnotherLeads(ctx context.Context, source string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	former := g.consensusStatus().Leader
+	former := g.standing().Leader
 	go func() {
 		for sleep(ctx, retryInterval) {
-			if leader := g.consensusStatus().Leader; leader != "" && leader != former && leader != source {
+			if leader := g.standing().Leader; leader != "" && leader != former && leader != source {
 				cancel()
 			}
 		}
@@ -238,26 +238,12 @@ func (g *Group) pull(ctx context.Context, from string, roots []chunk.Addr, atHan
 	if len(roots) == 0 {
 		return nil, nil
 	}
-	done := make(chan struct{})
-	g.mu.Lock()
-	earlier := g.pulls[roots[0]]
-	g.pulls[roots[0]] = done
-	g.mu.Unlock()
-	defer func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		if close(done); g.pulls[roots[0]] == done {
-			delete(g.pulls, roots[0])
-		}
-	}()
-	if earlier != nil {
-		select {
-		case <-earlier:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	done, err := g.pulls.takeTurn(ctx, roots[0])
+	defer done()
+	if err != nil {
+		return nil, err
 	}
-	lease, err := g.transfer.Pull(ctx, g.address(from), roots, atHand)
+	lease, err := g.transfer.Pull(ctx, g.links.address(from), roots, atHand)
 	if err == nil {
 		err = g.store.SyncAdmitted(ctx)
 	}
@@ -266,4 +252,23 @@ func (g *Group) pull(ctx context.Context, from string, roots []chunk.Addr, atHan
 		return nil, fmt.Errorf("pull from %s: %w", from, err)
 	}
 	return lease, nil
+}
+
+// pulls has the latest pull of each commit that is under way.
+type pulls struct{ latest sync.Map }
+
+// takeTurn waits for the pull of root before this one. The caller must call done, even after an error.
+func (p *pulls) takeTurn(ctx context.Context, root chunk.Addr) (done func(), err error) {
+	ended := make(chan struct{})
+	if earlier, found := p.latest.Swap(root, ended); found {
+		select {
+		case <-earlier.(chan struct{}):
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return func() {
+		close(ended)
+		p.latest.CompareAndDelete(root, ended)
+	}, err
 }

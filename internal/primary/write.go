@@ -128,13 +128,13 @@ func (g *Group) execute(ctx context.Context, size int, submit func(consensus.ID)
 
 // giveUp ends a command, unless its outcome has just come.
 func (g *Group) giveUp(id consensus.ID, cause error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if cause == nil && g.current() {
+	if s := g.standing(); cause == nil && s.current {
 		cause = errors.New("the leader has not committed it in time")
 	} else if cause == nil {
-		cause = errors.New(g.whyNotCurrent())
+		cause = errors.New(s.whyNotCurrent())
 	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	class := repo.ErrUnavailable
 	if g.core.Abandon(id) {
 		class = repo.ErrUnknownOutcome

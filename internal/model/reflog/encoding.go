@@ -13,7 +13,7 @@ import (
 // An encoded entry; numbers are uvarints, and names have their length in front:
 //
 //	version(1) epoch-number epoch-start [epoch-parent] position prev(32) digest(16) unix-microseconds(8) request(16)
-//	[user] count change... [count lost(20)...] [seal(8)]
+//	[user] count change... [count lost(20)...] seal(8)
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 //
 // An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
@@ -59,7 +59,7 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 			b = append(b, addr[:]...)
 		}
 	}
-	e.encoded, e.Hash = b, sha256.Sum256(b)
+	e.encoded, e.Hash = append(b, make([]byte, sealSize)...), sha256.Sum256(b)
 	return e
 }
 
@@ -97,17 +97,11 @@ func Decode(data []byte) (*Entry, error) {
 			e.Lost = append(e.Lost, addr)
 		}
 	}
-	sealed := r.More()
-	if sealed {
-		e.Seal = Seal(r.Uint64())
-	}
+	e.Seal = Seal(r.Uint64())
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("decode entry: %w", err)
 	}
-	if sealed {
-		data = data[:len(data)-sealSize]
-	}
-	e.Hash = sha256.Sum256(data)
+	e.Hash = sha256.Sum256(data[:len(data)-sealSize])
 	return e, nil
 }
 

@@ -156,7 +156,6 @@ func TestEncodingIsStable(t *testing.T) {
 	require.Equal(t, "d77022710bce", newHistory().set(t, "refs/heads/main", first).Hash.String())
 }
 
-// A voter of a release with seals may replay a write that one without them has already given to followers.
 func TestASealTravelsWithItsEntryAndLeavesTheHash(t *testing.T) {
 	e, sealer := reflog.BeginEpoch(reflog.Head{}, 1, reflog.Loss{}, time.Unix(0, 0)), reflog.NewSealer([]byte("secret"))
 	unsealed, err := reflog.Decode(e.Bytes())

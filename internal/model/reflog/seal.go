@@ -9,7 +9,7 @@ import (
 )
 
 // Seal shows that the primary group made the entry at a Mark. Only voters can make or check one, and nobody needs to
-// until a follower says that it has an entry which the group lacks. It is zero in entries from before there were seals.
+// until a follower says that it has an entry which the group lacks.
 type Seal uint64
 
 const sealSize = 8
@@ -38,5 +38,5 @@ func (s *Sealer) Of(m Mark) Seal {
 // Seal finishes an entry that Next or BeginEpoch has just made. Its hash stays the same.
 func (s *Sealer) Seal(e *Entry) {
 	e.Seal = s.Of(e.Mark)
-	e.encoded = binary.LittleEndian.AppendUint64(e.encoded, uint64(e.Seal))
+	binary.LittleEndian.PutUint64(e.encoded[len(e.encoded)-sealSize:], uint64(e.Seal))
 }

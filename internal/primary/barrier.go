@@ -1,0 +1,100 @@
+package primary
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// readPatience is long enough for an election or two.
+const readPatience = 5 * time.Second
+
+// round is the callers that share one of the core's read rounds.
+type round struct {
+	number uint64
+	began  time.Time
+	done   chan struct{}
+	// position has all that was confirmed before the round began. It may be read once done is closed.
+	position reflog.Position
+}
+
+// rounds are the read rounds that the core has yet to confirm. A caller only ever joins a round that the core has not
+// sent yet, so the majority that answers it does so after the call began.
+type rounds struct {
+	// mu is taken last. join and confirm are called with the core's lock too, which keeps them in the core's order.
+	mu      sync.Mutex
+	waiting []*round
+	// proven is when the latest confirmed round began.
+	proven time.Time
+}
+
+func (rs *rounds) join(number uint64) *round {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	// Nobody waits any more for a round whose successor is this old.
+	for len(rs.waiting) > 1 && time.Since(rs.waiting[1].began) > 2*readPatience {
+		rs.waiting = rs.waiting[1:]
+	}
+	if n := len(rs.waiting); n == 0 || rs.waiting[n-1].number != number {
+		rs.waiting = append(rs.waiting, &round{number: number, began: time.Now(), done: make(chan struct{})})
+	}
+	return rs.waiting[len(rs.waiting)-1]
+}
+
+// confirm ends the rounds up to one, with the position that the voter has applied.
+func (rs *rounds) confirm(number uint64, position reflog.Position) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for len(rs.waiting) > 0 && rs.waiting[0].number <= number {
+		r := rs.waiting[0]
+		rs.proven, r.position, rs.waiting = r.began, position, rs.waiting[1:]
+		close(r.done)
+	}
+}
+
+func (rs *rounds) provenAt() time.Time {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.proven
+}
+
+// barrier returns once all that was confirmed before the call is applied here. No clock is trusted: a leader
+// hears from a majority every time.
+func (g *Group) barrier(ctx context.Context) error {
+	r, err := g.beginRound()
+	if err != nil {
+		return err
+	}
+	return g.awaitRound(ctx, r)
+}
+
+func (g *Group) beginRound() (r *round, err error) {
+	g.tell(func() {
+		// The round is listed first, because a lone voter confirms it at once.
+		r = g.rounds.join(g.core.NextRound())
+		g.core.Read()
+	})
+	if r == nil {
+		err = errStopping
+	}
+	return r, cmp.Or(g.refusal(), err)
+}
+
+func (g *Group) awaitRound(ctx context.Context, r *round) error {
+	patience := time.NewTimer(readPatience)
+	defer patience.Stop()
+	select {
+	case <-r.done:
+		return g.refusal()
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-g.life.Done():
+		return errStopping
+	case <-patience.C:
+		return errors.New(g.standing().whyNotCurrent())
+	}
+}

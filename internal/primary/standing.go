@@ -1,0 +1,91 @@
+package primary
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+)
+
+// A voter passes a read barrier every checkInterval, and counts as caught up for currentFor after one began.
+const (
+	checkInterval = 500 * time.Millisecond
+	currentFor    = 3 * time.Second
+)
+
+// standing is a voter's place in its group at one moment.
+type standing struct {
+	consensus.Status
+	name string
+	// provenAt is when its latest successful read barrier began.
+	provenAt time.Time
+	// current says that it has caught up lately, is in touch with a leader, and has not stopped.
+	current bool
+}
+
+// standing takes the core's lock for a moment.
+func (g *Group) standing() standing {
+	g.mu.Lock()
+	s := standing{Status: g.core.Status(), name: g.name, provenAt: g.rounds.provenAt()}
+	g.mu.Unlock()
+	s.current = s.Leader != "" && time.Since(s.provenAt) < currentFor && g.refusal() == nil && g.life.Err() == nil
+	return s
+}
+
+// others lists the rest of the group, the leader first.
+func (s standing) others() (names []string) {
+	if s.Leader != "" && s.Leader != s.name {
+		names = append(names, s.Leader)
+	}
+	for _, member := range s.Members {
+		if member.Name != s.name && member.Name != s.Leader {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+func (s standing) whyNotCurrent() string {
+	_, member := s.Find(s.name)
+	switch {
+	case s.Copying:
+		return s.name + " is copying the state of another voter"
+	case !member && slices.Contains(s.Former, s.name):
+		return s.name + " was removed from the primary group"
+	case s.Doubting && s.Blank:
+		return s.name + " has no Raft log, and waits for a leader that the other voters have elected. A new voter must be " +
+			"added to the group. If most voters have lost their data, promote the most advanced node"
+	case s.Doubting:
+		return fmt.Sprintf("%s has restarted and cannot know that its disk is current, so it waits for a leader or for %s. "+
+			"If those are gone for good, promote the most advanced node", s.name, strings.Join(s.Unheard, " and "))
+	case s.Leader == "":
+		return s.name + " is not in touch with a majority of the voters"
+	case s.Leader == s.name:
+		return s.name + " leads, but no majority of the voters is keeping up"
+	}
+	return fmt.Sprintf("%s has not caught up with the leader, %s", s.name, s.Leader)
+}
+
+// refusal says why this voter answers nothing until an operator acts, or is nil.
+func (g *Group) refusal() error {
+	if committed := g.machine.state.Load().halted; committed != "" {
+		return errors.New(committed)
+	}
+	if own := g.halted.Load(); own != nil {
+		return errors.New(*own)
+	}
+	return nil
+}
+
+// halt stops this voter's answers at once, and has the group record why.
+func (g *Group) halt(reason string) {
+	data, err := (&order{Halt: reason}).encode()
+	if err == nil && g.halted.CompareAndSwap(nil, &reason) {
+		g.opts.Logger.Error("stopped", "reason", reason)
+		g.tell(func() { g.core.Submit(data) })
+		g.reroute()
+	}
+}

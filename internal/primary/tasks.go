@@ -1,0 +1,57 @@
+package primary
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// tasks are the goroutines of a voter. None starts before started is closed, or once life has ended.
+type tasks struct {
+	life    context.Context
+	end     context.CancelCauseFunc
+	started chan struct{}
+
+	// mu keeps a task from starting while wait is called. It is taken last.
+	mu      sync.Mutex
+	running sync.WaitGroup
+}
+
+func newTasks() *tasks {
+	t := &tasks{started: make(chan struct{})}
+	t.life, t.end = context.WithCancelCause(context.Background())
+	return t
+}
+
+// spawn starts a task, and reports whether the voter is running.
+func (t *tasks) spawn(task func(context.Context)) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	select {
+	case <-t.started:
+	default:
+		return false
+	}
+	if t.life.Err() != nil {
+		return false
+	}
+	t.running.Go(func() { task(t.life) })
+	return true
+}
+
+// wait returns once life has ended, and so have all tasks.
+func (t *tasks) wait() {
+	<-t.life.Done()
+	t.spawn(nil) // it starts nothing now, but waits for a call that began earlier
+	t.running.Wait()
+}
+
+// sleep returns false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
