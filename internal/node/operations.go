@@ -86,8 +86,8 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest, _ func
 		return httpapi.Seeded{}, fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
 	}
 	// Such a node's directory is sound in itself, and would pass for a backup.
-	if self := i.Status(); self.State == status.Copying || self.Position == 0 && self.State != status.Ready {
-		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still %s", store.ErrNotWhole, self.Name, self.State)
+	if self := i.Status(); self.State == status.Copying || self.Whole == 0 && self.State != status.Ready {
+		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still copying", store.ErrNotWhole, self.Name)
 	}
 	head, err := i.store.Seed(ctx, dir)
 	return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err

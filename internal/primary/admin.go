@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -95,7 +96,7 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 		return err
 	}
 	// A member that is not running yet, or has much to copy, is left to finish by itself.
-	for began := time.Now(); sleep(ctx, consensus.TickInterval); {
+	for began := time.Now(); parallel.Sleep(ctx, consensus.TickInterval); {
 		member, _ := g.standing().Find(voter.Name)
 		done := !member.Learner && (member.Replaces == "" || old == g.name) // a voter does not hear of its own leaving
 		if waited := time.Since(began); done || waited > writePatience || !g.links.reaches(voter.Name) && waited > linkPatience {

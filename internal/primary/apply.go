@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -38,7 +39,7 @@ func (g *Group) runMachine(ctx context.Context) {
 				kind = status.Disk
 			}
 			if g.failed(troubleApply, kind, err) {
-				sleep(ctx, retryInterval)
+				parallel.Sleep(ctx, retryInterval)
 			}
 			g.tell(g.restored)
 		case <-ctx.Done():
@@ -70,7 +71,7 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 		switch {
 		case err != nil:
 			g.failed(troubleApply, status.Disk, err)
-			if !sleep(ctx, retryInterval) {
+			if !parallel.Sleep(ctx, retryInterval) {
 				return
 			}
 		case resynced:

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -98,7 +99,7 @@ func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) e
 	}
 	if err != nil {
 		close(a.ready)
-		sleep(a.life, retryInterval) // meanwhile nobody dials again
+		parallel.Sleep(a.life, retryInterval) // meanwhile nobody dials again
 		return err
 	}
 	a.conn = conn
@@ -117,7 +118,7 @@ func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) e
 
 // pingInTerm returns when the connection is of no more use.
 func (g *Group) pingInTerm(ctx context.Context, conn *peer.Conn, term uint64) error {
-	for sleep(ctx, askPing) {
+	for parallel.Sleep(ctx, askPing) {
 		if g.standing().Term != term {
 			return errors.New("its term has ended")
 		}

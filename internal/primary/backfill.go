@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
@@ -24,7 +25,7 @@ func (g *Group) backfill(ctx context.Context) {
 	var disk backoff
 	var tried reflog.Position
 	var notBefore time.Time
-	for wait := shortest; sleep(ctx, shortest); {
+	for wait := shortest; parallel.Sleep(ctx, shortest); {
 		route, _ := g.Route()
 		floor, oldest := route.Rules.Floor, g.store.Oldest()
 		if oldest <= floor {

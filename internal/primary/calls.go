@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -54,7 +55,7 @@ func (c leaderCall[Request, Reply]) ask(ctx context.Context, g *Group, request R
 				return reply, err
 			}
 		}
-		if !sleep(ctx, redialInterval) || g.life.Err() != nil {
+		if !parallel.Sleep(ctx, redialInterval) || g.life.Err() != nil {
 			return reply, err
 		}
 	}

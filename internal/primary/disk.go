@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/wal"
@@ -26,7 +27,7 @@ func (g *Group) writeLog(ctx context.Context) {
 		select {
 		case record := <-g.writes:
 			for g.failed(troubleLog, status.Disk, g.appendRecord(ctx, record)) {
-				if !sleep(ctx, retryInterval) {
+				if !parallel.Sleep(ctx, retryInterval) {
 					return
 				}
 			}
@@ -56,7 +57,7 @@ func (g *Group) tidyLog(ctx context.Context) {
 	var compacted uint64
 	var busyAt time.Time
 	var sizeWhenBusy int64
-	for sleep(ctx, tidyInterval) {
+	for parallel.Sleep(ctx, tidyInterval) {
 		keep := g.opts.RaftLogBytes
 		var index uint64
 		var surplus int64
@@ -80,7 +81,7 @@ func (g *Group) tidyLog(ctx context.Context) {
 			}
 		}
 		if g.failed(troubleTidy, status.Disk, g.log.Tidy(compacted)) {
-			sleep(ctx, 5*time.Second)
+			parallel.Sleep(ctx, 5*time.Second)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -209,7 +210,7 @@ func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
 // keepFloor commits the followers' progress and the passing of time.
 func (g *Group) keepFloor(ctx context.Context) {
 	var last time.Duration
-	for sleep(ctx, tidyInterval) {
+	for parallel.Sleep(ctx, tidyInterval) {
 		var progress roster.Progress
 		var due bool
 		_ = g.leading(func(t *term) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
@@ -184,7 +185,7 @@ func (ls *links) run(ctx context.Context, l *link) {
 			for len(l.queue) > 0 {
 				<-l.queue
 			}
-			sleep(ctx, redialInterval)
+			parallel.Sleep(ctx, redialInterval)
 		case <-ctx.Done():
 			return
 		}
@@ -258,7 +259,7 @@ func (ls *links) serve(ctx context.Context, conn *peer.Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for conn.Send(kindPing) == nil && sleep(ctx, pingInterval) {
+		for conn.Send(kindPing) == nil && parallel.Sleep(ctx, pingInterval) {
 			continue
 		}
 	}()

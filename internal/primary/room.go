@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -119,7 +120,7 @@ func (g *Group) claimRoom(ctx context.Context, p *reflog.Proposal, bytes int64) 
 		if full = g.rooms.claim(g.standing().Voters(), copiesOnDisk*bytes); full == nil {
 			return nil
 		}
-		sleep(ctx, tidyInterval)
+		parallel.Sleep(ctx, tidyInterval)
 	}
 	return fmt.Errorf("%w: there is no room for this write on the disk of %s. Free some space there, or delete branches, "+
 		"whose space comes back after min_history", repo.ErrUnavailable, strings.Join(full, " and "))
@@ -171,7 +172,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		if round%int(pingInterval/tidyInterval) == 0 || !own.Ample {
 			g.links.ping(own, s.others())
 		}
-		if !sleep(ctx, tidyInterval) {
+		if !parallel.Sleep(ctx, tidyInterval) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/peer"
@@ -38,7 +39,7 @@ func (g *Group) serveSpool(ctx context.Context, conn *peer.Conn) error {
 	g.spooling.Add(1)
 	defer g.spooling.Add(-1)
 	after := g.standing().Applied.Index
-	for conn.Send(kindWaiting) == nil && sleep(ctx, spoolPoll) {
+	for conn.Send(kindWaiting) == nil && parallel.Sleep(ctx, spoolPoll) {
 		for {
 			var batch consensus.Message
 			err := errStopping
@@ -113,7 +114,7 @@ func (g *Group) catchUp(ctx context.Context, from string) error {
 		err := g.applySpool(ctx, s)
 		// The core takes the checkpoint for durable, and acknowledges it.
 		for g.failed(troubleApply, status.Disk, g.store.Sync(ctx)) {
-			if !sleep(ctx, retryInterval) {
+			if !parallel.Sleep(ctx, retryInterval) {
 				return ctx.Err()
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
@@ -138,7 +139,7 @@ func (g *Group) serveStage(ctx context.Context, conn *peer.Conn) error {
 		_, _, _ = conn.Receive() // only the end of the connection comes
 	}
 	retract()
-	sleep(ctx, stagingGrace)
+	parallel.Sleep(ctx, stagingGrace)
 	return nil
 }
 
@@ -157,6 +158,6 @@ func (g *Group) awaitFollowers(ctx context.Context, id uint64, size int64) {
 		if !most && 2*count.Have >= count.Live {
 			most, patience = true, min(patience, max(time.Since(began)*3/2, 10*stagingPoll))
 		}
-		sleep(ctx, max(stagingPoll, time.Since(began)/50))
+		parallel.Sleep(ctx, max(stagingPoll, time.Since(began)/50))
 	}
 }

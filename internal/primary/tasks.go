@@ -3,7 +3,6 @@ package primary
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // tasks are the goroutines of a voter. None starts before started is closed, or once life has ended.
@@ -44,14 +43,4 @@ func (t *tasks) wait() {
 	<-t.life.Done()
 	t.spawn(nil) // it starts nothing now, but waits for a call that began earlier
 	t.running.Wait()
-}
-
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -172,7 +173,7 @@ func (g *Group) fetchForCore(from string, c consensus.Command) {
 		defer lease.Release()
 		if err != nil {
 			g.complain("cannot get the chunks of a write", err)
-			sleep(ctx, retryInterval)
+			parallel.Sleep(ctx, retryInterval)
 		}
 		g.tell(func() { g.core.Fetched(c.ID, err == nil) })
 	})
@@ -224,7 +225,7 @@ func (g *Group) untilAnotherLeads(ctx context.Context, source string) (context.C
 	ctx, cancel := context.WithCancel(ctx)
 	former := g.standing().Leader
 	go func() {
-		for sleep(ctx, retryInterval) {
+		for parallel.Sleep(ctx, retryInterval) {
 			if leader := g.standing().Leader; leader != "" && leader != former && leader != source {
 				cancel()
 			}
