@@ -74,7 +74,7 @@ linters:
             - github.com/relaychain/relaychain/internal/model
             - github.com/relaychain/relaychain/internal/dolt
         sql:
-          files: ["**/internal/sql/**", "!$test", "!**/engine/staleness.go"]
+          files: ["**/internal/sql/**", "!$test"]
           list-mode: lax
           deny: *internal
           allow:

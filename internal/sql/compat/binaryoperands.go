@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
@@ -14,12 +12,10 @@ import (
 // The engine compares a column with BINARY 'text' under the column's collation. MySQL compares their bytes.
 // This is mended before an index is chosen, since that is in the collation's order.
 func init() {
-	register(Correction{Name: "binaryoperands", Plan: compareAsBytes, PlansSimpleWrites: true})
+	register(Correction{Name: "binaryoperands", Plan: OverPlan(compareAsBytes), PlansSimpleWrites: true})
 }
 
-func compareAsBytes(
-	ctx *sql.Context, _ *analyzer.Analyzer, node sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func compareAsBytes(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeExprsWithOpaque(ctx, node, castOperandsToBytes)
 }
 

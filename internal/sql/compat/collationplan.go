@@ -2,7 +2,6 @@ package compat
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -10,12 +9,12 @@ import (
 )
 
 func init() {
-	register(Correction{Name: "collationplan", Order: orderOfPlannedCollations, Plan: carryCollations})
+	register(Correction{Name: "collationplan", Order: orderOfPlannedCollations, Plan: OverPlan(carryCollations)})
 }
 
 // carryCollations mends a plan's expressions, and carries their collations on to whatever refers to them
 // through an alias, a derived table or a set operation. The simple statements that skip it have none of these.
-func carryCollations(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func carryCollations(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, computed{}.mendNode)
 }
 
@@ -74,8 +73,9 @@ func keepingIDs(ctx *sql.Context, node sql.Node, rewrite transform.ExprFunc) (sq
 		return node, same, err
 	}
 	for i, e := range before {
-		if named, ok := e.(sql.IdExpression); ok {
-			after[i] = after[i].(sql.IdExpression).WithId(named.Id())
+		named, hadID := e.(sql.IdExpression)
+		if renamed, ok := after[i].(sql.IdExpression); ok && hadID {
+			after[i] = renamed.WithId(named.Id())
 		}
 		if alias, ok := e.(*expression.Alias); ok && alias.Unreferencable() {
 			after[i] = after[i].(*expression.Alias).AsUnreferencable()

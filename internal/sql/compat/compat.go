@@ -4,7 +4,8 @@
 // (see package compattest). A correction either gives MySQL's answer or refuses the statement. It never takes
 // the text of a statement for its meaning, and never reads the engine's private fields.
 //
-// The files whose names begin with "hook" are the mechanism.
+// The files whose names begin with "hook" are the mechanism. Before any hook, misread.go restates the few spellings that
+// the parser would lose.
 package compat
 
 import (

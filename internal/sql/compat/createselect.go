@@ -47,7 +47,7 @@ func copyCorrectedColumns(
 	if !copied {
 		return root, transform.SameTree, nil
 	}
-	for _, correct := range []analyzer.RuleFunc{carryCollations, allowJoinedNulls} {
+	for _, correct := range []analyzer.RuleFunc{OverPlan(carryCollations), allowJoinedNulls} {
 		if query, _, err = correct(ctx, a, query, scope, selector, flags); err != nil {
 			return nil, transform.SameTree, err
 		}

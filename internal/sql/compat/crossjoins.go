@@ -12,13 +12,11 @@ import (
 // an outer join, or one that lacks some of its columns. This rule takes the place of that one.
 func init() {
 	register(Correction{Name: "crossjoins", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
-		"replaceCrossJoins": func(analyzer.RuleFunc) analyzer.RuleFunc { return conditionCrossJoins },
+		"replaceCrossJoins": func(analyzer.RuleFunc) analyzer.RuleFunc { return OverPlan(conditionCrossJoins) },
 	}})
 }
 
-func conditionCrossJoins(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func conditionCrossJoins(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		filter, ok := node.(*plan.Filter)
 		if !ok || len(filter.Child.Children()) != 2 {

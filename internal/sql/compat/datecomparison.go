@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -19,12 +18,10 @@ import (
 // The engine misreads a text or a number that is compared with a date (see operand.go), so a range that ends on
 // '2024-04-31' ends on the 3rd. The constant becomes a date before an index is chosen.
 func init() {
-	register(Correction{Name: "datecomparison", Order: -1, Plan: planDates, PlansSimpleWrites: true})
+	register(Correction{Name: "datecomparison", Order: -1, Plan: OverPlan(planDates), PlansSimpleWrites: true})
 }
 
-func planDates(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func planDates(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, planDatesOfNode)
 }
 
@@ -35,22 +32,7 @@ func planDatesOfNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 	default:
 		return node, transform.SameTree, nil
 	}
-	before := node.(sql.Expressioner).Expressions()
-	after, same, err := transform.Exprs(ctx, before, planDatesOfExpression)
-	if same == transform.SameTree || err != nil {
-		return node, transform.SameTree, err
-	}
-	for i, e := range before { // the engine drops the id of some expressions whose arguments change
-		named, hadID := e.(sql.IdExpression)
-		if renamed, ok := after[i].(sql.IdExpression); ok && hadID {
-			after[i] = renamed.WithId(named.Id())
-		}
-		if alias, ok := e.(*expression.Alias); ok && alias.Unreferencable() {
-			after[i] = after[i].(*expression.Alias).AsUnreferencable()
-		}
-	}
-	node, err = node.(sql.Expressioner).WithExpressions(ctx, after...)
-	return node, same, err
+	return keepingIDs(ctx, node, planDatesOfExpression)
 }
 
 func planDatesOfExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {

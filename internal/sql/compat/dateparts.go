@@ -15,7 +15,6 @@ import (
 
 // The engine's functions that take a date apart misread their argument (see operand.go), and miscount weeks.
 func init() {
-	day := fieldFunction("day dayofmonth", "DAY")
 	register(Correction{
 		Name: "dateparts",
 		Syntax: func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
@@ -28,7 +27,7 @@ func init() {
 			fieldFunction("year", "YEAR"),
 			fieldFunction("quarter", "QUARTER"),
 			fieldFunction("month", "MONTH"),
-			day,
+			fieldFunction("day dayofmonth", "DAY"),
 			ofTime("hour", func(d time.Duration) int64 { return int64(d.Abs() / time.Hour) }),
 			ofTime("minute", func(d time.Duration) int64 { return int64(d.Abs() / time.Minute % 60) }),
 			ofTime("second", func(d time.Duration) int64 { return int64(d.Abs() / time.Second % 60) }),
@@ -47,72 +46,43 @@ func init() {
 			ofDate("last_day", types.Date, func(t time.Time) time.Time {
 				return calendar.Midnight(t).AddDate(0, 0, calendar.DaysIn(t.Year(), t.Month())-t.Day())
 			}),
-			formula{
-				names:     "week",
-				fewest:    1,
-				most:      2,
-				result:    alwaysOf(types.Int32),
-				evaluate:  week,
-				takesNull: true,
-			},
-			formula{
-				names:     "yearweek",
-				fewest:    1,
-				most:      2,
-				result:    alwaysOf(types.Int32),
-				evaluate:  week,
-				takesNull: true,
-			},
+			weekFunction("week"),
+			weekFunction("yearweek"),
 		), sql.FunctionN{Name: extractFunction, Fn: newExtract}),
 	})
 }
 
 const extractFunction = "relaychain_extract"
 
-func ofDate[T any](name string, typ sql.Type, part func(time.Time) T) formula {
-	return formula{
-		names:  name,
-		fewest: 1,
-		most:   1,
-		result: alwaysOf(typ),
-		evaluate: func(c *evaluation) (any, error) {
-			if date, ok := c.args[0].date(c.ctx); ok {
-				return part(date), nil
-			}
-			return nil, nil
-		},
+// partFunction takes a part of its argument, which it reads as a date, a time or the fields of either.
+func partFunction[Whole, Part any](
+	names string, typ sql.Type, read func(operand, *sql.Context) (Whole, bool), part func(Whole) Part,
+) formula {
+	evaluate := func(c *evaluation) (any, error) {
+		if whole, ok := read(c.args[0], c.ctx); ok {
+			return part(whole), nil
+		}
+		return nil, nil
 	}
+	return formula{names: names, fewest: 1, most: 1, result: alwaysOf(typ), evaluate: evaluate}
+}
+
+func ofDate[T any](name string, typ sql.Type, part func(time.Time) T) formula {
+	return partFunction(name, typ, operand.date, part)
 }
 
 func ofTime(name string, part func(time.Duration) int64) formula {
-	return formula{
-		names:  name,
-		fewest: 1,
-		most:   1,
-		result: alwaysOf(types.Int32),
-		evaluate: func(c *evaluation) (any, error) {
-			if clock, ok := c.args[0].time(c.ctx); ok {
-				return int32(part(clock)), nil
-			}
-			return nil, nil
-		},
-	}
+	return partFunction(name, types.Int32, operand.time, func(clock time.Duration) int32 { return int32(part(clock)) })
 }
 
 // fieldFunction gives 0 for the zero date.
-func fieldFunction(name, unit string) formula {
-	return formula{
-		names:  name,
-		fewest: 1,
-		most:   1,
-		result: alwaysOf(types.Int32),
-		evaluate: func(c *evaluation) (any, error) {
-			if fields, ok := c.args[0].fields(c.ctx); ok {
-				return int32(calendar.Units{unit}.Extract(fields)), nil
-			}
-			return nil, nil
-		},
-	}
+func fieldFunction(names, unit string) formula {
+	field := func(fields calendar.Fields) int32 { return int32(calendar.Units{unit}.Extract(fields)) }
+	return partFunction(names, types.Int32, operand.fields, field)
+}
+
+func weekFunction(name string) formula {
+	return formula{names: name, fewest: 1, most: 2, result: alwaysOf(types.Int32), evaluate: week, takesNull: true}
 }
 
 // week is WEEK, YEARWEEK and EXTRACT(WEEK ...).

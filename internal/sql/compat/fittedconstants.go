@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -18,12 +17,10 @@ import (
 // MySQL reads a constant beside a YEAR column as a year, so 1 is 2001, and bytes beside a BIT column as a number.
 // The engine does neither, and fails where an index on the column cannot hold the constant.
 func init() {
-	register(Correction{Name: "fittedconstants", Order: -1, Plan: planFittedConstants, PlansSimpleWrites: true})
+	register(Correction{Name: "fittedconstants", Order: -1, Plan: OverPlan(planFittedConstants), PlansSimpleWrites: true})
 }
 
-func planFittedConstants(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func planFittedConstants(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root,
 		func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 			switch node.(type) {

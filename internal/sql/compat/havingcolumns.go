@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -21,7 +20,7 @@ func init() {
 		Functions: []sql.Function{sql.Function1{Name: havingFunction, Fn: func(_ *sql.Context, e sql.Expression) sql.Expression {
 			return tagged{e, havingFunction}
 		}}},
-		Plan: orderAsHaving,
+		Plan: OverPlan(orderAsHaving),
 	})
 }
 
@@ -91,9 +90,7 @@ func hasBareName(condition sqlparser.Expr) (found bool) {
 	return found
 }
 
-func orderAsHaving(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func orderAsHaving(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		sort, ok := node.(*plan.Sort)
 		if !ok {

@@ -2,7 +2,6 @@ package compat
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
@@ -10,7 +9,7 @@ import (
 // The engine wraps a table that has a virtual column, or an index on an expression, and then does not see its checks.
 // The table tests them itself.
 func init() {
-	register(Correction{Name: "hiddenchecks", Plan: revealChecks, Node: showHiddenChecks})
+	register(Correction{Name: "hiddenchecks", Plan: OverPlan(revealChecks), Node: showHiddenChecks})
 }
 
 func showHiddenChecks(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -23,7 +22,7 @@ func showHiddenChecks(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeId
 }
 
 // revealChecks is an analyzer rule that unwraps the table that a constraint is to be dropped from.
-func revealChecks(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func revealChecks(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch node.(type) {
 		case *plan.DropCheck, *plan.DropConstraint:

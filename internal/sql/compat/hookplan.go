@@ -31,6 +31,15 @@ func NewAnalyzer(builder *analyzer.Builder, overrides sql.EngineOverrides) *anal
 	return a
 }
 
+// OverPlan makes a Plan hook of a function that needs only the plan.
+func OverPlan(rewrite transform.NodeFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		return rewrite(ctx, root)
+	}
+}
+
 func wrapRule(a *analyzer.Analyzer, name string, wrap func(analyzer.RuleFunc) analyzer.RuleFunc) {
 	batch, i := findRule(a, name)
 	batch.Rules = slices.Clone(batch.Rules) // which all analyzers shared

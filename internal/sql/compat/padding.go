@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -19,7 +18,7 @@ import (
 // The engine lets trailing spaces count under every collation.
 func init() {
 	register(Correction{
-		Name: "padding", Order: orderOfPadding, Plan: planPadding, PlansSimpleWrites: true,
+		Name: "padding", Order: orderOfPadding, Plan: OverPlan(planPadding), PlansSimpleWrites: true,
 		Expression: comparePadded, Node: sortPadded,
 	})
 }
@@ -145,9 +144,7 @@ func sortPadded(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdenti
 }
 
 // planPadding mends the comparisons that the optimizer would otherwise decide by itself.
-func planPadding(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func planPadding(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, planPaddingOfNode)
 }
 

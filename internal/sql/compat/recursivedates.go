@@ -2,7 +2,6 @@ package compat
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -10,11 +9,9 @@ import (
 )
 
 // The engine makes a DATETIME(6) of each date in a recursive WITH. In MySQL a column has the type of the first query.
-func init() { register(Correction{Name: "recursivedates", Plan: keepDateTypes}) }
+func init() { register(Correction{Name: "recursivedates", Plan: OverPlan(keepDateTypes)}) }
 
-func keepDateTypes(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func keepDateTypes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, new(narrowedDates).mendNode)
 }
 

@@ -4,19 +4,18 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
 func init() {
-	register(Correction{Name: "searchequality", Order: orderOfKeptEqualities, Plan: keepEqualities})
+	register(Correction{Name: "searchequality", Order: orderOfKeptEqualities, Plan: OverPlan(keepEqualities)})
 }
 
 // keepEqualities has an `=` tested again where a search of an index may find more than it allows. The engine takes it for
 // `<=>` once it has passed one of those, so that NULL finds NULL; and it searches under the indexed column's collation.
-func keepEqualities(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func keepEqualities(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	nullSafe := false
 	transform.Inspect(root, func(node sql.Node) bool {
 		nullSafe = nullSafe || slices.ContainsFunc(conditionsOf(ctx, node), func(e sql.Expression) bool {

@@ -56,7 +56,7 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 	}
 	// Simplifying evaluates constants, so their collations and kinds must be mended first.
 	rules := []analyzer.RuleFunc{
-		carryCollations, keepEqualities, ruleCalled(a, "simplifyFilters"), ruleCalled(a, "pushNotFilters"),
+		OverPlan(carryCollations), OverPlan(keepEqualities), ruleCalled(a, "simplifyFilters"), ruleCalled(a, "pushNotFilters"),
 	}
 	if sorts {
 		rules = append(rules,

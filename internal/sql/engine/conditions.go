@@ -2,12 +2,10 @@ package engine
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -17,8 +15,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// conditionsExtension goes before all corrections, since those restate comparisons.
-var conditionsExtension = compat.Correction{Name: "conditions", Order: math.MinInt, Plan: tellConditions}
+// conditionsExtension goes before the corrections that restate comparisons.
+var conditionsExtension = compat.Correction{Name: "conditions", Order: -100, Plan: compat.OverPlan(tellConditions)}
 
 // conditions are what a WHERE demands of the rows of one computed table.
 type conditions struct {
@@ -28,9 +26,7 @@ type conditions struct {
 
 // tellConditions gives each computed table the filter above it. The filter stays. Only comparisons that no NULL passes
 // are ever used, so this is right below an outer join too.
-func tellConditions(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func tellConditions(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	tell := func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		filter, isFilter := node.(*plan.Filter)
 		if !isFilter {
