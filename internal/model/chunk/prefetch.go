@@ -19,6 +19,8 @@ const (
 	MaxPrefetched = 8192
 	// maxRounds ends the dry runs of an item whose reads are one long chain, as they gain nothing from it.
 	maxRounds = 16
+	// askAgain is how many chunks are asked for once more before each wait.
+	askAgain = 1024
 )
 
 // ErrPostponed ends the reads of an item in a dry run.
@@ -115,7 +117,12 @@ func joinDryRun[T any](ctx context.Context, run *dryRun, items []T, reads Reads[
 // fetch waits for chunks. One that no node has is left for the loop to find missing.
 func fetch(ctx context.Context, remote Remote, addrs []Addr) error {
 	remote.Prefetch(addrs)
-	for _, addr := range addrs {
+	for i, addr := range addrs {
+		if !IsFar(ctx, remote, addr) {
+			continue
+		}
+		// A busy node may have dropped the request, and an upstream may have failed in the middle of it.
+		remote.Prefetch(addrs[i:min(i+askAgain, len(addrs))])
 		if _, err := remote.Get(ctx, addr); err != nil && !IsMissing(err) {
 			return err
 		}

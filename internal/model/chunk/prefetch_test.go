@@ -87,8 +87,8 @@ func TestPrefetchingYieldsEachItemOnceInFewRoundTrips(t *testing.T) {
 
 func TestALoopThatStopsEarlyFetchesLittle(t *testing.T) {
 	d := newDistant()
-	for item := range chunk.Prefetching(t.Context(), d, chunk.Each(numbers(30_000)), d.chains(1)) {
-		require.NoError(t, d.chains(1)(t.Context(), item))
+	for item, err := range chunk.Prefetching(t.Context(), d, chunk.Each(numbers(30_000)), d.chains(1)) {
+		require.NoError(t, errors.Join(err, d.chains(1)(t.Context(), item)))
 		if item == 10 {
 			break
 		}
@@ -128,4 +128,24 @@ func TestTheLoopMeetsErrorsInTheirPlace(t *testing.T) {
 		failures = append(failures, err)
 	}
 	require.Equal(t, []error{5: chunk.Missing(link(5, 0)), 9: broken}, failures)
+}
+
+// busy drops its first requests to prefetch.
+type busy struct {
+	*distant
+	drops int
+}
+
+func (b *busy) Prefetch(addrs []chunk.Addr) {
+	if b.drops--; b.drops < 0 {
+		b.distant.Prefetch(addrs)
+	}
+}
+
+func TestADroppedRequestIsMadeAgain(t *testing.T) {
+	b := &busy{newDistant(), 3}
+	covered, err := chunk.Prefetch(t.Context(), b, numbers(5000), b.chains(1))
+	require.NoError(t, err)
+	require.Len(t, b.here, covered)
+	require.LessOrEqual(t, b.roundTrips, 8)
 }

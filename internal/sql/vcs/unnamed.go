@@ -2,8 +2,6 @@ package vcs
 
 import (
 	"context"
-	"errors"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
@@ -32,12 +30,16 @@ type adoption struct {
 }
 
 // parents returns the parents of a commit that adopts the run which ends at head. The run goes back no further than
-// the branch does: what it was created with is not its own work.
+// the branch does: what it was created with, or shares with the default branch, is not its own work.
 func (a *adoption) parents(
 	ctx context.Context, view repo.View, nodes *tree.Cache, branch reflog.Ref, head branchHead,
 ) ([]*commit.Commit, error) {
 	source := tree.Source{Chunks: view, Cache: nodes}
-	inherited, err := inheritedBy(ctx, view, source, reflog.LiveRef{Ref: branch, State: head.state}, head.Commit)
+	created, err := createdAt(view, branch, head.state.Incarnation)
+	if err != nil {
+		return nil, err
+	}
+	main, err := otherDefault(ctx, view, branch)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +50,13 @@ func (a *adoption) parents(
 		if c.Addr == a.head {
 			break
 		}
-		if !IsUnnamed(c) || slices.Contains(inherited, c.Addr) {
+		outside := !IsUnnamed(c) || c.Addr == created
+		if !outside && main != nil {
+			if outside, err = commit.IsAncestor(ctx, source, c, main); err != nil {
+				return nil, err
+			}
+		}
+		if outside {
 			a.start = c
 			break
 		}
@@ -60,37 +68,26 @@ func (a *adoption) parents(
 	return []*commit.Commit{a.start, head.Commit}, nil
 }
 
-// inheritedBy returns the commit that a branch was created at, if the log still says, and the last one that it shares
-// with the default branch.
-func inheritedBy(
-	ctx context.Context, view repo.View, source tree.Source, branch reflog.LiveRef, head *commit.Commit,
-) (inherited []chunk.Addr, _ error) {
-	for event, err := range view.Events(branch.Incarnation - 1) {
-		if unlessPruned(err) != nil {
-			return nil, err
-		}
+// createdAt returns the commit that an incarnation of a branch began with, or zero if the log no longer says.
+func createdAt(view repo.View, branch reflog.Ref, incarnation reflog.Position) (chunk.Addr, error) {
+	for event, err := range view.Events(incarnation - 1) {
 		for _, c := range event.Changes {
-			if c.Ref == branch.Ref && c.Kind == reflog.Create {
-				inherited = append(inherited, c.New)
+			if c.Ref == branch && c.Kind == reflog.Create {
+				return c.New, nil
 			}
 		}
-		break
+		return chunk.Addr{}, unlessPruned(err)
 	}
+	return chunk.Addr{}, nil
+}
+
+// otherDefault returns the head of the default branch, or nil if branch is the default.
+func otherDefault(ctx context.Context, view repo.View, branch reflog.Ref) (*commit.Commit, error) {
 	main, err := defaultbranch.Find(ctx, view, branch.Database)
-	if err != nil || !main.Exists() || main.Ref == branch.Ref {
-		return inherited, err
-	}
-	mainHead, err := commit.Load(ctx, view, main.Target)
-	if err != nil {
+	if err != nil || !main.Exists() || main.Ref == branch {
 		return nil, err
 	}
-	base, err := commit.MergeBase(ctx, source, mainHead, head)
-	if errors.Is(err, commit.ErrUnrelated) {
-		return inherited, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return append(inherited, base.Addr), nil
+	return commit.Load(ctx, view, main.Target)
 }
 
 // isMerge reports whether a commit joins two lines of work. One that adopts unnamed commits does not.
