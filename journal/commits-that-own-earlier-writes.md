@@ -26,3 +26,11 @@ and at what it shares with the default branch, which still works once the log ha
 
 `BEGIN`, an edit and `dolt_commit('-m', ...)` was the documented way to name one transaction, and it must not start to own other writers' work. So a transaction
 with edits adopts earlier ones only with `-a` or `-A`, which is also what Dolt needs before it takes anything that was not added.
+
+## Among other writers
+
+The first version held the branch's turn until the commit had landed, as an amend does. But this is how Dolt's users make every change, so it now goes through the
+branch's queue. The run is found before the turn, and only extended in it.
+
+Six writers on three voters, each making 100 updates and commits on one branch, took 1.2 s with the turn held, 0.72 and 0.54 s through the queue, and 0.74 s at 5677a85,
+at a load of about 80. One run with the turn held took 70 s, at a load of 180. Adopting 20,000 commits took 72 ms.

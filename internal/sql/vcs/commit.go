@@ -69,7 +69,10 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	d := t.draft(c, root)
 	d.Meta, d.amend = options.Meta, options.Amend
 	if adopts {
-		d.adoption = new(adoption)
+		var err error
+		if d.Adoption, err = t.adoptionOf(ctx, c); err != nil {
+			return Outcome{}, err
+		}
 	}
 	if err := t.confirmEarly(ctx); err != nil {
 		return Outcome{}, err

@@ -28,11 +28,11 @@ type draft struct {
 	Base, Root chunk.Addr
 	Footprint  table.Footprint
 	Meta       commit.Meta
+	// Adoption is nil unless the commit is to adopt the unnamed commits before it.
+	Adoption *adoption `cbor:",omitempty"`
 
-	// A draft that amends its parent, or adopts unnamed commits, is landed by its own voter.
-	amend    bool
-	adoption *adoption
-
+	// A draft that amends its parent is landed by its own voter.
+	amend bool
 	stage *meteredStage
 	// chunks reads the stage, and all that Base and Root reach.
 	chunks chunk.Getter

@@ -23,8 +23,7 @@ const (
 // land makes the commit of a draft.
 func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
-	queued := !d.amend && d.adoption == nil &&
-		len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes && len(t.othersProtected(c)) == 0
+	queued := !d.amend && len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes && len(t.othersProtected(c)) == 0
 	for tries := 0; queued && tries < maxQueuedTries; tries++ {
 		landed, err := t.repo.landQueued(ctx, d)
 		if errors.Is(err, errMustHold) {
@@ -108,22 +107,12 @@ func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*refl
 	if err != nil {
 		return nil, err
 	}
-	parents := []*commit.Commit{head.Commit}
-	switch {
-	case d.amend && head.state != d.Read:
-		err = &reflog.ConflictError{Ref: d.Ref, Expected: d.Read, Found: head.state}
-	case d.amend:
-		parents, err = d.parentsOf(ctx, head.Commit)
-	default:
-		err = t.repo.replay(ctx, d, head.Commit)
+	var made *commit.Commit
+	if d.amend {
+		made, err = t.repo.commitInPlaceOf(ctx, d, head)
+	} else if err = t.repo.replay(ctx, d, head.Commit); err == nil {
+		made, err = t.repo.commitOn(ctx, d, head.Commit)
 	}
-	if err == nil && d.adoption != nil {
-		parents, err = d.adoption.parents(ctx, view, t.repo.nodes, d.Ref, head)
-	}
-	if err != nil {
-		return nil, err
-	}
-	made, err := commit.Write(ctx, d.staged(), t.repo.nodes, d.Root, d.Meta, parents...)
 	if err != nil {
 		return nil, err
 	}
@@ -132,13 +121,18 @@ func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*refl
 	return p, nil
 }
 
-func (d *draft) parentsOf(ctx *sql.Context, c *commit.Commit) (parents []*commit.Commit, _ error) {
-	for _, addr := range c.Parents {
+// commitInPlaceOf writes the commit of a draft that amends head.
+func (r *Repo) commitInPlaceOf(ctx *sql.Context, d *draft, head branchHead) (*commit.Commit, error) {
+	if head.state != d.Read {
+		return nil, &reflog.ConflictError{Ref: d.Ref, Expected: d.Read, Found: head.state}
+	}
+	var parents []*commit.Commit
+	for _, addr := range head.Parents {
 		parent, err := commit.Load(ctx, d.chunks, addr)
 		if err != nil {
 			return nil, err
 		}
 		parents = append(parents, parent)
 	}
-	return parents, nil
+	return commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, parents...)
 }

@@ -188,7 +188,7 @@ func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft
 	if err := r.replayBriefly(ctx, &d, head.Commit); err != nil {
 		return nil, err
 	}
-	if made.Commit, err = commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, head.Commit); err != nil {
+	if made.Commit, err = r.commitOn(ctx, &d, head.Commit); err != nil {
 		return nil, err
 	}
 	made.state = reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}

@@ -22,50 +22,78 @@ const DefaultMessage = "Transaction commit"
 // IsUnnamed reports whether a commit is that of a transaction which gave no message.
 func IsUnnamed(c *commit.Commit) bool { return c.Message == DefaultMessage && len(c.Parents) == 1 }
 
-// adoption finds where the run of unnamed commits at the head of a branch begins. The head may move on meanwhile.
+// adoption is a run of unnamed commits that a draft is to adopt. It goes back no further than its branch does: what the
+// branch was created with, or shares with the default branch, is not its own work.
 type adoption struct {
-	// start is the commit before the run that ended at head, when that was last looked for.
-	head  chunk.Addr
-	start *commit.Commit
+	// Created is the branch's first commit, and Default the head of the default branch. Either may be zero.
+	Created, Default chunk.Addr
+	// Start is the commit before the run that ended at Head, when that was last looked for.
+	Start, Head chunk.Addr
 }
 
-// parents returns the parents of a commit that adopts the run which ends at head. The run goes back no further than
-// the branch does: what it was created with, or shares with the default branch, is not its own work.
-func (a *adoption) parents(
-	ctx context.Context, view repo.View, nodes *tree.Cache, branch reflog.Ref, head branchHead,
-) ([]*commit.Commit, error) {
-	source := tree.Source{Chunks: view, Cache: nodes}
-	created, err := createdAt(view, branch, head.state.Incarnation)
+// adoptionOf finds the run at the head of a checkout. That may take long, so it is done before the branch's turn.
+func (t *Tx) adoptionOf(ctx context.Context, c *Checkout) (*adoption, error) {
+	created, err := createdAt(c.view, c.Source.Ref, c.Source.Incarnation)
 	if err != nil {
 		return nil, err
 	}
-	main, err := otherDefault(ctx, view, branch)
+	main, err := defaultbranch.Find(ctx, c.view, c.Database)
 	if err != nil {
 		return nil, err
 	}
-	for c, err := range commit.FirstParents(ctx, source, head.Commit) {
-		if err != nil {
-			return nil, err
+	a := &adoption{Created: created}
+	if main.Ref != c.Source.Ref {
+		a.Default = main.Target
+	}
+	return a, a.extendTo(ctx, tree.Source{Chunks: c.view, Cache: t.repo.nodes}, c.Commit)
+}
+
+// extendTo finds the run that ends at head, which is usually the last one found and a few more commits.
+func (a *adoption) extendTo(ctx context.Context, source tree.Source, head *commit.Commit) (err error) {
+	var main *commit.Commit
+	if !a.Default.IsZero() {
+		if main, err = commit.Load(ctx, source.Chunks, a.Default); err != nil {
+			return err
 		}
-		if c.Addr == a.head {
+	}
+	for c, err := range commit.FirstParents(ctx, source, head) {
+		if err != nil {
+			return err
+		}
+		if c.Addr == a.Head {
 			break
 		}
-		outside := !IsUnnamed(c) || c.Addr == created
+		outside := !IsUnnamed(c) || c.Addr == a.Created
 		if !outside && main != nil {
 			if outside, err = commit.IsAncestor(ctx, source, c, main); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		if outside {
-			a.start = c
+			a.Start = c.Addr
 			break
 		}
 	}
-	a.head = head.Addr
-	if a.start.Addr == head.Addr {
-		return []*commit.Commit{head.Commit}, nil
+	a.Head = head.Addr
+	return nil
+}
+
+// commitOn writes the commit of a draft that has been replayed on head.
+func (r *Repo) commitOn(ctx context.Context, d *draft, head *commit.Commit) (*commit.Commit, error) {
+	parents := []*commit.Commit{head}
+	if a := d.Adoption; a != nil {
+		if err := a.extendTo(ctx, tree.Source{Chunks: d.chunks, Cache: r.nodes}, head); err != nil {
+			return nil, err
+		}
+		if a.Start != head.Addr {
+			start, err := commit.Load(ctx, d.chunks, a.Start)
+			if err != nil {
+				return nil, err
+			}
+			parents = []*commit.Commit{start, head}
+		}
 	}
-	return []*commit.Commit{a.start, head.Commit}, nil
+	return commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, parents...)
 }
 
 // createdAt returns the commit that an incarnation of a branch began with, or zero if the log no longer says.
@@ -79,15 +107,6 @@ func createdAt(view repo.View, branch reflog.Ref, incarnation reflog.Position) (
 		return chunk.Addr{}, unlessPruned(err)
 	}
 	return chunk.Addr{}, nil
-}
-
-// otherDefault returns the head of the default branch, or nil if branch is the default.
-func otherDefault(ctx context.Context, view repo.View, branch reflog.Ref) (*commit.Commit, error) {
-	main, err := defaultbranch.Find(ctx, view, branch.Database)
-	if err != nil || !main.Exists() || main.Ref == branch {
-		return nil, err
-	}
-	return commit.Load(ctx, view, main.Target)
 }
 
 // isMerge reports whether a commit joins two lines of work. One that adopts unnamed commits does not.
