@@ -39,21 +39,21 @@ type output struct {
 
 type runCommand struct {
 	Record       string        `arg:"" help:"The file to make: gzipped lines of JSON."`
-	Cluster      string        `required:"" type:"existingfile" help:"A cluster.json. Each node needs name, role, sql and http."`
+	Cluster      string        `required:"" type:"existingfile" help:"The cluster.json that lists the nodes."`
 	User         string        `default:"root" help:"A user who may write."`
 	Password     string        `env:"RELAYCHAIN_PASSWORD"`
 	CA           string        `name:"ca" type:"existingfile" help:"The certificate to trust. It turns TLS on."`
 	MaxStaleness time.Duration `default:"30s" help:"The highest max_staleness of any node."`
 	Duration     time.Duration `default:"1m" help:"How long the churn lasts. An interrupt ends it early."`
-	Settle       time.Duration `default:"3m" help:"How long the nodes then have to recover. Undo all faults before it ends."`
+	Settle       time.Duration `default:"3m" help:"How long the nodes then have to recover from the last fault."`
 	Gone         []string      `help:"Nodes that will be destroyed, and need not recover."`
 	Branches     int           `default:"1000" help:"Branches to make first."`
 	Writes       int           `default:"50" help:"Writes a second."`
 	Reads        int           `default:"1000" help:"Reads a second, over all nodes."`
-	Queries      int           `help:"Plain lookups a second, over all replicas, beside the reads. Each answer is checked."`
+	Queries      int           `help:"Plain lookups a second beside the reads, over all replicas."`
 	Consumers    int           `default:"4" help:"Feed consumers that move between nodes."`
-	Releases     time.Duration `help:"Also import, merge and tag large tables, with this pause between two. The user must be an admin."`
-	Tellers      int           `help:"Clients that write to one branch at once, with counters, locks and generated keys."`
+	Releases     time.Duration `help:"Also import, merge and tag tables, this far apart. It needs an admin."`
+	Tellers      int           `help:"Clients that write to one branch at once, with locks and keys."`
 	LargestMiB   int           `name:"largest-mib" help:"Also make commits of every size up to this many MiB."`
 	Users        bool          `help:"Also add and remove users and protections. It needs --ca, and an admin."`
 	Seed         uint64        `default:"1"`
@@ -88,7 +88,8 @@ func (c *runCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	slog.Info("recording; faults may start", "database", run.Database(), "nodes", len(manifest.Nodes), "for", c.Duration)
+	slog.Info("recording; faults may start",
+		"database", run.Database(), "nodes", len(manifest.Nodes), "for", c.Duration)
 	select {
 	case <-time.After(c.Duration):
 	case <-churning.Done():
@@ -103,7 +104,7 @@ func (c *runCommand) Run() error {
 
 type judgeCommand struct {
 	Record string `arg:"" type:"existingfile"`
-	Faults string `type:"existingfile" help:"Judge refused reads too. Each line is JSON with node, cause, from and until."`
+	Faults string `type:"existingfile" help:"The faults and their times, to judge refused reads by."`
 	output
 }
 

@@ -19,7 +19,9 @@ func (r *rig) doom() (strike func() checker.Position) {
 	r.branch("p1", "replaced")
 	made := r.run.Confirmed()
 	for _, n := range r.Nodes() {
-		r.awaitStatus(n, "has them on its disk", func(s status.Node) bool { return checker.Position(s.Durable) >= made })
+		r.awaitStatus(n, "has them on its disk", func(s status.Node) bool {
+			return checker.Position(s.Durable) >= made
+		})
 	}
 	return func() checker.Position {
 		r.write("p1", checker.Write{Op: checker.Delete, Branch: "deleted"})
@@ -96,7 +98,8 @@ func outlastHold(t *testing.T, limit config.Overrides) {
 	left := checker.Position(r.status(r.Node("below")).Position)
 	strike()
 	r.awaitPruned(r.advance(20), r.Node("p1"), r.Node("hub"))
-	require.NoError(t, r.Node("p1").Set(config.Overrides{"min_history": "1h", "max_log_bytes": "0"})) // keeps the resync in the feed
+	// Keeps the resync in the feed.
+	require.NoError(t, r.Node("p1").Set(config.Overrides{"min_history": "1h", "max_log_bytes": "0"}))
 
 	r.link("cut-off", "hub").Heal()
 	for _, n := range absent {

@@ -32,7 +32,8 @@ func buildWithClocks(dir string) error {
 	if err != nil {
 		return err
 	}
-	original, patched := filepath.Join(strings.TrimSpace(string(goroot)), "src", "time", "time.go"), filepath.Join(dir, "time.go")
+	original, patched := filepath.Join(strings.TrimSpace(string(goroot)), "src", "time", "time.go"),
+		filepath.Join(dir, "time.go")
 	source, err := os.ReadFile(original)
 	if err != nil || !strings.Contains(string(source), now) {
 		return errors.Join(err, fmt.Errorf("%s lacks %q", original, now))
@@ -42,10 +43,12 @@ func buildWithClocks(dir string) error {
 		original: patched, "../../cmd/relaychain/movable_clock.go": "testdata/clock.go",
 	}})
 	text := strings.Replace(string(source), now, shifted, 1) + "\nvar WallOffset func() int64\n"
-	if err := errors.Join(err, os.WriteFile(overlay, list, 0o600), os.WriteFile(patched, []byte(text), 0o600)); err != nil {
+	if err := errors.Join(err, os.WriteFile(overlay, list, 0o600),
+		os.WriteFile(patched, []byte(text), 0o600)); err != nil {
 		return err
 	}
-	err = command("env", "CGO_ENABLED=0", "go", "build", "-tags", "gms_pure_go", "-buildvcs=false", "-overlay", overlay, "-o", program, "../../cmd/relaychain")
+	err = command("env", "CGO_ENABLED=0", "go",
+		"build", "-tags", "gms_pure_go", "-buildvcs=false", "-overlay", overlay, "-o", program, "../../cmd/relaychain")
 	return errors.Join(err, os.Setenv("RELAYCHAIN_BINARY", program))
 }
 
@@ -74,9 +77,11 @@ func TestClockJumpsEndNoHoldAndKeepNoProofAlive(t *testing.T) {
 	if !*clocks {
 		t.Skip("needs -clocks")
 	}
-	for name, settings := range map[string]config.Overrides{"hold": nil, "min_history": {"hold": "1s", "min_history": "1h"}} {
+	for name, settings := range map[string]config.Overrides{"hold": nil,
+		"min_history": {"hold": "1s", "min_history": "1h"}} {
 		t.Run(name, func(t *testing.T) {
-			r := start(t, shape(settings, voters(threeVoters...), relay("hub", threeVoters...), replica("away", "hub"), replica("cut-off", "hub")))
+			r := start(t, shape(settings, voters(threeVoters...), relay("hub", threeVoters...), replica("away", "hub"),
+				replica("cut-off", "hub")))
 			away, cutOff, keepers := r.Node("away"), r.Node("cut-off"), append(r.Nodes(status.Primary), r.Node("hub"))
 			r.kill(away)
 			doomed := r.branch("p1", "doomed")

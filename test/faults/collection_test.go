@@ -44,11 +44,13 @@ func (a *atlas) awaitCollected(hash string, n *localcluster.Node) {
 		a.collect(n)
 		var count int
 		err := db.QueryRowContext(ctx, "SELECT COUNT(*) FROM places AS OF ?", hash).Scan(&count)
-		return errors.Join(unless(errorCode(err) == codeMissing, "it answers with %d rows, or %v", count, err), a.lacks(ctx, n, hash))
+		return errors.Join(unless(errorCode(err) == codeMissing, "it answers with %d rows, or %v", count, err),
+			a.lacks(ctx, n, hash))
 	})
 }
 
-// lacks asks a voter or a relay for the chunk itself, since SQL also refuses a commit that is stored but no longer in the log.
+// lacks asks a voter or a relay for the chunk itself, since SQL also refuses a commit that is stored but no longer in
+// the log.
 func (a *atlas) lacks(ctx context.Context, n *localcluster.Node, hash string) error {
 	if n.Role == status.Replica {
 		return nil
@@ -128,7 +130,9 @@ func TestASlowFirstCopyOutlastsCollection(t *testing.T) {
 	stop := r.keepCollecting(hops...)
 	began := time.Now()
 	require.NoError(t, fresh.Start())
-	r.await("the copy has begun", func(context.Context) error { return unless(line.Bytes(faultnet.Down) > 100<<10, "not yet") })
+	r.await("the copy has begun", func(context.Context) error {
+		return unless(line.Bytes(faultnet.Down) > 100<<10, "not yet")
+	})
 	dropped := a.drop(doomed)
 	require.Less(t, r.status(fresh).Whole, reflog.Position(loaded), "the copy was not slow")
 
@@ -150,7 +154,8 @@ func TestASlowFirstCopyOutlastsCollection(t *testing.T) {
 	r.finish()
 }
 
-// awaitNoReadsThrough waits until the calls that an idle run had begun have ended, and returns the chunks that queries fetched.
+// awaitNoReadsThrough waits until the calls that an idle run had begun have ended, and returns the chunks that queries
+// fetched.
 func (r *rig) awaitNoReadsThrough(n *localcluster.Node) uint64 {
 	r.await("the clients are quiet", func(context.Context) error { return unless(r.run.Quiet(), "not yet") })
 	return r.status(n).RemoteChunks
@@ -167,14 +172,16 @@ func TestLongQueriesOutlastTheirBranch(t *testing.T) {
 	}
 	orphan := a.head(p)
 
-	// On every hop, a transaction that has read one row, and a query whose answer is far too big for the socket's buffers.
+	// On every hop, a transaction that has read one row, and a query whose answer is far too big for the socket's
+	// buffers.
 	var transactions []*sql.Tx
 	var queries []*sql.Rows
 	for _, n := range r.Nodes() {
 		tx, err := r.sql(n, "").BeginTx(r.ctx, nil)
 		require.NoError(t, err)
 		require.NoError(t, tx.QueryRowContext(r.ctx, "SELECT id FROM "+p.table()+" WHERE id = 0").Scan(new(int)))
-		rows, err := r.sql(n, "").QueryContext(r.ctx, "SELECT id, CONCAT(name, REPEAT(' ', 2000)) FROM "+p.table()) //nolint:rowserrcheck // compare does
+		// Olint:rowserrcheck // compare does.
+		rows, err := r.sql(n, "").QueryContext(r.ctx, "SELECT id, CONCAT(name, REPEAT(' ', 2000)) FROM "+p.table())
 		require.NoError(t, err)
 		transactions, queries = append(transactions, tx), append(queries, rows)
 	}
@@ -208,7 +215,8 @@ func TestTombstonesLeaveNothingBehind(t *testing.T) {
 			defer db.Close()
 			name := func(i int) string { return fmt.Sprintf("w%d-%d", writer, i) }
 			_, err := db.ExecContext(r.ctx, "CALL dolt_branch(?)", name(0))
-			for i := 0; i < tombstones/writers && err == nil; i++ { // each leaves a tombstone, of a name that is never used again
+			// Each leaves a tombstone, of a name that is never used again.
+			for i := 0; i < tombstones/writers && err == nil; i++ {
 				_, err = db.ExecContext(r.ctx, "CALL dolt_branch('-m', ?, ?)", name(i), name(i+1))
 			}
 			return err
@@ -226,9 +234,11 @@ func TestTombstonesLeaveNothingBehind(t *testing.T) {
 		var disk, memory int64
 		err := r.eventually(func(context.Context) error {
 			disk, memory = diskUse(n), memoryUse(t, n)
-			return unless(disk < diskUse(fresh)+slack && memory < memoryUse(t, fresh)+slack, "%s has not shrunk", n.Name)
+			return unless(disk < diskUse(fresh)+slack && memory < memoryUse(t, fresh)+slack,
+				"%s has not shrunk", n.Name)
 		})
-		t.Logf("%s: %d MB of disk, %d MB of memory; fresh: %d and %d", n.Name, disk>>20, memory>>20, diskUse(fresh)>>20, memoryUse(t, fresh)>>20)
+		t.Logf("%s: %d MB of disk, %d MB of memory; fresh: %d and %d", n.Name, disk>>20, memory>>20, diskUse(fresh)>>20,
+			memoryUse(t, fresh)>>20)
 		assert.NoError(t, err)
 	}
 	r.finish()

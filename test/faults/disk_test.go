@@ -67,7 +67,8 @@ func (r *rig) backUpLive(source *localcluster.Node) (restore func(follower *loca
 		follower.Kill()
 		require.NoError(r.t, moveInto(follower.Data, backup))
 		// Until it was copied, the seed shared its files with the source, and so any damage to them.
-		if damaged = damaged || r.wasAbused(source); damaged {
+		damaged = damaged || r.wasAbused(source)
+		if damaged {
 			r.abuse(follower)
 		}
 		r.run.Fault(follower.Name, checker.Fault{Kind: "another's disk", DamagesDisk: damaged})
@@ -86,7 +87,8 @@ func moveInto(dir, from string) error {
 	}))
 }
 
-// flipByte inverts one written byte, at random, in the files under dir that pick accepts. It says which, if there was any.
+// flipByte inverts one written byte, at random, in the files under dir that pick accepts. It says which, if there was
+// any.
 func flipByte(dir string, pick func(path string) bool, random *rand.Rand) (where string, err error) {
 	var paths []string
 	sizes := map[string]int64{}
@@ -136,7 +138,8 @@ func newVolume(image, dir string) (*volume, error) {
 	return v, err
 }
 
-// mount leaves it to the node to make anything durable: the file system does not commit of its own accord within a test.
+// mount leaves it to the node to make anything durable: the file system does not commit of its own accord within a
+// test.
 func (v *volume) mount() error {
 	return command("mount", "-o", "loop,discard,commit=600,noauto_da_alloc,noinit_itable", v.image, v.dir)
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
-// These tests lose a majority's disks, and with them confirmed writes, which the judge would rightly call violations. So
-// each has its record judged first, and then checks what must still hold: no node mixes two histories.
+// These tests lose a majority's disks, and with them confirmed writes, which the judge would rightly call violations.
+// So each has its record judged first, and then checks what must still hold: no node mixes two histories.
 
 // has reports whether a node shows a branch of the atlas.
 func has(ctx context.Context, db *sql.DB, branch string) (found bool, err error) {

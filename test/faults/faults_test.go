@@ -42,14 +42,15 @@ var faults = []fault{
 		}
 		during()
 	}},
-	{name: "clock jump", needsClock: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
-		jumps := []time.Duration{5 * time.Second, time.Hour, 8 * day, 400 * day}
-		r.setClock(n, jumps[random.IntN(len(jumps))]*time.Duration(1-2*random.IntN(2)))
-		during()
-		if random.IntN(2) == 0 { // otherwise the node meets its next faults with a wrong clock
-			r.setClock(n, 0)
-		}
-	}},
+	{name: "clock jump", needsClock: true,
+		strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+			jumps := []time.Duration{5 * time.Second, time.Hour, 8 * day, 400 * day}
+			r.setClock(n, jumps[random.IntN(len(jumps))]*time.Duration(1-2*random.IntN(2)))
+			during()
+			if random.IntN(2) == 0 { // otherwise the node meets its next faults with a wrong clock
+				r.setClock(n, 0)
+			}
+		}},
 	{name: "pause", strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
 		r.note(n.Name, "pause")
 		_ = n.Pause() // a node with a bad disk may have exited
@@ -77,17 +78,19 @@ var faults = []fault{
 		during()
 		restore()
 	}},
-	{name: "another's disk", followersOnly: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
-		nodes := r.Nodes()
-		restore := r.backUpLive(nodes[random.IntN(len(nodes))])
-		during()
-		restore(n)
-	}},
-	{name: "flipped disk", losesData: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
-		r.damage(n, func(string) bool { return true }, random)
-		during()
-		n.Kill() // so that it reads its disk again
-	}},
+	{name: "another's disk", followersOnly: true,
+		strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+			nodes := r.Nodes()
+			restore := r.backUpLive(nodes[random.IntN(len(nodes))])
+			during()
+			restore(n)
+		}},
+	{name: "flipped disk", losesData: true,
+		strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+			r.damage(n, func(string) bool { return true }, random)
+			during()
+			n.Kill() // so that it reads its disk again
+		}},
 	{name: "power loss", needsVolume: true, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
 		v := r.volume(n)
 		during()
@@ -95,22 +98,23 @@ var faults = []fault{
 		n.Kill()
 		require.NoError(r.t, v.losePower())
 	}},
-	{name: "full disk", needsVolume: true, strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
-		v := r.volume(n)
-		r.abuse(n)
-		r.note(n.Name, "full disk")
-		filler, err := v.newFiller()
-		require.NoError(r.t, err)
-		filler.grow()
-		stop := r.meanwhile(func(context.Context) { filler.grow() }) // it also takes what the node frees
-		during()
-		if random.IntN(2) == 0 {
-			r.kill(n)
-			r.stumble(n, random)
-		}
-		stop()
-		require.NoError(r.t, filler.close())
-	}},
+	{name: "full disk", needsVolume: true,
+		strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+			v := r.volume(n)
+			r.abuse(n)
+			r.note(n.Name, "full disk")
+			filler, err := v.newFiller()
+			require.NoError(r.t, err)
+			filler.grow()
+			stop := r.meanwhile(func(context.Context) { filler.grow() }) // it also takes what the node frees
+			during()
+			if random.IntN(2) == 0 {
+				r.kill(n)
+				r.stumble(n, random)
+			}
+			stop()
+			require.NoError(r.t, filler.close())
+		}},
 }
 
 // linkFault harms every link of a node.

@@ -30,7 +30,8 @@ func TestAFollowerRecoversByItself(t *testing.T) {
 			for range sized(2, 20) {
 				for _, kind := range kinds {
 					for _, n := range victims {
-						r.strikeAndRecover(faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == kind })], n, random)
+						i := slices.IndexFunc(faults, func(f fault) bool { return f.name == kind })
+						r.strikeAndRecover(faults[i], n, random)
 					}
 				}
 			}
@@ -50,11 +51,14 @@ func (r *rig) strikeAndRecover(f fault, n *localcluster.Node, random *rand.Rand)
 	f.strike(r, n, random, func() {
 		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 		if f.name == "full disk" {
-			r.awaitStatus(n, "says that its disk is full", func(s status.Node) bool { return hasProblem(s, status.Disk) })
+			r.awaitStatus(n, "says that its disk is full", func(s status.Node) bool {
+				return hasProblem(s, status.Disk)
+			})
 		}
 		bystander = r.reach(r.advance(1), r.Node("bystander"))
 	})
 	began := time.Now()
 	require.NoError(r.t, r.revive(n), f.name)
-	r.t.Logf("%s, %s: back in %v; the bystander lagged by %v", n.Name, f.name, time.Since(began).Round(time.Millisecond), bystander)
+	r.t.Logf("%s, %s: back in %v; the bystander lagged by %v", n.Name, f.name,
+		time.Since(began).Round(time.Millisecond), bystander)
 }

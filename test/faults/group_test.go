@@ -26,7 +26,8 @@ func group() config.Topology {
 func (r *rig) writesResume(voter *localcluster.Node) time.Duration {
 	r.t.Helper()
 	return r.await(voter.Name+" confirms a write", func(ctx context.Context) error {
-		got := r.run.Write(ctx, voter.Name, checker.Write{Op: checker.Create, Branch: fmt.Sprint("probe-", time.Now().UnixNano()), Target: r.run.Root()})
+		got := r.run.Write(ctx, voter.Name, checker.Write{Op: checker.Create,
+			Branch: fmt.Sprint("probe-", time.Now().UnixNano()), Target: r.run.Root()})
 		return unless(got.Outcome == checker.OK, "%+v", got)
 	})
 }
@@ -44,7 +45,8 @@ func TestWritesResumeAfterTheLeaderDies(t *testing.T) {
 	r.finish()
 }
 
-// A and B commit an entry. B comes back without it, and A is cut off. B and C are a majority that has never heard of it.
+// A and B commit an entry. B comes back without it, and A is cut off. B and C are a majority that has never heard of
+// it.
 func TestAMajorityThatForgotAnEntryDoesNotGoOn(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
@@ -228,7 +230,8 @@ func TestSmallWritesPassALargeImport(t *testing.T) {
 	})
 	began := time.Now()
 	at := a.load(p)
-	t.Logf("%d MB were confirmed after %v, and on the leaf %v later", p.rows/5000, time.Since(began).Round(time.Millisecond), r.reach(at, r.Node("leaf")))
+	t.Logf("%d MB were confirmed after %v, and on the leaf %v later", p.rows/5000,
+		time.Since(began).Round(time.Millisecond), r.reach(at, r.Node("leaf")))
 	stop()
 	require.Greater(t, len(waits), 1, "small writes waited for the import")
 	slices.Sort(waits)

@@ -31,8 +31,11 @@ func (r *rig) followedBy(n *localcluster.Node) (followed status.Upstream, links 
 func (r *rig) awaitBorrowedRelay(n *localcluster.Node) {
 	r.await(n.Name+" has settled on a borrowed relay", func(context.Context) error {
 		followed, links := r.followedBy(n)
-		said := slices.ContainsFunc(r.status(n).Problems, func(p status.Problem) bool { return p.Kind == status.Borrowed })
-		return unless(followed.Borrowed && followed.Name != "p1" && links == 2 && said, "it follows %v, of %d", followed, links)
+		said := slices.ContainsFunc(r.status(n).Problems, func(p status.Problem) bool {
+			return p.Kind == status.Borrowed
+		})
+		return unless(followed.Borrowed && followed.Name != "p1" && links == 2 && said,
+			"it follows %v, of %d", followed, links)
 	})
 }
 

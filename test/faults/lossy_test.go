@@ -37,7 +37,9 @@ func TestLossyStorm(t *testing.T) {
 		require.NoError(t, err)
 		hosts[m.Name] = host
 	}
-	r.provision(localcluster.Options{Topology: topology, Host: func(name string) localcluster.Host { return hosts[name] }})
+	r.provision(localcluster.Options{Topology: topology, Host: func(name string) localcluster.Host {
+		return hosts[name]
+	}})
 	r.harm = func(f LinkFault) {
 		for other, host := range hosts {
 			normal := lossy

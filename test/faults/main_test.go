@@ -14,9 +14,11 @@ import (
 )
 
 var (
-	full   = flag.Bool("full", false, "run the scenarios at full size: 90 s of lag, 216,000 changes, two million tombstones")
+	full = flag.Bool("full", false,
+		"run the scenarios at full size: 90 s of lag, 216,000 changes, two million tombstones")
 	keep   = flag.String("keep", "", "a directory to hold each test's cluster and record, which are then not removed")
-	clocks = flag.Bool("clocks", false, "build nodes whose wall clock a test can move; that compiles the standard library again")
+	clocks = flag.Bool("clocks", false,
+		"build nodes whose wall clock a test can move; that compiles the standard library again")
 	// patience tells a wedge from a slow machine. No test sets a speed limit; they log their times instead.
 	patience = flag.Duration("patience", 2*time.Minute, "how long to wait for anything that must happen")
 )

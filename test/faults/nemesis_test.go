@@ -56,10 +56,12 @@ func TestNemesis(t *testing.T) {
 	topology.Settings = config.Overrides{"hold": "5s"}.Over(pruning) // some faults outlast the hold, and some do not
 	n := &nemesis{rig: open(t, topology)}
 	n.churn(workload.Options{
-		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, Consumers: 4, Releases: n.releases(), Seed: *seed,
+		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, Consumers: 4, Releases: n.releases(),
+		Seed: *seed,
 	})
 	// The second lane on the voters rests more, so that a majority is down now and then but not most of the time.
-	lanes := []lane{{status.Primary, 2 * time.Second}, {status.Primary, 15 * time.Second}, {status.Relay, time.Second}, {status.Relay, 8 * time.Second}}
+	lanes := []lane{{status.Primary, 2 * time.Second}, {status.Primary, 15 * time.Second}, {status.Relay, time.Second},
+		{status.Relay, 8 * time.Second}}
 	for range 1 + *replicas/30 {
 		lanes = append(lanes, lane{status.Replica, time.Second})
 	}
@@ -75,7 +77,8 @@ func (n *nemesis) rage(faults []fault, lanes []lane) {
 		t.Log("no power losses or full disks here:", noVolumes)
 	}
 	n.faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
-		return f.needsVolume && noVolumes != nil || f.needsClock && !*clocks || slices.Contains(strings.Split(*spare, ";"), f.name)
+		return f.needsVolume && noVolumes != nil || f.needsClock && !*clocks ||
+			slices.Contains(strings.Split(*spare, ";"), f.name)
 	})
 
 	schedule, err := os.Create(filepath.Join(n.dir, "schedule.jsonl"))
@@ -114,7 +117,8 @@ func (n *nemesis) work(ctx context.Context, number int, l lane, random *rand.Ran
 	for nodes := n.Nodes(l.role); len(nodes) > 0 && !n.t.Failed(); {
 		victim, f := nodes[random.IntN(len(nodes))], n.faults[random.IntN(len(n.faults))]
 		atLeader := random.IntN(3) == 0
-		length := upTo([]time.Duration{time.Second / 4, time.Second, 2 * time.Second, 4 * time.Second, 12 * time.Second}[random.IntN(5)])
+		length := upTo([]time.Duration{time.Second / 4, time.Second, 2 * time.Second, 4 * time.Second,
+			12 * time.Second}[random.IntN(5)])
 		select {
 		case <-time.After(upTo(l.rest)):
 		case <-ctx.Done():
@@ -189,7 +193,8 @@ func (n *nemesis) strike(f fault, b blow) {
 	}
 	defer n.busy.Delete(victim)
 
-	n.t.Logf("%s %s: %s for %v", time.Now().Format("15:04:05.000"), victim.Name, f.name, b.Length.Round(time.Millisecond))
+	n.t.Logf("%s %s: %s for %v", time.Now().Format("15:04:05.000"), victim.Name, f.name,
+		b.Length.Round(time.Millisecond))
 	n.count(b, victim.Role)
 	if !f.harmless {
 		defer n.run.Outage(victim.Name, f.name)()

@@ -105,7 +105,9 @@ func (r *rig) awaitCluster(n *localcluster.Node, what string, holds func(*status
 func (r *rig) awaitPruned(upTo checker.Position, nodes ...*localcluster.Node) {
 	r.t.Helper()
 	for _, n := range nodes {
-		r.awaitStatus(n, fmt.Sprint("has pruned its log up to ", upTo), func(s status.Node) bool { return checker.Position(s.Oldest) >= upTo })
+		r.awaitStatus(n, fmt.Sprint("has pruned its log up to ", upTo), func(s status.Node) bool {
+			return checker.Position(s.Oldest) >= upTo
+		})
 	}
 }
 
@@ -149,7 +151,9 @@ func (r *rig) awaitFinding(n *localcluster.Node, kind status.ProblemKind, names 
 	r.t.Helper()
 	r.await(fmt.Sprintf("%s reports %s of %v", n.Name, kind, names), func(ctx context.Context) error {
 		s, err := n.Client.Status(ctx)
-		found := slices.ContainsFunc(s.Findings, func(f httpapi.Finding) bool { return f.Kind == kind && mentions(f.Node+" "+f.Detail, names) })
+		found := slices.ContainsFunc(s.Findings, func(f httpapi.Finding) bool {
+			return f.Kind == kind && mentions(f.Node+" "+f.Detail, names)
+		})
 		return errors.Join(err, unless(found, "%+v", s.Findings))
 	})
 }
@@ -163,7 +167,9 @@ func (r *rig) awaitLogged(logs []string, words ...string) {
 			text, _ := os.ReadFile(path)
 			all = append(all, text...)
 		}
-		return unless(slices.ContainsFunc(strings.Split(string(all), "\n"), func(line string) bool { return mentions(line, words) }), "%s", all)
+		return unless(slices.ContainsFunc(strings.Split(string(all), "\n"), func(line string) bool {
+			return mentions(line, words)
+		}), "%s", all)
 	})
 }
 
@@ -183,7 +189,9 @@ func (r *rig) requireRefusal(n *localcluster.Node) {
 // roles waits until every voter of the group has a vote, and returns the leader and the others.
 func (r *rig) roles() (leader *localcluster.Node, others []*localcluster.Node) {
 	r.t.Helper()
-	group := slices.DeleteFunc(r.Nodes(status.Primary), func(n *localcluster.Node) bool { return slices.Contains(r.gone, n.Name) })
+	group := slices.DeleteFunc(r.Nodes(status.Primary), func(n *localcluster.Node) bool {
+		return slices.Contains(r.gone, n.Name)
+	})
 	r.up(group...)
 	c := r.awaitCluster(group[0], "all voters have a vote", func(c *status.Cluster) bool {
 		return !slices.ContainsFunc(group, func(n *localcluster.Node) bool { return !votes(c, n.Name) })
@@ -192,5 +200,7 @@ func (r *rig) roles() (leader *localcluster.Node, others []*localcluster.Node) {
 }
 
 func votes(c *status.Cluster, name string) bool {
-	return slices.ContainsFunc(c.Nodes, func(m status.Member) bool { return m.Name == name && (m.Suffrage == "leader" || m.Suffrage == "voter") })
+	return slices.ContainsFunc(c.Nodes, func(m status.Member) bool {
+		return m.Name == name && (m.Suffrage == "leader" || m.Suffrage == "voter")
+	})
 }

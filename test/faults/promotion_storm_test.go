@@ -56,7 +56,9 @@ func (r *rig) loseVoters(random *rand.Rand) {
 	for _, n := range r.survivors() {
 		if n.Role != status.Primary {
 			delay := time.Duration(random.IntN(2)*random.IntN(200)) * time.Millisecond
-			slow := faultnet.Conditions{Delay: delay, BytesPerSecond: 128 << 10 << random.IntN(4), Queue: 50 * time.Millisecond}
+			slow := faultnet.Conditions{
+				Delay: delay, BytesPerSecond: 128 << 10 << random.IntN(4), Queue: 50 * time.Millisecond,
+			}
 			defer r.spoil(n.Name, nil, Harm{In: slow})()
 		}
 	}
@@ -118,10 +120,11 @@ type story []httpapi.Event
 // goesOnAt returns the story as far as a node has it.
 func (s story) goesOnAt(r *rig, n *localcluster.Node) story {
 	s = slices.Clone(s[:min(len(s), int(r.status(n).Position))])
-	require.NoError(r.t, n.Client.ReadLog(r.ctx, httpapi.LogQuery{After: reflog.Position(len(s))}, func(e httpapi.Event) error {
-		s = append(s, e)
-		return unless(int(e.Position) == len(s), "entry %d is followed by %d", len(s)-1, e.Position)
-	}), n.Name)
+	require.NoError(r.t,
+		n.Client.ReadLog(r.ctx, httpapi.LogQuery{After: reflog.Position(len(s))}, func(e httpapi.Event) error {
+			s = append(s, e)
+			return unless(int(e.Position) == len(s), "entry %d is followed by %d", len(s)-1, e.Position)
+		}), n.Name)
 	return s
 }
 

@@ -71,7 +71,8 @@ type rig struct {
 
 	mu      sync.Mutex
 	volumes map[string]*volume
-	// abused has the nodes whose disk was damaged or filled since it was last wiped. They may exit, and are started again as a supervisor would.
+	// abused has the nodes whose disk was damaged or filled since it was last wiped. They may exit, and are started
+	// again as a supervisor would.
 	abused map[string]bool
 	// gone has the nodes that are not expected back.
 	gone []string
@@ -277,7 +278,8 @@ func mended(ctx context.Context, n *localcluster.Node) error {
 		return err
 	}
 	verified, err := n.Client.Verify(ctx, nil)
-	return errors.Join(err, unless(len(verified.Problems) == 0, "verify found %v", verified.Problems), n.Client.Ready(ctx))
+	return errors.Join(err, unless(len(verified.Problems) == 0, "verify found %v", verified.Problems),
+		n.Client.Ready(ctx))
 }
 
 // await polls until try succeeds, and returns how long that took.

@@ -11,7 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var repeat = flag.String("repeat", "", "the schedule.jsonl of an earlier run, whose faults are struck again in place of random ones")
+var repeat = flag.String("repeat",
+	"", "the schedule.jsonl of an earlier run, whose faults are struck again in place of random ones")
 
 // blow is one line of a schedule: a fault as it was struck.
 type blow struct {

@@ -34,7 +34,8 @@ func TestAVoterTakesTheRestOfABigCommitFromAnother(t *testing.T) {
 			loaded := a.load(places{"big", 1, 20_000})
 			require.NoError(t, c.strike(origin))
 
-			got := r.run.Read(r.ctx, behind.Name, checker.Read{Branch: checker.RootBranch, Count: 1, MinPosition: loaded})
+			got := r.run.Read(r.ctx, behind.Name,
+				checker.Read{Branch: checker.RootBranch, Count: 1, MinPosition: loaded})
 			require.Equal(t, checker.OK, got.Outcome, got.Error)
 			line.Heal()
 			origin.Kill()

@@ -37,8 +37,9 @@ var (
 // The values of keep.
 const keepAll, keepNone, keepSome = `["*"]`, `[]`, `["*/main", "*/edit-1*", "*/light"]`
 
-// TestStorm is the nemesis on a cluster with its defaults for finding upstreams and siblings, capped links, and followers
-// that keep little. Commits of every size are in flight, many clients write to one branch, and refused reads are judged.
+// TestStorm is the nemesis on a cluster with its defaults for finding upstreams and siblings, capped links, and
+// followers that keep little. Commits of every size are in flight, many clients write to one branch, and refused reads
+// are judged.
 func TestStorm(t *testing.T) {
 	topology := stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8))
 	r := newRig(t, topology)
@@ -70,7 +71,8 @@ func (r *rig) mirror() *workload.Mirror {
 	dolt := dolttest.NewDolt(r.t).In("source")
 	dolt.Run("init")
 	source := dolt.ServeRemote()
-	output, err := r.relaychain("mirror", "--node", r.Nodes()[0].HTTP, "--follow", "http://root@"+source.Remote+"/source", "source")
+	output, err := r.relaychain("mirror",
+		"--node", r.Nodes()[0].HTTP, "--follow", "http://root@"+source.Remote+"/source", "source")
 	require.NoError(r.t, err, output)
 	output, err = r.relaychain("wait", "--node", r.Nodes()[0].HTTP)
 	require.NoError(r.t, err, output)
@@ -81,13 +83,14 @@ func storm(r *rig, opts workload.Options) {
 	r.churn(opts)
 	// The last lane on the voters takes the majority away, but seldom, since that excuses every refusal.
 	lanes := slices.Repeat([]lane{{status.Primary, 4 * time.Second}}, *voterCount/2)
-	lanes = append(lanes, lane{status.Primary, time.Minute}, lane{status.Relay, 2 * time.Second}, lane{status.Relay, 8 * time.Second})
+	lanes = append(lanes, lane{status.Primary, time.Minute}, lane{status.Relay, 2 * time.Second},
+		lane{status.Relay, 8 * time.Second})
 	lanes = append(lanes, slices.Repeat([]lane{{status.Replica, time.Second}}, 2+*replicas/15)...)
 	(&nemesis{rig: r}).rage(slices.Concat(faults, stormFaults), lanes)
 }
 
-// stormTopology gives each relay, of every four replicas, two that share, one that keeps nothing and one that keeps some.
-// The last of four or more relays keeps only some too.
+// stormTopology gives each relay, of every four replicas, two that share, one that keeps nothing and one that keeps
+// some. The last of four or more relays keeps only some too.
 func stormTopology(relays, replicas int) config.Topology {
 	topology := config.Standard(*voterCount, relays, replicas)
 	topology.Settings = config.Overrides{

@@ -26,7 +26,8 @@ func TestADiamondAppliesEachEntryOnce(t *testing.T) {
 
 // runDiamond allows the tip one copy of each small entry for each feed.
 func runDiamond(t *testing.T, settings config.Overrides, feeds int64) {
-	r := start(t, shape(settings, voters("p1"), relay("left", "p1"), relay("right", "p1"), replica("tip", "left", "right")))
+	r := start(t,
+		shape(settings, voters("p1"), relay("left", "p1"), relay("right", "p1"), replica("tip", "left", "right")))
 	tip := r.Node("tip")
 	r.run.Watch("tip")
 	after := r.run.Confirmed()
@@ -36,7 +37,8 @@ func runDiamond(t *testing.T, settings config.Overrides, feeds int64) {
 		}
 	})
 
-	// Bytes are counted over plain commits. The churn also revives orphans, which a replica must fetch and a relay still has.
+	// Bytes are counted over plain commits. The churn also revives orphans, which a replica must fetch and a relay
+	// still has.
 	r.branch("p1", "plain")
 	r.run.Idle(true)
 	r.awaitPruned(r.run.Confirmed(), tip) // by when all that was on its way has arrived
@@ -64,11 +66,13 @@ func runDiamond(t *testing.T, settings config.Overrides, feeds int64) {
 }
 
 func TestARingFallsToHeartbeats(t *testing.T) {
-	r := start(t, shape(nil, voters("p1"), relay("ring-a", "p1", "ring-c"), relay("ring-b", "ring-a"), relay("ring-c", "ring-b"),
-		replica("under-b", "ring-b"), replica("under-c", "ring-c")))
+	r := start(t,
+		shape(nil, voters("p1"), relay("ring-a", "p1", "ring-c"), relay("ring-b", "ring-a"), relay("ring-c", "ring-b"),
+			replica("under-b", "ring-b"), replica("under-c", "ring-c")))
 	ring, followers := r.Nodes(status.Relay), r.Nodes(status.Relay, status.Replica)
 	r.awaitFinding(r.Node("under-c"), status.Cycle, "ring-a", "ring-b", "ring-c")
-	r.awaitLogged([]string{r.Node("p1").Log, ring[0].Log, ring[1].Log, ring[2].Log}, "cycle", "ring-a", "ring-b", "ring-c")
+	r.awaitLogged([]string{r.Node("p1").Log, ring[0].Log, ring[1].Log, ring[2].Log},
+		"cycle", "ring-a", "ring-b", "ring-c")
 
 	traffic := func() (bytes int64) {
 		for _, l := range []link{{"ring-a", "ring-c"}, {"ring-b", "ring-a"}, {"ring-c", "ring-b"}} {
@@ -118,7 +122,8 @@ func TestServingWithoutProofSaysSo(t *testing.T) {
 	require.NoError(t, leaf.Set(config.Overrides{"serve_without_proof": "true"}))
 	r.awaitStatus(leaf, "says that it is unproven", func(s status.Node) bool { return s.State == status.Unproven })
 	db := r.sql(leaf, r.run.Database())
-	for _, query := range []string{"SELECT token FROM cells WHERE id = 1", "SELECT COUNT(*) FROM cells WHERE token + 1 > 0"} {
+	for _, query := range []string{"SELECT token FROM cells WHERE id = 1",
+		"SELECT COUNT(*) FROM cells WHERE token + 1 > 0"} {
 		require.NoError(t, db.QueryRowContext(r.ctx, query).Scan(new(int)))
 		var code int
 		require.NoError(t, db.QueryRowContext(r.ctx, "SHOW WARNINGS").Scan(new(string), &code, new(string)), query)
@@ -131,7 +136,8 @@ func TestAPrimaryRefusesToFollow(t *testing.T) {
 	primary := r.Node("p1")
 	sound, err := os.ReadFile(primary.Config)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(primary.Config, append([]byte("upstreams = ['"+r.Node("lower").Peer+"']\n"), sound...), 0o600))
+	require.NoError(t,
+		os.WriteFile(primary.Config, append([]byte("upstreams = ['"+r.Node("lower").Peer+"']\n"), sound...), 0o600))
 	r.awaitLogged([]string{primary.Log}, "a primary follows no one")
 	r.reach(r.advance(20), r.Nodes()...)
 	require.Empty(t, r.status(primary).Upstreams)

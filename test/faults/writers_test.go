@@ -150,7 +150,8 @@ func TestLongStatementsFinishBesideWritersOnOtherVoters(t *testing.T) {
 		db := connect(n, "db")
 		writing.Go(func() {
 			for ; done.Err() == nil; time.Sleep(2 * time.Millisecond) {
-				if _, err := db.Exec(fmt.Sprint("UPDATE t SET small = small + 1 WHERE id = ", i%2)); assert.NoError(t, err) {
+				if _, err := db.Exec(fmt.Sprint("UPDATE t SET small = small + 1 WHERE id = ", i%2)); assert.NoError(t,
+					err) {
 					increments.Add(1)
 				}
 			}
@@ -159,13 +160,15 @@ func TestLongStatementsFinishBesideWritersOnOtherVoters(t *testing.T) {
 	for i, n := range []*localcluster.Node{leader, others[0]} {
 		must(connect(n, "db"), "UPDATE t SET big = big + 1", "UPDATE t SET big = big + 1 WHERE id >= 2",
 			fmt.Sprintf("CREATE INDEX i%d ON t (small, big)", i), fmt.Sprintf("CALL dolt_branch('b%d')", i),
-			fmt.Sprintf("UPDATE `db/b%d`.t SET big = big + 1 WHERE id >= 2", i), fmt.Sprintf("CALL dolt_merge('b%d')", i))
+			fmt.Sprintf("UPDATE `db/b%d`.t SET big = big + 1 WHERE id >= 2", i),
+			fmt.Sprintf("CALL dolt_merge('b%d')", i))
 	}
 	finish()
 	writing.Wait()
 	for _, source := range []string{"t", "t WHERE small >= 0"} {
 		var small, big int64
-		require.NoError(t, connect(others[1], "db").QueryRow("SELECT SUM(small), SUM(big) FROM "+source).Scan(&small, &big))
+		require.NoError(t,
+			connect(others[1], "db").QueryRow("SELECT SUM(small), SUM(big) FROM "+source).Scan(&small, &big))
 		require.Equal(t, increments.Load(), small)
 		require.EqualValues(t, 2*(rows+2*(rows-2)), big)
 	}

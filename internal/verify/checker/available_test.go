@@ -67,7 +67,8 @@ func TestDamageExcusesOneRestartFromWhenItIsFound(t *testing.T) {
 		s, h := lawful(), header
 		h.Voters, h.HasOutages = []string{"p1"}, true
 		s.read("refused", "r1", 100, Read{Branch: "b", Count: 1, Outcome: Refused})
-		events := append(s.events(), Event{Node: "r1", Call: 50 * time.Second, Return: 51 * time.Second, Outage: &Outage{}})
+		events := append(s.events(),
+			Event{Node: "r1", Call: 50 * time.Second, Return: 51 * time.Second, Outage: &Outage{}})
 		for i, second := range slices.Concat(c.flips, c.findings) {
 			at, fault := Time(second)*time.Second, &Fault{DamagesDisk: i < len(c.flips), FindsDamage: i >= len(c.flips)}
 			events = append(events, Event{Node: "r1", Call: at, Return: at, Fault: fault})
@@ -92,7 +93,8 @@ func TestAFileOfFaultsExcusesRefusals(t *testing.T) {
 	}
 	_, err = read(`{"node": "r1", "from": "2020-01-01T00:00:00Z"}`)
 	require.ErrorContains(t, err, "fault 1")
-	strikes, err := read("\ufeff" + `{"node": "r1", "from": "2020-01-01T00:00:00Z", "until": "2200-01-01T00:00:00Z"}` + "\r\n")
+	const line = `{"node": "r1", "from": "2020-01-01T00:00:00Z", "until": "2200-01-01T00:00:00Z"}`
+	strikes, err := read("\ufeff" + line + "\r\n")
 	require.NoError(t, err)
 	report, err := JudgeFile(record, strikes)
 	require.NoError(t, err)

@@ -20,7 +20,8 @@ const (
 	unchanged = "(unchanged)"
 )
 
-// registerOp is an operation on a branch name, seen as a register that holds a hash. It needs one value and leaves another.
+// registerOp is an operation on a branch name, seen as a register that holds a hash. It needs one value and leaves
+// another.
 type registerOp struct {
 	call, done    Time
 	needs, leaves string
@@ -72,7 +73,8 @@ func (j *judge) addAnswer(e *Event) {
 }
 
 // addUnclaimed adds an entry that no client knows as its own. It took effect after the first of its possible causes was
-// sent and before it was seen. That leaves Porcupine no operation that is open for ever, each of which would double its search.
+// sent and before it was seen. That leaves Porcupine no operation that is open for ever, each of which would double its
+// search.
 func (j *judge) addUnclaimed(p Position, causes []*Event) {
 	seen := j.known.reached(p)
 	sent := seen
@@ -107,7 +109,8 @@ func (j *judge) checkLinearizable() {
 		j.check(Conclusive, result != porcupine.Unknown, nil, "Porcupine ran out of time on %s", branch)
 		if result == porcupine.Illegal {
 			op := firstImpossible(model, ops)
-			j.check(Linearizable, false, nil, "no order of the operations on %s fits the one from %d to %d ns that needs %q and leaves %q",
+			j.check(Linearizable, false, nil,
+				"no order of the operations on %s fits the one from %d to %d ns that needs %q and leaves %q",
 				branch, op.call, op.done, op.needs, op.leaves)
 			continue
 		}
@@ -117,8 +120,8 @@ func (j *judge) checkLinearizable() {
 	}
 }
 
-// withoutImpliedReads drops each read that spans another with the same answer, as it can take effect right beside that one.
-// An outage leaves many such reads open at once, and each would double the search.
+// withoutImpliedReads drops each read that spans another with the same answer, as it can take effect right beside that
+// one. An outage leaves many such reads open at once, and each would double the search.
 func withoutImpliedReads(ops []registerOp) (kept []registerOp) {
 	slices.SortFunc(ops, func(a, b registerOp) int { return cmp.Compare(a.done, b.done) })
 	lastCall := map[string]Time{}

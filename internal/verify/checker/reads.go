@@ -48,13 +48,16 @@ func (j *judge) checkRead(e *Event) {
 	}
 	switch {
 	case r.Position < j.log.start:
-		j.check(OneHistory, r.Outcome == Missing || r.Branch == "" || r.Branch == RootBranch, e, "the branch was not yet made")
+		j.check(OneHistory, r.Outcome == Missing || r.Branch == "" || r.Branch == RootBranch, e,
+			"the branch was not yet made")
 	case r.Position > j.log.end:
 		j.check(OneHistory, !j.log.complete, e, "the log ends at %d", j.log.end)
 	case r.Branch == "":
-		j.check(OneHistory, r.Digest == j.log.digests[r.Position-j.log.start], e, "the branches are not those of this position")
+		j.check(OneHistory, r.Digest == j.log.digests[r.Position-j.log.start], e,
+			"the branches are not those of this position")
 	case r.Bare && r.Outcome == OK:
-		j.check(WholeData, j.fits(r, j.log.at(r.Branch, r.Position)), e, "these are not the branch's rows at this position")
+		j.check(WholeData, j.fits(r, j.log.at(r.Branch, r.Position)), e,
+			"these are not the branch's rows at this position")
 	default:
 		j.checkBranch(e)
 	}

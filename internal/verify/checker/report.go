@@ -105,7 +105,8 @@ func (r *Report) check(p Promise, holds bool, e *Event, format string, args ...a
 	example := fmt.Sprintf(format, args...)
 	if e != nil {
 		evidence, _ := json.Marshal(e) // an Event holds only plain values
-		example = fmt.Sprintf("%s at %v: %s\n      %.1500s", e.Node, e.Return.Round(time.Millisecond), example, evidence)
+		example = fmt.Sprintf("%s at %v: %s\n      %.1500s", e.Node, e.Return.Round(time.Millisecond), example,
+			evidence)
 	}
 	v.Examples = append(v.Examples, example)
 }

@@ -82,7 +82,8 @@ func (j *judge) checkWrites() {
 
 	entries := newMatching(causes)
 	for _, p := range unclaimed {
-		j.check(OnlyWhatWasSent, entries.add(p), j.delivered[p], "only a failed write, or one that has landed already, asked for this")
+		j.check(OnlyWhatWasSent, entries.add(p), j.delivered[p],
+			"only a failed write, or one that has landed already, asked for this")
 	}
 	// If a pairing covers all entries and another covers all confirmed writes, then some pairing covers both.
 	writes := newMatching(effects)
@@ -117,7 +118,8 @@ func (j *judge) checkIsolation(e *Event, landed Change) {
 		"the transaction began on incarnation %d and landed on %d", base.incarnation, landed.Incarnation)
 	if read, replaced := j.rows[base.hash], j.rows[landed.Old]; read != nil && replaced != nil {
 		was, is := read[w.Cell], replaced[w.Cell]
-		j.check(Isolation, was == is || was == unsure || is == unsure, e, "it overwrote token %d, which it never saw", is)
+		j.check(Isolation, was == is || was == unsure || is == unsure, e,
+			"it overwrote token %d, which it never saw", is)
 	}
 }
 

@@ -134,7 +134,8 @@ func (w *world) checkStore(name string, st *store.Store, role status.Role) {
 	if st.HasGap() {
 		return
 	}
-	if earliest := max(st.Oldest(), w.primary.roster.Rules.Floor); role != status.Replica && earliest < view.Head().Position {
+	earliest := max(st.Oldest(), w.primary.roster.Rules.Floor)
+	if role != status.Replica && earliest < view.Head().Position {
 		targets = append(targets, targetsOf(w.primary.truth.prefixes[earliest].refs, st.Keeps())...)
 	}
 	_, err := chunktest.Walk(ctx, view, targets...)

@@ -68,7 +68,9 @@ func (w *world) checkSurvivors() {
 		})
 	}
 	w.runFor(min(w.LongestFault, 90*time.Second))
-	w.await("the survivors share what they have", settling, func() bool { return !slices.ContainsFunc(w.nodes, couldFill) })
+	w.await("the survivors share what they have", settling, func() bool {
+		return !slices.ContainsFunc(w.nodes, couldFill)
+	})
 	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.process.store.HasGap() }) {
 		w.see("commit lost with the voters")
 	}

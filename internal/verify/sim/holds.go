@@ -28,7 +28,10 @@ func (p *primary) joined(process protocol.Process) {
 		p.holds[process.Name] = m
 	}
 	if m.start != process.Start {
-		*m = watched{start: process.Start, durable: p.roster.Rules.Floor, reached: m.reached, since: p.stuckSince(m), pinned: true}
+		*m = watched{
+			start: process.Start, durable: p.roster.Rules.Floor, reached: m.reached, since: p.stuckSince(m),
+			pinned: true,
+		}
 	}
 }
 
@@ -54,7 +57,8 @@ func (h holdWatch) committed(head reflog.Position, now time.Duration) {
 		if m.heard.Counter == 0 {
 			continue
 		}
-		if m.durable = m.heard.Durable; m.durable > m.reached || m.durable == head {
+		m.durable = m.heard.Durable
+		if m.durable > m.reached || m.durable == head {
 			m.reached, m.since, m.pinned = m.durable, now, false
 		}
 	}
@@ -74,7 +78,8 @@ func (p *primary) checkFloor(before reflog.Position) {
 		w.fail("the floor fell from %d to %d", before, floor)
 	}
 	// The roster counts time in steps, and a jump of the leader's clock makes one step count in full.
-	slack := 2*max(w.Limits.Interval(), time.Second)*time.Duration(w.result.Seen["leader's clock jump"]) + w.Limits.Interval()
+	step, jumps := w.Limits.Interval(), time.Duration(w.result.Seen["leader's clock jump"])
+	slack := 2*max(step, time.Second)*jumps + step
 	if age := w.now - p.truth.prefixes[floor].at; age < w.Limits.MinHistory-slack {
 		w.fail("the floor is at entry %d, which is only %s old", floor, age)
 	}
@@ -84,7 +89,8 @@ func (p *primary) checkFloor(before reflog.Position) {
 			continue
 		}
 		if stuck := w.now - p.stuckSince(m); stuck < w.Limits.Hold-slack {
-			w.fail("the floor rose to %d, past %s at %d, which has been stuck for only %s", floor, n.Name, m.durable, stuck)
+			w.fail("the floor rose to %d, past %s at %d, which has been stuck for only %s", floor, n.Name, m.durable,
+				stuck)
 		}
 		n.overrun = floor
 		w.see("hold ran out")

@@ -92,7 +92,8 @@ func (p *program) connect(dialling context.Context, address, service string) (pe
 			case server == nil:
 				answer(peer.Stream{}, errUnreachable)
 			default:
-				answer(peer.Stream{Conn: l.open(p, server, service), Peer: server.credentials.Identity, Service: service}, nil)
+				answer(peer.Stream{Conn: l.open(p, server, service), Peer: server.credentials.Identity,
+					Service: service}, nil)
 			}
 		}
 		w.after(4*l.latency, try)
@@ -105,7 +106,8 @@ func (l *wire) open(caller, server *program, service string) *socket {
 	near.other, far.other = far, near
 	l.sockets = append(l.sockets, near)
 	server.tasks.Go(func() {
-		server.server.ServeStream(server.life, peer.Stream{Conn: far, Peer: caller.credentials.Identity, Service: service})
+		server.server.ServeStream(server.life,
+			peer.Stream{Conn: far, Peer: caller.credentials.Identity, Service: service})
 	})
 	return near
 }

@@ -42,7 +42,8 @@ type node struct {
 }
 
 func (w *world) addNode(placement Placement) *node {
-	n := &node{Placement: placement, w: w, disk: vfs.NewCrashableMem(), cacheSize: pick(w.plan, []int64{16 << 10, 1 << 30})}
+	n := &node{Placement: placement, w: w, disk: vfs.NewCrashableMem(),
+		cacheSize: pick(w.plan, []int64{16 << 10, 1 << 30})}
 	for _, address := range n.Upstreams {
 		n.wires = append(n.wires, w.wire(w.plan, n.Name, address))
 	}

@@ -32,7 +32,8 @@ type program struct {
 	afterStep func()
 	onEntry   func(reflog.Position)
 
-	// A goroutine cannot be stopped, so a paused program is one that hears nothing, says nothing, and sees no time pass.
+	// A goroutine cannot be stopped, so a paused program is one that hears nothing, says nothing, and sees no time
+	// pass.
 	paused   bool
 	deferred []func()
 }
@@ -40,7 +41,8 @@ type program struct {
 func (w *world) newProgram(name string, role status.Role) *program {
 	p := &program{w: w, afterStep: func() {}}
 	p.life, p.end = context.WithCancel(ctx)
-	p.credentials = &peer.Credentials{Identity: peer.Identity{Cluster: cluster, Name: name, Role: role}, Connect: p.connect}
+	p.credentials = &peer.Credentials{Identity: peer.Identity{Cluster: cluster, Name: name, Role: role},
+		Connect: p.connect}
 	p.server = peer.NewServer(p.credentials, silent)
 	w.network.listening[name] = p
 	p.every(checkInterval, func() {

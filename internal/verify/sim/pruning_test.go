@@ -105,7 +105,8 @@ func (w *world) requirePruned(root chunk.Addr) {
 
 func TestALongTransactionOutlastsItsBranch(t *testing.T) {
 	for name, nodes := range map[string][]Placement{
-		"on a caching replica": {relay("upper", "voter0"), relay("lower", "upper"), caching(replica("reader", "lower"))},
+		"on a caching replica": {relay("upper", "voter0"), relay("lower", "upper"),
+			caching(replica("reader", "lower"))},
 		"below a caching relay": {
 			relay("upper", "voter0"), caching(relay("lower", "upper")), caching(replica("reader", "lower")),
 		},
@@ -146,7 +147,8 @@ func TestFillingOtherGapsDoesNotProlongATransactionsHold(t *testing.T) {
 }
 
 func TestATransactionMovesToARelayThatWasJustWiped(t *testing.T) {
-	nodes := []Placement{relay("first", "voter0"), relay("second", "voter0"), caching(replica("reader", "first", "second"))}
+	nodes := []Placement{relay("first", "voter0"), relay("second", "voter0"),
+		caching(replica("reader", "first", "second"))}
 	// The delays catch the second relay before it joins, in its first copy, as it fills in its log, and afterwards.
 	for _, delay := range []time.Duration{0, 300 * time.Millisecond, time.Second, 2 * time.Second, 10 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -168,7 +170,8 @@ func TestATransactionMovesToARelayThatWasJustWiped(t *testing.T) {
 
 func TestABranchIsCreatedAgainAtAnOrphan(t *testing.T) {
 	nodes := []Placement{
-		relay("upper", "voter0"), caching(relay("lower", "upper")), replica("whole", "lower"), caching(replica("reader", "lower")),
+		relay("upper", "voter0"), caching(relay("lower", "upper")), replica("whole", "lower"),
+		caching(replica("reader", "lower")),
 		caching(replica("holder", "voter0")),
 	}
 	result := script(t, nodes, func(w *world) {
@@ -188,22 +191,23 @@ func TestABranchIsCreatedAgainAtAnOrphan(t *testing.T) {
 func TestASpoiltCacheCostsOnlyTime(t *testing.T) {
 	for name, fault := range map[string]cacheFault{"flipped": flipBits, "truncated": truncate, "wiped": remove} {
 		t.Run(name, func(t *testing.T) {
-			result := script(t, []Placement{caching(relay("relay", "voter0")), caching(replica("reader", "relay"))}, func(w *world) {
-				w.create("main", deep)
-				w.awaitCurrent(w.nodes...)
-				w.checkReads(w.last())
-				for _, n := range w.nodes {
-					n.spoilCache(fault)
-				}
-				w.checkReads(w.last())
-				for _, n := range w.nodes {
-					n.crash(false)
-					n.spoilCache(fault)
-					n.start()
-				}
-				w.awaitCurrent(w.nodes...)
-				w.checkReads(w.last())
-			})
+			result := script(t, []Placement{caching(relay("relay", "voter0")), caching(replica("reader", "relay"))},
+				func(w *world) {
+					w.create("main", deep)
+					w.awaitCurrent(w.nodes...)
+					w.checkReads(w.last())
+					for _, n := range w.nodes {
+						n.spoilCache(fault)
+					}
+					w.checkReads(w.last())
+					for _, n := range w.nodes {
+						n.crash(false)
+						n.spoilCache(fault)
+						n.start()
+					}
+					w.awaitCurrent(w.nodes...)
+					w.checkReads(w.last())
+				})
 			require.GreaterOrEqual(t, result.Seen["cached file spoilt"], 2)
 			require.GreaterOrEqual(t, result.Seen["read through"], 2)
 		})
@@ -221,7 +225,9 @@ func TestAKillAtEveryStepOfFillingIn(t *testing.T) {
 					n.killIn = step
 					n.start()
 					w.primary.set("churn", w.graph.Tree(shape))
-					w.await("it is whole or killed", time.Minute, func() bool { return n.process == nil || n.isCurrent() })
+					w.await("it is whole or killed", time.Minute, func() bool {
+						return n.process == nil || n.isCurrent()
+					})
 					if n.process != nil {
 						return
 					}
@@ -238,7 +244,8 @@ func TestAKillAtEveryStepOfFillingIn(t *testing.T) {
 
 func TestNodesReturnAfterALongAbsence(t *testing.T) {
 	nodes := []Placement{
-		relay("upper", "voter0"), caching(relay("lower", "upper")), replica("whole", "lower"), caching(replica("reader", "lower")),
+		relay("upper", "voter0"), caching(relay("lower", "upper")), replica("whole", "lower"),
+		caching(replica("reader", "lower")),
 	}
 	// A hold stands for a week here, so the first is three days.
 	for away, resyncs := range map[time.Duration]int{hold * 3 / 7: 0, hold * 10 / 7: 3} {

@@ -37,7 +37,8 @@ func TestASpoiltShipmentLeavesNothingBehind(t *testing.T) {
 		},
 	}
 	for name, fault := range faults {
-		for ending, end := range map[string]func(*shipping){"landed": (*shipping).land, "rolled back": (*shipping).rollBack} {
+		for ending, end := range map[string]func(*shipping){"landed": (*shipping).land,
+			"rolled back": (*shipping).rollBack} {
 			t.Run(name+" and "+ending, func(t *testing.T) {
 				result := script(t, diamond, func(w *world) {
 					s := w.primary.beginShipping(w.primary.voters[0], "import", w.graph.Tree(several))

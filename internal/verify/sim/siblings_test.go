@@ -72,7 +72,8 @@ func TestAFaultySiblingCostsTheOthersAMoment(t *testing.T) {
 					}
 					took, ideal := w.now-began, time.Duration(size)*time.Second/rate
 					if shared < replicas/2 || took > ideal+moment {
-						w.fail("%d links between siblings were used; the copy took %s, and needs %s", shared, took, ideal)
+						w.fail("%d links between siblings were used; the copy took %s, and needs %s", shared, took,
+							ideal)
 					}
 					for _, l := range w.network.wires {
 						l.rate = rate

@@ -35,7 +35,8 @@ type Scenario struct {
 	ChangeGap, FaultGap, CollectGap time.Duration
 	// LongestFault bounds how long a fault lasts.
 	LongestFault time.Duration
-	// Loss, Duplication and Reordering are the chances of that for each message of the protocol, until the cluster heals.
+	// Loss, Duplication and Reordering are the chances of that for each message of the protocol, until the cluster
+	// heals.
 	Loss, Duplication, Reordering float64
 	// Rate is that of the slowest link, in bytes a second. Others are up to a hundred times as fast.
 	Rate int
@@ -65,8 +66,9 @@ func Random(seed uint64) Scenario {
 	return Scenario{
 		Seed: seed, Voters: 1 + 2*r.IntN(2), Relays: 1 + r.IntN(5), Replicas: 1 + r.IntN(6),
 		Duration: seconds(120, 400), Limits: roster.Limits{Hold: seconds(5, 120), MinHistory: seconds(1, 20)},
-		MaxStaleness: seconds(2, 40), ChangeGap: seconds(2, 20) / 10, FaultGap: seconds(2, 15), CollectGap: seconds(3, 30),
-		LongestFault: seconds(10, 150), Loss: share(), Duplication: share(), Reordering: share(),
+		MaxStaleness: seconds(2, 40), ChangeGap: seconds(2, 20) / 10, FaultGap: seconds(2, 15),
+		CollectGap: seconds(3, 30), LongestFault: seconds(10, 150),
+		Loss: share(), Duplication: share(), Reordering: share(),
 		Rate: 50_000 << r.IntN(6), Shipping: 0.1, Bare: 0.05, LosesVoters: seed%3 == 0,
 		Discover: r.IntN(2) == 0,
 		Feeds:    []int{0, 0, 1, 4}[r.IntN(4)],

@@ -50,10 +50,11 @@ func TestRandomClustersKeepEveryPromise(t *testing.T) {
 		return
 	}
 	for _, rare := range []string{
-		"resync", "first copy", "log filled in", "hold ran out", "chunks fetched by hash", "chunks collected", "log pruned",
-		"entry dropped", "cycle named", "restored", "join refused", "latest read", "read refused", "gap filled",
-		"read through", "shipment landed", "shipment rolled back", "frame garbled", "chunks pruned past a hold",
-		"cached file spoilt", "killed while filling in", "upstream borrowed", "commit lost with the voters",
+		"resync", "first copy", "log filled in", "hold ran out", "chunks fetched by hash", "chunks collected",
+		"log pruned", "entry dropped", "cycle named", "restored", "join refused", "latest read", "read refused",
+		"gap filled", "read through", "shipment landed", "shipment rolled back", "frame garbled",
+		"chunks pruned past a hold", "cached file spoilt", "killed while filling in", "upstream borrowed",
+		"commit lost with the voters",
 	} {
 		assert.Positive(t, seen[rare], "no seed reached: %s", rare)
 	}
@@ -78,8 +79,9 @@ func TestManyReplicas(t *testing.T) {
 	scenario := sim.Scenario{
 		Seed: *firstSeed, Voters: 3, Relays: 8, Replicas: 100, Duration: 20 * time.Second,
 		Limits: roster.Limits{Hold: 8 * time.Second, MinHistory: 2 * time.Second}, MaxStaleness: 30 * time.Second,
-		ChangeGap: time.Second, FaultGap: 200 * time.Millisecond, CollectGap: 30 * time.Second, LongestFault: 15 * time.Second,
-		Loss: 0.01, Duplication: 0.01, Reordering: 0.01,
+		ChangeGap: time.Second, FaultGap: 200 * time.Millisecond, CollectGap: 30 * time.Second,
+		LongestFault: 15 * time.Second,
+		Loss:         0.01, Duplication: 0.01, Reordering: 0.01,
 		Rate: 10 << 20, Discover: true, Shipping: 0.1, Bare: 0.05,
 	}
 	if *long {

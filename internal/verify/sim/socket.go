@@ -33,7 +33,8 @@ type socket struct {
 }
 
 func newSocket(owner *program, l *wire, direction *way, service string) *socket {
-	s := &socket{owner: owner, wire: l, service: service, readable: make(chan struct{}, 1), outgoing: outgoing{way: direction}}
+	s := &socket{owner: owner, wire: l, service: service, readable: make(chan struct{}, 1),
+		outgoing: outgoing{way: direction}}
 	owner.sockets = append(owner.sockets, s)
 	return s
 }
@@ -127,7 +128,8 @@ func (s *socket) abort(sendsRest bool) {
 // finish forgets a closed socket, and sends the end of its stream.
 func (s *socket) finish() {
 	isThis := func(other *socket) bool { return other == s }
-	s.owner.sockets, s.wire.sockets = slices.DeleteFunc(s.owner.sockets, isThis), slices.DeleteFunc(s.wire.sockets, isThis)
+	s.owner.sockets = slices.DeleteFunc(s.owner.sockets, isThis)
+	s.wire.sockets = slices.DeleteFunc(s.wire.sockets, isThis)
 	if !s.finished {
 		s.queue, s.finished = append(s.queue, nil), true
 		s.pump()

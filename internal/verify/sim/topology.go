@@ -22,7 +22,8 @@ func (w *world) buildTopology() {
 	}
 }
 
-// randomPlacements gives every node a way to the primary, and then adds links at random: diamonds, cycles and self-loops.
+// randomPlacements gives every node a way to the primary, and then adds links at random: diamonds, cycles and
+// self-loops.
 func (w *world) randomPlacements() (placements []Placement) {
 	var voters, relays []string
 	for _, v := range w.primary.voters {
@@ -36,7 +37,8 @@ func (w *world) randomPlacements() (placements []Placement) {
 		if i < w.Relays {
 			p.Role = status.Relay
 		}
-		if p.Name = fmt.Sprint(p.Role, i); p.Role == status.Relay {
+		p.Name = fmt.Sprint(p.Role, i)
+		if p.Role == status.Relay {
 			relays = append(relays, p.Name)
 		}
 		placements = append(placements, p)

@@ -63,9 +63,11 @@ func play(t *testing.T, scenario Scenario, script func(*world)) (result Result, 
 	dir := t.TempDir()
 	synctest.Test(t, func(*testing.T) {
 		w := &world{
-			Scenario: scenario, dice: newDice(scenario.Seed, 1), plan: newDice(scenario.Seed, 2), dir: dir, began: time.Now(),
-			mail: mailbox{arrived: make(chan struct{}, 1)}, graph: chunktest.NewGraph(scenario.Seed), network: newNetwork(),
-			result: Result{Seen: map[string]int{}},
+			Scenario: scenario, dice: newDice(scenario.Seed, 1), plan: newDice(scenario.Seed, 2), dir: dir,
+			began: time.Now(),
+			mail:  mailbox{arrived: make(chan struct{}, 1)}, graph: chunktest.NewGraph(scenario.Seed),
+			network: newNetwork(),
+			result:  Result{Seen: map[string]int{}},
 		}
 		err = violationOf(func() {
 			w.primary = newPrimary(w)

@@ -33,7 +33,8 @@ func (r *Run) startGovernor(ctx context.Context) error {
 		return err
 	}
 	g.hash = string(hash)
-	if _, err := r.prepare(ctx, g.database, "CREATE TABLE notes (n INT PRIMARY KEY)", "INSERT INTO notes VALUES (0)"); err != nil {
+	_, err = r.prepare(ctx, g.database, "CREATE TABLE notes (n INT PRIMARY KEY)", "INSERT INTO notes VALUES (0)")
+	if err != nil {
 		return err
 	}
 	r.keep(300*time.Millisecond, func(ctx context.Context) {

@@ -55,7 +55,9 @@ func (r *Run) startBank(ctx context.Context) error {
 	jobs := []func(context.Context, *node, *rand.Rand){b.count, b.transfer, b.transfer, b.issue}
 	for i := range r.opts.Tellers {
 		random := r.random(-100 - i)
-		r.keep(tellerPause, func(ctx context.Context) { jobs[random.IntN(len(jobs))](ctx, r.pickVoter(random), random) })
+		r.keep(tellerPause, func(ctx context.Context) {
+			jobs[random.IntN(len(jobs))](ctx, r.pickVoter(random), random)
+		})
 	}
 	for i := range 1 + r.opts.Tellers/3 {
 		random := r.random(-1000 - i)
@@ -92,7 +94,8 @@ func (b *bank) inspection(name string, promise checker.Promise, freshness checke
 func (b *bank) count(ctx context.Context, voter *node, random *rand.Rand) {
 	id := random.IntN(counters)
 	b.most[id].Add(1)
-	outcome, _, err := voter.send(ctx, callTimeout, statement(b.sql("UPDATE @counters SET n = n + 1 WHERE id = %d", id)))
+	outcome, _, err := voter.send(ctx, callTimeout,
+		statement(b.sql("UPDATE @counters SET n = n + 1 WHERE id = %d", id)))
 	switch outcome {
 	case checker.OK:
 		b.least[id].Add(1)
@@ -106,7 +109,8 @@ func (b *bank) count(ctx context.Context, voter *node, random *rand.Rand) {
 }
 
 func (b *bank) checkCounters(ctx context.Context, n *node) error {
-	return b.run.inspect(ctx, n, b.inspection("counters", checker.Queued, checker.Read{Latest: true}), func(s *session) error {
+	what := b.inspection("counters", checker.Queued, checker.Read{Latest: true})
+	return b.run.inspect(ctx, n, what, func(s *session) error {
 		for id := range counters {
 			var got int64
 			least := b.least[id].Load()
@@ -153,7 +157,8 @@ func (b *bank) transfer(ctx context.Context, voter *node, random *rand.Rand) {
 			return err
 		}
 		if wealth < 0 || left != 0 {
-			return fmt.Errorf("%w: under %s, owner %d had %d, and has %d without it", errWrong, level, owner, wealth, left)
+			return fmt.Errorf("%w: under %s, owner %d had %d, and has %d without it", errWrong, level, owner, wealth,
+				left)
 		}
 		return s.execAll(b.sql("UPDATE @accounts SET balance = balance + %d WHERE id = %d", wealth, to), "COMMIT")
 	})
@@ -173,12 +178,14 @@ func (b *bank) checkAccounts(ctx context.Context, n *node) error {
 			return err
 		}
 		sleep(ctx, 50*time.Millisecond)
-		err := s.scan(b.sql("SELECT SUM(total), MIN(total), SUM(total * owner) FROM @wealth"), &total, &poorest, &byView)
+		err := s.scan(b.sql("SELECT SUM(total), MIN(total), SUM(total * owner) FROM @wealth"), &total, &poorest,
+			&byView)
 		if err != nil {
 			return err
 		}
 		return wrongUnless(total == bankTotal && poorest >= 0 && byTable == byView,
-			"the total is %d of %d, the poorest has %d, and the table weighs %d and the view %d", total, bankTotal, poorest, byTable, byView)
+			"the total is %d of %d, the poorest has %d, and the table weighs %d and the view %d", total, bankTotal,
+			poorest, byTable, byView)
 	})
 }
 

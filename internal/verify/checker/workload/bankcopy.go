@@ -35,7 +35,8 @@ func (c rowCounts) add(table string, row []byte, copies int) error {
 		return fmt.Errorf("%w: %w", errWrong, err)
 	}
 	key := fmt.Sprint(table, values)
-	if c[key] += copies; c[key] == 0 {
+	c[key] += copies
+	if c[key] == 0 {
 		delete(c, key)
 	}
 	return nil

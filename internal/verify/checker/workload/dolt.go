@@ -41,7 +41,9 @@ func (l *release) cloneAndPush(ctx context.Context, random *rand.Rand) error {
 		return errors.Join(err, l.settle(ctx, "push", after, random))
 	}
 	l.refs, l.position = after, 0
-	return l.anywhere(ctx, random, func(n *node) error { return l.inspect(ctx, n, "push", checker.DoltClients, l.compare) })
+	return l.anywhere(ctx, random, func(n *node) error {
+		return l.inspect(ctx, n, "push", checker.DoltClients, l.compare)
+	})
 }
 
 func (l *release) url(n *node) string { return "http://" + n.HTTP + "/" + l.database }

@@ -41,7 +41,8 @@ func (r *Run) witness(voter *node) {
 	})
 }
 
-// roam keeps a consumer moving between nodes. Now and then it rests, and must resume from a position that has grown old.
+// roam keeps a consumer moving between nodes. Now and then it rests, and must resume from a position that has grown
+// old.
 func (r *Run) roam(ctx context.Context, random *rand.Rand) {
 	for c := newConsumer(r.header.Start); ctx.Err() == nil; {
 		n := r.pickNode(random)
@@ -63,7 +64,8 @@ func (r *Run) poll(ctx context.Context, n *node, c *consumer, limit int) bool {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	entries, err := r.page(ctx, n, c, limit)
-	if refusal, ok := errors.AsType[*httpapi.Error](err); ok && refusal.Status == http.StatusGone && refusal.Oldest > c.next {
+	refusal, ok := errors.AsType[*httpapi.Error](err)
+	if ok && refusal.Status == http.StatusGone && refusal.Oldest > c.next {
 		*c = *newConsumer(checker.Position(refusal.Oldest)) // a gap, but one that the consumer was told of
 		return true
 	}
@@ -84,8 +86,9 @@ func (r *Run) page(ctx context.Context, n *node, c *consumer, limit int) (entrie
 		for _, change := range event.Changes {
 			if change.Database == r.Database() {
 				d.Changes = append(d.Changes, checker.Change{
-					Branch: strings.TrimPrefix(change.Ref, branchPrefix), Incarnation: checker.Position(change.Incarnation),
-					Kind: checker.Kind(change.Kind), Old: hashText(change.Old), New: hashText(change.New),
+					Branch:      strings.TrimPrefix(change.Ref, branchPrefix),
+					Incarnation: checker.Position(change.Incarnation),
+					Kind:        checker.Kind(change.Kind), Old: hashText(change.Old), New: hashText(change.New),
 				})
 			}
 		}

@@ -31,7 +31,8 @@ const (
 var freightSizes = []int{1, 20 << 10, 256 << 10, 1 << 20, 4 << 20, 12 << 20, 32 << 20}
 
 // freight is a branch whose one table is rewritten by every commit. A commit either loads new rows, which do not
-// compress, or stamps all the rows, which makes a short stream of many chunks. So a read must find one load and one stamp.
+// compress, or stamps all the rows, which makes a short stream of many chunks. So a read must find one load and one
+// stamp.
 type freight struct {
 	run     *Run
 	branch  string
@@ -69,7 +70,9 @@ func (r *Run) startFreight(ctx context.Context) error {
 		writer, reader := r.random(-10-i), r.random(-20-i)
 		r.keep(300*time.Millisecond, func(ctx context.Context) { f.ship(ctx, writer) })
 		r.keep(500*time.Millisecond, func(ctx context.Context) { _ = f.check(ctx, r.pickNode(reader), "any commit") })
-		r.lastChecks = append(r.lastChecks, func(ctx context.Context, n *node) error { return f.check(ctx, n, "last commit") })
+		r.lastChecks = append(r.lastChecks, func(ctx context.Context, n *node) error {
+			return f.check(ctx, n, "last commit")
+		})
 	}
 	return nil
 }
@@ -85,12 +88,14 @@ func (f *freight) ship(ctx context.Context, random *rand.Rand) {
 	})
 	if random.IntN(2) == 0 {
 		stamp := checker.Token(f.run.token.Add(1))
-		f.commit(ctx, random, "stamp", stamp, consignment{}, statement(fmt.Sprint("UPDATE ", f.branch, ".goods SET stamp = ", stamp)))
+		f.commit(ctx, random, "stamp", stamp, consignment{},
+			statement(fmt.Sprint("UPDATE ", f.branch, ".goods SET stamp = ", stamp)))
 	}
 	sleep(ctx, time.Duration(size*len(*f.run.nodes.Load()))*time.Microsecond*1e6/freightRate)
 }
 
-// makeGoods returns a file of about that size. Its values lie in their rows, or are so long that they have chunks of their own.
+// makeGoods returns a file of about that size. Its values lie in their rows, or are so long that they have chunks of
+// their own.
 func makeGoods(stamp checker.Token, size int, random *rand.Rand) (file []byte, goods consignment) {
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(random.Uint64()))
@@ -118,7 +123,8 @@ func (f *freight) load(s *session, stamp checker.Token, file []byte) error {
 }
 
 func (f *freight) commit(
-	ctx context.Context, random *rand.Rand, name string, stamp checker.Token, goods consignment, write func(*session) error,
+	ctx context.Context, random *rand.Rand, name string, stamp checker.Token, goods consignment,
+	write func(*session) error,
 ) {
 	f.mu.Lock()
 	f.sent[stamp] = goods
@@ -152,12 +158,15 @@ func (f *freight) check(ctx context.Context, n *node, name string) error {
 	f.mu.Lock()
 	least, freshness := f.confirmed, f.seenBy
 	f.mu.Unlock()
-	what := inspection{name: name, promise: checker.BigCommits, subject: f.branch, freshness: freshness, limit: freightTimeout}
+	what := inspection{
+		name: name, promise: checker.BigCommits, subject: f.branch, freshness: freshness, limit: freightTimeout,
+	}
 	return f.run.inspect(ctx, n, what, func(s *session) error {
 		var batch, lastBatch, stamp, lastStamp sql.Null[checker.Token]
 		var rows, checksum int64
-		err := s.scan("SELECT MIN(batch), MAX(batch), MIN(stamp), MAX(stamp), COUNT(*), COALESCE(SUM(CRC32(body) ^ id), 0) FROM "+
-			f.branch+".goods", &batch, &lastBatch, &stamp, &lastStamp, &rows, &checksum)
+		err := s.scan("SELECT MIN(batch), MAX(batch), MIN(stamp), MAX(stamp), COUNT(*), "+
+			"COALESCE(SUM(CRC32(body) ^ id), 0) FROM "+f.branch+".goods",
+			&batch, &lastBatch, &stamp, &lastStamp, &rows, &checksum)
 		if err != nil || rows == 0 && least == 0 {
 			return err
 		}
@@ -167,7 +176,7 @@ func (f *freight) check(ctx context.Context, n *node, name string) error {
 		stamped, sent := f.sent[stamp.V]
 		whole := batch == lastBatch && stamp == lastStamp && rows == loaded.rows && checksum == loaded.checksum
 		return wrongUnless(whole && sent && (stamp.V >= least || stamped.unanswered),
-			"%d rows of loads %d to %d have stamps %d to %d and checksum %d; the load was %+v, and stamp %d is confirmed",
+			"%d rows of loads %d to %d have stamps %d to %d and checksum %d; the load was %+v; stamp %d is confirmed",
 			rows, batch.V, lastBatch.V, stamp.V, lastStamp.V, checksum, loaded, least)
 	})
 }

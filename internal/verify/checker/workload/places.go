@@ -15,7 +15,8 @@ import (
 
 const createPlaces = "(id INT PRIMARY KEY, edition INT NOT NULL, name VARCHAR(200) NOT NULL, KEY (edition, id))"
 
-// places is the content of a release's table: the edition of each row, or 0 if it is deleted. The names follow from a seed.
+// places is the content of a release's table: the edition of each row, or 0 if it is deleted. The names follow from a
+// seed.
 type places []byte
 
 // refs has the table on each branch and tag of a database.
@@ -167,7 +168,8 @@ func (l *release) lookUp(s *session, random *rand.Rand) error {
 				query = s.queryPrepared
 			}
 			err := l.compareRange(want, func(scan func(*sql.Rows) error, columns, order string) error {
-				return query(scan, fmt.Sprintf("SELECT %s FROM %s.places AS OF ? WHERE %s%s", columns, l.database, filter, order), args...)
+				text := fmt.Sprintf("SELECT %s FROM %s.places AS OF ? WHERE %s%s", columns, l.database, filter, order)
+				return query(scan, text, args...)
 			})
 			if err != nil {
 				return fmt.Errorf("%s %v: %w", filter, args, err)

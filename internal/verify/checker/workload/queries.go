@@ -46,7 +46,8 @@ func (r *Run) query(ctx context.Context, n *node, random *rand.Rand, gap time.Du
 	err := n.sessionWithin(ctx, time.Second+callTimeout, func(s *session) error {
 		for due := began; due < began+time.Second && r.recorder.Now() < began+time.Second; due += gap {
 			number := random.IntN(r.branches.names)
-			call, q = r.recorder.Now(), checker.Read{Branch: branchName(number), First: random.IntN(checker.Cells), Count: 1}
+			call = r.recorder.Now()
+			q = checker.Read{Branch: branchName(number), First: random.IntN(checker.Cells), Count: 1}
 			err := r.readRows(s, &q, style{bare: true})
 			isKnown := number < r.opts.Branches && r.branches.untouched(number)
 			switch {

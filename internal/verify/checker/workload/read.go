@@ -138,8 +138,10 @@ func (r *Run) readLogTable(ctx context.Context, n *node, span checker.Position) 
 			if err := rows.Scan(&position, &ref, &incarnation, &c.Kind, &before, &now); err != nil {
 				return err
 			}
-			c.Branch, c.Incarnation, c.Old, c.New = strings.TrimPrefix(ref.String, branchPrefix), incarnation.V, before.String, now.String
-			if c.Kind == "resync" || position == resync { // the table does not say where a resync starts, so only the feed's are judged
+			c.Branch, c.Incarnation = strings.TrimPrefix(ref.String, branchPrefix), incarnation.V
+			c.Old, c.New = before.String, now.String
+			// The table does not say where a resync starts, so only the feed's are judged.
+			if c.Kind == "resync" || position == resync {
 				entries, resync = nil, position
 				return nil
 			}
@@ -151,7 +153,8 @@ func (r *Run) readLogTable(ctx context.Context, n *node, span checker.Position) 
 			entry := entries[len(entries)-1]
 			entry.Changes = append(entry.Changes, c)
 			return nil
-		}, "SELECT position, ref, incarnation, kind, old_hash, new_hash FROM relaychain_log WHERE position > ? ORDER BY position", after)
+		}, "SELECT position, ref, incarnation, kind, old_hash, new_hash FROM relaychain_log "+
+			"WHERE position > ? ORDER BY position", after)
 	})
 	if err != nil {
 		return // the range may well be pruned

@@ -42,7 +42,9 @@ const (
 )
 
 func (r *Run) newRelease(rows int, random *rand.Rand) *release {
-	return &release{run: r, database: fmt.Sprint(r.Database(), "_", r.token.Add(1)), seed: random.Uint64N(3), rows: rows}
+	return &release{
+		run: r, database: fmt.Sprint(r.Database(), "_", r.token.Add(1)), seed: random.Uint64N(3), rows: rows,
+	}
 }
 
 // startReleases makes one release that stays, which also shows that every step can succeed, and then starts the editor.
@@ -103,18 +105,13 @@ func (l *release) publish(ctx context.Context, random *rand.Rand) error {
 	return err
 }
 
-// send makes one write at a voter.
-func (l *release) send(ctx context.Context, voter *node, write func(*session) error) (checker.Outcome, checker.Position, error) {
-	return voter.send(ctx, callTimeout, write)
-}
-
 // take sends a step again for as long as it is refused. Had a refused one landed, the next check would see two.
 func (l *release) take(ctx context.Context, s step, random *rand.Rand) (err error) {
 	for range tries {
 		var outcome checker.Outcome
 		var at checker.Position
 		voter := l.run.pickVoter(random)
-		switch outcome, at, err = l.send(ctx, voter, s.write); outcome {
+		switch outcome, at, err = voter.send(ctx, callTimeout, s.write); outcome {
 		case checker.OK:
 			l.refs, l.position = s.after, at
 			return nil
@@ -189,7 +186,8 @@ func (l *release) freshness() checker.Read {
 // anywhere tries nodes until one gives an answer, right or wrong.
 func (l *release) anywhere(ctx context.Context, random *rand.Rand, try func(*node) error) (err error) {
 	for range tries {
-		if err = try(l.run.pickNode(random)); err == nil || errors.Is(err, errWrong) || !sleep(ctx, 100*time.Millisecond) {
+		err = try(l.run.pickNode(random))
+		if err == nil || errors.Is(err, errWrong) || !sleep(ctx, 100*time.Millisecond) {
 			break
 		}
 	}
@@ -197,7 +195,9 @@ func (l *release) anywhere(ctx context.Context, random *rand.Rand, try func(*nod
 }
 
 // inspect runs look on a session that sees the last step, and records the result.
-func (l *release) inspect(ctx context.Context, n *node, name string, promise checker.Promise, look func(*session) error) error {
+func (l *release) inspect(
+	ctx context.Context, n *node, name string, promise checker.Promise, look func(*session) error,
+) error {
 	return l.run.inspect(ctx, n, l.inspection(name, promise), look)
 }
 
@@ -213,7 +213,7 @@ func (l *release) note(n *node, name string, promise checker.Promise, violation 
 // drop removes the database, however far its steps have come.
 func (l *release) drop(ctx context.Context, random *rand.Rand) {
 	err := retry(ctx, func(int) error {
-		_, _, err := l.send(ctx, l.run.pickVoter(random), statement("DROP DATABASE IF EXISTS "+l.database))
+		_, _, err := l.run.pickVoter(random).send(ctx, callTimeout, statement("DROP DATABASE IF EXISTS "+l.database))
 		return err
 	})
 	if err == nil && l.settled {

@@ -37,7 +37,8 @@ func (b *bank) editRoute(ctx context.Context, voter *node, random *rand.Rand) {
 func (b *bank) checkRoutes(ctx context.Context, n *node) error {
 	return b.run.inspect(ctx, n, b.inspection("routes", checker.ForeignKeys, b.opened), func(s *session) error {
 		var orphans int
-		if err := s.scan(b.sql("SELECT COUNT(*) FROM @stops WHERE route NOT IN (SELECT id FROM @routes)"), &orphans); err != nil {
+		query := b.sql("SELECT COUNT(*) FROM @stops WHERE route NOT IN (SELECT id FROM @routes)")
+		if err := s.scan(query, &orphans); err != nil {
 			return err
 		}
 		return wrongUnless(orphans == 0, "%d stops have no route", orphans)

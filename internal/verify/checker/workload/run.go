@@ -1,5 +1,5 @@
-// Package workload drives a running cluster with real SQL clients and feed consumers, and records all that they send and get.
-// It injects no faults and expects any.
+// Package workload drives a running cluster with real SQL clients and feed consumers, and records all that they send
+// and get. It injects no faults and expects any.
 package workload
 
 import (
@@ -197,8 +197,8 @@ func (r *Run) Add(listing localcluster.Listing) error {
 	return err
 }
 
-// Finish stops the churn and judges the record. Each node but those that are gone must reach the end of the log, and serve
-// it, before ctx ends.
+// Finish stops the churn and judges the record. Each node but those that are gone must reach the end of the log, and
+// serve it, before ctx ends.
 func (r *Run) Finish(ctx context.Context, gone ...string) (*checker.Report, error) {
 	stopped := r.Outage(checker.Clients, "the churn ends")
 	r.traffic.stop()
@@ -215,7 +215,8 @@ func (r *Run) Finish(ctx context.Context, gone ...string) (*checker.Report, erro
 		}
 	}
 	_ = audits.Wait()
-	// An unanswered write, or another program's, may have landed meanwhile, and the record must cover all that was read.
+	// An unanswered write, or another program's, may have landed meanwhile, and the record must cover all that was
+	// read.
 	ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
 	_, _ = r.mark(ending)
@@ -255,8 +256,10 @@ func (r *Run) Close() error {
 // mark makes one more entry, and waits until a feed has shown it.
 func (r *Run) mark(ctx context.Context) (last checker.Position, err error) {
 	err = retry(ctx, func(attempt int) error {
-		w := r.writeAnywhere(ctx, attempt, checker.Write{Op: checker.Create, Branch: fmt.Sprint("end-", r.token.Add(1)), Target: r.Root()})
-		if last = w.Position; last == 0 {
+		name := fmt.Sprint("end-", r.token.Add(1))
+		w := r.writeAnywhere(ctx, attempt, checker.Write{Op: checker.Create, Branch: name, Target: r.Root()})
+		last = w.Position
+		if last == 0 {
 			return fmt.Errorf("no write is confirmed: %s", w.Error)
 		}
 		return nil

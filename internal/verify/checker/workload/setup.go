@@ -26,7 +26,8 @@ func padding(cell int, token checker.Token) string {
 	return hex.EncodeToString(text[:])
 }
 
-// The rows can be found by two indexes as well, both of which every commit changes: twin is a copy of id, and label a text.
+// The rows can be found by two indexes as well, both of which every commit changes: twin is a copy of id, and label a
+// text.
 const createCells = `CREATE TABLE cells (id INT PRIMARY KEY, token BIGINT NOT NULL, padding VARCHAR(600) NOT NULL,
 	twin INT NOT NULL, label VARCHAR(16) NOT NULL, KEY (twin, token), KEY (label))`
 
@@ -68,8 +69,8 @@ func (r *Run) createDatabaseAt(ctx context.Context, voter *node) error {
 		if err := s.exec("INSERT INTO cells VALUES " + strings.Join(values, ", ")); err != nil {
 			return err
 		}
-		return s.conn.QueryRowContext(s.ctx, "SELECT position, new_hash, incarnation FROM relaychain_log ORDER BY position DESC LIMIT 1").
-			Scan(&r.header.Start, &r.header.Root, &r.header.RootIncarnation)
+		return s.scan("SELECT position, new_hash, incarnation FROM relaychain_log ORDER BY position DESC LIMIT 1",
+			&r.header.Start, &r.header.Root, &r.header.RootIncarnation)
 	})
 }
 
@@ -89,7 +90,8 @@ func (r *Run) createBranches(ctx context.Context) error {
 	})
 }
 
-// Burst makes about that many changes as fast as the primary takes them: short lives of branches, each ended by a tombstone.
+// Burst makes about that many changes as fast as the primary takes them: short lives of branches, each ended by a
+// tombstone.
 func (r *Run) Burst(ctx context.Context, changes int) error {
 	const changesInALife = 6
 	return r.burst(ctx, changes/changesInALife, func(i int) []checker.Write {
@@ -114,7 +116,8 @@ func (r *Run) burst(ctx context.Context, count int, script func(i int) []checker
 			for i := int(next.Add(1)) - 1; i < count; i = int(next.Add(1)) - 1 {
 				for _, w := range script(i) {
 					err := retry(ctx, func(attempt int) error {
-						if got := r.writeAnywhere(ctx, i+attempt, w); got.Outcome == checker.Refused || got.Outcome == checker.Unknown {
+						got := r.writeAnywhere(ctx, i+attempt, w)
+						if got.Outcome == checker.Refused || got.Outcome == checker.Unknown {
 							return fmt.Errorf("%s %s: %s", w.Op, w.Branch, got.Error)
 						}
 						return nil

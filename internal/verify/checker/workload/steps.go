@@ -55,7 +55,8 @@ func (l *release) steps(random *rand.Rand) []step {
 		ref  string
 		rows span
 	}{{editBranch, pick(0)}, {mainBranch, pick(half)}, {editBranch, pick(0)}} {
-		add("edit", statement(l.revision(edit.ref, edit.rows)), now.with(edit.ref, now[edit.ref].with(edit.rows, revise)))
+		add("edit", statement(l.revision(edit.ref, edit.rows)),
+			now.with(edit.ref, now[edit.ref].with(edit.rows, revise)))
 	}
 	// An amended commit outlives the one whose chunks its own were derived from.
 	gone := pick(30)
@@ -70,12 +71,14 @@ func (l *release) steps(random *rand.Rand) []step {
 	}, now.with(editBranch, now[editBranch].with(gone, func(byte) byte { return 0 })))
 
 	unmerged := now[mainBranch]
-	add("merge", call("dolt_merge('edit')"), now.with(mainBranch, slices.Concat(now[editBranch][:half], unmerged[half:])))
+	add("merge", call("dolt_merge('edit')"),
+		now.with(mainBranch, slices.Concat(now[editBranch][:half], unmerged[half:])))
 	add("tag", call("dolt_tag('v1')"), now.with(versionTag, now[mainBranch]))
 	tidied := maps.Clone(now)
 	delete(tidied, editBranch)
 	add("delete", call("dolt_branch('-d', 'edit')"), tidied)
-	add("reset", call("dolt_reset('--hard', 'HEAD~')"), now.with(mainBranch, unmerged)) // only the tag has the merge now
+	// Only the tag has the merge now.
+	add("reset", call("dolt_reset('--hard', 'HEAD~')"), now.with(mainBranch, unmerged))
 	return steps
 }
 
@@ -88,7 +91,7 @@ func (l *release) countTogether(ctx context.Context, random *rand.Rand) error {
 	for range sessions {
 		voter := l.run.pickVoter(random)
 		counting.Go(func() {
-			switch outcome, _, err := l.send(ctx, voter, statement(l.revision(mainBranch, row))); {
+			switch outcome, _, err := voter.send(ctx, callTimeout, statement(l.revision(mainBranch, row))); {
 			case outcome == checker.OK:
 				confirmed.Add(1)
 			case outcome == checker.Unknown:
@@ -106,7 +109,7 @@ func (l *release) countTogether(ctx context.Context, random *rand.Rand) error {
 	err := l.anywhere(ctx, random, func(n *node) error {
 		return l.inspect(ctx, n, name, checker.Isolation, func(s *session) error {
 			var got byte
-			err := s.conn.QueryRowContext(s.ctx, "SELECT edition FROM "+l.at(mainBranch)+".places WHERE id = ?", row.first).Scan(&got)
+			err := s.scan(fmt.Sprint("SELECT edition FROM ", l.at(mainBranch), ".places WHERE id = ", row.first), &got)
 			if err == nil && (got < least || got > most) {
 				return fmt.Errorf("%w: the count is %d, not from %d to %d", errWrong, got, least, most)
 			}

@@ -70,7 +70,8 @@ func (r *Run) readRows(s *session, q *checker.Read, how style) error {
 		columns, into = columns+", padding", append(into, &text)
 	}
 	if !how.bare {
-		columns, into = fmt.Sprintf("%s, relaychain_position(), hashof('%s')", columns, q.Branch), append(into, &q.Position, &q.Hash)
+		columns += fmt.Sprintf(", relaychain_position(), hashof('%s')", q.Branch)
+		into = append(into, &q.Position, &q.Hash)
 	}
 	table := r.qualified(q.Branch) + ".cells"
 	filter, args := how.route.filter(q.First, q.First+q.Count-1)

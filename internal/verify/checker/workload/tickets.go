@@ -47,7 +47,8 @@ func (b *bank) issue(ctx context.Context, voter *node, random *rand.Rand) {
 				return err
 			}
 		}
-		result, err := s.conn.ExecContext(s.ctx, "INSERT INTO "+b.at(branch)+".tickets (token) VALUES (?)", int64(token))
+		result, err := s.conn.ExecContext(s.ctx,
+			"INSERT INTO "+b.at(branch)+".tickets (token) VALUES (?)", int64(token))
 		if err == nil {
 			key, err = result.LastInsertId()
 		}
@@ -67,7 +68,8 @@ func (b *bank) issue(ctx context.Context, voter *node, random *rand.Rand) {
 
 // checkTickets needs the tellers to have stopped. Each confirmed row must be there once, and no refused one.
 func (b *bank) checkTickets(ctx context.Context, n *node) error {
-	return b.run.inspect(ctx, n, b.inspection("all keys", checker.AutoIncrement, checker.Read{Latest: true}), func(s *session) error {
+	what := b.inspection("all keys", checker.AutoIncrement, checker.Read{Latest: true})
+	return b.run.inspect(ctx, n, what, func(s *session) error {
 		keys := map[checker.Token][]int64{}
 		err := s.query(func(rows *sql.Rows) error {
 			var key int64

@@ -62,20 +62,23 @@ func (r *Run) offerWrites(ctx context.Context, random *rand.Rand) {
 	pace(ctx, random, r.opts.WritesPerSecond, func() {
 		writes, voter, reader := r.branches.plan(random), r.pickVoter(random), r.pickNode(random)
 		var client habits
-		if pause := time.Duration(random.IntN(200)) * time.Millisecond; writes[0].Op == checker.Commit && random.IntN(3) == 0 {
+		pause := time.Duration(random.IntN(200)) * time.Millisecond
+		if writes[0].Op == checker.Commit && random.IntN(3) == 0 {
 			client.think = func() { sleep(ctx, pause) }
 		}
 		latest, how := random.IntN(2) == 0, randomStyle(random)
 		if random.IntN(4) == 0 {
 			client.confirmed = func(s *session, w checker.Write) {
-				call, q := r.recorder.Now(), checker.Read{Branch: w.Branch, First: w.Cell, Count: 1, OwnWrite: w.Position}
+				call := r.recorder.Now()
+				q := checker.Read{Branch: w.Branch, First: w.Cell, Count: 1, OwnWrite: w.Position}
 				err := r.readAlone(s, &q, how)
 				r.recordRead(voter, call, q, err)
 			}
 		}
 		r.offer(voter.writing, func(ctx context.Context) {
 			for _, w := range writes {
-				if w = r.write(ctx, voter, w, client); w.Position == 0 {
+				w = r.write(ctx, voter, w, client)
+				if w.Position == 0 {
 					continue
 				}
 				// Asking another node for a write at once is the sharpest test of freshness.
@@ -101,12 +104,14 @@ func (r *Run) offerReads(ctx context.Context, random *rand.Rand) {
 			r.offer(n.reading, func(ctx context.Context) { r.readLogTable(ctx, n, 20) })
 			return
 		case roll < 5:
-			reads, pause := []checker.Read{q, r.planRead(random), r.planRead(random), q}, time.Duration(random.IntN(50))*time.Millisecond
+			reads := []checker.Read{q, r.planRead(random), r.planRead(random), q}
+			pause := time.Duration(random.IntN(50)) * time.Millisecond
 			styles := []style{how, randomStyle(random), randomStyle(random), randomStyle(random)}
 			r.offer(n.reading, func(ctx context.Context) { r.readTogether(ctx, n, reads, styles, pause) })
 			return
 		case roll < 9:
-			reads, pause := []checker.Read{q, q, r.planRead(random), r.planRead(random), q}, time.Duration(random.IntN(100))*time.Millisecond
+			reads := []checker.Read{q, q, r.planRead(random), r.planRead(random), q}
+			pause := time.Duration(random.IntN(100)) * time.Millisecond
 			r.offer(n.reading, func(ctx context.Context) { r.readInTurn(ctx, n, reads, how, pause) })
 			return
 		}
