@@ -234,3 +234,19 @@ directories that the releases wrote are opened in `test/operations`.
 
 The Raft spool now uses the store's spool. `TestASpoolIsBoundedAndRefusesDamage` makes the same three checks, with the disk's room as the limit
 in bytes. `TestAVoterCatchesUpUnderWritesThatOutrunItsCopy` no longer checks that `raft.spool/` was removed, since there is no such directory.
+
+## The judge of availability, and the storm's probes
+
+The first five have not yet been judged by a second reader.
+
+| Test | Why it was wrong | Now |
+|---|---|---|
+| A node that repairs damage | Its excuse ended 5 s after a byte was flipped, but a node may find that byte minutes later. That made 351 violations | One restart of 10 s for each damage, from when the node logs its finding. **Stricter** in two ways: to discard data that no fault damaged is a violation, and so is a second restart for one cause |
+| The same rule, at first | It took a second finding within 10 s for the same restart. In a rehearsal with 240 replicas the fault's own kill came between the two, and 66 refusals in a restart of 8 s counted | A restart that meets an outage uses up no cause. That record, judged again, has no violation |
+| A check of a release | It asked for `latest` on each of 35 queries, and so charged one limit with 35 round trips to the leader. See [the storm](the-storm.md#widening-it-again) | It asks once, since a node never goes back. The limit is still 15 s for the whole check |
+| The start of the clients | They connected before a replica had the new database, and error 1049 counted as a refusal | They wait up to 15 s for each node, before any fault |
+| `TestPrunedChunksComeBack` | It took error 1049 as proof that a replica had pruned a commit. A replica now reads such a commit from upstream | With its link cut, the replica must say that no source could give the chunk. That shows the chunk itself to be gone, which the old probe did not |
+| The simulator's rare paths | `af126a9` dropped "chunks pruned past a hold" when it went from 100 seeds to 32, and this file did not say so | **Restored.** 100 seeds reached it 39, 40 and 47 times |
+| `TestADiamondAppliesEachEntryOnce` | A replica now takes small entries from two feeds, so the tip gets two copies | Sound, by a reader who did not make the change. With `feeds = 1` it has the old bound of 1.5 copies. The new bound of 2.5 catches only a feed that sends twice |
+
+A run that fails now has its disks verified too.
