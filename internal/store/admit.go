@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"runtime"
 	"slices"
 
@@ -20,7 +19,12 @@ const manyAddrs = 4096
 // Admit makes what roots reach present, in one step that does not hold up Apply, and keeps it from collection until the
 // lease is released. If anything is absent it fails with a *chunk.MissingError, and may be called again after more puts.
 // The stage keeps its chunks, so it can admit other roots later. Call Sync to be sure that they are durable.
-func (st *Stage) Admit(ctx context.Context, roots []chunk.Addr) (*Lease, error) {
+func (st *Stage) Admit(ctx context.Context, roots []chunk.Addr) (lease *Lease, err error) {
+	defer func() {
+		if err == nil {
+			st.admitted.Store(true)
+		}
+	}()
 	roots = slices.Clone(roots)
 	chunks, onDisk, err := st.contents(ctx, roots)
 	if err != nil {
@@ -82,36 +86,20 @@ func (s *Store) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []ch
 func (st *Stage) admitBig(ctx context.Context, onDisk *spill, roots []chunk.Addr) (*Lease, error) {
 	s := st.store
 	defer s.holdOffSweeps()()
-	walk := s.newAdmission(onDisk)
+	walk := &admission{view: s.View(), staged: onDisk, marks: index.NewMarks(onDisk.runs), live: map[uint32]int64{}}
 	defer walk.view.Release()
 	if err := walk.visitAll(ctx, roots); err != nil {
 		return nil, err
 	}
-	if err := walk.finish(); err != nil {
+	if err := walk.missing.err(); err != nil {
 		return nil, err
 	}
-	return st.link(ctx, walk, walk.marks.Count(onDisk.runs...), walk.marks.Entries(onDisk.runs...), roots)
-}
-
-// admitWhole is Admit for a stage on disk of which the caller has proved that each root and child is in it or in edge.
-func (st *Stage) admitWhole(ctx context.Context, roots, edge []chunk.Addr) (*Lease, error) {
-	onDisk, err := st.snapshot(ctx)
-	if err != nil {
+	if err := st.link(ctx, walk); err != nil {
 		return nil, err
 	}
-	defer onDisk.release()
-	defer st.store.holdOffSweeps()()
-	// With nothing staged, a walk only checks that the store has what it starts from.
-	walk := st.store.newAdmission(st.store.newSpill())
-	defer walk.view.Release()
-	if err := walk.visit(ctx, edge); err != nil {
-		return nil, err
-	}
-	if err := walk.finish(); err != nil {
-		return nil, err
-	}
-	walk.staged = onDisk
-	return st.link(ctx, walk, index.Count(onDisk.runs...), walk.stillAbsent(index.Entries(onDisk.runs)), slices.Clone(roots))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lease(roots), nil
 }
 
 func (st *Stage) snapshot(ctx context.Context) (*spill, error) {
@@ -123,27 +111,24 @@ func (st *Stage) snapshot(ctx context.Context) (*spill, error) {
 	return st.spill.snapshot(ctx)
 }
 
-// link makes about count entries the newest run of the index, and their packs the store's. Then it leases roots.
-func (st *Stage) link(ctx context.Context, walk *admission, count uint64, entries iter.Seq2[index.Entry, error], roots []chunk.Addr) (*Lease, error) {
-	s := st.store
-	if count > 0 {
-		var sealing errgroup.Group
-		sealing.Go(st.seal)
-		run, err := index.Write(ctx, s.dir, count, entries)
-		if err == nil {
-			defer run.File.Release()
-			err = run.File.Sync()
-		}
-		if err := errors.Join(err, sealing.Wait()); err != nil {
-			return nil, err
-		}
-		if err := walk.commit(ctx, run, st.resumable); err != nil {
-			return nil, err
-		}
+// link makes the chunks that a walk has reached the newest run of the index, and their packs the store's.
+func (st *Stage) link(ctx context.Context, walk *admission) error {
+	runs := walk.staged.runs
+	count := walk.marks.Count(runs...)
+	if count == 0 {
+		return nil
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.lease(roots), nil
+	var sealing errgroup.Group
+	sealing.Go(st.seal)
+	run, err := index.Write(ctx, st.store.dir, count, walk.marks.Entries(runs...))
+	if err == nil {
+		defer run.File.Release()
+		err = run.File.Sync()
+	}
+	if err := errors.Join(err, sealing.Wait()); err != nil {
+		return err
+	}
+	return walk.commit(ctx, run, st.resumable)
 }
 
 func (st *Stage) seal() error {
@@ -168,10 +153,6 @@ type admission struct {
 	live    map[uint32]int64
 	present []chunk.Addr
 	missing absentees
-}
-
-func (s *Store) newAdmission(staged *spill) *admission {
-	return &admission{view: s.View(), staged: staged, marks: index.NewMarks(staged.runs), live: map[uint32]int64{}}
 }
 
 // visitAll shares many roots, as a first copy has, among the processors.
@@ -243,33 +224,8 @@ func (a *admission) spare() {
 	a.present = a.present[:0]
 }
 
-// finish says whether all was there.
-func (a *admission) finish() error {
-	a.spare()
-	return a.missing.err()
-}
-
-// stillAbsent passes on the entries of chunks that have not reached the store by another way, and counts them as reached.
-func (a *admission) stillAbsent(entries iter.Seq2[index.Entry, error]) iter.Seq2[index.Entry, error] {
-	return func(yield func(index.Entry, error) bool) {
-		defer a.spare()
-		for entry, err := range entries {
-			if err == nil && a.view.state.surelyHas(entry.Addr) {
-				a.buildOn(entry.Addr)
-				continue
-			}
-			if a.live[entry.Pack] += int64(entry.Length); !yield(entry, err) {
-				return
-			}
-		}
-	}
-}
-
 // commit adds the run of the reached chunks to the store, with their packs. All are durable.
 func (a *admission) commit(ctx context.Context, run *index.Run, resumable bool) (err error) {
-	if run.Count == 0 {
-		return nil
-	}
 	var packs []packFile
 	for id, live := range a.live {
 		p := packFile{File: a.staged.packs[id], Live: live}

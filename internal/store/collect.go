@@ -93,7 +93,7 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 		return result, err
 	}
 	if !opts.DryRun {
-		if err := s.dropOutdatedCrawl(ctx); err != nil {
+		if err := s.dropOutdatedStage(ctx); err != nil {
 			return result, err
 		}
 	}

@@ -27,7 +27,7 @@ func tinyLimits() limits {
 		flushBytes: 8 << 10, waitingBytes: 32 << 10,
 		checkpointChunks: 40, checkpointRefs: 8, checkpointBytes: 4 << 10,
 		packBytes: 8 << 10, segmentBytes: 2 << 10,
-		stageBytes: 2 << 10, stageEntries: 4, crawlEdge: 32,
+		stageBytes: 2 << 10, stageEntries: 4,
 		smallStore: 30, deltaBytes: 1, deadBytes: 1, openFiles: 12,
 	}
 }

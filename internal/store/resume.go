@@ -5,36 +5,34 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// partialCopy is the durable part of the stage of a long crawl. Its chunks do not count as present.
+// partialCopy is the durable part of a stage that takes long to fill. Its chunks do not count as present.
 //
-// It shares no file with the rest of the catalog: only one crawl at a time has its packs, and admitting them drops it.
+// It shares no file with the rest of the catalog: one stage at a time has its packs, and admitting them drops it.
 type partialCopy struct {
-	// From is the position of the store when it was saved. Once the store is whole at another, the copy is no longer needed.
+	// From is the position of the store when it was saved. Once the store is whole at another, it is no longer needed.
 	From  reflog.Position
 	Packs []packFile
 	Index []*index.Run
 }
 
-// ResumeCrawl starts a crawl that can be saved, once any other such has closed. It begins with all that the last one saved,
-// whatever roots that had. Nothing is taken on trust: Admit walks it all, and so also finds where the last one stopped.
-func (s *Store) ResumeCrawl(ctx context.Context, roots []chunk.Addr) (*Crawl, error) {
+// ResumeStage starts a stage that can be saved, once any other such has closed. It begins with all that the last one
+// saved. Nothing is taken on trust: Admit walks it all, and so also finds where the last one stopped.
+func (s *Store) ResumeStage(ctx context.Context) (*Stage, error) {
 	if err := s.resuming.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	c := s.newCrawl(roots)
-	c.resuming, c.stage.resumable = true, true
+	st := &Stage{store: s, resumable: true}
 	view := s.View()
 	defer view.Release()
 	if partial := view.state.saved.Partial; partial != nil && !view.released.Load() {
-		c.stage.spill, c.inherited, c.unproven = partial.reopen(s), index.Count(partial.Index...), true
-		c.stage.spilled.Store(true)
+		st.spill, st.inherited = partial.reopen(s), index.Count(partial.Index...)
+		st.spilled.Store(true)
 	}
-	return c.start(ctx, nil)
+	return st, nil
 }
 
 func (p *partialCopy) reopen(s *Store) *spill {
@@ -47,18 +45,18 @@ func (p *partialCopy) reopen(s *Store) *spill {
 	return sp
 }
 
-// Save makes what a resumable crawl has fetched so far outlast it, and the process. It may run beside crawlers, but not Admit.
-// It does nothing, and returns false, if there is no more than the crawl began with.
-func (c *Crawl) Save(ctx context.Context) (grown bool, err error) {
-	if !c.resuming || c.admitted {
-		return false, errors.New("only a resumable crawl can be saved, and only until it is admitted")
+// Save makes the chunks of a resumable stage outlast it, and the process. It may run beside puts, but not beside Admit.
+// It does nothing, and returns false, if there is no more than the stage began with.
+func (st *Stage) Save(ctx context.Context) (grown bool, err error) {
+	if !st.resumable || st.admitted.Load() {
+		return false, errors.New("only a resumable stage can be saved, and only until it is admitted")
 	}
-	onDisk, err := c.stage.durableSnapshot(ctx)
+	onDisk, err := st.durableSnapshot(ctx)
 	if err != nil {
 		return false, err
 	}
 	defer onDisk.release()
-	if index.Count(onDisk.runs...) <= c.inherited {
+	if index.Count(onDisk.runs...) <= st.inherited {
 		return false, nil
 	}
 	partial := &partialCopy{Index: onDisk.runs}
@@ -69,7 +67,7 @@ func (c *Crawl) Save(ctx context.Context) (grown bool, err error) {
 		}
 		partial.Packs = append(partial.Packs, packFile{File: f, Size: size})
 	}
-	return true, c.stage.store.commit(ctx, func(next *catalog) { partial.From, next.Partial = next.Head.Position, partial })
+	return true, st.store.commit(ctx, func(next *catalog) { partial.From, next.Partial = next.Head.Position, partial })
 }
 
 func (st *Stage) durableSnapshot(ctx context.Context) (*spill, error) {
@@ -92,15 +90,15 @@ func (st *Stage) durableSnapshot(ctx context.Context) (*spill, error) {
 	return st.spill.snapshot(ctx)
 }
 
-// HasSavedCrawl reports whether ResumeCrawl would begin with anything.
-func (s *Store) HasSavedCrawl() bool { return s.state.Load().saved.Partial != nil }
+// HasSavedStage reports whether ResumeStage would begin with anything.
+func (s *Store) HasSavedStage() bool { return s.state.Load().saved.Partial != nil }
 
-// DropSavedCrawl gives up what Crawl.Save has kept.
-func (s *Store) DropSavedCrawl(ctx context.Context) error {
+// DropSavedStage gives up what Stage.Save has kept.
+func (s *Store) DropSavedStage(ctx context.Context) error {
 	return s.save(ctx, func(next *catalog) { next.Partial = nil }, func(now *state) bool { return now.saved.Partial != nil })
 }
 
-func (s *Store) dropOutdatedCrawl(ctx context.Context) error {
+func (s *Store) dropOutdatedStage(ctx context.Context) error {
 	if !s.resuming.TryAcquire(1) {
 		return nil
 	}
@@ -108,5 +106,5 @@ func (s *Store) dropOutdatedCrawl(ctx context.Context) error {
 	if now := s.state.Load(); now.saved.Partial == nil || now.hasGap() || now.saved.Partial.From == now.head.Position {
 		return nil
 	}
-	return s.DropSavedCrawl(ctx)
+	return s.DropSavedStage(ctx)
 }

@@ -22,23 +22,24 @@ var copiedTree = chunktest.Shape{Depth: 3, Fanout: 5, LeafSize: 400}
 // copySome resumes a copy, takes at most limit chunks, and saves after every ten. It returns a lease once it has all.
 func (f *fixture) copySome(root chunk.Addr, limit int) (taken int, _ *Lease, err error) {
 	ctx := f.t.Context()
-	crawl, err := f.ResumeCrawl(ctx, []chunk.Addr{root})
+	stage, err := f.ResumeStage(ctx)
 	if err != nil {
 		return 0, nil, err
 	}
-	defer crawl.Close()
-	for w := crawl.NewCrawler(); taken < limit; {
-		const stride = 10
-		fed, err := feed(ctx, w, f.origin, stride)
-		if taken += fed; err != nil {
-			return taken, nil, err
-		}
-		if fed == stride {
-			if _, err := crawl.Save(ctx); err != nil {
-				return taken, nil, err
-			}
-		} else if lease, err := crawl.Admit(ctx); !chunk.IsMissing(err) {
+	defer stage.Close()
+	for taken < limit {
+		lease, err := stage.Admit(ctx, []chunk.Addr{root})
+		missing, isMissing := errors.AsType[*chunk.MissingError](err)
+		if !isMissing {
 			return taken, lease, err
+		}
+		fed, err := f.fill(stage, 1, 10, missing.Addrs...)
+		taken += fed
+		if errors.Is(err, errEnough) {
+			_, err = stage.Save(ctx)
+		}
+		if err != nil {
+			return taken, nil, err
 		}
 	}
 	return taken, nil, nil
@@ -69,7 +70,7 @@ func TestAResumedCopyTakesOnlyTheRest(t *testing.T) {
 		taken, lease, err := f.copySome(moved.Root, len(tree.Chunks))
 		require.NoError(t, err)
 		require.NotNil(t, lease)
-		require.LessOrEqual(t, taken, len(tree.Chunks)+len(moved.Chunks)-110, "each save may lack a batch of five")
+		require.LessOrEqual(t, taken, len(tree.Chunks)+len(moved.Chunks)-120)
 
 		f.reopen()
 		require.Nil(t, f.state.Load().saved.Partial)
@@ -147,20 +148,20 @@ func TestASavedCopyIsNotSeededAndGoesOnceTheStoreMovesOn(t *testing.T) {
 	require.Equal(t, 1, f.countPacks())
 }
 
-func TestOnlyOneCrawlAtATimeHasTheSavedFiles(t *testing.T) {
+func TestOnlyOneStageAtATimeHasTheSavedFiles(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
 	roots := []chunk.Addr{f.origin.Tree(smallTree).Root}
-	crawl, err := f.ResumeCrawl(t.Context(), roots)
+	stage, err := f.ResumeStage(t.Context())
 	require.NoError(t, err)
-	defer crawl.Close()
+	defer stage.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	_, err = f.ResumeCrawl(ctx, roots)
+	_, err = f.ResumeStage(ctx)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
-	f.finish(t, crawl)
-	_, err = crawl.Admit(t.Context())
+	f.finish(t, stage, roots...)
+	_, err = stage.Admit(t.Context(), roots)
 	require.NoError(t, err)
-	_, err = crawl.Save(t.Context())
+	_, err = stage.Save(t.Context())
 	require.ErrorContains(t, err, "only until it is admitted")
 }

@@ -56,29 +56,25 @@ func (sp *spill) add(ctx context.Context, c chunk.Chunk, packed chunk.Packed) (a
 	if err != nil {
 		return false, err
 	}
-	entry, err := sp.write(c, packed, len(children) == 0)
-	if err != nil {
-		return false, err
-	}
-	return true, sp.record(ctx, entry)
-}
-
-// write adds c to a pack, where it cannot be found until its entry is recorded.
-func (sp *spill) write(c chunk.Chunk, packed chunk.Packed, leaf bool) (index.Entry, error) {
-	// A sender can pad its encoding without limit.
-	if packed == nil || len(packed) > min(2*len(c.Data), chunk.MaxSize) {
+	if !isCompact(c, packed) {
 		packed = chunk.Pack(c.Data)
 	}
 	at, err := sp.append(c.Addr, packed)
-	return index.Entry{Addr: c.Addr, Location: at, Leaf: leaf}, err
+	if err != nil {
+		return false, err
+	}
+	return true, sp.record(ctx, index.Entry{Addr: c.Addr, Location: at, Leaf: len(children) == 0})
 }
 
-// record makes entries findable. The caller who fills latest writes the run, while the others go on.
-func (sp *spill) record(ctx context.Context, entries ...index.Entry) error {
+// isCompact reports whether packed may be stored as it is. A sender can pad its encoding without limit.
+func isCompact(c chunk.Chunk, packed chunk.Packed) bool {
+	return packed != nil && len(packed) <= min(2*len(c.Data), chunk.MaxSize)
+}
+
+// record makes an entry findable. The caller who fills latest writes the run, while the others go on.
+func (sp *spill) record(ctx context.Context, entry index.Entry) error {
 	sp.mu.Lock()
-	for _, entry := range entries {
-		sp.latest.Add(entry.Addr, entry)
-	}
+	sp.latest.Add(entry.Addr, entry)
 	held := sp.latest.Len()
 	sp.mu.Unlock()
 	limit := sp.store.limits.stageEntries
@@ -167,22 +163,6 @@ func (sp *spill) locate(addr chunk.Addr) (index.Entry, bool, error) {
 		return entry, true, nil
 	}
 	return index.Find(sp.runs, nil, addr, index.Checked)
-}
-
-// unheld cuts addrs down, in place and in order, to those that a Quick look-up does not find.
-func (sp *spill) unheld(addrs []chunk.Addr) ([]chunk.Addr, error) {
-	sp.mu.RLock()
-	latest, runs := sp.latest, slices.Clone(sp.runs)
-	for _, run := range runs {
-		run.File.Hold()
-	}
-	sp.mu.RUnlock()
-	defer (&spill{runs: runs}).release()
-	addrs, err := index.Unfound(runs, nil, addrs)
-	return slices.DeleteFunc(addrs, func(addr chunk.Addr) bool {
-		_, held := latest.Get(addr)
-		return held
-	}), err
 }
 
 func (sp *spill) get(addr chunk.Addr) (data []byte, held bool, err error) {

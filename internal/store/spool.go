@@ -144,41 +144,48 @@ func (sp *Spool) Close() {
 // where it lies, if it can.
 func (st *Stage) PutSpooled(ctx context.Context, c chunk.Chunk, record []byte, from *Spool, at int64) error {
 	packed, isSound := pack.Whole(c.Addr, record)
-	var entry index.Entry
-	var adopted bool
-	children, err := st.store.appendChildren(nil, c)
-	if err == nil && isSound && st.spilled.Load() && len(packed) <= min(2*len(c.Data), chunk.MaxSize) {
-		entry = index.Entry{Addr: c.Addr, Leaf: len(children) == 0}
-		entry.Location, adopted, err = st.adopt(from, at, len(record))
+	if isSound && isCompact(c, packed) && st.spilled.Load() {
+		if adopted, err := st.adopt(ctx, c, from, at, len(record)); adopted {
+			return err
+		}
 	}
-	switch {
-	case err != nil:
-		return err
-	case !adopted:
-		return st.PutPacked(ctx, c, packed)
-	}
-	st.size.Add(int64(len(c.Data)))
-	return st.record(ctx, []index.Entry{entry})
+	return st.PutPacked(ctx, c, packed)
 }
 
 // adopt makes the file with a record one of the stage's packs, unless it is scratch or another stage's.
-func (st *Stage) adopt(from *Spool, at int64, length int) (_ pack.Location, adopted bool, err error) {
+func (st *Stage) adopt(ctx context.Context, c chunk.Chunk, from *Spool, at int64, length int) (adopted bool, _ error) {
 	st.mu.RLock()
 	defer st.mu.RUnlock()
-	from.mu.RLock()
-	defer from.mu.RUnlock()
-	file, offset, gone := from.locate(at)
-	if st.closed || gone != nil || file == from.scratch {
-		return pack.Location{}, false, nil
+	if st.closed {
+		return false, nil
 	}
-	if !st.spill.own(file) {
-		return pack.Location{}, false, nil
+	file, offset := from.handOver(st.spill, at, length)
+	if file == nil {
+		return false, nil
 	}
-	from.countLoose(-length)
-	if before := file.writtenBack.Load(); offset-before >= st.spill.writebackStep() && file.writtenBack.CompareAndSwap(before, offset) {
+	children, err := st.store.appendChildren(nil, c)
+	before := file.writtenBack.Load()
+	if err == nil && offset-before >= st.spill.writebackStep() && file.writtenBack.CompareAndSwap(before, offset) {
 		err = file.WriteBack(offset)
 	}
-	return pack.Location{Pack: file.ID, Offset: uint32(offset), Length: uint32(length)}, true, err
+	if err != nil {
+		return true, err
+	}
+	st.size.Add(int64(len(c.Data)))
+	place := pack.Location{Pack: file.ID, Offset: uint32(offset), Length: uint32(length)}
+	return true, st.spill.record(ctx, index.Entry{Addr: c.Addr, Location: place, Leaf: len(children) == 0})
+}
+
+// handOver returns the place of a record if its file is, or has now become, one of the spill's packs. Otherwise nil.
+func (sp *Spool) handOver(to *spill, at int64, length int) (_ *spoolFile, offset int64) {
+	sp.mu.RLock()
+	defer sp.mu.RUnlock()
+	file, offset, err := sp.locate(at)
+	if err != nil || file == sp.scratch || !to.own(file) {
+		return nil, 0
+	}
+	sp.countLoose(-length)
+	return file, offset
 }
 
 // own reports whether a spool's file is, or has now become, one of the spill's packs.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/store/index"
 )
 
 // Stage holds chunks that do not count as present: in memory while they are few, and then in packs of its own.
@@ -21,6 +20,9 @@ type Stage struct {
 	spilled atomic.Bool
 	// resumable marks the one stage whose files the catalog may name as a partial copy.
 	resumable bool
+	// inherited counts the chunks that an earlier stage saved for this one.
+	inherited uint64
+	admitted  atomic.Bool
 
 	mu     sync.RWMutex
 	small  map[chunk.Addr][]byte
@@ -64,61 +66,6 @@ func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, ow
 		st.size.Add(int64(len(c.Data)))
 	}
 	return err
-}
-
-// write is put for a crawler, which knows that c is new. On disk it appends to written an entry, which record must be given.
-func (st *Stage) write(ctx context.Context, written []index.Entry, c chunk.Chunk, packed chunk.Packed, leaf bool) ([]index.Entry, error) {
-	if !st.spilled.Load() {
-		if done, err := st.putSmall(ctx, c, false); done || err != nil {
-			return written, err
-		}
-	}
-	st.mu.RLock()
-	defer st.mu.RUnlock()
-	if st.closed {
-		return written, ErrClosed
-	}
-	entry, err := st.spill.write(c, packed, leaf)
-	if err != nil {
-		return written, err
-	}
-	return append(written, entry), nil
-}
-
-func (st *Stage) record(ctx context.Context, written []index.Entry) error {
-	st.mu.RLock()
-	defer st.mu.RUnlock()
-	if st.closed {
-		return ErrClosed
-	}
-	if len(written) == 0 {
-		return nil
-	}
-	return st.spill.record(ctx, written...)
-}
-
-// splitHeld cuts addrs, which has no repeats, down in place to those that the stage may lack, and returns the others too.
-func (st *Stage) splitHeld(addrs []chunk.Addr) (unheld, held []chunk.Addr, err error) {
-	st.mu.RLock()
-	defer st.mu.RUnlock()
-	if st.closed {
-		return nil, nil, ErrClosed
-	}
-	all := slices.Clone(addrs)
-	if st.spill == nil {
-		unheld = slices.DeleteFunc(addrs, func(addr chunk.Addr) bool { _, held := st.small[addr]; return held })
-	} else if unheld, err = st.spill.unheld(addrs); err != nil {
-		return nil, nil, err
-	}
-	held, rest := all[:0], unheld
-	for _, addr := range all {
-		if len(rest) > 0 && rest[0] == addr {
-			rest = rest[1:]
-		} else {
-			held = append(held, addr)
-		}
-	}
-	return unheld, held, nil
 }
 
 // putSmall keeps c in memory if there is room, and otherwise sees to it that the stage has spilled.
@@ -265,6 +212,9 @@ func (st *Stage) Close() {
 	defer st.mu.Unlock()
 	if st.spill != nil {
 		st.spill.release()
+	}
+	if st.resumable && !st.closed {
+		st.store.resuming.Release(1)
 	}
 	st.small, st.spill, st.closed = nil, nil, true
 }

@@ -64,8 +64,6 @@ type limits struct {
 	packBytes, segmentBytes          int64
 	// A stage moves to disk beyond stageBytes, and its index in runs of stageEntries.
 	stageBytes, stageEntries int
-	// A crawl that stops at more than crawlEdge of the store's chunks forgets them, and is walked again when admitted.
-	crawlEdge int
 	// smallStore is a number of chunks that a pass reads in next to no time.
 	smallStore uint64
 	// deltaBytes is the smallest chunk that is kept as a delta.
@@ -81,7 +79,7 @@ func defaultLimits() limits {
 		flushBytes: 3 << 20, waitingBytes: 10 << 20,
 		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
-		stageBytes: 4 << 20, stageEntries: 48 << 10, crawlEdge: 128 << 10,
+		stageBytes: 4 << 20, stageEntries: 48 << 10,
 		smallStore: 16 << 10, deltaBytes: 512, deadBytes: 1 << 20, openFiles: files.OpenLimit() / 2,
 	}
 }
@@ -117,7 +115,7 @@ type Store struct {
 	roomWanted chan struct{}
 
 	// The locks, in the order in which they are taken.
-	resuming   *semaphore.Weighted // one resumable crawl at a time
+	resuming   *semaphore.Weighted // one resumable stage at a time
 	collecting *semaphore.Weighted // one pass at a time
 	merging    sync.Mutex          // held to replace runs, or to choose those that a pass will replace
 	logStart   sync.Mutex          // held to move the start of the log, or of a gap

@@ -5,11 +5,13 @@ import (
 	"errors"
 )
 
-// Supplier is a source of chunks outside the cluster, such as a push or a mirror's remote.
+// Supplier is a source of chunks for a stage, such as another node, a push or a mirror's remote.
 type Supplier struct {
 	// Fetch, unless it fails, calls take once for each of addrs, from any goroutines, with the verified chunk in both
 	// forms. It may use their memory again afterwards.
 	Fetch func(ctx context.Context, addrs []Addr, take func(Chunk, Packed) error) error
+	// Batches, if set, is how many calls of Fetch may be under way, and BatchSize how many chunks each may ask for.
+	Batches, BatchSize int
 	// Withheld, if set, picks chunks that the supplier must give although the node has them.
 	Withheld func(Addr) (bool, error)
 	// Progress, if set, is told after each batch how many chunks have come, and how many are known of.

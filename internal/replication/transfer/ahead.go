@@ -97,7 +97,7 @@ func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
 			return nil
 		}
 		// The flight begins here, so that a query which goes on at once does not ask for the same chunks one by one.
-		l.addrs, l.taken = batch, make([]bool, len(batch))
+		l.want(batch)
 		own, _, land := x.flights.join(ahead, batch, l.lacking())
 		finish := func() {
 			land()

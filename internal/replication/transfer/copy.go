@@ -179,14 +179,14 @@ type copier struct {
 func (r route) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
 	c := &copier{route: r, taken: r.store.NewLease()}
 	defer c.taken.Release()
-	if unfinished := c.lacking(addrsIn(c.store.Note(noteCopied))); len(unfinished) > 0 && c.store.HasSavedCrawl() {
+	if unfinished := c.lacking(addrsIn(c.store.Note(noteCopied))); len(unfinished) > 0 && c.store.HasSavedStage() {
 		if err := c.takeBigCommit(ctx, unfinished[0], nil); err != nil && !chunk.IsMissing(err) {
 			return nil, err
 		}
 	}
 	wholeAt := c.store.WholeAt()
 	isFar := c.addresses != nil || wholeAt == 0 || c.store.Head().Position-wholeAt > shortGap
-	for more := isFar && !c.store.HasSavedCrawl(); more; {
+	for more := isFar && !c.store.HasSavedStage(); more; {
 		var err error
 		if more, err = c.takeCopy(ctx, roots); err != nil {
 			return nil, err
@@ -241,7 +241,7 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	c.commits = 0
 	parts := &partReader{spool: s.spool}
 	// A big commit that was saved half way must be finished first, which the next call does.
-	if err := c.takeCommits(ctx, parts); errors.Is(err, syscall.ENOSPC) || err != nil && c.store.HasSavedCrawl() {
+	if err := c.takeCommits(ctx, parts); errors.Is(err, syscall.ENOSPC) || err != nil && c.store.HasSavedStage() {
 		return false, err
 	}
 	if c.commits == 0 {

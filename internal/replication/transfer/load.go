@@ -55,25 +55,23 @@ type load struct {
 	cached bool
 	// take is called once for each chunk, in any order, with its index. It must keep neither form of the chunk.
 	take func(index int, c chunk.Chunk, packed chunk.Packed) error
-	// publish, if not nil, makes what was taken so far nearby, for the loads that wait for this one.
-	publish func(context.Context) error
 
 	addrs []chunk.Addr
 	taken []bool
 	data  []byte
 }
 
-// run fails with a *chunk.MissingError if a source has answered that it cannot be had, and else with errOutage.
-func (l *load) run(ctx context.Context, addrs []chunk.Addr) error {
-	l.addrs, l.taken = addrs, make([]bool, len(addrs))
+// want sets the chunks to load.
+func (l *load) want(addrs []chunk.Addr) { l.addrs, l.taken = addrs, make([]bool, len(addrs)) }
+
+// run loads the chunks that have yet to be taken. It fails with a *chunk.MissingError if a source has answered that one
+// cannot be had, and else with errOutage.
+func (l *load) run(ctx context.Context) error {
 	if err := l.takeNearby(); err != nil {
 		return err
 	}
-	own, others, land := l.flights.join(l.urgency, addrs, l.lacking())
+	own, others, land := l.flights.join(l.urgency, l.addrs, l.lacking())
 	err := l.fetch(ctx, own)
-	if err == nil && l.publish != nil {
-		err = l.publish(ctx)
-	}
 	land()
 	if err != nil || len(others) == 0 {
 		return err
@@ -230,9 +228,10 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 		data = c.Data // the load takes no other chunk, so its buffer is not used again
 		return nil
 	}
+	l.want([]chunk.Addr{addr})
 	for cause := errOutage; ; l.patience = min(2*l.patience, sessionPatience) {
 		l.from = x.sources.Load().addresses
-		err := l.run(limited, []chunk.Addr{addr})
+		err := l.run(limited)
 		if errors.Is(err, errOutage) {
 			cause = err
 		} else if err == nil || limited.Err() == nil {

@@ -72,11 +72,11 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 	for at, i := range indexes {
 		addrs[at] = request.addrs[i]
 	}
+	l.want(addrs)
 	var mayAsk bool
 	if l.from, mayAsk = c.above(request.hops); mayAsk {
-		return l.run(ctx, addrs)
+		return l.run(ctx)
 	}
-	l.addrs, l.taken = addrs, make([]bool, len(addrs))
 	return l.takeNearby()
 }
 

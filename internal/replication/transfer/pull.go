@@ -3,11 +3,8 @@ package transfer
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -15,10 +12,11 @@ import (
 )
 
 const (
-	// pullWorkers each have one request under way, and hash what it brings. Together they fill 1 Gbit/s at 250 ms.
-	pullWorkers = 32
-	// A pull that fails has to walk again all that it has fetched, or even loses it. So it bears an outage for as long as it
-	// had been running before, from minOutage to maxOutage.
+	// A pull has pullBatches requests under way, of pullBatchSize chunks. Together they fill 1 Gbit/s at 130 ms.
+	pullBatches   = 32
+	pullBatchSize = 256
+	// A pull that fails has to walk again all that it has fetched, or even loses it. So it bears an outage for as long
+	// as it had been running before, from minOutage to maxOutage.
 	minOutage = time.Second
 	maxOutage = 5 * time.Minute
 	// saveInterval is the most work that a crash takes from a resumable pull.
@@ -27,7 +25,9 @@ const (
 
 // Pull makes all that roots reach present, starting from the chunks at hand and fetching the rest from the node at
 // address. It makes no connection if nothing is missing. If that node lacks a chunk too: *chunk.MissingError.
-func (x *Exchange) Pull(ctx context.Context, address string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
+func (x *Exchange) Pull(
+	ctx context.Context, address string, roots []chunk.Addr, atHand []chunk.Chunk,
+) (*store.Lease, error) {
 	return route{Exchange: x, addresses: []string{address}}.pull(ctx, roots, atHand)
 }
 
@@ -66,155 +66,101 @@ func (r route) from() []string {
 	return r.sources.Load().addresses
 }
 
-func (r route) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
-	crawl, err := r.store.NewCrawl(ctx, roots, atHand)
-	if err != nil {
-		return nil, err
-	}
-	defer crawl.Close()
-	return (&pull{route: r, crawl: crawl}).finish(ctx, nil)
-}
-
-// pull fetches what a crawl wants.
+// pull fills one stage.
 type pull struct {
 	route
+	stage     *store.Stage
 	resumable bool
-
-	crawl   *store.Crawl
-	workers atomic.Int64
-	pulled  atomic.Uint64
-	began   time.Time
+	pulled    atomic.Uint64
+	began     time.Time
 	// worked is the time from began to the latest chunk, and saved that to the latest save.
 	worked, saved atomic.Int64
 }
 
-// resume is a pull that keeps what it has if it fails. It begins with the chunks that are next in parts, unless that is nil.
-func (r route) resume(ctx context.Context, roots []chunk.Addr, parts *partReader) (lease *store.Lease, err error) {
-	p := &pull{route: r, resumable: true}
-	if p.crawl, err = p.store.ResumeCrawl(ctx, roots); err != nil {
+func (r route) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
+	p := &pull{route: r, stage: r.store.NewStage()}
+	defer p.stage.Close()
+	for _, c := range atHand {
+		if err := p.stage.PutChunk(ctx, c); err != nil {
+			return nil, err
+		}
+	}
+	return p.finish(ctx, roots, nil)
+}
+
+// resume is a pull that keeps what it has if it fails. It begins with the chunks that are next in parts, which may be nil.
+func (r route) resume(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
+	stage, err := r.store.ResumeStage(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer p.crawl.Close()
-	switch lease, err = p.finish(ctx, parts); {
+	defer stage.Close()
+	p := &pull{route: r, stage: stage, resumable: true}
+	lease, err := p.finish(ctx, roots, parts)
+	switch {
 	case err == nil:
 	case IsOwnFault(err):
 		// This disk may be full, or what was saved damaged.
-		p.crawl.Close()
-		err = errors.Join(err, p.store.DropSavedCrawl(ctx))
+		stage.Close()
+		err = errors.Join(err, p.store.DropSavedStage(ctx))
 	case p.pulled.Load() > 0:
-		grown, saveErr := p.crawl.Save(context.WithoutCancel(ctx))
+		grown, saveErr := stage.Save(context.WithoutCancel(ctx))
 		p.progress.note(p.pulled.Load(), grown && saveErr == nil)
 		err = errors.Join(err, saveErr)
 	}
 	return lease, err
 }
 
-func (p *pull) saveIfDue(ctx context.Context) error {
-	last, now := p.saved.Load(), p.worked.Load()
-	if !p.resumable || time.Duration(now-last) < saveInterval || !p.saved.CompareAndSwap(last, now) {
-		return nil
-	}
-	_, err := p.crawl.Save(ctx)
-	return err
-}
-
-func (p *pull) took(bytes int) {
-	p.progress.note(p.pulled.Add(uint64(bytes)), false)
-	p.worked.Store(int64(time.Since(p.began)))
-}
-
-func (p *pull) finish(ctx context.Context, parts *partReader) (*store.Lease, error) {
+func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
 	p.began = time.Now()
-	defer p.nearby.add(p.crawl.Stage())()
+	defer p.nearby.add(p.stage)()
 	if parts != nil {
-		took := func(bytes int) error {
-			p.took(bytes)
-			return p.saveIfDue(ctx)
-		}
-		if err := p.crawl.Feed(func(stage *store.Stage) error { return p.unpackChunks(ctx, parts, stage, took) }); err != nil {
+		if err := p.unpackChunks(ctx, parts, p.stage, p.took); err != nil {
 			return nil, err
 		}
 	}
-	for {
-		group, working := errgroup.WithContext(ctx)
-		p.workers.Store(0)
-		p.addWorkers(working, group)
-		if err := group.Wait(); err != nil {
+	supplier := chunk.Supplier{Fetch: p.fetch, Batches: pullBatches, BatchSize: pullBatchSize}
+	for wanted := roots; ctx.Err() == nil; {
+		if err := p.stage.Fill(ctx, wanted, supplier); err != nil {
 			return nil, err
 		}
-		lease, err := p.crawl.Admit(ctx)
-		if !chunk.IsMissing(err) {
+		lease, err := p.stage.Admit(ctx, roots)
+		missing, isMissing := errors.AsType[*chunk.MissingError](err)
+		if !isMissing {
 			p.progress.note(p.pulled.Load(), err == nil)
 			return lease, err
 		}
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
+		wanted = missing.Addrs
 	}
+	return nil, ctx.Err()
 }
 
-// addWorkers starts workers while there is work for more.
-func (p *pull) addWorkers(ctx context.Context, group *errgroup.Group) {
-	wanted := int64(min(pullWorkers, (p.crawl.Backlog()+firstBatch-1)/firstBatch))
-	for n := p.workers.Load(); n < wanted; n = p.workers.Load() {
-		if p.workers.CompareAndSwap(n, n+1) {
-			group.Go(func() error {
-				err := p.work(ctx, group)
-				if err != nil {
-					p.crawl.Abandon()
-				}
-				return err
-			})
-		}
+// took counts bytes that have reached the stage, and saves that if it is due.
+func (p *pull) took(ctx context.Context, bytes int) error {
+	p.progress.note(p.pulled.Add(uint64(bytes)), false)
+	last, now := p.saved.Load(), int64(time.Since(p.began))
+	p.worked.Store(now)
+	if !p.resumable || time.Duration(now-last) < saveInterval || !p.saved.CompareAndSwap(last, now) {
+		return nil
 	}
+	_, err := p.stage.Save(ctx)
+	return err
 }
 
-func (p *pull) work(ctx context.Context, group *errgroup.Group) error {
-	crawler := p.crawl.NewCrawler()
-	l := &load{Exchange: p.Exchange, urgency: background, hops: p.hops, patience: sessionPatience, publish: crawler.Publish}
+func (p *pull) fetch(ctx context.Context, addrs []chunk.Addr, put func(chunk.Chunk, chunk.Packed) error) error {
+	l := &load{Exchange: p.Exchange, urgency: background, hops: p.hops, patience: sessionPatience}
+	l.want(addrs)
 	l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
-		p.took(len(packed))
-		return crawler.Put(ctx, c, packed)
+		if err := put(c, packed); err != nil {
+			return err
+		}
+		return p.took(ctx, len(packed))
 	}
-	for batch := (batching{size: firstBatch}); ; {
-		if more, err := crawler.Next(ctx, batch.size); !more {
-			return err
-		}
-		if err := p.saveIfDue(ctx); err != nil {
-			return err
-		}
-		p.addWorkers(ctx, group)
+	for {
 		l.from = p.from()
-		asked := time.Now()
-		err := l.run(ctx, slices.Clone(crawler.Wanted()))
-		batch.adapt(time.Since(asked))
-		if err != nil && !p.sitOut(ctx, err) {
+		if err := l.run(ctx); err == nil || !p.sitOut(ctx, err) {
 			return err
 		}
-	}
-}
-
-// batching keeps a worker's requests as small as will still fill the link. The node below may be waiting for any of their
-// chunks, and trails this one by as long as they queue.
-type batching struct {
-	size     int
-	quickest time.Duration
-}
-
-const (
-	smallestBatch = 16
-	firstBatch    = 128
-	batchQueueing = 150 * time.Millisecond
-)
-
-func (b *batching) adapt(took time.Duration) {
-	if b.quickest == 0 || took < b.quickest {
-		b.quickest = took
-	}
-	if took > min(b.quickest, time.Second/4)+batchQueueing {
-		b.size = max(b.size/2, smallestBatch)
-	} else {
-		b.size = min(b.size*3/2, batchSize)
 	}
 }
 
@@ -222,5 +168,6 @@ func (b *batching) adapt(took time.Duration) {
 func (p *pull) sitOut(ctx context.Context, err error) bool {
 	worked := time.Duration(p.worked.Load())
 	outage := time.Since(p.began) - worked
-	return errors.Is(err, errOutage) && worked > 0 && outage < min(max(worked, minOutage), maxOutage) && parallel.Sleep(ctx, retryInterval)
+	return errors.Is(err, errOutage) && worked > 0 && outage < min(max(worked, minOutage), maxOutage) &&
+		parallel.Sleep(ctx, retryInterval)
 }

@@ -106,7 +106,7 @@ func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chun
 	for parts.nextKind(ctx) == partRoots {
 		roots = append(roots, addrsIn(parts.take())...)
 	}
-	if err := s.x.unpackChunks(ctx, parts, stage, func(int) error { return nil }); err != nil {
+	if err := s.x.unpackChunks(ctx, parts, stage, func(context.Context, int) error { return nil }); err != nil {
 		return nil, err
 	}
 	return roots, parts.err
@@ -147,13 +147,17 @@ func (r *partReader) take() []byte {
 
 // unpackChunks takes parts for as long as they have chunks, and tells took the size of each. It leaves a processor to
 // the log and to queries.
-func (x *Exchange) unpackChunks(ctx context.Context, parts *partReader, stage *store.Stage, took func(int) error) error {
+func (x *Exchange) unpackChunks(
+	ctx context.Context, parts *partReader, stage *store.Stage, took func(context.Context, int) error,
+) error {
 	unpackers, ctx := errgroup.WithContext(ctx)
 	unpackers.SetLimit(max(1, min(runtime.GOMAXPROCS(0)-1, maxUnpackers)))
 	for ctx.Err() == nil && parts.nextKind(ctx) == partChunks {
 		at := parts.offset + partHeader
 		body := parts.take()
-		unpackers.Go(func() error { return cmp.Or(x.unpackPart(ctx, stage, body, parts.spool.disk, at), took(len(body))) })
+		unpackers.Go(func() error {
+			return cmp.Or(x.unpackPart(ctx, stage, body, parts.spool.disk, at), took(ctx, len(body)))
+		})
 	}
 	return cmp.Or(context.Cause(ctx), unpackers.Wait())
 }
