@@ -108,12 +108,17 @@ func (r *rooms) claim(voters []string, bytes int64) (full []string) {
 	return nil
 }
 
-// claimRoom refuses a write of so many bytes if the voters have no room for it, unless it makes room.
-func (g *Group) claimRoom(ctx context.Context, p *reflog.Proposal, bytes int64) error {
-	frees := func(u reflog.Update) bool { return u.Target.IsZero() || u.Force }
-	if bytes <= maxFreeingBytes && (p.Scope == reflog.DropDatabase || slices.ContainsFunc(p.Updates, frees)) {
-		return nil
+// makesRoom reports whether a write may use the margin. A forced move may only if it brings no chunks, since an amended
+// commit and each entry of a mirror force a ref too, and there is no end of those.
+func (w *write) makesRoom() bool {
+	frees := func(u reflog.Update) bool {
+		return u.Expect.Exists() && (u.Target.IsZero() || u.Force && len(w.cargo) == 0)
 	}
+	return len(w.cargo) <= maxFreeingBytes && (w.Scope == reflog.DropDatabase || slices.ContainsFunc(w.Updates, frees))
+}
+
+// claimRoom refuses a write of so many bytes if the voters have no room for it.
+func (g *Group) claimRoom(ctx context.Context, bytes int64) error {
 	var full []string
 	// A collection that is under way may soon give room back.
 	for range collectionPatience / tidyInterval {

@@ -95,7 +95,7 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	notice := bundle.NewNotice(bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}, refs)
 	size := st.Size() - st.shippedBytes
 	// The stage counts bytes before compression, so the voters' own disks have the last word on those of a shipment.
-	if err := g.claimRoom(ctx, p, maxFreeingBytes+1); err != nil {
+	if err := g.claimRoom(ctx, maxFreeingBytes); err != nil {
 		return err
 	}
 	shipment := g.transfer.Ship(notice)

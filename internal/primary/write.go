@@ -65,8 +65,10 @@ func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflo
 	if len(data) > reflog.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", reflog.ErrInvalid, len(data), reflog.MaxEntrySize)
 	}
-	if err := g.claimRoom(ctx, w.Proposal, int64(len(data))); err != nil {
-		return 0, err
+	if !w.makesRoom() {
+		if err := g.claimRoom(ctx, int64(len(data))); err != nil {
+			return 0, err
+		}
 	}
 	t, err := g.tickets.issue(ctx, data)
 	if err != nil {
