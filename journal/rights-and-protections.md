@@ -40,8 +40,8 @@ All databases share one store, and Dolt asks by address.
 Dolt walks from the top, so the search runs only after a restart, or for an address that is refused.
 
 A push could put a branch on a hidden commit by naming its hash. So for a limited user the node denies having a commit or tag that no visible ref reaches, and the push must bring it. The same rule for
-every chunk would need a walk of the database for a push of one row, which shares nearly all its chunks with its parent. So the address of a table or a tree node is still enough to build on it.
-Those are known only to someone who could read the data or a parent of it.
+every chunk would need a walk of the database for a push of one row, which shares nearly all its chunks with its parent. Root values and tables, whose addresses `dolt_hashof_db()` and `dolt_hashof_table()` print, are denied with no search, which costs a push one small chunk for each table.
+The address of a tree node is still enough to build on it. Those are known only to someone who could read the data or a parent of it.
 
 ## What it costs
 

@@ -157,9 +157,10 @@ func (s *Server) search(ctx context.Context, c *caller, f *finder, r *reach, add
 	return nil
 }
 
-// withholds reports whether a chunk of the node is a commit or a tag that the user cannot read in the database. A push
-// must bring such a chunk itself, or its hash would be enough to put a branch on it. The addresses of other chunks are
-// known only to those who have their content or a parent's.
+// withholds reports whether a limited user's push must bring a chunk that the node has, because its address would
+// otherwise be enough to read it. That goes for all whose addresses Dolt prints: commits and tags that the user cannot
+// read in the database, and every root value and table, which cost less to send again than to search for. The addresses
+// of other chunks are known only to those who have their content or a parent's.
 func withholds(
 	ctx context.Context, rights *access.Rights, view repo.View, database string, addr chunk.Addr,
 ) (bool, error) {
@@ -172,7 +173,7 @@ func withholds(
 	data, err := view.Get(ctx, addr)
 	kind := serial.KindOf(data)
 	if err != nil || kind != serial.KindCommit && kind != serial.KindTag {
-		return false, err
+		return kind == serial.KindRootValue || kind == serial.KindTable, err
 	}
 	targets := map[chunk.Addr]bool{}
 	for live, err := range rights.Filter(view).Refs(database, "refs/") {

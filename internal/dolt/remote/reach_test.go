@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -48,6 +49,19 @@ func TestAHashIsNotEnoughToPutABranchOnAHiddenCommit(t *testing.T) {
 
 	require.True(t, limited.has(older))
 	limited.expect(true, limited.prepare(targets{"refs/heads/own/1": older}))
+}
+
+func TestAHashIsNotEnoughToCommitAHiddenDatabase(t *testing.T) {
+	w := newWorld(t, 0)
+	head := w.commit("refs/heads/hidden", "not for all")
+	hidden, err := commit.Load(t.Context(), w, head)
+	require.NoError(t, err)
+	limited := w.open("limited")
+	assert.False(t, limited.has(hidden.Root))
+	own, err := commit.Write(t.Context(), limited, nil, hidden.Root, commit.Meta{Message: "the same tables"})
+	require.NoError(t, err)
+	_, err = limited.prepare(targets{"refs/heads/own/1": own.Addr})()
+	requireRefusal(t, err, codes.FailedPrecondition, "incomplete")
 }
 
 func TestADataURLEndsWithItsUser(t *testing.T) {
