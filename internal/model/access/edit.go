@@ -78,6 +78,8 @@ func (p *Policy) check(e Edit) error {
 	switch {
 	case !slices.Contains([]Action{AddUser, SetPassword, RemoveUser, Grant, Revoke, Protect, Unprotect}, e.Action):
 		return fmt.Errorf("%.40q is not an action", e.Action)
+	case (e.Action == Protect || e.Action == Grant) && isFullName(refs):
+		return fmt.Errorf("%q would match nothing; leave out refs/heads/ or refs/tags/", e.Pattern)
 	case e.Action == Protect && !protected && len(p.Protected) >= maxProtected:
 		return fmt.Errorf("%d patterns are protected, which is the limit; use * to join some", maxProtected)
 	case e.Action == Unprotect && !protected:
@@ -102,4 +104,8 @@ func (p *Policy) check(e Edit) error {
 		return fmt.Errorf("user %q has %d grants, which is the limit; use * to join some", e.User, maxGrants)
 	}
 	return nil
+}
+
+func isFullName(name string) bool {
+	return strings.HasPrefix(name, "refs/heads/") || strings.HasPrefix(name, "refs/tags/")
 }

@@ -183,8 +183,10 @@ func (p *Policy) checkProtection(c reflog.Change) error {
 	if c.Kind == reflog.Create || c.Kind == reflog.Move || c.Ref.IsProperty() {
 		return nil
 	}
+	// No two branches differ in letter case alone, so a pattern in another case can only mean this one.
+	folded := reflog.Ref{Database: c.Ref.Database, Name: strings.ToLower(c.Ref.Name)}
 	for _, pattern := range p.Protected {
-		if pattern.Matches(c.Ref) {
+		if Pattern(strings.ToLower(string(pattern))).Matches(folded) {
 			return fmt.Errorf("%w: %s is protected by %q, and cannot be deleted, renamed or moved by force",
 				ErrDenied, c.Ref, pattern)
 		}

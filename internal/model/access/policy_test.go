@@ -100,6 +100,14 @@ func TestThePrimaryJudgesAWriteByThePolicyAtItsPosition(t *testing.T) {
 	assert.ErrorIs(t, g.write(bot, "refs/heads/bots/1", reflog.Move), ErrDenied, "the namesake is another account")
 }
 
+func TestAProtectionIsNotLostToItsSpelling(t *testing.T) {
+	g := newGroup(t)
+	require.NoError(t, g.write(reflog.Author{}, "refs/heads/release/One", reflog.Create))
+	require.NoError(t, g.edit(Edit{Action: Protect, Pattern: "atlas/Release/o*"}))
+	assert.ErrorIs(t, g.write(reflog.Author{}, "refs/heads/release/One", reflog.Delete), ErrDenied)
+	assert.ErrorContains(t, g.edit(Edit{Action: Protect, Pattern: "atlas/refs/heads/main"}), "leave out refs/heads/")
+}
+
 func TestEditsAgreeWithAPlainModel(t *testing.T) {
 	g, random, hash := newGroup(t), rand.New(rand.NewPCG(1, 2)), hashOf(t, "secret")
 	names := []string{"a", "a.b", "ab"}
