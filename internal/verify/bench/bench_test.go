@@ -54,7 +54,7 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 	dir := t.TempDir()
 	for _, c := range []struct{ flags, figure string }{
 		{"mixed --audit", "bytes_per_change_per_hop"},
-		{"mixed --round-trip 80ms --branches 40", "lag"},
+		{"mixed --round-trip 80ms --set discover=false --branches 40", "lag"},
 		{"branch-lag --round-trip 20ms --loss 2 --burst 5ms --jitter 2ms --pause 100ms --congestion reno", "links"},
 		{"new-replica --hops 2 --link-rate 100Mbit --rival --plain-tcp", "whole_over_plain_tcp"},
 		{"big-commit --hops 2 --round-trip 20ms --link-rate 100Mbit --loss 3 --jitter 5ms", "whole_seconds"},

@@ -36,7 +36,7 @@ func (t *trial) mixed(ctx context.Context, depth drive.Depth, happen event) erro
 	if t.Queries == 0 {
 		load.Readers = 0
 	}
-	before, err := t.bed.Received(ctx)
+	before, err := t.bed.Traffic(ctx)
 	if err != nil {
 		return err
 	}
@@ -44,12 +44,13 @@ func (t *trial) mixed(ctx context.Context, depth drive.Depth, happen event) erro
 	if err != nil {
 		return err
 	}
-	after, err := t.bed.Received(ctx)
+	after, err := t.bed.Traffic(ctx)
 	if err != nil {
 		return err
 	}
-	if happen == nil && played.plan.Count > 0 {
-		t.result.BytesPerChange = (after - before) / int64(played.plan.Count)
+	if happen == nil && played.plan.Count > 0 && len(target.Replicas) > 0 {
+		last := testbed.Flow{To: target.Replicas[len(target.Replicas)-1].Name}
+		t.result.BytesPerChange = (after[last] - before[last]) / int64(played.plan.Count)
 	}
 	return t.audit(ctx, target, played, depth)
 }

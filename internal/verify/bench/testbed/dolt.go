@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 )
@@ -20,8 +21,7 @@ import (
 type Dolt struct {
 	binary, dir string
 	layout      Layout
-	// servers has the primary first.
-	servers []*server
+	servers
 }
 
 const (
@@ -66,19 +66,17 @@ func (d *Dolt) start(ctx context.Context, name, variables string, cpus int) erro
 	if cpus > 0 {
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", cpus))
 	}
-	started, err := startServer(ctx, loopback{}, "dolt "+name, port, cmd, d.path(name+".log"))
-	if err == nil {
-		d.servers = append(d.servers, started)
+	m := config.Member{Name: "dolt " + name, Role: status.Replica}
+	if name == doltPrimary {
+		m.Role = status.Primary
 	}
-	return err
+	return d.servers.start(ctx, loopback{}, m, port, cmd, d.path(name+".log"))
 }
 
 // Target implements Bed.
 func (d *Dolt) Target(context.Context) (drive.Target, error) {
-	target := drive.Target{Dolt: true, Login: drive.Login{User: "root"}, Primaries: []drive.Server{d.servers[0].Server}}
-	for _, server := range d.servers[1:] {
-		target.Replicas = append(target.Replicas, server.Server)
-	}
+	target := d.target()
+	target.Dolt = true
 	return target, nil
 }
 
@@ -120,31 +118,19 @@ func (d *Dolt) Populate(ctx context.Context) error {
 	return nil
 }
 
-// Processes implements Bed.
-func (d *Dolt) Processes() (processes []Process) {
-	role := status.Primary
-	for _, server := range d.servers {
-		processes, role = append(processes, Process{server.Name, role, server.process.Pid}), status.Replica
-	}
-	return processes
-}
-
-// Received implements Bed. There is no wire to count on, so it is the size of the remote.
-func (d *Dolt) Received(context.Context) (bytes int64, err error) {
+// Traffic implements Bed. There is no wire to count on, so it gives the last replica the size of the remote.
+func (d *Dolt) Traffic(context.Context) (Traffic, error) {
+	traffic, last := Traffic{}, Flow{To: d.servers[len(d.servers)-1].Name}
 	if d.layout.Replicas == 0 {
-		return 0, nil
+		return traffic, nil
 	}
-	err = filepath.Walk(d.path("remote"), func(_ string, info fs.FileInfo, err error) error {
+	return traffic, filepath.Walk(d.path("remote"), func(_ string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() {
-			bytes += info.Size()
+			traffic[last] += info.Size()
 		}
 		return err
 	})
-	return bytes, err
 }
-
-// Traffic implements Bed. The servers do not talk to each other.
-func (*Dolt) Traffic(context.Context) (Traffic, error) { return Traffic{}, nil }
 
 // Close implements Bed.
 func (d *Dolt) Close() {

@@ -106,16 +106,6 @@ func (e *Existing) Processes() (processes []Process) {
 	return processes
 }
 
-// Received implements Bed.
-func (e *Existing) Received(ctx context.Context) (int64, error) {
-	replicas := e.nodes(status.Replica)
-	if len(replicas) == 0 {
-		return 0, nil
-	}
-	node, err := e.Progress(ctx, replicas[len(replicas)-1].Name)
-	return node.BytesReceived, err
-}
-
 // Traffic implements Bed, by each follower's own count.
 func (e *Existing) Traffic(ctx context.Context) (Traffic, error) {
 	traffic := Traffic{}

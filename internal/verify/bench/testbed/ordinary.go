@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 )
 
@@ -25,8 +25,7 @@ type Ordinary struct {
 	layout  Layout
 	network *Network
 	driver  drive.Driver
-	// servers has the primary, the relays and the replicas, in that order.
-	servers []*server
+	servers
 }
 
 // nobody is the user that the servers run as in place of root, which they refuse.
@@ -62,13 +61,13 @@ func (o *Ordinary) startAll(ctx context.Context) error {
 	if err := o.run(ctx, create...); err != nil {
 		return err
 	}
-	if err := o.start(ctx, empty, "primary", netip.AddrPort{}); err != nil {
+	if err := o.start(ctx, empty, config.Member{Name: "primary", Role: status.Primary}, netip.AddrPort{}); err != nil {
 		return err
 	}
 	for _, m := range o.layout.followers() {
 		// Any name that is not a follower's is a primary's.
 		upstream := max(0, slices.IndexFunc(o.servers, func(s *server) bool { return s.Name == m.Upstreams[0] }))
-		if err := o.start(ctx, empty, m.Name, netip.MustParseAddrPort(o.servers[upstream].Address)); err != nil {
+		if err := o.start(ctx, empty, m, netip.MustParseAddrPort(o.servers[upstream].Address)); err != nil {
 			return err
 		}
 	}
@@ -76,8 +75,8 @@ func (o *Ordinary) startAll(ctx context.Context) error {
 }
 
 // start runs a server on a copy of the directory empty. The primary has the zero upstream.
-func (o *Ordinary) start(ctx context.Context, empty, name string, upstream netip.AddrPort) error {
-	dir, host := filepath.Join(o.dir, name), o.network.place(name)
+func (o *Ordinary) start(ctx context.Context, empty string, m config.Member, upstream netip.AddrPort) error {
+	dir, host := filepath.Join(o.dir, m.Name), o.network.place(m.Name)
 	port, err := freePort()
 	if err = cmp.Or(err, o.run(ctx, "cp", "-a", empty, dir)); err != nil {
 		return err
@@ -90,11 +89,7 @@ func (o *Ordinary) start(ctx context.Context, empty, name string, upstream netip
 	if err != nil {
 		return err
 	}
-	s, err := startServer(ctx, host, name, port, o.command(context.WithoutCancel(ctx), args), dir+".log")
-	if err == nil {
-		o.servers = append(o.servers, s)
-	}
-	return err
+	return o.servers.start(ctx, host, m, port, o.command(context.WithoutCancel(ctx), args), dir+".log")
 }
 
 // postgres returns the command of one server.
@@ -148,43 +143,15 @@ func (o *Ordinary) run(ctx context.Context, args ...string) error {
 
 // Target implements Bed.
 func (o *Ordinary) Target(context.Context) (drive.Target, error) {
-	target := drive.Target{
-		Ordinary: o.kind, Driver: o.driver, Dial: o.network.dialer(),
-		Login:     drive.Login{User: "root"},
-		Primaries: []drive.Server{o.servers[0].Server},
-	}
-	for _, s := range o.servers[1+o.layout.Relays:] {
-		target.Replicas = append(target.Replicas, s.Server)
-	}
+	target := o.target()
+	target.Ordinary, target.Driver, target.Dial = o.kind, o.driver, o.network.dialer()
 	return target, nil
 }
 
 // Populate implements Bed. The servers got the data as it was written.
 func (*Ordinary) Populate(context.Context) error { return nil }
 
-// Processes implements Bed. PostgreSQL does its work in child processes, so they are listed too.
-func (o *Ordinary) Processes() (processes []Process) {
-	for i, s := range o.servers {
-		role := status.Replica
-		if i == 0 {
-			role = status.Primary
-		} else if i <= o.layout.Relays {
-			role = status.Relay
-		}
-		processes = append(processes, Process{s.Name, role, s.process.Pid})
-		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", s.process.Pid)) // none if it has ended
-		for child := range strings.FieldsSeq(string(children)) {
-			pid, _ := strconv.Atoi(child)
-			processes = append(processes, Process{s.Name, role, pid})
-		}
-	}
-	return processes
-}
-
-// Received implements Bed. Nothing counts bytes here.
-func (*Ordinary) Received(context.Context) (int64, error) { return 0, nil }
-
-// Traffic implements Bed.
+// Traffic implements Bed. The servers count no bytes.
 func (*Ordinary) Traffic(context.Context) (Traffic, error) { return Traffic{}, nil }
 
 // Close implements Bed. The data is thrown away, so no server needs to save it.

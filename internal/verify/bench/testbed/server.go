@@ -6,18 +6,48 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 )
 
 // server is a process of another database.
 type server struct {
 	drive.Server
+	role    status.Role
 	process *os.Process
 	ended   chan struct{}
+}
+
+// servers has the primary first.
+type servers []*server
+
+func (all servers) target() drive.Target {
+	target := drive.Target{Login: drive.Login{User: "root"}, Primaries: []drive.Server{all[0].Server}}
+	for _, s := range all {
+		if s.role == status.Replica {
+			target.Replicas = append(target.Replicas, s.Server)
+		}
+	}
+	return target
+}
+
+// Processes implements Bed. PostgreSQL does its work in child processes, so they are listed too.
+func (all servers) Processes() (processes []Process) {
+	for _, s := range all {
+		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", s.process.Pid)) // none if it has ended
+		for field := range strings.FieldsSeq(fmt.Sprintf("%d %s", s.process.Pid, children)) {
+			pid, _ := strconv.Atoi(field)
+			processes = append(processes, Process{s.Name, s.role, pid})
+		}
+	}
+	return processes
 }
 
 func freePort() (int, error) {
@@ -28,13 +58,13 @@ func freePort() (int, error) {
 	return free.Addr().(*net.TCPAddr).Port, free.Close()
 }
 
-// startServer returns once the command listens on the port. It leaves nothing running if it fails.
-func startServer(
-	ctx context.Context, host localcluster.Host, name string, port int, cmd *exec.Cmd, logPath string,
-) (*server, error) {
+// start adds a server once its command listens on the port. It leaves nothing running if it fails.
+func (all *servers) start(
+	ctx context.Context, host localcluster.Host, m config.Member, port int, cmd *exec.Cmd, logPath string,
+) error {
 	log, err := os.Create(logPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer log.Close()
 	if cmd.SysProcAttr == nil {
@@ -42,25 +72,26 @@ func startServer(
 	}
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr.Pdeathsig = log, log, syscall.SIGKILL
 	if err := host.Start(cmd); err != nil {
-		return nil, err
+		return err
 	}
-	s := &server{drive.Server{Name: name, Address: fmt.Sprint(host.IP(), ":", port)}, cmd.Process, make(chan struct{})}
+	address := fmt.Sprint(host.IP(), ":", port)
+	s := &server{drive.Server{Name: m.Name, Address: address}, m.Role, cmd.Process, make(chan struct{})}
 	go func() {
 		_ = cmd.Wait() // its log says why
 		close(s.ended)
 	}()
 	for {
 		if probe, err := host.DialContext(ctx, "tcp", s.Address); err == nil {
-			_ = probe.Close()
-			return s, nil
+			*all = append(*all, s)
+			return probe.Close()
 		}
 		select {
 		case <-s.ended:
 			text, _ := os.ReadFile(logPath)
-			return nil, fmt.Errorf("%s ended: %s", name, text)
+			return fmt.Errorf("%s ended: %s", m.Name, text)
 		case <-ctx.Done():
 			s.stop(syscall.SIGKILL)
-			return nil, ctx.Err()
+			return ctx.Err()
 		case <-time.After(20 * time.Millisecond):
 		}
 	}

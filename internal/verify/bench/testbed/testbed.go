@@ -19,8 +19,6 @@ type Bed interface {
 	Populate(ctx context.Context) error
 	// Processes lists the nodes that run on this machine.
 	Processes() []Process
-	// Received counts the bytes that have crossed the last hop to the last replica.
-	Received(ctx context.Context) (int64, error)
 	// Traffic has the bytes that each node says it has received.
 	Traffic(ctx context.Context) (Traffic, error)
 	Close()
