@@ -34,16 +34,18 @@ func indexBytes(runs []*index.Run) (bytes int64) {
 	return bytes
 }
 
-// spareBytes is the free space beyond the reserve. That has room for what waits in memory, a new index and a pack.
+// spareBytes is the free space beyond the reserve, once what waits in memory is written. The reserve has room for two
+// flushes, a new index and a pack.
 func (s *Store) spareBytes() (spare, reserve int64) {
-	saved := s.state.Load().saved
+	now := s.state.Load()
+	saved := now.saved
 	var packed int64
 	for _, p := range saved.Packs {
 		packed += p.Live
 	}
 	free, total := s.diskSpace()
 	reserve = min(total/8, 2*int64(s.limits.waitingBytes)+2*indexBytes(saved.Index)+2*min(packed, s.limits.packBytes))
-	return free - reserve, reserve
+	return free - reserve - int64(now.waitingBytes), reserve
 }
 
 // Room describes the disk, in bytes.
@@ -64,7 +66,7 @@ func (s *Store) Room() Room {
 		s.collecting.Release(1)
 	}
 	waiting := int64(s.state.Load().waitingBytes)
-	return Room{Spare: spare - waiting, Used: s.Stats().DiskBytes + waiting, Total: total, Collecting: !idle}
+	return Room{Spare: spare, Used: s.Stats().DiskBytes + waiting, Total: total, Collecting: !idle}
 }
 
 // maxAllowance is how much is stored between two looks at the disk, which others may be filling too.
