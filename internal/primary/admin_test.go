@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -59,7 +60,7 @@ func TestVotersAreReplacedAndRemoved(t *testing.T) {
 
 func (n *node) promote(wantRecovered bool) reflog.Mark {
 	r, st := n.rig, n.openStore()
-	opts := PromoteOptions{Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: n.fs(), Self: n.voter, Peers: r.voters()}
+	opts := PromoteOptions{Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: n.voter, Peers: r.voters()}
 	opts.GroupSecret = n.credentials.GroupSecret
 	before := st.Head()
 	plan, err := PlanPromotion(r.Context(), opts)
@@ -116,7 +117,7 @@ func TestPromotingAReplicaRaisesTheFloorToItsHead(t *testing.T) {
 	r := &rig{TB: t}
 	r.found(0)
 	n := r.addNode()
-	st, err := store.Open(store.Options{Dir: n.dir, FS: n.fs(), Cluster: n.credentials.Cluster, Format: chunktest.Format{}, Logger: n.logger()})
+	st, err := store.Open(store.Options{Dir: n.dir, FS: disktest.Over(n.fs()), Cluster: n.credentials.Cluster, Format: chunktest.Format{}, Logger: n.logger()})
 	require.NoError(t, err)
 	main := r.applyTo(st, 4)
 	require.NoError(t, st.Close())
@@ -152,7 +153,7 @@ func TestAGroupIsFoundedOnSeededStores(t *testing.T) {
 	source.edit(main, 3)
 	_, err := source.store.Seed(t.Context(), "/seed")
 	require.NoError(t, err)
-	require.ErrorContains(t, bootstrap(t.Context(), source.store, source.fs(), source.dir, r.voters()), "already")
+	require.ErrorContains(t, bootstrap(t.Context(), source.store, disktest.Over(source.fs()), source.dir, r.voters()), "already")
 	source.stop()
 
 	r.nodes = nil

@@ -7,8 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/wal"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -19,10 +18,10 @@ import (
 // bootstrapped with the same list and the same data; voters that were not ignore each other.
 // It refuses a directory that has a Raft log: that is a voter's already, and only Promote may start a group from it.
 func Bootstrap(ctx context.Context, st *store.Store, dir string, voters []Voter) error {
-	return bootstrap(ctx, st, vfs.Default, dir, voters)
+	return bootstrap(ctx, st, disk.System, dir, voters)
 }
 
-func bootstrap(ctx context.Context, st *store.Store, disk vfs.FS, dir string, voters []Voter) error {
+func bootstrap(ctx context.Context, st *store.Store, filesystem disk.FS, dir string, voters []Voter) error {
 	if len(voters) == 0 || len(voters) > consensus.MaxMembers {
 		return fmt.Errorf("a primary group has 1 to %d voters, not %d", consensus.MaxMembers, len(voters))
 	}
@@ -36,7 +35,7 @@ func bootstrap(ctx context.Context, st *store.Store, disk vfs.FS, dir string, vo
 		}
 		membership.Members = append(membership.Members, consensus.Member{Name: voter.Name, Address: voter.Address})
 	}
-	if record, err := readLog(disk, dir); err != nil || record.Term != 0 {
+	if record, err := readLog(filesystem, dir); err != nil || record.Term != 0 {
 		return errors.Join(fmt.Errorf("%s is a voter's data directory already: serve it, or promote it", dir), err)
 	}
 	// Notes that came with a seed may differ between the founders, so all start without.
@@ -46,11 +45,11 @@ func bootstrap(ctx context.Context, st *store.Store, disk vfs.FS, dir string, vo
 	if err != nil {
 		return err
 	}
-	return createLog(ctx, st, disk, dir, first)
+	return createLog(ctx, st, filesystem, dir, first)
 }
 
-func readLog(disk vfs.FS, dir string) (consensus.Record, error) {
-	log, record, err := wal.Open(disk, raftDir(disk, dir))
+func readLog(filesystem disk.FS, dir string) (consensus.Record, error) {
+	log, record, err := wal.Open(filesystem, raftDir(dir))
 	if err != nil {
 		return record, err
 	}
@@ -69,9 +68,9 @@ func (m *machine) found(ctx context.Context, s *step, membership consensus.Membe
 }
 
 // createLog is the last step in founding a group. Until then the node is a blank voter, which does nothing.
-func createLog(ctx context.Context, st *store.Store, disk vfs.FS, dir string, first consensus.Record) error {
+func createLog(ctx context.Context, st *store.Store, filesystem disk.FS, dir string, first consensus.Record) error {
 	if err := st.Sync(ctx); err != nil {
 		return err
 	}
-	return wal.Create(disk, raftDir(disk, dir), first)
+	return wal.Create(filesystem, raftDir(dir), first)
 }

@@ -10,14 +10,15 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -76,7 +77,7 @@ type Options struct {
 	// Dir is the data directory. The Raft log is kept in its subdirectory "raft".
 	Dir string
 	// FS is nil for the real disk.
-	FS vfs.FS
+	FS disk.FS
 	// RaftLogBytes is how much applied Raft log is kept for a voter that falls behind. Zero means 32 MiB, or less on
 	// a small disk.
 	RaftLogBytes int64
@@ -148,7 +149,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		return nil, fmt.Errorf("%w: it was a follower's, and %w", store.ErrCorrupt, err)
 	}
 	if opts.FS == nil {
-		opts.FS = vfs.Default
+		opts.FS = disk.System
 	}
 	opts.RaftLogBytes = cmp.Or(opts.RaftLogBytes, min(defaultRaftLogBytes, opts.Store.Room().Total/32))
 	g := &Group{
@@ -193,20 +194,20 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	return g, nil
 }
 
-func raftDir(disk vfs.FS, dir string) string { return disk.PathJoin(dir, "raft") }
+func raftDir(dir string) string { return filepath.Join(dir, "raft") }
 
 // openLog starts afresh if the log is damaged. The voter is then blank, and trusts only a leader.
 func (g *Group) openLog() (record consensus.Record, err error) {
-	disk := g.opts.FS
-	dir := raftDir(disk, g.opts.Dir)
-	if g.log, record, err = wal.Open(disk, dir); !errors.Is(err, wal.ErrDamaged) {
+	filesystem := g.opts.FS
+	dir := raftDir(g.opts.Dir)
+	if g.log, record, err = wal.Open(filesystem, dir); !errors.Is(err, wal.ErrDamaged) {
 		return record, err
 	}
 	g.opts.Logger.Error("setting the Raft log aside; this voter must catch up from the others", "error", err)
-	if err := wal.SetAside(disk, dir); err != nil {
+	if err := wal.SetAside(filesystem, dir); err != nil {
 		return record, err
 	}
-	g.log, record, err = wal.Open(disk, dir)
+	g.log, record, err = wal.Open(filesystem, dir)
 	return record, err
 }
 

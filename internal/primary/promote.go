@@ -9,8 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -44,7 +43,7 @@ type PromoteOptions struct {
 	Format chunk.Format
 	Dir    string
 	// FS is nil for the real disk.
-	FS   vfs.FS
+	FS   disk.FS
 	Self Voter
 	// Peers are the voters that the node's configuration lists. It will not wait for them.
 	Peers []Voter
@@ -65,7 +64,7 @@ func PlanPromotion(ctx context.Context, opts PromoteOptions) (plan Promotion, er
 	if plan.machine, err = loadMachine(st, opts.Format, opts.GroupSecret); err != nil {
 		return plan, err
 	}
-	if plan.log, err = readLog(cmp.Or(opts.FS, vfs.Default), opts.Dir); err != nil && !errors.Is(err, wal.ErrDamaged) {
+	if plan.log, err = readLog(cmp.Or(opts.FS, disk.System), opts.Dir); err != nil && !errors.Is(err, wal.ErrDamaged) {
 		return plan, err
 	}
 	plan.Head, plan.Floor = st.Head().Mark, st.Oldest()
@@ -130,7 +129,7 @@ func Promote(ctx context.Context, opts PromoteOptions) (reflog.Mark, error) {
 	if err != nil {
 		return reflog.Mark{}, err
 	}
-	return s.batch.Entry.Mark, createLog(ctx, st, cmp.Or(opts.FS, vfs.Default), opts.Dir, first)
+	return s.batch.Entry.Mark, createLog(ctx, st, cmp.Or(opts.FS, disk.System), opts.Dir, first)
 }
 
 // closeGap records that the store is whole, now that the log says which of its targets are lost.

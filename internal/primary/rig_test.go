@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -77,7 +78,7 @@ func (r *rig) found(voters int) {
 	}
 	for _, n := range r.nodes {
 		st := n.openStore()
-		require.NoError(r, bootstrap(r.Context(), st, n.fs(), n.dir, r.voters()))
+		require.NoError(r, bootstrap(r.Context(), st, disktest.Over(n.fs()), n.dir, r.voters()))
 		require.NoError(r, st.Close())
 	}
 	for _, n := range r.nodes {
@@ -173,7 +174,7 @@ func (n *node) logger() *slog.Logger {
 // openStore flushes only when it must, which leaves the most to the Raft log.
 func (n *node) openStore() *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: n.dir, FS: n.fs(), Cluster: n.credentials.Cluster, Format: chunktest.Format{}, KeepHistory: true,
+		Dir: n.dir, FS: disktest.Over(n.fs()), Cluster: n.credentials.Cluster, Format: chunktest.Format{}, KeepHistory: true,
 		SyncInterval: time.Hour, Logger: n.logger(),
 	})
 	require.NoError(n.rig, err)
@@ -185,7 +186,7 @@ func (n *node) start() {
 	opts := Options{
 		Settings: Settings{Peers: r.voters(), Hold: time.Hour, MinHistory: time.Hour},
 		Self:     status.Self{Name: n.voter.Name, Role: status.Primary}, Credentials: n.credentials,
-		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: n.fs(), Logger: n.logger(),
+		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Logger: n.logger(),
 	}
 	if r.configure != nil {
 		r.configure(&opts)

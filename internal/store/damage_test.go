@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/store/files"
@@ -56,8 +57,8 @@ func TestFlippedByteIsNeverServed(t *testing.T) {
 		info, err := disk.Stat(path)
 		require.NoError(t, err)
 		for range min(40, info.Size()) {
-			opts.FS = disk.CrashClone(vfs.CrashCloneCfg{})
-			flip(t, opts.FS, path, random.Int64N(info.Size()))
+			opts.FS = disktest.Over(disk.CrashClone(vfs.CrashCloneCfg{}))
+			flip(t, disktest.Under(opts.FS), path, random.Int64N(info.Size()))
 			outcome := openDamaged(t, opts, source)
 			outcomes[string(kind)+" "+outcome]++
 			require.False(t, outcome == "refused" && (kind == files.Pack || kind == files.Index), name)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/store/index"
@@ -93,7 +94,7 @@ func TestADeltaOnADamagedBaseIsRepaired(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
 	_, base, edited := amended(f)
 	at := f.entry(base)
-	flip(t, f.opts.FS, filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+10)
+	flip(t, disktest.Under(f.opts.FS), filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+10)
 	view := f.View()
 	defer view.Release()
 	_, err := view.Get(t.Context(), edited)
@@ -220,7 +221,7 @@ func TestADamagedBaseNeedsNoOtherCopyOfItsDeltas(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
 	_, base, edited := amended(f)
 	at := f.entry(base)
-	flip(t, f.opts.FS, filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+10)
+	flip(t, disktest.Under(f.opts.FS), filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+10)
 	f.opts.Repair = func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 		if addr != base {
 			return nil, ErrNoCopy

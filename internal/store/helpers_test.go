@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -32,8 +33,13 @@ func tinyLimits() limits {
 	}
 }
 
+// testOptions takes nil for the real filesystem.
 func testOptions(fs vfs.FS) Options {
-	return Options{Dir: "/node", FS: fs, Cluster: "test", Format: chunktest.Format{}, Logger: slog.New(slog.DiscardHandler)}
+	opts := Options{Dir: "/node", Cluster: "test", Format: chunktest.Format{}, Logger: slog.New(slog.DiscardHandler)}
+	if fs != nil {
+		opts.FS = disktest.Over(fs)
+	}
+	return opts
 }
 
 // refMap is the plain model of a set of refs.

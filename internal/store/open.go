@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/segment"
@@ -23,7 +23,7 @@ import (
 func Open(opts Options) (*Store, error) { return open(opts, defaultLimits()) }
 
 func open(opts Options, limits limits) (*Store, error) {
-	opts.FS, opts.Logger = cmp.Or(opts.FS, files.Disk()), cmp.Or(opts.Logger, slog.Default())
+	opts.FS, opts.Logger = cmp.Or(opts.FS, disk.System), cmp.Or(opts.Logger, slog.Default())
 	dir, err := files.Lock(opts.FS, opts.Dir)
 	if err != nil {
 		return nil, err
@@ -194,8 +194,8 @@ func (s *Store) release() error {
 
 // Discard empties a data directory that is not open, so that the node can copy afresh. filesystem is nil for the real disk.
 // Names that are not the store's are left alone. If it is interrupted, Open says ErrCorrupt and it can be called again.
-func Discard(filesystem vfs.FS, path string) (err error) {
-	dir, err := files.Lock(cmp.Or(filesystem, files.Disk()), path)
+func Discard(filesystem disk.FS, path string) (err error) {
+	dir, err := files.Lock(cmp.Or(filesystem, disk.System), path)
 	if err != nil {
 		return err
 	}

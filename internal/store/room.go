@@ -15,11 +15,11 @@ import (
 
 // diskSpace returns the free and the total bytes. A filesystem that cannot say has no end.
 func (s *Store) diskSpace() (free, total int64) {
-	usage, err := s.opts.FS.GetDiskUsage(s.opts.Dir)
-	if err != nil || usage.TotalBytes == 0 {
+	available, size, err := s.opts.FS.Space(s.opts.Dir)
+	if err != nil || size == 0 {
 		return math.MaxInt64 / 4, math.MaxInt64 / 4
 	}
-	return int64(usage.AvailBytes), int64(usage.TotalBytes)
+	return int64(available), int64(size)
 }
 
 func (s *Store) freeBytes() int64 {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 )
@@ -71,7 +72,7 @@ func TestADirectoryWithTooManyPacksStartsAndJoinsThem(t *testing.T) {
 	require.GreaterOrEqual(t, f.packCount(), 300)
 	require.NoError(t, f.Close())
 
-	opts.FS, limits = &fewDescriptors{FS: opts.FS, most: 80}, roomyLimits()
+	opts.FS, limits = disktest.Over(&fewDescriptors{FS: disktest.Under(opts.FS), most: 80}), roomyLimits()
 	limits.openFiles = 40
 	f.open(opts, limits)
 	f.requireSound()
@@ -226,7 +227,7 @@ func TestCollectionMendsAFullDisk(t *testing.T) {
 	onEachRole(t, func(t *testing.T, opts Options) {
 		limits := roomyLimits()
 		limits.packBytes = 512 << 10
-		opts.FS = smallDisk{opts.FS, 8 << 20}
+		opts.FS = disktest.Over(smallDisk{disktest.Under(opts.FS), 8 << 20})
 		f := newFixture(t, opts, limits)
 		count := 0
 		for ; f.spareBytesAtLeast(60 << 10); count++ {

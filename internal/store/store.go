@@ -16,9 +16,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
@@ -29,7 +29,7 @@ import (
 type Options struct {
 	Dir string
 	// FS is nil for the real disk.
-	FS vfs.FS
+	FS disk.FS
 	// Cluster is recorded in a new directory; a directory of another cluster is refused.
 	Cluster string
 	Format  chunk.Format

@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
@@ -27,16 +27,15 @@ const (
 
 	suffix    = ".raft"
 	spareName = "spare"
-	category  = vfs.WriteCategoryUnspecified
 )
 
 // Log is a directory of segments. Append and Close are for one goroutine; Tidy may run beside them in another.
 type Log struct {
-	fs  vfs.FS
+	fs  disk.FS
 	dir string
 
 	// file is the last segment, or nil if the next record must start a new one.
-	file     vfs.File
+	file     disk.File
 	salt     salt
 	offset   int64
 	sequence uint64
@@ -55,10 +54,10 @@ type segment struct {
 }
 
 // Open reads the log in dir, which need not exist, and returns its records merged. It writes nothing.
-func Open(disk vfs.FS, dir string) (*Log, consensus.Record, error) {
-	l := &Log{fs: disk, dir: dir}
+func Open(filesystem disk.FS, dir string) (*Log, consensus.Record, error) {
+	l := &Log{fs: filesystem, dir: dir}
 	var merged consensus.Record
-	names, err := disk.List(dir)
+	names, err := filesystem.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, merged, err
 	}
@@ -77,43 +76,43 @@ func Open(disk vfs.FS, dir string) (*Log, consensus.Record, error) {
 }
 
 // SetAside moves the log in dir, if there is one, to dir.old in one step, so that no part can pass for the whole.
-func SetAside(disk vfs.FS, dir string) error {
-	if _, err := disk.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+func SetAside(filesystem disk.FS, dir string) error {
+	if _, err := filesystem.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := disk.RemoveAll(dir + ".old"); err != nil {
+	if err := filesystem.RemoveAll(dir + ".old"); err != nil {
 		return err
 	}
-	if err := disk.Rename(dir, dir+".old"); err != nil {
+	if err := filesystem.Rename(dir, dir+".old"); err != nil {
 		return err
 	}
-	return syncDir(disk, disk.PathDir(dir))
+	return syncDir(filesystem, filepath.Dir(dir))
 }
 
 // Create starts a log with one record, and sets aside any that is in dir.
-func Create(disk vfs.FS, dir string, first consensus.Record) error {
-	l := &Log{fs: disk, dir: dir, hasSpare: true}
-	if err := SetAside(disk, dir); err != nil {
+func Create(filesystem disk.FS, dir string, first consensus.Record) error {
+	l := &Log{fs: filesystem, dir: dir, hasSpare: true}
+	if err := SetAside(filesystem, dir); err != nil {
 		return err
 	}
 	if err := l.makeDir(); err != nil {
 		return err
 	}
-	if err := l.fill(disk.PathJoin(dir, spareName)); err != nil {
+	if err := l.fill(filepath.Join(dir, spareName)); err != nil {
 		return err
 	}
 	return errors.Join(l.Append(first), l.Close())
 }
 
 func (l *Log) path(number uint64) string {
-	return l.fs.PathJoin(l.dir, fmt.Sprintf("%012d%s", number, suffix))
+	return filepath.Join(l.dir, fmt.Sprintf("%012d%s", number, suffix))
 }
 
 func (l *Log) replay(number uint64, merged *consensus.Record) (err error) {
 	if err := l.Close(); err != nil {
 		return err
 	}
-	if l.file, err = l.fs.OpenReadWrite(l.path(number), category); err != nil {
+	if l.file, err = l.fs.OpenReadWrite(l.path(number)); err != nil {
 		return err
 	}
 	data, err := io.ReadAll(l.file)
@@ -175,7 +174,7 @@ func (l *Log) Append(r consensus.Record) error {
 	return nil
 }
 
-func writeAt(file vfs.File, data []byte, offset int64) error {
+func writeAt(file disk.File, data []byte, offset int64) error {
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
 	}
@@ -195,11 +194,11 @@ func (l *Log) startSegment() error {
 	} else if err := l.makeDir(); err != nil {
 		return err
 	}
-	source := l.fs.PathJoin(l.dir, "next")
+	source := filepath.Join(l.dir, "next")
 	if l.hasSpare {
-		source = l.fs.PathJoin(l.dir, spareName)
+		source = filepath.Join(l.dir, spareName)
 	}
-	file, err := l.fs.OpenReadWrite(source, category)
+	file, err := l.fs.OpenReadWrite(source)
 	if err != nil {
 		return err
 	}
@@ -222,11 +221,11 @@ func (l *Log) makeDir() error {
 	if err := l.fs.MkdirAll(l.dir, 0o750); err != nil {
 		return err
 	}
-	return syncDir(l.fs, l.fs.PathDir(l.dir))
+	return syncDir(l.fs, filepath.Dir(l.dir))
 }
 
-func syncDir(disk vfs.FS, dir string) error {
-	handle, err := disk.OpenDir(dir)
+func syncDir(filesystem disk.FS, dir string) error {
+	handle, err := filesystem.OpenDir(dir)
 	if err != nil {
 		return err
 	}
@@ -235,7 +234,7 @@ func syncDir(disk vfs.FS, dir string) error {
 
 // Tidy drops the oldest segments while they have no entry after index, and gets a file ready for the next one.
 func (l *Log) Tidy(index uint64) error {
-	spare := l.fs.PathJoin(l.dir, spareName)
+	spare := filepath.Join(l.dir, spareName)
 	for {
 		l.mu.Lock()
 		segments, hasSpare := slices.Clone(l.segments[:min(len(l.segments), 3)]), l.hasSpare
@@ -271,7 +270,7 @@ func (l *Log) Tidy(index uint64) error {
 
 // fill writes real zeros: space that is only reserved would still need the journal when it is first written.
 func (l *Log) fill(path string) error {
-	file, err := l.fs.Create(path, category)
+	file, err := l.fs.Create(path)
 	if err != nil {
 		return err
 	}

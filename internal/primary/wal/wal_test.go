@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
@@ -49,7 +51,7 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 		for range 6 {
 			var crashed *vfs.MemFS
 			var armed bool
-			log, found, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			log, found, err := Open(disktest.Over(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if !armed || op.Kind == errorfs.OpFileWriteAt && random.IntN(100) > 0 {
 					return nil
 				}
@@ -60,7 +62,7 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 					return errors.New("injected")
 				}
 				return nil
-			})), dir)
+			}))), dir)
 			require.NoError(t, err, "seed %d", seed)
 			require.True(t, same(model, found, compacted), "seed %d", seed)
 
@@ -82,7 +84,7 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 			}
 			// The last record was never acknowledged, so it may have got there or not.
 			disk = crashed
-			_, found, err = Open(disk, dir)
+			_, found, err = Open(disktest.Over(disk), dir)
 			require.NoError(t, err, "seed %d", seed)
 			if found.Term != model.Term {
 				model.Merge(pending)
@@ -96,8 +98,8 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 
 func fullLog(t *testing.T) (vfs.FS, *Log) {
 	disk := vfs.NewMem()
-	require.NoError(t, Create(disk, dir, record(1, 1, 0, 0)))
-	log, _, err := Open(disk, dir)
+	require.NoError(t, Create(disktest.Over(disk), dir, record(1, 1, 0, 0)))
+	log, _, err := Open(disktest.Over(disk), dir)
 	require.NoError(t, err)
 	for i := range uint64(12) {
 		require.NoError(t, log.Append(record(1, i+1, 1, SegmentSize/4)))
@@ -115,7 +117,7 @@ func TestTidyReusesOldSegments(t *testing.T) {
 	names, err := disk.List(dir)
 	require.NoError(t, err)
 	require.Len(t, names, 3)
-	_, found, err := Open(disk, dir)
+	_, found, err := Open(disktest.Over(disk), dir)
 	require.NoError(t, err)
 	require.EqualValues(t, 49, found.Entries[len(found.Entries)-1].GetIndex())
 }
@@ -123,7 +125,7 @@ func TestTidyReusesOldSegments(t *testing.T) {
 func TestDamageIsNotTakenForTheEnd(t *testing.T) {
 	flip := func(number uint64, offset int64) func(vfs.FS, *Log) error {
 		return func(disk vfs.FS, log *Log) error {
-			file, err := disk.OpenReadWrite(log.path(number), category)
+			file, err := disktest.Over(disk).OpenReadWrite(log.path(number))
 			if err != nil {
 				return err
 			}
@@ -140,7 +142,7 @@ func TestDamageIsNotTakenForTheEnd(t *testing.T) {
 	} {
 		disk, log := fullLog(t)
 		require.NoError(t, damage(disk, log))
-		_, _, err := Open(disk, dir)
+		_, _, err := Open(disktest.Over(disk), dir)
 		require.ErrorIs(t, err, ErrDamaged, name)
 	}
 }
@@ -160,7 +162,7 @@ func FuzzParseRecord(f *testing.F) {
 func BenchmarkAppend(b *testing.B) {
 	for name, tidy := range map[string]bool{"filled": true, "growing": false} {
 		b.Run(name, func(b *testing.B) {
-			log, _, err := Open(vfs.Default, b.TempDir())
+			log, _, err := Open(disk.System, b.TempDir())
 			require.NoError(b, err)
 			require.NoError(b, log.Append(record(1, 1, 1, SegmentSize)))
 			for i := uint64(2); b.Loop(); i++ {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -43,7 +44,7 @@ func newVoter(t *testing.T, cluster peertest.Cluster, name string, c chunk.Chunk
 		return nil
 	}))
 	st, err := store.Open(store.Options{
-		Dir: "data", FS: disk, Cluster: "test", Format: chunktest.Format{}, Logger: quiet,
+		Dir: "data", FS: disktest.Over(disk), Cluster: "test", Format: chunktest.Format{}, Logger: quiet,
 		Repair: func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 			v.repairs.Add(1)
 			return transfer.Fetch(ctx, v.credentials, *v.sources.Load(), addr)

@@ -9,10 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
@@ -49,7 +49,7 @@ func onARelay(t *testing.T, test func(t *testing.T, x *Exchange)) {
 	synctest.Test(t, func(t *testing.T) {
 		format := chunktest.Format{}
 		st, err := store.Open(store.Options{
-			Dir: "data", FS: vfs.NewMem(), Cluster: "test", Format: format, Logger: slog.New(slog.DiscardHandler),
+			Dir: "data", FS: disktest.Memory(), Cluster: "test", Format: format, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
 		defer st.Close()

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
@@ -61,7 +61,7 @@ func newFamily(t *testing.T) *family {
 
 func (f *family) exchange(name string, role status.Role, siblingAddress string) *Exchange {
 	st, err := store.Open(store.Options{
-		Dir: "data", FS: vfs.NewMem(), Cluster: "test", Format: chunktest.Format{},
+		Dir: "data", FS: disktest.Memory(), Cluster: "test", Format: chunktest.Format{},
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f, err)

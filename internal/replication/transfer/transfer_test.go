@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -33,7 +33,7 @@ type pair struct {
 }
 
 func openStore(t *testing.T, format chunk.Format) *store.Store {
-	st, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Cluster: "test", Format: format, Logger: quiet})
+	st, err := store.Open(store.Options{Dir: "data", FS: disktest.Memory(), Cluster: "test", Format: format, Logger: quiet})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, st.Close()) })
 	return st

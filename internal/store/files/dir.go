@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/relaychain/relaychain/internal/base/disk"
 )
 
 // ErrCorrupt marks damage found on disk.
@@ -22,10 +23,10 @@ const lockName = "LOCK"
 
 // Dir is safe for concurrent use.
 type Dir struct {
-	fs     vfs.FS
+	fs     disk.FS
 	path   string
 	lock   io.Closer
-	self   vfs.File
+	self   disk.File
 	lastID atomic.Uint32
 
 	// mu orders removals before Close: afterwards the names may belong to another process.
@@ -34,11 +35,11 @@ type Dir struct {
 }
 
 // Lock creates the directory if need be, and locks it.
-func Lock(filesystem vfs.FS, path string) (*Dir, error) {
+func Lock(filesystem disk.FS, path string) (*Dir, error) {
 	if err := makeDir(filesystem, path); err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
-	lock, err := filesystem.Lock(filesystem.PathJoin(path, lockName))
+	lock, err := filesystem.Lock(filepath.Join(path, lockName))
 	if cannotCreate := (*fs.PathError)(nil); errors.As(err, &cannotCreate) {
 		return nil, err
 	} else if err != nil {
@@ -60,8 +61,8 @@ func Lock(filesystem vfs.FS, path string) (*Dir, error) {
 }
 
 // makeDir is a durable MkdirAll.
-func makeDir(filesystem vfs.FS, path string) error {
-	parent := filesystem.PathDir(path)
+func makeDir(filesystem disk.FS, path string) error {
+	parent := filepath.Dir(path)
 	if _, err := filesystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err
 	}
@@ -136,7 +137,7 @@ func (d *Dir) ReadAll(name string) ([]byte, error) {
 func (d *Dir) Swap(name string, content []byte) (swapped bool, err error) {
 	err = d.whileOpen(func() error {
 		draft := d.join(name + ".new")
-		handle, err := d.fs.Create(draft, vfs.WriteCategoryUnspecified)
+		handle, err := d.fs.Create(draft)
 		if err != nil {
 			return err
 		}
@@ -158,7 +159,7 @@ func (d *Dir) Swap(name string, content []byte) (swapped bool, err error) {
 
 // Link gives the directory a sealed file of another one, by a hard link if the filesystem allows.
 func (d *Dir) Link(f *File) error {
-	return vfs.LinkOrCopy(d.fs, f.dir.join(f.String()), d.join(f.String()))
+	return disk.LinkOrCopy(d.fs, f.dir.join(f.String()), d.join(f.String()))
 }
 
-func (d *Dir) join(name string) string { return d.fs.PathJoin(d.path, name) }
+func (d *Dir) join(name string) string { return filepath.Join(d.path, name) }

@@ -12,8 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/rawio"
 )
 
@@ -62,7 +61,7 @@ type File struct {
 	Name
 	dir *Dir
 	// handle is nil for a file that is opened on demand.
-	handle vfs.File
+	handle disk.File
 	mapped []byte
 	holds  atomic.Int32
 }
@@ -133,7 +132,7 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 
 // Fill reads bytes that must exist.
 func (f *File) Fill(p []byte, offset int64) error {
-	if f.handle != nil && f.handle.Fd() != vfs.InvalidFd && rawio.ReadCached(f.handle.Fd(), p, offset) {
+	if f.handle != nil && f.handle.Fd() != disk.NoDescriptor && rawio.ReadCached(f.handle.Fd(), p, offset) {
 		return nil
 	}
 	n, err := f.ReadAt(p, offset)

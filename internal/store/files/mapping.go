@@ -5,8 +5,9 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/relaychain/relaychain/internal/base/disk"
 )
 
 // Map makes the first size bytes of a finished file available through Mapped.
@@ -16,7 +17,7 @@ func (f *File) Map(size int64) error {
 	} else if actual < size {
 		return f.Damaged("it has %d bytes of %d", actual, size)
 	}
-	if f.handle.Fd() == vfs.InvalidFd {
+	if f.handle.Fd() == disk.NoDescriptor {
 		f.mapped = make([]byte, size)
 		return f.Fill(f.mapped, 0)
 	}
@@ -36,14 +37,14 @@ func (f *File) Mapped() []byte { return f.mapped }
 
 // StartReading hints that the mapped page at offset is about to be touched. It does not wait for the disk.
 func (f *File) StartReading(offset int64) {
-	if f.handle.Fd() != vfs.InvalidFd {
+	if f.handle.Fd() != disk.NoDescriptor {
 		page := offset - offset%int64(os.Getpagesize())
 		_ = unix.Madvise(f.mapped[page:offset+1], unix.MADV_WILLNEED)
 	}
 }
 
 func (f *File) unmap() {
-	if f.mapped != nil && f.handle.Fd() != vfs.InvalidFd {
+	if f.mapped != nil && f.handle.Fd() != disk.NoDescriptor {
 		_ = unix.Munmap(f.mapped)
 	}
 }

@@ -2,8 +2,6 @@ package files
 
 import (
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // HeaderSize is the length of the text that starts every file: its kind and format version, padded with zeros.
@@ -30,7 +28,7 @@ type Writer struct {
 func (d *Dir) Create(kind Kind) (*Writer, error) {
 	f := &File{Name: Name{ID: d.lastID.Add(1), Kind: kind}, dir: d}
 	err := d.whileOpen(func() (err error) {
-		f.handle, err = d.fs.Create(d.join(f.String()), vfs.WriteCategoryUnspecified)
+		f.handle, err = d.fs.Create(d.join(f.String()))
 		return err
 	})
 	if err != nil {
@@ -88,8 +86,7 @@ func (w *Writer) WriteThrough(data []byte) error {
 
 // WriteBack has the disk begin to write the file up to an offset.
 func (f *File) WriteBack(offset int64) error {
-	_, err := f.handle.SyncTo(offset)
-	return err
+	return f.handle.WriteBack(offset)
 }
 
 // Sync makes all that was appended durable.

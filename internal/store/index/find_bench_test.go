@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
@@ -16,7 +16,7 @@ import (
 // BenchmarkUnfound looks up as many chunks as a large change names, in the index of 2 GB. "cold" needs a real disk under TMPDIR.
 func BenchmarkUnfound(b *testing.B) {
 	const stored, asked = 1 << 20, 128
-	dir, err := files.Lock(vfs.Default, b.TempDir())
+	dir, err := files.Lock(disk.System, b.TempDir())
 	require.NoError(b, err)
 	defer dir.Close()
 	random, entries := rand.NewChaCha8([32]byte{}), make([]Entry, stored)

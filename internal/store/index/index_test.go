@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/pack"
@@ -26,7 +26,7 @@ func crowdedAddr(n int) (addr chunk.Addr) {
 func TestRunsAgreeWithAMap(t *testing.T) {
 	const universe = 300
 	rapid.Check(t, func(t *rapid.T) {
-		dir, err := files.Lock(vfs.NewMem(), "/d")
+		dir, err := files.Lock(disktest.Memory(), "/d")
 		require.NoError(t, err)
 		want := map[chunk.Addr]Entry{}
 		var runs []*Run

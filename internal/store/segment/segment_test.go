@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
@@ -17,7 +17,7 @@ func FuzzSegment(f *testing.F) {
 	f.Add(stepFrame, append(append([]byte{byte(len(entry))}, entry...), 0, 0, 1, 1, 'n', 1, 'v'), []byte("torn"))
 	f.Add(resyncFrame, make([]byte, 10), make([]byte, 40))
 	f.Fuzz(func(t *testing.T, kind byte, body, rest []byte) {
-		dir, err := files.Lock(vfs.NewMem(), "/d")
+		dir, err := files.Lock(disktest.Memory(), "/d")
 		require.NoError(t, err)
 		w, err := Create(dir)
 		require.NoError(t, err)

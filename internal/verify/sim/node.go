@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -60,7 +61,7 @@ func (n *node) boot() {
 
 func (w *world) openStore(name string, disk vfs.FS, keepHistory bool) *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: "data", FS: disk, Cluster: cluster, Format: chunktest.Format{}, KeepHistory: keepHistory,
+		Dir: "data", FS: disktest.Over(disk), Cluster: cluster, Format: chunktest.Format{}, KeepHistory: keepHistory,
 		Logger: silent,
 	})
 	w.must(err, name, "open its store")
