@@ -17,8 +17,8 @@ import (
 const manyAddrs = 4096
 
 // Admit makes what roots reach present, in one step that does not hold up Apply, and keeps it from collection until the
-// lease is released. If anything is absent it fails with a *chunk.MissingError, and may be called again after more puts.
-// The stage keeps its chunks, so it can admit other roots later. Call Sync to be sure that they are durable.
+// lease is released. If anything is absent it fails with a *chunk.MissingError, and may be called again after more
+// puts. The stage keeps its chunks, so it can admit other roots later. Call Sync to be sure that they are durable.
 func (st *Stage) Admit(ctx context.Context, roots []chunk.Addr) (lease *Lease, err error) {
 	defer func() {
 		if err == nil {
@@ -199,7 +199,8 @@ func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
 			}
 			return stack, err
 		}
-		if a.live[entry.Pack] += int64(entry.Length); entry.Leaf {
+		a.live[entry.Pack] += int64(entry.Length)
+		if entry.Leaf {
 			return stack, nil
 		}
 		data, err := a.staged.read(entry)
@@ -211,7 +212,8 @@ func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
 }
 
 func (a *admission) buildOn(addr chunk.Addr) {
-	if a.present = append(a.present, addr); len(a.present) >= manyAddrs {
+	a.present = append(a.present, addr)
+	if len(a.present) >= manyAddrs {
 		a.spare()
 	}
 }

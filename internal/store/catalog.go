@@ -168,7 +168,8 @@ func (c *catalog) countStored(stored []index.Entry) {
 
 func (c *catalog) young() []*index.Run { return c.Index[c.Old:] }
 
-// replaceRuns puts one run or none in the place of neighbouring runs, which are all shared, all otherwise old, or all young.
+// replaceRuns puts one run or none in the place of neighbouring runs, which are all shared, all otherwise old, or all
+// young.
 func (c *catalog) replaceRuns(runs []*index.Run, held stakes, by ...*index.Run) {
 	for _, run := range runs {
 		delete(c.Stakes, run.File.ID)

@@ -55,15 +55,17 @@ func (s *Store) Collect(ctx context.Context, opts CollectOptions) (Collected, er
 	defer s.collecting.Release(1)
 	result, err := s.collect(ctx, opts)
 	result.Duration = time.Since(started)
+	s.noCopyPasses++
 	if !errors.Is(err, ErrNoCopy) {
 		s.noCopyPasses = 0
-	} else if s.noCopyPasses++; s.noCopyPasses >= hopelessPasses {
+	} else if s.noCopyPasses >= hopelessPasses {
 		err = s.noteDamage(fmt.Errorf("%w: collection cannot go on: %w", ErrCorrupt, err))
 	}
 	return result, err
 }
 
-// hopelessPasses in a row that need a chunk which nobody has mean damage. One may only be a moment behind the other nodes.
+// hopelessPasses in a row that need a chunk which nobody has mean damage. One may only be a moment behind the other
+// nodes.
 const hopelessPasses = 3
 
 func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, error) {
@@ -77,7 +79,8 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 		}
 	}
 	// The log says what a gap consists of, so it stays, unless its chunks may be what leaves no room to fill the gap.
-	if result.Floor = min(opts.Floor, s.Durable().Position); !s.opts.KeepHistory || !s.isShortOfRoom() {
+	result.Floor = min(opts.Floor, s.Durable().Position)
+	if !s.opts.KeepHistory || !s.isShortOfRoom() {
 		result.Floor = min(result.Floor, s.WholeAt())
 	}
 	var pacer *pace.Pacer
@@ -105,7 +108,9 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 	if !opts.Full && tail.first == saved.Old && (stamp == s.lastPass || !s.isRoutinePassDue(result.Floor)) {
 		return result, nil
 	}
-	p := &pass{store: s, result: &result, pacer: pacer, firstOf: func(saved *catalog) int { return s.dueTail(saved).first }}
+	p := &pass{
+		store: s, result: &result, pacer: pacer, firstOf: func(saved *catalog) int { return s.dueTail(saved).first },
+	}
 	started := time.Now()
 	err := p.run(ctx)
 	if !opts.DryRun && !opts.Full && 4*result.BytesFreed < tail.dead {
@@ -206,10 +211,11 @@ func (s *Store) mergeAllRefs(ctx context.Context, pacer *pace.Pacer) error {
 // FullPassDue reports whether there is reason to look for garbage that the stakes do not show, or the disk is full.
 func (s *Store) FullPassDue() bool {
 	const (
-		// chunksPerOrphan is about what a dropped target leaves behind, and a pass should find a fifth of all chunks dead.
+		// chunksPerOrphan is about what a dropped target leaves behind, and a pass should find a fifth of all chunks
+		// dead.
 		chunksPerOrphan = 4
-		// restPerChunk spaces passes that have little evidence, since a tombstone can orphan any amount of unknown stake.
-		// They then take about a thousandth of the time.
+		// restPerChunk spaces passes that have little evidence, since a tombstone can orphan any amount of unknown
+		// stake. They then take about a thousandth of the time.
 		restPerChunk = 10 * time.Millisecond
 		// smallPacksPerRun is more than joining leaves. Earlier releases left any number.
 		smallPacksPerRun = 32
@@ -218,7 +224,8 @@ func (s *Store) FullPassDue() bool {
 	var size, garbage int64
 	small := 0
 	for _, p := range now.saved.Packs {
-		if size += p.Size; p.isWasteful() {
+		size += p.Size
+		if p.isWasteful() {
 			garbage += p.garbage()
 		}
 		if s.isSmall(p) {

@@ -16,7 +16,7 @@ import (
 //
 //   - The base was present when the delta was written, so it is in the same run or an older one, and a pass that was
 //     marking then has spared it.
-//   - The base is whole, so a read takes two records. It takes three if a pass shrank the base just as a flush chose it.
+//   - The base is whole, so a read takes two records. It takes three if a pass shrank the base as a flush chose it.
 //   - A delta does not keep its base alive. The pass that removes the base stores the chunk whole, in the same step.
 
 // isWorthKeeping is false for small chunks, which cost little whole and are on the way of every query.
@@ -97,8 +97,8 @@ func isNewBaseDue(c freshChunk, deltaBytes, baseBytes int) bool {
 	if 2*deltaBytes > len(c.Data) || deltaBytes*deltaBytes > 2*baseBytes*len(c.delta) {
 		return true
 	}
-	// If the edits are all in one place, the delta stops growing. Then the chunk's address draws lots, and the base changes
-	// once the excess over the edits has added up to about four of it.
+	// If the edits are all in one place, the delta stops growing. Then the chunk's address draws lots, and the base
+	// changes once the excess over the edits has added up to about four of it.
 	return int(binary.LittleEndian.Uint32(c.Addr[:]))%(4*baseBytes) < deltaBytes-len(c.delta)
 }
 

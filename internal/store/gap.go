@@ -21,7 +21,8 @@ const (
 	// noteGap exists while there is a gap, and has the position at which the store was last whole. That is zero if
 	// there is no such position in its log, as after a snapshot.
 	noteGap = "store.gap"
-	// noteFilled has the head at which the latest gap was closed. Chunks stored until then may be younger than their refs.
+	// noteFilled has the head at which the latest gap was closed. Chunks stored until then may be younger than their
+	// refs.
 	noteFilled = "store.filled"
 	// noteKeep has the selection as JSON, unless that is all refs.
 	noteKeep = "store.keep"
@@ -216,7 +217,8 @@ func (s *Store) CloseGap(gap Gap) error {
 		return err
 	}
 	p := &step{}
-	if p.Notes = map[string][]byte{noteGap: encodePosition(gap.Until)}; gap.Until >= s.lastLacking {
+	p.Notes = map[string][]byte{noteGap: encodePosition(gap.Until)}
+	if gap.Until >= s.lastLacking {
 		p.Notes = map[string][]byte{noteGap: nil, noteFilled: encodePosition(now.head.Position)}
 	}
 	s.guard.spare(gap.Targets...)

@@ -33,14 +33,16 @@ func (g *guard) spare(addrs ...chunk.Addr) {
 func (s *Store) holdOffSweeps() (done func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.guard.longWriters++; s.guard.longWriters == 1 {
+	s.guard.longWriters++
+	if s.guard.longWriters == 1 {
 		s.guard.idle = make(chan struct{})
 	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.guard.events++
-		if s.guard.longWriters--; s.guard.longWriters == 0 {
+		s.guard.longWriters--
+		if s.guard.longWriters == 0 {
 			close(s.guard.idle)
 		}
 	}

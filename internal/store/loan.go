@@ -6,7 +6,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// Loan reads chunks for one goroutine that needs them only for a moment, into memory that it takes back. It holds no files.
+// Loan reads chunks for one goroutine that needs them only for a moment, into memory that it takes back. It holds no
+// files.
 type Loan struct {
 	store   *Store
 	buffers []*readBuffer

@@ -31,7 +31,8 @@ func (r Record) weight() int {
 func latestRecords(records []Record) []Record {
 	start := len(records)
 	for room := 512 << 10; start > 0; start-- {
-		if room -= records[start-1].weight(); room < 0 {
+		room -= records[start-1].weight()
+		if room < 0 {
 			break
 		}
 	}
@@ -51,10 +52,12 @@ func (s *Store) Records(after reflog.Position, maxBytes int) ([]Record, error) {
 		if err != nil {
 			return nil, err
 		}
-		if maxBytes -= len(item.Entry.Bytes()) + len(item.Cargo); maxBytes < 0 && len(records) > 0 {
+		maxBytes -= len(item.Entry.Bytes()) + len(item.Cargo)
+		if maxBytes < 0 && len(records) > 0 {
 			break
 		}
-		if records = append(records, Record{item.Entry, item.Cargo}); maxBytes <= 0 {
+		records = append(records, Record{item.Entry, item.Cargo})
+		if maxBytes <= 0 {
 			break
 		}
 	}
@@ -205,10 +208,12 @@ func (s *Store) checkLeadsToOldest(records []Record) error {
 	}
 	for _, r := range slices.Backward(records) {
 		if r.Entry.Position != position {
-			return fmt.Errorf("%w: entry %d cannot be prepended where %d belongs", reflog.ErrNotNext, r.Entry.Position, position)
+			return fmt.Errorf("%w: entry %d cannot be prepended where %d belongs", reflog.ErrNotNext, r.Entry.Position,
+				position)
 		}
 		if r.Entry.Hash != hash {
-			return fmt.Errorf("%w: entry %d is %s, and this log follows %s", reflog.ErrFork, position, r.Entry.Hash, hash)
+			return fmt.Errorf("%w: entry %d is %s, and this log follows %s", reflog.ErrFork, position, r.Entry.Hash,
+				hash)
 		}
 		position, hash = position-1, r.Entry.Prev
 	}

@@ -21,7 +21,8 @@ func writeManifest(dir *files.Dir, c *catalog) (swapped bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return dir.Swap(manifestName, fmt.Appendf(nil, "%s%d\n%s\n%s\n", manifestTitle, files.Version, body, checksumLine(body)))
+	return dir.Swap(manifestName, fmt.Appendf(nil, "%s%d\n%s\n%s\n", manifestTitle, files.Version, body,
+		checksumLine(body)))
 }
 
 func readManifest(dir *files.Dir) (*catalog, error) {
@@ -33,10 +34,12 @@ func readManifest(dir *files.Dir) (*catalog, error) {
 	if text, titled := bytes.CutPrefix(lines[0], []byte(manifestTitle)); titled {
 		version, err := strconv.ParseUint(string(text), 10, 32)
 		if err == nil && version != files.Version {
-			return nil, fmt.Errorf("it has format version %d, and this release reads version %d", version, files.Version)
+			return nil, fmt.Errorf("it has format version %d, and this release reads version %d", version,
+				files.Version)
 		}
 		c := &catalog{}
-		if err == nil && len(lines) == 4 && string(lines[2]) == checksumLine(lines[1]) && json.Unmarshal(lines[1], c) == nil {
+		if err == nil && len(lines) == 4 && string(lines[2]) == checksumLine(lines[1]) &&
+			json.Unmarshal(lines[1], c) == nil {
 			return c, nil
 		}
 	}

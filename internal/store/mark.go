@@ -29,7 +29,8 @@ type pass struct {
 	firstOf func(*catalog) int
 	marks   *index.Marks
 	marked  int
-	// inRuns is nil in a full pass. Otherwise it has the chunks of the runs, to rule out their children, most of which are older.
+	// inRuns is nil in a full pass. Otherwise it has the chunks of the runs, to rule out their children, most of which
+	// are older.
 	inRuns index.Filter
 	pacer  *pace.Pacer
 	data   readBuffer
@@ -84,11 +85,13 @@ func (p *pass) begin(ctx context.Context) error {
 		return err
 	}
 	p.view = s.View()
-	if p.runs = p.view.state.saved.Index; len(p.runs) > 0 {
+	p.runs = p.view.state.saved.Index
+	if len(p.runs) > 0 {
 		s.claimed = p.runs[len(p.runs)-1]
 	}
 	if !p.result.Full {
-		if p.first = p.view.state.saved.Old; p.firstOf != nil {
+		p.first = p.view.state.saved.Old
+		if p.firstOf != nil {
 			p.first = p.firstOf(p.view.state.saved)
 		}
 		p.runs = p.runs[p.first:]
@@ -143,7 +146,8 @@ func (p *pass) markRoots(ctx context.Context) error {
 	return p.markGap(ctx)
 }
 
-// survey fills the filter, and marks the copies that stand in for damaged chunks of older runs. Their children are older too.
+// survey fills the filter, and marks the copies that stand in for damaged chunks of older runs. Their children are
+// older too.
 func (p *pass) survey() error {
 	saved := p.view.state.saved
 	p.inRuns = index.NewFilter(index.Count(p.runs...))
@@ -165,14 +169,16 @@ func (p *pass) survey() error {
 	return nil
 }
 
-// markRefs leaves out refs that were set before the first chunk of the runs was stored. They cannot reach one, unless a gap
-// was filled since.
+// markRefs leaves out refs that were set before the first chunk of the runs was stored. They cannot reach one, unless a
+// gap was filled since.
 func (p *pass) markRefs(ctx context.Context) error {
 	now, keeps := p.view.state, p.store.Keeps()
 	changed := now.saved.Refs
 	filled := now.hasGap() || now.notes[noteFilled] != nil && decodePosition(now.notes[noteFilled]) >= p.runs[0].After
 	if !p.result.Full && !filled {
-		changed = slices.DeleteFunc(slices.Clone(changed), func(run *refs.Run) bool { return run.Until <= p.runs[0].After })
+		changed = slices.DeleteFunc(slices.Clone(changed), func(run *refs.Run) bool {
+			return run.Until <= p.runs[0].After
+		})
 	}
 	var roots []heldRoot
 	for ref, err := range paced(p, refs.NewSet(changed...).From(reflog.Ref{})) {
@@ -208,10 +214,12 @@ func (p *pass) markLog(ctx context.Context) error {
 	return nil
 }
 
-// markGap keeps the earlier targets of refs whose present ones have yet to come, since those share most of their chunks.
+// markGap keeps the earlier targets of refs whose present ones have yet to come, since those share most of their
+// chunks.
 func (p *pass) markGap(ctx context.Context) error {
 	now := p.view.state
-	for logged, err := range pace.Each(p.pacer, p.view.changesAfter(max(now.wholeAt(), now.saved.oldest()), p.store.Keeps())) {
+	sinceWhole := p.view.changesAfter(max(now.wholeAt(), now.saved.oldest()), p.store.Keeps())
+	for logged, err := range pace.Each(p.pacer, sinceWhole) {
 		if err != nil {
 			return err
 		}
@@ -241,7 +249,8 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 		s.guard.spared = nil
 		// Busy writers always spare a little more, but seldom anything that is unmarked.
 		if idle && len(spared) <= manyAddrs/4 && !slices.ContainsFunc(spared, p.marks.Omits) {
-			if s.guard.marking = false; !p.result.DryRun {
+			s.guard.marking = false
+			if !p.result.DryRun {
 				s.setSweep(p.marks)
 			}
 			s.mu.Unlock()
@@ -272,10 +281,12 @@ func (p *pass) mark(ctx context.Context, h holder, roots ...chunk.Addr) error {
 		if err != nil || outcome != index.Marked {
 			return stack, p.store.noteDamage(err)
 		}
-		if p.stakes[which][h] += int64(entry.Length); len(p.stakes[which]) > 64*keptStakes {
+		p.stakes[which][h] += int64(entry.Length)
+		if len(p.stakes[which]) > 64*keptStakes {
 			p.stakes[which] = p.stakes[which].sample()
 		}
-		if p.marked++; p.marked%markStride == 0 {
+		p.marked++
+		if p.marked%markStride == 0 {
 			stack = append(stack, p.store.takeSpared()...)
 		}
 		if entry.Leaf {

@@ -40,7 +40,8 @@ func (m *Marker) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool, e
 		entry, outcome, err := m.later.Mark(addr)
 		return outcome == index.Marked, entry.Leaf, err
 	}
-	if fresh, leaf, err = m.stage.find(addr); fresh {
+	fresh, leaf, err = m.stage.find(addr)
+	if fresh {
 		m.first[addr] = struct{}{}
 	}
 	return fresh, leaf, err

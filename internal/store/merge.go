@@ -54,7 +54,8 @@ func (s *Store) mergeOnce(ctx context.Context) (merged bool, err error) {
 	}
 	// A pass has claimed every run up to its last one. A generation is never merged with another.
 	free := slices.Index(saved.Index, s.claimed) + 1
-	for _, generation := range [][]*index.Run{saved.Index[max(saved.Old, free):], saved.Index[min(max(saved.Shared, free), saved.Old):saved.Old]} {
+	young, old := saved.Index[max(saved.Old, free):], saved.Index[min(max(saved.Shared, free), saved.Old):saved.Old]
+	for _, generation := range [][]*index.Run{young, old} {
 		if runs := sorted.Crowded(generation, func(r *index.Run) uint64 { return r.Count }); len(runs) > 0 {
 			return true, s.mergeIndex(ctx, saved, runs)
 		}
@@ -81,7 +82,8 @@ func (s *Store) mergeIndex(ctx context.Context, saved *catalog, runs []*index.Ru
 		}
 	}
 	joinable := slices.DeleteFunc(slices.Clone(saved.Packs), func(p packFile) bool {
-		return p.File.ID == saved.openPack || p.Live+out.gain[p.File.ID] != 0 || slices.Index(saved.Index, runs[0]) < saved.Shared
+		return p.File.ID == saved.openPack || p.Live+out.gain[p.File.ID] != 0 ||
+			slices.Index(saved.Index, runs[0]) < saved.Shared
 	})
 	if err := out.join(ctx, joinable); err != nil {
 		return err

@@ -148,7 +148,9 @@ func (st *state) replay() error {
 		}
 		st.saved.countStored(logged.Chunks)
 		st.addFlushed(logged.Chunks)
-		st.add(&step{Step: segment.Step{Entry: logged.Entry, Cargo: logged.Cargo, Notes: cloneNotes(logged.Notes)}, head: head})
+		st.add(&step{
+			Step: segment.Step{Entry: logged.Entry, Cargo: logged.Cargo, Notes: cloneNotes(logged.Notes)}, head: head,
+		})
 	}
 	return nil
 }
@@ -192,8 +194,9 @@ func (s *Store) release() error {
 	return err
 }
 
-// Discard empties a data directory that is not open, so that the node can copy afresh. filesystem is nil for the real disk.
-// Names that are not the store's are left alone. If it is interrupted, Open says ErrCorrupt and it can be called again.
+// Discard empties a data directory that is not open, so that the node can copy afresh. filesystem is nil for the real
+// disk. Names that are not the store's are left alone. If it is interrupted, Open says ErrCorrupt and it can be called
+// again.
 func Discard(filesystem disk.FS, path string) (err error) {
 	dir, err := files.Lock(cmp.Or(filesystem, disk.System), path)
 	if err != nil {

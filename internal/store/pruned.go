@@ -6,7 +6,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// prunedEvent tells since when the log is whole. Its first event cannot: that may have come after days without a change.
+// prunedEvent tells since when the log is whole. Its first event cannot: that may have come after days without a
+// change.
 type prunedEvent struct {
 	Position reflog.Position
 	Time     time.Time

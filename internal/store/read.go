@@ -81,8 +81,8 @@ func (v *View) PeekInto(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
 	return pack.Compress(buf, data), nil
 }
 
-// read returns the record of a chunk that has reached a pack, unless sweep hides it. A record's checksum vouches for the
-// look-up too, so that is checked only when something is amiss.
+// read returns the record of a chunk that has reached a pack, unless sweep hides it. A record's checksum vouches for
+// the look-up too, so that is checked only when something is amiss.
 func (v *View) read(addr chunk.Addr, sweep *index.Marks, buf []byte) (pack.Record, error) {
 	if v.released.Load() {
 		return pack.Record{}, ErrClosed
@@ -107,7 +107,8 @@ func (v *View) read(addr chunk.Addr, sweep *index.Marks, buf []byte) (pack.Recor
 func (v *View) readEntry(entry index.Entry, buf []byte) (pack.Record, error) {
 	p := v.state.saved.pack(entry.Pack)
 	if p == nil {
-		return pack.Record{}, fmt.Errorf("%w: chunk %s is in pack %d, which is unknown", ErrCorrupt, entry.Addr, entry.Pack)
+		return pack.Record{}, fmt.Errorf("%w: chunk %s is in pack %d, which is unknown", ErrCorrupt, entry.Addr,
+			entry.Pack)
 	}
 	return pack.Read(p.File, entry.Addr, entry.Location, buf)
 }

@@ -22,7 +22,8 @@ type Obtain func(ctx context.Context, targets []chunk.Addr) (*Lease, error)
 // if that is nil, it leaves a gap instead.
 // Unless the store was empty, Events shows the jump as a resync. Notes that it does not name stay as they are.
 func (s *Store) Replace(
-	ctx context.Context, head reflog.Head, live iter.Seq2[reflog.LiveRef, error], notes map[string][]byte, obtain Obtain,
+	ctx context.Context, head reflog.Head, live iter.Seq2[reflog.LiveRef, error], notes map[string][]byte,
+	obtain Obtain,
 ) error {
 	run, err := refs.Write(ctx, s.dir, head.Position, matchingDigest(live, head.Digest))
 	if err != nil {
@@ -54,11 +55,13 @@ func (s *Store) Replace(
 	defer view.Release()
 	before := view.Head()
 	if head.Position < before.Position {
-		return fmt.Errorf("%w: a snapshot at %d is behind position %d", reflog.ErrNotNext, head.Position, before.Position)
+		return fmt.Errorf("%w: a snapshot at %d is behind position %d", reflog.ErrNotNext, head.Position,
+			before.Position)
 	}
 	if head.Position == before.Position {
 		if head.Hash != before.Hash {
-			return fmt.Errorf("%w: a snapshot at %d has %s, and this node has %s", reflog.ErrFork, head.Position, head.Hash, before.Hash)
+			return fmt.Errorf("%w: a snapshot at %d has %s, and this node has %s", reflog.ErrFork, head.Position,
+				head.Hash, before.Hash)
 		}
 		return s.commit(ctx, func(next *catalog) { next.Notes = withNotes(next.Notes, cloneNotes(notes)) })
 	}
@@ -104,7 +107,9 @@ func (s *Store) writeResync(view *View, head reflog.Head, later refs.Set) (segme
 	if err != nil {
 		return segment.Segment{}, s.noteDamage(err)
 	}
-	event := reflog.Event{After: view.Head().Position, Position: head.Position, Resync: true, Time: time.Now(), Changes: changes}
+	event := reflog.Event{
+		After: view.Head().Position, Position: head.Position, Resync: true, Time: time.Now(), Changes: changes,
+	}
 	jump, err := s.writeSegment(func(w *segment.Writer) { w.AppendResync(event) })
 	jump.After, jump.Last, jump.Resync = event.After, event.Position, true
 	return jump, err
@@ -127,7 +132,8 @@ func matchingDigest(live iter.Seq2[reflog.LiveRef, error], want reflog.Digest) i
 		var digest reflog.Digest
 		var previous reflog.LiveRef
 		for ref, err := range live {
-			if err == nil && (!ref.Exists() || refs.Compare(&previous, &ref) >= 0 || strings.ContainsRune(ref.Database, 0)) {
+			if err == nil && (!ref.Exists() || refs.Compare(&previous, &ref) >= 0 ||
+				strings.ContainsRune(ref.Database, 0)) {
 				err = fmt.Errorf("ref %q is impossible, or out of order after %q", ref.Ref, previous.Ref)
 			}
 			if !yield(ref, err) || err != nil {

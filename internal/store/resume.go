@@ -95,7 +95,9 @@ func (s *Store) HasSavedStage() bool { return s.state.Load().saved.Partial != ni
 
 // DropSavedStage gives up what Stage.Save has kept.
 func (s *Store) DropSavedStage(ctx context.Context) error {
-	return s.save(ctx, func(next *catalog) { next.Partial = nil }, func(now *state) bool { return now.saved.Partial != nil })
+	return s.save(ctx, func(next *catalog) { next.Partial = nil }, func(now *state) bool {
+		return now.saved.Partial != nil
+	})
 }
 
 func (s *Store) dropOutdatedStage(ctx context.Context) error {

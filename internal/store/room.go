@@ -10,8 +10,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// A pass must write before it can remove anything. So the store keeps a reserve of free disk from new chunks, and leaves
-// it to passes and to entries, one of which may be the delete that makes room.
+// A pass must write before it can remove anything. So the store keeps a reserve of free disk from new chunks, and
+// leaves it to passes and to entries, one of which may be the delete that makes room.
 
 // diskSpace returns the free and the total bytes. A filesystem that cannot say has no end.
 func (s *Store) diskSpace() (free, total int64) {
@@ -94,7 +94,8 @@ func (s *Store) claimBytes(bytes int) error {
 		return nil
 	}
 	s.AskForRoom()
-	return fmt.Errorf("store chunks in %s: %w, but for %d kB that are kept for collection", s.opts.Dir, syscall.ENOSPC, reserve>>10)
+	return fmt.Errorf("store chunks in %s: %w, but for %d kB that are kept for collection", s.opts.Dir, syscall.ENOSPC,
+		reserve>>10)
 }
 
 // AskForRoom brings the next pass forward, as a write does that finds the disk full.

@@ -63,8 +63,8 @@ func (s *Store) checkpoint(ctx context.Context) error {
 	return s.save(ctx, func(*catalog) {}, func(now *state) bool { return !now.isCheckpointed() })
 }
 
-// commit makes a checkpoint, and with it an edit of the catalog, in one durable step. If it fails the edit is not shown,
-// although it may survive a crash. New files must be synced, and held until it returns.
+// commit makes a checkpoint, and with it an edit of the catalog, in one durable step. If it fails the edit is not
+// shown, although it may survive a crash. New files must be synced, and held until it returns.
 func (s *Store) commit(ctx context.Context, edit func(next *catalog)) error {
 	return s.save(ctx, edit, func(*state) bool { return true })
 }
@@ -186,10 +186,14 @@ func (s *Store) appendChunks(cut *state, saved *catalog, made *scratch) (stored 
 		return nil, nil
 	}
 	t, records := &s.tail, s.newRecordWriter(cut)
+	started := func(f *files.File) {
+		made.add(f)
+		saved.addPack(packFile{File: f})
+	}
 	stored = make([]index.Entry, 0, cut.unflushed.Len())
 	for _, p := range cut.waiting {
 		for _, c := range p.fresh {
-			if t.pack, err = s.packWithRoom(t.pack, func(f *files.File) { made.add(f); saved.addPack(packFile{File: f}) }); err != nil {
+			if t.pack, err = s.packWithRoom(t.pack, started); err != nil {
 				return nil, err
 			}
 			stored = append(stored, records.append(t, c))
@@ -231,7 +235,9 @@ func (s *Store) appendSteps(cut *state, stored []index.Entry, saved *catalog, ma
 		}
 		made.add(t.log.File)
 		saved.Log = slices.DeleteFunc(saved.Log, func(seg segment.Segment) bool { return seg.After == seg.Last })
-		saved.Log = append(saved.Log, segment.Segment{File: t.log.File, After: cut.saved.Head.Position, Signs: &segment.Signs{}})
+		saved.Log = append(saved.Log, segment.Segment{
+			File: t.log.File, After: cut.saved.Head.Position, Signs: &segment.Signs{},
+		})
 	}
 	start := t.log.Offset()
 	t.log.BeginFlush()
@@ -240,7 +246,8 @@ func (s *Store) appendSteps(cut *state, stored []index.Entry, saved *catalog, ma
 		logged := p.Step
 		logged.Chunks, stored = stored[:len(p.fresh)], stored[len(p.fresh):]
 		if p.Entry != nil {
-			if position++; !s.opts.KeepHistory {
+			position++
+			if !s.opts.KeepHistory {
 				saved.Orphans += countOrphans(p.Entry.Changes)
 			}
 		}
@@ -292,7 +299,8 @@ func (s *Store) writeCatalog(saved *catalog, edit func(*catalog)) (*state, error
 		t.log = nil
 	}
 	saved.Appending, saved.checkpointed, t.logged = t.log != nil, saved.Head.Position, 0
-	if saved.openPack = 0; t.pack != nil {
+	saved.openPack = 0
+	if t.pack != nil {
 		saved.openPack = t.pack.ID
 	}
 	held := saved.hold()

@@ -10,8 +10,9 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// shrinking chooses the whole chunks that a full pass stores as deltas instead. Loads by hash and earlier releases leave
-// every version of a chunk whole. So it goes through the history, oldest first, and decides as a flush would have.
+// shrinking chooses the whole chunks that a full pass stores as deltas instead. Loads by hash and earlier releases
+// leave every version of a chunk whole. So it goes through the history, oldest first, and decides as a flush would
+// have.
 type shrinking struct {
 	*pass
 	// inUse marks the bases of the deltas that there are, which must stay whole.

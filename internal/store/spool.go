@@ -100,7 +100,8 @@ func (sp *Spool) reserve(bytes int, hasRecords bool) (_ *spoolFile, err error) {
 			return nil, err
 		}
 		sp.held.add(w.File)
-		if *target = (&spoolFile{Writer: w}); !hasRecords {
+		*target = &spoolFile{Writer: w}
+		if !hasRecords {
 			_ = sp.store.dir.Remove(w.String()) // otherwise it goes when it is released
 		}
 	}

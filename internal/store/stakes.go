@@ -15,8 +15,8 @@ import (
 )
 
 // Only a pass can tell what is garbage, so the store estimates where one would find some. As a pass marks a run, it
-// credits each chunk to the oldest ref that reaches it. That is the ref's stake in the run. When the ref is deleted, its
-// stakes are presumed dead. A wrong estimate costs time or space, and never data.
+// credits each chunk to the oldest ref that reaches it. That is the ref's stake in the run. When the ref is deleted,
+// its stakes are presumed dead. A wrong estimate costs time or space, and never data.
 
 // holder is the hash of a ref and its incarnation, or one of the constants.
 type holder uint32
@@ -56,7 +56,10 @@ func (s stakes) sample() stakes {
 	for _, h := range slices.Sorted(maps.Keys(s)) {
 		if s[h] >= unit || h <= unknown {
 			kept[h] = s[h]
-		} else if carried += s[h]; carried >= unit {
+			continue
+		}
+		carried += s[h]
+		if carried >= unit {
 			kept[h], carried = unit, carried-unit
 		}
 	}

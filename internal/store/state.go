@@ -114,7 +114,8 @@ func withNotes(notes, changes map[string][]byte) map[string][]byte {
 	merged := make(map[string][]byte, len(notes))
 	maps.Copy(merged, notes)
 	for name, value := range changes {
-		if merged[name] = value; len(value) == 0 {
+		merged[name] = value
+		if len(value) == 0 {
 			delete(merged, name)
 		}
 	}

@@ -58,7 +58,8 @@ var (
 type limits struct {
 	// flushBytes of steps start a flush early, and waitingBytes make Apply wait for one.
 	flushBytes, waitingBytes int
-	// A checkpoint is due after so many chunks, changed refs or bytes of log. They bound memory and the replay at a start.
+	// A checkpoint is due after so many chunks, changed refs or bytes of log. They bound memory and the replay at a
+	// start.
 	checkpointChunks, checkpointRefs int
 	checkpointBytes                  int64
 	packBytes, segmentBytes          int64
@@ -209,7 +210,9 @@ type Stats struct {
 // Stats returns the store's size and health.
 func (s *Store) Stats() Stats {
 	now := s.state.Load()
-	stats := Stats{Refs: now.refCount, Chunks: now.chunkCount(), Repairs: s.repairs.Load(), SpooledBytes: s.spooled.Load()}
+	stats := Stats{
+		Refs: now.refCount, Chunks: now.chunkCount(), Repairs: s.repairs.Load(), SpooledBytes: s.spooled.Load(),
+	}
 	for _, size := range now.saved.files() {
 		stats.DiskBytes += size
 	}

@@ -102,7 +102,8 @@ type survivors struct {
 	pass   *pass
 	usage  []map[uint32]packUsage
 	shrunk shrinking
-	// The live records of the packs in moving are copied one by one. joinable has, for each run, packs that only it names.
+	// The live records of the packs in moving are copied one by one. joinable has, for each run, packs that only it
+	// names.
 	moving   map[uint32]bool
 	joinable [][]packFile
 }
@@ -131,7 +132,8 @@ func (sv *survivors) choosePacks() {
 		}
 		// The runs of a full pass name all that lives in a sealed pack, whatever the catalog has counted.
 		sv.gain[id] += total.named - p.Live
-		if p.Live = total.live - sv.shrunk.saved[id]; p.isWasteful() {
+		p.Live = total.live - sv.shrunk.saved[id]
+		if p.isWasteful() {
 			sv.moving[id] = sv.takeRoom(p.Live)
 		} else if len(users[id]) == 1 {
 			sv.joinable[users[id][0]] = append(sv.joinable[users[id][0]], p)

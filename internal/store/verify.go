@@ -36,7 +36,8 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	repairs := s.repairs.Load()
 	view := s.View()
 	defer view.Release()
-	v := &verifier{view: view, progress: progress, result: Verified{Position: view.Head().Position, Partial: !view.HasAll(), Problems: []string{}}}
+	v := &verifier{view: view, progress: progress,
+		result: Verified{Position: view.Head().Position, Partial: !view.HasAll(), Problems: []string{}}}
 	if view.released.Load() {
 		return v.result, ErrClosed
 	}
@@ -49,7 +50,8 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	s.merging.Lock()
 	v.report(s.mergeWhileDue(ctx))
 	s.merging.Unlock()
-	if v.result.Repaired = s.repairs.Load() - repairs; v.result.Repaired > 0 {
+	v.result.Repaired = s.repairs.Load() - repairs
+	if v.result.Repaired > 0 {
 		v.report(s.Sync(ctx))
 	}
 	return v.result, nil
@@ -121,7 +123,8 @@ func (v *verifier) checkLog(ctx context.Context) {
 			return
 		}
 		entry := item.Entry
-		if v.result.Entries++; v.result.Entries > 1 && entry.Prev != last {
+		v.result.Entries++
+		if v.result.Entries > 1 && entry.Prev != last {
 			v.report(fmt.Errorf("entry %d does not follow the one before it", entry.Position))
 		}
 		last = entry.Hash
@@ -149,7 +152,8 @@ func (v *verifier) checkChunks(ctx context.Context) {
 	}
 	var batch []chunk.Addr
 	add := func(addr chunk.Addr) {
-		if batch = append(batch, addr); len(batch) == 1024 {
+		batch = append(batch, addr)
+		if len(batch) == 1024 {
 			batches <- batch
 			batch = nil
 		}

@@ -9,12 +9,15 @@ import (
 
 // checkWhole returns those of chunks that are new, if all their children and all roots would be present with them.
 // The caller holds mu. Look-ups are gathered in two rounds, as each costs a cache miss or two and those can overlap.
-func (s *Store) checkWhole(now *state, chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk.Addr) ([]freshChunk, error) {
+func (s *Store) checkWhole(
+	now *state, chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk.Addr,
+) ([]freshChunk, error) {
 	// unstored has the chunks and bases that the store lacks, and says whether each has been taken as fresh.
 	unstored := make(map[chunk.Addr]bool, len(chunks))
 	addrs := s.addrs[:0]
 	for i, c := range chunks {
-		if addrs = append(addrs, c.Addr); i < len(edits) && !edits[i].Base.Addr.IsZero() {
+		addrs = append(addrs, c.Addr)
+		if i < len(edits) && !edits[i].Base.Addr.IsZero() {
 			addrs = append(addrs, edits[i].Base.Addr)
 		}
 	}

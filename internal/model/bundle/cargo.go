@@ -1,5 +1,5 @@
-// Package bundle encodes the new chunks of a commit for their way down the tree. The bytes are made once, at the commit's
-// origin, and every hop forwards them unchanged.
+// Package bundle encodes the new chunks of a commit for their way down the tree. The bytes are made once, at the
+// commit's origin, and every hop forwards them unchanged.
 //
 // A new chunk is mostly an edit of one that the ref's old target reaches, and which a node that is up to date therefore
 // has. It is sent as a delta against that base.
@@ -84,7 +84,9 @@ func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, cargo []
 	if len(cargo) == 0 {
 		return Contents{}, nil
 	}
-	u := unpacker{format: format, old: old, reader: codec.NewReader(cargo), size: len(cargo), room: MaxSize, baseRoom: maxBases}
+	u := unpacker{
+		format: format, old: old, reader: codec.NewReader(cargo), size: len(cargo), room: MaxSize, baseRoom: maxBases,
+	}
 	if got := u.reader.Byte(); got != version {
 		return Contents{}, fmt.Errorf("unpack cargo: format version %d, and this release reads %d", got, version)
 	}
@@ -151,7 +153,8 @@ func (u *unpacker) takeDelta(ctx context.Context, base chunk.Addr, block chunk.D
 	if err != nil {
 		return err
 	}
-	if u.baseRoom -= len(baseData); u.baseRoom < 0 {
+	u.baseRoom -= len(baseData)
+	if u.baseRoom < 0 {
 		return fmt.Errorf("its bases are over the limit of %d bytes", maxBases)
 	}
 	data, err := block.Unpack(nil, baseData)
@@ -176,7 +179,8 @@ func (u *unpacker) chargeBlock(block []byte) error {
 }
 
 func (u *unpacker) charge(size int) error {
-	if u.room -= max(size, itemOverhead); u.room < 0 {
+	u.room -= max(size, itemOverhead)
+	if u.room < 0 {
 		return fmt.Errorf("over the limit of %d bytes", MaxSize)
 	}
 	return nil

@@ -18,7 +18,8 @@ import (
 type History struct {
 	Format       chunk.Format
 	Wants, Haves []chunk.Addr
-	// Stored counts every chunk that the sender has as new, until it is marked. Wants and Haves that it lacks are left out.
+	// Stored counts every chunk that the sender has as new, until it is marked. Wants and Haves that it lacks are left
+	// out.
 	Stored Fresh
 }
 

@@ -23,8 +23,8 @@ const (
 	// A hop passes on a part only once it has all of it. A part ends at partBytes, or at partSize uncompressed.
 	partBytes = 64 << 10
 	partSize  = 1 << 20
-	// The first tasks make parts of firstPartBytes, so that a short shipment is quick over many hops, and an upstream that
-	// begins to send to all its followers can soon stop.
+	// The first tasks make parts of firstPartBytes, so that a short shipment is quick over many hops, and an upstream
+	// that begins to send to all its followers can soon stop.
 	firstPartBytes = partBytes / 4
 	// A shipment's task is enough for a few parts of ordinary chunks. A record's is smaller, so that an update of some
 	// hundred scattered rows has all the packers.

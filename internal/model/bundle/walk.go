@@ -30,7 +30,8 @@ type Commit struct {
 	asRecords bool
 }
 
-// item is a new chunk, and the old one that it probably replaces. The bytes of either are there only if the walk read them.
+// item is a new chunk, and the old one that it probably replaces. The bytes of either are there only if the walk read
+// them.
 type item struct {
 	chunk.Chunk
 	base chunk.Chunk
@@ -71,7 +72,8 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 	if parent.Data, err = c.Fresh.Get(ctx, parent.Addr); err != nil {
 		return nil, err
 	}
-	if children.after, err = c.Format.Children(children.after[:0], parent.Data); err != nil || len(children.after) == 0 {
+	children.after, err = c.Format.Children(children.after[:0], parent.Data)
+	if err != nil || len(children.after) == 0 {
 		return todo, err
 	}
 	if err := c.readBase(ctx, parent); err != nil {

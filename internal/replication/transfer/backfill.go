@@ -103,7 +103,8 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 			return err
 		}
 		records = append(records, record)
-		if size += len(body); size >= prependSize {
+		size += len(body)
+		if size >= prependSize {
 			if err := x.prepend(ctx, address, records); err != nil {
 				return err
 			}

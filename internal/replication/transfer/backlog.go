@@ -11,7 +11,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// maxBacklog bounds the memory of the backlog. Beyond it the oldest entries leave, and their chunks are fetched instead.
+// maxBacklog bounds the memory of the backlog. Beyond it the oldest entries leave, and their chunks are fetched
+// instead.
 const maxBacklog = 32 << 20
 
 // backlog has the bundles of the entries that were shown without their chunks, oldest first. A commit is an edit of the
@@ -83,12 +84,12 @@ func (b *backlog) advance(done *deferred) *deferred {
 	return b.entries[0]
 }
 
-// awaitBases waits until the entries that a shipment may build on have been replayed.
-func (b *backlog) awaitBases(ctx context.Context, notice bundle.Notice) error {
+// awaitBases waits until the entries that a shipment may build on have been replayed. Those up to wholeAt need not be.
+func (b *backlog) awaitBases(ctx context.Context, notice bundle.Notice, wholeAt reflog.Position) error {
 	var last *deferred
 	b.mu.Lock()
 	for _, d := range b.entries {
-		if d.position <= notice.After && d.notice.Overlaps(notice) {
+		if wholeAt < d.position && d.position <= notice.After && d.notice.Overlaps(notice) {
 			last = d
 		}
 	}
@@ -118,7 +119,8 @@ func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })
 }
 
-// applyBundle stores the chunks of a small commit as the log would have, so its edits stay deltas. It returns the first.
+// applyBundle stores the chunks of a small commit as the log would have, so its edits stay deltas. It returns the
+// first.
 func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.Addr, err error) {
 	bases := x.store.Borrow()
 	defer bases.Release()

@@ -130,7 +130,8 @@ func (c *chain) pays(now time.Duration, spooled extent) bool {
 	}
 	var sent, owed, waiting float64
 	for _, m := range c.members {
-		if sent += float64(m.moved - m.joined.moved); !m.complete {
+		sent += float64(m.moved - m.joined.moved)
+		if !m.complete {
 			owed, waiting = owed+float64(size-m.offset), waiting+1
 		}
 	}

@@ -58,7 +58,8 @@ func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
 	return peer.SendValue(conn, kindHeader, s.Notice)
 }
 
-// firstCopy returns, held, the first copy that is in use on this node or still current, or else the one that begin returns.
+// firstCopy returns, held, the first copy that is in use on this node or still current, or else the one that begin
+// returns.
 func (x *Exchange) firstCopy(ctx context.Context, begin func(context.Context) (*Shipment, error)) (*Shipment, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallPatience)
 	defer cancel()
@@ -119,7 +120,8 @@ func (x *Exchange) makeCopy(view *store.View, wants, haves []chunk.Addr) (*Shipm
 		view.Release()
 		return nil, errors.New("it has no room for another shipment")
 	}
-	s, _ := x.open(bundle.Notice{Reference: bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}, IsCopy: true})
+	reference := bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}
+	s, _ := x.open(bundle.Notice{Reference: reference, IsCopy: true})
 	x.spawn(func() {
 		defer view.Release()
 		_ = s.produce(func(emit func(kind byte, body []byte) error) error { // the spool has the failure
@@ -217,7 +219,10 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	copied := addrsIn(c.store.Note(noteCopied))
 	isFirst := len(copied) == 0 && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial
 	if isFirst {
-		s, _ = c.firstCopy(ctx, func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) })
+		s, _ = c.firstCopy(ctx, func(ctx context.Context) (*Shipment,
+			error) {
+			return c.requestCopy(ctx, from[0], copyRequest{})
+		})
 	} else {
 		view := c.store.View()
 		haves, err := view.Landmarks()
@@ -249,7 +254,7 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	}
 	// A first copy was made for another node, perhaps long ago, and has none of the past that a relay keeps.
 	fallsShort := isFirst && (s.After+shortGap < head || len(c.lacking(wants)) > shortGap)
-	return parts.nextKind(ctx) != partEnd || fallsShort, ctx.Err()
+	return parts.nextKind(ctx) != partEnd || fallsShort || len(wants) > maxListed, ctx.Err()
 }
 
 // mayRetry bears a few failures, since loading everything by hash would cost much more than the wait.

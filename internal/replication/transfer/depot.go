@@ -18,21 +18,25 @@ import (
 )
 
 const (
-	// maxShipments bounds those that a node takes from others, each of which has a file open. Further commits come by hash.
+	// maxShipments bounds those that a node takes from others, each of which has a file open. Further commits come by
+	// hash.
 	maxShipments = 1024
 	// A voter or a relay keeps the latest shipments that have landed, for followers that catch up.
 	keptShipments = maxShipments / 2
 	keptBytes     = 1 << 30
-	// shipmentGrace keeps a shipment that nobody holds: its entry may be on its way, or another node about to ask for it.
+	// shipmentGrace keeps a shipment that nobody holds: its entry may be on its way, or another node about to ask for
+	// it.
 	shipmentGrace = 10 * time.Second
 	// unloadedFor is the longest that a landed shipment keeps its chunks for the filling of a gap.
 	unloadedFor = 5 * time.Minute
-	// maxLoose bounds the shipments whose chunks are kept although they were not whole, since each may hold megabytes of memory.
+	// maxLoose bounds the shipments whose chunks are kept although they were not whole, since each may hold megabytes
+	// of memory.
 	maxLoose      = 16
 	sweepInterval = time.Second
 )
 
-// depot has the shipments that are on this node. It is only a faster way: whatever one does not bring is loaded by hash.
+// depot has the shipments that are on this node. It is only a faster way: whatever one does not bring is loaded by
+// hash.
 type depot struct {
 	unloading, packing *semaphore.Weighted
 	// beginning is held to find or begin a first copy.
@@ -78,7 +82,8 @@ type Shipment struct {
 // open returns a held shipment, and whether it is new. The caller holds the lock.
 func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 	d := &x.depot
-	if s = d.shipments[notice.ID]; s != nil {
+	s = d.shipments[notice.ID]
+	if s != nil {
 		s.holds++
 		return s, false
 	}
@@ -170,7 +175,8 @@ func (x *Exchange) Await(ctx context.Context, shipments []bundle.Reference) erro
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return slices.Contains(shipments, s.Reference) })
 }
 
-// AwaitFrom is Await, and takes the rest from a node that has their entry, since their origin may be dead or slow by now.
+// AwaitFrom is Await, and takes the rest from a node that has their entry, since their origin may be dead or slow by
+// now.
 func (x *Exchange) AwaitFrom(ctx context.Context, address string, shipments []bundle.Reference) error {
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool {
 		awaited := slices.Contains(shipments, s.Reference)
@@ -212,7 +218,8 @@ func (x *Exchange) sweep(diskIsFull bool) {
 			if u.err != nil {
 				loose++
 			}
-			if wholeAt < s.position && time.Since(s.landedAt) < unloadedFor && (u.err == nil || loose <= maxLoose && !diskIsFull) {
+			if wholeAt < s.position && time.Since(s.landedAt) < unloadedFor &&
+				(u.err == nil || loose <= maxLoose && !diskIsFull) {
 				continue
 			}
 			u.letGo()

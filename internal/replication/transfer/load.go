@@ -139,7 +139,9 @@ func (l *load) fetch(ctx context.Context, indexes []int) error {
 		}
 		if err := l.fetchFrom(ctx, address, indexes); err == nil {
 			answered = true
-		} else if failure = err; !errors.Is(err, errOutage) {
+		} else if errors.Is(err, errOutage) {
+			failure = err
+		} else {
 			return err
 		}
 		indexes = slices.DeleteFunc(indexes, func(i int) bool { return l.taken[i] })
@@ -158,7 +160,8 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 	for at, i := range indexes {
 		request.addrs[at] = l.addrs[i]
 	}
-	return l.session(address, l.urgency.service()).get(ctx, request, l.patience, func(at int, packed chunk.Packed) error {
+	source := l.session(address, l.urgency.service())
+	return source.get(ctx, request, l.patience, func(at int, packed chunk.Packed) error {
 		i := indexes[at]
 		if l.taken[i] {
 			return nil
@@ -181,7 +184,8 @@ type flights struct {
 	forQueries, inBulk map[chunk.Addr]chan struct{}
 }
 
-// join splits the wanted indexes of addrs into the caller's own, which it must fetch and then land, and those of other loads.
+// join splits the wanted indexes of addrs into the caller's own, which it must fetch and then land, and those of other
+// loads.
 func (f *flights) join(u urgency, addrs []chunk.Addr, wanted []int) (own []int, others []chan struct{}, land func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -211,8 +215,8 @@ func (f *flights) join(u urgency, addrs []chunk.Addr, wanted []int) (own []int, 
 	}
 }
 
-// Read returns a chunk that a view of the store lacks, and says whether it had to come from another node. It waits up to
-// ReadPatience for a source, and fails with a *chunk.MissingError if none has the chunk.
+// Read returns a chunk that a view of the store lacks, and says whether it had to come from another node. It waits up
+// to ReadPatience for a source, and fails with a *chunk.MissingError if none has the chunk.
 func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remote bool, err error) {
 	if arrived := x.nearby.arrivals.get(addr); arrived.packed != nil {
 		data, err = arrived.packed.Unpack(nil)
@@ -245,7 +249,9 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 
 // Fetch asks the nodes at addresses in turn for one chunk of their own, which it does not verify.
 // It serves as store.Options.Repair, and so works without a store.
-func Fetch(ctx context.Context, credentials *peer.Credentials, addresses []string, addr chunk.Addr) (chunk.Packed, error) {
+func Fetch(
+	ctx context.Context, credentials *peer.Credentials, addresses []string, addr chunk.Addr,
+) (chunk.Packed, error) {
 	x := &Exchange{opts: Options{Credentials: credentials}}
 	x.life, x.end = context.WithCancel(ctx)
 	defer x.Close()
@@ -253,7 +259,8 @@ func Fetch(ctx context.Context, credentials *peer.Credentials, addresses []strin
 	var failures []error
 	for _, address := range addresses {
 		request := get{hops: maxHops, addrs: []chunk.Addr{addr}}
-		err := x.session(address, urgentService).get(ctx, request, sessionPatience, func(_ int, packed chunk.Packed) error {
+		source := x.session(address, urgentService)
+		err := source.get(ctx, request, sessionPatience, func(_ int, packed chunk.Packed) error {
 			found = packed
 			return nil
 		})

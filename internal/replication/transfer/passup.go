@@ -9,7 +9,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// answerFromElsewhere looks among the chunks that are on their way into the store, and passes the request up for the rest.
+// answerFromElsewhere looks among the chunks that are on their way into the store, and passes the request up for the
+// rest.
 //
 // A load never waits for the caller, since the node's other loads share its connection and its chunks. What comes while
 // the caller is a burst behind is put off, and is then loaded again, usually from the cache.
@@ -63,7 +64,9 @@ func (c *caller) passOn(ctx context.Context, request get, indexes []int, out *re
 
 // loadForCaller calls take with those of a request's chunks that can be had.
 func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, take func(int, chunk.Packed)) error {
-	l := &load{Exchange: c.Exchange, urgency: c.urgency, hops: request.hops + 1, patience: sessionPatience, cached: true}
+	l := &load{
+		Exchange: c.Exchange, urgency: c.urgency, hops: request.hops + 1, patience: sessionPatience, cached: true,
+	}
 	l.take = func(at int, _ chunk.Chunk, packed chunk.Packed) error {
 		take(indexes[at], packed)
 		return nil
@@ -74,7 +77,8 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 	}
 	l.want(addrs)
 	var mayAsk bool
-	if l.from, mayAsk = c.above(request.hops); mayAsk {
+	l.from, mayAsk = c.above(request.hops)
+	if mayAsk {
 		return l.run(ctx)
 	}
 	return l.takeNearby()

@@ -88,7 +88,8 @@ func (r route) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chun
 	return p.finish(ctx, roots, nil)
 }
 
-// resume is a pull that keeps what it has if it fails. It begins with the chunks that are next in parts, which may be nil.
+// resume is a pull that keeps what it has if it fails. It begins with the chunks that are next in parts, which may be
+// nil.
 func (r route) resume(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
 	stage, err := r.store.ResumeStage(ctx)
 	if err != nil {

@@ -22,8 +22,8 @@ var (
 	errRerouted = errors.New("the sources have changed")
 )
 
-// Receive sees to it that a shipment comes, from one address or, if that is empty, from the sources, and that its chunks
-// go into the store. It returns the shipment held, or nil if this node has no use or no room for it.
+// Receive sees to it that a shipment comes, from one address or, if that is empty, from the sources, and that its
+// chunks go into the store. It returns the shipment held, or nil if this node has no use or no room for it.
 func (x *Exchange) Receive(notice bundle.Notice, from string) *Shipment {
 	// A first copy will reach the commit in its own time, and has none of the bases until then.
 	if x.store == nil || !notice.Concerns(x.store.Keeps()) || x.store.HasGap() && x.store.WholeAt() == 0 {
@@ -40,7 +40,8 @@ func (x *Exchange) Receive(notice bundle.Notice, from string) *Shipment {
 
 // fetchShipment returns a held shipment that is here or on its way, or nil. The caller holds the depot's lock.
 func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
-	if x.life.Err() != nil || notice.ID == 0 || x.depot.shipments[notice.ID] == nil && len(x.depot.shipments) >= maxShipments {
+	if x.life.Err() != nil || notice.ID == 0 ||
+		x.depot.shipments[notice.ID] == nil && len(x.depot.shipments) >= maxShipments {
 		return nil
 	}
 	s, isNew := x.open(notice)
@@ -65,8 +66,8 @@ func (s *Shipment) redirect(address string) {
 	}
 }
 
-// download returns when the spool has ended, or with the reason to end it. It asks only the best source: two relays that
-// are each other's spare would otherwise wait for each other's copy for ever, once the origin's is gone.
+// download returns when the spool has ended, or with the reason to end it. It asks only the best source: two relays
+// that are each other's spare would otherwise wait for each other's copy for ever, once the origin's is gone.
 func (s *Shipment) download() error {
 	for progressAt := time.Now(); ; {
 		own, before := s.ownSource.Load(), s.spool.extent().size
@@ -85,8 +86,10 @@ func (s *Shipment) download() error {
 		if s.spool.extent().size > before {
 			progressAt = time.Now()
 		}
-		// Until its entry has come, a source that lacks the shipment may only be a moment behind, or be replaced by a better one.
-		if errors.Is(err, errGone) && (own != nil || s.landedPosition() != 0) || time.Since(progressAt) >= stallPatience {
+		// Until its entry has come, a source that lacks the shipment may only be a moment behind, or be replaced by a
+		// better one.
+		if errors.Is(err, errGone) && (own != nil || s.landedPosition() != 0) ||
+			time.Since(progressAt) >= stallPatience {
 			return err
 		}
 		if !errors.Is(err, errRerouted) && !parallel.Sleep(s.life, retryInterval) {

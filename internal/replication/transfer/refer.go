@@ -113,7 +113,9 @@ func (sh *shipper) observe(s seat, now extent) bool {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	d := s.delivery
-	s.headway = headway{offset: d.offset, moved: sh.moved, detoured: d.detoured, complete: now.ended && d.offset >= now.size}
+	s.headway = headway{
+		offset: d.offset, moved: sh.moved, detoured: d.detoured, complete: now.ended && d.offset >= now.size,
+	}
 	s.refused, d.refused = d.refused, false
 	return s.address != "" && (s.complete || sh.sending[d.ID] == d)
 }

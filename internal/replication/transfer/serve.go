@@ -38,7 +38,8 @@ type caller struct {
 }
 
 func (x *Exchange) serve(ctx context.Context, conn carrier, from peer.Identity, u urgency) error {
-	c := &caller{Exchange: x, conn: conn, peer: from, urgency: u, owing: make(chan struct{}, 1), bursting: make(chan struct{}, 1)}
+	c := &caller{Exchange: x, conn: conn, peer: from, urgency: u, owing: make(chan struct{}, 1),
+		bursting: make(chan struct{}, 1)}
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks errgroup.Group
 	tasks.SetLimit(maxAnswering)
@@ -195,7 +196,8 @@ func (r *reply) add(index int, packed chunk.Packed) error {
 		r.last = appendNumbers(make([]byte, 0, 16+room), r.id)
 	}
 	r.last = codec.AppendBytes(binary.AppendUvarint(r.last, uint64(index)), packed)
-	if r.size += len(packed); len(r.last) >= frameSize {
+	r.size += len(packed)
+	if len(r.last) >= frameSize {
 		r.frames, r.last = append(r.frames, r.last), nil
 	}
 	if r.size < burstSize {

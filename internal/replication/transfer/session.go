@@ -87,7 +87,8 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 	if x.sessions.open == nil {
 		x.sessions.open = map[sessionKey]*session{}
 	}
-	if x.sessions.open[key] = s; x.life.Err() == nil {
+	x.sessions.open[key] = s
+	if x.life.Err() == nil {
 		x.tasks.Go(func() {
 			s.end(s.run(service))
 			s.watchdog.Stop()
@@ -231,7 +232,8 @@ func (s *session) begin(id uint64) (_ uint64, c *call, leave func()) {
 		id = s.lastCall
 	}
 	c = &call{frames: make(chan frame, framesPerCall), left: make(chan struct{})}
-	if s.calls[id] = c; s.owedSince.IsZero() {
+	s.calls[id] = c
+	if s.owedSince.IsZero() {
 		s.owedSince = time.Now()
 		s.watchdog.Reset(sessionPatience)
 	}
@@ -289,7 +291,9 @@ func (s *session) checkSilence() {
 
 // get calls take, in any order, with the index and the unverified bytes of each chunk that the server has. It gives up
 // once the server has been silent for patience.
-func (s *session) get(ctx context.Context, request get, patience time.Duration, take func(int, chunk.Packed) error) error {
+func (s *session) get(
+	ctx context.Context, request get, patience time.Duration, take func(int, chunk.Packed) error,
+) error {
 	id, c, leave := s.begin(0)
 	request.id = id
 	err := s.send(ctx, kindGet, request.encode())
@@ -299,7 +303,8 @@ func (s *session) get(ctx context.Context, request get, patience time.Duration, 
 		if f, err = s.next(ctx, c, patience); err != nil {
 			break
 		}
-		if done, err = s.takeAnswer(f, len(request.addrs), take); done {
+		done, err = s.takeAnswer(f, len(request.addrs), take)
+		if done {
 			s.answered(leave)
 			return err
 		}

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// headStart is how much of a shipment goes before the rest of a longer one, so that a small commit passes an import.
+	// headStart is how much of a shipment goes before the rest of a longer one, so that a small commit passes an
+	// import.
 	headStart = 8 << 20
 	// A request that comes within pushMemory of the end of a push has crossed it on the way, and needs no answer.
 	pushMemory = shipmentGrace / 2
@@ -175,7 +176,8 @@ func (sh *shipper) start(request want) bool {
 	return sh.sending[s.ID] != nil
 }
 
-// mayPassUp reports whether this node should fetch a shipment for its caller. If it has the commit, loads by hash are nearer.
+// mayPassUp reports whether this node should fetch a shipment for its caller. If it has the commit, loads by hash are
+// nearer.
 func (sh *shipper) mayPassUp(request want) bool {
 	hasCommit := request.Position != 0 && request.Position <= sh.store.WholeAt() && request.Concerns(sh.store.Keeps())
 	return sh.role() == status.Relay && !hasCommit && !request.IsCopy

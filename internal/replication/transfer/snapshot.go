@@ -68,7 +68,8 @@ func sendRefs(conn *peer.Conn, view *store.View) error {
 		if err != nil {
 			return err
 		}
-		if frame = live.Append(frame); len(frame) >= frameSize {
+		frame = live.Append(frame)
+		if len(frame) >= frameSize {
 			if err := conn.Send(kindData, frame); err != nil {
 				return err
 			}

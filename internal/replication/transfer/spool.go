@@ -18,11 +18,13 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A shipment is a series of parts, with the same bytes and offsets on every node, so any node can go on where another stopped:
+// A shipment is a series of parts, with the same bytes and offsets on every node, so any node can go on where another
+// stopped:
 //
 //	part  checksum(8) length(4) kind(1) signature(64) body
 //
-// The checksum covers the rest of the part and is seeded with its offset. It only saves time: chunks are known by their hashes.
+// The checksum covers the rest of the part and is seeded with its offset. It only saves time: chunks are known by their
+// hashes.
 const (
 	kindAt     = 12
 	partHeader = kindAt + 1 + ed25519.SignatureSize
@@ -112,7 +114,8 @@ func (sp *spool) take(offset int64, p part) error {
 	if offset != sp.size {
 		return nil
 	}
-	if sp.commitBytes += len(p); p.kind() != partChunks {
+	sp.commitBytes += len(p)
+	if p.kind() != partChunks {
 		sp.commitBytes = 0
 	}
 	_ = sp.write(p, sp.commitBytes > ownPacksAfter)
@@ -135,7 +138,8 @@ func (sp *spool) write(p part, hasRecords bool) error {
 	if sp.size == 0 && p.kind() == partKey && len(p.body()) == ed25519.PublicKeySize {
 		sp.key = slices.Clone(p.body())
 	}
-	if sp.size += int64(len(p)); p.kind() == partEnd {
+	sp.size += int64(len(p))
+	if p.kind() == partEnd {
 		sp.endLocked(nil)
 	}
 	sp.wakeReaders()

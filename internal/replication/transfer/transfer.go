@@ -1,9 +1,9 @@
 // Package transfer moves all data that does not travel in an entry's record, on connections of its own so that the log
 // never queues behind it. Chunks move in two ways.
 //
-// A shipment is a stream of chunks, mostly as deltas, that its origin encodes once. Every node passes the bytes on as they
-// come, so it crosses the whole tree in the time of the slowest link. A big commit is pushed as one, and a node that is
-// empty or far behind asks for one, which is called a copy.
+// A shipment is a stream of chunks, mostly as deltas, that its origin encodes once. Every node passes the bytes on as
+// they come, so it crosses the whole tree in the time of the slowest link. A big commit is pushed as one, and a node
+// that is empty or far behind asks for one, which is called a copy.
 //
 // A load asks for chunks by hash. It serves queries on a node that lacks data, repairs, and whatever a shipment did not
 // bring. A node that lacks a chunk asks its own source, so loads also pass through the tree.

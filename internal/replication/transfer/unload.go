@@ -19,8 +19,8 @@ const (
 	maxUnpackers = 8
 )
 
-// unloading takes the chunks of a shipment into a stage, and admits them if they are whole. It then keeps them, admitted
-// or not, until it is told to let go.
+// unloading takes the chunks of a shipment into a stage, and admits them if they are whole. It then keeps them,
+// admitted or not, until it is told to let go.
 type unloading struct {
 	life  context.Context
 	letGo context.CancelFunc
@@ -33,7 +33,8 @@ type unloading struct {
 // Unloaded is closed once the shipment has brought all that it will.
 func (s *Shipment) Unloaded() <-chan struct{} { return s.unloading.done }
 
-// Roots returns the targets of the commit, once it is Unloaded. They may lack chunks that were not shipped or could not be used.
+// Roots returns the targets of the commit, once it is Unloaded. They may lack chunks that were not shipped or could not
+// be used.
 func (s *Shipment) Roots() ([]chunk.Addr, error) {
 	if u := s.unloading; u.err != nil && !chunk.IsMissing(u.err) {
 		return nil, u.err
@@ -75,14 +76,15 @@ func (s *Shipment) startUnloading() *unloading {
 // turnPatience ends the wait of a shipment that is from far ahead of this node, or from a history that never comes.
 const turnPatience = time.Minute
 
-// awaitTurn waits until the bases of the deltas are as near as they will get, and then takes a place among the unloadings.
+// awaitTurn waits until the bases of the deltas are as near as they will get, and then takes a place among the
+// unloadings.
 func (s *Shipment) awaitTurn(ctx context.Context) error {
 	limited, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
 	if err := s.x.store.Await(limited, s.After); err != nil {
 		return err
 	}
-	if err := s.x.backlog.awaitBases(limited, s.Notice); err != nil {
+	if err := s.x.backlog.awaitBases(limited, s.Notice, s.x.store.WholeAt()); err != nil {
 		return err
 	}
 	isEarlier := func(other *Shipment) bool {
@@ -174,7 +176,8 @@ func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []by
 		if start := contents.RecordAt[i]; start == 0 {
 			err = stage.PutPacked(ctx, c, contents.Packed[i])
 		} else {
-			err = stage.PutSpooled(ctx, c, part[start:][:len(contents.Packed[i])+chunk.ChecksumSize], from, at+int64(start))
+			record := part[start:][:len(contents.Packed[i])+chunk.ChecksumSize]
+			err = stage.PutSpooled(ctx, c, record, from, at+int64(start))
 		}
 		if err != nil {
 			return err

@@ -52,7 +52,8 @@ func DecodeEntry(b []byte) Entry {
 	return Entry{
 		Addr: chunk.Addr(b),
 		Location: pack.Location{
-			Pack: binary.LittleEndian.Uint32(b[20:]), Offset: binary.LittleEndian.Uint32(b[24:]), Length: word & lengthMask,
+			Pack: binary.LittleEndian.Uint32(b[20:]), Offset: binary.LittleEndian.Uint32(b[24:]),
+			Length:  word & lengthMask,
 			IsDelta: word&deltaFlag != 0,
 		},
 		Leaf: word&leafFlag != 0, Mended: word&mendedFlag != 0,

@@ -20,7 +20,8 @@ const (
 	Checked Trust = true
 )
 
-// Find returns the entry of addr from the newest run that has it. It passes over those that sweep, if not nil, leaves unmarked.
+// Find returns the entry of addr from the newest run that has it. It passes over those that sweep, if not nil, leaves
+// unmarked.
 func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry, found bool, err error) {
 	err = files.Guard(func() error {
 		for _, run := range slices.Backward(runs) {

@@ -66,9 +66,12 @@ func (m *Marks) MarkInRun(addr chunk.Addr) (entry Entry, which int, outcome Outc
 
 // Walk visits the addresses on a stack, depth first, and skips most that it was given before, in this call or another.
 // visit pushes the children that it wants visited, and is expected to call Mark.
-func (m *Marks) Walk(ctx context.Context, stack []chunk.Addr, visit func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error)) (err error) {
+func (m *Marks) Walk(
+	ctx context.Context, stack []chunk.Addr, visit func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error),
+) (err error) {
 	for visits, sifted := 0, 0; err == nil; visits++ {
-		if stack = stack[:sifted+len(m.sift(stack[sifted:]))]; len(stack) == 0 {
+		stack = stack[:sifted+len(m.sift(stack[sifted:]))]
+		if len(stack) == 0 {
 			break
 		}
 		sifted = len(stack) - 1
@@ -81,7 +84,8 @@ func (m *Marks) Walk(ctx context.Context, stack []chunk.Addr, visit func(addr ch
 
 // sift drops repeats from addrs, in place, and prefetches for the others.
 func (m *Marks) sift(addrs []chunk.Addr) []chunk.Addr {
-	if addrs = m.pushed.Sift(addrs); len(addrs) > 1 {
+	addrs = m.pushed.Sift(addrs)
+	if len(addrs) > 1 {
 		// A fault will show in the look-up itself.
 		_ = files.Guard(func() error {
 			for _, run := range m.runs {

@@ -69,7 +69,8 @@ func (r *Run) find(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err 
 			}
 		}
 		for i, tag := range bucket[tagsAt:][:min(bucket[countAt], bucketSlots)] {
-			if entry := bucket[entriesAt+i*EntrySize:]; tag == addr[chunk.AddrSize-1] && bytes.HasPrefix(entry, addr[:]) {
+			entry := bucket[entriesAt+i*EntrySize:]
+			if tag == addr[chunk.AddrSize-1] && bytes.HasPrefix(entry, addr[:]) {
 				return entry, uint(n)*bucketSlots + uint(i), nil
 			}
 		}

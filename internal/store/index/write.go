@@ -12,7 +12,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store/sorted"
 )
 
-// Write makes a run of about count entries, which come in order of address. The caller holds its file, and must sync it.
+// Write makes a run of about count entries, which come in order of address. The caller holds its file, and must sync
+// it.
 func Write(ctx context.Context, dir *files.Dir, count uint64, entries iter.Seq2[Entry, error]) (*Run, error) {
 	out, err := dir.Create(files.Index)
 	if err != nil {
@@ -38,7 +39,8 @@ func WriteUnsorted(ctx context.Context, dir *files.Dir, entries []Entry) (*Run, 
 	})
 }
 
-// sortEntries returns a stably sorted copy. Addresses are spread evenly, so dealing them into piles does nearly all the work.
+// sortEntries returns a stably sorted copy. Addresses are spread evenly, so dealing them into piles does nearly all the
+// work.
 func sortEntries(entries []Entry) []Entry {
 	piles := uint64(len(entries))
 	next := make([]uint32, piles+1)
@@ -134,13 +136,15 @@ func (w *runWriter) add(entry Entry) {
 }
 
 func (w *runWriter) endBucket() {
-	binary.LittleEndian.PutUint32(w.bucket[tagSumAt:], files.Checksum(uint32(w.run.Buckets), w.bucket[countAt:tagSumAt]))
+	binary.LittleEndian.PutUint32(w.bucket[tagSumAt:],
+		files.Checksum(uint32(w.run.Buckets), w.bucket[countAt:tagSumAt]))
 	binary.LittleEndian.PutUint32(w.bucket[:], files.Checksum(uint32(w.run.Buckets), w.bucket[countAt:]))
 	w.out.Append(w.bucket[:])
 	parity := w.parity[w.run.Buckets%stripes*bucketSize:][:bucketSize]
 	subtle.XORBytes(parity, parity, w.bucket[:])
 	clear(w.bucket[:])
-	if w.run.Buckets++; w.run.Buckets%groupBuckets == 0 {
+	w.run.Buckets++
+	if w.run.Buckets%groupBuckets == 0 {
 		w.endGroup()
 	}
 }

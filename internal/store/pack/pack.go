@@ -49,7 +49,8 @@ func AppendDelta(w *files.Writer, addr, base chunk.Addr, delta chunk.Delta) Loca
 }
 
 func appendRecord(w *files.Writer, addr chunk.Addr, base, block []byte) Location {
-	at := Location{Pack: w.ID, Offset: uint32(w.Offset()), Length: uint32(len(base) + len(block) + checksumSize), IsDelta: base != nil}
+	at := Location{Pack: w.ID, Offset: uint32(w.Offset()), Length: uint32(len(base) + len(block) + checksumSize),
+		IsDelta: base != nil}
 	var sum [checksumSize]byte
 	binary.LittleEndian.PutUint32(sum[:], files.Checksum(files.Checksum(seed(addr, at), base), block))
 	w.Append(base, block, sum[:])

@@ -22,7 +22,8 @@ type directory []uint32
 
 const maxDirectoryBlocks = 1<<24 - 1
 
-// ReadDirectory makes look-ups quick. It reads the whole run, so call it before sharing that, and not while a change waits.
+// ReadDirectory makes look-ups quick. It reads the whole run, so call it before sharing that, and not while a change
+// waits.
 func (r *Run) ReadDirectory() {
 	if r.Blocks > maxDirectoryBlocks || r.Count > uint64(r.Size) {
 		return
@@ -55,7 +56,8 @@ func (d directory) home(hash uint64) int {
 }
 
 func (d directory) next(slot int) int {
-	if slot++; slot == len(d) {
+	slot++
+	if slot == len(d) {
 		return 0
 	}
 	return slot

@@ -40,7 +40,9 @@ type Run struct {
 }
 
 // Write makes a durable run of refs, which come in order. The caller holds its file.
-func Write(ctx context.Context, dir *files.Dir, until reflog.Position, refs iter.Seq2[reflog.LiveRef, error]) (*Run, error) {
+func Write(
+	ctx context.Context, dir *files.Dir, until reflog.Position, refs iter.Seq2[reflog.LiveRef, error],
+) (*Run, error) {
 	out, err := dir.Create(files.Refs)
 	if err != nil {
 		return nil, err
@@ -115,14 +117,16 @@ func (r *Run) uncheckedBlock(n int) []byte {
 // block returns the records of block n.
 func (r *Run) block(n int) ([]byte, error) {
 	block := r.uncheckedBlock(n)
-	if end := len(block) - checksumSize; end >= 0 && binary.LittleEndian.Uint32(block[end:]) == files.Checksum(uint32(n), block[:end]) {
+	end := len(block) - checksumSize
+	if end >= 0 && binary.LittleEndian.Uint32(block[end:]) == files.Checksum(uint32(n), block[:end]) {
 		return block[:end], nil
 	}
 	return nil, r.File.Damaged("block %d fails its checksum", n)
 }
 
 // seek returns the block in which key belongs. The search reads unverified bytes, but its answer rests only on the
-// first keys of that block and the next: a caller that verifies the blocks it reads, up to a greater key, is never misled.
+// first keys of that block and the next: a caller that verifies the blocks it reads, up to a greater key, is never
+// misled.
 func (r *Run) seek(key []byte) int {
 	return sort.Search(r.Blocks-1, func(n int) bool {
 		return bytes.Compare(codec.NewReader(r.uncheckedBlock(n+1)).Bytes(), key) > 0

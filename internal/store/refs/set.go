@@ -95,7 +95,8 @@ func (s Set) Records(first reflog.Ref) iter.Seq2[reflog.LiveRef, error] {
 	}
 	if s.Unsaved() > 0 {
 		sequences = append(sequences, func(yield func(reflog.LiveRef, error) bool) {
-			s.recent.AscendGreaterOrEqual(reflog.LiveRef{Ref: first}, func(ref reflog.LiveRef) bool { return yield(ref, nil) })
+			visit := func(ref reflog.LiveRef) bool { return yield(ref, nil) }
+			s.recent.AscendGreaterOrEqual(reflog.LiveRef{Ref: first}, visit)
 		})
 	}
 	return sorted.Merge(Compare, sequences...)
@@ -151,13 +152,19 @@ func appendChanges(dst []reflog.Change, ref reflog.Ref, before, after reflog.Sta
 		return dst
 	}
 	if before.Incarnation == after.Incarnation {
-		return append(dst, reflog.Change{Ref: ref, Incarnation: after.Incarnation, Kind: reflog.Force, Old: before.Target, New: after.Target})
+		return append(dst, reflog.Change{
+			Ref: ref, Incarnation: after.Incarnation, Kind: reflog.Force, Old: before.Target, New: after.Target,
+		})
 	}
 	if before.Exists() {
-		dst = append(dst, reflog.Change{Ref: ref, Incarnation: before.Incarnation, Kind: reflog.Delete, Old: before.Target})
+		dst = append(dst, reflog.Change{
+			Ref: ref, Incarnation: before.Incarnation, Kind: reflog.Delete, Old: before.Target,
+		})
 	}
 	if after.Exists() {
-		dst = append(dst, reflog.Change{Ref: ref, Incarnation: after.Incarnation, Kind: reflog.Create, New: after.Target})
+		dst = append(dst, reflog.Change{
+			Ref: ref, Incarnation: after.Incarnation, Kind: reflog.Create, New: after.Target,
+		})
 	}
 	return dst
 }

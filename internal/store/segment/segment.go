@@ -96,7 +96,8 @@ func (s Segment) Items(after reflog.Position) iter.Seq2[Item, error] {
 				yield(Item{}, s.File.Damaged("the frame at %d does not follow position %d", start, position))
 				return
 			}
-			if position = item.Event().Position; !yield(item, nil) {
+			position = item.Event().Position
+			if !yield(item, nil) {
 				return
 			}
 		}
@@ -170,7 +171,8 @@ func (s Segment) checkTorn(start, end int64, damage error) error {
 		return err
 	}
 	for i := 1; i+bodyAt <= len(rest); i++ {
-		if f := frame(rest[i : i+bodyAt]); f[kindAt] == flushFrame && f.length() == bodyAt && f.isWholeAt(start+int64(i)) {
+		f := frame(rest[i : i+bodyAt])
+		if f[kindAt] == flushFrame && f.length() == bodyAt && f.isWholeAt(start+int64(i)) {
 			return damage
 		}
 	}
@@ -196,7 +198,8 @@ func (s *scanner) largeStepAfter(position reflog.Position) (length int64, large 
 		return 0, false
 	}
 	f := frame(header)
-	return f.length(), f[kindAt] == stepFrame && f.position() > position && f.length() >= largeFrame && f.length() <= s.end-s.offset
+	return f.length(), f[kindAt] == stepFrame && f.position() > position && f.length() >= largeFrame &&
+		f.length() <= s.end-s.offset
 }
 
 // next returns a verified frame, which is valid until the next call. After a failure, offset is that of the bad frame.
