@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -27,8 +28,6 @@ type copyRequest struct{ Wants, Haves []byte }
 const (
 	// maxListed bounds each list of a request. What that leaves out comes with the next.
 	maxListed = 1 << 20
-	// maxCopyBytes bounds the spool of one copy. A longer history takes several.
-	maxCopyBytes = 4 << 30
 	// maxPacking bounds the copies that a node makes at once.
 	maxPacking = 4
 	// A copy begins with a look at all refs, at both ends. That is not worth it for fewer than shortGap entries.
@@ -38,6 +37,9 @@ const (
 	// noteCopied has the latest commit of a copy under way, so that an interrupted one goes on from there.
 	noteCopied = "transfer.copied"
 )
+
+// maxCopyBytes bounds the spool of one copy. A longer history takes several. Only tests change it.
+var maxCopyBytes int64 = 4 << 30
 
 func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
 	conn.Limit = 2*maxListed*chunk.AddrSize + frameSize
@@ -172,6 +174,9 @@ type copier struct {
 	route
 	// taken keeps what the copies have brought, since no ref may reach it yet.
 	taken *store.Lease
+	// tips has those of its commits that are no other's parent. The last one alone would not cover the other side of a
+	// merge, and the copies could then go from one side to the other for ever.
+	tips map[chunk.Addr]bool
 	// commits counts those that the latest copy brought.
 	commits int
 	// failures counts the copies that brought none for want of a source.
@@ -179,7 +184,7 @@ type copier struct {
 }
 
 func (r route) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
-	c := &copier{route: r, taken: r.store.NewLease()}
+	c := &copier{route: r, taken: r.store.NewLease(), tips: map[chunk.Addr]bool{}}
 	defer c.taken.Release()
 	if unfinished := c.lacking(addrsIn(c.store.Note(noteCopied))); len(unfinished) > 0 && c.store.HasSavedStage() {
 		if err := c.takeBigCommit(ctx, unfinished[0], nil); err != nil && !chunk.IsMissing(err) {
@@ -234,7 +239,7 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 		if len(c.lacking(copied)) == 0 {
 			haves = append(copied, haves...)
 		}
-		s, _ = c.requestCopy(ctx, from[0], copyRequest{list(wants), list(haves)})
+		s, _ = c.requestCopy(ctx, from[0], copyRequest{list(wants), list(append(slices.Collect(maps.Keys(c.tips)), haves...))})
 	}
 	if s == nil {
 		return c.mayRetry(ctx), ctx.Err()
@@ -288,9 +293,9 @@ func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (e
 		var root chunk.Addr
 		packed := commits.Bytes()
 		if root, err = c.applyBundle(ctx, packed); err == nil {
-			c.taken.Add(root)
+			c.addCommit(ctx, root)
 			c.progress.add(uint64(len(packed)))
-			last, c.commits = root, c.commits+1
+			last = root
 		}
 	}
 	if last.IsZero() {
@@ -306,9 +311,21 @@ func (c *copier) takeBigCommit(ctx context.Context, root chunk.Addr, parts *part
 	}
 	lease, err := c.resume(ctx, []chunk.Addr{root}, parts)
 	if err == nil {
-		c.taken.Add(root)
-		c.commits++
+		c.addCommit(ctx, root)
 	}
 	lease.Release()
 	return err
+}
+
+// addCommit records a commit that has just been stored.
+func (c *copier) addCommit(ctx context.Context, root chunk.Addr) {
+	c.taken.Add(root)
+	c.tips[root] = true
+	c.commits++
+	view := c.store.View()
+	defer view.Release()
+	data, _ := view.Get(ctx, root) // a parent that stays among the tips does no harm
+	for _, parent := range c.opts.Format.Parents(data) {
+		delete(c.tips, parent)
+	}
 }

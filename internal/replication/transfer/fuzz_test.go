@@ -152,7 +152,7 @@ func FuzzCopies(f *testing.F) {
 				require.NoError(t, sp.add(secret, parts.Byte(), parts.Bytes()))
 			}
 			sp.end(nil)
-			c := &copier{route: route{Exchange: x}, taken: x.store.NewLease()}
+			c := &copier{route: route{Exchange: x}, taken: x.store.NewLease(), tips: map[chunk.Addr]bool{}}
 			defer c.taken.Release()
 			_ = c.takeCommits(t.Context(), &partReader{spool: sp})
 			verified, err := x.store.Verify(t.Context(), nil)
