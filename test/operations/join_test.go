@@ -125,6 +125,7 @@ func TestOnlyALiveTokenAdmits(t *testing.T) {
 	refused("revoked", revoked.Token)
 	refused("has a dot", "--name", "web.abcdefgh", good.Token)
 	refused("max_stalenes", "--set", "max_stalenes=1s", good.Token)
+	refused("choose another --http-port", "--http-port", primary.HTTP[len("127.0.0.1:"):], good.Token)
 	extended, err := httpapi.ParseToken(brief.Token)
 	require.NoError(t, err)
 	extended.Expires = good.Expires

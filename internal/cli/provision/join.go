@@ -64,6 +64,14 @@ func (j Joiner) Join(ctx context.Context, path string) (a httpapi.Admission, err
 	if exists(filepath.Join(filepath.Dir(path), authorityKeyName)) {
 		return a, fmt.Errorf("%s is a whole cluster's directory; give the replica one of its own", filepath.Dir(path))
 	}
+	// Once the configuration is written, the command's flags no longer count.
+	for flag, port := range map[string]int{"--sql-port": n.SQLPort, "--http-port": n.HTTPPort} {
+		probe, err := net.Listen("tcp", n.Local(port))
+		if err != nil {
+			return a, fmt.Errorf("%w; choose another %s, --host or --bind", err, flag)
+		}
+		_ = probe.Close()
+	}
 	key, keyPEM, err := peer.NewKey()
 	if err != nil {
 		return a, err

@@ -50,7 +50,7 @@ func (s *Server) require(role access.Role, next http.Handler) http.Handler {
 		switch {
 		case !ok:
 			// A browser would hold back the answer to the dashboard's script while it asks for another password.
-			if !given || r.Header.Get("Sec-Fetch-Dest") != "empty" {
+			if r.Header.Get("Sec-Fetch-Dest") != "empty" {
 				w.Header().Set("WWW-Authenticate", `Basic realm="RelayChain", charset="UTF-8"`)
 			}
 			refuse(w, refusal(http.StatusUnauthorized, "access denied: the user or the password is wrong or missing"))

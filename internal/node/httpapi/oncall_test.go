@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -68,7 +69,7 @@ func TestTheDashboardAfterAnElection(t *testing.T) {
 func TestTheDashboardShowsFeedsAndWhoLeftARelay(t *testing.T) {
 	d := openDashboard(t, "node=replica-77")
 	d.alterNodes("replica-77", func(m *status.Member) { m.Feeds = []string{"relay-5", "relay-6"} })
-	d.awaitText("#detail", `relay-5 \(following\) relay-6 \(also feeding\)`)
+	d.awaitText("#detail", `relay-5 \(following\) relay-6 \(connected\) Feedsrelay-5 relay-6`)
 	d.awaitText(`[data-key="row relay-5"]`, "34 replicas, also fed by relay-6")
 	d.awaitCount(".node.feeding", 2)
 
@@ -165,4 +166,19 @@ func TestTheDashboardCountsTheChangesOfOneEntryThatItLeavesOut(t *testing.T) {
 	_, err = d.Submit(t.Context(), drop, nil)
 	require.NoError(t, err)
 	d.awaitText("#changes tr:nth-child(2)", "61 deletes at once in atlas; 56 are not listed")
+}
+
+// After one refusal a browser sends no password, and a challenge would then leave the script without any answer.
+func TestOnlyAPageIsAskedForAPassword(t *testing.T) {
+	f := newFixture(t, "127.0.0.1", true)
+	for destination, asked := range map[string]bool{"": true, "document": true, "empty": false} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+f.address+"/v1/status", nil)
+		require.NoError(t, err)
+		request.Header.Set("Sec-Fetch-Dest", destination)
+		response, err := new(http.Transport).RoundTrip(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, http.StatusUnauthorized, response.StatusCode)
+		assert.Equal(t, asked, response.Header.Get("WWW-Authenticate") != "", destination)
+	}
 }

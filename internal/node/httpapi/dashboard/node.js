@@ -2,6 +2,7 @@
 
 import { byId, html, show, terms } from "./dom.js";
 import { lagText } from "./lag.js";
+import { feedsOf } from "./picture.js";
 import { linkTo, nodeLink, nodeLinks, route } from "./route.js";
 import { bytes, count, duration, plural, utc } from "./words.js";
 
@@ -59,7 +60,6 @@ function upstream({ name, address, following, connected, borrowed }, node, nodes
   const [use] = Object.entries({
     silent: nodes.find((other) => other.name === name)?.silent,
     following,
-    "also feeding": node.feeds?.includes(name),
     connected,
     down: true,
   }).find(([, holds]) => holds);
@@ -73,6 +73,7 @@ function account(node, nodes) {
     Data: wholeness(node),
     "Hit rate": hitRate(node),
     Upstreams: node.upstreams?.map((link) => upstream(link, node, nodes)) ?? "",
+    Feeds: feedsOf(node).length > 0 ? nodeLinks(feedsOf(node)) : "",
     Disk: node.disk_bytes > 0 ? bytes(node.disk_bytes + node.cache_bytes) : "",
     Cache: node.cache_bytes > 0 ? bytes(node.cache_bytes) : "",
     Version: node.version,
