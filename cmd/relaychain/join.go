@@ -63,15 +63,17 @@ func (c *joinCmd) join(ctx context.Context, path string) error {
 	}
 	machine, _ := os.Hostname()
 	machine, _, _ = strings.Cut(machine, ".")
-	joiner := provision.Joiner{Token: token, Name: cmp.Or(c.Name, machine, "replica"), Address: address, Settings: c.Set}
+	joiner := provision.Joiner{
+		Token: token, Name: cmp.Or(c.Name, machine, "replica"), Address: address, Settings: c.Set,
+	}
 	admission, err := joiner.Join(ctx, path)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Joined as %s, with SQL at %s and HTTP at %s.\n", admission.Name, address.SQL(), address.HTTP())
 	if !admission.HostCertified && !config.IsLoopback(address.Host) {
-		fmt.Fprintf(os.Stderr, "Its certificate does not name %s, since the primary saw the request come from another address. "+
-			"Clients that check the name need a client_facing_cert.\n", address.Host)
+		fmt.Fprintf(os.Stderr, "Its certificate does not name %s, since the primary saw the request come "+
+			"from another address. Clients that check the name need a client_facing_cert.\n", address.Host)
 	}
 	return nil
 }

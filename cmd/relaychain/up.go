@@ -16,12 +16,12 @@ import (
 )
 
 type upCmd struct {
-	Dir       string            `required:"" placeholder:"DIR" help:"Where the cluster keeps its files."`
-	Primaries uint              `default:"3" help:"Voters in the primary group."`
-	Relays    uint              `default:"2" help:"Relays. Half of them feed from other relays."`
-	Replicas  uint              `default:"4" help:"Read replicas."`
-	Topology  string            `placeholder:"FILE" help:"Take the nodes and links from a file instead."`
-	Set       map[string]string `placeholder:"KEY=VALUE" mapsep:"none" help:"A setting for every node. May be repeated."`
+	Dir       string           `required:"" placeholder:"DIR" help:"Where the cluster keeps its files."`
+	Primaries uint             `default:"3" help:"Voters in the primary group."`
+	Relays    uint             `default:"2" help:"Relays. Half of them feed from other relays."`
+	Replicas  uint             `default:"4" help:"Read replicas."`
+	Topology  string           `placeholder:"FILE" help:"Take the nodes and links from a file instead."`
+	Set       config.Overrides `placeholder:"KEY=VALUE" mapsep:"none" help:"A setting for every node. May be repeated."`
 	output
 }
 
@@ -42,18 +42,14 @@ func (c *upCmd) topology() (t config.Topology, err error) {
 			return t, err
 		}
 	}
-	set := config.Overrides{}
-	for key, value := range c.Set {
-		set[key] = config.Value(value)
-	}
-	if err := new(config.DefaultSettings()).Apply(set); err != nil {
+	if err := new(config.DefaultSettings()).Apply(c.Set); err != nil {
 		return t, fmt.Errorf("--set %w", err)
 	}
 	if provision.Dir(c.Dir).Exists() {
 		fmt.Fprintf(os.Stderr, "Resuming the cluster in %s, with the nodes that it has.\n", c.Dir)
-		return config.Topology{Settings: set}, nil
+		return config.Topology{Settings: c.Set}, nil
 	}
-	t.Settings = set.Over(t.Settings)
+	t.Settings = c.Set.Over(t.Settings)
 	return t, nil
 }
 

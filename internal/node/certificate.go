@@ -43,7 +43,8 @@ func (n *Node) readCredentials() error {
 		return n.credentials.Replace(read)
 	case read.Name != cfg.Name || read.Role != cfg.Role:
 		return fmt.Errorf("name, role: the file says %s %s, but %s is for %s %s; "+
-			"correct the file, or add a new node with `relaychain init`", cfg.Role, cfg.Name, cfg.Cert, read.Role, read.Name)
+			"correct the file, or add a new node with `relaychain init`",
+			cfg.Role, cfg.Name, cfg.Cert, read.Role, read.Name)
 	}
 	n.credentials = read
 	return nil

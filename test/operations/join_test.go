@@ -198,7 +198,8 @@ func TestANodesCertificateIsReplacedWhileItRuns(t *testing.T) {
 	caller, err := tls.LoadX509KeyPair(files.Cert, files.Key)
 	require.NoError(t, err)
 	shown := func(t require.TestingT, address string) []byte {
-		conn, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{caller}})
+		conn, err := tls.Dial("tcp", address,
+			&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{caller}})
 		require.NoError(t, err)
 		require.NoError(t, conn.Close())
 		return conn.ConnectionState().PeerCertificates[0].Raw

@@ -43,5 +43,8 @@ func TestAStoppingReplicaWaitsForNoMachineThatIsLost(t *testing.T) {
 	require.NoError(t, replica.Stop())
 	require.ErrorContains(t, <-failures, "1297")
 	require.ErrorContains(t, <-failures, "1297")
+	for unread.Next() {
+	}
+	require.Error(t, unread.Err())
 	assert.NotContains(t, replica.LogTail(10), "outlasted drain_timeout")
 }

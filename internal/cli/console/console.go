@@ -26,9 +26,11 @@ func Event(w io.Writer, e httpapi.Event) {
 		by = "  by " + plain(e.User)
 	}
 	if e.Resync {
-		fmt.Fprintf(w, "%s  resync  skipped here from position %d, which amounts to %d changes\n", lead, e.After, len(e.Changes))
+		fmt.Fprintf(w, "%s  resync  skipped here from position %d, which amounts to %d changes\n",
+			lead, e.After, len(e.Changes))
 	} else if len(e.Changes) == 0 && len(e.Gaps) == 0 {
-		fmt.Fprintf(w, "%s  other   no branch or tag changed: a promotion, or a property such as users or a default branch%s\n", lead, by)
+		fmt.Fprintf(w, "%s  other   no branch or tag changed: a promotion, "+
+			"or a property such as users or a default branch%s\n", lead, by)
 	}
 	for _, database := range e.Gaps {
 		fmt.Fprintf(w, "%s  gap     %s may lack changes of its source here\n", lead, plain(database))
@@ -64,7 +66,8 @@ func Collected(w io.Writer, c store.Collected) {
 
 // Promotion prints a plan.
 func Promotion(w io.Writer, p operate.Promotion) {
-	fmt.Fprintf(w, "%s would begin a new epoch as the only voter, keeping the log up to position %d.\n", p.Name, p.Position)
+	fmt.Fprintf(w, "%s would begin a new epoch as the only voter, keeping the log up to position %d.\n",
+		p.Name, p.Position)
 	if len(p.Dropped) > 0 {
 		fmt.Fprintf(w, "Voters that lose their place: %s\n", Names(p.Dropped))
 	}
@@ -84,7 +87,8 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	}
 	switch answered := len(p.Survivors) - len(silent); {
 	case len(p.Ahead) > 0:
-		fmt.Fprintf(w, "LOST: at least %d confirmed entries; `relaychain log --after %d` on a node that has them lists them.\n", p.Lost, p.Position)
+		fmt.Fprintf(w, "LOST: at least %d confirmed entries; "+
+			"`relaychain log --after %d` on a node that has them lists them.\n", p.Lost, p.Position)
 		fmt.Fprintf(w, "Nodes that have them, and would stop until they are wiped: %s\n", Names(p.Ahead))
 	case answered == 0:
 		fmt.Fprintln(w, "No other node answered, so what would be lost is unknown. Name some with --dir or --survivor.")
@@ -95,7 +99,8 @@ func Promotion(w io.Writer, p operate.Promotion) {
 		fmt.Fprintf(w, "Anything later that only these have is lost; they did not answer: %s\n", Names(silent))
 	}
 	if unasked, found := p.Unasked(); found {
-		fmt.Fprintf(w, "Some of those may be running. %s could not be asked: %s\n", plain(unasked.Name), plain(unasked.Error))
+		fmt.Fprintf(w, "Some of those may be running. %s could not be asked: %s\n",
+			plain(unasked.Name), plain(unasked.Error))
 	}
 	if p.Leader != "" {
 		fmt.Fprintf(w, "The primary group still works, led by %s.\n", plain(p.Leader))
@@ -112,5 +117,6 @@ func Welcome(w io.Writer, m localcluster.Manifest, path string, took time.Durati
 	}
 	fmt.Fprintf(w, "%d nodes are ready after %s, and listed in %s.\n\n", len(m.Nodes), brief(took), path)
 	fmt.Fprintf(w, "  write      %s\n  read       %s\n", connect(first), connect(last))
-	fmt.Fprintf(w, "  status     relaychain status --node %s\n  dashboard  http://%[1]s/\n\nInterrupt to stop them.\n", first.HTTP)
+	fmt.Fprintf(w, "  status     relaychain status --node %s\n  dashboard  http://%[1]s/\n\nInterrupt to stop them.\n",
+		first.HTTP)
 }

@@ -24,13 +24,19 @@ const (
 func Status(w io.Writer, s httpapi.Status, all bool) {
 	members := []status.Member{{Node: s.Node}}
 	if c := s.Cluster; c != nil {
-		members = slices.SortedFunc(slices.Values(c.Nodes), func(a, b status.Member) int { return compareNames(a.Name, b.Name) })
-		fmt.Fprintf(w, "Cluster %s, epoch %d: %d nodes, led by %s, at position %d\n", c.ID, c.Epoch, len(c.Nodes), plain(c.Leader), c.Position)
+		members = slices.SortedFunc(slices.Values(c.Nodes), func(a, b status.Member) int {
+			return compareNames(a.Name, b.Name)
+		})
+		fmt.Fprintf(w, "Cluster %s, epoch %d: %d nodes, led by %s, at position %d\n",
+			c.ID, c.Epoch, len(c.Nodes), plain(c.Leader), c.Position)
 		fmt.Fprintf(w, "Floor %d, held by %s\n\n", c.Floor, floorHolder(c))
 	}
 	findings(w, s, all)
 
-	t := tree{out: tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), all: all, below: map[string][]status.Member{}, shown: map[string]bool{}}
+	t := tree{
+		out: tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), all: all,
+		below: map[string][]status.Member{}, shown: map[string]bool{},
+	}
 	for _, m := range members {
 		t.below[parent(m)] = append(t.below[parent(m)], m)
 	}
@@ -42,7 +48,9 @@ func Status(w io.Writer, s httpapi.Status, all bool) {
 	}
 	// What is left hangs from no primary. Relays go first, so that a ring is drawn with its replicas.
 	for _, role := range []status.Role{status.Relay, status.Replica, ""} {
-		left := slices.DeleteFunc(slices.Clone(members), func(m status.Member) bool { return t.shown[m.Name] || role != "" && m.Role != role })
+		left := slices.DeleteFunc(slices.Clone(members), func(m status.Member) bool {
+			return t.shown[m.Name] || role != "" && m.Role != role
+		})
 		t.children(left, "? ")
 	}
 	_ = t.out.Flush()
@@ -72,7 +80,8 @@ func findings(w io.Writer, s httpapi.Status, all bool) {
 		for i, f := range alike[kind] {
 			label := map[bool]string{true: "PROBLEM", false: "note   "}[f.Fault]
 			if i == maxAlikeFindings && !all {
-				fmt.Fprintf(w, "%s [%s] and %d more; --all lists them\n", label, plain(string(kind)), len(alike[kind])-i)
+				fmt.Fprintf(w, "%s [%s] and %d more; --all lists them\n",
+					label, plain(string(kind)), len(alike[kind])-i)
 				break
 			}
 			fmt.Fprintf(w, "%s [%s] %s\n", label, plain(string(kind)), plain(f.Detail))
@@ -115,7 +124,8 @@ func (t tree) node(m status.Member, branch, indent string) {
 	t.shown[m.Name] = true
 	fmt.Fprintf(t.out, "%s%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 		branch, plain(m.Name), plain(strings.TrimSuffix(state(m)+", "+m.Suffrage, ", ")), m.Position, wholeness(m),
-		hits(m.LocalReads, m.RemoteReads), staleness(m), size(m.DiskBytes+m.CacheBytes), plain(m.Version), plain(m.HTTP), feeds(m))
+		hits(m.LocalReads, m.RemoteReads), staleness(m), size(m.DiskBytes+m.CacheBytes),
+		plain(m.Version), plain(m.HTTP), feeds(m))
 	t.children(t.below[m.Name], indent)
 }
 
@@ -124,7 +134,8 @@ func (t tree) children(members []status.Member, indent string) {
 	var kinds []string
 	alike := map[string][]status.Member{}
 	for _, m := range members {
-		if kind := fmt.Sprint(state(m), m.Version, m.Partial, m.Whole < m.Position); m.Role == status.Replica && !t.shown[m.Name] {
+		kind := fmt.Sprint(state(m), m.Version, m.Partial, m.Whole < m.Position)
+		if m.Role == status.Replica && !t.shown[m.Name] {
 			if alike[kind] = append(alike[kind], m); len(alike[kind]) == 1 {
 				kinds = append(kinds, kind)
 			}
@@ -171,7 +182,8 @@ func (t tree) summary(replicas []status.Member, branch string) {
 	}
 	fmt.Fprintf(t.out, "%s%d replicas\t%s\t≥ %d\t%s\t%s\t≤ %s\t≤ %s\t%s\t-\t%s\n",
 		branch, len(replicas), plain(state(worst)), lowest,
-		wholeness(leastWhole), hits(local, remote), staleness(worst), size(disk), plain(worst.Version), feeds(replicas...))
+		wholeness(leastWhole), hits(local, remote), staleness(worst), size(disk),
+		plain(worst.Version), feeds(replicas...))
 }
 
 // feeds names the upstreams from which any of the members takes entries now.

@@ -68,5 +68,6 @@ func brief(d time.Duration) string {
 // compareNames puts relay-2 before relay-10.
 func compareNames(a, b string) int {
 	const digits = "0123456789"
-	return cmp.Or(cmp.Compare(strings.TrimRight(a, digits), strings.TrimRight(b, digits)), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+	return cmp.Or(cmp.Compare(strings.TrimRight(a, digits), strings.TrimRight(b, digits)),
+		cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 }

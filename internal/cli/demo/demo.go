@@ -47,7 +47,8 @@ func Show(ctx context.Context, cluster *localcluster.Cluster, w io.Writer) error
 	}
 	defer reader.Close()
 
-	fmt.Fprintf(w, "\nAfter each change at %s, this is asked of %s, two relays away:\n  %s\n\n", primary.Name, last.Name, question)
+	fmt.Fprintf(w, "\nAfter each change at %s, this is asked of %s, two relays away:\n  %s\n\n",
+		primary.Name, last.Name, question)
 	for _, step := range []struct{ name, statement string }{
 		{"create", "CALL dolt_branch('survey', 'main')"},
 		{"commit", "UPDATE `atlas/survey`.places SET name = 'Ferngate Library' WHERE id = 7"},
@@ -65,7 +66,8 @@ func Show(ctx context.Context, cluster *localcluster.Cluster, w io.Writer) error
 	if err := showLog(ctx, reader, w); err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "\nTo write:   %s\nTo read:    %s\nDashboard:  http://%s/\n", client(primary), client(last), primary.HTTP)
+	fmt.Fprintf(w, "\nTo write:   %s\nTo read:    %s\nDashboard:  http://%s/\n",
+		client(primary), client(last), primary.HTTP)
 	return nil
 }
 
@@ -121,12 +123,14 @@ func changeAndAsk(ctx context.Context, writer, reader *sql.DB, statement string)
 }
 
 func showLog(ctx context.Context, reader *sql.DB, w io.Writer) error {
-	rows, err := reader.QueryContext(ctx, "SELECT position, kind, incarnation FROM atlas.relaychain_log WHERE ref = 'refs/heads/survey' ORDER BY position")
+	rows, err := reader.QueryContext(ctx, "SELECT position, kind, incarnation FROM atlas.relaychain_log "+
+		"WHERE ref = 'refs/heads/survey' ORDER BY position")
 	if err != nil {
 		return err
 	}
 	defer rows.Close()
-	fmt.Fprintf(w, "\nIts relaychain_log has each change once. The re-created branch is a new incarnation.\n  position  kind    incarnation\n")
+	fmt.Fprintf(w, "\nIts relaychain_log has each change once. The re-created branch is a new incarnation.\n"+
+		"  position  kind    incarnation\n")
 	for rows.Next() {
 		var position, kind, incarnation string
 		if err := rows.Scan(&position, &kind, &incarnation); err != nil {

@@ -245,7 +245,8 @@ func (c *Cluster) route(from, to string) string {
 	return cmp.Or(c.routes[link], target.Peer)
 }
 
-// resume keeps each node's file as its owner left it, but for new settings and for ports that another cluster now holds.
+// resume keeps each node's file as its owner left it, but for new settings and for ports that another
+// cluster now holds.
 func (c *Cluster) resume() error {
 	t, err := config.ReadTopology(c.recordPath())
 	if err != nil {
@@ -295,7 +296,9 @@ func (c *Cluster) Dir() provision.Dir { return c.dir }
 func (c *Cluster) Nodes(roles ...status.Role) []*Node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool { return len(roles) > 0 && !slices.Contains(roles, n.Role) })
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool {
+		return len(roles) > 0 && !slices.Contains(roles, n.Role)
+	})
 }
 
 // Node returns the node of that name, or nil.
@@ -341,7 +344,8 @@ func (c *Cluster) StartWatched(ctx context.Context, ready func(*Node), nodes ...
 	return waiting.Wait()
 }
 
-// Settle gives the reports of nodes that have just become ready a few seconds to reach the leader, so that its status is calm.
+// Settle gives the reports of nodes that have just become ready a few seconds to reach the leader, so
+// that its status is calm.
 func (c *Cluster) Settle(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 3*protocol.ReportInterval)
 	defer cancel()

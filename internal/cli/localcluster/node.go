@@ -57,7 +57,8 @@ func newNode(c *Cluster, m config.Member) *Node {
 	client, _ := httpapi.NewClient(m.HTTP(), httpapi.Login{Dial: c.host(m.Name).DialContext}) // the address is sound
 	return &Node{
 		Name: m.Name, Role: m.Role, Peer: m.Peer(), SQL: m.SQL(), HTTP: m.HTTP(), Client: client, cluster: c,
-		Config: path, Data: config.DefaultNode().From(filepath.Dir(path)).Data, Log: filepath.Join(filepath.Dir(path), "node.log"),
+		Config: path, Data: config.DefaultNode().From(filepath.Dir(path)).Data,
+		Log: filepath.Join(filepath.Dir(path), "node.log"),
 	}
 }
 
@@ -245,7 +246,8 @@ func (n *Node) Edit(change func(*config.Node) error) error {
 		return err
 	}
 	after := before
-	after.Upstreams, after.Voters, after.Mirrors = slices.Clone(before.Upstreams), maps.Clone(before.Voters), maps.Clone(before.Mirrors)
+	after.Upstreams = slices.Clone(before.Upstreams)
+	after.Voters, after.Mirrors = maps.Clone(before.Voters), maps.Clone(before.Mirrors)
 	if err := change(&after); err != nil || reflect.DeepEqual(before, after) {
 		return err
 	}

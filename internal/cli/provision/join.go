@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -56,7 +55,8 @@ func HostTowards(token httpapi.Token) (host string, err error) {
 // Join has a primary admit the machine, and writes the replica's files. The configuration at path comes last.
 func (j Joiner) Join(ctx context.Context, path string) (a httpapi.Admission, err error) {
 	n := config.DefaultNode()
-	n.Name, n.Role, n.Address, n.Users, n.Upstreams = j.Name, status.Replica, j.Address, "users.toml", j.Token.Primaries[:1]
+	n.Name, n.Role, n.Address, n.Users = j.Name, status.Replica, j.Address, "users.toml"
+	n.Upstreams = j.Token.Primaries[:1] // a stand-in, so that the rest can be checked before anyone is asked
 	if err := cmp.Or(config.CheckListedName("name", j.Name), n.Apply(j.Settings), n.Check()); err != nil {
 		return a, err
 	}
@@ -122,7 +122,8 @@ func (j Joiner) ask(ctx context.Context, request httpapi.JoinRequest) (httpapi.A
 	for range j.Token.Primaries {
 		a := <-answers
 		refusal, refused := errors.AsType[*httpapi.Error](a.err)
-		if a.err == nil || refused && slices.Contains([]int{http.StatusForbidden, http.StatusBadRequest}, refusal.Status) {
+		final := refused && (refusal.Status == http.StatusForbidden || refusal.Status == http.StatusBadRequest)
+		if a.err == nil || final {
 			return a.Admission, a.err
 		}
 		failures = append(failures, a.err)

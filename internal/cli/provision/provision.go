@@ -110,7 +110,8 @@ func (d Dir) Create(ctx context.Context, nodes []config.Node, users access.File)
 			return fmt.Errorf("make %s a voter: %w", voter.Name, err)
 		}
 	}
-	if err := errors.Join(users.Write(d.Users()), atomicfile.Write(d.authorityKey(), authority.Key, 0o600)); err != nil {
+	err = errors.Join(users.Write(d.Users()), atomicfile.Write(d.authorityKey(), authority.Key, 0o600))
+	if err != nil {
 		return err
 	}
 	return atomicfile.Write(d.AuthorityCert(), authority.Cert, 0o644) // last, as it marks the cluster as whole
@@ -192,7 +193,10 @@ func bootstrap(ctx context.Context, path, cluster string, voters []primary.Voter
 	if err != nil {
 		return err
 	}
-	st, err := store.Open(store.Options{Dir: n.Data, Cluster: cluster, Format: serial.Format{}, KeepHistory: true, Logger: slog.New(slog.DiscardHandler)})
+	st, err := store.Open(store.Options{
+		Dir: n.Data, Cluster: cluster, Format: serial.Format{}, KeepHistory: true,
+		Logger: slog.New(slog.DiscardHandler),
+	})
 	if err != nil {
 		return err
 	}

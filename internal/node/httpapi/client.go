@@ -46,7 +46,8 @@ func NewClient(address string, login Login) (*Client, error) {
 	}
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSHandshakeTimeout: 10 * time.Second, ResponseHeaderTimeout: maxWait + 15*time.Second, IdleConnTimeout: idleTimeout / 2,
+		TLSHandshakeTimeout: 10 * time.Second, ResponseHeaderTimeout: maxWait + 15*time.Second,
+		IdleConnTimeout: idleTimeout / 2,
 	}
 	if login.Dial != nil {
 		transport.DialContext = login.Dial
@@ -154,7 +155,9 @@ func decode[Reply any](body io.ReadCloser, err error) (reply Reply, _ error) {
 }
 
 // Operate posts a request to what Operation serves, and waits for the result. progress may be nil.
-func Operate[Result, Request any](ctx context.Context, c *Client, path string, request Request, progress func(Progress)) (result Result, err error) {
+func Operate[Result, Request any](
+	ctx context.Context, c *Client, path string, request Request, progress func(Progress),
+) (result Result, err error) {
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return result, err

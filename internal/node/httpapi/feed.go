@@ -76,11 +76,13 @@ func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
 			}
 		case "wait":
 			if q.Wait, err = time.ParseDuration(text); err != nil || q.Wait < 0 || q.Wait > maxWait {
-				return q, false, refusal(http.StatusBadRequest, "wait: %q is not a duration from 0s to %s", text, maxWait)
+				return q, false, refusal(http.StatusBadRequest,
+					"wait: %q is not a duration from 0s to %s", text, maxWait)
 			}
 		default:
 			return q, false, refusal(http.StatusBadRequest,
-				"%q is not a parameter; there are after, epoch, database, ref, limit, wait, rows, table and resume", key)
+				"%q is not a parameter; "+
+					"there are after, epoch, database, ref, limit, wait, rows, table and resume", key)
 		}
 		if err != nil {
 			return q, false, refusal(http.StatusBadRequest, "%s: %q is not a whole number", key, text)
@@ -103,7 +105,8 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 	defer view.Release()
 	head := view.Head()
 	page := LogPage{
-		Events: []Event{}, Next: q.After, Epoch: head.Epoch.Number, Position: head.Position, Oldest: view.OldestEvent(), Unproven: view.Unproven(),
+		Events: []Event{}, Next: q.After, Epoch: head.Epoch.Number, Position: head.Position,
+		Oldest: view.OldestEvent(), Unproven: view.Unproven(),
 	}
 	page.Resume = q.Resume
 	if fromOldest {
@@ -157,7 +160,8 @@ func checkEpoch(q LogQuery, now reflog.Epoch) error {
 	case *q.Epoch > now.Number:
 		return refusal(http.StatusServiceUnavailable, "this node is still in epoch %d, not %d", now.Number, *q.Epoch)
 	}
-	return refusal(http.StatusConflict, "a promotion began epoch %d at position %d, so changes that you read up to position %d of epoch %d may be undone; read the branches afresh",
+	return refusal(http.StatusConflict, "a promotion began epoch %d at position %d, "+
+		"so changes that you read up to position %d of epoch %d may be undone; read the branches afresh",
 		now.Number, now.Start, q.After, *q.Epoch)
 }
 

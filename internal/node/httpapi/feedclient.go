@@ -14,7 +14,8 @@ import (
 // Log returns one page of the change feed.
 func (c *Client) Log(ctx context.Context, q LogQuery) (LogPage, error) {
 	values := url.Values{
-		"after": {fmt.Sprint(q.After)}, "database": {q.Database}, "ref": q.Refs, "limit": {strconv.Itoa(q.Limit)}, "wait": {q.Wait.String()},
+		"after": {fmt.Sprint(q.After)}, "database": {q.Database}, "ref": q.Refs,
+		"limit": {strconv.Itoa(q.Limit)}, "wait": {q.Wait.String()},
 	}
 	if q.Rows {
 		values["rows"], values["table"], values["resume"] = []string{"true"}, q.Tables, []string{q.Resume}
@@ -25,7 +26,8 @@ func (c *Client) Log(ctx context.Context, q LogQuery) (LogPage, error) {
 	return Get[LogPage](ctx, c, "/v1/log?"+values.Encode())
 }
 
-// ReadLog hands each event after q.After to handle, up to the head that the node has when the call begins or a little more.
+// ReadLog hands each event after q.After to handle, up to the head that the node has when the call
+// begins or a little more.
 func (c *Client) ReadLog(ctx context.Context, q LogQuery, handle func(Event) error) error {
 	for end := reflog.Position(math.MaxUint64); q.After < end; {
 		page, err := c.Log(ctx, q)

@@ -19,11 +19,13 @@ func (s *Server) guard() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		host := (&url.URL{Host: r.Host}).Hostname()
-		known := s.opts.Address.Exposed() || host == "" || config.IsLoopback(host) || strings.EqualFold(host, s.opts.Address.Host)
+		known := s.opts.Address.Exposed() || host == "" || config.IsLoopback(host) ||
+			strings.EqualFold(host, s.opts.Address.Host)
 		site := r.Header.Get("Sec-Fetch-Site")
 		switch {
 		case !known:
-			refuse(w, refusal(http.StatusForbidden, "this node answers only as localhost or %s, not as %q", s.opts.Address.Host, host))
+			refuse(w, refusal(http.StatusForbidden,
+				"this node answers only as localhost or %s, not as %q", s.opts.Address.Host, host))
 		case origins.Check(r) != nil, r.URL.Path != "/" && (site == "cross-site" || site == "same-site"):
 			refuse(w, refusal(http.StatusForbidden, "requests from other sites' pages are refused"))
 		default:

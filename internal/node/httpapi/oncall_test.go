@@ -24,7 +24,9 @@ func TestTheDashboardSaysHowMuchDataANodeHas(t *testing.T) {
 	d.awaitCount(".node.partial", 1)
 
 	d.choose("node=replica-4")
-	d.alterNodes("replica-4", func(m *status.Member) { m.State, m.Position, m.Whole, m.DiskBytes = status.Joining, 0, 0, 0 })
+	d.alterNodes("replica-4", func(m *status.Member) {
+		m.State, m.Position, m.Whole, m.DiskBytes = status.Joining, 0, 0, 0
+	})
 	d.awaitText("#detail", "Datanone yet")
 	d.alterNodes("replica-4", func(m *status.Member) { m.State, m.Position, m.DiskBytes = status.Ready, 2, 200<<20 })
 	d.awaitText("#detail", "still fetching; has 200 MiB of about 800 MiB")
@@ -38,7 +40,8 @@ func TestTheDashboardKeepsNamingANodeThatLacksABusyBranch(t *testing.T) {
 	d.page.MustElementR("#reach a", "^replica-2$").MustFocus()
 	d.page.MustEval(`() => {
 		const link = document.activeElement;
-		new MutationObserver(() => { window.blinked ||= !link.isConnected }).observe(reach, {childList: true, subtree: true});
+		new MutationObserver(() => { window.blinked ||= !link.isConnected })
+			.observe(reach, {childList: true, subtree: true});
 	}`)
 	for position := 4; position < 8; position++ { // the log is ahead of the leader's picture
 		d.move("main", fmt.Sprint(position))

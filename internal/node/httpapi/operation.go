@@ -15,7 +15,9 @@ const progressInterval = 250 * time.Millisecond
 
 // Operation serves work that may take long, as lines of JSON: its progress, and then its result or error.
 // The work is cancelled if the client goes. progress is cheap, and may be called from any goroutine.
-func Operation[Request, Result any](run func(ctx context.Context, request Request, progress func(Progress)) (Result, error)) http.Handler {
+func Operation[Request, Result any](
+	run func(ctx context.Context, request Request, progress func(Progress)) (Result, error),
+) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
 		request, err := readRequest[Request](w, r)

@@ -78,9 +78,13 @@ func NewServer(opts Options) *Server {
 	s.http.Protocols.SetHTTP2(true)
 	s.http.Protocols.SetUnencryptedHTTP2(true)
 
-	s.Handle("GET /healthz", access.None, Document(func(*http.Request) (readiness, error) { return readiness{opts.Node.Status().State}, nil }))
+	s.Handle("GET /healthz", access.None, Document(func(*http.Request) (readiness, error) {
+		return readiness{opts.Node.Status().State}, nil
+	}))
 	s.Handle("GET /readyz", access.None, Document(s.ready))
-	s.Handle("GET /v1/node", access.ReadOnly, Document(func(*http.Request) (status.Node, error) { return opts.Node.Status(), nil }))
+	s.Handle("GET /v1/node", access.ReadOnly, Document(func(*http.Request) (status.Node, error) {
+		return opts.Node.Status(), nil
+	}))
 	s.Handle("GET /v1/status", access.ReadOnly, Document(s.status))
 	s.Handle("GET /v1/log", access.Limited, Document(s.log))
 	s.Handle("GET /v1/ref", access.Limited, Document(s.ref))
@@ -92,7 +96,8 @@ func NewServer(opts Options) *Server {
 	return s
 }
 
-// Handle adds a route for users who have at least role, or with access.None for anyone. Patterns are those of http.ServeMux.
+// Handle adds a route for users who have at least role, or with access.None for anyone. Patterns are
+// those of http.ServeMux.
 func (s *Server) Handle(pattern string, role access.Role, handler http.Handler) {
 	s.mux.Handle(pattern, s.require(role, handler))
 }

@@ -59,7 +59,9 @@ func NewAuthority(cluster string) (*Authority, error) {
 }
 
 func authorityTemplate(cluster string) *x509.Certificate {
-	return &x509.Certificate{Subject: pkix.Name{CommonName: cluster}, KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLen: 1}
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: cluster}, KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLen: 1,
+	}
 }
 
 // LoadAuthority reads what NewAuthority made. Up to release 5677a85 that allowed no Issuer below it. Such a certificate
@@ -91,7 +93,8 @@ func (a *Authority) Issue(id Identity, hosts ...string) (KeyPair, error) {
 		KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLenZero: true, ExcludedDNSDomains: []string{PrimaryHost},
 	}, &a.signer)
 	secret, secretErr := a.GroupSecret()
-	pair.Key = slices.Concat(pair.Key, armor(groupSecretBlock, secret), armor(issuerBlock, slices.Concat(issuer.Cert, issuer.Key)))
+	pair.Key = slices.Concat(pair.Key, armor(groupSecretBlock, secret),
+		armor(issuerBlock, slices.Concat(issuer.Cert, issuer.Key)))
 	return pair, errors.Join(pairErr, issuerErr, secretErr)
 }
 
@@ -103,13 +106,16 @@ type Issuer struct {
 
 // Issue returns the certificate of a replica that holds the private half of key, followed by the issuer's own.
 func (i *Issuer) Issue(name string, key crypto.PublicKey, hosts ...string) ([]byte, error) {
-	cert, err := sign(nodeTemplate(Identity{Cluster: i.cluster, Name: name, Role: status.Replica}, hosts), key, &i.signer)
+	id := Identity{Cluster: i.cluster, Name: name, Role: status.Replica}
+	cert, err := sign(nodeTemplate(id, hosts), key, &i.signer)
 	return append(cert, armor("CERTIFICATE", i.signer.Leaf.Raw)...), err
 }
 
 func nodeTemplate(id Identity, hosts []string) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{Organization: []string{id.Cluster}, OrganizationalUnit: []string{string(id.Role)}, CommonName: id.Name},
+		Subject: pkix.Name{
+			Organization: []string{id.Cluster}, OrganizationalUnit: []string{string(id.Role)}, CommonName: id.Name,
+		},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}

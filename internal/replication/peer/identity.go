@@ -90,7 +90,8 @@ func (c *Credentials) Keys() *Keys { return c.keys.Load() }
 // Replace takes up the keys of other, which must be for the same node. Open connections go on.
 func (c *Credentials) Replace(other *Credentials) error {
 	if other.Identity != c.Identity || !bytes.Equal(other.GroupSecret, c.GroupSecret) {
-		return fmt.Errorf("the new certificate and key are those of %s %s in cluster %s, and do not replace this node's",
+		return fmt.Errorf(
+			"the new certificate and key are those of %s %s in cluster %s, and do not replace this node's",
 			other.Role, other.Name, other.Cluster)
 	}
 	c.keys.Store(other.Keys())

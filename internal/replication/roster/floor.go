@@ -95,7 +95,8 @@ func (r *Roster) advance(a Advance, head reflog.Position) {
 	m.note(a, head)
 }
 
-// note renews the hold only for what no earlier process of the member has done, or a loop of crashes would keep it for ever.
+// note renews the hold only for what no earlier process of the member has done, or a loop of crashes
+// would keep it for ever.
 func (m *Member) note(a Advance, head reflog.Position) {
 	switch {
 	case a.Durable >= head:

@@ -74,7 +74,9 @@ type Log struct {
 }
 
 func (r *Roster) index(name string) (int, bool) {
-	return slices.BinarySearchFunc(r.Members, name, func(m Member, name string) int { return cmp.Compare(m.Name, name) })
+	return slices.BinarySearchFunc(r.Members, name, func(m Member, name string) int {
+		return cmp.Compare(m.Name, name)
+	})
 }
 
 // Member returns a member by name.
@@ -110,7 +112,8 @@ func (r *Roster) enrol(name string) (*Member, error) {
 	case err != nil:
 		return nil, err
 	case len(r.Members) >= MaxMembers:
-		return nil, fmt.Errorf("the cluster has %d followers, which is the limit: forget those that are gone", MaxMembers)
+		return nil, fmt.Errorf("the cluster has %d followers, which is the limit: forget those that are gone",
+			MaxMembers)
 	default:
 		r.Members = slices.Insert(r.Members, i, Member{Name: name})
 	}

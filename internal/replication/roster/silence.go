@@ -96,7 +96,9 @@ func (t *Tracker) Absences(r *Roster, now time.Duration) (absences []Absence) {
 			continue
 		}
 		n := last.Status
-		a := Absence{Name: m.Name, Age: now - last.at, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Partial: n.Partial}
+		a := Absence{
+			Name: m.Name, Age: now - last.at, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Partial: n.Partial,
+		}
 		if len(n.Upstreams) > 0 {
 			a.Upstream = n.Upstreams[0].Name
 		}
@@ -109,7 +111,8 @@ func (t *Tracker) Absences(r *Roster, now time.Duration) (absences []Absence) {
 func (t *Tracker) Inherit(absences []Absence, madeAt time.Duration) {
 	for _, a := range absences {
 		t.inherited[a.Name] = heard{at: madeAt - a.Age, Report: protocol.Report{Status: status.Node{
-			State: status.Stale, Staleness: -1, Epoch: a.Epoch, Position: a.Position, Whole: a.Whole, Partial: a.Partial,
+			State: status.Stale, Staleness: -1,
+			Epoch: a.Epoch, Position: a.Position, Whole: a.Whole, Partial: a.Partial,
 			Upstreams: []status.Upstream{{Name: a.Upstream}},
 		}}}
 	}

@@ -26,7 +26,8 @@ type Tracker struct {
 	inherited map[string]heard
 	latest    map[string]heard
 	claims    map[string]claim
-	// superseded has the latest reports of processes that have lost their name, and rivals the latest refusals of Joins.
+	// superseded has the latest reports of processes that have lost their name, and rivals the latest
+	// refusals of Joins.
 	// twins has those of rivals that know their name to be another live process's.
 	superseded recent[protocol.Process]
 	rivals     recent[protocol.Rival]
@@ -106,8 +107,10 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	// A report from before the latest claim is from a process that has lost the name.
 	reported = reported && last.Start >= member.Start && (!claimed || last.at > holder.at)
 	switch {
-	case holder.instance == join.Instance || holder.place == join.Place && join.Place != "" && holder.began <= join.Began:
-	case reported && !last.Leaving && now-last.at < protocol.Silence, !reported && claimed && now-holder.at < protocol.Silence:
+	case holder.instance == join.Instance ||
+		holder.place == join.Place && join.Place != "" && holder.began <= join.Began:
+	case reported && !last.Leaving && now-last.at < protocol.Silence,
+		!reported && claimed && now-holder.at < protocol.Silence:
 		t.rivals.see(protocol.Rival{Name: join.Name, Instance: join.Instance}, now)
 		// No length of time shows that a process is alive, as its reports may be late by any.
 		if !reported || !slices.Contains(last.Rivals, join.Instance) {
@@ -206,7 +209,9 @@ func (t *Tracker) Relays(now time.Duration) (relays []protocol.Feeder, known boo
 }
 
 // Describe returns the members as the leader sees them, in order of name, and the problems that it has with them.
-func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members []status.Member, problems []status.Problem) {
+func (t *Tracker) Describe(
+	r *Roster, limits Limits, now time.Duration,
+) (members []status.Member, problems []status.Problem) {
 	for _, m := range r.Members {
 		if t.gone(m.Name, now) {
 			continue
@@ -221,7 +226,8 @@ func (t *Tracker) Describe(r *Roster, limits Limits, now time.Duration) (members
 		members = append(members, member)
 		if limits.Expired(m) {
 			problems = append(problems, status.Problem{Kind: status.HoldExpired, About: m.Name, Detail: fmt.Sprintf(
-				"%s has been behind without progress for over %s, and is resynced if the floor passes it", m.Name, limits.Hold)})
+				"%s has been behind without progress for over %s, and is resynced if the floor passes it",
+				m.Name, limits.Hold)})
 		} else if silent >= protocol.Silence {
 			problems = append(problems, status.Problem{Kind: status.Silent, About: m.Name, Detail: fmt.Sprintf(
 				"%s has not reported for %s; %s", m.Name, silent.Round(time.Second), cureOfSilence(m.Name))})
@@ -242,9 +248,11 @@ func Contradiction(log protocol.Log, name string, shown reflog.Mark) string {
 	switch {
 	case shown.Epoch.Number < head.Epoch.Number:
 	case shown.Epoch.Number > head.Epoch.Number:
-		return fmt.Sprintf("%s is in epoch %d, and this primary in epoch %d", name, shown.Epoch.Number, head.Epoch.Number)
+		return fmt.Sprintf("%s is in epoch %d, and this primary in epoch %d",
+			name, shown.Epoch.Number, head.Epoch.Number)
 	case shown.Position > head.Position:
-		return fmt.Sprintf("%s has entries up to %d, and this primary only up to %d", name, shown.Position, head.Position)
+		return fmt.Sprintf("%s has entries up to %d, and this primary only up to %d",
+			name, shown.Position, head.Position)
 	case protocol.Diverged(log, shown):
 		return fmt.Sprintf("%s has another entry at position %d than this primary", name, shown.Position)
 	}

@@ -52,7 +52,8 @@ function wholeness({ whole, position, partial, disk_bytes: fetched, wholeBytes }
 
 function hitRate({ local_reads: local, remote_reads: remote, partial }) {
   if (local + remote === 0) return partial ? "no reads yet" : "";
-  return `${Math.floor((1e4 * local) / (local + remote)) / 100}% of ${plural(local + remote, "read")} needed no upstream`;
+  const percent = Math.floor((1e4 * local) / (local + remote)) / 100;
+  return `${percent}% of ${plural(local + remote, "read")} needed no upstream`;
 }
 
 // upstream believes the leader, if that calls an upstream silent, over a follower that has yet to notice.
