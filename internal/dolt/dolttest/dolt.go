@@ -31,10 +31,12 @@ func NewDolt(t testing.TB) Dolt {
 		t.Skip("dolt is not on PATH")
 	}
 	home := t.TempDir()
-	const settings = `{"metrics.disabled":"true","versioncheck.disabled":"true","user.name":"Test","user.email":"test@example.com"}`
+	const settings = `{"metrics.disabled":"true","versioncheck.disabled":"true",` +
+		`"user.name":"Test","user.email":"test@example.com"}`
 	require.NoError(t, os.Mkdir(filepath.Join(home, ".dolt"), 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(home, ".dolt", "config_global.json"), []byte(settings), 0o600))
-	env := []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home, "DOLT_ROOT_PATH=" + home, "DOLT_DISABLE_EVENT_FLUSH=1", "NO_COLOR=1"}
+	env := []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home, "DOLT_ROOT_PATH=" + home, "DOLT_DISABLE_EVENT_FLUSH=1",
+		"NO_COLOR=1"}
 	return Dolt{Dir: t.TempDir(), t: t, env: env}
 }
 

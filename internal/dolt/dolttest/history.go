@@ -19,7 +19,8 @@ func Commit(t testing.TB, out chunk.ReadWriter, content string, parents ...chunk
 	ctx := t.Context()
 	blob, err := tree.WriteBlob(ctx, out, []byte(content))
 	require.NoError(t, err)
-	tables, err := tree.Source{Chunks: out}.Empty(tree.Addresses()).SetAddrs(ctx, out, map[string]chunk.Addr{"content": blob})
+	tables, err := tree.Source{Chunks: out}.Empty(tree.Addresses()).SetAddrs(ctx, out,
+		map[string]chunk.Addr{"content": blob})
 	require.NoError(t, err)
 	root, err := (&commit.Root{Tables: tables, Collation: serial.DefaultCollation}).Write(ctx, out)
 	require.NoError(t, err)
@@ -28,7 +29,9 @@ func Commit(t testing.TB, out chunk.ReadWriter, content string, parents ...chunk
 		loaded[i], err = commit.Load(ctx, out, parent)
 		require.NoError(t, err)
 	}
-	meta := commit.Meta{Author: serial.Signer{Name: "Test", Email: "test@example.com", Time: time.Unix(1e9, 0)}, Message: "Test"}
+	meta := commit.Meta{
+		Author: serial.Signer{Name: "Test", Email: "test@example.com", Time: time.Unix(1e9, 0)}, Message: "Test",
+	}
 	c, err := commit.Write(ctx, out, nil, root, meta, loaded...)
 	require.NoError(t, err)
 	return c.Addr

@@ -1,4 +1,5 @@
-// Package ingest makes one log entry of ref changes that were decided outside the cluster, by a push or a mirror's source.
+// Package ingest makes one log entry of ref changes that were decided outside the cluster, by a push or a mirror's
+// source.
 //
 // Such changes know nothing of incarnations. What stands in for them is a position: the changes are accepted only if
 // none of their refs has changed since, so they cannot land on a namesake or revive a deleted branch.
@@ -292,7 +293,8 @@ func Moves(ctx context.Context, from, to tree.Tree) (moves []Move, err error) {
 		if len(moves) > 0 && moves[len(moves)-1].Ref >= move.Ref {
 			return nil, fmt.Errorf("%w: the map of refs is out of order", serial.ErrMalformed)
 		}
-		if moves = append(moves, move); len(moves) > reflog.MaxChanges {
+		moves = append(moves, move)
+		if len(moves) > reflog.MaxChanges {
 			return nil, fmt.Errorf("%w: over %d refs change at once", reflog.ErrInvalid, reflog.MaxChanges)
 		}
 	}

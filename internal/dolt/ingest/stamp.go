@@ -10,7 +10,8 @@ import (
 const stampVersion = 1
 
 // Stamp says where and when a node made a root for Dolt clients. It makes the root a version: without it, creating and
-// deleting a branch would bring an earlier root back. It is the trailer of the root's chunk, where no Dolt command sees it.
+// deleting a branch would bring an earlier root back. It is the trailer of the root's chunk, where no Dolt command sees
+// it.
 type Stamp struct {
 	Version  int    `json:"version"`
 	Database string `json:"database"`

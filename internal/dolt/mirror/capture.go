@@ -53,7 +53,8 @@ func (c *capture) read(ctx context.Context) *journalPart {
 // take returns the next roots, and keeps their chunks.
 func (c *capture) take(ctx context.Context) ([]journal.Root, error) {
 	part := c.ahead
-	if c.ahead = nil; part == nil {
+	c.ahead = nil
+	if part == nil {
 		part = c.read(ctx)
 	}
 	for _, record := range part.chunks {

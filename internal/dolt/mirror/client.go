@@ -190,19 +190,17 @@ func rawAddrs(addrs []chunk.Addr) [][]byte {
 func (c *client) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
 	downloads, downloading := errgroup.WithContext(ctx)
 	downloads.SetLimit(concurrentDownloads)
-	calls, calling := errgroup.WithContext(downloading)
-	calls.SetLimit(concurrentCalls)
 	for part := range slices.Chunk(addrs, addrsPerCall) {
-		calls.Go(func() error {
-			reply, err := withRetries(calling, func() (*remotesapi.LocateReply, error) { return c.locate(calling, part) })
-			for _, download := range reply.GetDownloads() {
-				for _, span := range coalesce(download.GetFile().GetRanges()) {
-					downloads.Go(func() error { return c.download(downloading, download.File.Url, span, visit) })
-				}
+		locate := func() (*remotesapi.LocateReply, error) { return c.locate(downloading, part) }
+		reply, err := withRetries(downloading, locate)
+		if err != nil {
+			return cmp.Or(downloads.Wait(), err)
+		}
+		for _, download := range reply.Downloads {
+			for _, span := range coalesce(download.GetFile().GetRanges()) {
+				downloads.Go(func() error { return c.download(downloading, download.File.Url, span, visit) })
 			}
-			return err
-		})
+		}
 	}
-	err := calls.Wait()
-	return cmp.Or(downloads.Wait(), err)
+	return downloads.Wait()
 }

@@ -43,7 +43,8 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	before := r.opts.Mirrors.Mirrors()[database]
 	owner, _ := parseClaim(before)
 	if before != "" && (owner.source.String() != source.String() || owner.follow && !request.Follow) {
-		return Result{}, fmt.Errorf("%s is a mirror of %s already: stop that first, with `relaychain mirror --stop %[1]s`", database, owner.source)
+		return Result{}, fmt.Errorf("%s is a mirror of %s already: stop that first, "+
+			"with `relaychain mirror --stop %[1]s`", database, owner.source)
 	}
 	if err := r.refuseConfigured(database); err != nil && owner.pause == "" {
 		return Result{}, err
@@ -81,7 +82,10 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	if err = errors.Join(err, r.release(ctx, database, once, after)); err != nil {
 		return Result{}, err
 	}
-	return Result{Database: database, Source: source.String(), Following: request.Follow, Round: round, Duration: time.Since(started)}, nil
+	return Result{
+		Database: database, Source: source.String(), Following: request.Follow, Round: round,
+		Duration: time.Since(started),
+	}, nil
 }
 
 // takeOver begins a job in place of one that follows.

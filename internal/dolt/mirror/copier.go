@@ -272,7 +272,8 @@ func (c *copier) load(ctx context.Context, source ingest.Source, root chunk.Addr
 
 func isBehind(now, was ingest.Stamp) bool {
 	sameCluster := now.Cluster != "" && now.Cluster == was.Cluster
-	return sameCluster && cmp.Or(cmp.Compare(now.Epoch.Number, was.Epoch.Number), cmp.Compare(now.Position, was.Position)) < 0
+	return sameCluster && cmp.Or(cmp.Compare(now.Epoch.Number, was.Epoch.Number),
+		cmp.Compare(now.Position, was.Position)) < 0
 }
 
 // moves compares just the refs that changed on either side since the last round, or all if that is not known.

@@ -32,7 +32,8 @@ func coalesce(ranges []*remotesapi.Range) (spans []span) {
 	slices.SortFunc(ranges, func(a, b *remotesapi.Range) int { return cmp.Compare(a.Offset, b.Offset) })
 	for _, r := range ranges {
 		end := r.Offset + uint64(r.Length)
-		if last := len(spans) - 1; last < 0 || end < r.Offset || r.Offset > spans[last].end+maxGap || end-spans[last].start > maxDownload {
+		if last := len(spans) - 1; last < 0 || end < r.Offset || r.Offset > spans[last].end+maxGap ||
+			end-spans[last].start > maxDownload {
 			spans = append(spans, span{start: r.Offset})
 		}
 		s := &spans[len(spans)-1]

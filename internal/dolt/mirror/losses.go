@@ -33,7 +33,9 @@ func checkLosses(view repo.View, database string, updates []reflog.Update) error
 	if err != nil {
 		return err
 	}
-	losses := slices.DeleteFunc(slices.Clone(updates), func(u reflog.Update) bool { return !drops(u) && !past.revives(u) })
+	losses := slices.DeleteFunc(slices.Clone(updates), func(u reflog.Update) bool {
+		return !drops(u) && !past.revives(u)
+	})
 	if len(losses) == 0 {
 		return nil
 	}
@@ -87,7 +89,8 @@ func (c *copier) continues(ctx context.Context, next *synced) (bool, error) {
 	return len(absent) == 0, err
 }
 
-// undoneWithoutTrace picks the updates that leave a commit which the source lacks, or bring back a deleted ref with old work.
+// undoneWithoutTrace picks the updates that leave a commit which the source lacks, or bring back a deleted ref with old
+// work.
 func (c *copier) undoneWithoutTrace(
 	ctx context.Context, view repo.View, past past, updates []reflog.Update,
 ) (undone []reflog.Update, _ error) {
@@ -138,7 +141,9 @@ func readPast(view repo.View, database string) (past, error) {
 		for _, c := range event.Changes {
 			if c.Ref.Database == database && !c.Ref.IsProperty() {
 				_, known := p[c.Ref.Name]
-				p[c.Ref.Name] = lastChange{event.Position, c.Kind, c.Kind == reflog.Move || c.Kind == reflog.Create && !known}
+				p[c.Ref.Name] = lastChange{
+					event.Position, c.Kind, c.Kind == reflog.Move || c.Kind == reflog.Create && !known,
+				}
 			}
 		}
 	}

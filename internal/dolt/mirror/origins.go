@@ -23,7 +23,8 @@ const maxOrigins = 16 << 10
 
 // ErrOwnData refuses a source that has its data from this cluster.
 var ErrOwnData = errors.New("the source is this cluster, or follows it, so a mirror of it would bring back " +
-	"what was deleted here; to change direction, stop the other cluster's mirror first, with `relaychain mirror --stop`")
+	"what was deleted here; to change direction, stop the other cluster's mirror first, " +
+	"with `relaychain mirror --stop`")
 
 func originOf(cluster, database string) string {
 	return url.PathEscape(cluster) + "/" + url.PathEscape(database)
@@ -37,7 +38,8 @@ func (c *copier) originsBehind(source ingest.Stamp) (string, error) {
 	}
 	origins := strings.TrimSpace(originOf(source.Cluster, source.Database) + " " + source.Origins)
 	for origin := range strings.FieldsSeq(origins) {
-		if origin == originOf(c.cluster, c.database) || c.lasting && strings.HasPrefix(origin, originOf(c.cluster, "")) {
+		if origin == originOf(c.cluster, c.database) ||
+			c.lasting && strings.HasPrefix(origin, originOf(c.cluster, "")) {
 			return "", ErrOwnData
 		}
 	}

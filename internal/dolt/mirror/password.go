@@ -14,7 +14,8 @@ import (
 // password. So a claim has it sealed, under a secret that only primaries have, outside their data directories.
 
 var (
-	errNoSecret   = errors.New("this primary cannot keep a source's password: its key file lacks the group secret that `relaychain init` writes")
+	errNoSecret = errors.New("this primary cannot keep a source's password: its key file lacks the group " +
+		"secret that `relaychain init` writes")
 	errUnsealable = errors.New("this primary cannot read the source's password: run `relaychain mirror --follow` again")
 )
 

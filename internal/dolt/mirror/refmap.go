@@ -36,14 +36,17 @@ func (m refMaps) load(ctx context.Context, source ingest.Source, root chunk.Addr
 	var size int
 	fetched := make(refMaps)
 	for level := []chunk.Addr{root}; len(level) > 0; {
-		wanted := slices.DeleteFunc(level, func(addr chunk.Addr) bool { return addr.IsZero() || m[addr] != nil || fetched[addr] != nil })
+		wanted := slices.DeleteFunc(level, func(addr chunk.Addr) bool {
+			return addr.IsZero() || m[addr] != nil || fetched[addr] != nil
+		})
 		level = nil
 		err := ingest.FetchAll(ctx, source, wanted, func(record tablefile.Record) error {
 			children, err := innerChildren(record.Data)
 			mu.Lock()
 			defer mu.Unlock()
 			fetched[record.Addr], level = slices.Clone(record.Data), append(level, children...)
-			if size += len(record.Data); size > maxRefMapBytes {
+			size += len(record.Data)
+			if size > maxRefMapBytes {
 				return fmt.Errorf("its map of refs is over the limit of %d MiB", maxRefMapBytes>>20)
 			}
 			return err

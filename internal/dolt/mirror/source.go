@@ -23,7 +23,8 @@ func ParseSource(text string) (Source, error) {
 	case err != nil || u.RawQuery != "" || u.Fragment != "":
 		return Source{}, errors.New("the source is not a plain URL: " + forms + ", with %XX for special characters")
 	case u.Scheme == "file" && u.Host == "" && u.User == nil && path.IsAbs(u.Path):
-	case (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != "" && strings.Trim(u.Path, "/") != "" && !strings.Contains(u.Path, "@"):
+	case (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != "" && strings.Trim(u.Path, "/") != "" &&
+		!strings.Contains(u.Path, "@"):
 	default:
 		return Source{}, errors.New("the source is not a Dolt remote's URL: " + forms)
 	}

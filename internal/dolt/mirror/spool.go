@@ -89,7 +89,9 @@ func (s *spool) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablef
 }
 
 // replay visits the chunks that were saved, and returns the others.
-func (s *spool) replay(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) (rest []chunk.Addr, err error) {
+func (s *spool) replay(
+	ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error,
+) (rest []chunk.Addr, err error) {
 	err = parallel.EachInBulk(len(addrs), func(i int) error {
 		if record, found := s.find(addrs[i]); found {
 			return cmp.Or(ctx.Err(), visit(record))
@@ -114,7 +116,8 @@ func (s *spool) find(addr chunk.Addr) (tablefile.Record, bool) {
 func (s *spool) save(record tablefile.Record) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.fetched += int64(len(record.Packed)); s.fetched < spoolAfter {
+	s.fetched += int64(len(record.Packed))
+	if s.fetched < spoolAfter {
 		return nil
 	}
 	if s.open == nil {

@@ -75,7 +75,9 @@ func (r *Runner) Statuses() []Status {
 	}
 	for database, text := range configured {
 		if _, err := parseSealed(text, r.opts.Secret); err != nil {
-			statuses[database] = Status{Database: database, State: Failing, Error: fmt.Sprintf("the mirrors setting: %v", err)}
+			statuses[database] = Status{
+				Database: database, State: Failing, Error: fmt.Sprintf("the mirrors setting: %v", err),
+			}
 		}
 	}
 	list := make([]Status, 0, len(statuses))

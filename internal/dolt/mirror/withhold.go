@@ -35,15 +35,17 @@ func withhold(
 	for _, move := range moves {
 		name, _ := refname.Short(move.Ref)
 		if move.To.IsZero() && move.Ref == main.Name {
-			held = append(held, withheld{move.Ref, fmt.Sprintf("the source has no branch '%s', which stays here as the default; "+
-				"choose another with CALL relaychain_default_branch(BRANCH)", name)})
+			held = append(held, withheld{move.Ref,
+				fmt.Sprintf("the source has no branch '%s', which stays here as the default; "+
+					"choose another with CALL relaychain_default_branch(BRANCH)", name)})
 			continue
 		}
 		if move.From.IsZero() {
 			err := spellings.Add(move.Ref)
 			if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
-				held = append(held, withheld{move.Ref, fmt.Sprintf("the source's branch '%s' is left out, since it differs "+
-					"from '%s' in letter case alone; rename one there", name, twin.Twin)})
+				held = append(held, withheld{move.Ref,
+					fmt.Sprintf("the source's branch '%s' is left out, since it differs "+
+						"from '%s' in letter case alone; rename one there", name, twin.Twin)})
 				continue
 			} else if err != nil {
 				return nil, nil, err

@@ -102,7 +102,8 @@ func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListReq
 }
 
 func errCloneExpired() error {
-	return status.Error(codes.FailedPrecondition, "the clone paused for too long, or the node restarted: start it again")
+	return status.Error(codes.FailedPrecondition,
+		"the clone paused for too long, or the node restarted: start it again")
 }
 
 func (s *Server) listingOf(ctx context.Context, session *session) (*listing, error) {
@@ -141,7 +142,8 @@ func (l *listing) fill(ctx context.Context, session *session, shelf *shelf) erro
 		}
 		if l.clones.listed.Add(int64(len(l.addrs)-before)) > maxListedChunks {
 			return status.Errorf(codes.FailedPrecondition, "the clones in progress would have over %d chunks; "+
-				"try later, or use `dolt init`, `dolt remote add` and `dolt fetch`, which have no limit", maxListedChunks)
+				"try later, or use `dolt init`, `dolt remote add` and `dolt fetch`, which have no limit",
+				maxListedChunks)
 		}
 		return nil
 	}

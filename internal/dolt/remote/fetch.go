@@ -139,13 +139,15 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) 
 	for len(addrs) > 0 {
 		file := new(remotesapi.RangedFile)
 		var listed []byte
-		for size := 0; len(addrs) > 0 && len(file.Ranges) < maxChunksPerURL && size < maxBytesPerURL; addrs = addrs[1:] {
+		for size := 0; len(addrs) > 0 && len(file.Ranges) < maxChunksPerURL &&
+			size < maxBytesPerURL; addrs = addrs[1:] {
 			packed, err := finder.find(ctx, addrs[0])
 			if err != nil {
 				return nil, err
 			}
 			length := tablefile.RecordSize(packed)
-			file.Ranges = append(file.Ranges, &remotesapi.Range{Addr: addrs[0][:], Offset: uint64(size), Length: uint32(length)})
+			file.Ranges = append(file.Ranges,
+				&remotesapi.Range{Addr: addrs[0][:], Offset: uint64(size), Length: uint32(length)})
 			listed, size = append(listed, addrs[0][:]...), size+length
 		}
 		file.Url = s.signer.url(c, http.MethodGet, "chunks", request.Path, string(root[:]), string(listed))

@@ -20,7 +20,9 @@ import (
 )
 
 // GetUploadLocations hands out a URL for each file.
-func (s *Server) GetUploadLocations(ctx context.Context, request *remotesapi.UploadRequest) (*remotesapi.UploadReply, error) {
+func (s *Server) GetUploadLocations(
+	ctx context.Context, request *remotesapi.UploadRequest,
+) (*remotesapi.UploadReply, error) {
 	c, err := s.authorizePush(ctx, request.Path)
 	if err != nil {
 		return nil, err
@@ -31,11 +33,13 @@ func (s *Server) GetUploadLocations(ctx context.Context, request *remotesapi.Upl
 			return nil, err
 		}
 		if file.Size > maxUploadBytes || len(request.Files) > maxUploads {
-			return nil, status.Errorf(codes.FailedPrecondition, "a push may have %d files and %d GiB at most", maxUploads, maxUploadBytes>>30)
+			return nil, status.Errorf(codes.FailedPrecondition, "a push may have %d files and %d GiB at most",
+				maxUploads, maxUploadBytes>>30)
 		}
 		url := s.signer.url(c, http.MethodPut, "uploads",
 			request.Path, c.user, string(file.Id), strconv.FormatUint(file.Size, 10))
-		reply.Uploads = append(reply.Uploads, &remotesapi.Upload{Id: file.Id, Target: &remotesapi.UploadTarget{Url: url}})
+		reply.Uploads = append(reply.Uploads,
+			&remotesapi.Upload{Id: file.Id, Target: &remotesapi.UploadTarget{Url: url}})
 	}
 	return reply, nil
 }
@@ -48,7 +52,9 @@ func (s *Server) serveUpload(t *transfer, r *http.Request) error {
 	return s.uploads.receive(uploadKey{pathPart(r, "database"), pathPart(r, "user"), pathAddr(r, "id")}, size, t)
 }
 
-func (s *Server) namedFiles(c *caller, database string, named []*remotesapi.UploadedFile) (files fileSet, all bool, err error) {
+func (s *Server) namedFiles(
+	c *caller, database string, named []*remotesapi.UploadedFile,
+) (files fileSet, all bool, err error) {
 	raw := make([][]byte, len(named))
 	for i, file := range named {
 		raw[i] = file.Id
@@ -69,7 +75,8 @@ func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddReque
 		return nil, err
 	}
 	if !all {
-		return nil, status.Error(codes.FailedPrecondition, "the node no longer has the uploaded files; it may have restarted: push again")
+		return nil, status.Error(codes.FailedPrecondition,
+			"the node no longer has the uploaded files; it may have restarted: push again")
 	}
 	known := slices.Concat(files, s.uploads.added(request.Path))
 	view, err := s.opts.Node.Read(ctx, repo.Need{})
@@ -121,8 +128,9 @@ func checkWhole(ctx context.Context, view repo.View, known fileSet, file *upload
 func withCure(err error) error {
 	switch {
 	case chunk.IsMissing(err):
-		return fmt.Errorf("the push is incomplete: %w. Dolt does not send a chunk that it once saw here, even if that has been "+
-			"collected since: push again, and if the push came from a Dolt server, restart that first", err)
+		return fmt.Errorf("the push is incomplete: %w. Dolt does not send a chunk that it once saw here, "+
+			"even if that has been collected since: push again, and if the push came from a Dolt server, "+
+			"restart that first", err)
 	case errors.Is(err, serial.ErrMalformed):
 		return fmt.Errorf("the push is damaged: %w. Check the database with `dolt fsck`, and push again", err)
 	}

@@ -20,7 +20,9 @@ import (
 const maxAddrsPerCall = 32768
 
 // GetRepoMetadata is a client's first call.
-func (s *Server) GetRepoMetadata(ctx context.Context, request *remotesapi.MetadataRequest) (*remotesapi.Metadata, error) {
+func (s *Server) GetRepoMetadata(
+	ctx context.Context, request *remotesapi.MetadataRequest,
+) (*remotesapi.Metadata, error) {
 	c, err := authorize(ctx, request.Path, access.ReadOnly)
 	if err != nil {
 		return nil, err
@@ -34,7 +36,8 @@ func (s *Server) GetRepoMetadata(ctx context.Context, request *remotesapi.Metada
 	}
 	view.Release()
 	reply := &remotesapi.Metadata{
-		FormatName: serial.FormatName, StoreVersion: serial.StoreVersion, PushMode: remotesapi.PushMode_PUSH_MODE_IGNORE_WORKING_SETS,
+		FormatName: serial.FormatName, StoreVersion: serial.StoreVersion,
+		PushMode: remotesapi.PushMode_PUSH_MODE_IGNORE_WORKING_SETS,
 	}
 	if exists {
 		reply.Size = 1 // Dolt only compares it with 0, and the true size would take a walk of the database
@@ -43,13 +46,16 @@ func (s *Server) GetRepoMetadata(ctx context.Context, request *remotesapi.Metada
 }
 
 // openDatabase lets only those who could create a database by a push open one that does not exist.
-func (s *Server) openDatabase(ctx context.Context, c *caller, database string) (view repo.View, exists bool, err error) {
+func (s *Server) openDatabase(
+	ctx context.Context, c *caller, database string,
+) (view repo.View, exists bool, err error) {
 	if view, err = s.opts.Node.Read(ctx, repo.Need{}); err != nil {
 		return nil, false, err
 	}
 	exists, err = ingest.Exists(view, database)
 	if err == nil && !exists && (c.rights().Within(database) < access.ReadWrite || s.refusesWrites() != nil) {
-		err = status.Errorf(codes.NotFound, "there is no database %q; only a push to the primary, by a user who may write, creates one", database)
+		err = status.Errorf(codes.NotFound,
+			"there is no database %q; only a push to the primary, by a user who may write, creates one", database)
 	}
 	if err != nil {
 		view.Release()
@@ -98,7 +104,9 @@ func (s *Server) serveRoot(ctx context.Context, c *caller, database string) (chu
 }
 
 // makeRoot returns a root with the refs that the caller may read, and the view that it was made from.
-func (s *Server) makeRoot(ctx context.Context, c *caller, database string, writer *connection) (root, repo.View, error) {
+func (s *Server) makeRoot(
+	ctx context.Context, c *caller, database string, writer *connection,
+) (root, repo.View, error) {
 	rights, of := c.rights(), scope{database: database}
 	if !rights.Reads(reflog.Ref{Database: database}) {
 		of.user = c.user
@@ -118,14 +126,16 @@ func (s *Server) makeRoot(ctx context.Context, c *caller, database string, write
 
 func parseAddr(raw []byte) (chunk.Addr, error) {
 	if len(raw) != chunk.AddrSize {
-		return chunk.Addr{}, status.Errorf(codes.InvalidArgument, "an address has %d bytes, not %d", chunk.AddrSize, len(raw))
+		return chunk.Addr{}, status.Errorf(codes.InvalidArgument, "an address has %d bytes, not %d",
+			chunk.AddrSize, len(raw))
 	}
 	return chunk.Addr(raw), nil
 }
 
 func parseAddrs(raw [][]byte) (addrs []chunk.Addr, err error) {
 	if len(raw) > maxAddrsPerCall {
-		return nil, status.Errorf(codes.InvalidArgument, "%d addresses in one call are over the limit of %d", len(raw), maxAddrsPerCall)
+		return nil, status.Errorf(codes.InvalidArgument, "%d addresses in one call are over the limit of %d",
+			len(raw), maxAddrsPerCall)
 	}
 	addrs = make([]chunk.Addr, len(raw))
 	for i := 0; i < len(raw) && err == nil; i++ {

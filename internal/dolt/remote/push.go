@@ -68,7 +68,8 @@ func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) 
 		p.dropStored(ctx)
 	case errors.Is(err, ingest.ErrUnseen) && !firstTry:
 		return nil, status.Error(codes.FailedPrecondition,
-			"this Commit was sent before, and the node can no longer tell whether it took effect: fetch, and push again if it did not")
+			"this Commit was sent before, and the node can no longer tell whether it took effect: fetch, and "+
+				"push again if it did not")
 	case errors.Is(err, ingest.ErrUnseen), errors.Is(err, ingest.ErrChanged):
 		s.uploads.drop(named...)
 	case codeOf(err) == codes.FailedPrecondition, errors.Is(err, access.ErrDenied):

@@ -53,7 +53,9 @@ func newRoots(shelf *shelf, cluster string) *roots {
 }
 
 // serve returns the root at a view that open gives, with that view. A writer gets a claim on the root.
-func (r *roots) serve(ctx context.Context, of scope, open func() (repo.View, error), primary bool, writer *connection) (root, repo.View, error) {
+func (r *roots) serve(
+	ctx context.Context, of scope, open func() (repo.View, error), primary bool, writer *connection,
+) (root, repo.View, error) {
 	view, err := open()
 	if err != nil {
 		return root{}, nil, err
@@ -78,7 +80,8 @@ func (r *roots) serve(ctx context.Context, of scope, open func() (repo.View, err
 	var claims []claim
 	if writer != nil {
 		claimed, claimErr := r.shelf.claimOf(*writer)
-		if err = cmp.Or(err, claimErr); claimed != next.addr {
+		err = cmp.Or(err, claimErr)
+		if claimed != next.addr {
 			claims = []claim{{writer.claimKey(), next.addr, now.UnixNano()}}
 		}
 	}
@@ -133,7 +136,8 @@ func (r *roots) changes(of scope, view repo.View) (tree.Tree, map[string]chunk.A
 				return tree.Tree{}, nil, err
 			}
 			for _, change := range event.Changes {
-				if digest = digest.Apply(change); change.Ref.Database == of.database && !change.Ref.IsProperty() {
+				digest = digest.Apply(change)
+				if change.Ref.Database == of.database && !change.Ref.IsProperty() {
 					changes[change.Ref.Name] = change.New
 				}
 			}
@@ -172,7 +176,9 @@ func copyHeads(ctx context.Context, view repo.View, refs map[string]chunk.Addr, 
 }
 
 // recall opens a root that this node served for the database. For any other it returns ingest.ErrUnseen.
-func (r *roots) recall(ctx context.Context, database string, addr chunk.Addr) (refs tree.Tree, at ingest.Stamp, err error) {
+func (r *roots) recall(
+	ctx context.Context, database string, addr chunk.Addr,
+) (refs tree.Tree, at ingest.Stamp, err error) {
 	data, err := r.shelf.Get(ctx, addr)
 	if err != nil && !chunk.IsMissing(err) {
 		return refs, at, err

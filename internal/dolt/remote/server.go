@@ -71,11 +71,13 @@ func NewServer(opts Options) *Server {
 	s.roots = newRoots(s.shelf, opts.Cluster)
 	s.closing, s.stop = context.WithCancel(context.Background())
 	s.rpc = grpc.NewServer(
-		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (reply any, err error) {
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo,
+			next grpc.UnaryHandler) (reply any, err error) {
 			err = s.call(func() error { reply, err = next(ctx, request); return err })
 			return reply, err
 		}),
-		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo,
+			next grpc.StreamHandler) error {
 			return s.call(func() error { return next(server, stream) })
 		}),
 	)

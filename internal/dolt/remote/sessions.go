@@ -92,7 +92,8 @@ func (s *session) extend(idle time.Duration) {
 func (ss *sessions) use(root chunk.Addr, idle time.Duration) (s *session, done func()) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if s = ss.byRoot[root]; s == nil {
+	s = ss.byRoot[root]
+	if s == nil {
 		return nil, func() {}
 	}
 	s.users++
@@ -106,7 +107,8 @@ func (ss *sessions) use(root chunk.Addr, idle time.Duration) (s *session, done f
 }
 
 func (s *session) leave() {
-	if s.users--; s.users == 0 {
+	s.users--
+	if s.users == 0 {
 		s.view.Release()
 		s.listing.release()
 	}

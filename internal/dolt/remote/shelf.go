@@ -47,7 +47,8 @@ func (c connection) claimKey() string {
 // Get implements chunk.Getter.
 func (s *shelf) Get(_ context.Context, addr chunk.Addr) (data []byte, err error) {
 	err = s.with((*bolt.DB).View, func(chunks, _ *bolt.Bucket) error {
-		if data = bytes.Clone(chunks.Get(addr[:])); data == nil {
+		data = bytes.Clone(chunks.Get(addr[:]))
+		if data == nil {
 			return chunk.Missing(addr)
 		} else if (serial.Format{}).Hash(data) != addr {
 			return fmt.Errorf("%w: chunk %s has the wrong content", errShelfDamaged, addr)
@@ -74,7 +75,8 @@ func (b *batch) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 
 func (b *batch) Put(_ context.Context, data []byte) (chunk.Addr, error) {
 	addr := serial.Format{}.Hash(data)
-	if b.chunks[addr] = data; len(b.chunks) >= shelfBatch {
+	b.chunks[addr] = data
+	if len(b.chunks) >= shelfBatch {
 		return addr, b.save()
 	}
 	return addr, nil
@@ -149,7 +151,8 @@ func trimClaims(claims *bolt.Bucket) (roots []chunk.Addr, err error) {
 	var all []claim
 	err = claims.ForEach(func(key, value []byte) error {
 		if len(value) == chunk.AddrSize+8 {
-			all = append(all, claim{string(key), chunk.Addr(value), int64(binary.BigEndian.Uint64(value[chunk.AddrSize:]))})
+			all = append(all, claim{string(key), chunk.Addr(value),
+				int64(binary.BigEndian.Uint64(value[chunk.AddrSize:]))})
 		}
 		return nil
 	})
@@ -170,7 +173,8 @@ func reachable(chunks *bolt.Bucket, todo []chunk.Addr) map[chunk.Addr]bool {
 	live := make(map[chunk.Addr]bool)
 	for len(todo) > 0 {
 		addr := todo[len(todo)-1]
-		if todo = todo[:len(todo)-1]; live[addr] {
+		todo = todo[:len(todo)-1]
+		if live[addr] {
 			continue
 		}
 		live[addr] = true

@@ -37,13 +37,17 @@ type shelfFile struct {
 }
 
 // with runs a transaction: begin is (*bolt.DB).View or (*bolt.DB).Update.
-func (f *shelfFile) with(begin func(*bolt.DB, func(*bolt.Tx) error) error, work func(chunks, claims *bolt.Bucket) error) error {
+func (f *shelfFile) with(
+	begin func(*bolt.DB, func(*bolt.Tx) error) error, work func(chunks, claims *bolt.Bucket) error,
+) error {
 	db, err := f.open()
 	if err != nil {
 		return err
 	}
 	err = catchDamage(func() error {
-		return begin(db, func(tx *bolt.Tx) error { return work(tx.Bucket([]byte(chunksBucket)), tx.Bucket([]byte(claimsBucket))) })
+		return begin(db, func(tx *bolt.Tx) error {
+			return work(tx.Bucket([]byte(chunksBucket)), tx.Bucket([]byte(claimsBucket)))
+		})
 	})
 	if errors.Is(err, errShelfDamaged) {
 		f.mu.Lock()
@@ -85,8 +89,10 @@ func (f *shelfFile) open() (*bolt.DB, error) {
 }
 
 func (f *shelfFile) prepare() (err error) {
-	// The list of free pages is saved, since bbolt would otherwise rebuild it on a goroutine whose panic nothing can catch.
-	if f.db, err = bolt.Open(f.path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType}); err != nil {
+	// The list of free pages is saved, since bbolt would otherwise rebuild it on a goroutine whose panic nothing can
+	// catch.
+	options := &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType}
+	if f.db, err = bolt.Open(f.path, 0o600, options); err != nil {
 		return err
 	}
 	return f.db.Update(func(tx *bolt.Tx) error {
@@ -109,7 +115,8 @@ func (f *shelfFile) discard() error {
 // close is for when no transaction can be running.
 func (f *shelfFile) close() error {
 	db := f.db
-	if f.db = nil; db == nil {
+	f.db = nil
+	if db == nil {
 		return nil
 	}
 	return db.Close()

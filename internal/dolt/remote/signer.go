@@ -50,7 +50,8 @@ func (s signer) url(c *caller, method, kind string, parts ...string) string {
 }
 
 func pathPart(r *http.Request, name string) string {
-	part, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(r.PathValue(name), "-")) // it is signed, so it is ours
+	// The path is signed, so this node encoded it.
+	part, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(r.PathValue(name), "-"))
 	return string(part)
 }
 

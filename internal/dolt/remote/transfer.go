@@ -18,7 +18,8 @@ const stallTimeout = time.Minute
 func (s *Server) signed(serve func(*transfer, *http.Request) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !s.signer.allows(r, time.Now()) {
-			http.Error(w, "this URL has expired, its user's rights have changed, or this node has restarted", http.StatusForbidden)
+			http.Error(w, "this URL has expired, its user's rights have changed, or this node has restarted",
+				http.StatusForbidden)
 			return
 		}
 		t := &transfer{ResponseWriter: w, ctx: r.Context(), body: r.Body, control: http.NewResponseController(w)}

@@ -89,7 +89,8 @@ func (u *uploads) reserve(size int64) error {
 		total := u.arriving.bytes + size
 		var oldest *upload
 		for _, file := range u.files {
-			if total += file.size; oldest == nil || file.used.Before(oldest.used) {
+			total += file.size
+			if oldest == nil || file.used.Before(oldest.used) {
 				oldest = file
 			}
 		}
@@ -99,7 +100,8 @@ func (u *uploads) reserve(size int64) error {
 			return nil
 		}
 		if oldest == nil || time.Since(oldest.used) < uploadGrace {
-			return status.Errorf(codes.ResourceExhausted, "the pushes in progress are over the limit of %d files or %d GiB",
+			return status.Errorf(codes.ResourceExhausted,
+				"the pushes in progress are over the limit of %d files or %d GiB",
 				maxUploads, maxUploadBytes>>30)
 		}
 		delete(u.files, oldest.key)
@@ -135,7 +137,8 @@ func (u *uploads) store(size int64, body io.Reader) (*tablefile.File, error) {
 func copyExactly(to io.Writer, from io.Reader, size int64) error {
 	n, err := io.Copy(to, io.LimitReader(from, size+1))
 	if err == nil && n != size {
-		return status.Errorf(codes.FailedPrecondition, "the upload does not have the %d bytes that were announced", size)
+		return status.Errorf(codes.FailedPrecondition,
+			"the upload does not have the %d bytes that were announced", size)
 	}
 	return err
 }

@@ -185,7 +185,8 @@ func (c *Cache) reserve(kind queueKind, length int, moving bool) (_ *segment, of
 func (c *Cache) SetLimit(limit int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.limit = limit; c.weight() > c.target() {
+	c.limit = limit
+	if c.weight() > c.target() {
 		c.startTending()
 	}
 }
@@ -232,7 +233,8 @@ func (c *Cache) Close() {
 		return
 	}
 	c.mu.Lock()
-	if c.closed = true; c.timer != nil {
+	c.closed = true
+	if c.timer != nil {
 		c.timer.Stop()
 	}
 	c.mu.Unlock()

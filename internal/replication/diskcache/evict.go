@@ -107,7 +107,8 @@ func (c *Cache) tendLater() {
 	if c.timer != nil {
 		c.timer.Stop()
 	}
-	if c.timer = nil; !c.closed && (c.weight() > 0 || c.room == 0) {
+	c.timer = nil
+	if !c.closed && (c.weight() > 0 || c.room == 0) {
 		c.timer = time.AfterFunc(tendInterval, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()

@@ -56,7 +56,8 @@ func (f *Follower) await(ctx context.Context, need repo.Need) error {
 		}
 	}
 	if err := f.store.Await(ctx, need.MinPosition); err != nil {
-		return fmt.Errorf("%w: %s is at position %d, and the read needs %d: %w", repo.ErrStale, f.opts.Self.Name, f.store.Head().Position, need.MinPosition, err)
+		return fmt.Errorf("%w: %s is at position %d, and the read needs %d: %w",
+			repo.ErrStale, f.opts.Self.Name, f.store.Head().Position, need.MinPosition, err)
 	}
 	return nil
 }

@@ -83,7 +83,8 @@ func (v *throughView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) 
 	var remote bool
 	if chunk.IsMissing(err) {
 		if data, remote, err = f.transfer.Read(ctx, addr); err != nil && ctx.Err() == nil {
-			err = fmt.Errorf("%w: %s lacks a chunk, and got it from no upstream: %w", repo.ErrStale, f.opts.Self.Name, err)
+			err = fmt.Errorf("%w: %s lacks a chunk, and got it from no upstream: %w",
+				repo.ErrStale, f.opts.Self.Name, err)
 		}
 	}
 	if remote {

@@ -194,7 +194,8 @@ func (c *call) labels(full bool) (targets []*commit.Commit, _ map[chunk.Addr][]s
 			} else if ref.Name == refname.Branch(head.Branch) {
 				label = "HEAD -> " + label
 			}
-			if labels[target.Addr] = append(labels[target.Addr], label); len(labels[target.Addr]) == 1 {
+			labels[target.Addr] = append(labels[target.Addr], label)
+			if len(labels[target.Addr]) == 1 {
 				targets = append(targets, target)
 			}
 		}
@@ -210,7 +211,8 @@ func touches(ctx context.Context, tx *vcs.Tx, c *commit.Commit, tables []string)
 			return false, err
 		}
 		for changed, err := range table.ChangedTables(ctx, tx.Committed(), parent.Root, c.Root) {
-			if err != nil || slices.ContainsFunc(tables, func(name string) bool { return strings.EqualFold(name, changed) }) {
+			isChanged := func(name string) bool { return strings.EqualFold(name, changed) }
+			if err != nil || slices.ContainsFunc(tables, isChanged) {
 				return err == nil, err
 			}
 		}

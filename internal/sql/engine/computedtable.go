@@ -63,7 +63,8 @@ func emitting(source func(*sql.Context, conditions, emitter) error) func(*sql.Co
 		return func(yield func(sql.Row, error) bool) {
 			wanted := true
 			err := source(ctx, where, func(row sql.Row) error {
-				if wanted = yield(row, nil); !wanted {
+				wanted = yield(row, nil)
+				if !wanted {
 					return io.EOF
 				}
 				return nil

@@ -165,8 +165,8 @@ func (c *call) diffSummary() (*computedTable, error) {
 
 func (c *call) diffStat() (*computedTable, error) {
 	return c.eachTable(append(texts("table_name"), nullable(types.Int64,
-		"rows_unmodified", "rows_added", "rows_deleted", "rows_modified", "cells_added", "cells_deleted", "cells_modified",
-		"old_row_count", "new_row_count", "old_cell_count", "new_cell_count")...), statOf)
+		"rows_unmodified", "rows_added", "rows_deleted", "rows_modified", "cells_added", "cells_deleted",
+		"cells_modified", "old_row_count", "new_row_count", "old_cell_count", "new_cell_count")...), statOf)
 }
 
 func statOf(ctx *sql.Context, diff *table.Diff) (sql.Row, error) {

@@ -42,7 +42,8 @@ var historyTables = map[string]func(past) (*computedTable, error){
 // findHistoryTable returns nil if there is none of that name.
 func findHistoryTable(ctx *sql.Context, checkout *vcs.Checkout, name string) (*computedTable, error) {
 	p := past{tx: sessionOf(ctx).tx.Tx, head: checkout.Revision}
-	if name = strings.ToLower(name); name == "dolt_diff" {
+	name = strings.ToLower(name)
+	if name == "dolt_diff" {
 		return p.changedTables(), nil
 	}
 	for prefix, build := range historyTables {
@@ -138,8 +139,8 @@ func (p past) diff(ctx *sql.Context, from, to chunk.Addr) (*table.Diff, error) {
 
 // changedTables is dolt_diff: the tables in which each commit differs from its first parent.
 func (p past) changedTables() *computedTable {
-	schema := slices.Concat(texts("commit_hash", "table_name", "committer", "email"), instants("date"), texts("message"),
-		changeFlags(), texts("author", "author_email"), instants("author_date"))
+	schema := slices.Concat(texts("commit_hash", "table_name", "committer", "email"), instants("date"),
+		texts("message"), changeFlags(), texts("author", "author_email"), instants("author_date"))
 	emitTo := func(emit emitter) func(*sql.Context, step) error {
 		return func(ctx *sql.Context, at step) error {
 			c := at.to
@@ -170,7 +171,8 @@ func (p past) diffs() (*computedTable, error) {
 	shape := diffShape{p.columns, p.columns}
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		limits, parents := shape.limits(ctx, where), where.texts(ctx, "from_commit")
-		return p.eachStep(ctx, where.texts(ctx, "to_commit"), p.peekStep(limits), func(ctx *sql.Context, at step) error {
+		hashes := where.texts(ctx, "to_commit")
+		return p.eachStep(ctx, hashes, p.peekStep(limits), func(ctx *sql.Context, at step) error {
 			if parents != nil && !slices.Contains(parents, at.fromName) {
 				return nil
 			}
@@ -194,7 +196,8 @@ func (p past) commitDiff() (*computedTable, error) {
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		from, to := where.texts(ctx, "from_commit"), where.texts(ctx, "to_commit")
 		if len(from) != 1 || len(to) != 1 {
-			return compat.Unsupported("dolt_commit_diff_%s needs WHERE from_commit = '...' AND to_commit = '...'", p.table)
+			return compat.Unsupported("dolt_commit_diff_%s needs WHERE from_commit = '...' AND to_commit = '...'",
+				p.table)
 		}
 		at, err := (&call{ctx: ctx, session: sessionOf(ctx), at: p.at}).step(from[0], to[0])
 		if err != nil {

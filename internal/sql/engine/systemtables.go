@@ -46,8 +46,8 @@ func findSystemTable(name string) *systemTable {
 	case "dolt_branches":
 		return &systemTable{name: name, keyed: true, rows: scan.branches, schema: sql.Schema{
 			key("name", types.Text), text("hash"),
-			text("latest_committer"), text("latest_committer_email"), date("latest_commit_date"), text("latest_commit_message"),
-			text("remote"), text("branch"), key("dirty", types.Boolean),
+			text("latest_committer"), text("latest_committer_email"), date("latest_commit_date"),
+			text("latest_commit_message"), text("remote"), text("branch"), key("dirty", types.Boolean),
 			text("latest_author"), text("latest_author_email"), date("latest_author_date"),
 		}}
 	case "dolt_tags":
@@ -56,20 +56,22 @@ func findSystemTable(name string) *systemTable {
 		}}
 	case "dolt_log":
 		return &systemTable{name: name, rows: scan.commits, schema: sql.Schema{
-			key("commit_hash", types.Text), text("committer"), text("email"), date("date"), text("message"), number("commit_order"),
-			text("parents"), text("refs"), text("signature"), text("author"), text("author_email"), date("author_date"),
+			key("commit_hash", types.Text), text("committer"), text("email"), date("date"), text("message"),
+			number("commit_order"), text("parents"), text("refs"), text("signature"),
+			text("author"), text("author_email"), date("author_date"),
 		}}
 	case "relaychain_log":
 		return &systemTable{name: name, keyed: true, rows: scan.changes, schema: sql.Schema{
-			key("position", types.Uint64), text("ref"), number("incarnation"), text("kind"), text("old_hash"), text("new_hash"),
-			{Name: "time", Type: types.DatetimeMaxPrecision}, text("user"),
+			key("position", types.Uint64), text("ref"), number("incarnation"), text("kind"), text("old_hash"),
+			text("new_hash"), {Name: "time", Type: types.DatetimeMaxPrecision}, text("user"),
 		}}
 	}
 	return nil
 }
 
 func (s scan) branches() rows {
-	return s.refs(refname.BranchPrefix, []string{"name", "hash"}, func(name string, target chunk.Addr) (sql.Row, error) {
+	inRef := []string{"name", "hash"}
+	return s.refs(refname.BranchPrefix, inRef, func(name string, target chunk.Addr) (sql.Row, error) {
 		c, err := commit.Load(s.ctx, s.view, target)
 		if err != nil {
 			return nil, err
@@ -87,7 +89,9 @@ func (s scan) tags() rows {
 		if err != nil {
 			return nil, err
 		}
-		return sql.Row{name, tag.Commit.String(), tag.Tagger.Name, tag.Tagger.Email, tag.Tagger.Time.UTC(), tag.Message}, nil
+		return sql.Row{
+			name, tag.Commit.String(), tag.Tagger.Name, tag.Tagger.Email, tag.Tagger.Time.UTC(), tag.Message,
+		}, nil
 	})
 }
 
@@ -107,13 +111,18 @@ func (s scan) refs(kind string, inRef []string, describe func(name string, targe
 	} else {
 		describe = func(name string, target chunk.Addr) (sql.Row, error) { return sql.Row{name, target.String()}, nil }
 	}
+	return rowFor(refs, func(ref reflog.LiveRef) (sql.Row, error) { return describe(ref.Name[len(kind):], ref.Target) })
+}
+
+// rowFor yields a row for each item, up to the first error.
+func rowFor[T any](items iter.Seq2[T, error], describe func(T) (sql.Row, error)) rows {
 	return func(yield func(sql.Row, error) bool) {
-		for ref, err := range refs {
+		for item, err := range items {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			if !yield(describe(ref.Name[len(kind):], ref.Target)) {
+			if !yield(describe(item)) {
 				return
 			}
 		}
@@ -161,17 +170,8 @@ func reversed[T any](source iter.Seq2[T, error]) iter.Seq2[T, error] {
 }
 
 func (s scan) commits() rows {
-	return func(yield func(sql.Row, error) bool) {
-		for c, err := range commit.Log(s.ctx, s.view, s.checkout.Commit) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if !yield(logRow(c), nil) {
-				return
-			}
-		}
-	}
+	log := commit.Log(s.ctx, s.view, s.checkout.Commit)
+	return rowFor(log, func(c *commit.Commit) (sql.Row, error) { return logRow(c), nil })
 }
 
 func logRow(c *commit.Commit) sql.Row {
@@ -217,7 +217,7 @@ func (s scan) changes() rows {
 	}
 }
 
-// changesIn yields the database's changes in (after, last]. A resync is a row of its own, before what it implied.
+// changesIn yields the database's changes in (after, last].
 func (s scan) changesIn(after, last reflog.Position) rows {
 	return func(yield func(sql.Row, error) bool) {
 		if after >= last {
@@ -228,26 +228,40 @@ func (s scan) changesIn(after, last reflog.Position) rows {
 				yield(nil, err)
 				return
 			}
-			position, when := uint64(event.Position), event.Time.UTC()
-			var user any
-			if event.User != "" {
-				user = event.User
-			}
-			if event.Position > last || event.Resync && !yield(sql.Row{position, nil, nil, "resync", nil, nil, when, user}, nil) {
+			if event.Position > last {
 				return
 			}
-			gap := func(c reflog.Change) bool { return c.Ref.Database == s.checkout.Database && c.MarksGap() }
-			if slices.ContainsFunc(event.Changes, gap) && !yield(sql.Row{position, nil, nil, "gap", nil, nil, when, user}, nil) {
-				return
-			}
-			for _, c := range event.Changes {
-				if c.Ref.Database == s.checkout.Database && !c.Ref.IsProperty() &&
-					!yield(sql.Row{position, c.Ref.Name, uint64(c.Incarnation), c.Kind.String(), hashOrNull(c.Old), hashOrNull(c.New), when, user}, nil) {
+			for _, row := range s.rowsOf(event) {
+				if !yield(row, nil) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// rowsOf gives the database's changes in an event. A resync or a gap is a row of its own, before what it implied.
+func (s scan) rowsOf(event reflog.Event) []sql.Row {
+	position, when := uint64(event.Position), event.Time.UTC()
+	var user any
+	if event.User != "" {
+		user = event.User
+	}
+	var marks, changes []sql.Row
+	if event.Resync {
+		marks = append(marks, sql.Row{position, nil, nil, "resync", nil, nil, when, user})
+	}
+	for _, c := range event.Changes {
+		switch {
+		case c.Ref.Database != s.checkout.Database:
+		case c.MarksGap():
+			marks = append(marks, sql.Row{position, nil, nil, "gap", nil, nil, when, user})
+		case !c.Ref.IsProperty():
+			from, to, incarnation := hashOrNull(c.Old), hashOrNull(c.New), uint64(c.Incarnation)
+			changes = append(changes, sql.Row{position, c.Ref.Name, incarnation, c.Kind.String(), from, to, when, user})
+		}
+	}
+	return append(marks, changes...)
 }
 
 func hashOrNull(addr chunk.Addr) any {

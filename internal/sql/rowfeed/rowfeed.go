@@ -208,7 +208,8 @@ func (p *Page) listTable(oldRoot, newRoot chunk.Addr, at Place) (listed Table, r
 	} else if err != nil {
 		return listed, nil, err
 	}
-	if listed.Key = keyOf(diff.To.Layout); diff.To.Layout == nil {
+	listed.Key = keyOf(diff.To.Layout)
+	if diff.To.Layout == nil {
 		listed.Key = keyOf(diff.From.Layout)
 	}
 	if diff.SchemaChanged() && at.Progress == (tree.Progress{}) {

@@ -42,7 +42,8 @@ func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (*comm
 	}
 	head, err := t.oldCommit(ctx, held)
 	if head == nil && err == nil {
-		return nil, fmt.Errorf("commit %s %w: %s has left it since, and it was collected", held, ErrNotFound, revision.Branch)
+		return nil, fmt.Errorf("commit %s %w: %s has left it since, and it was collected",
+			held, ErrNotFound, revision.Branch)
 	}
 	if err != nil || existed {
 		return head, err
@@ -81,8 +82,8 @@ func (t *Tx) timeAfter(position reflog.Position) (time.Time, error) {
 	return time.Time{}, nil
 }
 
-// heldAt finds the branch's first change after a time, and returns the commit that it held until then. If the branch was
-// created later, it returns the earliest commit that the log knows of it, and false.
+// heldAt finds the branch's first change after a time, and returns the commit that it held until then. If the branch
+// was created later, it returns the earliest commit that the log knows of it, and false.
 func (t *Tx) heldAt(
 	ctx context.Context, branch reflog.LiveRef, start reflog.Position, when time.Time,
 ) (_ chunk.Addr, existed bool, _ error) {

@@ -20,7 +20,8 @@ import (
 // database, and what HEAD means.
 
 func checkRefName(kind, name string) error {
-	if _, notHash := chunk.ParseAddr(name); notHash == nil || strings.EqualFold(name, "HEAD") || strings.HasPrefix(name, "refs/") {
+	if _, notHash := chunk.ParseAddr(name); notHash == nil || strings.EqualFold(name, "HEAD") ||
+		strings.HasPrefix(name, "refs/") {
 		return fmt.Errorf("%q is not a valid name for a %s: it would be read as another kind of revision", name, kind)
 	}
 	return refname.Check(name)
@@ -227,7 +228,9 @@ func (t *Tx) CreateTag(ctx context.Context, at Name, name, spec string, meta com
 		if err != nil {
 			return err
 		}
-		tag := serial.Tag{Commit: of.Commit.Addr, Tagger: meta.Author, Message: meta.Message, Written: meta.Committer.Time}
+		tag := serial.Tag{
+			Commit: of.Commit.Addr, Tagger: meta.Author, Message: meta.Message, Written: meta.Committer.Time,
+		}
 		addr, err := c.stage.Put(ctx, tag.Encode())
 		c.set(ref, addr, false)
 		return err

@@ -46,7 +46,8 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		}
 		_, err = t.submit(ctx, &c.proposal)
 		if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
-			return fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it", twin.Twin, ErrExists, twin.Name)
+			return fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it",
+				twin.Twin, ErrExists, twin.Name)
 		}
 		conflict, moved := errors.AsType[*reflog.ConflictError](err)
 		if !moved || errors.Is(err, repo.ErrUnknownOutcome) {
@@ -68,7 +69,9 @@ func (c *change) checkIncarnations(seen map[string]reflog.State) (changes bool, 
 		if first := seen[u.Name]; !first.Exists() {
 			seen[u.Name] = u.Expect
 		} else if u.Expect.Exists() && u.Expect.Incarnation != first.Incarnation {
-			return false, &reflog.ConflictError{Ref: reflog.Ref{Database: c.proposal.Database, Name: u.Name}, Expected: first, Found: u.Expect}
+			return false, &reflog.ConflictError{
+				Ref: reflog.Ref{Database: c.proposal.Database, Name: u.Name}, Expected: first, Found: u.Expect,
+			}
 		}
 	}
 	return changes, nil

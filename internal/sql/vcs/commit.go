@@ -44,7 +44,8 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	}
 	c := t.Edited()
 	if c == nil {
-		if c = options.Branch; c == nil {
+		c = options.Branch
+		if c == nil {
 			return Outcome{}, t.checkLocks(ctx)
 		}
 	}

@@ -192,7 +192,8 @@ func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint
 		return 0, table.ErrCounterExhausted
 	}
 	// The transaction's own view nearly always shows that the ceiling is high enough. It falls only with its counter.
-	if ceiling, _, _ := c.readCeiling(ctx, c.tx.view, want.Table); ceiling < counter.Next || counter.Era != reservation.Era {
+	if ceiling, _, _ := c.readCeiling(ctx, c.tx.view, want.Table); ceiling < counter.Next ||
+		counter.Era != reservation.Era {
 		if err := c.raiseCeiling(ctx, want.Table, counter.Next, want.Limit); err != nil {
 			return 0, err
 		}

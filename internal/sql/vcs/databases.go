@@ -25,7 +25,8 @@ func (t *Tx) CreateDatabase(ctx context.Context, name string, collation uint16, 
 		return err
 	}
 	update := reflog.Update{Name: refname.Branch(defaultbranch.Initial), Target: first.Addr}
-	_, err = t.submit(ctx, &reflog.Proposal{Database: name, Scope: reflog.CreateDatabase, Updates: []reflog.Update{update}})
+	_, err = t.submit(ctx, &reflog.Proposal{Database: name, Scope: reflog.CreateDatabase,
+		Updates: []reflog.Update{update}})
 	if _, twin := errors.AsType[*reflog.TwinError](err); twin || errors.Is(err, reflog.ErrDatabaseExists) {
 		return fmt.Errorf("database %s %w", name, ErrExists)
 	}

@@ -53,8 +53,8 @@ type branchHead struct {
 
 func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
 	d := draft{
-		Author: t.rights.Author, Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State, Position: t.view.Head().Position,
-		Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
+		Author: t.rights.Author, Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State,
+		Position: t.view.Head().Position, Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
 		stage: t.stage, chunks: chunk.Either(t.stage, chunk.Either(c.view, t.view)),
 	}
 	_, _ = rand.Read(d.Request[:])
@@ -77,7 +77,9 @@ func (d *draft) checkIncarnation(found reflog.State) error {
 
 func (d *draft) proposal(from reflog.State, to chunk.Addr) *reflog.Proposal {
 	move := reflog.Update{Name: d.Ref.Name, Expect: from, Target: to}
-	return &reflog.Proposal{Request: d.Request, Author: d.Author, Database: d.Ref.Database, Updates: []reflog.Update{move}}
+	return &reflog.Proposal{
+		Request: d.Request, Author: d.Author, Database: d.Ref.Database, Updates: []reflog.Update{move},
+	}
 }
 
 func (d *draft) changedSince(cause error) error {

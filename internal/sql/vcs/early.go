@@ -9,9 +9,9 @@ import (
 
 var errBehind = fmt.Errorf("%w: a change was confirmed just before the statement began", repo.ErrStale)
 
-// ReadEarly fixes the position of a transaction that has none, without waiting to hear that it is the latest. It returns
-// nil if the node cannot do that now. Nothing is submitted until the view is confirmed, and the caller must likewise tell
-// the client nothing. If the view was behind, the caller uses ForgetEarly and starts again.
+// ReadEarly fixes the position of a transaction that has none, without waiting to hear that it is the latest. It
+// returns nil if the node cannot do that now. Nothing is submitted until the view is confirmed, and the caller must
+// likewise tell the client nothing. If the view was behind, the caller uses ForgetEarly and starts again.
 func (t *Tx) ReadEarly() repo.EarlyView {
 	need := t.owner.Need()
 	if t.view != nil || t.repo.sequencer == nil || need.MaxStaleness != 0 {

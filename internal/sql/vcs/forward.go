@@ -33,8 +33,8 @@ type request struct {
 	Draw *drawRequest `cbor:",omitempty"`
 }
 
-// response has at most one of its fields set. With none the leader has done nothing, and the voter tries by itself, which
-// also gives it the reason.
+// response has at most one of its fields set. With none the leader has done nothing, and the voter tries by itself,
+// which also gives it the reason.
 type response struct {
 	Landed  *landing          `cbor:",omitempty"`
 	Clash   *table.ClashError `cbor:",omitempty"`

@@ -17,7 +17,8 @@ const (
 // newHeads returns a cache for the commits that branches were last found at.
 func newHeads() *addrcache.Cache[*commit.Commit] {
 	return addrcache.New(headBytes, commitBytes, func(c *commit.Commit) int {
-		texts := len(c.Message) + len(c.Signature) + len(c.Author.Name) + len(c.Author.Email) + len(c.Committer.Name) + len(c.Committer.Email)
+		texts := len(c.Message) + len(c.Signature) + len(c.Author.Name) + len(c.Author.Email) + len(c.Committer.Name) +
+			len(c.Committer.Email)
 		return commitBytes + texts + chunk.AddrSize*len(c.Parents)
 	})
 }

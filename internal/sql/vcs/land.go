@@ -23,7 +23,8 @@ const (
 // land makes the commit of a draft.
 func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
-	queued := !d.amend && len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes && len(t.othersProtected(c)) == 0
+	queued := !d.amend && len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes &&
+		len(t.othersProtected(c)) == 0
 	for tries := 0; queued && tries < maxQueuedTries; tries++ {
 		landed, err := t.repo.landQueued(ctx, d)
 		if errors.Is(err, errMustHold) {

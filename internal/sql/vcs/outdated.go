@@ -15,7 +15,8 @@ func (t *Tx) Outdated() error {
 	return nil
 }
 
-// ForgetOutdated lets the next read try for a current position. There are no edits to lose, as no branch could be opened.
+// ForgetOutdated lets the next read try for a current position. There are no edits to lose, as no branch could be
+// opened.
 func (t *Tx) ForgetOutdated() {
 	if t.Outdated() != nil {
 		t.forget()

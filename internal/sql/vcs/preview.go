@@ -86,7 +86,8 @@ func (s *scratch) Put(_ context.Context, data []byte) (chunk.Addr, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, made := s.chunks[addr]; !made {
-		if s.size += len(data); s.size > maxScratchBytes {
+		s.size += len(data)
+		if s.size > maxScratchBytes {
 			return addr, fmt.Errorf("the preview needs over %d MiB of merged data", maxScratchBytes>>20)
 		}
 		s.chunks[addr] = slices.Clone(data)

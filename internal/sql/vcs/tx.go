@@ -187,7 +187,8 @@ func (t *Tx) read(ctx context.Context) (repo.View, error) {
 // CheckRights fails if the transaction may have opened what its user, with these rights, may no longer read.
 func (t *Tx) CheckRights(rights *access.Rights) error {
 	if t.view != nil && rights.Role < access.ReadOnly && !rights.Equal(t.rights) {
-		return fmt.Errorf("%w: the rights of user '%s' have changed, which ends the transaction", access.ErrDenied, rights.Name)
+		return fmt.Errorf("%w: the rights of user '%s' have changed, which ends the transaction",
+			access.ErrDenied, rights.Name)
 	}
 	return nil
 }

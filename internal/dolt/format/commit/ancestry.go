@@ -22,7 +22,8 @@ func (c *Commit) key() []byte {
 
 func (c *Commit) ancestors(ctx context.Context, source tree.Source) (tree.Tree, error) {
 	if c.Closure.IsZero() && len(c.Parents) > 0 {
-		return tree.Tree{}, fmt.Errorf("%w: commit %s has parents but no list of ancestors", serial.ErrMalformed, c.Addr)
+		return tree.Tree{}, fmt.Errorf("%w: commit %s has parents but no list of ancestors",
+			serial.ErrMalformed, c.Addr)
 	}
 	return source.Load(ctx, tree.Closure(), c.Closure)
 }

@@ -23,7 +23,9 @@ type Meta struct {
 	Message           string
 }
 
-func load[T any, Chunks chunk.Getter](ctx context.Context, chunks Chunks, addr chunk.Addr, decode func([]byte) (T, error)) (T, error) {
+func load[T any, Chunks chunk.Getter](
+	ctx context.Context, chunks Chunks, addr chunk.Addr, decode func([]byte) (T, error),
+) (T, error) {
 	var value T
 	data, err := chunks.Get(ctx, addr)
 	if err != nil {
@@ -65,12 +67,15 @@ func Peel(ctx context.Context, chunks chunk.Getter, target chunk.Addr) (*Commit,
 }
 
 // Write stores a commit of the root value at root. The cache may be nil.
-func Write(ctx context.Context, out chunk.ReadWriter, cache *tree.Cache, root chunk.Addr, meta Meta, parents ...*Commit) (*Commit, error) {
+func Write(
+	ctx context.Context, out chunk.ReadWriter, cache *tree.Cache, root chunk.Addr, meta Meta, parents ...*Commit,
+) (*Commit, error) {
 	if meta.Committer == (serial.Signer{}) {
 		meta.Committer = meta.Author
 	}
 	c := &Commit{Commit: serial.Commit{
-		Root: root, Height: 1, Author: asStored(meta.Author), Committer: asStored(meta.Committer), Message: meta.Message,
+		Root: root, Height: 1, Author: asStored(meta.Author), Committer: asStored(meta.Committer),
+		Message: meta.Message,
 	}}
 	for _, parent := range parents {
 		c.Parents, c.Height = append(c.Parents, parent.Addr), max(c.Height, parent.Height+1)
@@ -83,7 +88,8 @@ func Write(ctx context.Context, out chunk.ReadWriter, cache *tree.Cache, root ch
 	}
 	data := c.Encode()
 	if len(data) >= chunk.MaxSize {
-		return nil, fmt.Errorf("%w: a commit message of %d bytes; a commit must be under 16 MiB", tree.ErrTooLarge, len(meta.Message))
+		return nil, fmt.Errorf("%w: a commit message of %d bytes; a commit must be under 16 MiB",
+			tree.ErrTooLarge, len(meta.Message))
 	}
 	if c.Addr, err = out.Put(ctx, data); err != nil {
 		return nil, err

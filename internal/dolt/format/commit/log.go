@@ -68,7 +68,8 @@ type frontier []*Commit
 
 func (f frontier) with(c *Commit) frontier {
 	i, present := slices.BinarySearchFunc(f, c, func(a, b *Commit) int {
-		return cmp.Or(cmp.Compare(a.Height, b.Height), a.Author.Time.Compare(b.Author.Time), bytes.Compare(a.Addr[:], b.Addr[:]))
+		return cmp.Or(cmp.Compare(a.Height, b.Height), a.Author.Time.Compare(b.Author.Time),
+			bytes.Compare(a.Addr[:], b.Addr[:]))
 	})
 	if present {
 		return f

@@ -74,7 +74,8 @@ func Parse(data []byte) (_ Record, size int, _ error) {
 	if length < lengthSize+checksumSize || length > maxRecordSize {
 		return Record{}, 0, fmt.Errorf("%w: a record is said to have %d bytes", ErrDamaged, length)
 	}
-	if size = int(length); size > len(data) {
+	size = int(length)
+	if size > len(data) {
 		return Record{}, 0, nil
 	}
 	end := size - checksumSize

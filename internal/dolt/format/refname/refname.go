@@ -72,8 +72,10 @@ func problemWith(name string) string {
 func CheckDatabase(name string) error {
 	const maxCharacters = reflog.MaxDatabaseName / utf8.UTFMax
 	forbidden := func(r rune) bool { return r == '/' || r == utf8.RuneError || unicode.IsControl(r) }
-	if name == "" || utf8.RuneCountInString(name) > maxCharacters || strings.ContainsFunc(name, forbidden) || strings.HasSuffix(name, " ") {
-		return fmt.Errorf("%.80q is not a valid database name: it has 1 to %d characters, no slash and no space at the end", name, maxCharacters)
+	if name == "" || utf8.RuneCountInString(name) > maxCharacters || strings.ContainsFunc(name, forbidden) ||
+		strings.HasSuffix(name, " ") {
+		return fmt.Errorf("%.80q is not a valid database name: it has 1 to %d characters, no slash and no "+
+			"space at the end", name, maxCharacters)
 	}
 	if strings.EqualFold(name, "information_schema") {
 		return fmt.Errorf("%q is not a valid database name: SQL has its own", name)

@@ -15,7 +15,8 @@ const maxPatterns = 100
 // A * stands for any run of characters, and a database alone for all its refs.
 func Select(patterns []string) (reflog.Selection, error) {
 	if len(patterns) > maxPatterns {
-		return reflog.Selection{}, fmt.Errorf("%d patterns are over the limit of %d; use * to join some", len(patterns), maxPatterns)
+		return reflog.Selection{},
+			fmt.Errorf("%d patterns are over the limit of %d; use * to join some", len(patterns), maxPatterns)
 	}
 	selection := reflog.Selection{Partial: true}
 	for _, pattern := range patterns {
@@ -25,8 +26,10 @@ func Select(patterns []string) (reflog.Selection, error) {
 		}
 		// A stand-in for each * lets the rules for names judge the rest.
 		plain := strings.NewReplacer("*", "x")
-		if len(pattern) > reflog.MaxDatabaseName || CheckDatabase(plain.Replace(database)) != nil || Check(plain.Replace(name)) != nil {
-			return selection, fmt.Errorf(`%.80q can match no branch or tag; write one such as "atlas/main" or "atlas/release/*"`, pattern)
+		if len(pattern) > reflog.MaxDatabaseName || CheckDatabase(plain.Replace(database)) != nil ||
+			Check(plain.Replace(name)) != nil {
+			return selection, fmt.Errorf(`%.80q can match no branch or tag; `+
+				`write one such as "atlas/main" or "atlas/release/*"`, pattern)
 		}
 		if name == "*" {
 			selection.Patterns = append(selection.Patterns, reflog.Pattern{Database: database, Name: name})

@@ -37,7 +37,8 @@ func DecodeCommit(data []byte) (Commit, error) {
 		Message: r.string(o, 6), Signature: r.string(o, 9),
 	}
 	c.Committer = Signer{
-		Name: cmp.Or(r.string(o, 10), c.Author.Name), Email: cmp.Or(r.string(o, 11), c.Author.Email), Time: r.time(o, 7),
+		Name: cmp.Or(r.string(o, 10), c.Author.Name), Email: cmp.Or(r.string(o, 11), c.Author.Email),
+		Time: r.time(o, 7),
 	}
 	for b := r.addrs(o, 2); len(b) > 0; b = b[chunk.AddrSize:] {
 		c.Parents = append(c.Parents, chunk.Addr(b))

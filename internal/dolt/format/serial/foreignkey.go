@@ -41,9 +41,11 @@ func DecodeForeignKeys(data []byte) ([]ForeignKey, error) {
 
 func readForeignKey(r *reader, o object) ForeignKey {
 	return ForeignKey{
-		Name:     r.string(o, 0),
-		Child:    ForeignKeyEnd{Table: r.string(o, 1), Index: r.string(o, 2), Tags: r.uint64s(o, 3), Columns: r.strings(o, 9)},
-		Parent:   ForeignKeyEnd{Table: r.string(o, 4), Index: r.string(o, 5), Tags: r.uint64s(o, 6), Columns: r.strings(o, 10)},
+		Name: r.string(o, 0),
+		Child: ForeignKeyEnd{Table: r.string(o, 1), Index: r.string(o, 2), Tags: r.uint64s(o, 3),
+			Columns: r.strings(o, 9)},
+		Parent: ForeignKeyEnd{Table: r.string(o, 4), Index: r.string(o, 5), Tags: r.uint64s(o, 6),
+			Columns: r.strings(o, 10)},
 		OnUpdate: Action(r.uint8(o, 7)), OnDelete: Action(r.uint8(o, 8)),
 		NotValid: r.flag(o, 13), Match: r.uint8(o, 14),
 	}

@@ -59,7 +59,8 @@ func DecodeNode(data []byte) (Node, error) {
 
 // Encode writes the message, leaving out the fields that its kind and level do not have.
 func (n *Node) Encode() []byte {
-	b := newBuilder(128 + len(n.Keys) + len(n.KeyOffsets) + len(n.Values) + len(n.ValueOffsets) + len(n.ValueAddrs) + len(n.Counts))
+	b := newBuilder(128 + len(n.Keys) + len(n.KeyOffsets) + len(n.Values) + len(n.ValueOffsets) + len(n.ValueAddrs) +
+		len(n.Counts))
 	if n.Kind == KindTupleMap {
 		return n.encodeTupleMap(b)
 	}

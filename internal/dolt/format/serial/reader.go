@@ -128,7 +128,8 @@ func (r *reader) bytes(o object, slot int) []byte { return r.vector(o, slot, 1) 
 
 // charge returns b, or nothing once far more has been copied than the message holds.
 func (r *reader) charge(b []byte) []byte {
-	if r.copied += len(b); r.copied > 4*len(r.buf) {
+	r.copied += len(b)
+	if r.copied > 4*len(r.buf) {
 		r.fail("fields overlap")
 		return nil
 	}

@@ -121,7 +121,9 @@ func readIndex(r *reader, o object) Index {
 		VectorDistance: r.uint8(r.object(o, 13, vectorSlots), 0), Predicate: r.string(o, 14),
 	}
 	info := r.object(o, 11, fullTextSlots)
-	index.FullTextInfo = FullTextInfo{KeyType: r.uint8(info, 5), KeyName: r.string(info, 6), KeyPositions: r.uint16s(info, 7)}
+	index.FullTextInfo = FullTextInfo{
+		KeyType: r.uint8(info, 5), KeyName: r.string(info, 6), KeyPositions: r.uint16s(info, 7),
+	}
 	for slot := range index.FullTextInfo.Tables {
 		index.FullTextInfo.Tables[slot] = r.string(info, slot)
 	}

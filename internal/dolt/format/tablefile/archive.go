@@ -68,7 +68,8 @@ func readArchiveIndex(s source) (index, error) {
 		if at.data, err = span(reference[4:]); err != nil {
 			return at, err
 		}
-		if at.zstd = version == 1; binary.BigEndian.Uint32(reference) != 0 {
+		at.zstd = version == 1
+		if binary.BigEndian.Uint32(reference) != 0 {
 			at.zstd = true
 			if at.dictionary, err = span(reference); err != nil {
 				return at, err

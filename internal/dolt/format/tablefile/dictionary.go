@@ -38,7 +38,8 @@ func (d *Dictionary) Decode(addr chunk.Addr, frame []byte) (Record, error) {
 // maxDictionaries bounds how many are held decoded. Dolt writes one, or one for each table.
 const maxDictionaries = 64
 
-// Dictionaries keeps decoded dictionaries by where they lie. The zero value is ready, and it is safe for concurrent use.
+// Dictionaries keeps decoded dictionaries by where they lie. The zero value is ready, and it is safe for concurrent
+// use.
 type Dictionaries[Place comparable] struct {
 	mu      sync.Mutex
 	decoded map[Place]*Dictionary

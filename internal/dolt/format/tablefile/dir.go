@@ -78,7 +78,8 @@ func (d *Dir) Reload() error {
 func (d *Dir) readManifest() (root chunk.Addr, ids map[string]bool, err error) {
 	handle, _, err := d.openRegular(manifestName)
 	if err != nil {
-		return root, nil, fmt.Errorf("%s is not a Dolt remote; make one with `dolt push` or `dolt backup`: %w", d.dir.Name(), err)
+		return root, nil, fmt.Errorf("%s is not a Dolt remote; make one with `dolt push` or `dolt backup`: %w",
+			d.dir.Name(), err)
 	}
 	defer handle.Close()
 	text, err := io.ReadAll(io.LimitReader(handle, maxManifestSize))

@@ -196,7 +196,9 @@ func (f *File) load(addr chunk.Addr, at location) (Record, error) {
 	if !at.zstd {
 		return DecodeRecord(addr, raw)
 	}
-	dictionary, err := f.dictionaries.At(at.dictionary, func() ([]byte, error) { return f.source.readExtent(at.dictionary) })
+	dictionary, err := f.dictionaries.At(at.dictionary, func() ([]byte, error) {
+		return f.source.readExtent(at.dictionary)
+	})
 	if err != nil {
 		return Record{}, err
 	}

@@ -50,7 +50,8 @@ type mark struct {
 	at    time.Time
 }
 
-// ReadAhead returns the read-ahead of a scan that goes on from c, and makes it c's own. It is nil if all is on this node.
+// ReadAhead returns the read-ahead of a scan that goes on from c, and makes it c's own. It is nil if all is on this
+// node.
 func (c *Cursor) ReadAhead(reverse bool) *Ahead {
 	if _, remote := c.source.Chunks.(chunk.Remote); !remote || len(c.path) == 1 {
 		return nil
@@ -132,18 +133,25 @@ func (a *Ahead) Stride(ordinal uint64) uint64 {
 }
 
 // list appends the nodes of a level that have the places from up to to, and are under n, which begins at base.
-func (a *Ahead) list(ctx context.Context, addrs []chunk.Addr, n *Node, base uint64, level uint8, from, to uint64) (_ []chunk.Addr, err error) {
+func (a *Ahead) list(
+	ctx context.Context, addrs []chunk.Addr, n *Node, base uint64, level uint8, from, to uint64,
+) (_ []chunk.Addr, err error) {
 	for step := 0; step < n.count && base < to; step++ {
 		i := step
 		if a.reverse {
 			i = n.count - 1 - step
 		}
 		first := base
-		if base += n.under(i); base <= from {
+		base += n.under(i)
+		if base <= from {
 			continue
 		}
 		// A child has the keys after that of the entry before it, up to its own.
-		if a.Outside != nil && (a.reverse && a.Outside(n.keys.at(i)) || !a.reverse && i > 0 && a.Outside(n.keys.at(i-1))) {
+		edge := i - 1
+		if a.reverse {
+			edge = i
+		}
+		if a.Outside != nil && edge >= 0 && a.Outside(n.keys.at(edge)) {
 			break
 		}
 		if n.level == level+1 {

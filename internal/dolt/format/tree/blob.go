@@ -53,7 +53,9 @@ func ReadBlob(ctx context.Context, chunks chunk.Getter, addr chunk.Addr) ([]byte
 	return appendBlob(ctx, nil, chunks, addr, math.MaxInt)
 }
 
-func appendBlob(ctx context.Context, dst []byte, chunks chunk.Getter, addr chunk.Addr, parentLevel int) ([]byte, error) {
+func appendBlob(
+	ctx context.Context, dst []byte, chunks chunk.Getter, addr chunk.Addr, parentLevel int,
+) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -127,7 +129,8 @@ func WriteBlob(ctx context.Context, out chunk.Putter, data []byte) (chunk.Addr, 
 		return chunk.Addr{}, nil
 	}
 	if len(data) > MaxBlobSize {
-		return chunk.Addr{}, fmt.Errorf("%w: a value of %d bytes is over the limit of %d", ErrTooLarge, len(data), MaxBlobSize)
+		return chunk.Addr{}, fmt.Errorf("%w: a value of %d bytes is over the limit of %d",
+			ErrTooLarge, len(data), MaxBlobSize)
 	}
 	level, span := uint8(0), blobLeafSize
 	for len(data) > blobLeafSize && span <= len(data) {

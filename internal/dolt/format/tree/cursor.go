@@ -121,7 +121,8 @@ func (c *Cursor) SkipInLeaf(reached Predicate) (bool, error) {
 func (c *Cursor) Prev(ctx context.Context) error { return c.step(ctx, -1) }
 
 func (c *Cursor) step(ctx context.Context, direction int) error {
-	if c.leaf.index += direction; c.leaf.valid() {
+	c.leaf.index += direction
+	if c.leaf.valid() {
 		return nil
 	}
 	turn := len(c.path) - 2

@@ -7,8 +7,8 @@ import (
 	"iter"
 )
 
-// Difference is a key whose entry is not the same in two trees. From.Key is nil if it was added, To.Key if it was removed.
-// Under a collation the two keys may differ in their bytes, and that alone is a difference.
+// Difference is a key whose entry is not the same in two trees. From.Key is nil if it was added, To.Key if it was
+// removed. Under a collation the two keys may differ in their bytes, and that alone is a difference.
 type Difference struct{ From, To Entry }
 
 // Key is the key in the newer tree that has it.
@@ -93,7 +93,8 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 		switch {
 		case fromLevel < 0 && toLevel < 0:
 			return Difference{}, false, nil
-		case !d.exhaustive && fromLevel == toLevel && bytes.Equal(from.Value, to.Value) && bytes.Equal(from.Key, to.Key):
+		case !d.exhaustive && fromLevel == toLevel && bytes.Equal(from.Value, to.Value) &&
+			bytes.Equal(from.Key, to.Key):
 			d.from.skip()
 			d.to.skip()
 		case fromLevel > 0 && fromLevel >= toLevel:
@@ -110,7 +111,8 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 	}
 }
 
-// take consumes the lesser of two unlike leaf entries, or both if their keys are equal. A side that has ended has no key.
+// take consumes the lesser of two unlike leaf entries, or both if their keys are equal. A side that has ended has no
+// key.
 func (d *Differ) take(ctx context.Context, from, to Entry) (difference Difference, err error) {
 	var order int
 	switch {

@@ -53,7 +53,8 @@ func (g *guesser) search(n *Node, reached Predicate) (int, error) {
 		}
 	}
 	i, err := n.searchBetween(low, high, reached)
-	if g.low, g.high = 0, 0; n.level > 0 && 0 < i && i < n.count {
+	g.low, g.high = 0, 0
+	if n.level > 0 && 0 < i && i < n.count {
 		g.low, g.high = g.number(n.keys.at(i-1)), g.number(n.keys.at(i))
 	}
 	return i, err

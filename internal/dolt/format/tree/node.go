@@ -9,7 +9,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// Node is an immutable, checked view of a node's bytes. Above level 0, entry i is the last key of child i and its address.
+// Node is an immutable, checked view of a node's bytes. Above level 0, entry i is the last key of child i and its
+// address.
 type Node struct {
 	keys, values items
 	count        int

@@ -104,7 +104,8 @@ func (o *openNode) addRun(n *Node, first, end int, valueAddrs func([]int, []byte
 	o.lastKey, o.ended = raw.Keys[len(raw.Keys)-len(n.keys.at(end-1)):], 0
 }
 
-// countRun adds the values' offsets in a leaf and the subtrees' counts above, and returns what the last entry stands for.
+// countRun adds the values' offsets in a leaf and the subtrees' counts above, and returns what the last entry stands
+// for.
 func (o *openNode) countRun(n *Node, first, end int) (lastUnder uint64) {
 	raw := &o.raw
 	if raw.Level == 0 {

@@ -6,8 +6,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// Splice makes one tree of several that have the same layout: the entries of parts[0] that lie before seams[0], those of
-// parts[1] from there to seams[1], and so on. It writes only the nodes around the seams, which must rise.
+// Splice makes one tree of several that have the same layout: the entries of parts[0] that lie before seams[0], those
+// of parts[1] from there to seams[1], and so on. It writes only the nodes around the seams, which must rise.
 //
 // So edits can be applied on several cores: each takes those between two seams, and applies them to the same old tree.
 func Splice(ctx context.Context, out chunk.ReadWriter, parts []Tree, seams [][]byte) (Tree, error) {

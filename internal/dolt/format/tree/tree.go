@@ -52,7 +52,8 @@ func Closure() Layout {
 
 // CompareClosureKeys is the order of a Closure.
 func CompareClosureKeys(a, b []byte) int {
-	return cmp.Or(cmp.Compare(binary.LittleEndian.Uint64(a), binary.LittleEndian.Uint64(b)), bytes.Compare(a[8:], b[8:]))
+	return cmp.Or(cmp.Compare(binary.LittleEndian.Uint64(a), binary.LittleEndian.Uint64(b)),
+		bytes.Compare(a[8:], b[8:]))
 }
 
 // Tree is an immutable sorted map. It is a small value, and safe for concurrent use.

@@ -55,7 +55,8 @@ func (c *Collation) Compare(a, b []byte) int {
 func (c *Collation) appendSortKey(dst, text []byte) []byte {
 	if c == nil {
 		for _, b := range text {
-			if dst = append(dst, b); b == 0 {
+			dst = append(dst, b)
+			if b == 0 {
 				dst = append(dst, 0xff)
 			}
 		}
