@@ -81,6 +81,21 @@ func TestWhatDoltCollectedDuringAnOutageIsAGap(t *testing.T) {
 	}
 }
 
+func TestCollectionsThatRaceTheMirrorNeverPauseIt(t *testing.T) {
+	f := follow(t)
+	for round := range 12 {
+		f.link.Set(faultnet.Conditions{Delay: time.Duration(round%4) * 15 * time.Millisecond})
+		f.exec("CALL dolt_branch('b')",
+			fmt.Sprintf("CALL `atlas/b`.dolt_commit('--allow-empty', '-m', 'Work %d')", round))
+		f.awaitSame(t)
+		f.exec("CALL dolt_branch('-D', 'b')", "CALL dolt_gc()")
+		if round%3 == 0 {
+			f.exec(fmt.Sprintf("CALL dolt_tag('v%d')", round), "CALL dolt_gc()")
+		}
+		f.awaitSame(t)
+	}
+}
+
 func TestARestoredDoltPausesTheMirrorLoudly(t *testing.T) {
 	f := follow(t)
 	backup := "file://" + t.TempDir()
