@@ -47,7 +47,6 @@ func Handle(
 			return err
 		}
 		conn.Patience = patience
-		chooseBBR(conn)
 		s, err := forming.join(ctx, conn, greeting)
 		if err != nil {
 			return err

@@ -8,14 +8,6 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-// chooseBBR asks for a congestion control that does not take a random loss for congestion.
-// Linux refuses if it lacks BBR or keeps it for root, and the lane then keeps the machine's default.
-func chooseBBR(lane *peer.Conn) {
-	_ = lane.Control(func(fd int) error {
-		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-	})
-}
-
 // limitUnsent makes a write wait while so many bytes in the lane's socket have yet to be sent.
 func limitUnsent(lane *peer.Conn, bytes int) {
 	// It fails only for a lane that has ended, which the next write finds out.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/relaychain/relaychain/internal/base/rawio"
@@ -114,6 +115,7 @@ func (s *Server) serve(ctx context.Context, raw *tls.Conn) {
 func (s *Server) ServeStream(ctx context.Context, stream Stream) {
 	conn := newConn(ctx, stream, MaxRequest)
 	defer conn.Close()
+	chooseBBR(conn)
 	handler, ok := s.handlers[stream.Service]
 	if !ok {
 		return
@@ -123,4 +125,13 @@ func (s *Server) ServeStream(ctx context.Context, stream Stream) {
 		_ = stream.SetReadDeadline(time.Now().Add(time.Second))
 		_, _ = io.Copy(io.Discard, stream.socket())
 	}
+}
+
+// chooseBBR asks for a congestion control that does not take a random loss for congestion. With any other, 1% loss
+// keeps a link of 80 ms under 200 packets a second, which is too little even for the log.
+// Linux refuses if it lacks BBR or keeps it for root, and the connection then keeps the machine's default.
+func chooseBBR(conn *Conn) {
+	_ = conn.Control(func(fd int) error {
+		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	})
 }
