@@ -29,6 +29,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 ## The primary group
 
 - [a-disk-cannot-tell-it-is-old](a-disk-cannot-tell-it-is-old.md): what a voter must do after every start
+- [a-voters-full-disk](a-voters-full-disk.md): refusing writes in time, sitting out, and not being ready without the log
+- [writing-during-the-barrier](writing-during-the-barrier.md): running a lone write while its voter hears from a majority
 - [promotion-goes-forward](promotion-goes-forward.md): promoting a node that lacks a commit, and telling two promotions apart
 - [chunks-and-the-raft-log](chunks-and-the-raft-log.md): making a write's chunks durable with it, and applying it at most once
 - [standing-in-turn](standing-in-turn.md): quick elections without split votes

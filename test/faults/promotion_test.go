@@ -94,6 +94,10 @@ func TestPromoteWhileACommitIsOnItsWay(t *testing.T) {
 			r.spoil("p1", nil, silence) // as when a machine is gone, nothing refuses a connection
 			require.Less(t, checker.Position(r.status(heir).Whole), loaded)
 
+			if c.lucky == "" {
+				r.awaitFinding(r.Node("leaf"), status.Incomplete, "leaf")
+			}
+
 			plan := r.promote(heir)
 			big.branch = "renamed"
 			if c.lucky == "" {

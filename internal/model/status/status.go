@@ -51,6 +51,7 @@ const (
 	MirrorGap    ProblemKind = "mirror_gap"
 	Disk         ProblemKind = "disk"
 	Silent       ProblemKind = "silent"
+	Incomplete   ProblemKind = "incomplete"
 	HoldExpired  ProblemKind = "hold_expired"
 	Contradicted ProblemKind = "contradicted"
 	NoQuorum     ProblemKind = "no_quorum"

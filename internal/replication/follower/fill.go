@@ -3,6 +3,7 @@ package follower
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -66,6 +67,11 @@ func (f *Follower) fillGaps(ctx context.Context) {
 			wait, rerouted = max(diskPause, pausePerTry*time.Since(began)), nil
 		default:
 			pause = wait
+			if attempt.Err() == nil && pause == longestPause {
+				f.fillFailure.Store(&status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name +
+					" shows a commit that no upstream gives it. Bring back a node that has it, " +
+					"or promote a node if the primaries are lost"})
+			}
 		}
 		if ctx.Err() == nil && pause+diskPause >= longestPause {
 			f.complaints.Do(func() { f.opts.Logger.Warn("cannot fill in the data yet; will try again", "error", err) })
@@ -148,7 +154,9 @@ func (f *Follower) makeRoom(ctx context.Context, cause error) {
 	for errors.Unwrap(cause) != nil {
 		cause = errors.Unwrap(cause)
 	}
-	f.fillFailure.Store(&cause)
+	f.fillFailure.Store(&status.Problem{Kind: status.Disk, Detail: fmt.Sprintf(
+		"%s cannot store all its data, and reads the rest through; give it more room, or set keep: %v",
+		f.opts.Self.Name, cause)})
 	f.transfer.MakeRoom()
 	if _, err := f.store.Collect(ctx, store.CollectOptions{Full: true}); err != nil {
 		f.opts.Logger.Debug("cannot collect to make room", "error", err)

@@ -57,8 +57,8 @@ type Follower struct {
 	warmer         *warmer
 	// localReads and remoteReads count the views that could read through, by whether they had to.
 	localReads, remoteReads, remoteChunks atomic.Uint64
-	// fillFailure is why the gap cannot be filled, if the cause is on this node.
-	fillFailure   atomic.Pointer[error]
+	// fillFailure is why the gap cannot be filled.
+	fillFailure   atomic.Pointer[status.Problem]
 	interruptFill atomic.Pointer[context.CancelFunc]
 	// complaints keeps a failure that repeats from filling the log.
 	complaints rate.Sometimes

@@ -58,9 +58,8 @@ func (h host) Describe(node *status.Node) {
 	node.Whole, node.Partial = min(node.Position, h.f.store.WholeAt()), h.f.store.Keeps().Partial
 	node.CacheBytes, node.LocalReads, node.RemoteReads = h.f.opts.Cache.Size(), h.f.localReads.Load(), h.f.remoteReads.Load()
 	node.RemoteChunks = h.f.remoteChunks.Load()
-	if failure := h.f.fillFailure.Load(); failure != nil && stats.Failure == nil {
-		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf(
-			"%s cannot store all its data, and reads the rest through; give it more room, or set keep: %v", node.Name, *failure)})
+	if failure := h.f.fillFailure.Load(); failure != nil && stats.Failure == nil && h.f.store.HasGap() {
+		node.Problems = append(node.Problems, *failure)
 	}
 	if stats.Failure != nil {
 		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf("%s cannot write: %v", node.Name, stats.Failure)})
