@@ -180,8 +180,8 @@ func TestLongQueriesOutlastTheirBranch(t *testing.T) {
 		tx, err := r.sql(n, "").BeginTx(r.ctx, nil)
 		require.NoError(t, err)
 		require.NoError(t, tx.QueryRowContext(r.ctx, "SELECT id FROM "+p.table()+" WHERE id = 0").Scan(new(int)))
-		// Olint:rowserrcheck // compare does.
-		rows, err := r.sql(n, "").QueryContext(r.ctx, "SELECT id, CONCAT(name, REPEAT(' ', 2000)) FROM "+p.table())
+		padded := "SELECT id, CONCAT(name, REPEAT(' ', 2000)) FROM " + p.table()
+		rows, err := r.sql(n, "").QueryContext(r.ctx, padded) //nolint:rowserrcheck // compare does
 		require.NoError(t, err)
 		transactions, queries = append(transactions, tx), append(queries, rows)
 	}

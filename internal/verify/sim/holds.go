@@ -78,8 +78,8 @@ func (p *primary) checkFloor(before reflog.Position) {
 		w.fail("the floor fell from %d to %d", before, floor)
 	}
 	// The roster counts time in steps, and a jump of the leader's clock makes one step count in full.
-	step, jumps := w.Limits.Interval(), time.Duration(w.result.Seen["leader's clock jump"])
-	slack := 2*max(step, time.Second)*jumps + step
+	step, jumps := w.Limits.Interval(), w.result.Seen["leader's clock jump"]
+	slack := 2*max(step, time.Second)*time.Duration(jumps) + step
 	if age := w.now - p.truth.prefixes[floor].at; age < w.Limits.MinHistory-slack {
 		w.fail("the floor is at entry %d, which is only %s old", floor, age)
 	}
