@@ -55,6 +55,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 ## SQL and Dolt
 
 - [sql-server](sql-server.md): what is used of go-mysql-server's server, and the faults that are worked around
+- [where-sql-stops](where-sql-stops.md): keys that Dolt computes, `TIME`, and why the code did not shrink
 - [wrong-answers-from-the-engine](wrong-answers-from-the-engine.md): what generated queries found, and where it is mended
 - [converting-by-sql-type](converting-by-sql-type.md): one set of conversions for functions, casts and assignments
 - [trailing-spaces](trailing-spaces.md): collations that ignore them, over keys that do not

@@ -1,0 +1,41 @@
+# Where SQL stops
+
+SQL had grown to 44% of a replicator. From here on, what is accepted must be right, a rare construct may be refused, and nothing is
+admitted until a real client needs it. This note has the choices that this rule did not settle by itself.
+
+## Keys that Dolt computes
+
+An index on a virtual column or an expression stores what a function gave. We have corrected most of the engine's functions, and Dolt
+has not, so the two can compute different keys for one row. A search of an index that Dolt wrote then loses rows here, and a delete leaves
+its key behind. The same happens in a clone of what we wrote.
+
+Computing the keys with Dolt's functions would keep the index whole, but a search would still ask it for our value. Refusing all such
+indexes would have been simplest, but an index on `LOWER(email)` or on a member of a document is common. So there are two rules.
+
+- A write computes each key both ways, and is refused if they differ. That needs no list of functions, and so cannot go out of date.
+- A search uses the index only for a short list of expressions on which the two always agree. Dolt may have written any row, so the
+  first rule cannot vouch for these.
+
+We pushed 318 awkward rows under 13 expressions from Dolt 2.3.0. Only `RPAD`, and the number 1e21 in a document, gave other keys.
+
+## TIME without a fraction
+
+Dolt has one type of time, with microseconds. A plain `TIME` is now stored in the same encoding under the type name `time`, which Dolt
+reads as its `TIME(6)`, and we round what is written to it. Columns that exist are named `time(6)`, and keep their fractions.
+`TIME(1)` to `TIME(5)` stay refused.
+
+## What could not be mended
+
+`JSON_TYPE` of a stored date or decimal differs from MySQL's, because Dolt stores a document as text. Nothing in the stored value says
+that `"2024-03-01"` was a date, so there is neither a right answer to give nor a case to refuse.
+
+## Why the code did not shrink by a fifth
+
+The aim was to take about 10,000 lines out of `internal/sql`. Joining what was there twice gave less than a hundred, and the mended answers
+added about 700.
+
+The largest hope was that many of the replaced functions need no replacement. We ran 176 of them beside the engine's own on 600
+random calls each, with 17 awkward arguments. All but 41 differed. Most of those 41 are one line in a table, whose shared reader of
+dates or documents the others need anyway. Refusing the rare ones, such as `SOUNDEX`, would save about 150 lines, and would stop the
+writes to any table whose generated columns use them. The rest of the code implements what the manual promises, so a fifth can go
+only with features: spatial relations (3,000 lines), the fast path (2,300), or subqueries (2,200).
