@@ -3,6 +3,8 @@
 The benchmark timed one-row commits on loopback, and missed that a big commit crossed a chain of slow links one hop at a time. Its proxy could cap a link,
 but held each sender back for one 32 kB segment only. Connections took turns, so a small message never waited behind bulk data, as it does at a real bottleneck.
 
+The proxies described first have since given way to [real packets](#real-packets).
+
 ## What was chosen
 
 A cap is now a queue. Each segment takes the next free time at the link, at its sender's machine and at its receiver's, and leaves when the slowest of the three
@@ -25,6 +27,23 @@ loopback device of a namespace, under BBR.
 | Lag of small changes meanwhile, p50 and p99 | 7.2 and 10.7 ms | 7.7 and 15.2 ms |
 
 The namespace was not allowed to use CUBIC, so that comparison is missing. So is any with delay, where the proxy is the kinder: it hides slow start.
+
+## Real packets
+
+"The proxy is the kinder" was an understatement. It ends TCP on loopback, so no packet is ever late or lost, and the product was tuned for such links. On real packets
+at 1% loss, `5677a85` took 68 to 93 s for a commit that plain TCP carries in 5, and its p99 lag was 357 ms over links that take 80.
+
+The kernel still has no `netem`, so the benchmark carries the packets itself, between TUN devices in network namespaces (`internal/verify/packetnet`).
+
+- **A namespace for each region,** and not for each node. Forwarding takes about half a core for each 100 Mbit/s, which the copies to 240 replicas would multiply.
+  Only `--hops` and `--node-rate` give a replica its own.
+- **Loopback addresses** (`127.0.N.1`, with `route_localnet`). Other addresses would make every node demand TLS and a password of its clients, and a prepared directory
+  could not serve both kinds of run.
+- **Jitter does not reorder.** Reordering is a fault of its own, and is not offered.
+- **One-row commits come at random times.** How soon TCP repairs a loss depends on when the next packet follows, so even spacing would measure one lucky or unlucky gap.
+
+The price is that links need root, and that a starved forwarder adds jitter which no real link has. At a load of 50 on 32 cores, a clean link's p99 was anywhere from 45 to 160 ms.
+The fault tests keep the proxy, since it can damage a byte, and needs no root.
 
 ## Two yardsticks
 

@@ -33,6 +33,7 @@ which race with the writers, are not paced. Merges are: they are longer than any
 **Second cause: a sync keeps its processor.** The runtime takes it back when its monitor thread notices, which here was after 0.1 to
 3.5 ms, for each of a dozen syncs. With `cpus = 1` nothing else ran meanwhile, at ordinary flushes too. The store's syncs now give up
 the processor first, through the runtime's `entersyscallblock`. That needs `go:linkname`, but the runtime promises to keep it.
+(It was later removed, to lean on no internals of the runtime. A node with `cpus = 1` may have the row "Paced, with the filter" again; that was not measured.)
 
 | Query p99 during / quiet, ms, at 2 GB | 4 processors | `cpus = 1` |
 |---|---|---|

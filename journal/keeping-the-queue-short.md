@@ -1,5 +1,7 @@
 # Keeping the link's queue short
 
+This window failed on links that lose packets, and [was replaced](bulk-on-lossy-links.md).
+
 ## The problem
 
 With shipments (6e96d63), 60 MB crossed four hops of 100 Mbit/s in 1.01 times one link's time. But a one-row edit took 127 ms at the

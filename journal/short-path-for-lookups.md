@@ -23,7 +23,7 @@ Runs one after the other were useless: the first showed the new build 4% *worse*
   At first it was built at a run's first read. On a relay that is the first entry, so with a million branches the p99 lag of a short run
   went from 9 ms to 126, 279 and 108. Only the benchmark at that size showed it.
 - **Replies and the engine's context are used again**, and `SET @@relaychain_min_position` sets one field.
-- **The program is mapped in huge pages.** A query runs a little code from each of very many pages. I had tried this only for the heap.
+- **The program is mapped in huge pages.** A query runs a little code from each of very many pages. I had tried this only for the heap. (Later removed: 1.5 to 6% did not pay for it.)
 
 | | Before (6606ed8) | After (fc4f93f) | |
 |---|---|---|---|
