@@ -13,6 +13,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [big-commits](big-commits.md): why an import travels ahead of its entry
 - [shipments-and-reading-through](shipments-and-reading-through.md): one stream for a commit of any size, and a log that never waits for it
 - [keeping-the-queue-short](keeping-the-queue-short.md): a window that follows delay, so that small edits pass bulk
+- [bulk-on-lossy-links](bulk-on-lossy-links.md): four ways to share a link with loss, jitter and other flows, and why that window went
 - [siblings-in-a-chain](siblings-in-a-chain.md): a chain of replicas against a tree
 - [streaming-before-commit](streaming-before-commit.md): built, measured and removed
 - [what-the-disk-cache-keeps](what-the-disk-cache-keeps.md): policies for a disk a twentieth of the data
@@ -106,7 +107,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [where-the-lag-goes](where-the-lag-goes.md): the way of a change to the last replica, and what did not shorten it
 - [the-tail-is-a-crowd](the-tail-is-a-crowd.md): five more tries at it, and why none helped
 - [measuring-lag](measuring-lag.md): timing 240 replicas without slowing them
-- [benchmark-links](benchmark-links.md): slow links in the benchmark
+- [benchmark-links](benchmark-links.md): slow links in the benchmark, from proxies to real packets
 - [many-processes-on-one-machine](many-processes-on-one-machine.md): ports, starts and Go's runtime at a thousand nodes
 - [simulator](simulator.md): what it runs, and whether it can fail
 - [the-simulator-runs-the-real-follower](the-simulator-runs-the-real-follower.md): the production code in simulated time

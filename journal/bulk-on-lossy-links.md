@@ -16,11 +16,13 @@ One run each. A cell has seconds, and then the edits' p50 and p99 in ms. Quiet e
 | | Clean | 1% loss | Jitter | Rival | 1 Gbit/s, 218 MB | 4 hops of 2 ms |
 |---|---|---|---|---|---|---|
 | Plain TCP, one connection | 4.8 | 5.0 | 3.5 | 5.6 to 7.9 | 6.6 | 4.2 |
-| A. The window, bounded by the kernel's round trip (`ee8abd3`) | 4.7; 52, 103 | 8.6; 43, 163 | **over 65** | **over 65** | 3.9; 43, 57 | 4.3; 22, 35 |
+| A. The window, bounded by the kernel's round trip (`ee8abd3`) | 4.7; 52, 103 | 8.6; 43, 163 | **over 60** | **over 60** | 3.9; 43, 57 | 4.3; 22, 35 |
 | B. No window: BBR and a small unsent buffer, four connections (`4afcc90`) | 5.0; **106, 325** | 7.3; 44, 123 | 3.7; **125, 345** | 7.6; 142, 497 | 3.0; 54, 92 | 4.5; **66, 137** |
 | B with one connection | 5.1; **101, 162** | 5.4; 60, 166 | 4.0; 86, 163 | 10.4; 137, 346 | **7.1**; 43, 77 | 4.5; 43, 108 |
-| C. B, capped by the kernel's pacing when the round trip grows (`0a51ddb`) | 5.1; 66, 105 | 6.1; 52, 162 | **18.3**; 60, 109 | **over 30** | 6.8; 48, 108 | 5.3; 69, 140 |
-| D. B, paced by the sender (chosen; `e001139`, and for the first four cells a draft without credit) | 4.8; 60, 96 | 5.4; 63, 173 | 3.7; 71, 115 | 7.1; 146, 379 | 3.1; 49, 90 | 4.4; 28, 47 |
+| C. B, capped by the kernel's pacing when the round trip grows (`0a51ddb`) | 5.1; 66, 105 | 6.1; 52, 162 | **18.3**; 60, 109 | **over 25** | 6.8; 48, 108 | 5.3; 69, 140 |
+| D. B, paced by the sender (chosen) | 4.8; 60, 96 | 5.4; 63, 173 | 3.7; 71, 115 | 7.1; 146, 379 | 3.4; 48, 98 | 4.5; 28, 49 |
+
+D's first four cells are from a draft without credit, and the last two are the middle of three runs of `e001139`.
 
 - **A** cures loss only. Jitter and a rival lengthen the kernel's round trip too.
 - **B** is the simplest, and I hoped that it would do. But BBR keeps up to a round trip of queue, so on a clean link edits took 60 ms longer at the median.

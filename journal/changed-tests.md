@@ -261,3 +261,13 @@ These have not yet been judged by a second reader.
 | The engine's suite | Warnings are no longer compared. A few queries use what is now refused | It ignores warnings, and `skips_test.go` has the queries |
 | An index on a function of a `TIMESTAMP`, in `datewrites_test.go` | Dolt computes other keys for it, so its writes are refused | Its column is `STORED` |
 | An overflow, in `pieces_test.go` | It matched MySQL's wording of the error | It matches the number, 1690 |
+
+## Links of real packets
+
+These have not yet been judged by a second reader.
+
+| Test | Why it was wrong | Now |
+|---|---|---|
+| The benchmark's `mixed --round-trip 80ms` | It wanted a lag of two links, but a relay now takes a short cut over one | The same bound, with `discover = false` |
+| `TestBadFlagsAreNamed` | MariaDB no longer needs `--hops` | It is still refused for a scenario that needs branches |
+| The tests of bulk's window, and of the benchmark's SOCKS gateway | Their code is gone | The governor must fill over 95% of a simulated link, as the window had to. **Looser:** its queue is judged at p90 and not p99, a link that changes gets 15 s and 85% where it had 5 s and 95%, and the round trips are 2 to 200 ms where they were 0.2 to 250. New cases cover a foreign delay, and a proxy |
