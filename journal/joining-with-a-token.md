@@ -52,4 +52,5 @@ those that leave by silence, and another alert watches that.
 ## Figures
 
 Beside 250 nodes on one busy 32-core machine, with a tiny database, three runs of `join` took 162, 152 and 127 ms from the start of the process to the first
-row read by `mariadb`. With the primary that made the token dead, the next is asked after a second.
+row read by `mariadb`. With 40,000 branches and 362 MB on each relay, at a load average of 185, they took 99, 117 and 115 ms: the replica reads
+through while it copies. All of this was on loopback; over a real link, add its round trips. With the primary that made the token dead, the next is asked after a second.

@@ -79,7 +79,8 @@ func (c *joinCmd) join(ctx context.Context, path string) error {
 }
 
 func (c *joinCmd) address(token httpapi.Token) (a config.Address, err error) {
-	if a.Host, a.Bind = c.Host, c.Bind; a.Host == "" {
+	a.Host, a.Bind = c.Host, c.Bind
+	if a.Host == "" {
 		if a.Host, err = provision.HostTowards(token); err != nil {
 			return a, err
 		}

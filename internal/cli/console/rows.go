@@ -14,7 +14,8 @@ func EventWithRows(w io.Writer, e httpapi.Event) {
 	changes, start := e.Changes, 0
 	if e.Resync { // its heading would count only some of the changes
 		fmt.Fprintf(w, "%d  resync  skipped here from position %d\n", e.Position, e.After)
-		if e.Resync = false; len(changes) == 0 {
+		e.Resync = false
+		if len(changes) == 0 {
 			return
 		}
 	}
@@ -29,7 +30,8 @@ func EventWithRows(w io.Writer, e httpapi.Event) {
 			tableRows(w, table)
 		}
 	}
-	if e.Changes = changes[start:]; start == 0 || len(e.Changes) > 0 {
+	e.Changes = changes[start:]
+	if start == 0 || len(e.Changes) > 0 {
 		Event(w, e)
 	}
 }
@@ -47,7 +49,8 @@ func tableRows(w io.Writer, t rowfeed.Table) {
 		if row.Before != nil && row.After != nil {
 			text += " -> "
 		}
-		if text += string(row.After); row.Copies > 1 {
+		text += string(row.After)
+		if row.Copies > 1 {
 			text += fmt.Sprintf(" %d times", row.Copies)
 		}
 		line(row.Kind, text)

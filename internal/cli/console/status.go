@@ -72,7 +72,8 @@ func findings(w io.Writer, s httpapi.Status, all bool) {
 	var kinds []status.ProblemKind
 	alike := map[status.ProblemKind][]httpapi.Finding{}
 	for _, f := range s.Findings {
-		if alike[f.Kind] = append(alike[f.Kind], f); len(alike[f.Kind]) == 1 {
+		alike[f.Kind] = append(alike[f.Kind], f)
+		if len(alike[f.Kind]) == 1 {
 			kinds = append(kinds, f.Kind)
 		}
 	}
@@ -136,7 +137,8 @@ func (t tree) children(members []status.Member, indent string) {
 	for _, m := range members {
 		kind := fmt.Sprint(state(m), m.Version, m.Partial, m.Whole < m.Position)
 		if m.Role == status.Replica && !t.shown[m.Name] {
-			if alike[kind] = append(alike[kind], m); len(alike[kind]) == 1 {
+			alike[kind] = append(alike[kind], m)
+			if len(alike[kind]) == 1 {
 				kinds = append(kinds, kind)
 			}
 		} else {

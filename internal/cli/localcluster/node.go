@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -147,10 +148,8 @@ func (n *Node) WaitReady(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !parallel.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%s is not ready (%w): %w", n.Name, err, ctx.Err())
-		case <-time.After(pollInterval):
 		}
 	}
 }

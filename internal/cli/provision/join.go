@@ -83,7 +83,8 @@ func (j Joiner) Join(ctx context.Context, path string) (a httpapi.Admission, err
 	if a, err = j.ask(ctx, request); err != nil {
 		return a, err
 	}
-	if n.Name, n.Upstreams = a.Name, a.Upstreams; len(j.Token.Upstreams) == 0 {
+	n.Name, n.Upstreams = a.Name, a.Upstreams
+	if len(j.Token.Upstreams) == 0 {
 		n.Upstreams = nearest(ctx, a.Upstreams)
 	}
 	if err := n.Apply(j.Settings.Over(a.Settings)); err != nil {

@@ -63,7 +63,8 @@ func NewClient(address string, login Login) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.tls.RootCAs = x509.NewCertPool(); !c.tls.RootCAs.AppendCertsFromPEM(pem) {
+		c.tls.RootCAs = x509.NewCertPool()
+		if !c.tls.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", login.Authority)
 		}
 	}
@@ -135,15 +136,6 @@ func Get[Reply any](ctx context.Context, c *Client, path string) (Reply, error) 
 	return decode[Reply](c.send(ctx, http.MethodGet, path, nil))
 }
 
-// post sends a request to what Call serves.
-func post[Reply, Request any](ctx context.Context, c *Client, path string, request Request) (reply Reply, err error) {
-	encoded, err := json.Marshal(request)
-	if err != nil {
-		return reply, err
-	}
-	return decode[Reply](c.send(ctx, http.MethodPost, path, encoded))
-}
-
 func decode[Reply any](body io.ReadCloser, err error) (reply Reply, _ error) {
 	if err != nil {
 		return reply, err
@@ -158,11 +150,7 @@ func decode[Reply any](body io.ReadCloser, err error) (reply Reply, _ error) {
 func Operate[Result, Request any](
 	ctx context.Context, c *Client, path string, request Request, progress func(Progress),
 ) (result Result, err error) {
-	encoded, err := json.Marshal(request)
-	if err != nil {
-		return result, err
-	}
-	body, err := c.send(ctx, http.MethodPost, path, encoded)
+	body, err := post(ctx, c, path, request)
 	if err != nil {
 		return result, err
 	}
@@ -180,6 +168,14 @@ func Operate[Result, Request any](
 			progress(*s.Progress)
 		}
 	}
+}
+
+func post[Request any](ctx context.Context, c *Client, path string, request Request) (io.ReadCloser, error) {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	return c.send(ctx, http.MethodPost, path, encoded)
 }
 
 func (c *Client) send(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -68,10 +69,7 @@ func (c *Client) Follow(ctx context.Context, q LogQuery, handle func(Event) erro
 			if retrying != nil && ctx.Err() == nil {
 				retrying(err)
 			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(250 * time.Millisecond):
-			}
+			parallel.Sleep(ctx, 250*time.Millisecond)
 			continue
 		}
 		if err := q.consume(page, handle); err != nil {

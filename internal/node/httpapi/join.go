@@ -105,7 +105,7 @@ type Admission struct {
 
 // Token makes a token. The node must be a primary.
 func (c *Client) Token(ctx context.Context, request TokenRequest) (IssuedToken, error) {
-	return post[IssuedToken](ctx, c, "/v1/token", request)
+	return decode[IssuedToken](post(ctx, c, "/v1/token", request))
 }
 
 // Join asks one of the token's primaries to admit a replica. The token is sent only after TLS has shown that it is one.
@@ -119,5 +119,5 @@ func (t Token) Join(ctx context.Context, primary string, request JoinRequest) (A
 	c := &Client{base: "https://" + primary, http: &http.Client{Transport: &http.Transport{TLSClientConfig: secure}}}
 	defer c.Close()
 	request.Token = t.text()
-	return post[Admission](ctx, c, "/v1/join", request)
+	return decode[Admission](post(ctx, c, "/v1/join", request))
 }

@@ -118,7 +118,8 @@ func (s *Server) Divert(match func(*http.Request) bool, handler http.Handler) {
 func (s *Server) Serve(listener net.Listener) error {
 	secure := s.opts.TLS.Clone()
 	secure.NextProtos = []string{"h2", "http/1.1"}
-	if listener = netutil.LimitListener(listener, s.opts.MaxConnections); s.opts.Address.Exposed() {
+	listener = netutil.LimitListener(listener, s.opts.MaxConnections)
+	if s.opts.Address.Exposed() {
 		listener = tls.NewListener(listener, secure)
 	} else {
 		listener = offerTLS(listener, secure)

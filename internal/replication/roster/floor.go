@@ -108,7 +108,8 @@ func (m *Member) note(a Advance, head reflog.Position) {
 }
 
 func (r *Roster) sample(s Sample) {
-	if r.Samples = append(r.Samples, s); len(r.Samples) <= maxSamples {
+	r.Samples = append(r.Samples, s)
+	if len(r.Samples) <= maxSamples {
 		return
 	}
 	gap := func(i int) time.Duration { return r.Samples[i+1].Uptime - r.Samples[i-1].Uptime }
@@ -134,7 +135,8 @@ func (r *Roster) raiseFloor(limits Limits, log Log) {
 			floor, r.HeldBy = m.Durable, m.Name
 		}
 	}
-	if floor = max(floor, r.Rules.Floor); limits.MaxBytes > 0 {
+	floor = max(floor, r.Rules.Floor)
+	if limits.MaxBytes > 0 {
 		floor = max(floor, r.cappedFloor(limits.MaxBytes, log))
 	}
 	if floor > r.Rules.Floor {

@@ -146,7 +146,8 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 		a := Advance{Name: name, Role: last.Status.Role, Start: last.Start, Durable: last.Durable, Copied: last.Copied}
 		member, _ := r.Member(name)
 		noted := member
-		if noted.note(a, head); r.Rules.Forgets(name) {
+		noted.note(a, head)
+		if r.Rules.Forgets(name) {
 			t.Drop(name)
 		} else if !t.gone(name, now) && (a.Start > member.Start || a.Start == member.Start && noted != member) {
 			p.Advances = append(p.Advances, a)
@@ -191,7 +192,8 @@ func (t *Tracker) Staged(id uint64, now time.Duration) (have, live int) {
 		if last.Leaving || now-last.at >= protocol.Silence || last.Status.State != status.Ready {
 			continue
 		}
-		if live++; slices.Contains(last.Staged, id) {
+		live++
+		if slices.Contains(last.Staged, id) {
 			have++
 		}
 	}
