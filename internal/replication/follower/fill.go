@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -44,6 +46,9 @@ func (f *Follower) restartFill() {
 
 // fillGaps fetches what the store shows and lacks, for as long as ctx lasts.
 func (f *Follower) fillGaps(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { f.watchFill(ctx) })
 	var pause, diskPause time.Duration
 	for f.awaitGap(ctx) {
 		began := time.Now()
@@ -67,11 +72,6 @@ func (f *Follower) fillGaps(ctx context.Context) {
 			wait, rerouted = max(diskPause, pausePerTry*time.Since(began)), nil
 		default:
 			pause = wait
-			if attempt.Err() == nil && pause == longestPause {
-				f.fillFailure.Store(&status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name +
-					" shows a commit that no upstream gives it. Bring back a node that has it, " +
-					"or promote a node if the primaries are lost"})
-			}
 		}
 		if ctx.Err() == nil && pause+diskPause >= longestPause {
 			f.complaints.Do(func() { f.opts.Logger.Warn("cannot fill in the data yet; will try again", "error", err) })
@@ -82,6 +82,22 @@ func (f *Follower) fillGaps(ctx context.Context) {
 		case <-attempt.Done():
 		}
 		interrupt()
+	}
+}
+
+// watchFill reports a gap for which nothing has come for long. The wait may be in another node, so no error need show it.
+func (f *Follower) watchFill(ctx context.Context) {
+	const patience = 5 * time.Second
+	stalled := &status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name + " shows a commit that no upstream " +
+		"gives it. Bring back a node that has it, or promote a node if the primaries are lost"}
+	for ctx.Err() == nil {
+		hadGap, whole, copied := f.store.HasGap(), f.store.WholeAt(), f.transfer.Copied()
+		parallel.Sleep(ctx, patience)
+		if hadGap && f.store.WholeAt() == whole && f.transfer.Copied() == copied {
+			f.fillFailure.CompareAndSwap(nil, stalled)
+		} else {
+			f.fillFailure.CompareAndSwap(stalled, nil)
+		}
 	}
 }
 
