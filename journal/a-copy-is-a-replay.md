@@ -102,6 +102,6 @@ trade one write for a look-up for each chunk and reader.
   A commit costs about 0.1 ms on one goroutine at each end.
 - A copy ends at 4 GB, or when spools have a quarter of the source's spare disk. The commit that it cuts is finished by hash, and the next copy is made for one node alone. So siblings share only that much.
   Each further copy also begins with a walk over the commits that its receiver has.
-- Loads by hash could not be deleted, since queries, repairs, promotion and every broken stream need them. So `transfer` grew by about 450 lines.
+- Loads by hash could not be deleted, since queries, repairs, promotion and every broken stream need them. So `transfer` grew by about 500 lines in all.
 - With first copies gone from the crawl, what had made it quick for them was deleted: [its order](copying-in-one-order.md), its batches that followed the link, and
-  [its proof of wholeness](first-copy.md). That took about 430 lines from the store and `transfer`. What it costs a long load by hash was not measured.
+  [its proof of wholeness](first-copy.md). That took about 500 lines from the store and `transfer`. The larger steps of write-back for a first copy, worth 8%, went too. What it costs a long load by hash was not measured.

@@ -18,8 +18,6 @@ import (
 // snapshot, sync, seal and release need the stage's lock to themselves; the rest may run side by side.
 type spill struct {
 	store *Store
-	// firstCopy means that the store has never been whole, so that the copy matters more than the syncs of entries.
-	firstCopy bool
 	// One file takes writes from one core at a time, so puts that collide move on to another.
 	lanes [8]lane
 	// writing is held by the one who changes runs.
@@ -40,7 +38,7 @@ type lane struct {
 }
 
 func (s *Store) newSpill() *spill {
-	return &spill{store: s, firstCopy: s.WholeAt() == 0, packs: map[uint32]*files.File{}}
+	return &spill{store: s, packs: map[uint32]*files.File{}}
 }
 
 // add stores c, for which packed may be nil. It skips only recent repeats: one that is further apart wastes room,
@@ -101,16 +99,8 @@ func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location,
 	if err != nil {
 		return at, err
 	}
-	l.open.SetStep(sp.writebackStep())
 	at = pack.Append(l.open, addr, packed)
 	return at, l.open.Err()
-}
-
-func (sp *spill) writebackStep() int64 {
-	if sp.firstCopy {
-		return files.HurriedStep
-	}
-	return files.WritebackStep
 }
 
 func (sp *spill) lockLane(addr chunk.Addr) *lane {

@@ -166,7 +166,7 @@ func (st *Stage) adopt(ctx context.Context, c chunk.Chunk, from *Spool, at int64
 	}
 	children, err := st.store.appendChildren(nil, c)
 	before := file.writtenBack.Load()
-	if err == nil && offset-before >= st.spill.writebackStep() && file.writtenBack.CompareAndSwap(before, offset) {
+	if err == nil && offset-before >= files.WritebackStep && file.writtenBack.CompareAndSwap(before, offset) {
 		err = file.WriteBack(offset)
 	}
 	if err != nil {

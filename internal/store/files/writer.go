@@ -11,8 +11,6 @@ const (
 	bufferSize = 256 << 10
 	// WritebackStep feeds a big file to the disk bit by bit, so that others' syncs do not queue behind all of it.
 	WritebackStep = 256 << 10
-	// HurriedStep writes faster, and delays others' syncs more.
-	HurriedStep = 4 << 20
 )
 
 // Writer appends to a new file, on which it has one hold. Its first failure is final.
@@ -20,7 +18,6 @@ type Writer struct {
 	*File
 	buffer  []byte
 	written int64
-	step    int64
 	err     error
 }
 
@@ -37,11 +34,8 @@ func (d *Dir) Create(kind Kind) (*Writer, error) {
 	f.Hold()
 	header := make([]byte, HeaderSize)
 	copy(header, fmt.Sprintf("relaychain %s %d\n", kind, Version))
-	return &Writer{File: f, buffer: header, step: WritebackStep}, nil
+	return &Writer{File: f, buffer: header}, nil
 }
-
-// SetStep replaces WritebackStep.
-func (w *Writer) SetStep(step int64) { w.step = step }
 
 // Offset is where the next byte goes.
 func (w *Writer) Offset() int64 { return w.written + int64(len(w.buffer)) }
@@ -69,7 +63,7 @@ func (w *Writer) Flush() error {
 	if cap(w.buffer) > 2*bufferSize {
 		w.buffer = nil
 	}
-	if w.err == nil && w.written/w.step > before/w.step {
+	if w.err == nil && w.written/WritebackStep > before/WritebackStep {
 		w.err = w.WriteBack(w.written)
 	}
 	return w.err
