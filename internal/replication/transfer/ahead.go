@@ -90,9 +90,7 @@ func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
 			arrivals.batches.Add(-1)
 			return
 		}
-		l := &load{
-			Exchange: x, urgency: ahead, from: x.sources.Load().addresses, patience: sessionPatience, cached: true,
-		}
+		l := &load{Exchange: x, urgency: ahead, from: x.querySources(), patience: sessionPatience, cached: true}
 		var remote bool
 		l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
 			arrivals.add(c.Addr, arrival{slices.Clone(packed), remote})

@@ -234,7 +234,7 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 	}
 	l.want([]chunk.Addr{addr})
 	for cause := errOutage; ; l.patience = min(2*l.patience, sessionPatience) {
-		l.from = x.sources.Load().addresses
+		l.from = x.querySources()
 		err := l.run(limited)
 		if errors.Is(err, errOutage) {
 			cause = err

@@ -48,6 +48,7 @@ type Exchange struct {
 	tasks sync.WaitGroup
 
 	sources  atomic.Pointer[sources]
+	nearest  atomic.Pointer[string]
 	sessions sessions
 	nearby   nearby
 	flights  flights
@@ -103,6 +104,23 @@ func (x *Exchange) SetSources(addresses []string) {
 	if !slices.Equal(addresses, x.sources.Load().addresses) {
 		close(x.sources.Swap(&sources{addresses, make(chan struct{})}).replaced)
 	}
+}
+
+// SetNearest names the node that this node's own queries ask before the sources. Empty means none.
+func (x *Exchange) SetNearest(address string) {
+	if old := x.nearest.Swap(&address); address != "" && (old == nil || *old != address) {
+		x.session(address, urgentService) // so that the first cold read need not wait for a handshake
+	}
+}
+
+// querySources lists whom a query asks, in order.
+func (x *Exchange) querySources() []string {
+	addresses, nearest := x.sources.Load().addresses, x.nearest.Load()
+	if nearest == nil || *nearest == "" {
+		return addresses
+	}
+	others := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == *nearest })
+	return append([]string{*nearest}, others...)
 }
 
 // Serve offers the node's chunks, shipments, refs and log on peers.
