@@ -182,6 +182,8 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	event(now)
 	f.dialUpstreams()
 	f.transfer.SetSources(f.core.Sources())
+	nearest, _ := f.core.Nearest()
+	f.transfer.SetNearest(nearest)
 	f.followStagings(now)
 	// A short wait must not be put off by each event, and a long one is meant to be.
 	if wait := f.core.NextTick(); f.tickAt == 0 || wait > protocol.TickInterval || now+wait < f.tickAt {
