@@ -34,7 +34,7 @@ func (i *instance) assembleDolt(cfg config.Node) {
 	i.closers = append(i.closers, server.Close)
 	if i.group == nil {
 		i.http.Handle("/v1/mirrors/", access.Admin, httpapi.Document(func(*http.Request) (struct{}, error) {
-			return struct{}{}, &httpapi.Error{Status: http.StatusMisdirectedRequest, Message: i.needGroup().Error()}
+			return struct{}{}, refusalOf(http.StatusMisdirectedRequest, i.needGroup())
 		}))
 		return
 	}

@@ -27,7 +27,7 @@ func (i *instance) handleGovernance() {
 func (i *instance) showAccess(ctx context.Context) (httpapi.Access, error) {
 	view, err := i.replicator.Read(ctx, repo.Need{})
 	if err != nil {
-		return httpapi.Access{}, &httpapi.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
+		return httpapi.Access{}, refusalOf(http.StatusServiceUnavailable, err)
 	}
 	defer view.Release()
 	policy, err := new(access.Policies).At(view)

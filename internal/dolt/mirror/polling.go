@@ -3,6 +3,8 @@ package mirror
 import (
 	"context"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
 // A source cannot tell a mirror of a change, so it is polled. After it has been quiet for quietAfter, the polls slow
@@ -38,7 +40,7 @@ func (c *copier) awaitPoll(ctx context.Context, round Round, began time.Time, qu
 		}
 		interval = journalPolls.after(quiet)
 	}
-	wait(ctx, time.After(interval-time.Since(began)))
+	parallel.Sleep(ctx, interval-time.Since(began))
 }
 
 // syncedAt returns the latest time of which the database is known to have all the source's changes. It is called after

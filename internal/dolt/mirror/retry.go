@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
 // The pauses between the tries of a request double from the first to the last, and so take about three seconds.
@@ -23,6 +25,6 @@ func withRetries[T any](ctx context.Context, request func() (T, error)) (T, erro
 		if _, again := errors.AsType[transient](err); !again || pause > lastPause || ctx.Err() != nil {
 			return reply, err
 		}
-		wait(ctx, time.After(pause))
+		parallel.Sleep(ctx, pause)
 	}
 }

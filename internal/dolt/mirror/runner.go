@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -73,11 +74,11 @@ func (r *Runner) Run(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() {
-		for ticks := time.Tick(time.Hour); ctx.Err() == nil; wait(ctx, ticks) {
+		for ; ctx.Err() == nil; parallel.Sleep(ctx, time.Hour) {
 			r.removeAbandonedSpools()
 		}
 	})
-	for ticks := time.Tick(superviseInterval); ctx.Err() == nil; wait(ctx, ticks) {
+	for ; ctx.Err() == nil; parallel.Sleep(ctx, superviseInterval) {
 		leading := r.opts.Mirrors.Leading()
 		if leading {
 			r.recordConfigured(ctx)
@@ -97,13 +98,6 @@ func (r *Runner) Run(ctx context.Context) {
 				}
 			}
 		}
-	}
-}
-
-func wait(ctx context.Context, until <-chan time.Time) {
-	select {
-	case <-ctx.Done():
-	case <-until:
 	}
 }
 
@@ -212,7 +206,7 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 			}
 			j.update(func(s *Status) { s.State, s.Error = Failing, err.Error() })
 			retryDelay = min(2*retryDelay+statePolls.quickest, maxRetryDelay)
-			wait(ctx, time.After(retryDelay))
+			parallel.Sleep(ctx, retryDelay)
 			continue
 		}
 		if retryDelay > 0 {
