@@ -155,7 +155,6 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	g := &Group{
 		tasks: newTasks(), opts: opts, name: opts.Self.Name, store: opts.Store, transfer: opts.Exchange,
 		leadership: leadership{opened: time.Now(), reports: make(chan []protocol.Report, reportQueue)},
-		routing:    routing{changed: make(chan struct{})},
 		tickets: tickets{
 			store: opts.Store, format: opts.Format, byID: map[consensus.ID]*ticket{}, toUnpack: make(chan *ticket, unpackQueue),
 		},

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -30,8 +31,7 @@ type routing struct {
 	// stagings is never changed in place.
 	stagings []bundle.Notice
 	route    protocol.Route
-	// changed is closed when route is replaced.
-	changed chan struct{}
+	changed  parallel.Signal
 }
 
 func (r *routing) news() (bulletin, []bundle.Notice) {
@@ -44,7 +44,7 @@ func (r *routing) news() (bulletin, []bundle.Notice) {
 func (g *Group) Route() (protocol.Route, <-chan struct{}) {
 	g.routing.mu.Lock()
 	defer g.routing.mu.Unlock()
-	return g.routing.route, g.routing.changed
+	return g.routing.route, g.routing.changed.Next()
 }
 
 // reroute makes any edits, and then brings the route into line with the voter's standing.
@@ -68,8 +68,8 @@ func (g *Group) reroute(edits ...func(*routing)) {
 		route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
 		!route.Claims.Equal(old.Claims) || !slices.Equal(route.Feeders, old.Feeders) ||
 		!slices.EqualFunc(route.Staging, old.Staging, sameStaging) {
-		close(r.changed)
-		r.route, r.changed = route, make(chan struct{})
+		r.route = route
+		r.changed.Raise()
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
@@ -98,7 +99,7 @@ type Store struct {
 	end  context.CancelFunc
 
 	state   atomic.Pointer[state]
-	changed atomic.Pointer[chan struct{}]
+	changed parallel.Signal
 	keeps   atomic.Pointer[reflog.Selection]
 	// gapsOpened counts the times that all kept targets became suspect. It changes under logStart.
 	gapsOpened atomic.Uint64
@@ -152,15 +153,7 @@ func (s *Store) Durable() reflog.Head { return s.state.Load().saved.Head }
 func (s *Store) Note(name string) []byte { return s.state.Load().notes[name] }
 
 // Changed returns a channel that is closed when Head or Oldest next changes.
-func (s *Store) Changed() <-chan struct{} {
-	for {
-		if waiting := s.changed.Load(); waiting != nil {
-			return *waiting
-		}
-		fresh := make(chan struct{})
-		s.changed.CompareAndSwap(nil, &fresh)
-	}
-}
+func (s *Store) Changed() <-chan struct{} { return s.changed.Next() }
 
 // Await returns once the head has reached a position, or with ctx's error.
 func (s *Store) Await(ctx context.Context, position reflog.Position) error {
@@ -169,10 +162,8 @@ func (s *Store) Await(ctx context.Context, position reflog.Position) error {
 		if s.Head().Position >= position {
 			break
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := parallel.Await(ctx, changed); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -190,9 +181,7 @@ func (s *Store) publish(next *state) {
 	if before.head == next.head && before.saved.oldest() == next.saved.oldest() {
 		return
 	}
-	if waiting := s.changed.Swap(nil); waiting != nil {
-		close(*waiting)
-	}
+	s.changed.Raise()
 }
 
 // Stats are cheap to take.

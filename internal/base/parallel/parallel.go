@@ -1,4 +1,4 @@
-// Package parallel lends a statement the cores that would otherwise be idle.
+// Package parallel runs a loop on the cores that would otherwise be idle, and has the ways in which goroutines wait.
 package parallel
 
 import (

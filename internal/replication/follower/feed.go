@@ -252,3 +252,10 @@ func (f *feeder) offer() (protocol.Offer, <-chan struct{}, error) {
 	f.mu.Unlock()
 	return offer, changed, peer.SendValue(f.conn, kindOffer, offer)
 }
+
+// alreadyClosed makes a select go on at once.
+var alreadyClosed = func() <-chan struct{} {
+	c := make(chan struct{})
+	close(c)
+	return c
+}()

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -87,9 +88,9 @@ type Follower struct {
 	// stagings holds the shipments that the route lists. It has nil for one that this node does not take.
 	stagings     map[uint64]*transfer.Shipment
 	route        protocol.Route
-	routeChanged signal
+	routeChanged parallel.Signal
 	freshness    protocol.Freshness
-	proved       signal
+	proved       parallel.Signal
 	logged       []status.Problem
 }
 
@@ -198,7 +199,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.route.Delay, f.route.Lacking = route.Delay, route.Lacking
 	if !reflect.DeepEqual(route, f.route) {
 		f.route = route
-		f.routeChanged.raise()
+		f.routeChanged.Raise()
 	}
 }
 
@@ -211,7 +212,7 @@ func (f *Follower) publishFreshness() {
 	f.currentUntil.Store(int64(until))
 	if freshness != f.freshness {
 		f.freshness = freshness
-		f.proved.raise()
+		f.proved.Raise()
 	}
 }
 

@@ -18,7 +18,7 @@ var _ Source = (*Follower)(nil)
 func (f *Follower) Route() (protocol.Route, <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.route, f.routeChanged.next()
+	return f.route, f.routeChanged.Next()
 }
 
 // Prove returns the answer to an ask that this node made after the call began.
@@ -32,7 +32,7 @@ func (f *Follower) awaitProof(ctx context.Context, reached func(protocol.Freshne
 	f.mu.Lock()
 	ticket := f.core.WantProof(f.opts.Clock())
 	for reached(f.freshness) < ticket {
-		proved := f.proved.next()
+		proved := f.proved.Next()
 		f.mu.Unlock()
 		select {
 		case <-proved:

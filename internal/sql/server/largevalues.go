@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -26,8 +27,7 @@ type largeValues struct {
 	mu    sync.Mutex
 	held  map[*socket]int64
 	total int64
-	// freed is closed at the next release. It is nil while nobody waits.
-	freed chan struct{}
+	freed parallel.Signal
 }
 
 // await returns once the client may load a value of a size. A statement is taken to need one value at a time.
@@ -64,10 +64,7 @@ func (l *largeValues) try(client *socket, size int64) <-chan struct{} {
 		l.set(client, size)
 		return nil
 	}
-	if l.freed == nil {
-		l.freed = make(chan struct{})
-	}
-	return l.freed
+	return l.freed.Next()
 }
 
 // count notes memory that the client has already, such as a row of many values.
@@ -86,15 +83,15 @@ func (l *largeValues) release(client *socket) {
 }
 
 func (l *largeValues) set(client *socket, size int64) {
-	if size < l.held[client] && l.freed != nil {
-		close(l.freed)
-		l.freed = nil
+	if size < l.held[client] {
+		l.freed.Raise()
 	}
 	l.total += size - l.held[client]
 	if l.held == nil {
 		l.held = make(map[*socket]int64)
 	}
-	if l.held[client] = size; size == 0 {
+	l.held[client] = size
+	if size == 0 {
 		delete(l.held, client)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
 const (
@@ -23,9 +25,8 @@ type way struct {
 
 	mu         sync.Mutex
 	conditions Conditions
-	// changed is closed, and replaced, when the conditions change.
-	changed chan struct{}
-	own     *Bottleneck
+	changed    parallel.Signal
+	own        *Bottleneck
 }
 
 // segment is one read from a sender. Without data it stands for the sender's close.
@@ -37,10 +38,8 @@ type segment struct {
 func (w *way) set(c Conditions) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.changed != nil {
-		close(w.changed)
-	}
-	w.conditions, w.changed, w.own = c, make(chan struct{}), NewBottleneck(c.BytesPerSecond)
+	w.conditions, w.own = c, NewBottleneck(c.BytesPerSecond)
+	w.changed.Raise()
 }
 
 // carry copies from one end to the other, and calls hangUp once a close has crossed.
@@ -99,7 +98,7 @@ func (w *way) shrinkBuffer(from net.Conn) {
 // enqueue waits until the queue has room for n bytes, and returns when they will have passed the slowest cap.
 func (w *way) enqueue(ctx context.Context, n int) time.Time {
 	w.mu.Lock()
-	conditions, changed, own := w.conditions, w.changed, w.own
+	conditions, changed, own := w.conditions, w.changed.Next(), w.own
 	w.mu.Unlock()
 	now := time.Now()
 	earliest := now
@@ -126,7 +125,7 @@ func (w *way) enqueue(ctx context.Context, n int) time.Time {
 func (w *way) await(ctx context.Context, sent time.Time) bool {
 	for ctx.Err() == nil {
 		w.mu.Lock()
-		conditions, changed := w.conditions, w.changed
+		conditions, changed := w.conditions, w.changed.Next()
 		w.mu.Unlock()
 
 		var due <-chan time.Time

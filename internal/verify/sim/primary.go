@@ -37,7 +37,7 @@ type primary struct {
 func newPrimary(w *world) *primary {
 	p := &primary{w: w, store: w.openStore("the primary", vfs.NewMem(), true), truth: newTruth(), holds: holdWatch{}}
 	for i := range w.Voters {
-		v := &voter{primary: p, name: fmt.Sprint("voter", i), rerouted: make(chan struct{})}
+		v := &voter{primary: p, name: fmt.Sprint("voter", i)}
 		p.voters = append(p.voters, v)
 		v.start()
 	}

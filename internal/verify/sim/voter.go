@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"sync"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -25,7 +26,7 @@ type voter struct {
 
 	mu       sync.Mutex
 	route    protocol.Route
-	rerouted chan struct{}
+	rerouted parallel.Signal
 }
 
 func (v *voter) start() {
@@ -55,15 +56,15 @@ func (v *voter) publishRoute() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if !reflect.DeepEqual(route, v.route) {
-		close(v.rerouted)
-		v.route, v.rerouted = route, make(chan struct{})
+		v.route = route
+		v.rerouted.Raise()
 	}
 }
 
 func (v *voter) Route() (protocol.Route, <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.route, v.rerouted
+	return v.route, v.rerouted.Next()
 }
 
 func (v *voter) Prove(ctx context.Context) (reflog.Mark, error) {
