@@ -20,6 +20,10 @@ and voters put their room in their pings. The trials are `TestFullVotersRefuseWr
 
 On a starved machine a voter's collection can still fall far enough behind for it to sit out. So pings carry the floor too.
 
+Looking at the disk ten times a second was not enough either. At a load of 400, a small voter took the last block in two cases of four.
+The cause was taken to be entries that came between two looks. So each look now gives the core a credit of bytes, and a leader that is short of
+room holds writes back until it has handed over.
+
 The price is that one full voter stops writes when the others have under a quarter of their disks, or 1 GB, to spare.
 
 ## How long to rest

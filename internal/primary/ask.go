@@ -93,7 +93,8 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) error {
 	timeout := time.AfterFunc(askPatience, func() { end(context.DeadlineExceeded) })
 	conn, err := g.links.dial(a.life, leader, askService)
-	if timeout.Stop(); err == nil {
+	timeout.Stop()
+	if err == nil {
 		conn.Patience = askPatience
 		err = sendNumbered(conn, kindTerm, a.term)
 	}
@@ -160,7 +161,8 @@ func (g sequencer) AskLeader(
 		var fits bool
 		// Whatever stops the packing will stop this voter's own try too, and be reported then.
 		packed, fits, _ = bundle.Commit{Format: g.opts.Format, Updates: moves, Fresh: marker, Old: staged}.Pack(ctx)
-		if marker.Release(); !fits {
+		marker.Release()
+		if !fits {
 			return repo.Answer{}, repo.ErrNotAsked
 		}
 	}

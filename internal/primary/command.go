@@ -159,7 +159,8 @@ func decodeWrite(data []byte) (*write, error) {
 	for i := range w.Guards {
 		w.Guards[i] = reflog.Guard{Name: string(r.Bytes()), Incarnation: reflog.Position(r.Uvarint())}
 	}
-	if w.cargo, w.chained = r.Bytes(), kind == commandChainedWrite; w.chained {
+	w.cargo, w.chained = r.Bytes(), kind == commandChainedWrite
+	if w.chained {
 		w.term, w.borrowed = r.Uvarint(), make([]chunk.Addr, r.Count(chunk.AddrSize))
 		for i := range w.borrowed {
 			r.Fill(w.borrowed[i][:])

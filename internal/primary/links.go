@@ -198,7 +198,8 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 	defer cancel(nil)
 	timeout := time.AfterFunc(linkPatience, func() { cancel(context.DeadlineExceeded) })
 	conn, err := ls.dial(ctx, l.name, linkService)
-	if timeout.Stop(); err != nil {
+	timeout.Stop()
+	if err != nil {
 		return err
 	}
 	conn.Patience = linkPatience
@@ -207,7 +208,8 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 	var buffer []byte
 	for err == nil {
 		if f.kind == kindMessage {
-			if f.body, err = f.message.Append(buffer[:0]); cap(f.body) <= peer.MaxRequest {
+			f.body, err = f.message.Append(buffer[:0])
+			if cap(f.body) <= peer.MaxRequest {
 				buffer = f.body
 			}
 		}

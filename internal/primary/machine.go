@@ -135,7 +135,8 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 	if err := m.store.Apply(ctx, s.batch); err != nil {
 		return err
 	}
-	if m.progress = s.progress; s.groupChanged || s.countersChanged || rosterChanged {
+	m.progress = s.progress
+	if s.groupChanged || s.countersChanged || rosterChanged {
 		m.state.Store(new(s.shared))
 	}
 	return nil
@@ -247,7 +248,8 @@ func (s *step) setMirror(database, source string) error {
 		return fmt.Errorf("%d databases are mirrors, which is the limit", maxMirrors)
 	}
 	s.mirrors, s.groupChanged = maps.Clone(s.mirrors), true
-	if s.mirrors[database] = source; source == "" {
+	s.mirrors[database] = source
+	if source == "" {
 		delete(s.mirrors, database)
 	}
 	return nil

@@ -36,7 +36,7 @@ const (
 	maxFreeingBytes = 64 << 10
 	// roomPatience is how long a voter's word on its disk is believed.
 	roomPatience       = 3 * time.Second
-	collectionPatience = time.Second
+	collectionPatience = 2 * time.Second
 )
 
 // room is what a voter says of its disk.
@@ -88,13 +88,15 @@ func isAmple(r room) bool      { return r.Ample }
 func takesEntries(r room) bool { return !r.SitsOut }
 
 // claim counts bytes against every disk until its voter next speaks, or else names the voters that have no room for them.
-func (r *rooms) claim(voters []string, bytes int64) (full []string) {
+// A leader is never outvoted, since it cannot take entries more slowly than it makes them. It hands over instead.
+func (r *rooms) claim(voters []string, leader string, bytes int64) (full []string) {
 	outvoted := r.haveMajority(voters, "", func(found room) bool { return found.Ample && found.Spare >= bytes })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, name := range voters {
 		found := r.byName[name]
-		if !outvoted && time.Since(found.at) < roomPatience && !found.SitsOut && found.Spare < bytes {
+		hasSay := (!outvoted || name == leader) && !found.SitsOut && time.Since(found.at) < roomPatience
+		if hasSay && found.Spare < bytes {
 			full = append(full, name)
 		}
 	}
@@ -120,9 +122,11 @@ func (w *write) makesRoom() bool {
 // claimRoom refuses a write of so many bytes if the voters have no room for it.
 func (g *Group) claimRoom(ctx context.Context, bytes int64) error {
 	var full []string
-	// A collection that is under way may soon give room back.
+	// A collection that is under way may soon give room back, or another voter take the lead.
 	for range collectionPatience / tidyInterval {
-		if full = g.rooms.claim(g.standing().Voters(), copiesOnDisk*bytes); full == nil {
+		s := g.standing()
+		full = g.rooms.claim(s.Voters(), s.Leader, copiesOnDisk*bytes)
+		if full == nil {
 			return nil
 		}
 		parallel.Sleep(ctx, tidyInterval)
@@ -154,7 +158,8 @@ func (g *Group) watchRoom(ctx context.Context) {
 			goOnWithout = takesEntries
 		}
 		var problem error
-		if lasting < -margin/2 && g.rooms.haveMajority(s.Voters(), g.name, goOnWithout) {
+		dispensable := g.rooms.haveMajority(s.Voters(), g.name, goOnWithout)
+		if dispensable && lasting < -margin/2 {
 			satOut++
 			problem = fmt.Errorf("the disk of %s is full, so it takes no more changes. Free some space there, or delete branches. "+
 				"If that was done, stop it, empty its data directory and start it again", g.name)
@@ -168,8 +173,12 @@ func (g *Group) watchRoom(ctx context.Context) {
 		if problem != nil {
 			g.store.AskForRoom()
 		}
+		handsOver := dispensable && s.Leader == g.name && own.Spare < margin/8
+		// A backlog can come faster than this loop runs, so the core is told how much of it fits.
+		credit := (own.Spare + margin/2) / copiesOnDisk
 		g.tell(func() {
-			g.core.SitOut(satOut > 0 || g.applying.isResting())
+			g.core.SitOut(satOut > 0 || handsOver || g.applying.isResting())
+			g.core.AllowEntries(credit, !dispensable)
 			if satOut%copyRounds == copyRounds-1 && !g.copying.isResting() && g.wouldFit(s.Leader) {
 				g.core.CopyFromLeader()
 			}
@@ -246,7 +255,8 @@ func (g *Group) download(b *backoff, from string, work func() error) error {
 		b.failure = fmt.Errorf("the disk of %s is too small for what it must copy: %w", g.name, syscall.ENOSPC)
 		return b.failure
 	}
-	if b.until = (time.Time{}); err == nil {
+	b.until = time.Time{}
+	if err == nil {
 		b.rest = 0
 	}
 	return err

@@ -43,7 +43,8 @@ func (g *Group) serveSpool(ctx context.Context, conn *peer.Conn) error {
 		for {
 			var batch consensus.Message
 			err := errStopping
-			if g.tell(func() { batch, err = g.core.Excerpt(after, g.opts.RaftLogBytes/batchesPerLog) }); err != nil {
+			g.tell(func() { batch, err = g.core.Excerpt(after, g.opts.RaftLogBytes/batchesPerLog) })
+			if err != nil {
 				return err
 			}
 			if batch.Raft == nil {

@@ -81,7 +81,8 @@ func (t *ticket) needs(format chunk.Format) (needs []chunk.Addr, err error) {
 	for i, c := range t.contents.Chunks {
 		carried[c.Addr], vouched = true, vouched[:0]
 		base := t.contents.Edits[i].Base
-		if children, err = format.Children(children[:0], c.Data); err == nil && len(children) > 0 && !base.Addr.IsZero() {
+		children, err = format.Children(children[:0], c.Data)
+		if err == nil && len(children) > 0 && !base.Addr.IsZero() {
 			needs = append(needs, base.Addr)
 			vouched, err = format.Children(vouched, base.Data)
 		}

@@ -100,7 +100,8 @@ func (g *Group) execute(ctx context.Context, size int, submit func(consensus.ID)
 	result, refusal := make(chan outcome, 1), errStopping
 	var id consensus.ID
 	g.tell(func() {
-		if refusal = g.refusal(); refusal == nil && len(g.waiters) >= maxWaiters {
+		refusal = g.refusal()
+		if refusal == nil && len(g.waiters) >= maxWaiters {
 			refusal = fmt.Errorf("%d writes are under way on %s, which is the limit", maxWaiters, g.name)
 		}
 		if refusal == nil {

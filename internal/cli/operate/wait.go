@@ -43,7 +43,8 @@ func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(
 			if goal.Position == nil {
 				goal.Position = new(latestIn(s))
 			}
-			if spread, unseen = spreadOf(*goal.Position, goal.Whole, s.Cluster), nil; spread.Done {
+			spread, unseen = spreadOf(*goal.Position, goal.Whole, s.Cluster), nil
+			if spread.Done {
 				return spread, nil
 			}
 			progress(httpapi.Progress{Done: uint64(spread.Reached), Total: uint64(spread.Reached + len(spread.Lacking))})

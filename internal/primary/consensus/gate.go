@@ -43,7 +43,11 @@ func (c *Core) receiveFromLeader(from string, m *pb.Message) {
 	case m.GetType() == pb.MsgHeartbeat:
 		c.receiveHeartbeat(from, m)
 	case c.machine.copying || c.diskStalled():
+	case len(m.Entries) > 0 && c.disk.limited && c.disk.allowed <= 0: // the leader sends them again
 	case m.GetType() == pb.MsgApp:
+		for _, e := range m.Entries {
+			c.disk.allowed -= sizeOf(e)
+		}
 		c.hold(m)
 	case m.GetSnapshot().GetMetadata().GetIndex() > c.state.Commit:
 		c.copyFrom(from)
@@ -194,7 +198,8 @@ func (c *Core) wedged() bool {
 			able++
 		}
 	}
-	if r.wedgedFor++; lacking == 0 || able > len(voters)/2 {
+	r.wedgedFor++
+	if lacking == 0 || able > len(voters)/2 {
 		r.wedgedFor = 0
 	}
 	return r.wedgedFor > wedgeTicks

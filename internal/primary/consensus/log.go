@@ -206,7 +206,8 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	}
 	entries, size := s.c.log.after(lo - 1)[:hi-lo], uint64(0)
 	for i, e := range entries {
-		if size += uint64(sizeOf(e)); size > maxSize && i > 0 {
+		size += uint64(sizeOf(e))
+		if size > maxSize && i > 0 {
 			entries = entries[:i]
 			break
 		}

@@ -45,7 +45,8 @@ type Checkpoint struct {
 
 // Advance moves c past an entry.
 func (c *Checkpoint) Advance(e Committed) {
-	if c.Applied = e.Point; e.Membership != nil {
+	c.Applied = e.Point
+	if e.Membership != nil {
 		c.Membership = *e.Membership
 	}
 }

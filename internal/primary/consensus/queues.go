@@ -22,10 +22,22 @@ type diskQueue struct {
 	since             ticks
 	// full is set while the voter sits out for want of room.
 	full bool
+	// allowed is the bytes of entries that may still come, if the host has limited those.
+	allowed int64
+	limited bool
 }
 
 // SitOut says whether the voter should take no more entries, and avoid leading, because its disk is full.
 func (c *Core) SitOut(full bool) { c.disk.full = full }
+
+// AllowEntries limits the bytes of entries that the voter takes from a leader, until the next call. Those that are not
+// applied yet count too. A voter that its group needs may always take one more message, which may have a delete.
+func (c *Core) AllowEntries(bytes int64, needed bool) {
+	c.disk.limited, c.disk.allowed = true, bytes-c.log.bytesAfter(c.checkpoint.Applied.Index)
+	if needed {
+		c.disk.allowed = max(c.disk.allowed, 1)
+	}
+}
 
 // CopyFromLeader asks for a snapshot, by which a voter that sits out can skip what it has no room for.
 func (c *Core) CopyFromLeader() {

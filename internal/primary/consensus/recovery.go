@@ -137,7 +137,8 @@ func (c *Core) weighAnswers() {
 	}
 	for name, a := range c.recovery.answers {
 		// Only a voter's log may set the bound: no other could be elected to pass it on.
-		if term = max(term, a.Term); slices.Contains(witnesses, name) {
+		term = max(term, a.Term)
+		if slices.Contains(witnesses, name) {
 			bound = later(bound, a.Last)
 		}
 	}
@@ -164,7 +165,8 @@ func (c *Core) witnesses() (voters []string, latest *Answer) {
 	latest = c.ownAnswer()
 	answers := map[string]*Answer{c.name: latest}
 	for _, name := range slices.Sorted(maps.Keys(c.recovery.answers)) {
-		if answers[name] = c.recovery.answers[name]; answers[name].Applied > latest.Applied {
+		answers[name] = c.recovery.answers[name]
+		if answers[name].Applied > latest.Applied {
 			latest = answers[name]
 		}
 	}

@@ -168,7 +168,8 @@ func (l *Log) Append(r consensus.Record) error {
 	if err := writeAt(l.file, l.buffer, l.offset); err != nil {
 		return err
 	}
-	if l.wrote(l.sequence+1, len(l.buffer), r); cap(l.buffer) > SegmentSize {
+	l.wrote(l.sequence+1, len(l.buffer), r)
+	if cap(l.buffer) > SegmentSize {
 		l.buffer = nil
 	}
 	return nil
@@ -258,7 +259,8 @@ func (l *Log) Tidy(index uint64) error {
 		// Segments must vanish in order, and a spare must be no segment by the time that it is overwritten.
 		err = syncDir(l.fs, l.dir)
 		l.mu.Lock()
-		if l.hasSpare = l.hasSpare || !hasSpare && err == nil; drop {
+		l.hasSpare = l.hasSpare || !hasSpare && err == nil
+		if drop {
 			l.segments = l.segments[1:]
 		}
 		l.mu.Unlock()
@@ -285,7 +287,8 @@ func (l *Log) fill(path string) error {
 // Close closes the last segment.
 func (l *Log) Close() error {
 	file := l.file
-	if l.file = nil; file == nil {
+	l.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()
