@@ -63,14 +63,18 @@ func (g *Group) Voters() []Voter {
 		voters = voters[:0]
 	}
 	for _, member := range members {
-		voters = append(voters, Voter{Name: member.Name, Address: g.links.address(member.Name), Learner: member.Learner, Replaces: member.Replaces})
+		voters = append(voters, Voter{
+			Name: member.Name, Address: g.links.address(member.Name), Learner: member.Learner,
+			Replaces: member.Replaces,
+		})
 	}
 	slices.SortFunc(voters, func(a, b Voter) int { return cmp.Compare(a.Name, b.Name) })
 	return voters
 }
 
 func (v Voter) check() error {
-	if _, _, err := net.SplitHostPort(v.Address); err != nil || len(v.Address) > roster.MaxName || !utf8.ValidString(v.Address) {
+	_, _, err := net.SplitHostPort(v.Address)
+	if err != nil || len(v.Address) > roster.MaxName || !utf8.ValidString(v.Address) {
 		return fmt.Errorf("the address of voter %.80q must be HOST:PORT, unlike %.80q", v.Name, v.Address)
 	}
 	return roster.CheckName(v.Name)
@@ -99,7 +103,8 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 	for began := time.Now(); parallel.Sleep(ctx, consensus.TickInterval); {
 		member, _ := g.standing().Find(voter.Name)
 		done := !member.Learner && (member.Replaces == "" || old == g.name) // a voter does not hear of its own leaving
-		if waited := time.Since(began); done || waited > writePatience || !g.links.reaches(voter.Name) && waited > linkPatience {
+		waited := time.Since(began)
+		if done || waited > writePatience || !g.links.reaches(voter.Name) && waited > linkPatience {
 			break
 		}
 	}
@@ -121,8 +126,8 @@ func (g *Group) change(ctx context.Context, change consensus.Change) error {
 	return g.execute(ctx, 0, func(consensus.ID) { g.core.SubmitChange(change) }).err
 }
 
-// Coordinates implements repo.Node. The coordinator is the voter whose name comes first, rather than the leader, so that
-// a client can be configured with its address, and no election takes a lock from its holder.
+// Coordinates implements repo.Node. The coordinator is the voter whose name comes first, rather than the leader, so
+// that a client can be configured with its address, and no election takes a lock from its holder.
 func (g *Group) Coordinates() error {
 	for _, voter := range g.Voters() {
 		if voter.Learner {

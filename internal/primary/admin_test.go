@@ -60,7 +60,9 @@ func TestVotersAreReplacedAndRemoved(t *testing.T) {
 
 func (n *node) promote(wantRecovered bool) reflog.Mark {
 	r, st := n.rig, n.openStore()
-	opts := PromoteOptions{Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: n.voter, Peers: r.voters()}
+	opts := PromoteOptions{
+		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: n.voter, Peers: r.voters(),
+	}
 	opts.GroupSecret = n.credentials.GroupSecret
 	before := st.Head()
 	plan, err := PlanPromotion(r.Context(), opts)
@@ -83,7 +85,9 @@ func TestPromoteGoesOnFromOneSurvivor(t *testing.T) {
 	survivor, others := r.roles()
 	main := survivor.create("main", small)
 	survivor.edit(main, 5)
-	oldStart, err := survivor.Join(t.Context(), protocol.Join{Name: "r1", Role: status.Replica, Instance: 1, Place: "here"})
+	oldStart, err := survivor.Join(t.Context(), protocol.Join{
+		Name: "r1", Role: status.Replica, Instance: 1, Place: "here",
+	})
 	require.NoError(t, err)
 	for _, n := range r.nodes {
 		n.stop()
@@ -93,7 +97,9 @@ func TestPromoteGoesOnFromOneSurvivor(t *testing.T) {
 	survivor.promote(true)
 	survivor.start()
 	survivor.edit(main, 1)
-	start, err := survivor.Join(t.Context(), protocol.Join{Name: "r1", Role: status.Replica, Instance: 2, Place: "here"})
+	start, err := survivor.Join(t.Context(), protocol.Join{
+		Name: "r1", Role: status.Replica, Instance: 2, Place: "here",
+	})
 	require.NoError(t, err)
 	require.Greater(t, start, oldStart)
 
@@ -117,7 +123,10 @@ func TestPromotingAReplicaRaisesTheFloorToItsHead(t *testing.T) {
 	r := &rig{TB: t}
 	r.found(0)
 	n := r.addNode()
-	st, err := store.Open(store.Options{Dir: n.dir, FS: disktest.Over(n.fs()), Cluster: n.credentials.Cluster, Format: chunktest.Format{}, Logger: n.logger()})
+	st, err := store.Open(store.Options{
+		Dir: n.dir, FS: disktest.Over(n.fs()), Cluster: n.credentials.Cluster, Format: chunktest.Format{},
+		Logger: n.logger(),
+	})
 	require.NoError(t, err)
 	main := r.applyTo(st, 4)
 	require.NoError(t, st.Close())
@@ -135,11 +144,17 @@ func (r *rig) applyTo(st *store.Store, entries int) *branch {
 	b, commit := &branch{name: "main"}, r.graph.Tree(small)
 	for range entries {
 		view := st.View()
-		p := &reflog.Proposal{Database: database, Scope: reflog.AnyDatabase, Updates: []reflog.Update{{Name: b.name, Expect: b.state, Target: commit.Root}}}
+		p := &reflog.Proposal{
+			Database: database, Scope: reflog.AnyDatabase, Updates: []reflog.Update{
+				{Name: b.name, Expect: b.state, Target: commit.Root},
+			},
+		}
 		entry, err := reflog.Next(view.Head(), view, p, time.Now())
 		view.Release()
 		require.NoError(r, err)
-		require.NoError(r, st.Apply(r.Context(), store.Batch{Record: store.Record{Entry: entry}, Chunks: commit.Chunks}))
+		require.NoError(r, st.Apply(r.Context(), store.Batch{
+			Record: store.Record{Entry: entry}, Chunks: commit.Chunks,
+		}))
 		b.state, commit = entry.Changes[0].After(), r.graph.Edit(commit.Root)
 	}
 	return b
@@ -153,7 +168,8 @@ func TestAGroupIsFoundedOnSeededStores(t *testing.T) {
 	source.edit(main, 3)
 	_, err := source.store.Seed(t.Context(), "/seed")
 	require.NoError(t, err)
-	require.ErrorContains(t, bootstrap(t.Context(), source.store, disktest.Over(source.fs()), source.dir, r.voters()), "already")
+	require.ErrorContains(t, bootstrap(t.Context(), source.store, disktest.Over(source.fs()), source.dir, r.voters()),
+		"already")
 	source.stop()
 
 	r.nodes = nil

@@ -94,7 +94,8 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 		}
 	}
 	if err == nil && e.Membership != nil {
-		// After a restart a voter waits for every member that its disk names. A failure shows in the store's own status.
+		// After a restart a voter waits for every member that its disk names. A failure shows in the store's own
+		// status.
 		_ = g.store.Sync(ctx)
 	}
 	if !chunk.IsMissing(err) {
@@ -115,7 +116,9 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 	}
 	for _, name := range sources {
 		// Chunks that do not fit may have been deleted since, so this is worth a try then too.
-		err = g.download(&g.applying, name, func() error { return g.takeSnapshot(ctx, name, g.store.Head().Position+1) })
+		err = g.download(&g.applying, name, func() error {
+			return g.takeSnapshot(ctx, name, g.store.Head().Position+1)
+		})
 		if err == nil || isDiskFull(err) {
 			return outcome{}, err == nil, err
 		}
@@ -132,8 +135,8 @@ func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast reflog.Po
 		case head.Epoch.Number != epoch || head.Position < atLeast:
 			return fmt.Errorf("it is at position %d of epoch %d", head.Position, head.Epoch.Number)
 		case protocol.Diverged(g.store, head.Mark) || head.Position < before:
-			return fmt.Errorf("this node has entries up to %d that are not in its history: stop this node, save what you need, "+
-				"empty its data directory and start it again", before)
+			return fmt.Errorf("this node has entries up to %d that are not in its history: stop this node, save what "+
+				"you need, empty its data directory and start it again", before)
 		}
 		return nil
 	})
@@ -143,6 +146,7 @@ func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast reflog.Po
 	if err := g.machine.reload(); err != nil || g.machine.checkpoint.Group.IsZero() {
 		return errors.Join(fmt.Errorf("%w: %s was copied when it had no Raft state", store.ErrCorrupt, from), err)
 	}
-	g.opts.Logger.Info("copied the state of another voter", "from", from, "was_at", before, "position", g.store.Head().Position)
+	g.opts.Logger.Info("copied the state of another voter",
+		"from", from, "was_at", before, "position", g.store.Head().Position)
 	return nil
 }

@@ -46,11 +46,13 @@ func (g *Group) backfill(ctx context.Context) {
 			g.troubles.set(troubleHistory, status.Disk, err)
 		case err != nil:
 			wait = min(wait, time.Second)
-			g.troubles.set(troubleHistory, status.Unreachable, fmt.Errorf("%s cannot copy the log before position %d yet: %w", g.name, now, err))
+			g.troubles.set(troubleHistory, status.Unreachable,
+				fmt.Errorf("%s cannot copy the log before position %d yet: %w", g.name, now, err))
 		default:
 			g.historyEnd.Store(uint64(now))
-			g.troubles.set(troubleHistory, status.Resynced, fmt.Errorf("%s has the log only after position %d, which is above the floor, "+
-				"and no voter in touch has more. A follower that needs the rest is resynced", g.name, now))
+			g.troubles.set(troubleHistory, status.Resynced,
+				fmt.Errorf("%s has the log only after position %d, which is above the floor, "+
+					"and no voter in touch has more. A follower that needs the rest is resynced", g.name, now))
 		}
 		tried, notBefore = now, time.Now().Add(wait)
 	}
@@ -62,7 +64,8 @@ func (g *Group) backfillFromAll(ctx context.Context, disk *backoff, floor reflog
 		if !g.links.reaches(name) || g.store.Oldest() <= floor {
 			continue
 		}
-		if err := g.download(disk, name, func() error { return g.transfer.Backfill(ctx, g.links.address(name), floor) }); err != nil {
+		err := g.download(disk, name, func() error { return g.transfer.Backfill(ctx, g.links.address(name), floor) })
+		if err != nil {
 			failure = err
 		}
 	}

@@ -33,7 +33,10 @@ func BenchmarkCommit(b *testing.B) {
 	for _, c := range []struct {
 		voters, writers int
 		via             string
-	}{{1, 1, "leader"}, {3, 1, "leader"}, {3, 1, "follower"}, {5, 1, "leader"}, {3, 16, "leader"}, {3, 64, "leader"}, {3, 64, "follower"}} {
+	}{
+		{1, 1, "leader"}, {3, 1, "leader"}, {3, 1, "follower"}, {5, 1, "leader"}, {3, 16, "leader"}, {3, 64, "leader"},
+		{3, 64, "follower"},
+	} {
 		b.Run(fmt.Sprintf("voters=%d/writers=%d/via=%s", c.voters, c.writers, c.via), func(b *testing.B) {
 			r := benchRig(b, c.voters)
 			n, others := r.roles()

@@ -51,7 +51,8 @@ func (c leaderCall[Request, Reply]) ask(ctx context.Context, g *Group, request R
 			}
 		default:
 			reply, err = c.method().Call(ctx, g.opts.Credentials, g.links.address(leader), request)
-			if _, answered := errors.AsType[*peer.RemoteError](err); err == nil || answered && !errors.Is(err, errNotLeader) {
+			_, answered := errors.AsType[*peer.RemoteError](err)
+			if err == nil || answered && !errors.Is(err, errNotLeader) {
 				return reply, err
 			}
 		}

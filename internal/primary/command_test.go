@@ -13,9 +13,16 @@ import (
 func sampleWrite() *write {
 	return &write{
 		Proposal: &reflog.Proposal{
-			Request: reflog.RequestID{1, 2}, Database: "db\xff", Scope: reflog.AnyDatabase, NoTombstoneSince: 9, Mirror: "source",
-			Updates: []reflog.Update{{Name: "a", Expect: reflog.State{Incarnation: 3, Target: chunk.Addr{4}}, Target: chunk.Addr{5}, Force: true}, {Name: "b"}},
-			Guards:  []reflog.Guard{{Name: "c", Incarnation: 7}},
+			Request: reflog.RequestID{1, 2}, Database: "db\xff", Scope: reflog.AnyDatabase, NoTombstoneSince: 9,
+			Mirror: "source",
+			Updates: []reflog.Update{
+				{
+					Name: "a", Expect: reflog.State{
+						Incarnation: 3, Target: chunk.Addr{4},
+					}, Target: chunk.Addr{5}, Force: true,
+				}, {Name: "b"},
+			},
+			Guards: []reflog.Guard{{Name: "c", Incarnation: 7}},
 		},
 		time: time.UnixMicro(1234), cargo: []byte("cargo"), staged: 99,
 	}

@@ -20,7 +20,9 @@ import (
 type reporter struct{ protocol.Report }
 
 func (n *node) join(name string, instance uint64, place string) (*reporter, error) {
-	start, err := n.Join(n.rig.Context(), protocol.Join{Name: name, Role: status.Replica, Instance: instance, Place: place})
+	start, err := n.Join(n.rig.Context(), protocol.Join{
+		Name: name, Role: status.Replica, Instance: instance, Place: place,
+	})
 	return &reporter{protocol.Report{
 		Process: protocol.Process{Name: name, Start: start},
 		Status:  status.Node{Self: status.Self{Name: name, Role: status.Replica}, State: status.Ready},
@@ -51,7 +53,8 @@ func TestTheFloorFollowsReportsThroughALeaderChange(t *testing.T) {
 	leader.stop()
 	r.await("the new leader's picture", func() bool {
 		cluster, err := n.Cluster(t.Context())
-		return err == nil && cluster.Leader != leader.voter.Name && cluster.FloorHeldBy == "r1" && cluster.Floor == 4 && len(cluster.Nodes) == 4
+		return err == nil && cluster.Leader != leader.voter.Name && cluster.FloorHeldBy == "r1" && cluster.Floor == 4 &&
+			len(cluster.Nodes) == 4
 	})
 	require.Error(t, n.Forget(t.Context(), "typo"))
 	require.NoError(t, n.Forget(t.Context(), "r1"))
@@ -158,13 +161,16 @@ func TestAFalseReportStopsNothing(t *testing.T) {
 	liar, err := leader.join("liar", 1, "here")
 	require.NoError(t, err)
 	for _, forge := range []func(*reflog.Mark){
-		func(m *reflog.Mark) { m.Position++ }, func(m *reflog.Mark) { m.Hash[0]++ }, func(m *reflog.Mark) { m.Epoch.Number++ },
+		func(m *reflog.Mark) { m.Position++ }, func(m *reflog.Mark) { m.Hash[0]++ },
+		func(m *reflog.Mark) { m.Epoch.Number++ },
 	} {
 		liar.Shown = head.Mark
 		forge(&liar.Shown)
 		for _, liar.Seal = range []reflog.Seal{0, head.Seal, reflog.NewSealer(nil).Of(liar.Shown)} {
 			liar.tell(leader)
-			_, err := leader.Join(t.Context(), protocol.Join{Name: "other", Role: status.Replica, Instance: 1, Shown: liar.Shown, Seal: liar.Seal})
+			_, err := leader.Join(t.Context(), protocol.Join{
+				Name: "other", Role: status.Replica, Instance: 1, Shown: liar.Shown, Seal: liar.Seal,
+			})
 			require.ErrorContains(t, err, "seal")
 		}
 	}

@@ -26,7 +26,8 @@ func bootstrap(ctx context.Context, st *store.Store, filesystem disk.FS, dir str
 		return fmt.Errorf("a primary group has 1 to %d voters, not %d", consensus.MaxMembers, len(voters))
 	}
 	var membership consensus.Membership
-	for _, voter := range slices.SortedFunc(slices.Values(voters), func(a, b Voter) int { return cmp.Compare(a.Name, b.Name) }) {
+	byName := func(a, b Voter) int { return cmp.Compare(a.Name, b.Name) }
+	for _, voter := range slices.SortedFunc(slices.Values(voters), byName) {
 		if err := voter.check(); err != nil {
 			return err
 		}
@@ -57,7 +58,9 @@ func readLog(filesystem disk.FS, dir string) (consensus.Record, error) {
 }
 
 // found applies s as the beginning of a new group, and returns the first record of its Raft log.
-func (m *machine) found(ctx context.Context, s *step, membership consensus.Membership) (first consensus.Record, _ error) {
+func (m *machine) found(
+	ctx context.Context, s *step, membership consensus.Membership,
+) (first consensus.Record, _ error) {
 	head := m.store.Head().Mark
 	if s.batch.Entry != nil {
 		head = s.batch.Entry.Mark

@@ -86,8 +86,8 @@ type Options struct {
 	Describe func(*status.Node)
 }
 
-// Group is one voter's part in the group. Each of its parts has a lock of its own. They are taken in the order leadership,
-// routing, mu, and then any one of the others.
+// Group is one voter's part in the group. Each of its parts has a lock of its own. They are taken in the order
+// leadership, routing, mu, and then any one of the others.
 type Group struct {
 	*tasks
 	opts     Options
@@ -108,7 +108,8 @@ type Group struct {
 	contests   contests
 	troubles   troubles
 
-	// These space out the downloads of one write's chunks, of a snapshot in place of those, and of one that Raft asks for.
+	// These space out the downloads of one write's chunks, of a snapshot in place of those, and of one that Raft asks
+	// for.
 	fetching, applying, copying backoff
 	// historyEnd is a position below which no voter in touch had the log.
 	historyEnd atomic.Uint64
@@ -122,7 +123,8 @@ type Group struct {
 	writes chan consensus.Record
 	jobs   chan job
 
-	// mu guards the core, and what must change in step with it. It is never held across I/O, except for look-ups of chunks.
+	// mu guards the core, and what must change in step with it. It is never held across I/O, except for look-ups of
+	// chunks.
 	mu      sync.Mutex
 	core    *consensus.Core
 	waiters map[consensus.ID]chan<- outcome
@@ -137,10 +139,12 @@ var (
 
 var (
 	errStopping = errors.New("the node is stopping")
-	errNoSecret = errors.New("the primary's key file lacks the group's secret, which follows the key: put back the whole file")
+	errNoSecret = errors.New("the primary's key file lacks the group's secret, which follows the key: put back the " +
+		"whole file")
 )
 
-// Open reads the Raft log, leases what it needs, and adds the group's services to server. Call it before any collection.
+// Open reads the Raft log, leases what it needs, and adds the group's services to server. Call it before any
+// collection.
 func Open(opts Options, server *peer.Server) (*Group, error) {
 	if len(opts.Credentials.GroupSecret) == 0 {
 		return nil, errNoSecret
@@ -156,7 +160,8 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		tasks: newTasks(), opts: opts, name: opts.Self.Name, store: opts.Store, transfer: opts.Exchange,
 		leadership: leadership{opened: time.Now(), reports: make(chan []protocol.Report, reportQueue)},
 		tickets: tickets{
-			store: opts.Store, format: opts.Format, byID: map[consensus.ID]*ticket{}, toUnpack: make(chan *ticket, unpackQueue),
+			store: opts.Store, format: opts.Format, byID: map[consensus.ID]*ticket{},
+			toUnpack: make(chan *ticket, unpackQueue),
 		},
 		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
 		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), waiters: map[consensus.ID]chan<- outcome{},

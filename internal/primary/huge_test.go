@@ -21,7 +21,9 @@ func TestOneEntryCreatesManyRefsAndOneDropsThem(t *testing.T) {
 	main := n.create("main", small)
 	push := &reflog.Proposal{Database: "many", Scope: reflog.CreateDatabase}
 	for i := range *hugeRefs {
-		push.Updates = append(push.Updates, reflog.Update{Name: fmt.Sprint("refs/heads/branch-", i), Target: main.state.Target})
+		push.Updates = append(push.Updates, reflog.Update{
+			Name: fmt.Sprint("refs/heads/branch-", i), Target: main.state.Target,
+		})
 	}
 	for _, p := range []*reflog.Proposal{push, {Database: "many", Scope: reflog.DropDatabase}} {
 		began := time.Now()

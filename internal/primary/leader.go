@@ -78,7 +78,8 @@ func (g *Group) sendBulletin() {
 	_ = g.leading(func(t *term) {
 		earlier, _ := g.routing.news()
 		news := bulletin{
-			Claims: t.tracker.Claims(t.now), Feeders: t.feeders(earlier.Feeders), Absences: t.tracker.Absences(t.roster, t.now),
+			Claims: t.tracker.Claims(t.now), Feeders: t.feeders(earlier.Feeders),
+			Absences: t.tracker.Absences(t.roster, t.now),
 		}
 		g.takeBulletin(news)
 		postValue(g.links, kindBulletin, news, t.others()...)
@@ -95,7 +96,8 @@ func (g *Group) sendBulletin() {
 // maxFeeders keeps routes small.
 const maxFeeders = 256
 
-// feeders lists the voters and relays that followers may borrow. A new leader keeps the earlier relays until it knows better.
+// feeders lists the voters and relays that followers may borrow. A new leader keeps the earlier relays until it knows
+// better.
 func (t *term) feeders(earlier []protocol.Feeder) []protocol.Feeder {
 	feeders, known := t.tracker.Relays(t.now)
 	for _, old := range earlier {

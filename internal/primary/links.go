@@ -17,7 +17,9 @@ import (
 
 // A link carries frames one way, after a hello; only pings and a final error come back. Each voter has two to each
 // other, so that heartbeats and votes never wait behind entries.
-var linkService = peer.Service{Name: "relaychain.raft.1", Servers: peer.Voters, Callers: peer.Voters, Refusals: []error{errLaterEpoch}}
+var linkService = peer.Service{
+	Name: "relaychain.raft.1", Servers: peer.Voters, Callers: peer.Voters, Refusals: []error{errLaterEpoch},
+}
 
 const (
 	kindHello peer.Kind = iota + 1
@@ -76,8 +78,8 @@ type linkOwner interface {
 	outlived(by string)
 }
 
-// links are a voter's connections to the others. Posting never blocks, so the core may do it under its lock. A frame may be
-// lost, but those that arrive on one link are in order.
+// links are a voter's connections to the others. Posting never blocks, so the core may do it under its lock. A frame
+// may be lost, but those that arrive on one link are in order.
 type links struct {
 	credentials *peer.Credentials
 	tasks       *tasks
@@ -124,7 +126,8 @@ func postValue[T any](ls *links, kind peer.Kind, v T, to ...string) {
 	}
 }
 
-// ping tells voters of this one's room. It also keeps both links to each up, so that an election waits for no handshake.
+// ping tells voters of this one's room. It also keeps both links to each up, so that an election waits for no
+// handshake.
 func (ls *links) ping(own room, to []string) {
 	postValue(ls, kindPing, own, to...)
 	for _, name := range to {

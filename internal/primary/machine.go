@@ -169,7 +169,9 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 		contents = new(bundle.Contents)
 		*contents, err = bundle.Unpack(ctx, m.format, view, t.cargo)
 	}
-	s.batch = store.Batch{Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: contents.Chunks, Edits: contents.Edits}
+	s.batch = store.Batch{
+		Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: contents.Chunks, Edits: contents.Edits,
+	}
 	s.outcome.position = entry.Position
 	s.logBytes += int64(len(entry.Bytes())+len(t.cargo)) + t.staged
 	return err

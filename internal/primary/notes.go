@@ -55,7 +55,8 @@ func hashPrefix(head reflog.Mark) uint64 { return binary.LittleEndian.Uint64(hea
 
 func (p progress) appliedNote(head reflog.Mark) []byte {
 	c := p.checkpoint
-	b := binary.LittleEndian.AppendUint64(binary.AppendUvarint(append(make([]byte, 0, 48), noteVersion), c.Group.Epoch), c.Group.ID)
+	b := append(make([]byte, 0, 48), noteVersion)
+	b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, c.Group.Epoch), c.Group.ID)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.Applied.Term), c.Applied.Index)
 	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(p.logBytes)), hashPrefix(head))
 }

@@ -76,7 +76,9 @@ func PlanPromotion(ctx context.Context, opts PromoteOptions) (plan Promotion, er
 		plan.Dropped = append(plan.Dropped, member.Name)
 	}
 	slices.Sort(plan.Dropped)
-	plan.Dropped = slices.DeleteFunc(slices.Compact(plan.Dropped), func(name string) bool { return name == opts.Self.Name })
+	plan.Dropped = slices.DeleteFunc(slices.Compact(plan.Dropped), func(name string) bool {
+		return name == opts.Self.Name
+	})
 	for _, e := range plan.machine.unapplied(plan.log) {
 		if isWrite(e.Data) {
 			plan.Recovered++
@@ -113,8 +115,8 @@ func Promote(ctx context.Context, opts PromoteOptions) (reflog.Mark, error) {
 	s := &step{progress: m.progress, shared: *m.state.Load()}
 	s.batch.Entry = reflog.BeginEpoch(st.Head(), epoch, plan.loss, time.Now())
 	if size := len(s.batch.Entry.Bytes()); size > reflog.MaxEntrySize {
-		return reflog.Mark{}, fmt.Errorf("%s lacks the commits of %d refs, which is too many for one entry: promote another node",
-			opts.Self.Name, len(plan.Lost))
+		return reflog.Mark{}, fmt.Errorf("%s lacks the commits of %d refs, which is too many for one entry: "+
+			"promote another node", opts.Self.Name, len(plan.Lost))
 	}
 	s.halted, s.roster = "", s.roster.Clone()
 	s.roster.Drop(opts.Self.Name)

@@ -49,7 +49,8 @@ func (g *Group) awaitPosition(ctx context.Context, position reflog.Position) err
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	if g.store.Await(ctx, position) != nil {
-		return fmt.Errorf("%w: the log ends at position %d, and the read needs %d", repo.ErrStale, g.store.Head().Position, position)
+		return fmt.Errorf("%w: the log ends at position %d, and the read needs %d",
+			repo.ErrStale, g.store.Head().Position, position)
 	}
 	return nil
 }
@@ -62,7 +63,8 @@ func (g *Group) Prove(ctx context.Context) (reflog.Mark, error) {
 	return g.store.Head().Mark, nil
 }
 
-// Early implements repo.Sequencer. It declines while the Raft log has entries to apply, since the view would then be behind.
+// Early implements repo.Sequencer. It declines while the Raft log has entries to apply, since the view would then be
+// behind.
 func (g sequencer) Early() repo.EarlyView {
 	var idle bool
 	g.tell(func() { idle = g.core.IsIdle() })

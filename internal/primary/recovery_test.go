@@ -27,7 +27,8 @@ func TestConfirmedWritesSurviveAPowerLossOfAllVoters(t *testing.T) {
 			main := r.nodes[0].create("main", small)
 			for range 3 {
 				r.nodes[0].edit(main, 10)
-				require.Less(t, r.nodes[0].store.Durable().Position, r.nodes[0].store.Head().Position, "the Raft log is not being tested")
+				require.Less(t, r.nodes[0].store.Durable().Position, r.nodes[0].store.Head().Position,
+					"the Raft log is not being tested")
 				for _, n := range r.nodes {
 					n.stop()
 				}
@@ -163,7 +164,9 @@ func TestAVoterBehindTheFloorTakesASnapshot(t *testing.T) {
 	r.agree(main)
 	for _, n := range []*node{leader, others[0]} {
 		r.await("the staging's lease to end", func() bool {
-			collected, err := n.store.Collect(t.Context(), store.CollectOptions{Floor: n.store.Head().Position, Full: true})
+			collected, err := n.store.Collect(t.Context(), store.CollectOptions{
+				Floor: n.store.Head().Position, Full: true,
+			})
 			return err == nil && collected.ChunksRemoved > 0
 		})
 	}

@@ -168,13 +168,16 @@ func (n *node) fs() vfs.FS {
 }
 
 func (n *node) logger() *slog.Logger {
-	return slog.New(slog.NewTextHandler(n.rig.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.voter.Name)
+	return slog.New(slog.NewTextHandler(n.rig.Output(), &slog.HandlerOptions{
+		Level: slog.LevelWarn,
+	})).With("node", n.voter.Name)
 }
 
 // openStore flushes only when it must, which leaves the most to the Raft log.
 func (n *node) openStore() *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: n.dir, FS: disktest.Over(n.fs()), Cluster: n.credentials.Cluster, Format: chunktest.Format{}, KeepHistory: true,
+		Dir: n.dir, FS: disktest.Over(n.fs()), Cluster: n.credentials.Cluster, Format: chunktest.Format{},
+		KeepHistory:  true,
 		SyncInterval: time.Hour, Logger: n.logger(),
 	})
 	require.NoError(n.rig, err)
@@ -242,7 +245,9 @@ func (r *rig) await(what string, condition func() bool) {
 func (r *rig) awaitReady(nodes ...*node) {
 	r.Helper()
 	for _, n := range nodes {
-		r.await(n.voter.Name+" to be ready", func() bool { return n.Status().State == status.Ready && !n.standing().Blank })
+		r.await(n.voter.Name+" to be ready", func() bool {
+			return n.Status().State == status.Ready && !n.standing().Blank
+		})
 	}
 }
 
@@ -274,7 +279,9 @@ func (n *node) submit(ctx context.Context, update reflog.Update, chunks []chunk.
 			return 0, err
 		}
 	}
-	return n.Submit(ctx, &reflog.Proposal{Database: database, Scope: reflog.AnyDatabase, Updates: []reflog.Update{update}}, stage)
+	return n.Submit(ctx, &reflog.Proposal{
+		Database: database, Scope: reflog.AnyDatabase, Updates: []reflog.Update{update},
+	}, stage)
 }
 
 // branch is a client's record of what was confirmed.
@@ -291,7 +298,9 @@ func (n *node) create(name string, shape chunktest.Shape) *branch {
 }
 
 func (n *node) set(b *branch, commit chunktest.Commit) error {
-	position, err := n.submit(n.rig.Context(), reflog.Update{Name: b.name, Expect: b.state, Target: commit.Root}, commit.Chunks)
+	position, err := n.submit(n.rig.Context(), reflog.Update{
+		Name: b.name, Expect: b.state, Target: commit.Root,
+	}, commit.Chunks)
 	if err == nil {
 		if b.state.Target = commit.Root; !b.state.Exists() {
 			b.state.Incarnation = position

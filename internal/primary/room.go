@@ -17,12 +17,13 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A voter must store whatever its group commits, and can give space back only by applying a delete. So it keeps a margin
-// above the store's reserve, and tells the others how much room it has beyond that.
+// A voter must store whatever its group commits, and can give space back only by applying a delete. So it keeps a
+// margin above the store's reserve, and tells the others how much room it has beyond that.
 //
 //   - A write that adds data is refused if a voter has no room for it. The margin is then left for deletes.
 //   - But one small disk does not stop a majority that has ample room. Its voter sits out once it has used half its
-//     margin: it takes no more entries. When the data would fit again it takes a snapshot, which skips what was deleted.
+//     margin: it takes no more entries. When the data would fit again it takes a snapshot, which skips what was
+//     deleted.
 //
 // Disks of one size fill and are collected out of step, so a bare majority with room would leave one of them behind.
 
@@ -32,7 +33,8 @@ const (
 	maxAmple  = 1 << 30
 	// copiesOnDisk counts the places of a small commit's bytes: the Raft log, the store's log and a pack.
 	copiesOnDisk = 3
-	// maxFreeingBytes is the largest cargo that a delete may bring to a full group. It has room for a database's properties.
+	// maxFreeingBytes is the largest cargo that a delete may bring to a full group. It has room for a database's
+	// properties.
 	maxFreeingBytes = 64 << 10
 	// roomPatience is how long a voter's word on its disk is believed.
 	roomPatience       = 3 * time.Second
@@ -87,8 +89,8 @@ func (r *rooms) haveMajority(voters []string, except string, meets func(room) bo
 func isAmple(r room) bool      { return r.Ample }
 func takesEntries(r room) bool { return !r.SitsOut }
 
-// claim counts bytes against every disk until its voter next speaks, or else names the voters that have no room for them.
-// A leader is never outvoted, since it cannot take entries more slowly than it makes them. It hands over instead.
+// claim counts bytes against every disk until its voter next speaks, or else names the voters that have no room for
+// them. A leader is never outvoted, since it cannot take entries more slowly than it makes them. It hands over instead.
 func (r *rooms) claim(voters []string, leader string, bytes int64) (full []string) {
 	outvoted := r.haveMajority(voters, "", func(found room) bool { return found.Ample && found.Spare >= bytes })
 	r.mu.Lock()
@@ -131,8 +133,8 @@ func (g *Group) claimRoom(ctx context.Context, bytes int64) error {
 		}
 		parallel.Sleep(ctx, tidyInterval)
 	}
-	return fmt.Errorf("%w: there is no room for this write on the disk of %s. Free some space there, or delete branches, "+
-		"whose space comes back after min_history", repo.ErrUnavailable, strings.Join(full, " and "))
+	return fmt.Errorf("%w: there is no room for this write on the disk of %s. Free some space there, or delete "+
+		"branches, whose space comes back after min_history", repo.ErrUnavailable, strings.Join(full, " and "))
 }
 
 // watchRoom measures the disk, tells the other voters, and has this one sit out while it must.
@@ -161,8 +163,8 @@ func (g *Group) watchRoom(ctx context.Context) {
 		dispensable := g.rooms.haveMajority(s.Voters(), g.name, goOnWithout)
 		if dispensable && lasting < -margin/2 {
 			satOut++
-			problem = fmt.Errorf("the disk of %s is full, so it takes no more changes. Free some space there, or delete branches. "+
-				"If that was done, stop it, empty its data directory and start it again", g.name)
+			problem = fmt.Errorf("the disk of %s is full, so it takes no more changes. Free some space there, or "+
+				"delete branches. If that was done, stop it, empty its data directory and start it again", g.name)
 		} else {
 			satOut = 0
 		}
@@ -210,8 +212,8 @@ func (g *Group) wouldFit(other string) bool {
 }
 
 const (
-	// After a download has filled the disk, the next waits for a time that doubles from shortestRest to longestRest, and
-	// for at least restPerTry times as long as it took.
+	// After a download has filled the disk, the next waits for a time that doubles from shortestRest to longestRest,
+	// and for at least restPerTry times as long as it took.
 	shortestRest = time.Second
 	longestRest  = 5 * time.Minute
 	restPerTry   = 4

@@ -87,7 +87,9 @@ func (g *Group) announce(notice bundle.Notice) (retract func()) {
 	})
 	return func() {
 		g.reroute(func(r *routing) {
-			r.stagings = slices.DeleteFunc(slices.Clone(r.stagings), func(n bundle.Notice) bool { return n.ID == notice.ID })
+			r.stagings = slices.DeleteFunc(slices.Clone(r.stagings), func(n bundle.Notice) bool {
+				return n.ID == notice.ID
+			})
 		})
 	}
 }

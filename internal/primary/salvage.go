@@ -13,12 +13,12 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A follower may show commits that it does not have, and all followers may lack the same one when the primaries are lost.
-// Going back to the last whole position would undo later entries, such as a delete that replicas have shown. So a
+// A follower may show commits that it does not have, and all followers may lack the same one when the primaries are
+// lost. Going back to the last whole position would undo later entries, such as a delete that replicas have shown. So a
 // promotion keeps the log, fetches what any survivor can give, and moves only the incomplete refs back.
 
-// Fetch makes all that roots reach present, from the chunks at hand and from other nodes. It does nothing if no node can
-// give them, and fails only for a reason of this node's own.
+// Fetch makes all that roots reach present, from the chunks at hand and from other nodes. It does nothing if no node
+// can give them, and fails only for a reason of this node's own.
 type Fetch func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error
 
 // LostRef is a ref whose commit no survivor could give.
@@ -142,7 +142,9 @@ func (s *salvage) loss() (loss reflog.Loss, lostRefs []LostRef, _ error) {
 	for _, live := range s.incomplete() {
 		way := ways[live.Ref]
 		way.Database, way.Ref, way.Lost = live.Database, live.Name, live.Target
-		change := reflog.Change{Ref: live.Ref, Incarnation: live.Incarnation, Kind: reflog.Force, Old: way.Lost, New: way.BackTo}
+		change := reflog.Change{
+			Ref: live.Ref, Incarnation: live.Incarnation, Kind: reflog.Force, Old: way.Lost, New: way.BackTo,
+		}
 		if way.BackTo.IsZero() {
 			change.Kind = reflog.Delete
 		}
@@ -197,7 +199,9 @@ func (s *salvage) dropEmptyDatabases(changes []reflog.Change) []reflog.Change {
 				tombstones = nil
 				break
 			}
-			tombstones = append(tombstones, reflog.Change{Ref: live.Ref, Incarnation: live.Incarnation, Kind: reflog.Delete, Old: live.Target})
+			tombstones = append(tombstones, reflog.Change{
+				Ref: live.Ref, Incarnation: live.Incarnation, Kind: reflog.Delete, Old: live.Target,
+			})
 		}
 		for _, c := range tombstones {
 			byRef[c.Ref] = c

@@ -27,7 +27,8 @@ const (
 )
 
 const (
-	// The Raft log that a voter keeps is batchesPerLog batches. One that is at most handOverBatches behind leaves the rest to Raft.
+	// The Raft log that a voter keeps is batchesPerLog batches. One that is at most handOverBatches behind leaves the
+	// rest to Raft.
 	batchesPerLog   = 8
 	handOverBatches = 2
 	// A spool takes no more once this many batches wait, or the disk is short. Its voter then needs another snapshot.

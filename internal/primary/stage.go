@@ -84,8 +84,8 @@ func (a absentOnly) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool
 	return !present, leaf, err
 }
 
-// ship gets the chunks of p onto a majority of the voters, and as far as it can onto the followers, while small writes go on.
-// This voter admits them, the others take them and the followers' copies cross the tree, all at the same time.
+// ship gets the chunks of p onto a majority of the voters, and as far as it can onto the followers, while small writes
+// go on. This voter admits them, the others take them and the followers' copies cross the tree, all at the same time.
 func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal) error {
 	g := st.group
 	refs := make([]reflog.Ref, len(p.Updates))

@@ -25,7 +25,8 @@ const (
 	// A writer waits for the followers only from awaitedBytes on. A smaller commit is there moments after its entry.
 	awaitedBytes = 32 << 20
 
-	// Voters get votersPatience and a second for each patienceBytes; followers a second, and another for each followerBytes.
+	// Voters get votersPatience and a second for each patienceBytes; followers a second, and another for each
+	// followerBytes.
 	votersPatience = 30 * time.Second
 	followerBytes  = 16 << 20
 	maxStagingTime = 24 * time.Hour
@@ -80,7 +81,7 @@ func (a *askedVoters) awaitMajority(ctx context.Context, size int64) error {
 			return nil
 		}
 		if len(voters)-len(failures) <= len(voters)/2 {
-			return errors.Join(append([]error{errors.New("no majority of the voters could copy the commit")}, failures...)...)
+			return errors.Join(errors.New("no majority of the voters could copy the commit"), errors.Join(failures...))
 		}
 		select {
 		case answer := <-a.answers:
@@ -143,8 +144,8 @@ func (g *Group) serveStage(ctx context.Context, conn *peer.Conn) error {
 	return nil
 }
 
-// awaitFollowers waits until all live followers have a long shipment, so that it is warm when it shows. Once half do, the
-// rest get half as long again. Those that are still behind then read through.
+// awaitFollowers waits until all live followers have a long shipment, so that it is warm when it shows. Once half do,
+// the rest get half as long again. Those that are still behind then read through.
 func (g *Group) awaitFollowers(ctx context.Context, id uint64, size int64) {
 	if size < awaitedBytes {
 		return

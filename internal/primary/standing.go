@@ -56,11 +56,12 @@ func (s standing) whyNotCurrent() string {
 	case !member && slices.Contains(s.Former, s.name):
 		return s.name + " was removed from the primary group"
 	case s.Doubting && s.Blank:
-		return s.name + " has no Raft log, and waits for a leader that the other voters have elected. A new voter must be " +
-			"added to the group. If most voters have lost their data, promote the most advanced node"
+		return s.name + " has no Raft log, and waits for a leader that the other voters have elected. A new voter " +
+			"must be added to the group. If most voters have lost their data, promote the most advanced node"
 	case s.Doubting:
-		return fmt.Sprintf("%s has restarted and cannot know that its disk is current, so it waits for a leader or for %s. "+
-			"If those are gone for good, promote the most advanced node", s.name, strings.Join(s.Unheard, " and "))
+		return fmt.Sprintf("%s has restarted and cannot know that its disk is current, so it waits for a leader or "+
+			"for %s. If those are gone for good, promote the most advanced node", s.name,
+			strings.Join(s.Unheard, " and "))
 	case s.Leader == "":
 		return s.name + " is not in touch with a majority of the voters"
 	case s.Leader == s.name:

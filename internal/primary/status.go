@@ -89,7 +89,8 @@ func (g *Group) Status() status.Node {
 	}
 	switch {
 	case refusal != nil:
-		node.State, node.Problems = status.Stopped, []status.Problem{{Kind: status.Contradicted, Detail: refusal.Error()}}
+		node.State = status.Stopped
+		node.Problems = []status.Problem{{Kind: status.Contradicted, Detail: refusal.Error()}}
 	case s.current && lacksHistory, !s.current && s.Copying:
 		node.State = status.Copying
 	case !s.current:
@@ -131,19 +132,25 @@ func (g *Group) Cluster(ctx context.Context) (status.Cluster, error) {
 
 func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
 	self := g.Status()
-	cluster := status.Cluster{ID: g.opts.Credentials.Cluster, Epoch: self.Epoch, Position: self.Position, Floor: self.Floor, Leader: g.name}
+	cluster := status.Cluster{
+		ID: g.opts.Credentials.Cluster, Epoch: self.Epoch, Position: self.Position, Floor: self.Floor, Leader: g.name,
+	}
 	err := g.leading(func(t *term) {
 		t.voters[g.name] = voterStatus{Node: self, at: time.Now()}
 		followers, problems := t.tracker.Describe(t.roster, g.settings.Load().limits(), t.now)
-		cluster.Nodes, cluster.Problems, cluster.FloorHeldBy = append(t.describeVoters(), followers...), problems, t.roster.HeldBy
-		cluster.UnixMilli, cluster.Transfers, cluster.Lost = time.Now().UnixMilli(), g.describeTransfers(t), t.tracker.Lost()
+		cluster.Nodes, cluster.Problems = append(t.describeVoters(), followers...), problems
+		cluster.FloorHeldBy, cluster.Lost = t.roster.HeldBy, t.tracker.Lost()
+		cluster.UnixMilli, cluster.Transfers = time.Now().UnixMilli(), g.describeTransfers(t)
 		if err := g.refusal(); err != nil {
 			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Contradicted, Detail: err.Error()})
 		}
 		for _, node := range cluster.Nodes {
-			if node.Suffrage != "" && (node.Age >= protocol.Silence || node.Age < 0 && time.Since(t.began) >= protocol.Silence) {
-				cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Silent, About: node.Name, Detail: fmt.Sprintf(
-					"the %s %s is not in touch with the leader; if it is gone for good, replace it", node.Suffrage, node.Name)})
+			silent := node.Age >= protocol.Silence || node.Age < 0 && time.Since(t.began) >= protocol.Silence
+			if node.Suffrage != "" && silent {
+				detail := fmt.Sprintf("the %s %s is not in touch with the leader; if it is gone for good, replace it",
+					node.Suffrage, node.Name)
+				problem := status.Problem{Kind: status.Silent, About: node.Name, Detail: detail}
+				cluster.Problems = append(cluster.Problems, problem)
 			}
 		}
 	})

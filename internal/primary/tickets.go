@@ -32,7 +32,8 @@ func (t *ticket) releaseLeases() {
 	}
 }
 
-// tickets shares one ticket among the writer, the link and the core, so a cargo is unpacked once, outside the core's lock.
+// tickets shares one ticket among the writer, the link and the core, so a cargo is unpacked once, outside the core's
+// lock.
 type tickets struct {
 	store    *store.Store
 	format   chunk.Format
@@ -220,8 +221,8 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command) (*s
 	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
 }
 
-// untilAnotherLeads ends a fetch once a voter other than its source has been elected. The source may be dead or slow, and
-// the log waits for the fetch, while the new leader has the chunks of all its entries.
+// untilAnotherLeads ends a fetch once a voter other than its source has been elected. The source may be dead or slow,
+// and the log waits for the fetch, while the new leader has the chunks of all its entries.
 func (g *Group) untilAnotherLeads(ctx context.Context, source string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	former := g.standing().Leader

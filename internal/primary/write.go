@@ -63,7 +63,8 @@ func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflo
 	w.time = time.Now()
 	data := w.encode()
 	if len(data) > reflog.MaxEntrySize {
-		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", reflog.ErrInvalid, len(data), reflog.MaxEntrySize)
+		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d",
+			reflog.ErrInvalid, len(data), reflog.MaxEntrySize)
 	}
 	if !w.makesRoom() {
 		if err := g.claimRoom(ctx, int64(len(data))); err != nil {

@@ -136,7 +136,9 @@ func TestAVoterFetchesWhatItPruned(t *testing.T) {
 			require.NoError(t, origin.set(doomed, chunktest.Commit{}))
 			r.agree(main)
 			others[1].stop()
-			_, err := pruned.store.Collect(t.Context(), store.CollectOptions{Floor: pruned.store.Head().Position, Full: true})
+			_, err := pruned.store.Collect(t.Context(), store.CollectOptions{
+				Floor: pruned.store.Head().Position, Full: true,
+			})
 			require.NoError(t, err)
 			view := pruned.store.View()
 			has, err := view.Has(orphan)

@@ -26,7 +26,10 @@ func TestAWriteOnALaggingVoterSeesWhatWasConfirmedBeforeIt(t *testing.T) {
 		{"INSERT INTO places VALUES (2, 'a')", "INSERT INTO places VALUES (2, 'b')", 0, duplicate},
 		{"DELETE FROM places WHERE id = 2", "INSERT INTO places VALUES (2, 'c')", 1, 0},
 		{"INSERT INTO places VALUES (3, 'a')", "DELETE FROM places WHERE id > 1", 2, 0},
-		{"INSERT INTO `atlas/source`.places VALUES (4, 'd')", "INSERT INTO places SELECT * FROM `atlas/source`.places", 1, 0},
+		{
+			"INSERT INTO `atlas/source`.places VALUES (4, 'd')",
+			"INSERT INTO places SELECT * FROM `atlas/source`.places", 1, 0,
+		},
 		{"CALL dolt_branch('new')", "CALL dolt_branch('-D', 'new')", 0, 0},
 		{"INSERT INTO places VALUES (5, 'e')", "CALL dolt_branch('copy', 'main')", 0, 0},
 	} {
@@ -42,6 +45,7 @@ func TestAWriteOnALaggingVoterSeesWhatWasConfirmedBeforeIt(t *testing.T) {
 		require.Equal(t, c.affected, affected, c.then)
 	}
 	var names string
-	require.NoError(t, a.primary.QueryRowContext(r.ctx, "SELECT GROUP_CONCAT(name ORDER BY id) FROM `atlas/copy`.places").Scan(&names))
+	require.NoError(t, a.primary.QueryRowContext(r.ctx, "SELECT GROUP_CONCAT(name ORDER BY id) FROM "+
+		"`atlas/copy`.places").Scan(&names))
 	require.Equal(t, "ab,d,e", names)
 }

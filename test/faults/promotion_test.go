@@ -34,7 +34,9 @@ func (r *rig) promote(n *localcluster.Node) (plan operate.Promotion) {
 func (r *rig) awaitSound(at checker.Position, nodes ...*localcluster.Node) {
 	r.t.Helper()
 	for _, n := range nodes {
-		r.awaitStatus(n, "is whole", func(s status.Node) bool { return checker.Position(s.Whole) >= at && s.Oldest <= s.Floor })
+		r.awaitStatus(n, "is whole", func(s status.Node) bool {
+			return checker.Position(s.Whole) >= at && s.Oldest <= s.Floor
+		})
 		r.await(n.Name+" has a sound disk", func(ctx context.Context) error {
 			verified, err := n.Client.Verify(ctx, nil)
 			require.Empty(r.t, verified.Problems, n.Name)
@@ -85,7 +87,9 @@ func TestPromoteWhileACommitIsOnItsWay(t *testing.T) {
 			a.touch(kept)
 			last := a.exec("CALL dolt_branch('-D', 'doomed')")
 			for _, n := range followers {
-				r.awaitStatus(n, "shows the delete", func(s status.Node) bool { return checker.Position(s.Position) == last })
+				r.awaitStatus(n, "shows the delete", func(s status.Node) bool {
+					return checker.Position(s.Position) == last
+				})
 			}
 			if c.lucky != "" {
 				r.awaitSound(last, r.Node(c.lucky))
@@ -125,14 +129,17 @@ func TestPromoteWhileACommitIsOnItsWay(t *testing.T) {
 					require.NoError(t, err)
 					require.Equal(t, want, found, "%s on %s", branch, n.Name)
 				}
-				page, err := n.Client.Log(r.ctx, httpapi.LogQuery{After: reflog.Position(last), Epoch: new(uint64(0)), Limit: 1})
+				page, err := n.Client.Log(r.ctx, httpapi.LogQuery{
+					After: reflog.Position(last), Epoch: new(uint64(0)), Limit: 1,
+				})
 				require.NoError(t, err)
 				require.False(t, page.Events[0].Resync, n.Name)
 				require.Len(t, page.Events[0].Changes, len(plan.LostRefs))
 			}
 
 			for _, n := range followers {
-				if _, err := n.Client.Log(r.ctx, httpapi.LogQuery{After: reflog.Position(last), Rows: true}); c.lucky == "" {
+				if _, err := n.Client.Log(r.ctx, httpapi.LogQuery{After: reflog.Position(last),
+					Rows: true}); c.lucky == "" {
 					requireHTTPStatus(t, http.StatusConflict, err)
 				}
 			}
@@ -186,7 +193,8 @@ func TestTwoPromotionsNeverShareAnIdentity(t *testing.T) {
 		require.NoError(t, err, "a cursor from before both promotions")
 		db := r.sql(n, "")
 		readFrom := func(epoch uint64, position checker.Position) error {
-			_, err := db.ExecContext(r.ctx, "SET @@relaychain_min_epoch = ?, @@relaychain_min_position = ?", epoch, position)
+			_, err := db.ExecContext(r.ctx, "SET @@relaychain_min_epoch = ?, @@relaychain_min_position = ?", epoch,
+				position)
 			require.NoError(t, err)
 			return db.QueryRowContext(r.ctx, "SELECT COUNT(*) FROM atlas.places").Scan(new(int))
 		}

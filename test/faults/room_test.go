@@ -141,7 +141,8 @@ func TestFullVotersRefuseWritesAndGoOnDeleting(t *testing.T) {
 	}
 }
 
-// openWithHistory returns three voters whose log has megabytes that no ref reaches, and a relay that was away meanwhile.
+// openWithHistory returns three voters whose log has megabytes that no ref reaches, and a relay that was away
+// meanwhile.
 func openWithHistory(t *testing.T) (r *rig, away *localcluster.Node, last checker.Position) {
 	r = open(t, shape(config.Overrides{"min_history": "1h"}, voters(threeVoters...), relay("away", threeVoters...)))
 	away, a := r.Node("away"), r.atlas(r.Node("p1"))
@@ -177,7 +178,9 @@ func TestNobodyWaitsForALogThatNoVoterHas(t *testing.T) {
 		heals = append(heals, r.spoil(n.Name, nil, bothWays(faultnet.Conditions{BytesPerSecond: 100 << 10})))
 		require.NoError(t, n.Start())
 		if n.Name == "p1" {
-			r.awaitStatus(n, "is copying", func(s status.Node) bool { return s.State == status.Copying && s.Position > 0 })
+			r.awaitStatus(n, "is copying", func(s status.Node) bool {
+				return s.State == status.Copying && s.Position > 0
+			})
 			_, err := n.Client.Seed(r.ctx, t.TempDir())
 			require.ErrorContains(t, err, "still copying")
 		}

@@ -51,7 +51,9 @@ func TestOnlyANodeThatIsDownIsLeftOutOfAPromotion(t *testing.T) {
 		require.NoError(t, err)
 		return plan.Objection()
 	}
-	node := answering(t, http.StatusUnauthorized, httpapi.Error{Status: http.StatusUnauthorized, Message: "access denied"})
+	node := answering(t, http.StatusUnauthorized, httpapi.Error{
+		Status: http.StatusUnauthorized, Message: "access denied",
+	})
 	assert.ErrorContains(t, objection(node.URL), "access denied")
 	assert.ErrorContains(t, objection("no port"), "not an address")
 	node.Close()

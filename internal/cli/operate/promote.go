@@ -69,7 +69,8 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 	for _, s := range plan.Survivors {
 		plan.Epoch, plan.Leader = max(plan.Epoch, s.Epoch+1), cmp.Or(plan.Leader, s.Leader)
 		if s.compare(self.Survivor) > 0 {
-			plan.Ahead, plan.Lost = append(plan.Ahead, s.Name), max(plan.Lost, uint64(s.Position-min(s.Position, self.Position)))
+			plan.Ahead = append(plan.Ahead, s.Name)
+			plan.Lost = max(plan.Lost, uint64(s.Position-min(s.Position, self.Position)))
 		}
 	}
 	return plan, nil
@@ -112,18 +113,19 @@ func (p Promotion) Objection() error {
 	}
 	for _, lost := range p.LostRefs {
 		if lost.Since == 0 {
-			return fmt.Errorf("%s had not finished copying %s/%s, which would be deleted; promote another node, or use --force",
-				p.Name, lost.Database, lost.Ref)
+			return fmt.Errorf("%s had not finished copying %s/%s, which would be deleted; "+
+				"promote another node, or use --force", p.Name, lost.Database, lost.Ref)
 		}
 		for _, s := range p.Survivors {
 			if !s.Lacking && s.Whole >= p.Position {
-				return fmt.Errorf("%s has the commit of %s/%s, but could not give it; promote it instead, or use --force",
-					s.Name, lost.Database, lost.Ref)
+				return fmt.Errorf("%s has the commit of %s/%s, but could not give it; "+
+					"promote it instead, or use --force", s.Name, lost.Database, lost.Ref)
 			}
 		}
 	}
 	if s, found := p.Unasked(); found {
-		return fmt.Errorf("%s may be running, and could not be asked what it has (%s); correct that, or use --force", s.Name, s.Error)
+		return fmt.Errorf("%s may be running, and could not be asked what it has (%s); correct that, or use --force",
+			s.Name, s.Error)
 	}
 	return nil
 }
@@ -198,14 +200,16 @@ func (s Stopped) Promote(ctx context.Context, aboveEpoch uint64) (uint64, error)
 		return mark.Epoch.Number, err
 	}
 	if s.Dir == "" {
-		return 0, errors.New("a follower needs a primary's certificate: name the directory with the cluster's authority in --dir")
+		return 0, errors.New("a follower needs a primary's certificate: name the directory with the cluster's " +
+			"authority in --dir")
 	}
 	authority, err := s.Dir.Authority()
 	if err != nil {
 		return 0, err
 	}
 	if authority.Cluster != s.Node.ClusterID() {
-		return 0, fmt.Errorf("%s holds the authority of cluster %s, but the node is of %s", s.Dir, authority.Cluster, s.Node.ClusterID())
+		return 0, fmt.Errorf("%s holds the authority of cluster %s, but the node is of %s",
+			s.Dir, authority.Cluster, s.Node.ClusterID())
 	}
 	secret, err := authority.GroupSecret()
 	if err != nil {

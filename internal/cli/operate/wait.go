@@ -47,7 +47,9 @@ func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(
 			if spread.Done {
 				return spread, nil
 			}
-			progress(httpapi.Progress{Done: uint64(spread.Reached), Total: uint64(spread.Reached + len(spread.Lacking))})
+			progress(httpapi.Progress{
+				Done: uint64(spread.Reached), Total: uint64(spread.Reached + len(spread.Lacking)),
+			})
 		case unseen == nil || ctx.Err() != nil:
 		case err == nil:
 			unseen = fmt.Errorf("%s cannot reach the leader", s.Node.Name)

@@ -26,7 +26,11 @@ func TestTheFirstEntryOfAnEpochKeepsItsParentAndWhatWasLost(t *testing.T) {
 	head := reflog.Head{Mark: reflog.Mark{Epoch: reflog.Epoch{Number: 2, Start: 3}, Position: 9}}
 	require.True(t, head.Epoch.Follows(1), "an epoch that an earlier release counted")
 	loss := reflog.Loss{Targets: []chunk.Addr{{1}, {2}}, Changes: []reflog.Change{
-		{Ref: reflog.Ref{Database: "d", Name: "b"}, Incarnation: 4, Kind: reflog.Force, Old: chunk.Addr{2}, New: chunk.Addr{3}},
+		{
+			Ref: reflog.Ref{
+				Database: "d", Name: "b",
+			}, Incarnation: 4, Kind: reflog.Force, Old: chunk.Addr{2}, New: chunk.Addr{3},
+		},
 	}}
 	entry := reflog.BeginEpoch(head, reflog.NextEpoch(2, time.Now()), loss, time.Now())
 	reflog.NewSealer([]byte("secret")).Seal(entry)

@@ -43,7 +43,9 @@ func (p *pendingCommands) find(id ID, run uint64) (int, bool) {
 	if id.Run != run {
 		return 0, false
 	}
-	return slices.BinarySearchFunc(p.list, id.Seq, func(c *pendingCommand, seq uint64) int { return cmp.Compare(c.ID.Seq, seq) })
+	return slices.BinarySearchFunc(p.list, id.Seq, func(c *pendingCommand, seq uint64) int {
+		return cmp.Compare(c.ID.Seq, seq)
+	})
 }
 
 func (p *pendingCommands) remove(id ID, run uint64) *pendingCommand {
@@ -174,7 +176,9 @@ func (c *Core) receiveProposal(from string, proposal *Proposal) {
 
 func (c *Core) proposeParked() {
 	if r := c.reign; r != nil {
-		r.parked = slices.DeleteFunc(r.parked, func(p parked) bool { return c.reign != r || c.now > p.until || c.propose(p) })
+		r.parked = slices.DeleteFunc(r.parked, func(p parked) bool {
+			return c.reign != r || c.now > p.until || c.propose(p)
+		})
 	}
 }
 

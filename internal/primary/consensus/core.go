@@ -292,7 +292,8 @@ func (c *Core) send(to string, m Message) {
 	c.host.Send(to, m)
 }
 
-// SetLacksHistory keeps a learner from its vote, and so keeps the member that it replaces, while the host has more to copy.
+// SetLacksHistory keeps a learner from its vote, and so keeps the member that it replaces, while the host has more to
+// copy.
 func (c *Core) SetLacksHistory(lacks bool) { c.lacksHistory = lacks }
 
 func (c *Core) learn(name string) { c.names[idOf(name)] = name }

@@ -21,7 +21,8 @@ const (
 	silenceTicks = 10
 	// turnTicks is enough for the voter before to have asked for votes, at 80 ms round trips.
 	turnTicks = 3
-	// retryTicks doubles with every third failure, up to maxDoublings times, so that slow disks and links get their time.
+	// retryTicks doubles with every third failure, up to maxDoublings times, so that slow disks and links get their
+	// time.
 	retryTicks   = 5
 	maxDoublings = 3
 )

@@ -69,13 +69,16 @@ func (c *Core) receiveHeartbeat(from string, m *pb.Message) {
 	if m.GetCommit() > acked {
 		c.send(from, Message{Forgot: true})
 	}
-	c.step(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Context: m.Context, Commit: new(min(m.GetCommit(), acked))})
+	c.step(&pb.Message{
+		Type: m.Type, From: m.From, To: m.To, Term: m.Term, Context: m.Context, Commit: new(min(m.GetCommit(), acked)),
+	})
 }
 
 func (c *Core) hold(m *pb.Message) {
 	g := &c.gate
 	g.held = slices.DeleteFunc(g.held, func(old *pb.Message) bool {
-		return old.GetTerm() < m.GetTerm() || old.GetIndex() >= m.GetIndex() && (len(m.Entries) > 0 || len(old.Entries) == 0)
+		return old.GetTerm() < m.GetTerm() ||
+			old.GetIndex() >= m.GetIndex() && (len(m.Entries) > 0 || len(old.Entries) == 0)
 	})
 	if len(g.held) < maxHeld {
 		g.held = append(g.held, m)
@@ -113,7 +116,8 @@ func (c *Core) openGate() {
 
 // appendable counts the leading entries of m that Raft may see.
 func (c *Core) appendable(m *pb.Message, commit uint64) int {
-	if m.GetTerm() < c.state.Term || m.GetIndex() < c.state.Commit || !c.log.has(Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+	if m.GetTerm() < c.state.Term || m.GetIndex() < c.state.Commit ||
+		!c.log.has(Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return len(m.Entries) // Raft will take none of them
 	}
 	if c.backlogged() && c.checkpoint.Applied.Index < c.state.Commit {

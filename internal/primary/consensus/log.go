@@ -90,7 +90,8 @@ func (l *entryLog) load(applied Point, entries []*pb.Entry) bool {
 	switch first := entries[0].GetIndex(); {
 	case first == applied.Index+1:
 		l.append(entries)
-	case first <= applied.Index && applied.Index-first < uint64(len(entries)) && pointOf(entries[applied.Index-first]) == applied:
+	case first <= applied.Index && applied.Index-first < uint64(len(entries)) &&
+		pointOf(entries[applied.Index-first]) == applied:
 		l.base = pointOf(entries[0])
 		l.append(entries[1:])
 	default:
@@ -159,7 +160,9 @@ func (l *entryLog) bytesAfter(index uint64) int64 {
 func (c *Core) Surplus(keep int64) (index uint64, bytes int64) {
 	l := &c.log
 	applied := int(c.checkpoint.Applied.Index - l.base.Index)
-	index = l.base.Index + uint64(sort.Search(applied, func(i int) bool { return l.bytesAfter(l.base.Index+uint64(i)+1) < keep }))
+	index = l.base.Index + uint64(sort.Search(applied, func(i int) bool {
+		return l.bytesAfter(l.base.Index+uint64(i)+1) < keep
+	}))
 	return index, l.bytesAfter(l.base.Index) - l.bytesAfter(index)
 }
 

@@ -176,7 +176,8 @@ func (c *Core) checkRemoval(name string) (refusal string) {
 		}
 	}
 	if live <= len(voters)/2 {
-		return fmt.Sprintf("without %s, only %d of %d voters would be in touch, which is no majority", name, live, len(voters))
+		return fmt.Sprintf("without %s, only %d of %d voters would be in touch, which is no majority",
+			name, live, len(voters))
 	}
 	return ""
 }

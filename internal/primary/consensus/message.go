@@ -163,7 +163,9 @@ func decodeCommand(data []byte) Command {
 	if len(data) < idSize {
 		return Command{}
 	}
-	return Command{ID: ID{Run: binary.LittleEndian.Uint64(data), Seq: binary.LittleEndian.Uint64(data[8:])}, Data: data[idSize:]}
+	return Command{
+		ID: ID{Run: binary.LittleEndian.Uint64(data), Seq: binary.LittleEndian.Uint64(data[8:])}, Data: data[idSize:],
+	}
 }
 
 // Decode reads an entry. One that makes no sense does nothing, alike on every voter.

@@ -11,7 +11,11 @@ func FuzzParseMessage(f *testing.F) {
 	command := Command{ID: ID{Run: 1, Seq: 2}, Data: []byte("data")}
 	for _, m := range []Message{
 		{Probe: 1}, {Answer: &Answer{Voters: []string{"a"}}}, {Proposal: &Proposal{Command: command}},
-		{Raft: &pb.Message{Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Index: new(uint64(1)), Data: command.encode()}}}},
+		{
+			Raft: &pb.Message{
+				Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Index: new(uint64(1)), Data: command.encode()}},
+			},
+		},
 	} {
 		data, err := m.Append(nil)
 		require.NoError(f, err)

@@ -44,7 +44,8 @@ func (c *Core) mayRead() bool {
 
 func (c *Core) askRead() {
 	r := &c.reads
-	if r.wanted <= r.answered || c.leader == "" || r.inFlight && c.now-r.askedAt < rereadTicks || c.reign != nil && !c.mayRead() {
+	if r.wanted <= r.answered || c.leader == "" || r.inFlight && c.now-r.askedAt < rereadTicks ||
+		c.reign != nil && !c.mayRead() {
 		return
 	}
 	r.asked++
@@ -63,7 +64,8 @@ func (c *Core) noteReads(states []raft.ReadState) {
 		}
 		if round := binary.LittleEndian.Uint64(s.RequestCtx[8:]); round > r.answered {
 			r.answered, r.inFlight = round, r.inFlight && round < r.asked
-			r.waiting = append(r.waiting[:min(len(r.waiting), maxWaitingReads)], answeredRead{round: round, index: s.Index})
+			r.waiting = r.waiting[:min(len(r.waiting), maxWaitingReads)]
+			r.waiting = append(r.waiting, answeredRead{round: round, index: s.Index})
 		}
 	}
 	c.confirmReads()

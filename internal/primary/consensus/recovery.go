@@ -29,7 +29,8 @@ type recovery struct {
 
 const (
 	probeTicks = 2
-	// formerTicks is how long a voter waits for former members that are still configured, in case they have become members again.
+	// formerTicks is how long a voter waits for former members that are still configured, in case they have become
+	// members again.
 	formerTicks = 20
 )
 
@@ -68,7 +69,10 @@ func (c *Core) answer(to string, run uint64) {
 }
 
 func (c *Core) ownAnswer() *Answer {
-	a := &Answer{Term: c.state.Term, Applied: c.checkpoint.Applied.Index, Voters: c.checkpoint.Voters(), Former: c.checkpoint.Former}
+	a := &Answer{
+		Term: c.state.Term, Applied: c.checkpoint.Applied.Index, Voters: c.checkpoint.Voters(),
+		Former: c.checkpoint.Former,
+	}
 	if c.state.Sound { // otherwise this is the disk that was lost, and it cannot stand
 		a.Last = c.log.last()
 	}
@@ -174,7 +178,9 @@ func (c *Core) witnesses() (voters []string, latest *Answer) {
 	voters = slices.Clone(latest.Voters)
 	for i := 0; i < len(voters); i++ {
 		if a := answers[voters[i]]; a != nil {
-			voters = append(voters, slices.DeleteFunc(slices.Clone(a.Coming), func(name string) bool { return slices.Contains(voters, name) })...)
+			voters = append(voters, slices.DeleteFunc(slices.Clone(a.Coming), func(name string) bool {
+				return slices.Contains(voters, name)
+			})...)
 		}
 	}
 	return voters, latest

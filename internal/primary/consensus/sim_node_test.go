@@ -72,7 +72,8 @@ func (n *simNode) start() {
 	if n.disk.blobs == nil {
 		n.disk.blobs = map[uint64]bool{}
 	}
-	n.machine, n.leases, n.swaps, n.reads = n.disk.machine, map[uint64]int{}, map[ID]*operation{}, map[uint64][]*operation{}
+	n.machine, n.leases, n.swaps, n.reads = n.disk.machine, map[uint64]int{}, map[ID]*operation{},
+		map[uint64][]*operation{}
 	var peers []string
 	for _, peer := range n.nodes {
 		peers = append(peers, peer.name)
@@ -143,7 +144,9 @@ func (n *simNode) flush() {
 	// would lose the outcomes of the writes that it covers.
 	keep := int64(shortTail)
 	if !n.healed {
-		maps.DeleteFunc(n.disk.blobs, func(blob uint64, _ bool) bool { return blob != n.machine.blob && n.leases[blob] == 0 })
+		maps.DeleteFunc(n.disk.blobs, func(blob uint64, _ bool) bool {
+			return blob != n.machine.blob && n.leases[blob] == 0
+		})
 		keep = pick[int64](n.world, 0, shortTail, 50000)
 	}
 	index, _ := n.core.Surplus(keep)
@@ -247,7 +250,8 @@ func (n *simNode) applyEntry(e Committed) {
 func (n *simNode) snapshot(from *simNode, atLeast uint64) bool {
 	theirs := from.machine
 	if !n.connected(n, from) || theirs.Group.IsZero() || theirs.Applied.Index < atLeast ||
-		theirs.Applied.Index < n.machine.Applied.Index && theirs.register != n.machine.register || !n.fetch(from, theirs.blob) {
+		theirs.Applied.Index < n.machine.Applied.Index && theirs.register != n.machine.register ||
+		!n.fetch(from, theirs.blob) {
 		return false
 	}
 	n.machine, n.disk.machine = theirs, theirs
@@ -271,7 +275,8 @@ func (n *simNode) Confirm(round uint64) {
 		}
 		for _, op := range n.reads[earlier] {
 			if n.machine.Applied.Index < op.index && n.machine.register != n.states[op.index] {
-				violated("stale read: %s is at index %d, and %d was applied before it began", n.name, n.machine.Applied.Index, op.index)
+				violated("stale read: %s is at index %d, and %d was applied before it began", n.name,
+					n.machine.Applied.Index, op.index)
 			}
 			op.done, op.ended, op.found = true, n.now, n.machine.value
 			n.reached["read"]++

@@ -120,7 +120,8 @@ func (w *world) isolate(n *simNode, outage time.Duration) {
 	}
 }
 
-// rollBack gives a node an old disk, an empty one, or one without a Raft log or a store, as long as a majority keeps theirs.
+// rollBack gives a node an old disk, an empty one, or one without a Raft log or a store, as long as a majority keeps
+// theirs.
 func (w *world) rollBack(n *simNode) {
 	allowed := (len(w.membership().Voters()) - 1) / 2
 	if w.spares > 0 {
@@ -180,7 +181,8 @@ func (w *world) converge() {
 	settled := w.runUntil(healingTime, func() bool {
 		return !slices.ContainsFunc(w.membership().Members, func(m Member) bool {
 			n := w.node(m.Name)
-			return m.Learner || m.Replaces != "" || n.core == nil || !n.core.fit() || n.core.leader == "" || n.machine.Applied.Index < w.last
+			return m.Learner || m.Replaces != "" || n.core == nil || !n.core.fit() || n.core.leader == "" ||
+				n.machine.Applied.Index < w.last
 		})
 	})
 	if !settled {
@@ -207,8 +209,10 @@ func (n *simNode) describe() string {
 	if c == nil {
 		return fmt.Sprintf("%s: down, forgetful %t", n.name, n.forgetful)
 	}
-	return fmt.Sprintf("%s: term %d leader %q log %v..%v commit %d applied %d bound %v voters %v doubting %t sound %t forgetful %t",
-		n.name, c.state.Term, c.leader, c.log.base, c.log.last(), c.state.Commit, c.checkpoint.Applied.Index, c.recovery.bound,
+	return fmt.Sprintf("%s: term %d leader %q log %v..%v commit %d applied %d bound %v voters %v doubting %t sound "+
+		"%t forgetful %t",
+		n.name, c.state.Term, c.leader, c.log.base, c.log.last(), c.state.Commit, c.checkpoint.Applied.Index,
+		c.recovery.bound,
 		c.checkpoint.Voters(), c.node == nil, c.state.Sound, n.forgetful)
 }
 
@@ -252,7 +256,8 @@ func TestSimulation(t *testing.T) {
 	workers.Wait()
 	t.Log(reached)
 	if *seeds >= 100 && !t.Failed() {
-		for _, path := range []string{"swap", "read", "fetch", "snapshot", "membership", "progress reset", "old disk", "empty disk"} {
+		for _, path := range []string{"swap", "read", "fetch", "snapshot", "membership", "progress reset", "old disk",
+			"empty disk"} {
 			assert.Positive(t, reached[path], path)
 		}
 	}
@@ -362,7 +367,8 @@ func TestFailover(t *testing.T) {
 			times = append(times, op.ended-op.began)
 		}
 		slices.Sort(times)
-		t.Logf("%s: median %s, p99 %s, worst %s", c.name, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+		t.Logf("%s: median %s, p99 %s, worst %s", c.name, times[len(times)/2], times[len(times)*99/100],
+			times[len(times)-1])
 		assert.Less(t, times[len(times)-1], c.limit, c.name)
 	}
 }

@@ -57,7 +57,8 @@ func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(ch
 func newWorld(seed uint64, adjust func(*scenario)) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}, last: 1,
-		history: map[uint64]Committed{}, states: map[uint64]register{}, byValue: map[uint64]*operation{}, reached: map[string]int{},
+		history: map[uint64]Committed{}, states: map[uint64]register{}, byValue: map[uint64]*operation{},
+		reached: map[string]int{},
 	}
 	const ms = time.Millisecond
 	w.scenario = scenario{
@@ -206,8 +207,11 @@ func (w *world) checkSaved(e Committed) {
 		voters, saved := membership.Voters(), 0
 		for _, name := range voters {
 			n := w.node(name)
-			logged := slices.ContainsFunc(n.disk.log.Entries, func(have *entry) bool { return pointOf(have) == e.Point })
-			if n.forgotAt >= e.Index-min(e.Index, forgetWindow) && n.forgotAt != 0 || n.forgetful || logged && n.disk.has(blobOf(e.Data)) {
+			logged := slices.ContainsFunc(n.disk.log.Entries, func(have *entry) bool {
+				return pointOf(have) == e.Point
+			})
+			if n.forgotAt >= e.Index-min(e.Index, forgetWindow) && n.forgotAt != 0 || n.forgetful ||
+				logged && n.disk.has(blobOf(e.Data)) {
 				saved++
 			}
 		}
@@ -230,7 +234,9 @@ func (w *world) checkLinearizable() {
 		}
 		// A swap whose outcome stayed unknown counts if it happened.
 		if op.done || op.value != 0 && op.index != 0 {
-			history = append(history, porcupine.Operation{Input: op.value, Output: op.found, Call: int64(op.began), Return: int64(ended)})
+			history = append(history, porcupine.Operation{
+				Input: op.value, Output: op.found, Call: int64(op.began), Return: int64(ended),
+			})
 		}
 	}
 	model := porcupine.Model{

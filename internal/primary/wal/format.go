@@ -122,7 +122,8 @@ func parseRecord(data []byte) (record consensus.Record, err error) {
 			first = r.Uvarint()
 		}
 		record.Entries = append(record.Entries, &pb.Entry{
-			Index: new(first + i), Term: new(r.Uvarint()), Type: new(pb.EntryType(r.Uvarint())), Data: bytes.Clone(r.Bytes()),
+			Index: new(first + i), Term: new(r.Uvarint()), Type: new(pb.EntryType(r.Uvarint())),
+			Data: bytes.Clone(r.Bytes()),
 		})
 	}
 	return record, r.Close()

@@ -23,7 +23,8 @@ func record(term, first uint64, count, size int) consensus.Record {
 	r := consensus.Record{State: consensus.State{Group: 7, Term: term, Vote: 3, Commit: first - 1, Sound: true}}
 	for i := range uint64(count) {
 		r.Entries = append(r.Entries, &pb.Entry{
-			Term: &term, Index: new(first + i), Type: pb.EntryNormal.Enum(), Data: bytes.Repeat([]byte{byte(first + i)}, size),
+			Term: &term, Index: new(first + i), Type: pb.EntryNormal.Enum(),
+			Data: bytes.Repeat([]byte{byte(first + i)}, size),
 		})
 	}
 	return r

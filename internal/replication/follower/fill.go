@@ -85,7 +85,8 @@ func (f *Follower) fillGaps(ctx context.Context) {
 	}
 }
 
-// watchFill reports a gap for which nothing has come for long. The wait may be in another node, so no error need show it.
+// watchFill reports a gap for which nothing has come for long. The wait may be in another node, so no error need show
+// it.
 func (f *Follower) watchFill(ctx context.Context) {
 	const patience = 5 * time.Second
 	stalled := &status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name + " shows a commit that no upstream " +

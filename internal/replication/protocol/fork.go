@@ -39,7 +39,8 @@ func (f *Follower) forked(u *upstream, epoch reflog.Epoch, at reflog.Position) {
 		u.name, epoch.Number, f.config.Self.Name, head.Epoch.Number, at)
 	if epoch.Number > head.Epoch.Number && f.outlived == nil {
 		f.outlived = &status.Problem{Kind: status.Fork, Detail: fmt.Sprintf(
-			"%s has entries up to %d that epoch %d, begun at %d, does not have: stop it, save what you need, empty its data directory and start it again",
+			"%s has entries up to %d that epoch %d, begun at %d, does not have: stop it, save what you need, empty "+
+				"its data directory and start it again",
 			f.config.Self.Name, head.Position, epoch.Number, epoch.Start)}
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// A voter must hear from a majority before it knows that its view is the latest. A write that is a transaction of its own
-// is planned and run meanwhile. In the rare case that its view was behind it runs again, as it would after a clash.
+// A voter must hear from a majority before it knows that its view is the latest. A write that is a transaction of its
+// own is planned and run meanwhile. In the rare case that its view was behind it runs again, as it would after a clash.
 
 // mayRunEarly picks the statements that leave no trace until they submit a change or give a result.
 func mayRunEarly(ast sqlparser.Statement) bool {
