@@ -45,6 +45,15 @@ The kernel still has no `netem`, so the benchmark carries the packets itself, be
 The price is that links need root, and that a starved forwarder adds jitter which no real link has. At a load of 50 on 32 cores, a clean link's p99 was anywhere from 45 to 160 ms.
 The fault tests keep the proxy, since it can damage a byte, and needs no root.
 
+`test/links/compare.sh lag` at `f165edc`, once, with all 13 clusters side by side at a load of 35 to 65. It has 6 relays, 12 replicas, links of 80 ms and Reno.
+Each cell is p50 / p99 in ms, of 1,000 one-row commits at five a second.
+
+| | `f165edc` | The same, `discover = false` | `5677a85` | PostgreSQL 15 |
+|---|---|---|---|---|
+| No loss | 46 / 62 | 86 / 101 | 86 / 99 | 85 / 94 |
+| 1% loss | 46 / 68 | 86 / 101 | 126 / 356 | 86 / 479 |
+| The same in bursts of 50 ms, and a relay that pauses for 200 ms | 47 / 97 | not run | 97 / 359 | 86 / 441 |
+
 ## Two yardsticks
 
 "One link's time for the bytes" flatters a build that sends more bytes. In the first runs of `editing`, the streaming code sent 53 MB where `1252a5d` sent 46, and new
