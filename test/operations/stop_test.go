@@ -29,7 +29,7 @@ func TestAStoppingReplicaWaitsForNoMachineThatIsLost(t *testing.T) {
 	require.NoError(t, primary.Pause())
 
 	db := connect(t, replica.DSN(""))
-	unread, err := db.Query(numbers + "SELECT REPEAT('x', 1000000) FROM n") //nolint:rowserrcheck // it is never read
+	unread, err := db.Query(numbers + "SELECT REPEAT('x', 1000000) FROM n")
 	require.NoError(t, err)
 	defer unread.Close()
 	failures := make(chan error)
