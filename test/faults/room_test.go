@@ -61,12 +61,13 @@ func (r *rig) awaitRecovered(at checker.Position, nodes ...*localcluster.Node) {
 
 func TestAVoterWithASmallDiskBacksOffAndRecovers(t *testing.T) {
 	for name, c := range map[string]struct {
-		importRows   int
-		leads, crash bool
+		importRows           int
+		leads, crash, paused bool
 	}{
 		"an import does not fit":      {importRows: 300_000},
 		"and it restarts meanwhile":   {importRows: 300_000, crash: true},
 		"small commits fill it":       {},
+		"they all come at once":       {paused: true},
 		"small commits fill a leader": {leads: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -80,7 +81,13 @@ func TestAVoterWithASmallDiskBacksOffAndRecovers(t *testing.T) {
 			}
 			a, big := r.atlas(r.Node("p3")), places{"big", 1, c.importRows}
 			a.load(big)
+			if c.paused {
+				require.NoError(t, small.Pause())
+			}
 			for round := range 250 {
+				if round == 120 { // the leader still has all that it missed in its Raft log
+					require.NoError(t, small.Resume())
+				}
 				_, err := a.addRows("big", 1000+round)
 				require.NoError(t, err, "two voters have room")
 			}
@@ -97,6 +104,7 @@ func TestAVoterWithASmallDiskBacksOffAndRecovers(t *testing.T) {
 			require.Less(t, downloaded, uint64(3*60<<20), "it downloads without pause")
 
 			r.awaitRecovered(a.drop(big), small)
+			require.NotContains(t, small.LogTail(200), "the store cannot write", "it took the last block")
 			r.Node("p2").Kill()
 			r.awaitWritable(small, "recovered")
 		})
