@@ -16,13 +16,13 @@ and voters put their room in their pings. The trials are `TestFullVotersRefuseWr
 |---|---|
 | Refuse unless a majority has room. A voter past half its margin sits out while the others have room | Two of three cases failed. When the others filled up too, it came back for what it had missed, and took the last block |
 | The same, but it stays out; count what waits in memory; ignore the copies of a collection | Two of three failed, now with no disk full. The wrong guess was that equal disks fill together. Each holds seconds of log and is collected out of step, so two always had room while the third was at its peak. That one sat out, and so stopped learning the floor that would have freed it |
-| **Any voter refuses, unless a majority has ample room** | No voter sat out. One write was refused just after the delete, during a collection, so a write now waits up to a second for room |
+| **Any voter refuses, unless a majority has ample room** | No voter sat out. One write was refused just after the delete, during a collection, so a write now waits up to two seconds for room |
 
 On a starved machine a voter's collection can still fall far enough behind for it to sit out. So pings carry the floor too.
 
 Looking at the disk ten times a second was not enough either. At a load of 400, a small voter took the last block in two cases of four.
-The cause was taken to be entries that came between two looks. So each look now gives the core a credit of bytes, and a leader that is short of
-room holds writes back until it has handed over.
+Entries came between two looks: pausing the voter for 120 commits gives the same wedge on any machine. So each look now gives the core a credit
+of bytes, and a leader that is short of room holds writes back until it has handed over. With the credit that case recovers, and without it not.
 
 The price is that one full voter stops writes when the others have under a quarter of their disks, or 1 GB, to spare.
 
