@@ -60,11 +60,14 @@ func (g *Group) reroute(edits ...func(*routing)) {
 	if g.standing().current {
 		route.Path, route.Staging = []string{g.name}, r.stagings
 	}
+	if oldest := g.store.Oldest(); oldest > route.Rules.Floor && uint64(oldest) == g.historyEnd.Load() {
+		route.Lost = oldest
+	}
 	if time.Since(r.bulletin.at) < protocol.Silence {
 		route.Claims = r.bulletin.Claims
 	}
 	sameStaging := func(a, b bundle.Notice) bool { return a.ID == b.ID }
-	if len(route.Path) != len(old.Path) || route.Writers != old.Writers ||
+	if len(route.Path) != len(old.Path) || route.Writers != old.Writers || route.Lost != old.Lost ||
 		route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
 		!route.Claims.Equal(old.Claims) || !slices.Equal(route.Feeders, old.Feeders) ||
 		!slices.EqualFunc(route.Staging, old.Staging, sameStaging) {

@@ -21,7 +21,7 @@ const (
 	steadyFor = 2 * time.Second
 	// longestAvoided bounds the time for which a parent that let the node down is passed over.
 	longestAvoided = time.Minute
-	// lostAfter is how long a voter must make no progress in fetching the old log before the node stops waiting for it.
+	// lostAfter is how long the node still waits for an old log that the voters lack, in case another node has it.
 	lostAfter = 15 * time.Second
 
 	// replayLimit is the longest log that an empty node replays rather than take a snapshot. It answers nothing until

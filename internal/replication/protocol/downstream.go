@@ -112,12 +112,8 @@ func (d *Downstream) Offer(now time.Duration, log Log, route Route) Offer {
 	} else {
 		d.feeders = route.Feeders
 	}
-	oldest := log.Oldest()
-	if isVoter := len(route.Path) == 1; isVoter && oldest > route.Rules.Floor {
-		route.Lost = oldest
-	}
 	return Offer{
 		Sequence: d.offers, At: now, Echo: d.echo, EchoHeld: now - d.echoAt,
-		Oldest: oldest, Head: log.Head().Mark, Subscription: d.subscription, Sent: d.sent, Route: route,
+		Oldest: log.Oldest(), Head: log.Head().Mark, Subscription: d.subscription, Sent: d.sent, Route: route,
 	}
 }

@@ -36,6 +36,7 @@ type Route struct {
 	// Lacking says that the sender does not hold all the data, and would pass requests for chunks on.
 	Lacking bool `cbor:",omitempty"`
 	// Lost, if not zero, is where the log of the voter at the start of Path begins, although the floor is lower.
+	// No voter that it is in touch with has more.
 	Lost reflog.Position `cbor:",omitempty"`
 	// Borrowed says that some node on Path follows an upstream that it does not list.
 	Borrowed bool `cbor:",omitempty"`
