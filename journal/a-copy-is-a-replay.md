@@ -65,6 +65,13 @@ The 3 MB crossed the link before the deletes were made.
 | `empty-replicas`: 40 under one relay, 30 MB, 100 branches. One copy takes 2.5 s | 108, 110, 104 | 7.8, 4.5, 5.4 |
 | `empty-tree`: 80 under 4 empty relays, 10 MB, 800 branches. The primary's two copies take 1.7 s | 57, 57, 56 | 4.8, 7.4, 8.2 |
 
+The first of those rows misses twice one copy's time in two runs of three, with about 1 s of starting up in each. With 60 MB and 1,000 branches at `6f8bb65`, at a load of 35 to 65,
+sixteen runs took 1.42 to 2.64 times one copy, with a median of 1.51. Two were over 2. In the one slow run that was traced, a replica stood still for 0.8 s and the chain behind it with it.
+The run of 2.64 was not traced.
+
+**A big commit.** 150 MB through three primaries, a relay and two replicas. The kernel counted 319 MB of writes on each of the six at `5677a85`. Now it counts 164 MB on five, and 319 on
+the primary that made the commit. All three runs agreed. The time of 520 MB to 240 replicas, and that of 1,000 empty replicas, need real machines and were not measured.
+
 ## Why 1,000 empty replicas took 170 s
 
 The guess was that empty nodes crowd onto the first relay that is ready. In a run of the tree above at `5677a85`, the four relays fed 20, 20, 21 and 25 nodes and sent 344 to 447 MB each,

@@ -219,3 +219,22 @@ func TestChunkThatNobodyHasEndsInDamage(t *testing.T) {
 	failPasses(hopelessPasses, fmt.Errorf("asked everyone: %w", ErrNoCopy))
 	require.ErrorIs(t, f.Stats().Damage, ErrCorrupt)
 }
+
+func TestVerifyReportsALostChunkOnlyIfItIsNeeded(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+		tree := f.origin.Tree(smallTree)
+		f.push("main", f.origin.Tree(smallTree))
+		f.push("side", tree)
+		if !needed {
+			f.drop("side")
+		}
+		require.NoError(t, f.Sync(t.Context()))
+		at := f.entry(tree.Chunks[0].Addr)
+		flip(t, disktest.Under(f.opts.FS), filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+1)
+		f.opts.Repair = func(context.Context, chunk.Addr) (chunk.Packed, error) { return nil, ErrNoCopy }
+		verified, err := f.Verify(t.Context(), nil)
+		require.NoError(t, err)
+		require.Equal(t, needed, len(verified.Problems) > 0, verified.Problems)
+	}
+}

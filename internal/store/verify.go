@@ -44,6 +44,7 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	v.checkRefs(ctx)
 	v.checkLog(ctx)
 	v.checkChunks(ctx)
+	v.checkLost(ctx)
 	if err := ctx.Err(); err != nil {
 		return v.result, err
 	}
@@ -62,6 +63,8 @@ type verifier struct {
 	progress func(done, total uint64)
 	mu       sync.Mutex
 	result   Verified
+	// lost has the damaged chunks that no other node has, with their errors.
+	lost map[chunk.Addr]error
 }
 
 func (v *verifier) report(problem error) {
@@ -184,7 +187,9 @@ func (v *verifier) checkBatch(ctx context.Context, batch []chunk.Addr) {
 	var size int64
 	for _, addr := range batch {
 		n, err := v.checkChunk(ctx, addr)
-		v.report(err)
+		if !v.noteLost(addr, err) {
+			v.report(err)
+		}
 		size += int64(n)
 	}
 	v.mu.Lock()
@@ -192,6 +197,36 @@ func (v *verifier) checkBatch(ctx context.Context, batch []chunk.Addr) {
 	v.result.Chunks, v.result.Bytes = v.result.Chunks+uint64(len(batch)), v.result.Bytes+size
 	if v.progress != nil {
 		v.progress(v.result.Chunks, v.view.state.chunkCount())
+	}
+}
+
+// noteLost puts off the judging of a chunk that cannot be repaired, and reports whether it did.
+func (v *verifier) noteLost(addr chunk.Addr, err error) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !errors.Is(err, ErrNoCopy) || len(v.lost) == manyAddrs {
+		return false
+	}
+	if v.lost == nil {
+		v.lost = map[chunk.Addr]error{}
+	}
+	v.lost[addr] = err
+	return true
+}
+
+// checkLost reports the lost chunks that survive a full pass. The others were garbage, which is why nobody had them.
+func (v *verifier) checkLost(ctx context.Context) {
+	if len(v.lost) == 0 {
+		return
+	}
+	s := v.view.store
+	_, _ = s.Collect(ctx, CollectOptions{Full: true}) // if it fails, the chunks stay and are reported
+	after := s.View()
+	defer after.Release()
+	for addr, problem := range v.lost {
+		if present, err := after.Has(addr); present || err != nil {
+			v.report(problem)
+		}
 	}
 }
 
