@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -90,6 +91,11 @@ func (s *Shipment) download() error {
 		// better one.
 		if errors.Is(err, errGone) && (own != nil || s.landedPosition() != 0) ||
 			time.Since(progressAt) >= stallPatience {
+			return err
+		}
+		// A node that has left the source of its copy asks the next one for the commits that are still missing.
+		current := s.x.sources.Load().addresses
+		if s.IsCopy && own != nil && len(current) > 0 && !slices.Contains(current, own.addresses[0]) {
 			return err
 		}
 		if !errors.Is(err, errRerouted) && !parallel.Sleep(s.life, retryInterval) {
