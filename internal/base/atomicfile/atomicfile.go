@@ -36,3 +36,15 @@ func SyncDir(path string) error {
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
+
+// Anonymous returns a file without a name on the disk of dir. Closing it, or the end of the process, frees its space.
+func Anonymous(dir string) (*os.File, error) {
+	file, err := os.CreateTemp(dir, "anonymous-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

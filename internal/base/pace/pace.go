@@ -1,7 +1,7 @@
-// Package pace breaks long work that nobody waits for into moments, so that requests need not queue behind it.
+// Package pace makes long background work pause often, so that requests need not queue behind it.
 //
-// Neither scheduler does that soon enough. Go lets a goroutine keep its processor for 10 ms, and does not look at the
-// network after runtime.Gosched; Linux lets a thread keep its core for some 3 ms. Only a sleep gives way to both.
+// The schedulers step in too late. Go lets a goroutine keep its processor for 10 ms, and does not look at the network
+// after runtime.Gosched; Linux lets a thread keep its core for some 3 ms. Only a sleep gives way under both.
 package pace
 
 import (
@@ -31,7 +31,8 @@ func (p *Pacer) Step() {
 	if p == nil {
 		return
 	}
-	if p.steps++; p.steps%stepsPerLook != 0 || time.Since(p.resumed) < p.workTime {
+	p.steps++
+	if p.steps%stepsPerLook != 0 || time.Since(p.resumed) < p.workTime {
 		return
 	}
 	paused := time.Now()
@@ -44,7 +45,8 @@ func (p *Pacer) Step() {
 func Each[T any](p *Pacer, sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for item, err := range sequence {
-			if p.Step(); !yield(item, err) {
+			p.Step()
+			if !yield(item, err) {
 				return
 			}
 		}

@@ -17,7 +17,8 @@ func work(p *pace.Pacer, steps int) (total, longest time.Duration) {
 		time.Sleep(5 * time.Microsecond)
 		before := time.Now()
 		longest = max(longest, before.Sub(resumed))
-		if p.Step(); time.Since(before) > 0 {
+		p.Step()
+		if time.Since(before) > 0 {
 			resumed = time.Now()
 		}
 	}

@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 )
 
-// maxHelpers is for one call. More would seldom shorten it, as each takes some microseconds to wake.
+// maxHelpers bounds the goroutines that help the caller of Each. More would seldom pay, as each is slow to wake.
 const maxHelpers = 3
 
-// maxBulkHelpers is for a call whose pieces each take milliseconds or more.
+// maxBulkHelpers is that bound for EachInBulk, whose pieces each take milliseconds or more.
 const maxBulkHelpers = 11
 
-// helpers counts those of all calls, since they share the process's cores.
+// helpers counts the helping goroutines of all calls, since they share the process's cores.
 var helpers atomic.Int64
 
 // Ways is the most goroutines that one call of Each uses.
@@ -83,7 +83,7 @@ func (j *job) next() bool {
 	return true
 }
 
-// call keeps a panic from ending the process, which on a statement's own goroutine would fail only the statement.
+// call turns a panic into an error. On a helper it would end the process, where it should fail only one statement.
 func (j *job) call(i int) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {

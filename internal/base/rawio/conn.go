@@ -1,6 +1,6 @@
 // Package rawio makes system calls that cannot block without telling Go's scheduler.
 //
-// An ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs until the process is idle again.
+// An ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs until the process is idle.
 // A process that handles one small request at a time pays for that on each, with about three context switches.
 // One ordinary call on a request's path is enough to bring them back.
 package rawio
@@ -70,7 +70,8 @@ type transfer struct {
 func (t *transfer) try(fd uintptr) bool {
 	for {
 		n, _, errno := syscall.RawSyscall(t.call, fd, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)))
-		if t.errno = errno; errno == 0 {
+		t.errno = errno
+		if errno == 0 {
 			t.moved = int(n)
 		}
 		if errno != syscall.EINTR {

@@ -14,6 +14,7 @@ func ReadCached(fd uintptr, p []byte, offset int64) bool {
 	}
 	vector := unix.Iovec{Base: &p[0]}
 	vector.SetLen(len(p))
-	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1,
+		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return errno == 0 && int(n) == len(p)
 }

@@ -81,13 +81,15 @@ func Decode[T any](text []byte, into *T) error {
 	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return &Error{line, strings.Join(unknown.Errors[0].Key(), "."), "unknown key; correct or remove it (docs/settings.md lists the keys)"}
+		key := strings.Join(unknown.Errors[0].Key(), ".")
+		return &Error{line, key, "unknown key; correct or remove it (docs/settings.md lists the keys)"}
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
 		return &Error{line, strings.Join(bad.Key(), "."), strings.TrimPrefix(bad.Error(), "toml: ")}
 	}
-	// The library does not place the error of a type that reads text, when it is given a number: hold = 30.
+	// The library gives no line when a type that reads text meets a number, as in hold = 30. So search for the shortest
+	// start of the file that has the same error.
 	lines := bytes.SplitAfter(text, []byte("\n"))
 	at := sort.Search(len(lines)-1, func(i int) bool {
 		early := decode(bytes.Join(lines[:i+1], nil), new(T))

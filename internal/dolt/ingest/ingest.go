@@ -1,8 +1,9 @@
 // Package ingest makes one log entry of ref changes that were decided outside the cluster, by a push or a mirror's
 // source.
 //
-// Such changes know nothing of incarnations. What stands in for them is a position: the changes are accepted only if
-// none of their refs has changed since, so they cannot land on a namesake or revive a deleted branch.
+// Their writers know nothing of incarnations, so a write names the position at which its writer saw the refs. It is
+// accepted only if none of its refs has changed since. So it cannot revive a deleted branch, or change a new branch
+// that has an old one's name.
 package ingest
 
 import (
@@ -54,9 +55,9 @@ type Write struct {
 	Moves []Move
 	// Source has the chunks that the node lacks.
 	Source Source
-	// Withheld, if set, picks chunks of the node that the writer may not build on without bringing them.
+	// Withheld, if set, is true for a chunk that the writer must bring even if the node has it.
 	Withheld func(chunk.Addr) (bool, error)
-	// Mirror is as in ledger.Proposal.
+	// Mirror is as in reflog.Proposal.
 	Mirror string
 	// Properties are given these texts in the same entry. An empty one is unset.
 	Properties map[property.Property]string
@@ -180,7 +181,8 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 		if state.Target != move.From {
 			return nil, ErrChanged
 		}
-		if name, _ := refname.Short(move.Ref); !state.Exists() {
+		if !state.Exists() {
+			name, _ := refname.Short(move.Ref)
 			if err := refname.Check(name); err != nil {
 				return nil, fmt.Errorf("%w: %w", reflog.ErrInvalid, err)
 			}
@@ -212,7 +214,7 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 	})
 }
 
-// supplier gives what a view lacks. A chunk that came to the node later is not held by the view, and may be collected.
+// supplier fetches all that the view lacks, even if the node has it now: only the view's chunks cannot be collected.
 func (w *Write) supplier(view repo.View) chunk.Supplier {
 	return chunk.Supplier{
 		Progress: w.Progress,

@@ -9,9 +9,8 @@ import (
 
 const stampVersion = 1
 
-// Stamp says where and when a node made a root for Dolt clients. It makes the root a version: without it, creating and
-// deleting a branch would bring an earlier root back. It is the trailer of the root's chunk, where no Dolt command sees
-// it.
+// Stamp says where and when a node made a root for Dolt clients. It gives each position a root of its own: without it,
+// creating and deleting a branch would bring an earlier root back. It trails the root's chunk, unseen by Dolt.
 type Stamp struct {
 	Version  int    `json:"version"`
 	Database string `json:"database"`

@@ -31,7 +31,7 @@ type capture struct {
 	last journal.Root
 	// ahead is the part that was read while the last one was submitted, or nil.
 	ahead *journalPart
-	// goal is a size that the journal had at some time, and that the mirror has yet to reach.
+	// goal is a size that the journal was seen to have, and that the mirror has yet to reach. It measures the lag.
 	goal struct {
 		size int64
 		seen time.Time
@@ -184,10 +184,9 @@ func breaksCapture(err error) bool {
 	return false
 }
 
-// landing picks the state to compare the database with, and the cursor that it is then to have. It is given the
-// source's present state, which it returns if there is no journal to go on in.
-//
-// That state was read before the journal is looked for. So if there is none, any later journal begins at or after it.
+// landing picks the source's state that the database is to be made equal to, and the cursor for that state. It prefers
+// a root in the journal, from which replay can go on. If there is no journal, it picks the present state. That must
+// have been read before the call, so that any journal which begins later follows from it.
 func (c *copier) landing(ctx context.Context, was cursor, present *synced) (*synced, cursor, error) {
 	server, isServer := c.store.(*client)
 	if !isServer || present.stamp.Version != 0 || time.Now().Before(c.shunJournalUntil) {

@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// claim is a source's hold on a database, as the primary group records it.
+// claim is the primary group's record that a source owns a database, which nobody else may then write.
 type claim struct {
 	source Source
 	// follow is false while a command copies, and true once the leader is to go on by itself.
@@ -20,7 +20,7 @@ const (
 	pausedPrefix = "paused "
 )
 
-// record includes the sealed password, which a new leader needs.
+// record is the claim as text. It includes the encrypted password, which a new leader needs.
 func (c claim) record() string {
 	if c.pause != "" {
 		return pausedPrefix + c.source.url.String() + " " + c.pause

@@ -88,7 +88,7 @@ func dial(u url.URL) (*client, error) {
 	return c, nil
 }
 
-// followRedirect keeps a download's URL, which is a credential, from the host that it leads to.
+// followRedirect drops the Referer header, since a download's URL is a credential that the next host must not see.
 func followRedirect(next *http.Request, before []*http.Request) error {
 	if len(before) > maxRedirects {
 		return http.ErrUseLastResponse
@@ -109,7 +109,11 @@ func (c *client) authorized(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, "authorization", c.authorization)
 }
 
+// callFailed shortens the error of a gRPC call, if any, and marks it as transient if another try may succeed.
 func callFailed(err error) error {
+	if err == nil {
+		return nil
+	}
 	refusal := status.Convert(err)
 	err = fmt.Errorf("%s: %.500s", refusal.Code(), refusal.Message())
 	if refusal.Code() == codes.Unavailable || refusal.Code() == codes.ResourceExhausted {
@@ -155,7 +159,12 @@ func (c *client) askRoot(ctx context.Context) (chunk.Addr, error) {
 func (c *client) Lacks(ctx context.Context, addrs []chunk.Addr) (map[chunk.Addr]bool, error) {
 	absent := make(map[chunk.Addr]bool)
 	for part := range slices.Chunk(addrs, addrsPerCall) {
-		reply, err := withRetries(ctx, func() (*remotesapi.HasReply, error) { return c.askHas(ctx, part) })
+		reply, err := withRetries(ctx, func() (*remotesapi.HasReply, error) {
+			ctx, cancel := context.WithTimeout(c.authorized(ctx), callTimeout)
+			defer cancel()
+			reply, err := c.rpc.HasChunks(ctx, c.about(part))
+			return reply, callFailed(err)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -169,22 +178,12 @@ func (c *client) Lacks(ctx context.Context, addrs []chunk.Addr) (map[chunk.Addr]
 	return absent, nil
 }
 
-func (c *client) askHas(ctx context.Context, addrs []chunk.Addr) (*remotesapi.HasReply, error) {
-	ctx, cancel := context.WithTimeout(c.authorized(ctx), callTimeout)
-	defer cancel()
-	reply, err := c.rpc.HasChunks(ctx, &remotesapi.HasRequest{Path: c.path, Addrs: rawAddrs(addrs)})
-	if err != nil {
-		return nil, callFailed(err)
-	}
-	return reply, nil
-}
-
-func rawAddrs(addrs []chunk.Addr) [][]byte {
+func (c *client) about(addrs []chunk.Addr) *remotesapi.AddrsRequest {
 	raw := make([][]byte, len(addrs))
 	for i := range addrs {
 		raw[i] = addrs[i][:]
 	}
-	return raw
+	return &remotesapi.AddrsRequest{Path: c.path, Addrs: raw}
 }
 
 func (c *client) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 )
 
@@ -88,7 +89,7 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	}, nil
 }
 
-// takeOver begins a job in place of one that follows.
+// takeOver begins a command's job. It first stops any job that is following the database's source.
 func (r *Runner) takeOver(ctx context.Context, database string, c claim) (context.Context, *job, error) {
 	for {
 		if running, j := r.begin(ctx, database, c); j != nil {
@@ -151,16 +152,11 @@ func (r *Runner) job(database string) *job {
 	return r.jobs[database]
 }
 
-// stop waits for a job, which may be nil, to end.
+// stop cancels a job, which may be nil, and waits for it to end.
 func (j *job) stop(ctx context.Context) error {
 	if j == nil {
 		return nil
 	}
 	j.cancel()
-	select {
-	case <-j.ended:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return parallel.Await(ctx, j.ended)
 }

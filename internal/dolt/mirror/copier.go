@@ -57,7 +57,7 @@ type copier struct {
 	// store is nil until the source is opened, and after a failure.
 	store   store
 	refMaps refMaps
-	// compacted is the size of refMaps when it last held just one map.
+	// compacted is the number of nodes that refMaps had after its last compaction.
 	compacted int
 	// synced is nil before the first round that succeeds.
 	synced *synced
@@ -70,7 +70,8 @@ type copier struct {
 	gap Gap
 }
 
-// synced says that the database had the refs of a root, except for what the log shows after a position.
+// synced is a state of the source that the database has been compared with. The database differs from refs only in the
+// withheld refs, and in those that the log has changed after position.
 type synced struct {
 	root     chunk.Addr
 	refs     tree.Tree
@@ -190,7 +191,8 @@ func (c *copier) finish(ctx context.Context, view repo.View, write ingest.Write,
 	return round, c.compact(ctx)
 }
 
-// differences says what would give the database the refs of next, and notes there what it withholds.
+// differences returns the write that would give the database the refs of next. It lists in next the changes that it has
+// to leave out.
 func (c *copier) differences(ctx context.Context, view repo.View, next *synced) (ingest.Write, error) {
 	write := ingest.Write{Source: c.store, Properties: make(map[property.Property]string)}
 	next.position = view.Head().Position
@@ -201,7 +203,8 @@ func (c *copier) differences(ctx context.Context, view repo.View, next *synced) 
 	return write, err
 }
 
-// plan is differences with the checks that a state needs when nothing shows that it follows from the database's.
+// plan is differences for a state that was not reached through the journal. Such a state may be that of a wrong or a
+// restored source, so plan adds the checks for those.
 func (c *copier) plan(
 	ctx context.Context, view repo.View, next *synced, was, at cursor,
 ) (write ingest.Write, _ error) {
@@ -303,7 +306,8 @@ func (c *copier) moves(ctx context.Context, view repo.View, theirs tree.Tree) (m
 	return moves, nil
 }
 
-// changedHere returns a map of refs, and the names at which the database may differ from it.
+// changedHere returns the names of the refs that may have changed here since the last round, and that round's refs. If
+// the log cannot tell, it returns all names and no refs.
 func (c *copier) changedHere(view repo.View) (map[string]bool, tree.Tree, error) {
 	names := make(map[string]bool)
 	if c.synced != nil {
@@ -353,7 +357,7 @@ func (c *copier) submit(
 	return position, chunks, err
 }
 
-// compact forgets earlier maps of refs once they take as much room as the latest.
+// compact drops the nodes of the source's earlier ref maps, once they take as much room as the latest map.
 func (c *copier) compact(ctx context.Context) error {
 	if len(c.refMaps) <= 2*c.compacted+16 {
 		return nil

@@ -34,8 +34,8 @@ func (c cursor) equal(other cursor) bool {
 	return sameRoot(c.First, other.First) && sameRoot(c.Last, other.Last)
 }
 
-// precedes reports whether the journal with this first root began after the cursor. An older copy's did not.
-// A late beginning counts only in a store that was collected, since one that was restored anew has that too.
+// precedes reports whether the journal with this first root began at or after the cursor, as one does after dolt_gc. A
+// restored backup also begins a journal late, so the time counts only if the store shows that it was collected.
 func (c cursor) precedes(first journal.Root, collected bool) bool {
 	began := first.Addr == c.Last.Addr || collected && c.Last.Time != 0 && first.Time >= c.Last.Time
 	return began && !sameRoot(first, c.First)
@@ -54,7 +54,7 @@ func (g Gap) String() string {
 		g.After, g.Time.Format(time.RFC3339), g.Reason)
 }
 
-// mark adds to a write that compares states the cursor that it leads to, and the gap that it leaves.
+// mark completes a write that came from comparing states: it moves the cursor from was to at, and records a gap.
 func (c *copier) mark(view repo.View, write *ingest.Write, was, at cursor, cause error) (Gap, error) {
 	if len(write.Moves) == 0 && was.Last.Offset == 0 && at.Last.Offset == 0 {
 		return Gap{}, nil

@@ -22,7 +22,7 @@ const (
 	maxDownload = 2 << 20
 )
 
-// span is ranges that one request covers.
+// span is a stretch of a file that one request downloads, with the chunks that lie in it.
 type span struct {
 	start, end uint64
 	ranges     []*remotesapi.Range
@@ -77,7 +77,7 @@ func (c *client) dictionary(ctx context.Context, url string, r *remotesapi.Range
 	})
 }
 
-// get reads a range. Its errors have neither the URL, which is a credential, nor anything that was answered.
+// get downloads a range. Its errors quote neither the URL, which is a credential, nor the server's answer.
 func (c *client) get(ctx context.Context, address string, start, end uint64) ([]byte, error) {
 	if end <= start || end-start > tablefile.MaxRecordSize {
 		return nil, fmt.Errorf("%w: a chunk is said to lie from byte %d to %d", serial.ErrMalformed, start, end)

@@ -105,7 +105,8 @@ func (d *fakeDolt) set(changes targets) {
 	require.NoError(d.t, err)
 	root, err := d.chunks.Put(ctx, serial.EncodeStoreRoot(refs.Root.Bytes()))
 	require.NoError(d.t, err)
-	if d.clock++; d.disk.journal == nil && !d.disk.root.IsZero() {
+	d.clock++
+	if d.disk.journal == nil && !d.disk.root.IsZero() {
 		d.disk.journal = journal.Record{Addr: d.disk.root, Time: d.clock}.Append(nil)
 	}
 	for _, c := range dolttest.Reach(d.t, d.chunks, root) {
@@ -177,7 +178,7 @@ func (d *fakeDolt) ListTableFiles(context.Context, *remotesapi.ListRequest) (*re
 	return reply, nil
 }
 
-func (d *fakeDolt) HasChunks(_ context.Context, request *remotesapi.HasRequest) (*remotesapi.HasReply, error) {
+func (d *fakeDolt) HasChunks(_ context.Context, request *remotesapi.AddrsRequest) (*remotesapi.HasReply, error) {
 	reply, stored := new(remotesapi.HasReply), d.backup().stored
 	for i, addr := range request.Addrs {
 		if !stored[chunk.Addr(addr)] {

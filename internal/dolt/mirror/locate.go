@@ -28,17 +28,17 @@ type locator struct {
 // noChunk asks for what no source has.
 var noChunk = []chunk.Addr{{}}
 
+// locate asks where chunks can be downloaded. A small request uses an idle stream, if there is one.
 func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (*remotesapi.LocateReply, error) {
-	if len(addrs) > smallLocate {
-		return c.locateOn(ctx, locator{}, addrs)
+	var l locator
+	if len(addrs) <= smallLocate {
+		c.retireLocators()
+		select {
+		case l = <-c.idle:
+		default:
+		}
 	}
-	c.retireLocators()
-	select {
-	case l := <-c.idle:
-		return c.locateOn(ctx, l, addrs)
-	default:
-		return c.locateOn(ctx, locator{}, addrs)
-	}
+	return c.locateOn(ctx, l, addrs)
 }
 
 // keepLocatorReady opens the next stream in the background before the last one is too old, so that no change waits
@@ -54,7 +54,6 @@ func (c *client) keepLocatorReady(ctx context.Context) {
 func (c *client) locateOn(
 	ctx context.Context, l locator, addrs []chunk.Addr,
 ) (reply *remotesapi.LocateReply, err error) {
-	request := &remotesapi.LocateRequest{Path: c.path, Addrs: rawAddrs(addrs)}
 	var lasting context.Context
 	if l.stream == nil {
 		limit := locatorLifetime + pollTimeout
@@ -69,7 +68,7 @@ func (c *client) locateOn(
 		l.stream, err = c.rpc.StreamDownloadLocations(lasting)
 	}
 	if err == nil {
-		_ = l.stream.Send(request) // Recv reports why it failed
+		_ = l.stream.Send(c.about(addrs)) // Recv reports why it failed
 		reply, err = l.stream.Recv()
 	}
 	if err != nil {

@@ -43,8 +43,8 @@ func checkLosses(view repo.View, database string, updates []reflog.Update) error
 		ErrWouldLose, listSome(describe(losses), "\n  "))
 }
 
-// wasCollected reports whether a Dolt server has dropped the journal of the cursor was by a collection, as far as it
-// shows. A copy of its directory that was put back has an earlier journal instead.
+// wasCollected reports whether the source seems to have replaced its journal by dolt_gc between the cursors was and at.
+// If an old copy of its directory was put back instead, the journal is the same one or an earlier one.
 func (c *copier) wasCollected(ctx context.Context, was, at cursor) (bool, error) {
 	server, isServer := c.store.(*client)
 	if !isServer || at.Last.Offset != 0 && (sameRoot(at.First, was.First) || at.First.Time < was.Last.Time) {
@@ -119,7 +119,7 @@ func (c *copier) undoneWithoutTrace(
 	return undone, nil
 }
 
-// drops reports whether an update takes a ref away from its target, other than forwards.
+// drops reports whether an update deletes a ref or forces it.
 func drops(u reflog.Update) bool { return u.Expect.Exists() && (u.Target.IsZero() || u.Force) }
 
 // past has the last change of each ref of a database, as far as the node's log reaches.
@@ -172,7 +172,7 @@ func (p past) keepsLaterWork(undone, updates []reflog.Update) bool {
 	return false
 }
 
-// describe names the commit that each ref has here, by which an operator can save it.
+// describe puts each loss into words. It names the commit that the ref has now, so that an operator can save it.
 func describe(losses []reflog.Update) []string {
 	texts := make([]string, len(losses))
 	for i, u := range losses {

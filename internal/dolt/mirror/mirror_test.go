@@ -53,7 +53,8 @@ type voter struct {
 }
 
 func newGroup(t *testing.T) *group {
-	g := &group{Node: repotest.New(serial.Format{}), t: t, id: fmt.Sprint(rand.Uint64()), records: make(map[string]string)}
+	g := &group{Node: repotest.New(serial.Format{}), t: t, id: fmt.Sprint(rand.Uint64()),
+		records: make(map[string]string)}
 	t.Cleanup(func() { require.Zero(t, g.Open(), "views or stages leaked") })
 	return g
 }
@@ -62,7 +63,8 @@ func newGroup(t *testing.T) *group {
 func (g *group) start(dir string, configured map[string]string) *voter {
 	v := &voter{group: g}
 	v.Runner = mirror.NewRunner(mirror.Options{
-		Node: g, Mirrors: v, Cluster: g.id, Secret: []byte("of all voters"), Dir: dir, Logger: slog.New(slog.NewTextHandler(g.t.Output(), nil)),
+		Node: g, Mirrors: v, Cluster: g.id, Secret: []byte("of all voters"), Dir: dir,
+		Logger:     slog.New(slog.NewTextHandler(g.t.Output(), nil)),
 		Configured: func() map[string]string { return configured },
 	})
 	g.leader.Store(v)
@@ -83,7 +85,8 @@ func (g *group) Mirrors() map[string]string {
 func (g *group) SetMirror(_ context.Context, database, source string) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.records[database] = source; source == "" {
+	g.records[database] = source
+	if source == "" {
 		delete(g.records, database)
 	}
 	return nil
@@ -97,7 +100,8 @@ func (g *group) Submit(ctx context.Context, p *reflog.Proposal, stage repo.Stage
 }
 
 func (v *voter) copy(source string, follow bool) (mirror.Result, error) {
-	return v.Copy(v.t.Context(), mirror.Request{Database: atlas, Source: source, Follow: follow}, func(uint64, uint64) {})
+	return v.Copy(v.t.Context(), mirror.Request{Database: atlas, Source: source, Follow: follow},
+		func(uint64, uint64) {})
 }
 
 func (v *voter) await(state mirror.State, problem string) {
@@ -162,7 +166,8 @@ func (s *source) commit(ref, content string) {
 
 func (s *source) awaitCopy(g *group) {
 	s.t.Helper()
-	require.Eventually(s.t, func() bool { return maps.Equal(refsOf(s.t, s), refsOf(s.t, g)) }, time.Minute, 5*time.Millisecond)
+	require.Eventually(s.t, func() bool { return maps.Equal(refsOf(s.t, s), refsOf(s.t, g)) }, time.Minute,
+		5*time.Millisecond)
 }
 
 func TestCopiesDoltsFileRemoteInOneEntry(t *testing.T) {
@@ -172,7 +177,8 @@ func TestCopiesDoltsFileRemoteInOneEntry(t *testing.T) {
 	result, err := v.copy(url, false)
 	require.NoError(t, err)
 	require.Equal(t, want, refsOf(t, v))
-	require.Equal(t, mirror.Round{Position: 1, Changes: 3, Chunks: uint64(len(dolttest.Reach(t, v, want[mainRef])) + 1)}, result.Round)
+	require.Equal(t, mirror.Round{Position: 1, Changes: 3,
+		Chunks: uint64(len(dolttest.Reach(t, v, want[mainRef])) + 1)}, result.Round)
 	require.Empty(t, v.Mirrors(), "a single copy gives the database back")
 
 	result, err = v.copy(url, false)
@@ -186,7 +192,8 @@ func TestFollowsChurnAcrossLeadersAndOutages(t *testing.T) {
 	_, err := second.copy(s.URL(atlas), true)
 	require.NoError(t, err)
 	for i := range 200 {
-		if ref := fmt.Sprintf("refs/heads/b%05d", 50*random.IntN(20)); random.IntN(2) == 0 && !refsOf(t, s)[ref].IsZero() {
+		if ref := fmt.Sprintf("refs/heads/b%05d", 50*random.IntN(20)); random.IntN(2) == 0 &&
+			!refsOf(t, s)[ref].IsZero() {
 			remotetest.Point(t, s, atlas, ref, chunk.Addr{})
 		} else {
 			s.commit(ref, fmt.Sprint(i))
@@ -298,13 +305,15 @@ func TestAnAbandonedDownloadIsRemoved(t *testing.T) {
 	}
 	require.NoError(t, os.Chtimes(abandoned, time.Time{}, time.Now().AddDate(0, 0, -8)))
 	newGroup(t).start(dir, nil)
-	require.Eventually(t, func() bool { _, err := os.Stat(abandoned); return err != nil }, time.Minute, 5*time.Millisecond)
+	require.Eventually(t, func() bool { _, err := os.Stat(abandoned); return err != nil }, time.Minute,
+		5*time.Millisecond)
 	require.DirExists(t, recent)
 }
 
 func TestPasswordsStayOutOfSight(t *testing.T) {
 	s, v := newSource(t, "origin", 0), newGroup(t).start(t.TempDir(), nil)
-	for _, bad := range []string{"http://reader:hush@" + s.Address + "/atlas", "http://reader:hush", "ftp://reader:hush@host/atlas",
+	for _, bad := range []string{"http://reader:hush@" + s.Address + "/atlas", "http://reader:hush",
+		"ftp://reader:hush@host/atlas",
 		"http://reader:12/hush@host/atlas", "http://reader:hush%@host/atlas", "file://relative/hush"} {
 		_, err := v.copy(bad, true)
 		require.Error(t, err)
@@ -327,5 +336,6 @@ func TestFollowsWhatDoltPushesToAFileRemote(t *testing.T) {
 	dolt.Query("DELETE FROM visits; CALL dolt_commit('-am', 'Forget'); CALL dolt_push('origin', 'main')")
 	dolt.Run("push", "origin", ":survey")
 	head := dolt.Query("SELECT hashof('main')")
-	require.Eventually(t, func() bool { refs := refsOf(t, g); return len(refs) == 2 && refs[mainRef].String() == head }, time.Minute, 5*time.Millisecond)
+	require.Eventually(t, func() bool { refs := refsOf(t, g); return len(refs) == 2 && refs[mainRef].String() == head },
+		time.Minute, 5*time.Millisecond)
 }

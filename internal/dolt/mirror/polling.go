@@ -28,7 +28,8 @@ func (p polls) after(quiet time.Duration) time.Duration {
 	return min(max((quiet-quietAfter)/slowdown, p.quickest), p.slowest)
 }
 
-// awaitPoll returns when the round after one that began at some time is due.
+// awaitPoll sleeps until the next round is due. The last one started at began, and the source has been unchanged for
+// the time quiet.
 func (c *copier) awaitPoll(ctx context.Context, round Round, began time.Time, quiet time.Duration) {
 	interval := statePolls.after(quiet)
 	if round.Exact {
@@ -43,8 +44,8 @@ func (c *copier) awaitPoll(ctx context.Context, round Round, began time.Time, qu
 	parallel.Sleep(ctx, interval-time.Since(began))
 }
 
-// syncedAt returns the latest time of which the database is known to have all the source's changes. It is called after
-// a round, with the time at which that began, and its own last answer.
+// syncedAt returns a time such that the database has every change that the source made before it. It is called after
+// each round, with the time at which the round began and with its own previous result.
 func (c *copier) syncedAt(began, last time.Time) time.Time {
 	if !c.behind() {
 		return began

@@ -51,6 +51,7 @@ type Runner struct {
 	jobs map[string]*job
 }
 
+// job is a copier at work, with what others need to watch it and to stop it.
 type job struct {
 	copier
 	cancel context.CancelFunc
@@ -118,7 +119,7 @@ func (r *Runner) recordConfigured(ctx context.Context) {
 	}
 }
 
-// begin returns nil if the database has a job already.
+// begin registers a job, and returns it with its context. The job is nil if the database has one already.
 func (r *Runner) begin(ctx context.Context, database string, c claim) (context.Context, *job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -184,6 +185,7 @@ func (r *Runner) pause(ctx context.Context, j *job, reason error) error {
 	return r.release(ctx, j.database, j.claim, paused.record())
 }
 
+// follow runs round after round, until ctx ends or the mirror has to pause.
 func (r *Runner) follow(ctx context.Context, j *job) {
 	defer r.end(j)
 	logger := r.opts.Logger.With("database", j.database)

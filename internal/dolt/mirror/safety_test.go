@@ -44,7 +44,8 @@ func (s *source) answerFrom(other *source) {
 }
 
 func TestAClusterDoesNotFollowItsOwnData(t *testing.T) {
-	a, b, c := newGroup(t).start(t.TempDir(), nil), newGroup(t).start(t.TempDir(), nil), newGroup(t).start(t.TempDir(), nil)
+	a, b, c := newGroup(t).start(t.TempDir(), nil), newGroup(t).start(t.TempDir(), nil),
+		newGroup(t).start(t.TempDir(), nil)
 	a.insist(newSource(t, "origin", 0).URL(atlas), false)
 	b.insist(a.url(), true)
 	c.insist(b.url(), true)

@@ -42,7 +42,7 @@ type store interface {
 	ingest.Source
 	// Root is the address of the store root now. It must not be called during a Fetch.
 	Root(ctx context.Context) (chunk.Addr, error)
-	// Lacks picks the chunks that the source does not have.
+	// Lacks returns those of addrs that the source does not have.
 	Lacks(ctx context.Context, addrs []chunk.Addr) (map[chunk.Addr]bool, error)
 	Close() error
 }

@@ -18,12 +18,12 @@ import (
 const (
 	// spoolAfter is how much a round fetches before it is worth saving.
 	spoolAfter = 4 << 20
-	// A file grows as large as all before it, up to maxSpoolFile: a crash loses only the open one.
+	// Each file grows as large as all the earlier ones together, up to maxSpoolFile. A crash loses only the open file.
 	maxSpoolFile = 1 << 30
 )
 
-// spool saves a long download in table files, because a stage ends with its write. After an interruption,
-// even a crash, the next round takes from them what it can. A file that is cut short or damaged is simply not used.
+// spool is a source that saves what it downloads in table files, since the store drops the chunks of a write that
+// fails. After an interruption or a crash, the next round reads those files first. A damaged file is not used.
 type spool struct {
 	dir    string
 	source ingest.Source
@@ -93,8 +93,10 @@ func (s *spool) replay(
 	ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error,
 ) (rest []chunk.Addr, err error) {
 	err = parallel.EachInBulk(len(addrs), func(i int) error {
-		if record, found := s.find(addrs[i]); found {
-			return cmp.Or(ctx.Err(), visit(record))
+		for _, file := range s.saved {
+			if record, found, _ := file.Find(addrs[i]); found {
+				return cmp.Or(ctx.Err(), visit(record))
+			}
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -102,15 +104,6 @@ func (s *spool) replay(
 		return nil
 	})
 	return rest, err
-}
-
-func (s *spool) find(addr chunk.Addr) (tablefile.Record, bool) {
-	for _, file := range s.saved {
-		if record, found, _ := file.Find(addr); found {
-			return record, true
-		}
-	}
-	return tablefile.Record{}, false
 }
 
 func (s *spool) save(record tablefile.Record) error {

@@ -31,7 +31,7 @@ type Status struct {
 	Database string `json:"database"`
 	Source   string `json:"source"`
 	State    State  `json:"state"`
-	// Position is that of the last round that succeeded, and Synced the last time of which it has every change.
+	// Position is that of the last round that succeeded. The database has all that the source did before Synced.
 	Position reflog.Position `json:"position,omitempty"`
 	Synced   time.Time       `json:"synced,omitzero"`
 	// Lag is the time since Synced, or since this node began to follow. Only the leader knows it.

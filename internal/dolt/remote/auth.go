@@ -24,7 +24,7 @@ type callerKey struct{}
 
 func (c *caller) on(database string) connection { return connection{database, c.user, c.address} }
 
-// identify takes a call without a password, as one with a key from `dolt creds` is, for root's.
+// identify logs the caller in. A call without a password, such as one with a key from `dolt creds`, counts as root's.
 func (s *Server) identify(r *http.Request) *caller {
 	user, password, given := r.BasicAuth()
 	if !given {

@@ -45,7 +45,8 @@ type clones struct {
 
 func newClones() *clones { return &clones{turns: make(chan struct{}, concurrentListings)} }
 
-// listing is all that a root reaches. A clone downloads whole files, and must be told their sizes in chunks first.
+// listing has the address of every chunk that a root reaches. A clone needs it, because Dolt downloads whole files and
+// must first be told how many chunks each has.
 type listing struct {
 	clones *clones
 	addrs  []chunk.Addr

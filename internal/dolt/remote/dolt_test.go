@@ -36,7 +36,8 @@ func TestDoltClonesPullsAndPushes(t *testing.T) {
 	// Enough new chunks for an archive with a dictionary, and for a file on disk.
 	ours.Query("UPDATE notes SET body = CONCAT(TO_BASE64(RANDOM_BYTES(500)), body); CALL dolt_commit('-am', 'Edit')")
 	pushed(mainRef, "main", "origin", "main")
-	// A bare pull fetches the other branches too, and in a shallow clone Dolt fails at that with its own remotes as well.
+	// A bare pull fetches the other branches too, and in a shallow clone Dolt fails at that with its own remotes as
+	// well.
 	shallow.Run("pull", "origin", "main")
 	const checksum = "SELECT SUM(CRC32(LEFT(body, 100))) FROM notes"
 	require.Equal(t, ours.Query(checksum), shallow.Query(checksum))
@@ -105,7 +106,8 @@ func TestADoltServerThatPushesOnWriteOutlivesCollection(t *testing.T) {
 	run("CALL dolt_branch('-m', 'a', 'c')")
 	refs := w.refs()
 	require.Equal(t, []bool{true, false, false, true},
-		[]bool{refs["refs/heads/a"].IsZero(), refs["refs/heads/c"].IsZero(), refs["refs/heads/b00500a"].IsZero(), refs["refs/heads/b00500"].IsZero()})
+		[]bool{refs["refs/heads/a"].IsZero(), refs["refs/heads/c"].IsZero(), refs["refs/heads/b00500a"].IsZero(),
+			refs["refs/heads/b00500"].IsZero()})
 
 	// Even on a node that has lost its roots, the server only fails to push.
 	w.Wipe(t)

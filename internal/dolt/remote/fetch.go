@@ -28,7 +28,7 @@ type finder struct {
 	server   *Server
 	database string
 	session  *session
-	// current is opened only if the session does not do.
+	// current is a view of the present. It is opened only for a chunk that the session's view lacks.
 	current repo.View
 }
 
@@ -36,7 +36,8 @@ func (s *Server) newFinder(database string, root chunk.Addr) (f *finder, done fu
 	session, leave := s.sessions.use(root, sessionIdle)
 	f = &finder{server: s, database: database, session: session}
 	return f, func() {
-		if leave(); f.current != nil {
+		leave()
+		if f.current != nil {
 			f.current.Release()
 		}
 	}
@@ -58,7 +59,7 @@ func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error
 		}
 	}
 	// An upload is dropped only after its chunks have reached the store, so look at them in that order.
-	if record, err := f.server.uploads.added(f.database).record(addr); !chunk.IsMissing(err) {
+	if record, _, err := f.server.uploads.added(f.database).find(addr); !chunk.IsMissing(err) {
 		return record.Packed, err
 	}
 	if f.current != nil {
@@ -94,7 +95,7 @@ func prefetch(view repo.View, addrs []chunk.Addr) {
 	}
 }
 
-// packedIn asks first, since reading a chunk that is absent would start a repair.
+// packedIn checks that a chunk is there before it reads it, since reading an absent chunk would start a repair.
 func packedIn(ctx context.Context, view repo.View, addr chunk.Addr) (chunk.Packed, error) {
 	if present, err := repo.Finds(ctx, view, addr); err != nil {
 		return nil, err
@@ -123,7 +124,7 @@ func (s *Server) StreamDownloadLocations(stream remotesapi.ChunkStoreService_Str
 	}
 }
 
-func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) (*remotesapi.LocateReply, error) {
+func (s *Server) locate(ctx context.Context, request *remotesapi.AddrsRequest) (*remotesapi.LocateReply, error) {
 	c, addrs, err := authorizeChunks(ctx, request.Path, request.Addrs)
 	if err != nil {
 		return nil, err
@@ -139,8 +140,8 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.LocateRequest) 
 	for len(addrs) > 0 {
 		file := new(remotesapi.RangedFile)
 		var listed []byte
-		for size := 0; len(addrs) > 0 && len(file.Ranges) < maxChunksPerURL &&
-			size < maxBytesPerURL; addrs = addrs[1:] {
+		size := 0
+		for ; len(addrs) > 0 && len(file.Ranges) < maxChunksPerURL && size < maxBytesPerURL; addrs = addrs[1:] {
 			packed, err := finder.find(ctx, addrs[0])
 			if err != nil {
 				return nil, err

@@ -115,7 +115,8 @@ func (v collectedView) Has(addr chunk.Addr) (bool, error) {
 	return present && !v.hidden[addr], err
 }
 
-// client speaks the protocol a call at a time. As a chunk.ReadWriter it reads the remote, and gathers what it will upload.
+// client speaks the protocol a call at a time. As a chunk.ReadWriter it reads the remote, and gathers what it will
+// upload.
 type client struct {
 	remotesapi.ChunkStoreServiceClient
 	t    *testing.T
@@ -131,7 +132,8 @@ func (w *world) dial(user, password string) *client {
 	w.t.Cleanup(func() { _ = conn.Close() })
 	login := "Basic " + base64.StdEncoding.EncodeToString([]byte(user+":"+password))
 	ctx := metadata.AppendToOutgoingContext(w.t.Context(), "authorization", login)
-	return &client{ChunkStoreServiceClient: remotesapi.NewChunkStoreServiceClient(conn), t: w.t, ctx: ctx, path: atlas, made: map[chunk.Addr][]byte{}}
+	return &client{ChunkStoreServiceClient: remotesapi.NewChunkStoreServiceClient(conn), t: w.t, ctx: ctx, path: atlas,
+		made: map[chunk.Addr][]byte{}}
 }
 
 // open returns a client that has read the root.
@@ -163,7 +165,7 @@ func (c *client) send(method, url string, body []byte) (int, []byte) {
 func (c *client) locate(addr chunk.Addr) (url string, err error) {
 	stream, err := c.StreamDownloadLocations(c.ctx)
 	require.NoError(c.t, err)
-	_, _ = stream.Send(&remotesapi.LocateRequest{Path: c.path, Addrs: [][]byte{addr[:]}}), stream.CloseSend()
+	_, _ = stream.Send(&remotesapi.AddrsRequest{Path: c.path, Addrs: [][]byte{addr[:]}}), stream.CloseSend()
 	reply, err := stream.Recv()
 	if err != nil {
 		return "", err
@@ -191,7 +193,7 @@ func (c *client) Put(_ context.Context, data []byte) (chunk.Addr, error) {
 }
 
 func (c *client) has(addr chunk.Addr) bool {
-	reply, err := c.HasChunks(c.ctx, &remotesapi.HasRequest{Path: c.path, Addrs: [][]byte{addr[:]}})
+	reply, err := c.HasChunks(c.ctx, &remotesapi.AddrsRequest{Path: c.path, Addrs: [][]byte{addr[:]}})
 	require.NoError(c.t, err)
 	return len(reply.Absent) == 0
 }
@@ -207,7 +209,8 @@ func (c *client) upload() (files []*remotesapi.UploadedFile, err error) {
 	require.NoError(c.t, writer.Finish())
 	id := tablefile.ID(addrs)
 	offer := &remotesapi.FileOffer{Id: id[:], Size: uint64(file.Len())}
-	reply, err := c.GetUploadLocations(c.ctx, &remotesapi.UploadRequest{Path: c.path, Files: []*remotesapi.FileOffer{offer}})
+	reply, err := c.GetUploadLocations(c.ctx,
+		&remotesapi.UploadRequest{Path: c.path, Files: []*remotesapi.FileOffer{offer}})
 	if err != nil {
 		return nil, err
 	}

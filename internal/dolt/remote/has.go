@@ -13,7 +13,7 @@ import (
 
 // HasChunks reports a chunk only if everything under it is there too, because Dolt sends nothing below such a chunk.
 // A follower, which takes no push, also reports what it can read through.
-func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) (*remotesapi.HasReply, error) {
+func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest) (*remotesapi.HasReply, error) {
 	c, addrs, err := authorizeChunks(ctx, request.Path, request.Addrs)
 	if err != nil {
 		return nil, err
@@ -24,6 +24,7 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) 
 		return nil, err
 	}
 	defer view.Release()
+	// collected has the heads that only the shelf still has, without anything under them.
 	present, collected := make([]bool, len(addrs)), make(map[chunk.Addr]bool)
 	prefetch(view, addrs)
 	for i, addr := range addrs {
@@ -64,7 +65,7 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.HasRequest) 
 	return reply, nil
 }
 
-// markOwnHeads is the one exception: it marks those of the collected heads that the client's own, old root names.
+// markOwnHeads makes the one exception to HasChunks' rule: a collected head is present if the client's old root has it.
 // Dolt will not edit a ref map with an absent head, and does not read a newer root until it has tried a Commit.
 func (s *Server) markOwnHeads(ctx context.Context, from connection, collected map[chunk.Addr]bool) error {
 	if len(collected) == 0 {

@@ -124,7 +124,7 @@ func checkWhole(ctx context.Context, view repo.View, known fileSet, file *upload
 	})
 }
 
-// withCure adds what the person who pushed can do.
+// withCure adds advice to the error of a push that was incomplete or damaged.
 func withCure(err error) error {
 	switch {
 	case chunk.IsMissing(err):

@@ -50,7 +50,8 @@ func TestAPushIsOneEntryOfBranchesAndTags(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{
-		"1 delete refs/heads/b00000", "1 force refs/heads/b00001", "1 move refs/heads/main", "1 create refs/heads/topic", "1 create refs/tags/v2",
+		"1 delete refs/heads/b00000", "1 force refs/heads/b00001", "1 move refs/heads/main",
+		"1 create refs/heads/topic", "1 create refs/tags/v2",
 	}, log)
 }
 
@@ -61,7 +62,8 @@ func TestPushesToDifferentBranchesDoNotRetry(t *testing.T) {
 		c := w.open("writer")
 		head := dolttest.Commit(t, c, fmt.Sprint(i), w.main)
 		require.NoError(t, c.add())
-		commits = append(commits, c.prepare(targets{fmt.Sprintf("refs/heads/b%05d", i): head, fmt.Sprint(topic, i): head}))
+		commits = append(commits,
+			c.prepare(targets{fmt.Sprintf("refs/heads/b%05d", i): head, fmt.Sprint(topic, i): head}))
 	}
 	w.point("refs/heads/b00400", chunk.Addr{})
 	before, outcomes := w.position(), make(chan string)
@@ -76,8 +78,11 @@ func TestPushesToDifferentBranchesDoNotRetry(t *testing.T) {
 
 func TestAPushLosesToAnyChangeOfItsRef(t *testing.T) {
 	for name, meanwhile := range map[string]func(w *world){
-		"moved":                func(w *world) { w.commit("refs/heads/b00000", "theirs") },
-		"a namesake":           func(w *world) { w.point("refs/heads/b00000", chunk.Addr{}); w.point("refs/heads/b00000", w.main) },
+		"moved": func(w *world) { w.commit("refs/heads/b00000", "theirs") },
+		"a namesake": func(w *world) {
+			w.point("refs/heads/b00000", chunk.Addr{})
+			w.point("refs/heads/b00000", w.main)
+		},
 		"created then deleted": func(w *world) { w.point(topic, w.main); w.point(topic, chunk.Addr{}) },
 	} {
 		for _, late := range []bool{false, true} {

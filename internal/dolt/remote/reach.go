@@ -19,9 +19,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// All databases share one store, and Dolt asks for chunks by address. So a limited user is given only chunks that the
-// roots reach which were made for that user. Clients walk from the top down, so nearly every chunk that they ask for is
-// the child of one that they were given. Only the others take a search.
+// All databases share one store, and Dolt asks for chunks by address. So a user with limited rights may have a chunk
+// only if it is reachable from a root that was made for that user. Clients walk from the top down, so nearly every
+// chunk that they ask for is the child of one that they were given. Only the others take a search.
 
 // reach is what one limited user is known to be allowed in one database.
 type reach struct {

@@ -26,8 +26,10 @@ func TestALimitedUserGetsOnlyChunksOfItsRefs(t *testing.T) {
 		if restart { // the client now asks for chunks whose parents this server has not given it
 			w.Restart(t)
 		}
-		for _, c := range append(dolttest.Reach(t, w, hidden), chunk.Chunk{Addr: full.root}, chunk.Chunk{Addr: chunk.Addr{1}}) {
-			if _, err := limited.locate(c.Addr); allowed[c.Addr] {
+		for _, c := range append(dolttest.Reach(t, w, hidden), chunk.Chunk{Addr: full.root},
+			chunk.Chunk{Addr: chunk.Addr{1}}) {
+			_, err := limited.locate(c.Addr)
+			if allowed[c.Addr] {
 				assert.NoError(t, err)
 			} else {
 				requireRefusal(t, err, codes.PermissionDenied, "may read reaches")

@@ -125,8 +125,8 @@ func (r *roots) build(ctx context.Context, of scope, view repo.View, keepHeads b
 	return next, err
 }
 
-// changes returns a map of refs and what turns it into the view's: the latest map if the log leads on from it,
-// which the digest confirms, and otherwise the empty one.
+// changes returns a map of refs, and the changes that turn it into the view's. The map is the one last served if the
+// log leads from there to the view, which the digest confirms. Otherwise it is empty.
 func (r *roots) changes(of scope, view repo.View) (tree.Tree, map[string]chunk.Addr, error) {
 	changes := make(map[string]chunk.Addr)
 	if latest, known := r.latest[of]; known {
@@ -158,7 +158,8 @@ func (r *roots) changes(of scope, view repo.View) (tree.Tree, map[string]chunk.A
 	return tree.Source{Chunks: r.shelf}.Empty(tree.Addresses()), changes, nil
 }
 
-// copyHeads runs now because a client reads the head of a ref before it changes it, perhaps long after collection.
+// copyHeads puts the refs' commits and tags on the shelf. A client reads the head of a ref before it changes that ref,
+// perhaps long after the store has collected it.
 func copyHeads(ctx context.Context, view repo.View, refs map[string]chunk.Addr, out *batch) error {
 	for _, addr := range sortAddrs(slices.Collect(maps.Values(refs))) {
 		if addr.IsZero() {

@@ -118,7 +118,8 @@ func TestDataURLsAreSignedAndExpire(t *testing.T) {
 	url, err := c.locate(w.main)
 	require.NoError(t, err)
 	unsigned, _, _ := strings.Cut(url, "?")
-	for _, changed := range []string{unsigned, strings.Replace(url, "expires=", "expires=9", 1), strings.Replace(url, "?", "AA?", 1)} {
+	for _, changed := range []string{unsigned, strings.Replace(url, "expires=", "expires=9", 1),
+		strings.Replace(url, "?", "AA?", 1)} {
 		code, _ := c.send(http.MethodGet, changed, nil)
 		require.Equal(t, http.StatusForbidden, code)
 	}
@@ -127,13 +128,15 @@ func TestDataURLsAreSignedAndExpire(t *testing.T) {
 	require.False(t, w.Server().Allows(request, time.Now().Add(2*time.Hour)))
 
 	offer := &remotesapi.FileOffer{Id: w.main[:], Size: 10}
-	reply, err := c.GetUploadLocations(c.ctx, &remotesapi.UploadRequest{Path: atlas, Files: []*remotesapi.FileOffer{offer}})
+	reply, err := c.GetUploadLocations(c.ctx,
+		&remotesapi.UploadRequest{Path: atlas, Files: []*remotesapi.FileOffer{offer}})
 	require.NoError(t, err)
 	for size, complaint := range map[int]string{9: "announced", 10: "neither a table file", 11: "announced"} {
 		code, answer := c.send(http.MethodPut, reply.Uploads[0].Target.Url, make([]byte, size))
 		require.Equal(t, http.StatusConflict, code)
 		require.Contains(t, string(answer), complaint)
 	}
-	_, err = c.GetRepoMetadata(c.ctx, &remotesapi.MetadataRequest{Path: atlas, Format: &remotesapi.StorageFormat{Name: "__NEXT__"}})
+	_, err = c.GetRepoMetadata(c.ctx,
+		&remotesapi.MetadataRequest{Path: atlas, Format: &remotesapi.StorageFormat{Name: "__NEXT__"}})
 	requireRefusal(t, err, codes.FailedPrecondition, "__NEXT__")
 }

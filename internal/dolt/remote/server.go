@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -142,16 +143,9 @@ func codeOf(err error) codes.Code {
 }
 
 func (s *Server) keepTidy() {
-	ticker := time.NewTicker(tidyInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-s.closing.Done():
-			return
-		case now := <-ticker.C:
-			if err := s.tidy(s.closing, now); err != nil && s.closing.Err() == nil {
-				s.opts.Logger.Warn("cannot drop the roots that Dolt clients no longer need", "error", err)
-			}
+	for parallel.Sleep(s.closing, tidyInterval) {
+		if err := s.tidy(s.closing, time.Now()); err != nil && s.closing.Err() == nil {
+			s.opts.Logger.Warn("cannot drop the roots that Dolt clients no longer need", "error", err)
 		}
 	}
 }

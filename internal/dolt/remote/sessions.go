@@ -46,7 +46,7 @@ func newSessions() *sessions {
 	return &sessions{byRoot: make(map[chunk.Addr]*session), byConnection: make(map[connection]chunk.Addr)}
 }
 
-// begin takes over view.
+// begin records the root that a connection was served. It takes over view, from which the root was made.
 func (ss *sessions) begin(from connection, r root, view repo.View) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -24,12 +23,6 @@ const (
 	// shelfBatch bounds the chunks in one transaction, all of which bbolt holds in memory.
 	shelfBatch = 4096
 )
-
-// shelf keeps, outside the store and its collection, the chunks that make up served roots: their ref maps,
-// and on a primary the commits and tags that they name, without anything under those.
-type shelf struct{ shelfFile }
-
-func newShelf(dir string) *shelf { return &shelf{shelfFile{path: filepath.Join(dir, shelfName)}} }
 
 // claim is the root that a writer's connection was given last. A Dolt server that pushes on write keeps that root
 // however long it idles, and reads more of it at its next push.
@@ -160,7 +153,8 @@ func trimClaims(claims *bolt.Bucket) (roots []chunk.Addr, err error) {
 	perClient := make(map[string]int)
 	for _, c := range all {
 		client := c.key[:strings.LastIndexByte(c.key, 0)+1]
-		if perClient[client]++; perClient[client] <= maxClaimsPerClient && len(roots) < maxClaims {
+		perClient[client]++
+		if perClient[client] <= maxClaimsPerClient && len(roots) < maxClaims {
 			roots = append(roots, c.root)
 		} else {
 			err = cmp.Or(err, claims.Delete([]byte(c.key)))

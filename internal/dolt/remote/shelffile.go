@@ -26,8 +26,10 @@ const (
 
 var errShelfDamaged = errors.New("the roots kept for Dolt clients were damaged, and are made afresh")
 
-// shelfFile is a bbolt file that is opened on its first use, and starts empty again once it is found damaged.
-type shelfFile struct {
+// shelf keeps the chunks of the roots that were served, outside the store and its collection: their ref maps, and on a
+// primary the commits and tags that they name, without anything under those. It is a bbolt file that is opened on its
+// first use, and starts empty again once it is found damaged.
+type shelf struct {
 	path string
 	// discards counts how often that has happened.
 	discards atomic.Uint64
@@ -36,11 +38,13 @@ type shelfFile struct {
 	db *bolt.DB
 }
 
+func newShelf(dir string) *shelf { return &shelf{path: filepath.Join(dir, shelfName)} }
+
 // with runs a transaction: begin is (*bolt.DB).View or (*bolt.DB).Update.
-func (f *shelfFile) with(
+func (s *shelf) with(
 	begin func(*bolt.DB, func(*bolt.Tx) error) error, work func(chunks, claims *bolt.Bucket) error,
 ) error {
-	db, err := f.open()
+	db, err := s.open()
 	if err != nil {
 		return err
 	}
@@ -50,10 +54,10 @@ func (f *shelfFile) with(
 		})
 	})
 	if errors.Is(err, errShelfDamaged) {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if f.db == db {
-			err = errors.Join(err, f.discard())
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.db == db {
+			err = errors.Join(err, s.discard())
 		}
 	}
 	return err
@@ -70,32 +74,31 @@ func catchDamage(use func() error) (err error) {
 	return use()
 }
 
-func (f *shelfFile) open() (*bolt.DB, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.db != nil {
-		return f.db, nil
+func (s *shelf) open() (*bolt.DB, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.db != nil {
+		return s.db, nil
 	}
-	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(s.path), 0o700); err != nil {
 		return nil, err
 	}
-	err := catchDamage(f.prepare)
+	err := catchDamage(s.prepare)
 	if _, system := errors.AsType[syscall.Errno](err); system || errors.Is(err, bolterrors.ErrTimeout) {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", f.path, err), f.close())
+		return nil, errors.Join(fmt.Errorf("open %s: %w", s.path, err), s.close())
 	} else if err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s, which is now discarded: %w", f.path, err), f.discard())
+		return nil, errors.Join(fmt.Errorf("open %s, which is now discarded: %w", s.path, err), s.discard())
 	}
-	return f.db, nil
+	return s.db, nil
 }
 
-func (f *shelfFile) prepare() (err error) {
-	// The list of free pages is saved, since bbolt would otherwise rebuild it on a goroutine whose panic nothing can
-	// catch.
+func (s *shelf) prepare() (err error) {
+	// The list of free pages is saved, or bbolt would rebuild it on a goroutine whose panic nothing can catch.
 	options := &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType}
-	if f.db, err = bolt.Open(f.path, 0o600, options); err != nil {
+	if s.db, err = bolt.Open(s.path, 0o600, options); err != nil {
 		return err
 	}
-	return f.db.Update(func(tx *bolt.Tx) error {
+	return s.db.Update(func(tx *bolt.Tx) error {
 		_, chunksErr := tx.CreateBucketIfNotExists([]byte(chunksBucket))
 		_, claimsErr := tx.CreateBucketIfNotExists([]byte(claimsBucket))
 		return cmp.Or(chunksErr, claimsErr)
@@ -103,19 +106,19 @@ func (f *shelfFile) prepare() (err error) {
 }
 
 // discard does not wait for the file to close, as a panic may have left bbolt's locks held. The caller holds mu.
-func (f *shelfFile) discard() error {
-	if db := f.db; db != nil {
+func (s *shelf) discard() error {
+	if db := s.db; db != nil {
 		go func() { _ = db.Close() }()
 	}
-	f.db = nil
-	f.discards.Add(1)
-	return os.Remove(f.path)
+	s.db = nil
+	s.discards.Add(1)
+	return os.Remove(s.path)
 }
 
 // close is for when no transaction can be running.
-func (f *shelfFile) close() error {
-	db := f.db
-	f.db = nil
+func (s *shelf) close() error {
+	db := s.db
+	s.db = nil
 	if db == nil {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -120,12 +121,12 @@ func (u *uploads) store(size int64, body io.Reader) (*tablefile.File, error) {
 	if err := os.MkdirAll(u.dir, 0o700); err != nil {
 		return nil, err
 	}
-	temporary, err := os.CreateTemp(u.dir, "upload-")
+	temporary, err := atomicfile.Anonymous(u.dir)
 	if err != nil {
 		return nil, err
 	}
 	var file *tablefile.File
-	if err = errors.Join(os.Remove(temporary.Name()), copyExactly(temporary, body, size)); err == nil {
+	if err = copyExactly(temporary, body, size); err == nil {
 		file, err = tablefile.Open(temporary, size)
 	}
 	if err != nil {
@@ -204,11 +205,7 @@ func (files fileSet) holder(addr chunk.Addr) (*upload, error) {
 	return nil, nil
 }
 
-func (files fileSet) record(addr chunk.Addr) (tablefile.Record, error) {
-	record, _, err := files.find(addr)
-	return record, err
-}
-
+// find returns a chunk and the file that has it, or a *chunk.MissingError.
 func (files fileSet) find(addr chunk.Addr) (tablefile.Record, *upload, error) {
 	for _, file := range files {
 		if record, found, err := file.Find(addr); found || err != nil {

@@ -331,7 +331,7 @@ func (x *RootReply) GetRoot() []byte {
 	return nil
 }
 
-type HasRequest struct {
+type AddrsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addrs         [][]byte               `protobuf:"bytes,2,rep,name=addrs,proto3" json:"addrs,omitempty"`
 	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
@@ -339,20 +339,20 @@ type HasRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HasRequest) Reset() {
-	*x = HasRequest{}
+func (x *AddrsRequest) Reset() {
+	*x = AddrsRequest{}
 	mi := &file_remotesapi_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HasRequest) String() string {
+func (x *AddrsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HasRequest) ProtoMessage() {}
+func (*AddrsRequest) ProtoMessage() {}
 
-func (x *HasRequest) ProtoReflect() protoreflect.Message {
+func (x *AddrsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_remotesapi_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -364,19 +364,19 @@ func (x *HasRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HasRequest.ProtoReflect.Descriptor instead.
-func (*HasRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use AddrsRequest.ProtoReflect.Descriptor instead.
+func (*AddrsRequest) Descriptor() ([]byte, []int) {
 	return file_remotesapi_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *HasRequest) GetAddrs() [][]byte {
+func (x *AddrsRequest) GetAddrs() [][]byte {
 	if x != nil {
 		return x.Addrs
 	}
 	return nil
 }
 
-func (x *HasRequest) GetPath() string {
+func (x *AddrsRequest) GetPath() string {
 	if x != nil {
 		return x.Path
 	}
@@ -428,58 +428,6 @@ func (x *HasReply) GetAbsent() []int32 {
 	return nil
 }
 
-type LocateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addrs         [][]byte               `protobuf:"bytes,2,rep,name=addrs,proto3" json:"addrs,omitempty"`
-	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LocateRequest) Reset() {
-	*x = LocateRequest{}
-	mi := &file_remotesapi_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LocateRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LocateRequest) ProtoMessage() {}
-
-func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
-func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *LocateRequest) GetAddrs() [][]byte {
-	if x != nil {
-		return x.Addrs
-	}
-	return nil
-}
-
-func (x *LocateRequest) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
 type LocateReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Downloads     []*Download            `protobuf:"bytes,1,rep,name=downloads,proto3" json:"downloads,omitempty"`
@@ -489,7 +437,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_remotesapi_proto_msgTypes[8]
+	mi := &file_remotesapi_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +449,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[8]
+	mi := &file_remotesapi_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +462,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{8}
+	return file_remotesapi_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateReply) GetDownloads() []*Download {
@@ -533,7 +481,7 @@ type Download struct {
 
 func (x *Download) Reset() {
 	*x = Download{}
-	mi := &file_remotesapi_proto_msgTypes[9]
+	mi := &file_remotesapi_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +493,7 @@ func (x *Download) String() string {
 func (*Download) ProtoMessage() {}
 
 func (x *Download) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[9]
+	mi := &file_remotesapi_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +506,7 @@ func (x *Download) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Download.ProtoReflect.Descriptor instead.
 func (*Download) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{9}
+	return file_remotesapi_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Download) GetFile() *RangedFile {
@@ -578,7 +526,7 @@ type RangedFile struct {
 
 func (x *RangedFile) Reset() {
 	*x = RangedFile{}
-	mi := &file_remotesapi_proto_msgTypes[10]
+	mi := &file_remotesapi_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +538,7 @@ func (x *RangedFile) String() string {
 func (*RangedFile) ProtoMessage() {}
 
 func (x *RangedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[10]
+	mi := &file_remotesapi_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +551,7 @@ func (x *RangedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangedFile.ProtoReflect.Descriptor instead.
 func (*RangedFile) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{10}
+	return file_remotesapi_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangedFile) GetUrl() string {
@@ -634,7 +582,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_remotesapi_proto_msgTypes[11]
+	mi := &file_remotesapi_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +594,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[11]
+	mi := &file_remotesapi_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +607,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{11}
+	return file_remotesapi_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Range) GetAddr() []byte {
@@ -706,7 +654,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_remotesapi_proto_msgTypes[12]
+	mi := &file_remotesapi_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +666,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[12]
+	mi := &file_remotesapi_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +679,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{12}
+	return file_remotesapi_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -751,7 +699,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_remotesapi_proto_msgTypes[13]
+	mi := &file_remotesapi_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +711,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[13]
+	mi := &file_remotesapi_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +724,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{13}
+	return file_remotesapi_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListReply) GetRoot() []byte {
@@ -804,7 +752,7 @@ type WholeFile struct {
 
 func (x *WholeFile) Reset() {
 	*x = WholeFile{}
-	mi := &file_remotesapi_proto_msgTypes[14]
+	mi := &file_remotesapi_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +764,7 @@ func (x *WholeFile) String() string {
 func (*WholeFile) ProtoMessage() {}
 
 func (x *WholeFile) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[14]
+	mi := &file_remotesapi_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +777,7 @@ func (x *WholeFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WholeFile.ProtoReflect.Descriptor instead.
 func (*WholeFile) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{14}
+	return file_remotesapi_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WholeFile) GetId() string {
@@ -863,7 +811,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_remotesapi_proto_msgTypes[15]
+	mi := &file_remotesapi_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +823,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[15]
+	mi := &file_remotesapi_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +836,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{15}
+	return file_remotesapi_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UploadRequest) GetFiles() []*FileOffer {
@@ -915,7 +863,7 @@ type FileOffer struct {
 
 func (x *FileOffer) Reset() {
 	*x = FileOffer{}
-	mi := &file_remotesapi_proto_msgTypes[16]
+	mi := &file_remotesapi_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +875,7 @@ func (x *FileOffer) String() string {
 func (*FileOffer) ProtoMessage() {}
 
 func (x *FileOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[16]
+	mi := &file_remotesapi_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +888,7 @@ func (x *FileOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileOffer.ProtoReflect.Descriptor instead.
 func (*FileOffer) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{16}
+	return file_remotesapi_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FileOffer) GetId() []byte {
@@ -966,7 +914,7 @@ type UploadReply struct {
 
 func (x *UploadReply) Reset() {
 	*x = UploadReply{}
-	mi := &file_remotesapi_proto_msgTypes[17]
+	mi := &file_remotesapi_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +926,7 @@ func (x *UploadReply) String() string {
 func (*UploadReply) ProtoMessage() {}
 
 func (x *UploadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[17]
+	mi := &file_remotesapi_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +939,7 @@ func (x *UploadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReply.ProtoReflect.Descriptor instead.
 func (*UploadReply) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{17}
+	return file_remotesapi_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UploadReply) GetUploads() []*Upload {
@@ -1011,7 +959,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_remotesapi_proto_msgTypes[18]
+	mi := &file_remotesapi_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +971,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[18]
+	mi := &file_remotesapi_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +984,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{18}
+	return file_remotesapi_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Upload) GetId() []byte {
@@ -1062,7 +1010,7 @@ type UploadTarget struct {
 
 func (x *UploadTarget) Reset() {
 	*x = UploadTarget{}
-	mi := &file_remotesapi_proto_msgTypes[19]
+	mi := &file_remotesapi_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1022,7 @@ func (x *UploadTarget) String() string {
 func (*UploadTarget) ProtoMessage() {}
 
 func (x *UploadTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[19]
+	mi := &file_remotesapi_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1035,7 @@ func (x *UploadTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadTarget.ProtoReflect.Descriptor instead.
 func (*UploadTarget) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{19}
+	return file_remotesapi_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UploadTarget) GetUrl() string {
@@ -1106,7 +1054,7 @@ type UploadedFile struct {
 
 func (x *UploadedFile) Reset() {
 	*x = UploadedFile{}
-	mi := &file_remotesapi_proto_msgTypes[20]
+	mi := &file_remotesapi_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1066,7 @@ func (x *UploadedFile) String() string {
 func (*UploadedFile) ProtoMessage() {}
 
 func (x *UploadedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[20]
+	mi := &file_remotesapi_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1079,7 @@ func (x *UploadedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadedFile.ProtoReflect.Descriptor instead.
 func (*UploadedFile) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{20}
+	return file_remotesapi_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UploadedFile) GetId() []byte {
@@ -1151,7 +1099,7 @@ type AddRequest struct {
 
 func (x *AddRequest) Reset() {
 	*x = AddRequest{}
-	mi := &file_remotesapi_proto_msgTypes[21]
+	mi := &file_remotesapi_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1111,7 @@ func (x *AddRequest) String() string {
 func (*AddRequest) ProtoMessage() {}
 
 func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[21]
+	mi := &file_remotesapi_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1124,7 @@ func (x *AddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
 func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{21}
+	return file_remotesapi_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddRequest) GetFiles() []*UploadedFile {
@@ -1205,7 +1153,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_remotesapi_proto_msgTypes[22]
+	mi := &file_remotesapi_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1165,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[22]
+	mi := &file_remotesapi_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1178,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{22}
+	return file_remotesapi_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitRequest) GetNewRoot() []byte {
@@ -1270,7 +1218,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_remotesapi_proto_msgTypes[23]
+	mi := &file_remotesapi_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1230,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_remotesapi_proto_msgTypes[23]
+	mi := &file_remotesapi_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1243,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_remotesapi_proto_rawDescGZIP(), []int{23}
+	return file_remotesapi_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetSuccess() bool {
@@ -1325,16 +1273,12 @@ const file_remotesapi_proto_rawDesc = "" +
 	"\vRootRequest\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\"\x1f\n" +
 	"\tRootReply\x12\x12\n" +
-	"\x04root\x18\x01 \x01(\fR\x04root\"6\n" +
-	"\n" +
-	"HasRequest\x12\x14\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\"8\n" +
+	"\fAddrsRequest\x12\x14\n" +
 	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\"\"\n" +
 	"\bHasReply\x12\x16\n" +
-	"\x06absent\x18\x01 \x03(\x05R\x06absent\"9\n" +
-	"\rLocateRequest\x12\x14\n" +
-	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x12\n" +
-	"\x04path\x18\x04 \x01(\tR\x04path\"X\n" +
+	"\x06absent\x18\x01 \x03(\x05R\x06absent\"X\n" +
 	"\vLocateReply\x12I\n" +
 	"\tdownloads\x18\x01 \x03(\v2+.dolt.services.remotesapi.v1alpha1.DownloadR\tdownloads\"M\n" +
 	"\bDownload\x12A\n" +
@@ -1387,12 +1331,12 @@ const file_remotesapi_proto_rawDesc = "" +
 	"\asuccess\x18\x01 \x01(\bR\asuccess*H\n" +
 	"\bPushMode\x12\x19\n" +
 	"\x15PUSH_MODE_UNSPECIFIED\x10\x00\x12!\n" +
-	"\x1dPUSH_MODE_IGNORE_WORKING_SETS\x10\x012\x93\a\n" +
+	"\x1dPUSH_MODE_IGNORE_WORKING_SETS\x10\x012\x94\a\n" +
 	"\x11ChunkStoreService\x12r\n" +
 	"\x0fGetRepoMetadata\x122.dolt.services.remotesapi.v1alpha1.MetadataRequest\x1a+.dolt.services.remotesapi.v1alpha1.Metadata\x12d\n" +
-	"\x04Root\x12..dolt.services.remotesapi.v1alpha1.RootRequest\x1a,.dolt.services.remotesapi.v1alpha1.RootReply\x12g\n" +
-	"\tHasChunks\x12-.dolt.services.remotesapi.v1alpha1.HasRequest\x1a+.dolt.services.remotesapi.v1alpha1.HasReply\x12\x7f\n" +
-	"\x17StreamDownloadLocations\x120.dolt.services.remotesapi.v1alpha1.LocateRequest\x1a..dolt.services.remotesapi.v1alpha1.LocateReply(\x010\x01\x12n\n" +
+	"\x04Root\x12..dolt.services.remotesapi.v1alpha1.RootRequest\x1a,.dolt.services.remotesapi.v1alpha1.RootReply\x12i\n" +
+	"\tHasChunks\x12/.dolt.services.remotesapi.v1alpha1.AddrsRequest\x1a+.dolt.services.remotesapi.v1alpha1.HasReply\x12~\n" +
+	"\x17StreamDownloadLocations\x12/.dolt.services.remotesapi.v1alpha1.AddrsRequest\x1a..dolt.services.remotesapi.v1alpha1.LocateReply(\x010\x01\x12n\n" +
 	"\x0eListTableFiles\x12..dolt.services.remotesapi.v1alpha1.ListRequest\x1a,.dolt.services.remotesapi.v1alpha1.ListReply\x12v\n" +
 	"\x12GetUploadLocations\x120.dolt.services.remotesapi.v1alpha1.UploadRequest\x1a..dolt.services.remotesapi.v1alpha1.UploadReply\x12j\n" +
 	"\rAddTableFiles\x12-.dolt.services.remotesapi.v1alpha1.AddRequest\x1a*.dolt.services.remotesapi.v1alpha1.Outcome\x12f\n" +
@@ -1411,7 +1355,7 @@ func file_remotesapi_proto_rawDescGZIP() []byte {
 }
 
 var file_remotesapi_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_remotesapi_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_remotesapi_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_remotesapi_proto_goTypes = []any{
 	(PushMode)(0),           // 0: dolt.services.remotesapi.v1alpha1.PushMode
 	(*StorageFormat)(nil),   // 1: dolt.services.remotesapi.v1alpha1.StorageFormat
@@ -1419,54 +1363,53 @@ var file_remotesapi_proto_goTypes = []any{
 	(*Metadata)(nil),        // 3: dolt.services.remotesapi.v1alpha1.Metadata
 	(*RootRequest)(nil),     // 4: dolt.services.remotesapi.v1alpha1.RootRequest
 	(*RootReply)(nil),       // 5: dolt.services.remotesapi.v1alpha1.RootReply
-	(*HasRequest)(nil),      // 6: dolt.services.remotesapi.v1alpha1.HasRequest
+	(*AddrsRequest)(nil),    // 6: dolt.services.remotesapi.v1alpha1.AddrsRequest
 	(*HasReply)(nil),        // 7: dolt.services.remotesapi.v1alpha1.HasReply
-	(*LocateRequest)(nil),   // 8: dolt.services.remotesapi.v1alpha1.LocateRequest
-	(*LocateReply)(nil),     // 9: dolt.services.remotesapi.v1alpha1.LocateReply
-	(*Download)(nil),        // 10: dolt.services.remotesapi.v1alpha1.Download
-	(*RangedFile)(nil),      // 11: dolt.services.remotesapi.v1alpha1.RangedFile
-	(*Range)(nil),           // 12: dolt.services.remotesapi.v1alpha1.Range
-	(*ListRequest)(nil),     // 13: dolt.services.remotesapi.v1alpha1.ListRequest
-	(*ListReply)(nil),       // 14: dolt.services.remotesapi.v1alpha1.ListReply
-	(*WholeFile)(nil),       // 15: dolt.services.remotesapi.v1alpha1.WholeFile
-	(*UploadRequest)(nil),   // 16: dolt.services.remotesapi.v1alpha1.UploadRequest
-	(*FileOffer)(nil),       // 17: dolt.services.remotesapi.v1alpha1.FileOffer
-	(*UploadReply)(nil),     // 18: dolt.services.remotesapi.v1alpha1.UploadReply
-	(*Upload)(nil),          // 19: dolt.services.remotesapi.v1alpha1.Upload
-	(*UploadTarget)(nil),    // 20: dolt.services.remotesapi.v1alpha1.UploadTarget
-	(*UploadedFile)(nil),    // 21: dolt.services.remotesapi.v1alpha1.UploadedFile
-	(*AddRequest)(nil),      // 22: dolt.services.remotesapi.v1alpha1.AddRequest
-	(*CommitRequest)(nil),   // 23: dolt.services.remotesapi.v1alpha1.CommitRequest
-	(*Outcome)(nil),         // 24: dolt.services.remotesapi.v1alpha1.Outcome
+	(*LocateReply)(nil),     // 8: dolt.services.remotesapi.v1alpha1.LocateReply
+	(*Download)(nil),        // 9: dolt.services.remotesapi.v1alpha1.Download
+	(*RangedFile)(nil),      // 10: dolt.services.remotesapi.v1alpha1.RangedFile
+	(*Range)(nil),           // 11: dolt.services.remotesapi.v1alpha1.Range
+	(*ListRequest)(nil),     // 12: dolt.services.remotesapi.v1alpha1.ListRequest
+	(*ListReply)(nil),       // 13: dolt.services.remotesapi.v1alpha1.ListReply
+	(*WholeFile)(nil),       // 14: dolt.services.remotesapi.v1alpha1.WholeFile
+	(*UploadRequest)(nil),   // 15: dolt.services.remotesapi.v1alpha1.UploadRequest
+	(*FileOffer)(nil),       // 16: dolt.services.remotesapi.v1alpha1.FileOffer
+	(*UploadReply)(nil),     // 17: dolt.services.remotesapi.v1alpha1.UploadReply
+	(*Upload)(nil),          // 18: dolt.services.remotesapi.v1alpha1.Upload
+	(*UploadTarget)(nil),    // 19: dolt.services.remotesapi.v1alpha1.UploadTarget
+	(*UploadedFile)(nil),    // 20: dolt.services.remotesapi.v1alpha1.UploadedFile
+	(*AddRequest)(nil),      // 21: dolt.services.remotesapi.v1alpha1.AddRequest
+	(*CommitRequest)(nil),   // 22: dolt.services.remotesapi.v1alpha1.CommitRequest
+	(*Outcome)(nil),         // 23: dolt.services.remotesapi.v1alpha1.Outcome
 }
 var file_remotesapi_proto_depIdxs = []int32{
 	1,  // 0: dolt.services.remotesapi.v1alpha1.MetadataRequest.format:type_name -> dolt.services.remotesapi.v1alpha1.StorageFormat
 	0,  // 1: dolt.services.remotesapi.v1alpha1.Metadata.push_mode:type_name -> dolt.services.remotesapi.v1alpha1.PushMode
-	10, // 2: dolt.services.remotesapi.v1alpha1.LocateReply.downloads:type_name -> dolt.services.remotesapi.v1alpha1.Download
-	11, // 3: dolt.services.remotesapi.v1alpha1.Download.file:type_name -> dolt.services.remotesapi.v1alpha1.RangedFile
-	12, // 4: dolt.services.remotesapi.v1alpha1.RangedFile.ranges:type_name -> dolt.services.remotesapi.v1alpha1.Range
-	15, // 5: dolt.services.remotesapi.v1alpha1.ListReply.files:type_name -> dolt.services.remotesapi.v1alpha1.WholeFile
-	17, // 6: dolt.services.remotesapi.v1alpha1.UploadRequest.files:type_name -> dolt.services.remotesapi.v1alpha1.FileOffer
-	19, // 7: dolt.services.remotesapi.v1alpha1.UploadReply.uploads:type_name -> dolt.services.remotesapi.v1alpha1.Upload
-	20, // 8: dolt.services.remotesapi.v1alpha1.Upload.target:type_name -> dolt.services.remotesapi.v1alpha1.UploadTarget
-	21, // 9: dolt.services.remotesapi.v1alpha1.AddRequest.files:type_name -> dolt.services.remotesapi.v1alpha1.UploadedFile
-	21, // 10: dolt.services.remotesapi.v1alpha1.CommitRequest.files:type_name -> dolt.services.remotesapi.v1alpha1.UploadedFile
+	9,  // 2: dolt.services.remotesapi.v1alpha1.LocateReply.downloads:type_name -> dolt.services.remotesapi.v1alpha1.Download
+	10, // 3: dolt.services.remotesapi.v1alpha1.Download.file:type_name -> dolt.services.remotesapi.v1alpha1.RangedFile
+	11, // 4: dolt.services.remotesapi.v1alpha1.RangedFile.ranges:type_name -> dolt.services.remotesapi.v1alpha1.Range
+	14, // 5: dolt.services.remotesapi.v1alpha1.ListReply.files:type_name -> dolt.services.remotesapi.v1alpha1.WholeFile
+	16, // 6: dolt.services.remotesapi.v1alpha1.UploadRequest.files:type_name -> dolt.services.remotesapi.v1alpha1.FileOffer
+	18, // 7: dolt.services.remotesapi.v1alpha1.UploadReply.uploads:type_name -> dolt.services.remotesapi.v1alpha1.Upload
+	19, // 8: dolt.services.remotesapi.v1alpha1.Upload.target:type_name -> dolt.services.remotesapi.v1alpha1.UploadTarget
+	20, // 9: dolt.services.remotesapi.v1alpha1.AddRequest.files:type_name -> dolt.services.remotesapi.v1alpha1.UploadedFile
+	20, // 10: dolt.services.remotesapi.v1alpha1.CommitRequest.files:type_name -> dolt.services.remotesapi.v1alpha1.UploadedFile
 	2,  // 11: dolt.services.remotesapi.v1alpha1.ChunkStoreService.GetRepoMetadata:input_type -> dolt.services.remotesapi.v1alpha1.MetadataRequest
 	4,  // 12: dolt.services.remotesapi.v1alpha1.ChunkStoreService.Root:input_type -> dolt.services.remotesapi.v1alpha1.RootRequest
-	6,  // 13: dolt.services.remotesapi.v1alpha1.ChunkStoreService.HasChunks:input_type -> dolt.services.remotesapi.v1alpha1.HasRequest
-	8,  // 14: dolt.services.remotesapi.v1alpha1.ChunkStoreService.StreamDownloadLocations:input_type -> dolt.services.remotesapi.v1alpha1.LocateRequest
-	13, // 15: dolt.services.remotesapi.v1alpha1.ChunkStoreService.ListTableFiles:input_type -> dolt.services.remotesapi.v1alpha1.ListRequest
-	16, // 16: dolt.services.remotesapi.v1alpha1.ChunkStoreService.GetUploadLocations:input_type -> dolt.services.remotesapi.v1alpha1.UploadRequest
-	22, // 17: dolt.services.remotesapi.v1alpha1.ChunkStoreService.AddTableFiles:input_type -> dolt.services.remotesapi.v1alpha1.AddRequest
-	23, // 18: dolt.services.remotesapi.v1alpha1.ChunkStoreService.Commit:input_type -> dolt.services.remotesapi.v1alpha1.CommitRequest
+	6,  // 13: dolt.services.remotesapi.v1alpha1.ChunkStoreService.HasChunks:input_type -> dolt.services.remotesapi.v1alpha1.AddrsRequest
+	6,  // 14: dolt.services.remotesapi.v1alpha1.ChunkStoreService.StreamDownloadLocations:input_type -> dolt.services.remotesapi.v1alpha1.AddrsRequest
+	12, // 15: dolt.services.remotesapi.v1alpha1.ChunkStoreService.ListTableFiles:input_type -> dolt.services.remotesapi.v1alpha1.ListRequest
+	15, // 16: dolt.services.remotesapi.v1alpha1.ChunkStoreService.GetUploadLocations:input_type -> dolt.services.remotesapi.v1alpha1.UploadRequest
+	21, // 17: dolt.services.remotesapi.v1alpha1.ChunkStoreService.AddTableFiles:input_type -> dolt.services.remotesapi.v1alpha1.AddRequest
+	22, // 18: dolt.services.remotesapi.v1alpha1.ChunkStoreService.Commit:input_type -> dolt.services.remotesapi.v1alpha1.CommitRequest
 	3,  // 19: dolt.services.remotesapi.v1alpha1.ChunkStoreService.GetRepoMetadata:output_type -> dolt.services.remotesapi.v1alpha1.Metadata
 	5,  // 20: dolt.services.remotesapi.v1alpha1.ChunkStoreService.Root:output_type -> dolt.services.remotesapi.v1alpha1.RootReply
 	7,  // 21: dolt.services.remotesapi.v1alpha1.ChunkStoreService.HasChunks:output_type -> dolt.services.remotesapi.v1alpha1.HasReply
-	9,  // 22: dolt.services.remotesapi.v1alpha1.ChunkStoreService.StreamDownloadLocations:output_type -> dolt.services.remotesapi.v1alpha1.LocateReply
-	14, // 23: dolt.services.remotesapi.v1alpha1.ChunkStoreService.ListTableFiles:output_type -> dolt.services.remotesapi.v1alpha1.ListReply
-	18, // 24: dolt.services.remotesapi.v1alpha1.ChunkStoreService.GetUploadLocations:output_type -> dolt.services.remotesapi.v1alpha1.UploadReply
-	24, // 25: dolt.services.remotesapi.v1alpha1.ChunkStoreService.AddTableFiles:output_type -> dolt.services.remotesapi.v1alpha1.Outcome
-	24, // 26: dolt.services.remotesapi.v1alpha1.ChunkStoreService.Commit:output_type -> dolt.services.remotesapi.v1alpha1.Outcome
+	8,  // 22: dolt.services.remotesapi.v1alpha1.ChunkStoreService.StreamDownloadLocations:output_type -> dolt.services.remotesapi.v1alpha1.LocateReply
+	13, // 23: dolt.services.remotesapi.v1alpha1.ChunkStoreService.ListTableFiles:output_type -> dolt.services.remotesapi.v1alpha1.ListReply
+	17, // 24: dolt.services.remotesapi.v1alpha1.ChunkStoreService.GetUploadLocations:output_type -> dolt.services.remotesapi.v1alpha1.UploadReply
+	23, // 25: dolt.services.remotesapi.v1alpha1.ChunkStoreService.AddTableFiles:output_type -> dolt.services.remotesapi.v1alpha1.Outcome
+	23, // 26: dolt.services.remotesapi.v1alpha1.ChunkStoreService.Commit:output_type -> dolt.services.remotesapi.v1alpha1.Outcome
 	19, // [19:27] is the sub-list for method output_type
 	11, // [11:19] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -1485,7 +1428,7 @@ func file_remotesapi_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remotesapi_proto_rawDesc), len(file_remotesapi_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,9 +41,9 @@ const (
 type ChunkStoreServiceClient interface {
 	GetRepoMetadata(ctx context.Context, in *MetadataRequest, opts ...grpc.CallOption) (*Metadata, error)
 	Root(ctx context.Context, in *RootRequest, opts ...grpc.CallOption) (*RootReply, error)
-	HasChunks(ctx context.Context, in *HasRequest, opts ...grpc.CallOption) (*HasReply, error)
+	HasChunks(ctx context.Context, in *AddrsRequest, opts ...grpc.CallOption) (*HasReply, error)
 	// One reply for each request, in order.
-	StreamDownloadLocations(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LocateRequest, LocateReply], error)
+	StreamDownloadLocations(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AddrsRequest, LocateReply], error)
 	ListTableFiles(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error)
 	GetUploadLocations(ctx context.Context, in *UploadRequest, opts ...grpc.CallOption) (*UploadReply, error)
 	AddTableFiles(ctx context.Context, in *AddRequest, opts ...grpc.CallOption) (*Outcome, error)
@@ -78,7 +78,7 @@ func (c *chunkStoreServiceClient) Root(ctx context.Context, in *RootRequest, opt
 	return out, nil
 }
 
-func (c *chunkStoreServiceClient) HasChunks(ctx context.Context, in *HasRequest, opts ...grpc.CallOption) (*HasReply, error) {
+func (c *chunkStoreServiceClient) HasChunks(ctx context.Context, in *AddrsRequest, opts ...grpc.CallOption) (*HasReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HasReply)
 	err := c.cc.Invoke(ctx, ChunkStoreService_HasChunks_FullMethodName, in, out, cOpts...)
@@ -88,18 +88,18 @@ func (c *chunkStoreServiceClient) HasChunks(ctx context.Context, in *HasRequest,
 	return out, nil
 }
 
-func (c *chunkStoreServiceClient) StreamDownloadLocations(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LocateRequest, LocateReply], error) {
+func (c *chunkStoreServiceClient) StreamDownloadLocations(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AddrsRequest, LocateReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &ChunkStoreService_ServiceDesc.Streams[0], ChunkStoreService_StreamDownloadLocations_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[LocateRequest, LocateReply]{ClientStream: stream}
+	x := &grpc.GenericClientStream[AddrsRequest, LocateReply]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type ChunkStoreService_StreamDownloadLocationsClient = grpc.BidiStreamingClient[LocateRequest, LocateReply]
+type ChunkStoreService_StreamDownloadLocationsClient = grpc.BidiStreamingClient[AddrsRequest, LocateReply]
 
 func (c *chunkStoreServiceClient) ListTableFiles(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -150,9 +150,9 @@ func (c *chunkStoreServiceClient) Commit(ctx context.Context, in *CommitRequest,
 type ChunkStoreServiceServer interface {
 	GetRepoMetadata(context.Context, *MetadataRequest) (*Metadata, error)
 	Root(context.Context, *RootRequest) (*RootReply, error)
-	HasChunks(context.Context, *HasRequest) (*HasReply, error)
+	HasChunks(context.Context, *AddrsRequest) (*HasReply, error)
 	// One reply for each request, in order.
-	StreamDownloadLocations(grpc.BidiStreamingServer[LocateRequest, LocateReply]) error
+	StreamDownloadLocations(grpc.BidiStreamingServer[AddrsRequest, LocateReply]) error
 	ListTableFiles(context.Context, *ListRequest) (*ListReply, error)
 	GetUploadLocations(context.Context, *UploadRequest) (*UploadReply, error)
 	AddTableFiles(context.Context, *AddRequest) (*Outcome, error)
@@ -173,10 +173,10 @@ func (UnimplementedChunkStoreServiceServer) GetRepoMetadata(context.Context, *Me
 func (UnimplementedChunkStoreServiceServer) Root(context.Context, *RootRequest) (*RootReply, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Root not implemented")
 }
-func (UnimplementedChunkStoreServiceServer) HasChunks(context.Context, *HasRequest) (*HasReply, error) {
+func (UnimplementedChunkStoreServiceServer) HasChunks(context.Context, *AddrsRequest) (*HasReply, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method HasChunks not implemented")
 }
-func (UnimplementedChunkStoreServiceServer) StreamDownloadLocations(grpc.BidiStreamingServer[LocateRequest, LocateReply]) error {
+func (UnimplementedChunkStoreServiceServer) StreamDownloadLocations(grpc.BidiStreamingServer[AddrsRequest, LocateReply]) error {
 	return status.Errorf(codes.Unimplemented, "method StreamDownloadLocations not implemented")
 }
 func (UnimplementedChunkStoreServiceServer) ListTableFiles(context.Context, *ListRequest) (*ListReply, error) {
@@ -249,7 +249,7 @@ func _ChunkStoreService_Root_Handler(srv interface{}, ctx context.Context, dec f
 }
 
 func _ChunkStoreService_HasChunks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(HasRequest)
+	in := new(AddrsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -261,17 +261,17 @@ func _ChunkStoreService_HasChunks_Handler(srv interface{}, ctx context.Context, 
 		FullMethod: ChunkStoreService_HasChunks_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ChunkStoreServiceServer).HasChunks(ctx, req.(*HasRequest))
+		return srv.(ChunkStoreServiceServer).HasChunks(ctx, req.(*AddrsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _ChunkStoreService_StreamDownloadLocations_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(ChunkStoreServiceServer).StreamDownloadLocations(&grpc.GenericServerStream[LocateRequest, LocateReply]{ServerStream: stream})
+	return srv.(ChunkStoreServiceServer).StreamDownloadLocations(&grpc.GenericServerStream[AddrsRequest, LocateReply]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type ChunkStoreService_StreamDownloadLocationsServer = grpc.BidiStreamingServer[LocateRequest, LocateReply]
+type ChunkStoreService_StreamDownloadLocationsServer = grpc.BidiStreamingServer[AddrsRequest, LocateReply]
 
 func _ChunkStoreService_ListTableFiles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRequest)

@@ -14,7 +14,7 @@ import (
 
 const (
 	ways = 5
-	// used is the bit of a tag that a hit sets, and that spares the value once.
+	// used is the bit of a tag that a hit sets. Eviction clears it, and passes over the value that once.
 	used = 1
 )
 
@@ -134,7 +134,7 @@ func (c *Cache[V]) Set(addr chunk.Addr, value V) {
 	s.tags[way].Store(tag)
 }
 
-// wayFor picks the way that has this tag, or else an empty one, or else the first that is not spared.
+// wayFor picks the way that has this tag, or else an empty one, or else the first without a recent hit.
 func (s *set[V]) wayFor(tag uint32) int {
 	empty := -1
 	for way := range ways {
@@ -149,24 +149,24 @@ func (s *set[V]) wayFor(tag uint32) int {
 	}
 	first := int(tag >> 1 % ways)
 	for i := range ways {
-		if way := (first + i) % ways; !s.spare(way) {
+		if way := (first + i) % ways; !s.wasUsed(way) {
 			return way
 		}
 	}
 	return first
 }
 
-// spare reports whether a way was used since it was last asked.
-func (s *set[V]) spare(way int) bool { return s.tags[way].And(^uint32(used))&used != 0 }
+// wasUsed reports whether a way has had a hit since the last call.
+func (s *set[V]) wasUsed(way int) bool { return s.tags[way].And(^uint32(used))&used != 0 }
 
-// makeRoom drops the values that the hand finds unused. After one lap it spares none, so readers cannot keep it going.
+// makeRoom drops the values that the hand finds unused. After one lap it drops any, so readers cannot keep it going.
 func (c *Cache[V]) makeRoom(room int64) {
 	for passed := 0; c.bytes+room > c.maxBytes; passed++ {
 		c.crowded.Store(true)
 		s := &c.sets[c.hand]
 		c.hand = (c.hand + 1) % len(c.sets)
 		for way := 0; way < ways && c.bytes+room > c.maxBytes; way++ {
-			if s.entries[way].Load() != nil && (!s.spare(way) || passed >= len(c.sets)) {
+			if s.entries[way].Load() != nil && (!s.wasUsed(way) || passed >= len(c.sets)) {
 				c.drop(s, way)
 			}
 		}

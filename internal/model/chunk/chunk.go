@@ -55,7 +55,7 @@ type Format interface {
 	// Children appends the non-zero addresses that data points at, in a fixed order, possibly with repeats.
 	// It fails on bytes that it does not fully understand, since those could hide an address.
 	Children(dst []Addr, data []byte) ([]Addr, error)
-	// Parents lists those children of a commit that are earlier commits, the most similar first. Other chunks have none.
+	// Parents lists the children of a commit that are earlier commits, the most similar first. Other chunks have none.
 	// It only guides the choice of deltas, so a wrong answer costs nothing but bytes.
 	Parents(data []byte) []Addr
 }

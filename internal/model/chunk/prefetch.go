@@ -26,7 +26,7 @@ const (
 // ErrPostponed ends the reads of an item in a dry run.
 var ErrPostponed = errors.New("a dry run does not wait for a chunk")
 
-// Reads makes the reads that a loop will make for an item. It may be called several times, and fail at any read, so it
+// Reads is the dry run of a loop's body for one item. It may be called several times, and fail at any read, so it
 // must change nothing but caches, and start no goroutine. Its errors are dropped, since the loop will meet them itself.
 type Reads[T any] func(context.Context, T) error
 
@@ -65,8 +65,8 @@ func IsFar(ctx context.Context, remote Remote, addr Addr) bool {
 	return run.misses > 0
 }
 
-// Prefetch brings to this node what the first items will read, and returns how many items that covers. It does nothing
-// unless chunks is a Remote. Reads may call it in turn, and then passes on its error.
+// Prefetch fetches the chunks that the items will read, up to MaxPrefetched, and returns how many items that covers. It
+// does nothing unless chunks is a Remote. A Reads function may call it too, and must then return its error.
 func Prefetch[T any](ctx context.Context, chunks Getter, items []T, reads Reads[T]) (covered int, _ error) {
 	remote, isRemote := chunks.(Remote)
 	if !isRemote {
@@ -196,4 +196,23 @@ func Each[T any](items []T) iter.Seq2[T, error] {
 			}
 		}
 	}
+}
+
+// Remote is a Getter whose chunks may have to come from another node, at a round trip for each Get.
+// Before it waits for one, it calls Postpone.
+type Remote interface {
+	Getter
+	// IsCold reports whether a Get has had to wait for another node.
+	IsCold() bool
+	// Prefetch requests chunks that will soon be read, in their order. It does not wait, and may do nothing.
+	Prefetch(addrs []Addr)
+}
+
+// Cold returns chunks as a Remote once a read has had to wait for another node, and until then nil. So a query that
+// finds everything here spends nothing on prefetching.
+func Cold(chunks Getter) Remote {
+	if remote, ok := chunks.(Remote); ok && remote.IsCold() {
+		return remote
+	}
+	return nil
 }

@@ -137,7 +137,8 @@ type busy struct {
 }
 
 func (b *busy) Prefetch(addrs []chunk.Addr) {
-	if b.drops--; b.drops < 0 {
+	b.drops--
+	if b.drops < 0 {
 		b.distant.Prefetch(addrs)
 	}
 }

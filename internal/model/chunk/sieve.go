@@ -17,7 +17,7 @@ type Sieve struct {
 	buckets []sieveBucket
 }
 
-// sieveBucket is a cache line of 64-bit hashes under a secret seed, so no address, even a crafted one, is taken for another.
+// sieveBucket is a cache line of 64-bit hashes. Their seed is secret, so nobody can craft two addresses that collide.
 type sieveBucket [8]atomic.Uint64
 
 // NewSieve returns a Sieve for a walk over about so many chunks.
@@ -44,7 +44,7 @@ func (s *Sieve) bucket(addr *Addr) *sieveBucket {
 	return &s.buckets[uint64(binary.LittleEndian.Uint32(addr[8:]))*uint64(len(s.buckets))>>32]
 }
 
-// add returns false if the bucket has hash. Otherwise hash takes the first empty slot from its own, or else its own.
+// add stores hash, and reports whether it was new. In a full bucket it replaces another.
 func (b *sieveBucket) add(hash uint64) bool {
 	const slots = uint64(len(sieveBucket{}))
 	for i := range slots {

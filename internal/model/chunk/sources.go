@@ -12,7 +12,7 @@ type Supplier struct {
 	Fetch func(ctx context.Context, addrs []Addr, take func(Chunk, Packed) error) error
 	// Batches, if set, is how many calls of Fetch may be under way, and BatchSize how many chunks each may ask for.
 	Batches, BatchSize int
-	// Withheld, if set, picks chunks that the supplier must give although the node has them.
+	// Withheld, if set, is true for a chunk that the supplier must give although the node has it.
 	Withheld func(Addr) (bool, error)
 	// Progress, if set, is told after each batch how many chunks have come, and how many are known of.
 	Progress func(done, known uint64)

@@ -14,8 +14,8 @@ type RemoteView interface {
 	GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error)
 }
 
-// Finds is Has for a reader, which is as well served by a chunk that the node can read through. It promises nothing of
-// what is under the chunk.
+// Finds reports whether a chunk can be read, here or from an upstream. Unlike Has, it promises nothing of the chunks
+// under it.
 func Finds(ctx context.Context, chunks Chunks, addr chunk.Addr) (bool, error) {
 	present, err := chunks.Has(addr)
 	if _, remote := chunks.(chunk.Remote); present || err != nil || !remote {

@@ -1,4 +1,4 @@
-// Package repo is the border between the replication core and what is built on it: SQL, the Dolt remote, the change feed.
+// Package repo is the border between replication and what is built on it: SQL, the Dolt remote and the change feed.
 package repo
 
 import (
@@ -15,13 +15,14 @@ import (
 // Node is a running node of any role.
 type Node interface {
 	// Read opens a view once the node can prove that it meets need; otherwise it fails with ErrStale.
-	// On a follower that is current it takes no round trip and almost no time. A primary with a majority makes it Latest.
+	// On a follower that is current it takes no round trip. On a primary with a majority, every view is Latest.
 	Read(ctx context.Context, need Need) (View, error)
 	// NewStage starts a write. A follower returns a *ReadOnlyError.
 	NewStage() (Stage, error)
 	// Submit returns the position of the entry that p became, once that is durable on a majority and readable here.
-	// The targets must be whole, in stage (which may be nil, and stays open) or on the node; else: *chunk.MissingError.
-	// The errors of ledger.Next come back as they are. Only after ErrUnknownOutcome may a failed write have happened.
+	// All that the targets reach must be in stage or on the node, or Submit fails with a *chunk.MissingError.
+	// The stage may be nil, and stays open.
+	// The errors of reflog.Next come back as they are. Only after ErrUnknownOutcome may a failed write have happened.
 	Submit(ctx context.Context, p *reflog.Proposal, stage Stage) (reflog.Position, error)
 	// Coordinates returns nil on the one node of the cluster that may keep locks. Elsewhere its error says where to go.
 	Coordinates() error
@@ -60,7 +61,7 @@ type View interface {
 	OldestEvent() reflog.Position
 	// PrunedUntil is the time of the entry at OldestEvent, or zero if the node has not kept that.
 	PrunedUntil() time.Time
-	// Events yields the log from after up to the view's position, or a *ledger.PrunedError.
+	// Events yields the log from after up to the view's position, or a *reflog.PrunedError.
 	Events(after reflog.Position) iter.Seq2[reflog.Event, error]
 	// Unproven reports that an operator told the node to serve without proof, and that this view needed it.
 	Unproven() bool
@@ -79,7 +80,7 @@ type Chunks interface {
 // Get looks in the stage and then on the node. Chunks that the targets do not reach may be dropped.
 type Stage interface {
 	chunk.ReadWriter
-	// Fill fetches what roots reach, as far as the node and the stage lack it. Nothing else may use the stage meanwhile.
+	// Fill fetches what roots reach and the node and the stage lack. Nothing else may use the stage meanwhile.
 	Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplier) error
 	// SendAhead starts the chunks that p's targets reach on their way to the other nodes, if they are many, and returns
 	// once the voters have them. A later Submit with this stage, of p or of a proposal that builds on its chunks, then

@@ -106,8 +106,8 @@ func (c *Cache) Favor(addr chunk.Addr) {
 	}
 }
 
-// Consult names a cache in memory that stands before this one. The reads that it answers are never seen here, so the
-// hottest chunks would otherwise look unused.
+// Consult tells c how to ask whether the cache in memory has a chunk. The reads that memory answers are never seen
+// here, so the hottest chunks would otherwise look unused.
 func (c *Cache) Consult(inUse func(chunk.Addr) bool) {
 	if c != nil {
 		c.inUse.Store(&inUse)

@@ -117,20 +117,20 @@ func (c *Cache) tendLater() {
 	}
 }
 
-// evict moves the chunks of a segment that were used to the end of the main queue, and drops the others. Each move
-// takes one from a chunk's uses, and those that are only in use elsewhere get half of a segment, so eviction ends.
+// evict removes a segment. Its chunks that were used, here or in the cache in memory, move to the end of the main
+// queue. Eviction still ends: each move costs a chunk one use, and those used only in memory get half of a segment.
 func (c *Cache) evict(s *segment) {
-	var lent int64
+	var keptForMemory int64
 	for addr, listed := range s.listed() {
 		at, found := c.index.use(addr, 0)
 		if !found || !at.is(listed) {
 			continue
 		}
-		if used := at.uses() > 0; used || lent < s.weight/2 && c.InUse(addr) {
+		if used := at.uses() > 0; used || keptForMemory < s.weight/2 && c.InUse(addr) {
 			if packed := s.read(addr, at.offset()); packed != nil {
 				c.write(main, addr, packed, max(at.uses(), 1)-1, true)
 				if !used {
-					lent += weightOf(len(packed))
+					keptForMemory += weightOf(len(packed))
 				}
 			}
 		} else if s.kind == trial {

@@ -38,8 +38,7 @@ func (c *Cache) openSegments() (found []*segment) {
 	return found
 }
 
-// restore indexes old segments, the newest first. The counts of uses are lost, but a chunk of the main queue has had
-// one.
+// restore indexes old segments, the newest first. Counts of uses are lost, so a chunk of the main queue gets one.
 func (c *Cache) restore(found []*segment) {
 	for _, s := range slices.Backward(found) {
 		if c.isClosed() {

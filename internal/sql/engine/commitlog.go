@@ -117,7 +117,8 @@ func (c *call) log() (*computedTable, error) {
 			if wanted && len(*tables) > 0 {
 				wanted, err = touches(ctx, c.session.tx.Tx, entry, *tables)
 			}
-			if row := logRow(entry); wanted && err == nil {
+			if wanted && err == nil {
+				row := logRow(entry)
 				if decorates {
 					row[refsColumn] = strings.Join(labels[entry.Addr], ", ")
 				}

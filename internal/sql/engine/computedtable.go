@@ -2,7 +2,6 @@ package engine
 
 import (
 	"io"
-	"iter"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -47,17 +46,13 @@ func (t *computedTable) Partitions(*sql.Context) (sql.PartitionIter, error) {
 }
 
 func (t *computedTable) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql.RowIter, error) {
-	next, stop := iter.Pull2(t.rows(ctx, t.where))
-	// No value equals this one, so no row is left out.
-	pulled := &pulledRows{next: next, stop: stop, excluded: [2]any{t, t}}
-	sessionOf(ctx).current.closeLater(pulled)
-	return pulled, nil
+	return pull(ctx, t.rows(ctx, t.where)), nil
 }
 
 // emitter hands on a row. It fails once the reader wants no more.
 type emitter = func(sql.Row) error
 
-// emitting lets a source of rows return its errors as ordinary functions do.
+// emitting makes a sequence of rows from a function that emits them, and returns its error in the ordinary way.
 func emitting(source func(*sql.Context, conditions, emitter) error) func(*sql.Context, conditions) rows {
 	return func(ctx *sql.Context, where conditions) rows {
 		return func(yield func(sql.Row, error) bool) {

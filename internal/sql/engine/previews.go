@@ -118,10 +118,11 @@ func (s conflictShape) row(theirCommit string, c table.Conflict) sql.Row {
 		return version.Values
 	}
 	id := sha256.Sum256(append([]byte(theirCommit), c.Key...))
+	conflictID := base64.RawStdEncoding.EncodeToString(id[:16])
 	row := slices.Concat(
 		sql.Row{theirCommit}, cells(s.base, c.Base),
 		cells(s.ours, c.Ours), sql.Row{conflictKind(c.Base, c.Ours)},
-		cells(s.theirs, c.Theirs), sql.Row{conflictKind(c.Base, c.Theirs), base64.RawStdEncoding.EncodeToString(id[:16])})
+		cells(s.theirs, c.Theirs), sql.Row{conflictKind(c.Base, c.Theirs), conflictID})
 	if s.ours.IsKeyless() {
 		row = append(row, c.Base.Copies, c.Ours.Copies, c.Theirs.Copies)
 	}

@@ -127,7 +127,7 @@ func (t *systemTable) PartitionRows(ctx *sql.Context, partition sql.Partition) (
 	}
 	s := scan{ctx: ctx, view: view, checkout: t.checkout, reverse: r.reverse, columns: t.columns}
 	// The keys that the range touches but leaves out.
-	var excluded [2]any
+	var excluded []any
 	switch lower := r.LowerBound.(type) {
 	case sql.Below:
 		s.low, err = t.key(ctx, lower.Key)
@@ -136,7 +136,7 @@ func (t *systemTable) PartitionRows(ctx *sql.Context, partition sql.Partition) (
 		if position, isNumber := s.low.(uint64); isNumber && position+1 > position {
 			s.low = position + 1
 		} else {
-			excluded[0] = s.low
+			excluded = append(excluded, s.low)
 		}
 	case sql.AboveAll:
 		return sql.RowsToRowIter(), nil
@@ -149,16 +149,15 @@ func (t *systemTable) PartitionRows(ctx *sql.Context, partition sql.Partition) (
 		s.high, err = t.key(ctx, upper.Key)
 	case sql.Below:
 		s.high, err = t.key(ctx, upper.Key)
-		excluded[1] = s.high
+		excluded = append(excluded, s.high)
 	case sql.AboveNull, sql.BelowNull:
 		return sql.RowsToRowIter(), nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	next, stop := iter.Pull2(t.rows(s))
-	pulled := &pulledRows{next: next, stop: stop, excluded: excluded, positions: t.positions()}
-	sessionOf(ctx).current.closeLater(pulled)
+	pulled := pull(ctx, t.rows(s))
+	pulled.excluded, pulled.positions = excluded, t.positions()
 	return pulled, nil
 }
 
@@ -167,11 +166,20 @@ func (t *systemTable) key(ctx *sql.Context, value any) (any, error) {
 	return key, err
 }
 
+// pulledRows is a sequence of rows as the engine reads it.
 type pulledRows struct {
-	next      func() (sql.Row, error, bool)
-	stop      func()
-	excluded  [2]any
+	next func() (sql.Row, error, bool)
+	stop func()
+	// Rows whose first value is in excluded are left out. Of the others, the columns at positions are picked.
+	excluded  []any
 	positions []int
+}
+
+func pull(ctx *sql.Context, all rows) *pulledRows {
+	next, stop := iter.Pull2(all)
+	pulled := &pulledRows{next: next, stop: stop}
+	sessionOf(ctx).current.closeLater(pulled)
+	return pulled
 }
 
 func (p *pulledRows) Next(ctx *sql.Context) (sql.Row, error) {
@@ -183,7 +191,7 @@ func (p *pulledRows) Next(ctx *sql.Context) (sql.Row, error) {
 		if err != nil {
 			return nil, err
 		}
-		if row[0] != p.excluded[0] && row[0] != p.excluded[1] {
+		if !slices.Contains(p.excluded, row[0]) {
 			return pick(row, p.positions), nil
 		}
 	}

@@ -86,7 +86,8 @@ func (f tableFunction) argument(ctx *sql.Context, arg sql.Expression) (string, e
 		return false
 	})
 	if needsRows {
-		return "", compat.Unsupported("the arguments of %s cannot use columns or subqueries; set a variable first", f.name)
+		return "", compat.Unsupported("the arguments of %s cannot use columns or subqueries; set a variable first",
+			f.name)
 	}
 	value, err := arg.Eval(ctx, nil)
 	if err != nil {

@@ -10,7 +10,8 @@ import (
 // maxUnnamed bounds the search for the last commit that has a message.
 const maxUnnamed = 10_000
 
-// refuseIdleReset fails for a reset of a branch to itself, if in Dolt that would undo something.
+// refuseIdleReset refuses to reset a branch to its own head if that is an unnamed commit. In Dolt the reset would undo
+// those writes, and here it would silently keep them.
 func (c *call) refuseIdleReset() error {
 	tx := c.session.tx
 	current, err := tx.Resolve(c.ctx, c.at)

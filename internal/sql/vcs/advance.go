@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
@@ -51,8 +50,8 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 	if err != nil || found == c.Source.State {
 		return c, err
 	}
-	if found.Incarnation != c.Source.Incarnation {
-		return nil, &reflog.ConflictError{Ref: c.Source.Ref, Expected: c.Source.State, Found: found}
+	if err := checkIncarnation(c.Source.Ref, c.Source.State, found); err != nil {
+		return nil, err
 	}
 	revision, err := t.Resolve(ctx, Name{Database: c.Database, Revision: c.Branch})
 	if err != nil {
@@ -68,8 +67,8 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 		store := table.Store{Cache: t.repo.tables, Chunks: chunk.Either(t.view, c.view)}
 		return next, c.Root.Footprint().Check(ctx, store, c.Commit.Root, next.Commit.Root)
 	}
-	var root chunk.Addr
-	if root, err = c.Root.Flush(ctx); err != nil {
+	root, err := c.Root.Flush(ctx)
+	if err != nil {
 		return nil, err
 	}
 	d := t.draft(c, root)

@@ -51,8 +51,8 @@ func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (*comm
 	return t.firstParentAt(ctx, head, when)
 }
 
-// logBefore returns a position after which the log has all that it knows of the time since when. It reports whether
-// that is everything.
+// logBefore returns a position from which to read the log for the changes made after when. covered is false if some of
+// those changes may have been pruned.
 func (t *Tx) logBefore(when time.Time) (start reflog.Position, covered bool, err error) {
 	oldest := t.view.OldestEvent()
 	early, count := when.Add(-maxDisorder), int(t.view.Head().Position-oldest)
@@ -133,7 +133,7 @@ func (t *Tx) isDated(ctx context.Context, addr chunk.Addr, when time.Time) bool 
 
 // firstParentAt goes back from c to a commit that was made at or before a time. It passes over what merges brought in.
 func (t *Tx) firstParentAt(ctx context.Context, c *commit.Commit, when time.Time) (*commit.Commit, error) {
-	for c, err := range commit.FirstParents(ctx, t.source(), c) {
+	for c, err := range commit.FirstParents(ctx, t.History(), c) {
 		if err != nil || !c.Committer.Time.After(when) {
 			return c, err
 		}

@@ -182,7 +182,7 @@ func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions)
 }
 
 func (c *change) merge(ctx *sql.Context, ours, theirs *commit.Commit, options MergeOptions) (Outcome, error) {
-	base, err := commit.MergeBase(ctx, c.source(), ours, theirs)
+	base, err := commit.MergeBase(ctx, c.History(), ours, theirs)
 	switch {
 	case err != nil:
 		return Outcome{}, err

@@ -16,7 +16,7 @@ import (
 )
 
 // The primary group loses a counter when it makes room for another, and all of them when a follower is promoted. So the
-// log has a ceiling for each, which no value that was given has reached, and a lost counter starts again there.
+// log keeps a ceiling for each counter, above every value that was handed out. A lost counter starts again there.
 
 // maxHeadroom bounds how far a ceiling is raised beyond need, and so the gap that a lost counter leaves.
 const maxHeadroom = 1 << 20
@@ -44,7 +44,8 @@ func (c counters) latestCeiling(ctx context.Context, table string) (uint64, prop
 	return c.readCeiling(ctx, view, table)
 }
 
-// startOfLostCounter is zero if another statement has just made the counter, and may have raised the ceiling for it.
+// startOfLostCounter returns the ceiling. It returns zero if another statement has just made the counter, since that
+// statement may have raised the ceiling.
 func (c counters) startOfLostCounter(ctx context.Context, table string) (uint64, error) {
 	ceiling, _, err := c.latestCeiling(ctx, table)
 	if c.tx.repo.node.Counters().Counter(c.name(table)).Era != 0 {

@@ -124,5 +124,5 @@ func (c *change) reaches(ctx context.Context, head *commit.Commit, addr chunk.Ad
 	if err != nil {
 		return false, err
 	}
-	return commit.IsAncestor(ctx, c.source(), ancestor, head)
+	return commit.IsAncestor(ctx, c.History(), ancestor, head)
 }

@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -36,18 +37,15 @@ type Outcome struct {
 
 // Commit finishes the transaction. If its branch has moved, the edits are replayed on the new head, or it fails with a
 // *table.ClashError, as it does if a row in its footprint has changed.
-// If the branch is gone, or is another incarnation, it fails with a *ledger.ConflictError.
+// If the branch is gone, or is another incarnation, it fails with a *reflog.ConflictError.
 func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	t.finished = true
 	if err := t.CheckOneBranch(); err != nil {
 		return Outcome{}, err
 	}
-	c := t.Edited()
+	c := cmp.Or(t.Edited(), options.Branch)
 	if c == nil {
-		c = options.Branch
-		if c == nil {
-			return Outcome{}, t.checkLocks(ctx)
-		}
+		return Outcome{}, t.checkLocks(ctx)
 	}
 	t.clashed = c.Source
 	root := c.Commit.Root
@@ -120,8 +118,8 @@ func (t *Tx) Reopen(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if found.Incarnation != t.clashed.Incarnation {
-		return &reflog.ConflictError{Ref: t.clashed.Ref, Expected: t.clashed.State, Found: found}
+	if err := checkIncarnation(t.clashed.Ref, t.clashed.State, found); err != nil {
+		return err
 	}
 	t.finished = false
 	return nil

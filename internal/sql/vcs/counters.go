@@ -29,7 +29,7 @@ const (
 	spareShare = 64
 	// maxSupplies bounds what a node remembers.
 	maxSupplies = 4096
-	// shortLog is how many entries are read rather than looking for a shorter way.
+	// shortLog is the most entries of the log that are read without checking whether the branches are fewer.
 	shortLog = 64
 	// sharedFor is how long a node draws from the leader's supply after another node's rows have passed its own.
 	sharedFor = time.Second
@@ -54,7 +54,7 @@ type supply struct {
 	seen reflog.Position
 	// passed is when values from elsewhere were last found beyond next.
 	passed time.Time
-	// reserved is closed when the latest reservation has ended. One made beside it would pass its range, and spoil it.
+	// reserved is closed when the latest reservation has ended. A second one at the same time would waste its range.
 	reserved chan struct{}
 }
 
@@ -165,10 +165,8 @@ func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error
 			return c.reserve(ctx, s, want.Draw)
 		}
 		s.mu.Unlock()
-		select {
-		case <-reserved:
-		case <-ctx.Done():
-			return 0, ctx.Err()
+		if err := parallel.Await(ctx, reserved); err != nil {
+			return 0, err
 		}
 	}
 }
@@ -192,8 +190,8 @@ func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint
 		return 0, table.ErrCounterExhausted
 	}
 	// The transaction's own view nearly always shows that the ceiling is high enough. It falls only with its counter.
-	if ceiling, _, _ := c.readCeiling(ctx, c.tx.view, want.Table); ceiling < counter.Next ||
-		counter.Era != reservation.Era {
+	ceiling, _, _ := c.readCeiling(ctx, c.tx.view, want.Table)
+	if ceiling < counter.Next || counter.Era != reservation.Era {
 		if err := c.raiseCeiling(ctx, want.Table, counter.Next, want.Limit); err != nil {
 			return 0, err
 		}
@@ -351,7 +349,7 @@ func (c counters) headsMoved(ctx context.Context, since reflog.Position) (map[ch
 	return heads, nil
 }
 
-// allHeads returns nil if there are more than the most branches.
+// allHeads returns the heads of all branches, or nil if the number of branches is over most.
 func (c counters) allHeads(ctx context.Context, most uint64) (map[chunk.Addr]bool, error) {
 	heads := make(map[chunk.Addr]bool)
 	for branch, err := range c.tx.view.Refs(c.database, refname.BranchPrefix) {

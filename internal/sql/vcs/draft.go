@@ -61,16 +61,12 @@ func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
 	return d
 }
 
-func (d *draft) staged() chunk.ReadWriter {
-	return struct {
-		chunk.Getter
-		chunk.Putter
-	}{d.chunks, d.stage}
-}
+func (d *draft) staged() chunk.ReadWriter { return readWriter{d.chunks, d.stage} }
 
-func (d *draft) checkIncarnation(found reflog.State) error {
-	if found.Incarnation != d.Read.Incarnation {
-		return &reflog.ConflictError{Ref: d.Ref, Expected: d.Read, Found: found}
+// checkIncarnation fails if a ref was deleted, and perhaps created again, since it was read.
+func checkIncarnation(ref reflog.Ref, read, found reflog.State) error {
+	if found.Incarnation != read.Incarnation {
+		return &reflog.ConflictError{Ref: ref, Expected: read, Found: found}
 	}
 	return nil
 }
@@ -91,7 +87,7 @@ func (r *Repo) headIn(ctx context.Context, view repo.View, d *draft) (head branc
 	if head.state, err = view.Ref(d.Ref); err != nil {
 		return head, err
 	}
-	if err := d.checkIncarnation(head.state); err != nil {
+	if err := checkIncarnation(d.Ref, d.Read, head.state); err != nil {
 		return head, err
 	}
 	head.Commit, err = r.head(ctx, view, head.state.Target)

@@ -18,7 +18,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// This file has both sides of what a voter asks of the leader.
+// A voter asks the leader to land a draft, to hold a branch's turn, or to draw AUTO_INCREMENT values. This file has
+// both the voter's side and the leader's.
 
 const (
 	// outcomePatience is how long a voter looks for the outcome of a draft that the leader did not answer for.

@@ -58,8 +58,7 @@ func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commi
 	return c, nil
 }
 
-// oldCommit is storedCommit for a commit that the refs may have left. A replica collects those, and its
-// upstreams keep them.
+// oldCommit is storedCommit for a commit that no ref may reach any more. A replica asks its upstreams for such a one.
 func (t *Tx) oldCommit(ctx context.Context, addr chunk.Addr) (*commit.Commit, error) {
 	present, err := t.view.Has(addr)
 	if err != nil {
@@ -93,7 +92,7 @@ func (t *Tx) Ancestor(ctx context.Context, head *commit.Commit, hash string) (*c
 	if c == nil {
 		return nil, err
 	}
-	if reached, err := commit.IsAncestor(ctx, t.source(), c, head); !reached {
+	if reached, err := commit.IsAncestor(ctx, t.History(), c, head); !reached {
 		return nil, err
 	}
 	return c, nil
@@ -224,7 +223,7 @@ func (s search) isUnder(ctx context.Context, target chunk.Addr) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return commit.IsAncestor(ctx, s.source(), s.wanted, head)
+	return commit.IsAncestor(ctx, s.History(), s.wanted, head)
 }
 
 func unlessPruned(err error) error {

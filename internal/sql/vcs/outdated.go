@@ -15,8 +15,7 @@ func (t *Tx) Outdated() error {
 	return nil
 }
 
-// ForgetOutdated lets the next read try for a current position. There are no edits to lose, as no branch could be
-// opened.
+// ForgetOutdated lets the next read try for a current position. No edits are lost, as no branch could be opened.
 func (t *Tx) ForgetOutdated() {
 	if t.Outdated() != nil {
 		t.forget()

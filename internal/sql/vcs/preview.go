@@ -48,12 +48,12 @@ func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Prev
 	return &Preview{Base: base, Ours: into.Commit, Theirs: from.Commit, Store: m.store}, nil
 }
 
-// Tables yields the names of those that theirs changed.
+// Tables yields the names of the tables that Theirs has changed since Base.
 func (p *Preview) Tables(ctx context.Context) iter.Seq2[string, error] {
 	return table.ChangedTables(ctx, p.Store, p.Base.Root, p.Theirs.Root)
 }
 
-// Conflicts is table.Conflicts.
+// Conflicts yields the rows of a table that the merge could not settle.
 func (p *Preview) Conflicts(ctx *sql.Context, name string) iter.Seq2[table.Conflict, error] {
 	return table.Conflicts(ctx, p.Store, p.Base.Root, p.Ours.Root, p.Theirs.Root, name)
 }

@@ -23,8 +23,8 @@ func errTwoDatabases(written, read string) error {
 		written, read)
 }
 
-// Serializable protects all that the transaction reads from now on. That costs nothing at the commit of one that does
-// not write, since what it read was all so at its position.
+// Serializable protects all that the transaction reads from now on. A transaction that does not write needs no check at
+// its commit, since all that it read was true at one position.
 func (t *Tx) Serializable() { t.readMode = max(t.readMode, table.SerializableReads) }
 
 // LockReads makes reads count as locks, as FOR UPDATE asks, until stop is called.
@@ -64,7 +64,8 @@ func (t *Tx) checkLocks(ctx *sql.Context) error {
 	return err
 }
 
-// checkOthers checks the branches besides the one written, and returns what keeps them so until the commit's entry.
+// checkOthers checks the footprints on the branches that are not written. It returns updates that make the commit fail
+// if one of those branches moves first.
 func (t *Tx) checkOthers(ctx *sql.Context, written *Checkout) ([]reflog.Update, error) {
 	others := t.othersProtected(written)
 	for _, c := range others {

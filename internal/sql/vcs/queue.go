@@ -92,9 +92,10 @@ func (q *queue) take(ctx context.Context) error {
 	}
 }
 
-// pass also gives this processor to the next writer, who would otherwise keep the queue waiting while another wakes.
+// pass ends a turn. It yields the processor to the next writer, so that the queue does not wait for a thread to wake.
 func (q *queue) pass() {
-	if <-q.turn; len(q.turn) > 0 {
+	<-q.turn
+	if len(q.turn) > 0 {
 		runtime.Gosched()
 	}
 }
@@ -105,15 +106,6 @@ func (q *queue) underWay() *queuedCommit {
 		q.last = nil
 	}
 	return q.last
-}
-
-func (c *queuedCommit) await(ctx context.Context) error {
-	select {
-	case <-c.ended:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // enqueue tries once to land a draft through this voter's queue. It may fail with errOvertaken or errMustHold.
@@ -147,13 +139,13 @@ func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 	return landing{}, errOvertaken
 }
 
-// confirm returns the error that a draft met on c, which may be nil, if c turns out to have been the head since the
-// draft's base.
+// confirm decides what to report of a draft that failed with err when it was replayed on c, which may be nil. The error
+// stands only if c lands, and not before the draft's position. Otherwise the draft must try again.
 func (c *queuedCommit) confirm(ctx context.Context, d draft, err error) error {
 	if c == nil {
 		return err
 	}
-	if err := c.await(ctx); err != nil {
+	if err := parallel.Await(ctx, c.ended); err != nil {
 		return err
 	}
 	if c.broken.Load() || c.position < d.Position {
@@ -177,7 +169,7 @@ func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft
 	if earlier != nil {
 		head, link, made.broken = branchHead{earlier.state, earlier.Commit}, earlier.link, earlier.broken
 		d.chunks = chunk.Either(link, d.chunks)
-		err = d.checkIncarnation(head.state)
+		err = checkIncarnation(d.Ref, d.Read, head.state)
 	} else {
 		made.broken = new(atomic.Bool)
 		head, err = r.headIn(ctx, view, &d)

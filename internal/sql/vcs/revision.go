@@ -175,7 +175,7 @@ func (t *Tx) step(ctx context.Context, from *commit.Commit, steps string) (_ *co
 		parent, err := commit.Load(ctx, t.view, from.Parents[n-1])
 		return parent, rest, err
 	}
-	for from, err = range commit.FirstParents(ctx, t.source(), from) {
+	for from, err = range commit.FirstParents(ctx, t.History(), from) {
 		if err != nil || n == 0 {
 			return from, rest, err
 		}

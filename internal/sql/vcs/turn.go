@@ -69,9 +69,13 @@ func (r *Repo) holdHere(ctx context.Context, ref reflog.Ref) (heldTurn, error) {
 		q.pass()
 		r.queues.leave(q)
 	}}
-	go r.keepContested(held, ref)
+	go func() {
+		for parallel.Sleep(held, contestInterval) {
+			r.sequencer.Contest(ref)
+		}
+	}()
 	if last := q.underWay(); last != nil {
-		if err := last.await(ctx); err != nil {
+		if err := parallel.Await(ctx, last.ended); err != nil {
 			turn.release()
 			return heldTurn{}, err
 		}
@@ -84,17 +88,4 @@ func (r *Repo) holdHere(ctx context.Context, ref reflog.Ref) (heldTurn, error) {
 	defer view.Release()
 	turn.position = view.Head().Position
 	return turn, nil
-}
-
-func (r *Repo) keepContested(held context.Context, ref reflog.Ref) {
-	ticker := time.NewTicker(contestInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			r.sequencer.Contest(ref)
-		case <-held.Done():
-			return
-		}
-	}
 }

@@ -276,13 +276,13 @@ func (t *Tx) writable() (chunk.ReadWriter, error) {
 // staged is the stage, with the transaction's view behind it. A stage alone reads the node as it is now, which may have
 // collected what the transaction began on.
 func (t *Tx) staged() chunk.ReadWriter {
-	return struct {
-		chunk.Getter
-		chunk.Putter
-	}{chunk.Either(t.stage, t.view), t.stage}
+	return readWriter{chunk.Either(t.stage, t.view), t.stage}
 }
 
-func (t *Tx) source() tree.Source { return tree.Source{Chunks: t.chunks(), Cache: t.repo.nodes} }
+type readWriter struct {
+	chunk.Getter
+	chunk.Putter
+}
 
 // Edited returns the checkout that the transaction has written to, or nil.
 func (t *Tx) Edited() *Checkout {
@@ -319,3 +319,9 @@ func (s *meteredStage) Put(ctx context.Context, data []byte) (chunk.Addr, error)
 	}
 	return s.Stage.Put(ctx, data)
 }
+
+// History reads commits and their ancestors. The transaction must have resolved a name already.
+func (t *Tx) History() tree.Source { return tree.Source{Chunks: t.chunks(), Cache: t.repo.nodes} }
+
+// Committed reads the tables of commits, without the transaction's edits. It must have resolved a name already.
+func (t *Tx) Committed() table.Store { return table.Store{Cache: t.repo.tables, Chunks: t.chunks()} }

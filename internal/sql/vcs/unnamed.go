@@ -118,6 +118,6 @@ func (t *Tx) isMerge(ctx context.Context, c, firstParent *commit.Commit) (bool, 
 	if err != nil || !IsUnnamed(second) {
 		return true, err
 	}
-	adopts, err := commit.IsAncestor(ctx, t.source(), firstParent, second)
+	adopts, err := commit.IsAncestor(ctx, t.History(), firstParent, second)
 	return !adopts, err
 }

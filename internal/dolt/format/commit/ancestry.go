@@ -15,7 +15,7 @@ import (
 // ErrUnrelated means that two commits have no ancestor in common.
 var ErrUnrelated = errors.New("the commits have no common ancestor")
 
-// key is c as a member of a closure.
+// key is how a closure, the set of a commit's ancestors, lists c: its height and then its address.
 func (c *Commit) key() []byte {
 	return append(binary.LittleEndian.AppendUint64(make([]byte, 0, serial.ClosureKeySize), c.Height), c.Addr[:]...)
 }
@@ -108,8 +108,8 @@ func MergeBase(ctx context.Context, source tree.Source, a, b *Commit) (*Commit, 
 	return nil, err
 }
 
-// First returns the address of a commit without parents that c is or descends from: the least, if there are several.
-// Two histories that began alike have the same one.
+// First returns the address of the commit with which c's history began, or the least address if there are several. Two
+// histories that began alike have the same one.
 func First(ctx context.Context, source tree.Source, c *Commit) (chunk.Addr, error) {
 	closure, err := c.ancestors(ctx, source)
 	if err != nil {

@@ -2,8 +2,10 @@ package commit
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 )
 
@@ -18,19 +20,19 @@ func MergeBases(ctx context.Context, source tree.Source, a, b *Commit) ([]*Commi
 	if highest.Addr == a.Addr || highest.Addr == b.Addr {
 		return bases, nil
 	}
-	keys, err := commonBeside(ctx, source, highest, a, b)
+	others, err := commonBeside(ctx, source, highest, a, b)
 	if err != nil {
 		return nil, err
 	}
-	for _, key := range slices.Backward(keys) {
-		covered, err := anyDescends(ctx, source, bases, key)
+	for _, other := range slices.Backward(others) {
+		covered, err := isAncestorOfAny(ctx, source, other, bases)
 		if err != nil {
 			return nil, err
 		}
 		if covered {
 			continue
 		}
-		base, err := Load(ctx, source.Chunks, addrInKey(key))
+		base, err := Load(ctx, source.Chunks, other.Addr)
 		if err != nil {
 			return nil, err
 		}
@@ -39,8 +41,9 @@ func MergeBases(ctx context.Context, source tree.Source, a, b *Commit) ([]*Commi
 	return bases, nil
 }
 
-// commonBeside lists, lowest first, the keys of the common ancestors of a and b that are not base or its ancestors.
-func commonBeside(ctx context.Context, source tree.Source, base, a, b *Commit) (keys [][]byte, _ error) {
+// commonBeside lists, lowest first, the common ancestors of a and b that are not base or its ancestors.
+// They are not loaded, and have only their addresses and heights.
+func commonBeside(ctx context.Context, source tree.Source, base, a, b *Commit) (common []*Commit, _ error) {
 	if a.Height > b.Height {
 		a, b = b, a
 	}
@@ -60,27 +63,14 @@ func commonBeside(ctx context.Context, source tree.Source, base, a, b *Commit) (
 		if key == nil || slices.Equal(key, base.key()) {
 			continue
 		}
-		common, err := anyDescends(ctx, source, []*Commit{b}, key)
+		candidate := &Commit{Addr: addrInKey(key), Commit: serial.Commit{Height: binary.LittleEndian.Uint64(key)}}
+		shared, err := IsAncestor(ctx, source, candidate, b)
 		if err != nil {
 			return nil, err
 		}
-		if common {
-			keys = append(keys, key)
+		if shared {
+			common = append(common, candidate)
 		}
 	}
-	return keys, nil
-}
-
-// anyDescends reports whether the commit with a key is among the ancestors of any of these.
-func anyDescends(ctx context.Context, source tree.Source, commits []*Commit, key []byte) (bool, error) {
-	for _, c := range commits {
-		closure, err := c.ancestors(ctx, source)
-		if err != nil {
-			return false, err
-		}
-		if _, found, err := closure.Get(ctx, key); found || err != nil {
-			return found, err
-		}
-	}
-	return false, nil
+	return common, nil
 }

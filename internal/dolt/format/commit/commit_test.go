@@ -75,7 +75,8 @@ func TestAncestryAgreesWithAModel(t *testing.T) {
 		for addr := range reach[a.Addr] {
 			highest = max(highest, reach[b.Addr][addr])
 		}
-		if base, err := commit.MergeBase(ctx, source, a, b); highest == 0 {
+		base, err := commit.MergeBase(ctx, source, a, b)
+		if highest == 0 {
 			require.ErrorIs(t, err, commit.ErrUnrelated)
 		} else {
 			require.NoError(t, err)

@@ -94,7 +94,8 @@ func (f *flakyFile) act() {
 }
 
 func (f *flakyFile) ReadRange(_ context.Context, start, end int64) ([]byte, int64, error) {
-	if f.act(); end > int64(f.visible) {
+	f.act()
+	if end > int64(f.visible) {
 		return nil, 0, journal.ErrReplaced
 	}
 	return append([]byte(nil), f.data[start:end]...), int64(f.visible), nil

@@ -26,7 +26,7 @@ func (Format) Children(dst []chunk.Addr, data []byte) ([]chunk.Addr, error) {
 	return w.found, nil
 }
 
-// Parents takes the commit of a tag for its parent.
+// Parents implements chunk.Format. A tag's commit counts as its parent.
 func (Format) Parents(data []byte) []chunk.Addr {
 	var w walker
 	root := w.open(data)
@@ -136,7 +136,8 @@ func (w *walker) embedded(o object, slot int, kind Kind) {
 		return
 	}
 	inner := walker{found: w.found}
-	if root := inner.openAs(kind, data); inner.err == nil {
+	root := inner.openAs(kind, data)
+	if inner.err == nil {
 		inner.walk(root)
 	}
 	w.found, w.err = inner.found, inner.err

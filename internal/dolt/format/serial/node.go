@@ -99,8 +99,11 @@ func (n *Node) encodeTupleMap(b builder) []byte {
 	var extents, valueAddrs offset
 	if n.Level > 0 {
 		valueSlot, extents = 7, b.CreateByteVector(n.Counts)
-	} else if extents = b.rawUint16s(n.ValueOffsets); len(n.ValueAddrs) > 0 {
-		valueAddrs = b.rawUint16s(n.ValueAddrs)
+	} else {
+		extents = b.rawUint16s(n.ValueOffsets)
+		if len(n.ValueAddrs) > 0 {
+			valueAddrs = b.rawUint16s(n.ValueAddrs)
+		}
 	}
 	b.StartObject(KindTupleMap.slots())
 	b.set(0, keys)

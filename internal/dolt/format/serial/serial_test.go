@@ -84,7 +84,8 @@ func TestDecodedFieldsMeanWhatTheSQLSaid(t *testing.T) {
 	}
 	require.Contains(t, authors, "surveyor@example.com: Drop some numbers")
 	require.Len(t, keys, 1)
-	require.Equal(t, []string{"note_place", "notes", "places"}, []string{keys[0].Name, keys[0].Child.Table, keys[0].Parent.Table})
+	require.Equal(t, []string{"note_place", "notes", "places"},
+		[]string{keys[0].Name, keys[0].Child.Table, keys[0].Parent.Table})
 	require.Equal(t, serial.ActionCascade, keys[0].OnDelete)
 
 	id, name, twice := places.Columns[0], places.Columns[1], places.Columns[3]

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -22,7 +23,6 @@ const (
 	manifestName    = "manifest"
 	manifestHeader  = 5
 	maxManifestSize = 4 << 20
-	journalID       = "vvvvvvvvvvvvvvvvvvvvvvvvvvvvvvvv"
 )
 
 // Dir is a store as a file:// remote or backup holds it. Reads may be concurrent, but not with Reload or Close.
@@ -106,7 +106,7 @@ func parseManifest(text string) (root chunk.Addr, ids map[string]bool, err error
 	}
 	ids = make(map[string]bool)
 	for i := manifestHeader; i < len(fields); i += 2 {
-		if fields[i] == journalID {
+		if fields[i] == journal.FileID {
 			return root, nil, fmt.Errorf("%w: this is a database's own directory; push it to a file:// remote, "+
 				"or serve it with a remotesapi port", serial.ErrUnsupported)
 		}

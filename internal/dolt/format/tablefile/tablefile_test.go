@@ -73,7 +73,8 @@ func TestReadsDoltsStore(t *testing.T) {
 	refs, err := sample.Refs(t.Context())
 	require.NoError(t, err)
 	require.Len(t, refs, 3)
-	require.Greater(t, len(dolttest.Reach(t, sample, refs["refs/heads/main"], refs["refs/heads/survey"], refs["refs/tags/v1"])), 1000)
+	require.Greater(t, len(dolttest.Reach(t, sample, refs["refs/heads/main"], refs["refs/heads/survey"],
+		refs["refs/tags/v1"])), 1000)
 	_, err = sample.Get(t.Context(), chunk.Addr{1})
 	require.Equal(t, chunk.Missing(chunk.Addr{1}), err)
 }

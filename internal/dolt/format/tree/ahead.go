@@ -8,8 +8,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// A scan keeps a window of leaves on their way. It grows with what the scan has read, so one that stops early wastes
-// little, and it is no more than the scan takes in aheadTime, so it does not clog a slow link.
+// A scan on a node that lacks data prefetches a window of leaves. The window grows as the scan goes on, so short scans
+// waste little. It never exceeds what the scan reads in aheadTime, so it does not clog a slow link.
 const (
 	firstWindow = 4
 	// LongWindow is where a scan that is sure to go on may begin.
@@ -19,14 +19,14 @@ const (
 	windowGrowth = 4
 	aheadTime    = 600 * time.Millisecond
 	paceTime     = 100 * time.Millisecond
-	// The whole window is sent for again this often, in case some of it was lost, or dropped while the scan paused.
+	// The whole window is requested again this often, in case some of it was lost, or dropped while the scan paused.
 	recheckTime = time.Second
-	// Inner nodes are sent for this many times as far ahead as the level below, so they are here when that needs them.
+	// Inner nodes are requested this many times as far ahead as the level below, so they are here when that needs them.
 	// Their lead is at most half of maxWindow, or the leaves that come meanwhile would push them out of memory.
 	innerLead = 6
 )
 
-// Ahead sends for the nodes that a scan is coming to. It is for one goroutine. A nil Ahead does nothing.
+// Ahead prefetches the nodes that a scan is coming to. It is for one goroutine. A nil Ahead does nothing.
 type Ahead struct {
 	// Outside, if not nil, is true for the keys that lie past the scan's end.
 	Outside func(key []byte) bool
@@ -36,7 +36,7 @@ type Ahead struct {
 	source  Source
 	root    *Node
 	reverse bool
-	// Places count entries in the scan's direction. asked[level] is the place up to which that level was sent for.
+	// Places count entries in the scan's direction. asked[level] is the place up to which that level was requested.
 	start   uint64
 	asked   []uint64
 	perLeaf uint64
@@ -50,8 +50,7 @@ type mark struct {
 	at    time.Time
 }
 
-// ReadAhead returns the read-ahead of a scan that goes on from c, and makes it c's own. It is nil if all is on this
-// node.
+// ReadAhead returns the prefetcher for a scan from c, which c then uses too. It is nil if this node has all the data.
 func (c *Cursor) ReadAhead(reverse bool) *Ahead {
 	if _, remote := c.source.Chunks.(chunk.Remote); !remote || len(c.path) == 1 {
 		return nil
@@ -124,7 +123,7 @@ func (a *Ahead) window(place uint64) uint64 {
 }
 
 // Stride is how many entries a forward scan may read from ordinal on before it calls Reach again. If it read all that
-// was sent for, the link would then stand idle for a round trip.
+// was requested, the link would then stand idle for a round trip.
 func (a *Ahead) Stride(ordinal uint64) uint64 {
 	if a == nil || a.asked == nil {
 		return math.MaxUint64
@@ -132,7 +131,7 @@ func (a *Ahead) Stride(ordinal uint64) uint64 {
 	return (a.asked[0] - min(ordinal, a.asked[0])) / 8
 }
 
-// list appends the nodes of a level that have the places from up to to, and are under n, which begins at base.
+// list appends the addresses of the nodes under n, at a level, that hold the places in [from, to). n begins at base.
 func (a *Ahead) list(
 	ctx context.Context, addrs []chunk.Addr, n *Node, base uint64, level uint8, from, to uint64,
 ) (_ []chunk.Addr, err error) {

@@ -32,7 +32,8 @@ func (f *farChunks) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	if !f.sentFor[addr] && chunk.IsDryRun(ctx) {
 		return nil, chunk.Postpone(ctx, addr)
 	}
-	if f.read[addr] = true; !f.sentFor[addr] {
+	f.read[addr] = true
+	if !f.sentFor[addr] {
 		f.surprises++
 	}
 	return f.Getter.Get(ctx, addr)
@@ -42,7 +43,8 @@ func TestAColdDiffSendsForWhatItReadsAndLittleElse(t *testing.T) {
 	store, entries, edits := dolttest.NewMemory(), map[string]string{}, map[string]string{}
 	for i := range 30_000 {
 		key := fmt.Sprintf("%08d", i)
-		if entries[key] = strings.Repeat("v", 200); i%100 == 0 {
+		entries[key] = strings.Repeat("v", 200)
+		if i%100 == 0 {
 			edits[key] = strings.Repeat("w", 200)
 		}
 	}

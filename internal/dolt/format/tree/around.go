@@ -10,7 +10,7 @@ import (
 const (
 	// leavesPerWait is about what a link of 100 Mbit/s carries in a round trip of 80 ms.
 	leavesPerWait = 256
-	// fewestWaits spares the transactions that read only a few rows.
+	// fewestWaits keeps a transaction that reads only a few rows from fetching a whole node.
 	fewestWaits = 6
 )
 

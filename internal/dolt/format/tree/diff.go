@@ -111,8 +111,7 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 	}
 }
 
-// take consumes the lesser of two unlike leaf entries, or both if their keys are equal. A side that has ended has no
-// key.
+// take consumes the lesser of two leaf entries, or both if their keys are equal. A side that has ended has no key.
 func (d *Differ) take(ctx context.Context, from, to Entry) (difference Difference, err error) {
 	var order int
 	switch {

@@ -146,8 +146,8 @@ func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
 	return nil
 }
 
-// copyInStep moves at once the entries that cannot end a node. Where the open node is as far along as the old one was,
-// the same entries draw the same lots, and none before the old node's last drew a boundary.
+// copyInStep copies a run of entries without testing each for a boundary. That test depends only on the key and on the
+// node's size so far. So if the open node is as full as the old one was here, no entry before the old last ends it.
 func (e *Editor) copyInStep(r *remainder) {
 	n, end := r.node, min(r.stop, r.node.count-1)
 	if r.index >= end || !e.closedBelow(int(n.level)) {
@@ -171,7 +171,8 @@ func (r *remainder) findStop(reached Predicate) error {
 	}
 	// Where edits are dense, the next entry is the one.
 	here, err := reached(r.node.keys.at(r.index))
-	if r.stop = r.index; !here && err == nil {
+	r.stop = r.index
+	if !here && err == nil {
 		r.stop, err = r.node.search(r.index+1, reached)
 	}
 	return err
@@ -222,7 +223,7 @@ func (e *Editor) add(ctx context.Context, level int, key, value []byte, under ui
 	return nil
 }
 
-// close stores the open node of a level, always: the cache may know a node that the store has dropped.
+// close stores the open node of a level. It does so even if the cache has that node, as the store may have dropped it.
 func (e *Editor) close(ctx context.Context, level int) error {
 	o := e.open[level]
 	addr, err := e.out.Put(ctx, o.encode())

@@ -30,7 +30,7 @@ type guesser struct {
 // uneven keys cost only these few probes more.
 var guessSteps = [...]int{1, 2, 6, 0}
 
-// search is Node.search.
+// search gives the result of Node.search, but first probes where the goal would be if the keys were evenly spread.
 func (g *guesser) search(n *Node, reached Predicate) (int, error) {
 	if g.number == nil || n.count == 0 {
 		return n.search(0, reached)

@@ -35,7 +35,7 @@ type openNode struct {
 	ended float64
 }
 
-// salts has the seed of each level's lots.
+// salts seed the hash that decides where nodes end. Each level has its own.
 var salts = func() (salts [math.MaxUint8 + 1]uint64) {
 	for level := range salts {
 		sum := sha512.Sum512([]byte{byte(level + 1)})
@@ -104,8 +104,8 @@ func (o *openNode) addRun(n *Node, first, end int, valueAddrs func([]int, []byte
 	o.lastKey, o.ended = raw.Keys[len(raw.Keys)-len(n.keys.at(end-1)):], 0
 }
 
-// countRun adds the values' offsets in a leaf and the subtrees' counts above, and returns what the last entry stands
-// for.
+// countRun adds a run's value offsets to a leaf, or its subtree counts to an inner node. It returns the number of leaf
+// entries under the run's last entry.
 func (o *openNode) countRun(n *Node, first, end int) (lastUnder uint64) {
 	raw := &o.raw
 	if raw.Level == 0 {

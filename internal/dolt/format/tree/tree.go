@@ -1,7 +1,6 @@
 // Package tree reads and writes Dolt's prolly trees: sorted maps whose shape depends only on their entries,
 // so that equal subtrees have equal addresses. Keys and values that it returns point into immutable nodes:
-// they stay valid for ever, unless they were read through a Scratch, and
-// callers must not change them.
+// they stay valid for ever, unless they were read through a Scratch, and callers must not change them.
 package tree
 
 import (

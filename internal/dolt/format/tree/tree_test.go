@@ -45,14 +45,16 @@ func build(t testing.TB, out chunk.ReadWriter, entries map[string]string) tree.T
 func randomEdits(random *rand.Rand, keySize int) map[string]string {
 	const space = 1500
 	edits := make(map[string]string)
-	count, start, scattered, deleting := 1<<random.IntN(12), random.IntN(space), random.IntN(2) == 0, random.IntN(3) == 0
+	count, start, scattered, deleting := 1<<random.IntN(12), random.IntN(space), random.IntN(2) == 0,
+		random.IntN(3) == 0
 	for i := range count {
 		number := (start + i) % space
 		if scattered {
 			number, deleting = random.IntN(space), random.IntN(3) == 0
 		}
 		key := fmt.Sprintf("%0*d", keySize, number)
-		if edits[key] = ""; !deleting {
+		edits[key] = ""
+		if !deleting {
 			edits[key] = strings.Repeat("v", 1+random.IntN(1<<random.IntN(10)))
 		}
 	}
@@ -64,14 +66,16 @@ func TestEditsAgreeWithAModelAndARebuild(t *testing.T) {
 		t.Run(fmt.Sprint(keySize), func(t *testing.T) {
 			t.Parallel()
 			random, store := rand.New(rand.NewPCG(uint64(seed), 1)), dolttest.NewMemory()
-			current, model := tree.Source{Chunks: store, Cache: tree.NewCache(1 << 20)}.Empty(bytewise()), map[string]string{}
+			current, model := tree.Source{Chunks: store, Cache: tree.NewCache(1 << 20)}.Empty(bytewise()),
+				map[string]string{}
 			for range 60 {
 				edits, differences := randomEdits(random, keySize), map[string][2]string{}
 				for key, value := range edits {
 					if model[key] != value {
 						differences[key] = [2]string{model[key], value}
 					}
-					if model[key] = value; value == "" {
+					model[key] = value
+					if value == "" {
 						delete(model, key)
 					}
 				}
@@ -123,7 +127,8 @@ func checkReads(t *testing.T, random *rand.Rand, tr tree.Tree, model map[string]
 		for _, step := range []int{1, -1, -1, 1} {
 			for range random.IntN(30) {
 				at(c, i)
-				if i = min(max(i+step, -1), len(keys)); step > 0 {
+				i = min(max(i+step, -1), len(keys))
+				if step > 0 {
 					require.NoError(t, c.Next(ctx))
 				} else {
 					require.NoError(t, c.Prev(ctx))
@@ -190,7 +195,8 @@ func TestEditorRefusals(t *testing.T) {
 func TestTheLargestEntriesFit(t *testing.T) {
 	entries := numbered(300)
 	for i := 0; i < 300; i += 7 {
-		entries[fmt.Sprintf("%08d%0*d", i, tree.MaxKeySize-8, 0)] = strings.Repeat("v", tree.MaxEntrySize-tree.MaxKeySize)
+		entries[fmt.Sprintf("%08d%0*d", i, tree.MaxKeySize-8, 0)] = strings.Repeat("v",
+			tree.MaxEntrySize-tree.MaxKeySize)
 	}
 	read := make(map[string]string)
 	for entry, err := range build(t, dolttest.NewMemory(), entries).All(t.Context()) {
@@ -231,14 +237,15 @@ func TestRebuildsDoltsTrees(t *testing.T) {
 
 // anyTuples needs no schema: it takes the order as it comes, and finds addresses by asking the store.
 func anyTuples(t *testing.T, sample chunk.Getter) tree.Layout {
-	return tree.Tuples(func(context.Context, []byte, []byte) (int, error) { return -1, nil }, func(dst []int, value []byte) []int {
-		for at := len(value) - chunk.AddrSize; at >= 0; at-- {
-			if _, err := sample.Get(t.Context(), chunk.Addr(value[at:])); err == nil {
-				dst = append(dst, at)
+	return tree.Tuples(func(context.Context, []byte, []byte) (int, error) { return -1, nil },
+		func(dst []int, value []byte) []int {
+			for at := len(value) - chunk.AddrSize; at >= 0; at-- {
+				if _, err := sample.Get(t.Context(), chunk.Addr(value[at:])); err == nil {
+					dst = append(dst, at)
+				}
 			}
-		}
-		return dst
-	})
+			return dst
+		})
 }
 
 func rebuild(t *testing.T, sample chunk.Getter, layout tree.Layout, root []byte) []byte {

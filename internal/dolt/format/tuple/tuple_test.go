@@ -43,11 +43,13 @@ func FuzzTuple(f *testing.F) {
 }
 
 // agree checks Compare and the sort keys against the order of the values, with another field following.
-func agree[T any](t *testing.T, order FieldOrder, values *rapid.Generator[T], encode func(T) []byte, compare func(a, b T) int) {
+func agree[T any](t *testing.T, order FieldOrder, values *rapid.Generator[T], encode func(T) []byte,
+	compare func(a, b T) int) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := values.Draw(t, "a"), values.Draw(t, "b")
 		keys := Order{order, {Encoding: Uint8}}
-		left, right, null := Append(nil, encode(a), []byte{255}), Append(nil, encode(b), []byte{0}), Append(nil, nil, []byte{255})
+		left, right, null := Append(nil, encode(a), []byte{255}), Append(nil, encode(b), []byte{0}),
+			Append(nil, nil, []byte{255})
 		want := cmp.Or(compare(a, b), 1)
 		require.Equal(t, want, keys.Compare(left, right))
 		require.Equal(t, want, bytes.Compare(keys.AppendSortKey(nil, left), keys.AppendSortKey(nil, right)))
@@ -58,12 +60,18 @@ func agree[T any](t *testing.T, order FieldOrder, values *rapid.Generator[T], en
 
 func TestOrder(t *testing.T) {
 	terminated := func(s string) []byte { return append([]byte(s), 0) }
-	agree(t, FieldOrder{Encoding: Int16}, rapid.Int16(), func(v int16) []byte { return AppendUint(nil, uint64(v), 2) }, cmp.Compare)
-	agree(t, FieldOrder{Encoding: Int64}, rapid.Int64(), func(v int64) []byte { return AppendUint(nil, uint64(v), 8) }, cmp.Compare)
-	agree(t, FieldOrder{Encoding: Uint32}, rapid.Uint32(), func(v uint32) []byte { return AppendUint(nil, uint64(v), 4) }, cmp.Compare)
-	agree(t, FieldOrder{Encoding: Float64}, rapid.Float64(), func(v float64) []byte { return AppendUint(nil, math.Float64bits(v), 8) }, cmp.Compare)
-	agree(t, FieldOrder{Encoding: Bytes}, rapid.StringOf(rapid.RuneFrom([]rune{0, 1, 'a', 'é'})), terminated, strings.Compare)
-	agree(t, FieldOrder{Encoding: Text, Collation: NewCollation(unicode.ToLower)}, rapid.StringOfN(rapid.RuneFrom([]rune("\x00aAbéÉ東🗺")), 0, 3, -1), terminated,
+	agree(t, FieldOrder{Encoding: Int16}, rapid.Int16(), func(v int16) []byte { return AppendUint(nil, uint64(v), 2) },
+		cmp.Compare)
+	agree(t, FieldOrder{Encoding: Int64}, rapid.Int64(), func(v int64) []byte { return AppendUint(nil, uint64(v), 8) },
+		cmp.Compare)
+	agree(t, FieldOrder{Encoding: Uint32}, rapid.Uint32(),
+		func(v uint32) []byte { return AppendUint(nil, uint64(v), 4) }, cmp.Compare)
+	agree(t, FieldOrder{Encoding: Float64}, rapid.Float64(),
+		func(v float64) []byte { return AppendUint(nil, math.Float64bits(v), 8) }, cmp.Compare)
+	agree(t, FieldOrder{Encoding: Bytes}, rapid.StringOf(rapid.RuneFrom([]rune{0, 1, 'a', 'é'})), terminated,
+		strings.Compare)
+	agree(t, FieldOrder{Encoding: Text, Collation: NewCollation(unicode.ToLower)},
+		rapid.StringOfN(rapid.RuneFrom([]rune("\x00aAbéÉ東🗺")), 0, 3, -1), terminated,
 		func(a, b string) int { return strings.Compare(strings.ToLower(a), strings.ToLower(b)) })
 
 	type decimal struct{ Digits, Exponent int64 }
@@ -84,7 +92,8 @@ func TestSpillMovesTheLongestValues(t *testing.T) {
 		for _, length := range lengths {
 			fields, encodings = append(fields, make([]byte, 1+length)), append(encodings, AdaptiveBytes)
 		}
-		require.NoError(t, Spill(fields, encodings, 2048, func([]byte) (chunk.Addr, error) { return chunk.Addr{1}, nil }))
+		require.NoError(t, Spill(fields, encodings, 2048,
+			func([]byte) (chunk.Addr, error) { return chunk.Addr{1}, nil }))
 		for _, field := range fields {
 			_, blob, err := Content(AdaptiveBytes, field)
 			require.NoError(t, err)
@@ -95,7 +104,8 @@ func TestSpillMovesTheLongestValues(t *testing.T) {
 	require.Equal(t, []bool{false}, spilled(2047))
 	require.Equal(t, []bool{true}, spilled(2048))
 	require.Equal(t, []bool{false, true, false}, spilled(500, 1000, 1000))
-	for v, want := range map[uint64][]byte{240: {240}, 241: {241, 1}, 2287: {248, 255}, 2288: {249, 0, 0}, 67824: {250, 1, 8, 240}} {
+	for v, want := range map[uint64][]byte{240: {240}, 241: {241, 1}, 2287: {248, 255}, 2288: {249, 0, 0},
+		67824: {250, 1, 8, 240}} {
 		require.Equal(t, want, appendVarint(nil, v))
 	}
 }
@@ -122,7 +132,8 @@ func TestNextCellSkipsNothing(t *testing.T) {
 			require.True(t, !ok || bytes.Compare(start[:], next[:]) <= 0)
 			for _, shape := range shapes {
 				cell := shape.Cell()
-				touches := shape.MinX <= box.MaxX && box.MinX <= shape.MaxX && shape.MinY <= box.MaxY && box.MinY <= shape.MaxY
+				touches := shape.MinX <= box.MaxX && box.MinX <= shape.MaxX && shape.MinY <= box.MaxY &&
+					box.MinY <= shape.MaxY
 				if touches && bytes.Compare(start[:], cell[:]) <= 0 {
 					require.True(t, ok && bytes.Compare(next[:], cell[:]) <= 0, "%v is skipped after %v", shape, from)
 				}

@@ -1,4 +1,4 @@
-// Package chunktest is a tiny database format, and a generator of chunk graphs in it, for tests of the replication core.
+// Package chunktest is a tiny database format, and a generator of chunk graphs in it, for tests of replication.
 package chunktest
 
 import (

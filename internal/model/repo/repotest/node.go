@@ -66,7 +66,8 @@ func (n *Node) Read(_ context.Context, need repo.Need) (repo.View, error) {
 		return nil, fmt.Errorf("%w: no proof has arrived", repo.ErrStale)
 	}
 	if need.MinPosition > latest.head.Position {
-		return nil, fmt.Errorf("%w: it is at position %d, not %d", repo.ErrStale, latest.head.Position, need.MinPosition)
+		return nil, fmt.Errorf("%w: it is at position %d, not %d", repo.ErrStale, latest.head.Position,
+			need.MinPosition)
 	}
 	n.open.Add(1)
 	return &view{snapshot: latest, node: n, unproven: faults.Unproven}, nil
@@ -203,4 +204,15 @@ func (n *Node) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
 		return nil, chunk.Missing(addr)
 	}
 	return data.([]byte), nil
+}
+
+// Caching implements repo.Node. A primary has all the data.
+func (*Node) Caching() repo.Caching { return nil }
+
+// Coordinates implements repo.Node.
+func (n *Node) Coordinates() error {
+	if primary := n.faults.Load().ReadOnly; primary != "" {
+		return &repo.ReadOnlyError{Primary: primary}
+	}
+	return nil
 }
