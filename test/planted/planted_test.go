@@ -26,7 +26,11 @@ const root = "../.."
 // edit replaces the only occurrence of some text in a file under internal.
 type edit struct{ file, old, planted string }
 
-const random = "TestRandomClusters"
+const (
+	random          = "TestRandomClusters"
+	findOrphans     = "findOrphans(ctx *sql.Context, l *link) error {"
+	checkProtection = "checkProtection(c reflog.Change) error {"
+)
 
 // A bug that two layers guard against is planted in both.
 var bugs = []struct {
@@ -89,6 +93,12 @@ var bugs = []struct {
 	{"keep the chunks of a shipment that was rolled back", []edit{
 		{"replication/transfer/unload.go", "defer lease.Release()", "_ = lease"},
 	}, "TestASpoiltShipment/undisturbed_and_rolled_back", ""},
+	{"let a race leave an orphan", []edit{
+		{"sql/table/mergeforeignkeys.go", findOrphans, findOrphans + " return nil;"},
+	}, "", "TestStorm$"},
+	{"ignore a protection", []edit{
+		{"model/access/policy.go", checkProtection, checkProtection + " return nil;"},
+	}, "", "TestStorm$"},
 	{"trust a source", []edit{
 		{"replication/transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)", "chunk.Chunk{Addr: l.addrs[i], Data: l.data}, nil"},
 	}, "TestASourceThatSendsBadChunks", ""},
