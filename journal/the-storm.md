@@ -86,6 +86,10 @@ The checks were compared with every promise in the manual, and these were added.
 The test of promotion found two faults in its first ten runs. `promote` hung, because a survivor that lacked a chunk waited for its own dead upstream. And a replica that a second
 feed had taken past its relay stayed one entry short for good, once that relay was resynced. The first lossy storm had one violation of "available": a replica that keeps nothing took over 15 s
 to read a table of 24,000 rows. That was before bulk stopped taking loss for its own queue.
+A later one flipped a byte of a chunk that no upstream had any more. No read failed, but `verify` went on reporting it as damage that could not be repaired.
+
+With the test of foreign keys at a commit taken out, 64 of 183 checks found an orphan. With protections ignored, 15 of 97 checks of rights failed. Both bugs are now planted in CI.
+A rehearsal of 60 s with 240 replicas and 40,000 branches had no violation once [the rule for damage](changed-tests.md#the-judge-of-availability-and-the-storms-probes) was right.
 
 **The 25 late checks of releases.** The record was not kept, so this comes from the figures above and the client's code. The release that stays is checked with `latest`, and the client asked for that
 on each of its 35 queries. At the 0.65 s that such a read then took on average, they need 23 s, and the check had 15 s for all. That fits the late nodes answering all their other reads.

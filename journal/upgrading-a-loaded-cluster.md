@@ -23,3 +23,12 @@ The procedure instead starts such a follower last, and pauses writes while the p
 
 The check added two steps about old rows. A `CHAR` keeps the trailing spaces that it was stored with. A unique key under a PAD SPACE collation keeps both `'a'` and `'a '`,
 and an `ALTER TABLE` that rewrites the table then fails with error 1062.
+
+## From both releases
+
+The same procedure was run from `1252a5d` and from `5677a85`, to `5cc6063` and again to `58fb315`. Each cluster had 9 nodes, 200,000 rows, 200 branches of which 30 were
+created again, 30 tags, a second user, a mirror, a seed, and a replica that was stopped before the load. One writer and one reader ran beside the upgrade.
+
+No write failed, and reads were refused only on a replica that was restarting. New followers stayed current under old relays and under old primaries. Afterwards every node had the
+rows, refs, log and feed that the old release had shown, and passed `verify` after `gc --full`. The scripts in each release's README and docs that run beside `relaychain up`
+worked with the new program, on a directory that the old one had made. Those for several machines were not run.
