@@ -2,20 +2,16 @@ package mirror
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
-	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -139,46 +135,6 @@ func (c *copier) try(ctx context.Context) (Round, error) {
 	return c.compare(ctx, err)
 }
 
-// compare makes the database equal to one state of the source. The cause is why the journal is not replayed instead.
-func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
-	// The view comes before the root, so that a slow round cannot undo what a later look at the source has brought.
-	view, err := c.node.Read(ctx, repo.Need{Latest: true})
-	if err != nil {
-		return Round{}, err
-	}
-	defer view.Release()
-	was, err := readJSON[cursor](ctx, view, c.database, property.Cursor)
-	if err != nil {
-		return Round{}, err
-	}
-	next, err := c.look(ctx)
-	var at cursor
-	if err == nil && c.lasting {
-		next, at, err = c.landing(ctx, was, next)
-	}
-	if err != nil {
-		return Round{}, err
-	}
-	write, err := c.plan(ctx, view, next, was, at)
-	if err != nil {
-		return Round{}, err
-	}
-	var gap Gap
-	if c.lasting {
-		if gap, err = c.mark(view, &write, was, at, cause); err != nil {
-			return Round{}, err
-		}
-	}
-	round, err := c.finish(ctx, view, write, next)
-	if err == nil && gap == (Gap{}) {
-		gap, err = readJSON[Gap](ctx, view, c.database, property.Gap)
-	}
-	if err == nil {
-		c.gap, round.Exact = gap, at.Last.Offset != 0
-	}
-	return round, err
-}
-
 // finish submits a write, unless it is empty, after which the database has the refs of next.
 func (c *copier) finish(ctx context.Context, view repo.View, write ingest.Write, next *synced) (_ Round, err error) {
 	round := Round{Position: next.position, Changes: len(write.Moves), Withheld: describeWithheld(next.withheld)}
@@ -189,75 +145,6 @@ func (c *copier) finish(ctx context.Context, view repo.View, write ingest.Write,
 	}
 	c.synced, c.reached = next, round.Position
 	return round, c.compact(ctx)
-}
-
-// differences returns the write that would give the database the refs of next. It lists in next the changes that it has
-// to leave out.
-func (c *copier) differences(ctx context.Context, view repo.View, next *synced) (ingest.Write, error) {
-	write := ingest.Write{Source: c.store, Properties: make(map[property.Property]string)}
-	next.position = view.Head().Position
-	moves, err := c.moves(ctx, view, next.refs)
-	if err == nil {
-		write.Moves, next.withheld, err = withhold(ctx, view, c.database, moves)
-	}
-	return write, err
-}
-
-// plan is differences for a state that was not reached through the journal. Such a state may be that of a wrong or a
-// restored source, so plan adds the checks for those.
-func (c *copier) plan(
-	ctx context.Context, view repo.View, next *synced, was, at cursor,
-) (write ingest.Write, _ error) {
-	origins, err := c.originsBehind(next.stamp)
-	if err != nil {
-		return write, err
-	}
-	if write, err = c.differences(ctx, view, next); err != nil {
-		return write, err
-	}
-	if recorded, err := property.Origins.Read(ctx, view, c.database); err != nil {
-		return write, err
-	} else if recorded.Text != origins {
-		write.Properties[property.Origins] = origins
-	}
-	if len(write.Moves) == 0 {
-		return write, nil
-	}
-	switch c.caution {
-	case refuseRestores:
-		write.Approve = func(updates []reflog.Update) error {
-			suspicion := c.checkRestored(ctx, view, next, updates)
-			if !errors.Is(suspicion, ErrRestored) {
-				return suspicion
-			}
-			if collected, err := c.wasCollected(ctx, was, at); collected || err != nil {
-				return err
-			}
-			return suspicion
-		}
-	case refuseLosses:
-		write.Approve = func(updates []reflog.Update) error { return checkLosses(view, c.database, updates) }
-	}
-	return write, checkRelated(ctx, view, c.database, c.store, write.Moves, next.withheld)
-}
-
-// look reads the source's present refs.
-func (c *copier) look(ctx context.Context) (*synced, error) {
-	root, err := c.store.Root(ctx)
-	if err != nil {
-		return nil, err
-	}
-	next, err := c.load(ctx, c.store, root)
-	if err != nil {
-		return nil, err
-	}
-	if _, local := c.store.(fileStore); !local { // a backup may have a node's root, but it is no node
-		next.stamp, _ = ingest.StampOf(c.refMaps[root])
-	}
-	if c.synced != nil && isBehind(next.stamp, c.synced.stamp) {
-		return nil, fmt.Errorf("%w: at position %d, not %d", errBehind, next.stamp.Position, c.synced.stamp.Position)
-	}
-	return next, nil
 }
 
 // load reads the refs of a root.
@@ -271,71 +158,6 @@ func (c *copier) load(ctx context.Context, source ingest.Source, root chunk.Addr
 		err = ErrEmptySource
 	}
 	return &synced{root: root, refs: refs}, err
-}
-
-func isBehind(now, was ingest.Stamp) bool {
-	sameCluster := now.Cluster != "" && now.Cluster == was.Cluster
-	return sameCluster && cmp.Or(cmp.Compare(now.Epoch.Number, was.Epoch.Number),
-		cmp.Compare(now.Position, was.Position)) < 0
-}
-
-// moves compares just the refs that changed on either side since the last round, or all if that is not known.
-func (c *copier) moves(ctx context.Context, view repo.View, theirs tree.Tree) (moves []ingest.Move, err error) {
-	suspects, before, err := c.changedHere(view)
-	if err != nil {
-		return nil, err
-	}
-	changedThere, err := ingest.Moves(ctx, before, theirs)
-	if err != nil {
-		return nil, err
-	}
-	for _, move := range changedThere {
-		suspects[move.Ref] = true
-	}
-	for _, name := range slices.Sorted(maps.Keys(suspects)) {
-		ours, err := view.Ref(reflog.Ref{Database: c.database, Name: name})
-		if err != nil {
-			return nil, err
-		}
-		if target, err := theirs.Addr(ctx, name); err != nil {
-			return nil, err
-		} else if target != ours.Target {
-			moves = append(moves, ingest.Move{Ref: name, From: ours.Target, To: target})
-		}
-	}
-	return moves, nil
-}
-
-// changedHere returns the names of the refs that may have changed here since the last round, and that round's refs. If
-// the log cannot tell, it returns all names and no refs.
-func (c *copier) changedHere(view repo.View) (map[string]bool, tree.Tree, error) {
-	names := make(map[string]bool)
-	if c.synced != nil {
-		for _, held := range c.synced.withheld {
-			names[held.ref] = true
-		}
-		var failure error
-		for event, err := range ingest.Entries(view, c.synced.position) {
-			failure = err
-			for _, change := range event.Changes {
-				if change.Ref.Database == c.database && !change.Ref.IsProperty() {
-					names[change.Ref.Name] = true
-				}
-			}
-		}
-		if !errors.Is(failure, ingest.ErrUnseen) {
-			return names, c.synced.refs, failure
-		}
-	}
-	for ref, err := range view.Refs(c.database, "") {
-		if err != nil {
-			return nil, tree.Tree{}, err
-		}
-		if !ref.IsProperty() {
-			names[ref.Name] = true
-		}
-	}
-	return names, tree.Source{}.Empty(tree.Addresses()), nil
 }
 
 func (c *copier) submit(

@@ -1,0 +1,85 @@
+package vcs
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// nextStored is above the values that a table has had on any branch that has moved since a position.
+func (c counters) nextStored(ctx context.Context, name string, since reflog.Position) (next uint64, _ error) {
+	heads, err := c.headsMoved(ctx, since)
+	if err != nil {
+		return 0, err
+	}
+	for head := range heads {
+		stored, err := c.nextAt(ctx, c.tx.view, head, name)
+		if err != nil {
+			return 0, err
+		}
+		next = max(next, stored)
+	}
+	return next, nil
+}
+
+func (c counters) nextAt(ctx context.Context, view repo.View, head chunk.Addr, name string) (uint64, error) {
+	next, err := table.Commit{Cache: c.tx.repo.tables, Chunks: view, Addr: head}.NextAutoIncrement(ctx, name)
+	if err != nil {
+		return 0, fmt.Errorf("read the AUTO_INCREMENT value of %s at commit %s: %w", name, head, err)
+	}
+	return next, nil
+}
+
+// headsMoved finds at least the heads of the branches that have moved since a position. It reads the log or else all
+// branches, whichever is the shorter.
+func (c counters) headsMoved(ctx context.Context, since reflog.Position) (map[chunk.Addr]bool, error) {
+	view := c.tx.view
+	if since >= view.Head().Position {
+		return nil, nil
+	}
+	entries := uint64(view.Head().Position - since)
+	if since == 0 || since < view.OldestEvent() {
+		entries = math.MaxUint64
+	}
+	if entries > shortLog {
+		if heads, err := c.allHeads(ctx, entries); heads != nil || err != nil {
+			return heads, err
+		}
+	}
+	moved := make(map[string]chunk.Addr)
+	for event, err := range view.Events(since) {
+		if err != nil { // the log may have been pruned just now
+			return c.allHeads(ctx, math.MaxUint64)
+		}
+		for _, change := range event.Changes {
+			if change.Ref.Database == c.database && strings.HasPrefix(change.Ref.Name, refname.BranchPrefix) {
+				moved[change.Ref.Name] = change.New
+			}
+		}
+	}
+	heads := make(map[chunk.Addr]bool, len(moved))
+	for _, head := range moved {
+		heads[head] = true
+	}
+	delete(heads, chunk.Addr{})
+	return heads, nil
+}
+
+// allHeads returns the heads of all branches, or nil if the number of branches is over most.
+func (c counters) allHeads(ctx context.Context, most uint64) (map[chunk.Addr]bool, error) {
+	heads := make(map[chunk.Addr]bool)
+	for branch, err := range c.tx.view.Refs(c.database, refname.BranchPrefix) {
+		if err != nil || most == 0 {
+			return nil, err
+		}
+		heads[branch.Target], most = true, most-1
+	}
+	return heads, ctx.Err()
+}
