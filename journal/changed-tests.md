@@ -253,7 +253,7 @@ A run that fails now has its disks verified too.
 
 ## SQL
 
-These have not yet been judged by a second reader.
+The first is judged in the next section. The others have not yet been judged by a second reader.
 
 | Test | Why it changed | Now |
 |---|---|---|
@@ -261,6 +261,15 @@ These have not yet been judged by a second reader.
 | The engine's suite | Warnings are no longer compared. A few queries use what is now refused | It ignores warnings, and `skips_test.go` has the queries |
 | An index on a function of a `TIMESTAMP`, in `datewrites_test.go` | Dolt computes other keys for it, so its writes are refused | Its column is `STORED` |
 | An overflow, in `pieces_test.go` | It matched MySQL's wording of the error | It matches the number, 1690 |
+
+## Tables beside Dolt, and ranges of commits
+
+The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `TestTablesAgainstDolt` leaves out two texts under a padding collation | **The test was wrong, and the change lost one check.** With the change undone, 3 of 40 tables had other addresses than Dolt's. All three have a padding collation and other *rows*, so our encoding was not at fault, and nor were long values. But nothing then showed that we store such texts in Dolt's order. `TestPaddedTextsAreStoredAsDoltStoresThem` does now. With 160 seeds the test still fails: at seed 134 Dolt crashes on `c2 = 127 OR c2 = 127`, as it does in its own copy of that table |
+| "a range is one change" gives `dolt_commit` the flag `--allow-empty` (`ac61d94`) | **As strict, but it went round the new behaviour.** The flag keeps the old history, so each check of a range stands, and the error's old advice no longer applies. But no case had a range over a commit that owns earlier writes, where `HEAD~3` now reaches further back than it did. A new case does |
 
 ## Links of real packets
 

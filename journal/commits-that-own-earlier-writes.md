@@ -17,6 +17,7 @@ Only the last was built. The others fail on what they mean, and not on a number.
 | **Two parents: the commit before the writes, and the last of them** | Taken. It is a fast-forward, and whatever goes by the first parent finds the writes in it |
 
 The price is that `dolt_log` still lists the unnamed commits, that `dolt_diff_T` shows their rows twice, as after any merge, and that Dolt will not cherry-pick it.
+In a clone, Dolt 2.3.0 reverts it whole, but its blame still names the unnamed commits. `TestDoltOnACommitThatOwnsEarlierWrites` checks all three.
 
 ## Where the run begins
 
