@@ -37,3 +37,6 @@ A profile of the leader at 200 changes a second is flat: 1.8 ms of CPU a change,
 | Binding and analysing, which a cache of plans would save | 0.14 | It now overlaps the barrier, so a cache would only uncover that |
 | `bundle.Pack` | 0.09 | Most is reading the bases and making the deltas. Its own overhead did not show |
 | Unpacking and hashing the origin's own bundle | 0.04 | It runs while the Raft log is synced, and it checks the bytes that every other node will get |
+
+Unpacking ahead and the leader's pool of answering goroutines were taken out for a trial of `branch-writes` with 32 writers. It made 407 to 569 commits
+a second without them (one run of five did not finish in 40 s) and 312 to 502 with them, but the load was 110 to 280, so that decides nothing. Both stay.
