@@ -10,7 +10,8 @@ set -euo pipefail
 bin=$(dirname "$0")/../../bin
 : "${JOBS:=4}" "${SAMPLES:=1000}" "${RATE:=5}" "${LIMIT:=1200}"
 common="--round-trip 80ms --link-rate 100Mbit --data 2MB --branches 10 --changes 0/s --queries 0 --writers 16"
-tree="--replicas 12 --two-upstreams 1 --congestion reno --warmup 10s"
+# With --audit each change has a read of its own. A shared read would add the wait for a later change to its lag.
+tree="--replicas 12 --two-upstreams 1 --congestion reno --warmup 10s --audit"
 at() { echo "--commits $1/s --duration $((SAMPLES / $1))s"; }
 lag="--scenario branch-lag $tree $(at "$RATE")"
 rows=()
