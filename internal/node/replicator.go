@@ -62,7 +62,7 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 	if cfg.Role == status.Replica {
 		follower.Share(i.peers, exchange, i.replicator)
 	} else {
-		follower.Feed(i.peers, i.store, exchange, i.replicator)
+		follower.Serve(i.peers, i.store, exchange, i.replicator)
 	}
 	return nil
 }

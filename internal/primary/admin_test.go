@@ -74,7 +74,7 @@ func (n *node) promote(wantRecovered bool) reflog.Mark {
 	require.NoError(r, err)
 	require.Equal(r, plan.Head.Position+reflog.Position(plan.Recovered)+1, mark.Epoch.Start)
 	require.True(r, mark.Epoch.Follows(plan.Head.Epoch.Number))
-	require.Equal(r, reflog.NewSealer(opts.GroupSecret).Of(mark), st.Head().Seal)
+	require.Equal(r, reflog.NewSigner(opts.GroupSecret).Of(mark), st.Head().MAC)
 	require.NoError(r, st.Close())
 	return mark
 }

@@ -86,7 +86,7 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 
 // applyEntry applies e, fetching what it lacks; or if the others have pruned that too, takes a snapshot beyond it.
 func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcome, resynced bool, err error) {
-	t := g.tickets.find(e.ID)
+	t := g.prepared.find(e.ID)
 	o, err = g.machine.apply(ctx, e, t)
 	if t != nil && o.position != 0 {
 		for _, shipment := range t.contents.Shipments {

@@ -24,7 +24,7 @@ var askService = peer.Service{Name: "relaychain.ask.1", Servers: peer.Voters, Ca
 
 const (
 	kindTerm     peer.Kind = iota + 1 // the first frame, and the ping
-	kindQuestion                      // position body cargo
+	kindQuestion                      // position body bundle
 	kindEnd                           // the asker needs no answer, or no longer what was kept for it
 	kindAnswer                        // body
 	kindKept                          // body, of an answer that waits for kindEnd
@@ -35,7 +35,7 @@ const (
 	askPing = 2 * consensus.TickInterval
 	// askPatience ends a silent connection. It is about how long a paused voter can keep a branch's turn.
 	askPatience = time.Second
-	// maxQuestionBody leaves room for a cargo within peer.MaxRequest.
+	// maxQuestionBody leaves room for a bundle within peer.MaxRequest.
 	maxQuestionBody = 1 << 20
 )
 

@@ -18,8 +18,8 @@ import (
 // and then every voter has all that the old target reaches. So it lists just the chunks that it takes from elsewhere,
 // and a voter needs no more than those to acknowledge it.
 
-// maxBorrowed keeps the list short. A write that would need a longer one is not chained.
-const maxBorrowed = 4096
+// maxExternal keeps the list short. A write that would need a longer one is not chained.
+const maxExternal = 4096
 
 // chainLink implements repo.Link.
 type chainLink struct {
@@ -30,7 +30,7 @@ type chainLink struct {
 	landed  atomic.Bool
 	// placed is closed when the command has gone to the core or never will, and ended when its writer has an outcome.
 	placed, ended chan struct{}
-	// carried has the chunks of the cargo. It may be read once placed is closed.
+	// carried has the chunks of the bundle. It may be read once placed is closed.
 	carried map[chunk.Addr]bool
 }
 
@@ -55,7 +55,7 @@ func (l *chainLink) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	return nil, chunk.Missing(addr)
 }
 
-// carries reports whether the chunk is in the cargo of a link up to this one, all of which have been placed.
+// carries reports whether the chunk is in the bundle of a link up to this one, all of which have been placed.
 func (l *chainLink) carries(addr chunk.Addr) bool {
 	for ; l != nil && !l.landed.Load(); l = l.earlier.Load() {
 		if l.carried[addr] {
@@ -108,33 +108,33 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 	g := l.stage.group
 	marker := l.stage.NewMarker()
 	defer marker.Release()
-	walk := &borrowing{Fresh: marker, carried: make(map[chunk.Addr]bool)}
+	walk := &externalWalk{Fresh: marker, carried: make(map[chunk.Addr]bool)}
 	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
 	old := chunk.Either(earlier, l.stage)
 	commit := bundle.Commit{Format: g.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: old}
 	w := &write{Proposal: l.proposal, chained: true, term: l.stage.term}
-	if w.cargo, fits, err = commit.Pack(ctx); !fits {
+	if w.bundle, fits, err = commit.Pack(ctx); !fits {
 		return nil, false, err
 	}
 	if earlier != nil {
 		<-earlier.placed
 	}
-	w.borrowed = slices.DeleteFunc(walk.others, func(addr chunk.Addr) bool {
+	w.external = slices.DeleteFunc(walk.others, func(addr chunk.Addr) bool {
 		return addr == l.proposal.Updates[0].Expect.Target || earlier.carries(addr)
 	})
 	l.carried = walk.carried
-	return w, len(w.borrowed) <= maxBorrowed, nil
+	return w, len(w.external) <= maxExternal, nil
 }
 
-// borrowing notes what a cargo's walk meets. The walk passes over only those children that a chunk shares with its
+// externalWalk notes what a bundle's walk meets. The walk passes over only those children that a chunk shares with its
 // base, which the old target reaches.
-type borrowing struct {
+type externalWalk struct {
 	bundle.Fresh
 	carried map[chunk.Addr]bool
 	others  []chunk.Addr
 }
 
-func (b *borrowing) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool, err error) {
+func (b *externalWalk) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool, err error) {
 	if fresh, leaf, err = b.Fresh.Mark(ctx, addr); fresh {
 		b.carried[addr] = true
 	} else if !b.carried[addr] {

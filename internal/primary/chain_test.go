@@ -94,7 +94,7 @@ func TestAChainEndsAtItsFirstFailure(t *testing.T) {
 	r.agree(main)
 }
 
-func TestVotersFetchWhatAChainedWriteBorrows(t *testing.T) {
+func TestVotersFetchTheExternalChunksOfAChainedWrite(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, nil)
 	_, others := r.roles()
@@ -109,7 +109,7 @@ func TestVotersFetchWhatAChainedWriteBorrows(t *testing.T) {
 	require.NoError(t, err)
 	defer lease.Release()
 
-	top := chunktest.New([]byte("borrower"), main.state.Target, private.Root)
+	top := chunktest.New([]byte("top"), main.state.Target, private.Root)
 	require.Equal(t, []error{nil}, n.chain(main, []chunktest.Commit{{Root: top.Addr, Chunks: []chunk.Chunk{top}}}))
 	n.stop()
 	r.agree(main)

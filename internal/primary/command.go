@@ -18,13 +18,13 @@ import (
 
 // A command is a byte for its kind and version, and then:
 //
-//	write: unix-microseconds(8) staged request(16) database scope(1) no-tombstone-since mirror
-//	       count (name incarnation old(20) new(20) flags(1))...  count (name incarnation)...  cargo
-//	chained write: the same, and then  term  count borrowed(20)...
+//	write: unix-microseconds(8) shippedBytes request(16) database scope(1) no-tombstone-since mirror
+//	       count (name incarnation old(20) new(20) flags(1))...  count (name incarnation)...  bundle
+//	chained write: the same, and then  term  count external(20)...
 //	either, if its kind has the bit withAuthor, ends in:  user account
 //	order: CBOR
 //
-// Numbers are uvarints, and names and the cargo have their length in front.
+// Numbers are uvarints, and names and the bundle have their length in front.
 const (
 	// commandTwinWrite is a write that may create twins, as all could at first. It is encoded like any other.
 	commandTwinWrite = iota + 1
@@ -48,13 +48,13 @@ var errLaterRelease = errors.New("the command is from a later release")
 // write asks for an entry of the log. Every voter makes the entry itself when it applies the command.
 type write struct {
 	*reflog.Proposal
-	time  time.Time
-	cargo []byte
-	// staged is the size of a big commit, whose chunks went ahead.
-	staged int64
-	// A chained write needs only the borrowed chunks, besides its cargo and what its old target reaches.
+	time   time.Time
+	bundle []byte
+	// shippedBytes is the size of a big commit, whose chunks went ahead.
+	shippedBytes int64
+	// A chained write needs only the external chunks, besides its bundle and what its old target reaches.
 	chained  bool
-	borrowed []chunk.Addr
+	external []chunk.Addr
 	// term, if not zero, is the only one in which a chained write makes an entry.
 	term uint64
 }
@@ -90,14 +90,14 @@ func (o *order) encode() ([]byte, error) {
 }
 
 func (w *write) encode() []byte {
-	b := append(make([]byte, 0, 176+len(w.cargo)+96*len(w.Updates)), commandWrite)
+	b := append(make([]byte, 0, 176+len(w.bundle)+96*len(w.Updates)), commandWrite)
 	if w.AllowTwins {
 		b[0] = commandTwinWrite
 	}
 	if w.chained {
 		b[0] = commandChainedWrite
 	}
-	b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, uint64(w.time.UnixMicro())), uint64(w.staged))
+	b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, uint64(w.time.UnixMicro())), uint64(w.shippedBytes))
 	b = append(codec.AppendBytes(append(b, w.Request[:]...), w.Database), byte(w.Scope))
 	b = codec.AppendBytes(binary.AppendUvarint(b, uint64(w.NoTombstoneSince)), w.Mirror)
 	b = binary.AppendUvarint(b, uint64(len(w.Updates)))
@@ -115,10 +115,10 @@ func (w *write) encode() []byte {
 	for _, guard := range w.Guards {
 		b = binary.AppendUvarint(codec.AppendBytes(b, guard.Name), uint64(guard.Incarnation))
 	}
-	b = codec.AppendBytes(b, w.cargo)
+	b = codec.AppendBytes(b, w.bundle)
 	if w.chained {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, w.term), uint64(len(w.borrowed)))
-		for _, addr := range w.borrowed {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, w.term), uint64(len(w.external)))
+		for _, addr := range w.external {
 			b = append(b, addr[:]...)
 		}
 	}
@@ -141,7 +141,7 @@ func isWrite(data []byte) bool {
 func decodeWrite(data []byte) (*write, error) {
 	const minUpdateSize, minGuardSize = 43, 2
 	kind, r := data[0]&^withAuthor, codec.NewReader(data[1:])
-	w := &write{Proposal: &reflog.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), staged: int64(r.Uvarint())}
+	w := &write{Proposal: &reflog.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), shippedBytes: int64(r.Uvarint())}
 	w.AllowTwins = kind == commandTwinWrite
 	r.Fill(w.Request[:])
 	w.Database, w.Scope = string(r.Bytes()), reflog.Scope(r.Byte())
@@ -159,11 +159,11 @@ func decodeWrite(data []byte) (*write, error) {
 	for i := range w.Guards {
 		w.Guards[i] = reflog.Guard{Name: string(r.Bytes()), Incarnation: reflog.Position(r.Uvarint())}
 	}
-	w.cargo, w.chained = r.Bytes(), kind == commandChainedWrite
+	w.bundle, w.chained = r.Bytes(), kind == commandChainedWrite
 	if w.chained {
-		w.term, w.borrowed = r.Uvarint(), make([]chunk.Addr, r.Count(chunk.AddrSize))
-		for i := range w.borrowed {
-			r.Fill(w.borrowed[i][:])
+		w.term, w.external = r.Uvarint(), make([]chunk.Addr, r.Count(chunk.AddrSize))
+		for i := range w.external {
+			r.Fill(w.external[i][:])
 		}
 	}
 	if data[0]&withAuthor != 0 {

@@ -24,7 +24,7 @@ func sampleWrite() *write {
 			},
 			Guards: []reflog.Guard{{Name: "c", Incarnation: 7}},
 		},
-		time: time.UnixMicro(1234), cargo: []byte("cargo"), staged: 99,
+		time: time.UnixMicro(1234), bundle: []byte("bundle"), shippedBytes: 99,
 	}
 }
 

@@ -44,7 +44,7 @@ func TestReservationsOutlastRestartsASnapshotAndPromotion(t *testing.T) {
 	leader.edit(main, 1)
 	r.agree(main)
 	for _, n := range []*node{leader, others[0]} {
-		r.await("the staging's lease to end", func() bool {
+		r.await("the shipment's lease to end", func() bool {
 			options := store.CollectOptions{Floor: n.store.Head().Position, Full: true}
 			collected, err := n.store.Collect(t.Context(), options)
 			return err == nil && collected.ChunksRemoved > 0

@@ -76,7 +76,7 @@ func TestASecondProcessIsRefusedAndASupersededOneIsTold(t *testing.T) {
 	twin := protocol.Join{Name: "r1", Role: status.Replica, Instance: 2, Place: "elsewhere"}
 	r.await("the duplicate to show", func() bool {
 		route, _ := n.Route()
-		if slices.Contains(route.Claims.Rivals, protocol.Rival{Name: "r1", Instance: 2}) {
+		if slices.Contains(route.NameConflicts.Rivals, protocol.Rival{Name: "r1", Instance: 2}) {
 			first.Rivals = []uint64{2}
 		}
 		first.tell(n)
@@ -94,7 +94,7 @@ func TestASecondProcessIsRefusedAndASupersededOneIsTold(t *testing.T) {
 	r.await("the news", func() bool {
 		first.tell(n)
 		route, _ := others[1].Route()
-		return slices.Contains(route.Claims.Superseded, first.Process)
+		return slices.Contains(route.NameConflicts.Superseded, first.Process)
 	})
 }
 
@@ -130,7 +130,7 @@ func TestAGroupRestoredFromABackupIsStoppedByAReport(t *testing.T) {
 	require.NoError(t, err)
 	backup, backedUp := n.copyDisk(), *main
 	n.edit(main, 2)
-	follower.Shown, follower.Seal = n.store.Head().Mark, n.store.Head().Seal
+	follower.Shown, follower.MAC = n.store.Head().Mark, n.store.Head().MAC
 
 	n.restartFrom(backup)
 	r.await("the stop", func() bool { follower.tell(n); return n.machine.state.Load().halted != "" })
@@ -166,19 +166,19 @@ func TestAFalseReportStopsNothing(t *testing.T) {
 	} {
 		liar.Shown = head.Mark
 		forge(&liar.Shown)
-		for _, liar.Seal = range []reflog.Seal{0, head.Seal, reflog.NewSealer(nil).Of(liar.Shown)} {
+		for _, liar.MAC = range []reflog.MAC{0, head.MAC, reflog.NewSigner(nil).Of(liar.Shown)} {
 			liar.tell(leader)
 			_, err := leader.Join(t.Context(), protocol.Join{
-				Name: "other", Role: status.Replica, Instance: 1, Shown: liar.Shown, Seal: liar.Seal,
+				Name: "other", Role: status.Replica, Instance: 1, Shown: liar.Shown, MAC: liar.MAC,
 			})
-			require.ErrorContains(t, err, "seal")
+			require.ErrorContains(t, err, "MAC")
 		}
 	}
 	require.Equal(t, status.Ready, leader.Status().State)
 	liar.Shown = head.Mark
 	r.await("a true report after the false ones", func() bool {
 		liar.tell(leader)
-		count, err := leader.countStaged(t.Context(), 1)
+		count, err := leader.countPrefetched(t.Context(), 1)
 		return err == nil && count.Live == 1
 	})
 	leader.edit(main, 1)
@@ -194,7 +194,7 @@ func TestABigCommitWaitsForFollowersWhileSmallOnesPass(t *testing.T) {
 	require.NoError(t, err)
 	r.await("the follower to be live", func() bool {
 		follower.tell(leader)
-		count, err := leader.countStaged(t.Context(), 1)
+		count, err := leader.countPrefetched(t.Context(), 1)
 		return err == nil && count.Live == 1
 	})
 
@@ -205,17 +205,17 @@ func TestABigCommitWaitsForFollowersWhileSmallOnesPass(t *testing.T) {
 	r.await("the announcement", func() bool {
 		follower.tell(leader)
 		route, _ = others[1].Route()
-		return len(route.Staging) == 1
+		return len(route.Announced) == 1
 	})
-	require.Equal(t, []reflog.Ref{{Database: database, Name: "import"}}, route.Staging[0].Refs)
+	require.Equal(t, []reflog.Ref{{Database: database, Name: "import"}}, route.Announced[0].Refs)
 	leader.edit(main, 1)
-	follower.Staged = []uint64{route.Staging[0].ID}
+	follower.Prefetched = []uint64{route.Announced[0].ID}
 	follower.tell(leader)
 	require.NoError(t, <-done)
 	require.EqualValues(t, 3, imported.state.Incarnation)
 	r.agree(main, imported)
 	r.await("the withdrawal", func() bool {
 		route, _ = others[1].Route()
-		return len(route.Staging) == 0
+		return len(route.Announced) == 0
 	})
 }

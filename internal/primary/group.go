@@ -102,7 +102,7 @@ type Group struct {
 	routing    routing
 	links      *links
 	rounds     rounds
-	tickets    tickets
+	prepared   preparedWrites
 	pulls      pulls
 	rooms      rooms
 	contests   contests
@@ -159,9 +159,9 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	g := &Group{
 		tasks: newTasks(), opts: opts, name: opts.Self.Name, store: opts.Store, transfer: opts.Exchange,
 		leadership: leadership{opened: time.Now(), reports: make(chan []protocol.Report, reportQueue)},
-		tickets: tickets{
-			store: opts.Store, format: opts.Format, byID: map[consensus.ID]*ticket{},
-			toUnpack: make(chan *ticket, unpackQueue),
+		prepared: preparedWrites{
+			store: opts.Store, format: opts.Format, byID: map[consensus.ID]*preparedWrite{},
+			toUnpack: make(chan *preparedWrite, unpackQueue),
 		},
 		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
 		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), waiters: map[consensus.ID]chan<- outcome{},
@@ -189,12 +189,12 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	}, host{g})
 	g.reroute()
 	server.Handle(linkService, g.links.serve)
-	server.Handle(stageService, g.serveStage)
+	server.Handle(announceService, g.serveAnnouncement)
 	server.Handle(askService, g.serveAsker)
 	server.Handle(spoolService, g.serveSpool)
 	joinCall.handle(g, server)
 	clusterCall.handle(g, server)
-	stagedCall.handle(g, server)
+	prefetchedCall.handle(g, server)
 	return g, nil
 }
 
@@ -222,7 +222,7 @@ func (g *Group) Run(ctx context.Context) error {
 	close(g.started)
 	for _, task := range []func(context.Context){
 		g.keepTime, g.writeLog, g.tidyLog, g.runMachine, g.backfill, g.keepCurrent, g.takeReports, g.keepFloor,
-		g.tickets.unpackAhead, g.watchRoom,
+		g.prepared.unpackAhead, g.watchRoom,
 	} {
 		g.spawn(task)
 	}

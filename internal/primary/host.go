@@ -25,7 +25,7 @@ func (h host) Apply(entries []consensus.Committed)       { h.g.jobs <- job{entri
 func (h host) Copy(from string)                          { h.g.jobs <- job{copyFrom: from} }
 func (h host) Fetch(from string, c consensus.Command)    { h.g.fetchForCore(from, c) }
 func (h host) Confirm(round uint64)                      { h.g.rounds.confirm(round, h.g.store.Head().Position) }
-func (h host) Secure(c consensus.Command) (func(), bool) { return h.g.tickets.secure(h.g.life, c) }
+func (h host) Secure(c consensus.Command) (func(), bool) { return h.g.prepared.secure(h.g.life, c) }
 
 func (h host) Fail(id consensus.ID, err error) {
 	if errors.Is(err, consensus.ErrOutcomeLost) {
@@ -94,7 +94,7 @@ func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 func (h host) receiveMessage(ctx context.Context, from string, m consensus.Message) error {
 	g := h.g
 	for _, command := range m.Uncommitted() {
-		release, ok := g.tickets.secure(ctx, command)
+		release, ok := g.prepared.secure(ctx, command)
 		if !ok {
 			break
 		}

@@ -78,7 +78,7 @@ func (g *Group) sendBulletin() {
 	_ = g.leading(func(t *term) {
 		earlier, _ := g.routing.news()
 		news := bulletin{
-			Claims: t.tracker.Claims(t.now), Feeders: t.feeders(earlier.Feeders),
+			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),
 			Absences: t.tracker.Absences(t.roster, t.now),
 		}
 		g.takeBulletin(news)
@@ -93,26 +93,26 @@ func (g *Group) sendBulletin() {
 	})
 }
 
-// maxFeeders keeps routes small.
-const maxFeeders = 256
+// maxDistributors keeps routes small.
+const maxDistributors = 256
 
-// feeders lists the voters and relays that followers may borrow. A new leader keeps the earlier relays until it knows
-// better.
-func (t *term) feeders(earlier []protocol.Feeder) []protocol.Feeder {
-	feeders, known := t.tracker.Relays(t.now)
+// distributors lists the voters and relays that followers may borrow. A new leader keeps the earlier relays until it
+// knows better.
+func (t *term) distributors(earlier []protocol.Distributor) []protocol.Distributor {
+	distributors, known := t.tracker.Relays(t.now)
 	for _, old := range earlier {
-		sameName := func(f protocol.Feeder) bool { return f.Name == old.Name }
-		if !known && old.Role == status.Relay && !slices.ContainsFunc(feeders, sameName) {
-			feeders = append(feeders, old)
+		sameName := func(f protocol.Distributor) bool { return f.Name == old.Name }
+		if !known && old.Role == status.Relay && !slices.ContainsFunc(distributors, sameName) {
+			distributors = append(distributors, old)
 		}
 	}
 	for _, member := range t.Members {
-		feeders = append(feeders, protocol.Feeder{Name: member.Name, Address: member.Address, Role: status.Primary})
+		distributors = append(distributors, protocol.Distributor{Name: member.Name, Address: member.Address, Role: status.Primary})
 	}
-	slices.SortFunc(feeders, func(a, b protocol.Feeder) int {
+	slices.SortFunc(distributors, func(a, b protocol.Distributor) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
 	})
-	return feeders[:min(len(feeders), maxFeeders)]
+	return distributors[:min(len(distributors), maxDistributors)]
 }
 
 // Join gives a follower its start number.
@@ -127,7 +127,7 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 	if _, member := g.standing().Find(join.Name); member {
 		return 0, fmt.Errorf("%s is in the primary group, and cannot also follow it", join.Name)
 	}
-	if err := g.checkShown(ctx, join.Name, join.Shown, join.Seal); err != nil {
+	if err := g.checkShown(ctx, join.Name, join.Shown, join.MAC); err != nil {
 		return 0, err
 	}
 	var refusal error
@@ -140,12 +140,12 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 }
 
 // checkShown stops the group if a follower's head contradicts it, and is of the group's own making.
-func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, seal reflog.Seal) error {
+func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, mac reflog.MAC) error {
 	if g.roster().Rules.Forgets(name) || roster.Contradiction(g.store, name, shown) == "" {
 		return nil
 	}
-	if seal != reflog.NewSealer(g.opts.Credentials.GroupSecret).Of(shown) {
-		err := fmt.Errorf("%s names an entry at position %d of epoch %d that does not bear the group's seal",
+	if mac != reflog.NewSigner(g.opts.Credentials.GroupSecret).Of(shown) {
+		err := fmt.Errorf("%s names an entry at position %d of epoch %d that does not bear the group's MAC",
 			name, shown.Position, shown.Epoch.Number)
 		g.complain("ignoring a follower's false word, or that of a relay above it", err)
 		return err
@@ -194,7 +194,7 @@ func (g *Group) takeReports(ctx context.Context) {
 }
 
 func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
-	isFalse := func(r protocol.Report) bool { return g.checkShown(ctx, r.Name, r.Shown, r.Seal) != nil }
+	isFalse := func(r protocol.Report) bool { return g.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil }
 	reports = slices.DeleteFunc(reports, isFalse)
 	_ = g.leading(func(t *term) {
 		for _, report := range reports {
@@ -231,9 +231,9 @@ func (g *Group) keepFloor(ctx context.Context) {
 	}
 }
 
-type stagedCount struct{ Have, Live int }
+type prefetchCount struct{ Have, Live int }
 
-func (g *Group) countStaged(_ context.Context, id uint64) (count stagedCount, err error) {
-	err = g.leading(func(t *term) { count.Have, count.Live = t.tracker.Staged(id, t.now) })
+func (g *Group) countPrefetched(_ context.Context, id uint64) (count prefetchCount, err error) {
+	err = g.leading(func(t *term) { count.Have, count.Live = t.tracker.Prefetched(id, t.now) })
 	return count, err
 }

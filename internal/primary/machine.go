@@ -23,7 +23,7 @@ import (
 type machine struct {
 	store  *store.Store
 	format chunk.Format
-	sealer *reflog.Sealer
+	signer *reflog.Signer
 	progress
 	state    atomic.Pointer[shared]
 	policies access.Policies
@@ -38,7 +38,7 @@ type outcome struct {
 }
 
 func loadMachine(st *store.Store, format chunk.Format, secret []byte) (*machine, error) {
-	m := &machine{store: st, format: format, sealer: reflog.NewSealer(secret)}
+	m := &machine{store: st, format: format, signer: reflog.NewSigner(secret)}
 	return m, m.reload()
 }
 
@@ -86,7 +86,7 @@ type step struct {
 }
 
 // apply changes nothing if it fails, and may be called again. t, which may be nil, has the command unpacked.
-func (m *machine) apply(ctx context.Context, e consensus.Committed, t *ticket) (_ outcome, err error) {
+func (m *machine) apply(ctx context.Context, e consensus.Committed, t *preparedWrite) (_ outcome, err error) {
 	before := m.state.Load()
 	s := &step{progress: m.progress, shared: *before}
 	s.checkpoint.Advance(e)
@@ -113,7 +113,7 @@ func (m *machine) apply(ctx context.Context, e consensus.Committed, t *ticket) (
 func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err error) {
 	head := m.store.Head().Mark
 	if s.batch.Entry != nil {
-		m.sealer.Seal(s.batch.Entry)
+		m.signer.Sign(s.batch.Entry)
 		head = s.batch.Entry.Mark
 	}
 	s.batch.Notes = map[string][]byte{noteApplied: s.appliedNote(head)}
@@ -142,12 +142,12 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 	return nil
 }
 
-func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket) (err error) {
+func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *preparedWrite) (err error) {
 	var contents *bundle.Contents
 	if t != nil {
 		contents = t.unpacked()
 	} else {
-		t = &ticket{}
+		t = &preparedWrite{}
 		if t.write, err = decodeWrite(data); err != nil {
 			return err
 		}
@@ -167,13 +167,13 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *ticket
 	}
 	if contents == nil {
 		contents = new(bundle.Contents)
-		*contents, err = bundle.Unpack(ctx, m.format, view, t.cargo)
+		*contents, err = bundle.Unpack(ctx, m.format, view, t.bundle)
 	}
 	s.batch = store.Batch{
-		Record: store.Record{Entry: entry, Cargo: t.cargo}, Chunks: contents.Chunks, Edits: contents.Edits,
+		Record: store.Record{Entry: entry, Bundle: t.bundle}, Chunks: contents.Chunks, Edits: contents.Edits,
 	}
 	s.outcome.position = entry.Position
-	s.logBytes += int64(len(entry.Bytes())+len(t.cargo)) + t.staged
+	s.logBytes += int64(len(entry.Bytes())+len(t.bundle)) + t.shippedBytes
 	return err
 }
 

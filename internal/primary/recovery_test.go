@@ -163,7 +163,7 @@ func TestAVoterBehindTheFloorTakesASnapshot(t *testing.T) {
 	leader.edit(main, 1)
 	r.agree(main)
 	for _, n := range []*node{leader, others[0]} {
-		r.await("the staging's lease to end", func() bool {
+		r.await("the shipment's lease to end", func() bool {
 			collected, err := n.store.Collect(t.Context(), store.CollectOptions{
 				Floor: n.store.Head().Position, Full: true,
 			})

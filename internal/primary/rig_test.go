@@ -198,7 +198,7 @@ func (n *node) start() {
 	opts.Exchange = transfer.New(transfer.Options{Credentials: n.credentials, Store: st, Format: chunktest.Format{}})
 	g, err := Open(opts, server)
 	require.NoError(r, err)
-	follower.Feed(server, st, opts.Exchange, g)
+	follower.Serve(server, st, opts.Exchange, g)
 	l := &listener{conns: make(chan net.Conn), closed: make(chan struct{})}
 	n.accepted.Store(l)
 	ctx, cancel := context.WithCancel(context.Background())

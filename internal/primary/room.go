@@ -33,7 +33,7 @@ const (
 	maxAmple  = 1 << 30
 	// copiesOnDisk counts the places of a small commit's bytes: the Raft log, the store's log and a pack.
 	copiesOnDisk = 3
-	// maxFreeingBytes is the largest cargo that a delete may bring to a full group. It has room for a database's
+	// maxFreeingBytes is the largest bundle that a delete may bring to a full group. It has room for a database's
 	// properties.
 	maxFreeingBytes = 64 << 10
 	// roomPatience is how long a voter's word on its disk is believed.
@@ -116,9 +116,9 @@ func (r *rooms) claim(voters []string, leader string, bytes int64) (full []strin
 // commit and each entry of a mirror force a ref too, and there is no end of those.
 func (w *write) makesRoom() bool {
 	frees := func(u reflog.Update) bool {
-		return u.Expect.Exists() && (u.Target.IsZero() || u.Force && len(w.cargo) == 0)
+		return u.Expect.Exists() && (u.Target.IsZero() || u.Force && len(w.bundle) == 0)
 	}
-	return len(w.cargo) <= maxFreeingBytes && (w.Scope == reflog.DropDatabase || slices.ContainsFunc(w.Updates, frees))
+	return len(w.bundle) <= maxFreeingBytes && (w.Scope == reflog.DropDatabase || slices.ContainsFunc(w.Updates, frees))
 }
 
 // claimRoom refuses a write of so many bytes if the voters have no room for it.
@@ -152,7 +152,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		if !disk.Collecting {
 			atRest = disk
 		}
-		// A collection borrows room for its copies, which is no reason to sit out.
+		// A collection takes room for its copies, which is no reason to sit out.
 		lasting := max(disk.Spare, atRest.Spare+atRest.Used-disk.Used) - margin
 		// The voter stays out even when the others have filled up too, since it has no room for what it has missed.
 		s, goOnWithout := g.standing(), isAmple

@@ -16,8 +16,8 @@ const maxAnnounced = 32
 
 // bulletin is what the leader last told the other voters to add to their routes.
 type bulletin struct {
-	protocol.Claims
-	Feeders []protocol.Feeder
+	protocol.NameConflicts
+	Distributors []protocol.Distributor `cbor:"Feeders"`
 	// Absences are for the next leader.
 	Absences []roster.Absence `cbor:",omitempty"`
 	at       time.Time
@@ -28,16 +28,16 @@ type routing struct {
 	// mu is taken before the core's lock, so that no route is made from an older standing than the one before it.
 	mu       sync.Mutex
 	bulletin bulletin
-	// stagings is never changed in place.
-	stagings []bundle.Notice
-	route    protocol.Route
-	changed  parallel.Signal
+	// announced is never changed in place.
+	announced []bundle.Notice
+	route     protocol.Route
+	changed   parallel.Signal
 }
 
 func (r *routing) news() (bulletin, []bundle.Notice) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.bulletin, r.stagings
+	return r.bulletin, r.announced
 }
 
 // Route returns what flows down to followers, and a channel that is closed when that changes.
@@ -56,21 +56,21 @@ func (g *Group) reroute(edits ...func(*routing)) {
 		edit(r)
 	}
 	old := r.route
-	route := protocol.Route{Writers: g.settings.Load().Writers, Rules: g.roster().Rules, Feeders: r.bulletin.Feeders}
+	route := protocol.Route{Writers: g.settings.Load().Writers, Rules: g.roster().Rules, Distributors: r.bulletin.Distributors}
 	if g.standing().current {
-		route.Path, route.Staging = []string{g.name}, r.stagings
+		route.Path, route.Announced = []string{g.name}, r.announced
 	}
 	if oldest := g.store.Oldest(); oldest > route.Rules.Floor && uint64(oldest) == g.historyEnd.Load() {
 		route.Lost = oldest
 	}
 	if time.Since(r.bulletin.at) < protocol.Silence {
-		route.Claims = r.bulletin.Claims
+		route.NameConflicts = r.bulletin.NameConflicts
 	}
-	sameStaging := func(a, b bundle.Notice) bool { return a.ID == b.ID }
+	sameShipment := func(a, b bundle.Notice) bool { return a.ID == b.ID }
 	if len(route.Path) != len(old.Path) || route.Writers != old.Writers || route.Lost != old.Lost ||
 		route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
-		!route.Claims.Equal(old.Claims) || !slices.Equal(route.Feeders, old.Feeders) ||
-		!slices.EqualFunc(route.Staging, old.Staging, sameStaging) {
+		!route.NameConflicts.Equal(old.NameConflicts) || !slices.Equal(route.Distributors, old.Distributors) ||
+		!slices.EqualFunc(route.Announced, old.Announced, sameShipment) {
 		r.route = route
 		r.changed.Raise()
 	}
@@ -84,13 +84,13 @@ func (g *Group) takeBulletin(news bulletin) {
 // announce lists a shipment in the route, so that followers keep it until its entry comes.
 func (g *Group) announce(notice bundle.Notice) (retract func()) {
 	g.reroute(func(r *routing) {
-		if len(r.stagings) < maxAnnounced {
-			r.stagings = append(slices.Clip(r.stagings), notice)
+		if len(r.announced) < maxAnnounced {
+			r.announced = append(slices.Clip(r.announced), notice)
 		}
 	})
 	return func() {
 		g.reroute(func(r *routing) {
-			r.stagings = slices.DeleteFunc(slices.Clone(r.stagings), func(n bundle.Notice) bool {
+			r.announced = slices.DeleteFunc(slices.Clone(r.announced), func(n bundle.Notice) bool {
 				return n.ID == notice.ID
 			})
 		})

@@ -95,14 +95,14 @@ func (s *salvage) fill(ctx context.Context, fetch Fetch) error {
 	}
 	// One lost commit fails that as a whole, so the rest is asked for one by one, the oldest first.
 	tried := map[chunk.Addr]bool{}
-	try := func(target chunk.Addr, cargo []byte) error {
+	try := func(target chunk.Addr, carried []byte) error {
 		if tried[target] || !s.lacks(target) {
 			return nil
 		}
 		tried[target] = true
 		view := s.store.View()
 		defer view.Release()
-		contents, _ := bundle.Unpack(ctx, s.format, view, cargo) // it fails if its bases are lost too
+		contents, _ := bundle.Unpack(ctx, s.format, view, carried) // it fails if its bases are lost too
 		return fetch(ctx, []chunk.Addr{target}, contents.Chunks)
 	}
 	for record := range s.records() {
@@ -113,7 +113,7 @@ func (s *salvage) fill(ctx context.Context, fetch Fetch) error {
 			if c.Kind == reflog.Move && !c.Ref.IsProperty() && s.lacks(c.Old) {
 				tried[c.New] = true // whoever had this commit would have given its ancestor
 			}
-			if err := try(c.New, record.Cargo); err != nil {
+			if err := try(c.New, record.Bundle); err != nil {
 				return err
 			}
 		}

@@ -43,12 +43,12 @@ func (st *stage) Close() {
 
 // SendAhead implements repo.Stage.
 func (st *stage) SendAhead(ctx context.Context, p *reflog.Proposal) error {
-	_, err := st.cargoFor(ctx, p)
+	_, err := st.bundleFor(ctx, p)
 	return err
 }
 
-// cargoFor returns what the record of p must carry, after shipping the chunks that are too many for it.
-func (st *stage) cargoFor(ctx context.Context, p *reflog.Proposal) ([]byte, error) {
+// bundleFor returns what the record of p must carry, after shipping the chunks that are too many for it.
+func (st *stage) bundleFor(ctx context.Context, p *reflog.Proposal) ([]byte, error) {
 	view := st.group.store.View()
 	defer view.Release()
 	commit, release := st.unsent(view, p)

@@ -158,13 +158,13 @@ func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
 }
 
 func (g *Group) describeTransfers(t *term) (transfers []status.Transfer) {
-	_, stagings := g.routing.news()
-	for _, notice := range stagings {
+	_, announced := g.routing.news()
+	for _, notice := range announced {
 		var transfer status.Transfer
 		for _, ref := range notice.Refs {
 			transfer.Refs = append(transfer.Refs, ref.String())
 		}
-		transfer.Have, transfer.Live = t.tracker.Staged(notice.ID, t.now)
+		transfer.Have, transfer.Live = t.tracker.Prefetched(notice.ID, t.now)
 		transfers = append(transfers, transfer)
 	}
 	return transfers

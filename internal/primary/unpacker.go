@@ -16,7 +16,7 @@ const (
 
 // unpackAhead unpacks chained writes while they wait for the disk, in the order in which they came. That is half the
 // work of applying them.
-func (ts *tickets) unpackAhead(ctx context.Context) {
+func (ts *preparedWrites) unpackAhead(ctx context.Context) {
 	var recent recentChunks
 	for {
 		select {
@@ -25,7 +25,7 @@ func (ts *tickets) unpackAhead(ctx context.Context) {
 				view := ts.store.View()
 				defer view.Release()
 				recent.store = view
-				if contents, err := bundle.Unpack(ctx, ts.format, &recent, t.cargo); err == nil {
+				if contents, err := bundle.Unpack(ctx, ts.format, &recent, t.bundle); err == nil {
 					t.ahead = &contents
 					recent.add(contents.Chunks)
 				}
@@ -36,8 +36,8 @@ func (ts *tickets) unpackAhead(ctx context.Context) {
 	}
 }
 
-// unpacked returns the contents of the ticket's cargo, or nil if the caller must unpack it.
-func (t *ticket) unpacked() *bundle.Contents {
+// unpacked returns the contents of the prepared write's bundle, or nil if the caller must unpack it.
+func (t *preparedWrite) unpacked() *bundle.Contents {
 	if !t.chained {
 		return &t.contents
 	}

@@ -50,10 +50,10 @@ func (g *Group) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stag
 func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
 	w := &write{Proposal: p}
 	if staged != nil {
-		if w.cargo, err = staged.cargoFor(ctx, p); err != nil {
+		if w.bundle, err = staged.bundleFor(ctx, p); err != nil {
 			return 0, err
 		}
-		w.staged = staged.shippedBytes
+		w.shippedBytes = staged.shippedBytes
 	}
 	return g.submitWrite(ctx, w, func() {})
 }
@@ -71,14 +71,14 @@ func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflo
 			return 0, err
 		}
 	}
-	t, err := g.tickets.issue(ctx, data)
+	t, err := g.prepared.prepare(ctx, data)
 	if err != nil {
 		return 0, err
 	}
 	release := t.releaseLeases
 	defer func() { release() }()
 	o := g.execute(ctx, len(data), func(id consensus.ID) {
-		release = g.tickets.share(id, t)
+		release = g.prepared.share(id, t)
 		g.core.Submit(data)
 		placed()
 	})

@@ -16,7 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A big commit is too much for a cargo. For a huge one, followers get three seconds.
+// A big commit is too much for a bundle. For a huge one, followers get three seconds.
 var (
 	big  = chunktest.Shape{Depth: 2, Fanout: 24, LeafSize: 4096}
 	huge = chunktest.Shape{Depth: 2, Fanout: 24, LeafSize: 64 << 10}

@@ -166,7 +166,7 @@ func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) error {
 	}
 	err := walkers.Wait()
 	for _, part := range parts {
-		part.spare()
+		part.shade()
 		for id, live := range part.live {
 			a.live[id] += live
 		}
@@ -214,15 +214,15 @@ func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
 func (a *admission) buildOn(addr chunk.Addr) {
 	a.present = append(a.present, addr)
 	if len(a.present) >= manyAddrs {
-		a.spare()
+		a.shade()
 	}
 }
 
-func (a *admission) spare() {
+func (a *admission) shade() {
 	s := a.view.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.guard.spare(a.present...)
+	s.barrier.shade(a.present...)
 	a.present = a.present[:0]
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
 
-// Batch is one atomic step. Any part may be empty. The store keeps the entry, the cargo and the chunks' bytes.
+// Batch is one atomic step. Any part may be empty. The store keeps the entry, the bundle and the chunks' bytes.
 type Batch struct {
 	Record
 	// Chunks are verified and in any order. Those already present are skipped.
@@ -26,14 +26,14 @@ type Batch struct {
 }
 
 // Apply shows b at once, without touching the disk unless too much is waiting for it. It fails, changing nothing, with
-// an error of ledger.Head.Extend, or a *chunk.MissingError if a kept target or a chunk's child would be absent.
+// an error of reflog.Head.Extend, or a *chunk.MissingError if a kept target or a chunk's child would be absent.
 func (s *Store) Apply(ctx context.Context, b Batch) error {
 	if err := s.waitForRoom(ctx); err != nil {
 		return err
 	}
 	p := &step{Step: segment.Step{Entry: b.Entry, Notes: cloneNotes(b.Notes)}}
 	if s.opts.KeepHistory && b.Entry != nil {
-		p.Cargo = b.Cargo
+		p.Bundle = b.Bundle
 	}
 	s.logEnd.Lock()
 	defer s.logEnd.Unlock()
@@ -104,7 +104,7 @@ func (s *Store) enqueue(now *state, p *step) {
 	}
 	next.add(p)
 	s.publish(&next)
-	s.guard.events++
+	s.barrier.events++
 	s.planFlush(now, &next)
 }
 

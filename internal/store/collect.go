@@ -101,7 +101,7 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 		}
 	}
 	s.mu.Lock()
-	stamp := passStamp{done: true, events: s.guard.events, floor: result.Floor}
+	stamp := passStamp{done: true, events: s.barrier.events, floor: result.Floor}
 	s.mu.Unlock()
 	saved := s.state.Load().saved
 	tail := s.dueTail(saved)

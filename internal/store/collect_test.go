@@ -205,13 +205,13 @@ func TestAPassThatWaitsForALongWriterLetsNothingPileUp(t *testing.T) {
 	require.NoError(t, p.markRoots(t.Context()))
 
 	done, hidden := f.holdOffSweeps(), make(chan error, 1)
-	go func() { hidden <- p.markSparedAndHide(t.Context()) }()
+	go func() { hidden <- p.markShadedAndHide(t.Context()) }()
 	for range 3 {
 		root = f.push("main", f.origin.Edit(root))
 		require.Eventually(t, func() bool {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			return len(f.guard.spared) == 0
+			return len(f.barrier.shaded) == 0
 		}, 10*time.Second, time.Millisecond)
 	}
 	require.Empty(t, hidden)

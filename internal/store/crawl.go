@@ -19,14 +19,14 @@ const (
 	defaultBatchSize = 2048
 	// Versions of one node share most of their children. A crawl that has met so many children drops the repeats
 	// before it looks them up.
-	siftAfter = 1 << 16
+	filterAfter = 1 << 16
 )
 
 // Fill fetches what roots reach, from the top of the graph down. It stops wherever the store has a chunk, since it then
 // has everything under it, and wherever the stage has one. So only Admit can tell whether anything is still missing.
 func (st *Stage) Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplier) error {
-	c := &crawl{stage: st, from: from, claimed: map[chunk.Addr]bool{}}
-	c.sieve = sync.OnceValue(func() *chunk.Sieve { return chunk.NewSieve(math.MaxUint32) })
+	c := &crawl{stage: st, from: from, inFlight: map[chunk.Addr]bool{}}
+	c.filter = sync.OnceValue(func() *chunk.RepeatFilter { return chunk.NewRepeatFilter(math.MaxUint32) })
 	c.changed.L = &c.mu
 	if err := c.push(slices.Clone(roots)); err != nil || len(c.todo) == 0 {
 		return err
@@ -40,18 +40,18 @@ func (st *Stage) Fill(ctx context.Context, roots []chunk.Addr, from chunk.Suppli
 
 // crawl is one call of Fill.
 type crawl struct {
-	stage *Stage
-	from  chunk.Supplier
-	met   atomic.Uint64
-	sieve func() *chunk.Sieve
+	stage  *Stage
+	from   chunk.Supplier
+	met    atomic.Uint64
+	filter func() *chunk.RepeatFilter
 
 	mu      sync.Mutex
 	changed sync.Cond
 	// todo is a stack, which keeps its size to the depth of the graph times the fan-out of the batches.
 	todo []chunk.Addr
-	// claimed has the chunks of the batches under way.
-	claimed map[chunk.Addr]bool
-	fetched uint64
+	// inFlight has the chunks of the batches under way.
+	inFlight map[chunk.Addr]bool
+	fetched  uint64
 	// failure is the first one, and ends all workers.
 	failure error
 }
@@ -84,7 +84,7 @@ func (c *crawl) push(addrs []chunk.Addr) error {
 }
 
 func (c *crawl) work(ctx context.Context) error {
-	for batch := c.claim(); len(batch) > 0; batch = c.claim() {
+	for batch := c.nextBatch(); len(batch) > 0; batch = c.nextBatch() {
 		fetched, err := c.fetch(ctx, batch)
 		c.finish(batch, fetched, err)
 	}
@@ -93,20 +93,20 @@ func (c *crawl) work(ctx context.Context) error {
 	return c.failure
 }
 
-// claim waits for a batch. It returns none once the crawl is over.
-func (c *crawl) claim() (batch []chunk.Addr) {
+// nextBatch waits for a batch. It returns none once the crawl is over.
+func (c *crawl) nextBatch() (batch []chunk.Addr) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for size := cmp.Or(c.from.BatchSize, defaultBatchSize); c.failure == nil; c.changed.Wait() {
 		for len(c.todo) > 0 && len(batch) < size {
 			addr := c.todo[len(c.todo)-1]
 			c.todo = c.todo[:len(c.todo)-1]
-			if !c.claimed[addr] {
-				c.claimed[addr] = true
+			if !c.inFlight[addr] {
+				c.inFlight[addr] = true
 				batch = append(batch, addr)
 			}
 		}
-		if len(batch) > 0 || len(c.claimed) == 0 {
+		if len(batch) > 0 || len(c.inFlight) == 0 {
 			break
 		}
 	}
@@ -117,7 +117,7 @@ func (c *crawl) finish(batch []chunk.Addr, fetched int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, addr := range batch {
-		delete(c.claimed, addr)
+		delete(c.inFlight, addr)
 	}
 	c.fetched += uint64(fetched)
 	c.failure = cmp.Or(c.failure, err)
@@ -127,7 +127,8 @@ func (c *crawl) finish(batch []chunk.Addr, fetched int, err error) {
 	c.changed.Broadcast()
 }
 
-// fetch stages a batch, and pushes its children. The stage is asked only under a claim, so no chunk is fetched twice.
+// fetch stages a batch, and pushes its children. The stage is asked only while the chunk is in flight, so no chunk is
+// fetched twice.
 func (c *crawl) fetch(ctx context.Context, batch []chunk.Addr) (fetched int, err error) {
 	var wanted []chunk.Addr
 	for _, addr := range batch {
@@ -147,8 +148,8 @@ func (c *crawl) fetch(ctx context.Context, batch []chunk.Addr) (fetched int, err
 		if err != nil {
 			return err
 		}
-		if c.met.Add(uint64(len(children))) > siftAfter {
-			children = c.sieve().Sift(children)
+		if c.met.Add(uint64(len(children))) > filterAfter {
+			children = c.filter().DropRepeats(children)
 		}
 		mu.Lock()
 		below = append(below, children...)

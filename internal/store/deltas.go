@@ -15,7 +15,7 @@ import (
 // chunk that is stored whole, so the versions that a line of commits makes share one base. Three rules make this safe:
 //
 //   - The base was present when the delta was written, so it is in the same run or an older one, and a pass that was
-//     marking then has spared it.
+//     marking then has shaded it.
 //   - The base is whole, so a read takes two records. It takes three if a pass shrank the base as a flush chose it.
 //   - A delta does not keep its base alive. The pass that removes the base stores the chunk whole, in the same step.
 
@@ -117,7 +117,7 @@ func (w *recordWriter) storedBase(edited chunk.Addr) (deltaBase, bool) {
 	}
 	// No writer has vouched for this one, so a pass may be removing it.
 	s.mu.Lock()
-	s.guard.spare(record.Base)
+	s.barrier.shade(record.Base)
 	now := s.state.Load()
 	s.mu.Unlock()
 	entry, found, _ = now.locate(record.Base, index.Checked)

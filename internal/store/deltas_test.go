@@ -106,17 +106,17 @@ func TestADeltaOnADamagedBaseIsRepaired(t *testing.T) {
 	f.requireSound()
 }
 
-func TestALoanGivesEachChunkItsOwnBytes(t *testing.T) {
+func TestAScratchReaderGivesEachChunkItsOwnBytes(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), defaultLimits())
 	for _, leafSize := range []int{100, 5000, 20_000, 50_000} {
 		root := f.push("main", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 60, LeafSize: leafSize}))
 		require.NoError(t, f.Sync(t.Context()))
 		root, _, _ = amend(f, root)
-		loan := f.Borrow()
-		chunks, err := chunktest.Walk(t.Context(), loan, root)
+		reader := f.NewScratchReader()
+		chunks, err := chunktest.Walk(t.Context(), reader, root)
 		require.NoError(t, err)
 		require.Equal(t, f.origin.closure(t, root), chunks)
-		loan.Release()
+		reader.Release()
 	}
 }
 

@@ -221,7 +221,7 @@ func (s *Store) CloseGap(gap Gap) error {
 	if gap.Until >= s.lastLacking {
 		p.Notes = map[string][]byte{noteGap: nil, noteFilled: encodePosition(now.head.Position)}
 	}
-	s.guard.spare(gap.Targets...)
+	s.barrier.shade(gap.Targets...)
 	s.enqueue(now, p)
 	return nil
 }

@@ -113,7 +113,7 @@ func (o *origin) set(t testing.TB, ref reflog.Ref, target chunk.Addr) Record {
 	head, err := o.head().Extend(entry, o.refs)
 	require.NoError(t, err)
 	o.refs.apply(entry.Changes)
-	record := Record{Entry: entry, Cargo: []byte("cargo of " + head.Hash.String())}
+	record := Record{Entry: entry, Bundle: []byte("bundle of " + head.Hash.String())}
 	o.heads, o.records = append(o.heads, head), append(o.records, record)
 	return record
 }

@@ -84,6 +84,6 @@ func (s *Store) LeasedView() (*View, *Lease, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.guard.spare(targets...)
+	s.barrier.shade(targets...)
 	return view, s.lease(targets), nil
 }

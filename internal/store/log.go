@@ -14,8 +14,8 @@ import (
 // Record is an entry as the log keeps it.
 type Record struct {
 	Entry *reflog.Entry
-	// Cargo is the encoded chunks that travel with the entry. The store gives it no meaning.
-	Cargo []byte
+	// Bundle is the encoded chunks that travel with the entry. The store gives it no meaning.
+	Bundle []byte
 }
 
 // weight is roughly the memory that the record holds.
@@ -24,7 +24,7 @@ func (r Record) weight() int {
 		return 0
 	}
 	const entryOverhead, changeOverhead = 256, 192
-	return entryOverhead + len(r.Entry.Bytes()) + changeOverhead*len(r.Entry.Changes) + len(r.Cargo)
+	return entryOverhead + len(r.Entry.Bytes()) + changeOverhead*len(r.Entry.Changes) + len(r.Bundle)
 }
 
 // latestRecords returns a copy of those flushed records that stay in memory, for followers that are a moment behind.
@@ -43,7 +43,7 @@ func latestRecords(records []Record) []Record {
 func (s *Store) Oldest() reflog.Position { return s.state.Load().saved.oldest() }
 
 // Records returns the records that follow after: none at the head, else at least one and about maxBytes at most.
-// Recent ones come from memory. Below Oldest it fails with a *ledger.PrunedError.
+// Recent ones come from memory. Below Oldest it fails with a *reflog.PrunedError.
 func (s *Store) Records(after reflog.Position, maxBytes int) ([]Record, error) {
 	view := s.View()
 	defer view.Release()
@@ -52,11 +52,11 @@ func (s *Store) Records(after reflog.Position, maxBytes int) ([]Record, error) {
 		if err != nil {
 			return nil, err
 		}
-		maxBytes -= len(item.Entry.Bytes()) + len(item.Cargo)
+		maxBytes -= len(item.Entry.Bytes()) + len(item.Bundle)
 		if maxBytes < 0 && len(records) > 0 {
 			break
 		}
-		records = append(records, Record{item.Entry, item.Cargo})
+		records = append(records, Record{item.Entry, item.Bundle})
 		if maxBytes <= 0 {
 			break
 		}
@@ -108,7 +108,7 @@ func (st *state) entries(after reflog.Position) iter.Seq2[segment.Item, error] {
 			return
 		}
 		for _, r := range st.recent[min(max(after, inMemory), st.head.Position)-inMemory:] {
-			if !yield(segment.Item{Entry: r.Entry, Cargo: r.Cargo}, nil) {
+			if !yield(segment.Item{Entry: r.Entry, Bundle: r.Bundle}, nil) {
 				return
 			}
 		}
@@ -182,7 +182,7 @@ func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) er
 		for _, r := range records {
 			logged := segment.Step{Entry: r.Entry}
 			if s.opts.KeepHistory {
-				logged.Cargo = r.Cargo
+				logged.Bundle = r.Bundle
 			}
 			w.AppendStep(r.Entry.Position, logged)
 		}

@@ -25,7 +25,7 @@ func TestReadersOfAHugeEntryShareOneCopy(t *testing.T) {
 	}
 	huge, err := reflog.Next(reflog.Head{}, refMap{}, p, time.Now())
 	require.NoError(t, err)
-	require.NoError(t, f.Apply(t.Context(), Batch{Record: Record{huge, []byte("cargo")}, Chunks: []chunk.Chunk{target}}))
+	require.NoError(t, f.Apply(t.Context(), Batch{Record: Record{huge, []byte("bundle")}, Chunks: []chunk.Chunk{target}}))
 	view := f.View()
 	small, err := reflog.Next(view.Head(), view, &reflog.Proposal{Database: "db", Updates: []reflog.Update{{Name: "b", Target: target.Addr}}}, time.Now())
 	view.Release()
@@ -39,7 +39,7 @@ func TestReadersOfAHugeEntryShareOneCopy(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, readers[i], 2)
 		require.Equal(t, huge.Hash, readers[i][0].Entry.Hash)
-		require.Equal(t, "cargo", string(readers[i][0].Cargo))
+		require.Equal(t, "bundle", string(readers[i][0].Bundle))
 		require.Equal(t, small.Hash, readers[i][1].Entry.Hash)
 	}
 	require.True(t, readers[0][0].Entry == readers[1][0].Entry, "each reader has decoded a copy")

@@ -53,7 +53,7 @@ func (p *pass) run(ctx context.Context) error {
 
 // phases are the steps of a pass. Writers go on during and between them.
 func (p *pass) phases() []func(context.Context) error {
-	return []func(context.Context) error{p.begin, p.markRoots, p.markSparedAndHide, p.sweep}
+	return []func(context.Context) error{p.begin, p.markRoots, p.markShadedAndHide, p.sweep}
 }
 
 func (p *pass) begin(ctx context.Context) error {
@@ -61,9 +61,9 @@ func (p *pass) begin(ctx context.Context) error {
 	if err := s.lockWhenIdle(ctx); err != nil {
 		return err
 	}
-	s.guard.marking = true
-	for lease := range s.guard.leases {
-		s.guard.spare(lease.roots...)
+	s.barrier.marking = true
+	for lease := range s.barrier.leases {
+		s.barrier.shade(lease.roots...)
 	}
 	s.mu.Unlock()
 
@@ -87,7 +87,7 @@ func (p *pass) begin(ctx context.Context) error {
 	p.view = s.View()
 	p.runs = p.view.state.saved.Index
 	if len(p.runs) > 0 {
-		s.claimed = p.runs[len(p.runs)-1]
+		s.lastInPass = p.runs[len(p.runs)-1]
 	}
 	if !p.result.Full {
 		p.first = p.view.state.saved.Old
@@ -108,11 +108,11 @@ func (p *pass) begin(ctx context.Context) error {
 func (p *pass) end() {
 	s := p.store
 	s.mu.Lock()
-	s.guard.marking, s.guard.spared = false, nil
+	s.barrier.marking, s.barrier.shaded = false, nil
 	s.setSweep(nil)
 	s.mu.Unlock()
 	s.merging.Lock()
-	s.claimed = nil
+	s.lastInPass = nil
 	s.merging.Unlock()
 	if p.view != nil {
 		p.view.Release()
@@ -234,10 +234,10 @@ func (p *pass) markGap(ctx context.Context) error {
 	return nil
 }
 
-// markSparedAndHide catches up with the writers, and at a moment when it has, hides from them all that is unmarked.
-func (p *pass) markSparedAndHide(ctx context.Context) error {
+// markShadedAndHide catches up with the writers, and at a moment when it has, hides from them all that is unmarked.
+func (p *pass) markShadedAndHide(ctx context.Context) error {
 	s := p.store
-	if err := p.mark(ctx, nobody, s.takeSpared()...); err != nil {
+	if err := p.mark(ctx, nobody, s.takeShaded()...); err != nil {
 		return err
 	}
 	// What is left is a race with the writers, which a paced pass could lose for ever.
@@ -245,11 +245,11 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 	p.pacer = nil
 	for {
 		s.mu.Lock()
-		spared, idle := s.guard.spared, s.guard.longWriters == 0
-		s.guard.spared = nil
-		// Busy writers always spare a little more, but seldom anything that is unmarked.
-		if idle && len(spared) <= manyAddrs/4 && !slices.ContainsFunc(spared, p.marks.Omits) {
-			s.guard.marking = false
+		shaded, idle := s.barrier.shaded, s.barrier.longWriters == 0
+		s.barrier.shaded = nil
+		// Busy writers always shade a little more, but seldom anything that is unmarked.
+		if idle && len(shaded) <= manyAddrs/4 && !slices.ContainsFunc(shaded, p.marks.Omits) {
+			s.barrier.marking = false
 			if !p.result.DryRun {
 				s.setSweep(p.marks)
 			}
@@ -257,11 +257,11 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 			return nil
 		}
 		s.mu.Unlock()
-		if err := p.mark(ctx, nobody, p.inRuns.Keep(spared)...); err != nil {
+		if err := p.mark(ctx, nobody, p.inRuns.Keep(shaded)...); err != nil {
 			return err
 		}
 		if !idle {
-			s.awaitIdle(ctx, sparedPatience)
+			s.awaitIdle(ctx, shadedPatience)
 		}
 		if err := ctx.Err(); err != nil {
 			return err
@@ -269,8 +269,8 @@ func (p *pass) markSparedAndHide(ctx context.Context) error {
 	}
 }
 
-// sparedPatience is how long a pass waits for long writers before it marks what has piled up meanwhile.
-const sparedPatience = 100 * time.Millisecond
+// shadedPatience is how long a pass waits for long writers before it marks what has piled up meanwhile.
+const shadedPatience = 100 * time.Millisecond
 
 // mark marks what roots reach, and credits it to h. It stops at a chunk outside the runs without reading it.
 // If anything cannot be read the pass fails, as there is no telling what that points at.
@@ -287,7 +287,7 @@ func (p *pass) mark(ctx context.Context, h holder, roots ...chunk.Addr) error {
 		}
 		p.marked++
 		if p.marked%markStride == 0 {
-			stack = append(stack, p.store.takeSpared()...)
+			stack = append(stack, p.store.takeShaded()...)
 		}
 		if entry.Leaf {
 			return stack, nil
@@ -302,13 +302,13 @@ func (p *pass) mark(ctx context.Context, h holder, roots ...chunk.Addr) error {
 	})
 }
 
-// markStride is how often a long pass takes what writers have spared, so that this does not pile up.
+// markStride is how often a long pass takes what writers have shaded, so that this does not pile up.
 const markStride = 1 << 16
 
-func (s *Store) takeSpared() []chunk.Addr {
+func (s *Store) takeShaded() []chunk.Addr {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	spared := s.guard.spared
-	s.guard.spared = nil
-	return spared
+	shaded := s.barrier.shaded
+	s.barrier.shaded = nil
+	return shaded
 }

@@ -52,8 +52,8 @@ func (s *Store) mergeOnce(ctx context.Context) (merged bool, err error) {
 	if runs := sorted.Crowded(saved.Refs, func(r *refs.Run) uint64 { return r.Count }); len(runs) > 0 {
 		return true, s.mergeRefs(ctx, runs, len(runs) == len(saved.Refs), s.newPacer())
 	}
-	// A pass has claimed every run up to its last one. A generation is never merged with another.
-	free := slices.Index(saved.Index, s.claimed) + 1
+	// A pass will replace every run up to its last one. A generation is never merged with another.
+	free := slices.Index(saved.Index, s.lastInPass) + 1
 	young, old := saved.Index[max(saved.Old, free):], saved.Index[min(max(saved.Shared, free), saved.Old):saved.Old]
 	for _, generation := range [][]*index.Run{young, old} {
 		if runs := sorted.Crowded(generation, func(r *index.Run) uint64 { return r.Count }); len(runs) > 0 {
@@ -61,7 +61,7 @@ func (s *Store) mergeOnce(ctx context.Context) (merged bool, err error) {
 		}
 	}
 	for _, run := range saved.Index[free:] {
-		if run.Scarred() {
+		if run.Degraded() {
 			return true, s.mergeIndex(ctx, saved, []*index.Run{run})
 		}
 	}
@@ -105,7 +105,7 @@ func (s *Store) mergeIndex(ctx context.Context, saved *catalog, runs []*index.Ru
 // countHealed takes note of the damage in runs that have been replaced.
 func (s *Store) countHealed(runs ...*index.Run) {
 	for _, run := range runs {
-		if run.Scarred() {
+		if run.Degraded() {
 			s.repairs.Add(1)
 			s.opts.Logger.Warn("repaired a damaged index", "file", run.File.String())
 		}

@@ -379,7 +379,7 @@ func (m *model) check() {
 		for _, r := range records {
 			want := m.origin.records[after]
 			if after++; !m.opts.KeepHistory {
-				want.Cargo = nil
+				want.Bundle = nil
 			}
 			require.Equal(t, want, r)
 		}

@@ -32,7 +32,7 @@ func open(opts Options, limits limits) (*Store, error) {
 		opts: opts, limits: limits, dir: dir, eagerness: 0.4 + 0.6*rand.Float64(),
 		resuming: semaphore.NewWeighted(1), collecting: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
 		gapOpened: make(chan struct{}, 1), roomWanted: make(chan struct{}, 1),
-		guard: guard{leases: map[*Lease]struct{}{}},
+		barrier: writeBarrier{leases: map[*Lease]struct{}{}},
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.lastFull.Store(new(time.Now()))
@@ -149,7 +149,7 @@ func (st *state) replay() error {
 		st.saved.countStored(logged.Chunks)
 		st.addFlushed(logged.Chunks)
 		st.add(&step{
-			Step: segment.Step{Entry: logged.Entry, Cargo: logged.Cargo, Notes: cloneNotes(logged.Notes)}, head: head,
+			Step: segment.Step{Entry: logged.Entry, Bundle: logged.Bundle, Notes: cloneNotes(logged.Notes)}, head: head,
 		})
 	}
 	return nil

@@ -99,7 +99,7 @@ func (v *View) read(addr chunk.Addr, sweep *index.Marks, buf []byte) (pack.Recor
 	if !found {
 		return pack.Record{}, chunk.Missing(addr)
 	}
-	// If the index was at fault, it is now known to be scarred.
+	// If the index was at fault, it is now known to be degraded.
 	v.store.tidy()
 	return v.readEntry(entry, buf)
 }
@@ -185,7 +185,7 @@ func (s *Store) mend(c chunk.Chunk) {
 		return
 	}
 	if entry, found, _ := now.locate(c.Addr, index.Checked); found {
-		s.guard.spare(c.Addr)
+		s.barrier.shade(c.Addr)
 		s.enqueue(now, &step{fresh: []freshChunk{{Chunk: c, leaf: entry.Leaf, mended: true}}})
 	}
 }

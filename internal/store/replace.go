@@ -18,7 +18,7 @@ import (
 type Obtain func(ctx context.Context, targets []chunk.Addr) (*Lease, error)
 
 // Replace swaps the whole ref set for live, which come in order and must match head's digest, in one durable step.
-// It never moves backwards: a head behind the store's is ledger.ErrNotNext. Once it has read the refs it calls obtain;
+// It never moves backwards: a head behind the store's is reflog.ErrNotNext. Once it has read the refs it calls obtain;
 // if that is nil, it leaves a gap instead.
 // Unless the store was empty, Events shows the jump as a resync. Notes that it does not name stay as they are.
 func (s *Store) Replace(

@@ -58,7 +58,7 @@ type freshChunk struct {
 // weight is roughly the memory that the step holds.
 func (p *step) weight() int {
 	const stepOverhead, chunkOverhead = 384, 128
-	weight := stepOverhead + Record{p.Entry, p.Cargo}.weight()
+	weight := stepOverhead + Record{p.Entry, p.Bundle}.weight()
 	for _, c := range p.fresh {
 		weight += chunkOverhead + len(c.Data)
 	}
@@ -89,7 +89,7 @@ func (st *state) add(p *step) {
 	if p.Entry == nil {
 		return
 	}
-	st.head, st.recent = p.head, append(st.recent, Record{p.Entry, p.Cargo})
+	st.head, st.recent = p.head, append(st.recent, Record{p.Entry, p.Bundle})
 	for _, change := range p.Entry.Changes {
 		st.refs.Apply(change)
 		if change.Kind == reflog.Create {

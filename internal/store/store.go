@@ -34,7 +34,7 @@ type Options struct {
 	// Cluster is recorded in a new directory; a directory of another cluster is refused.
 	Cluster string
 	Format  chunk.Format
-	// KeepHistory keeps each entry's cargo, and the chunks that the retained log reaches. Primaries and relays set it.
+	// KeepHistory keeps each entry's bundle, and the chunks that the retained log reaches. Primaries and relays set it.
 	KeepHistory bool
 	// HistoryAsFound takes KeepHistory from the directory instead, for looking at one that may be another node's.
 	HistoryAsFound bool
@@ -123,18 +123,18 @@ type Store struct {
 	logStart   sync.Mutex          // held to move the start of the log, or of a gap
 	logEnd     sync.Mutex          // held to move the head
 	writing    *semaphore.Weighted // guards tail, and every change of the catalog
-	mu         sync.Mutex          // held to publish a state, and guards guard and timer; never held over a write
+	mu         sync.Mutex          // held to publish a state, and guards barrier and timer; never held over a write
 
 	// lastLacking is the latest entry that was applied without its targets. mu guards it.
 	lastLacking reflog.Position
 
-	tail     tail
-	guard    guard
-	addrs    []chunk.Addr // scratch space, guarded by mu
-	claimed  *index.Run   // guarded by merging: a pass will replace the runs up to this one
-	buffers  bufferPool
-	timer    *time.Timer
-	lastPass passStamp // guarded by collecting
+	tail       tail
+	barrier    writeBarrier
+	addrs      []chunk.Addr // scratch space, guarded by mu
+	lastInPass *index.Run   // guarded by merging: a pass will replace the runs up to this one
+	buffers    bufferPool
+	timer      *time.Timer
+	lastPass   passStamp // guarded by collecting
 	// noCopyPasses counts the latest passes that each ended in ErrNoCopy. collecting guards it.
 	noCopyPasses int
 	// reckoned is the position up to which losses are in the stakes. collecting guards it, and falseAlarm.

@@ -149,7 +149,7 @@ func (sv *survivors) rewrite(ctx context.Context, i int) ([]*index.Run, error) {
 	}
 	count := sv.pass.marks.Count(run)
 	moves := slices.ContainsFunc(slices.Collect(maps.Keys(sv.usage[i])), func(id uint32) bool { return sv.moving[id] })
-	if count == run.Count && !run.Scarred() && !moves && len(sv.joined) == joinedBefore && !sv.pass.takesBaseFrom(run) {
+	if count == run.Count && !run.Degraded() && !moves && len(sv.joined) == joinedBefore && !sv.pass.takesBaseFrom(run) {
 		return []*index.Run{run}, nil
 	}
 	for id, used := range sv.usage[i] {

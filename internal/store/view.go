@@ -48,7 +48,7 @@ func (v *View) Unproven() bool { return false }
 // Note returns a note as it was when the view was opened.
 func (v *View) Note(name string) []byte { return v.state.notes[name] }
 
-// Ref implements ledger.Refs.
+// Ref implements reflog.Refs.
 func (v *View) Ref(ref reflog.Ref) (reflog.State, error) {
 	if v.released.Load() {
 		return reflog.State{}, ErrClosed
@@ -57,7 +57,7 @@ func (v *View) Ref(ref reflog.Ref) (reflog.State, error) {
 	return state, v.store.noteDamage(err)
 }
 
-// Refs implements ledger.Refs.
+// Refs implements reflog.Refs.
 func (v *View) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
 	return whileOpen(v, v.state.refs.Refs(database, prefix))
 }

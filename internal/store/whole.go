@@ -69,7 +69,7 @@ func (s *Store) checkWhole(
 
 // unfound is state.unfound for a writer that builds on what is found.
 func (s *Store) unfound(now *state, addrs []chunk.Addr) ([]chunk.Addr, error) {
-	s.guard.spare(addrs...)
+	s.barrier.shade(addrs...)
 	addrs, err := now.unfound(addrs)
 	return addrs, s.noteDamage(err)
 }

@@ -98,7 +98,7 @@ func outlastHold(t *testing.T, limit config.Overrides) {
 	left := checker.Position(r.status(r.Node("below")).Position)
 	strike()
 	r.awaitPruned(r.advance(20), r.Node("p1"), r.Node("hub"))
-	// Keeps the resync in the feed.
+	// Keeps the resync in the change feed.
 	require.NoError(t, r.Node("p1").Set(config.Overrides{"min_history": "1h", "max_log_bytes": "0"}))
 
 	r.link("cut-off", "hub").Heal()

@@ -46,8 +46,8 @@ func (r *rig) awaitOwnUpstream(n *localcluster.Node) {
 	})
 }
 
-// awaitFeedersKnown waits for what takes a report up, and a route down, in a cluster that has just started.
-func (r *rig) awaitFeedersKnown() {
+// awaitDistributorsKnown waits for what takes a report up, and a route down, in a cluster that has just started.
+func (r *rig) awaitDistributorsKnown() {
 	time.Sleep(2 * time.Second)
 	r.reach(r.advance(10), r.Nodes()...)
 }
@@ -62,7 +62,7 @@ func TestReplicasBorrowARelayAndGiveItBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, region())
 			replicas := []*localcluster.Node{r.Node("a"), r.Node("b")}
-			r.awaitFeedersKnown()
+			r.awaitDistributorsKnown()
 			require.NoError(t, fault.strike(r.Node("own")))
 			r.note("own", name)
 			t.Log("the next change came after", r.reach(r.advance(1), replicas...))
@@ -88,7 +88,7 @@ func TestReplicasLeaveARelayThatLags(t *testing.T) {
 	own := r.Node("own")
 	require.NoError(t, own.Set(config.Overrides{"discover": "false"}))
 	r.awaitLogged([]string{own.Log}, "reloaded")
-	r.awaitFeedersKnown()
+	r.awaitDistributorsKnown()
 	r.link("own", "p1").SetOneWay(faultnet.Down, faultnet.Conditions{Delay: 90 * time.Second})
 	r.note("own", "slow links")
 	t.Log("the next change came after", r.reach(r.advance(1), r.Node("a"), r.Node("b")))

@@ -114,7 +114,7 @@ func (r *rig) promoteInStorm(heir *localcluster.Node, log story) story {
 	return after
 }
 
-// story is the feed from the start, one event for each position.
+// story is the change feed from the start, one event for each position.
 type story []httpapi.Event
 
 // goesOnAt returns the story as far as a node has it.

@@ -36,13 +36,13 @@ type Result struct {
 // Copy makes a database equal to a source, which owns it meanwhile. It runs on this voter, whether or not that leads.
 // If it fails, the database is as it was, and the same request takes up the download where it stopped.
 func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, known uint64)) (Result, error) {
-	source, err := parseSealed(request.Source, r.opts.Secret)
+	source, err := parseEncrypted(request.Source, r.opts.Secret)
 	if err = errors.Join(err, refname.CheckDatabase(request.Database)); err != nil {
 		return Result{}, err
 	}
 	database, started := request.Database, time.Now()
 	before := r.opts.Mirrors.Mirrors()[database]
-	owner, _ := parseClaim(before)
+	owner, _ := parseOwnership(before)
 	if before != "" && (owner.source.String() != source.String() || owner.follow && !request.Follow) {
 		return Result{}, fmt.Errorf("%s is a mirror of %s already: stop that first, "+
 			"with `relaychain mirror --stop %[1]s`", database, owner.source)
@@ -50,7 +50,7 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	if err := r.refuseConfigured(database); err != nil && owner.pause == "" {
 		return Result{}, err
 	}
-	once := claim{source: source}
+	once := ownership{source: source}
 	running, j, err := r.takeOver(ctx, database, once)
 	if err != nil {
 		return Result{}, err
@@ -76,7 +76,7 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	}
 	after := ""
 	if err == nil && request.Follow {
-		after = claim{source: source, follow: true}.record()
+		after = ownership{source: source, follow: true}.record()
 	} else if owner.follow {
 		after = before
 	}
@@ -90,12 +90,12 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 }
 
 // takeOver begins a command's job. It first stops any job that is following the database's source.
-func (r *Runner) takeOver(ctx context.Context, database string, c claim) (context.Context, *job, error) {
+func (r *Runner) takeOver(ctx context.Context, database string, c ownership) (context.Context, *job, error) {
 	for {
 		if running, j := r.begin(ctx, database, c); j != nil {
 			return running, j, nil
 		}
-		if other := r.job(database); other != nil && !other.claim.follow {
+		if other := r.job(database); other != nil && !other.ownership.follow {
 			return nil, nil, fmt.Errorf("%s is being copied already", database)
 		} else if err := other.stop(ctx); err != nil {
 			return nil, nil, err
@@ -103,8 +103,8 @@ func (r *Runner) takeOver(ctx context.Context, database string, c claim) (contex
 	}
 }
 
-// release replaces a claim with another record, unless someone has stopped the mirror meanwhile.
-func (r *Runner) release(ctx context.Context, database string, held claim, record string) error {
+// release replaces an ownership with another record, unless someone has stopped the mirror meanwhile.
+func (r *Runner) release(ctx context.Context, database string, held ownership, record string) error {
 	if r.opts.Mirrors.Mirrors()[database] != held.record() {
 		return nil
 	}
@@ -121,7 +121,7 @@ func (r *Runner) Stop(ctx context.Context, database string) error {
 	if err := r.refuseConfigured(database); err != nil {
 		return err
 	}
-	_, statErr := os.Stat(r.spoolDir(database))
+	_, statErr := os.Stat(r.downloadDir(database))
 	if r.opts.Mirrors.Mirrors()[database] == "" && statErr != nil {
 		// Origins outlast their mirror if an earlier Stop was cut short, or if a promotion ended it.
 		if had, err := forgetOrigins(ctx, r.opts.Node, database); had || err != nil {
@@ -136,7 +136,7 @@ func (r *Runner) Stop(ctx context.Context, database string) error {
 		return err
 	}
 	_, err := forgetOrigins(ctx, r.opts.Node, database)
-	return errors.Join(err, os.RemoveAll(r.spoolDir(database)))
+	return errors.Join(err, os.RemoveAll(r.downloadDir(database)))
 }
 
 func (r *Runner) refuseConfigured(database string) error {

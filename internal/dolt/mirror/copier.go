@@ -43,12 +43,12 @@ type copier struct {
 	cluster  string
 	database string
 	// lasting says that the database is to follow the source, and is not just copied once.
-	lasting  bool
-	caution  caution
-	claim    claim
-	secret   []byte
-	spoolDir string
-	progress func(done, known uint64)
+	lasting     bool
+	caution     caution
+	ownership   ownership
+	secret      []byte
+	downloadDir string
+	progress    func(done, known uint64)
 
 	// store is nil until the source is opened, and after a failure.
 	store   store
@@ -106,7 +106,7 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 		}
 		if err != nil {
 			c.close()
-			err = fmt.Errorf("mirror %s: %w", c.claim.source, err)
+			err = fmt.Errorf("mirror %s: %w", c.ownership.source, err)
 		}
 		return round, err
 	}
@@ -114,7 +114,7 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 
 func (c *copier) try(ctx context.Context) (Round, error) {
 	if c.store == nil {
-		opened, err := c.claim.source.open(c.secret)
+		opened, err := c.ownership.source.open(c.secret)
 		if err != nil {
 			return Round{}, err
 		}
@@ -163,7 +163,7 @@ func (c *copier) load(ctx context.Context, source ingest.Source, root chunk.Addr
 func (c *copier) submit(
 	ctx context.Context, view repo.View, write ingest.Write,
 ) (position reflog.Position, chunks uint64, err error) {
-	write.Database, write.Mirror, write.Since = c.database, c.claim.record(), view.Head().Position
+	write.Database, write.Mirror, write.Since = c.database, c.ownership.record(), view.Head().Position
 	write.Progress = func(done, known uint64) {
 		chunks = done
 		c.progress(done, known)
@@ -171,9 +171,9 @@ func (c *copier) submit(
 	write.Author.Name = "(mirror)" // no user can have this name
 	rand.Read(write.Request[:])
 	if _, local := c.store.(fileStore); !local {
-		spool := openSpool(c.spoolDir, write.Source)
-		defer func() { spool.close(err != nil) }()
-		write.Source = spool
+		cache := openDownloadCache(c.downloadDir, write.Source)
+		defer func() { cache.close(err != nil) }()
+		write.Source = cache
 	}
 	position, err = write.Submit(ctx, c.node, view)
 	return position, chunks, err

@@ -10,13 +10,13 @@ import (
 	"net/url"
 )
 
-// A claim ends up in the store's files, which seeds and backups share with nodes that must not know a source's
-// password. So a claim has it sealed, under a secret that only primaries have, outside their data directories.
+// An ownership ends up in the store's files, which seeds and backups share with nodes that must not know a source's
+// password. So an ownership has it encrypted, under a secret that only primaries have, outside their data directories.
 
 var (
 	errNoSecret = errors.New("this primary cannot keep a source's password: its key file lacks the group " +
 		"secret that `relaychain init` writes")
-	errUnsealable = errors.New("this primary cannot read the source's password: run `relaychain mirror --follow` again")
+	errUndecryptable = errors.New("this primary cannot read the source's password: run `relaychain mirror --follow` again")
 )
 
 func derive(secret []byte, purpose string) []byte {
@@ -47,8 +47,8 @@ func (s Source) changePassword(secret []byte, change func(cipher.AEAD, string) (
 	return s, err
 }
 
-// parseSealed gives the same result on every primary, since claims are compared as text.
-func parseSealed(text string, secret []byte) (Source, error) {
+// parseEncrypted gives the same result on every primary, since ownerships are compared as text.
+func parseEncrypted(text string, secret []byte) (Source, error) {
 	source, err := ParseSource(text)
 	if err != nil {
 		return source, err
@@ -59,15 +59,15 @@ func parseSealed(text string, secret []byte) (Source, error) {
 	})
 }
 
-func (s Source) unsealed(secret []byte) (Source, error) {
+func (s Source) decrypted(secret []byte) (Source, error) {
 	return s.changePassword(secret, func(aead cipher.AEAD, text string) (string, error) {
-		sealed, err := base64.RawURLEncoding.DecodeString(text)
-		if err != nil || len(sealed) < aead.NonceSize() {
-			return "", errUnsealable
+		encrypted, err := base64.RawURLEncoding.DecodeString(text)
+		if err != nil || len(encrypted) < aead.NonceSize() {
+			return "", errUndecryptable
 		}
-		password, err := aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], nil)
+		password, err := aead.Open(nil, encrypted[:aead.NonceSize()], encrypted[aead.NonceSize():], nil)
 		if err != nil {
-			return "", errUnsealable
+			return "", errUndecryptable
 		}
 		return string(password), nil
 	})

@@ -23,8 +23,8 @@ const (
 	// superviseInterval is how soon a new leader starts copying.
 	superviseInterval = 100 * time.Millisecond
 	maxRetryDelay     = time.Second
-	// spoolLifetime is how long the download of an interrupted copy is kept.
-	spoolLifetime = 7 * 24 * time.Hour
+	// downloadLifetime is how long the download of an interrupted copy is kept.
+	downloadLifetime = 7 * 24 * time.Hour
 )
 
 // Options configure NewRunner.
@@ -33,7 +33,7 @@ type Options struct {
 	Mirrors repo.Mirrors
 	// Cluster is the ID of this cluster.
 	Cluster string
-	// Secret seals the sources' passwords. It is the same on every voter.
+	// Secret encrypts the sources' passwords. It is the same on every voter.
 	Secret []byte
 	// Dir holds the downloads of interrupted copies.
 	Dir string
@@ -76,7 +76,7 @@ func (r *Runner) Run(ctx context.Context) {
 	defer following.Wait()
 	following.Go(func() {
 		for ; ctx.Err() == nil; parallel.Sleep(ctx, time.Hour) {
-			r.removeAbandonedSpools()
+			r.removeAbandonedDownloads()
 		}
 	})
 	for ; ctx.Err() == nil; parallel.Sleep(ctx, superviseInterval) {
@@ -87,13 +87,13 @@ func (r *Runner) Run(ctx context.Context) {
 		records := r.opts.Mirrors.Mirrors()
 		r.mu.Lock()
 		for database, j := range r.jobs {
-			if j.claim.follow && (!leading || records[database] != j.claim.record()) {
+			if j.ownership.follow && (!leading || records[database] != j.ownership.record()) {
 				j.cancel()
 			}
 		}
 		r.mu.Unlock()
 		for database, record := range records {
-			if c, err := parseClaim(record); leading && err == nil && c.follow && c.pause == "" {
+			if c, err := parseOwnership(record); leading && err == nil && c.follow && c.pause == "" {
 				if running, j := r.begin(ctx, database, c); j != nil {
 					following.Go(func() { r.follow(running, j) })
 				}
@@ -104,23 +104,23 @@ func (r *Runner) Run(ctx context.Context) {
 
 func (r *Runner) recordConfigured(ctx context.Context) {
 	for database, text := range r.opts.Configured() {
-		source, err := parseSealed(text, r.opts.Secret) // Statuses reports an error
+		source, err := parseEncrypted(text, r.opts.Secret) // Statuses reports an error
 		if err != nil {
 			continue
 		}
 		// The setting neither ends a pause, nor takes the database from the command that is to end one.
-		owner, _ := parseClaim(r.opts.Mirrors.Mirrors()[database])
+		owner, _ := parseOwnership(r.opts.Mirrors.Mirrors()[database])
 		if owner.source.url.String() == source.url.String() && (owner.follow || r.job(database) != nil) {
 			continue
 		}
-		if err := r.opts.Mirrors.SetMirror(ctx, database, claim{source: source, follow: true}.record()); err != nil {
+		if err := r.opts.Mirrors.SetMirror(ctx, database, ownership{source: source, follow: true}.record()); err != nil {
 			r.opts.Logger.Debug("cannot record a mirror yet", "database", database, "error", err)
 		}
 	}
 }
 
 // begin registers a job, and returns it with its context. The job is nil if the database has one already.
-func (r *Runner) begin(ctx context.Context, database string, c claim) (context.Context, *job) {
+func (r *Runner) begin(ctx context.Context, database string, c ownership) (context.Context, *job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.jobs[database] != nil {
@@ -129,8 +129,8 @@ func (r *Runner) begin(ctx context.Context, database string, c claim) (context.C
 	j := &job{began: time.Now(), ended: make(chan struct{})}
 	j.status = Status{Database: database, Source: c.source.String(), State: Copying}
 	j.copier = copier{
-		node: r.opts.Node, cluster: r.opts.Cluster, database: database, claim: c, lasting: c.follow,
-		secret: r.opts.Secret, spoolDir: r.spoolDir(database), refMaps: make(refMaps),
+		node: r.opts.Node, cluster: r.opts.Cluster, database: database, ownership: c, lasting: c.follow,
+		secret: r.opts.Secret, downloadDir: r.downloadDir(database), refMaps: make(refMaps),
 		progress: func(done, known uint64) { j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known }) },
 	}
 	ctx, j.cancel = context.WithCancel(ctx)
@@ -147,23 +147,23 @@ func (r *Runner) end(j *job) {
 	close(j.ended)
 }
 
-func (r *Runner) spoolDir(database string) string {
+func (r *Runner) downloadDir(database string) string {
 	sum := sha256.Sum256([]byte(database))
 	return filepath.Join(r.opts.Dir, hex.EncodeToString(sum[:8]))
 }
 
-// removeAbandonedSpools frees the downloads of copies that were given up, or that another voter finished.
-func (r *Runner) removeAbandonedSpools() {
+// removeAbandonedDownloads frees the downloads of copies that were given up, or that another voter finished.
+func (r *Runner) removeAbandonedDownloads() {
 	inUse := make(map[string]bool)
 	r.mu.Lock()
 	for _, j := range r.jobs {
-		inUse[j.spoolDir] = true
+		inUse[j.downloadDir] = true
 	}
 	r.mu.Unlock()
 	entries, _ := os.ReadDir(r.opts.Dir) // usually there is none
 	for _, entry := range entries {
 		dir := filepath.Join(r.opts.Dir, entry.Name())
-		if info, err := entry.Info(); err == nil && !inUse[dir] && time.Since(info.ModTime()) > spoolLifetime {
+		if info, err := entry.Info(); err == nil && !inUse[dir] && time.Since(info.ModTime()) > downloadLifetime {
 			if err := os.RemoveAll(dir); err != nil {
 				r.opts.Logger.Warn("cannot remove the download of an interrupted copy", "error", err)
 			}
@@ -180,9 +180,9 @@ func (j *job) update(change func(*Status)) Status {
 
 // pause records why a mirror must not go on, so that it stays paused through restarts and changes of leader.
 func (r *Runner) pause(ctx context.Context, j *job, reason error) error {
-	paused := j.claim
+	paused := j.ownership
 	paused.pause = fmt.Sprintf("%.2000s", reason)
-	return r.release(ctx, j.database, j.claim, paused.record())
+	return r.release(ctx, j.database, j.ownership, paused.record())
 }
 
 // follow runs round after round, until ctx ends or the mirror has to pause.

@@ -49,7 +49,7 @@ type store interface {
 
 func (s Source) open(secret []byte) (store, error) {
 	if s.url.Scheme != "file" {
-		plain, err := s.unsealed(secret)
+		plain, err := s.decrypted(secret)
 		if err != nil {
 			return nil, err
 		}

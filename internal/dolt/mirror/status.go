@@ -52,7 +52,7 @@ func (r *Runner) Statuses() []Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for database, record := range records {
-		c, err := parseClaim(record)
+		c, err := parseOwnership(record)
 		status := Status{Database: database, Source: c.source.String(), State: Unfinished}
 		switch j := r.jobs[database]; {
 		case err != nil:
@@ -74,7 +74,7 @@ func (r *Runner) Statuses() []Status {
 		statuses[database] = status
 	}
 	for database, text := range configured {
-		if _, err := parseSealed(text, r.opts.Secret); err != nil {
+		if _, err := parseEncrypted(text, r.opts.Secret); err != nil {
 			statuses[database] = Status{
 				Database: database, State: Failing, Error: fmt.Sprintf("the mirrors setting: %v", err),
 			}

@@ -120,7 +120,7 @@ func (s *Server) listingOf(ctx context.Context, session *session) (*listing, err
 		return nil, ctx.Err()
 	}
 	l := &listing{clones: s.clones, name: rand.Text()}
-	if err := l.fill(ctx, session, s.shelf); err != nil {
+	if err := l.fill(ctx, session, s.rootStore); err != nil {
 		l.release()
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (s *Server) listingOf(ctx context.Context, session *session) (*listing, err
 }
 
 // fill lists all that the session's root reaches. The list is also the queue of the chunks that are yet to be read.
-func (l *listing) fill(ctx context.Context, session *session, shelf *shelf) error {
+func (l *listing) fill(ctx context.Context, session *session, rootStore *rootStore) error {
 	var mu sync.Mutex
 	seen := make(map[chunk.Addr]bool)
 	add := func(addrs ...chunk.Addr) error {
@@ -154,7 +154,7 @@ func (l *listing) fill(ctx context.Context, session *session, shelf *shelf) erro
 		read += len(batch)
 		prefetch(session.view, batch)
 		err = parallel.EachInBulk(len(batch), func(i int) error {
-			data, err := readListed(ctx, session.view, shelf, batch[i])
+			data, err := readListed(ctx, session.view, rootStore, batch[i])
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
@@ -168,10 +168,10 @@ func (l *listing) fill(ctx context.Context, session *session, shelf *shelf) erro
 	return err
 }
 
-func readListed(ctx context.Context, view repo.View, shelf *shelf, addr chunk.Addr) (data []byte, err error) {
+func readListed(ctx context.Context, view repo.View, rootStore *rootStore, addr chunk.Addr) (data []byte, err error) {
 	present, err := view.Has(addr)
 	if !present && err == nil {
-		data, err = shelf.Get(ctx, addr)
+		data, err = rootStore.Get(ctx, addr)
 	}
 	if _, remote := view.(chunk.Remote); present || remote && chunk.IsMissing(err) {
 		return view.Get(ctx, addr)

@@ -49,8 +49,8 @@ func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error
 			return f.session.view.GetPacked(ctx, addr)
 		}
 	}
-	// The shelf's chunks exist on no other node, so it comes before any reading through.
-	if data, err := f.server.shelf.Get(ctx, addr); !chunk.IsMissing(err) {
+	// The root store's chunks exist on no other node, so it comes before any reading through.
+	if data, err := f.server.rootStore.Get(ctx, addr); !chunk.IsMissing(err) {
 		return chunk.Pack(data), err
 	}
 	if f.session != nil {

@@ -24,7 +24,7 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 		return nil, err
 	}
 	defer view.Release()
-	// collected has the heads that only the shelf still has, without anything under them.
+	// collected has the heads that only the root store still has, without anything under them.
 	present, collected := make([]bool, len(addrs)), make(map[chunk.Addr]bool)
 	prefetch(view, addrs)
 	for i, addr := range addrs {
@@ -39,7 +39,7 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 			present[i] = !withheld || uploaded != nil
 			continue
 		}
-		if data, err := s.shelf.Get(ctx, addr); err == nil {
+		if data, err := s.rootStore.Get(ctx, addr); err == nil {
 			if kind := serial.KindOf(data); kind == serial.KindCommit || kind == serial.KindTag {
 				collected[addr] = false
 			} else {
@@ -71,7 +71,7 @@ func (s *Server) markOwnHeads(ctx context.Context, from connection, collected ma
 	if len(collected) == 0 {
 		return nil
 	}
-	root, err := s.shelf.claimOf(from)
+	root, err := s.rootStore.pinOf(from)
 	if err != nil {
 		return err
 	}

@@ -142,7 +142,7 @@ func (p *push) read(_ context.Context, addr chunk.Addr) (tablefile.Record, error
 func (p *push) readRefMap(ctx context.Context, addr chunk.Addr) (tablefile.Record, error) {
 	record, err := p.read(ctx, addr)
 	if chunk.IsMissing(err) {
-		record.Data, err = p.server.shelf.Get(ctx, addr)
+		record.Data, err = p.server.rootStore.Get(ctx, addr)
 	}
 	return record, err
 }

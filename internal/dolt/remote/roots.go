@@ -20,13 +20,13 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// rootLifetime is how long a root stays readable for a client that has no claim on it.
+// rootLifetime is how long a root stays readable for a client that has no pin on it.
 const rootLifetime = 15 * time.Minute
 
 // root is a database at one position, as Dolt sees it.
 type root struct {
 	addr chunk.Addr
-	// refs reads from the shelf.
+	// refs reads from the root store.
 	refs tree.Tree
 	head reflog.Head
 }
@@ -36,23 +36,23 @@ type scope struct{ database, user string }
 
 // roots makes each root from the one before and the log between them.
 type roots struct {
-	shelf   *shelf
-	cluster string
+	rootStore *rootStore
+	cluster   string
 
 	// mu keeps a sweep from seeing half a root.
 	mu     sync.Mutex
 	latest map[scope]root
 	served map[chunk.Addr]time.Time
 	swept  time.Time
-	// discards is the shelf's count when latest was last known to be on it.
+	// discards is the root store's count when latest was last known to be in it.
 	discards uint64
 }
 
-func newRoots(shelf *shelf, cluster string) *roots {
-	return &roots{shelf: shelf, cluster: cluster, latest: make(map[scope]root), served: make(map[chunk.Addr]time.Time)}
+func newRoots(rootStore *rootStore, cluster string) *roots {
+	return &roots{rootStore: rootStore, cluster: cluster, latest: make(map[scope]root), served: make(map[chunk.Addr]time.Time)}
 }
 
-// serve returns the root at a view that open gives, with that view. A writer gets a claim on the root.
+// serve returns the root at a view that open gives, with that view. A writer gets a pin on the root.
 func (r *roots) serve(
 	ctx context.Context, of scope, open func() (repo.View, error), primary bool, writer *connection,
 ) (root, repo.View, error) {
@@ -62,7 +62,7 @@ func (r *roots) serve(
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if discards := r.shelf.discards.Load(); discards != r.discards {
+	if discards := r.rootStore.discards.Load(); discards != r.discards {
 		r.discards = discards
 		clear(r.latest)
 	}
@@ -73,20 +73,20 @@ func (r *roots) serve(
 			return root{}, nil, err
 		}
 	}
-	out, now := r.shelf.newBatch(), time.Now()
+	out, now := r.rootStore.newBatch(), time.Now()
 	if !known || next.head != view.Head() {
 		next, err = r.build(ctx, of, view, primary, out)
 	}
-	var claims []claim
+	var pins []pin
 	if writer != nil {
-		claimed, claimErr := r.shelf.claimOf(*writer)
-		err = cmp.Or(err, claimErr)
-		if claimed != next.addr {
-			claims = []claim{{writer.claimKey(), next.addr, now.UnixNano()}}
+		pinned, pinErr := r.rootStore.pinOf(*writer)
+		err = cmp.Or(err, pinErr)
+		if pinned != next.addr {
+			pins = []pin{{writer.pinKey(), next.addr, now.UnixNano()}}
 		}
 	}
 	if err == nil {
-		err = out.save(claims...)
+		err = out.save(pins...)
 	}
 	if err != nil {
 		delete(r.latest, of)
@@ -115,7 +115,7 @@ func (r *roots) build(ctx context.Context, of scope, view repo.View, keepHeads b
 	if next.refs, err = base.SetAddrs(ctx, out, changes); err != nil {
 		return root{}, fmt.Errorf("update the map of refs: %w", err)
 	}
-	next.refs.Source.Chunks = r.shelf
+	next.refs.Source.Chunks = r.rootStore
 	stamp := ingest.Stamp{Database: of.database, Mark: view.Head().Mark, Cluster: r.cluster, Origins: origins.Text}
 	data, err := stamp.Attach(serial.EncodeStoreRoot(next.refs.Root.Bytes()))
 	if err != nil {
@@ -155,11 +155,11 @@ func (r *roots) changes(of scope, view repo.View) (tree.Tree, map[string]chunk.A
 			changes[ref.Name] = ref.Target
 		}
 	}
-	return tree.Source{Chunks: r.shelf}.Empty(tree.Addresses()), changes, nil
+	return tree.Source{Chunks: r.rootStore}.Empty(tree.Addresses()), changes, nil
 }
 
-// copyHeads puts the refs' commits and tags on the shelf. A client reads the head of a ref before it changes that ref,
-// perhaps long after the store has collected it.
+// copyHeads puts the refs' commits and tags in the root store. A client reads the head of a ref before it changes that
+// ref, perhaps long after the store has collected it.
 func copyHeads(ctx context.Context, view repo.View, refs map[string]chunk.Addr, out *batch) error {
 	for _, addr := range sortAddrs(slices.Collect(maps.Values(refs))) {
 		if addr.IsZero() {
@@ -180,7 +180,7 @@ func copyHeads(ctx context.Context, view repo.View, refs map[string]chunk.Addr, 
 func (r *roots) recall(
 	ctx context.Context, database string, addr chunk.Addr,
 ) (refs tree.Tree, at ingest.Stamp, err error) {
-	data, err := r.shelf.Get(ctx, addr)
+	data, err := r.rootStore.Get(ctx, addr)
 	if err != nil && !chunk.IsMissing(err) {
 		return refs, at, err
 	}
@@ -188,11 +188,11 @@ func (r *roots) recall(
 	if !stamped || at.Database != database {
 		return refs, at, ingest.ErrUnseen
 	}
-	refs, err = commit.LoadRefs(ctx, tree.Source{Chunks: r.shelf}, addr)
+	refs, err = commit.LoadRefs(ctx, tree.Source{Chunks: r.rootStore}, addr)
 	return refs, at, err
 }
 
-// sweep frees the shelf of old roots, if that is due. The first call starts the clock, so that roots served
+// sweep frees the root store of old roots, if that is due. The first call starts the clock, so that roots served
 // before a restart get their time too.
 func (r *roots) sweep(ctx context.Context, now time.Time, inUse []chunk.Addr) error {
 	r.mu.Lock()
@@ -206,5 +206,5 @@ func (r *roots) sweep(ctx context.Context, now time.Time, inUse []chunk.Addr) er
 	r.swept = now
 	maps.DeleteFunc(r.served, func(_ chunk.Addr, at time.Time) bool { return now.Sub(at) > rootLifetime })
 	maps.DeleteFunc(r.latest, func(_ scope, latest root) bool { return r.served[latest.addr].IsZero() })
-	return r.shelf.sweep(ctx, slices.AppendSeq(inUse, maps.Keys(r.served)))
+	return r.rootStore.sweep(ctx, slices.AppendSeq(inUse, maps.Keys(r.served)))
 }

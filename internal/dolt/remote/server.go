@@ -1,7 +1,8 @@
 // Package remote makes a node a Dolt remote: every node serves clone, fetch and pull, and a primary takes push.
 //
 // Dolt sees a database as one root chunk over a map of all refs. The cluster has no such chunk, so roots are made
-// on demand (roots.go) and kept beside the store (shelf.go), and a push is turned back into changes of refs (push.go).
+// on demand (roots.go) and kept beside the store (rootstore.go), and a push is turned back into changes of refs
+// (push.go).
 package remote
 
 import (
@@ -46,13 +47,13 @@ type Server struct {
 	rpc  *grpc.Server
 	data *http.ServeMux
 
-	signer   signer
-	shelf    *shelf
-	roots    *roots
-	sessions *sessions
-	uploads  *uploads
-	clones   *clones
-	reaches  *reaches
+	signer    signer
+	rootStore *rootStore
+	roots     *roots
+	sessions  *sessions
+	uploads   *uploads
+	clones    *clones
+	reaches   *reaches
 
 	// closing ends every request. Each holds running, shared, so that Close can wait for them.
 	closing   context.Context
@@ -65,11 +66,11 @@ type Server struct {
 // NewServer returns a server that does no work until a client calls.
 func NewServer(opts Options) *Server {
 	s := &Server{
-		opts: opts, data: http.NewServeMux(), signer: newSigner(), shelf: newShelf(opts.Dir),
+		opts: opts, data: http.NewServeMux(), signer: newSigner(), rootStore: newRootStore(opts.Dir),
 		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(),
 		reaches: &reaches{byScope: map[scope]*reach{}},
 	}
-	s.roots = newRoots(s.shelf, opts.Cluster)
+	s.roots = newRoots(s.rootStore, opts.Cluster)
 	s.closing, s.stop = context.WithCancel(context.Background())
 	s.rpc = grpc.NewServer(
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo,
@@ -164,5 +165,5 @@ func (s *Server) Close() error {
 	defer s.running.Unlock()
 	s.tidying.Wait()
 	s.sessions.dropWhere(func(*session) bool { return true })
-	return s.shelf.close()
+	return s.rootStore.close()
 }

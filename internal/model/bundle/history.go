@@ -223,7 +223,7 @@ func (h History) divide(ctx context.Context, start func(batch)) error {
 
 func (b batch) pack(ctx context.Context, c Commit) (pieces []Piece, err error) {
 	addChunks := func(p *packer) error {
-		pieces = append(pieces, Piece{Chunks, slices.Clone(p.cargo)})
+		pieces = append(pieces, Piece{Chunks, slices.Clone(p.bundle)})
 		return nil
 	}
 	for _, items := range b.small {

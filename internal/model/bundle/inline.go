@@ -5,9 +5,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/codec"
 )
 
-// IsInline reports whether a cargo carries all its chunks itself, and refers to no shipment. It unpacks nothing.
-func IsInline(cargo []byte) bool {
-	r := codec.NewReader(cargo[min(len(cargo), 1):]) // without the version
+// IsInline reports whether a bundle carries all its chunks itself, and refers to no shipment. It unpacks nothing.
+func IsInline(bundle []byte) bool {
+	r := codec.NewReader(bundle[min(len(bundle), 1):]) // without the version
 	for r.More() {
 		switch r.Byte() {
 		case whole:

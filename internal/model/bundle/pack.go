@@ -35,19 +35,19 @@ const (
 
 var errTooLong = errors.New("the stream is too long for a record")
 
-// Pack returns the whole stream as the cargo of a record, or false if it is too long for one.
-func (c Commit) Pack(ctx context.Context) (cargo []byte, fits bool, err error) {
+// Pack returns the whole stream as the bundle of a record, or false if it is too long for one.
+func (c Commit) Pack(ctx context.Context) (bundle []byte, fits bool, err error) {
 	var mu sync.Mutex
 	var length, size, bases int
 	byTask := map[int][]byte{}
 	err = c.pack(ctx, itemsPerRecordTask, func(task int, part *packer) error {
 		mu.Lock()
 		defer mu.Unlock()
-		length, size, bases = length+len(part.cargo), size+part.size, bases+part.bases
+		length, size, bases = length+len(part.bundle), size+part.size, bases+part.bases
 		if length > recordBytes || size > recordSize || bases > maxBases {
 			return errTooLong
 		}
-		byTask[task] = append(byTask[task], part.cargo[1:]...) // without the version
+		byTask[task] = append(byTask[task], part.bundle[1:]...) // without the version
 		return nil
 	})
 	if errors.Is(err, errTooLong) {
@@ -56,15 +56,15 @@ func (c Commit) Pack(ctx context.Context) (cargo []byte, fits bool, err error) {
 		return nil, false, err
 	}
 	for task := range len(byTask) {
-		cargo = append(begun(cargo), byTask[task]...)
+		bundle = append(begun(bundle), byTask[task]...)
 	}
-	return cargo, true, nil
+	return bundle, true, nil
 }
 
-// PackParts cuts the stream into cargoes, and calls emit with each from several goroutines. emit must not keep it.
+// PackParts cuts the stream into bundles, and calls emit with each from several goroutines. emit must not keep it.
 func (c Commit) PackParts(ctx context.Context, emit func(part []byte) error) error {
 	c.asRecords = true
-	return c.pack(ctx, itemsPerShipmentTask, func(_ int, part *packer) error { return emit(part.cargo) })
+	return c.pack(ctx, itemsPerShipmentTask, func(_ int, part *packer) error { return emit(part.bundle) })
 }
 
 // pack shares the stream out as tasks, which are numbered in its order. It does the last task itself, so a small commit
@@ -104,28 +104,28 @@ func (c Commit) packTask(ctx context.Context, t task, emit func(task int, part *
 	return c.packItems(ctx, t.items, limit, partSize, func(part *packer) error { return emit(t.number, part) })
 }
 
-// packItems calls emit with each cargo, which ends at maxBytes, or at maxSize uncompressed. emit must not keep it.
+// packItems calls emit with each bundle, which ends at maxBytes, or at maxSize uncompressed. emit must not keep it.
 func (c Commit) packItems(ctx context.Context, items []item, maxBytes, maxSize int, emit func(*packer) error) error {
 	const usualItemBytes = 512
-	p := packer{Commit: c, cargo: make([]byte, 0, min(len(items)*usualItemBytes, 2*partBytes))}
+	p := packer{Commit: c, bundle: make([]byte, 0, min(len(items)*usualItemBytes, 2*partBytes))}
 	for i, it := range items {
 		if err := p.add(ctx, it); err != nil {
 			return err
 		}
-		if len(p.cargo) >= maxBytes || p.size >= maxSize || i == len(items)-1 {
+		if len(p.bundle) >= maxBytes || p.size >= maxSize || i == len(items)-1 {
 			if err := emit(&p); err != nil {
 				return err
 			}
-			p = packer{Commit: c, cargo: p.cargo[:0]}
+			p = packer{Commit: c, bundle: p.bundle[:0]}
 		}
 	}
 	return nil
 }
 
-// packer makes one cargo.
+// packer makes one bundle.
 type packer struct {
 	Commit
-	cargo []byte
+	bundle []byte
 	// size and bases are the uncompressed bytes of its chunks, and of what they lean on.
 	size, bases int
 }
@@ -155,15 +155,15 @@ func (p *packer) add(ctx context.Context, it item) error {
 	size, err := s2.DecodedLen(packed)
 	p.size += max(size, itemOverhead)
 	if !p.asRecords {
-		p.cargo = codec.AppendBytes(append(begun(p.cargo), whole), packed)
+		p.bundle = codec.AppendBytes(append(begun(p.bundle), whole), packed)
 		return err
 	}
-	p.cargo = binary.AppendUvarint(append(begun(p.cargo), record), uint64(len(packed)+chunk.ChecksumSize))
-	p.cargo = binary.LittleEndian.AppendUint32(append(p.cargo, packed...), packed.Checksum(it.Addr))
+	p.bundle = binary.AppendUvarint(append(begun(p.bundle), record), uint64(len(packed)+chunk.ChecksumSize))
+	p.bundle = binary.LittleEndian.AppendUint32(append(p.bundle, packed...), packed.Checksum(it.Addr))
 	return err
 }
 
-// diff returns nil if the item has no base that this cargo could lean on.
+// diff returns nil if the item has no base that this bundle could lean on.
 func (p *packer) diff(ctx context.Context, it *item) (_ chunk.Delta, err error) {
 	if it.base.Data == nil || p.bases+len(it.base.Data) > maxBases {
 		return nil, nil
@@ -177,6 +177,6 @@ func (p *packer) diff(ctx context.Context, it *item) (_ chunk.Delta, err error) 
 }
 
 func (p *packer) addDelta(it item, edit chunk.Delta) {
-	p.cargo = codec.AppendBytes(append(append(begun(p.cargo), delta), it.base.Addr[:]...), edit)
+	p.bundle = codec.AppendBytes(append(append(begun(p.bundle), delta), it.base.Addr[:]...), edit)
 	p.size, p.bases = p.size+max(len(it.Data), itemOverhead), p.bases+len(it.base.Data)
 }

@@ -31,14 +31,14 @@ func TestAddrsReadBackFromText(t *testing.T) {
 	}
 }
 
-func TestASieveDropsOnlyRepeats(t *testing.T) {
+func TestARepeatFilterDropsOnlyRepeats(t *testing.T) {
 	addrs := randomAddrs(10_000)
 	for _, size := range []uint64{0, 100, 10_000} {
-		require.Equal(t, addrs, chunk.NewSieve(size).Sift(slices.Clone(addrs)))
+		require.Equal(t, addrs, chunk.NewRepeatFilter(size).DropRepeats(slices.Clone(addrs)))
 	}
-	sieve := chunk.NewSieve(10_000)
-	sieve.Sift(slices.Clone(addrs))
-	require.Less(t, len(sieve.Sift(addrs)), 3_000)
+	filter := chunk.NewRepeatFilter(10_000)
+	filter.DropRepeats(slices.Clone(addrs))
+	require.Less(t, len(filter.DropRepeats(addrs)), 3_000)
 }
 
 func TestUnpackRefusesASwollenChunkUnread(t *testing.T) {

@@ -24,7 +24,7 @@ func (h Head) Extend(e *Entry, refs Refs) (Head, error) {
 	if e.Prev != h.Hash {
 		return h, fmt.Errorf("%w: entry %d follows %s, and this node has %s", ErrFork, e.Position, e.Prev, h.Hash)
 	}
-	next := Head{Mark: e.Mark, Digest: h.Digest, LastTombstone: h.LastTombstone, Seal: e.Seal}
+	next := Head{Mark: e.Mark, Digest: h.Digest, LastTombstone: h.LastTombstone, MAC: e.MAC}
 	for i, c := range e.Changes {
 		found, err := refs.Ref(c.Ref)
 		if err != nil {

@@ -13,7 +13,7 @@ import (
 // An encoded entry; numbers are uvarints, and names have their length in front:
 //
 //	version(1) epoch-number epoch-start [epoch-parent] position prev(32) digest(16) unix-microseconds(8) request(16)
-//	[user] count change... [count lost(20)...] seal(8)
+//	[user] count change... [count lost(20)...] MAC(8)
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 //
 // An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
@@ -24,7 +24,7 @@ const (
 	minChangeSize = 6 + chunk.AddrSize
 )
 
-// Bytes returns the encoding. e.Hash is the hash of all of it but the seal. Callers must not change it.
+// Bytes returns the encoding. e.Hash is the hash of all of it but the MAC. Callers must not change it.
 func (e *Entry) Bytes() []byte { return e.encoded }
 
 // finish places e after head, and encodes it. The caller has set its epoch and its contents.
@@ -33,7 +33,7 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 	for _, c := range e.Changes {
 		e.Digest = e.Digest.Apply(c)
 	}
-	b := append(make([]byte, 0, 144+96*len(e.Changes)+sealSize), versionPlain)
+	b := append(make([]byte, 0, 144+96*len(e.Changes)+macSize), versionPlain)
 	b = binary.AppendUvarint(b, e.Epoch.Number)
 	b = binary.AppendUvarint(b, uint64(e.Epoch.Start))
 	if e.Epoch.isDated() {
@@ -59,7 +59,7 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 			b = append(b, addr[:]...)
 		}
 	}
-	e.encoded, e.Hash = append(b, make([]byte, sealSize)...), sha256.Sum256(b)
+	e.encoded, e.Hash = append(b, make([]byte, macSize)...), sha256.Sum256(b)
 	return e
 }
 
@@ -97,11 +97,11 @@ func Decode(data []byte) (*Entry, error) {
 			e.Lost = append(e.Lost, addr)
 		}
 	}
-	e.Seal = Seal(r.Uint64())
+	e.MAC = MAC(r.Uint64())
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("decode entry: %w", err)
 	}
-	e.Hash = sha256.Sum256(data[:len(data)-sealSize])
+	e.Hash = sha256.Sum256(data[:len(data)-macSize])
 	return e, nil
 }
 

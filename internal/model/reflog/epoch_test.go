@@ -33,7 +33,7 @@ func TestTheFirstEntryOfAnEpochKeepsItsParentAndWhatWasLost(t *testing.T) {
 		},
 	}}
 	entry := reflog.BeginEpoch(head, reflog.NextEpoch(2, time.Now()), loss, time.Now())
-	reflog.NewSealer([]byte("secret")).Seal(entry)
+	reflog.NewSigner([]byte("secret")).Sign(entry)
 	decoded, err := reflog.Decode(entry.Bytes())
 	require.NoError(t, err)
 	require.Equal(t, entry, decoded)

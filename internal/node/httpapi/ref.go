@@ -17,8 +17,8 @@ func fullRefName(name string) string {
 	return "refs/heads/" + name
 }
 
-// ref tells a ref that does not exist from one whose changes were pruned, which the feed cannot.
-// It matches names as the feed does.
+// ref tells a ref that does not exist from one whose changes were pruned, which the change feed cannot.
+// It matches names as the change feed does.
 func (s *Server) ref(r *http.Request) (RefState, error) {
 	database, name := r.URL.Query().Get("database"), r.URL.Query().Get("ref")
 	if database == "" || name == "" {

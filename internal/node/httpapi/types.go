@@ -93,7 +93,7 @@ type Event struct {
 	Resume string `json:"resume,omitempty"`
 }
 
-// Change is ledger.Change as JSON. Kind is create, move, force or delete.
+// Change is reflog.Change as JSON. Kind is create, move, force or delete.
 type Change struct {
 	Database    string          `json:"database"`
 	Ref         string          `json:"ref"`

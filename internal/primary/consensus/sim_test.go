@@ -124,7 +124,7 @@ func (w *world) isolate(n *simNode, outage time.Duration) {
 // theirs.
 func (w *world) rollBack(n *simNode) {
 	allowed := (len(w.membership().Voters()) - 1) / 2
-	if w.spares > 0 {
+	if w.standbys > 0 {
 		allowed = min(allowed, 1) // the group may be about to shrink
 	}
 	for _, other := range w.nodes {
@@ -154,7 +154,7 @@ func (w *world) rollBack(n *simNode) {
 // changeMembers never asks for fewer than three voters.
 func (w *world) changeMembers() {
 	origin, now := pick(w, w.nodes...), w.membership()
-	if w.spares == 0 || origin.core == nil || w.now < origin.pausedUntil || w.now < w.changingUntil {
+	if w.standbys == 0 || origin.core == nil || w.now < origin.pausedUntil || w.now < w.changingUntil {
 		return
 	}
 	change := Change{Name: pick(w, w.nodes...).name}

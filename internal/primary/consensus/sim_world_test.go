@@ -37,10 +37,10 @@ type world struct {
 
 // scenario is drawn from the seed.
 type scenario struct {
-	voters, spares  int
-	latency, sync   time.Duration
-	loss, duplicate float64
-	faultGap        time.Duration
+	voters, standbys int
+	latency, sync    time.Duration
+	loss, duplicate  float64
+	faultGap         time.Duration
 	// slowFailure is added to each fetch that fails, as when a large commit is damaged near its end.
 	slowFailure time.Duration
 	// bug names a planted fault.
@@ -62,7 +62,7 @@ func newWorld(seed uint64, adjust func(*scenario)) *world {
 	}
 	const ms = time.Millisecond
 	w.scenario = scenario{
-		voters: pick(w, 1, 3, 3, 3, 5, 5), spares: pick(w, 0, 0, 2),
+		voters: pick(w, 1, 3, 3, 3, 5, 5), standbys: pick(w, 0, 0, 2),
 		latency: pick(w, ms/10, 2*ms, 40*ms), sync: pick(w, ms/4, 5*ms, 60*ms),
 		loss: pick(w, 0, 0.01, 0.1), duplicate: pick(w, 0, 0.05), faultGap: pick(w, 200*ms, 700*ms, 2000*ms),
 	}
@@ -70,7 +70,7 @@ func newWorld(seed uint64, adjust func(*scenario)) *world {
 		adjust(&w.scenario)
 	}
 	var founders Membership
-	for i := range w.voters + w.spares {
+	for i := range w.voters + w.standbys {
 		n := &simNode{world: w, name: string(rune('a' + i))}
 		if w.nodes = append(w.nodes, n); i < w.voters {
 			founders.Members = append(founders.Members, Member{Name: n.name})

@@ -25,8 +25,8 @@ const (
 	// SegmentSize is the usual size of a file. One grows if a single record needs more.
 	SegmentSize = 4 << 20
 
-	suffix    = ".raft"
-	spareName = "spare"
+	suffix       = ".raft"
+	recycledName = "spare"
 )
 
 // Log is a directory of segments. Append and Close are for one goroutine; Tidy may run beside them in another.
@@ -43,8 +43,8 @@ type Log struct {
 
 	mu       sync.Mutex
 	segments []segment
-	// hasSpare is set while a file is ready to become the next segment.
-	hasSpare bool
+	// hasRecycled is set while a file is ready to become the next segment.
+	hasRecycled bool
 }
 
 type segment struct {
@@ -91,14 +91,14 @@ func SetAside(filesystem disk.FS, dir string) error {
 
 // Create starts a log with one record, and sets aside any that is in dir.
 func Create(filesystem disk.FS, dir string, first consensus.Record) error {
-	l := &Log{fs: filesystem, dir: dir, hasSpare: true}
+	l := &Log{fs: filesystem, dir: dir, hasRecycled: true}
 	if err := SetAside(filesystem, dir); err != nil {
 		return err
 	}
 	if err := l.makeDir(); err != nil {
 		return err
 	}
-	if err := l.fill(filepath.Join(dir, spareName)); err != nil {
+	if err := l.fill(filepath.Join(dir, recycledName)); err != nil {
 		return err
 	}
 	return errors.Join(l.Append(first), l.Close())
@@ -182,7 +182,7 @@ func writeAt(file disk.File, data []byte, offset int64) error {
 	return file.SyncData()
 }
 
-// startSegment names a file only when its header is durable. Without a spare the file starts empty, and grows.
+// startSegment names a file only when its header is durable. Without a recycled file the file starts empty, and grows.
 func (l *Log) startSegment() error {
 	if err := l.Close(); err != nil {
 		return err
@@ -196,8 +196,8 @@ func (l *Log) startSegment() error {
 		return err
 	}
 	source := filepath.Join(l.dir, "next")
-	if l.hasSpare {
-		source = filepath.Join(l.dir, spareName)
+	if l.hasRecycled {
+		source = filepath.Join(l.dir, recycledName)
 	}
 	file, err := l.fs.OpenReadWrite(source)
 	if err != nil {
@@ -205,7 +205,7 @@ func (l *Log) startSegment() error {
 	}
 	_, _ = rand.Read(l.salt[:]) // it never fails
 	if err = writeAt(file, appendHeader(nil, l.salt), 0); err == nil {
-		l.hasSpare = false
+		l.hasRecycled = false
 		err = l.fs.Rename(source, l.path(next.number))
 	}
 	if err == nil {
@@ -235,31 +235,31 @@ func syncDir(filesystem disk.FS, dir string) error {
 
 // Tidy drops the oldest segments while they have no entry after index, and gets a file ready for the next one.
 func (l *Log) Tidy(index uint64) error {
-	spare := filepath.Join(l.dir, spareName)
+	recycled := filepath.Join(l.dir, recycledName)
 	for {
 		l.mu.Lock()
-		segments, hasSpare := slices.Clone(l.segments[:min(len(l.segments), 3)]), l.hasSpare
+		segments, hasRecycled := slices.Clone(l.segments[:min(len(l.segments), 3)]), l.hasRecycled
 		l.mu.Unlock()
 		// The last segment may be empty yet, so the one before it stays too: it has the latest State.
 		drop := len(segments) == 3 && segments[0].last <= index
 		var err error
 		switch {
-		case drop && hasSpare:
+		case drop && hasRecycled:
 			err = l.fs.Remove(l.path(segments[0].number))
 		case drop:
-			err = l.fs.Rename(l.path(segments[0].number), spare)
-		case hasSpare || len(segments) == 0:
+			err = l.fs.Rename(l.path(segments[0].number), recycled)
+		case hasRecycled || len(segments) == 0:
 			return nil
 		default:
-			err = l.fill(spare)
+			err = l.fill(recycled)
 		}
 		if err != nil {
 			return err
 		}
-		// Segments must vanish in order, and a spare must be no segment by the time that it is overwritten.
+		// Segments must vanish in order, and a recycled file must be no segment by the time that it is overwritten.
 		err = syncDir(l.fs, l.dir)
 		l.mu.Lock()
-		l.hasSpare = l.hasSpare || !hasSpare && err == nil
+		l.hasRecycled = l.hasRecycled || !hasRecycled && err == nil
 		if drop {
 			l.segments = l.segments[1:]
 		}

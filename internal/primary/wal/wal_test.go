@@ -167,7 +167,7 @@ func BenchmarkAppend(b *testing.B) {
 			require.NoError(b, err)
 			require.NoError(b, log.Append(record(1, 1, 1, SegmentSize)))
 			for i := uint64(2); b.Loop(); i++ {
-				if tidy && !log.hasSpare {
+				if tidy && !log.hasRecycled {
 					b.StopTimer()
 					require.NoError(b, log.Tidy(i))
 					b.StartTimer()

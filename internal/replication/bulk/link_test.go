@@ -16,7 +16,7 @@ import (
 )
 
 func TestFramesOfAnySizeArriveWholeAndInOrder(t *testing.T) {
-	service := peer.Service{Name: "echo.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	service := peer.Service{Name: "echo.1", Servers: peer.Distributors, Callers: peer.Everyone}
 	cluster := peertest.NewCluster(t)
 	server := peer.NewServer(cluster.Node(t, "relay", status.Relay), slog.New(slog.DiscardHandler))
 	bulk.Handle(server, service, time.Minute, func(_ context.Context, link *bulk.Server) error {

@@ -16,9 +16,9 @@ const shipmentPatience = 20 * time.Millisecond
 
 // apply shows an entry with its chunks if it can, and else without them. It never waits for another node.
 func (f *Follower) apply(ctx context.Context, record store.Record) error {
-	bases := f.store.Borrow()
+	bases := f.store.NewScratchReader()
 	defer bases.Release()
-	contents, err := f.transfer.Unpack(ctx, bases, record.Cargo)
+	contents, err := f.transfer.Unpack(ctx, bases, record.Bundle)
 	if err != nil && !chunk.IsMissing(err) {
 		return err
 	}

@@ -85,8 +85,8 @@ type Follower struct {
 	links map[string]*link
 	// early has the records that came before their turn, each at its position modulo the length.
 	early [protocol.MaxEarly]arrival
-	// stagings holds the shipments that the route lists. It has nil for one that this node does not take.
-	stagings     map[uint64]*transfer.Shipment
+	// announced holds the shipments that the route lists. It has nil for one that this node does not take.
+	announced    map[uint64]*transfer.Shipment
 	route        protocol.Route
 	routeChanged parallel.Signal
 	freshness    protocol.Freshness
@@ -100,7 +100,7 @@ func NewFollower(opts Options) *Follower {
 		opts.Clock = rawio.Uptime
 	}
 	f := &Follower{
-		opts: opts, store: opts.Store, links: map[string]*link{}, stagings: map[uint64]*transfer.Shipment{},
+		opts: opts, store: opts.Store, links: map[string]*link{}, announced: map[uint64]*transfer.Shipment{},
 		transfer:   opts.Exchange,
 		warmer:     newWarmer(),
 		turn:       make(chan struct{}, 1),
@@ -108,7 +108,7 @@ func NewFollower(opts Options) *Follower {
 		complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
-	config.Feeders = knownFeeders(opts.Store)
+	config.Distributors = knownDistributors(opts.Store)
 	f.core = protocol.NewFollower(f.opts.Clock(), config, host{opts.Store, f})
 	return f
 }
@@ -120,7 +120,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.tell(func(time.Duration) {
 		f.running, f.fail = running, fail
 		f.spawn(f.fillGaps)
-		f.spawn(f.noteFeeders)
+		f.spawn(f.noteDistributors)
 		f.spawn(f.keepWarm)
 	})
 	for ctx.Err() == nil && running.Err() == nil {
@@ -185,7 +185,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.transfer.SetSources(f.core.Sources())
 	nearest, _ := f.core.Nearest()
 	f.transfer.SetNearest(nearest)
-	f.followStagings(now)
+	f.prefetchAnnounced(now)
 	// A short wait must not be put off by each event, and a long one is meant to be.
 	if wait := f.core.NextTick(); f.tickAt == 0 || wait > protocol.TickInterval || now+wait < f.tickAt {
 		f.tickAt = now + wait

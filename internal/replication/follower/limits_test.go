@@ -32,7 +32,7 @@ func TestAFollowerFarFromThePrimaryJoins(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	server := peer.NewServer(o.cluster.Node(t, "origin", status.Primary), quiet)
-	follower.Feed(server, o.store, o.exchange, distant{o})
+	follower.Serve(server, o.store, o.exchange, distant{o})
 	address, _ := peertest.Serve(t, server)
 	o.start("leaf", status.Replica, address).requireCurrent()
 }
@@ -75,7 +75,7 @@ func TestANodeWithManyUpstreamsShortensItsOwnReport(t *testing.T) {
 	eventually(t, func() bool { return o.reportOf("leaf").Status.State == status.Ready }, "the report arrives")
 }
 
-// What a feeder accepts from below, it must be able to pass up.
+// What a distributor accepts from below, it must be able to pass up.
 func FuzzUp(f *testing.F) {
 	seed, err := cbor.Marshal(protocol.Up{Ask: &protocol.Ask{ID: 1}, Reports: []protocol.Report{wordyReport("leaf", 10)}})
 	require.NoError(f, err)

@@ -79,4 +79,4 @@ func (f *Follower) notApplied(ctx context.Context, position reflog.Position, err
 	return err
 }
 
-func recordSize(record store.Record) int { return len(record.Entry.Bytes()) + len(record.Cargo) }
+func recordSize(record store.Record) int { return len(record.Entry.Bytes()) + len(record.Bundle) }

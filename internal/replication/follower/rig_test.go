@@ -75,7 +75,7 @@ func newOriginIn(t testing.TB, cluster peertest.Cluster, seed uint64) *origin {
 	o.exchange = transfer.New(transfer.Options{Credentials: credentials, Store: o.store, Format: chunktest.Format{}})
 	t.Cleanup(o.exchange.Close)
 	server := peer.NewServer(credentials, quiet)
-	follower.Feed(server, o.store, o.exchange, o)
+	follower.Serve(server, o.store, o.exchange, o)
 	o.address, o.stop = peertest.Serve(t, server)
 	return o
 }
@@ -132,7 +132,7 @@ func (o *origin) set(name string, target chunk.Addr, chunks []chunk.Chunk, shipp
 	packed, fits, err := bundletest.Commit(view, p.Updates, chunks).Pack(ctx)
 	require.NoError(o.t, err)
 	require.True(o.t, fits)
-	record := store.Record{Entry: entry, Cargo: bundle.Refer(packed, shipped...)}
+	record := store.Record{Entry: entry, Bundle: bundle.Refer(packed, shipped...)}
 	require.NoError(o.t, o.store.Apply(ctx, store.Batch{Record: record, Chunks: chunks}))
 	for _, shipment := range shipped {
 		o.exchange.Landed(shipment.ID, entry.Position)
@@ -207,7 +207,7 @@ func (n *node) run(upstreams ...string) {
 		Credentials: n.credentials, Store: n.store, Exchange: exchange, Cache: cache, Format: chunktest.Format{}, Logger: quiet,
 	})
 	server := peer.NewServer(n.credentials, quiet)
-	follower.Feed(server, n.store, exchange, running)
+	follower.Serve(server, n.store, exchange, running)
 	address, stopServer := peertest.Serve(t, server)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)

@@ -25,7 +25,7 @@ func packedSize(commit chunktest.Commit) (size uint64) {
 }
 
 func (o *origin) list(notices ...bundle.Notice) {
-	o.steer(func(r *protocol.Route) { r.Staging = notices })
+	o.steer(func(r *protocol.Route) { r.Announced = notices })
 }
 
 func TestBigCommitGoesAheadOfItsEntry(t *testing.T) {
@@ -35,7 +35,7 @@ func TestBigCommitGoesAheadOfItsEntry(t *testing.T) {
 	commit, notice := o.graph.Tree(big), o.notice(7, "import")
 	o.ship(notice, commit)
 	o.list(notice)
-	eventually(t, func() bool { return len(o.reportOf("leaf").Staged) == 1 }, "the leaf stages it")
+	eventually(t, func() bool { return len(o.reportOf("leaf").Prefetched) == 1 }, "the leaf stages it")
 	collect(t, leaf.store, 0)
 
 	before := leaf.Status().BytesReceived
@@ -119,24 +119,24 @@ func TestACommitWhoseShipmentIsGoneComesByHash(t *testing.T) {
 	leaf.requireCurrent()
 }
 
-func TestAStagingThatIsListedAgainIsReportedAgain(t *testing.T) {
+func TestAnAnnouncedShipmentThatIsListedAgainIsReportedAgain(t *testing.T) {
 	o := newOrigin(t)
 	relay := o.start("relay", status.Relay, o.address)
 	o.start("leaf", status.Replica, relay.address)
-	var stagings []bundle.Notice
+	var announced []bundle.Notice
 	for id := range uint64(3) {
-		stagings = append(stagings, o.notice(id, "b"))
-		o.ship(stagings[id], o.graph.Tree(small))
+		announced = append(announced, o.notice(id, "b"))
+		o.ship(announced[id], o.graph.Tree(small))
 	}
-	for _, listed := range [][]bundle.Notice{stagings[:1], stagings[1:2], stagings} {
+	for _, listed := range [][]bundle.Notice{announced[:1], announced[1:2], announced} {
 		o.list(listed...)
 		eventually(t, func() bool {
-			return slices.EqualFunc(o.reportOf("leaf").Staged, listed, func(id uint64, n bundle.Notice) bool { return id == n.ID })
+			return slices.EqualFunc(o.reportOf("leaf").Prefetched, listed, func(id uint64, n bundle.Notice) bool { return id == n.ID })
 		}, "the leaf reports all that is listed")
 	}
 }
 
-func TestAStagingThatOneUpstreamLacksIsCopiedFromTheNext(t *testing.T) {
+func TestAnAnnouncedShipmentThatOneUpstreamLacksIsCopiedFromTheNext(t *testing.T) {
 	o := newOrigin(t)
 	lacking := newOriginIn(t, o.cluster, 2)
 	commit, notice := o.graph.Tree(small), o.notice(7, "b")
@@ -146,6 +146,6 @@ func TestAStagingThatOneUpstreamLacksIsCopiedFromTheNext(t *testing.T) {
 	leaf := o.start("leaf", status.Replica, lacking.address)
 	eventually(t, func() bool { return lacking.reportOf("leaf").Counter > 2 }, "the leaf has tried")
 	leaf.Reconfigure(settings(o.address))
-	eventually(t, func() bool { return len(o.reportOf("leaf").Staged) == 1 }, "the leaf stages it")
+	eventually(t, func() bool { return len(o.reportOf("leaf").Prefetched) == 1 }, "the leaf stages it")
 	require.EqualValues(t, len(commit.Chunks), leaf.store.Stats().Chunks)
 }

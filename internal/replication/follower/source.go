@@ -1,4 +1,4 @@
-// Package follower runs the protocol over real links: a Follower takes the log from upstream, a Feeder passes it on.
+// Package follower runs the protocol over real links: a Follower takes the log from upstream, Serve passes it on.
 package follower
 
 import (
@@ -9,7 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
-// Source is a feeding node's way to the leader: the primary group on a voter, the Follower on a relay.
+// Source is a distributor's way to the leader: the primary group on a voter, the Follower on a relay.
 type Source interface {
 	// Route returns the present route, and a channel that is closed when it changes.
 	Route() (protocol.Route, <-chan struct{})

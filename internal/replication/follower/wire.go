@@ -8,7 +8,7 @@ import (
 
 // followService is a link: protocol.Up messages go up, and the other kinds come down.
 var followService = peer.Service{
-	Name: "relaychain.follow.1", Servers: peer.Feeders, Callers: []status.Role{status.Relay, status.Replica},
+	Name: "relaychain.follow.1", Servers: peer.Distributors, Callers: []status.Role{status.Relay, status.Replica},
 	Refusals: []error{protocol.ErrForgotten},
 }
 
@@ -30,8 +30,8 @@ const maxHops = 32
 
 var (
 	joinMethod = peer.Method[upward[protocol.Join], uint64]{
-		Name: "relaychain.join.1", Servers: peer.Feeders, Callers: followService.Callers,
+		Name: "relaychain.join.1", Servers: peer.Distributors, Callers: followService.Callers,
 		Refusals: protocol.JoinRefusals,
 	}
-	clusterMethod = peer.Method[upward[struct{}], status.Cluster]{Name: "relaychain.cluster.1", Servers: peer.Feeders, Callers: followService.Callers}
+	clusterMethod = peer.Method[upward[struct{}], status.Cluster]{Name: "relaychain.cluster.1", Servers: peer.Distributors, Callers: followService.Callers}
 )

@@ -20,7 +20,7 @@ import (
 
 var (
 	errNoName = errors.New("no name given")
-	greet     = peer.Method[string, string]{Name: "test.greet.1", Servers: peer.Feeders, Callers: peer.Feeders, Refusals: []error{errNoName}}
+	greet     = peer.Method[string, string]{Name: "test.greet.1", Servers: peer.Distributors, Callers: peer.Distributors, Refusals: []error{errNoName}}
 	echo      = peer.Service{Name: "test.echo.1", Servers: peer.Everyone, Callers: peer.Everyone}
 )
 
@@ -52,7 +52,7 @@ func TestCallCarriesIdentityAndErrors(t *testing.T) {
 	require.Equal(t, "r greets you", reply)
 	_, err = greet.Call(t.Context(), relay, address, "")
 	require.ErrorIs(t, err, errNoName)
-	_, err = relay.Dial(t.Context(), address, peer.Service{Name: "test.greet.2", Servers: peer.Feeders})
+	_, err = relay.Dial(t.Context(), address, peer.Service{Name: "test.greet.2", Servers: peer.Distributors})
 	require.ErrorContains(t, err, "test.greet.2")
 }
 

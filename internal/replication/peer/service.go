@@ -23,10 +23,10 @@ type Service struct {
 
 // Sets of roles for a Service.
 var (
-	Voters   = []status.Role{status.Primary}
-	Feeders  = []status.Role{status.Primary, status.Relay}
-	Replicas = []status.Role{status.Replica}
-	Everyone = []status.Role{status.Primary, status.Relay, status.Replica}
+	Voters       = []status.Role{status.Primary}
+	Distributors = []status.Role{status.Primary, status.Relay}
+	Replicas     = []status.Role{status.Replica}
+	Everyone     = []status.Role{status.Primary, status.Relay, status.Replica}
 )
 
 // RemoteError is the error with which a peer's handler ended.

@@ -33,18 +33,18 @@ func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {
 	for name, c := range map[string]struct {
 		position, floor reflog.Position
 		// Each relay is empty until its own copy ends.
-		preferredAt, spareAt time.Duration
-		from                 string
-		at                   time.Duration
+		preferredAt, standbyAt time.Duration
+		from                   string
+		at                     time.Duration
 	}{
-		"the spare is empty":                {spareAt: never, from: "preferred"},
-		"the preferred is later":            {preferredAt: 3 * time.Second, from: "spare"},
-		"both are empty at first":           {preferredAt: 3 * time.Second, spareAt: 5 * time.Second, from: "preferred", at: 3 * time.Second},
-		"a resync, and the spare is empty":  {position: 5, floor: 50, spareAt: never, from: "preferred"},
-		"a resync, and only a spare has it": {position: 5, floor: 50, preferredAt: never, from: "spare"},
+		"the standby is empty":                {standbyAt: never, from: "preferred"},
+		"the preferred is later":              {preferredAt: 3 * time.Second, from: "standby"},
+		"both are empty at first":             {preferredAt: 3 * time.Second, standbyAt: 5 * time.Second, from: "preferred", at: 3 * time.Second},
+		"a resync, and the standby is empty":  {position: 5, floor: 50, standbyAt: never, from: "preferred"},
+		"a resync, and only a standby has it": {position: 5, floor: 50, preferredAt: never, from: "standby"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			host, relays := &idleHost{}, []string{"preferred", "spare"}
+			host, relays := &idleHost{}, []string{"preferred", "standby"}
 			host.head.Position = c.position
 			f := NewFollower(0, Config{
 				Self: status.Self{Name: "replica", Role: status.Replica}, Settings: Settings{Upstreams: relays, MaxStaleness: time.Minute},
@@ -53,7 +53,7 @@ func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {
 				f.Connected(0, relay, relay)
 			}
 			for now := time.Duration(0); now < time.Minute; now += TickInterval {
-				for i, readyAt := range []time.Duration{c.preferredAt, c.spareAt} {
+				for i, readyAt := range []time.Duration{c.preferredAt, c.standbyAt} {
 					offer := Offer{Sequence: 1 + uint64(now), Route: Route{Path: []string{"primary", relays[i]}, Rules: Rules{Version: 1, Floor: c.floor}}}
 					if now >= readyAt {
 						offer.Head.Position, offer.Oldest = head, head

@@ -9,8 +9,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// With discover, a follower dials feeders that it does not list, a few at a time, and measures them. It keeps one for
-// either of two reasons. A short cut is a feed that is quicker than the listed ones, or that they are too few to
+// With discover, a follower dials distributors that it does not list, a few at a time, and measures them. It keeps one
+// for either of two reasons. A short cut is a feed that is quicker than the listed ones, or that they are too few to
 // supply. A borrowed upstream is the parent, for as long as no listed one is sound.
 const (
 	// unlinkedAfter lets a link that was reset, or a node that has just started, connect before the node borrows.
@@ -20,37 +20,37 @@ const (
 	troubledAfter = 7 * TickInterval
 	// A replica leaves the voters alone, unless the relays have been no use for votersAfter.
 	votersAfter = 500 * time.Millisecond
-	// maxOnTrial bounds the feeders that are tried at once. Each has trialFor to become a feed or the parent.
+	// maxOnTrial bounds the distributors that are tried at once. Each has trialFor to become a feed or the parent.
 	maxOnTrial = 6
 	trialFor   = 4 * time.Second
-	// A feeder that was let go is not dialled within restFor, however great the need.
+	// A distributor that was let go is not dialled within restFor, however great the need.
 	restFor = 4 * time.Second
-	// surveyInterval is how often each feeder is measured again. One that was not sound is tried sooner.
+	// surveyInterval is how often each distributor is measured again. One that was not sound is tried sooner.
 	surveyInterval = 20 * time.Minute
 )
 
-// Feeder is a voter or a relay, which any follower may use.
-type Feeder struct {
+// Distributor is a voter or a relay, which any follower may use.
+type Distributor struct {
 	Name, Address string
 	Role          status.Role
 }
 
 type discovery struct {
-	// feeders is the latest list from the leader.
-	feeders []Feeder
+	// distributors is the latest list from the leader.
+	distributors []Distributor
 	// listedSoundAt is when a listed upstream was last sound, and anySoundAt when any was.
 	listedSoundAt, anySoundAt time.Duration
 	// borrowing says that the listed upstreams have been unsound for too long.
 	borrowing bool
-	// known has the feeders that were ever dialled, by address.
+	// known has the distributors that were ever dialled, by address.
 	known map[string]*discovered
 }
 
-// discovered is what a follower knows of a feeder that it does not list. It outlasts links.
+// discovered is what a follower knows of a distributor that it does not list. It outlasts links.
 type discovered struct {
 	isVoter bool
 	lot     uint64
-	// usedAt is when the feeder was last dialled, a feed or the parent.
+	// usedAt is when the distributor was last dialled, a feed or the parent.
 	usedAt time.Duration
 	// The rest describes its last trial.
 	roundTrip time.Duration
@@ -100,7 +100,7 @@ func (f *Follower) patience() time.Duration {
 	return patience
 }
 
-// discover lets go of the feeders that are of no use, and dials others.
+// discover lets go of the distributors that are of no use, and dials others.
 func (f *Follower) discover() {
 	onTrial, listedSound := 0, 0
 	f.upstreams = slices.DeleteFunc(f.upstreams, func(u *upstream) bool {
@@ -139,21 +139,21 @@ func (f *Follower) discover() {
 	}
 }
 
-// dial adds up to count feeders that are due to the upstreams, those known to be near first.
+// dial adds up to count distributors that are due to the upstreams, those known to be near first.
 func (f *Follower) dial(count int, votersToo bool, due func(*discovered) bool) {
 	self := f.config.Self.Name
 	var candidates []*upstream
-	for _, feeder := range f.discovery.feeders {
-		d, isVoter := f.discovery.known[feeder.Address], feeder.Role == status.Primary
-		linked := func(u *upstream) bool { return u.name == feeder.Name || u.address == feeder.Address }
+	for _, distributor := range f.discovery.distributors {
+		d, isVoter := f.discovery.known[distributor.Address], distributor.Role == status.Primary
+		linked := func(u *upstream) bool { return u.name == distributor.Name || u.address == distributor.Address }
 		if count <= 0 || isVoter && !votersToo || d != nil && (f.now-d.usedAt < trialFor+restFor || !due(d)) ||
-			feeder.Name == self || f.rules.Forgets(feeder.Name) || slices.ContainsFunc(f.upstreams, linked) {
+			distributor.Name == self || f.rules.Forgets(distributor.Name) || slices.ContainsFunc(f.upstreams, linked) {
 			continue
 		}
 		if d == nil {
-			d = &discovered{isVoter: isVoter, lot: lot(self, feeder.Name), roundTrip: unmeasured}
+			d = &discovered{isVoter: isVoter, lot: lot(self, distributor.Name), roundTrip: unmeasured}
 		}
-		candidates = append(candidates, &upstream{address: feeder.Address, name: feeder.Name, downAt: f.now, found: d})
+		candidates = append(candidates, &upstream{address: distributor.Address, name: distributor.Name, downAt: f.now, found: d})
 	}
 	slices.SortFunc(candidates, func(a, b *upstream) int {
 		return cmp.Or(
@@ -166,8 +166,8 @@ func (f *Follower) dial(count int, votersToo bool, due func(*discovered) bool) {
 	}
 }
 
-// compareDiscovered orders two feeders that the node does not list. Chunks and proofs come from the parent, so nearness
-// counts most. Of the near ones, those that get changes first are better.
+// compareDiscovered orders two distributors that the node does not list. Chunks and proofs come from the parent, so
+// nearness counts most. Of the near ones, those that get changes first are better.
 func (f *Follower) compareDiscovered(a, b *upstream) int {
 	if a.listed() || b.listed() {
 		return 0
@@ -186,10 +186,10 @@ func (f *Follower) compareRoles(a, b *upstream) int {
 	return falseFirst(!f.isRelay() && a.found.isVoter, !f.isRelay() && b.found.isVoter)
 }
 
-// lot orders equally good feeders differently for each follower, so that the followers spread out.
-func lot(follower, feeder string) uint64 {
+// lot orders equally good distributors differently for each follower, so that the followers spread out.
+func lot(follower, distributor string) uint64 {
 	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(follower + "\x00" + feeder))
+	_, _ = hash.Write([]byte(follower + "\x00" + distributor))
 	// FNV leaves the last byte in the low bits, so they are mixed upwards.
 	const golden = 0x9e3779b97f4a7c15
 	sum := hash.Sum64() * golden

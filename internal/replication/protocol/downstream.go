@@ -47,8 +47,8 @@ type Downstream struct {
 	offers       uint64
 	// echo is the latest probe, which came at echoAt.
 	echo, echoAt time.Duration
-	// feeders is the last list that the follower was sent.
-	feeders []Feeder
+	// distributors is the last list that the follower was sent.
+	distributors []Distributor
 }
 
 // Receive takes the follower's subscription and probe from m. It refuses a replica that reports for another node,
@@ -107,10 +107,10 @@ func (d *Downstream) Sent(after, last reflog.Position) {
 // Offer makes the next heartbeat. now must be positive.
 func (d *Downstream) Offer(now time.Duration, log Log, route Route) Offer {
 	d.offers++
-	if slices.Equal(route.Feeders, d.feeders) {
-		route.Feeders = nil
+	if slices.Equal(route.Distributors, d.distributors) {
+		route.Distributors = nil
 	} else {
-		d.feeders = route.Feeders
+		d.distributors = route.Distributors
 	}
 	return Offer{
 		Sequence: d.offers, At: now, Echo: d.echo, EchoHeld: now - d.echoAt,

@@ -68,8 +68,8 @@ func (f *Follower) quickestDelay() time.Duration {
 
 func (f *Follower) chooseFeeds() {
 	candidates := slices.DeleteFunc(slices.Clone(f.upstreams), func(u *upstream) bool {
-		sparedVoter := !f.isRelay() && !u.listed() && u.found.isVoter
-		return u == f.parent.upstream || sparedVoter || !f.isSound(u) || f.useOf(u) != forEverything
+		avoidedVoter := !f.isRelay() && !u.listed() && u.found.isVoter
+		return u == f.parent.upstream || avoidedVoter || !f.isSound(u) || f.useOf(u) != forEverything
 	})
 	var chosen []*upstream
 	for room := f.wantedFeeds() - 1; room > 0 && len(candidates) > 0; room-- {

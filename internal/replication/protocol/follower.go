@@ -36,8 +36,8 @@ type Config struct {
 	Instance uint64
 	Place    string
 	Settings Settings
-	// Feeders is the last list that an earlier process had.
-	Feeders []Feeder
+	// Distributors is the last list that an earlier process had.
+	Distributors []Distributor
 }
 
 // Settings are what an operator may change while a follower runs.
@@ -88,7 +88,7 @@ type Follower struct {
 // NewFollower returns a follower with no link up. The caller has locked the data directory, and its clock is the machine's uptime.
 func NewFollower(now time.Duration, config Config, host Host) *Follower {
 	f := &Follower{config: config, host: host, began: now}
-	f.discovery = discovery{feeders: config.Feeders, listedSoundAt: now, anySoundAt: now, known: map[string]*discovered{}}
+	f.discovery = discovery{distributors: config.Distributors, listedSoundAt: now, anySoundAt: now, known: map[string]*discovered{}}
 	f.Reconfigure(now, config.Settings)
 	return f
 }
@@ -223,12 +223,12 @@ func (f *Follower) Applied(now time.Duration) bool {
 
 // Route is what this node passes down. Its path is empty unless the node could pass requests up.
 func (f *Follower) Route() Route {
-	route := Route{Writers: f.writers, Rules: f.rules, Feeders: f.discovery.feeders, Lagging: f.isLagging()}
+	route := Route{Writers: f.writers, Rules: f.rules, Distributors: f.discovery.distributors, Lagging: f.isLagging()}
 	if u := f.wayUp(); u != nil && f.mayCopy() {
 		route.Path = append(slices.Clip(u.offer.Route.Path), f.config.Self.Name)
 		route.Borrowed, route.Lost = !u.listed() || u.offer.Route.Borrowed, u.offer.Route.Lost
 		route.Delay = f.quickestDelay()
-		route.Claims, route.Staging = u.offer.Route.Claims, u.offer.Route.Staging
+		route.NameConflicts, route.Announced = u.offer.Route.NameConflicts, u.offer.Route.Announced
 	} else {
 		route.Forked = f.forkedRelay()
 	}
@@ -290,8 +290,8 @@ func (f *Follower) decide() {
 	if u := f.parent.upstream; u != nil && u.offer.Route.Writers != "" {
 		f.writers = u.offer.Route.Writers
 	}
-	if u := f.wayUp(); u != nil && u.offer.Route.Feeders != nil {
-		f.discovery.feeders = u.offer.Route.Feeders
+	if u := f.wayUp(); u != nil && u.offer.Route.Distributors != nil {
+		f.discovery.distributors = u.offer.Route.Distributors
 	}
 	f.startJobs()
 	f.subscribe()
@@ -304,7 +304,7 @@ func (f *Follower) learn(route Route) {
 	if route.Rules.Newer(f.rules) {
 		f.rules = route.Rules
 	}
-	if f.start != 0 && slices.Contains(route.Claims.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
+	if f.start != 0 && slices.Contains(route.NameConflicts.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
 		f.start = 0 // the next join tells a live twin from a dead predecessor whose own join came late
 	}
 	if f.rules.Forgets(f.config.Self.Name) {

@@ -77,7 +77,7 @@ func (f *Follower) startJob(kind JobKind, u *upstream) {
 		Kind: kind, Address: u.address, Floor: f.rules.Floor, From: head.Position,
 		Join: Join{
 			Name: self.Name, Role: self.Role, Instance: f.config.Instance, Place: f.config.Place, Began: f.began,
-			Refused: f.refusal != nil && f.refusal.Kind == status.Duplicate, Shown: head.Mark, Seal: head.Seal,
+			Refused: f.refusal != nil && f.refusal.Kind == status.Duplicate, Shown: head.Mark, MAC: head.MAC,
 		},
 	})
 }

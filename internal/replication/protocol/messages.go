@@ -24,11 +24,11 @@ type Route struct {
 	// Path runs from a primary down to the sender. It is empty while the sender has no way to a leader.
 	Path []string
 	// Writers says where SQL writes go, for error messages.
-	Writers string
-	Rules   Rules
-	Claims  Claims
-	// Feeders lists the voters and then the relays, in order of name. An offer has it only if it has changed.
-	Feeders []Feeder `cbor:",omitempty"`
+	Writers       string
+	Rules         Rules
+	NameConflicts NameConflicts `cbor:"Claims"`
+	// Distributors lists the voters and then the relays, in order of name. An offer has it only if it has changed.
+	Distributors []Distributor `cbor:"Feeders,omitempty"`
 	// Lagging says that changes reach the sender late.
 	Lagging bool `cbor:",omitempty"`
 	// Delay estimates how long a small entry takes from a voter to the sender, by its quickest feed.
@@ -42,12 +42,13 @@ type Route struct {
 	Borrowed bool `cbor:",omitempty"`
 	// Forked names a relay that has stopped at a fork, if that leaves the sender without a Path.
 	Forked string `cbor:",omitempty"`
-	// Staging lists the shipments that wait for their entries, oldest first.
-	Staging []bundle.Notice
+	// Announced lists the shipments that wait for their entries, oldest first.
+	Announced []bundle.Notice `cbor:"Staging"`
 }
 
-// Claims is what the leader has to tell about names that more than one process has used lately. Both lists are in order.
-type Claims struct {
+// NameConflicts is what the leader has to tell about names that more than one process has used lately. Both lists are
+// in order.
+type NameConflicts struct {
 	// Superseded still report, although a later start has taken their name.
 	Superseded []Process `cbor:",omitempty"`
 	// Rivals were refused a name. The process that has it repeats this in its reports, which no dead one can.
@@ -55,7 +56,7 @@ type Claims struct {
 }
 
 // Equal reports whether c says the same as other.
-func (c Claims) Equal(other Claims) bool {
+func (c NameConflicts) Equal(other NameConflicts) bool {
 	return slices.Equal(c.Superseded, other.Superseded) && slices.Equal(c.Rivals, other.Rivals)
 }
 
@@ -104,9 +105,9 @@ type Join struct {
 	Began time.Duration
 	// Refused says that the process has had ErrDuplicate, and so has outlived the proof that it has a live twin.
 	Refused bool
-	// Shown and its Seal let a primary that was restored from a backup find out before it answers.
+	// Shown and its MAC let a primary that was restored from a backup find out before it answers.
 	Shown reflog.Mark
-	Seal  reflog.Seal
+	MAC   reflog.MAC `cbor:"Seal"`
 }
 
 // Reasons for which a Join is refused.
@@ -126,14 +127,14 @@ type Report struct {
 	Counter uint64
 	// Durable is the node's progress, or an earlier position whose chunks it may yet ask for. The log above it must be kept.
 	Durable reflog.Position
-	// Shown is the node's head. A leader of the same epoch that has no such entry is contradicted, if the Seal is right.
+	// Shown is the node's head. A leader of the same epoch that has no such entry is contradicted, if the MAC is right.
 	Shown reflog.Mark
-	Seal  reflog.Seal
+	MAC   reflog.MAC `cbor:"Seal"`
 	// Copied counts the bytes of bulk copies since Durable last changed. Getting further than before restarts the hold.
 	Copied uint64
-	// Staged lists the IDs in Route.Staging that the node does not wait for.
-	Staged []uint64
-	// Rivals lists the instances that Route.Claims has under this node's name.
+	// Prefetched lists the IDs in Route.Announced that the node does not wait for.
+	Prefetched []uint64 `cbor:"Staged"`
+	// Rivals lists the instances that Route.NameConflicts has under this node's name.
 	Rivals []uint64 `cbor:",omitempty"`
 	// Leaving marks the last report of a process that is stopping, so that its successor need not wait.
 	Leaving bool

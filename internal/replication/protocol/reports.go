@@ -18,9 +18,9 @@ const (
 )
 
 type reports struct {
-	counter uint64
-	due     time.Duration
-	staged  []uint64
+	counter    uint64
+	due        time.Duration
+	prefetched []uint64
 	// durable is the position last reported, and copiedBefore what the host had copied when that was new.
 	durable      reflog.Position
 	copiedBefore uint64
@@ -34,17 +34,17 @@ type reports struct {
 func (f *Follower) Relay(below []Report) {
 	room := maxWaitingReports - len(f.reports.waiting)
 	f.reports.waiting = append(f.reports.waiting, below[:min(len(below), room)]...)
-	if slices.ContainsFunc(below, func(r Report) bool { return len(r.Staged) > 0 }) {
+	if slices.ContainsFunc(below, func(r Report) bool { return len(r.Prefetched) > 0 }) {
 		f.reports.flush = true
 		f.report()
 	}
 }
 
-// Staged says which of the listed shipments the node has, or has no use for.
-func (f *Follower) Staged(now time.Duration, ids []uint64) {
-	if !slices.Equal(ids, f.reports.staged) {
+// Prefetched says which of the listed shipments the node has, or has no use for.
+func (f *Follower) Prefetched(now time.Duration, ids []uint64) {
+	if !slices.Equal(ids, f.reports.prefetched) {
 		defer f.step(now)()
-		if f.reports.staged = ids; len(ids) > 0 {
+		if f.reports.prefetched = ids; len(ids) > 0 {
 			f.reports.due = now
 		}
 	}
@@ -105,10 +105,10 @@ func (f *Follower) ownReport(via *upstream) Report {
 	head := f.host.Head()
 	report := Report{
 		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: state.counter,
-		Durable: state.durable, Shown: head.Mark, Seal: head.Seal, Copied: copied - state.copiedBefore,
-		Staged: state.staged, Status: f.Status(f.now),
+		Durable: state.durable, Shown: head.Mark, MAC: head.MAC, Copied: copied - state.copiedBefore,
+		Prefetched: state.prefetched, Status: f.Status(f.now),
 	}
-	for _, rival := range via.offer.Route.Claims.Rivals {
+	for _, rival := range via.offer.Route.NameConflicts.Rivals {
 		if rival.Name == report.Name && len(report.Rivals) < maxRivals {
 			report.Rivals = append(report.Rivals, rival.Instance)
 		}
@@ -124,7 +124,7 @@ func (f *Follower) ownReport(via *upstream) Report {
 func (r *Report) size() int {
 	const fixed, perItem = 768, 80
 	node := &r.Status
-	size := fixed + perItem*(len(r.Staged)+len(r.Rivals)+len(node.Upstreams)+len(node.Problems)) +
+	size := fixed + perItem*(len(r.Prefetched)+len(r.Rivals)+len(node.Upstreams)+len(node.Problems)) +
 		len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) + len(node.Peer) + len(node.SQL) + len(node.HTTP) + len(node.State)
 	for _, u := range node.Upstreams {
 		size += len(u.Address) + len(u.Name)

@@ -89,8 +89,8 @@ func (u *upstream) routed(now time.Duration) bool {
 // hear takes an offer, which came while this node was at position.
 func (u *upstream) hear(now time.Duration, offer Offer, self string, position reflog.Position) {
 	u.measure(now, offer)
-	if offer.Route.Feeders == nil {
-		offer.Route.Feeders = u.offer.Route.Feeders
+	if offer.Route.Distributors == nil {
+		offer.Route.Distributors = u.offer.Route.Distributors
 	}
 	if offer.Route.Lost != u.offer.Route.Lost {
 		u.lostAt = now

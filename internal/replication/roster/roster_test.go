@@ -160,12 +160,12 @@ func TestAJoinPinsTheFloorUntilTheNewProcessReports(t *testing.T) {
 	l.hear(protocol.Report{Process: slow, Durable: 50})
 	l.pass(1)
 	require.EqualValues(t, 10, l.Rules.Floor)
-	require.Equal(t, []protocol.Process{old}, l.tracker.Claims(l.now).Superseded)
+	require.Equal(t, []protocol.Process{old}, l.tracker.NameConflicts(l.now).Superseded)
 	require.Empty(t, l.tracker.Duplicates(l.now), "one late report is no second process")
 	l.hear(protocol.Report{Process: restored, Durable: 30})
 	l.pass(5)
 	require.EqualValues(t, 30, l.Rules.Floor)
-	require.Empty(t, l.tracker.Claims(l.now).Superseded)
+	require.Empty(t, l.tracker.NameConflicts(l.now).Superseded)
 }
 
 func TestASecondLiveProcessIsRefused(t *testing.T) {
@@ -178,7 +178,7 @@ func TestASecondLiveProcessIsRefused(t *testing.T) {
 		l.pass(1)
 		l.hear(protocol.Report{Process: first})
 	}
-	require.Equal(t, []protocol.Rival{{Name: "r1", Instance: 2}}, l.tracker.Claims(l.now).Rivals)
+	require.Equal(t, []protocol.Rival{{Name: "r1", Instance: 2}}, l.tracker.NameConflicts(l.now).Rivals)
 	l.hear(protocol.Report{Process: first, Rivals: []uint64{2}})
 	_, err := l.admit(twin)
 	require.ErrorIs(t, err, protocol.ErrDuplicate)
@@ -208,7 +208,7 @@ func TestALateJoinDoesNotTakeTheNameFromItsSuccessor(t *testing.T) {
 		_, err = l.admit(late)
 		require.ErrorIs(t, err, protocol.ErrTaken)
 		l.hear(protocol.Report{Process: live})
-		require.Empty(t, l.tracker.Claims(l.now).Superseded)
+		require.Empty(t, l.tracker.NameConflicts(l.now).Superseded)
 		l.tracker = NewTracker(l.now)
 	}
 	l.pass(3)
@@ -222,7 +222,7 @@ func TestAFalseStartNumberDoesNotKeepAMemberFromItsName(t *testing.T) {
 		l.hear(protocol.Report{Process: protocol.Process{Name: "r1", Start: start}})
 		l.pass(4)
 		l.hear(protocol.Report{Process: l.mustJoin(t, "r1", uint64(i+1))})
-		require.Empty(t, l.tracker.Claims(l.now).Superseded)
+		require.Empty(t, l.tracker.NameConflicts(l.now).Superseded)
 	}
 }
 

@@ -36,7 +36,7 @@ func (t *Tracker) heardAt(name string) time.Duration {
 	if last, ok := t.lastReport(name); ok {
 		at = last.at
 	}
-	if join, ok := t.claims[name]; ok {
+	if join, ok := t.admissions[name]; ok {
 		at = max(at, join.at)
 	}
 	return at
@@ -60,7 +60,7 @@ func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.
 			departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
 		}
 	}
-	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(t.latest)), maps.Keys(t.claims)) {
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(t.latest)), maps.Keys(t.admissions)) {
 		if _, member := r.Member(name); member || !t.gone(name, now) {
 			continue
 		}

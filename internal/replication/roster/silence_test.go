@@ -41,7 +41,7 @@ func TestTransientMembersLeaveNoTraceAndHoldNoFloor(t *testing.T) {
 	require.EqualValues(t, 9, l.Rules.Floor)
 	require.Equal(t, 25, l.tracker.Lost())
 	require.Len(t, l.tracker.latest, 1)
-	require.Len(t, l.tracker.claims, 1)
+	require.Len(t, l.tracker.admissions, 1)
 }
 
 func TestATransientMemberThatLivesStays(t *testing.T) {

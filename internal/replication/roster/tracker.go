@@ -23,9 +23,9 @@ type Tracker struct {
 	// lost counts the transient members that went without a last report.
 	lost int
 	// inherited is what the previous leader had last heard of the members that were silent then.
-	inherited map[string]heard
-	latest    map[string]heard
-	claims    map[string]claim
+	inherited  map[string]heard
+	latest     map[string]heard
+	admissions map[string]admission
 	// superseded has the latest reports of processes that have lost their name, and rivals the latest
 	// refusals of Joins.
 	// twins has those of rivals that know their name to be another live process's.
@@ -57,8 +57,8 @@ type heard struct {
 	at time.Duration
 }
 
-// claim is an admitted Join, which may not be in the roster yet.
-type claim struct {
+// admission is an admitted Join, which may not be in the roster yet.
+type admission struct {
 	instance uint64
 	place    string
 	began    time.Duration
@@ -69,7 +69,7 @@ type claim struct {
 func NewTracker(now time.Duration) *Tracker {
 	return &Tracker{
 		since: now, counted: now, listening: now,
-		inherited: map[string]heard{}, latest: map[string]heard{}, claims: map[string]claim{},
+		inherited: map[string]heard{}, latest: map[string]heard{}, admissions: map[string]admission{},
 		superseded: recent[protocol.Process]{}, rivals: recent[protocol.Rival]{}, twins: recent[string]{},
 	}
 }
@@ -99,18 +99,18 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 		return fmt.Errorf("%s: %w", join.Name, protocol.ErrForgotten)
 	}
 	member, joined := r.Member(join.Name)
-	holder, claimed := t.claims[join.Name]
-	if !claimed {
-		holder = claim{instance: member.Instance, place: member.Place, began: member.Began}
+	holder, admitted := t.admissions[join.Name]
+	if !admitted {
+		holder = admission{instance: member.Instance, place: member.Place, began: member.Began}
 	}
 	last, reported := t.latest[join.Name]
-	// A report from before the latest claim is from a process that has lost the name.
-	reported = reported && last.Start >= member.Start && (!claimed || last.at > holder.at)
+	// A report from before the latest admission is from a process that has lost the name.
+	reported = reported && last.Start >= member.Start && (!admitted || last.at > holder.at)
 	switch {
 	case holder.instance == join.Instance ||
 		holder.place == join.Place && join.Place != "" && holder.began <= join.Began:
 	case reported && !last.Leaving && now-last.at < protocol.Silence,
-		!reported && claimed && now-holder.at < protocol.Silence:
+		!reported && admitted && now-holder.at < protocol.Silence:
 		t.rivals.see(protocol.Rival{Name: join.Name, Instance: join.Instance}, now)
 		// No length of time shows that a process is alive, as its reports may be late by any.
 		if !reported || !slices.Contains(last.Rivals, join.Instance) {
@@ -126,8 +126,8 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	if holder.instance != join.Instance {
 		delete(t.twins, join.Name)
 	}
-	if claimed || len(t.claims) < MaxMembers {
-		t.claims[join.Name] = claim{instance: join.Instance, place: join.Place, began: join.Began, at: now}
+	if admitted || len(t.admissions) < MaxMembers {
+		t.admissions[join.Name] = admission{instance: join.Instance, place: join.Place, began: join.Began, at: now}
 	}
 	return nil
 }
@@ -159,16 +159,16 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 // Drop forgets what was heard from a follower, which Progress would otherwise enrol again.
 func (t *Tracker) Drop(name string) {
 	delete(t.latest, name)
-	delete(t.claims, name)
+	delete(t.admissions, name)
 	delete(t.inherited, name)
 }
 
 // Resume leaves out the time since Progress. Call it once that command is applied, since what it samples is that late.
 func (t *Tracker) Resume(now time.Duration) { t.counted = now }
 
-// Claims is for the routes.
-func (t *Tracker) Claims(now time.Duration) protocol.Claims {
-	return protocol.Claims{
+// NameConflicts is for the routes.
+func (t *Tracker) NameConflicts(now time.Duration) protocol.NameConflicts {
+	return protocol.NameConflicts{
 		Superseded: t.superseded.since(now-protocol.Silence, func(a, b protocol.Process) int {
 			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start))
 		}),
@@ -186,14 +186,14 @@ func (t *Tracker) Duplicates(now time.Duration) []string {
 	return t.twins.since(now-twinsShownFor, cmp.Compare[string])
 }
 
-// Staged counts the followers that are live and serving, and those of them that have copied a big commit.
-func (t *Tracker) Staged(id uint64, now time.Duration) (have, live int) {
+// Prefetched counts the followers that are live and serving, and those of them that have copied a big commit.
+func (t *Tracker) Prefetched(id uint64, now time.Duration) (have, live int) {
 	for _, last := range t.latest {
 		if last.Leaving || now-last.at >= protocol.Silence || last.Status.State != status.Ready {
 			continue
 		}
 		live++
-		if slices.Contains(last.Staged, id) {
+		if slices.Contains(last.Prefetched, id) {
 			have++
 		}
 	}
@@ -201,10 +201,10 @@ func (t *Tracker) Staged(id uint64, now time.Duration) (have, live int) {
 }
 
 // Relays lists those that have reported in this term, in no order. It returns false until all have had time to.
-func (t *Tracker) Relays(now time.Duration) (relays []protocol.Feeder, known bool) {
+func (t *Tracker) Relays(now time.Duration) (relays []protocol.Distributor, known bool) {
 	for name, last := range t.latest {
 		if last.Status.Role == status.Relay && last.Status.Peer != "" {
-			relays = append(relays, protocol.Feeder{Name: name, Address: last.Status.Peer, Role: status.Relay})
+			relays = append(relays, protocol.Distributor{Name: name, Address: last.Status.Peer, Role: status.Relay})
 		}
 	}
 	return relays, now-t.since >= protocol.Silence

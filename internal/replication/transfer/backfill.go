@@ -18,7 +18,7 @@ import (
 // Going down, each entry is vouched for by the hash in the one after it.
 type backfillRequest struct {
 	Floor, Last reflog.Position
-	WithCargo   bool
+	WithBundle  bool `cbor:"WithCargo"`
 }
 
 const (
@@ -43,8 +43,8 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 			return err
 		}
 		for _, record := range slices.Backward(records) {
-			if !request.WithCargo {
-				record.Cargo = nil
+			if !request.WithBundle {
+				record.Bundle = nil
 			}
 			if err := QueueRecord(conn, kindData, record); err != nil {
 				return err
@@ -84,7 +84,7 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 		return err
 	}
 	defer conn.Close()
-	request := backfillRequest{Floor: floor, Last: x.store.Oldest(), WithCargo: x.role() != status.Replica}
+	request := backfillRequest{Floor: floor, Last: x.store.Oldest(), WithBundle: x.role() != status.Replica}
 	if err := peer.SendValue(conn, kindRequest, request); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference) {
 		return !present
 	})
 	d := &deferred{
-		position: record.Entry.Position, bundle: record.Cargo, shipments: shipments,
+		position: record.Entry.Position, bundle: record.Bundle, shipments: shipments,
 		notice: bundle.NoticeOf(bundle.Reference{}, record.Entry), replayed: make(chan struct{}),
 	}
 	b := &x.backlog
@@ -122,7 +122,7 @@ func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 // applyBundle stores the chunks of a small commit as the log would have, so its edits stay deltas. It returns the
 // first.
 func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.Addr, err error) {
-	bases := x.store.Borrow()
+	bases := x.store.NewScratchReader()
 	defer bases.Release()
 	contents, err := x.Unpack(ctx, bases, packed)
 	if err != nil || len(contents.Chunks) == 0 {

@@ -204,11 +204,11 @@ func (f *flights) join(u urgency, addrs []chunk.Addr, wanted []int) (own []int, 
 			others = append(others, other)
 		}
 	}
-	claimed := slices.Clone(own)
+	taken := slices.Clone(own)
 	return own, others, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		for _, i := range claimed {
+		for _, i := range taken {
 			delete(table, addrs[i])
 		}
 		close(landed)

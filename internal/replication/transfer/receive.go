@@ -68,7 +68,7 @@ func (s *Shipment) redirect(address string) {
 }
 
 // download returns when the spool has ended, or with the reason to end it. It asks only the best source: two relays
-// that are each other's spare would otherwise wait for each other's copy for ever, once the origin's is gone.
+// that are each other's standby would otherwise wait for each other's copy for ever, once the origin's is gone.
 func (s *Shipment) download() error {
 	for progressAt := time.Now(); ; {
 		own, before := s.ownSource.Load(), s.spool.extent().size

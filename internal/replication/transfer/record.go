@@ -10,10 +10,10 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// QueueRecord queues a frame of the entry's length(4), the entry and its cargo: the bytes that the primary made.
+// QueueRecord queues a frame of the entry's length(4), the entry and its bundle: the bytes that the primary made.
 func QueueRecord(conn *peer.Conn, kind peer.Kind, record store.Record) error {
 	entry := record.Entry.Bytes()
-	return conn.Queue(kind, binary.LittleEndian.AppendUint32(nil, uint32(len(entry))), entry, record.Cargo)
+	return conn.Queue(kind, binary.LittleEndian.AppendUint32(nil, uint32(len(entry))), entry, record.Bundle)
 }
 
 // DecodeRecord reads the body of such a frame, and keeps it.
@@ -23,5 +23,5 @@ func DecodeRecord(body []byte) (store.Record, error) {
 	}
 	end := 4 + int(binary.LittleEndian.Uint32(body))
 	entry, err := reflog.Decode(body[4:end:end])
-	return store.Record{Entry: entry, Cargo: body[end:]}, err
+	return store.Record{Entry: entry, Bundle: body[end:]}, err
 }

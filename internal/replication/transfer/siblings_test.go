@@ -228,7 +228,7 @@ func TestASignatureHoldsOnlyForItsOwnPartAndOffset(t *testing.T) {
 	defer sp.close()
 	require.NoError(t, sp.add(secret, partKey, key))
 	offset := sp.size
-	require.NoError(t, sp.add(secret, partChunks, []byte("cargo")))
+	require.NoError(t, sp.add(secret, partChunks, []byte("bundle")))
 	p, err := sp.read(offset, nil)
 	require.NoError(t, err)
 

@@ -149,10 +149,10 @@ func FuzzDecodeRecord(f *testing.F) {
 	create := &reflog.Proposal{Database: "db", Scope: reflog.AnyDatabase, Updates: []reflog.Update{{Name: "b", Target: chunk.Addr{1}}}}
 	entry, err := reflog.Next(reflog.Head{}, reflogtest.Refs{}, create, time.Now())
 	require.NoError(f, err)
-	f.Add(append(append([]byte{byte(len(entry.Bytes())), 0, 0, 0}, entry.Bytes()...), "cargo"...))
+	f.Add(append(append([]byte{byte(len(entry.Bytes())), 0, 0, 0}, entry.Bytes()...), "bundle"...))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if record, err := transfer.DecodeRecord(body); err == nil {
-			require.Len(t, body, 4+len(record.Entry.Bytes())+len(record.Cargo))
+			require.Len(t, body, 4+len(record.Entry.Bytes())+len(record.Bundle))
 		}
 	})
 }

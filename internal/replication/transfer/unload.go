@@ -166,7 +166,7 @@ func (x *Exchange) unpackChunks(
 
 // unpackPart passes over a delta whose base is not here. What that leaves missing is loaded by hash.
 func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []byte, from *store.Spool, at int64) error {
-	bases := x.store.Borrow()
+	bases := x.store.NewScratchReader()
 	defer bases.Release()
 	contents, err := x.Unpack(ctx, bases, part)
 	if err != nil && !chunk.IsMissing(err) {

@@ -14,13 +14,13 @@ import (
 
 // The two services for chunks speak alike. They are two so that a query's chunks never queue behind bulk.
 var (
-	urgentService = peer.Service{Name: "relaychain.read.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	urgentService = peer.Service{Name: "relaychain.read.1", Servers: peer.Distributors, Callers: peer.Everyone}
 	bulkService   = peer.Service{Name: "relaychain.bulk.1", Servers: peer.Everyone, Callers: peer.Everyone}
 	// A replica serves bulk to its siblings under a name of its own, so that it is never taken for an upstream.
 	siblingService  = peer.Service{Name: "relaychain.sibling.1", Servers: peer.Replicas, Callers: peer.Replicas}
-	snapshotService = peer.Service{Name: "relaychain.snapshot.1", Servers: peer.Feeders, Callers: peer.Everyone}
-	copyService     = peer.Service{Name: "relaychain.copy.1", Servers: peer.Feeders, Callers: peer.Everyone}
-	backfillService = peer.Service{Name: "relaychain.backfill.1", Servers: peer.Feeders, Callers: peer.Everyone}
+	snapshotService = peer.Service{Name: "relaychain.snapshot.1", Servers: peer.Distributors, Callers: peer.Everyone}
+	copyService     = peer.Service{Name: "relaychain.copy.1", Servers: peer.Distributors, Callers: peer.Everyone}
+	backfillService = peer.Service{Name: "relaychain.backfill.1", Servers: peer.Distributors, Callers: peer.Everyone}
 )
 
 // carrier is the connection of a session: a plain one for urgent chunks, and a link of package bulk for the rest.
@@ -46,13 +46,13 @@ const (
 const (
 	// From the caller:
 	kindGet   peer.Kind = iota + 5 // request(8) unused(8) hops(1) address(20)...
-	kindWatch                      // a ledger.Selection as CBOR: push the new shipments that concern it
+	kindWatch                      // a reflog.Selection as CBOR: push the new shipments that concern it
 	kindWant                       // a want as CBOR
 	kindDrop                       // shipment(8): send no more of it
 	// From the server:
 	kindChunks // request(8), and for each chunk its index in the request, its length and its packed bytes
 	kindDone   // request(8) and an error's text. Without one, the chunks that were not sent exist nowhere above.
-	kindNotice // a cargo.Notice as CBOR, whose parts follow
+	kindNotice // a bundle.Notice as CBOR, whose parts follow
 	kindPart   // shipment(8) offset(8) part
 	kindGone   // shipment(8): the server cannot give the rest
 	// From either, with no body. A server answers it, and also sends it while it owes an answer.

@@ -36,7 +36,7 @@ func castOperandsToBytes(ctx *sql.Context, e sql.Expression) (sql.Expression, tr
 			// The planner would fold it into a constant, whose bytes are read as those of x'31' are.
 			operands[i], same = expression.NewConvert(operand, expression.ConvertToChar), transform.NewTree
 		}
-		if _, claim := sql.GetCoercibility(ctx, operand); claim == ofColumn && types.IsTextOnly(typ) &&
+		if _, strength := sql.GetCoercibility(ctx, operand); strength == ofColumn && types.IsTextOnly(typ) &&
 			(isLike || IsLenient(typ)) {
 			operands[i], same = expression.NewBinary(operand), transform.NewTree
 		}

@@ -68,7 +68,7 @@ func inherit(ctx *sql.Context, e sql.Expression, sources ...sql.Expression) (sql
 	if coercibility > ofColumn || collation == sql.Collation_binary {
 		return e, transform.SameTree, nil
 	}
-	if claimed, claim := sql.GetCoercibility(ctx, e); collation == typ.Collation() && collation == claimed && claim == coercibility {
+	if reported, strength := sql.GetCoercibility(ctx, e); collation == typ.Collation() && collation == reported && strength == coercibility {
 		return e, transform.SameTree, nil
 	}
 	return collated{e, withCollation(typ, collation), coercibility}, transform.NewTree, nil
@@ -79,8 +79,8 @@ func resolve(ctx *sql.Context, exprs ...sql.Expression) (collation sql.Collation
 	collation, coercibility = sql.Collation_binary, ofNull
 	for _, e := range exprs {
 		if isText(ctx, e) {
-			next, claim := sql.GetCoercibility(ctx, e)
-			collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, claim)
+			next, strength := sql.GetCoercibility(ctx, e)
+			collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, strength)
 		}
 	}
 	return collation, coercibility

@@ -385,20 +385,20 @@ func sharedCollation(ctx *sql.Context, parts []sql.Expression) (collation sql.Co
 	collation, coercibility = ctx.GetCollation(), ofNumber
 	for _, part := range parts {
 		typ := part.Type(ctx)
-		next, claim := sql.GetCoercibility(ctx, part)
+		next, strength := sql.GetCoercibility(ctx, part)
 		switch {
 		case coerce.IsBinary(typ):
-			return sql.Collation_binary, min(claim, ofLiteral)
+			return sql.Collation_binary, min(strength, ofLiteral)
 		case coerce.IsMember(typ):
-			next, claim = typ.(sql.TypeWithCollation).Collation(), ofColumn
+			next, strength = typ.(sql.TypeWithCollation).Collation(), ofColumn
 		case types.IsJSON(typ):
-			next, claim = sql.Collation_utf8mb4_bin, ofColumn
+			next, strength = sql.Collation_utf8mb4_bin, ofColumn
 		case !types.IsTextOnly(typ):
 			continue
 		case next == sql.Collation_binary:
-			next, claim = textCollation(typ), ofLiteral
+			next, strength = textCollation(typ), ofLiteral
 		}
-		collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, min(claim, ofLiteral))
+		collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, min(strength, ofLiteral))
 	}
 	return collation, min(coercibility, ofLiteral)
 }

@@ -84,7 +84,7 @@ func (c *call) conflicts() (*computedTable, error) {
 // conflictShape has a table's columns on each side of a merge.
 type conflictShape struct{ base, ours, theirs table.Columns }
 
-// findConflictShape also returns the table's name as stored. A side that lacks the table borrows another's columns.
+// findConflictShape also returns the table's name as stored. A side that lacks the table takes another's columns.
 func findConflictShape(ctx *sql.Context, p *vcs.Preview, name string) (string, conflictShape, error) {
 	sides, err := table.FindDiff(ctx, p.Store, p.Ours.Root, p.Theirs.Root, name)
 	if err != nil {

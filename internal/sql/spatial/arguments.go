@@ -22,10 +22,10 @@ type arguments struct {
 	scratch [2]geometry.Shape
 }
 
-var spareArguments = sync.Pool{New: func() any { return new(arguments) }}
+var argumentPool = sync.Pool{New: func() any { return new(arguments) }}
 
 func newArguments(ctx *sql.Context, c *call) *arguments {
-	a := spareArguments.Get().(*arguments)
+	a := argumentPool.Get().(*arguments)
 	a.ctx, a.call, a.values, a.err = ctx, c, a.values[:0], nil
 	return a
 }

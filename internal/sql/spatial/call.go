@@ -103,7 +103,7 @@ func (c *call) WithChildren(_ *sql.Context, args ...sql.Expression) (sql.Express
 
 func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	a := newArguments(ctx, c)
-	defer spareArguments.Put(a)
+	defer argumentPool.Put(a)
 	for _, arg := range c.args {
 		v, err := arg.Eval(ctx, row)
 		if err == nil {

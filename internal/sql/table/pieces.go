@@ -182,7 +182,7 @@ func (r *Rows) inScratch() (*Rows, *tree.Scratch) {
 		scratch tree.Scratch
 	}{rows: *r, storage: *r.storage}
 	own.storage.Source.Scratch = &own.scratch
-	own.rows.storage, own.rows.rowKey, own.rows.spare = &own.storage, nil, nil
+	own.rows.storage, own.rows.rowKey, own.rows.slab = &own.storage, nil, nil
 	return &own.rows, &own.scratch
 }
 

@@ -47,12 +47,12 @@ type Rows struct {
 	repeats uint64
 	rowKey  tuple.Tuple
 
-	// spare is room for the engine's rows, which a long read allocates several at a time.
-	spare     sql.Row
-	spareRows int
+	// slab is room for the engine's rows, which a long read allocates several at a time.
+	slab     sql.Row
+	slabRows int
 }
 
-const maxSpareRows = 16
+const maxSlabRows = 16
 
 type output struct {
 	codec layout.Codec
@@ -274,11 +274,11 @@ func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
 // decode gives the current row. Without a keeper, its texts share the memory of its leaf.
 func (r *Rows) decode(ctx *sql.Context, kept *keeper) (row sql.Row, err error) {
 	width := len(r.outputs)
-	if len(r.spare) < width || r.spare == nil {
-		r.spareRows = min(2*r.spareRows+1, maxSpareRows)
-		r.spare = make(sql.Row, r.spareRows*width)
+	if len(r.slab) < width || r.slab == nil {
+		r.slabRows = min(2*r.slabRows+1, maxSlabRows)
+		r.slab = make(sql.Row, r.slabRows*width)
 	}
-	row, r.spare = r.spare[:width:width], r.spare[width:]
+	row, r.slab = r.slab[:width:width], r.slab[width:]
 	for i := range row {
 		codec, field := &r.outputs[i].codec, r.Field(i)
 		if kept != nil && codec.Encoding.Width() == 0 {

@@ -61,7 +61,7 @@ func (c counters) raiseCeiling(ctx context.Context, table string, end, limit uin
 		if err != nil || ceiling >= end {
 			return err
 		}
-		headroom := min(maxHeadroom, (max(limit, end)-end)/spareShare, math.MaxUint64-end)
+		headroom := min(maxHeadroom, (max(limit, end)-end)/aheadShare, math.MaxUint64-end)
 		err = c.writeCeiling(ctx, table, old, strconv.FormatUint(end+headroom, 10))
 		if _, raced := errors.AsType[*reflog.ConflictError](err); !raced {
 			return err

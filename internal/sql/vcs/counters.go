@@ -20,10 +20,10 @@ import (
 // into one table at once would so spoil each other's ranges again and again. They draw from the leader's instead.
 
 const (
-	// maxSpare bounds the values that are reserved ahead, and so those that a restart leaves unused.
-	maxSpare = 1 << 14
-	// spareShare keeps a narrow column from being used up by such gaps.
-	spareShare = 64
+	// maxAhead bounds the values that are reserved ahead, and so those that a restart leaves unused.
+	maxAhead = 1 << 14
+	// aheadShare keeps a narrow column from being used up by such gaps.
+	aheadShare = 64
 	// maxSupplies bounds what a node remembers.
 	maxSupplies = 4096
 	// shortLog is the most entries of the log that are read without checking whether the branches are fewer.
@@ -172,9 +172,9 @@ func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error
 func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint64, error) {
 	s.reserved = make(chan struct{})
 	defer close(s.reserved)
-	spare := min(2*s.drawn, maxSpare, (max(want.Limit, s.next)-s.next)/spareShare)
+	ahead := min(2*s.drawn, maxAhead, (max(want.Limit, s.next)-s.next)/aheadShare)
 	reservation := repo.Reservation{
-		CounterName: c.name(want.Table), Era: s.era, AtLeast: s.next, Count: want.Count + spare, Seen: s.seen,
+		CounterName: c.name(want.Table), Era: s.era, AtLeast: s.next, Count: want.Count + ahead, Seen: s.seen,
 	}
 	s.drawn = 0
 	s.mu.Unlock()

@@ -37,7 +37,7 @@ func (t *Tx) resolveOutdated(ctx context.Context, view repo.Outdated, name Name)
 	if _, err := chunk.ParseAddr(base); err != nil {
 		return Revision{}, view.Reason
 	}
-	old := Tx{repo: t.repo, owner: t.owner, view: view.Old, rights: t.rights, borrowed: true}
+	old := Tx{repo: t.repo, owner: t.owner, view: view.Old, rights: t.rights, sharesView: true}
 	revision, err := old.Resolve(ctx, name)
 	if IsNotFound(err) || revision.Source.Exists() {
 		return Revision{}, view.Reason

@@ -53,7 +53,7 @@ func isProbing(ctx context.Context) bool { return ctx.Value(probingKey{}) != nil
 
 // readThrough lets a follower that has all its data read, for the rest of the transaction, what only upstreams keep.
 func (t *Tx) readThrough() {
-	if _, already := t.view.(repo.RemoteView); already || t.repo.caching == nil || t.borrowed {
+	if _, already := t.view.(repo.RemoteView); already || t.repo.caching == nil || t.sharesView {
 		return
 	}
 	whole := t.view

@@ -100,8 +100,8 @@ type Tx struct {
 	// clashed is the branch on which Commit met a clash.
 	clashed  reflog.LiveRef
 	finished bool
-	// borrowed marks a Tx that reads the view of another, and so must not replace it.
-	borrowed bool
+	// sharesView marks a Tx that reads the view of another, and so must not replace it.
+	sharesView bool
 }
 
 // Checkout is one revision of a database, as a transaction sees it.

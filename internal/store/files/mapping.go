@@ -32,7 +32,7 @@ func (f *File) Map(size int64) error {
 	return nil
 }
 
-// Mapped returns the file's bytes. Touch them only under Guard.
+// Mapped returns the file's bytes. Touch them only under CatchFaults.
 func (f *File) Mapped() []byte { return f.mapped }
 
 // StartReading hints that the mapped page at offset is about to be touched. It does not wait for the disk.
@@ -49,8 +49,8 @@ func (f *File) unmap() {
 	}
 }
 
-// Guard runs read, and turns a fault in mapped memory (a failing disk, a truncated file) into an error.
-func Guard(read func() error) (err error) {
+// CatchFaults runs read, and turns a fault in mapped memory (a failing disk, a truncated file) into an error.
+func CatchFaults(read func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		switch cause := recover().(type) {

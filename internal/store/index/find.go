@@ -23,7 +23,7 @@ const (
 // Find returns the entry of addr from the newest run that has it. It passes over those that sweep, if not nil, leaves
 // unmarked.
 func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry, found bool, err error) {
-	err = files.Guard(func() error {
+	err = files.CatchFaults(func() error {
 		for _, run := range slices.Backward(runs) {
 			encoded, slot, err := run.find(&addr, trust)
 			if err != nil {
@@ -43,7 +43,7 @@ func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry,
 func Unfound(runs []*Run, sweep *Marks, addrs []chunk.Addr) ([]chunk.Addr, error) {
 	// So many look-ups at a time stay in the cache after their prefetch.
 	const stride = 128
-	err := files.Guard(func() error {
+	err := files.CatchFaults(func() error {
 		// The oldest runs are the biggest, and leave the least to look for in the others.
 		for _, run := range runs {
 			kept := 0

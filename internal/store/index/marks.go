@@ -14,12 +14,12 @@ type Marks struct {
 	runs []*Run
 	bits []bitmap
 	// pushed has addresses that Walk was given lately.
-	pushed *chunk.Sieve
+	pushed *chunk.RepeatFilter
 }
 
 // NewMarks marks nothing.
 func NewMarks(runs []*Run) *Marks {
-	m := &Marks{runs: runs, pushed: chunk.NewSieve(Count(runs...))}
+	m := &Marks{runs: runs, pushed: chunk.NewRepeatFilter(Count(runs...))}
 	for _, run := range runs {
 		m.bits = append(m.bits, make(bitmap, run.Buckets*bucketSlots/64+1))
 	}
@@ -44,7 +44,7 @@ func (m *Marks) Mark(addr chunk.Addr) (Entry, Outcome, error) {
 
 // MarkInRun is Mark, and also says which of the runs has the entry.
 func (m *Marks) MarkInRun(addr chunk.Addr) (entry Entry, which int, outcome Outcome, err error) {
-	err = files.Guard(func() error {
+	err = files.CatchFaults(func() error {
 		for i, run := range m.runs {
 			encoded, slot, err := run.find(&addr, Checked)
 			if err != nil {
@@ -69,25 +69,25 @@ func (m *Marks) MarkInRun(addr chunk.Addr) (entry Entry, which int, outcome Outc
 func (m *Marks) Walk(
 	ctx context.Context, stack []chunk.Addr, visit func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error),
 ) (err error) {
-	for visits, sifted := 0, 0; err == nil; visits++ {
-		stack = stack[:sifted+len(m.sift(stack[sifted:]))]
+	for visits, filtered := 0, 0; err == nil; visits++ {
+		stack = stack[:filtered+len(m.dropRepeats(stack[filtered:]))]
 		if len(stack) == 0 {
 			break
 		}
-		sifted = len(stack) - 1
-		if stack, err = visit(stack[sifted], stack[:sifted]); err == nil && visits%1024 == 0 {
+		filtered = len(stack) - 1
+		if stack, err = visit(stack[filtered], stack[:filtered]); err == nil && visits%1024 == 0 {
 			err = ctx.Err()
 		}
 	}
 	return err
 }
 
-// sift drops repeats from addrs, in place, and prefetches for the others.
-func (m *Marks) sift(addrs []chunk.Addr) []chunk.Addr {
-	addrs = m.pushed.Sift(addrs)
+// dropRepeats drops repeats from addrs, in place, and prefetches for the others.
+func (m *Marks) dropRepeats(addrs []chunk.Addr) []chunk.Addr {
+	addrs = m.pushed.DropRepeats(addrs)
 	if len(addrs) > 1 {
 		// A fault will show in the look-up itself.
-		_ = files.Guard(func() error {
+		_ = files.CatchFaults(func() error {
 			for _, run := range m.runs {
 				run.prefetch(addrs)
 			}
@@ -99,7 +99,7 @@ func (m *Marks) sift(addrs []chunk.Addr) []chunk.Addr {
 
 // Omits reports whether the runs may have a chunk that is unmarked.
 func (m *Marks) Omits(addr chunk.Addr) (omitted bool) {
-	err := files.Guard(func() error {
+	err := files.CatchFaults(func() error {
 		for _, run := range m.runs {
 			encoded, slot, err := run.find(&addr, Checked)
 			if err != nil || encoded != nil {

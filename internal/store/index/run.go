@@ -41,14 +41,14 @@ type Run struct {
 	// The chunks were stored while the head of the log was from After to Until.
 	After, Until reflog.Position
 
-	scarred atomic.Bool
+	degraded atomic.Bool
 }
 
 // Size is the length of the run's file.
 func (r *Run) Size() int64 { return offsetOf(r.Buckets-1) + (1+stripes)*bucketSize }
 
-// Scarred reports that a bucket had to be worked out from parity, so the run should be written afresh.
-func (r *Run) Scarred() bool { return r.scarred.Load() }
+// Degraded reports that a bucket had to be worked out from parity, so the run should be written afresh.
+func (r *Run) Degraded() bool { return r.degraded.Load() }
 
 func offsetOf(bucket uint64) int64 {
 	return int64(1+bucket+bucket/groupBuckets*stripes) * bucketSize
@@ -59,7 +59,7 @@ func homeOf(addr *chunk.Addr, homes uint64) uint64 {
 	return home
 }
 
-// find returns the encoded entry of addr, or nil, and its slot in the run. It must be called under files.Guard.
+// find returns the encoded entry of addr, or nil, and its slot in the run. It must be called under files.CatchFaults.
 func (r *Run) find(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err error) {
 	for n := homeOf(addr, r.Homes); n < r.Buckets; n++ {
 		bucket := r.File.Mapped()[offsetOf(n):][:bucketSize]
@@ -110,7 +110,7 @@ func (r *Run) check(n uint64, bucket []byte) ([]byte, error) {
 	if !isWhole(n, rebuilt) {
 		return nil, r.File.Damaged("bucket %d fails its checksum, and parity cannot restore it", n)
 	}
-	r.scarred.Store(true)
+	r.degraded.Store(true)
 	return rebuilt, nil
 }
 

@@ -29,7 +29,7 @@ func (r *Run) ReadDirectory() {
 		return
 	}
 	d, room := make(directory, r.Count+r.Count/2+1), r.Count
-	err := files.Guard(func() error {
+	err := files.CatchFaults(func() error {
 		for n := range r.Blocks {
 			block, err := r.block(n)
 			if err != nil {

@@ -133,7 +133,7 @@ func (r *Run) seek(key []byte) int {
 	})
 }
 
-// find must be called under files.Guard.
+// find must be called under files.CatchFaults.
 func (r *Run) find(key []byte, hash uint64) (state reflog.State, found bool, err error) {
 	if r.directory != nil {
 		for n := range r.directory.blocks(hash) {
@@ -169,9 +169,9 @@ func (r *Run) from(first reflog.Ref) iter.Seq2[reflog.LiveRef, error] {
 		start := appendKey(nil, first)
 		var block []byte
 		var n int
-		err := files.Guard(func() error { n = r.seek(start); return nil })
+		err := files.CatchFaults(func() error { n = r.seek(start); return nil })
 		for ; err == nil && n < r.Blocks; n++ {
-			err = files.Guard(func() error {
+			err = files.CatchFaults(func() error {
 				mapped, err := r.block(n)
 				block = append(block[:0], mapped...)
 				return err

@@ -15,7 +15,7 @@ import (
 // treeDegree is small because each entry copies one path of the tree.
 const treeDegree = 4
 
-// Set is the refs at one position. It implements ledger.Refs.
+// Set is the refs at one position. It implements reflog.Refs.
 type Set struct {
 	runs []*Run
 	// recent has what changed since the last run. A deleted ref has the zero State.
@@ -43,7 +43,7 @@ func (s Set) Apply(c reflog.Change) {
 	s.recent.ReplaceOrInsert(reflog.LiveRef{Ref: c.Ref, State: c.After()})
 }
 
-// Ref implements ledger.Refs.
+// Ref implements reflog.Refs.
 func (s Set) Ref(ref reflog.Ref) (state reflog.State, err error) {
 	var buf [128]byte
 	key := appendKey(buf[:0], ref)
@@ -53,7 +53,7 @@ func (s Set) Ref(ref reflog.Ref) (state reflog.State, err error) {
 			return changed.State, nil
 		}
 	}
-	err = files.Guard(func() error {
+	err = files.CatchFaults(func() error {
 		for _, run := range slices.Backward(s.runs) {
 			stored, found, err := run.find(key, hash)
 			if found {
@@ -68,7 +68,7 @@ func (s Set) Ref(ref reflog.Ref) (state reflog.State, err error) {
 	return state, err
 }
 
-// Refs implements ledger.Refs.
+// Refs implements reflog.Refs.
 func (s Set) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
 	return func(yield func(reflog.LiveRef, error) bool) {
 		for ref, err := range s.Records(reflog.Ref{Database: database, Name: prefix}) {

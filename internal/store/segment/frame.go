@@ -3,7 +3,7 @@
 // After the header, a segment is a series of frames. Each has the position of the head after it.
 //
 //	frame:  checksum(4) length(4) kind(1) position(8) body
-//	step:   entry cargo index-entries count (note-name note-value)...
+//	step:   entry bundle index-entries count (note-name note-value)...
 //	resync: after unix-microseconds(8) count change...
 //	flush:  nothing; it says that all before it had been synced
 package segment
@@ -36,7 +36,7 @@ const (
 // Step is one atomic change of a store. Any part may be empty.
 type Step struct {
 	Entry  *reflog.Entry
-	Cargo  []byte
+	Bundle []byte
 	Chunks []index.Entry
 	Notes  map[string][]byte
 }
@@ -65,7 +65,7 @@ func (w *Writer) AppendStep(position reflog.Position, step Step) {
 	if step.Entry != nil {
 		entry = step.Entry.Bytes()
 	}
-	b := codec.AppendBytes(codec.AppendBytes(w.begin(stepFrame, position), entry), step.Cargo)
+	b := codec.AppendBytes(codec.AppendBytes(w.begin(stepFrame, position), entry), step.Bundle)
 	b = binary.AppendUvarint(b, uint64(len(step.Chunks)*index.EntrySize))
 	for _, stored := range step.Chunks {
 		b = stored.Append(b)
@@ -121,7 +121,7 @@ func (f frame) isWholeAt(offset int64) bool {
 // step decodes a step, which points into f.
 func (f frame) step() (step Step, err error) {
 	r := codec.NewReader(f[bodyAt:])
-	entry, cargo, chunks := r.Bytes(), r.Bytes(), r.Bytes()
+	entry, bundle, chunks := r.Bytes(), r.Bytes(), r.Bytes()
 	for ; len(chunks) >= index.EntrySize; chunks = chunks[index.EntrySize:] {
 		step.Chunks = append(step.Chunks, index.DecodeEntry(chunks))
 	}
@@ -132,8 +132,8 @@ func (f frame) step() (step Step, err error) {
 			step.Notes[name] = r.Bytes()
 		}
 	}
-	if len(cargo) > 0 {
-		step.Cargo = cargo
+	if len(bundle) > 0 {
+		step.Bundle = bundle
 	}
 	if err = r.Close(); err == nil && len(entry) > 0 {
 		step.Entry, err = reflog.Decode(entry)

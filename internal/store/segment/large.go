@@ -7,7 +7,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// largeFrame is above any entry of a few changes with its cargo.
+// largeFrame is above any entry of a few changes with its bundle.
 const largeFrame = 2 << 20
 
 // largeEntries lets all readers of a large entry share one copy, for as long as any of them holds it.
@@ -19,8 +19,8 @@ type largeEntries struct {
 
 // largeEntry lives while anybody points at its entry.
 type largeEntry struct {
-	entry reflog.Entry
-	cargo []byte
+	entry  reflog.Entry
+	bundle []byte
 }
 
 // get returns the entry at an offset. Others wait while it calls read, which it does only if there is no copy.
@@ -36,8 +36,8 @@ func (l *largeEntries) get(offset int64, read func() (Item, error)) (Item, error
 		if l.byOffset == nil {
 			l.byOffset = map[int64]weak.Pointer[largeEntry]{}
 		}
-		shared = &largeEntry{entry: *item.Entry, cargo: item.Cargo}
+		shared = &largeEntry{entry: *item.Entry, bundle: item.Bundle}
 		l.byOffset[offset] = weak.Make(shared)
 	}
-	return Item{Entry: &shared.entry, Cargo: shared.cargo}, nil
+	return Item{Entry: &shared.entry, Bundle: shared.bundle}, nil
 }

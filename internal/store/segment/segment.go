@@ -56,10 +56,10 @@ func (s *Signs) add(post sign) {
 	}
 }
 
-// Item is an entry with its cargo, or else a resync.
+// Item is an entry with its bundle, or else a resync.
 type Item struct {
 	Entry  *reflog.Entry
-	Cargo  []byte
+	Bundle []byte
 	Resync *reflog.Event
 }
 
@@ -133,7 +133,7 @@ func (f frame) item() (Item, error) {
 	if err == nil && step.Entry == nil {
 		err = errors.New("no entry")
 	}
-	return Item{Entry: step.Entry, Cargo: step.Cargo}, err
+	return Item{Entry: step.Entry, Bundle: step.Bundle}, err
 }
 
 // Replay returns the whole steps that the file has beyond Size. A torn end is no error; damage before a later flush is.

@@ -107,10 +107,10 @@ func (p *primary) propose(chunks []chunk.Chunk, shipped *bundle.Reference, updat
 	}
 	record := store.Record{Entry: entry}
 	if shipped != nil {
-		record.Cargo = bundle.Refer(nil, *shipped)
+		record.Bundle = bundle.Refer(nil, *shipped)
 	} else if !w.chance(w.Bare) {
-		record.Cargo, _, err = bundletest.Commit(view, proposal.Updates, chunks).Pack(ctx)
-		w.must(err, "the primary", "pack a cargo")
+		record.Bundle, _, err = bundletest.Commit(view, proposal.Updates, chunks).Pack(ctx)
+		w.must(err, "the primary", "pack a bundle")
 	}
 	err = p.store.Apply(ctx, store.Batch{Record: record, Chunks: chunks})
 	if chunk.IsMissing(err) && len(chunks) == 0 {

@@ -109,7 +109,7 @@ func (n *node) start() {
 	if n.Role == status.Replica {
 		follower.Share(p.server, exchange, p.follower)
 	} else {
-		follower.Feed(p.server, p.store, exchange, p.follower)
+		follower.Serve(p.server, p.store, exchange, p.follower)
 	}
 	n.process, p.afterStep, p.onEntry = p, p.check, p.countEntry
 	n.keep(n.Keeps)

@@ -25,9 +25,9 @@ type primary struct {
 	tracker *roster.Tracker
 	// offset makes the leader's clock jump.
 	offset time.Duration
-	// staging lists the shipments that wait for their entries.
-	staging []bundle.Notice
-	feeders []protocol.Feeder
+	// announced lists the shipments that wait for their entries.
+	announced    []bundle.Notice
+	distributors []protocol.Distributor
 
 	truth truth
 	holds holdWatch
@@ -68,18 +68,18 @@ func (p *primary) publishRoutes() {
 	}
 }
 
-// listFeeders keeps the last leader's list until every relay has had time to report.
-func (p *primary) listFeeders() {
+// listDistributors keeps the last leader's list until every relay has had time to report.
+func (p *primary) listDistributors() {
 	relays, known := p.tracker.Relays(p.clock())
 	if !known {
 		return
 	}
-	slices.SortFunc(relays, func(a, b protocol.Feeder) int { return strings.Compare(a.Name, b.Name) })
-	p.feeders = nil
+	slices.SortFunc(relays, func(a, b protocol.Distributor) int { return strings.Compare(a.Name, b.Name) })
+	p.distributors = nil
 	for _, v := range p.voters {
-		p.feeders = append(p.feeders, protocol.Feeder{Name: v.name, Address: v.name, Role: status.Primary})
+		p.distributors = append(p.distributors, protocol.Distributor{Name: v.name, Address: v.name, Role: status.Primary})
 	}
-	p.feeders = append(p.feeders, relays...)
+	p.distributors = append(p.distributors, relays...)
 }
 
 // depose loses all that the leader had heard and not committed.
@@ -102,7 +102,7 @@ func (p *primary) progress() {
 		return
 	}
 	defer p.publishRoutes()
-	p.listFeeders()
+	p.listDistributors()
 	if names := p.tracker.Duplicates(p.clock()); len(names) > 0 {
 		p.w.fail("the leader takes %v for duplicates", names)
 	}

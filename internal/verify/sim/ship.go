@@ -38,7 +38,7 @@ func (p *primary) beginShipping(origin *voter, name string, commit chunktest.Com
 			s.copies = append(s.copies, v.exchange.Receive(s.notice, origin.name))
 		}
 	}
-	p.staging = append(slices.Clip(p.staging), s.notice)
+	p.announced = append(slices.Clip(p.announced), s.notice)
 	p.publishRoutes()
 	return s
 }
@@ -81,6 +81,6 @@ func (s *shipping) withdraw() {
 	for _, shipment := range append(s.copies, s.origin) {
 		shipment.Release()
 	}
-	s.staging = slices.DeleteFunc(slices.Clone(s.staging), func(n bundle.Notice) bool { return n.ID == s.notice.ID })
+	s.announced = slices.DeleteFunc(slices.Clone(s.announced), func(n bundle.Notice) bool { return n.ID == s.notice.ID })
 	s.publishRoutes()
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
-// voter is one way in to the primary, with shipments of its own. It is the replication.Source of its feeders.
+// voter is one way in to the primary, with shipments of its own. It is the follower.Source of its links.
 type voter struct {
 	*primary
 	name string
@@ -38,7 +38,7 @@ func (v *voter) start() {
 		Credentials: v.program.credentials, Store: v.store, Format: chunktest.Format{},
 	})
 	v.program.closers = append(v.program.closers, v.exchange.Close)
-	follower.Feed(v.program.server, v.store, v.exchange, v)
+	follower.Serve(v.program.server, v.store, v.exchange, v)
 }
 
 func (v *voter) stop() {
@@ -49,9 +49,9 @@ func (v *voter) stop() {
 }
 
 func (v *voter) publishRoute() {
-	route := protocol.Route{Rules: v.roster.Rules, Staging: v.staging, Feeders: v.feeders}
+	route := protocol.Route{Rules: v.roster.Rules, Announced: v.announced, Distributors: v.distributors}
 	if v.tracker != nil {
-		route.Path, route.Claims = []string{v.name}, v.tracker.Claims(v.clock())
+		route.Path, route.NameConflicts = []string{v.name}, v.tracker.NameConflicts(v.clock())
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -67,7 +67,7 @@ sleep 2
 serve replica-1
 sleep 3
 
-# A commit that has no cargo and is staged on disk, and then edits, which followers keep as deltas.
+# A commit that has no bundle and is staged on disk, and then edits, which followers keep as deltas.
 sql <<'SQL'
 USE `atlas/import`;
 CREATE TABLE tiles (id INT PRIMARY KEY, filler VARCHAR(2000));

@@ -38,9 +38,9 @@ func FuzzParse(f *testing.F) {
 	f.Add(journal.Record{Payload: []byte("payload")}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// The second input has a right length and checksum, so that the fuzzer reaches the fields.
-		sealed := append(binary.BigEndian.AppendUint32(nil, uint32(len(data)+8)), data...)
-		sealed = binary.BigEndian.AppendUint32(sealed, crc32.Checksum(sealed, crc32.MakeTable(crc32.Castagnoli)))
-		for _, input := range [][]byte{data, sealed} {
+		framed := append(binary.BigEndian.AppendUint32(nil, uint32(len(data)+8)), data...)
+		framed = binary.BigEndian.AppendUint32(framed, crc32.Checksum(framed, crc32.MakeTable(crc32.Castagnoli)))
+		for _, input := range [][]byte{data, framed} {
 			record, size, err := journal.Parse(input)
 			if err != nil || size == 0 {
 				continue

@@ -101,7 +101,7 @@ func (e *Editor) Finish(ctx context.Context) (Tree, error) {
 	}
 	t.Root, err = ParseNode(e.openAt(e.top()).encode())
 	for _, o := range e.open {
-		spareNodes.Put(o)
+		nodePool.Put(o)
 	}
 	e.open = nil
 	for err == nil && t.Root.level > 0 && t.Root.count == 1 {

@@ -44,11 +44,11 @@ var salts = func() (salts [math.MaxUint8 + 1]uint64) {
 	return salts
 }()
 
-// spareNodes keep their buffers, which would otherwise be most of the garbage of a small edit.
-var spareNodes = sync.Pool{New: func() any { return new(openNode) }}
+// nodePool keeps the nodes' buffers, which would otherwise be most of the garbage of a small edit.
+var nodePool = sync.Pool{New: func() any { return new(openNode) }}
 
 func newOpenNode(kind serial.Kind, level uint8) *openNode {
-	o := spareNodes.Get().(*openNode)
+	o := nodePool.Get().(*openNode)
 	o.raw.Kind, o.raw.Level, o.salt = kind, level, salts[level]
 	o.reset()
 	return o

@@ -10,7 +10,7 @@ import (
 // Scratch is memory for the chunks and nodes that one short read uses once, so that they cost neither an allocation nor
 // a place in the cache. What does not fit goes on the heap. It is for one goroutine.
 type Scratch struct {
-	// room is borrowed at the first need, so that a read which waits for its turn holds none.
+	// room is taken at the first need, so that a read which waits for its turn holds none.
 	room                 *room
 	usedBytes, usedNodes int
 }
@@ -22,7 +22,7 @@ type room struct {
 
 var rooms = sync.Pool{New: func() any { return new(room) }}
 
-func (s *Scratch) borrow() *room {
+func (s *Scratch) acquire() *room {
 	if s.room == nil {
 		s.room = rooms.Get().(*room)
 	}
@@ -48,7 +48,7 @@ func (s Source) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	if s.Scratch == nil || !fills {
 		return s.Chunks.Get(ctx, addr)
 	}
-	free := s.Scratch.borrow().bytes[s.Scratch.usedBytes:]
+	free := s.Scratch.acquire().bytes[s.Scratch.usedBytes:]
 	data, err := chunks.GetInto(ctx, addr, free[:0])
 	s.Scratch.usedBytes += min(len(data), len(free))
 	return data[:len(data):len(data)], err
@@ -65,7 +65,7 @@ func (s Source) parse(data []byte) (*Node, error) {
 	if s.Scratch == nil || s.Scratch.usedNodes == len(room{}.nodes) {
 		return ParseNode(data)
 	}
-	n := &s.Scratch.borrow().nodes[s.Scratch.usedNodes]
+	n := &s.Scratch.acquire().nodes[s.Scratch.usedNodes]
 	s.Scratch.usedNodes++
 	return n, n.parse(data)
 }

@@ -65,7 +65,7 @@ type Tree struct {
 // Empty returns a tree without entries.
 func (s Source) Empty(layout Layout) Tree {
 	empty := newOpenNode(layout.kind, 0)
-	defer spareNodes.Put(empty)
+	defer nodePool.Put(empty)
 	root := &Node{kind: layout.kind, data: empty.encode()}
 	return Tree{Source: s, Layout: layout, Root: root}
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// Refs implements ledger.Refs. It holds live refs only.
+// Refs implements reflog.Refs. It holds live refs only.
 type Refs map[reflog.Ref]reflog.State
 
-// Ref implements ledger.Refs.
+// Ref implements reflog.Refs.
 func (r Refs) Ref(ref reflog.Ref) (reflog.State, error) { return r[ref], nil }
 
-// Refs implements ledger.Refs.
+// Refs implements reflog.Refs.
 func (r Refs) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
 	return func(yield func(reflog.LiveRef, error) bool) {
 		for _, live := range r.Sorted() {
@@ -26,7 +26,7 @@ func (r Refs) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
 	}
 }
 
-// Databases implements ledger.Catalog.
+// Databases implements reflog.Catalog.
 func (r Refs) Databases() ([]string, error) {
 	var names []string
 	for _, live := range r.Sorted() {

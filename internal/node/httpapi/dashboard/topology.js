@@ -14,7 +14,7 @@ const moved = (node) => !node.overdue && followed(node) && (followed(node).borro
 
 const upstreamOf = (node) => (followed(node) ?? node.upstreams?.[0])?.name;
 
-// arrange orders the feeders depth first. Those that hang from no primary, as in a ring that is cut off, come last.
+// arrange orders the distributors depth first. Those that hang from no primary, as in a ring that is cut off, come last.
 function arrange(nodes) {
   const below = Map.groupBy(nodes, upstreamOf);
   const rows = [],
@@ -35,14 +35,14 @@ function arrange(nodes) {
 }
 
 // caption counts a row's replicas and those that have left it, and names the other feeds of both it and them.
-function caption(feeder, replicas, nodes) {
-  const left = nodes.filter((node) => moved(node) && feeder && node.upstreams[0].name === feeder.name).length;
+function caption(distributor, replicas, nodes) {
+  const left = nodes.filter((node) => moved(node) && distributor && node.upstreams[0].name === distributor.name).length;
   const others = (some) => [...new Set(some.flatMap((node) => feedsOf(node).slice(1)))].sort(compareNames).join(", ");
   const also = others(replicas) && `, also fed by ${others(replicas)}`;
   return [
     replicas.length > 0 && `${plural(replicas.length, "replica")}${also}`,
     left > 0 && `${plural(left, "follower")} left it`,
-    others([feeder]) && `${feeder.name} is also fed by ${others([feeder])}`,
+    others([distributor]) && `${distributor.name} is also fed by ${others([distributor])}`,
   ]
     .filter(Boolean)
     .join(" · ");
@@ -94,7 +94,7 @@ export function drawTopology(nodes, lacking, matching) {
         { "data-key": `row ${node?.name ?? ""}` },
         html(
           "div",
-          { class: "feeder" },
+          { class: "distributor" },
           html("span", { class: "indent" }, depth > 0 ? `${"  ".repeat(Math.min(depth, MOST_INDENTS) - 1)}└` : ""),
           node ? mark(node, node.name) : "upstream unknown",
           html("span", { class: "quiet" }, node?.grade === "unknown" ? "" : (node?.suffrage ?? "")),

@@ -15,7 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
-// copiedTables have only integers. The query for each gives its rows as the feed does.
+// copiedTables have only integers. The query for each gives its rows as the change feed does.
 var copiedTables = map[string]string{
 	"accounts": "'id', id, 'owner', owner, 'balance', balance",
 	"counters": "'id', id, 'n', n",
@@ -45,21 +45,21 @@ func (c rowCounts) add(table string, row []byte, copies int) error {
 // bankCopy is a copy of the bank's main branch, made from the rows in the feeds of any nodes.
 type bankCopy struct {
 	*bank
-	// rows is nil until the copy has been loaded, and again once the feed has left it behind or was wrong.
+	// rows is nil until the copy has been loaded, and again once the change feed has left it behind or was wrong.
 	rows  rowCounts
 	hash  string
 	query httpapi.LogQuery
 }
 
 // advance applies one page of a node's feed, and compares the copy with the same commit on another node.
-func (c *bankCopy) advance(ctx context.Context, feeder, source *node) {
+func (c *bankCopy) advance(ctx context.Context, distributor, source *node) {
 	what := c.inspection("replayed rows", checker.FeedRows, c.opened)
 	if c.rows == nil {
 		_ = c.run.inspect(ctx, source, c.inspection("first rows", checker.FeedRows, c.opened), c.load)
 		return
 	}
-	if err := c.applyPage(ctx, feeder); errors.Is(err, errWrong) {
-		c.run.note(feeder, what, err)
+	if err := c.applyPage(ctx, distributor); errors.Is(err, errWrong) {
+		c.run.note(distributor, what, err)
 		c.rows = nil
 	}
 	if c.rows == nil || c.query.Resume != "" {

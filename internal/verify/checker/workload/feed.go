@@ -59,7 +59,7 @@ func (r *Run) roam(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// poll records one page of the feed, and reports whether the consumer got any further.
+// poll records one page of the change feed, and reports whether the consumer got any further.
 func (r *Run) poll(ctx context.Context, n *node, c *consumer, limit int) bool {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()

@@ -140,7 +140,7 @@ func (r *Run) readLogTable(ctx context.Context, n *node, span checker.Position) 
 			}
 			c.Branch, c.Incarnation = strings.TrimPrefix(ref.String, branchPrefix), incarnation.V
 			c.Old, c.New = before.String, now.String
-			// The table does not say where a resync starts, so only the feed's are judged.
+			// The table does not say where a resync starts, so only the change feed's are judged.
 			if c.Kind == "resync" || position == resync {
 				entries, resync = nil, position
 				return nil

@@ -1,5 +1,5 @@
-// Package workload drives a running cluster with real SQL clients and feed consumers, and records all that they send
-// and get. It injects no faults and expects any.
+// Package workload drives a running cluster with real SQL clients and change feed consumers, and records all that they
+// send and get. It injects no faults and expects any.
 package workload
 
 import (
@@ -34,7 +34,7 @@ type Options struct {
 	Branches int
 	// WritesPerSecond and ReadsPerSecond are offered whether or not earlier ones have returned.
 	WritesPerSecond, ReadsPerSecond int
-	// Consumers follow the feed from node to node. Each voter has one more, which stays there.
+	// Consumers follow the change feed from node to node. Each voter has one more, which stays there.
 	Consumers int
 	// Releases, if set, adds large tables with imports, merges and tags. Login must then be allowed to drop databases.
 	Releases *Releases
@@ -163,7 +163,7 @@ func (r *Run) Confirmed() checker.Position { return r.confirmed.get() }
 // Watch sends half of all reads to these nodes.
 func (r *Run) Watch(names ...string) { r.watched.Store(&names) }
 
-// Idle holds back new reads and writes, or lets them go on. The feed consumers stay.
+// Idle holds back new reads and writes, or lets them go on. The change feed consumers stay.
 func (r *Run) Idle(idle bool) { r.idle.Store(idle) }
 
 // Quiet reports whether no offered read or write is under way.
@@ -253,7 +253,7 @@ func (r *Run) Close() error {
 	return r.recorder.Close()
 }
 
-// mark makes one more entry, and waits until a feed has shown it.
+// mark makes one more entry, and waits until a change feed has shown it.
 func (r *Run) mark(ctx context.Context) (last checker.Position, err error) {
 	err = retry(ctx, func(attempt int) error {
 		name := fmt.Sprint("end-", r.token.Add(1))

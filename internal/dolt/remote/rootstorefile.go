@@ -16,20 +16,20 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 )
 
-// The shelf's file has two buckets. Chunks maps an address to its bytes. Claims maps
+// The root store's file has two buckets. Chunks maps an address to its bytes. Pins maps
 // "database NUL user NUL host NUL port" to root(20) unix-nanoseconds(8).
 const (
-	shelfName    = "roots.v1.db"
-	chunksBucket = "chunks"
-	claimsBucket = "claims"
+	rootStoreName = "roots.v1.db"
+	chunksBucket  = "chunks"
+	pinsBucket    = "claims"
 )
 
-var errShelfDamaged = errors.New("the roots kept for Dolt clients were damaged, and are made afresh")
+var errRootStoreDamaged = errors.New("the roots kept for Dolt clients were damaged, and are made afresh")
 
-// shelf keeps the chunks of the roots that were served, outside the store and its collection: their ref maps, and on a
-// primary the commits and tags that they name, without anything under those. It is a bbolt file that is opened on its
-// first use, and starts empty again once it is found damaged.
-type shelf struct {
+// rootStore keeps the chunks of the roots that were served, outside the store and its collection: their ref maps, and
+// on a primary the commits and tags that they name, without anything under those. It is a bbolt file that is opened on
+// its first use, and starts empty again once it is found damaged.
+type rootStore struct {
 	path string
 	// discards counts how often that has happened.
 	discards atomic.Uint64
@@ -38,11 +38,11 @@ type shelf struct {
 	db *bolt.DB
 }
 
-func newShelf(dir string) *shelf { return &shelf{path: filepath.Join(dir, shelfName)} }
+func newRootStore(dir string) *rootStore { return &rootStore{path: filepath.Join(dir, rootStoreName)} }
 
 // with runs a transaction: begin is (*bolt.DB).View or (*bolt.DB).Update.
-func (s *shelf) with(
-	begin func(*bolt.DB, func(*bolt.Tx) error) error, work func(chunks, claims *bolt.Bucket) error,
+func (s *rootStore) with(
+	begin func(*bolt.DB, func(*bolt.Tx) error) error, work func(chunks, pins *bolt.Bucket) error,
 ) error {
 	db, err := s.open()
 	if err != nil {
@@ -50,10 +50,10 @@ func (s *shelf) with(
 	}
 	err = catchDamage(func() error {
 		return begin(db, func(tx *bolt.Tx) error {
-			return work(tx.Bucket([]byte(chunksBucket)), tx.Bucket([]byte(claimsBucket)))
+			return work(tx.Bucket([]byte(chunksBucket)), tx.Bucket([]byte(pinsBucket)))
 		})
 	})
-	if errors.Is(err, errShelfDamaged) {
+	if errors.Is(err, errRootStoreDamaged) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.db == db {
@@ -68,13 +68,13 @@ func catchDamage(use func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errShelfDamaged, cause)
+			err = fmt.Errorf("%w: %v", errRootStoreDamaged, cause)
 		}
 	}()
 	return use()
 }
 
-func (s *shelf) open() (*bolt.DB, error) {
+func (s *rootStore) open() (*bolt.DB, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.db != nil {
@@ -92,7 +92,7 @@ func (s *shelf) open() (*bolt.DB, error) {
 	return s.db, nil
 }
 
-func (s *shelf) prepare() (err error) {
+func (s *rootStore) prepare() (err error) {
 	// The list of free pages is saved, or bbolt would rebuild it on a goroutine whose panic nothing can catch.
 	options := &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType}
 	if s.db, err = bolt.Open(s.path, 0o600, options); err != nil {
@@ -100,13 +100,13 @@ func (s *shelf) prepare() (err error) {
 	}
 	return s.db.Update(func(tx *bolt.Tx) error {
 		_, chunksErr := tx.CreateBucketIfNotExists([]byte(chunksBucket))
-		_, claimsErr := tx.CreateBucketIfNotExists([]byte(claimsBucket))
-		return cmp.Or(chunksErr, claimsErr)
+		_, pinsErr := tx.CreateBucketIfNotExists([]byte(pinsBucket))
+		return cmp.Or(chunksErr, pinsErr)
 	})
 }
 
 // discard does not wait for the file to close, as a panic may have left bbolt's locks held. The caller holds mu.
-func (s *shelf) discard() error {
+func (s *rootStore) discard() error {
 	if db := s.db; db != nil {
 		go func() { _ = db.Close() }()
 	}
@@ -116,7 +116,7 @@ func (s *shelf) discard() error {
 }
 
 // close is for when no transaction can be running.
-func (s *shelf) close() error {
+func (s *rootStore) close() error {
 	db := s.db
 	s.db = nil
 	if db == nil {

@@ -13,10 +13,10 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// ticket is a write that this voter could apply: its cargo is unpacked, and all else that it needs is leased.
-// The cargo's chunks enter the store only when the write is applied, so nothing can come to rest on an entry that
-// Raft later takes back. A chained write has its ticket before its cargo is unpacked.
-type ticket struct {
+// preparedWrite is a write that this voter could apply: its bundle is unpacked, and all else that it needs is leased.
+// The bundle's chunks enter the store only when the write is applied, so nothing can come to rest on an entry that
+// Raft later takes back. A chained write is prepared before its bundle is unpacked.
+type preparedWrite struct {
 	*write
 	contents bundle.Contents
 	leases   []*store.Lease
@@ -26,33 +26,33 @@ type ticket struct {
 	ahead     *bundle.Contents
 }
 
-func (t *ticket) releaseLeases() {
+func (t *preparedWrite) releaseLeases() {
 	for _, lease := range t.leases {
 		lease.Release()
 	}
 }
 
-// tickets shares one ticket among the writer, the link and the core, so a cargo is unpacked once, outside the core's
-// lock.
-type tickets struct {
+// preparedWrites shares one prepared write among the writer, the link and the core, so a bundle is unpacked once,
+// outside the core's lock.
+type preparedWrites struct {
 	store    *store.Store
 	format   chunk.Format
-	toUnpack chan *ticket
+	toUnpack chan *preparedWrite
 
 	mu   sync.Mutex
-	byID map[consensus.ID]*ticket
+	byID map[consensus.ID]*preparedWrite
 }
 
 // leaseBatch is the most roots that the store leases without going to disk.
 const leaseBatch = 4096
 
-// issue makes the ticket of an encoded write. It fails with a *chunk.MissingError if that is not whole here.
-func (ts *tickets) issue(ctx context.Context, data []byte) (t *ticket, err error) {
-	t = &ticket{}
+// prepare prepares an encoded write. It fails with a *chunk.MissingError if that is not whole here.
+func (ts *preparedWrites) prepare(ctx context.Context, data []byte) (t *preparedWrite, err error) {
+	t = &preparedWrite{}
 	if t.write, err = decodeWrite(data); err != nil {
 		return nil, err
 	}
-	needs := t.borrowed
+	needs := t.external
 	if !t.chained {
 		if t.contents, err = ts.unpack(ctx, t.write); err != nil {
 			return nil, err
@@ -75,7 +75,7 @@ func (ts *tickets) issue(ctx context.Context, data []byte) (t *ticket, err error
 }
 
 // needs lists chunks that, if present, make the write whole. A base stands in for the children that it shares.
-func (t *ticket) needs(format chunk.Format) (needs []chunk.Addr, err error) {
+func (t *preparedWrite) needs(format chunk.Format) (needs []chunk.Addr, err error) {
 	needs = t.Targets()
 	carried := make(map[chunk.Addr]bool, len(t.contents.Chunks))
 	var children, vouched []chunk.Addr
@@ -96,24 +96,24 @@ func (t *ticket) needs(format chunk.Format) (needs []chunk.Addr, err error) {
 	return append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), t.oldTargets()...), nil
 }
 
-// oldTargets lists what the cargo may lean on.
+// oldTargets lists what the bundle may lean on.
 func (w *write) oldTargets() (addrs []chunk.Addr) {
 	for _, u := range w.Updates {
-		if len(w.cargo) > 0 && !u.Expect.Target.IsZero() && !u.Target.IsZero() {
+		if len(w.bundle) > 0 && !u.Expect.Target.IsZero() && !u.Target.IsZero() {
 			addrs = append(addrs, u.Expect.Target)
 		}
 	}
 	return addrs
 }
 
-func (ts *tickets) unpack(ctx context.Context, w *write) (bundle.Contents, error) {
+func (ts *preparedWrites) unpack(ctx context.Context, w *write) (bundle.Contents, error) {
 	view := ts.store.View()
 	defer view.Release()
-	return bundle.Unpack(ctx, ts.format, view, w.cargo)
+	return bundle.Unpack(ctx, ts.format, view, w.bundle)
 }
 
 // secure implements consensus.Host.Secure.
-func (ts *tickets) secure(ctx context.Context, c consensus.Command) (release func(), ok bool) {
+func (ts *preparedWrites) secure(ctx context.Context, c consensus.Command) (release func(), ok bool) {
 	if !isWrite(c.Data) {
 		_, err := decodeOrder(c.Data)
 		return nil, err == nil
@@ -121,15 +121,15 @@ func (ts *tickets) secure(ctx context.Context, c consensus.Command) (release fun
 	if release := ts.share(c.ID, nil); release != nil {
 		return release, true
 	}
-	t, err := ts.issue(ctx, c.Data)
+	t, err := ts.prepare(ctx, c.Data)
 	if err != nil {
 		return nil, false
 	}
 	return ts.share(c.ID, t), true
 }
 
-// share holds the ticket of a command, which is fresh unless there already is one. With neither it returns nil.
-func (ts *tickets) share(id consensus.ID, fresh *ticket) (release func()) {
+// share holds the prepared write of a command, which is fresh unless there already is one. With neither it returns nil.
+func (ts *preparedWrites) share(id consensus.ID, fresh *preparedWrite) (release func()) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	t := ts.byID[id]
@@ -158,7 +158,7 @@ func (ts *tickets) share(id consensus.ID, fresh *ticket) (release func()) {
 	}
 }
 
-func (ts *tickets) find(id consensus.ID) *ticket {
+func (ts *preparedWrites) find(id consensus.ID) *preparedWrite {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	return ts.byID[id]
@@ -181,13 +181,13 @@ func (g *Group) fetchForCore(from string, c consensus.Command) {
 	})
 }
 
-// fetchNeeds gets what a ticket needs. The old target of a chained write may be on no voter yet.
+// fetchNeeds gets what a prepared write needs. The old target of a chained write may be on no voter yet.
 func (g *Group) fetchNeeds(ctx context.Context, from string, c consensus.Command) (*store.Lease, error) {
 	if isWrite(c.Data) {
 		if w, err := decodeWrite(c.Data); err == nil && w.chained {
 			ctx, stop := g.untilAnotherLeads(ctx, from)
 			defer stop()
-			return g.pull(ctx, from, w.borrowed, nil)
+			return g.pull(ctx, from, w.external, nil)
 		}
 	}
 	return g.fetch(ctx, from, c)
@@ -211,7 +211,7 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command) (*s
 		}
 		defer lease.Release()
 	}
-	contents, err := g.tickets.unpack(ctx, w)
+	contents, err := g.prepared.unpack(ctx, w)
 	if err != nil {
 		return nil, err
 	}

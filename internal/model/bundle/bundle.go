@@ -21,15 +21,15 @@ import (
 )
 
 const (
-	// MaxSize bounds the uncompressed chunks of one cargo. It leaves room for the largest chunk at the end of a part.
+	// MaxSize bounds the uncompressed chunks of one bundle. It leaves room for the largest chunk at the end of a part.
 	MaxSize = chunk.MaxSize + recordSize
 	// itemOverhead is the least that an item counts for, which bounds their number.
 	itemOverhead = 64
-	// maxBases bounds the bytes of the bases of one cargo, which a receiver holds all at once.
+	// maxBases bounds the bytes of the bases of one bundle, which a receiver holds all at once.
 	maxBases = 32 << 20
 )
 
-// A cargo without items is empty. Otherwise it is version(1) and then any number of:
+// A bundle without items is empty. Otherwise it is version(1) and then any number of:
 //
 //	whole(1) length bytes          bytes is a chunk.Packed
 //	delta(1) base(20) length bytes bytes is a chunk.Delta
@@ -52,43 +52,43 @@ type Reference struct {
 	After reflog.Position
 }
 
-// Refer adds references to a cargo.
-func Refer(cargo []byte, shipments ...Reference) []byte {
+// Refer adds references to a bundle.
+func Refer(bundle []byte, shipments ...Reference) []byte {
 	for _, shipment := range shipments {
-		cargo = binary.LittleEndian.AppendUint64(append(begun(cargo), reference), shipment.ID)
-		cargo = binary.AppendUvarint(cargo, uint64(shipment.After))
+		bundle = binary.LittleEndian.AppendUint64(append(begun(bundle), reference), shipment.ID)
+		bundle = binary.AppendUvarint(bundle, uint64(shipment.After))
 	}
-	return cargo
+	return bundle
 }
 
-func begun(cargo []byte) []byte {
-	if len(cargo) == 0 {
-		return append(cargo, version)
+func begun(bundle []byte) []byte {
+	if len(bundle) == 0 {
+		return append(bundle, version)
 	}
-	return cargo
+	return bundle
 }
 
-// Contents are the items of a cargo. Chunks[i] came either as Packed[i] or as Edits[i], and the other is zero.
+// Contents are the items of a bundle. Chunks[i] came either as Packed[i] or as Edits[i], and the other is zero.
 type Contents struct {
 	Chunks    []chunk.Chunk
 	Packed    []chunk.Packed
 	Edits     []chunk.Edit
 	Shipments []Reference
-	// RecordAt[i] is where Packed[i] is in the cargo if its checksum follows it there, and else zero.
+	// RecordAt[i] is where Packed[i] is in the bundle if its checksum follows it there, and else zero.
 	RecordAt []int
 }
 
-// Unpack decodes and hashes the chunks of a cargo. It leaves out the deltas whose bases old lacks, and then returns
+// Unpack decodes and hashes the chunks of a bundle. It leaves out the deltas whose bases old lacks, and then returns
 // the rest together with a *chunk.MissingError.
-func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, cargo []byte) (Contents, error) {
-	if len(cargo) == 0 {
+func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, bundle []byte) (Contents, error) {
+	if len(bundle) == 0 {
 		return Contents{}, nil
 	}
 	u := unpacker{
-		format: format, old: old, reader: codec.NewReader(cargo), size: len(cargo), room: MaxSize, baseRoom: maxBases,
+		format: format, old: old, reader: codec.NewReader(bundle), size: len(bundle), room: MaxSize, baseRoom: maxBases,
 	}
 	if got := u.reader.Byte(); got != version {
-		return Contents{}, fmt.Errorf("unpack cargo: format version %d, and this release reads %d", got, version)
+		return Contents{}, fmt.Errorf("unpack bundle: format version %d, and this release reads %d", got, version)
 	}
 	const usual = 8
 	u.Chunks, u.Packed = make([]chunk.Chunk, 0, usual), make([]chunk.Packed, 0, usual)
@@ -98,11 +98,11 @@ func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, cargo []
 		if err := u.next(ctx); chunk.IsMissing(err) {
 			missing = err
 		} else if err != nil {
-			return Contents{}, fmt.Errorf("unpack cargo: %w", err)
+			return Contents{}, fmt.Errorf("unpack bundle: %w", err)
 		}
 	}
 	if err := u.reader.Close(); err != nil {
-		return Contents{}, fmt.Errorf("unpack cargo: %w", err)
+		return Contents{}, fmt.Errorf("unpack bundle: %w", err)
 	}
 	return u.Contents, missing
 }

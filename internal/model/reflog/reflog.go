@@ -14,7 +14,7 @@ import (
 // Position numbers entries densely from 1. Position 0 is the empty log.
 type Position uint64
 
-// Hash is the SHA-256 of an encoded entry without its seal, which covers the hash of the entry before it.
+// Hash is the SHA-256 of an encoded entry without its MAC, which covers the hash of the entry before it.
 type Hash [32]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:6]) }
@@ -44,8 +44,8 @@ type Head struct {
 	Digest Digest
 	// LastTombstone is the position of the latest entry that deleted a ref.
 	LastTombstone Position
-	// Seal is that of the entry at Mark.
-	Seal Seal
+	// MAC is that of the entry at Mark.
+	MAC MAC `json:"Seal"`
 }
 
 // Ref names a branch or a tag. Dolt's names are "refs/heads/B" and "refs/tags/T". See also PropertyPrefix.
@@ -140,7 +140,7 @@ type RequestID [16]byte
 
 // Entry is an atomic set of changes. Each is to a different ref, except that a Delete may be followed at once by the
 // Create of the same name. Only the first entry of an epoch may have none.
-// Entries come from Next, BeginEpoch or Decode, and once sealed are never changed.
+// Entries come from Next, BeginEpoch or Decode, and once signed are never changed.
 type Entry struct {
 	Mark
 	Prev Hash
@@ -154,7 +154,7 @@ type Entry struct {
 	Changes []Change
 	// Lost is set only in the first entry of an epoch. It has the Targets of that promotion's Loss.
 	Lost []chunk.Addr
-	Seal Seal
+	MAC  MAC
 
 	encoded []byte
 }

@@ -7,15 +7,15 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// guard keeps a collection pass from removing what writers use. Store.mu guards it.
+// writeBarrier keeps a collection pass from removing what writers use. Store.mu guards it.
 //
-// A writer that finds a chunk present and builds on it must, before it lets go of mu, either spare it or be holding off
-// sweeps. A pass marks all that was spared before it hides anything, and hides in the same hold of mu.
-type guard struct {
+// A writer that finds a chunk present and builds on it must, before it lets go of mu, either shade it or be holding off
+// sweeps. A pass marks all that was shaded before it hides anything, and hides in the same hold of mu.
+type writeBarrier struct {
 	leases map[*Lease]struct{}
-	// marking is set while a pass wants to know what is spared.
+	// marking is set while a pass wants to know what is shaded.
 	marking bool
-	spared  []chunk.Addr
+	shaded  []chunk.Addr
 	// longWriters counts those who hold off sweeps, and idle is closed when the last one is done.
 	longWriters int
 	idle        chan struct{}
@@ -23,9 +23,9 @@ type guard struct {
 	events uint64
 }
 
-func (g *guard) spare(addrs ...chunk.Addr) {
-	if g.marking {
-		g.spared = append(g.spared, addrs...)
+func (b *writeBarrier) shade(addrs ...chunk.Addr) {
+	if b.marking {
+		b.shaded = append(b.shaded, addrs...)
 	}
 }
 
@@ -33,25 +33,25 @@ func (g *guard) spare(addrs ...chunk.Addr) {
 func (s *Store) holdOffSweeps() (done func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.guard.longWriters++
-	if s.guard.longWriters == 1 {
-		s.guard.idle = make(chan struct{})
+	s.barrier.longWriters++
+	if s.barrier.longWriters == 1 {
+		s.barrier.idle = make(chan struct{})
 	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.guard.events++
-		s.guard.longWriters--
-		if s.guard.longWriters == 0 {
-			close(s.guard.idle)
+		s.barrier.events++
+		s.barrier.longWriters--
+		if s.barrier.longWriters == 0 {
+			close(s.barrier.idle)
 		}
 	}
 }
 
 // lockWhenIdle locks mu at a moment when nobody holds off sweeps.
 func (s *Store) lockWhenIdle(ctx context.Context) error {
-	for s.mu.Lock(); s.guard.longWriters > 0; s.mu.Lock() {
-		idle := s.guard.idle
+	for s.mu.Lock(); s.barrier.longWriters > 0; s.mu.Lock() {
+		idle := s.barrier.idle
 		s.mu.Unlock()
 		select {
 		case <-idle:
@@ -80,7 +80,7 @@ type Lease struct {
 // lease keeps roots, which it owns, and which are present. The caller holds mu.
 func (s *Store) lease(roots []chunk.Addr) *Lease {
 	l := &Lease{store: s, roots: roots}
-	s.guard.leases[l] = struct{}{}
+	s.barrier.leases[l] = struct{}{}
 	return l
 }
 
@@ -96,7 +96,7 @@ func (l *Lease) Add(root chunk.Addr) {
 	l.store.mu.Lock()
 	defer l.store.mu.Unlock()
 	l.roots = append(l.roots, root)
-	l.store.guard.spare(root)
+	l.store.barrier.shade(root)
 }
 
 // Release ends the lease. It may be called on nil, and more than once.
@@ -106,6 +106,6 @@ func (l *Lease) Release() {
 	}
 	l.store.mu.Lock()
 	defer l.store.mu.Unlock()
-	delete(l.store.guard.leases, l)
-	l.store.guard.events++
+	delete(l.store.barrier.leases, l)
+	l.store.barrier.events++
 }

@@ -106,7 +106,7 @@ func TestALongStreamComesInPartsAndKeepsItsDeltas(t *testing.T) {
 	require.GreaterOrEqual(t, deltas, 60, "each inner node is an edit")
 }
 
-func TestACargoCannotSwellPastItsLimit(t *testing.T) {
+func TestABundleCannotSwellPastItsLimit(t *testing.T) {
 	zeros := chunktest.New(make([]byte, 1<<20))
 	graph := chunktest.NewGraph(1)
 	one := pack(t, graph, chunk.Addr{}, chunktest.Commit{Root: zeros.Addr, Chunks: []chunk.Chunk{zeros}})

@@ -10,29 +10,29 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
-// followStagings holds the shipments that the route lists, and reports which of them a writer need not wait for.
+// prefetchAnnounced holds the shipments that the route lists, and reports which of them a writer need not wait for.
 // The caller holds the lock.
-func (f *Follower) followStagings(now time.Duration) {
-	listed := f.core.Route().Staging
-	for id, shipment := range f.stagings {
+func (f *Follower) prefetchAnnounced(now time.Duration) {
+	listed := f.core.Route().Announced
+	for id, shipment := range f.announced {
 		if !slices.ContainsFunc(listed, func(notice bundle.Notice) bool { return notice.ID == id }) {
 			shipment.Release()
-			delete(f.stagings, id)
+			delete(f.announced, id)
 		}
 	}
-	var staged []uint64
+	var prefetched []uint64
 	for _, notice := range listed {
-		shipment, known := f.stagings[notice.ID]
+		shipment, known := f.announced[notice.ID]
 		if !known {
 			shipment = f.transfer.Receive(notice, "")
-			f.stagings[notice.ID] = shipment
+			f.announced[notice.ID] = shipment
 			f.reportWhenUnloaded(shipment)
 		}
 		if shipment == nil || parallel.IsClosed(shipment.Unloaded()) {
-			staged = append(staged, notice.ID)
+			prefetched = append(prefetched, notice.ID)
 		}
 	}
-	f.core.Staged(now, staged)
+	f.core.Prefetched(now, prefetched)
 }
 
 func (f *Follower) reportWhenUnloaded(shipment *transfer.Shipment) {

@@ -5,8 +5,8 @@ import (
 	"strings"
 )
 
-// claim is the primary group's record that a source owns a database, which nobody else may then write.
-type claim struct {
+// ownership is the primary group's record that a source owns a database, which nobody else may then write.
+type ownership struct {
 	source Source
 	// follow is false while a command copies, and true once the leader is to go on by itself.
 	follow bool
@@ -20,8 +20,8 @@ const (
 	pausedPrefix = "paused "
 )
 
-// record is the claim as text. It includes the encrypted password, which a new leader needs.
-func (c claim) record() string {
+// record is the ownership as text. It includes the encrypted password, which a new leader needs.
+func (c ownership) record() string {
 	if c.pause != "" {
 		return pausedPrefix + c.source.url.String() + " " + c.pause
 	}
@@ -31,7 +31,7 @@ func (c claim) record() string {
 	return oncePrefix + c.source.url.String()
 }
 
-func parseClaim(record string) (claim, error) {
+func parseOwnership(record string) (ownership, error) {
 	text, follow := strings.CutPrefix(record, followPrefix)
 	pause := ""
 	if rest, paused := strings.CutPrefix(record, pausedPrefix); paused {
@@ -41,5 +41,5 @@ func parseClaim(record string) (claim, error) {
 	if err != nil {
 		err = fmt.Errorf("another release recorded this mirror: %w", err)
 	}
-	return claim{source, follow, pause}, err
+	return ownership{source, follow, pause}, err
 }

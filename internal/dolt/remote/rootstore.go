@@ -18,77 +18,77 @@ import (
 )
 
 const (
-	maxClaimsPerClient = 1024
-	maxClaims          = 16384
-	// shelfBatch bounds the chunks in one transaction, all of which bbolt holds in memory.
-	shelfBatch = 4096
+	maxPinsPerClient = 1024
+	maxPins          = 16384
+	// rootStoreBatch bounds the chunks in one transaction, all of which bbolt holds in memory.
+	rootStoreBatch = 4096
 )
 
-// claim is the root that a writer's connection was given last. A Dolt server that pushes on write keeps that root
+// pin is the root that a writer's connection was given last. A Dolt server that pushes on write keeps that root
 // however long it idles, and reads more of it at its next push.
-type claim struct {
+type pin struct {
 	key  string
 	root chunk.Addr
 	time int64
 }
 
-func (c connection) claimKey() string {
+func (c connection) pinKey() string {
 	host, port, _ := net.SplitHostPort(c.address)
 	return strings.Join([]string{c.database, c.user, host, port}, "\x00")
 }
 
 // Get implements chunk.Getter.
-func (s *shelf) Get(_ context.Context, addr chunk.Addr) (data []byte, err error) {
+func (s *rootStore) Get(_ context.Context, addr chunk.Addr) (data []byte, err error) {
 	err = s.with((*bolt.DB).View, func(chunks, _ *bolt.Bucket) error {
 		data = bytes.Clone(chunks.Get(addr[:]))
 		if data == nil {
 			return chunk.Missing(addr)
 		} else if (serial.Format{}).Hash(data) != addr {
-			return fmt.Errorf("%w: chunk %s has the wrong content", errShelfDamaged, addr)
+			return fmt.Errorf("%w: chunk %s has the wrong content", errRootStoreDamaged, addr)
 		}
 		return nil
 	})
 	return data, err
 }
 
-// batch is chunks on their way to the shelf, as a chunk.ReadWriter.
+// batch is chunks on their way to the root store, as a chunk.ReadWriter.
 type batch struct {
-	shelf  *shelf
-	chunks map[chunk.Addr][]byte
+	rootStore *rootStore
+	chunks    map[chunk.Addr][]byte
 }
 
-func (s *shelf) newBatch() *batch { return &batch{s, make(map[chunk.Addr][]byte)} }
+func (s *rootStore) newBatch() *batch { return &batch{s, make(map[chunk.Addr][]byte)} }
 
 func (b *batch) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	if data, found := b.chunks[addr]; found {
 		return data, nil
 	}
-	return b.shelf.Get(ctx, addr)
+	return b.rootStore.Get(ctx, addr)
 }
 
 func (b *batch) Put(_ context.Context, data []byte) (chunk.Addr, error) {
 	addr := serial.Format{}.Hash(data)
 	b.chunks[addr] = data
-	if len(b.chunks) >= shelfBatch {
+	if len(b.chunks) >= rootStoreBatch {
 		return addr, b.save()
 	}
 	return addr, nil
 }
 
-// save makes the chunks and the claims durable together.
-func (b *batch) save(made ...claim) error {
+// save makes the chunks and the pins durable together.
+func (b *batch) save(made ...pin) error {
 	if len(b.chunks)+len(made) == 0 {
 		return nil
 	}
 	defer clear(b.chunks)
-	return b.shelf.with((*bolt.DB).Update, func(chunks, claims *bolt.Bucket) (err error) {
+	return b.rootStore.with((*bolt.DB).Update, func(chunks, pins *bolt.Bucket) (err error) {
 		for _, addr := range sortAddrs(slices.Collect(maps.Keys(b.chunks))) {
 			if data := b.chunks[addr]; !bytes.Equal(chunks.Get(addr[:]), data) {
 				err = cmp.Or(err, chunks.Put(addr[:], data))
 			}
 		}
 		for _, c := range made {
-			err = cmp.Or(err, claims.Put([]byte(c.key), binary.BigEndian.AppendUint64(c.root[:], uint64(c.time))))
+			err = cmp.Or(err, pins.Put([]byte(c.key), binary.BigEndian.AppendUint64(c.root[:], uint64(c.time))))
 		}
 		return err
 	})
@@ -99,25 +99,25 @@ func sortAddrs(addrs []chunk.Addr) []chunk.Addr {
 	return slices.Compact(addrs)
 }
 
-// claimOf returns the root that a connection has claimed, or zero.
-func (s *shelf) claimOf(c connection) (root chunk.Addr, err error) {
-	err = s.with((*bolt.DB).View, func(_, claims *bolt.Bucket) error {
-		copy(root[:], claims.Get([]byte(c.claimKey())))
+// pinOf returns the root that a connection has pinned, or zero.
+func (s *rootStore) pinOf(c connection) (root chunk.Addr, err error) {
+	err = s.with((*bolt.DB).View, func(_, pins *bolt.Bucket) error {
+		copy(root[:], pins.Get([]byte(c.pinKey())))
 		return nil
 	})
 	return root, err
 }
 
-// sweep drops the oldest claims past the limits, and then all chunks that neither a claim nor one of roots reaches.
+// sweep drops the oldest pins past the limits, and then all chunks that neither a pin nor one of roots reaches.
 // Nothing may be saved meanwhile.
-func (s *shelf) sweep(ctx context.Context, roots []chunk.Addr) error {
+func (s *rootStore) sweep(ctx context.Context, roots []chunk.Addr) error {
 	var garbage []chunk.Addr
-	err := s.with((*bolt.DB).Update, func(chunks, claims *bolt.Bucket) error {
-		claimed, err := trimClaims(claims)
+	err := s.with((*bolt.DB).Update, func(chunks, pins *bolt.Bucket) error {
+		pinned, err := trimPins(pins)
 		if err != nil {
 			return err
 		}
-		live := reachable(chunks, append(claimed, roots...))
+		live := reachable(chunks, append(pinned, roots...))
 		return chunks.ForEach(func(key, _ []byte) error {
 			if len(key) == chunk.AddrSize && !live[chunk.Addr(key)] {
 				garbage = append(garbage, chunk.Addr(key))
@@ -125,7 +125,7 @@ func (s *shelf) sweep(ctx context.Context, roots []chunk.Addr) error {
 			return nil
 		})
 	})
-	for part := range slices.Chunk(garbage, shelfBatch) {
+	for part := range slices.Chunk(garbage, rootStoreBatch) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			break
 		}
@@ -139,25 +139,25 @@ func (s *shelf) sweep(ctx context.Context, roots []chunk.Addr) error {
 	return err
 }
 
-// trimClaims counts by user and host, so that a busy client does not push out the one root of an idle server.
-func trimClaims(claims *bolt.Bucket) (roots []chunk.Addr, err error) {
-	var all []claim
-	err = claims.ForEach(func(key, value []byte) error {
+// trimPins counts by user and host, so that a busy client does not push out the one root of an idle server.
+func trimPins(pins *bolt.Bucket) (roots []chunk.Addr, err error) {
+	var all []pin
+	err = pins.ForEach(func(key, value []byte) error {
 		if len(value) == chunk.AddrSize+8 {
-			all = append(all, claim{string(key), chunk.Addr(value),
+			all = append(all, pin{string(key), chunk.Addr(value),
 				int64(binary.BigEndian.Uint64(value[chunk.AddrSize:]))})
 		}
 		return nil
 	})
-	slices.SortFunc(all, func(a, b claim) int { return cmp.Compare(b.time, a.time) })
+	slices.SortFunc(all, func(a, b pin) int { return cmp.Compare(b.time, a.time) })
 	perClient := make(map[string]int)
 	for _, c := range all {
 		client := c.key[:strings.LastIndexByte(c.key, 0)+1]
 		perClient[client]++
-		if perClient[client] <= maxClaimsPerClient && len(roots) < maxClaims {
+		if perClient[client] <= maxPinsPerClient && len(roots) < maxPins {
 			roots = append(roots, c.root)
 		} else {
-			err = cmp.Or(err, claims.Delete([]byte(c.key)))
+			err = cmp.Or(err, pins.Delete([]byte(c.key)))
 		}
 	}
 	return roots, err

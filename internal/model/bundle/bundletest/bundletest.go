@@ -1,4 +1,4 @@
-// Package bundletest makes cargoes of chunks that a test has in memory.
+// Package bundletest makes bundles of chunks that a test has in memory.
 package bundletest
 
 import (

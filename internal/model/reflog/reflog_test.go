@@ -156,27 +156,27 @@ func TestEncodingIsStable(t *testing.T) {
 	require.Equal(t, "d77022710bce", newHistory().set(t, "refs/heads/main", first).Hash.String())
 }
 
-func TestASealTravelsWithItsEntryAndLeavesTheHash(t *testing.T) {
-	e, sealer := reflog.BeginEpoch(reflog.Head{}, 1, reflog.Loss{}, time.Unix(0, 0)), reflog.NewSealer([]byte("secret"))
-	unsealed, err := reflog.Decode(e.Bytes())
+func TestAMACTravelsWithItsEntryAndLeavesTheHash(t *testing.T) {
+	e, signer := reflog.BeginEpoch(reflog.Head{}, 1, reflog.Loss{}, time.Unix(0, 0)), reflog.NewSigner([]byte("secret"))
+	unsigned, err := reflog.Decode(e.Bytes())
 	require.NoError(t, err)
-	require.Zero(t, unsealed.Seal)
+	require.Zero(t, unsigned.MAC)
 
-	sealer.Seal(e)
-	sealed, err := reflog.Decode(e.Bytes())
+	signer.Sign(e)
+	signed, err := reflog.Decode(e.Bytes())
 	require.NoError(t, err)
-	head, err := reflog.Head{}.Extend(sealed, nil)
+	head, err := reflog.Head{}.Extend(signed, nil)
 	require.NoError(t, err)
-	require.Equal(t, unsealed.Mark, head.Mark)
-	require.Equal(t, sealer.Of(head.Mark), head.Seal)
-	require.NotEqual(t, reflog.NewSealer([]byte("guess")).Of(head.Mark), head.Seal)
+	require.Equal(t, unsigned.Mark, head.Mark)
+	require.Equal(t, signer.Of(head.Mark), head.MAC)
+	require.NotEqual(t, reflog.NewSigner([]byte("guess")).Of(head.Mark), head.MAC)
 }
 
-func BenchmarkSeal(b *testing.B) {
-	sealer, mark := reflog.NewSealer([]byte("secret")), reflog.Mark{Position: 1 << 30}
+func BenchmarkMAC(b *testing.B) {
+	signer, mark := reflog.NewSigner([]byte("secret")), reflog.Mark{Position: 1 << 30}
 	b.ReportAllocs()
 	for b.Loop() {
-		sealer.Of(mark)
+		signer.Of(mark)
 	}
 }
 

@@ -14,11 +14,11 @@ import (
 
 // The origin of a shipment sends each other voter its notice. That voter takes the shipment, answers when the commit is
 // durable, and keeps and announces it until the connection ends.
-var stageService = peer.Service{Name: "relaychain.stage.2", Servers: peer.Voters, Callers: peer.Voters}
+var announceService = peer.Service{Name: "relaychain.stage.2", Servers: peer.Voters, Callers: peer.Voters}
 
 const (
-	kindStage peer.Kind = iota + 1
-	kindStaged
+	kindAnnounce peer.Kind = iota + 1
+	kindPrefetched
 )
 
 const (
@@ -27,12 +27,12 @@ const (
 
 	// Voters get votersPatience and a second for each patienceBytes; followers a second, and another for each
 	// followerBytes.
-	votersPatience = 30 * time.Second
-	followerBytes  = 16 << 20
-	maxStagingTime = 24 * time.Hour
-	stagingPoll    = 10 * time.Millisecond
-	// stagingGrace keeps a voter's copy after the origin has let go, since the entry may still be on its way.
-	stagingGrace = 2 * time.Second
+	votersPatience  = 30 * time.Second
+	followerBytes   = 16 << 20
+	maxPrefetchTime = 24 * time.Hour
+	prefetchPoll    = 10 * time.Millisecond
+	// prefetchGrace keeps a voter's copy after the origin has let go, since the entry may still be on its way.
+	prefetchGrace = 2 * time.Second
 )
 
 // askedVoters are the other members while they take a shipment from this one.
@@ -54,7 +54,7 @@ func (g *Group) askVoters(notice bundle.Notice) *askedVoters {
 	names := g.standing().others()
 	asked := &askedVoters{group: g, names: names, answers: make(chan voterAnswer, len(names)), dismiss: dismiss}
 	for _, name := range names {
-		go func() { asked.answers <- voterAnswer{name, g.stageOn(ctx, name, notice)} }()
+		go func() { asked.answers <- voterAnswer{name, g.announceTo(ctx, name, notice)} }()
 	}
 	return asked
 }
@@ -95,23 +95,23 @@ func (a *askedVoters) awaitMajority(ctx context.Context, size int64) error {
 	}
 }
 
-// stageOn leaves its connection open until ctx ends.
-func (g *Group) stageOn(ctx context.Context, name string, notice bundle.Notice) error {
-	conn, err := g.links.dial(ctx, name, stageService)
+// announceTo leaves its connection open until ctx ends.
+func (g *Group) announceTo(ctx context.Context, name string, notice bundle.Notice) error {
+	conn, err := g.links.dial(ctx, name, announceService)
 	if err != nil {
 		return err
 	}
-	conn.Patience = maxStagingTime
-	if err := peer.SendValue(conn, kindStage, notice); err != nil {
+	conn.Patience = maxPrefetchTime
+	if err := peer.SendValue(conn, kindAnnounce, notice); err != nil {
 		return err
 	}
 	_, _, err = conn.Receive()
 	return err
 }
 
-func (g *Group) serveStage(ctx context.Context, conn *peer.Conn) error {
-	conn.Patience = maxStagingTime
-	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindStage)
+func (g *Group) serveAnnouncement(ctx context.Context, conn *peer.Conn) error {
+	conn.Patience = maxPrefetchTime
+	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindAnnounce)
 	if err != nil {
 		return err
 	}
@@ -136,11 +136,11 @@ func (g *Group) serveStage(ctx context.Context, conn *peer.Conn) error {
 		return err
 	}
 	defer lease.Release()
-	if conn.Send(kindStaged) == nil {
+	if conn.Send(kindPrefetched) == nil {
 		_, _, _ = conn.Receive() // only the end of the connection comes
 	}
 	retract()
-	parallel.Sleep(ctx, stagingGrace)
+	parallel.Sleep(ctx, prefetchGrace)
 	return nil
 }
 
@@ -152,13 +152,13 @@ func (g *Group) awaitFollowers(ctx context.Context, id uint64, size int64) {
 	}
 	began, patience := time.Now(), time.Second*time.Duration(1+size/followerBytes)
 	for most := false; time.Since(began) < patience; {
-		count, err := stagedCall.ask(ctx, g, id)
+		count, err := prefetchedCall.ask(ctx, g, id)
 		if err != nil || count.Have == count.Live {
 			return
 		}
 		if !most && 2*count.Have >= count.Live {
-			most, patience = true, min(patience, max(time.Since(began)*3/2, 10*stagingPoll))
+			most, patience = true, min(patience, max(time.Since(began)*3/2, 10*prefetchPoll))
 		}
-		parallel.Sleep(ctx, max(stagingPoll, time.Since(began)/50))
+		parallel.Sleep(ctx, max(prefetchPoll, time.Since(began)/50))
 	}
 }

@@ -20,24 +20,24 @@ import (
 )
 
 const (
-	// feedWindow is the bytes of records read for one follower at a time. The socket's buffer is the only other queue.
-	feedWindow = 256 << 10
+	// sendWindow is the bytes of records read for one follower at a time. The socket's buffer is the only other queue.
+	sendWindow = 256 << 10
 	// followerPatience is how long a follower may neither speak nor read. One that follows another upstream says nothing,
 	// so it pings.
 	followerPatience = 5 * time.Minute
 )
 
-// Feed offers st to followers on server, bulk transfers included, and shuts forgotten nodes out of all its services.
-func Feed(server *peer.Server, st *store.Store, exchange *transfer.Exchange, source Source) {
+// Serve offers st to followers on server, bulk transfers included, and shuts forgotten nodes out of all its services.
+func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, source Source) {
 	shutOutForgotten(server, source)
 	exchange.Serve(server)
 	server.Handle(followService, func(ctx context.Context, conn *peer.Conn) error {
 		conn.Patience = followerPatience
-		f := &feeder{
+		f := &sender{
 			conn: conn, began: time.Now(), store: st, source: source,
-			feed:   protocol.Downstream{Name: conn.Peer.Name, Role: conn.Peer.Role},
-			budget: rate.NewLimiter(protocol.SmallRate, protocol.SmallBurst),
-			moved:  make(chan struct{}, 1),
+			downstream: protocol.Downstream{Name: conn.Peer.Name, Role: conn.Peer.Role},
+			budget:     rate.NewLimiter(protocol.SmallRate, protocol.SmallBurst),
+			moved:      make(chan struct{}, 1),
 		}
 		return f.run(ctx)
 	})
@@ -56,7 +56,7 @@ func Feed(server *peer.Server, st *store.Store, exchange *transfer.Exchange, sou
 	})
 }
 
-// Share is Feed for a replica, which serves only chunks, and only to other replicas.
+// Share is Serve for a replica, which serves only chunks, and only to other replicas.
 func Share(server *peer.Server, exchange *transfer.Exchange, source Source) {
 	shutOutForgotten(server, source)
 	exchange.ServeSiblings(server)
@@ -76,8 +76,8 @@ func admit(route protocol.Route, caller peer.Identity) error {
 	return nil
 }
 
-// feeder serves one link.
-type feeder struct {
+// sender serves one link.
+type sender struct {
 	conn   *peer.Conn
 	store  *store.Store
 	source Source
@@ -88,13 +88,13 @@ type feeder struct {
 	budget *rate.Limiter
 	unsent reflog.Position
 
-	mu   sync.Mutex
-	feed protocol.Downstream
+	mu         sync.Mutex
+	downstream protocol.Downstream
 }
 
-func (f *feeder) now() time.Duration { return time.Since(f.began) + 1 }
+func (f *sender) now() time.Duration { return time.Since(f.began) + 1 }
 
-func (f *feeder) run(ctx context.Context) error {
+func (f *sender) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.receive(ctx) })
 	group.Go(func() error {
@@ -105,7 +105,7 @@ func (f *feeder) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (f *feeder) receive(ctx context.Context) error {
+func (f *sender) receive(ctx context.Context) error {
 	var provers errgroup.Group
 	provers.SetLimit(2 * protocol.MaxAsks)
 	ctx, cancel := context.WithCancel(ctx)
@@ -120,7 +120,7 @@ func (f *feeder) receive(ctx context.Context) error {
 			return err
 		}
 		f.mu.Lock()
-		err = f.feed.Receive(f.now(), m)
+		err = f.downstream.Receive(f.now(), m)
 		f.mu.Unlock()
 		if err != nil {
 			return err
@@ -140,7 +140,7 @@ func (f *feeder) receive(ctx context.Context) error {
 	}
 }
 
-func (f *feeder) prove(ctx context.Context, ask protocol.Ask) error {
+func (f *sender) prove(ctx context.Context, ask protocol.Ask) error {
 	head, err := f.source.Prove(ctx)
 	if err != nil {
 		return err
@@ -149,7 +149,7 @@ func (f *feeder) prove(ctx context.Context, ask protocol.Ask) error {
 }
 
 // send pushes entries as they are applied, and offers in between.
-func (f *feeder) send(ctx context.Context) error {
+func (f *sender) send(ctx context.Context) error {
 	heartbeat := time.NewTimer(0)
 	defer heartbeat.Stop()
 	// spacing holds back news of entries from a follower that takes them from elsewhere, and is busy with them just now.
@@ -208,16 +208,16 @@ func untilHeartbeat(rerouted bool) time.Duration {
 }
 
 // sendRecords sends one window of what the follower is owed.
-func (f *feeder) sendRecords() (wants protocol.Entries, more bool, err error) {
+func (f *sender) sendRecords() (wants protocol.Entries, more bool, err error) {
 	head := f.store.Head().Position
 	f.mu.Lock()
-	after, wants := f.feed.Cursor(head)
+	after, wants := f.downstream.Cursor(head)
 	f.mu.Unlock()
 	// Below Oldest the offers tell the follower to wait, or to take a snapshot.
 	if wants == protocol.NoEntries || after >= head || after < f.store.Oldest() {
 		return wants, false, nil
 	}
-	records, err := f.store.Records(after, feedWindow)
+	records, err := f.store.Records(after, sendWindow)
 	if err != nil {
 		return wants, false, err
 	}
@@ -230,25 +230,25 @@ func (f *feeder) sendRecords() (wants protocol.Entries, more bool, err error) {
 	}
 	last := after + reflog.Position(len(records))
 	f.mu.Lock()
-	f.feed.Sent(after, last)
+	f.downstream.Sent(after, last)
 	f.mu.Unlock()
 	return wants, last < f.store.Head().Position, f.conn.Flush()
 }
 
 // races reports whether a record is worth a second copy. One whose chunks went ahead is not: they come down the tree,
 // and an entry that overtook them could only be read through.
-func (f *feeder) races(record store.Record) bool {
+func (f *sender) races(record store.Record) bool {
 	size := recordSize(record)
-	return size <= protocol.MaxSmallRecord && bundle.IsInline(record.Cargo) && f.budget.AllowN(time.Now(), size)
+	return size <= protocol.MaxSmallRecord && bundle.IsInline(record.Bundle) && f.budget.AllowN(time.Now(), size)
 }
 
-func (f *feeder) offer() (protocol.Offer, <-chan struct{}, error) {
+func (f *sender) offer() (protocol.Offer, <-chan struct{}, error) {
 	route, changed := f.source.Route()
 	if err := admit(route, f.conn.Peer); err != nil {
 		return protocol.Offer{}, nil, err
 	}
 	f.mu.Lock()
-	offer := f.feed.Offer(f.now(), f.store, route)
+	offer := f.downstream.Offer(f.now(), f.store, route)
 	f.mu.Unlock()
 	return offer, changed, peer.SendValue(f.conn, kindOffer, offer)
 }

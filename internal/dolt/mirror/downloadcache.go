@@ -16,15 +16,16 @@ import (
 )
 
 const (
-	// spoolAfter is how much a round fetches before it is worth saving.
-	spoolAfter = 4 << 20
-	// Each file grows as large as all the earlier ones together, up to maxSpoolFile. A crash loses only the open file.
-	maxSpoolFile = 1 << 30
+	// saveAfter is how much a round fetches before it is worth saving.
+	saveAfter = 4 << 20
+	// Each file grows as large as all the earlier ones together, up to maxDownloadFile. A crash loses only the open
+	// file.
+	maxDownloadFile = 1 << 30
 )
 
-// spool is a source that saves what it downloads in table files, since the store drops the chunks of a write that
-// fails. After an interruption or a crash, the next round reads those files first. A damaged file is not used.
-type spool struct {
+// downloadCache is a source that saves what it downloads in table files, since the store drops the chunks of a write
+// that fails. After an interruption or a crash, the next round reads those files first. A damaged file is not used.
+type downloadCache struct {
 	dir    string
 	source ingest.Source
 	// saved are the files of earlier rounds.
@@ -33,19 +34,19 @@ type spool struct {
 
 	mu      sync.Mutex
 	fetched int64
-	open    *spoolFile
+	open    *downloadFile
 }
 
-type spoolFile struct {
+type downloadFile struct {
 	handle *os.File
 	buffer *bufio.Writer
 	writer *tablefile.Writer
-	// full is the value of spool.fetched at which the file ends.
+	// full is the value of downloadCache.fetched at which the file ends.
 	full int64
 }
 
-func openSpool(dir string, source ingest.Source) *spool {
-	s := &spool{dir: dir, source: source}
+func openDownloadCache(dir string, source ingest.Source) *downloadCache {
+	s := &downloadCache{dir: dir, source: source}
 	entries, _ := os.ReadDir(dir) // usually there is none
 	for _, entry := range entries {
 		if path := filepath.Join(dir, entry.Name()); s.reopen(path) != nil {
@@ -55,7 +56,7 @@ func openSpool(dir string, source ingest.Source) *spool {
 	return s
 }
 
-func (s *spool) reopen(path string) error {
+func (s *downloadCache) reopen(path string) error {
 	handle, err := os.Open(path)
 	if err != nil {
 		return err
@@ -73,7 +74,7 @@ func (s *spool) reopen(path string) error {
 }
 
 // Fetch implements ingest.Source.
-func (s *spool) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
+func (s *downloadCache) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
 	if len(s.saved) > 0 {
 		var err error
 		if addrs, err = s.replay(ctx, addrs, visit); err != nil {
@@ -89,7 +90,7 @@ func (s *spool) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablef
 }
 
 // replay visits the chunks that were saved, and returns the others.
-func (s *spool) replay(
+func (s *downloadCache) replay(
 	ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error,
 ) (rest []chunk.Addr, err error) {
 	err = parallel.EachInBulk(len(addrs), func(i int) error {
@@ -106,11 +107,11 @@ func (s *spool) replay(
 	return rest, err
 }
 
-func (s *spool) save(record tablefile.Record) error {
+func (s *downloadCache) save(record tablefile.Record) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.fetched += int64(len(record.Packed))
-	if s.fetched < spoolAfter {
+	if s.fetched < saveAfter {
 		return nil
 	}
 	if s.open == nil {
@@ -122,7 +123,7 @@ func (s *spool) save(record tablefile.Record) error {
 			return err
 		}
 		buffer := bufio.NewWriterSize(handle, 1<<20)
-		s.open = &spoolFile{handle, buffer, tablefile.NewWriter(buffer), s.fetched + min(s.fetched, maxSpoolFile)}
+		s.open = &downloadFile{handle, buffer, tablefile.NewWriter(buffer), s.fetched + min(s.fetched, maxDownloadFile)}
 	}
 	if err := s.open.writer.Add(record.Addr, record.Packed); err != nil || s.fetched < s.open.full {
 		return err
@@ -130,21 +131,21 @@ func (s *spool) save(record tablefile.Record) error {
 	return s.finishFile()
 }
 
-func (s *spool) finishFile() error {
+func (s *downloadCache) finishFile() error {
 	file := s.open
 	s.open = nil
 	return cmp.Or(file.writer.Finish(), file.buffer.Flush(), file.handle.Close())
 }
 
 // close keeps the files for the next round, or removes them. A failure costs at most a second download.
-func (s *spool) close(keep bool) {
+func (s *downloadCache) close(keep bool) {
 	if s.open != nil {
 		_ = s.finishFile()
 	}
 	for _, handle := range s.handles {
 		_ = handle.Close()
 	}
-	if !keep && (len(s.handles) > 0 || s.fetched >= spoolAfter) {
+	if !keep && (len(s.handles) > 0 || s.fetched >= saveAfter) {
 		_ = os.RemoveAll(s.dir)
 	}
 }

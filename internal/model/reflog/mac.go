@@ -1,0 +1,42 @@
+package reflog
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"slices"
+)
+
+// MAC shows that the primary group made the entry at a Mark. Only voters can make or check one, and nobody needs to
+// until a follower says that it has an entry which the group lacks.
+type MAC uint64
+
+const macSize = 8
+
+// Signer makes MACs. It is not safe for concurrent use.
+type Signer struct {
+	mac    hash.Hash
+	buffer []byte
+}
+
+// NewSigner takes the secret that the voters of all epochs share.
+func NewSigner(secret []byte) *Signer {
+	return &Signer{mac: hmac.New(sha256.New, slices.Concat(secret, []byte("entry seal")))}
+}
+
+// Of returns the MAC of a mark, which is never zero.
+func (s *Signer) Of(m Mark) MAC {
+	b := binary.AppendUvarint(binary.AppendUvarint(s.buffer[:0], m.Epoch.Number), uint64(m.Epoch.Start))
+	b = append(binary.AppendUvarint(b, uint64(m.Position)), m.Hash[:]...)
+	s.mac.Reset()
+	s.mac.Write(b)
+	s.buffer = s.mac.Sum(b[:0])
+	return MAC(binary.LittleEndian.Uint64(s.buffer) | 1)
+}
+
+// Sign finishes an entry that Next or BeginEpoch has just made. Its hash stays the same.
+func (s *Signer) Sign(e *Entry) {
+	e.MAC = s.Of(e.Mark)
+	binary.LittleEndian.PutUint64(e.encoded[len(e.encoded)-macSize:], uint64(e.MAC))
+}

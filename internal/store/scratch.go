@@ -1,0 +1,42 @@
+package store
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// ScratchReader reads chunks for one goroutine that needs them only for a moment, into memory that it takes back. It
+// holds no files.
+type ScratchReader struct {
+	store   *Store
+	buffers []*readBuffer
+	// free is the unused end of the last buffer.
+	free []byte
+}
+
+// NewScratchReader returns a reader that must be released.
+func (s *Store) NewScratchReader() *ScratchReader { return &ScratchReader{store: s} }
+
+// Get implements chunk.Getter. The bytes are valid until Release, and nobody may append to them.
+func (r *ScratchReader) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if len(r.free) < len(readBuffer{})/4 {
+		buf := r.store.buffers.get()
+		r.buffers, r.free = append(r.buffers, buf), buf[:]
+	}
+	view := r.store.View()
+	defer view.Release()
+	data, err := view.GetInto(ctx, addr, r.free)
+	if len(data) > 0 && &data[0] == &r.free[0] {
+		r.free = r.free[len(data):]
+	}
+	return data, err
+}
+
+// Release gives the memory back.
+func (r *ScratchReader) Release() {
+	for _, buf := range r.buffers {
+		r.store.buffers.put(buf)
+	}
+	r.buffers, r.free = nil, nil
+}
