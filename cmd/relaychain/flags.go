@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/relaychain/relaychain/internal/cli/operate"
+	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -15,7 +16,7 @@ import (
 type remote struct {
 	Node     string `placeholder:"HOST:PORT" default:"127.0.0.1:7400" env:"RELAYCHAIN_NODE" help:"A node's HTTP address, or the directory with its configuration."`
 	User     string `default:"root" env:"RELAYCHAIN_USER" help:"The user to log in as."`
-	Password string `env:"RELAYCHAIN_PASSWORD" help:"That user's password."`
+	Password string `env:"RELAYCHAIN_PASSWORD" help:"The password to log in with."`
 	CA       string `name:"ca" placeholder:"FILE" env:"RELAYCHAIN_CA" help:"The cluster's ca.pem, for TLS."`
 }
 
@@ -32,6 +33,15 @@ func (r remote) voter(ctx context.Context) (*httpapi.Client, error) {
 		return nil, err
 	}
 	return operate.Voter(ctx, client, "")
+}
+
+// configFile is the path of a node's configuration. The user may give the node's directory instead.
+type configFile string
+
+func (f *configFile) UnmarshalText(text []byte) error {
+	path, err := provision.FindConfig(string(text))
+	*f = configFile(path)
+	return err
 }
 
 // output holds the flag that chooses between text for people and JSON.

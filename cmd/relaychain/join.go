@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,13 +20,13 @@ import (
 
 type joinCmd struct {
 	Token    string           `arg:"" optional:"" env:"RELAYCHAIN_TOKEN" help:"What relaychain token printed."`
-	Dir      string           `required:"" placeholder:"DIR" help:"Where the replica keeps its files."`
+	Dir      string           `default:"relaychain-replica" help:"Where the replica keeps its files."`
 	Name     string           `help:"The start of its name, to which a random suffix is added. The default is the machine's."`
 	Host     string           `help:"The name or address by which others reach it. The default is the one from which it reaches the primary."`
 	Bind     string           `help:"The local address to listen on, if that is not the host."`
-	SQLPort  int              `name:"sql-port" placeholder:"3306" help:"On loopback, free ports are chosen for those that are not given."`
-	HTTPPort int              `name:"http-port" placeholder:"7400"`
-	PeerPort int              `placeholder:"7401"`
+	SQLPort  int              `name:"sql-port" placeholder:"3306" help:"For MySQL clients. On loopback, each port's default is a free one."`
+	HTTPPort int              `name:"http-port" placeholder:"7400" help:"For the status, the change feed and the dashboard."`
+	PeerPort int              `placeholder:"7401" help:"For other replicas, which share big commits."`
 	Set      config.Overrides `placeholder:"KEY=VALUE" mapsep:"none" help:"A setting. May be repeated."`
 	NoServe  bool             `help:"Write the files and exit, for a service that runs relaychain serve."`
 	JSON     bool             `name:"json" help:"Log as JSON."`
@@ -34,19 +35,39 @@ type joinCmd struct {
 func (*joinCmd) Help() string {
 	return `Gets a certificate and a configuration from a primary, and then serves as a replica. It leaves the cluster when it stops, or after 10 s of silence. If DIR has a replica already, that one serves again, with no need of the token.
 
-Example:
+Examples:
 
+  relaychain join TOKEN
   relaychain join --dir /var/lib/relaychain/replica TOKEN`
 }
 
 func (c *joinCmd) Run(ctx context.Context) error {
 	path := filepath.Join(c.Dir, provision.ConfigName)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		fmt.Fprintf(os.Stderr, "%s exists, so the token and the options are not used.\n", path)
-	} else if err := atomicfile.KeepOwner(c.Dir, func() error { return c.join(ctx, path) }); err != nil {
+	_, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = atomicfile.KeepOwner(c.Dir, func() error { return c.join(ctx, path) })
+	} else {
+		err = c.checkExisting(path)
+	}
+	if err != nil {
 		return err
 	}
-	return (&serveCmd{Config: path, Check: c.NoServe, JSON: c.JSON}).Run(ctx)
+	return (&serveCmd{Config: configFile(path), Check: c.NoServe, JSON: c.JSON}).Run(ctx)
+}
+
+// checkExisting keeps a machine that was told to join one cluster from serving the data of another.
+func (c *joinCmd) checkExisting(path string) error {
+	n, err := openStopped(configFile(path))
+	if err != nil {
+		return err
+	}
+	token, _ := httpapi.ParseToken(c.Token) // a replica that exists needs none
+	authority, err := x509.ParseCertificate(token.Authority)
+	if err == nil && authority.Subject.CommonName != n.ClusterID() {
+		return fmt.Errorf("%s holds a node of another cluster than the token's; choose another --dir", c.Dir)
+	}
+	fmt.Fprintf(os.Stderr, "%s exists, so the token and the options are not used.\n", path)
+	return nil
 }
 
 func (c *joinCmd) join(ctx context.Context, path string) error {

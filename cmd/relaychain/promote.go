@@ -15,11 +15,11 @@ import (
 
 type promoteCmd struct {
 	remote
-	Config   string   `placeholder:"FILE" help:"Promote the node of this configuration, which must be stopped and may have any role. Without it, --node must be a running primary."`
-	Dir      string   `placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
-	Survivor []string `placeholder:"HOST:PORT" help:"Another node to ask what it has. May be repeated."`
-	Yes      bool     `help:"Act. Without it, the plan is shown and nothing changes."`
-	Force    bool     `help:"Act even if the primary group still works, or another node has more of the log or refuses to say."`
+	Config   configFile `placeholder:"FILE" help:"Promote the node of this configuration, which must be stopped and may have any role. Without it, --node must be a running primary."`
+	Dir      string     `placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
+	Survivor []string   `placeholder:"HOST:PORT" help:"Another node to ask what it has. May be repeated."`
+	Yes      bool       `help:"Act. Without it, the plan is shown and nothing changes."`
+	Force    bool       `help:"Act even if the primary group still works, or another node has more of the log or refuses to say."`
 	output
 }
 
@@ -65,6 +65,8 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 		if plan.Done {
 			fmt.Fprintf(w, "Done: the epoch is %d. Start %s if it is stopped, list it among the upstreams of its followers, and add voters: see docs/runbook.md.\n",
 				plan.Epoch, plan.Name)
+		} else if c.Yes {
+			fmt.Fprintln(w, "The promotion was not carried out.")
 		} else {
 			fmt.Fprintln(w, "Nothing has changed. To act, run again with --yes.")
 		}
@@ -77,5 +79,5 @@ func (c *promoteCmd) candidate() (operate.Candidate, error) {
 		return operate.Running{Client: client}, err
 	}
 	n, err := openStopped(c.Config)
-	return operate.Stopped{Node: n, Path: c.Config, Dir: provision.Dir(c.Dir)}, err
+	return operate.Stopped{Node: n, Path: string(c.Config), Dir: provision.Dir(c.Dir)}, err
 }

@@ -15,9 +15,9 @@ import (
 )
 
 type serveCmd struct {
-	Config string `required:"" placeholder:"FILE" help:"The node's configuration."`
-	Check  bool   `help:"Check the configuration, certificates and users, and exit."`
-	JSON   bool   `name:"json" help:"Log as JSON."`
+	Config configFile `required:"" placeholder:"FILE" help:"The node's configuration, or its directory."`
+	Check  bool       `help:"Check the configuration, certificates and users, and exit."`
+	JSON   bool       `name:"json" help:"Log as JSON."`
 }
 
 func (*serveCmd) Help() string {
@@ -37,7 +37,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		handler = slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})
 	}
 	n, err := node.Open(node.Options{
-		Config: c.Config, Version: version, Logger: slog.New(handler), Reload: reload,
+		Config: string(c.Config), Version: version, Logger: slog.New(handler), Reload: reload,
 		Tune: func(settings config.Live) {
 			level.Set(settings.LogLevel)
 			tuneRuntime(settings)

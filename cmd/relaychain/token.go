@@ -36,7 +36,8 @@ func (c *tokenCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return report(c.output, token, func(w io.Writer) {
-		fmt.Fprintf(os.Stderr, "This token works until %s, or until: relaychain forget %s\n",
+		fmt.Fprintf(os.Stderr, "This token works until %s, or until: relaychain forget %s\n"+
+			"On each new machine, run: relaychain join TOKEN\n",
 			token.Expires.Format(time.RFC3339), token.ID)
 		fmt.Fprintln(w, token.Token)
 	})

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/duration"
 	"github.com/relaychain/relaychain/internal/dolt/undo"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -20,7 +21,7 @@ const stepsShown = 20
 type undoCmd struct {
 	remote
 	Pattern access.Pattern `arg:"" help:"DATABASE, or DATABASE/PATTERN for some of its branches and tags. A * stands for any run of characters."`
-	To      string         `required:"" placeholder:"WHEN" help:"A position, a time such as 2027-01-05T14:30:00Z, or how long ago, such as 10m."`
+	To      string         `required:"" placeholder:"WHEN" help:"A position, a time such as 2027-01-05T14:30:00Z, or how long ago, such as 10m or 1d."`
 	Yes     bool           `help:"Carry the plan out. Without this, only show it."`
 	Plan    string         `placeholder:"ID" help:"With --yes, do nothing unless the plan is still the one with this ID."`
 	output
@@ -39,7 +40,7 @@ func (c *undoCmd) Run(ctx context.Context) error {
 	request := undo.Request{Pattern: c.Pattern, Apply: c.Yes, Only: c.Plan}
 	if position, err := strconv.ParseUint(c.To, 10, 64); err == nil {
 		request.Position = reflog.Position(position)
-	} else if ago, err := time.ParseDuration(c.To); err == nil {
+	} else if ago, err := duration.Parse(c.To); err == nil {
 		request.Time = time.Now().Add(-ago)
 	} else if request.Time, err = time.Parse(time.RFC3339, c.To); err != nil {
 		return fmt.Errorf("--to: %q is not a position, a time with its zone such as 2027-01-05T14:30:00Z, or a duration",
@@ -81,7 +82,7 @@ func printUndo(w io.Writer, plan undo.Plan) {
 		plan.To, plan.Database, counts["restore"], counts["replace"], counts["move"], counts["delete"])
 	switch {
 	case len(plan.Steps) == 0:
-		fmt.Fprintln(w, "The refs are as they were then, so there is nothing to do.")
+		fmt.Fprintln(w, "No ref that matches the pattern differs from then, so there is nothing to do.")
 	case plan.Objection != "":
 		fmt.Fprintln(w, "This would be refused:", plan.Objection)
 	case plan.Entry != 0:

@@ -16,6 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/relaychain/relaychain/internal/cli/console"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
@@ -57,6 +58,10 @@ func (c accessCmd) edit(ctx context.Context, edit access.Edit) error {
 		fmt.Fprintf(w, "Done. It holds from position %d on.\n", edited.Position)
 		if edited.AlsoOwn {
 			fmt.Fprintf(w, "The primary's own users file also has %s. That account is unchanged, and still gets in.\n", edit.User)
+		}
+		if edited.MatchesNothing {
+			fmt.Fprintf(w, "No branch or tag matches %q yet. Patterns look like atlas, atlas/main or atlas/bots/*.\n",
+				edit.Pattern)
 		}
 		if edit.Action == access.AddUser && edit.Role == access.None {
 			fmt.Fprintf(w, "%s can read nothing until `relaychain user grant` gives a role.\n", edit.User)
@@ -238,7 +243,10 @@ func (c *userImportCmd) Run(ctx context.Context) error {
 		added = append(added, name)
 	}
 	return report(c.output, added, func(w io.Writer) {
-		fmt.Fprintf(w, "Added %d of %d accounts: %s\n", len(added), len(file.Users), strings.Join(added, " "))
+		fmt.Fprintf(w, "Added %d of %d accounts: %s\n", len(added), len(file.Users), console.Names(added))
+		if len(added) < len(file.Users) {
+			fmt.Fprintln(w, "The others have no password, or the cluster has their names already.")
+		}
 	})
 }
 
@@ -278,7 +286,8 @@ func readPassword(ctx context.Context) (password string, err error) {
 	}
 	password = strings.TrimRight(strings.TrimPrefix(password, "\ufeff"), "\r\n")
 	if err == nil && password == "" {
-		err = errors.New("no password was given; type one, or pass it on standard input")
+		err = errors.New("no password was given; type one, or pass it on standard input " +
+			"(--password is the one that you log in with)")
 	}
 	return password, errors.Join(err, ctx.Err())
 }

@@ -17,8 +17,8 @@ import (
 
 type verifyCmd struct {
 	remote
-	Config string `placeholder:"FILE" help:"Check the node of this configuration, which must be stopped."`
-	Data   string `placeholder:"DIR" help:"With --config: check this directory, such as a backup, in place of the node's own."`
+	Config configFile `placeholder:"FILE" help:"Check the node of this configuration, which must be stopped."`
+	Data   string     `placeholder:"DIR" help:"With --config: check this directory, such as a backup, in place of the node's own."`
 	output
 }
 
@@ -72,7 +72,7 @@ func (c *verifyCmd) verify(ctx context.Context, progress func(httpapi.Progress))
 	return client.Verify(ctx, progress)
 }
 
-func openStopped(config string) (*node.Node, error) {
+func openStopped(config configFile) (*node.Node, error) {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	return node.Open(node.Options{Config: config, Version: version, Logger: logger})
+	return node.Open(node.Options{Config: string(config), Version: version, Logger: logger})
 }

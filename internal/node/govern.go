@@ -44,21 +44,39 @@ func (i *instance) editAccess(ctx context.Context, edit access.Edit, _ func(http
 	if err := i.needGroup(); err != nil {
 		return httpapi.Edited{}, err
 	}
-	if edit.Pattern != "" || edit.Action == access.Grant || edit.Action == access.Protect {
+	addsPattern := edit.Action == access.Grant || edit.Action == access.Protect
+	if edit.Pattern != "" || addsPattern {
 		if _, err := refname.Select([]string{string(edit.Pattern)}); err != nil {
 			return httpapi.Edited{}, err
 		}
 	}
-	own := slices.Contains(i.users.Own(), edit.User)
-	for author := httpapi.RightsOf(ctx).Author; ; { // each conflict means that another admin's edit has landed
-		position, err := i.tryEdit(ctx, author, edit)
+	for { // each conflict means that another admin's edit has landed
+		position, err := i.tryEdit(ctx, edit)
 		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
-			return httpapi.Edited{Position: position, AlsoOwn: own}, err
+			return httpapi.Edited{
+				Position: position, AlsoOwn: slices.Contains(i.users.Own(), edit.User),
+				MatchesNothing: addsPattern && i.matchesNothing(edit.Pattern),
+			}, err
 		}
 	}
 }
 
-func (i *instance) tryEdit(ctx context.Context, author reflog.Author, edit access.Edit) (reflog.Position, error) {
+// matchesNothing only decides whether a hint is shown, so it reports false if the refs cannot be read.
+func (i *instance) matchesNothing(pattern access.Pattern) bool {
+	view := i.store.View()
+	defer view.Release()
+	databases, err := view.Databases()
+	for _, database := range databases {
+		for live, err := range view.Refs(database, "refs/") {
+			if err != nil || !live.IsProperty() && pattern.Matches(live.Ref) {
+				return false
+			}
+		}
+	}
+	return err == nil
+}
+
+func (i *instance) tryEdit(ctx context.Context, edit access.Edit) (reflog.Position, error) {
 	view, err := i.group.Read(ctx, repo.Need{Latest: true})
 	if err != nil {
 		return 0, err
@@ -80,7 +98,7 @@ func (i *instance) tryEdit(ctx context.Context, author reflog.Author, edit acces
 	} else if err != nil {
 		return 0, err
 	}
-	p.Author = author
+	p.Author = httpapi.RightsOf(ctx).Author
 	_, _ = rand.Read(p.Request[:])
 	return i.group.Submit(ctx, p, stage)
 }

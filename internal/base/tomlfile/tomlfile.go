@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"regexp"
 	"sort"
 	"strings"
 
@@ -86,7 +87,7 @@ func Decode[T any](text []byte, into *T) error {
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
-		return &Error{line, strings.Join(bad.Key(), "."), strings.TrimPrefix(bad.Error(), "toml: ")}
+		return &Error{line, strings.Join(bad.Key(), "."), withoutGoNames(strings.TrimPrefix(bad.Error(), "toml: "))}
 	}
 	// The library gives no line when a type that reads text meets a number, as in hold = 30. So search for the shortest
 	// start of the file that has the same error.
@@ -97,6 +98,20 @@ func Decode[T any](text []byte, into *T) error {
 	})
 	key, _, _ := bytes.Cut(lines[at], []byte("="))
 	return &Error{at + 1, string(bytes.Trim(key, " \t\"")), err.Error()}
+}
+
+var wrongKind = regexp.MustCompile(`^cannot decode TOML (.+) into struct field \S+ of type (\S+)$`)
+
+// withoutGoNames rewords the library's message about a value of the wrong kind, which names a field of a Go struct.
+func withoutGoNames(message string) string {
+	wanted := map[string]string{
+		"int": "a whole number", "tomlfile.Format": "a whole number", "bool": "true or false",
+		"string": "text in quotes", "[]string": `a list such as ["a", "b"]`,
+	}
+	if match := wrongKind.FindStringSubmatch(message); match != nil && wanted[match[2]] != "" {
+		return fmt.Sprintf("this takes %s, not a TOML %s", wanted[match[2]], match[1])
+	}
+	return message
 }
 
 func decode[T any](text []byte, into *T) error {

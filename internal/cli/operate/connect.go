@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/cli/provision"
@@ -16,14 +15,14 @@ import (
 
 // Connect returns a client for target: an HTTP address, a node's configuration, or the directory that holds that.
 func Connect(target string, login httpapi.Login) (*httpapi.Client, error) {
-	info, err := os.Stat(target)
+	_, err := os.Stat(target)
 	if err != nil && !strings.Contains(target, ":") {
 		return nil, fmt.Errorf(`node: %q is not an address ("HOST:PORT"), nor a node's directory: %w`, target, err)
 	} else if err != nil {
 		return httpapi.NewClient(target, login)
 	}
-	if info.IsDir() {
-		target = filepath.Join(target, provision.ConfigName)
+	if target, err = provision.FindConfig(target); err != nil {
+		return nil, err
 	}
 	cfg, err := config.Load(target)
 	if err != nil {

@@ -46,6 +46,19 @@ type Dir string
 // Config is the path of a node's configuration.
 func (d Dir) Config(name string) string { return filepath.Join(string(d), name, ConfigName) }
 
+// FindConfig takes the path of a node's configuration or of the node's directory, and returns the former.
+func FindConfig(path string) (string, error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return path, nil // whoever reads the file reports what is wrong with it
+	}
+	own := filepath.Join(path, ConfigName)
+	if names, _ := Dir(path).Names(); len(names) > 0 && !exists(own) {
+		return "", fmt.Errorf("%s is a whole cluster's directory; name one node, such as %s",
+			path, filepath.Join(path, names[0]))
+	}
+	return own, nil
+}
+
 // Users is the path of the users file.
 func (d Dir) Users() string { return filepath.Join(string(d), "users.toml") }
 

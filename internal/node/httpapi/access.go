@@ -27,6 +27,8 @@ type Edited struct {
 	Position reflog.Position `json:"position"`
 	// AlsoOwn says that the node's own file has an account of the edited user's name, which the edit does not touch.
 	AlsoOwn bool `json:"also_own,omitempty"`
+	// MatchesNothing says that a new grant or protection selects no ref yet, which is often a mistake in its pattern.
+	MatchesNothing bool `json:"matches_nothing,omitempty"`
 }
 
 // OwnAccounts is the finding of a node whose users file lets somebody in whom the leader's does not.
