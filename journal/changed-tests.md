@@ -273,10 +273,26 @@ The verdicts are model-labelled.
 
 ## Links of real packets
 
-These have not yet been judged by a second reader.
+These are judged in the next section.
 
 | Test | Why it was wrong | Now |
 |---|---|---|
 | The benchmark's `mixed --round-trip 80ms` | It wanted a lag of two links, but a relay now takes a short cut over one | The same bound, with `discover = false` |
 | `TestBadFlagsAreNamed` | MariaDB no longer needs `--hops` | It is still refused for a scenario that needs branches |
 | The tests of bulk's window, and of the benchmark's SOCKS gateway | Their code is gone | The governor must fill over 95% of a simulated link, as the window had to. **Looser:** its queue is judged at p90 and not p99, a link that changes gets 15 s and 85% where it had 5 s and 95%, and the round trips are 2 to 200 ms where they were 0.2 to 250. New cases cover a foreign delay, and a proxy |
+
+## Verdicts on links, the dashboard, the alerts and the console
+
+The verdicts are model-labelled, by a reader who wrote none of these tests. The last five rows cover `5677a85` to `a53d061`.
+
+| Change | Verdict |
+|---|---|
+| The governor's test in place of the window's | **Looser, and without need. Restored.** Besides what is listed above, it allowed a queue of three eighths of the round trip and not three sixteenths, gave a new link 15 s to settle and not 1 s and 40 round trips, allowed 30 ms and not 25 after a change, and had lost the link that is busy the other way. The governor passes all the old bounds unchanged. The closest are 95.7% of a link that became longer, and a queue of 12.5 ms against 15 on the shortest link. One difference remains: the queue is sampled every 2 ms, the governor's step, and not every 0.1 ms |
+| `mixed --round-trip 80ms` sets `discover = false` | As strict. The bound checks that the benchmark's links delay what crosses them, so it needs a known path. Other cases run over links with the default |
+| `TestBadFlagsAreNamed` | As strict. The old refusal no longer exists, and MariaDB without `--hops` now has a run of its own |
+| The benchmark's SOCKS gateway | Sound. The gateway that the fault tests use is still fuzzed |
+| The dashboard's silent region also gets the leader's `silent` problems | As strict. A real leader reports them, and the counts are the same. An old report without one now means `unheard`, which `TestTheDashboardAfterAnElection` checks |
+| The pointer is put on the table before "Held still" is wanted | As strict. The page now scrolls to an answer, which moved the table from under the pointer |
+| Two expected sentences of the dashboard | As strict. Both are matched as fully as before |
+| The console's table has `FEEDS` | As strict: the whole text is still compared. Its fixture gives each node its upstreams as feeds, so it would not notice if the column showed upstreams |
+| The alerts | Stricter. Two cases were added, each with times at which the alert must not fire, and none was changed |

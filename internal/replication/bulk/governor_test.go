@@ -43,7 +43,7 @@ func newBottleneck(megabits float64, trip time.Duration, senders int) *bottlenec
 	return b
 }
 
-// run returns the share of the link that was used, and the 90th percentile of the queue.
+// run returns the share of the link that was used, and the 99th percentile of the queue.
 func (b *bottleneck) run(duration time.Duration) (used float64, queue time.Duration) {
 	const capacity = 100 * time.Millisecond
 	var queues []time.Duration
@@ -67,20 +67,20 @@ func (b *bottleneck) run(duration time.Duration) (used float64, queue time.Durat
 		}
 	}
 	slices.Sort(queues)
-	return sent / b.bytesPerSecond / duration.Seconds(), queues[len(queues)*9/10]
+	return sent / b.bytesPerSecond / duration.Seconds(), queues[len(queues)*99/100]
 }
 
 func TestBulkFillsTheLinkAndNotItsQueue(t *testing.T) {
 	for _, megabits := range []float64{10, 100, 1000} {
-		for _, milliseconds := range []int{2, 10, 80, 200} {
+		for _, milliseconds := range []float64{0.2, 2, 10, 80, 250} {
 			for _, senders := range []int{1, 3} {
-				trip := time.Duration(milliseconds) * time.Millisecond
+				trip := time.Duration(milliseconds * float64(time.Millisecond))
 				name := fmt.Sprint(megabits, " Mbit/s, ", trip, ", ", senders)
 				link := newBottleneck(megabits, trip, senders)
-				link.run(3 * memory)
+				link.run(time.Second + 40*trip)
 				used, queue := link.run(4 * memory)
 				assert.Greater(t, used, 0.95, name)
-				assert.Less(t, queue, 3*(leastQueue+trip/tripsPerQueue), name)
+				assert.Less(t, queue, 15*time.Millisecond+3*trip/16, name)
 			}
 		}
 	}
@@ -88,18 +88,21 @@ func TestBulkFillsTheLinkAndNotItsQueue(t *testing.T) {
 
 func TestBulkFollowsALinkThatChanges(t *testing.T) {
 	for name, change := range map[string]func(*bottleneck){
-		"slower":  func(b *bottleneck) { b.bytesPerSecond /= 10 },
-		"faster":  func(b *bottleneck) { b.bytesPerSecond *= 10 },
-		"longer":  func(b *bottleneck) { b.trip *= 3 },
+		"slower": func(b *bottleneck) { b.bytesPerSecond /= 10 },
+		"faster": func(b *bottleneck) { b.bytesPerSecond *= 10 },
+		"longer": func(b *bottleneck) { b.trip *= 3 },
+		"busy the other way": func(b *bottleneck) {
+			b.foreign = func(time.Duration) time.Duration { return 50 * time.Millisecond }
+		},
 		"shorter": func(b *bottleneck) { b.trip /= 4 },
 	} {
 		link := newBottleneck(100, 40*time.Millisecond, 1)
 		link.run(3 * time.Second)
 		change(link)
-		link.run(3 * memory)
+		link.run(5 * time.Second)
 		used, queue := link.run(5 * time.Second)
-		assert.Greater(t, used, 0.85, name)
-		assert.Less(t, queue, 30*time.Millisecond, name)
+		assert.Greater(t, used, 0.95, name)
+		assert.Less(t, queue, 25*time.Millisecond, name)
 	}
 }
 
