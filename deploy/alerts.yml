@@ -1,6 +1,6 @@
 # Prometheus rules. They assume that every node is scraped under the job "relaychain".
 # Check them with: promtool test rules deploy/alerts_test.yml
-# docs/runbook.md says what to do about each kind of fault.
+# docs/guides/runbook.md says what to do about each kind of fault.
 groups:
   - name: relaychain
     rules:

@@ -83,3 +83,14 @@ The protocol has no call that waits for a change. At Ferngate's rate a source is
 
 `dolt_gc()` waits for every session. The mirror closed its streams after a second, but a paused process closes nothing. Each stream now has a gRPC deadline, which the
 server enforces: with all primaries paused the collection took 5.9 s, where it had hung. Dolt's HTTP downloads hold a session too, and have no deadline that a client can set.
+
+## Lag behind a Dolt server
+
+With 8 writers and 40,000 branches at the source, 140 to 180 changes a second reach a replica three hops down in 7 to 10 ms at the median, and 19 to 30 ms at
+p99. With 4,000 branches and 280 to 360 a second, it is 8 to 12 ms and 18 to 26 ms. That was over loopback, on 32 busy cores; busier runs reached 48 ms. To measure it, put `dolt` on
+`PATH`, set `RELAYCHAIN_DOLT_DATABASE` to the directory of a Dolt database to start from, and run:
+
+```shell
+go test -c -tags gms_pure_go -o dolt.test ./test/dolt
+unshare -rn sh -c 'ip link set lo up && ./dolt.test -test.run none -test.bench LagBehindDolt -test.benchtime 60x'
+```

@@ -6,7 +6,7 @@ Three claims had not been measured. All runs are on 4 cores of a busy 32-core ma
 
 A seeded replica shares its files with the primary, whose page cache is not on the replica's account, so a cap on it proves little.
 In the `own-copy` scenario the replica copies everything for itself, inside a control group, and then answers uniform queries while it
-collects in full and verifies. [docs/storage.md](../docs/storage.md#data-larger-than-memory) has the command. The program's own pages
+collects in full and verifies. [docs/internals/storage.md](../docs/internals/storage.md#data-larger-than-memory) has the command. The program's own pages
 may still be on another account. The data is 2 GB of rows and 40,000 branches, 2.6 GB on disk.
 
 | Cap of 200 MB, page cache included | |
@@ -52,3 +52,16 @@ many, and every branch is 40,000 deep. `--data 200MB --relays 2 --replicas 4 --q
 | p99 | 151, 7.5, 49.9 | 4.8, 7.6, 7.2 |
 
 The two high p99s are all in the primary's confirmation, on a shared disk, and say nothing of history.
+
+## Trying a memory cap
+
+To try a replica with 2 GB of rows under a cap of 200 MB, as root:
+
+```sh
+export CGROUP=/sys/fs/cgroup/memory/relaychain RELAYCHAIN=$PWD/bin/relaychain
+mkdir $CGROUP && echo 200000000 > $CGROUP/memory.limit_in_bytes
+bin/relaychain bench --scenario own-copy --binary test/in-cgroup --primaries 1 --uniform --queries 1000 --changes 5/s --duration 60s
+rmdir $CGROUP
+```
+
+That is for version 1 of control groups. With version 2 the group is `/sys/fs/cgroup/relaychain`, and the file is `memory.max`.

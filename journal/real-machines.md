@@ -5,7 +5,7 @@ These runs used virtual machines (AMD EPYC, Linux 7.3, ext4, 4 GiB of memory a c
 machines' own cores, with 60,000-byte packets and a round trip of 1 to 2 ms at best. Speeds vary between machines and runs: in one
 run the hosts took up to 60% of one machine's CPU time for seconds on end. Each figure is from one run; a cell with several has all its runs, in order.
 
-Nodes were deployed as [deployment.md](../docs/deployment.md) says: `init` from a topology file, a `relaychain` account, TLS and a password,
+Nodes were deployed as [deployment.md](../docs/guides/deployment.md) says: `init` from a topology file, a `relaychain` account, TLS and a password,
 and the data in a directory of its own. There was no systemd, so a script stood in for the unit. The page lacked one step: a data
 directory elsewhere must be made, and given to that account.
 

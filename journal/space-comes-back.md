@@ -42,3 +42,15 @@ replica had read the new branch through it, and the cache held the very 30 MB th
 **Gaps in the crash model.** No pass removed a chunk that a whole store needed, in 2,000 seeds. But 9 of the first 60 found a relay that called itself whole while
 its log lacked chunks, since a fill leaves out what is below the floor. Closing the gap now prunes those entries. Of three bugs that I planted in the code for gaps, two
 failed 31 and 71 of 200 seeds. The third, not sparing a gap's targets, failed none: the lease has spared them already.
+
+## Disk use under churn
+
+One primary, relay and replica on one machine, with `gc_interval = "2s"` and 100 MB of lasting data, in MB without the Raft log:
+
+| Load | Primary | Relay | Replica |
+|---|---|---|---|
+| Twelve imports of 30 MB, each deleted; 5 s later, with `min_history = "2s"` | 104 | 101 | 131 |
+| Every 2 s, an import of 5 MB, 100 edits and 11 branches, which are deleted 16 s later; from 40 to 160 s, with `min_history = "10s"` | 202 to 222 | 190 to 219 | 156 to 173 |
+| Of that, what the refs and the log reach at the end, at most | 199 | 198 | 162 |
+
+With collection off, 20,000 one-row commits in one line, on a table of 300,000 rows, take 97 MB on a primary (21 MB of it the Raft log), 76 MB on a relay and 65 MB on a replica.

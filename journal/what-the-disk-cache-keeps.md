@@ -40,3 +40,20 @@ a full replica's, and 2.0 to 2.4 times in two runs on a busier machine. The chun
 it was 99.89% after 25 s, with the cache a twelfth full.
 
 The hit rate was first counted in chunks, and read 7% on a node that answered at least 99.8% of its queries locally. It now counts transactions.
+
+## Hit rates and cold scans in the benchmark
+
+Size the cache by the hot *leaves*, since one hot row keeps its whole leaf. These are single short runs on a busy machine of 32 cores, with
+`relaychain bench --system relaychain --primaries 1 --data 400MB --branches 2000`. Its keys lie all over each table.
+
+| `--scenario cache --queries 6000 --warmup 25s --duration 12s`, a cache of 20 MB | Local queries | p99, and a full replica's |
+|---|---|---|
+| `--skew 2`, 3,000 changes an hour | 99.33% | 6.6 ms, 6.1 ms |
+| `--skew 3`, 3,000 changes an hour | 99.89% | 9.1 ms, 9.0 ms |
+
+The cache never filled in these, so their misses are first reads. [Performance](../docs/performance.md) has the default skew of 1.01,
+at which about seven queries in ten are local, and a cold scan at 100 Mbit/s.
+
+| `--scenario cold --hops 1 --round-trip 80ms` | A scan of 218 MB | Of the link's rate |
+|---|---|---|
+| `--link-rate 1Gbit` | 2.8 to 4.5 s in six runs, of which about 1 s passes before the link is full | 38 to 62% |

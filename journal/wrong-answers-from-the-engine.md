@@ -69,7 +69,7 @@ from plain queries, which I found only by trying 40 functions on a sum: that of 
 MySQL is not always right either. Its `INTERSECT` and `EXCEPT` take a NULL for another value when the other side cannot hold one, its
 `INTERSECT` and `COUNT(DISTINCT)` told equal `CHAR` values apart, and a `RANGE` on an unsigned column overflows. The generator avoids these.
 After that, 600 tables gave no difference. MySQL's answers for 100 are recorded, so the test needs no server.
-[SQL](../docs/types.md#groups-sets-and-windows) lists what still differs.
+[SQL](../docs/reference/types.md#groups-sets-and-windows) lists what still differs.
 
 ## A write to the wrong branch
 

@@ -49,6 +49,9 @@ func containsFlag(node *kong.Node, name string) bool {
 func TestCommandsInTheDocsParse(t *testing.T) {
 	pages, err := filepath.Glob("../../docs/*.md")
 	require.NoError(t, err)
+	nested, err := filepath.Glob("../../docs/*/*.md")
+	require.NoError(t, err)
+	pages = append(pages, nested...)
 	var commands strings.Builder
 	for _, page := range append(pages, "../../README.md") {
 		text, err := os.ReadFile(page)

@@ -35,7 +35,7 @@ func (i *instance) clusterToJoin(ctx context.Context) (status.Cluster, error) {
 	if i.credentials.Keys().Issuer == nil {
 		return status.Cluster{}, refusalOf(http.StatusConflict, fmt.Errorf(
 			"the certificate of %s is older than joining by token; renew it with `relaychain init --renew`, "+
-				"as docs/runbook.md describes", i.Config().Name))
+				"as docs/guides/runbook.md describes", i.Config().Name))
 	}
 	cluster, err := i.Cluster(ctx)
 	if err != nil {

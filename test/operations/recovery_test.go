@@ -16,7 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/primary"
 )
 
-// These are the procedures of docs/runbook.md.
+// These are the procedures of docs/guides/runbook.md.
 
 func awaitVoters(t *testing.T, n *localcluster.Node, names ...string) {
 	t.Helper()

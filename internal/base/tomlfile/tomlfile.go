@@ -83,7 +83,7 @@ func Decode[T any](text []byte, into *T) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		key := strings.Join(unknown.Errors[0].Key(), ".")
-		return &Error{line, key, "unknown key; correct or remove it (docs/settings.md lists the keys)"}
+		return &Error{line, key, "unknown key; correct or remove it (docs/reference/settings.md lists the keys)"}
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()

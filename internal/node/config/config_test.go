@@ -185,7 +185,7 @@ func TestTheStandardShape(t *testing.T) {
 }
 
 func TestEverySettingIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/settings.md")
+	page, err := os.ReadFile("../../../docs/reference/settings.md")
 	require.NoError(t, err)
 	text, err := toml.Marshal(config.DefaultNode())
 	require.NoError(t, err)
