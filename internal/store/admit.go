@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
@@ -26,38 +26,44 @@ func (st *Stage) Admit(ctx context.Context, roots []chunk.Addr) (lease *Lease, e
 		}
 	}()
 	roots = slices.Clone(roots)
-	chunks, onDisk, err := st.contents(ctx, roots)
-	if err != nil {
+	chunks, isSmall, err := st.reached(roots)
+	switch {
+	case err != nil:
 		return nil, err
+	case isSmall:
+		return st.admitSmall(ctx, chunks, roots)
 	}
-	if onDisk == nil {
-		return st.store.admitSmall(ctx, chunks, roots)
-	}
-	defer onDisk.release()
-	return st.admitBig(ctx, onDisk, roots)
+	return st.admitBig(ctx, roots)
 }
 
-// contents returns what roots reach if the work is small, and otherwise a snapshot of the stage on disk.
-func (st *Stage) contents(ctx context.Context, roots []chunk.Addr) ([]chunk.Chunk, *spill, error) {
+// reached returns the staged chunks that roots reach, if the work is small enough to be done as one step.
+func (st *Stage) reached(roots []chunk.Addr) (chunks []chunk.Chunk, isSmall bool, err error) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.closed {
-		return nil, nil, ErrClosed
+	if st.closed || st.spill != nil || len(roots) > manyAddrs {
+		return nil, false, nil
 	}
-	if st.spill == nil && len(roots) <= manyAddrs {
-		chunks, err := st.reached(roots)
-		return chunks, nil, err
-	}
-	if st.spill == nil {
-		if err := st.moveToDisk(ctx); err != nil {
-			return nil, nil, err
+	seen := make(map[chunk.Addr]bool, len(st.small))
+	for todo := slices.Clone(roots); len(todo) > 0 && len(chunks) < len(st.small); {
+		addr := todo[len(todo)-1]
+		todo = todo[:len(todo)-1]
+		data, held := st.small[addr]
+		if !held || seen[addr] {
+			continue
+		}
+		seen[addr] = true
+		chunks = append(chunks, chunk.Chunk{Addr: addr, Data: data})
+		if todo, err = st.store.appendChildren(todo, chunks[len(chunks)-1]); err != nil {
+			return nil, false, err
 		}
 	}
-	onDisk, err := st.spill.snapshot(ctx)
-	return nil, onDisk, err
+	// Leaves then come in the order of their keys, and before their parents.
+	slices.Reverse(chunks)
+	return chunks, true, nil
 }
 
-func (s *Store) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []chunk.Addr) (*Lease, error) {
+func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []chunk.Addr) (*Lease, error) {
+	s := st.store
 	// A voter must store what its group has agreed on, but a gap can stay open.
 	if len(chunks) > 0 && s.HasGap() {
 		if err := s.ClaimRoom(chunks); err != nil {
@@ -65,7 +71,7 @@ func (s *Store) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []ch
 		}
 	}
 	if len(chunks) > 0 {
-		if err := s.waitForRoom(ctx); err != nil {
+		if err := s.flusher.awaitCapacity(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -80,12 +86,17 @@ func (s *Store) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []ch
 		return nil, err
 	}
 	s.enqueue(now, &step{fresh: fresh, admitted: true})
-	return s.lease(roots), nil
+	return s.barrier.lease(roots), nil
 }
 
-func (st *Stage) admitBig(ctx context.Context, onDisk *spill, roots []chunk.Addr) (*Lease, error) {
+func (st *Stage) admitBig(ctx context.Context, roots []chunk.Addr) (*Lease, error) {
+	onDisk, err := st.snapshot(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	defer onDisk.release()
 	s := st.store
-	defer s.holdOffSweeps()()
+	defer s.barrier.holdOffSweeps()()
 	walk := &admission{view: s.View(), staged: onDisk, marks: index.NewMarks(onDisk.runs), live: map[uint32]int64{}}
 	defer walk.view.Release()
 	if err := walk.visitAll(ctx, roots); err != nil {
@@ -99,16 +110,7 @@ func (st *Stage) admitBig(ctx context.Context, onDisk *spill, roots []chunk.Addr
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.lease(roots), nil
-}
-
-func (st *Stage) snapshot(ctx context.Context) (*spill, error) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	if st.closed {
-		return nil, ErrClosed
-	}
-	return st.spill.snapshot(ctx)
+	return s.barrier.lease(roots), nil
 }
 
 // link makes the chunks that a walk has reached the newest run of the index, and their packs the store's.
@@ -157,14 +159,15 @@ type admission struct {
 
 // visitAll shares many roots, as a first copy has, among the processors.
 func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) error {
-	walkers, ctx := errgroup.WithContext(ctx)
-	var parts []*admission
-	for share := range slices.Chunk(roots, max(rootsPerWalker, len(roots)/runtime.GOMAXPROCS(0)+1)) {
-		part := &admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}}
-		parts = append(parts, part)
-		walkers.Go(func() error { return part.visit(ctx, share) })
+	shares := slices.Collect(slices.Chunk(roots, max(rootsPerWalker, len(roots)/parallel.BulkWays()+1)))
+	parts := make([]admission, len(shares))
+	err := parallel.EachInBulk(len(shares), func(i int) error {
+		parts[i] = admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}}
+		return parts[i].visit(ctx, shares[i])
+	})
+	if err != nil {
+		return err
 	}
-	err := walkers.Wait()
 	for _, part := range parts {
 		part.shade()
 		for id, live := range part.live {
@@ -174,7 +177,7 @@ func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) error {
 			a.missing.add(addr)
 		}
 	}
-	return err
+	return nil
 }
 
 func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
@@ -236,7 +239,7 @@ func (a *admission) commit(ctx context.Context, run *index.Run, resumable bool) 
 		}
 		packs = append(packs, p)
 	}
-	return a.view.store.commit(ctx, func(next *catalog) {
+	return a.view.store.flusher.commit(ctx, func(next *catalog) {
 		run.After, run.Until = next.Head.Position, next.Head.Position
 		next.Index = append(next.Index, run)
 		if resumable {

@@ -3,8 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -28,7 +26,7 @@ type Batch struct {
 // Apply shows b at once, without touching the disk unless too much is waiting for it. It fails, changing nothing, with
 // an error of reflog.Head.Extend, or a *chunk.MissingError if a kept target or a chunk's child would be absent.
 func (s *Store) Apply(ctx context.Context, b Batch) error {
-	if err := s.waitForRoom(ctx); err != nil {
+	if err := s.flusher.awaitCapacity(ctx); err != nil {
 		return err
 	}
 	p := &step{Step: segment.Step{Entry: b.Entry, Notes: cloneNotes(b.Notes)}}
@@ -52,7 +50,7 @@ func (s *Store) Apply(ctx context.Context, b Batch) error {
 	}
 	p.fresh, err = s.checkWhole(now, b.Chunks, b.Edits, targets)
 	if b.MayLack && chunk.IsMissing(err) {
-		s.lastLacking, err = p.head.Position, nil
+		s.gaps.lastLacking, err = p.head.Position, nil
 		if !now.hasGap() {
 			p.Notes = withNotes(p.Notes, map[string][]byte{noteGap: encodePosition(now.head.Position)})
 		}
@@ -105,26 +103,5 @@ func (s *Store) enqueue(now *state, p *step) {
 	next.add(p)
 	s.publish(&next)
 	s.barrier.events++
-	s.planFlush(now, &next)
-}
-
-// waitForRoom flushes while too much is waiting. It sits out a failing disk, unless the caller drives the flushes.
-func (s *Store) waitForRoom(ctx context.Context) error {
-	for s.state.Load().waitingBytes >= s.limits.waitingBytes {
-		err := s.save(ctx, nil, func(now *state) bool { return now.waitingBytes >= s.limits.waitingBytes })
-		if err == nil {
-			continue
-		}
-		if s.opts.SyncInterval == 0 {
-			return err
-		}
-		select {
-		case <-time.After(retryInterval):
-		case <-s.life.Done():
-			return ErrClosed
-		case <-ctx.Done():
-			return fmt.Errorf("%w while waiting for the disk: %w", ctx.Err(), err)
-		}
-	}
-	return nil
+	s.flusher.planFlush(now, &next)
 }

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/relaychain/relaychain/internal/base/pace"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -37,6 +40,24 @@ type Collected struct {
 	Duration   time.Duration `json:"duration_ns"`
 }
 
+// collector decides when a pass is worth running, and over which runs. It runs one pass at a time.
+//
+// Its fields are estimates that a restart forgets. They decide only when garbage goes, and never what is garbage.
+type collector struct {
+	store *Store
+	// lastFull is when the latest full pass ended, or else when the store was opened.
+	lastFull atomic.Pointer[time.Time]
+
+	// turn is held for a whole pass, and guards the fields below.
+	turn     *semaphore.Weighted
+	lastPass passStamp
+	// noCopyPasses counts how many passes in a row have ended in ErrNoCopy.
+	noCopyPasses int
+	// reckoned is the position up to which the stakes show the deletes and forced moves of the log.
+	reckoned   reflog.Position
+	falseAlarm falseAlarm
+}
+
 // passStamp is what the outcome of a pass depends on.
 type passStamp struct {
 	done   bool
@@ -46,19 +67,19 @@ type passStamp struct {
 
 // Collect prunes the log and removes unreachable chunks while the store goes on applying and serving.
 func (s *Store) Collect(ctx context.Context, opts CollectOptions) (Collected, error) {
-	started := time.Now()
+	c, started := &s.collector, time.Now()
 	ctx, cancel := s.untilClosed(ctx)
 	defer cancel()
-	if err := s.collecting.Acquire(ctx, 1); err != nil {
+	if err := c.turn.Acquire(ctx, 1); err != nil {
 		return Collected{}, err
 	}
-	defer s.collecting.Release(1)
-	result, err := s.collect(ctx, opts)
+	defer c.turn.Release(1)
+	result, err := c.collect(ctx, opts)
 	result.Duration = time.Since(started)
-	s.noCopyPasses++
+	c.noCopyPasses++
 	if !errors.Is(err, ErrNoCopy) {
-		s.noCopyPasses = 0
-	} else if s.noCopyPasses >= hopelessPasses {
+		c.noCopyPasses = 0
+	} else if c.noCopyPasses >= hopelessPasses {
 		err = s.noteDamage(fmt.Errorf("%w: collection cannot go on: %w", ErrCorrupt, err))
 	}
 	return result, err
@@ -68,7 +89,8 @@ func (s *Store) Collect(ctx context.Context, opts CollectOptions) (Collected, er
 // nodes.
 const hopelessPasses = 3
 
-func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, error) {
+func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected, error) {
+	s := c.store
 	result := Collected{Full: opts.Full, DryRun: opts.DryRun}
 	if s.life.Err() != nil {
 		return result, ErrClosed
@@ -80,7 +102,7 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 	}
 	// The log says what a gap consists of, so it stays, unless its chunks may be what leaves no room to fill the gap.
 	result.Floor = min(opts.Floor, s.Durable().Position)
-	if !s.opts.KeepHistory || !s.isShortOfRoom() {
+	if !s.opts.KeepHistory || !s.space.isShort() {
 		result.Floor = min(result.Floor, s.WholeAt())
 	}
 	var pacer *pace.Pacer
@@ -88,11 +110,11 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 		pacer = s.newPacer()
 	}
 	if !opts.DryRun {
-		if err := s.reckonLosses(ctx, result.Floor, pacer); err != nil {
+		if err := c.reckonLosses(ctx, result.Floor, pacer); err != nil {
 			return result, err
 		}
 	}
-	if err := s.pruneLog(ctx, &result, pacer); err != nil {
+	if err := c.pruneLog(ctx, &result, pacer); err != nil {
 		return result, err
 	}
 	if !opts.DryRun {
@@ -104,26 +126,25 @@ func (s *Store) collect(ctx context.Context, opts CollectOptions) (Collected, er
 	stamp := passStamp{done: true, events: s.barrier.events, floor: result.Floor}
 	s.mu.Unlock()
 	saved := s.state.Load().saved
-	tail := s.dueTail(saved)
-	if !opts.Full && tail.first == saved.Old && (stamp == s.lastPass || !s.isRoutinePassDue(result.Floor)) {
+	tail := c.dueTail(saved)
+	if !opts.Full && tail.first == saved.Old && (stamp == c.lastPass || !c.isRoutinePassDue(result.Floor)) {
 		return result, nil
 	}
-	p := &pass{
-		store: s, result: &result, pacer: pacer, firstOf: func(saved *catalog) int { return s.dueTail(saved).first },
-	}
+	p := &pass{store: s, result: &result, pacer: pacer}
+	p.firstOf = func(saved *catalog) int { return c.dueTail(saved).first }
 	started := time.Now()
 	err := p.run(ctx)
 	if !opts.DryRun && !opts.Full && 4*result.BytesFreed < tail.dead {
-		s.falseAlarm = falseAlarm{bytes: tail.bytes, until: time.Now().Add(restPerFalseAlarm * time.Since(started))}
+		c.falseAlarm = falseAlarm{bytes: tail.bytes, until: time.Now().Add(restPerFalseAlarm * time.Since(started))}
 	}
-	s.tidy()
+	s.merger.tidy()
 	if err != nil || opts.DryRun {
 		return result, err
 	}
-	s.lastPass = stamp
+	c.lastPass = stamp
 	if opts.Full {
-		s.lastFull.Store(new(time.Now()))
-		err = s.mergeAllRefs(ctx, pacer)
+		c.lastFull.Store(new(time.Now()))
+		err = s.merger.mergeAllRefs(ctx, pacer)
 	}
 	return result, err
 }
@@ -138,18 +159,19 @@ type falseAlarm struct {
 const restPerFalseAlarm = 20
 
 // dueTail returns the runs for a pass that is not full. The caller holds collecting.
-func (s *Store) dueTail(saved *catalog) deadTail {
-	if s.state.Load().isUnanchored() {
+func (c *collector) dueTail(saved *catalog) deadTail {
+	if c.store.state.Load().isUnanchored() {
 		return deadTail{first: saved.Old}
 	}
 	most := int64(math.MaxInt64)
-	if time.Now().Before(s.falseAlarm.until) {
-		most = s.falseAlarm.bytes / 2
+	if time.Now().Before(c.falseAlarm.until) {
+		most = c.falseAlarm.bytes / 2
 	}
-	return s.longestDeadTail(saved, most)
+	return c.longestDeadTail(saved, most)
 }
 
-func (s *Store) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pacer) error {
+func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pacer) error {
+	s := c.store
 	s.logStart.Lock()
 	defer s.logStart.Unlock()
 	view := s.View()
@@ -157,7 +179,8 @@ func (s *Store) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pac
 	saved, floor := view.state.saved, result.Floor
 	result.EntriesPruned = uint64(max(floor, saved.oldest()) - saved.oldest())
 	pruned := saved.clone()
-	if pruned.prune(floor); result.DryRun || result.EntriesPruned == 0 && pruned.oldestEvent() == saved.oldestEvent() {
+	pruned.prune(floor)
+	if result.DryRun || result.EntriesPruned == 0 && pruned.oldestEvent() == saved.oldestEvent() {
 		return nil
 	}
 	var orphans uint64
@@ -173,7 +196,7 @@ func (s *Store) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pac
 		}
 	}
 	last := view.eventAt(pruned.oldestEvent())
-	return s.commit(ctx, func(next *catalog) {
+	return s.flusher.commit(ctx, func(next *catalog) {
 		next.prune(floor)
 		next.LastPruned = last
 		next.Orphans += orphans
@@ -182,30 +205,17 @@ func (s *Store) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pac
 
 // isRoutinePassDue is false while the log holds most of a big young generation. So each young chunk is marked only a
 // few times, however often passes are asked for.
-func (s *Store) isRoutinePassDue(floor reflog.Position) bool {
-	now := s.state.Load()
+func (c *collector) isRoutinePassDue(floor reflog.Position) bool {
+	now := c.store.state.Load()
 	if now.isUnanchored() {
 		return false
 	}
 	young := now.chunkCount() - index.Count(now.saved.Index[:now.saved.Old]...)
-	if !s.opts.KeepHistory || young <= s.limits.smallStore || floor >= now.head.Position {
+	if !c.store.opts.KeepHistory || young <= c.store.limits.smallStore || floor >= now.head.Position {
 		return young > 0
 	}
 	passed := slices.DeleteFunc(slices.Clone(now.saved.young()), func(run *index.Run) bool { return run.Until > floor })
 	return 4*index.Count(passed...) >= young
-}
-
-// mergeAllRefs gets rid of every deletion that the refs still remember.
-func (s *Store) mergeAllRefs(ctx context.Context, pacer *pace.Pacer) error {
-	s.merging.Lock()
-	defer s.merging.Unlock()
-	view := s.View()
-	defer view.Release()
-	runs := view.state.saved.Refs
-	if len(runs) == 0 || len(runs) == 1 && runs[0].Count == view.state.saved.RefCount {
-		return nil
-	}
-	return s.noteDamage(s.mergeRefs(ctx, runs, true, pacer))
 }
 
 // FullPassDue reports whether there is reason to look for garbage that the stakes do not show, or the disk is full.
@@ -233,7 +243,7 @@ func (s *Store) FullPassDue() bool {
 		}
 	}
 	switch {
-	case s.isShortOfRoom() && (now.saved.Orphans > 0 || 64*garbage > size):
+	case s.space.isShort() && (now.saved.Orphans > 0 || 64*garbage > size):
 		return true
 	case now.isUnanchored():
 		return false
@@ -241,6 +251,6 @@ func (s *Store) FullPassDue() bool {
 		return true
 	}
 	chunks, orphans := now.chunkCount(), now.saved.Orphans
-	rested := uint64(time.Since(*s.lastFull.Load())/restPerChunk) >= chunks
+	rested := uint64(time.Since(*s.collector.lastFull.Load())/restPerChunk) >= chunks
 	return orphans > 0 && (chunks <= s.limits.smallStore || 5*chunksPerOrphan*orphans >= chunks || rested)
 }

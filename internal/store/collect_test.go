@@ -204,7 +204,7 @@ func TestAPassThatWaitsForALongWriterLetsNothingPileUp(t *testing.T) {
 	require.NoError(t, p.begin(t.Context()))
 	require.NoError(t, p.markRoots(t.Context()))
 
-	done, hidden := f.holdOffSweeps(), make(chan error, 1)
+	done, hidden := f.barrier.holdOffSweeps(), make(chan error, 1)
 	go func() { hidden <- p.markShadedAndHide(t.Context()) }()
 	for range 3 {
 		root = f.push("main", f.origin.Edit(root))
@@ -231,7 +231,7 @@ func TestLookingAtADirectoryLeavesItsHistoryAsItIs(t *testing.T) {
 
 		options.KeepHistory, options.HistoryAsFound = !kept, true
 		f.open(options, f.limits)
-		require.NoError(t, f.commit(t.Context(), func(*catalog) {}))
+		require.NoError(t, f.flusher.commit(t.Context(), func(*catalog) {}))
 		require.Zero(t, f.Oldest())
 		require.Equal(t, kept, f.state.Load().saved.History)
 	}

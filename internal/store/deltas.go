@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
@@ -26,7 +25,7 @@ func (s *Store) isWorthKeeping(c chunk.Chunk, edit chunk.Edit) bool {
 
 // recordWriter chooses the form of each chunk of one flush.
 type recordWriter struct {
-	// cut is the state that is being flushed. Its files stay open while the flush holds Store.writing.
+	// cut is the state that is being flushed. Its files stay open while the flush holds its turn.
 	cut *View
 	// bases has, for each chunk of this flush that could be edited in it, the base for its edits.
 	bases   map[chunk.Addr]deltaBase
@@ -53,10 +52,10 @@ func (w *recordWriter) append(t *tail, c freshChunk) index.Entry {
 	entry := index.Entry{Addr: c.Addr, Leaf: c.leaf, Mended: c.mended}
 	base, delta := w.deltaFor(c)
 	if delta != nil {
-		entry.Location = pack.AppendDelta(t.pack, c.Addr, base.addr, delta)
+		entry.Location = pack.Append(t.pack, c.Addr, pack.Record{Base: base.addr, Block: delta})
 	} else {
 		t.packed = pack.Compress(t.packed, c.Data)
-		entry.Location = pack.Append(t.pack, c.Addr, t.packed)
+		entry.Location = pack.Append(t.pack, c.Addr, pack.Record{Block: t.packed})
 		base = deltaBase{c.Addr, entry.Length}
 	}
 	if len(c.Data) >= w.cut.store.limits.deltaBytes {
@@ -160,7 +159,7 @@ func (v *View) rebuild(record pack.Record, buf []byte, depth int) ([]byte, error
 	// A pass may have hidden the base, and has yet to replace this record.
 	base, err := v.read(record.Base, nil, packed[:])
 	if chunk.IsMissing(err) || depth == maxDepth {
-		return nil, fmt.Errorf("%w: chunk %s, the base of a delta, is not there whole", files.ErrCorrupt, record.Base)
+		return nil, fmt.Errorf("%w: chunk %s, the base of a delta, is not there whole", ErrCorrupt, record.Base)
 	} else if err != nil {
 		return nil, err
 	}

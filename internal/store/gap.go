@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -30,6 +32,19 @@ const (
 
 // ErrNotWhole refuses what needs all the data.
 var ErrNotWhole = errors.New("this node does not have all the data")
+
+// gaps is what the store remembers of its selection and its gap beside the notes. It changes together with the state,
+// and so under the store's own locks.
+type gaps struct {
+	// keeps is the decoded noteKeep.
+	keeps atomic.Pointer[reflog.Selection]
+	// resets counts the times that every kept target became suspect. A fill that began before the latest of them must
+	// not close the gap. It changes under Store.logStart.
+	resets atomic.Uint64
+	// lastLacking is the latest entry that was applied without its targets. Store.mu guards it.
+	lastLacking reflog.Position
+	opened      chan struct{}
+}
 
 func encodePosition(position reflog.Position) []byte {
 	return binary.AppendUvarint(nil, uint64(position))
@@ -59,7 +74,7 @@ func (st *state) isUnanchored() bool {
 func (s *Store) HasGap() bool { return s.state.Load().hasGap() }
 
 // GapOpened wakes one goroutine whenever HasGap has become true.
-func (s *Store) GapOpened() <-chan struct{} { return s.gapOpened }
+func (s *Store) GapOpened() <-chan struct{} { return s.gaps.opened }
 
 // WholeAt is the latest position at which the store had all that it keeps. It is zero during a first copy.
 func (s *Store) WholeAt() reflog.Position { return s.state.Load().wholeAt() }
@@ -81,11 +96,11 @@ func requireAll(notes map[string][]byte) error {
 }
 
 // Keeps returns the refs whose data the store holds.
-func (s *Store) Keeps() reflog.Selection { return *s.keeps.Load() }
+func (s *Store) Keeps() reflog.Selection { return *s.gaps.keeps.Load() }
 
 func (s *Store) loadKeeps() error {
 	var keeps reflog.Selection
-	s.keeps.Store(&keeps)
+	s.gaps.keeps.Store(&keeps)
 	if note := s.Note(noteKeep); note != nil {
 		return json.Unmarshal(note, &keeps)
 	}
@@ -105,17 +120,17 @@ func (s *Store) Keep(ctx context.Context, keeps reflog.Selection) (err error) {
 		}
 	}
 	// A pass that marked by the old selection must not outlive the gap that makes up for it.
-	if err := s.collecting.Acquire(ctx, 1); err != nil {
+	if err := s.collector.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.collecting.Release(1)
+	defer s.collector.turn.Release(1)
 	s.logStart.Lock()
 	defer s.logStart.Unlock()
 	if err := s.openGap(map[string][]byte{noteKeep: note}); err != nil {
 		return err
 	}
-	s.keeps.Store(&keeps)
-	return s.commit(ctx, func(next *catalog) { next.Orphans += s.state.Load().chunkCount() })
+	s.gaps.keeps.Store(&keeps)
+	return s.flusher.commit(ctx, func(next *catalog) { next.Orphans += s.state.Load().chunkCount() })
 }
 
 // openGap makes every kept target suspect, and sets notes in the same step. The caller holds logStart.
@@ -126,12 +141,10 @@ func (s *Store) openGap(notes map[string][]byte) error {
 	if err != nil {
 		return err
 	}
-	s.gapsOpened.Add(1)
+	s.gaps.resets.Add(1)
 	p := &step{}
 	p.Notes = map[string][]byte{noteGap: encodePosition(0)}
-	for name, value := range notes {
-		p.Notes[name] = value
-	}
+	maps.Copy(p.Notes, notes)
 	s.enqueue(now, p)
 	return nil
 }
@@ -142,7 +155,7 @@ type Gap struct {
 	// Targets may have repeats, and chunks that are present.
 	Targets []chunk.Addr
 
-	opened uint64
+	resets uint64
 	// forgone is the last entry whose targets were left out for being below the floor.
 	forgone reflog.Position
 }
@@ -151,7 +164,7 @@ type Gap struct {
 // of the log, as far as that is above floor.
 func (s *Store) Gap(floor reflog.Position) (Gap, error) {
 	s.logStart.Lock()
-	gap, keeps, view := Gap{opened: s.gapsOpened.Load()}, s.Keeps(), s.View()
+	gap, keeps, view := Gap{resets: s.gaps.resets.Load()}, s.Keeps(), s.View()
 	s.logStart.Unlock()
 	defer view.Release()
 	now := view.state
@@ -204,7 +217,7 @@ func (s *Store) Gap(floor reflog.Position) (Gap, error) {
 func (s *Store) CloseGap(gap Gap) error {
 	// A whole store has the targets of all its log, so the entries that it did not fill in go first.
 	if gap.forgone > 0 {
-		if err := s.pruneLog(s.life, &Collected{Floor: gap.forgone}, nil); err != nil {
+		if err := s.collector.pruneLog(s.life, &Collected{Floor: gap.forgone}, nil); err != nil {
 			return err
 		}
 	}
@@ -213,12 +226,12 @@ func (s *Store) CloseGap(gap Gap) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, err := s.writable()
-	if err != nil || !now.hasGap() || gap.opened != s.gapsOpened.Load() {
+	if err != nil || !now.hasGap() || gap.resets != s.gaps.resets.Load() {
 		return err
 	}
 	p := &step{}
 	p.Notes = map[string][]byte{noteGap: encodePosition(gap.Until)}
-	if gap.Until >= s.lastLacking {
+	if gap.Until >= s.gaps.lastLacking {
 		p.Notes = map[string][]byte{noteGap: nil, noteFilled: encodePosition(now.head.Position)}
 	}
 	s.barrier.shade(gap.Targets...)

@@ -42,6 +42,9 @@ func latestRecords(records []Record) []Record {
 // Oldest is the position after which the log is unbroken up to the head.
 func (s *Store) Oldest() reflog.Position { return s.state.Load().saved.oldest() }
 
+// KeepsHistory reports whether the store has the chunks that its log reaches.
+func (s *Store) KeepsHistory() bool { return s.opts.KeepHistory }
+
 // Records returns the records that follow after: none at the head, else at least one and about maxBytes at most.
 // Recent ones come from memory. Below Oldest it fails with a *reflog.PrunedError.
 func (s *Store) Records(after reflog.Position, maxBytes int) ([]Record, error) {
@@ -78,24 +81,6 @@ func (s *Store) HashAt(position reflog.Position) (reflog.Hash, bool) {
 	return next[0].Entry.Prev, true
 }
 
-// OldestEvent implements repo.View.
-func (v *View) OldestEvent() reflog.Position { return v.state.saved.oldestEvent() }
-
-// Events implements repo.View. A position that a resync skipped counts as pruned, until Prepend fills it in.
-func (v *View) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
-	return func(yield func(reflog.Event, error) bool) {
-		for item, err := range whileOpen(v, v.state.history(after)) {
-			var event reflog.Event
-			if err == nil {
-				event = item.Event()
-			}
-			if !yield(event, err) {
-				return
-			}
-		}
-	}
-}
-
 // entries yields the unbroken log after a position.
 func (st *state) entries(after reflog.Position) iter.Seq2[segment.Item, error] {
 	return func(yield func(segment.Item, error) bool) {
@@ -111,25 +96,6 @@ func (st *state) entries(after reflog.Position) iter.Seq2[segment.Item, error] {
 			if !yield(segment.Item{Entry: r.Entry, Bundle: r.Bundle}, nil) {
 				return
 			}
-		}
-	}
-}
-
-// history is entries, reaching further back across resyncs.
-func (st *state) history(after reflog.Position) iter.Seq2[segment.Item, error] {
-	resynced := st.saved.Resynced
-	if after >= st.saved.oldest() || len(resynced) == 0 {
-		return st.entries(after)
-	}
-	return func(yield func(segment.Item, error) bool) {
-		first, end := resynced[segmentAt(resynced, after)], resynced[len(resynced)-1].Last
-		switch {
-		case after < first.After:
-			yield(segment.Item{}, &reflog.PrunedError{After: after, Oldest: st.saved.oldestEvent()})
-		case first.Resync && after > first.After:
-			yield(segment.Item{}, &reflog.PrunedError{After: after, Oldest: min(first.Last, st.saved.oldest())})
-		case yieldSegments(resynced, after, end, yield):
-			st.entries(end)(yield)
 		}
 	}
 }
@@ -197,7 +163,7 @@ func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) er
 		}
 	}
 	earlier.After, earlier.Last = records[0].Entry.Position-1, records[len(records)-1].Entry.Position
-	return s.commit(ctx, func(next *catalog) { next.Log = slices.Insert(next.Log, 0, earlier) })
+	return s.flusher.commit(ctx, func(next *catalog) { next.Log = slices.Insert(next.Log, 0, earlier) })
 }
 
 func (s *Store) checkLeadsToOldest(records []Record) error {

@@ -64,6 +64,3 @@ func (s *Store) neededTargets(records []Record) (targets []chunk.Addr, _ error) 
 func loggedTargets(entry *reflog.Entry, lost map[chunk.Addr]bool) []chunk.Addr {
 	return slices.DeleteFunc(append(entry.OldTargets(), entry.Targets()...), func(a chunk.Addr) bool { return lost[a] })
 }
-
-// KeepsHistory reports whether the store has the chunks that its log reaches.
-func (s *Store) KeepsHistory() bool { return s.opts.KeepHistory }

@@ -58,7 +58,7 @@ func (p *pass) phases() []func(context.Context) error {
 
 func (p *pass) begin(ctx context.Context) error {
 	s := p.store
-	if err := s.lockWhenIdle(ctx); err != nil {
+	if err := s.barrier.lockWhenIdle(ctx); err != nil {
 		return err
 	}
 	s.barrier.marking = true
@@ -67,17 +67,17 @@ func (p *pass) begin(ctx context.Context) error {
 	}
 	s.mu.Unlock()
 
-	s.merging.Lock()
-	defer s.merging.Unlock()
+	s.merger.mu.Lock()
+	defer s.merger.mu.Unlock()
 	var err error
 	switch {
 	case p.result.DryRun:
-		err = s.checkpoint(ctx)
+		err = s.flusher.checkpoint(ctx)
 	case p.result.Full:
-		err = s.commit(ctx, func(next *catalog) { next.Appending = false })
+		err = s.flusher.commit(ctx, func(next *catalog) { next.Appending = false })
 	default:
 		// A pack can be rewritten only once it is sealed.
-		err = s.save(ctx, func(*catalog) { s.tail.pack = nil }, func(now *state) bool {
+		err = s.flusher.save(ctx, func(*catalog) { s.flusher.tail.pack = nil }, func(now *state) bool {
 			return !now.isCheckpointed() || now.saved.openPack != 0
 		})
 	}
@@ -87,7 +87,7 @@ func (p *pass) begin(ctx context.Context) error {
 	p.view = s.View()
 	p.runs = p.view.state.saved.Index
 	if len(p.runs) > 0 {
-		s.lastInPass = p.runs[len(p.runs)-1]
+		s.merger.lastInPass = p.runs[len(p.runs)-1]
 	}
 	if !p.result.Full {
 		p.first = p.view.state.saved.Old
@@ -111,9 +111,9 @@ func (p *pass) end() {
 	s.barrier.marking, s.barrier.shaded = false, nil
 	s.setSweep(nil)
 	s.mu.Unlock()
-	s.merging.Lock()
-	s.lastInPass = nil
-	s.merging.Unlock()
+	s.merger.mu.Lock()
+	s.merger.lastInPass = nil
+	s.merger.mu.Unlock()
 	if p.view != nil {
 		p.view.Release()
 	}
@@ -237,7 +237,7 @@ func (p *pass) markGap(ctx context.Context) error {
 // markShadedAndHide catches up with the writers, and at a moment when it has, hides from them all that is unmarked.
 func (p *pass) markShadedAndHide(ctx context.Context) error {
 	s := p.store
-	if err := p.mark(ctx, nobody, s.takeShaded()...); err != nil {
+	if err := p.mark(ctx, nobody, s.barrier.takeShaded()...); err != nil {
 		return err
 	}
 	// What is left is a race with the writers, which a paced pass could lose for ever.
@@ -261,7 +261,7 @@ func (p *pass) markShadedAndHide(ctx context.Context) error {
 			return err
 		}
 		if !idle {
-			s.awaitIdle(ctx, shadedPatience)
+			s.barrier.awaitIdle(ctx, shadedPatience)
 		}
 		if err := ctx.Err(); err != nil {
 			return err
@@ -287,7 +287,7 @@ func (p *pass) mark(ctx context.Context, h holder, roots ...chunk.Addr) error {
 		}
 		p.marked++
 		if p.marked%markStride == 0 {
-			stack = append(stack, p.store.takeShaded()...)
+			stack = append(stack, p.store.barrier.takeShaded()...)
 		}
 		if entry.Leaf {
 			return stack, nil
@@ -304,11 +304,3 @@ func (p *pass) mark(ctx context.Context, h holder, roots ...chunk.Addr) error {
 
 // markStride is how often a long pass takes what writers have shaded, so that this does not pile up.
 const markStride = 1 << 16
-
-func (s *Store) takeShaded() []chunk.Addr {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	shaded := s.barrier.shaded
-	s.barrier.shaded = nil
-	return shaded
-}

@@ -31,7 +31,7 @@ func (m *Marker) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool, e
 		return false, false, nil
 	}
 	if m.later == nil && len(m.first) >= manyMarked && m.stage.spilled.Load() {
-		if m.onDisk, err = m.stage.snapshot(ctx); err != nil {
+		if m.onDisk, err = m.stage.snapshot(ctx, false); err != nil {
 			return false, false, err
 		}
 		m.later = index.NewMarks(m.onDisk.runs)
@@ -66,4 +66,40 @@ func (m *Marker) Release() {
 	if m.onDisk != nil {
 		m.onDisk.release()
 	}
+}
+
+// ViewMarker is a Marker for all the chunks of a view. It is valid as long as the view.
+type ViewMarker struct {
+	*View
+	life   context.Context
+	inRuns *index.Marks
+	recent map[chunk.Addr]bool
+}
+
+// NewMarker returns a marker whose repairs end with life.
+func (v *View) NewMarker(life context.Context) *ViewMarker {
+	return &ViewMarker{View: v, life: life, inRuns: index.NewMarks(v.state.saved.Index), recent: map[chunk.Addr]bool{}}
+}
+
+// Mark reports whether the view has a chunk that was not marked before, and if so whether it is known to be a leaf.
+func (m *ViewMarker) Mark(_ context.Context, addr chunk.Addr) (fresh, leaf bool, err error) {
+	if m.released.Load() {
+		return false, false, ErrClosed
+	}
+	entry, isRecent := m.state.flushed.Get(addr)
+	if !isRecent {
+		_, isRecent = m.state.unflushed.Get(addr)
+	}
+	if isRecent {
+		fresh, m.recent[addr] = !m.recent[addr], true
+		return fresh, entry.Leaf, nil
+	}
+	entry, outcome, err := m.inRuns.Mark(addr)
+	isHidden := m.state.sweep != nil && !m.state.surelyHas(addr)
+	return outcome == index.Marked && !isHidden, entry.Leaf, m.store.noteDamage(err)
+}
+
+// GetPacked is safe beside any other call.
+func (m *ViewMarker) GetPacked(addr chunk.Addr) (chunk.Packed, error) {
+	return m.View.GetPacked(m.life, addr)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/base/pace"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -11,18 +12,28 @@ import (
 	"github.com/relaychain/relaychain/internal/store/sorted"
 )
 
+// merger keeps the runs of the index and of the refs few. It merges only neighbours, so the runs stay in order of age,
+// and it never changes which chunks or refs the store has.
+type merger struct {
+	store *Store
+	// mu is held to replace runs, or to choose those that a pass will replace. It guards lastInPass.
+	mu sync.Mutex
+	// lastInPass is the newest run of the pass that is under way, or nil. Only later runs may be merged meanwhile.
+	lastInPass *index.Run
+}
+
 // tidy merges runs until few are left, unless that is under way. What fails is tried again after the next checkpoint.
-func (s *Store) tidy() {
-	if !s.merging.TryLock() {
+func (m *merger) tidy() {
+	if !m.mu.TryLock() {
 		return
 	}
 	work := func() {
-		defer s.merging.Unlock()
-		if err := s.mergeWhileDue(s.life); err != nil {
-			s.opts.Logger.Debug("runs were not merged", "error", err)
+		defer m.mu.Unlock()
+		if err := m.mergeWhileDue(m.store.life); err != nil {
+			m.store.opts.Logger.Debug("runs were not merged", "error", err)
 		}
 	}
-	if s.opts.SyncInterval == 0 {
+	if m.store.opts.SyncInterval == 0 {
 		work()
 	} else {
 		go work()
@@ -38,31 +49,31 @@ func (s *Store) newPacer() *pace.Pacer {
 }
 
 // mergeWhileDue must be called under merging, which keeps Close waiting.
-func (s *Store) mergeWhileDue(ctx context.Context) (err error) {
-	for merged := true; merged && err == nil && s.life.Err() == nil; {
-		merged, err = s.mergeOnce(ctx)
+func (m *merger) mergeWhileDue(ctx context.Context) (err error) {
+	for merged := true; merged && err == nil && m.store.life.Err() == nil; {
+		merged, err = m.mergeOnce(ctx)
 	}
-	return s.noteDamage(err)
+	return m.store.noteDamage(err)
 }
 
-func (s *Store) mergeOnce(ctx context.Context) (merged bool, err error) {
-	view := s.View()
+func (m *merger) mergeOnce(ctx context.Context) (merged bool, err error) {
+	view := m.store.View()
 	defer view.Release()
 	saved := view.state.saved
 	if runs := sorted.Crowded(saved.Refs, func(r *refs.Run) uint64 { return r.Count }); len(runs) > 0 {
-		return true, s.mergeRefs(ctx, runs, len(runs) == len(saved.Refs), s.newPacer())
+		return true, m.mergeRefs(ctx, runs, len(runs) == len(saved.Refs), m.store.newPacer())
 	}
 	// A pass will replace every run up to its last one. A generation is never merged with another.
-	free := slices.Index(saved.Index, s.lastInPass) + 1
+	free := slices.Index(saved.Index, m.lastInPass) + 1
 	young, old := saved.Index[max(saved.Old, free):], saved.Index[min(max(saved.Shared, free), saved.Old):saved.Old]
 	for _, generation := range [][]*index.Run{young, old} {
 		if runs := sorted.Crowded(generation, func(r *index.Run) uint64 { return r.Count }); len(runs) > 0 {
-			return true, s.mergeIndex(ctx, saved, runs)
+			return true, m.mergeIndex(ctx, saved, runs)
 		}
 	}
 	for _, run := range saved.Index[free:] {
 		if run.Degraded() {
-			return true, s.mergeIndex(ctx, saved, []*index.Run{run})
+			return true, m.mergeIndex(ctx, saved, []*index.Run{run})
 		}
 	}
 	return false, nil
@@ -70,7 +81,8 @@ func (s *Store) mergeOnce(ctx context.Context) (merged bool, err error) {
 
 // mergeIndex also joins the small packs that only these runs name, so that the files grow with the data and not with
 // the number of stages and restarts.
-func (s *Store) mergeIndex(ctx context.Context, saved *catalog, runs []*index.Run) error {
+func (m *merger) mergeIndex(ctx context.Context, saved *catalog, runs []*index.Run) error {
+	s := m.store
 	out := s.newRepacker(runs, s.newPacer())
 	defer out.made.release()
 	for _, run := range runs {
@@ -92,41 +104,44 @@ func (s *Store) mergeIndex(ctx context.Context, saved *catalog, runs []*index.Ru
 	if err != nil {
 		return err
 	}
-	err = s.commit(ctx, func(next *catalog) {
+	err = s.flusher.commit(ctx, func(next *catalog) {
 		next.replaceRuns(runs, next.stakesIn(runs...), merged)
 		out.updatePacks(next)
 	})
 	if err == nil {
-		s.countHealed(runs...)
+		s.repairer.countHealed(runs...)
 	}
 	return err
 }
 
-// countHealed takes note of the damage in runs that have been replaced.
-func (s *Store) countHealed(runs ...*index.Run) {
-	for _, run := range runs {
-		if run.Degraded() {
-			s.repairs.Add(1)
-			s.opts.Logger.Warn("repaired a damaged index", "file", run.File.String())
-		}
-	}
-}
-
 // mergeRefs drops the deletions if runs start with the oldest, as there is nothing left for them to hide.
-func (s *Store) mergeRefs(ctx context.Context, runs []*refs.Run, oldest bool, pacer *pace.Pacer) error {
+func (m *merger) mergeRefs(ctx context.Context, runs []*refs.Run, oldest bool, pacer *pace.Pacer) error {
 	records := refs.NewSet(runs...).Records(reflog.Ref{})
 	if oldest {
 		records = sorted.Filter(records, reflog.LiveRef.Exists)
 	}
-	merged, err := refs.Write(ctx, s.dir, runs[len(runs)-1].Until, pace.Each(pacer, records))
+	merged, err := refs.Write(ctx, m.store.dir, runs[len(runs)-1].Until, pace.Each(pacer, records))
 	if err != nil {
 		return err
 	}
 	defer merged.File.Release()
-	return s.commit(ctx, func(next *catalog) {
+	return m.store.flusher.commit(ctx, func(next *catalog) {
 		// A resync may have replaced them meanwhile.
 		if start := slices.Index(next.Refs, runs[0]); start >= 0 {
 			next.Refs = slices.Replace(next.Refs, start, start+len(runs), merged)
 		}
 	})
+}
+
+// mergeAllRefs gets rid of every deletion that the refs still remember.
+func (m *merger) mergeAllRefs(ctx context.Context, pacer *pace.Pacer) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	view := m.store.View()
+	defer view.Release()
+	runs := view.state.saved.Refs
+	if len(runs) == 0 || len(runs) == 1 && runs[0].Count == view.state.saved.RefCount {
+		return nil
+	}
+	return m.store.noteDamage(m.mergeRefs(ctx, runs, true, pacer))
 }

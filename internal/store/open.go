@@ -28,14 +28,15 @@ func open(opts Options, limits limits) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{
-		opts: opts, limits: limits, dir: dir, eagerness: 0.4 + 0.6*rand.Float64(),
-		resuming: semaphore.NewWeighted(1), collecting: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
-		gapOpened: make(chan struct{}, 1), roomWanted: make(chan struct{}, 1),
-		barrier: writeBarrier{leases: map[*Lease]struct{}{}},
-	}
+	s := &Store{opts: opts, limits: limits, dir: dir, resuming: semaphore.NewWeighted(1)}
+	s.flusher = flusher{store: s, turn: semaphore.NewWeighted(1), eagerness: 0.4 + 0.6*rand.Float64()}
+	s.collector = collector{store: s, turn: semaphore.NewWeighted(1)}
+	s.merger, s.repairer = merger{store: s}, repairer{store: s}
+	s.barrier = writeBarrier{mu: &s.mu, leases: map[*Lease]struct{}{}}
+	s.space = space{store: s, wanted: make(chan struct{}, 1)}
+	s.gaps = gaps{opened: make(chan struct{}, 1)}
 	s.life, s.end = context.WithCancel(context.Background())
-	s.lastFull.Store(new(time.Now()))
+	s.collector.lastFull.Store(new(time.Now()))
 	if err := s.recover(); err != nil {
 		err = errors.Join(err, s.release())
 		return nil, fmt.Errorf("open %s: %w", opts.Dir, err)
@@ -66,7 +67,7 @@ func (s *Store) recover() error {
 			return err
 		}
 	}
-	s.lastLacking = now.head.Position
+	s.gaps.lastLacking = now.head.Position
 	if err := s.loadKeeps(); err != nil {
 		return err
 	}
@@ -76,8 +77,9 @@ func (s *Store) recover() error {
 		if floor > 0 && floor == now.head.Epoch.Start {
 			floor--
 		}
-		return s.commit(s.life, func(next *catalog) {
-			if next.prune(floor); now.hasGap() {
+		return s.flusher.commit(s.life, func(next *catalog) {
+			next.prune(floor)
+			if now.hasGap() {
 				next.Notes = withNotes(next.Notes, map[string][]byte{noteGap: encodePosition(0)})
 			}
 		})
@@ -160,21 +162,21 @@ func (s *Store) Close() error {
 	s.mu.Lock()
 	again := s.life.Err() != nil
 	s.end()
-	if s.timer != nil {
-		s.timer.Stop()
+	if s.flusher.timer != nil {
+		s.flusher.timer.Stop()
 	}
 	s.mu.Unlock()
 	if again {
 		return nil
 	}
 	ctx := context.Background()
-	_ = s.collecting.Acquire(ctx, 1)
-	defer s.collecting.Release(1)
-	s.merging.Lock()
-	defer s.merging.Unlock()
-	err := s.checkpoint(ctx)
-	_ = s.writing.Acquire(ctx, 1)
-	defer s.writing.Release(1)
+	_ = s.collector.turn.Acquire(ctx, 1)
+	defer s.collector.turn.Release(1)
+	s.merger.mu.Lock()
+	defer s.merger.mu.Unlock()
+	err := s.flusher.checkpoint(ctx)
+	_ = s.flusher.turn.Acquire(ctx, 1)
+	defer s.flusher.turn.Release(1)
 	return errors.Join(err, s.release())
 }
 
@@ -182,7 +184,7 @@ func (s *Store) Close() error {
 func (s *Store) release() error {
 	s.end()
 	err := s.dir.Close()
-	s.tail.releaseDoubtful()
+	s.flusher.tail.releaseDoubtful()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if last := s.state.Load(); last != nil {

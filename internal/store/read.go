@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/index"
@@ -100,7 +99,7 @@ func (v *View) read(addr chunk.Addr, sweep *index.Marks, buf []byte) (pack.Recor
 		return pack.Record{}, chunk.Missing(addr)
 	}
 	// If the index was at fault, it is now known to be degraded.
-	v.store.tidy()
+	v.store.merger.tidy()
 	return v.readEntry(entry, buf)
 }
 
@@ -115,91 +114,5 @@ func (v *View) readEntry(entry index.Entry, buf []byte) (pack.Record, error) {
 
 // isUnreadable reports whether a read failed for a chunk that is, or may be, present.
 func isUnreadable(err error) bool {
-	if err == nil {
-		return false
-	}
-	return !chunk.IsMissing(err) && !errors.Is(err, ErrClosed)
+	return err != nil && !chunk.IsMissing(err) && !errors.Is(err, ErrClosed)
 }
-
-// repair returns the bytes of a chunk that the view cannot read.
-func (v *View) repair(ctx context.Context, addr chunk.Addr, cause error) ([]byte, error) {
-	s := v.store
-	if data, err := s.mendedCopy(addr); err == nil {
-		return data, nil
-	}
-	if s.opts.Repair == nil {
-		return nil, cause
-	}
-	// If only its base is damaged, one repair serves all the deltas on that, and needs no other node to have them.
-	if record, err := v.read(addr, v.state.sweep, nil); err == nil && record.IsDelta() {
-		if base, err := s.fetchAndMend(ctx, record.Base, cause); err == nil {
-			return chunk.Delta(record.Block).Unpack(nil, base)
-		}
-	}
-	return s.fetchAndMend(ctx, addr, cause)
-}
-
-func (s *Store) fetchAndMend(ctx context.Context, addr chunk.Addr, cause error) ([]byte, error) {
-	c, err := s.fetch(ctx, addr)
-	if errors.Is(err, ErrNoCopy) {
-		return nil, fmt.Errorf("%w, and %w", cause, ErrNoCopy)
-	} else if err != nil {
-		// Not wrapped: that the upstream misses the chunk must not read as its being absent here.
-		return nil, fmt.Errorf("%w; repair failed: %s", cause, err.Error())
-	}
-	s.repairs.Add(1)
-	s.opts.Logger.Warn("repaired a damaged chunk", "chunk", addr, "cause", cause)
-	s.mend(c)
-	return c.Data, nil
-}
-
-// mendedCopy finds a repair that was made after a view was opened.
-func (s *Store) mendedCopy(addr chunk.Addr) ([]byte, error) {
-	now := s.View()
-	defer now.Release()
-	packed, err := now.Peek(addr)
-	if err != nil {
-		return nil, err
-	}
-	return packed.Unpack(nil)
-}
-
-func (s *Store) fetch(ctx context.Context, addr chunk.Addr) (chunk.Chunk, error) {
-	packed, err := s.opts.Repair(ctx, addr)
-	if err != nil {
-		return chunk.Chunk{}, err
-	}
-	data, err := packed.Unpack(nil)
-	if err != nil {
-		return chunk.Chunk{}, err
-	}
-	return chunk.Verify(s.opts.Format, addr, data)
-}
-
-// mend stores a new copy of a chunk, unless it has been collected or the disk is behind. It never waits.
-func (s *Store) mend(c chunk.Chunk) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now, err := s.writable()
-	if err != nil || now.waitingBytes >= s.limits.waitingBytes {
-		return
-	}
-	if entry, found, _ := now.locate(c.Addr, index.Checked); found {
-		s.barrier.shade(c.Addr)
-		s.enqueue(now, &step{fresh: []freshChunk{{Chunk: c, leaf: entry.Leaf, mended: true}}})
-	}
-}
-
-// bufferPool lends room for a packed chunk of ordinary size.
-type bufferPool struct{ pool sync.Pool }
-
-type readBuffer [32 << 10]byte
-
-func (p *bufferPool) get() *readBuffer {
-	if buf, ok := p.pool.Get().(*readBuffer); ok {
-		return buf
-	}
-	return new(readBuffer)
-}
-
-func (p *bufferPool) put(buf *readBuffer) { p.pool.Put(buf) }

@@ -33,8 +33,9 @@ type repacker struct {
 
 // newRepacker leaves room for rewriting runs. The caller must release its files.
 func (s *Store) newRepacker(runs []*index.Run, pacer *pace.Pacer) *repacker {
+	free, _ := s.space.onDisk()
 	return &repacker{
-		store: s, pacer: pacer, room: s.freeBytes()*3/4 - indexBytes(runs),
+		store: s, pacer: pacer, room: free*3/4 - indexBytes(runs),
 		gain: map[uint32]int64{}, joined: map[uint32]pack.Location{},
 	}
 }
@@ -56,6 +57,24 @@ func (r *repacker) openPack() (err error) {
 	return err
 }
 
+// packWithRoom returns w, unless it is nil or full. Then it syncs w and starts a pack, whose hold it gives to started.
+func (s *Store) packWithRoom(w *files.Writer, started func(*files.File)) (*files.Writer, error) {
+	if w != nil {
+		if w.Offset() < s.limits.packBytes {
+			return w, w.Err()
+		}
+		if err := w.Sync(); err != nil {
+			return w, err
+		}
+	}
+	fresh, err := s.dir.Create(files.Pack)
+	if err != nil {
+		return w, err
+	}
+	started(fresh.File)
+	return fresh, nil
+}
+
 // seal makes the new packs durable. Later records go to another.
 func (r *repacker) seal() (err error) {
 	if r.open != nil {
@@ -69,11 +88,7 @@ func (r *repacker) put(addr chunk.Addr, record pack.Record) (at pack.Location, e
 	if err := r.openPack(); err != nil {
 		return at, err
 	}
-	if record.IsDelta() {
-		at = pack.AppendDelta(r.open, addr, record.Base, record.Block)
-	} else {
-		at = pack.Append(r.open, addr, record.Block)
-	}
+	at = pack.Append(r.open, addr, record)
 	r.fresh[len(r.fresh)-1].Size = r.open.Offset()
 	return at, nil
 }
@@ -111,7 +126,8 @@ func (r *repacker) copyPack(ctx context.Context, p packFile) error {
 	for ctx.Err() == nil && r.open.Err() == nil {
 		r.pacer.Step()
 		n, err := records.Read(buf[:])
-		if r.open.Append(buf[:n]); err != nil {
+		r.open.Append(buf[:n])
+		if err != nil {
 			break
 		}
 	}

@@ -40,12 +40,12 @@ func (s *Store) Replace(
 	// A first copy becomes old at once, so that no routine pass reads it. Nothing else may be moving runs then.
 	firstCopy := s.Head().Position == 0 && obtain != nil
 	if firstCopy {
-		if err := s.collecting.Acquire(ctx, 1); err != nil {
+		if err := s.collector.turn.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer s.collecting.Release(1)
-		s.merging.Lock()
-		defer s.merging.Unlock()
+		defer s.collector.turn.Release(1)
+		s.merger.mu.Lock()
+		defer s.merger.mu.Unlock()
 	}
 	s.logStart.Lock()
 	defer s.logStart.Unlock()
@@ -63,7 +63,7 @@ func (s *Store) Replace(
 			return fmt.Errorf("%w: a snapshot at %d has %s, and this node has %s", reflog.ErrFork, head.Position,
 				head.Hash, before.Hash)
 		}
-		return s.commit(ctx, func(next *catalog) { next.Notes = withNotes(next.Notes, cloneNotes(notes)) })
+		return s.flusher.commit(ctx, func(next *catalog) { next.Notes = withNotes(next.Notes, cloneNotes(notes)) })
 	}
 	var jump segment.Segment
 	if before.Position > 0 {
@@ -77,7 +77,7 @@ func (s *Store) Replace(
 			return err
 		}
 	}
-	return s.commit(ctx, func(next *catalog) {
+	return s.flusher.commit(ctx, func(next *catalog) {
 		next.resync(jump)
 		next.Head, next.Refs, next.RefCount = head, []*refs.Run{run}, run.Count
 		next.Notes = withNotes(next.Notes, cloneNotes(notes))

@@ -36,7 +36,7 @@ func (s *Store) ResumeStage(ctx context.Context) (*Stage, error) {
 }
 
 func (p *partialCopy) reopen(s *Store) *spill {
-	sp := s.newSpill()
+	sp := newSpill(s)
 	sp.runs = slices.Clone(p.Index)
 	for _, saved := range p.Packs {
 		sp.packs[saved.File.ID] = saved.File
@@ -51,7 +51,7 @@ func (st *Stage) Save(ctx context.Context) (grown bool, err error) {
 	if !st.resumable || st.admitted.Load() {
 		return false, errors.New("only a resumable stage can be saved, and only until it is admitted")
 	}
-	onDisk, err := st.durableSnapshot(ctx)
+	onDisk, err := st.snapshot(ctx, true)
 	if err != nil {
 		return false, err
 	}
@@ -67,27 +67,9 @@ func (st *Stage) Save(ctx context.Context) (grown bool, err error) {
 		}
 		partial.Packs = append(partial.Packs, packFile{File: f, Size: size})
 	}
-	return true, st.store.commit(ctx, func(next *catalog) { partial.From, next.Partial = next.Head.Position, partial })
-}
-
-func (st *Stage) durableSnapshot(ctx context.Context) (*spill, error) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	if st.closed {
-		return nil, ErrClosed
-	}
-	if st.spill == nil {
-		if err := st.moveToDisk(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if err := st.spill.writeRun(ctx, 1); err != nil {
-		return nil, err
-	}
-	if err := st.spill.sync(); err != nil {
-		return nil, err
-	}
-	return st.spill.snapshot(ctx)
+	return true, st.store.flusher.commit(ctx, func(next *catalog) {
+		partial.From, next.Partial = next.Head.Position, partial
+	})
 }
 
 // HasSavedStage reports whether ResumeStage would begin with anything.
@@ -95,7 +77,7 @@ func (s *Store) HasSavedStage() bool { return s.state.Load().saved.Partial != ni
 
 // DropSavedStage gives up what Stage.Save has kept.
 func (s *Store) DropSavedStage(ctx context.Context) error {
-	return s.save(ctx, func(next *catalog) { next.Partial = nil }, func(now *state) bool {
+	return s.flusher.save(ctx, func(next *catalog) { next.Partial = nil }, func(now *state) bool {
 		return now.saved.Partial != nil
 	})
 }

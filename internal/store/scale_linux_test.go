@@ -181,7 +181,7 @@ func TestScaleIndex(t *testing.T) {
 		run, err := index.Write(t.Context(), f.dir, count, spreadEntries(count))
 		require.NoError(t, err)
 		require.NoError(t, run.File.Sync())
-		require.NoError(t, f.commit(t.Context(), func(next *catalog) { next.Index = append(next.Index, run) }))
+		require.NoError(t, f.flusher.commit(t.Context(), func(next *catalog) { next.Index = append(next.Index, run) }))
 		run.File.Release()
 	}
 	t.Logf("written in %v: %+v", time.Since(started), f.Stats())

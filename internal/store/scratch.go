@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -40,3 +41,17 @@ func (r *ScratchReader) Release() {
 	}
 	r.buffers, r.free = nil, nil
 }
+
+// bufferPool lends room for a packed chunk of ordinary size.
+type bufferPool struct{ pool sync.Pool }
+
+type readBuffer [32 << 10]byte
+
+func (p *bufferPool) get() *readBuffer {
+	if buf, ok := p.pool.Get().(*readBuffer); ok {
+		return buf
+	}
+	return new(readBuffer)
+}
+
+func (p *bufferPool) put(buf *readBuffer) { p.pool.Put(buf) }

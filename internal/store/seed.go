@@ -50,8 +50,8 @@ func (s *Store) seal(ctx context.Context) (*catalog, *fileSet, error) {
 	var sealed *catalog
 	var held *fileSet
 	keep := func(c *catalog) { c.Appending = false; sealed, held = c, c.hold() }
-	err := s.save(ctx, keep, func(now *state) bool {
-		if now.isCheckpointed() && s.tail.pack == nil && s.tail.log == nil {
+	err := s.flusher.save(ctx, keep, func(now *state) bool {
+		if now.isCheckpointed() && s.flusher.tail.pack == nil && s.flusher.tail.log == nil {
 			keep(now.saved.clone())
 		}
 		return sealed == nil

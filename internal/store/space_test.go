@@ -167,7 +167,7 @@ func TestARenamedBranchIsCollectedWhenItsNewNameGoes(t *testing.T) {
 	require.Zero(t, f.collectAll().ChunksRemoved)
 	require.Zero(t, f.collectAll().ChunksExamined)
 	f.drop("new")
-	f.falseAlarm = falseAlarm{}
+	f.collector.falseAlarm = falseAlarm{}
 	require.False(t, f.collectAll().Full)
 	require.False(t, f.has(root))
 }
@@ -256,7 +256,7 @@ func TestCollectionMendsAFullDisk(t *testing.T) {
 }
 
 func (f *fixture) spareBytesAtLeast(bytes int64) bool {
-	spare, _ := f.spareBytes()
+	spare, _ := f.space.spare()
 	return spare >= bytes
 }
 
@@ -271,7 +271,7 @@ func TestAFullRelayPrunesItsLogPastAGap(t *testing.T) {
 	f.mustCollect(CollectOptions{Floor: f.Head().Position, Full: true})
 	require.True(t, f.has(dead))
 
-	require.ErrorIs(t, f.claimBytes(2<<20), syscall.ENOSPC)
+	require.ErrorIs(t, f.space.claim(2<<20), syscall.ENOSPC)
 	f.mustCollect(CollectOptions{Floor: f.Head().Position, Full: true})
 	require.False(t, f.has(dead))
 	gap, err := f.Gap(f.Head().Position)

@@ -37,9 +37,7 @@ type lane struct {
 	open *files.Writer
 }
 
-func (s *Store) newSpill() *spill {
-	return &spill{store: s, packs: map[uint32]*files.File{}}
-}
+func newSpill(s *Store) *spill { return &spill{store: s, packs: map[uint32]*files.File{}} }
 
 // add stores c, for which packed may be nil. It skips only recent repeats: one that is further apart wastes room,
 // which is cheaper than a look-up in every run.
@@ -86,7 +84,7 @@ func (sp *spill) record(ctx context.Context, entry index.Entry) error {
 }
 
 func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location, err error) {
-	if err := sp.store.claimBytes(len(packed) + index.EntrySize); err != nil {
+	if err := sp.store.space.claim(len(packed) + index.EntrySize); err != nil {
 		return at, err
 	}
 	l := sp.lockLane(addr)
@@ -99,7 +97,7 @@ func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location,
 	if err != nil {
 		return at, err
 	}
-	at = pack.Append(l.open, addr, packed)
+	at = pack.Append(l.open, addr, pack.Record{Block: packed})
 	return at, l.open.Err()
 }
 
@@ -134,7 +132,7 @@ func (sp *spill) writeRun(ctx context.Context, fewest int) error {
 	if len(crowded) == 0 {
 		return nil
 	}
-	if run, err = index.Merge(ctx, sp.store.dir, crowded, nil); err != nil {
+	if run, err = index.Merge(ctx, sp.store.dir, crowded); err != nil {
 		return err
 	}
 	sp.mu.Lock()
@@ -153,15 +151,6 @@ func (sp *spill) locate(addr chunk.Addr) (index.Entry, bool, error) {
 		return entry, true, nil
 	}
 	return index.Find(sp.runs, nil, addr, index.Checked)
-}
-
-func (sp *spill) get(addr chunk.Addr) (data []byte, held bool, err error) {
-	entry, held, err := sp.locate(addr)
-	if !held || err != nil {
-		return nil, false, err
-	}
-	data, err = sp.read(entry)
-	return data, true, err
 }
 
 func (sp *spill) read(entry index.Entry) ([]byte, error) {
@@ -199,12 +188,17 @@ func (sp *spill) flush() (err error) {
 }
 
 // snapshot returns all chunks so far as a spill that has only runs, and is the caller's alone, to read and release.
-func (sp *spill) snapshot(ctx context.Context) (*spill, error) {
+func (sp *spill) snapshot(ctx context.Context, durable bool) (*spill, error) {
 	if err := sp.flush(); err != nil {
 		return nil, err
 	}
 	if err := sp.writeRun(ctx, 1); err != nil {
 		return nil, err
+	}
+	if durable {
+		if err := sp.sync(sp.runs); err != nil {
+			return nil, err
+		}
 	}
 	sp.hold()
 	return &spill{store: sp.store, packs: maps.Clone(sp.packs), runs: slices.Clone(sp.runs)}, nil
@@ -212,7 +206,7 @@ func (sp *spill) snapshot(ctx context.Context) (*spill, error) {
 
 // seal makes the packs durable and final. Later chunks go to new ones.
 func (sp *spill) seal() error {
-	if err := sp.syncPacks(); err != nil {
+	if err := sp.sync(nil); err != nil {
 		return err
 	}
 	for i := range sp.lanes {
@@ -221,27 +215,21 @@ func (sp *spill) seal() error {
 	return nil
 }
 
-// syncPacks makes the packs durable as they are. A failure is final, as a second try would report success.
-func (sp *spill) syncPacks() error {
+// sync makes the packs durable as they are, and the given runs too. A failure is final, since the system would report
+// success at a second try although the bytes are lost.
+func (sp *spill) sync(runs []*index.Run) error {
 	for i := range sp.lanes {
 		if open := sp.lanes[i].open; open != nil && sp.unsyncable == nil {
 			sp.unsyncable = open.Sync()
 		}
 	}
-	for _, file := range sp.adopted {
+	written := slices.Clone(sp.adopted)
+	for _, run := range runs {
+		written = append(written, run.File)
+	}
+	for _, file := range written {
 		if sp.unsyncable == nil {
 			sp.unsyncable = file.Sync()
-		}
-	}
-	return sp.unsyncable
-}
-
-// sync is syncPacks for the runs too.
-func (sp *spill) sync() error {
-	_ = sp.syncPacks()
-	for _, run := range sp.runs {
-		if sp.unsyncable == nil {
-			sp.unsyncable = run.File.Sync()
 		}
 	}
 	return sp.unsyncable

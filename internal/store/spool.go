@@ -53,13 +53,13 @@ func (s *Store) NewSpool() *Spool { return &Spool{store: s} }
 
 // SpoolsAreCrowded reports that spools have taken half of what they may. The rest is for those that cannot wait.
 func (s *Store) SpoolsAreCrowded() bool {
-	spare, _ := s.spareBytes()
-	return 3*s.spooled.Load() >= spare
+	spare, _ := s.space.spare()
+	return 3*s.space.spooled.Load() >= spare
 }
 
 // Append adds bytes to the stream, one call at a time. Records go to the pack that the last call used, if it used one.
 func (sp *Spool) Append(data []byte, hasRecords bool) error {
-	if spare, _ := sp.store.spareBytes(); sp.store.spooled.Load()+2*int64(len(data)) > spare {
+	if spare, _ := sp.store.space.spare(); sp.store.space.spooled.Load()+2*int64(len(data)) > spare {
 		return fmt.Errorf("%w for data in transit", syscall.ENOSPC)
 	}
 	file, err := sp.reserve(len(data), hasRecords)
@@ -77,7 +77,7 @@ func (sp *Spool) Append(data []byte, hasRecords bool) error {
 
 func (sp *Spool) countLoose(bytes int) {
 	sp.loose.Add(int64(bytes))
-	sp.store.spooled.Add(int64(bytes))
+	sp.store.space.spooled.Add(int64(bytes))
 }
 
 // reserve returns the file that the next bytes go to.
@@ -137,7 +137,7 @@ func (sp *Spool) Close() {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
 	sp.closed = true
-	sp.store.spooled.Add(-sp.loose.Swap(0))
+	sp.store.space.spooled.Add(-sp.loose.Swap(0))
 	sp.held.release()
 }
 

@@ -27,8 +27,8 @@ func (d *spoolDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestSpoolsTakeHalfOfTheSpareDiskAtMost(t *testing.T) {
 	disk := &spoolDisk{FS: vfs.NewMem(), used: func() int64 { return 0 }}
 	f := newFixture(t, testOptions(disk), defaultLimits())
-	disk.used = f.spooled.Load
-	spare, _ := f.spareBytes()
+	disk.used = f.space.spooled.Load
+	spare, _ := f.space.spare()
 	first, second := f.NewSpool(), f.NewSpool()
 	defer second.Close()
 	var err error

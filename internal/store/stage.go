@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/store/index"
 )
 
 // Stage holds chunks that do not count as present: in memory while they are few, and then in packs of its own.
@@ -96,17 +97,14 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 func (st *Stage) moveToDisk(ctx context.Context) error {
 	// Every put waits meanwhile. Only the compression is shared out, as writers that collide would each start a pack.
 	addrs, packed := slices.Collect(maps.Keys(st.small)), make([]chunk.Packed, len(st.small))
-	// The puts that wait may be those of all spare helpers, so this starts its own.
-	var group sync.WaitGroup
-	for first, ways := 0, parallel.Ways(); first < ways; first++ {
-		group.Go(func() {
-			for i := first; i < len(addrs); i += ways {
-				packed[i] = chunk.Pack(st.small[addrs[i]])
-			}
-		})
+	err := parallel.Each(len(addrs), func(i int) error {
+		packed[i] = chunk.Pack(st.small[addrs[i]])
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	group.Wait()
-	onDisk := st.store.newSpill()
+	onDisk := newSpill(st.store)
 	for i, addr := range addrs {
 		if _, err := onDisk.add(ctx, chunk.Chunk{Addr: addr, Data: st.small[addr]}, packed[i]); err != nil {
 			onDisk.release()
@@ -124,37 +122,35 @@ func (st *Stage) Holds(addr chunk.Addr) (bool, error) {
 	return held, err
 }
 
-// find knows a leaf only once the stage is on disk.
+// find is Holds, and also says whether the chunk is known to be a leaf. Only a stage on disk knows that.
 func (st *Stage) find(addr chunk.Addr) (held, leaf bool, err error) {
 	st.mu.RLock()
 	defer st.mu.RUnlock()
-	if st.closed {
-		return false, false, ErrClosed
-	}
-	if st.spill != nil {
-		entry, held, err := st.spill.locate(addr)
-		return held, entry.Leaf, err
+	entry, held, err := st.locate(addr)
+	return held, entry.Leaf, err
+}
+
+// locate looks a chunk up in the stage itself. The entry is zero while the stage is in memory. The caller holds mu.
+func (st *Stage) locate(addr chunk.Addr) (entry index.Entry, held bool, err error) {
+	switch {
+	case st.closed:
+		return entry, false, ErrClosed
+	case st.spill != nil:
+		return st.spill.locate(addr)
 	}
 	_, held = st.small[addr]
-	return held, false, nil
+	return entry, held, nil
 }
 
 // Peek returns a chunk of the stage itself, in the form that packs have.
 func (st *Stage) Peek(addr chunk.Addr) (packed chunk.Packed, held bool, err error) {
 	st.mu.RLock()
 	defer st.mu.RUnlock()
-	if st.closed {
-		return nil, false, ErrClosed
-	}
-	if st.spill == nil {
-		if data, held := st.small[addr]; held {
-			return chunk.Pack(data), true, nil
-		}
-		return nil, false, nil
-	}
-	entry, held, err := st.spill.locate(addr)
-	if held {
+	entry, held, err := st.locate(addr)
+	if held && st.spill != nil {
 		packed, err = st.spill.readPacked(entry)
+	} else if held {
+		packed = chunk.Pack(st.small[addr])
 	}
 	return packed, held, err
 }
@@ -169,41 +165,31 @@ func (st *Stage) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	return view.Get(ctx, addr)
 }
 
+// own is Get for the chunks of the stage itself.
 func (st *Stage) own(addr chunk.Addr) (data []byte, held bool, err error) {
 	st.mu.RLock()
 	defer st.mu.RUnlock()
-	if st.closed {
-		return nil, false, ErrClosed
+	entry, held, err := st.locate(addr)
+	if held && st.spill != nil {
+		data, err = st.spill.read(entry)
+		return data, true, err
 	}
-	if st.spill != nil {
-		return st.spill.get(addr)
-	}
-	data, held = st.small[addr]
-	return data, held, nil
+	return st.small[addr], held, err
 }
 
-// reached returns the chunks of a stage in memory that roots reach through it. The caller holds mu.
-func (st *Stage) reached(roots []chunk.Addr) (chunks []chunk.Chunk, err error) {
-	if len(st.small) == 0 {
-		return nil, nil
+// snapshot moves the stage to disk if need be, and returns its chunks so far. The caller must release the result.
+func (st *Stage) snapshot(ctx context.Context, durable bool) (*spill, error) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.closed {
+		return nil, ErrClosed
 	}
-	seen := make(map[chunk.Addr]bool, len(st.small))
-	for todo := slices.Clone(roots); len(todo) > 0; {
-		addr := todo[len(todo)-1]
-		todo = todo[:len(todo)-1]
-		data, held := st.small[addr]
-		if !held || seen[addr] {
-			continue
-		}
-		seen[addr] = true
-		chunks = append(chunks, chunk.Chunk{Addr: addr, Data: data})
-		if todo, err = st.store.appendChildren(todo, chunks[len(chunks)-1]); err != nil {
+	if st.spill == nil {
+		if err := st.moveToDisk(ctx); err != nil {
 			return nil, err
 		}
 	}
-	// Leaves then come in the order of their keys, and before their parents.
-	slices.Reverse(chunks)
-	return chunks, nil
+	return st.spill.snapshot(ctx, durable)
 }
 
 // Close drops what was not admitted. It may be called more than once.

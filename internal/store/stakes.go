@@ -104,7 +104,7 @@ type deadTail struct {
 
 // longestDeadTail goes back as far into the old runs as an eighth of all bytes from there on is presumed dead.
 // So the work of a pass is in proportion to what it frees, and not to the size of the store.
-func (s *Store) longestDeadTail(saved *catalog, mostBytes int64) deadTail {
+func (c *collector) longestDeadTail(saved *catalog, mostBytes int64) deadTail {
 	chosen := deadTail{first: saved.Old}
 	tail := deadTail{bytes: saved.stakesIn(saved.young()...).total()}
 	for i, run := range slices.Backward(saved.Index[:saved.Old]) {
@@ -114,7 +114,7 @@ func (s *Store) longestDeadTail(saved *catalog, mostBytes int64) deadTail {
 			break
 		}
 		// A run in which next to nothing has died is not worth adding, however much has in the later ones.
-		if 64*held[nobody] >= held.total() && 8*tail.dead >= tail.bytes && tail.dead >= s.limits.deadBytes {
+		if 64*held[nobody] >= held.total() && 8*tail.dead >= tail.bytes && tail.dead >= c.store.limits.deadBytes {
 			chosen = tail
 		}
 	}
@@ -123,15 +123,15 @@ func (s *Store) longestDeadTail(saved *catalog, mostBytes int64) deadTail {
 
 // reckonLosses reads the changes that it has not seen yet, and presumes dead what they let go of. If the log holds its
 // targets, it stops at the floor.
-func (s *Store) reckonLosses(ctx context.Context, floor reflog.Position, pacer *pace.Pacer) error {
-	view := s.View()
+func (c *collector) reckonLosses(ctx context.Context, floor reflog.Position, pacer *pace.Pacer) error {
+	view := c.store.View()
 	defer view.Release()
 	saved, until := view.state.saved, view.Head().Position
-	if s.opts.KeepHistory {
+	if c.store.opts.KeepHistory {
 		until = floor
 	}
 	held, losses := saved.stakesIn(saved.Index[:saved.Old]...), stakes{}
-	reckoned := max(s.reckoned, saved.Reckoned, saved.oldestEvent())
+	reckoned := max(c.reckoned, saved.Reckoned, saved.oldestEvent())
 	for event, err := range pace.Each(pacer, view.Events(reckoned)) {
 		if _, skipped := errors.AsType[*reflog.PrunedError](err); skipped {
 			reckoned = saved.oldest()
@@ -151,7 +151,7 @@ func (s *Store) reckonLosses(ctx context.Context, floor reflog.Position, pacer *
 		}
 	}
 	if losses.total() > 0 {
-		err := s.commit(ctx, func(next *catalog) {
+		err := c.store.flusher.commit(ctx, func(next *catalog) {
 			next.presumeDead(losses)
 			next.Reckoned = reckoned
 		})
@@ -159,7 +159,7 @@ func (s *Store) reckonLosses(ctx context.Context, floor reflog.Position, pacer *
 			return err
 		}
 	}
-	s.reckoned = reckoned
+	c.reckoned = reckoned
 	return nil
 }
 

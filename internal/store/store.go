@@ -23,7 +23,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
-	"github.com/relaychain/relaychain/internal/store/index"
 )
 
 // Options configure Open.
@@ -86,61 +85,39 @@ func defaultLimits() limits {
 	}
 }
 
-// Store is safe for concurrent use.
+// Store is safe for concurrent use. It publishes states, and leaves each other job to one of its parts.
+//
+// Locks are taken in this order: resuming, collector.turn, merger.mu, logStart, logEnd, flusher.turn, mu.
 type Store struct {
-	opts   Options
-	limits limits
-	dir    *files.Dir
-	// eagerness is the share of its time and size limits at which this store flushes. Each draws its own, since nodes
-	// that share a disk get the same entries at the same moment, and flushing together stalls every writer on it.
-	eagerness float64
+	opts    Options
+	limits  limits
+	dir     *files.Dir
+	buffers bufferPool
 	// life ends when Close begins.
 	life context.Context
 	end  context.CancelFunc
 
+	flusher   flusher
+	merger    merger
+	collector collector
+	barrier   writeBarrier
+	repairer  repairer
+	space     space
+	gaps      gaps
+	// resuming is held by the one resumable stage that may be open.
+	resuming *semaphore.Weighted
+
+	// logStart is held to move the start of the log or of a gap, and logEnd to move the head.
+	logStart, logEnd sync.Mutex
+	// mu is held to check a step and publish the next state. It is never held during a write to the disk.
+	mu sync.Mutex
+	// addrs is memory that the checks reuse. mu guards it.
+	addrs []chunk.Addr
+
 	state   atomic.Pointer[state]
 	changed parallel.Signal
-	keeps   atomic.Pointer[reflog.Selection]
-	// gapsOpened counts the times that all kept targets became suspect. It changes under logStart.
-	gapsOpened atomic.Uint64
-	gapOpened  chan struct{}
-	repairs    atomic.Uint64
-	failure    atomic.Pointer[error]
-	damage     atomic.Pointer[error]
-
-	// allowance is the bytes that may be claimed without a look at the disk.
-	allowance atomic.Int64
-	// spooled is the sum of all spools' loose bytes.
-	spooled atomic.Int64
-	// refused is when a write last found the disk full, or nil.
-	refused    atomic.Pointer[time.Time]
-	roomWanted chan struct{}
-
-	// The locks, in the order in which they are taken.
-	resuming   *semaphore.Weighted // one resumable stage at a time
-	collecting *semaphore.Weighted // one pass at a time
-	merging    sync.Mutex          // held to replace runs, or to choose those that a pass will replace
-	logStart   sync.Mutex          // held to move the start of the log, or of a gap
-	logEnd     sync.Mutex          // held to move the head
-	writing    *semaphore.Weighted // guards tail, and every change of the catalog
-	mu         sync.Mutex          // held to publish a state, and guards barrier and timer; never held over a write
-
-	// lastLacking is the latest entry that was applied without its targets. mu guards it.
-	lastLacking reflog.Position
-
-	tail       tail
-	barrier    writeBarrier
-	addrs      []chunk.Addr // scratch space, guarded by mu
-	lastInPass *index.Run   // guarded by merging: a pass will replace the runs up to this one
-	buffers    bufferPool
-	timer      *time.Timer
-	lastPass   passStamp // guarded by collecting
-	// noCopyPasses counts the latest passes that each ended in ErrNoCopy. collecting guards it.
-	noCopyPasses int
-	// reckoned is the position up to which losses are in the stakes. collecting guards it, and falseAlarm.
-	reckoned   reflog.Position
-	falseAlarm falseAlarm
-	lastFull   atomic.Pointer[time.Time]
+	// damage is the first damage that was found and cannot be repaired.
+	damage atomic.Pointer[error]
 }
 
 // Head is the prefix that the store shows.
@@ -174,14 +151,13 @@ func (s *Store) publish(next *state) {
 	before := s.state.Swap(next)
 	if !before.hasGap() && next.hasGap() {
 		select {
-		case s.gapOpened <- struct{}{}:
+		case s.gaps.opened <- struct{}{}:
 		default:
 		}
 	}
-	if before.head == next.head && before.saved.oldest() == next.saved.oldest() {
-		return
+	if before.head != next.head || before.saved.oldest() != next.saved.oldest() {
+		s.changed.Raise()
 	}
-	s.changed.Raise()
 }
 
 // Stats are cheap to take.
@@ -200,12 +176,13 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	now := s.state.Load()
 	stats := Stats{
-		Refs: now.refCount, Chunks: now.chunkCount(), Repairs: s.repairs.Load(), SpooledBytes: s.spooled.Load(),
+		Refs: now.refCount, Chunks: now.chunkCount(),
+		Repairs: s.repairer.count.Load(), SpooledBytes: s.space.spooled.Load(),
 	}
 	for _, size := range now.saved.files() {
 		stats.DiskBytes += size
 	}
-	if failure := s.failure.Load(); failure != nil {
+	if failure := s.flusher.failure.Load(); failure != nil {
 		stats.Failure = *failure
 	}
 	if damage := s.damage.Load(); damage != nil {

@@ -37,7 +37,7 @@ func (p *pass) sweep(ctx context.Context) error {
 	if !p.result.Full && p.first == before.Old && p.result.ChunksRemoved == 0 && len(out.made) == 0 && promoted == 0 {
 		return nil
 	}
-	err = p.store.commit(ctx, func(next *catalog) {
+	err = p.store.flusher.commit(ctx, func(next *catalog) {
 		next.Old += promoted
 		for i, run := range p.runs {
 			next.replaceRuns([]*index.Run{run}, p.stakes[i], replacements[i]...)
@@ -51,7 +51,7 @@ func (p *pass) sweep(ctx context.Context) error {
 		}
 	})
 	if err == nil {
-		p.store.countHealed(p.runs...)
+		p.store.repairer.countHealed(p.runs...)
 	}
 	return err
 }
@@ -149,7 +149,8 @@ func (sv *survivors) rewrite(ctx context.Context, i int) ([]*index.Run, error) {
 	}
 	count := sv.pass.marks.Count(run)
 	moves := slices.ContainsFunc(slices.Collect(maps.Keys(sv.usage[i])), func(id uint32) bool { return sv.moving[id] })
-	if count == run.Count && !run.Degraded() && !moves && len(sv.joined) == joinedBefore && !sv.pass.takesBaseFrom(run) {
+	isUnchanged := count == run.Count && !moves && len(sv.joined) == joinedBefore
+	if isUnchanged && !run.Degraded() && !sv.pass.takesBaseFrom(run) {
 		return []*index.Run{run}, nil
 	}
 	for id, used := range sv.usage[i] {

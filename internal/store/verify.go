@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
@@ -33,7 +35,7 @@ const maxProblems = 100
 func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (Verified, error) {
 	ctx, cancel := s.untilClosed(ctx)
 	defer cancel()
-	repairs := s.repairs.Load()
+	repairs := s.repairer.count.Load()
 	view := s.View()
 	defer view.Release()
 	v := &verifier{view: view, progress: progress,
@@ -48,10 +50,10 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	if err := ctx.Err(); err != nil {
 		return v.result, err
 	}
-	s.merging.Lock()
-	v.report(s.mergeWhileDue(ctx))
-	s.merging.Unlock()
-	v.result.Repaired = s.repairs.Load() - repairs
+	s.merger.mu.Lock()
+	v.report(s.merger.mergeWhileDue(ctx))
+	s.merger.mu.Unlock()
+	v.result.Repaired = s.repairer.count.Load() - repairs
 	if v.result.Repaired > 0 {
 		v.report(s.Sync(ctx))
 	}
@@ -95,7 +97,8 @@ func (v *verifier) checkRefs(ctx context.Context) {
 		if errors.Is(err, reflog.ErrMismatch) {
 			err = v.view.store.noteDamage(fmt.Errorf("%w: %w", ErrCorrupt, err))
 		}
-		if v.report(err); err != nil || ctx.Err() != nil {
+		v.report(err)
+		if err != nil || ctx.Err() != nil {
 			return
 		}
 		v.result.Refs++
@@ -122,7 +125,8 @@ func (v *verifier) checkLog(ctx context.Context) {
 	lost, err := v.view.lostTargets()
 	v.report(err)
 	for item, err := range whileOpen(v.view, onDisk.entries(now.saved.oldest())) {
-		if v.report(err); err != nil || ctx.Err() != nil {
+		v.report(err)
+		if err != nil || ctx.Err() != nil {
 			return
 		}
 		entry := item.Entry
@@ -143,22 +147,22 @@ func (v *verifier) checkLog(ctx context.Context) {
 }
 
 func (v *verifier) checkChunks(ctx context.Context) {
-	batches := make(chan []chunk.Addr)
-	var workers sync.WaitGroup
+	const batchSize = 1024
 	// Half of the cores are left to queries.
-	for range max(1, min(runtime.GOMAXPROCS(0)/2, 8)) {
-		workers.Go(func() {
-			for batch := range batches {
-				v.checkBatch(ctx, batch)
-			}
-		})
+	ways := max(1, min(runtime.GOMAXPROCS(0)/2, 8))
+	var addrs []chunk.Addr
+	check := func() {
+		batches := slices.Collect(slices.Chunk(addrs, batchSize))
+		v.report(parallel.EachInBulk(len(batches), func(i int) error {
+			v.checkBatch(ctx, batches[i])
+			return nil
+		}))
+		addrs = addrs[:0]
 	}
-	var batch []chunk.Addr
 	add := func(addr chunk.Addr) {
-		batch = append(batch, addr)
-		if len(batch) == 1024 {
-			batches <- batch
-			batch = nil
+		addrs = append(addrs, addr)
+		if len(addrs) == ways*batchSize {
+			check()
 		}
 	}
 	now := v.view.state
@@ -172,15 +176,14 @@ func (v *verifier) checkChunks(ctx context.Context) {
 	}
 	for _, run := range now.saved.Index {
 		for entry, err := range whileOpen(v.view, index.Visible(run, now.sweep)) {
-			if v.report(err); err != nil || ctx.Err() != nil {
+			v.report(err)
+			if err != nil || ctx.Err() != nil {
 				break
 			}
 			add(entry.Addr)
 		}
 	}
-	batches <- batch
-	close(batches)
-	workers.Wait()
+	check()
 }
 
 func (v *verifier) checkBatch(ctx context.Context, batch []chunk.Addr) {
@@ -235,7 +238,7 @@ func (v *verifier) checkChunk(ctx context.Context, addr chunk.Addr) (size int, e
 	data, err := v.view.Get(ctx, addr)
 	if err == nil {
 		if _, err = chunk.Verify(format, addr, data); err != nil && v.view.store.opts.Repair != nil {
-			data, err = v.view.store.fetchAndMend(ctx, addr, err)
+			data, err = v.view.store.repairer.fetchAndMend(ctx, addr, err)
 		}
 	}
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -92,4 +93,49 @@ func whileOpen[T any](v *View, sequence iter.Seq2[T, error]) iter.Seq2[T, error]
 			}
 		}
 	}
+}
+
+// Landmarks lists the commits that are present, of those that the refs point at or have left since the store was whole.
+// They tell another node what this one has.
+func (v *View) Landmarks() (present []chunk.Addr, _ error) {
+	now := v.state
+	add := func(target chunk.Addr) {
+		if now.surelyHas(target) {
+			present = append(present, target)
+		}
+	}
+	for live, err := range v.All() {
+		if err != nil {
+			return nil, err
+		}
+		add(live.Target)
+	}
+	after := max(now.wholeAt(), now.saved.oldest())
+	if resyncs := now.saved.Resynced; len(resyncs) > 0 && now.isUnanchored() {
+		after = resyncs[len(resyncs)-1].After
+	}
+	for event, err := range v.Events(after) {
+		if err != nil {
+			break // a shorter list costs only bytes
+		}
+		for _, change := range event.Changes {
+			add(change.Old)
+		}
+	}
+	return present, nil
+}
+
+// LeasedView opens a view, and keeps what its refs reach present for later views too.
+func (s *Store) LeasedView() (*View, *Lease, error) {
+	defer s.barrier.holdOffSweeps()()
+	view := s.View()
+	targets, err := view.Landmarks()
+	if err != nil {
+		view.Release()
+		return nil, nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.barrier.shade(targets...)
+	return view, s.barrier.lease(targets), nil
 }

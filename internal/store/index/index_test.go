@@ -41,7 +41,7 @@ func TestRunsAgreeWithAMap(t *testing.T) {
 			require.NoError(t, err)
 			runs = append(runs, run)
 		}
-		merged, err := Merge(t.Context(), dir, runs, nil)
+		merged, err := Merge(t.Context(), dir, runs)
 		require.NoError(t, err)
 		require.Len(t, want, int(merged.Count))
 		var previous []byte

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/base/pace"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/sorted"
 )
@@ -64,13 +63,9 @@ func sortEntries(entries []Entry) []Entry {
 	return dealt
 }
 
-// Merge is Write for the entries of neighbouring runs. Of two copies of a chunk it keeps the newer.
-func Merge(ctx context.Context, dir *files.Dir, runs []*Run, pacer *pace.Pacer) (*Run, error) {
-	merged, err := Write(ctx, dir, Count(runs...), pace.Each(pacer, Entries(runs)))
-	if err == nil {
-		merged.After, merged.Until = runs[0].After, runs[len(runs)-1].Until
-	}
-	return merged, err
+// Merge is Write for the entries of runs, which are oldest first. Of two copies of a chunk it keeps the newer.
+func Merge(ctx context.Context, dir *files.Dir, runs []*Run) (*Run, error) {
+	return Write(ctx, dir, Count(runs...), Entries(runs))
 }
 
 // Entries yields the entries of runs, in order of address and each chunk once.

@@ -38,22 +38,17 @@ func (r Record) IsDelta() bool { return !r.Base.IsZero() }
 // Compress is chunk.Pack, into buf if there is room.
 func Compress(buf, data []byte) chunk.Packed { return s2.EncodeSnappy(buf[:cap(buf)], data) }
 
-// Append adds a whole chunk to a pack.
-func Append(w *files.Writer, addr chunk.Addr, packed chunk.Packed) Location {
-	return appendRecord(w, addr, nil, packed)
-}
-
-// AppendDelta adds a chunk as an edit of base.
-func AppendDelta(w *files.Writer, addr, base chunk.Addr, delta chunk.Delta) Location {
-	return appendRecord(w, addr, base[:], delta)
-}
-
-func appendRecord(w *files.Writer, addr chunk.Addr, base, block []byte) Location {
-	at := Location{Pack: w.ID, Offset: uint32(w.Offset()), Length: uint32(len(base) + len(block) + checksumSize),
-		IsDelta: base != nil}
+// Append adds a record to a pack, and returns its place.
+func Append(w *files.Writer, addr chunk.Addr, record Record) Location {
+	var base []byte
+	if record.IsDelta() {
+		base = record.Base[:]
+	}
+	at := Location{Pack: w.ID, Offset: uint32(w.Offset()), IsDelta: record.IsDelta()}
+	at.Length = uint32(len(base) + len(record.Block) + checksumSize)
 	var sum [checksumSize]byte
-	binary.LittleEndian.PutUint32(sum[:], files.Checksum(files.Checksum(seed(addr, at), base), block))
-	w.Append(base, block, sum[:])
+	binary.LittleEndian.PutUint32(sum[:], files.Checksum(files.Checksum(seed(addr, at), base), record.Block))
+	w.Append(base, record.Block, sum[:])
 	return at
 }
 

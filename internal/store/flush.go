@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
@@ -17,6 +20,25 @@ import (
 
 // retryInterval is the pause after a failed flush.
 const retryInterval = 200 * time.Millisecond
+
+// flusher makes steps durable, and is the only part that changes the catalog.
+//
+// It writes in an order that any crash may cut: first chunks, then the steps that name them, and then the runs and the
+// manifest of a checkpoint. Each is synced before the next can count.
+type flusher struct {
+	store *Store
+	// eagerness is the share of its time and size limits at which this store flushes. Nodes that share a disk get the
+	// same entries at the same moment, and would stall it by flushing together, so each draws its own share.
+	eagerness float64
+	// timer starts the next flush in the background. Store.mu guards it, so that it follows the published states.
+	timer *time.Timer
+	// failure is the error of the latest flush, or nil.
+	failure atomic.Pointer[error]
+
+	// turn is held for a whole flush, and guards tail.
+	turn *semaphore.Weighted
+	tail tail
+}
 
 // tail is the files that flushes append to. A failure abandons both, and the same steps then go to new files:
 // a failed write or sync is never tried again in place.
@@ -43,194 +65,199 @@ func (s *Store) Sync(ctx context.Context) error {
 	if len(waiting) == 0 {
 		return nil
 	}
-	return s.syncStep(ctx, waiting[len(waiting)-1])
+	return s.flusher.syncStep(ctx, waiting[len(waiting)-1])
 }
 
 // SyncAdmitted is Sync for the chunks that stages have admitted. If those are durable already it costs next to nothing.
 func (s *Store) SyncAdmitted(ctx context.Context) error {
-	return s.syncStep(ctx, s.state.Load().lastAdmitted)
+	return s.flusher.syncStep(ctx, s.state.Load().lastAdmitted)
 }
 
-func (s *Store) syncStep(ctx context.Context, p *step) error {
+func (f *flusher) syncStep(ctx context.Context, p *step) error {
 	if p == nil {
 		return nil
 	}
-	return s.save(ctx, nil, func(now *state) bool { return slices.Contains(now.waiting, p) })
+	return f.save(ctx, nil, func(now *state) bool { return slices.Contains(now.waiting, p) })
 }
 
 // checkpoint puts all that was applied so far in runs.
-func (s *Store) checkpoint(ctx context.Context) error {
-	return s.save(ctx, func(*catalog) {}, func(now *state) bool { return !now.isCheckpointed() })
+func (f *flusher) checkpoint(ctx context.Context) error {
+	return f.save(ctx, func(*catalog) {}, func(now *state) bool { return !now.isCheckpointed() })
 }
 
 // commit makes a checkpoint, and with it an edit of the catalog, in one durable step. If it fails the edit is not
 // shown, although it may survive a crash. New files must be synced, and held until it returns.
-func (s *Store) commit(ctx context.Context, edit func(next *catalog)) error {
-	return s.save(ctx, edit, func(*state) bool { return true })
+func (f *flusher) commit(ctx context.Context, edit func(next *catalog)) error {
+	return f.save(ctx, edit, func(*state) bool { return true })
+}
+
+// awaitCapacity flushes while too much is waiting. It sits out a failing disk, unless the caller drives the flushes.
+func (f *flusher) awaitCapacity(ctx context.Context) error {
+	s := f.store
+	for s.state.Load().waitingBytes >= s.limits.waitingBytes {
+		err := f.save(ctx, nil, func(now *state) bool { return now.waitingBytes >= s.limits.waitingBytes })
+		if err == nil {
+			continue
+		}
+		if s.opts.SyncInterval == 0 {
+			return err
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-s.life.Done():
+			return ErrClosed
+		case <-ctx.Done():
+			return fmt.Errorf("%w while waiting for the disk: %w", ctx.Err(), err)
+		}
+	}
+	return nil
 }
 
 // planFlush arranges the flush of a step that took the store from before to after. The caller holds mu.
-func (s *Store) planFlush(before, after *state) {
-	switch early := scaled(s.limits.flushBytes, s.eagerness); {
+func (f *flusher) planFlush(before, after *state) {
+	switch early := scaled(f.store.limits.flushBytes, f.eagerness); {
 	case before.waitingBytes < early && after.waitingBytes >= early:
-		s.flushAfter(0)
+		f.flushAfter(0)
 	case len(before.waiting) == 0:
-		s.flushAfter(scaled(s.opts.SyncInterval, s.eagerness))
+		f.flushAfter(scaled(f.store.opts.SyncInterval, f.eagerness))
 	}
 }
 
 func scaled[T int | time.Duration](limit T, share float64) T { return T(float64(limit) * share) }
 
 // flushAfter arranges a flush in the background. The caller holds mu.
-func (s *Store) flushAfter(delay time.Duration) {
+func (f *flusher) flushAfter(delay time.Duration) {
 	switch {
-	case s.opts.SyncInterval == 0 || s.life.Err() != nil:
-	case s.timer == nil:
-		s.timer = time.AfterFunc(delay, s.flushInBackground)
+	case f.store.opts.SyncInterval == 0 || f.store.life.Err() != nil:
+	case f.timer == nil:
+		f.timer = time.AfterFunc(delay, f.flushInBackground)
 	default:
-		s.timer.Reset(delay)
+		f.timer.Reset(delay)
 	}
 }
 
 // flushInBackground has nobody to tell of a failure: that shows in Stats, and arranges the next try.
-func (s *Store) flushInBackground() {
-	if s.failure.Load() != nil {
-		_ = s.commit(s.life, func(*catalog) {})
+func (f *flusher) flushInBackground() {
+	if f.failure.Load() != nil {
+		_ = f.commit(f.store.life, func(*catalog) {})
 	} else {
-		_ = s.Sync(s.life)
+		_ = f.store.Sync(f.store.life)
 	}
 }
 
 // save flushes, if that is still needed when its turn comes. With an edit, or if one is due, it makes a checkpoint too.
-func (s *Store) save(ctx context.Context, edit func(*catalog), needed func(*state) bool) error {
-	if err := s.writing.Acquire(ctx, 1); err != nil {
+func (f *flusher) save(ctx context.Context, edit func(*catalog), needed func(*state) bool) error {
+	if err := f.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	cut := s.state.Load()
+	cut := f.store.state.Load()
 	var err error
 	if cut.held == nil {
 		err = ErrClosed
 	} else if needed(cut) {
-		err = s.saveCut(cut, edit)
+		err = f.saveCut(cut, edit)
 	}
-	s.writing.Release(1)
-	if err == nil && s.state.Load().held != cut.held {
-		s.tidy()
+	f.turn.Release(1)
+	if err == nil && f.store.state.Load().held != cut.held {
+		f.store.merger.tidy()
 	}
 	return err
 }
 
-func (s *Store) saveCut(cut *state, edit func(*catalog)) error {
+func (f *flusher) saveCut(cut *state, edit func(*catalog)) error {
+	s := f.store
 	started := time.Now()
 	var made scratch
 	defer made.release()
-	next, err := s.write(cut, edit, &made)
+	next, err := f.write(cut, edit, &made)
 	if err != nil {
-		s.tail.pack, s.tail.log = nil, nil
+		f.tail.pack, f.tail.log = nil, nil
 		if errors.Is(err, syscall.ENOSPC) {
 			s.AskForRoom()
 		}
 		err = fmt.Errorf("write to %s: %w", s.opts.Dir, err)
-		if s.failure.Swap(&err) == nil {
+		if f.failure.Swap(&err) == nil {
 			s.opts.Logger.Error("the store cannot write, and will keep trying", "error", err)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.flushAfter(retryInterval)
+		f.flushAfter(retryInterval)
 		return err
 	}
-	if s.failure.Swap(nil) != nil {
+	if f.failure.Swap(nil) != nil {
 		s.opts.Logger.Info("the store can write again", "dir", s.opts.Dir)
 	}
-	s.adopt(next, cut, started)
+	f.adopt(next, cut, started)
 	if next.held != cut.held {
-		s.tail.releaseDoubtful()
+		f.tail.releaseDoubtful()
 		cut.held.release()
 	}
 	return nil
 }
 
 // write makes cut durable, and returns it as a state in which nothing waits.
-func (s *Store) write(cut *state, edit func(*catalog), made *scratch) (*state, error) {
+func (f *flusher) write(cut *state, edit func(*catalog), made *scratch) (*state, error) {
 	saved := cut.saved.clone()
-	saved.History, saved.Head, saved.RefCount, saved.Notes = s.opts.KeepHistory, cut.head, cut.refCount, cut.notes
-	stored, err := s.appendChunks(cut, saved, made)
+	saved.History, saved.Head, saved.RefCount, saved.Notes = f.store.opts.KeepHistory, cut.head, cut.refCount, cut.notes
+	stored, err := f.appendChunks(cut, saved, made)
 	if err != nil {
 		return nil, err
 	}
 	saved.countStored(stored)
-	if err := s.appendSteps(cut, stored, saved, made); err != nil {
+	if err := f.appendSteps(cut, stored, saved, made); err != nil {
 		return nil, err
 	}
 	// A file counts only once a manifest names it.
-	if edit == nil && len(*made) == 0 && !s.isCheckpointDue(cut) {
+	if edit == nil && len(*made) == 0 && !f.isCheckpointDue(cut) {
 		next := stateOf(saved, cut.held)
 		next.refs, next.flushed = cut.refs, cut.flushed
 		next.addFlushed(stored)
 		return next, nil
 	}
-	if err := s.writeRuns(saved, append(cut.flushed.AppendValues(nil), stored...), cut.refs, made); err != nil {
+	if err := f.writeRuns(saved, append(cut.flushed.AppendValues(nil), stored...), cut.refs, made); err != nil {
 		return nil, err
 	}
-	return s.writeCatalog(saved, edit)
+	return f.writeCatalog(saved, edit)
 }
 
-func (s *Store) isCheckpointDue(cut *state) bool {
-	return cut.flushed.Len()+cut.unflushed.Len() >= s.limits.checkpointChunks ||
-		cut.refs.Unsaved() >= s.limits.checkpointRefs || s.tail.logged >= s.limits.checkpointBytes
+func (f *flusher) isCheckpointDue(cut *state) bool {
+	return cut.flushed.Len()+cut.unflushed.Len() >= f.store.limits.checkpointChunks ||
+		cut.refs.Unsaved() >= f.store.limits.checkpointRefs || f.tail.logged >= f.store.limits.checkpointBytes
 }
 
 // appendChunks makes the waiting chunks durable in a pack.
-func (s *Store) appendChunks(cut *state, saved *catalog, made *scratch) (stored []index.Entry, err error) {
+func (f *flusher) appendChunks(cut *state, saved *catalog, made *scratch) (stored []index.Entry, err error) {
 	if cut.unflushed.Len() == 0 {
 		return nil, nil
 	}
-	t, records := &s.tail, s.newRecordWriter(cut)
-	started := func(f *files.File) {
-		made.add(f)
-		saved.addPack(packFile{File: f})
+	t, records := &f.tail, f.store.newRecordWriter(cut)
+	started := func(file *files.File) {
+		made.add(file)
+		saved.addPack(packFile{File: file})
 	}
 	stored = make([]index.Entry, 0, cut.unflushed.Len())
 	for _, p := range cut.waiting {
 		for _, c := range p.fresh {
-			if t.pack, err = s.packWithRoom(t.pack, started); err != nil {
+			if t.pack, err = f.store.packWithRoom(t.pack, started); err != nil {
 				return nil, err
 			}
 			stored = append(stored, records.append(t, c))
 		}
 	}
-	if cap(t.packed) > s.limits.flushBytes {
+	if cap(t.packed) > f.store.limits.flushBytes {
 		t.packed = nil
 	}
 	return stored, t.pack.Sync()
 }
 
-// packWithRoom returns w, unless it is nil or full. Then it syncs w and starts a pack, whose hold it gives to started.
-func (s *Store) packWithRoom(w *files.Writer, started func(*files.File)) (*files.Writer, error) {
-	if w != nil {
-		if w.Offset() < s.limits.packBytes {
-			return w, w.Err()
-		}
-		if err := w.Sync(); err != nil {
-			return w, err
-		}
-	}
-	fresh, err := s.dir.Create(files.Pack)
-	if err != nil {
-		return w, err
-	}
-	started(fresh.File)
-	return fresh, nil
-}
-
 // appendSteps makes the waiting steps durable in the log. Their chunks are stored.
-func (s *Store) appendSteps(cut *state, stored []index.Entry, saved *catalog, made *scratch) (err error) {
+func (f *flusher) appendSteps(cut *state, stored []index.Entry, saved *catalog, made *scratch) (err error) {
 	if len(cut.waiting) == 0 {
 		return nil
 	}
-	t := &s.tail
-	if t.log == nil || t.log.Offset() >= s.limits.segmentBytes {
-		if t.log, err = segment.Create(s.dir); err != nil {
+	t := &f.tail
+	if t.log == nil || t.log.Offset() >= f.store.limits.segmentBytes {
+		if t.log, err = segment.Create(f.store.dir); err != nil {
 			return err
 		}
 		made.add(t.log.File)
@@ -247,7 +274,7 @@ func (s *Store) appendSteps(cut *state, stored []index.Entry, saved *catalog, ma
 		logged.Chunks, stored = stored[:len(p.fresh)], stored[len(p.fresh):]
 		if p.Entry != nil {
 			position++
-			if !s.opts.KeepHistory {
+			if !f.store.opts.KeepHistory {
 				saved.Orphans += countOrphans(p.Entry.Changes)
 			}
 		}
@@ -260,10 +287,10 @@ func (s *Store) appendSteps(cut *state, stored []index.Entry, saved *catalog, ma
 }
 
 // writeRuns adds what changed since the last checkpoint to saved.
-func (s *Store) writeRuns(saved *catalog, stored []index.Entry, set refs.Set, made *scratch) error {
+func (f *flusher) writeRuns(saved *catalog, stored []index.Entry, set refs.Set, made *scratch) error {
 	ctx := context.Background()
 	if len(stored) > 0 {
-		run, err := index.WriteUnsorted(ctx, s.dir, stored)
+		run, err := index.WriteUnsorted(ctx, f.store.dir, stored)
 		if err != nil {
 			return err
 		}
@@ -275,7 +302,7 @@ func (s *Store) writeRuns(saved *catalog, stored []index.Entry, set refs.Set, ma
 		saved.Index = append(saved.Index, run)
 	}
 	if set.Unsaved() > 0 {
-		run, err := refs.Write(ctx, s.dir, saved.Head.Position, set.Changes())
+		run, err := refs.Write(ctx, f.store.dir, saved.Head.Position, set.Changes())
 		if err != nil {
 			return err
 		}
@@ -286,8 +313,8 @@ func (s *Store) writeRuns(saved *catalog, stored []index.Entry, set refs.Set, ma
 }
 
 // writeCatalog edits saved and makes it the manifest. An edit seals the tail by clearing Appending.
-func (s *Store) writeCatalog(saved *catalog, edit func(*catalog)) (*state, error) {
-	t := &s.tail
+func (f *flusher) writeCatalog(saved *catalog, edit func(*catalog)) (*state, error) {
+	t := &f.tail
 	saved.Appending = true
 	if edit != nil {
 		edit(saved)
@@ -304,7 +331,7 @@ func (s *Store) writeCatalog(saved *catalog, edit func(*catalog)) (*state, error
 		saved.openPack = t.pack.ID
 	}
 	held := saved.hold()
-	if swapped, err := writeManifest(s.dir, saved); err != nil && swapped {
+	if swapped, err := writeManifest(f.store.dir, saved); err != nil && swapped {
 		t.doubtful = append(t.doubtful, held)
 		return nil, err
 	} else if err != nil {
@@ -315,7 +342,8 @@ func (s *Store) writeCatalog(saved *catalog, edit func(*catalog)) (*state, error
 }
 
 // adopt publishes next, which is cut made durable, with the steps that were applied meanwhile.
-func (s *Store) adopt(next, cut *state, started time.Time) {
+func (f *flusher) adopt(next, cut *state, started time.Time) {
+	s := f.store
 	if next.head == cut.head {
 		next.recent = latestRecords(cut.recent)
 	}
@@ -327,10 +355,10 @@ func (s *Store) adopt(next, cut *state, started time.Time) {
 		next.add(p)
 	}
 	s.publish(next)
-	if next.waitingBytes >= scaled(s.limits.flushBytes, s.eagerness) {
-		s.flushAfter(0)
+	if next.waitingBytes >= scaled(s.limits.flushBytes, f.eagerness) {
+		f.flushAfter(0)
 	} else if len(next.waiting) > 0 {
-		s.flushAfter(scaled(s.opts.SyncInterval, s.eagerness) - time.Since(started))
+		f.flushAfter(scaled(s.opts.SyncInterval, f.eagerness) - time.Since(started))
 	}
 }
 

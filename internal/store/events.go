@@ -1,0 +1,75 @@
+package store
+
+import (
+	"iter"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/store/segment"
+)
+
+// OldestEvent implements repo.View.
+func (v *View) OldestEvent() reflog.Position { return v.state.saved.oldestEvent() }
+
+// Events implements repo.View. A position that a resync skipped counts as pruned, until Prepend fills it in.
+func (v *View) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
+	return func(yield func(reflog.Event, error) bool) {
+		for item, err := range whileOpen(v, v.state.history(after)) {
+			var event reflog.Event
+			if err == nil {
+				event = item.Event()
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+// history is entries, reaching further back across resyncs.
+func (st *state) history(after reflog.Position) iter.Seq2[segment.Item, error] {
+	resynced := st.saved.Resynced
+	if after >= st.saved.oldest() || len(resynced) == 0 {
+		return st.entries(after)
+	}
+	return func(yield func(segment.Item, error) bool) {
+		first, end := resynced[segmentAt(resynced, after)], resynced[len(resynced)-1].Last
+		switch {
+		case after < first.After:
+			yield(segment.Item{}, &reflog.PrunedError{After: after, Oldest: st.saved.oldestEvent()})
+		case first.Resync && after > first.After:
+			yield(segment.Item{}, &reflog.PrunedError{After: after, Oldest: min(first.Last, st.saved.oldest())})
+		case yieldSegments(resynced, after, end, yield):
+			st.entries(end)(yield)
+		}
+	}
+}
+
+// prunedEvent tells since when the log is whole. Its first event cannot: that may have come after days without a
+// change.
+type prunedEvent struct {
+	Position reflog.Position
+	Time     time.Time
+}
+
+// PrunedUntil implements repo.View.
+func (v *View) PrunedUntil() time.Time {
+	if last := v.state.saved.LastPruned; last.Position == v.OldestEvent() {
+		return last.Time
+	}
+	return time.Time{}
+}
+
+// eventAt is zero if the event cannot be read, which only leaves its time unknown.
+func (v *View) eventAt(position reflog.Position) prunedEvent {
+	if position == v.OldestEvent() {
+		return v.state.saved.LastPruned
+	}
+	for event, err := range v.Events(position - 1) {
+		if err == nil && event.Position == position {
+			return prunedEvent{position, event.Time}
+		}
+		break
+	}
+	return prunedEvent{}
+}

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+// space keeps account of the free disk. A pass must write before it can remove anything, so new chunks are refused
+// while they would eat into a reserve. Passes may use the reserve, and so may entries, since one of them may be the
+// delete that makes room. The figures are estimates, so atomic fields are enough and there is no lock.
+type space struct {
+	store *Store
+	// allowance is how many bytes may be claimed before the next look at the disk.
+	allowance atomic.Int64
+	// spooled is the sum of the loose bytes of all spools.
+	spooled atomic.Int64
+	// refused is when a write last found the disk full, or nil. wanted is signalled each time.
+	refused atomic.Pointer[time.Time]
+	wanted  chan struct{}
+}
+
+// onDisk returns the free and the total bytes. A filesystem that cannot say has no end.
+func (sp *space) onDisk() (free, total int64) {
+	available, size, err := sp.store.opts.FS.Space(sp.store.opts.Dir)
+	if err != nil || size == 0 {
+		return math.MaxInt64 / 4, math.MaxInt64 / 4
+	}
+	return int64(available), int64(size)
+}
+
+func indexBytes(runs []*index.Run) (bytes int64) {
+	for _, run := range runs {
+		bytes += run.Size()
+	}
+	return bytes
+}
+
+// spare is the free space beyond the reserve, once what waits in memory is written. The reserve has room for two
+// flushes, a new index and a pack.
+func (sp *space) spare() (spare, reserve int64) {
+	now := sp.store.state.Load()
+	saved, limits := now.saved, sp.store.limits
+	var packed int64
+	for _, p := range saved.Packs {
+		packed += p.Live
+	}
+	free, total := sp.onDisk()
+	reserve = min(total/8, 2*int64(limits.waitingBytes)+2*indexBytes(saved.Index)+2*min(packed, limits.packBytes))
+	return free - reserve - int64(now.waitingBytes), reserve
+}
+
+// Room describes the disk, in bytes.
+type Room struct {
+	// Spare is what is free beyond the reserve, and Used what the store's own files take. Both count
+	// what waits in memory as written.
+	Spare, Used, Total int64
+	// Collecting says that a pass may have taken some of the spare bytes, and will give them back.
+	Collecting bool
+}
+
+// Room looks at the disk.
+func (s *Store) Room() Room {
+	spare, _ := s.space.spare()
+	_, total := s.space.onDisk()
+	idle := s.collector.turn.TryAcquire(1)
+	if idle {
+		s.collector.turn.Release(1)
+	}
+	waiting := int64(s.state.Load().waitingBytes)
+	return Room{Spare: spare, Used: s.Stats().DiskBytes + waiting, Total: total, Collecting: !idle}
+}
+
+// maxAllowance is how much is stored between two looks at the disk, which others may be filling too.
+const maxAllowance = 16 << 20
+
+// ClaimRoom fails with syscall.ENOSPC if storing chunks would eat into the reserve. Stages on disk claim their own.
+func (s *Store) ClaimRoom(chunks []chunk.Chunk) error {
+	bytes := 0
+	for _, c := range chunks {
+		bytes += len(c.Data)
+	}
+	if bytes == 0 {
+		return nil
+	}
+	return s.space.claim(bytes)
+}
+
+func (sp *space) claim(bytes int) error {
+	if sp.allowance.Add(-int64(bytes)) > 0 {
+		return nil
+	}
+	spare, reserve := sp.spare()
+	if spare > int64(bytes) {
+		sp.allowance.Store(min((spare-int64(bytes))/2, maxAllowance))
+		return nil
+	}
+	sp.store.AskForRoom()
+	return fmt.Errorf("store chunks in %s: %w, but for %d kB that are kept for collection",
+		sp.store.opts.Dir, syscall.ENOSPC, reserve>>10)
+}
+
+// AskForRoom brings the next pass forward, as a write does that finds the disk full.
+func (s *Store) AskForRoom() {
+	s.space.refused.Store(new(time.Now()))
+	select {
+	case s.space.wanted <- struct{}{}:
+	default:
+	}
+}
+
+// isShort reports whether a write has found the disk full lately.
+func (sp *space) isShort() bool {
+	const lately = 5 * time.Minute
+	refused := sp.refused.Load()
+	return refused != nil && time.Since(*refused) < lately
+}
+
+// RoomWanted wakes one goroutine whenever a write has found the disk full. A pass may then help.
+func (s *Store) RoomWanted() <-chan struct{} { return s.space.wanted }
