@@ -30,11 +30,11 @@ type Goal struct {
 	Whole bool
 }
 
-// Wait returns once every follower has reached goal, and for Whole every voter has finished copying, or when ctx
-// ends. It fails only if it never saw the cluster.
+// Wait returns once every follower has reached goal, or when ctx ends. For Whole, every voter must also say that it
+// has copied everything. Wait fails only if it never saw the cluster.
 func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(httpapi.Progress)) (Spread, error) {
 	var spread Spread
-	unseen := errors.New("the node gave no answer in time")
+	began, unseen := time.Now(), errors.New("the node gave no answer in time")
 	for ticks := time.Tick(pollInterval); ; {
 		switch s, err := client.Status(ctx); {
 		case err != nil && !httpapi.Temporary(err):
@@ -43,7 +43,7 @@ func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(
 			if goal.Position == nil {
 				goal.Position = new(latestIn(s))
 			}
-			spread, unseen = spreadOf(*goal.Position, goal.Whole, s.Cluster), nil
+			spread, unseen = goal.spreadIn(s.Cluster, time.Since(began)), nil
 			if spread.Done {
 				return spread, nil
 			}
@@ -72,11 +72,15 @@ func latestIn(s httpapi.Status) reflog.Position {
 	return max(s.Node.Position, s.Cluster.Position)
 }
 
-func spreadOf(position reflog.Position, whole bool, cluster *status.Cluster) Spread {
+// spreadIn says how far the goal is met. A voter's word counts only if it was given during the wait, because the voter
+// may have been wiped since an earlier one.
+func (g Goal) spreadIn(cluster *status.Cluster, waited time.Duration) Spread {
+	position := *g.Position
 	spread := Spread{Position: position, Lacking: []string{}}
 	for _, member := range cluster.Nodes {
+		unheardVoter := member.Role == status.Primary && (member.Age < 0 || member.Age > waited)
 		switch {
-		case whole && member.Whole < position && (member.Role != status.Primary || member.State == status.Copying):
+		case g.Whole && (member.Whole < position || unheardVoter):
 			spread.Lacking = append(spread.Lacking, member.Name)
 		case member.Role == status.Primary: // a read there is always of the latest position
 		case member.Position >= position && member.Epoch == cluster.Epoch && member.State != status.Stopped:
