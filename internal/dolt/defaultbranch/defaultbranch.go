@@ -34,7 +34,8 @@ func outranks(a, b string) bool {
 	return cmp.Or(cmp.Compare(rank(a), rank(b)), strings.Compare(a, b)) < 0
 }
 
-// Find returns the default branch. It does not exist if the database has no branch.
+// Find returns the default branch. It does not exist if the database has no branch, and then it has no name either.
+// If a promotion deleted the recorded default, that branch is returned, and does not exist.
 func Find(ctx context.Context, view repo.View, database string) (reflog.LiveRef, error) {
 	branch, _, err := find(ctx, view, database)
 	return branch, err
@@ -98,6 +99,9 @@ func Keep(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *reflog
 		return fmt.Errorf("%w '%s' of %s; choose another first, with CALL relaychain_default_branch(BRANCH)",
 			ErrProtected, name, p.Database)
 	case !current.Exists() && p.Scope == reflog.CreateDatabase:
+		return nil
+	case !current.Exists() && recorded.State.Exists(): // a promotion deleted it, and only a user may choose another
+		property.DefaultBranch.Hold(p, recorded)
 		return nil
 	case !current.Exists(): // the database has only tags, and two writers may each give it a first branch
 		return record(ctx, stage, p, recorded, bestNew)

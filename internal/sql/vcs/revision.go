@@ -118,6 +118,9 @@ func (t *Tx) findRef(ctx context.Context, database, name string) (reflog.LiveRef
 func (t *Tx) defaultBranch(ctx context.Context, database string) (reflog.LiveRef, error) {
 	branch, err := defaultbranch.Find(ctx, t.view, database)
 	switch {
+	case err == nil && !branch.Exists() && branch.Name != "" && t.rights.Reads(branch.Ref):
+		return branch, fmt.Errorf("%s has lost its default branch (%s was %w); "+
+			"USE `%[1]s/BRANCH`, and CALL relaychain_default_branch(BRANCH)", database, branch.Name, ErrNotFound)
 	case err != nil || !branch.Exists() || t.rights.Reads(branch.Ref):
 		return branch, err
 	case t.rights.Within(database) < access.ReadOnly:
