@@ -104,7 +104,7 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 		member, _ := g.standing().Find(voter.Name)
 		done := !member.Learner && (member.Replaces == "" || old == g.name) // a voter does not hear of its own leaving
 		waited := time.Since(began)
-		if done || waited > writePatience || !g.links.reaches(voter.Name) && waited > linkPatience {
+		if done || waited > writePatience || g.links.isDown(voter.Name) && waited > linkPatience {
 			break
 		}
 	}

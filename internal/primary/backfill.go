@@ -1,8 +1,10 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -10,8 +12,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// A snapshot brings no log. Until the voter has copied the log above the floor too, the others may hold the only copies
-// of it, so the voter is not called ready, and a learner gets no vote. That ends too if no voter in touch has more.
+// A snapshot brings no log. Until the voter has also copied the log above the floor, the others may hold the only
+// copies of it. So the voter is not called ready, and a learner gets no vote, until it has that log or has found that
+// no voter in touch has more.
 
 // lacksHistory reports whether the voter has yet to copy some of the log that it should keep.
 func (g *Group) lacksHistory() bool {
@@ -19,27 +22,32 @@ func (g *Group) lacksHistory() bool {
 	return oldest > g.roster().Rules.Floor && uint64(oldest) != g.historyEnd.Load()
 }
 
-// backfill extends the log back to the floor, so that followers can use this voter as well as any.
+// backfill extends the log back to the floor, so that followers can use this voter as well as any other.
 func (g *Group) backfill(ctx context.Context) {
 	const shortest, longest = 100 * time.Millisecond, 30 * time.Second
 	var disk backoff
+	// The last try asked these voters, and left the log starting at tried.
+	var asked []string
 	var tried reflog.Position
 	var notBefore time.Time
 	for wait := shortest; parallel.Sleep(ctx, shortest); {
-		route, _ := g.Route()
-		floor, oldest := route.Rules.Floor, g.store.Oldest()
+		s, floor, oldest := g.standing(), g.roster().Rules.Floor, g.store.Oldest()
 		if oldest <= floor {
 			g.troubles.set(troubleHistory, status.Resynced, nil)
 			continue
 		}
-		if len(route.Path) == 0 || oldest == tried && time.Now().Before(notBefore) {
+		sources := slices.DeleteFunc(s.others(), g.links.isDown)
+		hasNewSource := slices.ContainsFunc(sources, func(name string) bool { return !slices.Contains(asked, name) })
+		if !s.current || oldest == tried && !hasNewSource && time.Now().Before(notBefore) {
 			continue
 		}
-		err := g.backfillFromAll(ctx, &disk, floor)
-		now := g.store.Oldest()
-		wait = min(2*wait, longest)
+		if hasNewSource { // it may have the log, so followers must not give up while that is being copied
+			g.historyEnd.Store(0)
+		}
+		err := g.backfillFrom(ctx, sources, &disk, floor)
+		asked, tried, wait = sources, g.store.Oldest(), min(2*wait, longest)
 		switch {
-		case now <= floor:
+		case tried <= floor:
 			wait = shortest
 		case isDiskFull(err):
 			wait = shortest // the backoff spaces the tries
@@ -47,27 +55,24 @@ func (g *Group) backfill(ctx context.Context) {
 		case err != nil:
 			wait = min(wait, time.Second)
 			g.troubles.set(troubleHistory, status.Unreachable,
-				fmt.Errorf("%s cannot copy the log before position %d yet: %w", g.name, now, err))
+				fmt.Errorf("%s cannot copy the log before position %d yet: %w", g.name, tried, err))
 		default:
-			g.historyEnd.Store(uint64(now))
+			g.historyEnd.Store(uint64(tried))
 			g.troubles.set(troubleHistory, status.Resynced,
 				fmt.Errorf("%s has the log only after position %d, which is above the floor, "+
-					"and no voter in touch has more. A follower that needs the rest is resynced", g.name, now))
+					"and no voter in touch has more. A follower that needs the rest is resynced", g.name, tried))
 		}
-		tried, notBefore = now, time.Now().Add(wait)
+		notBefore = time.Now().Add(wait)
 	}
 }
 
-// backfillFromAll returns nil once it has all that the voters in touch can give.
-func (g *Group) backfillFromAll(ctx context.Context, disk *backoff, floor reflog.Position) (failure error) {
-	for _, name := range g.standing().others() {
-		if !g.links.reaches(name) || g.store.Oldest() <= floor {
-			continue
-		}
-		err := g.download(disk, name, func() error { return g.transfer.Backfill(ctx, g.links.address(name), floor) })
-		if err != nil {
-			failure = err
+// backfillFrom returns nil once it has all that the voters can give.
+func (g *Group) backfillFrom(ctx context.Context, voters []string, disk *backoff, floor reflog.Position) (err error) {
+	for _, name := range voters {
+		if g.store.Oldest() > floor {
+			copyLog := func() error { return g.transfer.Backfill(ctx, g.links.address(name), floor) }
+			err = cmp.Or(g.download(disk, name, copyLog), err)
 		}
 	}
-	return failure
+	return err
 }

@@ -61,7 +61,9 @@ func (g *Group) tidyLog(ctx context.Context) {
 		keep := g.opts.RaftLogBytes
 		var index uint64
 		var surplus int64
-		needed := !g.reachesAll() || g.spooling.Load() > 0
+		// A voter that is out of touch, or is taking a snapshot, will need the whole of the log that is kept.
+		s := g.standing()
+		needed := !s.current || slices.ContainsFunc(s.others(), g.links.isDown) || g.spooling.Load() > 0
 		g.tell(func() {
 			_, size := g.core.Surplus(0)
 			if size < sizeWhenBusy || size > sizeWhenBusy+quietLogBytes || needed {
@@ -84,10 +86,4 @@ func (g *Group) tidyLog(ctx context.Context) {
 			parallel.Sleep(ctx, 5*time.Second)
 		}
 	}
-}
-
-// reachesAll reports whether this voter is current and has a link to every other member.
-func (g *Group) reachesAll() bool {
-	s := g.standing()
-	return s.current && !slices.ContainsFunc(s.others(), func(name string) bool { return !g.links.reaches(name) })
 }

@@ -142,7 +142,7 @@ func (ls *links) failure(name string) error {
 	return ls.broken[name]
 }
 
-func (ls *links) reaches(name string) bool { return ls.failure(name) == nil }
+func (ls *links) isDown(name string) bool { return ls.failure(name) != nil }
 
 func (ls *links) noteFailure(l *link, err error) {
 	ls.mu.Lock()

@@ -1,0 +1,62 @@
+package primary
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+func (n *node) lostBelow() reflog.Position {
+	route, _ := n.Route()
+	return route.Lost
+}
+
+// Followers are resynced once the route has called the log lost for a while, so a slow copy must not look like a loss.
+func TestTheOldLogIsCalledLostOnlyWhileNoVoterInTouchHasIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	keeper, wiped := others[0], others[1]
+	main := leader.create("main", small)
+	leader.edit(main, 20)
+	r.agree(main)
+	const delay = 2 * time.Second
+	requireNoLoss := func() {
+		for until := time.Now().Add(delay / 4); time.Now().Before(until); time.Sleep(poll) {
+			require.Zero(t, wiped.lostBelow())
+		}
+	}
+
+	// The copy of the log stands still for as long as a connection takes.
+	leader.distance.Store(int64(delay))
+	keeper.distance.Store(int64(delay))
+	wiped.restartFrom(emptyDisk())
+	r.await("the snapshot", func() bool { return wiped.standing().current && wiped.store.Oldest() > 0 })
+	requireNoLoss()
+	r.agree(main)
+	leader.distance.Store(0)
+
+	// Now only a voter that is down has the first ten entries.
+	keeper.stop()
+	r.await("both to lack the log", func() bool {
+		for _, n := range []*node{leader, wiped} {
+			_, err := n.store.Collect(t.Context(), store.CollectOptions{Floor: 10})
+			require.NoError(t, err)
+		}
+		return leader.lostBelow() == 10 && wiped.lostBelow() == 10
+	})
+	require.Equal(t, status.Ready, wiped.Status().State)
+
+	_, changed := wiped.Route()
+	keeper.start()
+	r.await("the loss to be taken back", func() bool { return wiped.lostBelow() == 0 })
+	require.EqualValues(t, 10, wiped.store.Oldest(), "the loss stood until the copy had ended")
+	<-changed
+	requireNoLoss()
+	r.await("the whole log", func() bool { return wiped.store.Oldest() == 0 })
+}
