@@ -16,9 +16,9 @@ import (
 // manyAddrs is more look-ups than should be done in one hold of Store.mu.
 const manyAddrs = 4096
 
-// Admit makes what roots reach present, in one step that does not hold up Apply, and keeps it from collection until the
-// lease is released. If anything is absent it fails with a *chunk.MissingError, and may be called again after more
-// puts. The stage keeps its chunks, so it can admit other roots later. Call Sync to be sure that they are durable.
+// Admit makes what roots reach present, in one step that does not hold up Apply. The lease keeps those chunks from
+// collection. If anything is absent, Admit fails with a *chunk.MissingError, and may be called again after more puts.
+// The stage keeps its chunks, so it can admit other roots later. Call Sync to be sure that they are durable.
 func (st *Stage) Admit(ctx context.Context, roots []chunk.Addr) (lease *Lease, err error) {
 	defer func() {
 		if err == nil {
@@ -64,7 +64,7 @@ func (st *Stage) reached(roots []chunk.Addr) (chunks []chunk.Chunk, isSmall bool
 
 func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []chunk.Addr) (*Lease, error) {
 	s := st.store
-	// A voter must store what its group has agreed on, but a gap can stay open.
+	// Chunks that fill a gap can wait for room on the disk. Others cannot: a voter must store what its group agreed on.
 	if len(chunks) > 0 && s.HasGap() {
 		if err := s.ClaimRoom(chunks); err != nil {
 			return nil, err
@@ -89,6 +89,7 @@ func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []c
 	return s.barrier.lease(roots), nil
 }
 
+// admitBig walks the stage on disk outside Store.mu, and then hands the stage's packs to the store without a copy.
 func (st *Stage) admitBig(ctx context.Context, roots []chunk.Addr) (*Lease, error) {
 	onDisk, err := st.snapshot(ctx, false)
 	if err != nil {
@@ -145,8 +146,8 @@ func (st *Stage) seal() error {
 // rootsPerWalker is the fewest roots that are worth a goroutine.
 const rootsPerWalker = 256
 
-// admission is a walk from roots, through staged chunks, down to chunks that the store has.
-// It runs beside Apply, while sweeps are held off.
+// admission is a walk from roots, through staged chunks, down to chunks that the store has. It runs beside Apply, and
+// holds off sweeps so that the chunks at which it stops stay present.
 type admission struct {
 	view   *View
 	staged *spill
@@ -157,7 +158,7 @@ type admission struct {
 	missing absentees
 }
 
-// visitAll shares many roots, as a first copy has, among the processors.
+// visitAll walks from the roots, on several cores if they are many.
 func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) error {
 	shares := slices.Collect(slices.Chunk(roots, max(rootsPerWalker, len(roots)/parallel.BulkWays()+1)))
 	parts := make([]admission, len(shares))
@@ -214,6 +215,7 @@ func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
 	})
 }
 
+// buildOn notes a chunk of the store at which the walk stopped, so that it will be shaded.
 func (a *admission) buildOn(addr chunk.Addr) {
 	a.present = append(a.present, addr)
 	if len(a.present) >= manyAddrs {
@@ -229,7 +231,7 @@ func (a *admission) shade() {
 	a.present = a.present[:0]
 }
 
-// commit adds the run of the reached chunks to the store, with their packs. All are durable.
+// commit adds the run of the reached chunks to the store, with their packs. All of those files are synced.
 func (a *admission) commit(ctx context.Context, run *index.Run, resumable bool) (err error) {
 	var packs []packFile
 	for id, live := range a.live {

@@ -14,17 +14,18 @@ type Batch struct {
 	Record
 	// Chunks are verified and in any order. Those already present are skipped.
 	Chunks []chunk.Chunk
-	// Edits is an optional hint. Edits[i], unless it is zero, made Chunks[i] from a verified base. If that is present,
-	// the children that they share need no look-up, and the delta may be stored. The base's bytes are not kept.
+	// Edits is an optional hint: Edits[i], unless it is zero, says how Chunks[i] was made from a verified base. If the
+	// store has that base, it skips the look-ups of the children that the two share, and may store the delta.
 	Edits []chunk.Edit
 	// Notes are small named values that become durable with, and only with, this step. An empty value removes a note.
 	Notes map[string][]byte
-	// MayLack shows the entry even if kept targets are absent, and then leaves a gap. There must be no Chunks.
+	// MayLack accepts the entry even if kept targets are absent, which opens a gap. Chunks must then be empty.
 	MayLack bool
 }
 
-// Apply shows b at once, without touching the disk unless too much is waiting for it. It fails, changing nothing, with
-// an error of reflog.Head.Extend, or a *chunk.MissingError if a kept target or a chunk's child would be absent.
+// Apply makes b visible at once. It waits for the disk only if too many steps are waiting already. If it fails it
+// changes nothing. The error is one of reflog.Head.Extend, or a *chunk.MissingError if a kept target or a chunk's child
+// would be absent.
 func (s *Store) Apply(ctx context.Context, b Batch) error {
 	if err := s.flusher.awaitCapacity(ctx); err != nil {
 		return err
@@ -83,7 +84,7 @@ func cloneNotes(notes map[string][]byte) map[string][]byte {
 	return clone
 }
 
-// writable returns the present state, whose files stay open while the caller holds mu.
+// writable returns the present state, or ErrClosed. The state's files stay open while the caller holds mu.
 func (s *Store) writable() (*state, error) {
 	if s.life.Err() != nil {
 		return nil, ErrClosed
@@ -91,7 +92,7 @@ func (s *Store) writable() (*state, error) {
 	return s.state.Load(), nil
 }
 
-// enqueue shows a checked step and arranges its flush. The caller holds mu.
+// enqueue publishes the state that follows a checked step, and arranges its flush. The caller holds mu.
 func (s *Store) enqueue(now *state, p *step) {
 	if p.Entry == nil && len(p.fresh) == 0 && len(p.Notes) == 0 {
 		return

@@ -9,23 +9,27 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// writeBarrier keeps a collection pass from removing what writers use. Store.mu guards it.
+// writeBarrier keeps a collection pass from removing chunks that writers use while it runs.
 //
-// A writer that finds a chunk present and builds on it must, before it lets go of mu, either shade it or be holding off
-// sweeps. A pass marks all that was shaded before it hides anything, and hides in the same hold of mu.
+// A writer that finds a chunk present and builds on it must shade it, which tells the pass to mark it. It does so in
+// the same hold of mu as the look-up. A writer whose work is too long for that holds off sweeps instead, and shades
+// before it lets them go on. A pass hides the unmarked chunks only in a hold of mu in which all that was shaded is
+// marked. So a writer either has its chunk kept, or does not find it.
 type writeBarrier struct {
+	// mu guards all fields. It is Store.mu, because shading and hiding must be atomic with the states they look at.
 	mu     *sync.Mutex
 	leases map[*Lease]struct{}
 	// marking is set while a pass wants to know what is shaded.
 	marking bool
 	shaded  []chunk.Addr
-	// longWriters counts those who hold off sweeps, and idle is closed when the last one is done.
+	// longWriters counts the writers that are holding off sweeps. idle is raised when the count falls to zero.
 	longWriters int
 	idle        parallel.Signal
-	// events counts what may have made garbage.
+	// events counts the actions that may have made garbage. While it stands still, another pass would find nothing.
 	events uint64
 }
 
+// shade tells the pass that is marking, if there is one, to keep addrs. The caller holds mu.
 func (b *writeBarrier) shade(addrs ...chunk.Addr) {
 	if b.marking {
 		b.shaded = append(b.shaded, addrs...)
@@ -77,13 +81,13 @@ func (b *writeBarrier) awaitIdle(ctx context.Context, patience time.Duration) {
 	}
 }
 
-// Lease keeps chunks present. It does not outlive the process.
+// Lease keeps its roots, and everything under them, from being collected. It does not outlive the process.
 type Lease struct {
 	barrier *writeBarrier
 	roots   []chunk.Addr
 }
 
-// lease keeps roots, which it owns, and which are present. The caller holds mu.
+// lease starts a lease on roots that are present, and keeps the slice. The caller holds mu.
 func (b *writeBarrier) lease(roots []chunk.Addr) *Lease {
 	l := &Lease{barrier: b, roots: roots}
 	b.leases[l] = struct{}{}

@@ -60,7 +60,8 @@ func (a *atlas) edit(hinted bool) (b Batch) {
 		for _, c := range commit.Chunks {
 			base := chunk.Chunk{Addr: commit.Replaces[c.Addr]}
 			base.Data, _ = a.origin.Get(a.t.Context(), base.Addr)
-			if b.Chunks = append(b.Chunks, c); hinted {
+			b.Chunks = append(b.Chunks, c)
+			if hinted {
 				b.Edits = append(b.Edits, chunk.Edit{Base: base})
 			}
 		}
@@ -161,7 +162,8 @@ func BenchmarkRead(b *testing.B) {
 	}
 }
 
-// BenchmarkFirstCopy stages leaves from eight goroutines, and admits them. Addresses are made up, as hashing is the caller's work.
+// BenchmarkFirstCopy stages leaves from eight goroutines, and admits them. Addresses are made up, as hashing is the
+// caller's work.
 func BenchmarkFirstCopy(b *testing.B) {
 	f := newFixture(b, diskOptions(b), defaultLimits())
 	leaf := f.origin.Tree(chunktest.Shape{LeafSize: 4096}).Chunks[0]
@@ -181,7 +183,8 @@ func BenchmarkFirstCopy(b *testing.B) {
 					for word := 0; word < chunk.AddrSize; word += 4 {
 						binary.LittleEndian.PutUint32(children[j][word:], rand.Uint32())
 					}
-					if err := stage.PutPacked(b.Context(), chunk.Chunk{Addr: children[j], Data: leaf.Data}, packed); err != nil {
+					c := chunk.Chunk{Addr: children[j], Data: leaf.Data}
+					if err := stage.PutPacked(b.Context(), c, packed); err != nil {
 						return err
 					}
 				}

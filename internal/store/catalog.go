@@ -14,7 +14,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
 
-// catalog says what is durable. The manifest is the catalog of the last checkpoint. Once published, it never changes.
+// catalog lists the store's durable files and says what is in them. The manifest is the catalog of the last checkpoint.
+// Once it is published in a state, a catalog never changes.
 type catalog struct {
 	Cluster string
 	// History means that the chunks which the log reaches were kept.
@@ -27,7 +28,8 @@ type catalog struct {
 	Packs []packFile
 	// Index is oldest first, and a chunk's children are in its own run or an older one.
 	Index []*index.Run
-	// Index[:Old] is the old generation. Index[:Shared] came from a seed, and is not merged, so it stays shared.
+	// Index[:Old] are the old runs, which have survived a pass, and the others are young. Index[:Shared] came from a
+	// seed by hard links. Those runs are not merged, so that their files stay shared with the seed's source.
 	Old, Shared int
 	Refs        []*refs.Run
 
@@ -44,7 +46,8 @@ type catalog struct {
 
 	// Orphans counts the targets that were dropped, and that no log holds, since the last full pass.
 	Orphans uint64
-	// Stakes has, by the ID of its file, each run that a pass has marked. They show the changes up to Reckoned.
+	// Stakes has the stakes of each run that a pass has marked, by the ID of its file. They reflect the log up to
+	// Reckoned.
 	Stakes   map[uint32]stakes `json:",omitempty"`
 	Reckoned reflog.Position   `json:",omitempty"`
 
@@ -99,8 +102,8 @@ func (c *catalog) files() iter.Seq2[*files.File, int64] {
 	}
 }
 
-// open opens the files of a catalog that was read from a manifest. Beyond so many, it leaves the smallest packs to be
-// opened for each read, so that a node with too many can start, and join them.
+// open opens the files of a catalog that was read from a manifest. If there are more than most, the smallest packs are
+// opened only for each read. So a node with too many packs can still start, and then join them.
 func (c *catalog) open(dir *files.Dir, held *fileSet, most int) error {
 	for range c.files() {
 		most--
@@ -118,7 +121,7 @@ func (c *catalog) open(dir *files.Dir, held *fileSet, most int) error {
 		if err := open(f); err != nil {
 			return err
 		}
-		held.files = append(held.files, f)
+		held.files.add(f)
 		if f.Kind == files.Index || f.Kind == files.Refs {
 			if err := f.Map(size); err != nil {
 				return err
@@ -168,8 +171,8 @@ func (c *catalog) countStored(stored []index.Entry) {
 
 func (c *catalog) young() []*index.Run { return c.Index[c.Old:] }
 
-// replaceRuns puts one run or none in the place of neighbouring runs, which are all shared, all otherwise old, or all
-// young.
+// replaceRuns replaces neighbouring runs by one run or none. The runs must be all shared, all old but not shared, or
+// all young.
 func (c *catalog) replaceRuns(runs []*index.Run, held stakes, by ...*index.Run) {
 	for _, run := range runs {
 		delete(c.Stakes, run.File.ID)
@@ -206,7 +209,7 @@ func (c *catalog) prune(floor reflog.Position) {
 	c.Log, c.Resynced = segmentsAfter(c.Log, floor), segmentsAfter(c.Resynced, floor)
 }
 
-// segmentsAfter cuts segments down, in place, to what follows a position. A resync stays whole.
+// segmentsAfter cuts segments down, in place, to what follows a position. It never cuts into a resync.
 func segmentsAfter(segments []segment.Segment, after reflog.Position) []segment.Segment {
 	segments = slices.DeleteFunc(segments, func(seg segment.Segment) bool { return seg.Last <= after })
 	if len(segments) > 0 && !segments[0].Resync {
@@ -215,24 +218,25 @@ func segmentsAfter(segments []segment.Segment, after reflog.Position) []segment.
 	return segments
 }
 
-// fileSet holds the files of one manifest for the states that read them.
+// fileSet keeps the files of one manifest open. The store and each view count as a holder, and the last to leave
+// releases the files.
 type fileSet struct {
 	holders atomic.Int64
-	files   []*files.File
+	files   heldFiles
 }
 
-// hold keeps the catalog's files for one holder.
+// hold returns the catalog's files as a set whose one holder is the caller.
 func (c *catalog) hold() *fileSet {
 	p := &fileSet{}
 	p.holders.Store(1)
 	for f := range c.files() {
 		f.Hold()
-		p.files = append(p.files, f)
+		p.files.add(f)
 	}
 	return p
 }
 
-// join fails if the last holder has left.
+// join adds a holder. It returns false if the last holder has left already.
 func (p *fileSet) join() bool {
 	for {
 		holders := p.holders.Load()
@@ -244,20 +248,18 @@ func (p *fileSet) join() bool {
 
 func (p *fileSet) release() {
 	if p.holders.Add(-1) == 0 {
-		for _, f := range p.files {
-			f.Release()
-		}
+		p.files.release()
 	}
 }
 
-// scratch holds new files until the catalog has taken them, or the work has failed.
-type scratch []*files.File
+// heldFiles lists files on which its owner has one hold each. A file is removed when its last hold is released.
+type heldFiles []*files.File
 
-func (s *scratch) add(f *files.File) { *s = append(*s, f) }
+func (h *heldFiles) add(f *files.File) { *h = append(*h, f) }
 
-func (s *scratch) release() {
-	for _, f := range *s {
+func (h *heldFiles) release() {
+	for _, f := range *h {
 		f.Release()
 	}
-	*s = nil
+	*h = nil
 }

@@ -20,7 +20,8 @@ import (
 type CollectOptions struct {
 	// Floor is the position up to which the log, and what only it reaches, may go.
 	Floor reflog.Position
-	// Full reads all data, instead of the young runs and those old ones in which much has died.
+	// Full makes the pass read all data. A routine pass reads only the young runs, which no pass has promoted yet, and
+	// those old runs that are estimated to hold much garbage.
 	Full   bool
 	DryRun bool
 	// Hurry lets the pass keep a processor busy, which delays queries. Otherwise it works for a fifth of the time.
@@ -58,7 +59,7 @@ type collector struct {
 	falseAlarm falseAlarm
 }
 
-// passStamp is what the outcome of a pass depends on.
+// passStamp is what the outcome of a routine pass depends on. A pass with the same stamp as the last one is skipped.
 type passStamp struct {
 	done   bool
 	events uint64
@@ -85,8 +86,8 @@ func (s *Store) Collect(ctx context.Context, opts CollectOptions) (Collected, er
 	return result, err
 }
 
-// hopelessPasses in a row that need a chunk which nobody has mean damage. One may only be a moment behind the other
-// nodes.
+// hopelessPasses is how many passes in a row must fail for a chunk that no node has, before the directory counts as
+// damaged. A single failure may only mean that this node is a moment behind the others.
 const hopelessPasses = 3
 
 func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected, error) {
@@ -100,7 +101,8 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 			return result, err
 		}
 	}
-	// The log says what a gap consists of, so it stays, unless its chunks may be what leaves no room to fill the gap.
+	// The log lists what a gap lacks, so it is not pruned past the start of the gap. The exception is a full disk,
+	// where the chunks that the log keeps may be the reason why the gap cannot be filled.
 	result.Floor = min(opts.Floor, s.Durable().Position)
 	if !s.opts.KeepHistory || !s.space.isShort() {
 		result.Floor = min(result.Floor, s.WholeAt())
@@ -149,16 +151,17 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 	return result, err
 }
 
-// falseAlarm is the latest pass over old runs that found far less than was presumed dead, as when a deleted branch had
-// been merged. Passes of about its size wait, so that wrong estimates take a small share of the time at most.
+// falseAlarm describes the latest pass over old runs that found far less garbage than was estimated, as happens when a
+// deleted branch had been merged. Passes of over half its size must wait, so that wrong estimates waste little time.
 type falseAlarm struct {
 	bytes int64
 	until time.Time
 }
 
+// restPerFalseAlarm is how long those passes wait, as a multiple of the time that the false alarm took.
 const restPerFalseAlarm = 20
 
-// dueTail returns the runs for a pass that is not full. The caller holds collecting.
+// dueTail chooses the runs for a routine pass. The caller holds turn.
 func (c *collector) dueTail(saved *catalog) deadTail {
 	if c.store.state.Load().isUnanchored() {
 		return deadTail{first: saved.Old}
@@ -170,6 +173,7 @@ func (c *collector) dueTail(saved *catalog) deadTail {
 	return c.longestDeadTail(saved, most)
 }
 
+// pruneLog drops the log up to result.Floor, and counts the entries in result. It does not need turn.
 func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace.Pacer) error {
 	s := c.store
 	s.logStart.Lock()
@@ -203,8 +207,9 @@ func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace
 	})
 }
 
-// isRoutinePassDue is false while the log holds most of a big young generation. So each young chunk is marked only a
-// few times, however often passes are asked for.
+// isRoutinePassDue reports whether a pass over the young runs is worth its cost. It is not while they are big and
+// mostly above the floor, since the log keeps those chunks anyway. So each young chunk is marked only a few times,
+// however often passes are asked for.
 func (c *collector) isRoutinePassDue(floor reflog.Position) bool {
 	now := c.store.state.Load()
 	if now.isUnanchored() {
@@ -218,16 +223,17 @@ func (c *collector) isRoutinePassDue(floor reflog.Position) bool {
 	return 4*index.Count(passed...) >= young
 }
 
-// FullPassDue reports whether there is reason to look for garbage that the stakes do not show, or the disk is full.
+// FullPassDue reports whether a full pass is worth running: the disk is full, or there are signs of garbage that
+// routine passes would not find.
 func (s *Store) FullPassDue() bool {
 	const (
-		// chunksPerOrphan is about what a dropped target leaves behind, and a pass should find a fifth of all chunks
-		// dead.
+		// chunksPerOrphan is about how many chunks a dropped target leaves behind. A pass is due when that would make a
+		// fifth of all chunks garbage.
 		chunksPerOrphan = 4
-		// restPerChunk spaces passes that have little evidence, since a tombstone can orphan any amount of unknown
-		// stake. They then take about a thousandth of the time.
+		// restPerChunk sets the time between passes when only a few targets were dropped. Even one may have held much
+		// data, so such passes do run, but they take only about a thousandth of the time.
 		restPerChunk = 10 * time.Millisecond
-		// smallPacksPerRun is more than joining leaves. Earlier releases left any number.
+		// smallPacksPerRun is more small packs than a merge leaves. A directory of an earlier release may have more.
 		smallPacksPerRun = 32
 	)
 	now := s.state.Load()

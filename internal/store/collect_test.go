@@ -127,14 +127,16 @@ func TestSeedSharesFilesAndKeepsSharingThem(t *testing.T) {
 		after, err := os.Stat(path)
 		require.NoError(t, err)
 		require.Equal(t, before.Size(), after.Size())
-		if original, err := os.Stat(filepath.Join(source.opts.Dir, filepath.Base(path))); filepath.Ext(path) == ".pack" {
+		original, err := os.Stat(filepath.Join(source.opts.Dir, filepath.Base(path)))
+		if filepath.Ext(path) == ".pack" {
 			require.NoError(t, err)
 			require.True(t, os.SameFile(original, after))
 		}
 	}
 }
 
-// TestEverythingAtOnce has writers bring dead commits back while passes run back to back, and readers walk all that they see.
+// TestEverythingAtOnce has writers bring dead commits back while passes run back to back, and readers walk all that
+// they see.
 func TestEverythingAtOnce(t *testing.T) {
 	for _, keepHistory := range []bool{false, true} {
 		opts := testOptions(vfs.NewMem())
@@ -166,7 +168,8 @@ func TestEverythingAtOnce(t *testing.T) {
 			return err
 		})
 		for i := range 1500 {
-			if m.applyNext(); i%100 == 0 {
+			m.applyNext()
+			if i%100 == 0 {
 				m.resync()
 			}
 		}

@@ -22,8 +22,9 @@ const (
 	filterAfter = 1 << 16
 )
 
-// Fill fetches what roots reach, from the top of the graph down. It stops wherever the store has a chunk, since it then
-// has everything under it, and wherever the stage has one. So only Admit can tell whether anything is still missing.
+// Fill fetches what roots reach, from the top of the graph down. It stops at a chunk that the store has, since the
+// store then has everything under it. It also stops at a chunk that the stage has, whose children may be missing. So
+// only Admit can tell whether the stage is complete.
 func (st *Stage) Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplier) error {
 	c := &crawl{stage: st, from: from, inFlight: map[chunk.Addr]bool{}}
 	c.filter = sync.OnceValue(func() *chunk.RepeatFilter { return chunk.NewRepeatFilter(math.MaxUint32) })
@@ -127,8 +128,8 @@ func (c *crawl) finish(batch []chunk.Addr, fetched int, err error) {
 	c.changed.Broadcast()
 }
 
-// fetch stages a batch, and pushes its children. The stage is asked only while the chunk is in flight, so no chunk is
-// fetched twice.
+// fetch stages a batch, and pushes the children of its chunks. No other worker has these chunks in flight, so asking
+// the stage now ensures that none is fetched twice.
 func (c *crawl) fetch(ctx context.Context, batch []chunk.Addr) (fetched int, err error) {
 	var wanted []chunk.Addr
 	for _, addr := range batch {

@@ -131,7 +131,8 @@ func TestCrawlAddsNothingThatArrivedMeanwhile(t *testing.T) {
 }
 
 func TestFillFetchesEachAbsentChunkOnce(t *testing.T) {
-	for _, shape := range []chunktest.Shape{{Depth: 1, Fanout: 3, LeafSize: 10}, {Depth: 3, Fanout: 12, LeafSize: 200}} {
+	shapes := []chunktest.Shape{{Depth: 1, Fanout: 3, LeafSize: 10}, {Depth: 3, Fanout: 12, LeafSize: 200}}
+	for _, shape := range shapes {
 		f := newFixture(t, diskOptions(t), tinyLimits())
 		present := f.origin.Tree(chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 100})
 		edited, fresh := f.origin.Edit(f.push("main", present)), f.origin.Tree(shape)

@@ -31,6 +31,12 @@ func flip(t *testing.T, fs vfs.FS, path string, offsets ...int64) {
 	require.NoError(t, file.Close())
 }
 
+// flipInRecord damages one byte of a pack.
+func (f *fixture) flipInRecord(t *testing.T, pack, offset uint32) {
+	path := filepath.Join(f.opts.Dir, f.state.Load().saved.pack(pack).File.String())
+	flip(t, disktest.Under(f.opts.FS), path, int64(offset))
+}
+
 // TestFlippedByteIsNeverServed damages each file of a crashed store in turn. Packs and the index must heal.
 // For the rest the store either says that it is damaged or is sound.
 func TestFlippedByteIsNeverServed(t *testing.T) {
@@ -94,7 +100,8 @@ func openDamaged(t *testing.T, opts Options, source *fixture) (outcome string) {
 		return "refused"
 	}
 	require.NoError(t, err)
-	if outcome = "harmless"; f.Stats().Repairs > 0 {
+	outcome = "harmless"
+	if f.Stats().Repairs > 0 {
 		outcome = "healed"
 	}
 	// The repair must last, with no upstream.
@@ -231,7 +238,7 @@ func TestVerifyReportsALostChunkOnlyIfItIsNeeded(t *testing.T) {
 		}
 		require.NoError(t, f.Sync(t.Context()))
 		at := f.entry(tree.Chunks[0].Addr)
-		flip(t, disktest.Under(f.opts.FS), filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+1)
+		f.flipInRecord(t, at.Pack, at.Offset+1)
 		f.opts.Repair = func(context.Context, chunk.Addr) (chunk.Packed, error) { return nil, ErrNoCopy }
 		verified, err := f.Verify(t.Context(), nil)
 		require.NoError(t, err)

@@ -18,7 +18,8 @@ import (
 //   - The base is whole, so a read takes two records. It takes three if a pass shrank the base as a flush chose it.
 //   - A delta does not keep its base alive. The pass that removes the base stores the chunk whole, in the same step.
 
-// isWorthKeeping is false for small chunks, which cost little whole and are on the way of every query.
+// isWorthKeeping reports whether a chunk should be stored as a delta. Small chunks are not, since they cost little
+// whole and every query reads some.
 func (s *Store) isWorthKeeping(c chunk.Chunk, edit chunk.Edit) bool {
 	return len(edit.Delta) > 0 && len(c.Data) >= s.limits.deltaBytes && 2*len(edit.Delta) <= len(c.Data)
 }
@@ -27,7 +28,7 @@ func (s *Store) isWorthKeeping(c chunk.Chunk, edit chunk.Edit) bool {
 type recordWriter struct {
 	// cut is the state that is being flushed. Its files stay open while the flush holds its turn.
 	cut *View
-	// bases has, for each chunk of this flush that could be edited in it, the base for its edits.
+	// bases has, for each chunk that this flush has written, the base that its later versions should use.
 	bases   map[chunk.Addr]deltaBase
 	differs map[chunk.Addr]chunk.Differ
 }
@@ -64,12 +65,14 @@ func (w *recordWriter) append(t *tail, c freshChunk) index.Entry {
 	return entry
 }
 
-// deltaFor returns nil for a chunk that is better stored whole. So it does if anything cannot be read.
+// deltaFor returns the base and the delta for c. The delta is nil if c is better stored whole, or if anything cannot be
+// read.
 func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
 	if c.delta == nil {
 		return deltaBase{}, nil
 	}
-	// A second copy of a chunk is never a delta, since it would stand in for the first, which may be a base.
+	// A second copy of a chunk is never a delta. Look-ups find it in place of the first, which may be the base of
+	// others.
 	if _, stored, err := w.cut.state.locateAmong(nil, c.Addr, index.Checked); stored || err != nil {
 		return deltaBase{}, nil
 	}
@@ -90,14 +93,14 @@ func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
 	return base, delta
 }
 
-// isNewBaseDue weighs storing a chunk whole against the deltas that the versions after it would need.
+// isNewBaseDue reports whether a chunk should be stored whole, so that its later versions get smaller deltas.
 func isNewBaseDue(c freshChunk, deltaBytes, baseBytes int) bool {
 	// If each version adds an edit to the delta, the cost of a version is least when the base changes at this size.
 	if 2*deltaBytes > len(c.Data) || deltaBytes*deltaBytes > 2*baseBytes*len(c.delta) {
 		return true
 	}
-	// If the edits are all in one place, the delta stops growing. Then the chunk's address draws lots, and the base
-	// changes once the excess over the edits has added up to about four of it.
+	// If the edits are all in one place, the delta stops growing, and that size is never reached. Then the address
+	// serves as a random number, chosen so that the base changes once the deltas have wasted about four times its size.
 	return int(binary.LittleEndian.Uint32(c.Addr[:]))%(4*baseBytes) < deltaBytes-len(c.delta)
 }
 
@@ -114,7 +117,7 @@ func (w *recordWriter) storedBase(edited chunk.Addr) (deltaBase, bool) {
 	if err != nil {
 		return deltaBase{}, false
 	}
-	// No writer has vouched for this one, so a pass may be removing it.
+	// No writer has shaded this base, so a pass may be about to remove it.
 	s.mu.Lock()
 	s.barrier.shade(record.Base)
 	now := s.state.Load()
@@ -145,7 +148,7 @@ func (w *recordWriter) diff(base chunk.Addr, data []byte) chunk.Delta {
 // maxDepth is more deltas than ever lie on top of each other.
 const maxDepth = 4
 
-// rebuild returns the chunk that a record stands for, in buf if it fits. depth counts the deltas that wait for it.
+// rebuild returns the chunk that a record encodes, in buf if it fits. depth counts the deltas on top of this record.
 func (v *View) rebuild(record pack.Record, buf []byte, depth int) ([]byte, error) {
 	if !record.IsDelta() {
 		return chunk.Packed(record.Block).Unpack(buf)

@@ -3,13 +3,11 @@ package store
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/store/index"
@@ -67,7 +65,8 @@ func TestALongLineOfEditsStaysSmallThroughCollection(t *testing.T) {
 		f.drop("garbage")
 		const edits = 300
 		for i := range edits {
-			if root = f.push("main", f.origin.Edit(root)); i%flushEvery == 0 {
+			root = f.push("main", f.origin.Edit(root))
+			if i%flushEvery == 0 {
 				require.NoError(t, f.Sync(t.Context()))
 			}
 		}
@@ -94,7 +93,7 @@ func TestADeltaOnADamagedBaseIsRepaired(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
 	_, base, edited := amended(f)
 	at := f.entry(base)
-	flip(t, disktest.Under(f.opts.FS), filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+10)
+	f.flipInRecord(t, at.Pack, at.Offset+10)
 	view := f.View()
 	defer view.Release()
 	_, err := view.Get(t.Context(), edited)
@@ -125,7 +124,8 @@ func BenchmarkGetEdited(b *testing.B) {
 	for _, keepDeltas := range []bool{false, true} {
 		b.Run(fmt.Sprint("delta=", keepDeltas), func(b *testing.B) {
 			opts, limits := testOptions(nil), defaultLimits()
-			if opts.Dir = b.TempDir(); !keepDeltas {
+			opts.Dir = b.TempDir()
+			if !keepDeltas {
 				limits.deltaBytes = chunk.MaxSize
 			}
 			f := newFixture(b, opts, limits)
@@ -221,7 +221,7 @@ func TestADamagedBaseNeedsNoOtherCopyOfItsDeltas(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
 	_, base, edited := amended(f)
 	at := f.entry(base)
-	flip(t, disktest.Under(f.opts.FS), filepath.Join(f.opts.Dir, f.state.Load().saved.pack(at.Pack).File.String()), int64(at.Offset)+10)
+	f.flipInRecord(t, at.Pack, at.Offset+10)
 	f.opts.Repair = func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 		if addr != base {
 			return nil, ErrNoCopy

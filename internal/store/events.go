@@ -26,7 +26,7 @@ func (v *View) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 	}
 }
 
-// history is entries, reaching further back across resyncs.
+// history is like entries, but it also reaches back across resyncs, and yields each of those as one item.
 func (st *state) history(after reflog.Position) iter.Seq2[segment.Item, error] {
 	resynced := st.saved.Resynced
 	if after >= st.saved.oldest() || len(resynced) == 0 {
@@ -45,8 +45,8 @@ func (st *state) history(after reflog.Position) iter.Seq2[segment.Item, error] {
 	}
 }
 
-// prunedEvent tells since when the log is whole. Its first event cannot: that may have come after days without a
-// change.
+// prunedEvent is the last event that was pruned. Its time says since when the log is complete. The first event that
+// remains cannot say that, since it may have come after days without a change.
 type prunedEvent struct {
 	Position reflog.Position
 	Time     time.Time
@@ -60,7 +60,8 @@ func (v *View) PrunedUntil() time.Time {
 	return time.Time{}
 }
 
-// eventAt is zero if the event cannot be read, which only leaves its time unknown.
+// eventAt returns the position and time of an event. If the event cannot be read, the result is zero, which means
+// unknown.
 func (v *View) eventAt(position reflog.Position) prunedEvent {
 	if position == v.OldestEvent() {
 		return v.state.saved.LastPruned

@@ -40,14 +40,14 @@ type flusher struct {
 	tail tail
 }
 
-// tail is the files that flushes append to. A failure abandons both, and the same steps then go to new files:
-// a failed write or sync is never tried again in place.
+// tail is the pack and the log segment that flushes append to. A failed write or sync cannot be trusted to succeed on a
+// second try, so a failure abandons both files, and the same steps then go to new ones.
 type tail struct {
 	pack *files.Writer
 	log  *segment.Writer
 	// logged is the bytes of log since the last checkpoint.
 	logged int64
-	// doubtful hold the files of manifests that may or may not have reached the disk.
+	// doubtful keeps the files of each manifest whose write failed, since a crash might still find that manifest.
 	doubtful []*fileSet
 	packed   []byte
 }
@@ -68,7 +68,7 @@ func (s *Store) Sync(ctx context.Context) error {
 	return s.flusher.syncStep(ctx, waiting[len(waiting)-1])
 }
 
-// SyncAdmitted is Sync for the chunks that stages have admitted. If those are durable already it costs next to nothing.
+// SyncAdmitted makes durable the chunks that stages have admitted. It does no I/O if they are durable already.
 func (s *Store) SyncAdmitted(ctx context.Context) error {
 	return s.flusher.syncStep(ctx, s.state.Load().lastAdmitted)
 }
@@ -80,18 +80,20 @@ func (f *flusher) syncStep(ctx context.Context, p *step) error {
 	return f.save(ctx, nil, func(now *state) bool { return slices.Contains(now.waiting, p) })
 }
 
-// checkpoint puts all that was applied so far in runs.
+// checkpoint writes everything that was applied so far into runs, unless it is there already.
 func (f *flusher) checkpoint(ctx context.Context) error {
 	return f.save(ctx, func(*catalog) {}, func(now *state) bool { return !now.isCheckpointed() })
 }
 
-// commit makes a checkpoint, and with it an edit of the catalog, in one durable step. If it fails the edit is not
-// shown, although it may survive a crash. New files must be synced, and held until it returns.
+// commit makes a checkpoint and an edit of the catalog in one durable step. If it fails, readers do not see the edit,
+// although a start after a crash may find it. The caller must have synced any file that the edit adds, and must hold
+// that file until commit returns.
 func (f *flusher) commit(ctx context.Context, edit func(next *catalog)) error {
 	return f.save(ctx, edit, func(*state) bool { return true })
 }
 
-// awaitCapacity flushes while too much is waiting. It sits out a failing disk, unless the caller drives the flushes.
+// awaitCapacity flushes while too many steps are waiting. If the disk fails it keeps trying, unless the store does
+// nothing in the background: then it returns the error.
 func (f *flusher) awaitCapacity(ctx context.Context) error {
 	s := f.store
 	for s.state.Load().waitingBytes >= s.limits.waitingBytes {
@@ -113,7 +115,7 @@ func (f *flusher) awaitCapacity(ctx context.Context) error {
 	return nil
 }
 
-// planFlush arranges the flush of a step that took the store from before to after. The caller holds mu.
+// planFlush arranges the flush of a step that took the store from before to after. The caller holds Store.mu.
 func (f *flusher) planFlush(before, after *state) {
 	switch early := scaled(f.store.limits.flushBytes, f.eagerness); {
 	case before.waitingBytes < early && after.waitingBytes >= early:
@@ -125,7 +127,7 @@ func (f *flusher) planFlush(before, after *state) {
 
 func scaled[T int | time.Duration](limit T, share float64) T { return T(float64(limit) * share) }
 
-// flushAfter arranges a flush in the background. The caller holds mu.
+// flushAfter arranges a flush in the background. The caller holds Store.mu.
 func (f *flusher) flushAfter(delay time.Duration) {
 	switch {
 	case f.store.opts.SyncInterval == 0 || f.store.life.Err() != nil:
@@ -136,7 +138,7 @@ func (f *flusher) flushAfter(delay time.Duration) {
 	}
 }
 
-// flushInBackground has nobody to tell of a failure: that shows in Stats, and arranges the next try.
+// flushInBackground drops its errors, because save has put them in Stats and has arranged the next try.
 func (f *flusher) flushInBackground() {
 	if f.failure.Load() != nil {
 		_ = f.commit(f.store.life, func(*catalog) {})
@@ -145,7 +147,8 @@ func (f *flusher) flushInBackground() {
 	}
 }
 
-// save flushes, if that is still needed when its turn comes. With an edit, or if one is due, it makes a checkpoint too.
+// save waits for its turn, and then flushes if needed says so of the present state. It also makes a checkpoint if it is
+// given an edit, or if one is due.
 func (f *flusher) save(ctx context.Context, edit func(*catalog), needed func(*state) bool) error {
 	if err := f.turn.Acquire(ctx, 1); err != nil {
 		return err
@@ -164,10 +167,11 @@ func (f *flusher) save(ctx context.Context, edit func(*catalog), needed func(*st
 	return err
 }
 
+// saveCut flushes cut, which is the state at the moment when the flush began, and publishes the outcome.
 func (f *flusher) saveCut(cut *state, edit func(*catalog)) error {
 	s := f.store
 	started := time.Now()
-	var made scratch
+	var made heldFiles
 	defer made.release()
 	next, err := f.write(cut, edit, &made)
 	if err != nil {
@@ -196,7 +200,7 @@ func (f *flusher) saveCut(cut *state, edit func(*catalog)) error {
 }
 
 // write makes cut durable, and returns it as a state in which nothing waits.
-func (f *flusher) write(cut *state, edit func(*catalog), made *scratch) (*state, error) {
+func (f *flusher) write(cut *state, edit func(*catalog), made *heldFiles) (*state, error) {
 	saved := cut.saved.clone()
 	saved.History, saved.Head, saved.RefCount, saved.Notes = f.store.opts.KeepHistory, cut.head, cut.refCount, cut.notes
 	stored, err := f.appendChunks(cut, saved, made)
@@ -207,7 +211,7 @@ func (f *flusher) write(cut *state, edit func(*catalog), made *scratch) (*state,
 	if err := f.appendSteps(cut, stored, saved, made); err != nil {
 		return nil, err
 	}
-	// A file counts only once a manifest names it.
+	// A start reads only the files that the manifest names, so a flush that has begun a file must make a checkpoint.
 	if edit == nil && len(*made) == 0 && !f.isCheckpointDue(cut) {
 		next := stateOf(saved, cut.held)
 		next.refs, next.flushed = cut.refs, cut.flushed
@@ -226,7 +230,7 @@ func (f *flusher) isCheckpointDue(cut *state) bool {
 }
 
 // appendChunks makes the waiting chunks durable in a pack.
-func (f *flusher) appendChunks(cut *state, saved *catalog, made *scratch) (stored []index.Entry, err error) {
+func (f *flusher) appendChunks(cut *state, saved *catalog, made *heldFiles) (stored []index.Entry, err error) {
 	if cut.unflushed.Len() == 0 {
 		return nil, nil
 	}
@@ -250,8 +254,8 @@ func (f *flusher) appendChunks(cut *state, saved *catalog, made *scratch) (store
 	return stored, t.pack.Sync()
 }
 
-// appendSteps makes the waiting steps durable in the log. Their chunks are stored.
-func (f *flusher) appendSteps(cut *state, stored []index.Entry, saved *catalog, made *scratch) (err error) {
+// appendSteps makes the waiting steps durable in the log. stored has the places of their chunks, in order.
+func (f *flusher) appendSteps(cut *state, stored []index.Entry, saved *catalog, made *heldFiles) (err error) {
 	if len(cut.waiting) == 0 {
 		return nil
 	}
@@ -286,8 +290,8 @@ func (f *flusher) appendSteps(cut *state, stored []index.Entry, saved *catalog, 
 	return t.log.Sync()
 }
 
-// writeRuns adds what changed since the last checkpoint to saved.
-func (f *flusher) writeRuns(saved *catalog, stored []index.Entry, set refs.Set, made *scratch) error {
+// writeRuns writes the chunks and refs that changed since the last checkpoint as runs, and adds those to saved.
+func (f *flusher) writeRuns(saved *catalog, stored []index.Entry, set refs.Set, made *heldFiles) error {
 	ctx := context.Background()
 	if len(stored) > 0 {
 		run, err := index.WriteUnsorted(ctx, f.store.dir, stored)
@@ -312,7 +316,8 @@ func (f *flusher) writeRuns(saved *catalog, stored []index.Entry, set refs.Set, 
 	return nil
 }
 
-// writeCatalog edits saved and makes it the manifest. An edit seals the tail by clearing Appending.
+// writeCatalog applies edit to saved, and writes the result as the manifest. If the edit clears Appending, later
+// flushes go to new files.
 func (f *flusher) writeCatalog(saved *catalog, edit func(*catalog)) (*state, error) {
 	t := &f.tail
 	saved.Appending = true
@@ -341,7 +346,7 @@ func (f *flusher) writeCatalog(saved *catalog, edit func(*catalog)) (*state, err
 	return stateOf(saved, held), nil
 }
 
-// adopt publishes next, which is cut made durable, with the steps that were applied meanwhile.
+// adopt publishes next, the durable form of cut, after adding the steps that were applied during the flush.
 func (f *flusher) adopt(next, cut *state, started time.Time) {
 	s := f.store
 	if next.head == cut.head {

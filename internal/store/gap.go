@@ -20,17 +20,17 @@ import (
 //
 // Notes record both, so they are durable together with the entries and chunks that they describe.
 const (
-	// noteGap exists while there is a gap, and has the position at which the store was last whole. That is zero if
-	// there is no such position in its log, as after a snapshot.
+	// noteGap exists while there is a gap, and holds the position at which the store was last whole. That is zero if
+	// its log has no such position, as after a snapshot.
 	noteGap = "store.gap"
-	// noteFilled has the head at which the latest gap was closed. Chunks stored until then may be younger than their
-	// refs.
+	// noteFilled holds the head at which the latest gap was closed. Up to there, a chunk may have been stored later
+	// than a ref that reaches it.
 	noteFilled = "store.filled"
 	// noteKeep has the selection as JSON, unless that is all refs.
 	noteKeep = "store.keep"
 )
 
-// ErrNotWhole refuses what needs all the data.
+// ErrNotWhole is the error of an operation that needs all the data, on a store that lacks some.
 var ErrNotWhole = errors.New("this node does not have all the data")
 
 // gaps is what the store remembers of its selection and its gap beside the notes. It changes together with the state,
@@ -65,7 +65,8 @@ func (st *state) wholeAt() reflog.Position {
 	return st.head.Position
 }
 
-// isUnanchored reports a gap that the log does not span. Any chunk may then be one that the refs are about to reach.
+// isUnanchored reports whether there is a gap that the log does not reach back across. The store then cannot tell which
+// chunks the refs will need, so any chunk may be one of them.
 func (st *state) isUnanchored() bool {
 	return st.hasGap() && st.wholeAt() < max(1, st.saved.oldest())
 }
@@ -119,7 +120,8 @@ func (s *Store) Keep(ctx context.Context, keeps reflog.Selection) (err error) {
 			return err
 		}
 	}
-	// A pass that marked by the old selection must not outlive the gap that makes up for it.
+	// No pass may be under way. It would go on marking by the old selection, and could remove what the new one needs
+	// after the gap has been filled.
 	if err := s.collector.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -133,7 +135,7 @@ func (s *Store) Keep(ctx context.Context, keeps reflog.Selection) (err error) {
 	return s.flusher.commit(ctx, func(next *catalog) { next.Orphans += s.state.Load().chunkCount() })
 }
 
-// openGap makes every kept target suspect, and sets notes in the same step. The caller holds logStart.
+// openGap records that any kept target may be absent, and sets notes in the same step. The caller holds logStart.
 func (s *Store) openGap(notes map[string][]byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -212,10 +214,11 @@ func (s *Store) Gap(floor reflog.Position) (Gap, error) {
 	return gap, nil
 }
 
-// CloseGap records that the store is whole at gap.Until. The caller holds a lease on gap.Targets.
-// It does nothing if a snapshot, an older log or a new selection has made more to fill in since.
+// CloseGap records that the store is whole at gap.Until. The caller holds a lease on gap.Targets. CloseGap does nothing
+// if a snapshot, an older log or a new selection has added to the gap since it was listed.
 func (s *Store) CloseGap(gap Gap) error {
-	// A whole store has the targets of all its log, so the entries that it did not fill in go first.
+	// A whole store must have the targets of its whole log, so the entries whose targets were left out are pruned
+	// first.
 	if gap.forgone > 0 {
 		if err := s.collector.pruneLog(s.life, &Collected{Floor: gap.forgone}, nil); err != nil {
 			return err

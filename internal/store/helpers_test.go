@@ -70,7 +70,8 @@ func (m refMap) all() iter.Seq2[reflog.LiveRef, error] {
 
 func (m refMap) apply(changes []reflog.Change) {
 	for _, c := range changes {
-		if m[c.Ref] = c.After(); c.Kind == reflog.Delete {
+		m[c.Ref] = c.After()
+		if c.Kind == reflog.Delete {
 			delete(m, c.Ref)
 		}
 	}
@@ -96,7 +97,10 @@ type origin struct {
 }
 
 func newOrigin(seed uint64) *origin {
-	return &origin{Graph: chunktest.NewGraph(seed), refs: refMap{}, heads: []reflog.Head{{}}, replaces: map[chunk.Addr]chunk.Addr{}}
+	return &origin{
+		Graph: chunktest.NewGraph(seed), refs: refMap{}, heads: []reflog.Head{{}},
+		replaces: map[chunk.Addr]chunk.Addr{},
+	}
 }
 
 func (o *origin) head() reflog.Head { return o.heads[len(o.heads)-1] }

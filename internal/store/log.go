@@ -45,8 +45,8 @@ func (s *Store) Oldest() reflog.Position { return s.state.Load().saved.oldest() 
 // KeepsHistory reports whether the store has the chunks that its log reaches.
 func (s *Store) KeepsHistory() bool { return s.opts.KeepHistory }
 
-// Records returns the records that follow after: none at the head, else at least one and about maxBytes at most.
-// Recent ones come from memory. Below Oldest it fails with a *reflog.PrunedError.
+// Records returns the records that follow after. At the head there are none. Otherwise there is at least one, and they
+// stop at about maxBytes. Below Oldest it fails with a *reflog.PrunedError.
 func (s *Store) Records(after reflog.Position, maxBytes int) ([]Record, error) {
 	view := s.View()
 	defer view.Release()
@@ -121,9 +121,9 @@ func yieldSegments(segments []segment.Segment, after, last reflog.Position, yiel
 	return true
 }
 
-// Prepend extends the log backwards with records, in rising order, the last of which is at Oldest and has its hash.
-// With KeepHistory it first calls obtain for their old and new targets; if that is nil, it leaves a gap instead.
-// Each call makes a file and a checkpoint, so give it megabytes at a time.
+// Prepend extends the log backwards. The records are in rising order, and the last must be the entry at Oldest. With
+// KeepHistory it first calls obtain for their old and new targets, or opens a gap if obtain is nil. Each call makes a
+// file and a checkpoint, so give it megabytes at a time.
 func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) error {
 	if len(records) == 0 {
 		return nil

@@ -25,9 +25,11 @@ func TestReadersOfAHugeEntryShareOneCopy(t *testing.T) {
 	}
 	huge, err := reflog.Next(reflog.Head{}, refMap{}, p, time.Now())
 	require.NoError(t, err)
-	require.NoError(t, f.Apply(t.Context(), Batch{Record: Record{huge, []byte("bundle")}, Chunks: []chunk.Chunk{target}}))
+	batch := Batch{Record: Record{huge, []byte("bundle")}, Chunks: []chunk.Chunk{target}}
+	require.NoError(t, f.Apply(t.Context(), batch))
 	view := f.View()
-	small, err := reflog.Next(view.Head(), view, &reflog.Proposal{Database: "db", Updates: []reflog.Update{{Name: "b", Target: target.Addr}}}, time.Now())
+	oneRef := &reflog.Proposal{Database: "db", Updates: []reflog.Update{{Name: "b", Target: target.Addr}}}
+	small, err := reflog.Next(view.Head(), view, oneRef, time.Now())
 	view.Release()
 	require.NoError(t, err)
 	require.NoError(t, f.Apply(t.Context(), Batch{Record: Record{Entry: small}}))

@@ -41,7 +41,7 @@ func (v *View) entryAt(position reflog.Position) (*reflog.Entry, error) {
 	return nil, ErrClosed
 }
 
-// neededTargets lists the old and new targets of records that are about to be prepended, but for the lost ones.
+// neededTargets lists the old and new targets of records that are about to be prepended, except for the lost ones.
 func (s *Store) neededTargets(records []Record) (targets []chunk.Addr, _ error) {
 	view := s.View()
 	defer view.Release()

@@ -15,7 +15,7 @@ const (
 	manifestTitle = "relaychain store "
 )
 
-// writeManifest returns what files.Dir.Swap does.
+// writeManifest replaces the manifest. If it fails with swapped set, a crash may leave either the old one or the new.
 func writeManifest(dir *files.Dir, c *catalog) (swapped bool, err error) {
 	body, err := json.Marshal(c)
 	if err != nil {

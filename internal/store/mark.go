@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -14,29 +15,30 @@ import (
 	"github.com/relaychain/relaychain/internal/store/refs"
 )
 
-// pass is one collection of the runs of the index from some run on. No older chunk points into those. It marks what the
-// roots reach in them, hides the rest from writers, and then replaces the runs.
+// pass is one garbage collection. It takes the runs of the index from some run to the newest, which is safe because no
+// chunk in an older run points into them. It marks what the roots reach in those runs, hides the rest from writers, and
+// then replaces the runs by their marked entries.
 type pass struct {
 	store  *Store
 	result *Collected
 	// view was opened after a checkpoint, so its runs hold all that the durable refs need.
 	view *View
-	// runs are those of the view from first on. stakes has what was marked in each.
+	// runs are the view's runs from index first on. stakes has, for each of them, the bytes that each ref has marked.
 	runs   []*index.Run
 	first  int
 	stakes []stakes
-	// firstOf, if not nil, chooses first for a pass that is not full. Otherwise that takes the young runs.
+	// firstOf chooses first for a routine pass. If it is nil, the pass takes the young runs.
 	firstOf func(*catalog) int
 	marks   *index.Marks
 	marked  int
-	// inRuns is nil in a full pass. Otherwise it has the chunks of the runs, to rule out their children, most of which
-	// are older.
+	// inRuns is a filter of the chunks in runs. It saves a routine pass the look-ups of children in older runs, which
+	// are most of them. It is nil in a full pass.
 	inRuns index.Filter
 	pacer  *pace.Pacer
 	data   readBuffer
 }
 
-// paced passes on a sequence that reads the pass's view.
+// paced slows a sequence that reads the pass's view to the pace of the pass.
 func paced[T any](p *pass, sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
 	return pace.Each(p.pacer, whileOpen(p.view, sequence))
 }
@@ -56,6 +58,7 @@ func (p *pass) phases() []func(context.Context) error {
 	return []func(context.Context) error{p.begin, p.markRoots, p.markShadedAndHide, p.sweep}
 }
 
+// begin turns on the write barrier, makes a checkpoint, and chooses the runs.
 func (p *pass) begin(ctx context.Context) error {
 	s := p.store
 	if err := s.barrier.lockWhenIdle(ctx); err != nil {
@@ -104,7 +107,8 @@ func (p *pass) begin(ctx context.Context) error {
 	return nil
 }
 
-// end also shows the hidden chunks again, if their runs were not replaced. They are whole, taken together.
+// end turns off the write barrier. If the runs were not replaced, it also shows the hidden chunks again. That is safe
+// because all of them come back together, so none lacks a child.
 func (p *pass) end() {
 	s := p.store
 	s.mu.Lock()
@@ -119,7 +123,7 @@ func (p *pass) end() {
 	}
 }
 
-// setSweep must be called under mu.
+// setSweep hides the chunks that marks leaves unmarked, or none if it is nil. The caller holds mu.
 func (s *Store) setSweep(marks *index.Marks) {
 	next := *s.state.Load()
 	next.sweep = marks
@@ -146,8 +150,8 @@ func (p *pass) markRoots(ctx context.Context) error {
 	return p.markGap(ctx)
 }
 
-// survey fills the filter, and marks the copies that stand in for damaged chunks of older runs. Their children are
-// older too.
+// survey fills inRuns. It also marks the repaired copies of chunks in older runs, since older chunks may point at
+// those. Their children need no marks, because they are in older runs too.
 func (p *pass) survey() error {
 	saved := p.view.state.saved
 	p.inRuns = index.NewFilter(index.Count(p.runs...))
@@ -169,8 +173,8 @@ func (p *pass) survey() error {
 	return nil
 }
 
-// markRefs leaves out refs that were set before the first chunk of the runs was stored. They cannot reach one, unless a
-// gap was filled since.
+// markRefs marks what the kept refs reach. A routine pass skips the refs that were last set before its first chunk was
+// stored. Those cannot reach any of its chunks, unless a gap has been filled since.
 func (p *pass) markRefs(ctx context.Context) error {
 	now, keeps := p.view.state, p.store.Keeps()
 	changed := now.saved.Refs
@@ -180,24 +184,30 @@ func (p *pass) markRefs(ctx context.Context) error {
 			return run.Until <= p.runs[0].After
 		})
 	}
-	var roots []heldRoot
+	type root struct {
+		reflog.State
+		holder holder
+	}
+	var roots []root
 	for ref, err := range paced(p, refs.NewSet(changed...).From(reflog.Ref{})) {
 		if err != nil {
 			return err
 		}
 		if keeps.Has(ref.Ref) {
-			roots = append(roots, heldRoot{ref.Target, holderOf(ref.Ref, ref.Incarnation), ref.Incarnation})
+			roots = append(roots, root{ref.State, holderOf(ref.Ref, ref.Incarnation)})
 		}
 	}
-	sortOldestFirst(roots)
+	// What branches share is credited to the oldest, which is likely to outlive the others.
+	slices.SortFunc(roots, func(a, b root) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
 	for _, root := range roots {
-		if err := p.mark(ctx, root.holder, root.target); err != nil {
+		if err := p.mark(ctx, root.holder, root.Target); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// markLog marks the old and new targets of the entries that the log still has.
 func (p *pass) markLog(ctx context.Context) error {
 	after := p.view.state.saved.oldest()
 	if p.result.DryRun {
@@ -214,8 +224,8 @@ func (p *pass) markLog(ctx context.Context) error {
 	return nil
 }
 
-// markGap keeps the earlier targets of refs whose present ones have yet to come, since those share most of their
-// chunks.
+// markGap marks the earlier targets of refs whose present targets have not arrived yet. The two share most of their
+// chunks, which would otherwise have to be fetched again.
 func (p *pass) markGap(ctx context.Context) error {
 	now := p.view.state
 	sinceWhole := p.view.changesAfter(max(now.wholeAt(), now.saved.oldest()), p.store.Keeps())
@@ -234,13 +244,14 @@ func (p *pass) markGap(ctx context.Context) error {
 	return nil
 }
 
-// markShadedAndHide catches up with the writers, and at a moment when it has, hides from them all that is unmarked.
+// markShadedAndHide marks what writers have shaded until it has caught up with them. At that moment it hides every
+// unmarked chunk from them.
 func (p *pass) markShadedAndHide(ctx context.Context) error {
 	s := p.store
 	if err := p.mark(ctx, nobody, s.barrier.takeShaded()...); err != nil {
 		return err
 	}
-	// What is left is a race with the writers, which a paced pass could lose for ever.
+	// The rest is a race with the writers. A paced pass might never win it, so this part runs at full speed.
 	defer func(pacer *pace.Pacer) { p.pacer = pacer }(p.pacer)
 	p.pacer = nil
 	for {
@@ -272,8 +283,8 @@ func (p *pass) markShadedAndHide(ctx context.Context) error {
 // shadedPatience is how long a pass waits for long writers before it marks what has piled up meanwhile.
 const shadedPatience = 100 * time.Millisecond
 
-// mark marks what roots reach, and credits it to h. It stops at a chunk outside the runs without reading it.
-// If anything cannot be read the pass fails, as there is no telling what that points at.
+// mark marks what roots reach, and credits the bytes to h. It stops at a chunk outside the runs without reading it. If
+// a chunk cannot be read the pass fails, because that chunk might point at any other.
 func (p *pass) mark(ctx context.Context, h holder, roots ...chunk.Addr) error {
 	return p.marks.Walk(ctx, roots, func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
 		p.pacer.Step()
@@ -302,5 +313,5 @@ func (p *pass) mark(ctx context.Context, h holder, roots ...chunk.Addr) error {
 	})
 }
 
-// markStride is how often a long pass takes what writers have shaded, so that this does not pile up.
+// markStride is the number of marks after which a pass takes what writers have shaded, so that this does not pile up.
 const markStride = 1 << 16

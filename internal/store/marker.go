@@ -8,7 +8,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// manyMarked is where a Marker goes from a map to a bit for each chunk, which takes some work to set up.
+// manyMarked is the count at which a Marker changes from a map to one bit for each chunk, which takes some work to set
+// up.
 const manyMarked = 1 << 14
 
 // Marker lets one walk over a stage meet each of its chunks once, in memory that hardly grows with them.
@@ -99,7 +100,7 @@ func (m *ViewMarker) Mark(_ context.Context, addr chunk.Addr) (fresh, leaf bool,
 	return outcome == index.Marked && !isHidden, entry.Leaf, m.store.noteDamage(err)
 }
 
-// GetPacked is safe beside any other call.
+// GetPacked reads a chunk of the view. It may run beside any other call.
 func (m *ViewMarker) GetPacked(addr chunk.Addr) (chunk.Packed, error) {
 	return m.View.GetPacked(m.life, addr)
 }

@@ -22,7 +22,7 @@ type merger struct {
 	lastInPass *index.Run
 }
 
-// tidy merges runs until few are left, unless that is under way. What fails is tried again after the next checkpoint.
+// tidy merges runs until few are left, unless a merge is under way. After a failure, the next checkpoint tries again.
 func (m *merger) tidy() {
 	if !m.mu.TryLock() {
 		return
@@ -48,7 +48,7 @@ func (s *Store) newPacer() *pace.Pacer {
 	return new(pace.Pacer)
 }
 
-// mergeWhileDue must be called under merging, which keeps Close waiting.
+// mergeWhileDue merges until no merge is due. The caller holds mu, which keeps Close waiting.
 func (m *merger) mergeWhileDue(ctx context.Context) (err error) {
 	for merged := true; merged && err == nil && m.store.life.Err() == nil; {
 		merged, err = m.mergeOnce(ctx)
@@ -63,7 +63,7 @@ func (m *merger) mergeOnce(ctx context.Context) (merged bool, err error) {
 	if runs := sorted.Crowded(saved.Refs, func(r *refs.Run) uint64 { return r.Count }); len(runs) > 0 {
 		return true, m.mergeRefs(ctx, runs, len(runs) == len(saved.Refs), m.store.newPacer())
 	}
-	// A pass will replace every run up to its last one. A generation is never merged with another.
+	// The runs of a pass that is under way are left alone, and young runs are never merged with old ones.
 	free := slices.Index(saved.Index, m.lastInPass) + 1
 	young, old := saved.Index[max(saved.Old, free):], saved.Index[min(max(saved.Shared, free), saved.Old):saved.Old]
 	for _, generation := range [][]*index.Run{young, old} {
@@ -79,8 +79,8 @@ func (m *merger) mergeOnce(ctx context.Context) (merged bool, err error) {
 	return false, nil
 }
 
-// mergeIndex also joins the small packs that only these runs name, so that the files grow with the data and not with
-// the number of stages and restarts.
+// mergeIndex replaces neighbouring runs by one. It also joins the small packs that only these runs use, so that the
+// number of files grows with the data, and not with the number of stages and restarts.
 func (m *merger) mergeIndex(ctx context.Context, saved *catalog, runs []*index.Run) error {
 	s := m.store
 	out := s.newRepacker(runs, s.newPacer())
@@ -114,7 +114,8 @@ func (m *merger) mergeIndex(ctx context.Context, saved *catalog, runs []*index.R
 	return err
 }
 
-// mergeRefs drops the deletions if runs start with the oldest, as there is nothing left for them to hide.
+// mergeRefs replaces neighbouring runs of refs by one. If they begin with the oldest run it drops the deletions, since
+// no older record is left for those to hide.
 func (m *merger) mergeRefs(ctx context.Context, runs []*refs.Run, oldest bool, pacer *pace.Pacer) error {
 	records := refs.NewSet(runs...).Records(reflog.Ref{})
 	if oldest {
@@ -133,7 +134,7 @@ func (m *merger) mergeRefs(ctx context.Context, runs []*refs.Run, oldest bool, p
 	})
 }
 
-// mergeAllRefs gets rid of every deletion that the refs still remember.
+// mergeAllRefs merges the refs into one run, which removes every record of a deletion.
 func (m *merger) mergeAllRefs(ctx context.Context, pacer *pace.Pacer) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()

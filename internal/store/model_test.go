@@ -86,7 +86,8 @@ func (m *model) intercept(op errorfs.Op) error {
 	case m.faultIn > 1:
 		m.faultIn--
 	case m.faultIn == 1 && m.failFor > 0:
-		if m.failFor--; m.failFor == 0 {
+		m.failFor--
+		if m.failFor == 0 {
 			m.faultIn = m.random.IntN(2) * m.random.IntN(20)
 		}
 		return syscall.ENOSPC
@@ -98,7 +99,8 @@ func (m *model) intercept(op errorfs.Op) error {
 
 // crash keeps the disk as a power loss or a kill would leave it. The store runs on until the end of its call.
 func (m *model) crash() {
-	if m.faultIn = 0; m.Store != nil {
+	m.faultIn = 0
+	if m.Store != nil {
 		m.promised = m.Durable().Position
 	}
 	if m.random.IntN(3) > 0 {
@@ -251,7 +253,8 @@ func (m *model) toggleLease() {
 }
 
 func (m *model) toggleView() {
-	if m.views = append(m.views, m.View()); len(m.views) > 2 {
+	m.views = append(m.views, m.View())
+	if len(m.views) > 2 {
 		requireShows(m.t, m.views[0], m.origin)
 		m.views[0].Release()
 		m.views = m.views[1:]
@@ -262,7 +265,8 @@ func (m *model) toggleView() {
 func (m *model) collectAtRandom() {
 	ctx := m.t.Context()
 	head := int(m.Head().Position)
-	opts := CollectOptions{Floor: reflog.Position(max(0, head-m.random.IntN(12))), Full: m.random.IntN(4) == 0, DryRun: m.random.IntN(10) == 0}
+	floor := reflog.Position(max(0, head-m.random.IntN(12)))
+	opts := CollectOptions{Floor: floor, Full: m.random.IntN(4) == 0, DryRun: m.random.IntN(10) == 0}
 	if m.random.IntN(2) == 0 {
 		_, err := m.Collect(ctx, opts)
 		m.tolerate(err)
@@ -297,7 +301,8 @@ func (m *model) resync() {
 	}
 	if lease := m.admit(m.origin.refs.targets()); lease != nil {
 		defer lease.Release()
-		m.tolerate(m.Replace(m.t.Context(), m.origin.head(), m.origin.refs.all(), positionNote(m.origin.head().Position), m.present))
+		head := m.origin.head()
+		m.tolerate(m.Replace(m.t.Context(), head, m.origin.refs.all(), positionNote(head.Position), m.present))
 	}
 }
 
@@ -378,7 +383,8 @@ func (m *model) check() {
 		require.NoError(t, err)
 		for _, r := range records {
 			want := m.origin.records[after]
-			if after++; !m.opts.KeepHistory {
+			after++
+			if !m.opts.KeepHistory {
 				want.Bundle = nil
 			}
 			require.Equal(t, want, r)

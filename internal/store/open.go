@@ -72,7 +72,8 @@ func (s *Store) recover() error {
 		return err
 	}
 	if s.opts.KeepHistory && !saved.History {
-		// This log never kept its chunks, so followers cannot be served from it. The entry of a promotion needs none.
+		// The directory did not keep the chunks that its log reaches, so followers cannot be served from that log, and
+		// it is pruned. The first entry of an epoch stays, since it needs no chunks.
 		floor := now.head.Position
 		if floor > 0 && floor == now.head.Epoch.Start {
 			floor--
@@ -139,7 +140,7 @@ func (st *state) replay() error {
 	}
 	for _, logged := range steps {
 		if slices.ContainsFunc(logged.Chunks, func(e index.Entry) bool { return st.saved.pack(e.Pack) == nil }) {
-			// A flush that starts a pack is durable only with its manifest, and this one never got that far.
+			// A flush that starts a pack counts only once its manifest is written, and this flush did not get that far.
 			break
 		}
 		head := st.head
@@ -180,7 +181,7 @@ func (s *Store) Close() error {
 	return errors.Join(err, s.release())
 }
 
-// release closes the directory first, so that letting go of the files does not remove them.
+// release lets go of all files. It closes the directory first, because releasing a file would otherwise remove it.
 func (s *Store) release() error {
 	s.end()
 	err := s.dir.Close()

@@ -59,7 +59,7 @@ func (v *View) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, er
 	return chunk.Pack(data), nil
 }
 
-// Peek is GetPacked without Repair, for answering a peer.
+// Peek is GetPacked that never asks for a repair. A node answers its peers with it.
 func (v *View) Peek(addr chunk.Addr) (chunk.Packed, error) { return v.PeekInto(addr, nil) }
 
 // PeekInto is Peek, using buf if the chunk fits.
@@ -80,8 +80,8 @@ func (v *View) PeekInto(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
 	return pack.Compress(buf, data), nil
 }
 
-// read returns the record of a chunk that has reached a pack, unless sweep hides it. A record's checksum vouches for
-// the look-up too, so that is checked only when something is amiss.
+// read returns the record of a chunk that has reached a pack, unless sweep hides it. It first tries a look-up that does
+// not verify the index, since the record's checksum would expose a wrong place. Only if that fails does it verify.
 func (v *View) read(addr chunk.Addr, sweep *index.Marks, buf []byte) (pack.Record, error) {
 	if v.released.Load() {
 		return pack.Record{}, ErrClosed
@@ -98,7 +98,7 @@ func (v *View) read(addr chunk.Addr, sweep *index.Marks, buf []byte) (pack.Recor
 	if !found {
 		return pack.Record{}, chunk.Missing(addr)
 	}
-	// If the index was at fault, it is now known to be degraded.
+	// If the index was at fault, the look-up has marked its run as degraded, and a merge will rewrite it.
 	v.store.merger.tidy()
 	return v.readEntry(entry, buf)
 }

@@ -19,19 +19,20 @@ import (
 type repacker struct {
 	store *Store
 	pacer *pace.Pacer
-	made  scratch
+	made  heldFiles
 	open  *files.Writer
 	// room is the bytes that it may still copy without filling the disk.
 	room int64
 	// fresh are the new packs, without their live bytes.
 	fresh []packFile
-	// gain is the change of each pack's live bytes. Flushes and admissions may add to a pack meanwhile.
+	// gain is the change in each pack's live bytes. It is no total, since flushes and admissions may add to a pack
+	// meanwhile.
 	gain map[uint32]int64
-	// joined has the place at which the records of a small pack now start.
+	// joined has, for each small pack that was copied, the place where its records now start.
 	joined map[uint32]pack.Location
 }
 
-// newRepacker leaves room for rewriting runs. The caller must release its files.
+// newRepacker returns a repacker that leaves enough disk free to rewrite runs. The caller must release made.
 func (s *Store) newRepacker(runs []*index.Run, pacer *pace.Pacer) *repacker {
 	free, _ := s.space.onDisk()
 	return &repacker{
@@ -40,7 +41,7 @@ func (s *Store) newRepacker(runs []*index.Run, pacer *pace.Pacer) *repacker {
 	}
 }
 
-// takeRoom reports whether so many more bytes may be copied.
+// takeRoom deducts bytes from the room for copies, and returns false if they do not fit.
 func (r *repacker) takeRoom(bytes int64) bool {
 	if bytes > r.room {
 		return false
@@ -57,7 +58,8 @@ func (r *repacker) openPack() (err error) {
 	return err
 }
 
-// packWithRoom returns w, unless it is nil or full. Then it syncs w and starts a pack, whose hold it gives to started.
+// packWithRoom returns w if it has room. Otherwise it syncs w, if there is one, and returns a new pack. started is
+// given that pack's file, and must see that it is released.
 func (s *Store) packWithRoom(w *files.Writer, started func(*files.File)) (*files.Writer, error) {
 	if w != nil {
 		if w.Offset() < s.limits.packBytes {
@@ -95,9 +97,9 @@ func (r *repacker) put(addr chunk.Addr, record pack.Record) (at pack.Location, e
 
 func (s *Store) isSmall(p packFile) bool { return p.Size < s.limits.packBytes/4 }
 
-// join copies the small ones of packs end to end, if that is worth it. They are sealed, and the runs that are being
-// rewritten name all their live records. A record's checksum does not depend on its place, so none is looked at, and
-// records that were written together stay together.
+// join copies the small packs end to end into a new one, if there are enough of them. The packs must be sealed, and
+// only the runs that are being rewritten may use them. A record's checksum does not depend on its place, so records are
+// copied unread, and those that were written together stay together.
 func (r *repacker) join(ctx context.Context, packs []packFile) error {
 	packs = slices.DeleteFunc(packs, func(p packFile) bool { return !r.store.isSmall(p) })
 	slices.SortStableFunc(packs, func(a, b packFile) int { return cmp.Compare(b.Size, a.Size) })
@@ -114,7 +116,8 @@ func (r *repacker) join(ctx context.Context, packs []packFile) error {
 	return nil
 }
 
-// copyPack leaves a pack that cannot be read where it is, since its chunks are repaired one by one.
+// copyPack appends one pack to the open one. A pack that cannot be read stays where it is, and its chunks are repaired
+// one by one.
 func (r *repacker) copyPack(ctx context.Context, p packFile) error {
 	if err := r.openPack(); err != nil {
 		return err
@@ -157,7 +160,7 @@ func (r *repacker) placeAll(entries iter.Seq2[index.Entry, error]) iter.Seq2[ind
 	}
 }
 
-// writeRun makes the run that stands for neighbouring runs. It is durable, and so are the packs that it names.
+// writeRun writes the run that replaces some neighbouring runs. It syncs that run and the packs that it uses.
 func (r *repacker) writeRun(
 	ctx context.Context, replaced []*index.Run, count uint64, entries iter.Seq2[index.Entry, error],
 ) (*index.Run, error) {

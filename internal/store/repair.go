@@ -27,7 +27,8 @@ func (v *View) repair(ctx context.Context, addr chunk.Addr, cause error) ([]byte
 	if s.opts.Repair == nil {
 		return nil, cause
 	}
-	// If only its base is damaged, one repair serves all the deltas on that, and needs no other node to have them.
+	// A delta may be unreadable only because its base is damaged. Repairing the base mends every delta on it, even
+	// those that no other node has.
 	if record, err := v.read(addr, v.state.sweep, nil); err == nil && record.IsDelta() {
 		if base, err := s.repairer.fetchAndMend(ctx, record.Base, cause); err == nil {
 			return chunk.Delta(record.Block).Unpack(nil, base)
@@ -36,12 +37,13 @@ func (v *View) repair(ctx context.Context, addr chunk.Addr, cause error) ([]byte
 	return s.repairer.fetchAndMend(ctx, addr, cause)
 }
 
+// fetchAndMend fetches a chunk that could not be read because of cause, stores it again, and returns its bytes.
 func (r *repairer) fetchAndMend(ctx context.Context, addr chunk.Addr, cause error) ([]byte, error) {
 	c, err := r.fetch(ctx, addr)
 	if errors.Is(err, ErrNoCopy) {
 		return nil, fmt.Errorf("%w, and %w", cause, ErrNoCopy)
 	} else if err != nil {
-		// Not wrapped: that the upstream misses the chunk must not read as its being absent here.
+		// err is not wrapped, or a chunk that the upstream lacks would look like a chunk that is absent here.
 		return nil, fmt.Errorf("%w; repair failed: %s", cause, err.Error())
 	}
 	r.count.Add(1)
@@ -88,7 +90,7 @@ func (r *repairer) mend(c chunk.Chunk) {
 	}
 }
 
-// countHealed takes note of the damage in runs that have been replaced.
+// countHealed counts and logs the degraded ones among runs that have just been replaced.
 func (r *repairer) countHealed(runs ...*index.Run) {
 	for _, run := range runs {
 		if run.Degraded() {

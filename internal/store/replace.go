@@ -17,10 +17,11 @@ import (
 // Obtain makes targets present, and leases them.
 type Obtain func(ctx context.Context, targets []chunk.Addr) (*Lease, error)
 
-// Replace swaps the whole ref set for live, which come in order and must match head's digest, in one durable step.
-// It never moves backwards: a head behind the store's is reflog.ErrNotNext. Once it has read the refs it calls obtain;
-// if that is nil, it leaves a gap instead.
-// Unless the store was empty, Events shows the jump as a resync. Notes that it does not name stay as they are.
+// Replace swaps all refs for those of a snapshot, in one durable step. live must be in order, and must match head's
+// digest. Once Replace has read the refs it calls obtain for their targets, or opens a gap if obtain is nil.
+//
+// The store never moves backwards: a head behind its own fails with reflog.ErrNotNext. Unless the store was empty,
+// Events shows the jump as a resync. Notes that are not named stay as they are.
 func (s *Store) Replace(
 	ctx context.Context, head reflog.Head, live iter.Seq2[reflog.LiveRef, error], notes map[string][]byte,
 	obtain Obtain,
@@ -37,7 +38,8 @@ func (s *Store) Replace(
 		}
 		defer lease.Release()
 	}
-	// A first copy becomes old at once, so that no routine pass reads it. Nothing else may be moving runs then.
+	// The runs of a first copy become old at once, so that no routine pass reads them. No pass or merge may run
+	// meanwhile.
 	firstCopy := s.Head().Position == 0 && obtain != nil
 	if firstCopy {
 		if err := s.collector.turn.Acquire(ctx, 1); err != nil {

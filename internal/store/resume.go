@@ -9,18 +9,19 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// partialCopy is the durable part of a stage that takes long to fill. Its chunks do not count as present.
+// partialCopy is what Stage.Save has made durable of a stage that takes long to fill. Its chunks are not present.
 //
-// It shares no file with the rest of the catalog: one stage at a time has its packs, and admitting them drops it.
+// It shares no file with the rest of the catalog, because only one stage at a time has its packs, and the step that
+// admits them also drops the partial copy.
 type partialCopy struct {
-	// From is the position of the store when it was saved. Once the store is whole at another, it is no longer needed.
+	// From is the store's head when the stage was saved. Once the store is whole at another head, the copy is dropped.
 	From  reflog.Position
 	Packs []packFile
 	Index []*index.Run
 }
 
-// ResumeStage starts a stage that can be saved, once any other such has closed. It begins with all that the last one
-// saved. Nothing is taken on trust: Admit walks it all, and so also finds where the last one stopped.
+// ResumeStage starts a stage that can be saved. It waits until any other such stage has closed, and begins with the
+// chunks that were last saved. Those may be incomplete: Admit walks all of them, and reports what is missing.
 func (s *Store) ResumeStage(ctx context.Context) (*Stage, error) {
 	if err := s.resuming.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -45,8 +46,8 @@ func (p *partialCopy) reopen(s *Store) *spill {
 	return sp
 }
 
-// Save makes the chunks of a resumable stage outlast it, and the process. It may run beside puts, but not beside Admit.
-// It does nothing, and returns false, if there is no more than the stage began with.
+// Save makes the chunks of a resumable stage durable, so that they outlast the stage and the process. It may run beside
+// puts, but not beside Admit. It returns false, and saves nothing, if the stage has not grown since it was resumed.
 func (st *Stage) Save(ctx context.Context) (grown bool, err error) {
 	if !st.resumable || st.admitted.Load() {
 		return false, errors.New("only a resumable stage can be saved, and only until it is admitted")

@@ -140,7 +140,8 @@ func TestScaleTwoMillionTombstones(t *testing.T) {
 		var peak int64
 		for n := range 2_000_000 {
 			push(live + n)
-			if f.drop(fmt.Sprint("refs/heads/", n)); n%20_000 == 0 {
+			f.drop(fmt.Sprint("refs/heads/", n))
+			if n%20_000 == 0 {
 				peak = max(peak, f.Stats().DiskBytes)
 				collectAsANodeDoes(200_000)
 			}

@@ -7,8 +7,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// ScratchReader reads chunks for one goroutine that needs them only for a moment, into memory that it takes back. It
-// holds no files.
+// ScratchReader reads chunks into pooled memory, for one goroutine that needs them only for a moment. It holds no
+// files.
 type ScratchReader struct {
 	store   *Store
 	buffers []*readBuffer
@@ -42,7 +42,7 @@ func (r *ScratchReader) Release() {
 	r.buffers, r.free = nil, nil
 }
 
-// bufferPool lends room for a packed chunk of ordinary size.
+// bufferPool keeps buffers that are big enough for a chunk of ordinary size.
 type bufferPool struct{ pool sync.Pool }
 
 type readBuffer [32 << 10]byte

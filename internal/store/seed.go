@@ -45,7 +45,7 @@ func checkUnused(dir *files.Dir) error {
 	return nil
 }
 
-// seal makes a checkpoint after which no file of it grows, and returns its catalog with a hold on its files.
+// seal makes a checkpoint and seals its files, so that none of them grows. It returns the catalog, with a hold on them.
 func (s *Store) seal(ctx context.Context) (*catalog, *fileSet, error) {
 	var sealed *catalog
 	var held *fileSet
@@ -73,7 +73,7 @@ func copyInto(ctx context.Context, target *files.Dir, sealed *catalog) error {
 			return err
 		}
 	}
-	// All of it is old there, so only a full pass reads it or stops sharing it.
+	// In the new store every run is old and shared, so only a full pass reads those files or replaces them.
 	seeded.Old, seeded.Shared, seeded.Orphans = len(seeded.Index), len(seeded.Index), 0
 	_, err := writeManifest(target, seeded)
 	return err

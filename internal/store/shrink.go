@@ -10,12 +10,12 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// shrinking chooses the whole chunks that a full pass stores as deltas instead. Loads by hash and earlier releases
-// leave every version of a chunk whole. So it goes through the history, oldest first, and decides as a flush would
-// have.
+// shrinking chooses the whole chunks that a full pass stores as deltas instead. Loads by hash, and earlier releases,
+// store every version of a chunk whole. So it goes through the history, oldest commit first, and makes the choice that
+// a flush would have made if the commit had arrived as deltas.
 type shrinking struct {
 	*pass
-	// inUse marks the bases of the deltas that there are, which must stay whole.
+	// inUse marks the chunks that are the base of some delta. They must stay whole.
 	inUse *index.Marks
 	// bases has the base for each chosen chunk, and saved the bytes that this frees in each pack.
 	bases map[chunk.Addr]chunk.Addr
@@ -49,7 +49,8 @@ func (sh *shrinking) choose(ctx context.Context) error {
 	return err
 }
 
-// baseOf is the chunk itself if that stays whole, and zero if its record cannot be read.
+// baseOf returns the base of a chunk that is, or will be, a delta. For a whole chunk it returns the chunk itself, and
+// for a record that cannot be read it returns zero.
 func (sh *shrinking) baseOf(entry index.Entry) chunk.Addr {
 	if base, chosen := sh.bases[entry.Addr]; chosen {
 		return base
@@ -61,7 +62,8 @@ func (sh *shrinking) baseOf(entry index.Entry) chunk.Addr {
 	return record.Base
 }
 
-// survivor returns the entry of a chunk that the pass keeps, and the place of its run. That is -1 for any other chunk.
+// survivor returns the entry of a chunk that the pass keeps, and the index of its run. For any other chunk the index is
+// -1.
 func (sh *shrinking) survivor(addr chunk.Addr) (index.Entry, int) {
 	for i := range slices.Backward(sh.runs) {
 		if entry, found, _ := index.Find(sh.runs[i:i+1], sh.marks, addr, index.Checked); found {
@@ -71,6 +73,7 @@ func (sh *shrinking) survivor(addr chunk.Addr) (index.Entry, int) {
 	return index.Entry{}, -1
 }
 
+// consider chooses a base for r.New, if the rules in deltas.go allow one and the delta saves room.
 func (sh *shrinking) consider(r bundle.Replacement) error {
 	entry, run := sh.survivor(r.New)
 	if run < 0 || entry.IsDelta || entry.Mended || !sh.inUse.Omits(r.New) {
@@ -103,7 +106,7 @@ func (sh *shrinking) consider(r bundle.Replacement) error {
 	return err
 }
 
-// diff returns nil if the base cannot be read.
+// diff returns data as a delta on base, or nil if the base cannot be read.
 func (v *View) diff(base chunk.Addr, data []byte) chunk.Delta {
 	baseData, err := v.unpack(base, nil)
 	if err != nil {

@@ -25,7 +25,7 @@ type space struct {
 	wanted  chan struct{}
 }
 
-// onDisk returns the free and the total bytes. A filesystem that cannot say has no end.
+// onDisk returns the free and the total bytes. If the filesystem cannot tell, it counts as endless.
 func (sp *space) onDisk() (free, total int64) {
 	available, size, err := sp.store.opts.FS.Space(sp.store.opts.Dir)
 	if err != nil || size == 0 {
@@ -79,7 +79,8 @@ func (s *Store) Room() Room {
 // maxAllowance is how much is stored between two looks at the disk, which others may be filling too.
 const maxAllowance = 16 << 20
 
-// ClaimRoom fails with syscall.ENOSPC if storing chunks would eat into the reserve. Stages on disk claim their own.
+// ClaimRoom fails with syscall.ENOSPC if storing chunks would eat into the reserve. A stage on disk checks this by
+// itself.
 func (s *Store) ClaimRoom(chunks []chunk.Chunk) error {
 	bytes := 0
 	for _, c := range chunks {
@@ -105,7 +106,7 @@ func (sp *space) claim(bytes int) error {
 		sp.store.opts.Dir, syscall.ENOSPC, reserve>>10)
 }
 
-// AskForRoom brings the next pass forward, as a write does that finds the disk full.
+// AskForRoom asks for a pass as soon as possible. A write that finds the disk full calls it too.
 func (s *Store) AskForRoom() {
 	s.space.refused.Store(new(time.Now()))
 	select {

@@ -14,18 +14,19 @@ import (
 	"github.com/relaychain/relaychain/internal/store/sorted"
 )
 
-// spill is the packs and index of a big stage. No manifest names them until they are saved or admitted.
-// snapshot, sync, seal and release need the stage's lock to themselves; the rest may run side by side.
+// spill is the packs and the index of a stage that has moved to disk. No manifest names those files until the stage is
+// saved or admitted. snapshot, sync, seal and release need Stage.mu exclusively. The other methods may run together.
 type spill struct {
 	store *Store
-	// One file takes writes from one core at a time, so puts that collide move on to another.
+	// A file takes writes from one core at a time, so a put that finds one lane busy uses the pack of another.
 	lanes [8]lane
-	// writing is held by the one who changes runs.
-	writing    sync.Mutex
+	// writing is held to change runs.
+	writing sync.Mutex
+	// unsyncable is the first failure of a sync.
 	unsyncable error
 
 	mu sync.RWMutex
-	// packs are synced, except for those that lanes have open, and those that were adopted from a spool.
+	// packs are synced, except for those that lanes have open and those in adopted, which came from a spool.
 	packs   map[uint32]*files.File
 	adopted []*files.File
 	runs    []*index.Run
@@ -39,8 +40,8 @@ type lane struct {
 
 func newSpill(s *Store) *spill { return &spill{store: s, packs: map[uint32]*files.File{}} }
 
-// add stores c, for which packed may be nil. It skips only recent repeats: one that is further apart wastes room,
-// which is cheaper than a look-up in every run.
+// add stores c. packed is its compressed form, or nil. add notices a repeat only among the recent chunks. Storing an
+// older chunk again wastes some room, but that is cheaper than a look-up in every run.
 func (sp *spill) add(ctx context.Context, c chunk.Chunk, packed chunk.Packed) (added bool, err error) {
 	sp.mu.RLock()
 	latest := sp.latest
@@ -67,7 +68,8 @@ func isCompact(c chunk.Chunk, packed chunk.Packed) bool {
 	return packed != nil && len(packed) <= min(2*len(c.Data), chunk.MaxSize)
 }
 
-// record makes an entry findable. The caller who fills latest writes the run, while the others go on.
+// record adds an entry to the spill's index. The caller who fills latest writes it as a run. Others go on meanwhile,
+// and wait only if latest has grown to twice its limit.
 func (sp *spill) record(ctx context.Context, entry index.Entry) error {
 	sp.mu.Lock()
 	sp.latest.Add(entry.Addr, entry)
@@ -187,7 +189,8 @@ func (sp *spill) flush() (err error) {
 	return err
 }
 
-// snapshot returns all chunks so far as a spill that has only runs, and is the caller's alone, to read and release.
+// snapshot returns the chunks so far as a separate spill, which the caller reads and then releases. If durable is set,
+// its files are synced.
 func (sp *spill) snapshot(ctx context.Context, durable bool) (*spill, error) {
 	if err := sp.flush(); err != nil {
 		return nil, err

@@ -14,11 +14,12 @@ import (
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
 
-// Spool keeps a stream of bytes that is passing through the node. Where the stream has the records of a pack, it goes
-// into pack files, and a stage adopts those as they are. So a big commit is written once. The rest of the stream goes
-// to a scratch file without a name.
+// Spool keeps on disk a stream of bytes that is passing through the node. The parts of the stream that hold pack
+// records go into pack files, which a stage can adopt as they are. So a big commit is written only once. The other
+// parts go to a scratch file that has no name.
 //
-// What no stage has adopted, of all spools together, never takes more than half of the disk that the store can spare.
+// Bytes that no stage has adopted are called loose. The loose bytes of all spools together never take more than half of
+// the disk that the store can spare.
 type Spool struct {
 	store *Store
 	// loose counts the bytes that were appended and not adopted.
@@ -29,7 +30,7 @@ type Spool struct {
 	scratch, open *spoolFile
 	// stretches are in the order of the stream.
 	stretches []stretch
-	held      scratch
+	held      heldFiles
 	size      int64
 	closed    bool
 }
@@ -42,7 +43,7 @@ type spoolFile struct {
 	writtenBack atomic.Int64
 }
 
-// stretch says that the stream from start on is in a file from an offset on.
+// stretch is a piece of the stream: it begins at byte start, and lies in file from offset on.
 type stretch struct {
 	start, offset int64
 	file          *spoolFile
@@ -51,13 +52,14 @@ type stretch struct {
 // NewSpool returns an empty spool, which must be closed before the store.
 func (s *Store) NewSpool() *Spool { return &Spool{store: s} }
 
-// SpoolsAreCrowded reports that spools have taken half of what they may. The rest is for those that cannot wait.
+// SpoolsAreCrowded reports whether spools have taken half of the room that they may take. A stream that can wait should
+// then do so, and leave the rest to those that cannot.
 func (s *Store) SpoolsAreCrowded() bool {
 	spare, _ := s.space.spare()
 	return 3*s.space.spooled.Load() >= spare
 }
 
-// Append adds bytes to the stream, one call at a time. Records go to the pack that the last call used, if it used one.
+// Append adds bytes to the stream. Calls must not overlap. Consecutive calls with records share a pack.
 func (sp *Spool) Append(data []byte, hasRecords bool) error {
 	if spare, _ := sp.store.space.spare(); sp.store.space.spooled.Load()+2*int64(len(data)) > spare {
 		return fmt.Errorf("%w for data in transit", syscall.ENOSPC)
@@ -132,7 +134,7 @@ func (sp *Spool) Read(p []byte, at int64) error {
 	return err
 }
 
-// Close gives back all that no stage has adopted. It may be called more than once.
+// Close frees the files that no stage has adopted. It may be called more than once.
 func (sp *Spool) Close() {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
@@ -177,7 +179,8 @@ func (st *Stage) adopt(ctx context.Context, c chunk.Chunk, from *Spool, at int64
 	return true, st.spill.record(ctx, index.Entry{Addr: c.Addr, Location: place, Leaf: len(children) == 0})
 }
 
-// handOver returns the place of a record if its file is, or has now become, one of the spill's packs. Otherwise nil.
+// handOver gives the file that holds a record to a spill, and returns the record's place. It returns nil if the file is
+// the scratch file, or belongs to another spill.
 func (sp *Spool) handOver(to *spill, at int64, length int) (_ *spoolFile, offset int64) {
 	sp.mu.RLock()
 	defer sp.mu.RUnlock()
@@ -189,7 +192,7 @@ func (sp *Spool) handOver(to *spill, at int64, length int) (_ *spoolFile, offset
 	return file, offset
 }
 
-// own reports whether a spool's file is, or has now become, one of the spill's packs.
+// own makes a spool's file one of the spill's packs, unless another spill has it. It reports whether this spill does.
 func (sp *spill) own(file *spoolFile) bool {
 	if owner := file.owner.Load(); owner != nil {
 		return owner == sp

@@ -13,7 +13,11 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// Stage holds chunks that do not count as present: in memory while they are few, and then in packs of its own.
+// Stage gathers chunks that are not yet present in the store. They may come in any order, and need not be complete. The
+// stage keeps them in memory while they are few, and then in packs of its own. It is safe for concurrent use.
+//
+// No reader of the store and no pass sees a staged chunk. Only Admit makes chunks present, and only after it has
+// checked that everything under them is there.
 type Stage struct {
 	store *Store
 	size  atomic.Int64
@@ -25,6 +29,7 @@ type Stage struct {
 	inherited uint64
 	admitted  atomic.Bool
 
+	// mu guards the fields below. Puts to a spill share it. It may be held during I/O, but never with Store.mu.
 	mu     sync.RWMutex
 	small  map[chunk.Addr][]byte
 	spill  *spill
@@ -69,7 +74,7 @@ func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, ow
 	return err
 }
 
-// putSmall keeps c in memory if there is room, and otherwise sees to it that the stage has spilled.
+// putSmall keeps c in memory if there is room. Otherwise it moves the stage to disk, and leaves c to the caller.
 func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done bool, err error) {
 	const overhead = 64
 	st.mu.Lock()
@@ -94,8 +99,10 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 	return true, nil
 }
 
+// moveToDisk turns small into a spill. The caller holds mu.
 func (st *Stage) moveToDisk(ctx context.Context) error {
-	// Every put waits meanwhile. Only the compression is shared out, as writers that collide would each start a pack.
+	// Every put waits for this, so the chunks are compressed in parallel. They are written by one goroutine, because
+	// each further writer would start a pack of its own.
 	addrs, packed := slices.Collect(maps.Keys(st.small)), make([]chunk.Packed, len(st.small))
 	err := parallel.Each(len(addrs), func(i int) error {
 		packed[i] = chunk.Pack(st.small[addrs[i]])

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,11 +13,11 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// Only a pass can tell what is garbage, so the store estimates where one would find some. As a pass marks a run, it
-// credits each chunk to the oldest ref that reaches it. That is the ref's stake in the run. When the ref is deleted,
-// its stakes are presumed dead. A wrong estimate costs time or space, and never data.
+// Only a pass can tell what is garbage, so the store estimates where a pass would find some. As a pass marks a run, it
+// credits the bytes of each chunk to the oldest ref that reaches it. Those bytes are the ref's stake in the run. When
+// the ref is deleted, its stakes are presumed dead. A wrong estimate costs time or space, and never data.
 
-// holder is the hash of a ref and its incarnation, or one of the constants.
+// holder is the owner of a stake: the hash of a ref and its incarnation, or one of the constants below.
 type holder uint32
 
 const (
@@ -45,8 +44,8 @@ func (s stakes) total() (total int64) {
 	return total
 }
 
-// sample keeps the big stakes, and lets some small ones stand for all the others. The chance that one is chosen is in
-// proportion to its size, so the sum for any set of holders is right on average.
+// sample cuts the stakes down to about keptStakes holders. It keeps the big stakes, and lets a few small ones stand for
+// the rest. A small stake is chosen in proportion to its size, so the sum for any set of holders is right on average.
 func (s stakes) sample() stakes {
 	if len(s) <= keptStakes {
 		return s
@@ -82,7 +81,7 @@ func (c *catalog) stakesIn(runs ...*index.Run) stakes {
 	return sum
 }
 
-// presumeDead gives up to so many of each holder's bytes in the old runs to nobody, the newest first.
+// presumeDead moves each holder's losses from its stakes in the old runs to nobody, starting with the newest run.
 func (c *catalog) presumeDead(losses stakes) {
 	losses = maps.Clone(losses)
 	for _, run := range slices.Backward(c.Index[:c.Old]) {
@@ -102,8 +101,8 @@ type deadTail struct {
 	bytes, dead int64
 }
 
-// longestDeadTail goes back as far into the old runs as an eighth of all bytes from there on is presumed dead.
-// So the work of a pass is in proportion to what it frees, and not to the size of the store.
+// longestDeadTail returns the longest tail of the runs, within mostBytes, in which at least an eighth of the bytes are
+// presumed dead. So the work of a pass is in proportion to what it frees, and not to the size of the store.
 func (c *collector) longestDeadTail(saved *catalog, mostBytes int64) deadTail {
 	chosen := deadTail{first: saved.Old}
 	tail := deadTail{bytes: saved.stakesIn(saved.young()...).total()}
@@ -121,8 +120,8 @@ func (c *collector) longestDeadTail(saved *catalog, mostBytes int64) deadTail {
 	return chosen
 }
 
-// reckonLosses reads the changes that it has not seen yet, and presumes dead what they let go of. If the log holds its
-// targets, it stops at the floor.
+// reckonLosses reads the deletes and forced moves that it has not seen yet, and presumes dead what they dropped. In a
+// store that keeps history it stops at the floor, since the log still holds the targets of later entries.
 func (c *collector) reckonLosses(ctx context.Context, floor reflog.Position, pacer *pace.Pacer) error {
 	view := c.store.View()
 	defer view.Release()
@@ -166,9 +165,9 @@ func (c *collector) reckonLosses(ctx context.Context, floor reflog.Position, pac
 // maxCompared bounds the addresses that are looked at for one forced move.
 const maxCompared = 1 << 16
 
-// bytesDropped estimates the bytes in old runs that a change lets go of, which are at most the ref's stake. Most forced
-// moves drop a commit or two of a long line. So it walks down from both targets, a level at a time, and leaves out what
-// the other side has met. If they differ too much for that, it presumes the worst.
+// bytesDropped estimates how many bytes in old runs a change leaves unreachable, up to the ref's stake. Most forced
+// moves drop only a commit or two of a long history. So it walks down from the old and the new target, a level at a
+// time, and counts what only the old side meets. If the two differ too much for that, it returns the whole stake.
 func (v *View) bytesDropped(ctx context.Context, change reflog.Change, stake int64, pacer *pace.Pacer) (dropped int64) {
 	if change.New.IsZero() {
 		return stake
@@ -204,7 +203,8 @@ func (w *levelWalk) leaveOut(others map[chunk.Addr]bool) {
 	w.level = slices.DeleteFunc(w.level, func(addr chunk.Addr) bool { return others[addr] })
 }
 
-// descend goes to the next level, and returns false if that is too much. It passes over what it cannot read.
+// descend goes to the next level, and returns false once the walk has met too many chunks. It skips any chunk that it
+// cannot read.
 func (w *levelWalk) descend(ctx context.Context, v *View, pacer *pace.Pacer) bool {
 	parents := w.level
 	w.level = nil
@@ -228,16 +228,4 @@ func (w *levelWalk) descend(ctx context.Context, v *View, pacer *pace.Pacer) boo
 		}
 	}
 	return true
-}
-
-// heldRoot is a target with the holder to credit.
-type heldRoot struct {
-	target      chunk.Addr
-	holder      holder
-	incarnation reflog.Position
-}
-
-// sortOldestFirst makes what branches share the stake of the one that is likely to outlive the others.
-func sortOldestFirst(roots []heldRoot) {
-	slices.SortFunc(roots, func(a, b heldRoot) int { return cmp.Compare(a.incarnation, b.incarnation) })
 }

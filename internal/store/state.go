@@ -11,8 +11,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
 
-// state is all that the store shows at one moment. Once published it never changes: the next one is a copy, made under
-// Store.mu, that only appends to what they share.
+// state is everything that the store shows at one moment. Once published it never changes. The next state is a copy
+// that is made under Store.mu, and it only appends to the slices and maps that the two share.
 type state struct {
 	head     reflog.Head
 	refs     refs.Set
@@ -25,20 +25,20 @@ type state struct {
 	// sweep, if not nil, hides the chunks that a pass is removing.
 	sweep *index.Marks
 
-	// waiting are the steps after saved.Head, and weigh waitingBytes.
+	// waiting are the steps that no flush has made durable yet. waitingBytes is the sum of their weights.
 	waiting      []*step
 	waitingBytes int
 	// lastAdmitted is the last of them that came from a stage, or nil.
 	lastAdmitted *step
-	// recent ends at the head, and covers at least the waiting steps.
+	// recent has the latest records up to the head, including those of all waiting steps.
 	recent []Record
 
 	saved *catalog
-	// held is nil once the store is closed.
+	// held keeps the files of saved open. It is nil once the store is closed.
 	held *fileSet
 }
 
-// step is a checked change on its way to the disk. Its Chunks are set only in the log.
+// step is a change that has been checked, and waits for a flush. The flush fills in Chunks as it writes the log.
 type step struct {
 	segment.Step
 	fresh    []freshChunk
@@ -47,6 +47,7 @@ type step struct {
 	head reflog.Head
 }
 
+// freshChunk is a chunk that a step adds. leaf and mended become the flags of its index.Entry.
 type freshChunk struct {
 	chunk.Chunk
 	leaf, mended bool
@@ -76,7 +77,7 @@ func stateOf(saved *catalog, held *fileSet) *state {
 	}
 }
 
-// add changes a state that is not yet published, and has refs of its own if the step has an entry.
+// add applies a step to a state that is not yet published. If the step has an entry, the refs must have been forked.
 func (st *state) add(p *step) {
 	st.waiting, st.waitingBytes = append(st.waiting, p), st.waitingBytes+p.weight()
 	if p.admitted {
@@ -127,7 +128,7 @@ func (st *state) locate(addr chunk.Addr, trust index.Trust) (index.Entry, bool, 
 	return st.locateAmong(st.sweep, addr, trust)
 }
 
-// locateAmong is locate, passing over only what sweep hides.
+// locateAmong is locate with the given sweep in place of the state's. A nil sweep hides nothing.
 func (st *state) locateAmong(sweep *index.Marks, addr chunk.Addr, trust index.Trust) (index.Entry, bool, error) {
 	if entry, found := st.flushed.Get(addr); found {
 		return entry, true, nil
@@ -135,7 +136,7 @@ func (st *state) locateAmong(sweep *index.Marks, addr chunk.Addr, trust index.Tr
 	return index.Find(st.saved.Index, sweep, addr, trust)
 }
 
-// surelyHas is has for those who can afford to overlook a chunk.
+// surelyHas is a quicker has. It is never wrongly true, but a damaged index can make it wrongly false.
 func (st *state) surelyHas(addr chunk.Addr) bool {
 	_, found := st.unflushed.Get(addr)
 	if !found {

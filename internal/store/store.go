@@ -1,11 +1,15 @@
 // Package store is one node's data directory: chunks, refs and the log.
 //
-// Two invariants hold at every instant and through any crash: the refs are those of a whole prefix of the log,
-// and having a chunk means having everything under it. A follower may show a ref before it has its target; see gap.go.
+// Two invariants hold at every instant and through any crash. The refs are those of a whole prefix of the log. And
+// having a chunk means having everything under it. A follower may show a ref before it has its target; see gap.go.
 //
-// A change is a step, which is shown at once as a new immutable state. A flush later appends its chunks to a pack and
-// then the step to the log. A checkpoint writes what changed as runs of the index and the refs, and names all files in
-// a new manifest. A start reads the manifest and replays the log beyond it. No file is ever written twice.
+// A change is called a step. Readers see it at once, as a new immutable state (apply.go). A flush later appends its
+// chunks to a pack, and then the step to the log. Now and then a checkpoint writes what changed as runs, which are
+// sorted files of the index and of the refs, and names all files in a new manifest (flush.go). A start reads the
+// manifest and replays the log beyond it (open.go). No byte of a file is ever overwritten.
+//
+// Chunks too many for one step gather in a stage, and are admitted together (stage.go, admit.go). Garbage is removed by
+// a collection pass, which marks and sweeps while writers go on (collect.go, mark.go, sweep.go, barrier.go).
 package store
 
 import (
@@ -35,10 +39,10 @@ type Options struct {
 	Format  chunk.Format
 	// KeepHistory keeps each entry's bundle, and the chunks that the retained log reaches. Primaries and relays set it.
 	KeepHistory bool
-	// HistoryAsFound takes KeepHistory from the directory instead, for looking at one that may be another node's.
+	// HistoryAsFound takes KeepHistory from the directory, so that inspecting it does not change what it keeps.
 	HistoryAsFound bool
-	// SyncInterval is how long an applied entry may wait for the disk.
-	// Zero means until Sync is called or too much is waiting, and that the store does nothing in the background.
+	// SyncInterval is how long an applied entry may wait for the disk. With zero the store does nothing in the
+	// background, and entries wait until Sync is called or too many have gathered.
 	SyncInterval time.Duration
 	// Repair fetches a chunk that is damaged here. It may be nil.
 	Repair func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error)
@@ -54,22 +58,22 @@ var (
 	ErrClosed = errors.New("the store is closed")
 )
 
-// limits are the sizes at which the store changes its ways. Tests lower them.
+// limits are the sizes at which the store flushes, makes a checkpoint or starts a new file. Tests lower them.
 type limits struct {
-	// flushBytes of steps start a flush early, and waitingBytes make Apply wait for one.
+	// A flush starts early once flushBytes of steps are waiting. At waitingBytes, Apply waits for the flush.
 	flushBytes, waitingBytes int
 	// A checkpoint is due after so many chunks, changed refs or bytes of log. They bound memory and the replay at a
 	// start.
 	checkpointChunks, checkpointRefs int
 	checkpointBytes                  int64
 	packBytes, segmentBytes          int64
-	// A stage moves to disk beyond stageBytes, and its index in runs of stageEntries.
+	// A stage moves to disk when it outgrows stageBytes, and then writes its index in runs of stageEntries.
 	stageBytes, stageEntries int
-	// smallStore is a number of chunks that a pass reads in next to no time.
+	// smallStore is a number of chunks so low that a pass over all of them is always affordable.
 	smallStore uint64
 	// deltaBytes is the smallest chunk that is kept as a delta.
 	deltaBytes int
-	// deadBytes is the least garbage for which old runs are marked again.
+	// deadBytes is the least estimated garbage for which a pass takes old runs too.
 	deadBytes int64
 	// openFiles is how many files a start keeps open.
 	openFiles int
@@ -120,10 +124,10 @@ type Store struct {
 	damage atomic.Pointer[error]
 }
 
-// Head is the prefix that the store shows.
+// Head is the end of the prefix of the log that readers see.
 func (s *Store) Head() reflog.Head { return s.state.Load().head }
 
-// Durable is the prefix that would survive a power loss.
+// Durable is the end of the prefix that would survive a power loss.
 func (s *Store) Durable() reflog.Head { return s.state.Load().saved.Head }
 
 // Note returns the latest value of a note, or nil.
@@ -146,7 +150,7 @@ func (s *Store) Await(ctx context.Context, position reflog.Position) error {
 	return nil
 }
 
-// publish shows next. The caller holds mu.
+// publish makes next the state that readers see, and wakes those who wait for it. The caller holds mu.
 func (s *Store) publish(next *state) {
 	before := s.state.Swap(next)
 	if !before.hasGap() && next.hasGap() {
@@ -160,15 +164,15 @@ func (s *Store) publish(next *state) {
 	}
 }
 
-// Stats are cheap to take.
+// Stats are the store's size and health. Taking them reads no file.
 type Stats struct {
 	Refs, Chunks, Repairs uint64
 	DiskBytes             int64
-	// SpooledBytes are on their way through the node, and are not among DiskBytes.
+	// SpooledBytes are passing through the node in spools, and are not counted in DiskBytes.
 	SpooledBytes int64
 	// Failure is why the store cannot write now, such as a full disk; it keeps trying.
 	Failure error
-	// Damage is set for good once damage is found that cannot be repaired: Discard the directory and copy afresh.
+	// Damage is the first damage that could not be repaired. The cure is to Discard the directory and copy afresh.
 	Damage error
 }
 

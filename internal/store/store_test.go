@@ -74,9 +74,11 @@ func TestRefusedApplyChangesNothing(t *testing.T) {
 	record, changed := f.origin.set(t, branch("a"), commit.Root), f.Changed()
 	notes := map[string][]byte{"n": {1}}
 
-	requireMissing(t, f.Apply(ctx, Batch{Record: record, Chunks: commit.Chunks[1:], Notes: notes}), commit.Chunks[0].Addr)
+	incomplete := Batch{Record: record, Chunks: commit.Chunks[1:], Notes: notes}
+	requireMissing(t, f.Apply(ctx, incomplete), commit.Chunks[0].Addr)
 	requireMissing(t, f.Apply(ctx, Batch{Record: record}), commit.Root)
-	require.ErrorContains(t, f.Apply(ctx, Batch{Chunks: []chunk.Chunk{{Addr: chunk.Addr{1}, Data: []byte{9}}}}), "malformed")
+	malformed := Batch{Chunks: []chunk.Chunk{{Addr: chunk.Addr{1}, Data: []byte{9}}}}
+	require.ErrorContains(t, f.Apply(ctx, malformed), "malformed")
 	require.Equal(t, Stats{}, f.Stats())
 	require.Nil(t, f.Note("n"))
 
@@ -102,16 +104,20 @@ func TestBaseVouchesOnlyForWhatItHasAndIfPresent(t *testing.T) {
 	base := chunktest.New(nil, a.Addr, b.Addr)
 	require.NoError(t, f.Apply(t.Context(), Batch{Chunks: []chunk.Chunk{base, a, b}}))
 
-	edit, twin := chunktest.New(nil, a.Addr, absent.Addr, b.Addr), chunktest.New([]byte("twin"), a.Addr, absent.Addr, b.Addr)
-	requireMissing(t, f.Apply(t.Context(), Batch{Chunks: []chunk.Chunk{edit}, Edits: []chunk.Edit{{Base: base}}}), absent.Addr)
-	requireMissing(t, f.Apply(t.Context(), Batch{Chunks: []chunk.Chunk{edit, twin}, Edits: []chunk.Edit{{Base: twin}, {Base: edit}}}), absent.Addr)
+	edit := chunktest.New(nil, a.Addr, absent.Addr, b.Addr)
+	twin := chunktest.New([]byte("twin"), a.Addr, absent.Addr, b.Addr)
+	addsAChild := Batch{Chunks: []chunk.Chunk{edit}, Edits: []chunk.Edit{{Base: base}}}
+	requireMissing(t, f.Apply(t.Context(), addsAChild), absent.Addr)
+	circular := Batch{Chunks: []chunk.Chunk{edit, twin}, Edits: []chunk.Edit{{Base: twin}, {Base: edit}}}
+	requireMissing(t, f.Apply(t.Context(), circular), absent.Addr)
 }
 
 func TestRefsAndDatabases(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
 	root := f.push("keep", f.origin.Tree(smallTree))
 	set := func(database, name string, target chunk.Addr) {
-		require.NoError(t, f.Apply(t.Context(), Batch{Record: f.origin.set(t, reflog.Ref{Database: database, Name: name}, target)}))
+		record := f.origin.set(t, reflog.Ref{Database: database, Name: name}, target)
+		require.NoError(t, f.Apply(t.Context(), Batch{Record: record}))
 	}
 	for _, database := range []string{"a", "a!", "ab", "gone"} {
 		for i := range 120 {
@@ -191,7 +197,8 @@ func TestReplaceAndPrependRefuse(t *testing.T) {
 	events := gather(t, view.Events(1))
 	require.Len(t, events, 1)
 	require.True(t, events[0].Resync)
-	require.Equal(t, []reflog.Kind{reflog.Delete, reflog.Create}, []reflog.Kind{events[0].Changes[0].Kind, events[0].Changes[1].Kind})
+	require.Equal(t, reflog.Delete, events[0].Changes[0].Kind)
+	require.Equal(t, reflog.Create, events[0].Changes[1].Kind)
 	for _, err := range view.Events(2) {
 		require.Equal(t, &reflog.PrunedError{After: 2, Oldest: 4}, err)
 	}
@@ -233,7 +240,8 @@ func TestFullDiskBlocksApplyAndRecoversByItself(t *testing.T) {
 	f.requireSound()
 
 	full.Store(false)
-	require.Eventually(t, func() bool { return f.Durable() == f.Head() && f.Stats().Failure == nil }, patience, time.Millisecond)
+	hasRecovered := func() bool { return f.Durable() == f.Head() && f.Stats().Failure == nil }
+	require.Eventually(t, hasRecovered, patience, time.Millisecond)
 	f.push("a", f.origin.Tree(smallTree))
 	f.reopen()
 	f.requireSound()

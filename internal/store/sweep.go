@@ -20,7 +20,7 @@ func (p *pass) sweep(ctx context.Context) error {
 	}
 	out := &survivors{repacker: p.store.newRepacker(p.runs, p.pacer), pass: p, usage: usage, shrunk: shrinking{pass: p}}
 	defer out.made.release()
-	// This takes several times as long as the marking, so only a pass that may keep a processor busy does it.
+	// Choosing deltas takes several times as long as marking, so only a full pass in a hurry does it.
 	if p.result.Full && p.pacer == nil {
 		if err := out.shrunk.choose(ctx); err != nil {
 			return err
@@ -56,8 +56,8 @@ func (p *pass) sweep(ctx context.Context) error {
 	return err
 }
 
-// promotable counts the young runs whose survivors become old: those in which nothing is held by the log alone for
-// having been stored recently.
+// promotable counts the young runs that become old in this pass. A run stays young while it is above the floor, because
+// the log may still be keeping chunks in it that no ref needs.
 func (p *pass) promotable() (count int) {
 	for _, run := range p.view.state.saved.young() {
 		if p.store.opts.KeepHistory && run.Until > p.result.Floor {
@@ -96,20 +96,22 @@ func (p *pass) measure() ([]map[uint32]packUsage, error) {
 	return usage, nil
 }
 
-// survivors writes the new runs. Each gets new packs of its own, so that a later pass can start at any run.
+// survivors writes the runs that replace those of a pass. Each new run gets packs of its own, so that a later pass can
+// start at any run and still see all that lives in its packs.
 type survivors struct {
 	*repacker
 	pass   *pass
 	usage  []map[uint32]packUsage
 	shrunk shrinking
-	// The live records of the packs in moving are copied one by one. joinable has, for each run, packs that only it
-	// names.
+	// moving has the packs whose live records are copied out one by one. joinable has, for each run, the packs that no
+	// other run uses.
 	moving   map[uint32]bool
 	joinable [][]packFile
 }
 
-// choosePacks looks at the sealed packs of which the runs name every live chunk. If the disk has no room to rewrite all
-// the wasteful ones, those with the least to copy go first.
+// choosePacks decides which packs are rewritten or joined. It considers only sealed packs whose live chunks are all in
+// the runs of the pass. If the disk has no room to rewrite all the wasteful ones, those with the least to copy go
+// first.
 func (sv *survivors) choosePacks() {
 	saved := sv.pass.view.state.saved
 	totals, users := map[uint32]packUsage{}, map[uint32][]int{}
@@ -141,7 +143,7 @@ func (sv *survivors) choosePacks() {
 	}
 }
 
-// rewrite returns what replaces a run: itself, a new one or nothing.
+// rewrite returns what replaces run i: the run itself if nothing in it changes, a new run, or none.
 func (sv *survivors) rewrite(ctx context.Context, i int) ([]*index.Run, error) {
 	run, joinedBefore := sv.pass.runs[i], len(sv.joined)
 	if err := sv.join(ctx, sv.joinable[i]); err != nil {
@@ -176,7 +178,8 @@ func (sv *survivors) entries(ctx context.Context, run *index.Run) iter.Seq2[inde
 	}
 }
 
-// move copies a record as it is, unless it is damaged or loses its base and so is stored whole, or it is to shrink.
+// move copies a record to a new pack. It stores the chunk whole if the record is damaged or its base is being removed,
+// and as a delta if the pass has chosen a base for it.
 func (sv *survivors) move(ctx context.Context, entry index.Entry) (pack.Location, error) {
 	view := sv.pass.view
 	record, err := view.readEntry(entry, sv.pass.data[:])

@@ -38,8 +38,8 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	repairs := s.repairer.count.Load()
 	view := s.View()
 	defer view.Release()
-	v := &verifier{view: view, progress: progress,
-		result: Verified{Position: view.Head().Position, Partial: !view.HasAll(), Problems: []string{}}}
+	v := &verifier{view: view, progress: progress, lost: map[chunk.Addr]error{}}
+	v.result = Verified{Position: view.Head().Position, Partial: !view.HasAll(), Problems: []string{}}
 	if view.released.Load() {
 		return v.result, ErrClosed
 	}
@@ -203,21 +203,19 @@ func (v *verifier) checkBatch(ctx context.Context, batch []chunk.Addr) {
 	}
 }
 
-// noteLost puts off the judging of a chunk that cannot be repaired, and reports whether it did.
+// noteLost sets a chunk that no other node has aside for checkLost, and reports whether it did.
 func (v *verifier) noteLost(addr chunk.Addr, err error) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if !errors.Is(err, ErrNoCopy) || len(v.lost) == manyAddrs {
 		return false
 	}
-	if v.lost == nil {
-		v.lost = map[chunk.Addr]error{}
-	}
 	v.lost[addr] = err
 	return true
 }
 
-// checkLost reports the lost chunks that survive a full pass. The others were garbage, which is why nobody had them.
+// checkLost runs a full pass, and reports the lost chunks that survive it. The others were garbage, which is why no
+// other node had them.
 func (v *verifier) checkLost(ctx context.Context) {
 	if len(v.lost) == 0 {
 		return

@@ -10,7 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// View implements repo.View; its Unproven is false. It keeps the files that it reads, whatever is collected meanwhile.
+// View is the store at one moment, and implements repo.View. It keeps its files, whatever is collected meanwhile.
 type View struct {
 	store    *Store
 	state    *state
@@ -19,7 +19,7 @@ type View struct {
 
 var _ repo.View = (*View)(nil)
 
-// View opens the present state. It costs no I/O and next to no time. On a closed store its reads fail with ErrClosed.
+// View opens the present state, without I/O or a lock. On a closed store the view's reads fail with ErrClosed.
 func (s *Store) View() *View {
 	for {
 		v := &View{store: s, state: s.state.Load()}
@@ -78,7 +78,8 @@ func (v *View) Databases() ([]string, error) {
 	return slices.DeleteFunc(names, isCluster), v.store.noteDamage(err)
 }
 
-// whileOpen passes on a sequence that reads the view's refs, log or index. It ends at the first error.
+// whileOpen wraps a sequence that reads the view's refs, log or index. It holds the view's files while the sequence
+// runs, notes any damage, and ends at the first error.
 func whileOpen[T any](v *View, sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		if v.released.Load() || !v.state.held.join() {
@@ -95,8 +96,8 @@ func whileOpen[T any](v *View, sequence iter.Seq2[T, error]) iter.Seq2[T, error]
 	}
 }
 
-// Landmarks lists the commits that are present, of those that the refs point at or have left since the store was whole.
-// They tell another node what this one has.
+// Landmarks lists commits that the store has: the targets of the refs, and the targets that they have left since the
+// store was last whole. From these another node can tell what this one does not need.
 func (v *View) Landmarks() (present []chunk.Addr, _ error) {
 	now := v.state
 	add := func(target chunk.Addr) {
@@ -125,7 +126,7 @@ func (v *View) Landmarks() (present []chunk.Addr, _ error) {
 	return present, nil
 }
 
-// LeasedView opens a view, and keeps what its refs reach present for later views too.
+// LeasedView opens a view, with a lease that keeps what its refs reach present in later views too.
 func (s *Store) LeasedView() (*View, *Lease, error) {
 	defer s.barrier.holdOffSweeps()()
 	view := s.View()

@@ -7,12 +7,15 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// checkWhole returns those of chunks that are new, if all their children and all roots would be present with them.
-// The caller holds mu. Look-ups are gathered in two rounds, as each costs a cache miss or two and those can overlap.
+// checkWhole returns those of chunks that are new. It fails if a root, or a child of a new chunk, would still be absent
+// once they are stored. The caller holds mu.
+//
+// It looks addresses up in two batches, first the chunks and then their children. Each look-up costs a cache miss or
+// two, and in a batch those overlap.
 func (s *Store) checkWhole(
 	now *state, chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk.Addr,
 ) ([]freshChunk, error) {
-	// unstored has the chunks and bases that the store lacks, and says whether each has been taken as fresh.
+	// unstored has the chunks and bases that the store lacks. The value is true once the chunk is in fresh.
 	unstored := make(map[chunk.Addr]bool, len(chunks))
 	addrs := s.addrs[:0]
 	for i, c := range chunks {
@@ -67,7 +70,7 @@ func (s *Store) checkWhole(
 	return fresh, s.checkPresent(now, needed)
 }
 
-// unfound is state.unfound for a writer that builds on what is found.
+// unfound is state.unfound for a writer that will build on the chunks that are found, so it shades them first.
 func (s *Store) unfound(now *state, addrs []chunk.Addr) ([]chunk.Addr, error) {
 	s.barrier.shade(addrs...)
 	addrs, err := now.unfound(addrs)
@@ -91,7 +94,7 @@ func (s *Store) checkPresent(now *state, addrs []chunk.Addr) error {
 	return missing.err()
 }
 
-// appendChildren refuses a chunk that the store could not keep whole.
+// appendChildren appends the children of c to dst. It refuses a chunk that is too big or malformed.
 func (s *Store) appendChildren(dst []chunk.Addr, c chunk.Chunk) ([]chunk.Addr, error) {
 	if len(c.Data) > chunk.MaxSize {
 		return nil, fmt.Errorf("chunk %s has %d bytes; the limit is %d", c.Addr, len(c.Data), chunk.MaxSize)
@@ -109,7 +112,7 @@ type absentees struct {
 	seen  map[chunk.Addr]bool
 }
 
-// maxAbsentees is so many that a resumed crawl finds all its loose ends in a walk or two.
+// maxAbsentees is high enough for a resumed crawl to learn of all its missing chunks in one or two walks.
 const maxAbsentees = 1 << 18
 
 func (a *absentees) add(addr chunk.Addr) {

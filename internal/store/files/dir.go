@@ -132,8 +132,8 @@ func (d *Dir) ReadAll(name string) ([]byte, error) {
 	return content, errors.Join(err, handle.Close())
 }
 
-// Swap gives a small file new content in one step, which is durable only after all names made before it.
-// If it fails after it has swapped, either content may be the one that survives a crash.
+// Swap replaces the content of a small file in one step. It first syncs the directory, so that every file which the new
+// content names is durable before it. If it fails with swapped set, a crash may leave either content.
 func (d *Dir) Swap(name string, content []byte) (swapped bool, err error) {
 	err = d.whileOpen(func() error {
 		draft := d.join(name + ".new")

@@ -79,7 +79,7 @@ func (d *Dir) Open(f *File) error {
 	return nil
 }
 
-// OpenOnDemand is Open for a file that takes a descriptor only during each ReadAt or Fill, and has no other use.
+// OpenOnDemand is Open for a file that should take a descriptor only during a read. Only ReadAt and Fill work on it.
 func (d *Dir) OpenOnDemand(f *File) error {
 	if err := d.Open(f); err != nil {
 		return err
@@ -130,7 +130,7 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 	return handle.ReadAt(p, offset)
 }
 
-// Fill reads bytes that must exist.
+// Fill reads len(p) bytes at offset. A file that ends before them is damaged.
 func (f *File) Fill(p []byte, offset int64) error {
 	if f.handle != nil && f.handle.Fd() != disk.NoDescriptor && rawio.ReadCached(f.handle.Fd(), p, offset) {
 		return nil

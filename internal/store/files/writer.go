@@ -9,7 +9,8 @@ const HeaderSize = 32
 
 const (
 	bufferSize = 256 << 10
-	// WritebackStep feeds a big file to the disk bit by bit, so that others' syncs do not queue behind all of it.
+	// WritebackStep is how much of a big file is handed to the disk at a time, so that other syncs do not wait for all
+	// of it.
 	WritebackStep = 256 << 10
 )
 

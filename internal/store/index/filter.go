@@ -7,7 +7,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// maxFilter is 8 MiB of words. A filter of over four million addresses passes ever more of the others.
+// maxFilter bounds a filter at 8 MiB. Beyond four million addresses, it lets through more and more that were never
+// added.
 const maxFilter = 1 << 20
 
 // Filter is a Bloom filter with two bits of one word for each address. It passes about 2% of those that were not added.

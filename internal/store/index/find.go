@@ -20,8 +20,8 @@ const (
 	Checked Trust = true
 )
 
-// Find returns the entry of addr from the newest run that has it. It passes over those that sweep, if not nil, leaves
-// unmarked.
+// Find returns the entry of addr from the newest run that has it. If sweep is not nil, entries that it leaves unmarked
+// count as absent.
 func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry, found bool, err error) {
 	err = files.CatchFaults(func() error {
 		for _, run := range slices.Backward(runs) {
@@ -41,7 +41,7 @@ func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry,
 
 // Unfound is a Quick Find of many addresses. It cuts addrs down, in place, to those that it does not find.
 func Unfound(runs []*Run, sweep *Marks, addrs []chunk.Addr) ([]chunk.Addr, error) {
-	// So many look-ups at a time stay in the cache after their prefetch.
+	// stride is how many look-ups are prefetched together. Their memory must still be in the cache when they run.
 	const stride = 128
 	err := files.CatchFaults(func() error {
 		// The oldest runs are the biggest, and leave the least to look for in the others.
@@ -63,15 +63,16 @@ func Unfound(runs []*Run, sweep *Marks, addrs []chunk.Addr) ([]chunk.Addr, error
 	return addrs, err
 }
 
-// diskRead is less than a page takes to come from a disk, and more than a step of loads takes from memory.
+// diskRead tells a read from the disk from reads from memory: a page takes longer than this, and a step of prefetch
+// less.
 const diskRead = 50 * time.Microsecond
 
 // prefetch touches the memory that look-ups of addrs will read. No load here waits for another, so the misses overlap.
 func (r *Run) prefetch(addrs []chunk.Addr) {
 	content := r.File.Mapped()
 	var touched byte
-	// A page fault overlaps with nothing. So the loads go in growing steps, and if one step has been to the disk,
-	// all the pages that are left are asked for at once.
+	// Page faults do not overlap, however. So the loads go in growing steps, and once a step has had to wait for the
+	// disk, all remaining pages are requested together.
 	for done, step := 0, 2; done < len(addrs); step *= 4 {
 		began := time.Now()
 		for end := min(done+step, len(addrs)); done < end; done++ {
@@ -85,7 +86,7 @@ func (r *Run) prefetch(addrs []chunk.Addr) {
 	}
 	for i := range addrs {
 		bucket := content[offsetOf(homeOf(&addrs[i], r.Homes)):]
-		// With no such tag this is the header again.
+		// If no tag matches, slot is -1 and this touches the header again, which is harmless.
 		slot := bytes.IndexByte(bucket[tagsAt:tagsAt+bucketSlots], addrs[i][chunk.AddrSize-1])
 		touched += bucket[entriesAt+slot*EntrySize]
 	}

@@ -13,7 +13,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
-// BenchmarkUnfound looks up as many chunks as a large change names, in the index of 2 GB. "cold" needs a real disk under TMPDIR.
+// BenchmarkUnfound looks up as many chunks as a large change names, in the index of 2 GB. "cold" needs a real disk
+// under TMPDIR.
 func BenchmarkUnfound(b *testing.B) {
 	const stored, asked = 1 << 20, 128
 	dir, err := files.Lock(disk.System, b.TempDir())

@@ -30,7 +30,8 @@ func TestRunsAgreeWithAMap(t *testing.T) {
 		require.NoError(t, err)
 		want := map[chunk.Addr]Entry{}
 		var runs []*Run
-		for _, numbers := range rapid.SliceOfN(rapid.SliceOfN(rapid.IntRange(0, universe), 0, 200), 1, 4).Draw(t, "runs") {
+		oneRun := rapid.SliceOfN(rapid.IntRange(0, universe), 0, 200)
+		for _, numbers := range rapid.SliceOfN(oneRun, 1, 4).Draw(t, "runs") {
 			var entries []Entry
 			for i, n := range numbers {
 				at := pack.Location{Pack: uint32(len(runs)), Offset: uint32(i), Length: lengthMask - uint32(n)}
@@ -52,7 +53,8 @@ func TestRunsAgreeWithAMap(t *testing.T) {
 		}
 		var asked, absent []chunk.Addr
 		for n := range universe {
-			if asked = append(asked, crowdedAddr(n)); want[crowdedAddr(n)] == (Entry{}) {
+			asked = append(asked, crowdedAddr(n))
+			if want[crowdedAddr(n)] == (Entry{}) {
 				absent = append(absent, crowdedAddr(n))
 			}
 			for trust, searched := range map[Trust][]*Run{Quick: runs, Checked: {merged}} {

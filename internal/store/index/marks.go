@@ -13,11 +13,11 @@ import (
 type Marks struct {
 	runs []*Run
 	bits []bitmap
-	// pushed has addresses that Walk was given lately.
+	// pushed remembers addresses that Walk was given lately, so that it can skip their repeats.
 	pushed *chunk.RepeatFilter
 }
 
-// NewMarks marks nothing.
+// NewMarks returns marks for runs, with no entry marked.
 func NewMarks(runs []*Run) *Marks {
 	m := &Marks{runs: runs, pushed: chunk.NewRepeatFilter(Count(runs...))}
 	for _, run := range runs {
@@ -64,8 +64,8 @@ func (m *Marks) MarkInRun(addr chunk.Addr) (entry Entry, which int, outcome Outc
 	return entry, which, outcome, err
 }
 
-// Walk visits the addresses on a stack, depth first, and skips most that it was given before, in this call or another.
-// visit pushes the children that it wants visited, and is expected to call Mark.
+// Walk visits the addresses on a stack, depth first. It skips most addresses that it has been given before, in this
+// call or another. visit should call Mark, and push the children that it wants visited.
 func (m *Marks) Walk(
 	ctx context.Context, stack []chunk.Addr, visit func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error),
 ) (err error) {
@@ -97,7 +97,7 @@ func (m *Marks) dropRepeats(addrs []chunk.Addr) []chunk.Addr {
 	return addrs
 }
 
-// Omits reports whether the runs may have a chunk that is unmarked.
+// Omits reports whether the runs have the chunk and it is unmarked. It is also true if the look-up fails.
 func (m *Marks) Omits(addr chunk.Addr) (omitted bool) {
 	err := files.CatchFaults(func() error {
 		for _, run := range m.runs {

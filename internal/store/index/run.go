@@ -13,13 +13,13 @@ import (
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
-// A run is a hash table that is also sorted: an entry's home bucket is its address scaled to the number of homes,
-// and it lies there or in the first later bucket with room. So a look-up reads one page, and a merge streams.
+// A run is a hash table that is also sorted. An entry's home bucket is its address scaled to the number of homes. The
+// entry lies there, or in the first later bucket with room. So a look-up reads one page, and a merge reads in order.
 //
 //	bucket: checksum(4) count(1) spills(1) tag(1)x15 unused(7) checksum-of-count-to-tags(4) entry(32)x15
 //
-// A tag is the last byte of an address, which lets most misses stop at one cache line. Each group of 512 buckets is
-// followed by 8 of parity, the XOR of every eighth bucket, from which any damaged 4 kB is worked out again.
+// A tag is the last byte of an address, so most look-ups of an absent chunk read only one cache line. Each group of 512
+// buckets is followed by 8 buckets of parity, each the XOR of every eighth bucket. They can restore any damaged 4 kB.
 const (
 	bucketSize  = 512
 	bucketSlots = 15
@@ -91,7 +91,7 @@ func isWhole(n uint64, bucket []byte) bool {
 	return binary.LittleEndian.Uint32(bucket) == files.Checksum(uint32(n), bucket[countAt:])
 }
 
-// check returns bucket n as it was written.
+// check returns bucket n as it was written. If the bucket fails its checksum, check restores it from parity.
 func (r *Run) check(n uint64, bucket []byte) ([]byte, error) {
 	if isWhole(n, bucket) {
 		return bucket, nil

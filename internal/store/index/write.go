@@ -38,8 +38,8 @@ func WriteUnsorted(ctx context.Context, dir *files.Dir, entries []Entry) (*Run, 
 	})
 }
 
-// sortEntries returns a stably sorted copy. Addresses are spread evenly, so dealing them into piles does nearly all the
-// work.
+// sortEntries returns a stably sorted copy, by a bucket sort. Addresses are spread evenly, so each pile gets only a few
+// entries.
 func sortEntries(entries []Entry) []Entry {
 	piles := uint64(len(entries))
 	next := make([]uint32, piles+1)

@@ -14,16 +14,16 @@ var seed = maphash.MakeSeed()
 
 func hashOf(key []byte) uint64 { return maphash.Bytes(seed, key) }
 
-// directory is an open-addressed table, in memory, of the blocks that a run's keys are in. It takes 6 bytes for each,
-// and saves a binary search of which every step would miss the CPU's caches.
+// directory is a hash table in memory that says which block of a run has a key. It takes 6 bytes for each key, and
+// saves a binary search in which every step would miss the CPU's caches.
 //
 //	slot: 1 + block (24 bits) | the low 8 bits of the key's hash
 type directory []uint32
 
 const maxDirectoryBlocks = 1<<24 - 1
 
-// ReadDirectory makes look-ups quick. It reads the whole run, so call it before sharing that, and not while a change
-// waits.
+// ReadDirectory builds the run's directory. It reads the whole run, so do not call it while a change is waiting. It
+// must be called before other goroutines see the run.
 func (r *Run) ReadDirectory() {
 	if r.Blocks > maxDirectoryBlocks || r.Count > uint64(r.Size) {
 		return

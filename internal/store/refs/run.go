@@ -124,9 +124,9 @@ func (r *Run) block(n int) ([]byte, error) {
 	return nil, r.File.Damaged("block %d fails its checksum", n)
 }
 
-// seek returns the block in which key belongs. The search reads unverified bytes, but its answer rests only on the
-// first keys of that block and the next: a caller that verifies the blocks it reads, up to a greater key, is never
-// misled.
+// seek returns the block in which key belongs. The search reads bytes that are not verified. But its answer depends
+// only on the first keys of that block and the next, so a caller that verifies each block until it meets a greater key
+// will notice any damage.
 func (r *Run) seek(key []byte) int {
 	return sort.Search(r.Blocks-1, func(n int) bool {
 		return bytes.Compare(codec.NewReader(r.uncheckedBlock(n+1)).Bytes(), key) > 0
@@ -151,7 +151,8 @@ func (r *Run) find(key []byte, hash uint64) (state reflog.State, found bool, err
 	return state, false, nil
 }
 
-// findIn returns the first record of block n that is not less than key, and how it compares: -1 if there is none.
+// findIn returns the first record of block n that is not less than key. order is 0 if that is the key, 1 if it is
+// greater, and -1 if there is no such record.
 func (r *Run) findIn(n int, key []byte) (_ reflog.State, order int, err error) {
 	block, err := r.block(n)
 	for records := codec.NewReader(block); records.More(); {

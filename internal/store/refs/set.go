@@ -20,7 +20,7 @@ type Set struct {
 	runs []*Run
 	// recent has what changed since the last run. A deleted ref has the zero State.
 	recent *btree.BTreeG[reflog.LiveRef]
-	// touched has the keys of recent, and those of its forks.
+	// touched is a filter of the keys in recent. Forks share it, so it has their keys too.
 	touched *filter
 }
 

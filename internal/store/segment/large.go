@@ -17,7 +17,7 @@ type largeEntries struct {
 	byOffset map[int64]weak.Pointer[largeEntry]
 }
 
-// largeEntry lives while anybody points at its entry.
+// largeEntry is one shared copy. The garbage collector keeps it for as long as anybody points at its entry field.
 type largeEntry struct {
 	entry  reflog.Entry
 	bundle []byte

@@ -24,14 +24,14 @@ type Segment struct {
 	Signs *Signs `json:"-"`
 }
 
-// Signs are the places in a file where a read can start. Reads put them up as they pass.
+// Signs are the offsets in a file at which a read can start. Reads add them as they go, so that later reads skip ahead.
 type Signs struct {
 	mu    sync.Mutex
 	posts []sign
 	large largeEntries
 }
 
-// sign says that all which follows a position lies beyond an offset.
+// sign says that every item after position lies at or beyond offset.
 type sign struct {
 	position reflog.Position
 	offset   int64
@@ -136,7 +136,8 @@ func (f frame) item() (Item, error) {
 	return Item{Entry: step.Entry, Bundle: step.Bundle}, err
 }
 
-// Replay returns the whole steps that the file has beyond Size. A torn end is no error; damage before a later flush is.
+// Replay returns the whole steps that the file has beyond Size. A bad frame in the last flush is what a crash leaves,
+// and ends the replay. A bad frame before a later flush is damage, and an error.
 func (s Segment) Replay() ([]Step, error) {
 	end, err := s.File.Size()
 	if err != nil {
@@ -191,7 +192,8 @@ func newScanner(file *files.File, offset, end int64) *scanner {
 	return &scanner{file: file, in: in, offset: offset, end: end}
 }
 
-// largeStepAfter goes by the next frame's header, which is not verified yet.
+// largeStepAfter reports whether the next frame is a large step beyond position. It trusts a header that is not
+// verified yet.
 func (s *scanner) largeStepAfter(position reflog.Position) (length int64, large bool) {
 	header, err := s.in.Peek(bodyAt)
 	if err != nil {
