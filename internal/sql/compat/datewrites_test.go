@@ -40,6 +40,14 @@ func TestDatesAndDocumentsAreWritten(t *testing.T) {
 			},
 			Query: "SELECT n FROM t WHERE n = 1234567890123456789", Want: "1234567890123456789",
 		},
+		{ // Dolt would round the number, and so compute another key for a virtual column.
+			Setup: []string{"ALTER TABLE t ADD n BIGINT AS (j->'$.n'), ADD KEY (n)"},
+			Query: "UPDATE t SET j = '" + large + "'", Want: "error: Dolt would compute another", Refused: true,
+		},
+		{
+			Setup: []string{"ALTER TABLE t ADD n BIGINT AS (j->'$.n')", "UPDATE t SET j = '" + large + "'"},
+			Query: "SELECT n FROM t WHERE n = 1234567890123456789", Want: "1234567890123456789",
+		},
 		{Query: "INSERT INTO t (id, d) VALUES (2, ?)", Args: []any{"2025-06-31"}, Want: "error: 1292"},
 		{Query: "INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE d = '2023-02-29'", Want: "error: 1292"},
 		{

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 func init() {
@@ -61,8 +62,9 @@ func makeExact(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentit
 // CompareExactly changes a schema so that its texts compare by code point.
 func CompareExactly(schema sql.Schema) {
 	for _, column := range schema {
-		if text, ok := column.Type.(types.StringType); ok && weighsAlike(text) {
-			column.Type = types.MustCreateString(text.Type(), text.Length(), text.CharacterSet().BinaryCollation())
+		if text, ok := coerce.EngineText(column.Type); ok && weighsAlike(text) {
+			exact := types.MustCreateString(text.Type(), text.Length(), text.CharacterSet().BinaryCollation())
+			column.Type = coerce.CountingCharacters(exact)
 		}
 	}
 }

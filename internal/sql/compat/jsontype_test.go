@@ -12,3 +12,14 @@ func TestJSONTypeOfALostType(t *testing.T) {
 		{Query: "SELECT JSON_TYPE(JSON_ARRAY(1))", Want: "ARRAY"},
 	}...)
 }
+
+// Dolt stores a document as JSON text, which has no dates and one kind of number with a point. So a stored document
+// is what MySQL makes of that text, and every function must agree about it.
+func TestAStoredDocumentIsItsText(t *testing.T) {
+	const ask = "SELECT j, JSON_TYPE(j->'$[0]'), JSON_TYPE(j->'$[1]'), j->'$[0]' = '2024-03-01', j->'$[1]' = 2.5 FROM t"
+	const want = `["2024-03-01", 2.5],STRING,DOUBLE,1,1`
+	compattest.Run(t, []string{"CREATE TABLE t (j JSON)"}, []compattest.Case{
+		{Setup: []string{`INSERT INTO t VALUES ('["2024-03-01", 2.5]')`}, Query: ask, Want: want},
+		{Setup: []string{"INSERT INTO t VALUES (JSON_ARRAY(DATE '2024-03-01', 2.5))"}, Query: ask, Want: want, Refused: true},
+	}...)
+}

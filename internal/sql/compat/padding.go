@@ -34,7 +34,7 @@ type paddedType struct{ types.StringType }
 
 // comparing returns a type whose Compare is MySQL's.
 func comparing(typ sql.Type) sql.Type {
-	if text, ok := typ.(types.StringType); ok && Pads(typ) {
+	if text, ok := coerce.EngineText(typ); ok && Pads(typ) {
 		return paddedType{text}
 	}
 	return typ

@@ -142,7 +142,7 @@ func parseCodec(column *serial.Column) (Codec, error) {
 	if usual, ok := encodingFor(typ); !ok || modern(usual) != modern(stored) {
 		return Codec{}, fmt.Errorf("%w: type %s in encoding %d", serial.ErrUnsupported, typ, stored)
 	}
-	return Codec{Type: typ, Encoding: stored}, nil
+	return Codec{Type: coerce.CountingCharacters(typ), Encoding: stored}, nil
 }
 
 // parseType undoes typeString.
