@@ -253,7 +253,7 @@ A run that fails now has its disks verified too.
 
 ## SQL
 
-The first is judged in the next section. The others have not yet been judged by a second reader.
+The first is judged in the next section, and the others under this table.
 
 | Test | Why it changed | Now |
 |---|---|---|
@@ -261,6 +261,16 @@ The first is judged in the next section. The others have not yet been judged by 
 | The engine's suite | Warnings are no longer compared. A few queries use what is now refused | It ignores warnings, and `skips_test.go` has the queries |
 | An index on a function of a `TIMESTAMP`, in `datewrites_test.go` | Dolt computes other keys for it, so its writes are refused | Its column is `STORED` |
 | An overflow, in `pieces_test.go` | It matched MySQL's wording of the error | It matches the number, 1690 |
+
+These verdicts are model-labelled. The changes to the suite were undone and the suite was run again.
+
+| Change | Verdict |
+|---|---|
+| The suite ignores warnings | **Weaker than it had to be.** Only their words differed. Their numbers and counts are compared again, and pass |
+| It skips `SHOW EXTENDED COLUMNS` | **Lost checks in eight scripts**, among them that `DROP INDEX` removes its hidden column. They are back, and expect MySQL's `VIRTUAL GENERATED` |
+| Its other three skips | Sound. MySQL 9.6 shows a `DATE`'s default without a time, and no collation in `Type`. A window beside an aggregate is an error there and here, with another number |
+| The index in `datewrites_test.go` | **Weaker, and wrongly described.** It is on a 19-digit member of a document, not on a `TIMESTAMP`. With `STORED`, nothing there read such a number through a virtual column. One new case does, and another demands the refusal when it is indexed |
+| The overflow | As strict. The same errors are passed over, 120 conditions must still be compared, and an error on the fast side alone fails |
 
 ## Tables beside Dolt, and ranges of commits
 

@@ -24,10 +24,23 @@ Dolt has one type of time, with microseconds. A plain `TIME` is now stored in th
 reads as its `TIME(6)`, and we round what is written to it. Columns that exist are named `time(6)`, and keep their fractions.
 `TIME(1)` to `TIME(5)` stay refused.
 
-## What could not be mended
+## A stored document is its text
 
-`JSON_TYPE` of a stored date or decimal differs from MySQL's, because Dolt stores a document as text. Nothing in the stored value says
-that `"2024-03-01"` was a date, so there is neither a right answer to give nor a case to refuse.
+`JSON_TYPE` of a stored date or decimal differs from MySQL's, because Dolt's format stores a document as JSON text. Nothing in the stored
+value says that `"2024-03-01"` was a date. We could refuse the write, but `JSON_OBJECT('day', d)` is common and loses no digit. So this
+is the third thing that is Dolt's by its format. What is stored is the text, and `TestAStoredDocumentIsItsText` shows that the printed
+value, its type and its comparisons are then what MySQL gives for that text.
+
+## Characters and bytes
+
+The engine holds all text in UTF-8, but measures a `latin1` text by its bytes, so `'éèàç'` did not fit a `VARCHAR(4)`. Its table of
+character sets is private. A wider type underneath would have shown in every catalogue. So such a column has a thin type of our own, which
+counts characters when the engine's count fails. The risk was the engine's code that looks for its own concrete type, so the test has
+groups, joins, unions and `ALTER`s under a collation that ignores case, and MySQL 9.6 agrees with all of it. Dolt has the engine's count,
+so by its source a clone will give error 1406 for some statements on such a value. That was not run.
+
+The test found a worse fault beside it. Under `IGNORE` the engine cut a long text of any character set after as many *bytes* as the
+column has characters, so `'ñøüßé'` became `'ñø'` in a `VARCHAR(4)`. We now cut it first.
 
 ## Why the code did not shrink by a fifth
 

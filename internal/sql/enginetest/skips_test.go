@@ -73,7 +73,6 @@ var skipped = map[string][]string{
 	"it expects error 1140 for a window beside an aggregate":         {"LAST_VALUE(val) OVER w FROM t WINDOW", "select * from (with recursive a as (select 1 as c1, 1 as c2 union"},
 	"it expects a DATE's default to have a time":                     {"SELECT column_name, column_default, is_nullable, data_type, column_type, ch"},
 	"it expects a collation in the Type of SHOW COLUMNS":             {"DESCRIBE enumtest1"},
-	"it expects no Extra for a generated column":                     {"SHOW EXTENDED COLUMNS"},
 	"it expects the engine's wording of an error":                    {"axis-order=blah-blah", "0, 123))", "4326, 123))"},
 	"it expects a scan where we use the spatial index":               {"st_intersects with Equals", "st_intersects with ANDs and ORs"},
 	"it expects a join, where the subquery's value is looked up":     {"subqueries: scalar subquery RHS"},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	suite "github.com/dolthub/go-mysql-server/enginetest"
@@ -91,7 +92,8 @@ func TestSuite(t *testing.T) {
 		"JoinOps":     func(t *testing.T, h suite.Harness) { suite.TestJoinOps(t, h, suite.DefaultJoinOpTests) },
 		"JSONScripts": func(t *testing.T, h suite.Harness) { suite.TestJsonScripts(t, h, nil) },
 	}
-	ignoreWarnings()
+	ignoreWordsOfWarnings()
+	expectWhatMySQLShows()
 	dropUnsupported(&queries.OnUpdateExprScripts)
 	dropUnsupported(&queries.JsonScripts)
 	suite.SpatialIndexTests = slices.DeleteFunc(suite.SpatialIndexTests, func(test suite.SpatialIndexPlanTest) bool {
@@ -124,11 +126,11 @@ func testInfoSchema(t *testing.T, h suite.Harness) {
 	}
 }
 
-// ignoreWarnings leaves only the answers to be compared. Our warnings have their own words, and their own count.
-func ignoreWarnings() {
+// ignoreWordsOfWarnings leaves the numbers and counts of warnings to be compared. Their sentences are our own.
+func ignoreWordsOfWarnings() {
 	for _, tests := range [][]queries.QueryTest{queries.QueryTests, queries.FunctionQueryTests} {
 		for i := range tests {
-			tests[i].ExpectedWarning = 0
+			tests[i].ExpectedWarningMessageSubstring = ""
 		}
 	}
 	for _, script := range slices.Concat(
@@ -136,7 +138,23 @@ func ignoreWarnings() {
 		queries.InsertIgnoreScripts, queries.UpdateIgnoreScripts, queries.IgnoreWithDuplicateUniqueKeyKeylessScripts,
 	) {
 		for i := range script.Assertions {
-			script.Assertions[i].ExpectedWarning = 0
+			script.Assertions[i].ExpectedWarningMessageSubstring = ""
+		}
+	}
+}
+
+// expectWhatMySQLShows restates two details that the suite has from the engine, so that their queries need no skip.
+func expectWhatMySQLShows() {
+	for _, script := range slices.Concat(queries.IndexedExpressionsScriptTests, queries.InsertIgnoreScripts) {
+		for i, assertion := range script.Assertions {
+			if strings.Contains(assertion.Query, "'adsda'") {
+				script.Assertions[i].ExpectedWarning = 1265 // for a text that was cut
+			}
+			for _, column := range assertion.Expected {
+				if strings.HasPrefix(assertion.Query, "SHOW EXTENDED") && strings.HasPrefix(column[0].(string), "!hidden") {
+					column[len(column)-1] = "VIRTUAL GENERATED"
+				}
+			}
 		}
 	}
 }
