@@ -12,7 +12,7 @@ import (
 )
 
 // run plans a statement and begins to run it. An ALTER TABLE may take several plans, and the rows are the last one's.
-func (s *Session) run(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
+func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
 	if alter, ok := s.current.meant.AST.(*sqlparser.AlterTable); ok {
 		if err := s.convertColumns(ctx, alter); err != nil {
 			return nil, nil, err
@@ -34,7 +34,7 @@ func (s *Session) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 }
 
 // convertColumns runs the clause CONVERT TO, of which the engine takes only the table's new default.
-func (s *Session) convertColumns(ctx *sql.Context, alter *sqlparser.AlterTable) error {
+func (s executor) convertColumns(ctx *sql.Context, alter *sqlparser.AlterTable) error {
 	i := slices.IndexFunc(alter.Statements, func(clause *sqlparser.DDL) bool { return clause.AlterCollationSpec != nil })
 	if i < 0 || !s.current.meant.converts {
 		return nil

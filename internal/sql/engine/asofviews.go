@@ -16,7 +16,7 @@ import (
 )
 
 // query has the engine plan a statement, and start it.
-func (s *Session) query(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
+func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
 	restore, err := s.pinRevisions(ctx, statement, bindings)
 	defer restore()
 	if err != nil {
@@ -28,7 +28,7 @@ func (s *Session) query(ctx *sql.Context, statement Statement, bindings Bindings
 
 // pinRevisions restates `name AS OF revision` as a name in `database/hash`, until restore is called. The engine takes
 // the definition of a view, and the tables of a full-text index, from the database that is named, whatever AS OF says.
-func (s *Session) pinRevisions(ctx *sql.Context, statement Statement, bindings Bindings) (restore func(), _ error) {
+func (s executor) pinRevisions(ctx *sql.Context, statement Statement, bindings Bindings) (restore func(), _ error) {
 	originals := make(map[*sqlparser.AliasedTableExpr]sqlparser.AliasedTableExpr)
 	given := maps.Clone(bindings)
 	restore = func() {

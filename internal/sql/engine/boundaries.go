@@ -5,9 +5,12 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
+// boundaries is the part of a session that begins and ends its transactions.
+type boundaries struct{ *Session }
+
 // crossBoundary begins and ends transactions as a statement demands, before the engine runs it. The kind of statement
 // alone decides. go-mysql-server's own wishes are ignored: it takes reading a view for DDL, and knows no AND CHAIN.
-func (s *Session) crossBoundary(ctx *sql.Context, statement Statement) error {
+func (s boundaries) crossBoundary(ctx *sql.Context, statement Statement) error {
 	switch ast := statement.AST.(type) {
 	case *sqlparser.Begin:
 		return s.startTransaction(ctx, ast.TransactionCharacteristic, statement.snapshot)
@@ -48,14 +51,14 @@ func commitsImplicitly(ast sqlparser.Statement) bool {
 	return false
 }
 
-func (s *Session) commitImplicitly(ctx *sql.Context) error {
+func (s boundaries) commitImplicitly(ctx *sql.Context) error {
 	err := s.commitEarlierWork(ctx)
 	s.traits = s.settings.traits
 	return err
 }
 
 // startTransaction commits the transaction before, and fixes the position of the new one at once.
-func (s *Session) startTransaction(ctx *sql.Context, access string, snapshot bool) error {
+func (s boundaries) startTransaction(ctx *sql.Context, access string, snapshot bool) error {
 	if s.tx.active() || s.locks != nil {
 		inherited := s.traits // as in MySQL
 		if err := s.unlockTables(ctx); err != nil {
@@ -74,7 +77,7 @@ func (s *Session) startTransaction(ctx *sql.Context, access string, snapshot boo
 }
 
 // completeTransaction runs the end of a COMMIT or ROLLBACK, and then its AND CHAIN or RELEASE.
-func (s *Session) completeTransaction(statement Statement, end func() error) error {
+func (s boundaries) completeTransaction(statement Statement, end func() error) error {
 	chains := statement.chain.or(s.settings.completion == "CHAIN")
 	releases := statement.release.or(s.settings.completion == "RELEASE")
 	if s.locks.onlyRead() && !chains && !releases {

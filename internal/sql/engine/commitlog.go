@@ -49,7 +49,7 @@ func (c *call) mergeBase(a, b string) (*commit.Commit, error) {
 	return commit.MergeBase(c.ctx, c.session.tx.History(), both[0], both[1])
 }
 
-func (s *Session) mergeBase(ctx *sql.Context, args []string) (any, error) {
+func mergeBase(s *Session, ctx *sql.Context, args []string) (any, error) {
 	if s.GetCurrentDatabase() == "" {
 		return nil, sql.ErrNoDatabaseSelected.New()
 	}

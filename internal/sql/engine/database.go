@@ -26,7 +26,7 @@ var _ interface {
 
 func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 	s := sessionOf(ctx)
-	name = s.spelling(name)
+	name = s.current.spelling(name, ctx.GetCurrentDatabase())
 	// Most statements ask for the current database. They must work without it, or a session could not leave a deleted branch.
 	if name != s.GetCurrentDatabase() {
 		if _, err := s.open(ctx, name); s.unlessOutdated(err) != nil {
@@ -43,12 +43,12 @@ func (provider) HasDatabase(ctx *sql.Context, name string) bool {
 	s := sessionOf(ctx)
 	var err error
 	if strings.Contains(name, "/") {
-		_, err = s.tx.Open(ctx, s.locate(s.spelling(name)))
+		_, err = s.tx.Open(ctx, s.locate(s.current.spelling(name, ctx.GetCurrentDatabase())))
 	} else {
 		_, err = s.tx.Database(ctx, name)
 	}
 	if !vcs.IsNotFound(err) {
-		s.failLater(err)
+		s.current.failLater(err)
 	}
 	return err == nil
 }
@@ -62,12 +62,12 @@ func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	}
 	view, err := s.tx.View(ctx)
 	if err != nil {
-		s.failLater(err)
+		s.current.failLater(err)
 		return nil
 	}
 	names, err := view.Databases()
-	s.failLater(err)
-	s.failLater(s.prefetchDatabases(ctx, names))
+	s.current.failLater(err)
+	s.current.failLater(s.prefetchDatabases(ctx, names))
 	var all []sql.Database
 	for _, name := range names {
 		all = append(all, described{database{name}, true})
@@ -87,7 +87,7 @@ func (provider) CreateCollatedDatabase(ctx *sql.Context, name string, collation 
 	if err := s.commitEarlierWork(ctx); err != nil {
 		return err
 	}
-	err := s.tx.CreateDatabase(ctx, name, uint16(collation), s.meta("Initialize data repository"))
+	err := s.tx.CreateDatabase(ctx, name, uint16(collation), s.client.meta("Initialize data repository"))
 	if errors.Is(err, vcs.ErrExists) {
 		return sql.ErrDatabaseExists.New(name)
 	}
@@ -290,7 +290,7 @@ func (d database) GetCollation(ctx *sql.Context) sql.CollationID {
 	checkout, err := d.open(ctx)
 	if err != nil {
 		if d.name != "" && !sql.ErrDatabaseNotFound.Is(err) && !errors.Is(err, access.ErrDenied) {
-			sessionOf(ctx).failLater(err)
+			sessionOf(ctx).current.failLater(err)
 		}
 		return sql.Collation_Default
 	}

@@ -24,7 +24,7 @@ func mayRunEarly(ast sqlparser.Statement) bool {
 }
 
 // executeEarly is execute, without the wait for a majority if the statement can do without it.
-func (s *Session) executeEarly(
+func (s executor) executeEarly(
 	ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer,
 ) (sql.Schema, *[]sql.Row, error) {
 	if s.spansStatements() || s.locks != nil || !mayRunEarly(s.current.meant.AST) {

@@ -13,7 +13,7 @@ type function struct {
 	name  string
 	arity int
 	kind  sql.Type
-	eval  func(s *Session, ctx *sql.Context, args []string) (any, error)
+	eval  evaluator
 	args  []sql.Expression
 	// steady marks one that has no effect, and the same value throughout a statement.
 	steady bool
@@ -21,34 +21,35 @@ type function struct {
 
 var _ sql.NonDeterministicExpression = (*function)(nil)
 
-func findFunction(name string) *function {
-	switch name = strings.ToLower(name); name {
-	case "active_branch":
-		return &function{name: name, kind: types.Text, eval: (*Session).activeBranch}
-	case "hashof", "dolt_hashof":
-		return &function{name: name, arity: 1, kind: types.Text, eval: (*Session).hashOf, steady: true}
-	case "dolt_merge_base":
-		return &function{name: name, arity: 2, kind: types.Text, eval: (*Session).mergeBase, steady: true}
-	case "relaychain_position":
-		return &function{name: name, kind: types.Uint64, eval: (*Session).position}
-	case "relaychain_epoch":
-		return &function{name: name, kind: types.Uint64, eval: (*Session).epoch}
-	case "load_file":
-		refuse := func(*Session, *sql.Context, []string) (any, error) { return nil, errServerFiles }
-		return &function{name: name, arity: 1, kind: types.LongBlob, eval: refuse}
-	}
-	return findLockFunction(name)
+type evaluator func(s *Session, ctx *sql.Context, args []string) (any, error)
+
+var functions = map[string]function{
+	"active_branch":       {kind: types.Text, eval: activeBranch},
+	"hashof":              {arity: 1, kind: types.Text, eval: hashOf, steady: true},
+	"dolt_hashof":         {arity: 1, kind: types.Text, eval: hashOf, steady: true},
+	"dolt_merge_base":     {arity: 2, kind: types.Text, eval: mergeBase, steady: true},
+	"relaychain_position": {kind: types.Uint64, eval: position},
+	"relaychain_epoch":    {kind: types.Uint64, eval: epoch},
+	"load_file":           {arity: 1, kind: types.LongBlob, eval: loadFile},
+	"get_lock":            {arity: 2, kind: types.Int8, eval: onLocks((*namedLocks).getLock)},
+	"release_lock":        {arity: 1, kind: types.Int8, eval: onLocks((*namedLocks).releaseLock)},
+	"is_free_lock":        {arity: 1, kind: types.Int8, eval: onLocks((*namedLocks).isFreeLock)},
+	"is_used_lock":        {arity: 1, kind: types.Uint32, eval: onLocks((*namedLocks).isUsedLock)},
+	"release_all_locks":   {kind: types.Int64, eval: onLocks((*namedLocks).releaseAll)},
 }
 
 func (provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
-	f := findFunction(name)
-	if f == nil {
+	f, found := functions[strings.ToLower(name)]
+	if !found {
 		return nil, false
 	}
+	f.name = strings.ToLower(name)
 	return sql.FunctionN{Name: f.name, Fn: f.WithChildren}, true
 }
 
-func (s *Session) activeBranch(ctx *sql.Context, _ []string) (any, error) {
+func loadFile(*Session, *sql.Context, []string) (any, error) { return nil, errServerFiles }
+
+func activeBranch(s *Session, ctx *sql.Context, _ []string) (any, error) {
 	name := s.GetCurrentDatabase()
 	if name == "" || strings.EqualFold(name, sql.InformationSchemaDatabaseName) {
 		return nil, nil
@@ -60,7 +61,7 @@ func (s *Session) activeBranch(ctx *sql.Context, _ []string) (any, error) {
 	return checkout.Branch, nil
 }
 
-func (s *Session) hashOf(ctx *sql.Context, args []string) (any, error) {
+func hashOf(s *Session, ctx *sql.Context, args []string) (any, error) {
 	if s.GetCurrentDatabase() == "" {
 		return nil, sql.ErrNoDatabaseSelected.New()
 	}
@@ -71,7 +72,7 @@ func (s *Session) hashOf(ctx *sql.Context, args []string) (any, error) {
 	return revision.Commit.Addr.String(), nil
 }
 
-func (s *Session) position(ctx *sql.Context, _ []string) (any, error) {
+func position(s *Session, ctx *sql.Context, _ []string) (any, error) {
 	view, err := s.tx.View(ctx)
 	if err != nil {
 		return nil, err
@@ -79,7 +80,7 @@ func (s *Session) position(ctx *sql.Context, _ []string) (any, error) {
 	return uint64(view.Head().Position), s.tx.Outdated()
 }
 
-func (s *Session) epoch(ctx *sql.Context, _ []string) (any, error) {
+func epoch(s *Session, ctx *sql.Context, _ []string) (any, error) {
 	view, err := s.tx.View(ctx)
 	if err != nil {
 		return nil, err

@@ -18,9 +18,12 @@ import (
 var errServerFiles = mysql.NewSQLError(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState,
 	"SQL has no access to the server's files; to load a file of the client's, use LOAD DATA LOCAL")
 
+// admission is the part of a session that checks a statement before it is planned.
+type admission struct{ *Session }
+
 // admit refuses a statement by its syntax, so that a write on a replica fails even if it would change no row.
 // What really guards the data is rules.MayWrite, which every stage passes.
-func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
+func (s admission) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 	switch ast := ast.(type) {
 	case *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Begin:
 		return nil
@@ -42,7 +45,6 @@ func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 		return errUsers
 	case *sqlparser.Deallocate:
 		s.prepared.remove(ast.Name)
-		delete(s.named, ast.Name)
 	case *sqlparser.Set:
 		// SET must be able to lower the minimum again.
 		return nil
@@ -53,7 +55,7 @@ func (s *Session) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 	return s.holdLocks(ctx)
 }
 
-func (s *Session) admitDDL(statements ...*sqlparser.DDL) error {
+func (s admission) admitDDL(statements ...*sqlparser.DDL) error {
 	for _, ddl := range statements {
 		for i := 0; ddl.Action == sqlparser.RenameStr && i < min(len(ddl.FromTables), len(ddl.ToTables)); i++ {
 			if err := s.checkRename(ddl.FromTables[i], ddl.ToTables[i]); err != nil {
@@ -65,7 +67,7 @@ func (s *Session) admitDDL(statements ...*sqlparser.DDL) error {
 }
 
 // checkRename is needed since go-mysql-server ignores the qualifiers, and renames the table of the current database.
-func (s *Session) checkRename(from, to sqlparser.TableName) error {
+func (s admission) checkRename(from, to sqlparser.TableName) error {
 	current := s.GetCurrentDatabase()
 	source, target := cmp.Or(from.DbQualifier.String(), current), cmp.Or(to.DbQualifier.String(), current)
 	switch {
@@ -116,7 +118,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 			return nil, errServerFiles
 		}
 	case *plan.Set:
-		return s.runSet(ctx, node, row)
+		return setter{s}.runSet(ctx, node, row)
 	case *plan.Update, *plan.DeleteFrom, *plan.Truncate:
 		if err := s.settings.guards.checkSafeUpdate(ctx, s.Statement(), node); err != nil {
 			return nil, err
@@ -126,19 +128,19 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 			return nil, err
 		}
 	case *plan.LockTables:
-		return s.lockTables(ctx, node)
+		return executor{s}.lockTables(ctx, node)
 	case *plan.ShowDatabases:
 		s.current.mayList = true
 	case *plan.Kill:
-		return nil, s.checkKill(node.ConnID)
+		return nil, processList{session: s}.checkKill(node.ConnID)
 	case *plan.DropDB, *plan.DropSchema:
-		return nil, s.require(access.Admin, s.current.rights.Highest(), "dropping a database")
+		return nil, s.client.require(access.Admin, s.current.rights.Highest(), "dropping a database")
 	case *plan.Call:
 		if db := node.Database(); db != nil {
 			s.current.callDatabase = db.Name()
 		}
 		if _, running := node.Runner.(procedureRunner); !running && node.Procedure.ExternalProc == nil {
-			return s.callStored(ctx, node, row)
+			return executor{s}.callStored(ctx, node, row)
 		}
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,
 		*plan.Grant, *plan.GrantRole, *plan.GrantProxy, *plan.Revoke, *plan.RevokeRole, *plan.RevokeProxy, *plan.FlushPrivileges:

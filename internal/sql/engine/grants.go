@@ -49,12 +49,12 @@ func (s *Session) checkRights() error {
 	return err
 }
 
-func (s *Session) require(needed, held access.Role, action string) error {
+func (c *Client) require(needed, held access.Role, action string) error {
 	if held >= needed {
 		return nil
 	}
 	return mysql.NewSQLError(mysql.ERSpecifiedAccessDenied, "42000",
-		"Access denied for user '%s': %s needs the %s role", s.client.User, action, needed)
+		"Access denied for user '%s': %s needs the %s role", c.User, action, needed)
 }
 
 // privileges are the nearest of MySQL's to each role.
@@ -65,7 +65,7 @@ var privileges = [...]string{
 	access.Admin:     "ALL PRIVILEGES",
 }
 
-func (s *Session) showGrants(ctx *sql.Context, show *sqlparser.ShowGrants, consume Consumer) error {
+func (s executor) showGrants(ctx *sql.Context, show *sqlparser.ShowGrants, consume Consumer) error {
 	if show.For != nil && show.For.Name != s.client.User {
 		return errUsers
 	}

@@ -50,7 +50,7 @@ func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Pa
 	}
 	s.current.params = params
 	err = s.settle(s.lookups.context, func(ctx *sql.Context) (err error) {
-		if s.checkPosition(ctx) != nil {
+		if (admission{s}).checkPosition(ctx) != nil {
 			return fastpath.ErrDeclined
 		}
 		last, err = statement.Run(ctx, lookupSource{s}, send)
@@ -104,11 +104,11 @@ func (l lookupSource) SetMinPosition(position int64) {
 func (l lookupSource) LastWrite() int64 { return int64(l.s.lastWrite) }
 
 func (l lookupSource) Position(ctx *sql.Context) (uint64, error) {
-	position, err := l.s.position(ctx, nil)
+	at, err := position(l.s, ctx, nil)
 	if err != nil {
 		return 0, err
 	}
-	return position.(uint64), nil
+	return at.(uint64), nil
 }
 
 // HashOf declines on an error, as the engine raises it only if there is a row.
@@ -116,7 +116,7 @@ func (l lookupSource) HashOf(ctx *sql.Context, revision string) (string, error) 
 	if _, err := l.s.tx.View(ctx); err != nil {
 		return "", err
 	}
-	hash, err := l.s.hashOf(ctx, []string{revision})
+	hash, err := hashOf(l.s, ctx, []string{revision})
 	if err != nil {
 		return "", fastpath.ErrDeclined
 	}

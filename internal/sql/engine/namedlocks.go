@@ -9,10 +9,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 )
 
 const (
@@ -20,38 +20,34 @@ const (
 	erLockName  = 3057
 )
 
-// findLockFunction knows GET_LOCK and its kin. Only the cluster's coordinator gives out locks, so each has one holder
-// in the whole cluster, and ends with its connection.
-func findLockFunction(name string) *function {
-	switch name {
-	case "get_lock":
-		return &function{name: name, arity: 2, kind: types.Int8, eval: (*Session).getLock}
-	case "release_lock":
-		return &function{name: name, arity: 1, kind: types.Int8, eval: (*Session).releaseLock}
-	case "is_free_lock":
-		return &function{name: name, arity: 1, kind: types.Int8, eval: (*Session).isFreeLock}
-	case "is_used_lock":
-		return &function{name: name, arity: 1, kind: types.Uint32, eval: (*Session).isUsedLock}
-	case "release_all_locks":
-		all := func(s *Session, _ *sql.Context, _ []string) (any, error) {
-			return s.engine.locks.ReleaseAll(&s.holder), nil
-		}
-		return &function{name: name, kind: types.Int64, eval: all}
+// namedLocks are one session's part in GET_LOCK and its kin. Only the cluster's coordinator gives out locks, so each
+// has one holder in the whole cluster, and ends with its connection.
+type namedLocks struct {
+	node   repo.Node
+	all    *namedlock.Table
+	holder namedlock.Holder
+}
+
+func onLocks(method func(*namedLocks, *sql.Context, []string) (any, error)) evaluator {
+	return func(s *Session, ctx *sql.Context, args []string) (any, error) {
+		return method(&s.namedLocks, ctx, args)
 	}
-	return nil
+}
+
+func (l *namedLocks) releaseAll(*sql.Context, []string) (any, error) {
+	return l.all.ReleaseAll(&l.holder), nil
 }
 
 // lockName checks that this node can speak for the cluster about a lock, and gives the name by which it is kept.
-func (s *Session) lockName(ctx *sql.Context, name string) (string, error) {
+func (l *namedLocks) lockName(ctx *sql.Context, name string) (string, error) {
 	if length := utf8.RuneCountInString(name); length == 0 || length > maxLockName {
 		return "", mysql.NewSQLError(erLockName, "42000", "a lock's name has from 1 to %d characters", maxLockName)
 	}
-	node := s.engine.config.Node
-	if err := node.Coordinates(); err != nil {
+	if err := l.node.Coordinates(); err != nil {
 		return "", notCoordinator(err)
 	}
 	// A node that is cut off may have lost its place without knowing.
-	view, err := node.Read(ctx, repo.Need{Latest: true})
+	view, err := l.node.Read(ctx, repo.Need{Latest: true})
 	if err != nil {
 		return "", err
 	}
@@ -64,19 +60,19 @@ func notCoordinator(cause error) error {
 		"named locks are kept by one node of the cluster: %s", cause)
 }
 
-// checkNamedLocks stops the writes of a session whose locks another node may have given out again.
-func (s *Session) checkNamedLocks() error {
-	if !s.holder.HoldsAny() {
+// checkValid stops the writes of a session whose locks another node may have given out again.
+func (l *namedLocks) checkValid() error {
+	if !l.holder.HoldsAny() {
 		return nil
 	}
-	if err := s.engine.config.Node.Coordinates(); err != nil {
-		return notCoordinator(fmt.Errorf("%w, so this session's are void; call RELEASE_ALL_LOCKS()", err))
+	if err := l.node.Coordinates(); err != nil {
+		return notCoordinator(fmt.Errorf("%w, so this session's are void; call RELEASE_ALL_Table()", err))
 	}
 	return nil
 }
 
-func (s *Session) getLock(ctx *sql.Context, args []string) (any, error) {
-	name, err := s.lockName(ctx, args[0])
+func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
+	name, err := l.lockName(ctx, args[0])
 	if err != nil {
 		return nil, err
 	}
@@ -86,14 +82,15 @@ func (s *Session) getLock(ctx *sql.Context, args []string) (any, error) {
 	}
 	timeout := time.NewTimer(time.Duration(seconds * float64(time.Second)))
 	defer timeout.Stop()
-	defer s.engine.locks.StopWaiting(&s.holder)
+	defer l.all.StopWaiting(&l.holder)
 	for {
-		freed, err := s.engine.locks.Take(&s.holder, name, seconds > 0)
+		freed, err := l.all.Take(&l.holder, name, seconds > 0)
 		if err != nil {
 			return nil, err
 		}
 		if freed == nil {
 			// What follows must see the work of the last holder.
+			s := sessionOf(ctx)
 			s.tx.behind = s.current.firstRead
 			return int8(1), nil
 		}
@@ -107,28 +104,28 @@ func (s *Session) getLock(ctx *sql.Context, args []string) (any, error) {
 	}
 }
 
-func (s *Session) releaseLock(_ *sql.Context, args []string) (any, error) {
+func (l *namedLocks) releaseLock(_ *sql.Context, args []string) (any, error) {
 	name := strings.ToLower(args[0])
-	switch s.engine.locks.Holder(name) {
+	switch l.all.Holder(name) {
 	case nil:
 		return nil, nil
-	case &s.holder:
-		s.engine.locks.Release(name)
+	case &l.holder:
+		l.all.Release(name)
 		return int8(1), nil
 	}
 	return int8(0), nil
 }
 
-func (s *Session) isUsedLock(ctx *sql.Context, args []string) (any, error) {
-	name, err := s.lockName(ctx, args[0])
-	if holder := s.engine.locks.Holder(name); holder != nil {
+func (l *namedLocks) isUsedLock(ctx *sql.Context, args []string) (any, error) {
+	name, err := l.lockName(ctx, args[0])
+	if holder := l.all.Holder(name); holder != nil {
 		return holder.Connection, nil
 	}
 	return nil, err
 }
 
-func (s *Session) isFreeLock(ctx *sql.Context, args []string) (any, error) {
-	holder, err := s.isUsedLock(ctx, args)
+func (l *namedLocks) isFreeLock(ctx *sql.Context, args []string) (any, error) {
+	holder, err := l.isUsedLock(ctx, args)
 	if holder != nil {
 		return int8(0), nil
 	}

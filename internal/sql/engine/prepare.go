@@ -9,10 +9,21 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
+// preparedStatements are those of PREPARE, by name.
+type preparedStatements struct {
+	named map[string]Statement
+	sizes holdings
+}
+
+func (p *preparedStatements) remove(name string) {
+	p.sizes.remove(name)
+	delete(p.named, name)
+}
+
 // meant gives the statement that an EXECUTE stands for.
-func (s *Session) meant(statement Statement) Statement {
+func (p *preparedStatements) meant(statement Statement) Statement {
 	if execute, ok := statement.AST.(*sqlparser.Execute); ok {
-		if prepared, found := s.named[execute.Name]; found {
+		if prepared, found := p.named[execute.Name]; found {
 			return prepared
 		}
 	}
@@ -20,7 +31,7 @@ func (s *Session) meant(statement Statement) Statement {
 }
 
 // prepare runs PREPARE. It parses the text itself, so that EXECUTE means just what the same text would.
-func (s *Session) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prepare, consume Consumer) error {
+func (s executor) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prepare, consume Consumer) error {
 	s.current.incidental = !s.tx.active()
 	text := ast.Expr
 	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
@@ -39,7 +50,7 @@ func (s *Session) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prep
 	if err != nil {
 		return err
 	}
-	if !s.prepared.put(ast.Name, int64(len(text)), MaxPreparedBytes) {
+	if !s.prepared.sizes.put(ast.Name, int64(len(text)), MaxPreparedBytes) {
 		return fmt.Errorf("a session's prepared statements may have %d bytes together; DEALLOCATE some",
 			MaxPreparedBytes)
 	}
@@ -52,10 +63,10 @@ func (s *Session) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prep
 	if err != nil {
 		return err
 	}
-	if s.named == nil {
-		s.named = make(map[string]Statement)
+	if s.prepared.named == nil {
+		s.prepared.named = make(map[string]Statement)
 	}
-	s.named[ast.Name] = inner
+	s.prepared.named[ast.Name] = inner
 	s.PrepareQuery(ast.Name, inner.AST)
 	return consume(ctx, schema, sql.RowsToRowIter(*rows...))
 }

@@ -136,7 +136,7 @@ var authorForm = regexp.MustCompile(`^\s*([^<>\s][^<>]*?)\s*<([^<>]+)>\s*$`)
 func (c *call) signing() func() (commit.Meta, error) {
 	message, author, date := c.StringP("message", "m", "", ""), c.String("author", "", ""), c.String("date", "", "")
 	return func() (commit.Meta, error) {
-		meta := c.session.meta(*message)
+		meta := c.session.client.meta(*message)
 		if *author != "" {
 			parts := authorForm.FindStringSubmatch(*author)
 			if parts == nil {

@@ -40,7 +40,7 @@ func (p processList) Processes() []sql.Process {
 	defer e.mu.Unlock()
 	var processes []sql.Process
 	for _, other := range e.sessions {
-		if p.session.sees(other) {
+		if p.sees(other) {
 			processes = append(processes, other.process())
 		}
 	}
@@ -70,17 +70,18 @@ func (s *Session) process() sql.Process {
 	return process
 }
 
-func (s *Session) sees(other *Session) bool {
-	return s.current.rights.Role == access.Admin || other.client.User == s.client.User
+func (p processList) sees(other *Session) bool {
+	return p.session.current.rights.Role == access.Admin || other.client.User == p.session.client.User
 }
 
-func (s *Session) checkKill(id uint32) error {
+func (p processList) checkKill(id uint32) error {
+	s := p.session
 	other := s.engine.session(id)
 	if other == nil {
 		return mysql.NewSQLError(mysql.ERNoSuchThread, mysql.SSUnknownSQLState, "there is no connection %d", id)
 	}
-	if !s.sees(other) {
-		return s.require(access.Admin, s.current.rights.Role, "ending another user's connection")
+	if !p.sees(other) {
+		return s.client.require(access.Admin, s.current.rights.Role, "ending another user's connection")
 	}
 	return nil
 }

@@ -81,7 +81,7 @@ func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*
 	}
 	err = s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
 		s.current.incidental = !s.tx.active()
-		restore, err := s.pinRevisions(ctx, statement, nil)
+		restore, err := executor{s}.pinRevisions(ctx, statement, nil)
 		defer restore()
 		if err != nil {
 			return err

@@ -55,16 +55,14 @@ type Session struct {
 	// traits are those of the open transaction, or else of the next.
 	traits traits
 	// locks is nil unless LOCK TABLES is in force.
-	locks *tableLocks
-	// holder stands for the session in the locks of GET_LOCK.
-	holder namedlock.Holder
+	locks      *tableLocks
+	namedLocks namedLocks
 	// released is set by COMMIT RELEASE and ROLLBACK RELEASE.
 	released bool
-	// named has the statements of PREPARE.
-	named map[string]Statement
-	// variables are the user variables, and prepared the statements of PREPARE.
-	variables, prepared holdings
-	lookups             lookups
+	prepared preparedStatements
+	// variables has the sizes of the user variables.
+	variables holdings
+	lookups   lookups
 }
 
 // maxWarnings bounds what one statement keeps, such as a load that skips a million duplicates.
@@ -73,7 +71,7 @@ const maxWarnings = 1024
 // Warn implements sql.Session.
 func (s *Session) Warn(warning *sql.Warning) {
 	if s.settings.mode.failsStatement(s.Statement(), warning) {
-		s.failLater(mysql.NewSQLError(warning.Code, "22012", "%s", warning.Message))
+		s.current.failLater(mysql.NewSQLError(warning.Code, "22012", "%s", warning.Message))
 	}
 	if s.WarningCount() < maxWarnings && (s.settings.notes || warning.Level != "Note") {
 		s.BaseSession.Warn(warning)
@@ -84,7 +82,8 @@ var _ sql.TransactionSession = (*Session)(nil)
 
 // NewSession starts a session, which must be closed.
 func (e *Engine) NewSession(client Client) *Session {
-	s := &Session{engine: e, client: client, holder: namedlock.Holder{Connection: client.ID}}
+	s := &Session{engine: e, client: client}
+	s.namedLocks = namedLocks{e.config.Node, &e.locks, namedlock.Holder{Connection: client.ID}}
 	s.start()
 	s.activity.since = time.Now()
 	e.mu.Lock()
@@ -136,7 +135,7 @@ func (s *Session) Reset() {
 	database := s.GetCurrentDatabase()
 	s.start()
 	s.SetCurrentDatabase(database)
-	s.branches, s.named, s.variables, s.prepared, s.expired = nil, nil, holdings{}, holdings{}, false
+	s.branches, s.variables, s.prepared, s.expired = nil, holdings{}, preparedStatements{}, false
 }
 
 func (s *Session) release() {
@@ -144,8 +143,8 @@ func (s *Session) release() {
 	s.endTransaction()
 	ctx := s.Context(context.Background())
 	s.lookups.count(ctx)
-	if s.holder.HoldsAny() {
-		s.engine.locks.ReleaseAll(&s.holder)
+	if s.namedLocks.holder.HoldsAny() {
+		s.engine.locks.ReleaseAll(&s.namedLocks.holder)
 	}
 }
 

@@ -17,8 +17,11 @@ import (
 
 const erTraitsInTransaction = 1568
 
+// setter is the part of a session that runs SET.
+type setter struct{ *Session }
+
 // runSet computes and checks every value of a SET before any is assigned, as MySQL does. The engine then assigns them.
-func (s *Session) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowIter, error) {
+func (s setter) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowIter, error) {
 	if s.current.setChecked {
 		return nil, nil
 	}
@@ -43,7 +46,7 @@ func (s *Session) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowI
 		}
 		literal := literalOf(value)
 		if synonym, isTrait := synonyms[name]; isTrait {
-			once := s.isForNextTransaction(name)
+			once := s.current.isForNextTransaction(name)
 			if once && s.tx.active() {
 				return nil, mysql.NewSQLError(erTraitsInTransaction, "25001",
 					"the characteristics of a transaction cannot be changed while it is in progress")
@@ -81,12 +84,12 @@ func literalOf(value any) sql.Expression {
 	return expression.NewLiteral(value, types.ApproximateTypeFromValue(value))
 }
 
-func (s *Session) checkedValue(
+func (s setter) checkedValue(
 	ctx *sql.Context, variable *expression.SystemVar, source sql.Expression, row sql.Row,
 ) (any, error) {
 	name := strings.ToLower(variable.Name)
 	if !variable.Scope.IsSessionOnly() {
-		if err := s.require(access.Admin, s.current.rights.Role, "setting @@global."+name); err != nil {
+		if err := s.client.require(access.Admin, s.current.rights.Role, "setting @@global."+name); err != nil {
 			return nil, err
 		}
 	}
@@ -120,14 +123,14 @@ func (s *Session) checkedValue(
 }
 
 // isForNextTransaction reports whether a trait is set without a scope, by SET TRANSACTION or SET @@name.
-func (s *Session) isForNextTransaction(name string) bool {
-	set, ok := s.current.meant.AST.(*sqlparser.Set)
+func (st *statementState) isForNextTransaction(name string) bool {
+	set, ok := st.meant.AST.(*sqlparser.Set)
 	if !ok {
 		return false
 	}
 	first := set.Exprs[0]
 	return first.Name.EqualString(sqlparser.TransactionStr) && first.Scope == sqlparser.SetScope_None ||
-		slices.Contains(s.current.meant.unscoped, name)
+		slices.Contains(st.meant.unscoped, name)
 }
 
 // set takes the value of a variable that is an isolation level, or else says whether writes are refused.

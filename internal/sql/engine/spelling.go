@@ -10,12 +10,12 @@ import (
 
 // spelling restores the letter case of a branch's name. Branches are case-sensitive, and for some kinds of statement
 // go-mysql-server lowers the name of the database. Each of those names only one, so nothing can be confused.
-func (s *Session) spelling(name string) string {
+func (st *statementState) spelling(name, currentDatabase string) string {
 	if !strings.Contains(name, "/") {
 		return name
 	}
-	written, lowered := loweredDatabase(s.current.meant.AST)
-	written = cmp.Or(written, s.GetCurrentDatabase())
+	written, lowered := loweredDatabase(st.meant.AST)
+	written = cmp.Or(written, currentDatabase)
 	if lowered && strings.ToLower(written) == name {
 		return written
 	}

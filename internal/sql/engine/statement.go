@@ -31,19 +31,19 @@ type Consumer func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) error
 func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindings, consume Consumer) error {
 	return s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
 		if prepare, ok := statement.AST.(*sqlparser.Prepare); ok {
-			return s.prepare(ctx, statement, prepare, consume)
+			return executor{s}.prepare(ctx, statement, prepare, consume)
 		}
 		if err := s.settings.guards.check(s.current.meant.AST); err != nil {
 			return err
 		}
-		if err := s.crossBoundary(ctx, s.current.meant); err != nil {
+		if err := (boundaries{s}).crossBoundary(ctx, s.current.meant); err != nil {
 			return err
 		}
 		for {
-			if err := s.admit(ctx, s.current.meant.AST); err != nil {
+			if err := (admission{s}).admit(ctx, s.current.meant.AST); err != nil {
 				return err
 			}
-			schema, rows, err := s.executeEarly(ctx, statement, bindings, consume)
+			schema, rows, err := executor{s}.executeEarly(ctx, statement, bindings, consume)
 			if err != nil || rows == nil {
 				return err
 			}
@@ -75,8 +75,11 @@ func isRepeatable(ast sqlparser.Statement) bool {
 	return false
 }
 
+// executor is the part of a session that has the engine plan and run a statement, inside its transaction.
+type executor struct{ *Session }
+
 // execute returns the rows of a result that must wait for the commit, and nil for one that it has streamed.
-func (s *Session) execute(ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer) (_ sql.Schema, _ *[]sql.Row, err error) {
+func (s executor) execute(ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer) (_ sql.Schema, _ *[]sql.Row, err error) {
 	if err := s.current.share.Claim(int64(len(statement.Text))); err != nil {
 		return nil, nil, err
 	}
@@ -123,7 +126,7 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 	if err := s.enter(statement); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(ctx, s.deadline())
+	ctx, cancel := context.WithDeadline(ctx, s.tx.deadline)
 	defer cancel()
 	ctx, cancelTimer := s.settings.guards.limitTime(ctx, s.Statement())
 	defer cancelTimer()
@@ -142,7 +145,7 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 
 // enter checks the user's rights, and makes sure that there is a transaction.
 func (s *Session) enter(statement Statement) error {
-	s.current = statementState{rights: s.client.Rights(), text: statement.Text, meant: s.meant(statement)}
+	s.current = statementState{rights: s.client.Rights(), text: statement.Text, meant: s.prepared.meant(statement)}
 	s.times.StartStatement()
 	if err := s.checkRights(); err != nil {
 		s.endTransaction()
@@ -151,7 +154,7 @@ func (s *Session) enter(statement Statement) error {
 	if s.expired {
 		s.expired = false
 		if _, rollback := statement.AST.(*sqlparser.Rollback); !rollback {
-			return s.tooOld()
+			return s.engine.tooOld()
 		}
 	}
 	if s.tx == nil {
@@ -189,7 +192,7 @@ func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error 
 	switch {
 	case err != nil && !timedOut && errors.Is(ctx.Err(), context.DeadlineExceeded) && !mayHaveWritten(err):
 		s.endTransaction()
-		return s.tooOld()
+		return s.engine.tooOld()
 	case s.tx.Finished() || s.endsWithStatement() || s.current.incidental || errors.Is(err, errPanic):
 		s.endTransaction()
 	default:
@@ -222,7 +225,7 @@ func (s *Session) commitIfDue(ctx *sql.Context) error {
 		s.tx.Finish()
 		return nil
 	}
-	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(vcs.DefaultMessage)})
+	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.client.meta(vcs.DefaultMessage)})
 	return err
 }
 
@@ -277,4 +280,4 @@ func (st *statementState) closeLater(rows sql.RowIter) {
 	st.iterators[rows] = true
 }
 
-func (s *Session) failLater(err error) { s.current.failure = cmp.Or(s.current.failure, err) }
+func (st *statementState) failLater(err error) { st.failure = cmp.Or(st.failure, err) }

@@ -21,7 +21,7 @@ func (st *statementState) isCall() bool {
 // procedureRunner runs the statements of a procedure that came from Dolt, for the engine's interpreter. It runs only
 // those that read, whatever the node and the user may do, so a procedure needs no rights of its own.
 type procedureRunner struct {
-	session *Session
+	session executor
 	call    *sql.Context
 	// targets has the clause of each SELECT ... INTO. The interpreter removes it, and forgets to put it back.
 	targets map[*sqlparser.Select]*sqlparser.Into
@@ -32,7 +32,7 @@ type procedureRunner struct {
 type abort struct{ cause error }
 
 // callStored runs a procedure to its end, with its own database as the current one.
-func (s *Session) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (_ sql.RowIter, err error) {
+func (s executor) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (_ sql.RowIter, err error) {
 	if node.AsOf() != nil {
 		return nil, compat.Unsupported("CALL takes no AS OF; write CALL `database/revision`.%s(...)", node.Name)
 	}

@@ -36,7 +36,7 @@ type lockedTable struct {
 func (l *tableLocks) onlyRead() bool { return l != nil && !l.writes }
 
 // lockTables runs LOCK TABLES. Locking a view locks the tables that it reads.
-func (s *Session) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.RowIter, err error) {
+func (s executor) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.RowIter, err error) {
 	locks := &tableLocks{}
 	var tables []sql.TableNode
 	for _, lock := range node.Locks {
@@ -69,7 +69,7 @@ func (s *Session) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.Row
 }
 
 // lockEverything runs FLUSH TABLES WITH READ LOCK.
-func (s *Session) lockEverything(ctx *sql.Context) error {
+func (s boundaries) lockEverything(ctx *sql.Context) error {
 	if _, err := s.tx.View(ctx); err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func tablesRead(ctx *sql.Context, node sql.Node) (tables []sql.TableNode) {
 }
 
 // holdLocks checks that nobody else has changed a locked table, and has the transaction's commit check that again.
-func (s *Session) holdLocks(ctx *sql.Context) error {
+func (s admission) holdLocks(ctx *sql.Context) error {
 	if s.locks == nil {
 		return nil
 	}
@@ -151,7 +151,7 @@ func (l *tableLocks) leaveTransaction() {
 }
 
 // unlockTables commits the open transaction, still under the locks if there are any, and drops them.
-func (s *Session) unlockTables(ctx *sql.Context) error {
+func (s boundaries) unlockTables(ctx *sql.Context) error {
 	err := s.commitImplicitly(ctx)
 	s.locks = nil
 	return err

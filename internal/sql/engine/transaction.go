@@ -23,7 +23,8 @@ import (
 // statement, and forget a transaction without closing it.
 type transaction struct {
 	*vcs.Tx
-	began time.Time
+	// deadline is when the transaction reaches its maximum age.
+	deadline time.Time
 	// explicit marks one begun by START TRANSACTION.
 	explicit bool
 	// unread lasts from a plain START TRANSACTION to the first read, which is when MySQL would fix the position.
@@ -50,7 +51,7 @@ func (t *transaction) IsReadOnly() bool { return false }
 func (t *transaction) active() bool { return t.explicit || t.Started() }
 
 func (s *Session) begin() {
-	s.tx = &transaction{Tx: s.engine.repo.Begin(rules{s}), began: time.Now()}
+	s.tx = &transaction{Tx: s.engine.repo.Begin(rules{s}), deadline: time.Now().Add(s.engine.config.MaxTransactionAge)}
 }
 
 // rules is what a session demands of its transactions.
@@ -77,10 +78,10 @@ func (r rules) MayWrite() error {
 	if r.s.locks.onlyRead() {
 		return errReadLocked
 	}
-	if err := r.s.checkNamedLocks(); err != nil {
+	if err := r.s.namedLocks.checkValid(); err != nil {
 		return err
 	}
-	return r.s.require(access.ReadWrite, r.s.current.rights.Highest(), "writing")
+	return r.s.client.require(access.ReadWrite, r.s.current.rights.Highest(), "writing")
 }
 
 func (r rules) Wrote(position reflog.Position) {
@@ -130,7 +131,7 @@ func (s *Session) keepTransaction() {
 	if tx.timer != nil {
 		return
 	}
-	tx.timer = time.AfterFunc(time.Until(s.deadline()), func() {
+	tx.timer = time.AfterFunc(time.Until(s.tx.deadline), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.tx == tx {
@@ -140,10 +141,8 @@ func (s *Session) keepTransaction() {
 	})
 }
 
-func (s *Session) deadline() time.Time { return s.tx.began.Add(s.engine.config.MaxTransactionAge) }
-
-func (s *Session) tooOld() error {
-	return fmt.Errorf("%w of %s, and was rolled back", errTooOld, s.engine.config.MaxTransactionAge)
+func (e *Engine) tooOld() error {
+	return fmt.Errorf("%w of %s, and was rolled back", errTooOld, e.config.MaxTransactionAge)
 }
 
 // commitEarlierWork commits what earlier statements did, so that the rest of this one is a transaction of its own.
@@ -151,7 +150,7 @@ func (s *Session) commitEarlierWork(ctx *sql.Context) error {
 	if !s.spansStatements() {
 		return nil
 	}
-	outcome, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.meta(vcs.DefaultMessage)})
+	outcome, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.client.meta(vcs.DefaultMessage)})
 	if outcome.Moved {
 		s.current.wrote = "the open transaction was committed"
 	}
@@ -167,9 +166,9 @@ func (s *Session) restart() {
 }
 
 // meta describes a commit by the session's user, now.
-func (s *Session) meta(message string) commit.Meta {
-	name := cmp.Or(s.client.User, "anonymous")
-	signer := serial.Signer{Name: name, Email: name + "@" + s.Client().Address, Time: time.Now()}
+func (c *Client) meta(message string) commit.Meta {
+	name := cmp.Or(c.User, "anonymous")
+	signer := serial.Signer{Name: name, Email: name + "@" + hostOf(c.Address), Time: time.Now()}
 	return commit.Meta{Author: signer, Committer: signer, Message: message}
 }
 
@@ -228,7 +227,7 @@ func (t *transaction) findSavepoint(name string) int {
 
 // checkPosition refuses to go on at a position below the one that the session has since asked for, or in a history
 // that does not have it.
-func (s *Session) checkPosition(ctx context.Context) error {
+func (s admission) checkPosition(ctx context.Context) error {
 	epoch := s.settings.minEpoch
 	if !s.tx.Started() && epoch == nil {
 		return nil
