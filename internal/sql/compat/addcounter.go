@@ -17,7 +17,8 @@ func refuseSteppedCounter(ctx *sql.Context, node sql.Node) (sql.Node, transform.
 	if add, ok := node.(*plan.AddColumn); ok && add.Column().AutoIncrement {
 		value, _ := ctx.GetSessionVariable(ctx, "auto_increment_increment")
 		if step, _ := coerce.Int64(value); step > 1 {
-			return nil, transform.SameTree, Unsupported("set auto_increment_increment to 1 to add an AUTO_INCREMENT column")
+			return nil, transform.SameTree,
+				Unsupported("set auto_increment_increment to 1 to add an AUTO_INCREMENT column")
 		}
 	}
 	return node, transform.SameTree, nil

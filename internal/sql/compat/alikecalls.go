@@ -12,8 +12,8 @@ import (
 const tagFunction = "relaychain_tag"
 
 // The planner computes only one of the calls that print alike in lower case. That joins SUM(grade = 'a') with
-// SUM(grade = 'A'), and it prints all frames that begin at UNBOUNDED PRECEDING the same. So wherever several calls have a
-// text, a parameter or a window, each but the first gets a number into its first argument.
+// SUM(grade = 'A'), and it prints all frames that begin at UNBOUNDED PRECEDING the same. So wherever several calls have
+// a text, a parameter or a window, each but the first gets a number into its first argument.
 func init() {
 	register(Correction{Name: "alikecalls", Order: orderOfTags, Statement: tagAlikeCalls, Functions: []sql.Function{
 		sql.Function2{Name: tagFunction, Fn: func(_ *sql.Context, e, tag sql.Expression) sql.Expression {
@@ -51,7 +51,8 @@ func tagAlikeCalls(statement sqlparser.Statement) (sqlparser.Statement, error) {
 
 func hasText(call *sqlparser.FuncExpr) (found bool) {
 	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		if value, ok := node.(*sqlparser.SQLVal); ok && (value.Type == sqlparser.StrVal || value.Type == sqlparser.ValArg) {
+		if value, ok := node.(*sqlparser.SQLVal); ok &&
+			(value.Type == sqlparser.StrVal || value.Type == sqlparser.ValArg) {
 			found = true
 		}
 		return !found, nil

@@ -10,8 +10,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// The engine plans all clauses of an ALTER TABLE at once, and does not foresee where the earlier ones leave the columns,
-// or under which names. A later clause then copies values into the wrong column.
+// The engine plans all clauses of an ALTER TABLE at once, and does not foresee where the earlier ones leave the
+// columns, or under which names. A later clause then copies values into the wrong column.
 func init() {
 	register(Correction{Name: "altersteps", Statement: refuseTangledClauses, Node: keepColumnOrder})
 }
@@ -60,7 +60,8 @@ func withUniqueClauses(alter *sqlparser.AlterTable) (clauses []*sqlparser.DDL) {
 		plain.TableSpec, spec.Columns, column.Type.KeyOpt = &spec, []*sqlparser.ColumnDefinition{&column}, keyOption("")
 		clauses = append(clauses, &plain, &sqlparser.DDL{
 			Action: sqlparser.AlterStr, Table: clause.Table, IndexSpec: &sqlparser.IndexSpec{
-				Action: sqlparser.CreateStr, Type: sqlparser.UniqueStr, Fields: []*sqlparser.IndexField{{Column: column.Name}},
+				Action: sqlparser.CreateStr, Type: sqlparser.UniqueStr,
+				Fields: []*sqlparser.IndexField{{Column: column.Name}},
 			},
 		})
 	}

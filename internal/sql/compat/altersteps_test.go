@@ -8,13 +8,17 @@ import (
 
 func TestClausesOfOneAlterSeeEachOther(t *testing.T) {
 	after := func(clauses, want string) compattest.Case {
-		return compattest.Case{Setup: []string{"ALTER TABLE t " + clauses}, Query: "SELECT * FROM t WHERE k = 4", Want: want}
+		return compattest.Case{
+			Setup: []string{"ALTER TABLE t " + clauses}, Query: "SELECT * FROM t WHERE k = 4", Want: want,
+		}
 	}
 	refused := func(clauses, want string) compattest.Case {
 		return compattest.Case{Query: "ALTER TABLE t " + clauses, Want: want, Refused: true}
 	}
 	compattest.Corrects(t,
-		[]string{"CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, k INT, KEY (k))", "INSERT INTO t VALUES (1, 2, 3, 4)"},
+		[]string{
+			"CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, k INT, KEY (k))", "INSERT INTO t VALUES (1, 2, 3, 4)",
+		},
 		after("MODIFY a INT AFTER b, MODIFY b BIGINT", "1,3,2,4"),
 		after("MODIFY k INT FIRST, MODIFY a CHAR(5), ADD z INT DEFAULT 7 AFTER id", "4,1,7,2,3"),
 		after("MODIFY b INT FIRST, DROP PRIMARY KEY, ADD PRIMARY KEY (b)", "3,1,2,4"),

@@ -15,7 +15,8 @@ import (
 )
 
 // The engine's operators let integers wrap around, read a BLOB as a binary number and an ENUM as an integer, and give
-// many decimals the wrong places. The planner looks no operator up, so each is restated as a call that prints as it did.
+// many decimals the wrong places. The planner looks no operator up, so each is restated as a call that prints as it
+// did.
 func init() {
 	definitions := []formula{
 		{names: negationFunction, fewest: 1, most: 1, result: negatedType, compute: negate, format: prefixed("-")},
@@ -38,9 +39,15 @@ const (
 )
 
 var operators = map[string]formula{
-	sqlparser.PlusStr:       {names: "relaychain_add", result: sumOrDifferenceType, compute: addition.compute, neverNull: true},
-	sqlparser.MinusStr:      {names: "relaychain_subtract", result: sumOrDifferenceType, compute: subtraction.compute, neverNull: true},
-	sqlparser.MultStr:       {names: "relaychain_multiply", result: productType, compute: multiplication.compute, neverNull: true},
+	sqlparser.PlusStr: {
+		names: "relaychain_add", result: sumOrDifferenceType, compute: addition.compute, neverNull: true,
+	},
+	sqlparser.MinusStr: {
+		names: "relaychain_subtract", result: sumOrDifferenceType, compute: subtraction.compute, neverNull: true,
+	},
+	sqlparser.MultStr: {
+		names: "relaychain_multiply", result: productType, compute: multiplication.compute, neverNull: true,
+	},
 	sqlparser.DivStr:        {names: "relaychain_divide", result: quotientType, compute: quotient},
 	sqlparser.IntDivStr:     {names: "relaychain_div", result: wholeQuotientType, compute: wholeQuotient},
 	sqlparser.ModStr:        {names: "relaychain_mod", result: remainderType, compute: remainder},
@@ -58,7 +65,8 @@ func prefixed(symbol string) func([]string) string {
 func callOperators(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	switch n := node.(type) {
 	case *sqlparser.BinaryExpr:
-		if operator, ok := operators[strings.ToLower(n.Operator)]; ok && !isIntervalSyntax(n.Left) && !isIntervalSyntax(n.Right) {
+		if operator, ok := operators[strings.ToLower(n.Operator)]; ok && !isIntervalSyntax(n.Left) &&
+			!isIntervalSyntax(n.Right) {
 			return apply(operator.names, hexAsNumber(n.Left), hexAsNumber(n.Right)), nil
 		}
 	case *sqlparser.UnaryExpr:
@@ -110,7 +118,9 @@ func classOfOperand(ctx *sql.Context, e sql.Expression) coerce.Class {
 }
 
 // typeOfClass has the digits that a function makes of those of the arguments, if it is a decimal.
-func typeOfClass(ctx *sql.Context, class coerce.Class, args []sql.Expression, combine func(x, y digitCount) digitCount) sql.Type {
+func typeOfClass(
+	ctx *sql.Context, class coerce.Class, args []sql.Expression, combine func(x, y digitCount) digitCount,
+) sql.Type {
 	switch class {
 	case coerce.Signed:
 		return types.Int64
@@ -172,7 +182,8 @@ func remainderType(ctx *sql.Context, args []sql.Expression) sql.Type {
 
 func negatedType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	class := classInFunction(ctx, args[0])
-	if literal, ok := args[0].(*expression.Literal); ok && (class == coerce.Unsigned || literal.Value() == int64(math.MinInt64)) {
+	if literal, ok := args[0].(*expression.Literal); ok &&
+		(class == coerce.Unsigned || literal.Value() == int64(math.MinInt64)) {
 		class = coerce.Exact
 	} else if class == coerce.Unsigned {
 		class = coerce.Signed
@@ -218,7 +229,8 @@ func (op ringOperation) compute(a *formulaArgs) any {
 func (a *formulaArgs) smallIntegers() (x, y int64, ok bool) {
 	x, xSmall := coerce.Int64(a.values[0])
 	y, ySmall := coerce.Int64(a.values[1])
-	return x, y, xSmall && ySmall && min(x, y) >= math.MinInt32 && max(x, y) <= math.MaxInt32 && a.call.typ == types.Int64
+	return x, y, xSmall && ySmall && min(x, y) >= math.MinInt32 && max(x, y) <= math.MaxInt32 &&
+		a.call.typ == types.Int64
 }
 
 // exactResult makes an integer of a decimal, if that is the type of the call.
@@ -261,7 +273,8 @@ func quotient(a *formulaArgs) any {
 	}
 	inGroups := func(places int32) int32 { return (places + 8) / 9 * 9 }
 	xPlaces, yPlaces := max(-x.Exponent, 0), max(-y.Exponent, 0)
-	result := truncatedQuotient(x, y, max(inGroups(xPlaces)+inGroups(yPlaces), inGroups(xPlaces+yPlaces+quotientPlaces)))
+	result := truncatedQuotient(x, y,
+		max(inGroups(xPlaces)+inGroups(yPlaces), inGroups(xPlaces+yPlaces+quotientPlaces)))
 	if _, known := coerce.Places(a.call.typ); !known {
 		return coerce.Round(result, xPlaces+quotientPlaces, apd.RoundHalfUp)
 	}

@@ -15,13 +15,16 @@ import (
 // The engine converts a value for a column without knowing the type that it comes from. So a member of an ENUM or a SET
 // is stored as its number, a date as seconds or with a time, and a BLOB as a binary number. A CHAR keeps its padding.
 func init() {
-	register(Correction{Name: "assignments", Order: orderOfOperators, Expression: convertAssigned, Node: convertInserted})
+	register(Correction{
+		Name: "assignments", Order: orderOfOperators, Expression: convertAssigned, Node: convertInserted,
+	})
 }
 
 func convertAssigned(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	if set, ok := e.(*expression.SetField); ok {
 		_, isColumn := set.LeftChild.(*expression.GetField)
-		if value, same := assignedTo(ctx, set.RightChild, set.LeftChild.Type(ctx)); isColumn && same == transform.NewTree {
+		if value, same := assignedTo(ctx, set.RightChild, set.LeftChild.Type(ctx)); isColumn &&
+			same == transform.NewTree {
 			return expression.NewSetField(set.LeftChild, value), same, nil
 		}
 	}
@@ -35,7 +38,8 @@ func convertInserted(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 		return node, transform.SameTree, nil
 	}
 	if insert.OnDupExprs.HasUpdates() {
-		if node, same, err := transform.OneNodeExpressions(ctx, insert, convertAssigned); same == transform.NewTree || err != nil {
+		if node, same, err := transform.OneNodeExpressions(ctx, insert, convertAssigned); same == transform.NewTree ||
+			err != nil {
 			return node, same, err
 		}
 	}
@@ -49,7 +53,8 @@ func convertInserted(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 		if field, ok := values[i].(*expression.GetField); ok {
 			var same transform.TreeIdentity
 			values[i], same = assignedTo(ctx, withTypeIn(ctx, field, source.Child), column.Type)
-			if allSame = allSame && same; same == transform.SameTree {
+			allSame = allSame && same
+			if same == transform.SameTree {
 				values[i] = field
 			}
 		}

@@ -29,7 +29,8 @@ func castOperandsToBytes(ctx *sql.Context, e sql.Expression) (sql.Expression, tr
 		return e, transform.SameTree, nil
 	}
 	operands, same := slices.Clone(operands), transform.SameTree
-	hasNumber := slices.ContainsFunc(operands, func(operand sql.Expression) bool { return types.IsNumber(operand.Type(ctx)) })
+	hasNumber := slices.ContainsFunc(operands,
+		func(operand sql.Expression) bool { return types.IsNumber(operand.Type(ctx)) })
 	for i, operand := range operands {
 		typ := operand.Type(ctx)
 		if _, computed := operand.(sql.FunctionExpression); computed && hasNumber && forcesBytes(ctx, operand) {

@@ -30,18 +30,26 @@ func TestABinaryOperandComparesBytes(t *testing.T) {
 		idsWhere("s = x'415842'", "2"),
 		idsWhere("id IN (SELECT id FROM (SELECT id FROM t WHERE s = BINARY 'AXB') d)", ""),
 		compattest.Case{Query: "SELECT id FROM t WHERE s LIKE BINARY ?", Args: []any{"A%"}, Want: ""},
-		compattest.Case{Setup: []string{"DELETE FROM t WHERE s = BINARY 'AXB'"}, Query: "SELECT COUNT(*) FROM t", Want: "4"},
+		compattest.Case{
+			Setup: []string{"DELETE FROM t WHERE s = BINARY 'AXB'"}, Query: "SELECT COUNT(*) FROM t", Want: "4",
+		},
 	)
 }
 
 func TestAnEscapedWildcardKeepsItsBackslash(t *testing.T) {
 	compattest.Corrects(t, lenientTexts,
-		compattest.Case{Query: `SELECT LENGTH('\_'), LENGTH("\%"), LENGTH('\\_'), LENGTH('\\\_') /* \_ */`, Want: "2,2,2,3"},
+		compattest.Case{
+			Query: `SELECT LENGTH('\_'), LENGTH("\%"), LENGTH('\\_'), LENGTH('\\\_') /* \_ */`, Want: "2,2,2,3",
+		},
 		idsWhere(`CONCAT(s) LIKE 'a\_b'`, "1"),
 		idsWhere(`s NOT LIKE '%\%'`, "1; 2; 4"),
 		idsWhere(`s = 'a\_b'`, ""),
-		compattest.Case{Setup: []string{`UPDATE t SET s = '\_' WHERE id = 1`}, Query: "SELECT s FROM t WHERE id = 1", Want: `\_`},
-		compattest.Case{Setup: []string{`CREATE VIEW v AS SELECT 'ab' LIKE 'a\_'`}, Query: "SELECT * FROM v", Want: "0"},
+		compattest.Case{
+			Setup: []string{`UPDATE t SET s = '\_' WHERE id = 1`}, Query: "SELECT s FROM t WHERE id = 1", Want: `\_`,
+		},
+		compattest.Case{
+			Setup: []string{`CREATE VIEW v AS SELECT 'ab' LIKE 'a\_'`}, Query: "SELECT * FROM v", Want: "0",
+		},
 		compattest.Case{
 			Setup: []string{`CREATE TABLE u (s TEXT, CHECK (s LIKE 'a\_'))`, "INSERT INTO u VALUES ('a_')"},
 			Query: "INSERT INTO u VALUES ('ab')", Want: "error: 3819",

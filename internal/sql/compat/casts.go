@@ -17,8 +17,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
-// The engine's casts to texts and numbers ignore sizes and character sets, cut characters in two, and give NULL or 0 for
-// what they cannot convert. Each is restated as a call with the value and the parts of the type.
+// The engine's casts to texts and numbers ignore sizes and character sets, cut characters in two, and give NULL or 0
+// for what they cannot convert. Each is restated as a call with the value and the parts of the type.
 func init() {
 	register(Correction{Name: "casts", Order: orderOfOperators, Syntax: callCasts, Functions: []sql.Function{
 		sql.FunctionN{Name: convertFunction, Fn: newCastCall},
@@ -73,7 +73,8 @@ func newCastCall(ctx *sql.Context, args ...sql.Expression) (sql.Expression, erro
 	parts := &formulaArgs{ctx: ctx, call: &formulaCall{typ: types.LongText}}
 	for _, arg := range args[min(len(args), 1):] {
 		if literal, ok := arg.(*expression.Literal); ok && literal.Value() != nil {
-			parts.values, parts.call.argTypes = append(parts.values, literal.Value()), append(parts.call.argTypes, arg.Type(ctx))
+			parts.values, parts.call.argTypes = append(parts.values, literal.Value()),
+				append(parts.call.argTypes, arg.Type(ctx))
 		}
 	}
 	if len(parts.values) != 4 {
@@ -103,7 +104,8 @@ func (t castTarget) conversion(ctx *sql.Context) (sql.Type, func(*formulaArgs) a
 		if t.length <= 0 {
 			t.length = 10
 		}
-		typ, err := types.CreateDecimalType(uint8(min(t.length, math.MaxUint8)), uint8(min(max(t.places, 0), math.MaxUint8))) //nolint:gosec // bounded
+		typ, err := types.CreateDecimalType(uint8(min(t.length, math.MaxUint8)),
+			uint8(min(max(t.places, 0), math.MaxUint8)))
 		return typ, toDecimal, err
 	case t.name == "binary" || strings.EqualFold(t.charset, "binary"):
 		return types.LongBlob, t.toBytes, nil
@@ -126,7 +128,7 @@ func roundDate(a *formulaArgs) {
 
 func toSigned(a *formulaArgs) any {
 	roundDate(a)
-	return int64(a.bits(0)) //nolint:gosec // it wraps in MySQL
+	return int64(a.bits(0))
 }
 
 func toUnsigned(a *formulaArgs) any {
@@ -151,7 +153,8 @@ func toFloat(a *formulaArgs) any {
 func toDecimal(a *formulaArgs) any {
 	const erWarnDataOutOfRange = 1264
 	typ := a.call.typ.(sql.DecimalType)
-	d, limit := coerce.Round(a.decimal(0), int32(typ.Scale()), apd.RoundHalfUp), coerce.PowerOfTen(int32(typ.Precision()))
+	d, limit := coerce.Round(a.decimal(0), int32(typ.Scale()), apd.RoundHalfUp),
+		coerce.PowerOfTen(int32(typ.Precision()))
 	if d.Coeff.Cmp(limit) >= 0 {
 		a.ctx.Warn(erWarnDataOutOfRange, "the number does not fit %s", typ)
 		d.Coeff.Sub(limit, apd.NewBigInt(1))

@@ -13,8 +13,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
-// IF, IFNULL, COALESCE and CASE choose one of several values. Where those differ in type, the engine gives an ENUM as its
-// number, a date with a time, and a decimal with the wrong places. So here they are brought to one type first.
+// IF, IFNULL, COALESCE and CASE choose one of several values. Where those differ in type, the engine gives an ENUM as
+// its number, a date with a time, and a decimal with the wrong places. So here they are brought to one type first.
 func init() {
 	register(Correction{Name: "choices", Order: orderOfOperators, Syntax: callCase, Functions: []sql.Function{
 		sql.FunctionN{Name: "coalesce", Fn: func(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
@@ -120,7 +120,8 @@ func ofOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 
 // typeOfChoice returns nil where the engine's choice stands.
 func typeOfChoice(ctx *sql.Context, results []sql.Expression) sql.Type {
-	results = slices.DeleteFunc(slices.Clone(results), func(e sql.Expression) bool { return types.IsNullType(e.Type(ctx)) })
+	results = slices.DeleteFunc(slices.Clone(results),
+		func(e sql.Expression) bool { return types.IsNullType(e.Type(ctx)) })
 	all := func(holds func(sql.Type) bool) bool {
 		return !slices.ContainsFunc(results, func(e sql.Expression) bool { return !holds(e.Type(ctx)) })
 	}
@@ -151,11 +152,14 @@ func typeOfNumbers(ctx *sql.Context, numbers []sql.Expression) sql.Type {
 	for _, e := range numbers {
 		typ := operandType(ctx, e)
 		own, _ := digitsOf(ctx, e)
-		class, most = max(class, coerce.ClassOf(typ)), digitCount{max(most.whole, own.whole), max(most.places, own.places)}
+		class, most = max(class, coerce.ClassOf(typ)), digitCount{
+			max(most.whole, own.whole), max(most.places, own.places),
+		}
 		signed, large = signed || types.IsSigned(typ), large || typ.Equals(types.Uint64) || types.IsBit(typ)
 	}
 	switch {
-	case !slices.ContainsFunc(numbers, func(e sql.Expression) bool { return !fitsFloat(e.Type(ctx)) }) && class == coerce.Approximate:
+	case !slices.ContainsFunc(numbers, func(e sql.Expression) bool { return !fitsFloat(e.Type(ctx)) }) &&
+		class == coerce.Approximate:
 		return types.Float32
 	case class == coerce.Approximate:
 		return types.Float64

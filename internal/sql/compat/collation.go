@@ -21,7 +21,8 @@ const (
 	ofNull   = 6
 )
 
-// mendCollation corrects one expression of a plan that is about to run, after its children. It leaves alone one that it has returned.
+// mendCollation corrects one expression of a plan that is about to run, after its children. It leaves alone one that it
+// has returned.
 func mendCollation(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
 	case *expression.InTuple, *expression.HashInTuple:
@@ -59,7 +60,9 @@ func mendText(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tre
 func isText(ctx *sql.Context, e sql.Expression) bool { return types.IsTextOnly(e.Type(ctx)) }
 
 // inherit gives e the collation of its sources, if a column or a COLLATE clause decides that.
-func inherit(ctx *sql.Context, e sql.Expression, sources ...sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+func inherit(
+	ctx *sql.Context, e sql.Expression, sources ...sql.Expression,
+) (sql.Expression, transform.TreeIdentity, error) {
 	if !isText(ctx, e) {
 		return e, transform.SameTree, nil
 	}
@@ -68,7 +71,8 @@ func inherit(ctx *sql.Context, e sql.Expression, sources ...sql.Expression) (sql
 	if coercibility > ofColumn || collation == sql.Collation_binary {
 		return e, transform.SameTree, nil
 	}
-	if reported, strength := sql.GetCoercibility(ctx, e); collation == typ.Collation() && collation == reported && strength == coercibility {
+	if reported, strength := sql.GetCoercibility(ctx, e); collation == typ.Collation() && collation == reported &&
+		strength == coercibility {
 		return e, transform.SameTree, nil
 	}
 	return collated{e, withCollation(typ, collation), coercibility}, transform.NewTree, nil

@@ -127,6 +127,7 @@ func isSameKind(a, b sql.Type) bool {
 }
 
 func withType(ctx *sql.Context, field *expression.GetField, typ sql.Type) sql.Expression {
-	retyped := expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), typ, field.Database(), field.Table(), field.Name(), field.IsNullable(ctx))
+	retyped := expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), typ, field.Database(),
+		field.Table(), field.Name(), field.IsNullable(ctx))
 	return retyped.WithId(field.Id())
 }

@@ -21,7 +21,8 @@ func common(a, b operandColumn) sql.Type {
 	case a.typ.Equals(b.typ) && (types.IsTextOnly(a.typ) || types.IsTime(a.typ) || types.IsFloat(a.typ)):
 		return a.typ
 	case types.IsTextOnly(a.typ) && types.IsTextOnly(b.typ):
-		collation, _ := sql.ResolveCoercibility(textCollation(a.typ), a.coercibility, textCollation(b.typ), b.coercibility)
+		collation, _ := sql.ResolveCoercibility(textCollation(a.typ), a.coercibility, textCollation(b.typ),
+			b.coercibility)
 		return types.CreateLongText(collation)
 	case types.IsNumber(a.typ) && types.IsNumber(b.typ) && (types.IsFloat(a.typ) || types.IsFloat(b.typ)):
 		return types.Float64

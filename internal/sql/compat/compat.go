@@ -4,8 +4,10 @@
 // (see package compattest). A correction either gives MySQL's answer or refuses the statement. It never takes
 // the text of a statement for its meaning, and never reads the engine's private fields.
 //
-// The files whose names begin with "hook" are the mechanism. Before any hook, misread.go restates the few spellings that
-// the parser would lose.
+// To add or mend a SQL function, put it in the Functions of a Correction, as textfunctions.go does.
+//
+// The files whose names begin with "hook" are the mechanism. Before any hook, misread.go restates the few spellings
+// that the parser would lose.
 package compat
 
 import (
@@ -35,8 +37,8 @@ type Correction struct {
 	// Syntax sees each parsed node after its children. It returns the node, which it may have changed, or another that
 	// fits the same place. The texts of views, checks and defaults pass it too.
 	Syntax func(node sqlparser.SQLNode) (sqlparser.SQLNode, error)
-	// Definition may change a check, a default or a generated column, whether new or stored. These are evaluated outside
-	// the nodes of a plan, where Expression does not see them.
+	// Definition may change a check, a default or a generated column, whether new or stored. These are evaluated
+	// outside the nodes of a plan, where Expression does not see them.
 	Definition func(definition sqlparser.SQLNode)
 	// Statement is like Syntax for a whole statement, whose nodes have all passed Syntax.
 	Statement func(statement sqlparser.Statement) (sqlparser.Statement, error)

@@ -8,8 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// When the engine moves a filter into a derived table, it spells out the aliases in it, except those that use no column.
-// It then takes such an alias for the table's column of the same name. So those are spelled out beforehand.
+// When the engine moves a filter into a derived table, it spells out the aliases in it, except those that use no
+// column. It then takes such an alias for the table's column of the same name. So those are spelled out beforehand.
 func init() {
 	register(Correction{Name: "constantaliases", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
 		"pushdownSubqueryAliasFilters": withConstantsSpelledOut,
@@ -31,21 +31,23 @@ func withConstantsSpelledOut(push analyzer.RuleFunc) analyzer.RuleFunc {
 			}
 			return nil, nil
 		})
-		root, _, err := transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-			switch n := node.(type) {
-			case *plan.Filter:
-				spelled, err := spellOut.inNode(ctx, n)
-				return spelled, transform.NewTree, err
-			case *plan.Project:
-				for _, result := range n.Projections {
-					alias, ok := result.(*expression.Alias)
-					if ok && alias.Id() != 0 && columnsUsedBy(ctx, alias).Empty() && !hasPart(ctx, alias, isVolatileExpression) {
-						constants[alias.Id()] = alias.Child
+		root, _, err := transform.Node(ctx, root,
+			func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+				switch n := node.(type) {
+				case *plan.Filter:
+					spelled, err := spellOut.inNode(ctx, n)
+					return spelled, transform.NewTree, err
+				case *plan.Project:
+					for _, result := range n.Projections {
+						alias, ok := result.(*expression.Alias)
+						if ok && alias.Id() != 0 && columnsUsedBy(ctx, alias).Empty() &&
+							!hasPart(ctx, alias, isVolatileExpression) {
+							constants[alias.Id()] = alias.Child
+						}
 					}
 				}
-			}
-			return node, transform.SameTree, nil
-		})
+				return node, transform.SameTree, nil
+			})
 		if err == nil {
 			root, _, err = push(ctx, a, root, scope, selector, flags)
 		}

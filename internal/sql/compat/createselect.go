@@ -13,7 +13,8 @@ import (
 // CREATE TABLE AS copies its columns from the query's first plan, before any correction has said which of them may be
 // NULL, and what the types of a union are.
 func init() {
-	register(Correction{Name: "createselect", Order: -200, Plan: copyCorrectedColumns}) // while that plan is still there
+	// It comes early, while that plan is still there.
+	register(Correction{Name: "createselect", Order: -200, Plan: copyCorrectedColumns})
 	register(Correction{Name: "createselectorder", Node: refuseMisplacedColumns})
 }
 

@@ -28,7 +28,13 @@ func TestCreateSelectPutsNoValueInAnotherColumn(t *testing.T) {
 		{Query: "CREATE TABLE t (b INT, a INT) AS SELECT 1 a, 2 b", Want: refusal, Refused: true},
 		{Query: "CREATE TABLE t (b INT) AS SELECT 1 a, 2 b", Want: refusal, Refused: true},
 		{Query: "CREATE TABLE t (k INT DEFAULT 7) AS SELECT 1 a", Want: refusal, Refused: true},
-		{Setup: []string{"CREATE TABLE t (a INT PRIMARY KEY) AS SELECT 1 a, 2 b"}, Query: "SELECT a, b FROM t", Want: "1,2"},
-		{Setup: []string{"CREATE TABLE t (PRIMARY KEY (b)) AS SELECT 1 a, 2 b"}, Query: "SELECT a, b FROM t", Want: "1,2"},
+		{
+			Setup: []string{"CREATE TABLE t (a INT PRIMARY KEY) AS SELECT 1 a, 2 b"}, Query: "SELECT a, b FROM t",
+			Want: "1,2",
+		},
+		{
+			Setup: []string{"CREATE TABLE t (PRIMARY KEY (b)) AS SELECT 1 a, 2 b"}, Query: "SELECT a, b FROM t",
+			Want: "1,2",
+		},
 	}...)
 }

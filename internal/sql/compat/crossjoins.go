@@ -8,8 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// The engine moves a condition of WHERE into any cross join whose two sides it mentions, even one on the optional side of
-// an outer join, or one that lacks some of its columns. This rule takes the place of that one.
+// The engine moves a condition of WHERE into any cross join whose two sides it mentions, even one on the optional side
+// of an outer join, or one that lacks some of its columns. This rule takes the place of that one.
 func init() {
 	register(Correction{Name: "crossjoins", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
 		"replaceCrossJoins": func(analyzer.RuleFunc) analyzer.RuleFunc { return OverPlan(conditionCrossJoins) },
@@ -53,7 +53,8 @@ func moveIntoCrossJoins(
 			return used.Intersects(lefts) && used.Intersects(rights) && used.SubsetOf(lefts.Union(rights))
 		})
 		if join.Op == plan.JoinTypeCross && len(moved) > 0 {
-			return plan.NewInnerJoin(ctx, left, right, expression.JoinAnd(moved...)).WithComment(join.Comment()), others, nil
+			return plan.NewInnerJoin(ctx, left, right, expression.JoinAnd(moved...)).WithComment(join.Comment()),
+				others, nil
 		}
 	}
 	node, err = node.WithChildren(ctx, left, right)

@@ -311,7 +311,8 @@ func periods(c *evaluation) (any, error) {
 	valid := true
 	monthsOf := func(period int64) int64 {
 		year, month := period/100, period%100
-		if valid = valid && month >= 1 && month <= 12; year < 100 {
+		valid = valid && month >= 1 && month <= 12
+		if year < 100 {
 			year = int64(calendar.FullYear(int(year)))
 		}
 		return year*12 + month - 1

@@ -28,7 +28,8 @@ func TestDateArithmetic(t *testing.T) {
 			{
 				Setup: []string{
 					"ALTER TABLE t ADD due DATETIME AS (d + INTERVAL '1 2' DAY_HOUR) STORED",
-					"ALTER TABLE t ADD age INT AS (TIMESTAMPDIFF(DAY, CAST('2024-01-01' AS DATE), d) + EXTRACT(MONTH FROM d))",
+					"ALTER TABLE t ADD age INT AS (TIMESTAMPDIFF(DAY, CAST('2024-01-01' AS DATE), d) + " +
+						"EXTRACT(MONTH FROM d))",
 					"UPDATE t SET d = '2024-02-01'",
 				},
 				Query: "SELECT due, age FROM t", Want: "2024-02-02 02:00:00,33",

@@ -8,7 +8,8 @@ import (
 
 func TestDatesAndDocumentsAreConverted(t *testing.T) {
 	compattest.Corrects(t, []string{
-		"CREATE TABLE t (d DATE, tm TIME, j JSON)", `INSERT INTO t VALUES ('0001-02-03', '10:00:01', '{"n": 9007199254740993}')`,
+		"CREATE TABLE t (d DATE, tm TIME, j JSON)",
+		`INSERT INTO t VALUES ('0001-02-03', '10:00:01', '{"n": 9007199254740993}')`,
 	}, []compattest.Case{
 		{
 			Query: "SELECT d, CONCAT(d, ' ', tm), CAST(d AS CHAR), d + 0 FROM t",

@@ -52,7 +52,8 @@ func planDatesOfExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, 
 	case *expression.Between:
 		return compareAsDates(ctx, e, false)
 	case *expression.Equals:
-		if left, right := e.Left(), e.Right(); e.Resolved() && types.IsJSON(left.Type(ctx)) && types.IsJSON(right.Type(ctx)) {
+		if left, right := e.Left(), e.Right(); e.Resolved() && types.IsJSON(left.Type(ctx)) &&
+			types.IsJSON(right.Type(ctx)) {
 			return expression.NewEquals(documentKey.of(ctx, left), documentKey.of(ctx, right)), transform.NewTree, nil
 		}
 		return compareAsDates(ctx, e, true)

@@ -28,8 +28,9 @@ func TestComparisonsWithDates(t *testing.T) {
 			},
 			{Query: "SELECT (SELECT COUNT(*) FROM t WHERE d BETWEEN '2025-06-01' AND '2025-06-31')", Want: "0"},
 			{
-				Query: "SELECT id FROM t WHERE d > NOW() - INTERVAL 500 YEAR AND d < CURDATE() + INTERVAL 9 YEAR ORDER BY id",
-				Want:  "1; 2",
+				Query: "SELECT id FROM t WHERE d > NOW() - INTERVAL 500 YEAR AND d < CURDATE() + INTERVAL 9 YEAR " +
+					"ORDER BY id",
+				Want: "1; 2",
 			},
 		}...)
 	}

@@ -153,7 +153,8 @@ func generateDateStatements(seed uint64) (setup, statements []string) {
 	indexes := []string{"", ", KEY (d), KEY (dt), KEY (dt3), KEY (ts), KEY (ts6), KEY (tm)"}[seed%2]
 	setup = []string{
 		"SET sql_mode = 'STRICT_TRANS_TABLES,NO_ZERO_DATE,NO_ZERO_IN_DATE'", "SET time_zone = '+00:00'",
-		"CREATE TABLE t (id INT PRIMARY KEY, d DATE, dt DATETIME, dt3 DATETIME(3), ts TIMESTAMP NULL, ts6 TIMESTAMP(6) NULL, " +
+		"CREATE TABLE t (id INT PRIMARY KEY, d DATE, dt DATETIME, dt3 DATETIME(3), ts TIMESTAMP NULL, ts6 " +
+			"TIMESTAMP(6) NULL, " +
 			"tm TIME, s VARCHAR(40), n INT, j JSON" + indexes + ")",
 	}
 	for id := range 5 {

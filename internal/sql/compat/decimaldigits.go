@@ -33,7 +33,8 @@ func keepDigits(operand sqlparser.Expr) sqlparser.Expr {
 	for parenthesis, ok := inner.(*sqlparser.ParenExpr); ok; parenthesis, ok = inner.(*sqlparser.ParenExpr) {
 		inner = parenthesis.Expr
 	}
-	if value, ok := inner.(*sqlparser.SQLVal); ok && (value.Type == sqlparser.FloatVal || value.Type == sqlparser.ValArg) {
+	if value, ok := inner.(*sqlparser.SQLVal); ok &&
+		(value.Type == sqlparser.FloatVal || value.Type == sqlparser.ValArg) {
 		return apply(constantFunction, operand)
 	}
 	return operand

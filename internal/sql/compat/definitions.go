@@ -53,7 +53,9 @@ func asDefinedComparison(ctx *sql.Context, written sql.Expression) sql.Expressio
 		return written
 	}
 	corrected, allSame := written, transform.SameTree
-	for _, correct := range []transform.ExprFunc{castOperandsToBytes, fitConstants, exactIn, mendCollation, comparePadded} {
+	for _, correct := range []transform.ExprFunc{
+		castOperandsToBytes, fitConstants, exactIn, mendCollation, comparePadded,
+	} {
 		next, same, err := transform.Expr(ctx, corrected, correct)
 		if err != nil {
 			return written

@@ -81,7 +81,9 @@ func (f *filtered) Next(ctx *sql.Context) (sql.Row, error) {
 
 // buildSetOp also sorts before it skips an OFFSET, which the engine does the other way round.
 func buildSetOp(ctx *sql.Context, executor sql.NodeExecBuilder, op *plan.SetOp, row sql.Row) (sql.RowIter, error) {
-	var node sql.Node = &wrappedNode{op, func(ctx *sql.Context, row sql.Row) (sql.RowIter, error) { return combine(ctx, executor, op, row) }}
+	var node sql.Node = &wrappedNode{
+		op, func(ctx *sql.Context, row sql.Row) (sql.RowIter, error) { return combine(ctx, executor, op, row) },
+	}
 	switch {
 	case len(op.SortConditions) == 0:
 	case op.Limit != nil && op.Offset == nil:
@@ -136,7 +138,9 @@ func (s *rowSet) addAll(ctx *sql.Context, open func(*sql.Context) (sql.RowIter, 
 }
 
 // buildRecursion leaves the engine a UNION ALL of parts that give only new rows.
-func buildRecursion(ctx *sql.Context, executor sql.NodeExecBuilder, cte *plan.RecursiveCte, row sql.Row) (sql.RowIter, error) {
+func buildRecursion(
+	ctx *sql.Context, executor sql.NodeExecBuilder, cte *plan.RecursiveCte, row sql.Row,
+) (sql.RowIter, error) {
 	union := cte.Union()
 	if !union.Distinct {
 		return nil, nil

@@ -17,7 +17,9 @@ import (
 // MySQL reads a constant beside a YEAR column as a year, so 1 is 2001, and bytes beside a BIT column as a number.
 // The engine does neither, and fails where an index on the column cannot hold the constant.
 func init() {
-	register(Correction{Name: "fittedconstants", Order: -1, Plan: OverPlan(planFittedConstants), PlansSimpleWrites: true})
+	register(Correction{
+		Name: "fittedconstants", Order: -1, Plan: OverPlan(planFittedConstants), PlansSimpleWrites: true,
+	})
 }
 
 func planFittedConstants(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {

@@ -133,7 +133,7 @@ func (c *formulaCall) WithChildren(ctx *sql.Context, args ...sql.Expression) (sq
 func operandType(ctx *sql.Context, e sql.Expression) sql.Type {
 	if literal, ok := e.(*expression.Literal); ok {
 		if d, ok := literal.Value().(*apd.Decimal); ok {
-			return digitCount{int32(d.NumDigits()) + d.Exponent, -d.Exponent}.decimalType() //nolint:gosec // a literal is short
+			return digitCount{int32(d.NumDigits()) + d.Exponent, -d.Exponent}.decimalType()
 		}
 	}
 	return e.Type(ctx)
@@ -149,13 +149,13 @@ func digitsOf(ctx *sql.Context, e sql.Expression) (_ digitCount, known bool) {
 		return digitCount{int32(decimal.Precision()) - places, places}, known
 	}
 	const ofAnyInteger = 20
-	return digitCount{int32(min(typ.MaxTextResponseByteLength(ctx), ofAnyInteger)), places}, known //nolint:gosec // bounded
+	return digitCount{int32(min(typ.MaxTextResponseByteLength(ctx), ofAnyInteger)), places}, known
 }
 
 func (d digitCount) decimalType() sql.Type {
 	places := min(max(d.places, 0), types.DecimalTypeMaxScale)
 	precision := min(max(d.whole, 1)+places, types.DecimalTypeMaxPrecision)
-	return types.MustCreateDecimalType(uint8(precision), uint8(places)) //nolint:gosec // bounded
+	return types.MustCreateDecimalType(uint8(precision), uint8(places))
 }
 
 func (c *formulaCall) FunctionName() string       { return c.name }
@@ -355,7 +355,7 @@ func (a *formulaArgs) bits(i int) uint64 {
 		a.values[i] = moment.Round(time.Second)
 	}
 	bits, _ := a.number(i).Integer(a.ctx)
-	return uint64(bits) //nolint:gosec // the bits are wanted
+	return uint64(bits)
 }
 
 // count is for a length or a position, for which all beyond 32 bits are alike.

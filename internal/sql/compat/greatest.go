@@ -12,8 +12,12 @@ import (
 // that stands beside a number.
 func init() {
 	register(Correction{Name: "greatest", Functions: formulaFunctions(
-		formula{names: "greatest", fewest: 1, most: anyNumberOfArguments, result: extremeType, compute: extremeArgument(1)},
-		formula{names: "least", fewest: 1, most: anyNumberOfArguments, result: extremeType, compute: extremeArgument(-1)},
+		formula{
+			names: "greatest", fewest: 1, most: anyNumberOfArguments, result: extremeType, compute: extremeArgument(1),
+		},
+		formula{
+			names: "least", fewest: 1, most: anyNumberOfArguments, result: extremeType, compute: extremeArgument(-1),
+		},
 	)})
 }
 

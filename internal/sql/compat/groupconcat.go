@@ -19,8 +19,8 @@ import (
 
 const clausesFunction = "relaychain_concat_clauses"
 
-// The engine's GROUP_CONCAT leaves out empty texts, and every argument but the first. It keeps its clauses to itself, so
-// they reach ours as one more argument.
+// The engine's GROUP_CONCAT leaves out empty texts, and every argument but the first. It keeps its clauses to itself,
+// so they reach ours as one more argument.
 func init() {
 	register(Correction{
 		Name: "groupconcat", Order: orderOfTags, Syntax: passConcatClauses,
@@ -41,12 +41,14 @@ func passConcatClauses(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	}
 	directions := make([]byte, len(call.OrderBy))
 	for i, order := range call.OrderBy {
-		if directions[i] = ascendingSign; order.Direction == sqlparser.DescScr {
+		directions[i] = ascendingSign
+		if order.Direction == sqlparser.DescScr {
 			directions[i] = descendingSign
 		}
 	}
 	clauses := apply(clausesFunction,
-		sqlparser.NewStrVal([]byte(call.Distinct)), sqlparser.NewStrVal(directions), sqlparser.NewStrVal([]byte(separator)))
+		sqlparser.NewStrVal([]byte(call.Distinct)), sqlparser.NewStrVal(directions),
+		sqlparser.NewStrVal([]byte(separator)))
 	call.Exprs = append(call.Exprs, &sqlparser.AliasedExpr{Expr: clauses})
 	return call, nil
 }
@@ -153,7 +155,8 @@ func (c *concat) Eval(ctx *sql.Context) (any, error) {
 	text := joined.String()
 	if len(text) > c.maxLength {
 		ctx.Warn(erCutByGroupConcat, "GROUP_CONCAT cut a result at group_concat_max_len, %d bytes", c.maxLength)
-		end, binary := c.maxLength, slices.ContainsFunc(c.parts, func(e sql.Expression) bool { return types.IsBinaryType(e.Type(ctx)) })
+		end, binary := c.maxLength,
+			slices.ContainsFunc(c.parts, func(e sql.Expression) bool { return types.IsBinaryType(e.Type(ctx)) })
 		for !binary && end > 0 && !utf8.RuneStart(text[end]) {
 			end--
 		}

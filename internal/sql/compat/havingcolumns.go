@@ -9,17 +9,18 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// In HAVING, the planner finds the columns of an aggregate by their names alone, and so misses b.x in SUM(b.x + 1) if an
-// earlier table has an x too. It finds none for an aggregate that stands in a subquery, and forgets to compute a
+// In HAVING, the planner finds the columns of an aggregate by their names alone, and so misses b.x in SUM(b.x + 1) if
+// an earlier table has an x too. It finds none for an aggregate that stands in a subquery, and forgets to compute a
 // GROUP_CONCAT. In ORDER BY it does all this, so such a condition passes the planner as the order's first key.
 func init() {
 	register(Correction{
 		Name:   "havingcolumns",
 		Order:  -100, // other corrections should see the condition in its place
 		Syntax: havingAsOrder,
-		Functions: []sql.Function{sql.Function1{Name: havingFunction, Fn: func(_ *sql.Context, e sql.Expression) sql.Expression {
-			return tagged{e, havingFunction}
-		}}},
+		Functions: []sql.Function{sql.Function1{Name: havingFunction,
+			Fn: func(_ *sql.Context, e sql.Expression) sql.Expression {
+				return tagged{e, havingFunction}
+			}}},
 		Plan: OverPlan(orderAsHaving),
 	})
 }
@@ -47,7 +48,8 @@ func havingAsOrder(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	}
 	if sortOut(query.Having.Expr); moved != nil {
 		key := &sqlparser.Order{Expr: apply(havingFunction, moved), Direction: sqlparser.AscScr}
-		query.Having, query.OrderBy = sqlparser.NewWhere(sqlparser.HavingStr, kept), slices.Insert(query.OrderBy, 0, key)
+		query.Having, query.OrderBy = sqlparser.NewWhere(sqlparser.HavingStr, kept),
+			slices.Insert(query.OrderBy, 0, key)
 	}
 	return node, nil
 }
@@ -91,18 +93,20 @@ func hasBareName(condition sqlparser.Expr) (found bool) {
 }
 
 func orderAsHaving(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	return transform.NodeWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		sort, ok := node.(*plan.Sort)
-		if !ok {
-			return node, transform.SameTree, nil
-		}
-		condition, ok := sort.SortConditions[0].Expr.(tagged)
-		if !ok || condition.tag != havingFunction {
-			return node, transform.SameTree, nil
-		}
-		if node = plan.NewHaving(condition.Expression, sort.Child); len(sort.SortConditions) > 1 {
-			node = plan.NewSort(sort.SortConditions[1:], node)
-		}
-		return node, transform.NewTree, nil
-	})
+	return transform.NodeWithOpaque(ctx, root,
+		func(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			sort, ok := node.(*plan.Sort)
+			if !ok {
+				return node, transform.SameTree, nil
+			}
+			condition, ok := sort.SortConditions[0].Expr.(tagged)
+			if !ok || condition.tag != havingFunction {
+				return node, transform.SameTree, nil
+			}
+			node = plan.NewHaving(condition.Expression, sort.Child)
+			if len(sort.SortConditions) > 1 {
+				node = plan.NewSort(sort.SortConditions[1:], node)
+			}
+			return node, transform.NewTree, nil
+		})
 }

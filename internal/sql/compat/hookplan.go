@@ -34,7 +34,8 @@ func NewAnalyzer(builder *analyzer.Builder, overrides sql.EngineOverrides) *anal
 // OverPlan makes a Plan hook of a function that needs only the plan.
 func OverPlan(rewrite transform.NodeFunc) analyzer.RuleFunc {
 	return func(
-		ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+		ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector,
+		_ *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
 		return rewrite(ctx, root)
 	}

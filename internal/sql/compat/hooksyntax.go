@@ -11,8 +11,8 @@ import (
 // syntaxRewrite returns a node, or one that is to take its place.
 type syntaxRewrite func(sqlparser.SQLNode) (sqlparser.SQLNode, error)
 
-// rewriteSyntax rewrites each node under root that is held by a pointer or an interface, children first. The parser's own
-// Walk cannot replace a node and passes by several clauses, so this one follows the exported fields.
+// rewriteSyntax rewrites each node under root that is held by a pointer or an interface, children first. The parser's
+// own Walk cannot replace a node and passes by several clauses, so this one follows the exported fields.
 func rewriteSyntax[T sqlparser.SQLNode](root *T, rewrite syntaxRewrite) error {
 	return rewrite.place(reflect.ValueOf(root).Elem())
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// When the optimizer moves an inner join below an outer one, it may drop conditions of the inner join. So those are also
-// tested where no new order can lose them. If one needs the outer join's optional side, the optimizer may drop that
-// join's conditions too, and the joins are run as loops instead.
+// When the optimizer moves an inner join below an outer one, it may drop conditions of the inner join. So those are
+// also tested where no new order can lose them. If one needs the outer join's optional side, the optimizer may drop
+// that join's conditions too, and the joins are run as loops instead.
 func init() {
 	register(Correction{
 		Name:  "joinconditions",

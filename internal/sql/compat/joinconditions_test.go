@@ -9,7 +9,8 @@ import (
 func TestAnUpdateKeepsTheConditionsOfMixedJoins(t *testing.T) {
 	setup := []string{
 		"CREATE TABLE p (id INT PRIMARY KEY, x INT, y INT)", "CREATE TABLE q (id INT PRIMARY KEY, x INT, y INT)",
-		"INSERT INTO p (id) VALUES (0), (2), (3), (4), (5), (6)", "INSERT INTO q VALUES (1, 0, NULL), (3, 1, 1), (4, 2, 5)",
+		"INSERT INTO p (id) VALUES (0), (2), (3), (4), (5), (6)",
+		"INSERT INTO q VALUES (1, 0, NULL), (3, 1, 1), (4, 2, 5)",
 	}
 	changed := func(joins, want string) compattest.Case {
 		update := "UPDATE " + joins + " SET p.y = 9"

@@ -74,12 +74,15 @@ func (k *mergeKey) skipNull(ctx *sql.Context, part *expression.Equals, row sql.R
 // hashEqualsAlike makes a hash join put equal texts, and equal numbers of different types, in one bucket.
 // The engine heeds the collation only if the key is
 // one column with the very same type on both sides.
-func hashEqualsAlike(ctx *sql.Context, join *plan.JoinNode, lookup *plan.HashLookup) (sql.Node, transform.TreeIdentity, error) {
+func hashEqualsAlike(
+	ctx *sql.Context, join *plan.JoinNode, lookup *plan.HashLookup,
+) (sql.Node, transform.TreeIdentity, error) {
 	left, right, same := byWeights(ctx, lookup.LeftProbeKey, lookup.RightEntryKey)
 	left, right, sameNumbers := hashingAlike(ctx, left, right)
 	if same = same && sameNumbers; same == transform.SameTree {
 		return join, same, nil
 	}
-	mended, err := join.WithChildren(ctx, join.Left(), plan.NewHashLookup(ctx, lookup.Child, right, left, lookup.JoinType))
+	mended, err := join.WithChildren(ctx, join.Left(),
+		plan.NewHashLookup(ctx, lookup.Child, right, left, lookup.JoinType))
 	return mended, same, err
 }

@@ -9,12 +9,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// The engine drops a sort over a join if either side is read in that order. It knows a side only by its table's name, so
-// it mistakes one side of a self-join for the other. And it forgets the NULLs that an outer join puts among the rows.
-// An outer merge join that runs backwards also makes up a row when it comes to NULL keys.
+// The engine drops a sort over a join if either side is read in that order. It knows a side only by its table's name,
+// so it mistakes one side of a self-join for the other. And it forgets the NULLs that an outer join puts among the
+// rows. An outer merge join that runs backwards also makes up a row when it comes to NULL keys.
 func init() {
 	register(Correction{
-		Name: "joinorder", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"replaceIdxSort": keepingSortsOfJoins},
+		Name:  "joinorder",
+		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"replaceIdxSort": keepingSortsOfJoins},
 	})
 }
 

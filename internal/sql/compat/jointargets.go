@@ -11,8 +11,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// The engine looks for the target of a joined UPDATE or DELETE among all the tables of the join by their own names, even
-// those that an alias or a derived table hides. So beside `db/other`.t AS o, a change to t could go to the other branch.
+// The engine looks for the target of a joined UPDATE or DELETE among all the tables of the join by their own names,
+// even those that an alias or a derived table hides. So beside `db/other`.t AS o, a change to t could go to the other
+// branch.
 func init() {
 	register(Correction{Name: "jointargets", Order: orderOfTargets, Node: aimJoinedWrite})
 }
@@ -69,7 +70,8 @@ func checkNamesakes(ctx *sql.Context, join sql.Node, name string, meant Table) (
 }
 
 func errNamesake(name string) error {
-	return fmt.Errorf("several tables of this statement are called %s; give the one to change an alias that no table has", name)
+	return fmt.Errorf(
+		"several tables of this statement are called %s; give the one to change an alias that no table has", name)
 }
 
 // aimDelete gives a joined DELETE the targets that its names stand for.

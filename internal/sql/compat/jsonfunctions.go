@@ -45,15 +45,23 @@ func init() {
 			jsonMeasure("json_pretty", types.LongText, func(v jsondoc.Value) any { return jsondoc.Pretty(v) }),
 			jsonMeasure("json_length", types.Int64, jsonLength),
 			jsonMeasure("json_keys", types.JSON, jsonKeys),
-			formula{names: "json_array", most: anyNumberOfArguments, result: document, evaluate: jsonArray, takesNull: true},
 			formula{
-				names: "json_object", most: anyNumberOfArguments, result: document, evaluate: jsonObject, takesNull: true, format: unspaced("json_object"),
+				names: "json_array", most: anyNumberOfArguments, result: document, evaluate: jsonArray, takesNull: true,
 			},
-			formula{names: "json_extract", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonExtract},
-			formula{names: "json_value", fewest: 2, most: 2, result: text, evaluate: jsonValue},
-			formula{names: "json_remove", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonRemove},
 			formula{
-				names: "json_merge_patch", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonMergePatch, takesNull: true,
+				names: "json_object", most: anyNumberOfArguments, result: document, evaluate: jsonObject,
+				takesNull: true, format: unspaced("json_object"),
+			},
+			formula{
+				names: "json_extract", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonExtract,
+			},
+			formula{names: "json_value", fewest: 2, most: 2, result: text, evaluate: jsonValue},
+			formula{
+				names: "json_remove", fewest: 2, most: anyNumberOfArguments, result: document, evaluate: jsonRemove,
+			},
+			formula{
+				names: "json_merge_patch", fewest: 2, most: anyNumberOfArguments, result: document,
+				evaluate: jsonMergePatch, takesNull: true,
 			},
 			formula{
 				names:     "json_search",

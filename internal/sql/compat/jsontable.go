@@ -161,7 +161,8 @@ func (s jsonSource) fit(ctx *sql.Context, value jsondoc.Value) (any, error) {
 		text = jsondoc.Document{Value: v}.String()
 	}
 	if truth, isBool := value.(bool); isBool && types.IsNumber(s.Type) {
-		if text = "0"; truth {
+		text = "0"
+		if truth {
 			text = "1"
 		}
 	}

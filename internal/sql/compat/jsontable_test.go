@@ -13,9 +13,11 @@ func TestJSONTable(t *testing.T) {
 	}
 	compattest.Corrects(t, nil,
 		rows(`[18446744073709551615, 2]`, "$", "j JSON PATH '$'", "[18446744073709551615, 2]"),
-		rows(`[{"a": "1"}, {}, {"a": true}]`, "$[*]", "j JSON PATH '$.a', s CHAR(4) PATH '$.a', e INT EXISTS PATH '$.a'",
+		rows(`[{"a": "1"}, {}, {"a": true}]`, "$[*]",
+			"j JSON PATH '$.a', s CHAR(4) PATH '$.a', e INT EXISTS PATH '$.a'",
 			`"1",1,1; NULL,NULL,0; true,true,1`),
-		rows(`[[1], [], [300], [[1]], [1.5]]`, "$[*]", "n TINYINT PATH '$[0]' DEFAULT '7' ON EMPTY DEFAULT '9' ON ERROR",
+		rows(`[[1], [], [300], [[1]], [1.5]]`, "$[*]",
+			"n TINYINT PATH '$[0]' DEFAULT '7' ON EMPTY DEFAULT '9' ON ERROR",
 			"1; 7; 9; 9; 2"),
 		rows(`["2024-04-31", "0001-01-01"]`, "$[*]", "d DATE PATH '$'", "NULL; 0001-01-01"),
 		rows(`[{"b": [1, 2], "c": [5]}, {"b": []}, {"c": [6]}]`, "$[*]", "n FOR ORDINALITY, "+

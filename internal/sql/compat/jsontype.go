@@ -14,8 +14,10 @@ func init() {
 }
 
 func refuseLostTypes(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if call, ok := e.(sql.FunctionExpression); ok && call.FunctionName() == "json_type" && losesType(ctx, e.Children()[0]) {
-		return nil, transform.SameTree, Unsupported("JSON_TYPE of a document made from a date, a time or an unsigned column")
+	if call, ok := e.(sql.FunctionExpression); ok && call.FunctionName() == "json_type" &&
+		losesType(ctx, e.Children()[0]) {
+		return nil, transform.SameTree,
+			Unsupported("JSON_TYPE of a document made from a date, a time or an unsigned column")
 	}
 	return e, transform.SameTree, nil
 }

@@ -20,6 +20,9 @@ func TestAStoredDocumentIsItsText(t *testing.T) {
 	const want = `["2024-03-01", 2.5],STRING,DOUBLE,1,1`
 	compattest.Run(t, []string{"CREATE TABLE t (j JSON)"}, []compattest.Case{
 		{Setup: []string{`INSERT INTO t VALUES ('["2024-03-01", 2.5]')`}, Query: ask, Want: want},
-		{Setup: []string{"INSERT INTO t VALUES (JSON_ARRAY(DATE '2024-03-01', 2.5))"}, Query: ask, Want: want, Refused: true},
+		{
+			Setup: []string{"INSERT INTO t VALUES (JSON_ARRAY(DATE '2024-03-01', 2.5))"}, Query: ask, Want: want,
+			Refused: true,
+		},
 	}...)
 }

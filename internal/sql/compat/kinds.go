@@ -58,7 +58,8 @@ func comparedAs(own, other sql.Type) sql.Type {
 		return nil
 	case kind == textKind && (other.Equals(types.Int64) || other.Equals(types.Uint64)):
 		return types.InternalDecimalType // as with MySQL's indexes; a DOUBLE would take neighbours for each other
-	case against == numberKind || against == yearKind || kind == yearKind && (against == textKind || against == memberKind):
+	case against == numberKind || against == yearKind ||
+		kind == yearKind && (against == textKind || against == memberKind):
 		return types.Float64
 	case other.Equals(types.Date) && kind != yearKind:
 		return types.Date
@@ -71,21 +72,24 @@ func comparedAs(own, other sql.Type) sql.Type {
 }
 
 // ofOneKind converts two operands, or each pair in two rows, so that they are of one kind.
-func ofOneKind(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity, err error) {
-	left, right, same = eachPair(left, right, func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
-		a, b := left.Type(ctx), right.Type(ctx)
-		if types.IsYear(a) && isMoment(b) || types.IsYear(b) && isMoment(a) {
-			err = fmt.Errorf("cannot compare %s with %s: CAST one to the other's type, or use YEAR()", a, b)
-		}
-		same = transform.SameTree
-		if typ := comparedAs(a, b); typ != nil {
-			left, same = converted{left, typ}, transform.NewTree
-		}
-		if typ := comparedAs(b, a); typ != nil {
-			right, same = converted{right, typ}, transform.NewTree
-		}
-		return left, right, same
-	})
+func ofOneKind(
+	ctx *sql.Context, left, right sql.Expression,
+) (_, _ sql.Expression, same transform.TreeIdentity, err error) {
+	left, right, same = eachPair(left, right,
+		func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+			a, b := left.Type(ctx), right.Type(ctx)
+			if types.IsYear(a) && isMoment(b) || types.IsYear(b) && isMoment(a) {
+				err = fmt.Errorf("cannot compare %s with %s: CAST one to the other's type, or use YEAR()", a, b)
+			}
+			same = transform.SameTree
+			if typ := comparedAs(a, b); typ != nil {
+				left, same = converted{left, typ}, transform.NewTree
+			}
+			if typ := comparedAs(b, a); typ != nil {
+				right, same = converted{right, typ}, transform.NewTree
+			}
+			return left, right, same
+		})
 	return left, right, same, err
 }
 
@@ -108,11 +112,13 @@ func mendKinds(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tr
 	return e, transform.SameTree, nil
 }
 
-// mendOrder puts an ENUM or a SET before or after a text, or one of its own type, by its name. The engine goes by its number.
+// mendOrder puts an ENUM or a SET before or after a text, or one of its own type, by its name. The engine goes by its
+// number.
 func mendOrder(ctx *sql.Context, comparison expression.Comparer) (sql.Expression, transform.TreeIdentity, error) {
 	sides := []sql.Expression{comparison.Left(), comparison.Right()}
 	a, b := kindOf(sides[0].Type(ctx)), kindOf(sides[1].Type(ctx))
-	if named := []kind{textKind, memberKind}; !slices.Contains(named, a) || !slices.Contains(named, b) || a == textKind && b == textKind {
+	if named := []kind{textKind, memberKind}; !slices.Contains(named, a) || !slices.Contains(named, b) ||
+		a == textKind && b == textKind {
 		return mendPair(ctx, comparison)
 	}
 	for i, side := range sides {
@@ -235,7 +241,10 @@ func hashingAlike(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expres
 }
 
 // eachPair changes two operands, or each pair of them in two rows.
-func eachPair(left, right sql.Expression, change func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity)) (_, _ sql.Expression, same transform.TreeIdentity) {
+func eachPair(
+	left, right sql.Expression,
+	change func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity),
+) (_, _ sql.Expression, same transform.TreeIdentity) {
 	leftRow, _ := left.(expression.Tuple)
 	rightRow, _ := right.(expression.Tuple)
 	if len(leftRow) == 0 || len(leftRow) != len(rightRow) {

@@ -6,7 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// The engine's LAST_INSERT_ID takes a date for its seconds since 1970, and fails on a text that only begins as a number.
+// The engine's LAST_INSERT_ID takes a date for its seconds since 1970, and fails on a text that only begins as a
+// number.
 func init() {
 	register(Correction{Name: "lastinsertid", Functions: []sql.Function{
 		sql.FunctionN{Name: "last_insert_id", Fn: newLastInsertID},

@@ -88,7 +88,8 @@ func withinPrefix(ctx *sql.Context, like *expression.Like) sql.Expression {
 	}
 	column, isText := like.LeftChild.Type(ctx).(sql.StringType)
 	if !known || len(escape) != 1 || !utf8.ValidString(pattern) || !isText ||
-		!isOfType[*expression.GetField](like.LeftChild) || column.CharacterSet() != sql.CharacterSet_utf8mb4 && !(Pads(column) && isASCII(pattern)) {
+		!isOfType[*expression.GetField](like.LeftChild) ||
+		column.CharacterSet() != sql.CharacterSet_utf8mb4 && !(Pads(column) && isASCII(pattern)) {
 		return like
 	}
 	prefix := likePrefix(pattern, rune(escape[0]))

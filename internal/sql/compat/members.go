@@ -14,7 +14,8 @@ func refuseBackslashInMember(node sqlparser.SQLNode) (sqlparser.SQLNode, error) 
 	if column, ok := node.(*sqlparser.ColumnDefinition); ok {
 		for _, member := range column.Type.EnumValues {
 			if strings.Contains(member, `\`) {
-				return nil, Unsupported("a member of an ENUM or a SET cannot have a backslash; use a VARCHAR with a CHECK")
+				return nil,
+					Unsupported("a member of an ENUM or a SET cannot have a backslash; use a VARCHAR with a CHECK")
 			}
 		}
 	}

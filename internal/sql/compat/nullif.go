@@ -12,7 +12,8 @@ func init() {
 	register(Correction{Name: "nullif", Functions: []sql.Function{sql.Function2{Name: "nullif", Fn: newNullIf}}})
 }
 
-// nullIf is the engine's, but does not round one argument to the scale of the other, and compares texts and years as = does.
+// nullIf is the engine's, but does not round one argument to the scale of the other, and compares texts and years as =
+// does.
 type nullIf struct{ *function.NullIf }
 
 func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
@@ -29,7 +30,8 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		left, right, same = fitPair(ctx)(left, right)
 	}
 	if same == transform.NewTree {
-		return function.NewIf(ctx, expression.NewEquals(left, right), expression.NewLiteral(nil, types.Null), n.LeftChild).
+		return function.NewIf(ctx, expression.NewEquals(left, right), expression.NewLiteral(nil, types.Null),
+			n.LeftChild).
 			Eval(ctx, row)
 	}
 	return function.NewNullIf(ctx, withAllDigits(ctx, n.LeftChild), withAllDigits(ctx, n.RightChild)).Eval(ctx, row)

@@ -35,8 +35,14 @@ func init() {
 		{names: "log10", fewest: 1, most: 1, result: doubles, compute: ofPositive(commonLogarithm)},
 		{names: "atan atan2", fewest: 1, most: 2, result: doubles, compute: arcTangent},
 		{names: "bit_count", fewest: 1, most: 1, result: alwaysOf(types.Int32), compute: countBits},
-		{names: "bin", fewest: 1, most: 1, result: plainText, compute: func(a *formulaArgs) any { return a.rebase(10, 2) }},
-		{names: "oct", fewest: 1, most: 1, result: plainText, compute: func(a *formulaArgs) any { return a.rebase(10, 8) }},
+		{
+			names: "bin", fewest: 1, most: 1, result: plainText,
+			compute: func(a *formulaArgs) any { return a.rebase(10, 2) },
+		},
+		{
+			names: "oct", fewest: 1, most: 1, result: plainText,
+			compute: func(a *formulaArgs) any { return a.rebase(10, 8) },
+		},
 		{names: "conv", fewest: 3, most: 3, result: plainText, compute: convertBase},
 		{names: "format", fewest: 2, most: 3, result: plainText, compute: groupDigits},
 	}
@@ -197,7 +203,7 @@ func roundedType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	}
 	n, _ := coerce.NumberOf(ctx, value, args[1].Type(ctx))
 	wanted, _ := n.Integer(ctx)
-	return digitCount{d.whole + 1, int32(min(max(wanted, 0), int64(d.places)))}.decimalType() //nolint:gosec // bounded
+	return digitCount{d.whole + 1, int32(min(max(wanted, 0), int64(d.places)))}.decimalType()
 }
 
 func absolute(a *formulaArgs) any {
@@ -216,7 +222,7 @@ func toPlaces(approximate func(float64) float64, exact apd.Rounder) func(*formul
 		if types.IsFloat(a.call.typ) {
 			return roundFloat(a.float(0), places, approximate)
 		}
-		return a.exactResult(coerce.Round(a.decimal(0), int32(min(places, types.DecimalTypeMaxScale)), exact)) //nolint:gosec // bounded
+		return a.exactResult(coerce.Round(a.decimal(0), int32(min(places, types.DecimalTypeMaxScale)), exact))
 	}
 }
 
@@ -257,7 +263,8 @@ func (a *formulaArgs) rebase(from, to int) any {
 	}
 	text, negative := strings.CutPrefix(strings.ToLower(strings.TrimLeft(text, " \t\n\r")), "-")
 	text = strings.TrimPrefix(text, "+")
-	n, overflow := strconv.ParseUint("0"+strings.TrimSuffix(text, strings.TrimLeft(text, alphabet[:fromBase])), fromBase, 64)
+	n, overflow := strconv.ParseUint("0"+strings.TrimSuffix(text, strings.TrimLeft(text, alphabet[:fromBase])),
+		fromBase, 64)
 	switch {
 	case types.IsBit(a.call.argTypes[0]):
 		n = a.bits(0)
@@ -296,7 +303,7 @@ func groupDigits(a *formulaArgs) any {
 		rounded := roundFloat(a.float(0), places, math.RoundToEven)
 		a.values[0], negativeZero = rounded, math.Signbit(rounded)
 	}
-	text := coerce.Round(a.decimal(0), int32(places), apd.RoundHalfUp).Text('f') //nolint:gosec // bounded
+	text := coerce.Round(a.decimal(0), int32(places), apd.RoundHalfUp).Text('f')
 	text, negative := strings.CutPrefix(text, "-")
 	whole, fraction, _ := strings.Cut(text, ".")
 	var groups []string
@@ -304,7 +311,8 @@ func groupDigits(a *formulaArgs) any {
 		groups = append(groups, whole[max(end-3, 0):end])
 	}
 	slices.Reverse(groups)
-	if text = strings.Join(groups, separators[0]); places > 0 {
+	text = strings.Join(groups, separators[0])
+	if places > 0 {
 		text += separators[1] + fraction
 	}
 	if negative || negativeZero {

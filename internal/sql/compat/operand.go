@@ -177,7 +177,8 @@ func (o operand) parseDate(ctx *sql.Context) (r calendar.Reading, ok bool) {
 	case time.Time:
 		return calendar.Reading{Date: v, HasTime: !types.IsDateType(o.typ)}, true
 	case types.Timespan:
-		return calendar.Reading{Date: calendar.Midnight(statementTime(ctx)).Add(v.AsTimeDuration()), HasTime: true}, true
+		return calendar.Reading{Date: calendar.Midnight(statementTime(ctx)).Add(v.AsTimeDuration()), HasTime: true},
+			true
 	}
 	if o = o.scalar(ctx); !o.isText() {
 		return calendar.ParseNumber(o.text(ctx))

@@ -31,9 +31,11 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 	case sql.FunctionExpression:
 		switch e.FunctionName() {
 		case "compress":
-			return castChildren(ctx, e, 1, func(typ sql.Type) bool { return isMisspelt(typ) || isMoment(typ) }, types.LongText)
+			return castChildren(ctx, e, 1,
+				func(typ sql.Type) bool { return isMisspelt(typ) || isMoment(typ) }, types.LongText)
 		case "is_ipv6", "is_uuid":
-			return castChildren(ctx, e, 1, func(typ sql.Type) bool { return isMisspelt(typ) || coerce.IsBinary(typ) }, types.LongText)
+			return castChildren(ctx, e, 1,
+				func(typ sql.Type) bool { return isMisspelt(typ) || coerce.IsBinary(typ) }, types.LongText)
 		}
 	case *plan.InSubquery, *expression.InTuple, *expression.HashInTuple:
 	case expression.Comparer:

@@ -16,7 +16,8 @@ func init() {
 }
 
 func allowJoinedNulls(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector,
+	flags *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
 	if !flags.JoinIsSet() && !flags.IsSet(sql.QFlagAggregation) {
 		return root, transform.SameTree, nil

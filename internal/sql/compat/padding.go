@@ -73,7 +73,8 @@ func comparePadded(ctx *sql.Context, e sql.Expression) (sql.Expression, transfor
 		return byParts(ctx, e, comparePadded, allOf, boundsOf(e))
 	case *expression.InTuple, *expression.HashInTuple:
 		in := e.(expression.Comparer)
-		if list, _ := in.Right().(expression.Tuple); mayHoldText(ctx, in.Left()) {
+		list, _ := in.Right().(expression.Tuple)
+		if mayHoldText(ctx, in.Left()) {
 			return byParts(ctx, e, comparePadded, anyOf, equalities(in.Left(), list))
 		}
 	case *expression.Case:

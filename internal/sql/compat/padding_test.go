@@ -32,12 +32,18 @@ func TestPadding(t *testing.T) {
 		{Query: "SELECT n FROM u WHERE s = 'A' AND n = 1", Want: "1"},
 		{Query: "SELECT id FROM t WHERE s = BINARY 'a'", Want: "2"},
 		{Query: "SELECT 'a' = 'a ', 'a' COLLATE utf8mb4_bin = 'a '", Want: "0,1"},
-		{Setup: []string{"SET NAMES utf8mb4 COLLATE utf8mb4_general_ci"}, Query: "SELECT 1 FROM u WHERE 'a' = 'a ' LIMIT 1", Want: "1"},
+		{
+			Setup: []string{"SET NAMES utf8mb4 COLLATE utf8mb4_general_ci"},
+			Query: "SELECT 1 FROM u WHERE 'a' = 'a ' LIMIT 1", Want: "1",
+		},
 		{Query: "INSERT INTO u VALUES ('a', 1, NULL)", Want: duplicate},
 		{Query: "INSERT INTO u VALUES ('b', 1, 'X')", Want: duplicate},
 		{Query: "INSERT INTO u VALUES ('b  ', 1, NULL), ('b ', 1, NULL)", Want: duplicate},
 		{Query: "ALTER TABLE t ADD UNIQUE (s)", Want: duplicate},
-		{Setup: []string{"UPDATE u SET s = 'a', v = 'x'  WHERE n = 1"}, Query: "SELECT s, v FROM u WHERE n = 1", Want: "a,x"},
+		{
+			Setup: []string{"UPDATE u SET s = 'a', v = 'x'  WHERE n = 1"}, Query: "SELECT s, v FROM u WHERE n = 1",
+			Want: "a,x",
+		},
 		{Setup: []string{"REPLACE INTO u VALUES ('a', 1, 'y ')"}, Query: "SELECT * FROM u", Want: "a,1,y "},
 		{
 			Setup: []string{"CREATE TABLE c (s VARCHAR(4) COLLATE utf8mb4_bin CHECK (s <> ''))"},
@@ -46,7 +52,8 @@ func TestPadding(t *testing.T) {
 		{
 			Setup: []string{
 				"CREATE TABLE c (s VARCHAR(4) COLLATE utf8mb4_general_ci, a INT AS ((s IN ('a', 'b'))) STORED, " +
-					"b INT AS ((s = BINARY 'A')), c INT AS (CASE s WHEN 'a' THEN 1 ELSE 0 END), d INT AS ((s BETWEEN 'A' AND 'a')))",
+					"b INT AS ((s = BINARY 'A')), c INT AS (CASE s WHEN 'a' THEN 1 ELSE 0 END), d INT AS ((s " +
+					"BETWEEN 'A' AND 'a')))",
 				"INSERT INTO c (s) VALUES ('a '), ('a')",
 			},
 			Query: "SELECT a, b, c, d FROM c", Want: "1,0,1,1; 1,0,1,1",
@@ -57,7 +64,8 @@ func TestPadding(t *testing.T) {
 func TestTwinsOfTwoTransactionsClash(t *testing.T) {
 	server := compattest.Ours(t)
 	first, second := server.Fresh(t), server.Connect(t)
-	first.Must(t, "CREATE TABLE t (s VARCHAR(4) PRIMARY KEY) COLLATE utf8mb4_bin", "BEGIN", "INSERT INTO t VALUES ('a')")
+	first.Must(t, "CREATE TABLE t (s VARCHAR(4) PRIMARY KEY) COLLATE utf8mb4_bin", "BEGIN",
+		"INSERT INTO t VALUES ('a')")
 	second.Must(t, "INSERT INTO db.t VALUES ('a ')")
 	assert.Contains(t, first.Ask("COMMIT"), "error 1213")
 }
@@ -113,7 +121,8 @@ func paddingScript(random *rand.Rand) []string {
 	script := []string{
 		"CREATE TABLE t (" + columns + "PRIMARY KEY (id)" + index() + ") COLLATE " + collation,
 		"CREATE TABLE u (" + columns + pick("PRIMARY KEY (s)", "PRIMARY KEY (s, n)", "PRIMARY KEY (n, s)",
-			"PRIMARY KEY (id), UNIQUE (s, v)", "UNIQUE (v)", "PRIMARY KEY (id), UNIQUE (v(2))") + ") COLLATE " + collation,
+			"PRIMARY KEY (id), UNIQUE (s, v)", "UNIQUE (v)", "PRIMARY KEY (id), UNIQUE (v(2))") +
+			") COLLATE " + collation,
 	}
 	for id := range 30 {
 		script = append(script, pick("BEGIN", "COMMIT", "SELECT 0", "SELECT 0", "DELETE FROM u WHERE s = $"),
@@ -123,9 +132,12 @@ func paddingScript(random *rand.Rand) []string {
 	}
 	for range 80 {
 		condition := pick("s ~ $", "$ ~ s", "s ~ $ AND n ~ #", "s = $ AND n = #", "s ~ $ AND v ~ $", "s ~ $ AND s ~ $",
-			"s = $ OR s ~ $", "s IN ($, $, $)", "s NOT IN ($, $)", "s BETWEEN $ AND $", "s NOT BETWEEN $ AND $", "s ~ v",
-			"(s, n) ~ ($, #)", "(s, n) IN (($, #), ($, #))", "s LIKE $", "s LIKE 'b b%'", "s LIKE 'a %' AND s NOT LIKE '%\t'", "CONCAT(s, '') ~ $",
-			"s IN (SELECT v FROM u)", "s NOT IN (SELECT s FROM u WHERE n = #)", "s >= ALL (SELECT s FROM u WHERE n = #)",
+			"s = $ OR s ~ $", "s IN ($, $, $)", "s NOT IN ($, $)", "s BETWEEN $ AND $",
+			"s NOT BETWEEN $ AND $", "s ~ v",
+			"(s, n) ~ ($, #)", "(s, n) IN (($, #), ($, #))", "s LIKE $", "s LIKE 'b b%'",
+			"s LIKE 'a %' AND s NOT LIKE '%\t'", "CONCAT(s, '') ~ $",
+			"s IN (SELECT v FROM u)", "s NOT IN (SELECT s FROM u WHERE n = #)",
+			"s >= ALL (SELECT s FROM u WHERE n = #)",
 			"EXISTS (SELECT 1 FROM u y WHERE y.s ~ x.s AND y.n = x.n)", "v IS NULL OR v ~ $", "NULLIF(s, $) IS NULL")
 		table := pick("t", "u")
 		script = append(script, "SELECT id FROM "+table+" x WHERE "+condition+" ORDER BY id", pick(
@@ -134,7 +146,8 @@ func paddingScript(random *rand.Rand) []string {
 			"SELECT MIN(id), COUNT(*) FROM t GROUP BY s ORDER BY s", "SELECT COUNT(DISTINCT s, v) FROM t",
 			"SELECT MIN(id) FROM t GROUP BY s HAVING s ~ $ ORDER BY 1",
 			"SELECT COUNT(*) FROM (SELECT s FROM t "+pick("UNION", "INTERSECT", "EXCEPT")+" SELECT v FROM u) d",
-			"SELECT COUNT(*) FROM (SELECT DISTINCT s FROM t) d", "SELECT LOWER(RTRIM("+pick("MIN", "MAX")+"(s))) FROM "+table,
+			"SELECT COUNT(*) FROM (SELECT DISTINCT s FROM t) d",
+			"SELECT LOWER(RTRIM("+pick("MIN", "MAX")+"(s))) FROM "+table,
 			"SELECT id, RANK() OVER (ORDER BY s), COUNT(*) OVER (PARTITION BY v) FROM t ORDER BY id",
 			"SELECT GROUP_CONCAT(id ORDER BY s, id) FROM t",
 			"SELECT STRCMP(s, v), FIELD(s, $, $), CASE s WHEN $ THEN 1 WHEN v THEN 2 END FROM t ORDER BY id",
@@ -149,7 +162,8 @@ func paddingScript(random *rand.Rand) []string {
 		for _, r := range pattern {
 			switch r {
 			case '$':
-				script[i] += "'" + pick("", "a", "a", "A", "b") + pick("", "", " ", " ", "  ", `\t`, ` \t`, " b", "b ") + "'"
+				script[i] += "'" + pick("", "a", "a", "A", "b") +
+					pick("", "", " ", " ", "  ", `\t`, ` \t`, " b", "b ") + "'"
 			case '#':
 				script[i] += pick("1", "2")
 			case '~':

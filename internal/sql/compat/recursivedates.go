@@ -37,7 +37,9 @@ func (d *narrowedDates) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, tra
 	return keepingIDs(ctx, node, d.mendReference)
 }
 
-func (d *narrowedDates) mendRecursion(ctx *sql.Context, cte *plan.RecursiveCte) (sql.Node, transform.TreeIdentity, error) {
+func (d *narrowedDates) mendRecursion(
+	ctx *sql.Context, cte *plan.RecursiveCte,
+) (sql.Node, transform.TreeIdentity, error) {
 	schema, first, same := cte.Schema(ctx).Copy(), cte.Left().Schema(ctx), transform.SameTree
 	for i := range min(len(schema), len(first)) {
 		if typ := first[i].Type; (types.IsDateType(typ) || types.IsDatetimeType(typ)) && !typ.Equals(schema[i].Type) {
@@ -53,7 +55,9 @@ func (d *narrowedDates) mendRecursion(ctx *sql.Context, cte *plan.RecursiveCte) 
 	return cte.WithSchema(schema), same, nil
 }
 
-func (d *narrowedDates) mendReference(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+func (d *narrowedDates) mendReference(
+	ctx *sql.Context, e sql.Expression,
+) (sql.Expression, transform.TreeIdentity, error) {
 	if field, ok := e.(*expression.GetField); ok && types.IsTime(field.Type(ctx)) {
 		if typ := d.types[field.Id()]; typ != nil && types.IsTime(typ) && !typ.Equals(field.Type(ctx)) {
 			return withType(ctx, field, typ), transform.NewTree, nil

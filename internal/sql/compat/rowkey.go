@@ -182,7 +182,8 @@ func appendDecimal(key []byte, d *apd.Decimal) []byte {
 
 // numbers maps the keys of one keyer to numbers, and any other key to 0. The zero value is empty.
 type numbers struct {
-	// short has the keys of up to eight bytes, which saves a pointer each. No key begins with another, so zeros can fill them up.
+	// short has the keys of up to eight bytes, which saves a pointer each. No key begins with another, so zeros can
+	// fill them up.
 	short map[[8]byte]int
 	long  map[string]int
 }

@@ -23,12 +23,18 @@ func TestASpatialSearchKeepsTheAlias(t *testing.T) {
 	compattest.Run(t, setup, []compattest.Case{
 		{Query: "SELECT id FROM (SELECT * FROM t) a" + near, Want: "2"},
 		{Query: "SELECT (SELECT MAX(id) FROM t WHERE id < a.id) FROM t a" + near, Want: "1"},
-		{Query: "SELECT id, (SELECT a.id FROM t a" + near + " AND a.id > t.id) FROM t ORDER BY id", Want: "1,2; 2,NULL"},
+		{
+			Query: "SELECT id, (SELECT a.id FROM t a" + near + " AND a.id > t.id) FROM t ORDER BY id",
+			Want:  "1,2; 2,NULL",
+		},
 		{Query: "SELECT t.id, a.id FROM t LEFT JOIN t a ON a.id > t.id" + near, Want: "1,2"},
 		// Here the filter is about the outer table, and says nothing of the inner one's column of the same name.
 		{Query: "SELECT (SELECT COUNT(*) FROM t" + near + ") FROM t a ORDER BY id", Want: "0; 2"},
 		{Query: "SELECT (SELECT COUNT(*) FROM t b" + near + ") FROM t a ORDER BY id", Want: "0; 2"},
-		{Query: "SELECT (SELECT COUNT(*) FROM t b JOIN t c ON b.id = c.id" + near + ") FROM t a ORDER BY id", Want: "0; 2"},
+		{
+			Query: "SELECT (SELECT COUNT(*) FROM t b JOIN t c ON b.id = c.id" + near + ") FROM t a ORDER BY id",
+			Want:  "0; 2",
+		},
 		{Query: "SELECT id FROM t a WHERE 1 IN (SELECT id FROM t" + near + ")", Want: "2"},
 		{Query: "SELECT id FROM t a WHERE EXISTS (SELECT 1 FROM t" + near + " AND t.id < a.id)", Want: "2"},
 		{Setup: []string{"DELETE a FROM t a" + near}, Query: "SELECT id FROM t", Want: "1"},
@@ -61,7 +67,8 @@ func TestTheEngineStillDropsTheAliasOfASearch(t *testing.T) {
 	for _, rule := range analyzer.OnceAfterDefault {
 		if rule.Id.String() == "optimizeJoins" {
 			var err error
-			after, _, err = rule.Apply(ctx, analyzer.NewDefault(provider), before, nil, analyzer.DefaultRuleSelector, nil)
+			after, _, err = rule.Apply(ctx, analyzer.NewDefault(provider), before, nil,
+				analyzer.DefaultRuleSelector, nil)
 			require.NoError(t, err)
 		}
 	}

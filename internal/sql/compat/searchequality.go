@@ -13,8 +13,9 @@ func init() {
 	register(Correction{Name: "searchequality", Order: orderOfKeptEqualities, Plan: OverPlan(keepEqualities)})
 }
 
-// keepEqualities has an `=` tested again where a search of an index may find more than it allows. The engine takes it for
-// `<=>` once it has passed one of those, so that NULL finds NULL; and it searches under the indexed column's collation.
+// keepEqualities has an `=` tested again where a search of an index may find more than it allows. The engine takes it
+// for `<=>` once it has passed one of those, so that NULL finds NULL; and it searches under the indexed column's
+// collation.
 func keepEqualities(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	nullSafe := false
 	transform.Inspect(root, func(node sql.Node) bool {

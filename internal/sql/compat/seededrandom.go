@@ -46,7 +46,8 @@ func drawBeforeSorting(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tre
 	drawn := plan.NewProject(ctx, slices.Concat(columns, keys), node.Children()[0])
 	references := make([]sql.Expression, len(keys))
 	for i, key := range keys {
-		if references[i] = key; draws(key) {
+		references[i] = key
+		if draws(key) {
 			references[i] = expression.NewGetField(len(columns)+i, key.Type(ctx), key.String(), true)
 		}
 	}

@@ -15,7 +15,8 @@ func keepInnerLimit(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	return node, nil
 }
 
-// keepLimit makes a derived table of (a UNION b LIMIT n). The planner would move its LIMIT to a set operation around it.
+// keepLimit makes a derived table of (a UNION b LIMIT n). The planner would move its LIMIT to a set operation around
+// it.
 func keepLimit(query sqlparser.SelectStatement) sqlparser.SelectStatement {
 	inner := query
 	for parenthesis, ok := inner.(*sqlparser.ParenSelect); ok; parenthesis, ok = inner.(*sqlparser.ParenSelect) {
@@ -26,6 +27,10 @@ func keepLimit(query sqlparser.SelectStatement) sqlparser.SelectStatement {
 	}
 	return &sqlparser.Select{
 		SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}},
-		From:        sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: &sqlparser.Subquery{Select: inner}, As: sqlparser.NewTableIdent("limited")}},
+		From: sqlparser.TableExprs{
+			&sqlparser.AliasedTableExpr{
+				Expr: &sqlparser.Subquery{Select: inner}, As: sqlparser.NewTableIdent("limited"),
+			},
+		},
 	}
 }

@@ -17,25 +17,28 @@ func (c computed) mendSetOp(ctx *sql.Context, op *plan.SetOp) (sql.Node, transfo
 	for i := range min(len(left.outputs), len(right.outputs)) {
 		typ := common(left.sources[i], right.sources[i])
 		if typ != nil && !(typ.Equals(left.outputs[i].Type(ctx)) && typ.Equals(right.outputs[i].Type(ctx))) {
-			left.outputs[i], right.outputs[i], same = left.sources[i].as(ctx, typ), right.sources[i].as(ctx, typ), transform.NewTree
+			left.outputs[i], right.outputs[i], same = left.sources[i].as(ctx, typ), right.sources[i].as(ctx, typ),
+				transform.NewTree
 		}
 	}
 	if same == transform.NewTree {
-		mended, err := op.WithChildren(ctx, plan.NewProject(ctx, left.outputs, left.query), plan.NewProject(ctx, right.outputs, right.query))
+		mended, err := op.WithChildren(ctx, plan.NewProject(ctx, left.outputs, left.query),
+			plan.NewProject(ctx, right.outputs, right.query))
 		if err != nil {
 			return nil, same, err
 		}
 		op = mended.(*plan.SetOp)
 	}
-	sorted, sameOrder, err := transform.OneNodeExpressions(ctx, op, func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		if field, ok := e.(*expression.GetField); ok {
-			schema := op.Schema(ctx)
-			if i := schema.IndexOfColName(field.Name()); i >= 0 && !schema[i].Type.Equals(field.Type(ctx)) {
-				return withType(ctx, field, schema[i].Type), transform.NewTree, nil
+	sorted, sameOrder, err := transform.OneNodeExpressions(ctx, op,
+		func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			if field, ok := e.(*expression.GetField); ok {
+				schema := op.Schema(ctx)
+				if i := schema.IndexOfColName(field.Name()); i >= 0 && !schema[i].Type.Equals(field.Type(ctx)) {
+					return withType(ctx, field, schema[i].Type), transform.NewTree, nil
+				}
 			}
-		}
-		return mendText(ctx, e)
-	})
+			return mendText(ctx, e)
+		})
 	return sorted, same && sameOrder, err
 }
 
@@ -66,7 +69,8 @@ func (c computed) sideOf(ctx *sql.Context, node sql.Node) side {
 				id = named.Id()
 			}
 		}
-		field := expression.NewGetFieldWithTable(int(id), 0, column.Type, column.DatabaseSource, column.Source, column.Name, column.Nullable)
+		field := expression.NewGetFieldWithTable(int(id), 0, column.Type, column.DatabaseSource, column.Source,
+			column.Name, column.Nullable)
 		s.sources = append(s.sources, operandColumn{field, typ, coercibility})
 		if s.query == node {
 			s.outputs = append(s.outputs, field)
@@ -75,8 +79,8 @@ func (c computed) sideOf(ctx *sql.Context, node sql.Node) side {
 	return s
 }
 
-// onlyCasts recognises the projection that a set operation has added to a query. Its references are to no table, and its
-// aliases have no id, which those that a user wrote have unless they cannot be referred to.
+// onlyCasts recognises the projection that a set operation has added to a query. Its references are to no table, and
+// its aliases have no id, which those that a user wrote have unless they cannot be referred to.
 func onlyCasts(ctx *sql.Context, project *plan.Project) bool {
 	casts := 0
 	for _, e := range project.Projections {

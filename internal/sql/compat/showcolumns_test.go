@@ -9,7 +9,8 @@ import (
 func TestColumnsAreDescribed(t *testing.T) {
 	const listed = " FROM information_schema.columns WHERE table_schema = 'db' AND table_name = 't' "
 	compattest.Corrects(t, []string{`CREATE TABLE t (
-		id INT PRIMARY KEY, kind VARCHAR(9) COLLATE utf8mb4_0900_ai_ci NOT NULL DEFAULT 'it''s', day DATE DEFAULT '2024-02-03',
+		id INT PRIMARY KEY, kind VARCHAR(9) COLLATE utf8mb4_0900_ai_ci NOT NULL DEFAULT 'it''s',
+		day DATE DEFAULT '2024-02-03',
 		seen TIMESTAMP DEFAULT CURRENT_TIMESTAMP ON UPDATE CURRENT_TIMESTAMP, twice INT AS (id * 2), code INT,
 		KEY (kind, day), UNIQUE (day, seen), KEY (code), UNIQUE (code))`,
 	}, []compattest.Case{

@@ -15,7 +15,9 @@ import (
 // The engine drops the WHERE of SHOW INDEX and a LIKE with an empty pattern, and minds the case of a column's name.
 // It gives the WHERE of SHOW VARIABLES no value to look at.
 func init() {
-	register(Correction{Name: "showfilters", Statement: keepShowFilter, Node: filterVariables, Iterator: runShowIndexes})
+	register(Correction{
+		Name: "showfilters", Statement: keepShowFilter, Node: filterVariables, Iterator: runShowIndexes,
+	})
 }
 
 func keepShowFilter(statement sqlparser.Statement) (sqlparser.Statement, error) {
@@ -37,7 +39,9 @@ func keepShowFilter(statement sqlparser.Statement) (sqlparser.Statement, error) 
 	case kind == "columns" || kind == "fields":
 		if filter.Filter == nil {
 			pattern := sqlparser.NewStrVal([]byte(filter.Like))
-			filter.Filter = &sqlparser.ComparisonExpr{Left: sqlparser.NewColName("Field"), Operator: sqlparser.LikeStr, Right: pattern}
+			filter.Filter = &sqlparser.ComparisonExpr{
+				Left: sqlparser.NewColName("Field"), Operator: sqlparser.LikeStr, Right: pattern,
+			}
 			filter.Like = ""
 		}
 		return show, rewriteSyntax(&filter.Filter, ignoringCaseOf("Field"))
@@ -66,8 +70,8 @@ func ignoringCaseOf(columns ...string) syntaxRewrite {
 	}
 }
 
-// indexesTable is a derived table that stands for SHOW INDEX of the table that it reads. The condition is a HAVING, which the
-// planner does not move inside.
+// indexesTable is a derived table that stands for SHOW INDEX of the table that it reads. The condition is a HAVING,
+// which the planner does not move inside.
 const indexesTable = "relaychain_indexes"
 
 func selectIndexes(show *sqlparser.Show) (sqlparser.Statement, error) {
@@ -81,9 +85,13 @@ func selectIndexes(show *sqlparser.Show) (sqlparser.Statement, error) {
 		if types.IsNumber(column.Type) {
 			value = apply("abs", integer(0))
 		}
-		inner.SelectExprs = append(inner.SelectExprs, &sqlparser.AliasedExpr{Expr: value, As: sqlparser.NewColIdent(column.Name)})
+		inner.SelectExprs = append(inner.SelectExprs, &sqlparser.AliasedExpr{
+			Expr: value, As: sqlparser.NewColIdent(column.Name),
+		})
 	}
-	derived := &sqlparser.AliasedTableExpr{Expr: &sqlparser.Subquery{Select: inner}, As: sqlparser.NewTableIdent(indexesTable)}
+	derived := &sqlparser.AliasedTableExpr{
+		Expr: &sqlparser.Subquery{Select: inner}, As: sqlparser.NewTableIdent(indexesTable),
+	}
 	query := &sqlparser.Select{
 		SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}},
 		From:        sqlparser.TableExprs{derived},
@@ -108,7 +116,8 @@ func runShowIndexes(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Nod
 	if read == nil {
 		return sql.RowsToRowIter(), nil
 	}
-	whole, _, err := read.Database().GetTableInsensitive(ctx, read.Name()) // with the columns that the planner has left out
+	// The table is opened again for the columns that the planner has left out.
+	whole, _, err := read.Database().GetTableInsensitive(ctx, read.Name())
 	table, indexed := whole.(sql.IndexAddressable)
 	if !indexed || err != nil {
 		return sql.RowsToRowIter(), err

@@ -28,7 +28,8 @@ func TestSpatialFunctions(t *testing.T) {
 		{Query: "SELECT ST_Distance(" + nad83 + ", " + nad83 + ")", Want: "error: only 4326", Refused: true},
 		{
 			Setup: []string{
-				"CREATE TABLE t (id INT PRIMARY KEY, g POINT NOT NULL SRID 4326, north DOUBLE AS (ST_Latitude(g)) STORED, " +
+				"CREATE TABLE t (id INT PRIMARY KEY, g POINT NOT NULL SRID 4326, north DOUBLE AS (ST_Latitude(g)) " +
+					"STORED, " +
 					"CHECK (MBRWithin(g, " + dateLine + ")))",
 				"INSERT INTO t (id, g) VALUES (1, ST_GeomFromText('POINT(180 0.5)', 4326, 'axis-order=long-lat'))",
 			},

@@ -46,7 +46,8 @@ func dropNationalPrefixes(tokens []Token) []Token {
 
 func restateConvertTo(tokens []Token) []Token {
 	for i := len(tokens) - 1; i > 1; i-- {
-		if tokens[i-2].Kind == sqlparser.CONVERT && tokens[i-1].Kind == sqlparser.TO && tokens[i].Kind == sqlparser.CHARSET {
+		if tokens[i-2].Kind == sqlparser.CONVERT && tokens[i-1].Kind == sqlparser.TO &&
+			tokens[i].Kind == sqlparser.CHARSET {
 			tokens = slices.Replace(tokens, i, i+1, Tokens("CHARACTER SET")...)
 		}
 	}

@@ -38,13 +38,17 @@ func TestWritesAreStrictByDefault(t *testing.T) {
 		compattest.Case{Query: "INSERT INTO t (id, d) VALUES (2, 1 / 0)", Want: "error: 1365"},
 		compattest.Case{Query: "UPDATE t SET d = '0000-00-00'", Want: "error: 1292"},
 		compattest.Case{Query: "INSERT INTO t (id) VALUES ('12x' + 0)", Want: "error: 1292"},
-		compattest.Case{Setup: []string{"SET sql_mode = ''", "UPDATE t SET d = 1 / 0"}, Query: "SELECT d FROM t", Want: "NULL"},
+		compattest.Case{
+			Setup: []string{"SET sql_mode = ''", "UPDATE t SET d = 1 / 0"}, Query: "SELECT d FROM t", Want: "NULL",
+		},
 	)
 }
 
 func TestVariablesThatClientsAskAbout(t *testing.T) {
 	compattest.Run(t, nil,
-		compattest.Case{Query: "SHOW VARIABLES WHERE Variable_name = 'autocommit' AND Value = 'ON'", Want: "autocommit,ON"},
+		compattest.Case{
+			Query: "SHOW VARIABLES WHERE Variable_name = 'autocommit' AND Value = 'ON'", Want: "autocommit,ON",
+		},
 		compattest.Case{Query: "SHOW VARIABLES WHERE Variable_name = 'autocommit' AND Value = 'OFF'", Want: ""},
 		compattest.Case{Query: "SELECT @@global.max_allowed_packet = @@max_allowed_packet", Want: "1"},
 		compattest.Case{Query: "SET SQL_SAFE_UPDATES=1,SQL_SELECT_LIMIT=1000,MAX_JOIN_SIZE=1000000", Want: ""},

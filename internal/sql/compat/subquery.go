@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"cmp"
 	"io"
 	"reflect"
 	"slices"
@@ -40,7 +41,8 @@ type isolator struct {
 }
 
 func isolateSubqueries(
-	ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
+	ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector,
+	flags *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
 	if flags != nil && !flags.SubqueryIsSet() && !flags.JoinIsSet() {
 		return root, transform.SameTree, nil
@@ -253,11 +255,7 @@ func (q *isolatedQuery) each(ctx *sql.Context, arguments sql.Row, visit func(sql
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if closeErr := rows.Close(ctx); err == nil {
-			err = closeErr
-		}
-	}()
+	defer func() { err = cmp.Or(err, rows.Close(ctx)) }()
 	return eachRow(ctx, rows, func(row sql.Row) error {
 		more, err := visit(row)
 		if err == nil && !more {
@@ -442,7 +440,8 @@ func withoutUnknowns(validate analyzer.RuleFunc) analyzer.RuleFunc {
 				}
 			}
 			for _, e := range expressionsOf(node) {
-				if alias, ok := e.(*expression.Alias); ok && alias.Id() != 0 && aggregates.Contains(columnID(alias.Child)) {
+				if alias, ok := e.(*expression.Alias); ok && alias.Id() != 0 &&
+					aggregates.Contains(columnID(alias.Child)) {
 					aggregates.Add(alias.Id())
 				}
 			}

@@ -20,18 +20,24 @@ func afterWrite(statement, query, want string) compattest.Case {
 
 func TestExistsHeedsAllOfItsSubquery(t *testing.T) {
 	compattest.Corrects(t, ownersAndParts,
-		afterWrite("DELETE FROM a WHERE EXISTS (SELECT 1 FROM c JOIN b ON b.id = c.id AND b.aid = a.id)", "SELECT * FROM a", "2"),
+		afterWrite("DELETE FROM a WHERE EXISTS (SELECT 1 FROM c JOIN b ON b.id = c.id AND b.aid = a.id)",
+			"SELECT * FROM a", "2"),
 		afterWrite("DELETE FROM a WHERE NOT EXISTS (SELECT COUNT(*) FROM b WHERE aid = 99)", "SELECT * FROM a", "1; 2"),
 		afterWrite("DELETE FROM a WHERE id IN (SELECT aid FROM b)", "SELECT * FROM a", "2"),
-		afterWrite("UPDATE a SET id = id + 5 WHERE NOT EXISTS (SELECT 1 FROM b WHERE aid = a.id)", "SELECT * FROM a", "1; 7"),
+		afterWrite("UPDATE a SET id = id + 5 WHERE NOT EXISTS (SELECT 1 FROM b WHERE aid = a.id)",
+			"SELECT * FROM a", "1; 7"),
 		compattest.Case{Query: "SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE b.aid = a.id LIMIT 0)", Want: ""},
-		compattest.Case{Query: "SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE aid = a.id LIMIT ?)", Args: []any{1}, Want: "1"},
+		compattest.Case{
+			Query: "SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE aid = a.id LIMIT ?)",
+			Args:  []any{1}, Want: "1",
+		},
 		compattest.Case{Query: "SELECT id FROM b WHERE aid = (SELECT id FROM a)", Want: "error: more than 1 row"},
 	)
 }
 
 func TestSubqueriesBesideWindowsAndInAggregates(t *testing.T) {
-	const numbered = "SELECT id, ROW_NUMBER() OVER (ORDER BY id) AS n, (SELECT COUNT(*) FROM a WHERE a.id = b.aid) AS m FROM b"
+	const numbered = "SELECT id, ROW_NUMBER() OVER (ORDER BY id) AS n, (SELECT COUNT(*) FROM a WHERE a.id = b.aid) " +
+		"AS m FROM b"
 	compattest.Corrects(t, ownersAndParts,
 		compattest.Case{Query: numbered, Want: "10,1,1"},
 		afterWrite("CREATE TABLE made AS "+numbered, "SELECT * FROM made", "10,1,1"),
@@ -44,7 +50,8 @@ func TestSubqueriesBesideWindowsAndInAggregates(t *testing.T) {
 				"FROM a GROUP BY a.id ORDER BY a.id",
 			Want: "1; 0",
 		},
-		afterWrite("INSERT INTO b VALUES (10, 0) ON DUPLICATE KEY UPDATE aid = (SELECT MIN(id) FROM a WHERE id > b.aid)",
+		afterWrite(
+			"INSERT INTO b VALUES (10, 0) ON DUPLICATE KEY UPDATE aid = (SELECT MIN(id) FROM a WHERE id > b.aid)",
 			"SELECT aid FROM b", "2"),
 		compattest.Case{
 			Query: "INSERT INTO b VALUES (10, 0) ON DUPLICATE KEY UPDATE aid = (SELECT VALUES(aid))",
@@ -59,29 +66,37 @@ func TestAnAggregateBelongsToTheQueryOfItsColumns(t *testing.T) {
 		compattest.Case{Query: "SELECT COUNT(*), (SELECT COUNT(1) FROM b) FROM a", Want: "2,1"},
 		compattest.Case{Query: "SELECT aid, SUM(id), (SELECT SUM(id) FROM b) FROM b GROUP BY aid", Want: "1,10,10"},
 		compattest.Case{Query: "SELECT COUNT(*), (SELECT MAX(a.id) FROM c) FROM a", Want: "2,2"},
-		compattest.Case{Query: "SELECT aid FROM b GROUP BY aid HAVING EXISTS (SELECT 1 FROM c WHERE id = MAX(b.id))", Want: "1"},
-		compattest.Case{Query: "SELECT (SELECT MAX(a.id) FROM c) FROM a", Want: "error: must then be grouped", Refused: true},
+		compattest.Case{
+			Query: "SELECT aid FROM b GROUP BY aid HAVING EXISTS (SELECT 1 FROM c WHERE id = MAX(b.id))", Want: "1",
+		},
+		compattest.Case{
+			Query: "SELECT (SELECT MAX(a.id) FROM c) FROM a", Want: "error: must then be grouped", Refused: true,
+		},
 	)
 }
 
 func TestLateralJoins(t *testing.T) {
 	compattest.Corrects(t, ownersAndParts,
 		compattest.Case{
-			Query: "SELECT a.id, l.id FROM a LEFT JOIN LATERAL (SELECT id FROM b WHERE b.aid = a.id) l ON TRUE ORDER BY 1",
-			Want:  "1,10; 2,NULL",
+			Query: "SELECT a.id, l.id FROM a LEFT JOIN LATERAL (SELECT id FROM b WHERE b.aid = a.id) l ON TRUE " +
+				"ORDER BY 1",
+			Want: "1,10; 2,NULL",
 		},
 		compattest.Case{
-			Query: "SELECT a.id, j.n FROM a LEFT JOIN JSON_TABLE(IF(id = 1, '[7]', '[]'), '$[*]' COLUMNS (n INT PATH '$')) j " +
+			Query: "SELECT a.id, j.n FROM a LEFT JOIN JSON_TABLE(IF(id = 1, '[7]', '[]'), '$[*]' COLUMNS (n INT " +
+				"PATH '$')) j " +
 				"ON TRUE ORDER BY 1",
 			Want: "1,7; 2,NULL",
 		},
 		compattest.Case{
-			Query: "SELECT (WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT i.id FROM r JOIN a i ON i.id = r.n + 1 " +
+			Query: "SELECT (WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT i.id FROM r JOIN a i ON i.id = " +
+				"r.n + 1 " +
 				"AND i.id <= a.id) SELECT COUNT(*) FROM r) FROM a ORDER BY id",
 			Want: "2; 3",
 		},
 		compattest.Case{
-			Query: "UPDATE b JOIN LATERAL (SELECT b.id + 1 AS n) l SET aid = n", Want: "error: cannot join a LATERAL", Refused: true,
+			Query: "UPDATE b JOIN LATERAL (SELECT b.id + 1 AS n) l SET aid = n", Want: "error: cannot join a LATERAL",
+			Refused: true,
 		},
 	)
 }
@@ -89,7 +104,9 @@ func TestLateralJoins(t *testing.T) {
 func TestAllAnyAndSome(t *testing.T) {
 	compattest.Corrects(t, ownersAndParts,
 		compattest.Case{Query: "SELECT id FROM a WHERE id > ALL (SELECT aid FROM b)", Want: "2"},
-		compattest.Case{Query: "SELECT id FROM a WHERE id<=some(SELECT aid FROM b WHERE id = ?)", Args: []any{10}, Want: "1"},
+		compattest.Case{
+			Query: "SELECT id FROM a WHERE id<=some(SELECT aid FROM b WHERE id = ?)", Args: []any{10}, Want: "1",
+		},
 		compattest.Case{Query: "SELECT 1 > ALL (SELECT NULL), 1 > ALL (SELECT 2 UNION SELECT NULL), " +
 			"NULL > ALL (SELECT 1 FROM a WHERE FALSE), '> ALL (x)'", Want: "NULL,0,1,> ALL (x)"},
 		compattest.Case{Query: "SELECT (1, 2) = ANY (SELECT 1, NULL), (1, 2) <> ALL (SELECT 2, NULL)", Want: "NULL,1"},
@@ -102,7 +119,8 @@ func TestAllAnyAndSome(t *testing.T) {
 
 func TestInComparesAsEqualsDoes(t *testing.T) {
 	compattest.Corrects(t, ownersAndParts, compattest.Case{
-		Query: "SELECT 1.5 IN (SELECT id FROM a), 2.00 IN (SELECT id FROM a), ('2', 10) IN (SELECT a.id, c.id FROM a, c), " +
+		Query: "SELECT 1.5 IN (SELECT id FROM a), 2.00 IN (SELECT id FROM a), ('2', 10) IN (SELECT a.id, c.id FROM " +
+			"a, c), " +
 			"'A' COLLATE utf8mb4_0900_ai_ci IN (SELECT 'a'), 1 IN (SELECT NULL)",
 		Want: "0,1,1,1,NULL",
 	})
@@ -111,7 +129,8 @@ func TestInComparesAsEqualsDoes(t *testing.T) {
 func TestAggregatesOfHavingFindTheirColumns(t *testing.T) {
 	compattest.Corrects(t, ownersAndParts,
 		compattest.Case{
-			Query: "SELECT COUNT(*) AS n FROM a JOIN b ON aid = a.id GROUP BY aid HAVING SUM(b.id + 1) = 11 AND n > 0", Want: "1",
+			Query: "SELECT COUNT(*) AS n FROM a JOIN b ON aid = a.id GROUP BY aid HAVING SUM(b.id + 1) = 11 AND n > 0",
+			Want:  "1",
 		},
 		compattest.Case{Query: "SELECT aid FROM b GROUP BY aid HAVING GROUP_CONCAT(id) = '10'", Want: "1"},
 	)
@@ -125,11 +144,14 @@ func TestAnInnerJoinKeepsItsConditionOnAnOptionalTable(t *testing.T) {
 }
 
 func TestATableMadeOfAQueryTakesItsRows(t *testing.T) {
-	compattest.StillNeeded(t, ownersAndParts, compattest.Case{Query: "CREATE TABLE made AS SELECT b.id FROM a LEFT JOIN b ON aid = a.id"})
+	compattest.StillNeeded(t, ownersAndParts, compattest.Case{
+		Query: "CREATE TABLE made AS SELECT b.id FROM a LEFT JOIN b ON aid = a.id",
+	})
 	compattest.Run(t, ownersAndParts,
 		afterWrite("CREATE TABLE made AS SELECT a.id, b.id AS part FROM a LEFT JOIN b ON aid = a.id",
 			"SELECT * FROM made ORDER BY id", "1,10; 2,NULL"),
-		afterWrite("CREATE TABLE made AS SELECT SUM(id) AS n FROM a UNION SELECT id FROM c", "SELECT * FROM made ORDER BY n", "3; 10"),
+		afterWrite("CREATE TABLE made AS SELECT SUM(id) AS n FROM a UNION SELECT id FROM c",
+			"SELECT * FROM made ORDER BY n", "3; 10"),
 	)
 }
 
@@ -152,7 +174,9 @@ func TestSubqueriesSearchIndexes(t *testing.T) {
 
 func TestWhereStaysAboveAnOuterJoin(t *testing.T) {
 	compattest.Corrects(t, ownersAndParts,
-		compattest.Case{Query: "SELECT c.id FROM a CROSS JOIN b RIGHT JOIN c ON c.id = b.id WHERE a.id > b.id", Want: ""})
+		compattest.Case{
+			Query: "SELECT c.id FROM a CROSS JOIN b RIGHT JOIN c ON c.id = b.id WHERE a.id > b.id", Want: "",
+		})
 }
 
 func TestAFilterTellsAConstantFromAColumnOfItsName(t *testing.T) {

@@ -77,7 +77,9 @@ func (g *nester) statement() nestedCase {
 	case 0:
 		return nestedCase{"DELETE FROM w WHERE " + g.nestedCondition(target), written}
 	case 1:
-		return nestedCase{fmt.Sprintf("UPDATE w SET x = %s WHERE %s", g.number(target), g.nestedCondition(target)), written}
+		return nestedCase{
+			fmt.Sprintf("UPDATE w SET x = %s WHERE %s", g.number(target), g.nestedCondition(target)), written,
+		}
 	case 2:
 		target.own = append(target.own, "u")
 		from := "w " + g.pick("JOIN", "LEFT JOIN") + " a u ON u.id = w.x"
@@ -90,7 +92,8 @@ func (g *nester) statement() nestedCase {
 	case 3:
 		from := nestScope{own: []string{"u"}, depth: s.depth}
 		return nestedCase{fmt.Sprintf("INSERT INTO w SELECT u.id + 10, %s, ROW_NUMBER() OVER (ORDER BY u.id), u.s "+
-			"FROM a u WHERE %s AND NOT EXISTS (SELECT 1 FROM w WHERE w.y = u.y)", g.scalar(from), g.condition(from)), written}
+			"FROM a u WHERE %s AND NOT EXISTS (SELECT 1 FROM w WHERE w.y = u.y)", g.scalar(from), g.condition(from)),
+			written}
 	case 4:
 		return nestedCase{"CREATE TABLE made AS " + g.rows(s), "SELECT * FROM made"}
 	case 7, 8, 9:
@@ -134,7 +137,8 @@ func (g *nester) rows(s nestScope, tables ...string) string {
 		return fmt.Sprintf("SELECT %s.id, %s AS x, %[1]s.y, NULLIF('a', 'a') AS s %[3]s %s SELECT %s, %s, 1, NULL %s",
 			t, g.number(s), from, g.pick("UNION", "UNION ALL"), g.ownColumn(other), g.number(other), otherFrom)
 	case 3:
-		return fmt.Sprintf("SELECT %s.id, %s AS x, %[1]s.y, %[1]s.s %[3]s ORDER BY %s", t, g.number(s), from, g.order(s))
+		return fmt.Sprintf("SELECT %s.id, %s AS x, %[1]s.y, %[1]s.s %[3]s ORDER BY %s", t, g.number(s),
+			from, g.order(s))
 	}
 	return fmt.Sprintf("SELECT %s.id, %s AS x, %s AS y, %[1]s.s %[4]s", t, g.number(s), g.number(s), from)
 }
@@ -185,7 +189,8 @@ func (g *nester) from(s *nestScope, tables ...string) string {
 	}
 	var conditions []string
 	if len(s.outer) > 0 && g.IntN(3) > 0 {
-		conditions = append(conditions, fmt.Sprintf("%s = %s.%s", g.ownColumn(*s), g.pick(s.outer...), g.pick("id", "x")))
+		conditions = append(conditions,
+			fmt.Sprintf("%s = %s.%s", g.ownColumn(*s), g.pick(s.outer...), g.pick("id", "x")))
 	}
 	if g.IntN(3) > len(conditions) {
 		conditions = append(conditions, g.condition(*s))
@@ -275,7 +280,8 @@ func (g *nester) nestedCondition(s nestScope) string {
 	case 6:
 		in := s.inner()
 		from := g.scopedFrom(&in)
-		return fmt.Sprintf("%s.s %s (SELECT %s.s %s)", g.pick(s.own...), g.pick("IN", "NOT IN"), g.pick(in.own...), from)
+		return fmt.Sprintf("%s.s %s (SELECT %s.s %s)", g.pick(s.own...), g.pick("IN", "NOT IN"),
+			g.pick(in.own...), from)
 	case 7, 8, 9:
 		return fmt.Sprintf("%s %s (%s)", g.column(s), g.pick("IN", "IN", "NOT IN"), g.list(s, 1))
 	}
@@ -316,7 +322,8 @@ func (g *nester) list(outer nestScope, width int) string {
 		if g.recursive {
 			operator = "UNION"
 		}
-		both := fmt.Sprintf("SELECT %s %s %s SELECT %s %s", each(g.number, s), from, operator, each(g.number, other), otherFrom)
+		both := fmt.Sprintf("SELECT %s %s %s SELECT %s %s", each(g.number, s), from, operator,
+			each(g.number, other), otherFrom)
 		if operator == "EXCEPT" { // MySQL would seek a value in each side, which is wrong beside NULL
 			both = fmt.Sprintf("SELECT * FROM (%s) %s", both, g.alias())
 		}

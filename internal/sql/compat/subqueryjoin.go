@@ -54,7 +54,8 @@ func allowingSemiJoins(validate analyzer.RuleFunc) analyzer.RuleFunc {
 			join, ok := node.(*plan.JoinNode)
 			return ok && !join.Op.IsPartial()
 		}
-		if statement, ok := root.(*plan.DeleteFrom); ok && !statement.HasExplicitTargets() && !hasNode(root, joinsTables) {
+		if statement, ok := root.(*plan.DeleteFrom); ok && !statement.HasExplicitTargets() &&
+			!hasNode(root, joinsTables) {
 			return root, transform.SameTree, nil
 		}
 		return validate(ctx, a, root, scope, selector, flags)
@@ -119,13 +120,16 @@ func plainSubqueryOf(ctx *sql.Context, condition sql.Expression) (p plainSubquer
 			result = alias.Child
 		}
 		// With a NULL on either side, NOT IN is not NOT EXISTS.
-		if p.negated && (in.sought.IsNullable(ctx) || result.IsNullable(ctx)) || !isOfType[*expression.GetField](in.sought) {
+		if p.negated && (in.sought.IsNullable(ctx) || result.IsNullable(ctx)) ||
+			!isOfType[*expression.GetField](in.sought) {
 			return p, false
 		}
 		conditions = append(conditions, expression.NewEquals(in.sought, result))
 	}
 	p.tables, p.columns = tables, columnsGivenBy(project.Child)
-	p.local, p.ties = partition(conditions, func(e sql.Expression) bool { return columnsUsedBy(ctx, e).SubsetOf(p.columns) })
+	p.local, p.ties = partition(conditions, func(e sql.Expression) bool {
+		return columnsUsedBy(ctx, e).SubsetOf(p.columns)
+	})
 	return p, len(p.ties) > 0
 }
 

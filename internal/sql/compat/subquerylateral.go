@@ -43,7 +43,8 @@ func refuseLateralUpdate(join *plan.JoinNode) error {
 	if _, json := join.Right().(*plan.JSONTable); !isLateral(join) || json && join.Op != plan.JoinTypeLateralLeft {
 		return nil
 	}
-	return Unsupported("an UPDATE cannot join a LATERAL table, or left join a JSON_TABLE; use a subquery in SET or WHERE")
+	return Unsupported(
+		"an UPDATE cannot join a LATERAL table, or left join a JSON_TABLE; use a subquery in SET or WHERE")
 }
 
 // identifyWorkingColumns gives the references to a recursion's own table the ids of its columns. The planner gives
@@ -172,7 +173,8 @@ func (r *loopRows) Next(ctx *sql.Context) (sql.Row, error) {
 			return nil, err
 		}
 		found := err == nil
-		if r.matched = r.matched || found; found && !r.kind.IsPartial() {
+		r.matched = r.matched || found
+		if found && !r.kind.IsPartial() {
 			return slices.Concat(r.current, right), nil
 		}
 		if err := r.closeRight(ctx); err != nil {
@@ -200,7 +202,8 @@ func (r *loopRows) advance(ctx *sql.Context) (err error) {
 
 func (r *loopRows) closeRight(ctx *sql.Context) error {
 	rights := r.rights
-	if r.rights = nil; rights == nil {
+	r.rights = nil
+	if rights == nil {
 		return nil
 	}
 	return rights.Close(ctx)

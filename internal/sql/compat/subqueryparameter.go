@@ -187,7 +187,8 @@ func supplyColumn(ctx *sql.Context, node sql.Node, need sql.Expression) (_ sql.N
 	case *plan.Window:
 		return plan.NewWindow(append(slices.Clip(n.SelectExprs), need), input), true, nil
 	case *plan.Project:
-		return plan.NewProject(ctx, append(slices.Clip(n.Projections), need), input).WithAliasDeps(n.AliasDeps), true, nil
+		return plan.NewProject(ctx, append(slices.Clip(n.Projections), need), input).WithAliasDeps(n.AliasDeps), true,
+			nil
 	}
 	node, err = node.WithChildren(ctx, input)
 	return node, true, err

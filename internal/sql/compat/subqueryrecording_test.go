@@ -18,9 +18,11 @@ import (
 )
 
 var (
-	firstNestedSeed = flag.Uint64("subquery-first-seed", 0, "the first seed of the subqueries that are compared with MySQL")
-	nestedSeeds     = flag.Uint64("subquery-seeds", 100, "how many seeds of subqueries to compare with MySQL")
-	recordNested    = flag.Bool("subquery-record", false, "write MySQL's answers to the subqueries under testdata again")
+	firstNestedSeed = flag.Uint64("subquery-first-seed",
+		0, "the first seed of the subqueries that are compared with MySQL")
+	nestedSeeds  = flag.Uint64("subquery-seeds", 100, "how many seeds of subqueries to compare with MySQL")
+	recordNested = flag.Bool("subquery-record", false,
+		"write MySQL's answers to the subqueries under testdata again")
 )
 
 // nestedAnswers has a line for each seed, with a checksum of each answer that MySQL 9.6 gave, or "-" for an error.
@@ -115,7 +117,8 @@ func TestSubqueriesAgainstMySQL(t *testing.T) {
 				}
 				checksums, compared = append(checksums, nestedChecksum(want)), compared+1
 				if got := c.answer(t, ours, i%2 == 0); got != want {
-					t.Errorf("seed %d: %s\nMySQL: %s\n ours: %s\nsetup: %s;", seed, c.statement, want, got, strings.Join(setup, "; "))
+					t.Errorf("seed %d: %s\nMySQL: %s\n ours: %s\nsetup: %s;", seed, c.statement, want, got,
+						strings.Join(setup, "; "))
 				}
 			}
 		})

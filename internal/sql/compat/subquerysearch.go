@@ -33,7 +33,9 @@ func withSearches(optimize analyzer.RuleFunc) analyzer.RuleFunc {
 		if updates && !isParameterized(ctx, root) && hasUnsafeJoins(ctx, root) {
 			return asWrittenJoins(ctx, root)
 		}
-		isOurs := func(node sql.Node) bool { return isParameterized(ctx, node) || !updates && hasUnsafeJoins(ctx, node) }
+		isOurs := func(node sql.Node) bool {
+			return isParameterized(ctx, node) || !updates && hasUnsafeJoins(ctx, node)
+		}
 		if !flags.SubqueryIsSet() && !flags.JoinIsSet() || !isOurs(root) {
 			return optimize(ctx, a, root, scope, selector, flags)
 		}
@@ -104,7 +106,9 @@ func asLoops(ctx *sql.Context, join *plan.JoinNode) (joined sql.Node, err error)
 			for _, other := range slices.Delete(slices.Clone(tables), i, i+1) {
 				missing = missing.Union(columnsGivenBy(other))
 			}
-			return partition(conditions, func(e sql.Expression) bool { return !columnsUsedBy(ctx, e).Intersects(missing) })
+			return partition(conditions, func(e sql.Expression) bool {
+				return !columnsUsedBy(ctx, e).Intersects(missing)
+			})
 		}
 		best, bestRank := 0, -1
 		for i, table := range tables {
@@ -247,7 +251,8 @@ func asSearch(ctx *sql.Context, filter *plan.Filter) (sql.Node, error) {
 	if inner, ok := source.(*plan.Filter); ok {
 		return asSearch(ctx, filteredBy(ctx, inner, conditions).(*plan.Filter))
 	}
-	if !isParameterized(ctx, filter) || isParameterized(ctx, source) || isVolatile(ctx, source) || hasNode(source, isWorkingTable) {
+	if !isParameterized(ctx, filter) || isParameterized(ctx, source) || isVolatile(ctx, source) ||
+		hasNode(source, isWorkingTable) {
 		return filter, nil
 	}
 	hasParameter := func(e sql.Expression) bool { return hasPart(ctx, e, isOfType[*parameter]) }

@@ -40,7 +40,8 @@ func restateSubqueries(tokens []Token) ([]Token, error) {
 			for inner := i + 2; closing[inner] == end-1; inner, end = inner+1, end-1 {
 				dropped[inner], dropped[end-1] = true, true
 			}
-		case opens && i > 0 && isComparisonSign(tokens[i-1]) && (token.Is("all") || token.Is("any") || token.Is("some")):
+		case opens && i > 0 && isComparisonSign(tokens[i-1]) &&
+			(token.Is("all") || token.Is("any") || token.Is("some")):
 			token = Token{Kind: sqlparser.ID, Value: token.Value, source: " `" + token.Value + "`"}
 			doubled[i+1], doubled[end] = true, true
 		}
@@ -89,7 +90,9 @@ func mendQuantifiers(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	}
 	holdsForAny := func(sign string) sqlparser.Expr {
 		if sign == sqlparser.EqualStr {
-			return &sqlparser.ComparisonExpr{Left: comparison.Left, Operator: sqlparser.InStr, Right: subqueryIn(argument.Expr)}
+			return &sqlparser.ComparisonExpr{
+				Left: comparison.Left, Operator: sqlparser.InStr, Right: subqueryIn(argument.Expr),
+			}
 		}
 		return apply(anyFunction, comparison.Left, sqlparser.NewStrVal([]byte(sign)), subqueryIn(argument.Expr))
 	}

@@ -28,7 +28,8 @@ func sumType(term sql.Type, average bool) sql.Type {
 	if average {
 		scale += averageDigits
 	}
-	return types.MustCreateDecimalType(uint8(min(precision+sumDigits, types.DecimalTypeMaxPrecision)), uint8(min(scale, types.DecimalTypeMaxScale)))
+	return types.MustCreateDecimalType(uint8(min(precision+sumDigits, types.DecimalTypeMaxPrecision)),
+		uint8(min(scale, types.DecimalTypeMaxScale)))
 }
 
 // exactSum is SUM or AVG of integers and decimals. Its value is small plus large.

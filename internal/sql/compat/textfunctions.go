@@ -26,50 +26,64 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
-// Many of the engine's functions on texts count bytes for characters, ignore the collation, or fail for an argument that
-// is a BLOB, a number, a date or the member of a SET.
+// Many of the engine's functions on texts count bytes for characters, ignore the collation, or fail for an argument
+// that is a BLOB, a number, a date or the member of a SET.
 func init() {
 	int32s, many := alwaysOf(types.Int32), anyNumberOfArguments
-	register(Correction{Name: "textfunctions", Order: orderOfOperators, Syntax: callTextFunctions, Functions: formulaFunctions(
-		formula{names: "length octet_length", fewest: 1, most: 1, result: int32s, compute: byteLength(1)},
-		formula{names: "bit_length", fewest: 1, most: 1, result: alwaysOf(types.Int64), compute: byteLength(8)},
-		formula{names: "char_length character_length", fewest: 1, most: 1, result: int32s, compute: charLength},
-		formula{names: "ascii", fewest: 1, most: 1, result: alwaysOf(types.Uint8), compute: firstByte},
-		formula{names: "ord", fewest: 1, most: 1, result: alwaysOf(types.Int64), compute: firstCharacter},
-		formula{names: "upper ucase", fewest: 1, most: 1, result: likeFirstText, compute: inCase(strings.ToUpper)},
-		formula{names: "lower lcase", fewest: 1, most: 1, result: likeFirstText, compute: inCase(strings.ToLower)},
-		formula{names: "reverse", fewest: 1, most: 1, result: likeFirstText, compute: reverseText},
-		formula{names: "left", fewest: 2, most: 2, result: likeFirstText, compute: leftPart},
-		formula{names: "right", fewest: 2, most: 2, result: likeFirstText, compute: rightPart},
-		formula{names: "substring substr mid", fewest: 2, most: 3, result: likeFirstText, compute: middlePart},
-		formula{names: "substring_index", fewest: 3, most: 3, result: likeFirstText, compute: delimitedPart},
-		formula{names: "ltrim", fewest: 1, most: 1, result: likeFirstText, compute: withoutSpaces(strings.TrimLeft)},
-		formula{names: "rtrim", fewest: 1, most: 1, result: likeFirstText, compute: withoutSpaces(strings.TrimRight)},
-		trimming(sqlparser.Leading, "leading"), trimming(sqlparser.Trailing, "trailing"), trimming(sqlparser.Both, "both"),
-		formula{names: "concat", fewest: 1, most: many, result: textFrom(0), compute: concatenate},
-		formula{names: "concat_ws", fewest: 2, most: many, result: textFrom(0), takesNull: true, compute: joinTexts},
-		formula{names: "repeat", fewest: 2, most: 2, result: textOfFirst, compute: repeatText},
-		formula{names: "space", fewest: 1, most: 1, result: plainText, compute: repeatSpace},
-		formula{names: "lpad", fewest: 3, most: 3, result: textOfFirst, compute: padding(true)},
-		formula{names: "rpad", fewest: 3, most: 3, result: textOfFirst, compute: padding(false)},
-		formula{names: "replace", fewest: 3, most: 3, result: textOfFirst, compute: replaceText, format: spaced("replace")},
-		formula{names: "insert", fewest: 4, most: 4, result: textOfFirst, compute: insertText},
-		formula{names: "quote", fewest: 1, most: 1, result: textOfFirst, takesNull: true, compute: quoteText},
-		formula{names: "elt", fewest: 2, most: many, result: textFrom(1), takesNull: true, compute: pickText},
-		formula{names: "make_set", fewest: 2, most: many, result: textFrom(1), takesNull: true, compute: pickTexts},
-		formula{names: "instr", fewest: 2, most: 2, result: alwaysOf(types.Int64), compute: locating(1, 0)},
-		formula{names: "locate", fewest: 2, most: 3, result: int32s, compute: locating(0, 1)},
-		formula{names: "strcmp", fewest: 2, most: 2, result: int32s, compute: compareTexts},
-		formula{names: "field", fewest: 2, most: many, result: alwaysOf(types.Int64), takesNull: true, compute: findField},
-		formula{names: "find_in_set", fewest: 2, most: 2, result: alwaysOf(types.Int64), compute: findInSet},
-		formula{names: "hex", fewest: 1, most: 1, result: plainText, compute: toHex},
-		formula{names: "unhex", fewest: 1, most: 1, result: alwaysOf(types.LongBlob), compute: fromHex},
-		formula{names: "to_base64", fewest: 1, most: 1, result: plainText, compute: toBase64},
-		formula{names: "crc32", fewest: 1, most: 1, result: alwaysOf(types.Uint32), compute: checksum},
-		formula{names: "md5", fewest: 1, most: 1, result: plainText, compute: digestBy(md5.New)},
-		formula{names: "sha1 sha", fewest: 1, most: 1, result: plainText, compute: digestBy(sha1.New)},
-		formula{names: "sha2", fewest: 2, most: 2, result: plainText, compute: digestOfSize},
-	)})
+	register(Correction{Name: "textfunctions", Order: orderOfOperators, Syntax: callTextFunctions,
+		Functions: formulaFunctions(
+			formula{names: "length octet_length", fewest: 1, most: 1, result: int32s, compute: byteLength(1)},
+			formula{names: "bit_length", fewest: 1, most: 1, result: alwaysOf(types.Int64), compute: byteLength(8)},
+			formula{names: "char_length character_length", fewest: 1, most: 1, result: int32s, compute: charLength},
+			formula{names: "ascii", fewest: 1, most: 1, result: alwaysOf(types.Uint8), compute: firstByte},
+			formula{names: "ord", fewest: 1, most: 1, result: alwaysOf(types.Int64), compute: firstCharacter},
+			formula{names: "upper ucase", fewest: 1, most: 1, result: likeFirstText, compute: inCase(strings.ToUpper)},
+			formula{names: "lower lcase", fewest: 1, most: 1, result: likeFirstText, compute: inCase(strings.ToLower)},
+			formula{names: "reverse", fewest: 1, most: 1, result: likeFirstText, compute: reverseText},
+			formula{names: "left", fewest: 2, most: 2, result: likeFirstText, compute: leftPart},
+			formula{names: "right", fewest: 2, most: 2, result: likeFirstText, compute: rightPart},
+			formula{names: "substring substr mid", fewest: 2, most: 3, result: likeFirstText, compute: middlePart},
+			formula{names: "substring_index", fewest: 3, most: 3, result: likeFirstText, compute: delimitedPart},
+			formula{
+				names: "ltrim", fewest: 1, most: 1, result: likeFirstText, compute: withoutSpaces(strings.TrimLeft),
+			},
+			formula{
+				names: "rtrim", fewest: 1, most: 1, result: likeFirstText, compute: withoutSpaces(strings.TrimRight),
+			},
+			trimming(sqlparser.Leading, "leading"), trimming(sqlparser.Trailing, "trailing"),
+			trimming(sqlparser.Both, "both"),
+			formula{names: "concat", fewest: 1, most: many, result: textFrom(0), compute: concatenate},
+			formula{
+				names: "concat_ws", fewest: 2, most: many, result: textFrom(0), takesNull: true, compute: joinTexts,
+			},
+			formula{names: "repeat", fewest: 2, most: 2, result: textOfFirst, compute: repeatText},
+			formula{names: "space", fewest: 1, most: 1, result: plainText, compute: repeatSpace},
+			formula{names: "lpad", fewest: 3, most: 3, result: textOfFirst, compute: padding(true)},
+			formula{names: "rpad", fewest: 3, most: 3, result: textOfFirst, compute: padding(false)},
+			formula{
+				names: "replace", fewest: 3, most: 3, result: textOfFirst, compute: replaceText,
+				format: spaced("replace"),
+			},
+			formula{names: "insert", fewest: 4, most: 4, result: textOfFirst, compute: insertText},
+			formula{names: "quote", fewest: 1, most: 1, result: textOfFirst, takesNull: true, compute: quoteText},
+			formula{names: "elt", fewest: 2, most: many, result: textFrom(1), takesNull: true, compute: pickText},
+			formula{names: "make_set", fewest: 2, most: many, result: textFrom(1), takesNull: true, compute: pickTexts},
+			formula{names: "instr", fewest: 2, most: 2, result: alwaysOf(types.Int64), compute: locating(1, 0)},
+			formula{names: "locate", fewest: 2, most: 3, result: int32s, compute: locating(0, 1)},
+			formula{names: "strcmp", fewest: 2, most: 2, result: int32s, compute: compareTexts},
+			formula{
+				names: "field", fewest: 2, most: many, result: alwaysOf(types.Int64), takesNull: true,
+				compute: findField,
+			},
+			formula{names: "find_in_set", fewest: 2, most: 2, result: alwaysOf(types.Int64), compute: findInSet},
+			formula{names: "hex", fewest: 1, most: 1, result: plainText, compute: toHex},
+			formula{names: "unhex", fewest: 1, most: 1, result: alwaysOf(types.LongBlob), compute: fromHex},
+			formula{names: "to_base64", fewest: 1, most: 1, result: plainText, compute: toBase64},
+			formula{names: "crc32", fewest: 1, most: 1, result: alwaysOf(types.Uint32), compute: checksum},
+			formula{names: "md5", fewest: 1, most: 1, result: plainText, compute: digestBy(md5.New)},
+			formula{names: "sha1 sha", fewest: 1, most: 1, result: plainText, compute: digestBy(sha1.New)},
+			formula{names: "sha2", fewest: 2, most: 2, result: plainText, compute: digestOfSize},
+		)})
 }
 
 const trimFunction = "relaychain_trim_"

@@ -47,7 +47,8 @@ func measureWrites(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIde
 	if !ok || !insert.Ignore {
 		return node, transform.SameTree, nil
 	}
-	if node, same, err := transform.OneNodeExpressions(ctx, node, cutAssigned); same == transform.NewTree || err != nil {
+	if node, same, err := transform.OneNodeExpressions(ctx, node, cutAssigned); same == transform.NewTree ||
+		err != nil {
 		return node, same, err
 	}
 	source, projected := insert.Source.(*plan.Project)

@@ -97,7 +97,8 @@ func clockFunction(name string, typ func(*sql.Context, []sql.Expression) sql.Typ
 		if name == "sysdate" {
 			now = sql.Now()
 		}
-		if now = now.Truncate(calendar.Unit(int(digits))).UTC(); !inUTC {
+		now = now.Truncate(calendar.Unit(int(digits))).UTC()
+		if !inUTC {
 			now = calendar.Wall(now, calendar.ViewOf(c.ctx).Zone())
 		}
 		if coerce.IsTimespan(c.typ) {

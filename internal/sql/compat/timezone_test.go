@@ -62,7 +62,8 @@ func TestATimestampIsAnInstant(t *testing.T) {
 			Setup: inZone("+09:00", "ALTER TABLE t ADD made TIMESTAMP DEFAULT CURRENT_TIMESTAMP",
 				"ALTER TABLE t ADD seen TIMESTAMP(3) NULL ON UPDATE CURRENT_TIMESTAMP(3)",
 				"INSERT INTO t (id) VALUES (2)", "SET time_zone = 'America/New_York'", "UPDATE t SET n = 5", utc),
-			Query: "SELECT TIMESTAMPDIFF(MINUTE, made, NOW()), TIMESTAMPDIFF(MINUTE, seen, NOW()) FROM t", Want: "0,0; 0,0",
+			Query: "SELECT TIMESTAMPDIFF(MINUTE, made, NOW()), TIMESTAMPDIFF(MINUTE, seen, NOW()) FROM t",
+			Want:  "0,0; 0,0",
 		},
 		{
 			Setup: inZone("+02:00", "CREATE TABLE u (id INT, ts TIMESTAMP DEFAULT '2020-01-01 02:00:00')",
@@ -95,7 +96,8 @@ func TestTheRepeatedHourKeepsItsInstants(t *testing.T) {
 	const instants, both = "SELECT UNIX_TIMESTAMP(ts) FROM t ORDER BY ts", "1729989000; 1729991400; 1729992600"
 	compattest.Corrects(t, []string{
 		"SET time_zone = '+00:00'", "CREATE TABLE t (ts TIMESTAMP PRIMARY KEY, n INT, twin TIMESTAMP NULL)",
-		"INSERT INTO t (ts, n) VALUES ('2024-10-27 00:30:00', 1), ('2024-10-27 01:10:00', 2), ('2024-10-27 01:30:00', 3)",
+		"INSERT INTO t (ts, n) VALUES ('2024-10-27 00:30:00', 1), ('2024-10-27 01:10:00', 2), ('2024-10-27 " +
+			"01:30:00', 3)",
 		"UPDATE t SET twin = ts", "SET time_zone = 'Europe/Paris'",
 	}, []compattest.Case{
 		{

@@ -11,7 +11,8 @@ func TestTopRow(t *testing.T) {
 		compattest.Case{Query: "SELECT s FROM t ORDER BY JSON_DEPTH(s) LIMIT 1", Want: "error"},
 		compattest.Case{Query: "SELECT s FROM t ORDER BY s LIMIT 1", Want: "0"},
 		compattest.Case{
-			Setup: []string{"SELECT SQL_CALC_FOUND_ROWS s FROM t ORDER BY s LIMIT 1"}, Query: "SELECT FOUND_ROWS()", Want: "4",
+			Setup: []string{"SELECT SQL_CALC_FOUND_ROWS s FROM t ORDER BY s LIMIT 1"},
+			Query: "SELECT FOUND_ROWS()", Want: "4",
 		},
 	)
 }

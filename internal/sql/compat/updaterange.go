@@ -8,8 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// An UPDATE or an upsert stores the nearest number that fits its column, and says nothing. That is right only for IGNORE,
-// and even then a negative number wraps around in an unsigned column.
+// An UPDATE or an upsert stores the nearest number that fits its column, and says nothing. That is right only for
+// IGNORE, and even then a negative number wraps around in an unsigned column.
 func init() {
 	register(Correction{Name: "updaterange", Order: orderOfOperators + 1, Node: refuseOutOfRange})
 }
@@ -20,7 +20,8 @@ func refuseOutOfRange(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tree
 	case *plan.UpdateSource:
 		ignore = n.Ignore
 	case *plan.InsertInto:
-		if ignore = n.Ignore; !n.OnDupExprs.HasUpdates() {
+		ignore = n.Ignore
+		if !n.OnDupExprs.HasUpdates() {
 			return node, transform.SameTree, nil
 		}
 	default:

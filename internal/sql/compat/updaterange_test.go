@@ -9,7 +9,8 @@ import (
 func TestAnUpdateStoresNoOtherNumberThanItWasGiven(t *testing.T) {
 	const tooLarge = "error: of range"
 	compattest.Corrects(t, []string{
-		"CREATE TABLE t (id INT PRIMARY KEY, n TINYINT, u INT UNSIGNED, f FLOAT)", "INSERT INTO t VALUES (1, 100, 0, 0)",
+		"CREATE TABLE t (id INT PRIMARY KEY, n TINYINT, u INT UNSIGNED, f FLOAT)",
+		"INSERT INTO t VALUES (1, 100, 0, 0)",
 	},
 		compattest.Case{Query: "UPDATE t SET n = 300", Want: tooLarge},
 		compattest.Case{Query: "UPDATE t SET n = ? WHERE id = 1", Args: []any{-129}, Want: tooLarge},

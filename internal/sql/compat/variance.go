@@ -21,9 +21,10 @@ func init() {
 
 func overDoubles[T sql.Aggregation](names string, build func(sql.Expression) T) (functions []sql.Function) {
 	for name := range strings.FieldsSeq(names) {
-		functions = append(functions, sql.Function1{Name: name, Fn: func(_ *sql.Context, e sql.Expression) sql.Expression {
-			return build(castTo(e, types.Float64))
-		}})
+		functions = append(functions,
+			sql.Function1{Name: name, Fn: func(_ *sql.Context, e sql.Expression) sql.Expression {
+				return build(castTo(e, types.Float64))
+			}})
 	}
 	return functions
 }

@@ -15,7 +15,13 @@ func TestIndexKeysAreThoseOfDolt(t *testing.T) {
 		{Query: "SELECT id FROM t WHERE n = 'one'", Want: "1"},
 		{Query: `UPDATE t SET j = '{"n": 1.0}'`, Want: "error: STORED", Refused: true},
 		{Setup: []string{"CREATE INDEX p ON t (padded)"}, Query: "SELECT id FROM t WHERE padded = 'axxx'", Want: "1"},
-		{Setup: []string{"CREATE INDEX p ON t (padded)"}, Query: "UPDATE t SET name = 'é'", Want: "error: STORED", Refused: true},
-		{Setup: []string{"UPDATE t SET name = 'é'"}, Query: "CREATE INDEX p ON t (padded)", Want: "error: STORED", Refused: true},
+		{
+			Setup: []string{"CREATE INDEX p ON t (padded)"}, Query: "UPDATE t SET name = 'é'", Want: "error: STORED",
+			Refused: true,
+		},
+		{
+			Setup: []string{"UPDATE t SET name = 'é'"}, Query: "CREATE INDEX p ON t (padded)", Want: "error: STORED",
+			Refused: true,
+		},
 	}...)
 }

@@ -31,8 +31,8 @@ func mendComparison(ctx *sql.Context, comparison expression.Comparer) (sql.Expre
 	return mended, same, err
 }
 
-// byWeights replaces two texts by bytes that compare as the texts should, and does so for each pair of texts in two rows.
-// The result is only for a plan that is about to run.
+// byWeights replaces two texts by bytes that compare as the texts should, and does so for each pair of texts in two
+// rows. The result is only for a plan that is about to run.
 func byWeights(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 	return eachPair(left, right, func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 		if !isText(ctx, left) || !isText(ctx, right) || !IsLenient(left.Type(ctx)) && !IsLenient(right.Type(ctx)) {

@@ -18,7 +18,8 @@ func init() {
 
 func dropZeroPrecision(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	column, ok := node.(*sqlparser.ColumnDefinition)
-	if ok && strings.EqualFold(column.Type.Type, "time") && column.Type.Length != nil && string(column.Type.Length.Val) == "0" {
+	if ok && strings.EqualFold(column.Type.Type, "time") && column.Type.Length != nil &&
+		string(column.Type.Length.Val) == "0" {
 		column.Type.Length = nil
 	}
 	return node, nil

@@ -13,10 +13,19 @@ func TestTimeWithoutAFraction(t *testing.T) {
 	}, []compattest.Case{
 		{Query: "SELECT opens FROM t ORDER BY id", Want: "10:00:01; 09:00:00"},
 		{Query: "SELECT opens FROM t WHERE id = 1", Want: "10:00:01"},
-		{Query: "SELECT TIMEDIFF(MAX(opens), MIN(opens)), SEC_TO_TIME(5), SUM(opens) FROM t", Want: "01:00:01,00:00:05,190001"},
-		{Query: "SELECT COALESCE(exact, opens), ADDTIME(opens, exact) FROM t WHERE id = 2", Want: "01:02:03.500000,10:02:03.500000"},
+		{
+			Query: "SELECT TIMEDIFF(MAX(opens), MIN(opens)), SEC_TO_TIME(5), SUM(opens) FROM t",
+			Want:  "01:00:01,00:00:05,190001",
+		},
+		{
+			Query: "SELECT COALESCE(exact, opens), ADDTIME(opens, exact) FROM t WHERE id = 2",
+			Want:  "01:02:03.500000,10:02:03.500000",
+		},
 		{Query: "SELECT a.id, b.id FROM t a JOIN t b ON a.exact = b.opens", Want: "1,1"},
-		{Setup: []string{"ALTER TABLE t MODIFY exact TIME(0)"}, Query: "SELECT exact FROM t WHERE id = 2", Want: "01:02:04"},
+		{
+			Setup: []string{"ALTER TABLE t MODIFY exact TIME(0)"}, Query: "SELECT exact FROM t WHERE id = 2",
+			Want: "01:02:04",
+		},
 		{
 			Setup: []string{"ALTER TABLE t ADD n INT FIRST", "CREATE TABLE u LIKE t"},
 			Query: "SHOW COLUMNS FROM u LIKE 'opens'", Want: "opens,time,YES,MUL,09:00:00,",

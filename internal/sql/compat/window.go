@@ -133,7 +133,8 @@ func sortForWindow(ctx *sql.Context, definition *sql.WindowDefinition, rows []sq
 func (s *sorted) run(ctx *sql.Context, start, columns int) (sql.WindowInterval, error) {
 	end := start + 1
 	for ; end < len(s.entries); end++ {
-		if order, err := s.order.compare(ctx, s.entries[start].sortedBy[:columns], s.entries[end].sortedBy); order != 0 || err != nil {
+		if order, err := s.order.compare(ctx, s.entries[start].sortedBy[:columns],
+			s.entries[end].sortedBy); order != 0 || err != nil {
 			return sql.WindowInterval{Start: start, End: end}, err
 		}
 	}

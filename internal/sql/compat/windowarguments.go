@@ -32,7 +32,10 @@ func refuseWindowArguments(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 }
 
 func isStar(arguments sqlparser.SelectExprs) bool {
-	return slices.ContainsFunc(arguments, func(e sqlparser.SelectExpr) bool { _, star := e.(*sqlparser.StarExpr); return star })
+	return slices.ContainsFunc(arguments, func(e sqlparser.SelectExpr) bool {
+		_, star := e.(*sqlparser.StarExpr)
+		return star
+	})
 }
 
 func mixesWindowsAndGroups(query *sqlparser.Select) bool {

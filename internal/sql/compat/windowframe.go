@@ -93,7 +93,9 @@ func (s *sorted) rangeEdge(ctx *sql.Context, preceding, following sql.Expression
 }
 
 // shifted compares rows with the value that lies an offset further on in the order than a row's, or further back.
-func (s *sorted) shifted(ctx *sql.Context, offset sql.Expression, sign int) func(row int) (func(sql.Row) (int, error), error) {
+func (s *sorted) shifted(
+	ctx *sql.Context, offset sql.Expression, sign int,
+) func(row int) (func(sql.Row) (int, error), error) {
 	last := len(s.order.exprs) - 1
 	typ, direction, operator := s.order.types[last], s.order.signs[last], "+"
 	switch {
@@ -109,7 +111,9 @@ func (s *sorted) shifted(ctx *sql.Context, offset sql.Expression, sign int) func
 	}
 	shift := expression.NewArithmetic(expression.NewGetField(last, typ, "", true), offset, operator).Eval
 	if interval, ok := offset.(*expression.Interval); ok && types.IsTime(typ) {
-		shift = func(ctx *sql.Context, row sql.Row) (any, error) { return shiftTime(ctx, row[last], interval, operator) }
+		shift = func(ctx *sql.Context, row sql.Row) (any, error) {
+			return shiftTime(ctx, row[last], interval, operator)
+		}
 	}
 	return func(row int) (func(sql.Row) (int, error), error) {
 		own := s.entries[row].sortedBy

@@ -56,7 +56,8 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 	}
 	// Simplifying evaluates constants, so their collations and kinds must be mended first.
 	rules := []analyzer.RuleFunc{
-		OverPlan(carryCollations), OverPlan(keepEqualities), ruleCalled(a, "simplifyFilters"), ruleCalled(a, "pushNotFilters"),
+		OverPlan(carryCollations), OverPlan(keepEqualities), ruleCalled(a, "simplifyFilters"),
+		ruleCalled(a, "pushNotFilters"),
 	}
 	if sorts {
 		rules = append(rules,
@@ -89,11 +90,12 @@ func reachingUpdatedRows(rule analyzer.RuleFunc) analyzer.RuleFunc {
 		if update, ok := root.(*plan.Update); !ok || update.IsJoin {
 			return rule(ctx, a, root, scope, selector, flags)
 		}
-		return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-			if source, ok := node.(*plan.UpdateSource); !ok || !takesFirstInOrder(source.Child) {
-				return node, transform.SameTree, nil
-			}
-			return rule(ctx, a, node, scope, selector, flags)
-		})
+		return transform.Node(ctx, root,
+			func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+				if source, ok := node.(*plan.UpdateSource); !ok || !takesFirstInOrder(source.Child) {
+					return node, transform.SameTree, nil
+				}
+				return rule(ctx, a, node, scope, selector, flags)
+			})
 	}
 }

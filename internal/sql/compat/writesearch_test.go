@@ -9,7 +9,8 @@ import (
 // TestWritesSearchTheIndexesThatReadsDo, in package server, counts what these statements read.
 func TestSearchingWritesChangeTheRightRows(t *testing.T) {
 	setup := []string{
-		"CREATE TABLE t (id INT PRIMARY KEY, v INT DEFAULT 0, s VARCHAR(9), w VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, n INT," +
+		"CREATE TABLE t (id INT PRIMARY KEY, v INT DEFAULT 0, s VARCHAR(9), w VARCHAR(9) COLLATE " +
+			"utf8mb4_0900_ai_ci, n INT," +
 			" g INT AS (-id) VIRTUAL, KEY (s), KEY (w), KEY (n), KEY (g))",
 		`INSERT INTO t (id, s, w, n) VALUES (1, 'a_b', 'Éa', 10), (2, 'axb', 'eb', NULL), (3, 'a%', 'f', 30),
 			(4, 'a\\b', '10', 12), (5, '10', 'E', 1)`,

@@ -35,7 +35,8 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 
 // convertColumns runs the clause CONVERT TO, of which the engine takes only the table's new default.
 func (s executor) convertColumns(ctx *sql.Context, alter *sqlparser.AlterTable) error {
-	i := slices.IndexFunc(alter.Statements, func(clause *sqlparser.DDL) bool { return clause.AlterCollationSpec != nil })
+	i := slices.IndexFunc(alter.Statements,
+		func(clause *sqlparser.DDL) bool { return clause.AlterCollationSpec != nil })
 	if i < 0 || !s.current.meant.converts {
 		return nil
 	}

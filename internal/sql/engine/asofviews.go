@@ -64,11 +64,13 @@ func (s executor) pinRevisions(ctx *sql.Context, statement Statement, bindings B
 		case err != nil:
 			return restore, err
 		case then == nil:
-			return restore, compat.Unsupported("under EXECUTE, the AS OF of a view or of a search cannot be a parameter")
+			return restore,
+				compat.Unsupported("under EXECUTE, the AS OF of a view or of a search cannot be a parameter")
 		}
 		originals[source] = *source
 		// The engine refuses a statement that does not use all its bindings.
-		compat.Inspect(selectOf(source.AsOf.Time), func(node sqlparser.SQLNode) { delete(bindings, parameterName(node)) })
+		compat.Inspect(selectOf(source.AsOf.Time),
+			func(node sqlparser.SQLNode) { delete(bindings, parameterName(node)) })
 		hash := then.Commit.Addr.String()
 		name.DbQualifier = sqlparser.NewTableIdent(then.Database + "/" + hash)
 		source.Expr, source.AsOf = name, &sqlparser.AsOf{Time: sqlparser.NewStrVal([]byte(hash))}

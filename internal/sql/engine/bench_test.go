@@ -18,7 +18,10 @@ import (
 // BenchmarkStatements measures the SQL layers alone: no socket, no disk, and a random one of many branches.
 func BenchmarkStatements(b *testing.B) {
 	const rows, branches = 20_000, 500
-	e := New(Config{Node: repotest.New(serial.Format{}), MaxTransactionBytes: 1 << 30, MaxTransactionAge: time.Hour, Logger: slog.Default()})
+	e := New(Config{
+		Node: repotest.New(serial.Format{}), MaxTransactionBytes: 1 << 30, MaxTransactionAge: time.Hour,
+		Logger: slog.Default(),
+	})
 	s := e.NewSession(Client{User: "root", Rights: access.Fixed("root", access.Admin)})
 	defer s.Close()
 	planned := func(query string) {

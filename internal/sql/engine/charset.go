@@ -50,7 +50,8 @@ func checkClientCharset(name string) error {
 func init() {
 	for _, name := range []string{varClientCharset, varConnectionCharset, varResultsCharset} {
 		variable, _, _ := sql.SystemVariables.GetGlobal(name)
-		variable.(*sql.MysqlSystemVariable).NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, v sql.SystemVarValue) error {
+		variable.(*sql.MysqlSystemVariable).NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope,
+			v sql.SystemVarValue) error {
 			charset, _ := v.Val.(string)
 			if charset == "" && name == varResultsCharset {
 				return nil // NULL leaves each column in its own character set
@@ -192,8 +193,9 @@ func Latin1(text string) string {
 	return string(encoded)
 }
 
-var errRecodedBytes = compat.Unsupported("on a latin1 connection, a statement with characters beyond ASCII cannot also " +
-	"deal in bytes, as binary columns, HEX and LENGTH do; connect with utf8mb4, or write the bytes as X'...'")
+var errRecodedBytes = compat.Unsupported(
+	"on a latin1 connection, a statement with characters beyond ASCII cannot also " +
+		"deal in bytes, as binary columns, HEX and LENGTH do; connect with utf8mb4, or write the bytes as X'...'")
 
 // byteFunctions answer by the bytes of a text, and not by its characters.
 var byteFunctions = []string{
@@ -214,7 +216,8 @@ func (s *Session) CheckRecoded(ctx context.Context, statement Statement, params 
 	}
 	return s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
 		s.current.incidental = !s.tx.active()
-		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST, statement.Text, nil)
+		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST,
+			statement.Text, nil)
 		if err == nil && dealsInBytes(ctx, node) {
 			return errRecodedBytes
 		}
@@ -240,7 +243,8 @@ func dealsInBytes(ctx *sql.Context, root sql.Node) (found bool) {
 func fillsBytes(ctx *sql.Context, insert *plan.InsertInto) bool {
 	return slices.ContainsFunc(insert.Destination.Schema(ctx), func(column *sql.Column) bool {
 		isNamed := func(name string) bool { return strings.EqualFold(name, column.Name) }
-		return isBytes(column.Type) && (len(insert.ColumnNames) == 0 || slices.ContainsFunc(insert.ColumnNames, isNamed))
+		return isBytes(column.Type) &&
+			(len(insert.ColumnNames) == 0 || slices.ContainsFunc(insert.ColumnNames, isNamed))
 	})
 }
 
@@ -251,7 +255,8 @@ func isOfBytes(ctx *sql.Context, e sql.Expression) bool {
 	case *plan.Subquery:
 		return dealsInBytes(ctx, e.Query)
 	case sql.FunctionExpression:
-		return slices.Contains(byteFunctions, strings.ToLower(e.FunctionName())) || compat.IsCast(e) && isBytes(e.Type(ctx))
+		return slices.Contains(byteFunctions, strings.ToLower(e.FunctionName())) ||
+			compat.IsCast(e) && isBytes(e.Type(ctx))
 	case *expression.GetField, *expression.Literal, *expression.Convert, *expression.Binary:
 		return isBytes(e.Type(ctx))
 	}

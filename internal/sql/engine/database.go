@@ -27,7 +27,8 @@ var _ interface {
 func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 	s := sessionOf(ctx)
 	name = s.current.spelling(name, ctx.GetCurrentDatabase())
-	// Most statements ask for the current database. They must work without it, or a session could not leave a deleted branch.
+	// Most statements ask for the current database. They must work without it, or a session could not leave a deleted
+	// branch.
 	if name != s.GetCurrentDatabase() {
 		if _, err := s.open(ctx, name); s.unlessOutdated(err) != nil {
 			return nil, err
@@ -238,11 +239,18 @@ func (d database) creating(ctx *sql.Context, name string, f func(*table.Root) er
 	return d.withRoot(ctx, f)
 }
 
-func (d database) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, collation sql.CollationID, comment string) error {
-	return d.creating(ctx, name, func(root *table.Root) error { return root.CreateTable(ctx, name, schema, collation, comment) })
+func (d database) CreateTable(
+	ctx *sql.Context, name string, schema sql.PrimaryKeySchema, collation sql.CollationID, comment string,
+) error {
+	return d.creating(ctx, name, func(root *table.Root) error {
+		return root.CreateTable(ctx, name, schema, collation, comment)
+	})
 }
 
-func (d database) CreateIndexedTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, key sql.IndexDef, collation sql.CollationID, comment string) error {
+func (d database) CreateIndexedTable(
+	ctx *sql.Context, name string, schema sql.PrimaryKeySchema, key sql.IndexDef, collation sql.CollationID,
+	comment string,
+) error {
 	return d.creating(ctx, name, func(root *table.Root) error {
 		return root.CreateIndexedTable(ctx, name, schema, key, collation, comment)
 	})
@@ -257,7 +265,9 @@ func (d database) RenameTable(ctx *sql.Context, oldName, newName string) error {
 }
 
 func (d database) CreateView(ctx *sql.Context, name, selectStatement, createStatement string) error {
-	return d.creating(ctx, name, func(root *table.Root) error { return root.CreateView(ctx, name, selectStatement, createStatement) })
+	return d.creating(ctx, name, func(root *table.Root) error {
+		return root.CreateView(ctx, name, selectStatement, createStatement)
+	})
 }
 
 func (d database) DropView(ctx *sql.Context, name string) error {
@@ -270,9 +280,11 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (view sql.Vie
 		return err
 	})
 	// The planner would follow a view that contains itself until the stack overflows.
-	if current := &sessionOf(ctx).current; found {
+	if found {
+		current := &sessionOf(ctx).current
 		if current.views++; current.views > maxViews {
-			return view, false, fmt.Errorf("the statement uses more than %d views; perhaps %s contains itself", maxViews, name)
+			return view, false, fmt.Errorf("the statement uses more than %d views; perhaps %s contains itself",
+				maxViews, name)
 		}
 	}
 	return view, found, sessionOf(ctx).unlessOutdated(err)

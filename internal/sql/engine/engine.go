@@ -1,4 +1,12 @@
 // Package engine runs SQL statements on a node: go-mysql-server, over the transactions of package vcs.
+//
+// A Session is one connection. Session.Query takes a statement through four steps, each with a type of its own:
+// boundaries begins or ends a transaction, admission checks that the statement may run, executor has go-mysql-server
+// plan and run it, and gatekeeper sees each node of that plan. The session then commits, undoes or keeps the work.
+// Session.Lookup is the shorter way for the statements that package fastpath can answer.
+//
+// A function that reads the transaction, such as active_branch(), belongs in functions.go. One that depends only on its
+// arguments belongs in package compat.
 package engine
 
 import (
@@ -82,9 +90,10 @@ func New(config Config) *Engine {
 	a.Catalog.StatsProvider = noStatistics{a.Catalog.StatsProvider}
 	a.ExecBuilder.PriorityBuilder = gatekeeper{}
 	return &Engine{
-		config:   config,
-		gms:      gms.New(a, nil),
-		repo:     vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes), config.TempDir),
+		config: config,
+		gms:    gms.New(a, nil),
+		repo: vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes),
+			config.TempDir),
 		sessions: make(map[uint32]*Session),
 	}
 }
@@ -102,13 +111,16 @@ var configureProcess = sync.OnceFunc(func() {
 	DeclareVariables()
 })
 
-// DeclareVariables adds our system variables to go-mysql-server's. New does so; only a reset of those calls for it again.
+// DeclareVariables adds our system variables to go-mysql-server's. New does so; only a reset of those calls for it
+// again.
 func DeclareVariables() {
 	session := sql.GetMysqlScope(sql.SystemVariableScope_Session)
 	// An unsigned type would take -1 for a huge position.
 	position := func(name string) sql.Type { return types.NewSystemIntType(name, 0, math.MaxInt64, false) }
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
-		&sql.MysqlSystemVariable{Name: varMinPosition, Scope: session, Dynamic: true, Type: position(varMinPosition), Default: int64(0)},
+		&sql.MysqlSystemVariable{
+			Name: varMinPosition, Scope: session, Dynamic: true, Type: position(varMinPosition), Default: int64(0),
+		},
 		&sql.MysqlSystemVariable{
 			Name: varMinEpoch, Scope: session, Dynamic: true,
 			Type: types.NewSystemIntType(varMinEpoch, -1, math.MaxInt64, false), Default: int64(-1),
@@ -119,7 +131,8 @@ func DeclareVariables() {
 			Type: types.NewSystemEnumType(varConsistency, "bounded", "latest"), Default: "bounded",
 		},
 		&sql.MysqlSystemVariable{
-			Name: varMaxStaleness, Scope: session, Dynamic: true, Type: types.NewSystemStringType(varMaxStaleness), Default: "",
+			Name: varMaxStaleness, Scope: session, Dynamic: true, Type: types.NewSystemStringType(varMaxStaleness),
+			Default: "",
 		},
 	})
 	declareInnoDBVariables()
@@ -132,7 +145,8 @@ func DeclareVariables() {
 	}
 }
 
-// noStatistics leaves the planner with the tables' own row counts. The default keeps histograms in a map without a lock.
+// noStatistics leaves the planner with the tables' own row counts. The default keeps histograms in a map without a
+// lock.
 type noStatistics struct{ sql.StatsProvider }
 
 func (noStatistics) AnalyzeTable(*sql.Context, sql.Table, string) error               { return nil }

@@ -143,7 +143,8 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 			return executor{s}.callStored(ctx, node, row)
 		}
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,
-		*plan.Grant, *plan.GrantRole, *plan.GrantProxy, *plan.Revoke, *plan.RevokeRole, *plan.RevokeProxy, *plan.FlushPrivileges:
+		*plan.Grant, *plan.GrantRole, *plan.GrantProxy, *plan.Revoke, *plan.RevokeRole, *plan.RevokeProxy,
+		*plan.FlushPrivileges:
 		return nil, errUsers
 	case *plan.CreateSpatialRefSys:
 		return nil, compat.Unsupported("spatial reference systems cannot be added")

@@ -30,7 +30,8 @@ func (s *Session) CheckAccess() error { return unlessPresent(s.client.Rights(), 
 
 func unlessPresent(rights *access.Rights, user string) error {
 	if rights.Role == access.None {
-		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", user)
+		return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError,
+			"Access denied for user '%s'", user)
 	}
 	return nil
 }
@@ -59,10 +60,11 @@ func (c *Client) require(needed, held access.Role, action string) error {
 
 // privileges are the nearest of MySQL's to each role.
 var privileges = [...]string{
-	access.Limited:   "USAGE",
-	access.ReadOnly:  "SELECT, SHOW DATABASES, SHOW VIEW",
-	access.ReadWrite: "SELECT, SHOW DATABASES, SHOW VIEW, INSERT, UPDATE, DELETE, CREATE, DROP, INDEX, ALTER, CREATE VIEW, EXECUTE",
-	access.Admin:     "ALL PRIVILEGES",
+	access.Limited:  "USAGE",
+	access.ReadOnly: "SELECT, SHOW DATABASES, SHOW VIEW",
+	access.ReadWrite: "SELECT, SHOW DATABASES, SHOW VIEW, INSERT, UPDATE, DELETE, CREATE, DROP, INDEX, ALTER, " +
+		"CREATE VIEW, EXECUTE",
+	access.Admin: "ALL PRIVILEGES",
 }
 
 func (s executor) showGrants(ctx *sql.Context, show *sqlparser.ShowGrants, consume Consumer) error {

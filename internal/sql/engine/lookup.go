@@ -26,7 +26,9 @@ type lookups struct {
 
 // Lookup answers the first statement of text as Run would, if package fastpath can. Otherwise it returns
 // fastpath.ErrDeclined, and keeps any view that it opened for Run; Rest must follow.
-func (s *Session) Lookup(ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error) (last *fastpath.Reply, rest string, err error) {
+func (s *Session) Lookup(
+	ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error,
+) (last *fastpath.Reply, rest string, err error) {
 	statement, matched := s.match(text, multi, params)
 	if !matched {
 		return nil, "", fastpath.ErrDeclined
@@ -123,7 +125,9 @@ func (l lookupSource) HashOf(ctx *sql.Context, revision string) (string, error) 
 	return hash.(string), nil
 }
 
-func (l lookupSource) Open(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) error {
+func (l lookupSource) Open(
+	ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name,
+) error {
 	if !isStored(name, tableName) {
 		return fastpath.ErrDeclined
 	}
@@ -140,7 +144,9 @@ func isStored(database string, name *table.Name) bool {
 	return !strings.EqualFold(database, sql.InformationSchemaDatabaseName) && !isSystemTable(name.String())
 }
 
-func (l lookupSource) openInCheckout(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) error {
+func (l lookupSource) openInCheckout(
+	ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name,
+) error {
 	checkout, err := l.s.open(ctx, name)
 	if err != nil {
 		return err
@@ -163,7 +169,9 @@ func (l lookupSource) openInCheckout(ctx *sql.Context, reader *table.Reader, nam
 
 // openAtHead is a short cut for a table at the head of a branch. It leaves all else to openInCheckout,
 // errors included, except that the node may refuse the read.
-func (l lookupSource) openAtHead(ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name) (bool, error) {
+func (l lookupSource) openAtHead(
+	ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name,
+) (bool, error) {
 	at := l.s.locate(name)
 	head, found, err := l.s.tx.Unedited(ctx, at)
 	if found && asOf != nil {

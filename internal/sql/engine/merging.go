@@ -132,6 +132,7 @@ func (c *call) pick(
 }
 
 func (*call) resolveConflicts() (sql.Row, error) {
-	return nil, errors.New("no merge is ever left unfinished here: see the clashes with dolt_preview_merge_conflicts, " +
-		"and give --ours or --theirs to dolt_merge, dolt_revert or dolt_cherry_pick")
+	return nil,
+		errors.New("no merge is ever left unfinished here: see the clashes with dolt_preview_merge_conflicts, " +
+			"and give --ours or --theirs to dolt_merge, dolt_revert or dolt_cherry_pick")
 }

@@ -35,7 +35,9 @@ func findProcedure(name string) (procedure, bool) {
 	number := func(name string) *sql.Column { return &sql.Column{Name: name, Type: types.Int64} }
 	text := func(name string) *sql.Column { return &sql.Column{Name: name, Type: types.LongText, Nullable: true} }
 	status := sql.Schema{number("status")}
-	picked := sql.Schema{text("hash"), number("data_conflicts"), number("schema_conflicts"), number("constraint_violations")}
+	picked := sql.Schema{
+		text("hash"), number("data_conflicts"), number("schema_conflicts"), number("constraint_violations"),
+	}
 	switch strings.ToLower(name) {
 	case "dolt_add":
 		return procedure{status, func(*call) (sql.Row, error) { return succeeded(nil) }}, true
@@ -50,7 +52,8 @@ func findProcedure(name string) (procedure, bool) {
 	case "dolt_commit":
 		return procedure{sql.Schema{text("hash")}, (*call).commit}, true
 	case "dolt_merge":
-		return procedure{sql.Schema{text("hash"), number("fast_forward"), number("conflicts"), text("message")}, (*call).merge}, true
+		return procedure{sql.Schema{text("hash"), number("fast_forward"), number("conflicts"), text("message")},
+			(*call).merge}, true
 	case "dolt_reset":
 		return procedure{status, (*call).reset}, true
 	case "dolt_revert":
@@ -63,7 +66,9 @@ func findProcedure(name string) (procedure, bool) {
 	return procedure{}, false
 }
 
-func (p provider) ExternalStoredProcedures(ctx *sql.Context, name string) ([]sql.ExternalStoredProcedureDetails, error) {
+func (p provider) ExternalStoredProcedures(
+	ctx *sql.Context, name string,
+) ([]sql.ExternalStoredProcedureDetails, error) {
 	if _, found := findProcedure(name); !found {
 		return nil, nil // SHOW CREATE PROCEDURE goes on to those that came from Dolt
 	}
@@ -74,7 +79,9 @@ func (p provider) ExternalStoredProcedures(ctx *sql.Context, name string) ([]sql
 	return []sql.ExternalStoredProcedureDetails{*details}, nil
 }
 
-func (provider) ExternalStoredProcedure(_ *sql.Context, name string, _ int) (*sql.ExternalStoredProcedureDetails, error) {
+func (provider) ExternalStoredProcedure(
+	_ *sql.Context, name string, _ int,
+) (*sql.ExternalStoredProcedureDetails, error) {
 	p, found := findProcedure(name)
 	if !found {
 		return nil, nil // the planner goes on to those that came from Dolt
@@ -84,7 +91,10 @@ func (provider) ExternalStoredProcedure(_ *sql.Context, name string, _ int) (*sq
 		if s.current.callDatabase == "" {
 			return nil, sql.ErrNoDatabaseSelected.New()
 		}
-		c := &call{FlagSet: pflag.NewFlagSet(name, pflag.ContinueOnError), ctx: ctx, session: s, at: s.locate(s.current.callDatabase), args: args}
+		c := &call{
+			FlagSet: pflag.NewFlagSet(name, pflag.ContinueOnError), ctx: ctx, session: s,
+			at: s.locate(s.current.callDatabase), args: args,
+		}
 		c.SetOutput(io.Discard)
 		row, err := p.run(c)
 		if err != nil {
@@ -110,7 +120,8 @@ func (c *call) parse(least, most int, usage string) ([]string, error) {
 }
 
 func (c *call) misuse(problem, usage string) error {
-	return mysql.NewSQLError(mysql.ERWrongArguments, mysql.SSUnknownSQLState, "%s; usage: %s(%s)", problem, c.Name(), usage)
+	return mysql.NewSQLError(mysql.ERWrongArguments, mysql.SSUnknownSQLState, "%s; usage: %s(%s)", problem,
+		c.Name(), usage)
 }
 
 // revision gives the i-th argument that is not a flag, or HEAD.
@@ -157,7 +168,8 @@ func (c *call) signing() func() (commit.Meta, error) {
 
 func (c *call) branch() (sql.Row, error) {
 	const usage = "['-f'], name, [start] | '-d'|'-D', name... | '-m'|'-c', ['-f'], [old], new"
-	force, remove, forceRemove := c.BoolP("force", "f", false, ""), c.BoolP("delete", "d", false, ""), c.BoolP("D", "D", false, "")
+	force, remove, forceRemove := c.BoolP("force", "f", false, ""), c.BoolP("delete", "d", false, ""),
+		c.BoolP("D", "D", false, "")
 	move, duplicate := c.BoolP("move", "m", false, ""), c.BoolP("copy", "c", false, "")
 	names, err := c.parse(1, maxNames, usage)
 	if err != nil {
@@ -264,7 +276,8 @@ func (c *call) switchTo(branch string) {
 }
 
 func (c *call) commit() (sql.Row, error) {
-	const usage = "'-m', message, ['-a'], ['--author', 'Name <email>'], ['--date', time], ['--allow-empty'], ['--amend']"
+	const usage = "'-m', message, ['-a'], ['--author', 'Name <email>'], ['--date', time], ['--allow-empty'], " +
+		"['--amend']"
 	meta, allowEmpty, amend := c.signing(), c.Bool("allow-empty", false, ""), c.Bool("amend", false, "")
 	all, allAndNew := c.BoolP("all", "a", false, ""), c.BoolP("ALL", "A", false, "")
 	c.Bool("skip-empty", false, "") // a commit with nothing to describe is always skipped

@@ -47,7 +47,10 @@ var commonQueries = []commonQuery{
 	{"distinct", "SELECT DISTINCT name FROM places WHERE id BETWEEN %[1]d AND %[2]d ORDER BY name"},
 	{"index", "SELECT id, name FROM places WHERE owner = %[1]d"},
 	{"join", "SELECT p.id, p.name, o.name FROM places p JOIN places o ON o.id = p.tile WHERE p.owner = %[1]d"},
-	{"box", "SELECT id, name FROM places WHERE MBRContains(ST_MakeEnvelope(POINT(%[1]d, %[1]d), POINT(%[3]d, %[3]d)), spot)"},
+	{
+		"box", "SELECT id, name FROM places WHERE MBRContains(ST_MakeEnvelope(POINT(%[1]d, %[1]d), POINT(%[3]d, " +
+			"%[3]d)), spot)",
+	},
 }
 
 func (q commonQuery) texts() (texts []string) {

@@ -34,7 +34,9 @@ var errRowTooLarge = errors.New("a row of the result is larger than 1 GiB")
 type Params = map[string]*querypb.BindVariable
 
 // Run is Query for the wire protocol. It passes full batches to send and returns the last, which may be empty.
-func (s *Session) Run(ctx context.Context, statement Statement, params Params, send func(*sqltypes.Result) error) (*sqltypes.Result, error) {
+func (s *Session) Run(
+	ctx context.Context, statement Statement, params Params, send func(*sqltypes.Result) error,
+) (*sqltypes.Result, error) {
 	bindings, err := bind(params)
 	if err != nil {
 		return nil, err
@@ -76,7 +78,8 @@ func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*
 	// go-mysql-server cannot plan without the revision. Clients take the columns from each result anyway.
 	// Nor can it describe an EXECUTE.
 	_, executes := statement.AST.(*sqlparser.Execute)
-	if statement.AST == nil || executes || s.settings.mode.hasRevisionParameter(statement) || hasTableFunction(statement.AST) {
+	if statement.AST == nil || executes || s.settings.mode.hasRevisionParameter(statement) ||
+		hasTableFunction(statement.AST) {
 		return nil, nil
 	}
 	err = s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
@@ -86,7 +89,8 @@ func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*
 		if err != nil {
 			return err
 		}
-		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST, statement.Text, nil)
+		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST,
+			statement.Text, nil)
 		if err != nil {
 			return err
 		}

@@ -78,7 +78,8 @@ func (mode sqlMode) apply(statement Statement) error {
 		switch kind {
 		case sqlparser.REAL:
 			if mode.realAsFloat {
-				return compat.Unsupported("under sql_mode ANSI or REAL_AS_FLOAT, write FLOAT or DOUBLE in place of REAL")
+				return compat.Unsupported(
+					"under sql_mode ANSI or REAL_AS_FLOAT, write FLOAT or DOUBLE in place of REAL")
 			}
 		case sqlparser.LIKE:
 			likes++

@@ -79,7 +79,9 @@ func isRepeatable(ast sqlparser.Statement) bool {
 type executor struct{ *Session }
 
 // execute returns the rows of a result that must wait for the commit, and nil for one that it has streamed.
-func (s executor) execute(ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer) (_ sql.Schema, _ *[]sql.Row, err error) {
+func (s executor) execute(
+	ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer,
+) (_ sql.Schema, _ *[]sql.Row, err error) {
 	if err := s.current.share.Claim(int64(len(statement.Text))); err != nil {
 		return nil, nil, err
 	}
@@ -96,11 +98,7 @@ func (s executor) execute(ctx *sql.Context, statement Statement, bindings Bindin
 	if err != nil {
 		return nil, nil, err
 	}
-	defer func() {
-		if closeErr := iter.Close(ctx); err == nil {
-			err = closeErr
-		}
-	}()
+	defer func() { err = cmp.Or(err, iter.Close(ctx)) }()
 	if hasRows(schema) && !isRepeatable(s.current.meant.AST) {
 		return nil, nil, consume(ctx, schema, s.settings.guards.limitRows(s.Statement(), iter))
 	}
@@ -108,7 +106,8 @@ func (s executor) execute(ctx *sql.Context, statement Statement, bindings Bindin
 	for {
 		row, err := iter.Next(ctx)
 		if errors.Is(err, io.EOF) {
-			return schema, &rows, cmp.Or(s.current.failure, compat.StrictFailure(ctx, s.current.meant.AST), s.tx.CheckOneBranch())
+			return schema, &rows, cmp.Or(s.current.failure, compat.StrictFailure(ctx, s.current.meant.AST),
+				s.tx.CheckOneBranch())
 		}
 		if err != nil {
 			return nil, nil, err
@@ -232,7 +231,8 @@ func (s *Session) commitIfDue(ctx *sql.Context) error {
 // contain turns a panic into the error of one statement.
 func (s *Session) contain(err *error) {
 	if cause := recover(); cause != nil {
-		s.engine.config.Logger.Error("a SQL statement panicked", "cause", cause, "user", s.client.User, "stack", string(debug.Stack()))
+		s.engine.config.Logger.Error("a SQL statement panicked", "cause", cause, "user", s.client.User, "stack",
+			string(debug.Stack()))
 		*err = fmt.Errorf("%w: %v", errPanic, cause)
 	}
 }

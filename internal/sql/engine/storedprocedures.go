@@ -67,12 +67,14 @@ func (r procedureRunner) QueryWithBindings(
 		panic(abort{err})
 	}
 	if !onlyReads(ast) {
-		panic(abort{compat.Unsupported("a stored procedure may only SELECT, without locks, and SET user variables; it has: %.80s",
+		panic(abort{compat.Unsupported("a stored procedure may only SELECT, without locks, and SET user variables; "+
+			"it has: %.80s",
 			sqlparser.String(ast))})
 	}
 	schema, rows, err := r.session.query(r.call, Statement{AST: ast}, nil)
 	if query, isQuery := ast.(*sqlparser.Select); isQuery && r.targets[query] != nil {
-		if query.Into = r.targets[query]; err == nil {
+		query.Into = r.targets[query]
+		if err == nil {
 			rows, err = singleRow(r.call, rows)
 		}
 	}

@@ -121,7 +121,8 @@ func (s admission) holdLocks(ctx *sql.Context) error {
 			const cause = ": another connection changed it since LOCK TABLES, which must be repeated"
 			return &table.ClashError{Clashes: []string{"table " + locked.name + cause}}
 		}
-		if locked.root = checkout.Root; s.locks.writes {
+		locked.root = checkout.Root
+		if s.locks.writes {
 			checkout.Root.LockTable(locked.name)
 		}
 	}

@@ -60,7 +60,8 @@ type rules struct{ s *Session }
 func (r rules) Need() repo.Need {
 	settings := &r.s.settings
 	need := repo.Need{
-		MinPosition: max(settings.minPosition, r.s.lastWrite), Latest: settings.latest, MaxStaleness: settings.maxStaleness,
+		MinPosition: max(settings.minPosition, r.s.lastWrite), Latest: settings.latest,
+		MaxStaleness: settings.maxStaleness,
 	}
 	if r.s.mayReadOutdated() {
 		need.MaxOutdated = repo.AnyAge
@@ -241,7 +242,8 @@ func (s admission) checkPosition(ctx context.Context) error {
 			repo.ErrStale, now.Number, s.settings.minPosition, *epoch)
 	}
 	if position := view.Head().Position; position < s.settings.minPosition {
-		return fmt.Errorf("%w: the open transaction reads position %d, below @@%s; end it first", repo.ErrStale, position, varMinPosition)
+		return fmt.Errorf("%w: the open transaction reads position %d, below @@%s; end it first", repo.ErrStale,
+			position, varMinPosition)
 	}
 	return nil
 }

@@ -19,7 +19,11 @@ var alteredTypes = append([]sample{
 	{typ: "ENUM('new','abc','a','b','10')", values: []string{"'new'", "'a'", "'10'"}},
 	{typ: "ENUM('2','a','1')", values: []string{"'1'", "'2'", "'a'"}},
 	{typ: "VARCHAR(3)", values: []string{"'1'", "'a,b'", "'2.5'", "'a  '"}},
-	{typ: "VARCHAR(40)", values: []string{"'2024-02-29'", "'2024-02-29 10:20:30'", "'10:00:01'", "'{\"a\": 1}'", "'1999'"}},
+	{
+		typ: "VARCHAR(40)", values: []string{
+			"'2024-02-29'", "'2024-02-29 10:20:30'", "'10:00:01'", "'{\"a\": 1}'", "'1999'",
+		},
+	},
 	{typ: "VARCHAR(20) CHARACTER SET latin1", values: []string{"'é'", "'12'"}},
 	{typ: "BINARY(4)", values: []string{"'ab'", "'1234'"}},
 	{typ: "DECIMAL(4,1)", values: []string{"1.5", "-2.5", "999.9"}},
@@ -51,7 +55,8 @@ func (a alteration) String() string {
 
 // answer has the neighbours of the column too, which must stay as they are.
 func (a alteration) answer(t *testing.T, c compattest.Conn) string {
-	c.Must(t, "DROP TABLE IF EXISTS t", "CREATE TABLE t (e ENUM('p','q'), v "+a.from+", s VARCHAR(5), id INT PRIMARY KEY)",
+	c.Must(t, "DROP TABLE IF EXISTS t",
+		"CREATE TABLE t (e ENUM('p','q'), v "+a.from+", s VARCHAR(5), id INT PRIMARY KEY)",
 		"INSERT INTO t VALUES ('q', "+a.value+", '1', 1)")
 	if failure := c.Ask(fmt.Sprintf(a.change, a.to)); failure != "" {
 		return inEssence(failure)

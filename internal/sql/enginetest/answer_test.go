@@ -103,7 +103,8 @@ func TestIndexesAnswerAsScansDo(t *testing.T) {
 		}
 		for _, q := range s.queries {
 			want := answer(d, q.scanned, q.ordered)
-			assert.Equal(t, want, answer(d, q.indexed, q.ordered), "%s\n%s", answer(d, "SHOW CREATE TABLE "+s.table, true), q.indexed)
+			assert.Equal(t, want, answer(d, q.indexed, q.ordered), "%s\n%s",
+				answer(d, "SHOW CREATE TABLE "+s.table, true), q.indexed)
 			found += len(want)
 		}
 	}

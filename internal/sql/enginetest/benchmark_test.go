@@ -56,7 +56,8 @@ func benchmarkServer(b *testing.B, server client) {
 	once("load indexed places", mapdata.CreateIndex, "LOAD DATA LOCAL INFILE 'Reader::places' INTO TABLE places")
 	once("load roads", "LOAD DATA LOCAL INFILE 'Reader::roads' INTO TABLE roads")
 	once("create index", "CREATE INDEX by_name ON places (name)")
-	once("copy into a spatial index", "CREATE TABLE pins (id BIGINT PRIMARY KEY, at POINT NOT NULL SRID 0, SPATIAL KEY (at))",
+	once("copy into a spatial index",
+		"CREATE TABLE pins (id BIGINT PRIMARY KEY, at POINT NOT NULL SRID 0, SPATIAL KEY (at))",
 		"INSERT INTO pins SELECT id, POINT(lon_e7 / 1e7, lat_e7 / 1e7) FROM places")
 	once("update a tenth", "UPDATE places SET tile = tile + 1 WHERE id % 10 = 0")
 
@@ -76,16 +77,21 @@ func benchmarkServer(b *testing.B, server client) {
 	repeat("sum over 1000", func(id int64) string {
 		return fmt.Sprintf("SELECT SUM(lat_e7), MAX(name) FROM places WHERE id BETWEEN %d AND %d", id, id+999)
 	})
-	repeat("index lookup", func(id int64) string { return fmt.Sprintf("SELECT * FROM places WHERE tile = %d", atlas.Tile(id)) })
+	repeat("index lookup", func(id int64) string {
+		return fmt.Sprintf("SELECT * FROM places WHERE tile = %d", atlas.Tile(id))
+	})
 	repeat("index range with a filter", func(id int64) string {
-		return fmt.Sprintf("SELECT id, name FROM places WHERE tile BETWEEN %d AND %d AND lat_e7 > 0", atlas.Tile(id), atlas.Tile(id)+20)
+		return fmt.Sprintf("SELECT id, name FROM places WHERE tile BETWEEN %d AND %d AND lat_e7 > 0", atlas.Tile(id),
+			atlas.Tile(id)+20)
 	})
 	repeat("join", func(id int64) string {
-		return fmt.Sprintf("SELECT r.id, p.name FROM roads r JOIN places p ON p.id = r.from_place WHERE r.id BETWEEN %d AND %d", id/4, id/4+99)
+		return fmt.Sprintf("SELECT r.id, p.name FROM roads r JOIN places p ON p.id = r.from_place WHERE r.id "+
+			"BETWEEN %d AND %d", id/4, id/4+99)
 	})
 	repeat("box", func(id int64) string {
 		x, y := id%300-150, id/300%120-60
-		return fmt.Sprintf("SELECT id FROM pins WHERE ST_Intersects(at, ST_GeomFromText('POLYGON((%d %d, %d %[2]d, %[3]d %d, %[1]d %[4]d, %[1]d %[2]d))'))", x, y, x+2, y+2)
+		return fmt.Sprintf("SELECT id FROM pins WHERE ST_Intersects(at, ST_GeomFromText('POLYGON((%d %d, %d %[2]d, "+
+			"%[3]d %d, %[1]d %[4]d, %[1]d %[2]d))'))", x, y, x+2, y+2)
 	})
 	repeat("scan with constants", func(id int64) string {
 		return fmt.Sprintf("SELECT * FROM places WHERE lat_e7 BETWEEN %d AND %d AND kind > 'c'", id*100, id*100+1e6)
@@ -95,13 +101,15 @@ func benchmarkServer(b *testing.B, server client) {
 		return "SELECT kind, COUNT(*), AVG(lat_e7), COUNT(DISTINCT tile) FROM places GROUP BY kind"
 	})
 	repeat("window over 1000", func(id int64) string {
-		return fmt.Sprintf("SELECT id, SUM(lat_e7) OVER (PARTITION BY kind ORDER BY id) FROM places WHERE id BETWEEN %d AND %d", id, id+999)
+		return fmt.Sprintf("SELECT id, SUM(lat_e7) OVER (PARTITION BY kind ORDER BY id) FROM places WHERE id "+
+			"BETWEEN %d AND %d", id, id+999)
 	})
 	next := places
 	repeat("insert 1000", func(int64) string {
 		var rows []string
 		for range 1000 {
-			rows, next = append(rows, fmt.Sprintf("(%d, 0, 'n%d', 'poi', %d, 0, 0, '')", next, random.Int32(), random.Int64N(places/8))), next+1
+			rows, next = append(rows, fmt.Sprintf("(%d, 0, 'n%d', 'poi', %d, 0, 0, '')", next, random.Int32(),
+				random.Int64N(places/8))), next+1
 		}
 		return "INSERT INTO places VALUES " + strings.Join(rows, ",")
 	})

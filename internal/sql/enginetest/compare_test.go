@@ -16,7 +16,9 @@ import (
 )
 
 // generations makes Dolt write large values in either of its ways.
-var generations = map[string]string{"adaptive": "DOLT_USE_ADAPTIVE_ENCODING=true", "addresses": "DOLT_USE_ADAPTIVE_ENCODING=false"}
+var generations = map[string]string{
+	"adaptive": "DOLT_USE_ADAPTIVE_ENCODING=true", "addresses": "DOLT_USE_ADAPTIVE_ENCODING=false",
+}
 
 func (s scenario) show() string { return "SHOW CREATE TABLE " + s.table }
 
@@ -64,7 +66,8 @@ func unrounded(text string) string {
 // soundInDolt is false where Dolt's own indexes go wrong: without a primary key, beside a unique key or on a prefix.
 func (s scenario) soundInDolt(dolt asker) bool {
 	schema := answer(dolt, s.show(), true)[0]
-	return strings.Contains(schema, "PRIMARY KEY") || !strings.Contains(schema, "UNIQUE") && !strings.Contains(schema, "`(")
+	return strings.Contains(schema, "PRIMARY KEY") ||
+		!strings.Contains(schema, "UNIQUE") && !strings.Contains(schema, "`(")
 }
 
 var padding = regexp.MustCompile(`general_ci|swedish_ci`)
@@ -93,7 +96,8 @@ func (s scenario) replay(t *testing.T, statements []string, dolt asker, ours ...
 		}
 		for _, db := range ours {
 			if _, got := db.ask(statement); (want == nil) != (got == nil) {
-				require.Failf(t, "only one refused", "%s\n%s\nDolt: %v\nours: %v", answer(dolt, s.show(), true), statement, want, got)
+				require.Failf(t, "only one refused", "%s\n%s\nDolt: %v\nours: %v", answer(dolt, s.show(), true),
+					statement, want, got)
 			}
 		}
 	}
@@ -115,10 +119,12 @@ func TestTablesAgainstDolt(t *testing.T) {
 			imported := load(t, push(t, dolt))
 			scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool {
 				if generation == "adaptive" && s.soundInDolt(dolt) {
-					assert.Equal(t, trees(t, imported, s.table), trees(t, ours, s.table), "%s", answer(dolt, s.show(), true))
+					assert.Equal(t, trees(t, imported, s.table), trees(t, ours, s.table), "%s",
+						answer(dolt, s.show(), true))
 				}
 				schema := answer(dolt, s.show(), true)[0]
-				readOnly := generation == "addresses" && strings.Contains(schema, " json") && !strings.Contains(schema, "PRIMARY KEY")
+				readOnly := generation == "addresses" && strings.Contains(schema, " json") &&
+					!strings.Contains(schema, "PRIMARY KEY")
 				return readOnly || !s.replay(t, s.branches[1], dolt, ours, imported)
 			})
 			require.Greater(t, len(scenarios), int(*seeds)*3/4)
@@ -132,16 +138,21 @@ func TestTablesAgainstDolt(t *testing.T) {
 					q.scanned, q.indexed = s.unpadded(unrounded(q.scanned)), s.unpadded(q.indexed)
 					want, about := answer(dolt, q.scanned, q.ordered), schema+"\n"+q.indexed
 					assert.Equal(t, want, asDoltShows(answer(ours, q.indexed, q.ordered)), "written by us: %s", about)
-					assert.Equal(t, want, asDoltShows(answer(imported, q.indexed, q.ordered)), "written by Dolt: %s", about)
-					if strings.Contains(q.indexed, " JOIN ") { // Dolt's joins through indexes lose rows in its own tables too
+					assert.Equal(t, want, asDoltShows(answer(imported, q.indexed, q.ordered)),
+						"written by Dolt: %s", about)
+					if strings.Contains(q.indexed, " JOIN ") {
+						// Dolt's joins through indexes lose rows in its own tables too
 						continue
 					}
 					assert.Equal(t, want, answer(exported, q.scanned, q.ordered), "scanned by Dolt: %s", about)
-					if sound && !tooFine.MatchString(q.indexed) && !strings.Contains(schema, "`(") && !strings.ContainsAny(q.indexed, "<>") && !strings.Contains(q.indexed, " IN (") { // else its answer depends on its plan
+					if sound && !tooFine.MatchString(q.indexed) && !strings.Contains(schema, "`(") &&
+						!strings.ContainsAny(q.indexed, "<>") && !strings.Contains(q.indexed, " IN (") {
+						// For other queries, Dolt's answer depends on its plan.
 						assert.Equal(t, want, answer(exported, q.indexed, q.ordered), "searched by Dolt: %s", about)
 					}
 				}
-				if all := s.queries[0].indexed; s.replay(t, s.branches[0], dolt, exported) {
+				all := s.queries[0].indexed
+				if s.replay(t, s.branches[0], dolt, exported) {
 					assert.Equal(t, answer(dolt, all, false), answer(exported, all, false), "changed by Dolt: %s", all)
 				}
 			}
@@ -161,16 +172,20 @@ func TestMergesAgainstDolt(t *testing.T) {
 	merged, refused := 0, 0
 	for seed := range *seeds {
 		s, ours := generate(seed), newAtlas(t)
-		must(t, dolt, "DROP DATABASE IF EXISTS atlas", "CREATE DATABASE atlas", "USE atlas", "SET @@dolt_transaction_commit = 1")
+		must(t, dolt, "DROP DATABASE IF EXISTS atlas", "CREATE DATABASE atlas", "USE atlas",
+			"SET @@dolt_transaction_commit = 1")
 		history := slices.Concat(s.statements,
-			[]string{"CALL dolt_checkout('-b', 'side')"}, s.branches[seed%2], []string{"CALL dolt_checkout('main')"}, s.branches[1-seed%2])
-		if !strings.Contains(s.statements[0], "PRIMARY KEY") || s.keyIgnoresCase() || !s.replay(t, history, dolt, ours) {
+			[]string{"CALL dolt_checkout('-b', 'side')"}, s.branches[seed%2], []string{"CALL dolt_checkout('main')"},
+			s.branches[1-seed%2])
+		if !strings.Contains(s.statements[0], "PRIMARY KEY") || s.keyIgnoresCase() ||
+			!s.replay(t, history, dolt, ours) {
 			continue
 		}
 		_, doltRefusal := dolt.ask("CALL dolt_merge('side')")
 		_, refusal := ours.ask("CALL dolt_merge('side')")
 		_, _ = dolt.ask("CALL dolt_merge('--abort')")
-		about := fmt.Sprintf("%s\n%.300q\nDolt: %v\nours: %v", answer(dolt, s.show(), true), s.branches, doltRefusal, refusal)
+		about := fmt.Sprintf("%s\n%.300q\nDolt: %v\nours: %v", answer(dolt, s.show(), true), s.branches,
+			doltRefusal, refusal)
 		switch {
 		case refusal != nil:
 			refused++
@@ -180,7 +195,8 @@ func TestMergesAgainstDolt(t *testing.T) {
 		default:
 			merged++
 			for _, q := range slices.Concat(s.comparable(), s.withIn()) {
-				assert.Equal(t, answer(dolt, q.scanned, q.ordered), asDoltShows(answer(ours, q.indexed, q.ordered)), "%s\n%s", about, q.indexed)
+				assert.Equal(t, answer(dolt, q.scanned, q.ordered), asDoltShows(answer(ours, q.indexed, q.ordered)),
+					"%s\n%s", about, q.indexed)
 			}
 		}
 	}

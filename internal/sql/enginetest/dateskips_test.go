@@ -36,8 +36,10 @@ func init() {
 			"('2020-01-01 a')", `json_length(json_extract(x, "$.a"))`, "json_contains_path(col1, 'other'",
 			"'invalid time zone'", "time_zone=(select tz from timezones where pk = 1)",
 		},
-		"it expects what MySQL's JSON functions refuse": {"'$', 'json')", "'$.a', 'json')", "'signed')", "'$.[0]'", `"\t\\u0032"`},
-		"it expects a type where MySQL has NULL":        {`json_type(json_extract('{"a": 123}', null`, `'$.a', null))`},
+		"it expects what MySQL's JSON functions refuse": {
+			"'$', 'json')", "'$.a', 'json')", "'signed')", "'$.[0]'", `"\t\\u0032"`,
+		},
+		"it expects a type where MySQL has NULL": {`json_type(json_extract('{"a": 123}', null`, `'$.a', null))`},
 		"JSON has no dates, and no small unsigned integers": {
 			"as datetime) as json", "as date) as json", "json_type('4294967296')", "as year) as json",
 		},

@@ -50,7 +50,8 @@ func serveDolt(t testing.TB, dolt dolttest.Dolt) client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
-	server := dolt.Command("sql-server", "--host", "127.0.0.1", "--port", strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+	server := dolt.Command("sql-server", "--host", "127.0.0.1", "--port",
+		strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 	return connect(t, listener.Addr().String())
@@ -99,7 +100,8 @@ func (d *database) head(t *testing.T) chunk.Addr {
 // export has Dolt clone our main branch as the database atlas, and check it.
 func export(t *testing.T, d *database, dolt dolttest.Dolt) dolttest.Dolt {
 	head, scratch, dir := d.head(t), dolttest.NewMemory(), t.TempDir()
-	refs, err := tree.Source{}.Empty(tree.Addresses()).SetAddrs(t.Context(), scratch, map[string]chunk.Addr{"refs/heads/main": head})
+	refs, err := tree.Source{}.Empty(tree.Addresses()).SetAddrs(t.Context(), scratch,
+		map[string]chunk.Addr{"refs/heads/main": head})
 	require.NoError(t, err)
 	root := serial.EncodeStoreRoot(refs.Root.Bytes())
 	rootAddr := serial.Format{}.Hash(root)

@@ -21,19 +21,25 @@ type kind struct {
 func kinds() []kind {
 	keyable := func(sqlType, values string) kind {
 		values, between, _ := strings.Cut(values, " ; ")
-		return kind{sqlType: sqlType, values: strings.Split(values, " | "), between: strings.Split(cmp.Or(between, values), " | "), keyable: true}
+		return kind{
+			sqlType: sqlType, values: strings.Split(values, " | "),
+			between: strings.Split(cmp.Or(between, values), " | "), keyable: true,
+		}
 	}
 	words := strings.Split(`'' | 'a' | 'A' | 'á' | 'ab' | 'aB ' | 'abc' | 'ábc' | 'Zürich' | 'zurich' | 'ZURICH-Oerlikon' | '東京都' | '東北' | '🗺️ map' | 'straße' | 'a\0b' | '~'`, " | ")
 	// Dolt keeps the trailing spaces of a CHAR, which MySQL drops.
 	unpadded := slices.Clone(words)
 	unpadded[slices.Index(words, "'aB '")] = "'aB'"
-	long := slices.Concat(words, []string{"REPEAT('ab', 600)", "REPEAT('ab', 1023)", "REPEAT('é', 1024)", "REPEAT('long ', 2500)"})
+	long := slices.Concat(words, []string{
+		"REPEAT('ab', 600)", "REPEAT('ab', 1023)", "REPEAT('é', 1024)", "REPEAT('long ', 2500)",
+	})
 	octets := []string{"x''", "x'00'", "x'0000'", "x'01'", "x'00ff'", "x'ff'", "x'616263'", "x'fffefdfc'"}
 	var shapes []string
 	for _, wkt := range []string{
 		"POINT(0 0)", "POINT(1 2)", "POINT(-1.5 2.25)", "POINT(8.54 47.37)", "POINT(-70 -33)", "POINT(3 3)",
 		"LINESTRING(-1 -1,0 2,3 2)", "LINESTRING(8 47,9 48)", "LINESTRING(-80 -40,-60 -30)", "MULTIPOINT(1 1,50 50)",
-		"POLYGON((0 0,4 0,4 4,0 4,0 0))", "POLYGON((-100 -50,10 -50,10 50,-100 50,-100 -50))", "POLYGON((7 46,10 46,10 49,7 49,7 46))",
+		"POLYGON((0 0,4 0,4 4,0 4,0 0))", "POLYGON((-100 -50,10 -50,10 50,-100 50,-100 -50))",
+		"POLYGON((7 46,10 46,10 49,7 49,7 46))",
 	} {
 		shapes = append(shapes, "ST_GeomFromText('"+wkt+"')")
 	}
@@ -45,21 +51,27 @@ func kinds() []kind {
 		keyable("SMALLINT UNSIGNED", "0 | 255 | 256 | 65535"),
 		keyable("MEDIUMINT", "-8388608 | -1 | 0 | 65536 | 8388607"),
 		keyable("MEDIUMINT UNSIGNED", "0 | 1 | 65536 | 16777215"),
-		keyable("INT", "-2147483648 | -70000 | -1 | 0 | 1 | 2 | 3 | 256 | 70000 | 2147483647 ; -0.5 | 1.5 | 2.5e0 | '2' | 4294967297"),
+		keyable("INT", "-2147483648 | -70000 | -1 | 0 | 1 | 2 | 3 | 256 | 70000 | 2147483647 ; -0.5 | 1.5 | 2.5e0 | "+
+			"'2' | 4294967297"),
 		keyable("INT UNSIGNED", "0 | 1 | 2147483648 | 4294967295"),
 		keyable("BIGINT", "-9223372036854775807 | -4294967296 | -1 | 0 | 1 | 7 | 4294967296 | 9223372036854775807"),
 		keyable("BIGINT UNSIGNED", "0 | 1 | 9223372036854775808 | 18446744073709551615"),
 		keyable("FLOAT", "-1024.5 | -0.25 | 0 | 0.5 | 3 | 16777216 ; 0.50000000001 | 2.99999999999 | 16777217"),
 		keyable("DOUBLE", "-1e300 | -2.5e0 | 0e0 | 1e-300 | 0.1e0 | 408.25e0 | 1e300"),
-		keyable("DECIMAL(12,3)", "-999999999.999 | -12.5 | -0.001 | 0 | 0.001 | 1 | 10 | 12.5 | 999999999.999 ; 0.0005 | -0.0004 | 12.4996 | 12.5004"),
-		keyable("DECIMAL(40,10)", "-123456789012345678901234567890.5 | -1 | 0 | 0.0000000001 | 1844674407.3709551616 | 123456789012345678901234567890.5"),
+		keyable("DECIMAL(12,3)", "-999999999.999 | -12.5 | -0.001 | 0 | 0.001 | 1 | 10 | 12.5 | 999999999.999 ; "+
+			"0.0005 | -0.0004 | 12.4996 | 12.5004"),
+		keyable("DECIMAL(40,10)", "-123456789012345678901234567890.5 | -1 | 0 | 0.0000000001 | "+
+			"1844674407.3709551616 | 123456789012345678901234567890.5"),
 		keyable("BIT(9)", "0 | 1 | 256 | 511"),
 		keyable("YEAR", "1901 | 1990 | 2027 | 2155"),
-		keyable("DATE", "'1000-01-01' | '1969-12-31' | '1970-01-01' | '2024-02-29' | '9999-12-31' ; '1970-01-01 00:00:01' | '2024-02-29 12:00:00'"),
+		keyable("DATE", "'1000-01-01' | '1969-12-31' | '1970-01-01' | '2024-02-29' | '9999-12-31' ; '1970-01-01 "+
+			"00:00:01' | '2024-02-29 12:00:00'"),
 		keyable("TIME(6)", "'-838:59:59' | '-01:02:03' | '00:00:00' | '23:30:00.5' | '838:59:59'"),
-		keyable("DATETIME", "'1000-01-01 00:00:00' | '1969-12-31 23:59:59' | '2026-03-01 12:00:00' | '9999-12-31 23:59:59' ; '2026-03-01 11:59:59.7' | '2026-03-01 12:00:00.2' | '2026-03-01'"),
+		keyable("DATETIME", "'1000-01-01 00:00:00' | '1969-12-31 23:59:59' | '2026-03-01 12:00:00' | '9999-12-31 "+
+			"23:59:59' ; '2026-03-01 11:59:59.7' | '2026-03-01 12:00:00.2' | '2026-03-01'"),
 		keyable("DATETIME(6)", "'1969-12-31 23:59:59.5' | '2026-03-01 12:00:00.123456' | '2026-03-01 12:00:00.123457'"),
-		keyable("TIMESTAMP(3)", "'1970-01-02 00:00:01' | '2026-03-01 12:00:00.125' | '2038-01-18 03:14:07' ; '2026-03-01 12:00:00.1249' | '2026-03-01 12:00:00.1251'"),
+		keyable("TIMESTAMP(3)", "'1970-01-02 00:00:01' | '2026-03-01 12:00:00.125' | '2038-01-18 03:14:07' ; "+
+			"'2026-03-01 12:00:00.1249' | '2026-03-01 12:00:00.1251'"),
 		keyable("ENUM('poi','road','area')", "'poi' | 'road' | 'area'"),
 		keyable("SET('foot','bike','car')", "'foot' | 'bike' | 'foot,car' | 'foot,bike,car'"),
 		keyable("BINARY(4)", "x'00000000' | x'00000001' | x'5a480000' | x'ffffffff' ; x'00' | x'5a48'"),
@@ -69,11 +81,22 @@ func kinds() []kind {
 		{sqlType: "VARCHAR(40) COLLATE utf8mb4_0900_ai_ci", values: words, keyable: true, textual: true},
 		{sqlType: "VARCHAR(40) COLLATE utf8mb4_general_ci", values: words, keyable: true, textual: true},
 		{sqlType: "VARCHAR(40) COLLATE utf8mb4_0900_as_cs", values: words, keyable: true, textual: true},
-		{sqlType: "VARCHAR(40) CHARACTER SET latin1 COLLATE latin1_swedish_ci", values: words[:11], keyable: true, textual: true},
+		{
+			sqlType: "VARCHAR(40) CHARACTER SET latin1 COLLATE latin1_swedish_ci", values: words[:11], keyable: true,
+			textual: true,
+		},
 		{sqlType: "TEXT", values: long, textual: true},
 		{sqlType: "LONGTEXT COLLATE utf8mb4_0900_ai_ci", values: long, textual: true},
-		{sqlType: "BLOB", values: append(slices.Clone(octets), "REPEAT('tile', 700)", "REPEAT('x', 9000)"), textual: true},
-		{sqlType: "JSON", values: []string{`'null'`, `'[]'`, `'{"b": [1, 2.5, "<é>"], "a": {}}'`, `'"text"'`, "JSON_OBJECT('long', REPEAT('é', 3000))"}},
+		{
+			sqlType: "BLOB", values: append(slices.Clone(octets), "REPEAT('tile', 700)", "REPEAT('x', 9000)"),
+			textual: true,
+		},
+		{
+			sqlType: "JSON", values: []string{
+				`'null'`, `'[]'`, `'{"b": [1, 2.5, "<é>"], "a": {}}'`, `'"text"'`,
+				"JSON_OBJECT('long', REPEAT('é', 3000))",
+			},
+		},
 		{sqlType: "GEOMETRY NOT NULL SRID 0", values: shapes, spatial: true},
 		{sqlType: "POINT NOT NULL SRID 0", values: shapes[:6], spatial: true},
 	}
@@ -242,7 +265,8 @@ func (g *generator) statement(mayAlter bool) string {
 	case 6, 7, 8:
 		return fmt.Sprintf("UPDATE %s SET %s WHERE IF(%s, 1, 0)", g.table, assignment, g.condition(pick(g, g.columns)))
 	case 9:
-		return fmt.Sprintf("DELETE FROM %s WHERE IF(%s AND %s, 1, 0)", g.table, g.condition(c), g.condition(pick(g, g.columns)))
+		return fmt.Sprintf("DELETE FROM %s WHERE IF(%s AND %s, 1, 0)", g.table, g.condition(c),
+			g.condition(pick(g, g.columns)))
 	case 10:
 		if mayAlter {
 			return "ALTER TABLE " + g.table + " " + g.alteration()
@@ -326,7 +350,9 @@ func (g *generator) joins(index []column) (queries []query) {
 	}
 	c, not := index[0].name, pick(g, []string{"", "NOT "})
 	return append(queries, query{
-		indexed: fmt.Sprintf("SELECT COUNT(*) FROM %s a WHERE a.%s %sIN (SELECT b.%[2]s FROM %[1]s b WHERE b.n > 0)", g.table, c, not),
-		scanned: fmt.Sprintf("SELECT COUNT(*) FROM %s a WHERE IF(%sEXISTS (SELECT 1 FROM %[1]s b WHERE b.n > 0 AND IFNULL(a.%[3]s = b.%[3]s, %[2]s0)), 1, 0)", g.table, not, c),
+		indexed: fmt.Sprintf("SELECT COUNT(*) FROM %s a WHERE a.%s %sIN (SELECT b.%[2]s FROM %[1]s b WHERE b.n > 0)",
+			g.table, c, not),
+		scanned: fmt.Sprintf("SELECT COUNT(*) FROM %s a WHERE IF(%sEXISTS (SELECT 1 FROM %[1]s b WHERE b.n > 0 AND "+
+			"IFNULL(a.%[3]s = b.%[3]s, %[2]s0)), 1, 0)", g.table, not, c),
 	})
 }

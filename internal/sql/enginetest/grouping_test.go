@@ -27,15 +27,22 @@ var (
 	numberFamilies = []family{
 		{[]string{"TINYINT", "INT", "BIGINT"}, "-3 | -1 | 0 | 1 | 2 | 3 | 10 | 127", "2"},
 		{[]string{"INT UNSIGNED", "BIGINT UNSIGNED"}, "0 | 1 | 2 | 4000000000", "1"},
-		{[]string{"BIGINT"}, "-9223372036854775807 | 0 | 1 | 9007199254740993 | 9007199254740992 | 9223372036854775807", "1"},
+		{
+			[]string{"BIGINT"},
+			"-9223372036854775807 | 0 | 1 | 9007199254740993 | 9007199254740992 | 9223372036854775807", "1",
+		},
 		{[]string{"DECIMAL(12,3)", "DECIMAL(30,3)"}, "-12.5 | -0.001 | 0 | 0.1 | 0.2 | 1 | 2 | 999999999.999", "0.100"},
 		{[]string{"DOUBLE", "FLOAT"}, "-2.5 | 0 | 0.25 | 1 | 2 | 9 | 10 | 408.25", "1e0"},
 	}
 	otherFamilies = []family{
-		textFamily("utf8mb4_0900_ai_ci"), textFamily("utf8mb4_0900_ai_ci"), textFamily("utf8mb4_general_ci"), textFamily("utf8mb4_0900_bin"),
+		textFamily("utf8mb4_0900_ai_ci"), textFamily("utf8mb4_0900_ai_ci"), textFamily("utf8mb4_general_ci"),
+		textFamily("utf8mb4_0900_bin"),
 		{[]string{"VARBINARY(8)"}, "x'' | x'00' | x'0000' | x'61' | x'41' | x'6100'", "x'61'"},
 		{[]string{"DATE"}, "'1969-12-31' | '2024-02-28' | '2024-02-29' | '2024-03-01'", "DATE('2024-02-29')"},
-		{[]string{"DATETIME(6)"}, "'2024-02-28 12:00:00.123456' | '2024-02-29 12:00:00.123456' | '2024-02-29 12:00:00.123457'", "NULL"},
+		{
+			[]string{"DATETIME(6)"},
+			"'2024-02-28 12:00:00.123456' | '2024-02-29 12:00:00.123456' | '2024-02-29 12:00:00.123457'", "NULL",
+		},
 		{[]string{"ENUM('poi','road','area')"}, "'poi' | 'road' | 'area'", "NULL"},
 	}
 )
@@ -80,7 +87,9 @@ func generateGrouping(seed uint64) (statements []string, queries []groupingQuery
 		statements = append(statements, "INSERT INTO t VALUES ("+strings.Join(rows, "), (")+")")
 	}
 	for range 8 {
-		for _, build := range []func() string{g.distinct, g.setOperation, g.comparison, g.groupBy, g.groupBy, g.window, g.window} {
+		for _, build := range []func() string{
+			g.distinct, g.setOperation, g.comparison, g.groupBy, g.groupBy, g.window, g.window,
+		} {
 			g.loose = false
 			text := build()
 			queries = append(queries, groupingQuery{text, strings.Contains(text, " LIMIT "), g.loose})
@@ -97,9 +106,11 @@ var fixedQueries = []string{
 	"(SELECT id FROM t UNION SELECT 99 ORDER BY 1 LIMIT 1) UNION SELECT 77",
 	"SELECT id FROM t WHERE (a, id % 2) IN ((b, 0), (b, 2))",
 	"SELECT id FROM t WHERE (CONCAT(a), id) > (CONCAT(b), 9)",
-	"SELECT id, SUM(id) OVER w, SUM(id) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 1 FOLLOWING) FROM t WINDOW w AS (ORDER BY id)",
+	"SELECT id, SUM(id) OVER w, SUM(id) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 1 FOLLOWING) FROM t WINDOW w " +
+		"AS (ORDER BY id)",
 	"SELECT GROUP_CONCAT(id ORDER BY id SEPARATOR 'x'), GROUP_CONCAT(id ORDER BY id SEPARATOR 'X') FROM t",
-	"SELECT id % 3 AS k, SUM(CONCAT(a) = 'a') FROM t GROUP BY k HAVING SUM(CONCAT(a) = 'a') >= 0 AND SUM(CONCAT(a) = 'A') > 0",
+	"SELECT id % 3 AS k, SUM(CONCAT(a) = 'a') FROM t GROUP BY k HAVING SUM(CONCAT(a) = 'a') >= 0 AND SUM(CONCAT(a) " +
+		"= 'A') > 0",
 	"SELECT COALESCE(SUM(id), 0.5), SUM(id) / COUNT(*), SUM(id) * 2, ROUND(AVG(id), 1), SUM(id) DIV 2 FROM t",
 	"SELECT id, (SELECT MAX(id) FROM t i WHERE i.id < t.id) FROM t",
 	"WITH u AS (SELECT CONCAT(c, 'x') AS v FROM t) SELECT COUNT(*) FROM u l JOIN u r ON l.v = r.v",
@@ -123,16 +134,19 @@ func (g *grouper) term(column string) string {
 	case g.IntN(2) == 0 || !g.is(column, "COLLATE") && !g.is(column, "INT") || g.is(column, "UNSIGNED"):
 		return column
 	case g.is(column, "COLLATE") && g.IntN(2) == 0:
-		return fmt.Sprintf(g.oneOf("CONCAT(%s, 'x')", "CONCAT('x', %s)", "LEFT(%s, 1)", "REVERSE(%s)", "SUBSTRING(%s, 2)", "TRIM(%s)"), column)
+		return fmt.Sprintf(g.oneOf("CONCAT(%s, 'x')", "CONCAT('x', %s)", "LEFT(%s, 1)", "REVERSE(%s)",
+			"SUBSTRING(%s, 2)", "TRIM(%s)"), column)
 	default:
-		return fmt.Sprintf(g.oneOf("COALESCE(%s, %s)", "IFNULL(%s, %s)", "IF(id %% 3 = 0, %[2]s, %[1]s)", "CASE WHEN id %% 3 THEN %s ELSE %s END"), column, f.constant)
+		return fmt.Sprintf(g.oneOf("COALESCE(%s, %s)", "IFNULL(%s, %s)", "IF(id %% 3 = 0, %[2]s, %[1]s)",
+			"CASE WHEN id %% 3 THEN %s ELSE %s END"), column, f.constant)
 	}
 }
 
 func (g *grouper) anyColumn() string { return g.oneOf("a", "b", "c", "d", "x", "y") }
 func (g *grouper) anyTerm() string   { return g.term(g.anyColumn()) }
 func (g *grouper) where() string {
-	return g.oneOf("", "", " WHERE id % 2 = 0", " WHERE id > 7", " WHERE id < 0", " WHERE x > 0", " WHERE id < 4 OR id BETWEEN 9 AND 20")
+	return g.oneOf("", "", " WHERE id % 2 = 0", " WHERE id > 7", " WHERE id < 0", " WHERE x > 0",
+		" WHERE id < 4 OR id BETWEEN 9 AND 20")
 }
 
 func (g *grouper) distinct() string {
@@ -160,22 +174,26 @@ func (g *grouper) setOperation() string {
 		}
 	}
 	terms := [2]string{g.term(left), g.term(right)}
-	if !strings.HasPrefix(operator, "UNION") { // MySQL takes a NULL for another value, if the other side cannot have one
+	if !strings.HasPrefix(operator, "UNION") {
+		// MySQL takes a NULL for another value, if the other side cannot have one
 		terms = [2]string{left, right}
 	}
-	both := fmt.Sprintf("SELECT %s AS v FROM t%s %s SELECT %s FROM t%s", terms[0], g.where(), operator, terms[1], g.where())
+	both := fmt.Sprintf("SELECT %s AS v FROM t%s %s SELECT %s FROM t%s", terms[0], g.where(), operator,
+		terms[1], g.where())
 	switch g.IntN(6) {
 	case 0:
 		return both + " ORDER BY v" + g.oneOf("", " DESC") + g.oneOf(" LIMIT 4", " LIMIT 3 OFFSET 2")
 	case 1:
-		return fmt.Sprintf("SELECT COUNT(*), COUNT(DISTINCT v), SUM(v = %s) FROM (%s) u", g.families[left].constant, both)
+		return fmt.Sprintf("SELECT COUNT(*), COUNT(DISTINCT v), SUM(v = %s) FROM (%s) u",
+			g.families[left].constant, both)
 	case 2:
 		return both + " UNION SELECT " + g.families[left].constant
 	case 3:
 		if g.is(left, "DATE") || len(right) > 1 { // the engine's recursion shows a DATE as a DATETIME
 			return both
 		}
-		return fmt.Sprintf("WITH RECURSIVE r (v) AS (SELECT %s FROM t WHERE id < 9 UNION SELECT t.%[1]s FROM r JOIN t ON t.%s = r.v) SELECT v FROM r", left, right)
+		return fmt.Sprintf("WITH RECURSIVE r (v) AS (SELECT %s FROM t WHERE id < 9 UNION SELECT t.%[1]s FROM r JOIN "+
+			"t ON t.%s = r.v) SELECT v FROM r", left, right)
 	default:
 		return both
 	}
@@ -185,12 +203,14 @@ func (g *grouper) comparison() string {
 	left, right := g.pair()
 	constant := g.families[left].constant
 	condition := g.oneOf(
-		g.term(left)+" <=> "+g.term(right), g.term(left)+" <=> "+constant, "NOT "+constant+" <=> "+left, g.term(left)+" = "+constant,
+		g.term(left)+" <=> "+g.term(right), g.term(left)+" <=> "+constant, "NOT "+constant+" <=> "+left,
+		g.term(left)+" = "+constant,
 		fmt.Sprintf("(%s, id %% 2) = (%s, 0)", left, right), fmt.Sprintf("(%s, id %% 2) <=> (%s, 0)", left, constant),
 	)
 	if g.IntN(4) == 0 {
 		condition = fmt.Sprintf("%s %s (SELECT %s FROM t i%s GROUP BY i.id %% 7)",
-			g.oneOf("id", "x"), g.oneOf("IN", "NOT IN"), g.oneOf("AVG(i.id)", "SUM(i.id)", "SUM(i.y)"), g.oneOf("", " WHERE i.id < t.id"))
+			g.oneOf("id", "x"), g.oneOf("IN", "NOT IN"), g.oneOf("AVG(i.id)", "SUM(i.id)", "SUM(i.y)"),
+			g.oneOf("", " WHERE i.id < t.id"))
 	}
 	g.loose = false
 	return g.oneOf(
@@ -214,7 +234,8 @@ func (g *grouper) aggregate(over string) string {
 	case 3:
 		return fmt.Sprintf("SUM(CONCAT(a) = %s)%s", g.oneOf("'a'", "'A'"), over)
 	case 4:
-		return "CAST(" + g.oneOf("VAR_POP", "VAR_SAMP", "STDDEV_POP", "STDDEV_SAMP") + "(id)" + over + " * 1.00013717e0 AS DECIMAL(20,3))"
+		return "CAST(" + g.oneOf("VAR_POP", "VAR_SAMP", "STDDEV_POP", "STDDEV_SAMP") + "(id)" + over +
+			" * 1.00013717e0 AS DECIMAL(20,3))"
 	case 5:
 		if g.is(number, "DOUBLE") {
 			return "CAST(AVG(" + number + ")" + over + " * 1000.1e0 AS DECIMAL(20,2))"
@@ -230,9 +251,11 @@ func (g *grouper) groupAggregate() string {
 	case 0:
 		return fmt.Sprintf("COUNT(DISTINCT %s)", g.oneOf(g.anyTerm(), "a, id % 2", "a, x"))
 	case 1:
-		return g.oneOf("SUM(DISTINCT x)", "AVG(DISTINCT id % 4)", "BIT_OR(id)", "BIT_AND(id)", "BIT_XOR(id)", "JSON_LENGTH(JSON_ARRAYAGG(id))")
+		return g.oneOf("SUM(DISTINCT x)", "AVG(DISTINCT id % 4)", "BIT_OR(id)", "BIT_AND(id)", "BIT_XOR(id)",
+			"JSON_LENGTH(JSON_ARRAYAGG(id))")
 	case 2:
-		return fmt.Sprintf("GROUP_CONCAT(%s%s ORDER BY id%s%s)", g.oneOf("a", "c", "x"), g.oneOf("", ", '/', id"), g.oneOf("", " DESC"), g.oneOf("", " SEPARATOR ';'"))
+		return fmt.Sprintf("GROUP_CONCAT(%s%s ORDER BY id%s%s)", g.oneOf("a", "c", "x"), g.oneOf("", ", '/', id"),
+			g.oneOf("", " DESC"), g.oneOf("", " SEPARATOR ';'"))
 	case 3:
 		column := g.anyColumn()
 		g.loose = g.loose || g.is(column, "_ci")
@@ -243,18 +266,22 @@ func (g *grouper) groupAggregate() string {
 }
 
 func (g *grouper) groupBy() string {
-	having := g.oneOf("", "", " HAVING COUNT(*) > 1", " HAVING SUM(x) > 0", " HAVING MAX(id) - MIN(id) > 5", " HAVING MIN(y) IS NULL")
+	having := g.oneOf("", "", " HAVING COUNT(*) > 1", " HAVING SUM(x) > 0", " HAVING MAX(id) - MIN(id) > 5",
+		" HAVING MIN(y) IS NULL")
 	switch g.IntN(6) {
 	case 0:
 		return fmt.Sprintf("SELECT %s FROM t%s", g.oneOf("MIN(id)", "MAX(id)", g.groupAggregate()), g.where())
 	case 1:
 		return fmt.Sprintf("SELECT %s, %s FROM t%s%s", g.groupAggregate(), g.groupAggregate(), g.where(), having)
 	case 2:
-		return fmt.Sprintf("SELECT MIN(id), %s FROM t%s GROUP BY %s, %s%s", g.groupAggregate(), g.where(), g.anyTerm(), g.anyTerm(), having)
+		return fmt.Sprintf("SELECT MIN(id), %s FROM t%s GROUP BY %s, %s%s", g.groupAggregate(), g.where(), g.anyTerm(),
+			g.anyTerm(), having)
 	case 3:
-		return fmt.Sprintf("SELECT COUNT(*) AS n, %s FROM t GROUP BY %s%s ORDER BY n DESC, MIN(id) LIMIT 3", g.groupAggregate(), g.anyTerm(), having)
+		return fmt.Sprintf("SELECT COUNT(*) AS n, %s FROM t GROUP BY %s%s ORDER BY n DESC, MIN(id) LIMIT 3",
+			g.groupAggregate(), g.anyTerm(), having)
 	default:
-		return fmt.Sprintf("SELECT %s AS v, %s, %s FROM t%s GROUP BY v%s", g.anyTerm(), g.groupAggregate(), g.groupAggregate(), g.where(), having)
+		return fmt.Sprintf("SELECT %s AS v, %s, %s FROM t%s GROUP BY v%s", g.anyTerm(), g.groupAggregate(),
+			g.groupAggregate(), g.where(), having)
 	}
 }
 
@@ -262,13 +289,16 @@ func (g *grouper) window() string {
 	partition := g.oneOf("", "PARTITION BY "+g.anyTerm(), "PARTITION BY id % 2")
 	order := " ORDER BY " + g.anyTerm() + g.oneOf("", " DESC")
 	g.loose = false
-	return fmt.Sprintf("SELECT id, %s, %s FROM t%s", g.windowFunction(partition, order), g.windowFunction(partition, order), g.where())
+	return fmt.Sprintf("SELECT id, %s, %s FROM t%s", g.windowFunction(partition, order),
+		g.windowFunction(partition, order), g.where())
 }
 
 // windowFunction breaks ties wherever they would leave the answer open.
 func (g *grouper) windowFunction(partition, order string) string {
 	frame := func(unit, offset string) string {
-		edges := []string{"UNBOUNDED PRECEDING", offset + " PRECEDING", "CURRENT ROW", offset + " FOLLOWING", "UNBOUNDED FOLLOWING"}
+		edges := []string{
+			"UNBOUNDED PRECEDING", offset + " PRECEDING", "CURRENT ROW", offset + " FOLLOWING", "UNBOUNDED FOLLOWING",
+		}
 		start := g.IntN(4)
 		return fmt.Sprintf(" %s BETWEEN %s AND %s", unit, edges[start], g.oneOf(edges[max(start, 1):]...))
 	}
@@ -277,7 +307,8 @@ func (g *grouper) windowFunction(partition, order string) string {
 	case 0:
 		return g.oneOf("RANK()", "DENSE_RANK()") + over(order+g.oneOf("", ", y"))
 	case 1:
-		return g.oneOf("ROW_NUMBER()", "NTILE(3)", "NTILE(4)", "LAG(id)", "LEAD(id, 2)", "LAG(id, 2, -1)") + over(order+", id")
+		return g.oneOf("ROW_NUMBER()", "NTILE(3)", "NTILE(4)", "LAG(id)", "LEAD(id, 2)", "LAG(id, 2, -1)") +
+			over(order+", id")
 	case 2:
 		return g.oneOf("FIRST_VALUE(id)", "LAST_VALUE(id)") + over(order+", id"+g.oneOf("", frame("ROWS", "2")))
 	case 3:
@@ -290,5 +321,6 @@ func (g *grouper) windowFunction(partition, order string) string {
 			return g.aggregate(over(" ORDER BY x" + g.oneOf("", " DESC") + frame("RANGE", g.oneOf("1", "2"))))
 		}
 	}
-	return g.aggregate(over(g.oneOf("", order, order+", y", order+" RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING")))
+	return g.aggregate(over(g.oneOf("", order, order+", y",
+		order+" RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING")))
 }

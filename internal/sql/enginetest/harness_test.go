@@ -106,7 +106,8 @@ func (h *harness) NewEngine(t *testing.T) (suite.QueryEngine, error) {
 	}
 	for _, script := range h.scripts {
 		for _, statement := range script {
-			if _, _, _, err := h.Query(h.NewContext(), withoutForeignKeys(statement)); err != nil && !isUnsupported(statement) {
+			if _, _, _, err := h.Query(h.NewContext(), withoutForeignKeys(statement)); err != nil &&
+				!isUnsupported(statement) {
 				return nil, err
 			}
 		}
@@ -129,15 +130,18 @@ func (h *harness) Query(ctx *sql.Context, query string) (sql.Schema, sql.RowIter
 	return h.QueryWithBindings(ctx, query, nil, nil, nil)
 }
 
-func (h *harness) QueryWithBindings(ctx *sql.Context, query string, _ sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags) (schema sql.Schema, _ sql.RowIter, _ *sql.QueryFlags, err error) {
+func (h *harness) QueryWithBindings(
+	ctx *sql.Context, query string, _ sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
+) (schema sql.Schema, _ sql.RowIter, _ *sql.QueryFlags, err error) {
 	h.between("COMMIT")
 	defer h.between("START TRANSACTION")
 	var rows []sql.Row
-	err = run(ctx.Session.(*engine.Session), withMySQLsMeaning(query), bindings, func(ctx *sql.Context, s sql.Schema, iter sql.RowIter) (err error) {
-		schema = s
-		rows, err = sql.RowIterToRows(ctx, unclosed{iter})
-		return err
-	})
+	err = run(ctx.Session.(*engine.Session), withMySQLsMeaning(query), bindings,
+		func(ctx *sql.Context, s sql.Schema, iter sql.RowIter) (err error) {
+			schema = s
+			rows, err = sql.RowIterToRows(ctx, unclosed{iter})
+			return err
+		})
 	if refusal, ok := errors.AsType[*mysql.SQLError](err); ok && refusal.Num == mysql.ERParseError {
 		err = sql.ErrSyntaxError.New(refusal.Message)
 	}
@@ -216,7 +220,8 @@ func (h *harness) EngineAnalyzer() *analyzer.Analyzer {
 
 func (h *harness) between(statement string) {
 	if h.inspected {
-		require.NoError(h.t, run(h.session, statement, nil, func(*sql.Context, sql.Schema, sql.RowIter) error { return nil }))
+		require.NoError(h.t, run(h.session, statement, nil,
+			func(*sql.Context, sql.Schema, sql.RowIter) error { return nil }))
 	}
 }
 

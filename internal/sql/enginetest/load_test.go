@@ -14,12 +14,14 @@ import (
 func TestLoadShortcutAgreesWithTheEngine(t *testing.T) {
 	var text strings.Builder
 	for i := range 3000 {
-		fmt.Fprintf(&text, "%d\t%d\tname %d\t%d.255\t2026-03-01 12:00:00.7\t{\"b\": 1, \"a\": %d}\tpoi\n", i*7%2500, i%2800, i, i, i)
+		fmt.Fprintf(&text, "%d\t%d\tname %d\t%d.255\t2026-03-01 12:00:00.7\t{\"b\": 1, \"a\": %d}\tpoi\n", i*7%2500,
+			i%2800, i, i, i)
 	}
 	file, broken := filepath.Join(t.TempDir(), "rows"), filepath.Join(t.TempDir(), "broken")
 	require.NoError(t, os.WriteFile(file, []byte(text.String()), 0o600))
 	require.NoError(t, os.WriteFile(broken, []byte(text.String()+"too few fields\n"), 0o600))
-	const columns = `u INT UNIQUE, name VARCHAR(20), fee DECIMAL(8, 2), at DATETIME, tags JSON, kind ENUM('road', 'poi'),
+	const columns = `u INT UNIQUE, name VARCHAR(20), fee DECIMAL(8, 2), at DATETIME, tags JSON,
+		kind ENUM('road', 'poi'),
 		lanes INT NOT NULL DEFAULT 2, note TEXT, sign CHAR(4) DEFAULT 'stop'`
 	const loud = ", loud VARCHAR(20) AS (UPPER(name)) STORED"
 	for _, key := range []string{

@@ -13,7 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var mysqlAddress = flag.String("mysql", "", "the address of a MySQL server to compare with, whose database relaychain_test is replaced")
+var mysqlAddress = flag.String("mysql", "",
+	"the address of a MySQL server to compare with, whose database relaychain_test is replaced")
 
 // mysqlAnswers has a line for each seed, with a checksum of each answer that MySQL 9.6 gave.
 const mysqlAnswers = "testdata/mysql.txt"
@@ -53,7 +54,8 @@ func TestGroupingAgainstMySQL(t *testing.T) {
 		t.Skip("no -mysql was given")
 	}
 	theirs, ours := connect(t, *mysqlAddress), newAtlas(t)
-	must(t, theirs, "DROP DATABASE IF EXISTS relaychain_test", "CREATE DATABASE relaychain_test COLLATE utf8mb4_0900_bin", "USE relaychain_test")
+	must(t, theirs, "DROP DATABASE IF EXISTS relaychain_test",
+		"CREATE DATABASE relaychain_test COLLATE utf8mb4_0900_bin", "USE relaychain_test")
 	var recording strings.Builder
 	for seed := range *seeds {
 		statements, queries := generateGrouping(seed)
@@ -62,7 +64,8 @@ func TestGroupingAgainstMySQL(t *testing.T) {
 		var checksums []string
 		for _, q := range queries {
 			want, got := q.answer(theirs), q.answer(ours)
-			if checksums = append(checksums, checksum(want)); !slices.Equal(want, got) {
+			checksums = append(checksums, checksum(want))
+			if !slices.Equal(want, got) {
 				t.Errorf("seed %d: %s\n%s\nMySQL: %q\n ours: %q", seed, statements[2], q.text, want, got)
 			}
 		}
@@ -75,7 +78,9 @@ func TestGroupingAgainstMySQL(t *testing.T) {
 
 func TestWindowsThatMySQLRefuses(t *testing.T) {
 	d := newAtlas(t)
-	for query, want := range map[string]string{"SELECT SUM(DISTINCT 1) OVER ()": "cannot take DISTINCT", "SELECT SUM(*) OVER ()": "'*'"} {
+	for query, want := range map[string]string{
+		"SELECT SUM(DISTINCT 1) OVER ()": "cannot take DISTINCT", "SELECT SUM(*) OVER ()": "'*'",
+	} {
 		_, err := d.ask(query)
 		assert.ErrorContains(t, err, want, query)
 	}

@@ -47,7 +47,8 @@ func recordStore(t *testing.T, dir, env string) {
 	store := push(t, dolt)
 	require.NoError(t, os.RemoveAll(dir))
 	require.NoError(t, os.CopyFS(dir, os.DirFS(store)))
-	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(dir, "LOCK")), os.RemoveAll(filepath.Join(dir, "oldgen"))))
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(dir, "LOCK")),
+		os.RemoveAll(filepath.Join(dir, "oldgen"))))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "answers.tsv"), []byte(answers.String()), 0o600))
 }
 
@@ -75,7 +76,10 @@ func checkFeatures(t *testing.T, d *database) {
 	for _, step := range [][2]string{
 		{"SELECT c.id FROM child c JOIN parent p ON c.parent = p.id WHERE p.id = 2", "^20$"},
 		{"SELECT * FROM orphans", "^20$"},
-		{"SHOW CREATE TABLE child", "CONSTRAINT `owned` FOREIGN KEY .`parent`. REFERENCES `parent` .`id`. ON DELETE CASCADE"},
+		{
+			"SHOW CREATE TABLE child",
+			"CONSTRAINT `owned` FOREIGN KEY .`parent`. REFERENCES `parent` .`id`. ON DELETE CASCADE",
+		},
 		{"INSERT INTO child VALUES (30, 9)", "error: .*cannot add or update a child row.*owned"},
 		{"INSERT INTO child VALUES (30, 2)", "^$"},
 		{"DELETE FROM parent WHERE id = 1", "^$"},

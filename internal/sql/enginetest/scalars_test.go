@@ -60,14 +60,17 @@ func sampleTable() []string {
 	for i := range rows {
 		rows[i] = fmt.Sprintf("(%d%s)", i, rows[i])
 	}
-	return []string{"CREATE TABLE v (" + strings.Join(columns, ", ") + ")", "INSERT INTO v VALUES " + strings.Join(rows, ", ")}
+	return []string{
+		"CREATE TABLE v (" + strings.Join(columns, ", ") + ")", "INSERT INTO v VALUES " + strings.Join(rows, ", "),
+	}
 }
 
 // A quotient is never computed with further: MySQL 9.6 rounds it first, unlike earlier versions and unlike us.
 //
 // A TIME meets no value of another type, since a table does not record how many places it was declared with.
 // In a form, $ is any value, @ is a text, # is a count or a position, and ~ is a number.
-var scalarForms = strings.Split(`ASCII($);ORD($);BIN($);OCT($);HEX($);UNHEX($);BIT_LENGTH($);LENGTH($);CHAR_LENGTH($);CRC32($)
+var scalarForms = strings.Split(
+	`ASCII($);ORD($);BIN($);OCT($);HEX($);UNHEX($);BIT_LENGTH($);LENGTH($);CHAR_LENGTH($);CRC32($)
 SHA2($, 256);TO_BASE64($);FROM_BASE64(TO_BASE64($));UPPER($);LOWER($);REVERSE($);LTRIM($);RTRIM($);TRIM($)
 TRIM(LEADING $ FROM $);TRIM(BOTH $ FROM $);QUOTE($);CONCAT($);CONCAT($, $);CONCAT_WS($, $, $);LEFT($, #);RIGHT($, #)
 SUBSTRING($, #);SUBSTRING($, #, #);MID($, #, #);SUBSTRING_INDEX($, $, #);LPAD($, #, $);RPAD($, #, $);REPEAT($, #)
@@ -110,7 +113,8 @@ func generateScalars(seed uint64) (queries []string) {
 	random := rand.New(rand.NewPCG(seed, 2))
 	for _, line := range scalarForms {
 		for form := range strings.SplitSeq(line, ";") {
-			queries = append(queries, fmt.Sprintf("SELECT %s FROM v WHERE id = %d", generateScalar(random, form), random.IntN(sampleRows)))
+			queries = append(queries,
+				fmt.Sprintf("SELECT %s FROM v WHERE id = %d", generateScalar(random, form), random.IntN(sampleRows)))
 		}
 	}
 	return queries
@@ -161,7 +165,8 @@ func TestScalarsAgainstMySQL(t *testing.T) {
 		_, answers := answerScalars(t, ours, seed)
 		checksums := make([]string, len(wanted))
 		for i, want := range wanted {
-			if checksums[i] = checksum([]string{want}); answers[i] != want && answers[i] != refusal {
+			checksums[i] = checksum([]string{want})
+			if answers[i] != want && answers[i] != refusal {
 				t.Errorf("seed %d: %s: MySQL %.50q, ours %.50q", seed, questions[i], want, answers[i])
 			}
 		}

@@ -6,13 +6,16 @@ import "maps"
 func init() {
 	maps.Copy(skipped, map[string][]string{
 		"it expects the remainder of integers to be a DECIMAL": {
-			"SELECT 1 % true", "%s') % 12345", "select mod(pk2, 2)", "SELECT MOD(i, 2)", "information_schema.columns for view",
+			"SELECT 1 % true", "%s') % 12345", "select mod(pk2, 2)", "SELECT MOD(i, 2)",
+			"information_schema.columns for view",
 		},
 		"it expects Go's random numbers, where MySQL has its own": {"SELECT RAND(100)", "SELECT RAND(i)"},
 		"it expects a BIGINT, which not every such value fits":    {"select ceil(i + 0.5)", "select floor(i + 0.5)"},
 		"it expects a half of a DOUBLE to be rounded up":          {"round(5e29, -30)"},
 		"it expects a text where MySQL has bytes":                 {"select if('', 1, char(''))"},
-		"it expects infinity where MySQL has the greatest DOUBLE": {"'123433221e12343121231212' /", "'61232343e124312434' as double"},
+		"it expects infinity where MySQL has the greatest DOUBLE": {
+			"'123433221e12343121231212' /", "'61232343e124312434' as double",
+		},
 		"it expects a text beside a number to be read as a number": {
 			`GREATEST(1, 2, "`, "GREATEST(i, s)", `LEAST(1, 2, "`, "LEAST(i, s)",
 		},

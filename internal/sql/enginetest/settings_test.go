@@ -141,7 +141,8 @@ func TestSettingsThatWouldBeIgnoredAreRefused(t *testing.T) {
 		"GLOBAL sql_mode = 'ALLOW_INVALID_DATES'", "GLOBAL read_only = 1", "GLOBAL max_connections = 5",
 		"timestamp = 1000",
 		"insert_id = 5", "sql_auto_is_null = 1", "div_precision_increment = 8", "default_week_format = 1",
-		"lc_time_names = 'de_DE'", "sql_require_primary_key = ON", "cte_max_recursion_depth = 5", "max_error_count = 10",
+		"lc_time_names = 'de_DE'", "sql_require_primary_key = ON", "cte_max_recursion_depth = 5",
+		"max_error_count = 10",
 		"block_encryption_mode = 'aes-256-cbc'", "explicit_defaults_for_timestamp = 0", "sql_quote_show_create = 0",
 	} {
 		assert.Contains(t, c.Ask(fmt.Sprintf("SET sql_safe_updates = 1, @x = 1, %s", setting)), "error 1235", setting)

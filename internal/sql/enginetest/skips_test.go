@@ -13,7 +13,8 @@ var unsupported = regexp.MustCompile(`(?is)^\s*(create|alter)\s.*\b(foreign\s+ke
 
 func isUnsupported(statement string) bool { return unsupported.MatchString(statement) }
 
-var inlineForeignKey = regexp.MustCompile(`(?is),\s*(constraint\s+\S+\s+)?foreign key\s*\([^)]*\)\s*references\s+\S+\s*\([^)]*\)`)
+var inlineForeignKey = regexp.MustCompile(
+	`(?is),\s*(constraint\s+\S+\s+)?foreign key\s*\([^)]*\)\s*references\s+\S+\s*\([^)]*\)`)
 
 // withoutForeignKeys lets the shared fixtures load, whose tests do not depend on their keys.
 func withoutForeignKeys(statement string) string {
@@ -44,7 +45,8 @@ var skipped = map[string][]string{
 	},
 	"it expects the same numbers in another type": {
 		"unix_timestamp(timestamp_col), unix_timestamp(datetime_col)", "'+00:00', @@session.time_zone))",
-		"unix_timestamp(dt0)", "select unix_timestamp(d), substring(", "select c1 % 2, c2 % 2", "select 20 % c1, 20 % c2",
+		"unix_timestamp(dt0)", "select unix_timestamp(d), substring(", "select c1 % 2, c2 % 2",
+		"select 20 % c1, 20 % c2",
 		"greatest(a, b, c), least(a, b, c)",
 	},
 	"it expects a search to ignore case under a binary collation": {"locate('o', content)", "position('o' in content)"},
@@ -56,25 +58,37 @@ var skipped = map[string][]string{
 	"it expects UTC_TIMESTAMP() to have a fraction":                    {"NOW(6) = UTC_TIMESTAMP()"},
 	"it expects the plan of a LIKE to read on to the end of the index": {"SELECT id FROM pad WHERE txt LIKE 'ap%'"},
 	"the fixture's foreign key is left out": {
-		"fk_TBL", "fk_tbl", "information_schema.table_constraints ORDER", "information_schema.key_column_usage ORDER", "referential_constraints",
+		"fk_TBL", "fk_tbl", "information_schema.table_constraints ORDER", "information_schema.key_column_usage ORDER",
+		"referential_constraints",
 	},
 	"it expects SUM or AVG of integers to be a DOUBLE, where MySQL has a DECIMAL": {
 		"CREATE TABLE t1 as select s, sum(i)", "create table columns from aggregate functions", "show create table t11",
 		"SUM( DISTINCT CAST(i AS DECIMAL))", "avg(v2) over (partition by v1 order by pk)",
 	},
 	"it expects the LIMIT of a union in parentheses to hold for the union around it": {
-		"order by k desc limit 1) union select", "order by k desc limit 2) union select", "order by j desc limit 1) union select",
+		"order by k desc limit 1) union select", "order by k desc limit 2) union select",
+		"order by j desc limit 1) union select",
 	},
 	"it expects GeoJSON in Go arrays, which no other JSON function can read": {"ST_ASGEOJSON("},
-	"it expects 0 where MySQL has NULL for an empty shape":                   {"st_intersects(st_srid(g, 0), point(1,2))"},
+	"it expects 0 where MySQL has NULL for an empty shape": {"st_intersects(st_srid(g, 0), " +
+		"point(1,2))"},
 	"it expects an empty shape where MySQL has an error": {
-		"'point empty'", "'linestring empty'", "'polygon empty'", "'multipoint empty'", "'multilinestring empty'", "'multipolygon empty'",
+		"'point empty'", "'linestring empty'", "'polygon empty'", "'multipoint empty'", "'multilinestring empty'",
+		"'multipolygon empty'",
 	},
-	"it expects error 1140 for a window beside an aggregate":         {"LAST_VALUE(val) OVER w FROM t WINDOW", "select * from (with recursive a as (select 1 as c1, 1 as c2 union"},
-	"it expects a DATE's default to have a time":                     {"SELECT column_name, column_default, is_nullable, data_type, column_type, ch"},
-	"it expects a collation in the Type of SHOW COLUMNS":             {"DESCRIBE enumtest1"},
-	"it expects the engine's wording of an error":                    {"axis-order=blah-blah", "0, 123))", "4326, 123))"},
-	"it expects a scan where we use the spatial index":               {"st_intersects with Equals", "st_intersects with ANDs and ORs"},
+	"it expects error 1140 for a window beside an aggregate": {
+		"LAST_VALUE(val) OVER w FROM t WINDOW", "select * from (with recursive a as (select 1 as c1, 1 as c2 union",
+	},
+	"it expects a DATE's default to have a time": {
+		"SELECT column_name, column_default, is_nullable, data_type, column_type, ch",
+	},
+	"it expects a collation in the Type of SHOW COLUMNS": {"DESCRIBE enumtest1"},
+	"it expects the engine's wording of an error": {
+		"axis-order=blah-blah", "0, 123))", "4326, 123))",
+	},
+	"it expects a scan where we use the spatial index": {
+		"st_intersects with Equals", "st_intersects with ANDs and ORs",
+	},
 	"it expects a join, where the subquery's value is looked up":     {"subqueries: scalar subquery RHS"},
 	"a FULL JOIN, which MySQL lacks, cannot refer to an outer query": {"full outer join ab ab3 on ab2.a = ab1.a"},
 	"it expects 1 where MySQL has 1.0":                               {"select coalesce(1, 0.0)"},
@@ -82,8 +96,10 @@ var skipped = map[string][]string{
 	"there is no mysql database":                                     {"SHOW DATABASES", "SHOW SCHEMAS"},
 	"the suite expects its own list of processes":                    {"processlist"},
 	"spatial reference systems cannot be added":                      {"st_spatial_reference_systems can be modified"},
-	"JSON is stored as text, as in Dolt":                             {"types survive round-trip into tables", "still unsigned after round-trip"},
-	"a row has at most 65,504 bytes, as in Dolt":                     {"varbinary larger than max limit"},
+	"JSON is stored as text, as in Dolt": {
+		"types survive round-trip into tables", "still unsigned after round-trip",
+	},
+	"a row has at most 65,504 bytes, as in Dolt": {"varbinary larger than max limit"},
 }
 
 // dropUnsupported removes the scripts of a list that the suite runs without asking the harness.

@@ -151,7 +151,8 @@ func expectWhatMySQLShows() {
 				script.Assertions[i].ExpectedWarning = 1265 // for a text that was cut
 			}
 			for _, column := range assertion.Expected {
-				if strings.HasPrefix(assertion.Query, "SHOW EXTENDED") && strings.HasPrefix(column[0].(string), "!hidden") {
+				if strings.HasPrefix(assertion.Query, "SHOW EXTENDED") &&
+					strings.HasPrefix(column[0].(string), "!hidden") {
 					column[len(column)-1] = "VIRTUAL GENERATED"
 				}
 			}

@@ -23,15 +23,18 @@ func TestAJoinedWriteGoesToTheTableThatItNames(t *testing.T) {
 		"DELETE t FROM (SELECT * FROM other.t) o JOIN t ON t.id = o.id":               "2,2",
 		"DELETE u FROM other.u o JOIN t AS u ON u.id = o.id":                          "2,2",
 		"DELETE FROM t WHERE id IN (SELECT id FROM `atlas/p`.t WHERE a = 20)":         "1,1",
-		"UPDATE t JOIN `atlas/checked`.t o ON t.id = o.id SET t.a = 3":                "several tables of this statement are called t",
-		"UPDATE t AS mine JOIN `atlas/checked`.t o ON mine.id = o.id SET mine.a = 3":  "1,3;2,3",
+		"UPDATE t JOIN `atlas/checked`.t o ON t.id = o.id SET t.a = 3": "several tables of this " +
+			"statement are called t",
+		"UPDATE t AS mine JOIN `atlas/checked`.t o ON mine.id = o.id SET mine.a = 3": "1,3;2,3",
 	} {
 		d := newAtlas(t)
 		must(t, d, "CREATE TABLE t (id INT PRIMARY KEY, a INT)", "INSERT INTO t VALUES (1, 1), (2, 2)",
 			"CALL dolt_branch('p')", "UPDATE `atlas/p`.t SET a = a * 10",
 			"CALL dolt_checkout('-b', 'checked')", "ALTER TABLE t ADD CHECK (a < 3)", "CALL dolt_checkout('main')",
-			"CREATE DATABASE other", "CREATE TABLE other.t (id INT PRIMARY KEY, b INT)", "INSERT INTO other.t VALUES (1, 7)",
-			"CREATE TABLE other.u (id INT PRIMARY KEY, a INT)", "INSERT INTO other.u VALUES (1, 9)", "CREATE VIEW elsewhere AS SELECT * FROM other.t")
+			"CREATE DATABASE other", "CREATE TABLE other.t (id INT PRIMARY KEY, b INT)",
+			"INSERT INTO other.t VALUES (1, 7)",
+			"CREATE TABLE other.u (id INT PRIMARY KEY, a INT)", "INSERT INTO other.u VALUES (1, 9)",
+			"CREATE VIEW elsewhere AS SELECT * FROM other.t")
 		if _, err := d.ask(statement); err != nil {
 			assert.ErrorContains(t, err, want, statement)
 		} else {

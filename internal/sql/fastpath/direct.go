@@ -131,7 +131,9 @@ func (s Statement) window() (offset, limit int64, ok bool) {
 	return offset, limit, ok && limit > 0
 }
 
-func (s Statement) runSelect(ctx *sql.Context, session Session, send func(*sqltypes.Result) error) (*Reply, int64, error) {
+func (s Statement) runSelect(
+	ctx *sql.Context, session Session, send func(*sqltypes.Result) error,
+) (*Reply, int64, error) {
 	offset, limit, ok := s.window()
 	if !ok {
 		return nil, 0, ErrDeclined
@@ -179,7 +181,8 @@ func (s Statement) open(ctx *sql.Context, session Session, r *run) (database str
 		var asOf *string
 		if source.asOf != noSlot {
 			l := &s.scanner.literals[source.asOf]
-			if asOf = &l.text; l.number {
+			asOf = &l.text
+			if l.number {
 				return "", ErrDeclined
 			}
 		}

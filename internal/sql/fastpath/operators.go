@@ -121,7 +121,8 @@ func (l *lookup) search(r *run) (matched bool, err error) {
 	for _, field := range l.listed(r.row) {
 		query.Equal[len(l.equal)] = field
 		found, err := l.read(r, &query)
-		if matched = matched || found; err != nil {
+		matched = matched || found
+		if err != nil {
 			return matched, err
 		}
 	}

@@ -54,7 +54,8 @@ func (p *planner) choosePaths() (paths []*path) {
 				continue
 			}
 			a := p.pathTo(source, read)
-			joins := a != nil && (len(paths) == 0 || slices.ContainsFunc(a.equal, func(t term) bool { return t.left != t.right }))
+			joins := a != nil && (len(paths) == 0 ||
+				slices.ContainsFunc(a.equal, func(t term) bool { return t.left != t.right }))
 			if joins && (best == nil || a.rank() > best.rank()) {
 				best = a
 			}
@@ -103,7 +104,8 @@ func (p *planner) termsFor(source int, read []bool) (terms []term) {
 func (p *planner) pathTo(source int, read []bool) *path {
 	terms, l := p.termsFor(source, read), p.layouts[source]
 	var best *path
-	// tempting are the indexes that the engine might search, and exact those that it prefers, as they leave nothing to test.
+	// tempting are the indexes that the engine might search, and exact those that it prefers, as they leave nothing to
+	// test.
 	var tempting, exact []*layout.Index
 	for _, index := range append([]*layout.Index{l.Primary}, l.Indexes...) {
 		if mentions(terms, source, index) {
@@ -169,7 +171,8 @@ func pathBy(index *layout.Index, source int, terms []term) *path {
 		}
 	case index.IsOrdered():
 		for _, position := range index.Declared {
-			if fixed := take(position, func(t term) bool { return t.comparison == equal && len(t.values) <= 1 }); fixed != nil {
+			if fixed := take(position,
+				func(t term) bool { return t.comparison == equal && len(t.values) <= 1 }); fixed != nil {
 				a.equal = append(a.equal, *fixed)
 				continue
 			}
@@ -208,7 +211,8 @@ func (a *path) fixes(c column) bool {
 // wantedOrder is the ORDER BY without the columns that a path fixes, and without repeats.
 func (p *planner) wantedOrder(a *path) (wanted []sortColumn) {
 	for _, by := range p.sortBy {
-		if !a.fixes(by.column) && !slices.ContainsFunc(wanted, func(s sortColumn) bool { return s.column == by.column }) {
+		if !a.fixes(by.column) &&
+			!slices.ContainsFunc(wanted, func(s sortColumn) bool { return s.column == by.column }) {
 			wanted = append(wanted, by)
 		}
 	}

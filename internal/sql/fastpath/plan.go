@@ -260,7 +260,8 @@ func (p *planner) ending(paths []*path, width int) operator {
 		return p.newTotals(sameOrder)
 	}
 	if len(p.order) == 0 && !sameOrder {
-		if p.plan.openOrder = true; len(paths) == 1 || p.limit != noSlot {
+		p.plan.openOrder = true
+		if len(paths) == 1 || p.limit != noSlot {
 			return nil
 		}
 	}

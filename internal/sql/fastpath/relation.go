@@ -80,7 +80,8 @@ func readArgument(expr sqlparser.Expr, kind argumentKind) (argument, bool) {
 		return a, kind != shapeArgument && a.slot != noSlot
 	}
 	kinds, args := constructors[call.Name.Lowered()], argumentsOf(call)
-	if a.function = spatialFunctions()[call.Name.Lowered()]; a.function == nil || len(args) == 0 || len(args) > len(kinds) {
+	if a.function = spatialFunctions()[call.Name.Lowered()]; a.function == nil || len(args) == 0 ||
+		len(args) > len(kinds) {
 		return a, false
 	}
 	for i, expr := range args {

@@ -13,8 +13,10 @@ import (
 // the parser makes of the statement itself.
 func FuzzShapeParsesLikeItsStatement(f *testing.F) {
 	for _, seed := range []string{
-		"SELECT * FROM `db/bot/x`.t WHERE id = 5", "select a,`b c` x FROM t AS OF 'v1' WHERE a='x;?' AND b BETWEEN -1 AND 20 ORDER BY b DESC LIMIT 3;",
-		"SET @@relaychain_min_position=12; SELECT 1", "SELECT hashof('a'), relaychain_position()", "SELECT a FROM t WHERE a = x'00' AND b = 1e3",
+		"SELECT * FROM `db/bot/x`.t WHERE id = 5",
+		"select a,`b c` x FROM t AS OF 'v1' WHERE a='x;?' AND b BETWEEN -1 AND 20 ORDER BY b DESC LIMIT 3;",
+		"SET @@relaychain_min_position=12; SELECT 1", "SELECT hashof('a'), relaychain_position()",
+		"SELECT a FROM t WHERE a = x'00' AND b = 1e3",
 		"UPDATE `db/x`.t SET a = 'b', c=-4 WHERE id = 5",
 		"SELECT DISTINCT a.x FROM `db/x`.t a JOIN `db/x`.u b ON a.id = b.id WHERE a.y != -0.50 AND b.z IN (1, 2)",
 	} {

@@ -105,7 +105,8 @@ func setsMinPosition(set *sqlparser.SetVarExpr) bool {
 	return session && slotOf(set.Expr) == 0 && set.Name.EqualString(MinPositionVariable)
 }
 
-// only reports whether all fields of a node are empty but those named, so that a clause we do not know is never ignored.
+// only reports whether all fields of a node are empty but those named, so that a clause we do not know is never
+// ignored.
 func only[Node any](node *Node, fields string) bool {
 	v := reflect.ValueOf(node).Elem()
 	for i := range v.NumField() {
@@ -228,7 +229,8 @@ func (t *template) readLimit(limit *sqlparser.Limit) bool {
 
 func readItem(expr sqlparser.SelectExpr) (_ item, ok bool) {
 	if star, isStar := expr.(*sqlparser.StarExpr); isStar {
-		return item{kind: starItem, column: columnName{qualifier: star.TableName.Name.String()}}, only(&star.TableName, "Name")
+		return item{kind: starItem, column: columnName{qualifier: star.TableName.Name.String()}},
+			only(&star.TableName, "Name")
 	}
 	named, ok := expr.(*sqlparser.AliasedExpr)
 	if !ok {

@@ -17,7 +17,9 @@ import (
 func LimitFunctions() {
 	for i, builtIn := range function.BuiltIns {
 		if predict := forecastFor(builtIn.FunctionName()); predict != nil {
-			function.BuiltIns[i] = sql.FunctionN{Name: builtIn.FunctionName(), Fn: (&limited{builtIn: builtIn, predict: predict}).WithChildren}
+			function.BuiltIns[i] = sql.FunctionN{
+				Name: builtIn.FunctionName(), Fn: (&limited{builtIn: builtIn, predict: predict}).WithChildren,
+			}
 		}
 	}
 }

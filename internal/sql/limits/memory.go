@@ -24,7 +24,8 @@ const (
 
 // ErrMemory ends a statement when the node is near its limit.
 var ErrMemory = mysql.NewSQLError(erCapacityExceeded, mysql.SSUnknownSQLState,
-	"the statement was stopped, since the node is near its memory_limit; sort, group or join fewer rows, or try again later")
+	"the statement was stopped, since the node is near its memory_limit; sort, group or join fewer rows, or try "+
+		"again later")
 
 // Memory stops statements when the live heap nears the runtime's memory limit.
 //
@@ -58,7 +59,9 @@ type heap struct {
 }
 
 func readHeap() heap {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
 	metrics.Read(samples)
 	return heap{int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), samples[2].Value.Uint64()}
 }

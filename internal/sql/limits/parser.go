@@ -14,7 +14,8 @@ import (
 // Parser and planner recurse along it.
 const maxChain = 20_000
 
-var errTooDeep = fmt.Errorf("the statement is too deep: an expression, a FROM or WITH clause or a chain of UNIONs has more than %d tokens", maxChain)
+var errTooDeep = fmt.Errorf("the statement is too deep: an expression, a FROM or WITH clause or a chain of UNIONs "+
+	"has more than %d tokens", maxChain)
 
 // NewParser returns go-mysql-server's parser, with limits.
 func NewParser() sql.Parser { return parser{sql.NewMysqlParser()} }
@@ -30,7 +31,9 @@ func (p parser) ParseSimple(text string) (sqlparser.Statement, error) {
 }
 
 // ParseWithOptions gets a *sql.Context only from the planner, for the text of a view or of PREPARE.
-func (p parser) ParseWithOptions(ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions) (sqlparser.Statement, string, string, error) {
+func (p parser) ParseWithOptions(
+	ctx context.Context, text string, delimiter rune, multi bool, options sqlparser.ParserOptions,
+) (sqlparser.Statement, string, string, error) {
 	if err := checkTokens(text, options); err != nil {
 		return nil, "", "", err
 	}
@@ -80,7 +83,8 @@ func checkTokens(text string, options sqlparser.ParserOptions) error {
 			unions++
 		default:
 			// In BEGIN ... END, a semicolon does not end the statement.
-			compound = compound || token == sqlparser.PROCEDURE || token == sqlparser.TRIGGER || token == sqlparser.EVENT
+			compound = compound || token == sqlparser.PROCEDURE || token == sqlparser.TRIGGER ||
+				token == sqlparser.EVENT
 			inner.item++
 			inner.chained = listsTables(token, previous, inner.chained)
 		}
@@ -101,7 +105,8 @@ func checkTokens(text string, options sqlparser.ParserOptions) error {
 
 func precedesTable(token int) bool {
 	switch token {
-	case ',', '(', sqlparser.FROM, sqlparser.JOIN, sqlparser.STRAIGHT_JOIN, sqlparser.UPDATE, sqlparser.IGNORE, sqlparser.USING:
+	case ',', '(', sqlparser.FROM, sqlparser.JOIN, sqlparser.STRAIGHT_JOIN, sqlparser.UPDATE, sqlparser.IGNORE,
+		sqlparser.USING:
 		return true
 	}
 	return false

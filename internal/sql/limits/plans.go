@@ -27,7 +27,8 @@ func Gathers(node sql.Node) bool {
 // bytes that are taken for a geometry. It leaves alone a node that it has returned.
 func Guard(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch n := node.(type) {
-	case *plan.Project, *plan.Filter, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.TopN, *plan.UpdateSource:
+	case *plan.Project, *plan.Filter, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.TopN,
+		*plan.UpdateSource:
 		return transform.OneNodeExpressions(ctx, n, guardExpression)
 	case *plan.InsertInto:
 		return guardInsert(ctx, n)

@@ -51,7 +51,8 @@ func claim(ctx *sql.Context, size int64) error {
 }
 
 func tooLarge(what string, limit int64) error {
-	return mysql.NewSQLError(erTooLargeResult, mysql.SSUnknownSQLState, "the result of %s is larger than max_allowed_packet, %d", what, limit)
+	return mysql.NewSQLError(erTooLargeResult, mysql.SSUnknownSQLState,
+		"the result of %s is larger than max_allowed_packet, %d", what, limit)
 }
 
 // Admit claims the memory for working on a value that exists, and returns its size.
@@ -116,7 +117,8 @@ func (m *meter) add(value any, depth int, path int64) {
 	case map[string]any:
 		m.enter(depth, maxJSONDepth, errDeepJSON, len(v))
 		for key, member := range v {
-			if m.size += int64(len(key)); m.done() {
+			m.size += int64(len(key))
+			if m.done() {
 				break
 			}
 			m.add(member, depth+1, path+2+int64(len(key)))
@@ -134,7 +136,8 @@ func (m *meter) add(value any, depth int, path int64) {
 }
 
 func (m *meter) enter(depth, maxDepth int, tooDeep error, separators int) {
-	if m.size += 2 + int64(separators); depth >= maxDepth {
+	m.size += 2 + int64(separators)
+	if depth >= maxDepth {
 		m.err = tooDeep
 	}
 }

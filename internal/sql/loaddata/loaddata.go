@@ -162,15 +162,16 @@ func (r *Rows) computeUnread(ctx *sql.Context) error {
 }
 
 func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (sql.Expression, error) {
-	value, _, err := trees.Expr(ctx, value, func(_ *sql.Context, e sql.Expression) (sql.Expression, trees.TreeIdentity, error) {
-		switch e := e.(type) {
-		case *expression.GetField:
-			return e.WithIndex(schema.IndexOfColName(e.Name())), trees.NewTree, nil
-		case *plan.Subquery:
-			return nil, trees.SameTree, errors.New("the SET clause of LOAD DATA cannot have a subquery")
-		}
-		return e, trees.SameTree, nil
-	})
+	value, _, err := trees.Expr(ctx, value,
+		func(_ *sql.Context, e sql.Expression) (sql.Expression, trees.TreeIdentity, error) {
+			switch e := e.(type) {
+			case *expression.GetField:
+				return e.WithIndex(schema.IndexOfColName(e.Name())), trees.NewTree, nil
+			case *plan.Subquery:
+				return nil, trees.SameTree, errors.New("the SET clause of LOAD DATA cannot have a subquery")
+			}
+			return e, trees.SameTree, nil
+		})
 	return value, err
 }
 
@@ -196,7 +197,8 @@ func (r *Rows) readLine(s *sheet) error {
 		}
 		fields := s.fields[fieldsBefore:]
 		if r.records.line == 1 && r.node.IgnoreNum > 0 && bytes.Count(s.text, []byte{'\r'}) > 1 && r.records.atEnd() {
-			return errors.New(`the whole file is one ignored line; if its lines end in CR, say LINES TERMINATED BY '\r'`)
+			return errors.New(
+				`the whole file is one ignored line; if its lines end in CR, say LINES TERMINATED BY '\r'`)
 		}
 		blank := len(fields) == 1 && !fields[0].null && len(s.bytes(fields[0])) == 0 && len(r.targets) != 1
 		switch {
@@ -205,7 +207,8 @@ func (r *Rows) readLine(s *sheet) error {
 		case len(fields) != len(r.targets):
 			// MySQL would fill in or drop fields, and so load a whole file with the wrong separator.
 			return fmt.Errorf(
-				"line %d of the file has %d fields, not %d; check FIELDS TERMINATED BY, ENCLOSED BY and the list of columns",
+				"line %d of the file has %d fields, not %d; check FIELDS TERMINATED BY, ENCLOSED BY and the list of "+
+					"columns",
 				r.records.line, len(fields), len(r.targets))
 		default:
 			return nil
@@ -277,7 +280,8 @@ func convert(ctx *sql.Context, column *sql.Column, field any, from sql.Type) (an
 		return fit(ctx, column, nil)
 	}
 	if types.IsTextOnly(column.Type) && !utf8.ValidString(text) {
-		return nil, fmt.Errorf("column %s: %.40q is not UTF-8; name the file's encoding with CHARACTER SET", column.Name, text)
+		return nil, fmt.Errorf("column %s: %.40q is not UTF-8; name the file's encoding with CHARACTER SET",
+			column.Name, text)
 	}
 	// The engine takes a sign alone, which spreadsheets write for "none", as 0.
 	if isNumeric(column.Type) && !strings.ContainsAny(text, "0123456789") {

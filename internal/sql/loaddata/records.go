@@ -69,7 +69,8 @@ func newRecords(in io.Reader, f format) (*records, error) {
 			r.special[mark[0]] = true
 		}
 	}
-	r.ordinary = f.lineEnd == "\n" && len(f.fieldEnd) == 1 && !strings.ContainsAny(f.fieldEnd, "\r\n"+f.quote+f.escape) &&
+	r.ordinary = f.lineEnd == "\n" && len(f.fieldEnd) == 1 &&
+		!strings.ContainsAny(f.fieldEnd, "\r\n"+f.quote+f.escape) &&
 		!strings.ContainsAny(f.quote+f.escape, "\r\n")
 	return r, nil
 }
@@ -94,7 +95,8 @@ func (r *records) next(s *sheet) error {
 		if err != nil {
 			return fmt.Errorf("line %d of the file: %w", r.line, err)
 		}
-		if s.fields = append(s.fields, field{int32(start), int32(len(s.text)), null}); last {
+		s.fields = append(s.fields, field{int32(start), int32(len(s.text)), null})
+		if last {
 			return nil
 		}
 	}

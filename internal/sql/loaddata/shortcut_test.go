@@ -14,7 +14,9 @@ func FuzzShortcutsAgreeWithConvert(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		for _, typ := range []sql.Type{types.Int32, types.Int64, types.MustCreateStringWithDefaults(sqltypes.VarChar, 3)} {
+		for _, typ := range []sql.Type{
+			types.Int32, types.Int64, types.MustCreateStringWithDefaults(sqltypes.VarChar, 3),
+		} {
 			if got := shortcutFor(typ)(text); got != nil {
 				want, err := convert(sql.NewContext(t.Context()), &sql.Column{Type: typ}, text, types.LongText)
 				require.NoError(t, err)

@@ -26,6 +26,7 @@ func TestWritersThatCommitAtOnceOwnEachWriteOnce(t *testing.T) {
 	}
 	writing.Wait()
 	c.expect("SELECT DISTINCT message FROM dolt_blame_t WHERE id >= 100", "named")
-	c.expect("SELECT COUNT(*), COUNT(DISTINCT to_id) FROM dolt_diff_t d JOIN dolt_log l ON l.commit_hash = d.to_commit "+
-		"WHERE l.message = 'named'", fmt.Sprintf("%d,%[1]d", writers*rows))
+	c.expect(
+		"SELECT COUNT(*), COUNT(DISTINCT to_id) FROM dolt_diff_t d JOIN dolt_log l ON l.commit_hash = d.to_commit "+
+			"WHERE l.message = 'named'", fmt.Sprintf("%d,%[1]d", writers*rows))
 }

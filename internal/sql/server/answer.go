@@ -44,7 +44,8 @@ func (c *client) query(text string) error {
 			return err
 		}
 		// The statement may have changed the character set in which the rest is to be read.
-		if text = rest; r.recoded {
+		text = rest
+		if r.recoded {
 			text = engine.Latin1(rest)
 		}
 	}

@@ -20,17 +20,20 @@ func TestLargeValuesAreRefused(t *testing.T) {
 	for _, value := range []string{
 		"REPEAT(@a, 2000000000)", "SPACE(200000000000)", "LPAD('a', 200000000000, 'b')", "RPAD('a', 200000000000, 'b')",
 		"CONCAT(@a, @a)", "CONCAT_WS(@a, 1, 2, 3)", "HEX(@a)", "EXPORT_SET(1, @a, @a)",
-		"REPLACE(@a, 'a', @a)", "REGEXP_REPLACE(@a, 'a', @a)", "JSON_ARRAY(@a, @a)", "JSON_EXTRACT(JSON_ARRAY(@a), '$', '$')",
+		"REPLACE(@a, 'a', @a)", "REGEXP_REPLACE(@a, 'a', @a)", "JSON_ARRAY(@a, @a)",
+		"JSON_EXTRACT(JSON_ARRAY(@a), '$', '$')",
 		"JSON_PRETTY(CONCAT(REPEAT('[', 9000), REPEAT('1,', 9000), 1, REPEAT(']', 9000)))",
 		"GROUP_CONCAT(@a)", "JSON_ARRAYAGG(@a)", "JSON_OBJECTAGG(id, @a)", "JSON_ARRAYAGG(@a) OVER ()",
 	} {
 		c.refused("SELECT "+value+" FROM t", 1301, "max_allowed_packet")
 	}
-	c.expect("SELECT LENGTH(SPACE(1000000)), LENGTH(REGEXP_REPLACE(@a, '^a', 'bcd')), LENGTH(REPLACE(@a, 'b', @a))", "1000000,600002,600000")
+	c.expect("SELECT LENGTH(SPACE(1000000)), LENGTH(REGEXP_REPLACE(@a, '^a', 'bcd')), LENGTH(REPLACE(@a, 'b', @a))",
+		"1000000,600002,600000")
 	c.expect("SELECT REGEXP_REPLACE('1 2', id, v) FROM t", "10 2; 1 20")
 	c.refused("SELECT CAST('a' AS BINARY(200000000000))", 1064, "BINARY")
 
-	c.must("CREATE TABLE d (id INT PRIMARY KEY, n INT DEFAULT (LENGTH(REPEAT('abc', id))))", "INSERT INTO d (id) VALUES (2)")
+	c.must("CREATE TABLE d (id INT PRIMARY KEY, n INT DEFAULT (LENGTH(REPEAT('abc', id))))",
+		"INSERT INTO d (id) VALUES (2)")
 	c.refused("INSERT INTO d (id) VALUES (2000000000)", 1301, "repeat")
 
 	c.must("SET @b = @a, @c = @a, @d = @a, @e = @a, @f = @a")
@@ -44,10 +47,12 @@ func TestDeepValuesAreRefused(t *testing.T) {
 	c.expect("SELECT ST_NumGeometries("+fmt.Sprintf(wkb, 99)+")", "1")
 	c.refused("SELECT "+fmt.Sprintf(wkb, 3_000_000), 1105, "100 levels")
 	c.refused("SELECT GEOMETRYCOLLECTION("+fmt.Sprintf(wkb, 99)+")", 1105, "100 levels")
-	c.refused("SELECT ST_GeomFromText(CONCAT(REPEAT('GEOMETRYCOLLECTION(', 1000000), REPEAT(')', 1000000)))", 1105, "100 levels")
+	c.refused("SELECT ST_GeomFromText(CONCAT(REPEAT('GEOMETRYCOLLECTION(', 1000000), REPEAT(')', 1000000)))", 1105,
+		"100 levels")
 	c.refused(`SELECT ST_GeomFromGeoJSON(CONCAT(REPEAT('{"type":"GeometryCollection","geometries":[', 200), REPEAT(']}', 200)))`, 1105, "100 levels")
 
-	c.must("CREATE TABLE j (d JSON)", "INSERT INTO j VALUES (JSON_ARRAY(CAST(CONCAT(REPEAT('[', 9999), REPEAT(']', 9999)) AS JSON)))")
+	c.must("CREATE TABLE j (d JSON)",
+		"INSERT INTO j VALUES (JSON_ARRAY(CAST(CONCAT(REPEAT('[', 9999), REPEAT(']', 9999)) AS JSON)))")
 	c.refused("UPDATE j SET d = JSON_ARRAY(JSON_EXTRACT(d, '$'))", 1105, "10000 levels")
 	c.refused("UPDATE j SET d = JSON_ARRAY(d)", 1105, "10000 levels")
 	c.expect("SELECT JSON_DEPTH(d) FROM j", "10000")
@@ -99,7 +104,8 @@ func TestGreedyStatementsAreStopped(t *testing.T) {
 		"SELECT s, COUNT(*) FROM (" + wide + ") w GROUP BY s",
 		"SELECT ROW_NUMBER() OVER (ORDER BY s) FROM (" + wide + ") w",
 		"SELECT GROUP_CONCAT(s) FROM (" + wide + ") w",
-		"WITH RECURSIVE r (s) AS (SELECT REPEAT('x', 2000) UNION ALL SELECT CONCAT(s, i) FROM r, n) SELECT COUNT(*) FROM r",
+		"WITH RECURSIVE r (s) AS (SELECT REPEAT('x', 2000) UNION ALL SELECT CONCAT(s, i) FROM r, n) SELECT " +
+			"COUNT(*) FROM r",
 	}
 	for _, query := range queries {
 		c.refused(query, 3170, "memory_limit")

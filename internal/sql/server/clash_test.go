@@ -70,7 +70,8 @@ func TestRivals(t *testing.T) {
 				b.must(rival)
 				if last != "" {
 					a.must(last)
-				} else if isSerializable && strings.HasPrefix(own, "SELECT") { // what it read was all so at one position
+				} else if isSerializable && strings.HasPrefix(own, "SELECT") {
+					// Everything that it read was true at one position.
 					assert.Empty(t, a.ask("COMMIT"))
 					continue
 				}

@@ -149,7 +149,8 @@ func (c *client) obey(p wire.Parser) error {
 	case mysql.ComQuit:
 		c.leaving = true
 	default:
-		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "the protocol command %d is not supported", command)
+		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError,
+			"the protocol command %d is not supported", command)
 	}
 	return nil
 }
@@ -216,7 +217,8 @@ func (c *client) setOption(option uint16) error {
 	case multiStatementsOff:
 		c.conn.Capabilities &^= mysql.CapabilityClientMultiStatements
 	default:
-		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError, "the connection option %d is not supported", option)
+		return mysql.NewSQLError(mysql.ERUnknownComError, mysql.SSUnknownComError,
+			"the connection option %d is not supported", option)
 	}
 	c.setStatus(false)
 	c.conn.WriteEnd(0)

@@ -38,7 +38,8 @@ func TestDoltsTriggersAndProceduresAreListedAndNeverRun(t *testing.T) {
 	c.expect("SELECT DATABASE(), routine_name FROM information_schema.routines", "NULL,bump")
 	c.must("USE atlas")
 	c.expect("SHOW TRIGGERS FROM db", "")
-	require.Contains(t, c.ask("SHOW TRIGGERS LIKE 't'"), "note,INSERT,t,insert into audit values (new.id),AFTER,2027-01-05")
+	require.Contains(t, c.ask("SHOW TRIGGERS LIKE 't'"),
+		"note,INSERT,t,insert into audit values (new.id),AFTER,2027-01-05")
 	require.Contains(t, c.ask("SHOW CREATE TRIGGER note"), "create trigger note after insert on t")
 	require.Contains(t, c.ask("SHOW PROCEDURE STATUS WHERE Db = 'atlas'"), "bump")
 	require.Contains(t, c.ask("SHOW CREATE PROCEDURE bump"), "create procedure bump(in n int) begin")

@@ -80,7 +80,8 @@ func compareLookups(t *testing.T, seed uint64) {
 	node := newNode(t)
 	// A cache with room for next to nothing makes the fast path read into its scratch memory.
 	cacheBytes := []int64{0, 16 << 10, 128 << 10}[seed]
-	fast, full := serve(t, Options{Node: fillingNode{node}, CacheBytes: cacheBytes}), serve(t, Options{Node: node, engineOnly: true})
+	fast, full := serve(t, Options{Node: fillingNode{node}, CacheBytes: cacheBytes}),
+		serve(t, Options{Node: node, engineOnly: true})
 	g := generator{rand.New(rand.NewPCG(seed, 0)), nil, false}
 	g.fill(fast.withTable())
 	a, fromFast := record(fast)
@@ -131,8 +132,10 @@ func (g *generator) word() string {
 }
 
 func (g *generator) fill(c testClient) {
-	c.must(`CREATE TABLE Places (id BIGINT PRIMARY KEY, tile SMALLINT UNSIGNED, name VARCHAR(4) COLLATE utf8mb4_0900_ai_ci,
-		code VARCHAR(4), price DECIMAL(8, 2), height DOUBLE, seen DATETIME(3), day DATE, kind ENUM('x', 'y'), tags JSON, note TEXT, raw VARBINARY(4),
+	c.must(
+		`CREATE TABLE Places (id BIGINT PRIMARY KEY, tile SMALLINT UNSIGNED, name VARCHAR(4) COLLATE utf8mb4_0900_ai_ci,
+		code VARCHAR(4), price DECIMAL(8, 2), height DOUBLE, seen DATETIME(3), day DATE, kind ENUM('x', 'y'),
+		tags JSON, note TEXT, raw VARBINARY(4),
 		spot POINT, twice INT AS (tile * 2), KEY (tile), KEY (name, tile), UNIQUE KEY (code))`,
 		"CREATE TABLE pairs (note TEXT, tile TINYINT, name VARCHAR(4), id INT, PRIMARY KEY (name, id), KEY (tile, id))",
 		"CREATE TABLE bag (id INT, tile INT, name VARCHAR(4), KEY (id))",
@@ -140,9 +143,12 @@ func (g *generator) fill(c testClient) {
 	for _, branch := range []string{"x", "bot/Y", "wide"} {
 		for range 30 {
 			id, tile := g.IntN(40)-8, sql.NullInt64{Int64: g.Int64N(6), Valid: g.IntN(6) > 0}
-			c.expect(`INSERT IGNORE INTO Places (id, tile, name, code, price, height, seen, day, kind, tags, note, raw, spot)
-				VALUES (?, ?, ?, NULLIF(?, 'a'), ?, ?, '2024-02-03 04:05:06.7', '2024-02-03', 'y', '{"b": [1, 2.5], "a": "<"}', ?, x'00ff', POINT(1, 2))`,
-				"", id, tile, g.word(), g.word()+g.word(), g.Float64()*100, g.NormFloat64()*1e9, strings.Repeat(g.word(), g.IntN(1500)))
+			c.expect(
+				`INSERT IGNORE INTO Places (id, tile, name, code, price, height, seen, day, kind, tags, note, raw, spot)
+				VALUES (?, ?, ?, NULLIF(?, 'a'), ?, ?, '2024-02-03 04:05:06.7', '2024-02-03', 'y',
+				'{"b": [1, 2.5], "a": "<"}', ?, x'00ff', POINT(1, 2))`,
+				"", id, tile, g.word(), g.word()+g.word(), g.Float64()*100, g.NormFloat64()*1e9,
+				strings.Repeat(g.word(), g.IntN(1500)))
 			c.expect("INSERT IGNORE INTO pairs VALUES (NULL, ?, ?, ?)", "", tile, g.word(), id)
 			c.expect("INSERT INTO bag VALUES (?, ?, ?)", "", id, tile, g.word())
 		}
@@ -170,8 +176,10 @@ func (g *generator) value(v any) string {
 func (g *generator) operand(column string) string {
 	switch {
 	case g.IntN(25) == 0:
-		return g.pick("NULL", "1.5", "1e1", "007", "- 3", "-0", "0x01", "'1x'", "\"a\"", "'it''s'", `'a\'b'`, "'toolong'", "_binary'a'", "x'61'",
-			"300", "-1", "65536", "9223372036854775807", "9223372036854775808", "99999999999999999999", "tile", "1 /* c */", "'a' 'b'")
+		return g.pick("NULL", "1.5", "1e1", "007", "- 3", "-0", "0x01", "'1x'", "\"a\"", "'it''s'", `'a\'b'`,
+			"'toolong'", "_binary'a'", "x'61'",
+			"300", "-1", "65536", "9223372036854775807", "9223372036854775808", "99999999999999999999", "tile",
+			"1 /* c */", "'a' 'b'")
 	case (column == "name" || column == "code") != (g.IntN(25) == 0):
 		return g.value(g.word())
 	case column == "tile":
@@ -187,13 +195,15 @@ func (g *generator) condition(column string, exact bool) string {
 	case kind == 1:
 		return column + g.mostly(" BETWEEN ", " NOT BETWEEN ") + g.operand(column) + " AND " + g.operand(column)
 	case kind == 2:
-		return column + g.pick(" > ", " >= ") + g.operand(column) + " AND " + column + g.pick(" < ", " <= ") + g.operand(column)
+		return column + g.pick(" > ", " >= ") + g.operand(column) + " AND " + column + g.pick(" < ", " <= ") +
+			g.operand(column)
 	}
 	return column + g.mostly(g.pick(" < ", " <= ", " > ", " >= "), " <> ", " <=> ", " LIKE ") + g.operand(column)
 }
 
 func (g *generator) revision() string {
-	return g.mostly(g.pick("x", "bot/Y", "wide", "main", "plain"), "v1", "refs/heads/x", "none", "bot/y", "x~1", "HEAD", "")
+	return g.mostly(g.pick("x", "bot/Y", "wide", "main", "plain"), "v1", "refs/heads/x", "none", "bot/y",
+		"x~1", "HEAD", "")
 }
 
 func (g *generator) statement() (string, []any) {
@@ -204,13 +214,17 @@ func (g *generator) statement() (string, []any) {
 		query = g.pick("SHOW WARNINGS", "SELECT FOUND_ROWS(), ROW_COUNT(), @@relaychain_min_position", "SELECT 1 / 0",
 			"SHOW VARIABLES LIKE 'relaychain%'", "SHOW STATUS LIKE 'Questions'", "SHOW STATUS LIKE 'Com_select'")
 	case 1:
-		query = g.mostly(g.pick("COMMIT", "SET autocommit = 1, sql_select_limit = DEFAULT, sql_mode = DEFAULT", "SET NAMES utf8mb4", "USE db", "USE `db/bot/Y`", "USE `db/plain`"),
-			"BEGIN", "SET autocommit = 0", "SET sql_select_limit = 1", "SET NAMES latin1", "SET sql_mode = 'ANSI'", "USE DB",
+		query = g.mostly(g.pick("COMMIT", "SET autocommit = 1, sql_select_limit = DEFAULT, sql_mode = DEFAULT",
+			"SET NAMES utf8mb4", "USE db", "USE `db/bot/Y`", "USE `db/plain`"),
+			"BEGIN", "SET autocommit = 0", "SET sql_select_limit = 1", "SET NAMES latin1",
+			"SET sql_mode = 'ANSI'", "USE DB",
 			"SET collation_connection = utf8mb4_general_ci", "SET time_zone = '+05:00'")
 	case 2:
-		query = "SET " + g.pick("@@", "@@session.", "SESSION ", "") + "relaychain_min_position = " + g.value(g.IntN(50)-2)
+		query = "SET " + g.pick("@@", "@@session.", "SESSION ", "") + "relaychain_min_position = " +
+			g.value(g.IntN(50)-2)
 	case 3:
-		query = "SELECT " + g.pick("relaychain_position()", "RELAYCHAIN_POSITION() AS p", "@@relaychain_last_write", "hashof( 'x')") +
+		query = "SELECT " + g.pick("relaychain_position()", "RELAYCHAIN_POSITION() AS p", "@@relaychain_last_write",
+			"hashof( 'x')") +
 			", " + g.pick("hashof(", "DOLT_HASHOF(") + g.value(g.revision()) + g.pick(")", ") h")
 	default:
 		query = g.selection()
@@ -219,12 +233,18 @@ func (g *generator) statement() (string, []any) {
 }
 
 func (g *generator) selection() string {
-	query := g.pick("SELECT ", "select ") + g.mostly(g.pick("*", "id", "name, ID", "tile AS t, id, id", "id, relaychain_position()"),
-		"DISTINCT tile", "missing", "COUNT(*)", "id AS tile", "*, id", "note, twice", "hashof('none'), id", "id + 1", "`name`", "SQL_CALC_FOUND_ROWS id")
-	query += " FROM " + g.mostly(g.pick("", "db.", "`db/"+g.revision()+"`.", "`db/"+g.revision()+"`."), "DB.", "`Db/x`.", "none.", "`none/x`.")
+	query := g.pick("SELECT ", "select ") +
+		g.mostly(g.pick("*", "id", "name, ID", "tile AS t, id, id", "id, relaychain_position()"),
+			"DISTINCT tile", "missing", "COUNT(*)", "id AS tile", "*, id", "note, twice",
+			"hashof('none'), id", "id + 1",
+			"`name`", "SQL_CALC_FOUND_ROWS id")
+	query += " FROM " + g.mostly(g.pick("", "db.", "`db/"+g.revision()+"`.", "`db/"+g.revision()+"`."), "DB.",
+		"`Db/x`.", "none.", "`none/x`.")
 	// A table, the columns to search, and an order that their index gives.
-	access := strings.Split(g.pick("Places/id/id", "places/id/id", "places/tile/tile id", "Places/name/name tile id", "places/name tile/tile id",
-		"places/code/code id", "pairs/name/name id", "pairs/name id/id", "pairs/tile/tile id name", "pairs/tile id/id name",
+	access := strings.Split(g.pick("Places/id/id", "places/id/id", "places/tile/tile id", "Places/name/name tile id",
+		"places/name tile/tile id",
+		"places/code/code id", "pairs/name/name id", "pairs/name id/id", "pairs/tile/tile id name",
+		"pairs/tile id/id name",
 		"long_list/id/id", "long_list/tile/tile id"), "/")
 	query += g.mostly(access[0], "bag", "seen", "missing", "dolt_log", "pairs p")
 	if g.IntN(6) == 0 {
@@ -240,7 +260,8 @@ func (g *generator) selection() string {
 	}
 	if g.IntN(2) == 0 {
 		direction := g.pick("", " DESC")
-		query += " ORDER BY " + g.mostly(strings.ReplaceAll(access[2], " ", direction+", ")+direction, "id", "tile", "name DESC, id", "1")
+		query += " ORDER BY " +
+			g.mostly(strings.ReplaceAll(access[2], " ", direction+", ")+direction, "id", "tile", "name DESC, id", "1")
 	}
 	if g.IntN(4) == 0 {
 		query += " LIMIT " + g.value(g.IntN(4)) + g.mostly("", " OFFSET 1", " FOR UPDATE")

@@ -28,8 +28,10 @@ func TestReplicaRefusesWrites(t *testing.T) {
 	c := serve(t, Options{Node: node}).withTable()
 	node.SetFaults(repotest.Faults{ReadOnly: "primary-1:3306"})
 	for _, write := range []string{
-		"INSERT INTO t VALUES (3, 30)", "UPDATE t SET v = 1 WHERE FALSE", "CREATE TABLE u (id INT)", "CREATE DATABASE other", "DROP DATABASE db",
-		"CALL dolt_branch('x')", "CALL dolt_checkout('-b', 'x')", "CALL dolt_commit('-m', 'x')", "CALL dolt_merge('main')",
+		"INSERT INTO t VALUES (3, 30)", "UPDATE t SET v = 1 WHERE FALSE", "CREATE TABLE u (id INT)",
+		"CREATE DATABASE other", "DROP DATABASE db",
+		"CALL dolt_branch('x')", "CALL dolt_checkout('-b', 'x')", "CALL dolt_commit('-m', 'x')",
+		"CALL dolt_merge('main')",
 		"CALL dolt_reset('--hard')", "CALL dolt_tag('v')", "LOAD DATA LOCAL INFILE 'x' INTO TABLE t",
 	} {
 		c.refused(write, 1290, "primary-1:3306")
@@ -41,7 +43,8 @@ func TestStaleNodeAnswersNothing(t *testing.T) {
 	node := newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
 	reads := []string{
-		"SELECT v FROM t WHERE id = 1", "SELECT COUNT(*) FROM t", "SHOW DATABASES", "SHOW TABLES", "SELECT relaychain_position()",
+		"SELECT v FROM t WHERE id = 1", "SELECT COUNT(*) FROM t", "SHOW DATABASES", "SHOW TABLES",
+		"SELECT relaychain_position()",
 		"SELECT hashof('main')", "SELECT * FROM information_schema.tables", "USE db", "SELECT * FROM dolt_branches",
 	}
 	c.must(reads...)
@@ -76,8 +79,10 @@ func TestARefusedStatementWritesNothing(t *testing.T) {
 	node := newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
 	for _, write := range []string{
-		"CREATE DATABASE other", "CREATE DATABASE IF NOT EXISTS other", "DROP DATABASE db", "ALTER DATABASE db COLLATE utf8mb4_general_ci",
-		"CREATE TABLE u (id INT)", "UPDATE t SET v = 1 WHERE id = 1", "CALL dolt_branch('x')", "CALL dolt_commit('--allow-empty', '-m', 'x')",
+		"CREATE DATABASE other", "CREATE DATABASE IF NOT EXISTS other", "DROP DATABASE db",
+		"ALTER DATABASE db COLLATE utf8mb4_general_ci",
+		"CREATE TABLE u (id INT)", "UPDATE t SET v = 1 WHERE id = 1", "CALL dolt_branch('x')",
+		"CALL dolt_commit('--allow-empty', '-m', 'x')",
 	} {
 		node.SetFaults(repotest.Faults{Stale: true})
 		c.refused(write, 1297, "try again")
@@ -91,7 +96,9 @@ func TestAnErrorAfterTheWriteSaysThatItHappened(t *testing.T) {
 	server := serve(t, Options{Node: node})
 	c, killer := server.withTable(), server.connect("db")
 	kill := "KILL QUERY " + c.ask("SELECT CONNECTION_ID()")
-	for _, write := range []string{"CALL dolt_branch('x')", "CALL dolt_tag('v')", "CREATE DATABASE other", "DROP DATABASE other", "DELETE FROM t"} {
+	for _, write := range []string{
+		"CALL dolt_branch('x')", "CALL dolt_tag('v')", "CREATE DATABASE other", "DROP DATABASE other", "DELETE FROM t",
+	} {
 		before := c.ask("SELECT relaychain_position()")
 		onSubmit(node, func() { killer.must(kill) })
 		assert.Regexp(t, "^(0?$|error 1180)", c.ask(write), write)
@@ -111,7 +118,8 @@ func TestAnErrorAfterTheWriteSaysThatItHappened(t *testing.T) {
 
 	c.must("CREATE TABLE many (id INT PRIMARY KEY)")
 	onSubmit(node, func() { killer.must(kill) })
-	c.refused("INSERT INTO many VALUES ("+strings.Join(numbers(2*fastpath.BatchRows), "), (")+") RETURNING id", 1180, "write happened")
+	c.refused("INSERT INTO many VALUES ("+strings.Join(numbers(2*fastpath.BatchRows), "), (")+") RETURNING id", 1180,
+		"write happened")
 	killer.expect("SELECT COUNT(*) FROM many", fmt.Sprint(2*fastpath.BatchRows))
 }
 
@@ -138,13 +146,28 @@ func TestRaces(t *testing.T) {
 		{"CALL dolt_branch('y', 'x')", "DELETE FROM `db/x`.t", "^0$", "SELECT COUNT(*) FROM `db/y`.t", "0"},
 		{"CALL dolt_branch('y', 'x')", "CALL dolt_branch('-D', 'x')", "1049", "SELECT name FROM dolt_branches", "main"},
 		{"CALL dolt_branch('y')", "CALL dolt_branch('y')", "1007", "SELECT relaychain_position()", "5"},
-		{"CALL dolt_branch('-d', 'x')", "DELETE FROM `db/x`.t", "not fully merged", "SELECT COUNT(*) FROM `db/x`.t", "0"},
+		{
+			"CALL dolt_branch('-d', 'x')", "DELETE FROM `db/x`.t", "not fully merged",
+			"SELECT COUNT(*) FROM `db/x`.t", "0",
+		},
 		{"CALL dolt_branch('-m', 'x', 'y')", "DELETE FROM `db/x`.t", "^0$", "SELECT COUNT(*) FROM `db/y`.t", "0"},
 		{"CALL dolt_branch('-D', 'x')", recreate, "1213", "SELECT COUNT(*) FROM `db/x`.t", "2"},
-		{"CALL dolt_branch('-D', 'x')", "CALL relaychain_default_branch('x')", "default", "SELECT active_branch()", "x"},
-		{"CALL relaychain_default_branch('x')", "CALL dolt_branch('-D', 'x')", "1049", "SELECT active_branch()", "main"},
-		{"CALL dolt_branch('Fix')", "CALL dolt_branch('fix')", "1007", "SELECT name FROM dolt_branches", "fix; main; x"},
-		{"CALL dolt_branch('-m', 'x', 'Y')", "CALL dolt_branch('y')", "1007", "SELECT name FROM dolt_branches", "main; x; y"},
+		{
+			"CALL dolt_branch('-D', 'x')", "CALL relaychain_default_branch('x')", "default",
+			"SELECT active_branch()", "x",
+		},
+		{
+			"CALL relaychain_default_branch('x')", "CALL dolt_branch('-D', 'x')", "1049",
+			"SELECT active_branch()", "main",
+		},
+		{
+			"CALL dolt_branch('Fix')", "CALL dolt_branch('fix')", "1007", "SELECT name FROM dolt_branches",
+			"fix; main; x",
+		},
+		{
+			"CALL dolt_branch('-m', 'x', 'Y')", "CALL dolt_branch('y')", "1007", "SELECT name FROM dolt_branches",
+			"main; x; y",
+		},
 		{"CREATE DATABASE Maps", "CREATE DATABASE maps", "1007", "SELECT relaychain_position()", "5"},
 		{"DELETE FROM `db/x`.t", recreate, "1213", "SELECT COUNT(*) FROM `db/x`.t", "2"},
 		{"UPDATE t SET v = v + 1", "UPDATE t SET v = v * 2", "^$", "SELECT v FROM t", "21; 41"},
@@ -191,7 +214,8 @@ func TestConcurrentWritersAllSucceed(t *testing.T) {
 	group.Wait()
 	c.expect("SELECT v FROM t WHERE id = 1", fmt.Sprint(10+writers*rounds))
 	c.expect("SELECT COUNT(*) FROM dolt_log", fmt.Sprint(4+2*writers*rounds))
-	c.expect("SELECT COUNT(*) FROM (SELECT * FROM relaychain_log ORDER BY position DESC) l", fmt.Sprint(4+3*writers*rounds))
+	c.expect("SELECT COUNT(*) FROM (SELECT * FROM relaychain_log ORDER BY position DESC) l",
+		fmt.Sprint(4+3*writers*rounds))
 }
 
 func TestLogShowsGaps(t *testing.T) {
@@ -199,7 +223,8 @@ func TestLogShowsGaps(t *testing.T) {
 	c := serve(t, Options{Node: node}).withTable()
 	c.must("CALL dolt_branch('x')", "CALL dolt_branch('y')")
 	node.Resync(2, 3)
-	c.expect("SELECT position, kind, ref FROM relaychain_log", "3,move,refs/heads/main; 5,resync,NULL; 5,create,refs/heads/x; 5,create,refs/heads/y")
+	c.expect("SELECT position, kind, ref FROM relaychain_log",
+		"3,move,refs/heads/main; 5,resync,NULL; 5,create,refs/heads/x; 5,create,refs/heads/y")
 	assert.Contains(t, c.ask("SHOW WARNINGS"), "pruned")
 	c.expect("SELECT kind FROM relaychain_log WHERE position > 4 LIMIT 1", "resync")
 	c.expect("SELECT COUNT(*) FROM relaychain_log WHERE position > 2", "4")

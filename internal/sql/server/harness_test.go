@@ -76,7 +76,8 @@ func (s testServer) connect(database string) testClient {
 // withTable makes the database db, with a table t of two rows.
 func (s testServer) withTable() testClient {
 	c := s.connect("")
-	c.must("CREATE DATABASE db", "USE db", "CREATE TABLE t (id INT PRIMARY KEY, v INT)", "INSERT INTO t VALUES (1, 10), (2, 20)")
+	c.must("CREATE DATABASE db", "USE db", "CREATE TABLE t (id INT PRIMARY KEY, v INT)",
+		"INSERT INTO t VALUES (1, 10), (2, 20)")
 	return c
 }
 
@@ -90,7 +91,8 @@ func (c testClient) ask(query string, args ...any) string {
 	columns, _ := rows.Columns()
 	var lines []string
 	for rows.Next() {
-		values, targets, texts := make([]sql.NullString, len(columns)), make([]any, len(columns)), make([]string, len(columns))
+		values, targets, texts := make([]sql.NullString, len(columns)), make([]any, len(columns)),
+			make([]string, len(columns))
 		for i := range values {
 			targets[i] = &values[i]
 		}
@@ -98,7 +100,8 @@ func (c testClient) ask(query string, args ...any) string {
 			return describe(err)
 		}
 		for i, value := range values {
-			if texts[i] = value.String; !value.Valid {
+			texts[i] = value.String
+			if !value.Valid {
 				texts[i] = "NULL"
 			}
 		}

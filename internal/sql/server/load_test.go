@@ -15,7 +15,8 @@ func TestLoadData(t *testing.T) {
 	const csv = `FIELDS TERMINATED BY ',' OPTIONALLY ENCLOSED BY '"'`
 	server := serve(t, Options{Node: newNode(t), Limits: Limits{MaxPacket: 1 << 10}})
 	c := server.withTable()
-	c.must("CALL dolt_checkout('-b', 'Import')", "CREATE TABLE places (id INT PRIMARY KEY, name VARCHAR(20), size INT DEFAULT 7)")
+	c.must("CALL dolt_checkout('-b', 'Import')",
+		"CREATE TABLE places (id INT PRIMARY KEY, name VARCHAR(20), size INT DEFAULT 7)")
 	for _, load := range []struct{ name, file, clauses, want string }{
 		{"tabs", "1\ta\\tb\t2\n2\t\\N\t\\N\n3\tNULL\t\n", "", "1,a\tb,2; 2,-,NULL; 3,NULL,NULL"},
 		{"spreadsheet", "\ufeff1,Zürich,2\r\n\r\n2,\"a \"\"b\"\",\r\nc\",3", csv, "1,Zürich,2; 2,a \"b\",\r\nc,3"},
@@ -24,7 +25,10 @@ func TestLoadData(t *testing.T) {
 		{"latin1", "1,Z\xfcrich,2\n", "CHARACTER SET latin1 " + csv, "1,Zürich,2"},
 		{"columns", "name,id\nx,1\n", csv + " IGNORE 1 LINES (name, id)", "1,x,7"},
 		{"variables", "1,skip,4\n", csv + " (id, @name, @size) SET size = @size * 2, name = CONCAT('n', id)", "1,n1,8"},
-		{"prefix", "junk\n>1;a;2|>2;b;3|", "FIELDS TERMINATED BY ';' LINES STARTING BY '>' TERMINATED BY '|'", "1,a,2; 2,b,3"},
+		{
+			"prefix", "junk\n>1;a;2|>2;b;3|", "FIELDS TERMINATED BY ';' LINES STARTING BY '>' TERMINATED BY '|'",
+			"1,a,2; 2,b,3",
+		},
 		{"duplicates", strings.Repeat("1,a,2\n", 20_000), csv, "1,a,2"},
 		{"wrong separator", "1;a;2\n", csv, "error: line 1 of the file has 1 fields, not 3"},
 		{"wrong encoding", "1,a,2\n2,Z\xfcrich,2\n", csv, "error: line 2 of the file: column name"},
@@ -37,7 +41,8 @@ func TestLoadData(t *testing.T) {
 	} {
 		mysql.RegisterReaderHandler(load.name, func() io.Reader { return strings.NewReader(load.file) })
 		// The driver closes its connection after a load that fails.
-		answer := server.connect("db").ask("LOAD DATA LOCAL INFILE 'Reader::" + load.name + "' INTO TABLE `db/Import`.places " + load.clauses)
+		answer := server.connect("db").ask("LOAD DATA LOCAL INFILE 'Reader::" + load.name +
+			"' INTO TABLE `db/Import`.places " + load.clauses)
 		mysql.DeregisterReaderHandler(load.name)
 		rows := c.ask("SELECT id, IFNULL(name, '-'), size FROM places")
 		if cause, fails := strings.CutPrefix(load.want, "error: "); fails {
@@ -78,11 +83,15 @@ func TestLoadDataJudgesWholeRows(t *testing.T) {
 		{"id INT PRIMARY KEY, g TINYINT AS (id * 2) STORED", "1\n100\n", "(id)", "error: line 2 of the file"},
 		{"id INT PRIMARY KEY, g INT AS (id * 2) STORED, d INT DEFAULT (id + 1)", "4\n", "(@a) SET id = @a", "4,8,5"},
 		{"id INT PRIMARY KEY AUTO_INCREMENT, n INT", "4\n5\n", "(@a) SET n = @a", "1,4; 2,5"},
-		{"id INT PRIMARY KEY, p POINT SRID 4326", "1\n", "(id) SET p = POINT(1, 2)", "error: line 1 of the file: column p"},
+		{
+			"id INT PRIMARY KEY, p POINT SRID 4326", "1\n", "(id) SET p = POINT(1, 2)",
+			"error: line 1 of the file: column p",
+		},
 	} {
 		c.must("DROP TABLE IF EXISTS l", "CREATE TABLE l ("+load.table+")")
 		mysql.RegisterReaderHandler("rows", func() io.Reader { return strings.NewReader(load.file) })
-		answer := server.connect("db").ask("LOAD DATA LOCAL INFILE 'Reader::rows' INTO TABLE l FIELDS TERMINATED BY ',' " + load.lists)
+		answer := server.connect("db").ask(
+			"LOAD DATA LOCAL INFILE 'Reader::rows' INTO TABLE l FIELDS TERMINATED BY ',' " + load.lists)
 		rows := c.ask("SELECT * FROM l")
 		if cause, fails := strings.CutPrefix(load.want, "error: "); fails {
 			assert.Contains(t, answer, cause, load)

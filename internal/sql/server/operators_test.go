@@ -38,7 +38,8 @@ func compareOperators(t *testing.T, seed uint64) {
 	setup := g.tables()
 	c := fast.withTable()
 	c.must(setup...)
-	c.must("CALL dolt_branch('Old')", "DELETE FROM `db/Old`.t0 WHERE id % 3 = 0", "ALTER TABLE `db/Old`.t1 ADD KEY (tile)")
+	c.must("CALL dolt_branch('Old')", "DELETE FROM `db/Old`.t0 WHERE id % 3 = 0",
+		"ALTER TABLE `db/Old`.t1 ADD KEY (tile)")
 	judge := judgeWith(t, setup)
 	a, fromFast := record(fast)
 	b, fromFull := record(full)
@@ -110,8 +111,10 @@ type queryGenerator struct {
 }
 
 func (g *queryGenerator) tables() (setup []string) {
-	const columns = `(id INT NOT NULL, tile INT, name VARCHAR(4) COLLATE utf8mb4_0900_ai_ci, code VARCHAR(4) %s NOT NULL,
-		size BIGINT UNSIGNED, height DOUBLE, price DECIMAL(6, 2), day DATE, label CHAR(24), note TEXT, spot GEOMETRY NOT NULL SRID %d, `
+	const columns = `(id INT NOT NULL, tile INT, name VARCHAR(4) COLLATE utf8mb4_0900_ai_ci,
+		code VARCHAR(4) %s NOT NULL,
+		size BIGINT UNSIGNED, height DOUBLE, price DECIMAL(6, 2), day DATE, label CHAR(24), note TEXT,
+		spot GEOMETRY NOT NULL SRID %d, `
 	for table, keys := range []string{
 		"PRIMARY KEY (id), KEY (tile), SPATIAL KEY (spot))",
 		"PRIMARY KEY (id), KEY (name, tile), UNIQUE KEY (size), KEY (height, code), SPATIAL KEY (spot))",
@@ -154,11 +157,13 @@ func (g *queryGenerator) column(names ...string) string {
 	if len(g.aliases) == 1 && g.IntN(2) == 0 {
 		return g.pick(names...)
 	}
-	return g.mostly(g.pick(g.aliases...)+".", g.pick(g.aliases...)+".", strings.ToUpper(g.aliases[0])+".", "") + g.pick(names...)
+	return g.mostly(g.pick(g.aliases...)+".", g.pick(g.aliases...)+".", strings.ToUpper(g.aliases[0])+".", "") +
+		g.pick(names...)
 }
 
 func (g *queryGenerator) anyColumn() string {
-	return g.column("id", "id", "tile", "name", "code", "size", "height", "price", "day", "label", g.mostly("id", "note"))
+	return g.column("id", "id", "tile", "name", "code", "size", "height", "price", "day", "label",
+		g.mostly("id", "note"))
 }
 
 func (g *queryGenerator) list(most int, item func() string) []string {
@@ -199,10 +204,13 @@ func (g *queryGenerator) relation() string {
 			return fmt.Sprintf("ST_MakeEnvelope(POINT(%s, %s), POINT(%s, %s))",
 				g.value(x), g.value(float64(y)-0.5), g.value(x+side), g.value(y+side))
 		}
-		text := fmt.Sprintf("POLYGON((%d %d,%[3]d %[2]d,%[3]d %[4]d,%[1]d %[4]d,%[1]d %[2]d))", x, y, x+side+1, y+side+1)
-		return "ST_GeomFromText(" + g.value(g.mostly(text, "POINT(1 1)", "POINT(", "GEOMETRYCOLLECTION EMPTY")) + g.pick(")", ", 4326)")
+		text := fmt.Sprintf("POLYGON((%d %d,%[3]d %[2]d,%[3]d %[4]d,%[1]d %[4]d,%[1]d %[2]d))", x, y,
+			x+side+1, y+side+1)
+		return "ST_GeomFromText(" + g.value(g.mostly(text, "POINT(1 1)", "POINT(", "GEOMETRYCOLLECTION EMPTY")) +
+			g.pick(")", ", 4326)")
 	}
-	name := g.pick("MBRContains", "mbrintersects", "MBRWithin", "ST_Intersects", "ST_Contains", "ST_Within", "MBRDisjoint", "ST_Distance")
+	name := g.pick("MBRContains", "mbrintersects", "MBRWithin", "ST_Intersects", "ST_Contains", "ST_Within",
+		"MBRDisjoint", "ST_Distance")
 	if g.IntN(2) == 0 {
 		return name + "(" + shape() + ", " + g.column("spot") + ")"
 	}
@@ -219,7 +227,8 @@ func (g *queryGenerator) from() string {
 	g.aliases = []string{"a"}
 	from := table() + " a"
 	for _, alias := range []string{"b", "c"}[:g.IntN(2)+g.IntN(4)/3] {
-		keys := strings.Fields(g.pick("id id", "id tile", "id tile", "tile id", "tile tile", "name name", "code code", "size size", "code name"))
+		keys := strings.Fields(g.pick("id id", "id tile", "id tile", "tile id", "tile tile", "name name", "code code",
+			"size size", "code name"))
 		on := fmt.Sprintf("%s.%s = %s.%s", alias, keys[0], g.pick(g.aliases...), keys[1])
 		g.aliases = append(g.aliases, alias)
 		if g.IntN(4) == 0 {
@@ -244,7 +253,8 @@ func (g *queryGenerator) query() (string, []any) {
 	}
 	if g.IntN(8) == 0 {
 		total := func() string {
-			return g.pick("COUNT(*)", g.pick("COUNT", "SUM", "AVG", "MIN", "MAX")+"("+g.column("id", "tile", "code")+")")
+			return g.pick("COUNT(*)",
+				g.pick("COUNT", "SUM", "AVG", "MIN", "MAX")+"("+g.column("id", "tile", "code")+")")
 		}
 		return "SELECT " + strings.Join(g.list(3, total), ", ") + rest, g.args
 	}
@@ -271,7 +281,8 @@ func TestOperatorsLeaveLargeReadsToTheEngine(t *testing.T) {
 		SELECT a.i * 71 + b.i + 3, (a.i * 71 + b.i + 3) * 10 FROM n a, n b`)
 	for _, last := range []int{4094, 4095, 4096, 4097} {
 		before := server.Stats().Direct
-		c.expect(fmt.Sprintf("SELECT id FROM t WHERE id <= %d ORDER BY v DESC LIMIT 2", last), fmt.Sprintf("%d; %d", last, last-1))
+		c.expect(fmt.Sprintf("SELECT id FROM t WHERE id <= %d ORDER BY v DESC LIMIT 2", last),
+			fmt.Sprintf("%d; %d", last, last-1))
 		require.Equal(t, last < 4096, server.Stats().Direct > before, last)
 	}
 }

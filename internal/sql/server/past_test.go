@@ -82,7 +82,8 @@ func TestHistoryIsComplete(t *testing.T) {
 	c.expect("SELECT b, message FROM dolt_blame_rekeyed", "2,reshape; 4,rename")
 	c.expect("SELECT id FROM docs WHERE MATCH (title, body) AGAINST ('river maps north')", "1")
 	c.expect("SELECT d.id FROM docs d WHERE MATCH (title, body) AGAINST ('river road lake') AND title LIKE 'Ro%'", "2")
-	c.expect("SELECT id FROM t WHERE id IN (SELECT id FROM docs WHERE MATCH (title, body) AGAINST ('rail tracks'))", "3")
+	c.expect("SELECT id FROM t WHERE id IN (SELECT id FROM docs WHERE MATCH (title, body) AGAINST ('rail tracks'))",
+		"3")
 	c.expect("SELECT id FROM docs WHERE NOT MATCH (title, body) AGAINST (?) ORDER BY id DESC", "3; 2", "river")
 	c.expect("SELECT id FROM docs WHERE MATCH (title, body) AGAINST ('river Rail') ORDER BY id DESC", "3; 1")
 	c.expect("SELECT MAX(id) FROM docs WHERE MATCH (title, body) AGAINST ('river road')", "2")
@@ -94,7 +95,9 @@ func TestConditionsOnKeysChangeNoAnswer(t *testing.T) {
 	firsts := []string{"Z = 1", "Z IN (2, 0)", "Z > 0", "1 >= Z", "Z = '1'", "Z < 0.5", "Z > -9999999999", "Z = NULL"}
 	prefixes := map[string]string{"dolt_diff_tiles": "to_", "dolt_history_tiles": "", "dolt_blame_tiles": ""}
 	for _, z := range firsts {
-		for _, x := range []string{"X = 7", "X >= 299", "X < 1", "X BETWEEN 106 AND 208", "(X = 0 OR Z = 2)", "X <> 3"} {
+		for _, x := range []string{
+			"X = 7", "X >= 299", "X < 1", "X BETWEEN 106 AND 208", "(X = 0 OR Z = 2)", "X <> 3",
+		} {
 			for source, prefix := range prefixes {
 				query := "SELECT COUNT(*), SUM(Z * 1000 + X) FROM " + source + " WHERE " + z + " AND " + x
 				plain := strings.NewReplacer("Z", prefix+"z", "X", prefix+"x")

@@ -123,7 +123,9 @@ func (c *client) prepare(text string) error {
 	if err != nil {
 		return err
 	}
-	id, err := c.prepared.add(&prepared{Statement: statement, recoded: recoded, parameters: wire.Parameters{Count: count}})
+	id, err := c.prepared.add(&prepared{
+		Statement: statement, recoded: recoded, parameters: wire.Parameters{Count: count},
+	})
 	if err != nil {
 		return err
 	}

@@ -143,7 +143,8 @@ func TestValuesCrossTheBinaryProtocolUnchanged(t *testing.T) {
 func TestValuesLongerThanAFrame(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	const frame = 1<<24 - 1
-	for _, size := range []int{frame - 6, frame - 4, frame + 1} { // the first two fill a frame exactly, in each protocol
+	for _, size := range []int{frame - 6, frame - 4, frame + 1} {
+		// The first two sizes fill a frame exactly, one in each protocol.
 		value := strings.Repeat("x", size)
 		assert.True(t, value == c.ask("SELECT REPEAT('x', ?)", size), size)
 		assert.True(t, value == c.ask(fmt.Sprintf("SELECT REPEAT('x', %d)", size)), size)
@@ -156,7 +157,8 @@ func TestCursorsOutlastOtherStatements(t *testing.T) {
 	server.withTable()
 	c, _ := server.dialRaw(t, utf8mb4Collation)
 	c.query("BEGIN")
-	c.query("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 5000) SELECT i, i FROM n")
+	c.query("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 5000) SELECT " +
+		"i, i FROM n")
 	all, one := c.prepare("SELECT id FROM t ORDER BY id"), c.prepare("SELECT v FROM t WHERE id = 2")
 	for _, id := range []string{all, one} {
 		require.Equal(t, "\x01", c.openCursor(id))
@@ -249,7 +251,8 @@ func TestCharacterSets(t *testing.T) {
 	bySet.query("SET NAMES latin1")
 	for _, c := range []rawClient{byLogin, bySet} {
 		c.query("INSERT INTO words (s) VALUES ('caf\xe9\x80')")
-		c.ask(mysql.ComStmtExecute, c.prepare("INSERT INTO words (s) VALUES (?)")+"\x00"+number(1)+"\x00\x01\xfd\x00\x01\xfc")
+		c.ask(mysql.ComStmtExecute,
+			c.prepare("INSERT INTO words (s) VALUES (?)")+"\x00"+number(1)+"\x00\x01\xfd\x00\x01\xfc")
 		assert.Equal(t, "\x05caf\xe9\x80", c.query("SELECT s FROM words WHERE s LIKE '%\xe9%'"))
 		assert.Equal(t, "error 1235 42000", c.query("INSERT INTO words (b) VALUES ('\xe9')"))
 		assert.Equal(t, "error 1235 42000", c.query("SELECT LENGTH('\xe9')"))
@@ -257,7 +260,8 @@ func TestCharacterSets(t *testing.T) {
 		judge.expect("SELECT s FROM words ORDER BY s", "café€; ü")
 		judge.must("TRUNCATE words")
 	}
-	judge.must("CREATE TABLE names (id INT PRIMARY KEY, s VARCHAR(9), b VARBINARY(9))", "INSERT INTO names VALUES (1, 'é東', 'é')")
+	judge.must("CREATE TABLE names (id INT PRIMARY KEY, s VARCHAR(9), b VARBINARY(9))",
+		"INSERT INTO names VALUES (1, 'é東', 'é')")
 	const lookup = "SELECT s, b FROM names WHERE id = 1"
 	before := server.Stats().Direct
 	assert.Equal(t, "\x02\xe9?\x02é", byLogin.query(lookup))
@@ -272,7 +276,8 @@ func TestStalledClientsGiveWayToOneThatReads(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
 	c := server.withTable()
 	const size, stalled = 24 << 20, 3
-	c.must("CREATE TABLE big (id INT PRIMARY KEY, b LONGBLOB)", fmt.Sprintf("INSERT INTO big VALUES (1, REPEAT('x', %d))", size))
+	c.must("CREATE TABLE big (id INT PRIMARY KEY, b LONGBLOB)",
+		fmt.Sprintf("INSERT INTO big VALUES (1, REPEAT('x', %d))", size))
 	runtime.GC()
 	var now runtime.MemStats
 	runtime.ReadMemStats(&now)
@@ -290,7 +295,8 @@ func TestStalledClientsGiveWayToOneThatReads(t *testing.T) {
 
 func TestAnErrorAfterBinaryRowsKeepsTheConnection(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
-	c.must("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 1024) SELECT i, i FROM n")
+	c.must("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 1024) SELECT i, " +
+		"i FROM n")
 	assert.Contains(t, c.ask("SELECT IF(id < ?, id, hashof('nowhere')) FROM t", 900), "error 1049")
 	c.expect("SELECT COUNT(*) FROM t", "1024")
 }

@@ -14,10 +14,10 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// TestScripts runs testdata/*.txt. A line is "SESSION> statement", perhaps with " => answer"; without one, the statement
-// must succeed. In an answer, "..." stands for any text, and "=> $name" keeps the answer for use in later lines.
-// "mirror> NAME" makes a branch at main, from outside SQL.
-// A blank line starts again on a new node, where each session is in the database db, with t = (1, 10), (2, 20).
+// TestScripts runs testdata/*.txt. A line is "SESSION> statement", perhaps with " => answer"; without one, the
+// statement must succeed. In an answer, "..." stands for any text, and "=> $name" keeps the answer for use in later
+// lines. "mirror> NAME" makes a branch at main, from outside SQL. A blank line starts again on a new node, where each
+// session is in the database db, with t = (1, 10), (2, 20).
 func TestScripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
 	require.NoError(t, err)

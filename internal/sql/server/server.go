@@ -1,7 +1,7 @@
 // Package server serves a node's databases over the MySQL protocol.
 //
 // This package has the listener and the connections. Below it, wire has the protocol, engine runs statements, fastpath
-// answers key lookups without planning them, vcs keeps transactions and refs, table reads and writes rows, and bounds
+// answers key lookups without planning them, vcs keeps transactions and refs, table reads and writes rows, and limits
 // keeps a statement from exhausting the node.
 package server
 

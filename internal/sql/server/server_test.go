@@ -37,7 +37,8 @@ func (u *testUsers) Login(name, password string) (func() *access.Rights, bool) {
 		role, _ := u.roles.LoadOrStore(name, access.None)
 		return access.Holding(name, role.(access.Role))
 	}
-	return rights, rights().Role != access.None && (password == "secret" && name != "open" || password == "" && name == "open")
+	return rights, rights().Role != access.None &&
+		(password == "secret" && name != "open" || password == "" && name == "open")
 }
 
 func selfSigned() *tls.Config {
@@ -56,7 +57,8 @@ func secured(t *testing.T, requireTLS bool) (*testUsers, func(user, password str
 	server := serve(t, Options{Node: newNode(t), Users: users, RequireTLS: requireTLS, TLS: selfSigned()})
 	return users, func(user, password string, useTLS bool) (testClient, error) {
 		return server.dial(func(c *mysql.Config) {
-			if c.User, c.Passwd = user, password; useTLS {
+			c.User, c.Passwd = user, password
+			if useTLS {
 				c.TLSConfig = "skip-verify"
 			}
 		})
@@ -85,7 +87,8 @@ func TestLogin(t *testing.T) {
 		if attempt.required {
 			login = required
 		}
-		if _, err := login(attempt.user, attempt.password, attempt.useTLS); attempt.refusal == "" {
+		_, err := login(attempt.user, attempt.password, attempt.useTLS)
+		if attempt.refusal == "" {
 			assert.NoError(t, err, "%+v", attempt)
 		} else {
 			assert.ErrorContains(t, err, attempt.refusal, "%+v", attempt)
@@ -102,12 +105,16 @@ func TestRights(t *testing.T) {
 	}
 	admin, writer, reader := as("admin"), as("writer"), as("reader")
 	writer.must("CREATE DATABASE db", "USE db", "CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
-	reader.must("USE db", "CALL dolt_checkout('main')", "SET sql_mode = ''", "PREPARE p FROM 'DELETE FROM t WHERE id = 1'")
-	for _, write := range []string{"DELETE FROM t", "EXECUTE p", "DROP TABLE t", "CALL dolt_branch('x')", "CREATE DATABASE mine"} {
+	reader.must("USE db", "CALL dolt_checkout('main')", "SET sql_mode = ''",
+		"PREPARE p FROM 'DELETE FROM t WHERE id = 1'")
+	for _, write := range []string{
+		"DELETE FROM t", "EXECUTE p", "DROP TABLE t", "CALL dolt_branch('x')", "CREATE DATABASE mine",
+	} {
 		reader.refused(write, 1227, "read-write")
 	}
 	for _, action := range []string{
-		"DROP DATABASE db", "SET GLOBAL max_connections = 1", "SET @@global.autocommit = 0", "SET PERSIST autocommit = 0",
+		"DROP DATABASE db", "SET GLOBAL max_connections = 1", "SET @@global.autocommit = 0",
+		"SET PERSIST autocommit = 0",
 		"KILL " + reader.ask("SELECT CONNECTION_ID()"),
 	} {
 		writer.refused(action, 1227, "admin")
@@ -152,7 +159,8 @@ func TestManyStatementsInOneText(t *testing.T) {
 
 func TestLongResults(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
-	c.must("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 1024) SELECT i, i FROM n")
+	c.must("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 1024) SELECT i, " +
+		"i FROM n")
 	for _, query := range []string{"SELECT id FROM t", "SELECT id + 0 FROM t"} {
 		require.Len(t, strings.Split(c.ask(query), ";"), 1024)
 		require.Len(t, strings.Split(c.ask(query+" WHERE id > ?", 1), ";"), 1023)
@@ -183,7 +191,8 @@ func TestLimits(t *testing.T) {
 		c.refused("SELECT 1"+strings.Repeat("+1", 100_000), 1064, "deep")
 		c.refused("SELECT 1, 2"+strings.Repeat(" UNION SELECT 1,2", 15_000)+"+"+strings.Repeat("(", 6000), 1064, "deep")
 		c.expect("SELECT COUNT(*) FROM t WHERE v IN (10"+strings.Repeat(",-1", 30_000)+")", "1")
-		c.refused("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 9000) SELECT i, i FROM n", 1197, "too large")
+		c.refused("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 9000) "+
+			"SELECT i, i FROM n", 1197, "too large")
 		roomy := serve(t, Options{Node: newNode(t)}).connect("")
 		require.Contains(t, roomy.ask("SELECT ?"+strings.Repeat("+1", 1<<20), 1), "error 1153")
 		require.Contains(t, c.ask("SELECT '"+strings.Repeat("x", 1<<20)+"'"), "error: ", "the connection is cut")
@@ -254,8 +263,10 @@ func TestSessionsSeeTheirOwnSchemas(t *testing.T) {
 		reader := server.connect("db/" + name)
 		group.Go(func() {
 			for range 10 {
-				assert.Equal(t, "id; v; "+name, reader.ask("SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE()"))
-				assert.Equal(t, "t", reader.ask("SELECT table_name FROM information_schema.tables WHERE table_schema = DATABASE()"))
+				assert.Equal(t, "id; v; "+name,
+					reader.ask("SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE()"))
+				assert.Equal(t, "t",
+					reader.ask("SELECT table_name FROM information_schema.tables WHERE table_schema = DATABASE()"))
 			}
 		})
 	}
@@ -268,7 +279,8 @@ func TestADatabaseWithOnlyATagHasNoTablesToList(t *testing.T) {
 	head, err := chunk.ParseAddr(c.ask("SELECT hashof('main')"))
 	require.NoError(t, err)
 	require.NoError(t, node.Load(t.Context(), nil, "tagged", map[string]chunk.Addr{refname.Tag("v1"): head}))
-	c.expect("SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema <> 'information_schema'", "db,t")
+	c.expect("SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema <> "+
+		"'information_schema'", "db,t")
 	c.must("SELECT * FROM information_schema.columns", "SELECT * FROM information_schema.views")
 	c.expect("SELECT v FROM `tagged/v1`.t WHERE id = 1", "10")
 }

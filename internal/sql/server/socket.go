@@ -31,7 +31,8 @@ func (s *socket) Write(p []byte) (written int, err error) {
 			_ = s.SetWriteDeadline(time.Now().Add(drain.Grace))
 		}
 		n, err := s.Conn.Write(step)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

@@ -94,7 +94,8 @@ func TestAStaleNodeReadsCommitsByHashAndNoRef(t *testing.T) {
 				"SELECT * FROM " + pinned + ".dolt_tags", "SELECT * FROM " + pinned + ".relaychain_log",
 				"SELECT relaychain_position() FROM " + pinned + ".t", "SELECT relaychain_position()",
 				"SELECT * FROM `db/00000000000000000000000000000001`.t", "SELECT * FROM `none/" + hash + "`.t",
-				"SELECT schema_name FROM information_schema.schemata", "SELECT table_name FROM information_schema.tables",
+				"SELECT schema_name FROM information_schema.schemata",
+				"SELECT table_name FROM information_schema.tables",
 				"SHOW DATABASES", "BEGIN", "UPDATE db.t SET v = 1 WHERE id = 1",
 			} {
 				c.refused(query, 1297, "too old")

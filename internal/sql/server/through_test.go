@@ -104,7 +104,8 @@ func failEachReadInTurn(t *testing.T) {
 	c := serve(t, Options{Node: whole}).connect("")
 	fillPlaces(c, 300)
 	hash := c.ask("SELECT HASHOF('main')")
-	c.must("CREATE VIEW few AS SELECT id FROM db.p WHERE id < 3", "INSERT INTO notes SELECT id, REPEAT(name, 60) FROM p WHERE id < 2",
+	c.must("CREATE VIEW few AS SELECT id FROM db.p WHERE id < 3",
+		"INSERT INTO notes SELECT id, REPEAT(name, 60) FROM p WHERE id < 2",
 		"CALL dolt_branch('other')", "CALL dolt_tag('v1')", "UPDATE p SET kind = 1 WHERE id = 0")
 	for _, query := range []string{
 		"SELECT name FROM db.p WHERE id = 7",

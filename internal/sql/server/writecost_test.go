@@ -99,11 +99,13 @@ func TestWritesSearchTheIndexesThatReadsDo(t *testing.T) {
 		touched = "SELECT 8002000 - SUM(id) FROM t WHERE v = 0"
 	)
 	m := newMeter(t, "SET cte_max_recursion_depth = 10000",
-		`CREATE TABLE t (id INT PRIMARY KEY, v INT, a INT, b INT, name VARCHAR(20), word VARCHAR(20) COLLATE utf8mb4_0900_ai_ci,
+		`CREATE TABLE t (id INT PRIMARY KEY, v INT, a INT, b INT, name VARCHAR(20),
+			word VARCHAR(20) COLLATE utf8mb4_0900_ai_ci,
 			at DATETIME, price DECIMAL(9,2), p POINT NOT NULL SRID 0, pad VARCHAR(500),
 			UNIQUE (a, b), KEY (name), KEY (word), KEY (at), KEY (price), SPATIAL KEY (p))`,
 		`INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)
-			SELECT i, 0, i DIV 4, i % 4, CONCAT('n', i, 'x'), CONCAT('Wé', i, 'x'), TIMESTAMP('2020-01-01') + INTERVAL i DAY,
+			SELECT i, 0, i DIV 4, i % 4, CONCAT('n', i, 'x'), CONCAT('Wé', i, 'x'),
+			TIMESTAMP('2020-01-01') + INTERVAL i DAY,
 			i / 4, POINT(i, i), REPEAT('.', 500) FROM n`,
 		"CREATE TABLE few (id INT PRIMARY KEY, ref INT)", "INSERT INTO few VALUES (1, 10), (2, 20)")
 	check := func(want int, write string, args ...any) {

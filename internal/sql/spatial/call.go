@@ -42,7 +42,9 @@ func Functions() []sql.Function {
 		constructors(), textAndBinary(), geoJSON(), geohashes(), accessors(), coordinates(), relations(), measures(),
 	} {
 		for _, name := range slices.Sorted(maps.Keys(family)) {
-			all = append(all, sql.FunctionN{Name: name, Fn: (&call{name: name, function: new(family[name])}).WithChildren})
+			all = append(all, sql.FunctionN{
+				Name: name, Fn: (&call{name: name, function: new(family[name])}).WithChildren,
+			})
 		}
 	}
 	return all

@@ -46,7 +46,8 @@ func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 		}
 		twoTables(t, conn, g.srid, shapes)
 		relation := func() string {
-			return fmt.Sprintf(g.pick("%s(g,%s)", "%s(%s,g)"), g.pick(relations...), g.pick(g.shape(), g.pick(shapes...)))
+			return fmt.Sprintf(g.pick("%s(g,%s)", "%s(%s,g)"), g.pick(relations...),
+				g.pick(g.shape(), g.pick(shapes...)))
 		}
 		for range 20 {
 			filter := relation() + g.pick("", "", " = 1", g.pick(" AND ", " OR ", " AND NOT ")+relation())
@@ -54,8 +55,9 @@ func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 			require.NotContains(t, want, "error", filter)
 			query, args := withParameters("id FROM indexed WHERE " + filter + " ORDER BY id")
 			assert.Equal(t, want, conn.AskPrepared(query, args...), filter)
-			assert.Equal(t, want, conn.Ask("SELECT i.id FROM indexed i JOIN (SELECT id FROM plain) p ON p.id = i.id WHERE "+
-				filter+" ORDER BY i.id"), filter)
+			assert.Equal(t, want,
+				conn.Ask("SELECT i.id FROM indexed i JOIN (SELECT id FROM plain) p ON p.id = i.id WHERE "+
+					filter+" ORDER BY i.id"), filter)
 			found += strings.Count(want, ";")
 		}
 	}
@@ -83,7 +85,8 @@ func TestRelationsUseTheIndex(t *testing.T) {
 	conn.Must(t, "SET @place = POINT(1,1)")
 	for _, name := range relations {
 		for _, query := range []string{
-			"SELECT id FROM indexed WHERE %s(g, POINT(1,1))", "SELECT id FROM indexed i WHERE %s(@place, i.g) = 1 AND id > 0",
+			"SELECT id FROM indexed WHERE %s(g, POINT(1,1))",
+			"SELECT id FROM indexed i WHERE %s(@place, i.g) = 1 AND id > 0",
 			"DELETE FROM indexed WHERE %s(g, POINT(1,1))",
 			"SELECT (SELECT SUM(i.id + p.id) FROM indexed i WHERE %s(i.g, POINT(1,1))) FROM plain p",
 			"SELECT p.id FROM plain p JOIN indexed i ON p.id = i.id + 1 WHERE %s(i.g, POINT(1,1))",

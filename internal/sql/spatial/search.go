@@ -32,7 +32,8 @@ func SearchFor(ctx *sql.Context, filter sql.Expression) (Search, bool) {
 			shape := a.shape(1 - i)
 			if typed, ok := column.Type(ctx).(sql.SpatialColumnType); ok {
 				srid, defined := typed.GetSpatialTypeSRID()
-				return Search{column, shape.Box()}, a.err == nil && !shape.IsEmpty() && (!defined || srid == shape.SRID())
+				return Search{column, shape.Box()}, a.err == nil && !shape.IsEmpty() &&
+					(!defined || srid == shape.SRID())
 			}
 		}
 	}
@@ -58,7 +59,8 @@ func ConfineSearch(e sql.Expression, table sql.TableId) (sql.Expression, transfo
 // assertedBy looks through the `= 1` or `= TRUE` that some mappers put after a relation.
 func assertedBy(filter sql.Expression) sql.Expression {
 	if equals, ok := filter.(*expression.Equals); ok {
-		if literal, ok := equals.Right().(*expression.Literal); ok && (literal.String() == "1" || literal.Value() == true) {
+		if literal, ok := equals.Right().(*expression.Literal); ok &&
+			(literal.String() == "1" || literal.Value() == true) {
 			return equals.Left()
 		}
 	}

@@ -18,8 +18,8 @@ const (
 	// plane is SRID 0, or a projection.
 	plane system = iota
 	wgs84
-	// otherGeographic is any other system of latitudes and longitudes. Dolt stores its coordinates in the order in which
-	// they were written, where MySQL puts the longitude first, so stored values may be in either order.
+	// otherGeographic is any other system of latitudes and longitudes. Dolt stores its coordinates in the order in
+	// which they were written, where MySQL puts the longitude first, so stored values may be in either order.
 	otherGeographic
 )
 
@@ -51,7 +51,8 @@ func (a *arguments) srid(i int) uint32 {
 
 func (a *arguments) requireComputable(srid uint32) {
 	if a.system(srid) == otherGeographic {
-		a.fail(erNotSupported, "%s is not supported in SRID %d; of the geographic reference systems, only 4326 is", srid)
+		a.fail(erNotSupported,
+			"%s is not supported in SRID %d; of the geographic reference systems, only 4326 is", srid)
 	}
 }
 

@@ -60,7 +60,8 @@ func sameEntries(oldLayout *layout.Layout, old *layout.Index, l *layout.Layout, 
 	}
 	return slices.EqualFunc(old.Fields, index.Fields, func(a, b layout.KeyField) bool {
 		return a.Prefix == b.Prefix && a.Codec.Encoding == b.Codec.Encoding &&
-			(a.Column < 0 && b.Column < 0 || a.Column >= 0 && b.Column >= 0 && oldLayout.Columns[a.Column].Tag == l.Columns[b.Column].Tag)
+			(a.Column < 0 && b.Column < 0 ||
+				a.Column >= 0 && b.Column >= 0 && oldLayout.Columns[a.Column].Tag == l.Columns[b.Column].Tag)
 	})
 }
 
@@ -72,7 +73,8 @@ func (t *Table) CreateIndex(ctx *sql.Context, wanted sql.IndexDef) error {
 		}
 		index := layout.IndexDefinition{Index: serial.Index{
 			Name: wanted.Name, Comment: wanted.Comment,
-			Unique: wanted.IsUnique(), Spatial: wanted.IsSpatial(), FullText: wanted.IsFullText(), Vector: wanted.IsVector(),
+			Unique: wanted.IsUnique(), Spatial: wanted.IsSpatial(), FullText: wanted.IsFullText(),
+			Vector: wanted.IsVector(),
 		}}
 		if wanted.Predicate != nil {
 			index.Predicate = wanted.Predicate.String()
@@ -246,7 +248,9 @@ func (t *Table) ModifyTargetRowSize(ctx *sql.Context, size uint64) error {
 	if count, exact, err := t.RowCount(ctx); err != nil {
 		return err
 	} else if !exact && count > 0 {
-		return errors.New("target_row_size cannot change once a table without a primary key has rows, since it decides their identity")
+		return errors.New(
+			"target_row_size cannot change once a table without a primary key has rows, since it decides their " +
+				"identity")
 	}
 	return t.alter(ctx, func(d *layout.Definition) error {
 		d.TargetRowSize = uint16(min(size, tuple.MaxSize))

@@ -29,12 +29,14 @@ type Cache struct {
 func NewCache(maxBytes int64) *Cache {
 	const overhead, locatedBytes = 400, 80
 	return &Cache{
-		nodes:       tree.NewCache(maxBytes * 10 / 16),
-		roots:       addrcache.New(maxBytes/32, 512, func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
-		tables:      addrcache.New(maxBytes*3/16, 2<<10, func(c *contents) int { return 2*overhead + c.storedSize }),
-		layouts:     addrcache.New(maxBytes/32, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
-		foreignKeys: addrcache.New(maxBytes/128, 4<<10, func(keys []serial.ForeignKey) int { return overhead * len(keys) }),
-		located:     addrcache.New(maxBytes*2/16, locatedBytes, func(chunk.Addr) int { return locatedBytes }),
+		nodes: tree.NewCache(maxBytes * 10 / 16),
+		roots: addrcache.New(maxBytes/32, 512,
+			func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
+		tables:  addrcache.New(maxBytes*3/16, 2<<10, func(c *contents) int { return 2*overhead + c.storedSize }),
+		layouts: addrcache.New(maxBytes/32, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
+		foreignKeys: addrcache.New(maxBytes/128, 4<<10,
+			func(keys []serial.ForeignKey) int { return overhead * len(keys) }),
+		located: addrcache.New(maxBytes*2/16, locatedBytes, func(chunk.Addr) int { return locatedBytes }),
 	}
 }
 
@@ -63,7 +65,8 @@ func (c *Cache) root(ctx context.Context, source tree.Source, addr chunk.Addr) (
 		if err != nil {
 			return nil, err
 		}
-		return &rootValue{addr: addr, tables: root.Tables.Root, foreignKeys: root.ForeignKeys, collation: root.Collation}, nil
+		return &rootValue{addr: addr, tables: root.Tables.Root, foreignKeys: root.ForeignKeys,
+			collation: root.Collation}, nil
 	})
 }
 

@@ -33,7 +33,9 @@ func (r *Root) checkNewName(ctx *sql.Context, name string) error {
 }
 
 // CreateTable implements sql.TableCreator.
-func (r *Root) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, collation sql.CollationID, comment string) error {
+func (r *Root) CreateTable(
+	ctx *sql.Context, name string, schema sql.PrimaryKeySchema, collation sql.CollationID, comment string,
+) error {
 	if err := r.makeWritable(); err != nil {
 		return err
 	}
@@ -65,7 +67,10 @@ func (r *Root) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeyS
 }
 
 // CreateIndexedTable implements sql.IndexedTableCreator.
-func (r *Root) CreateIndexedTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, key sql.IndexDef, collation sql.CollationID, comment string) error {
+func (r *Root) CreateIndexedTable(
+	ctx *sql.Context, name string, schema sql.PrimaryKeySchema, key sql.IndexDef, collation sql.CollationID,
+	comment string,
+) error {
 	if err := refusePrefixes(key.Columns); err != nil {
 		return err
 	}

@@ -32,7 +32,9 @@ func newCoder(l *layout.Layout, table string, blobs layout.Blobs) *coder {
 }
 
 // resolve builds the expressions of a schema, ready to evaluate on a row.
-func (c *coder) resolve(ctx *sql.Context, builder *planbuilder.Builder, schema sql.Schema) (all []sql.Expression, err error) {
+func (c *coder) resolve(
+	ctx *sql.Context, builder *planbuilder.Builder, schema sql.Schema,
+) (all []sql.Expression, err error) {
 	defer func() { // the plan builder reports errors by panicking
 		if cause := recover(); cause != nil {
 			all, err = nil, fmt.Errorf("cannot evaluate the expressions in the schema of %s: %v", c.table, cause)

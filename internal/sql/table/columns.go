@@ -17,7 +17,9 @@ var errNeedsRewrite = errors.New("this change of schema has to rewrite the table
 
 // ShouldRewriteTable implements sql.RewritableTable. The rows stay as they are only if a nullable column is added at
 // the end, or if a column keeps its place and its values.
-func (t *Table) ShouldRewriteTable(_ *sql.Context, _, after sql.PrimaryKeySchema, oldColumn, newColumn *sql.Column) bool {
+func (t *Table) ShouldRewriteTable(
+	_ *sql.Context, _, after sql.PrimaryKeySchema, oldColumn, newColumn *sql.Column,
+) bool {
 	if newColumn == nil {
 		return true
 	}
@@ -34,7 +36,8 @@ func (t *Table) ShouldRewriteTable(_ *sql.Context, _, after sql.PrimaryKeySchema
 }
 
 func keepsValues(old layout.Column, column *sql.Column) bool {
-	return layout.Widens(old.Codec.Type, column.Type) && old.Virtual == column.Virtual && (old.AutoIncrement || !column.AutoIncrement)
+	return layout.Widens(old.Codec.Type, column.Type) && old.Virtual == column.Virtual &&
+		(old.AutoIncrement || !column.AutoIncrement)
 }
 
 // AddColumn implements sql.AlterableTable, for a column that is NULL in every row and comes last.
@@ -76,7 +79,9 @@ func (t *Table) CreatePrimaryKey(*sql.Context, []sql.IndexColumn) error { return
 func (t *Table) DropPrimaryKey(*sql.Context) error { return errNeedsRewrite }
 
 // RewriteInserter implements sql.RewritableTable. The old rows stay readable until the inserter is closed.
-func (t *Table) RewriteInserter(ctx *sql.Context, before, after sql.PrimaryKeySchema, oldColumn, newColumn *sql.Column, key []sql.IndexColumn) (sql.RowInserter, error) {
+func (t *Table) RewriteInserter(
+	ctx *sql.Context, before, after sql.PrimaryKeySchema, oldColumn, newColumn *sql.Column, key []sql.IndexColumn,
+) (sql.RowInserter, error) {
 	table, err := t.writable(ctx)
 	if err != nil {
 		return nil, err

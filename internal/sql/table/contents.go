@@ -117,7 +117,9 @@ func (c *contents) store(ctx context.Context, storage *edits.Storage) (*contents
 	if err != nil {
 		return nil, err
 	}
-	message := serial.Table{Schema: c.layout.Addr, Rows: rows.Root.Bytes(), Indexes: indexes.Root.Bytes(), Artifacts: c.artifacts}
+	message := serial.Table{
+		Schema: c.layout.Addr, Rows: rows.Root.Bytes(), Indexes: indexes.Root.Bytes(), Artifacts: c.artifacts,
+	}
 	if c.autoIncrement > 1 {
 		message.AutoIncrement = c.autoIncrement
 	}

@@ -44,7 +44,8 @@ func (c Columns) Into(shown sql.Schema) func(*sql.Context, sql.Row) sql.Row {
 			if row == nil || position < 0 || row[position] == nil {
 				continue
 			}
-			if values[i] = row[position]; retyped[i] {
+			values[i] = row[position]
+			if retyped[i] {
 				values[i] = retype(ctx, values[i], c.Schema[position].Type, shown[i])
 			}
 		}

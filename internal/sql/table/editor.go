@@ -126,7 +126,8 @@ func (e *editor) openWriter(ctx *sql.Context) error {
 // release returns the writer, unless another editor of the statement has ended it already.
 func (e *editor) release() *writer {
 	w, writers := e.writer, e.table.root.writers
-	if e.writer = nil; w == nil || writers[w.name] != w {
+	e.writer = nil
+	if w == nil || writers[w.name] != w {
 		return nil
 	}
 	delete(writers, w.name)

@@ -13,15 +13,16 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// readExtremeOnly gives a lone MIN or MAX of a primary key's first column just the row that decides it. The engine's own
-// shortcut drops the aggregate, and with it the NULL that is the answer where there is no row.
+// readExtremeOnly gives a lone MIN or MAX of a primary key's first column just the row that decides it. The engine's
+// own shortcut drops the aggregate, and with it the NULL that is the answer where there is no row.
 func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 	if len(group.GroupByExprs) > 0 || len(group.SelectDeps) != 1 {
 		return group
 	}
 	argument, greatest := compat.Extreme(group.SelectDeps[0])
 	column, ok := argument.(*expression.GetField)
-	if !ok || types.IsEnum(column.Type(ctx)) || types.IsSet(column.Type(ctx)) { // their keys are in the order of their numbers
+	if !ok || types.IsEnum(column.Type(ctx)) || types.IsSet(column.Type(ctx)) {
+		// The keys of an ENUM or a SET are in the order of their numbers, not their texts.
 		return group
 	}
 	source := group.Child
@@ -30,7 +31,8 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 		source = filter.Child
 	}
 	read, id := compat.TableUnder(source)
-	if search, ok := read.(*plan.IndexedTableAccess); id != column.TableId() || ok && search.Index().ID() != layout.PrimaryName {
+	if search, ok := read.(*plan.IndexedTableAccess); id != column.TableId() ||
+		ok && search.Index().ID() != layout.PrimaryName {
 		return group
 	}
 	read, same := swapTable(read, func(t *Table) bool {

@@ -89,7 +89,8 @@ func (r *Root) editForeignKeys(ctx *sql.Context, edit func([]serial.ForeignKey) 
 
 func sameForeignKey(a, b serial.ForeignKey) bool {
 	sameEnd := func(a, b serial.ForeignKeyEnd) bool {
-		return a.Table == b.Table && a.Index == b.Index && slices.Equal(a.Tags, b.Tags) && slices.Equal(a.Columns, b.Columns)
+		return a.Table == b.Table && a.Index == b.Index && slices.Equal(a.Tags, b.Tags) &&
+			slices.Equal(a.Columns, b.Columns)
 	}
 	return a.Name == b.Name && sameEnd(a.Child, b.Child) && sameEnd(a.Parent, b.Parent) &&
 		a.OnUpdate == b.OnUpdate && a.OnDelete == b.OnDelete && a.NotValid == b.NotValid && a.Match == b.Match
@@ -235,7 +236,8 @@ func (t *Table) AddForeignKey(ctx *sql.Context, wanted sql.ForeignKeyConstraint)
 	if _, err := t.writable(ctx); err != nil {
 		return err
 	}
-	onUpdate, onDelete := slices.Index(referentialActions, wanted.OnUpdate), slices.Index(referentialActions, wanted.OnDelete)
+	onUpdate, onDelete := slices.Index(referentialActions, wanted.OnUpdate),
+		slices.Index(referentialActions, wanted.OnDelete)
 	switch {
 	case !strings.EqualFold(wanted.Database, wanted.ParentDatabase):
 		return compat.Unsupported("a foreign key cannot refer to another database or branch")
@@ -280,7 +282,8 @@ func (t *Table) UpdateForeignKey(ctx *sql.Context, name string, changed sql.Fore
 		} else if rival := foreignKeyNamed(keys, changed.Name); rival >= 0 && rival != i {
 			return nil, sql.ErrForeignKeyDuplicateName.New(changed.Name)
 		}
-		keys[i].Name, keys[i].Child.Columns, keys[i].Parent.Columns = changed.Name, changed.Columns, changed.ParentColumns
+		keys[i].Name, keys[i].Child.Columns, keys[i].Parent.Columns = changed.Name, changed.Columns,
+			changed.ParentColumns
 		return keys, nil
 	})
 }

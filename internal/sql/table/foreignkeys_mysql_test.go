@@ -42,7 +42,8 @@ func TestForeignKeysAnswerAsMySQL(t *testing.T) {
 			if sum == recorded[i] {
 				continue
 			}
-			t.Errorf("seed %d, %s\nafter %s\n%s\ngave  %s", seed, schema, answers[max(i-1, 0)], statements[i], answers[i])
+			t.Errorf("seed %d, %s\nafter %s\n%s\ngave  %s", seed, schema, answers[max(i-1, 0)],
+				statements[i], answers[i])
 			if mysql != nil {
 				t.Logf("MySQL %s", wanted[i])
 			}
@@ -104,25 +105,31 @@ func generateFamily(seed uint64) (schema, statements []string) {
 	const actions = " ON DELETE $a ON UPDATE $a"
 	for _, template := range []string{
 		"CREATE TABLE a (id INT PRIMARY KEY, code VARCHAR(5) COLLATE utf8mb4_0900_ai_ci UNIQUE, note TEXT NOT NULL)",
-		"CREATE TABLE b (id INT PRIMARY KEY, a INT, note TEXT NOT NULL, FOREIGN KEY (a) REFERENCES a (id)" + actions + ")",
+		"CREATE TABLE b (id INT PRIMARY KEY, a INT, note TEXT NOT NULL, FOREIGN KEY (a) REFERENCES a (id)" +
+			actions + ")",
 		"CREATE TABLE c (id INT$k, b INT, code VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, " +
 			"FOREIGN KEY (b) REFERENCES b (id)" + actions + ")",
-		"ALTER TABLE c ADD FOREIGN KEY (code) REFERENCES a (code) ON DELETE " + pick("CASCADE", "SET NULL") + " ON UPDATE $a",
+		"ALTER TABLE c ADD FOREIGN KEY (code) REFERENCES a (code) ON DELETE " + pick("CASCADE", "SET NULL") +
+			" ON UPDATE $a",
 		"CREATE TABLE d (id INT PRIMARY KEY, up INT, b INT, FOREIGN KEY (up) REFERENCES d (id)" + actions +
 			", FOREIGN KEY (b) REFERENCES b (id) ON UPDATE CASCADE)",
 	} {
 		schema = append(schema, expand(template))
 	}
 	inserts := []string{
-		"INSERT IGNORE INTO a VALUES ($n, $t, 'p'), ($n, $t, 'q')", "INSERT IGNORE INTO b VALUES ($n, $r, 'r'), ($n, $r, 's')",
-		"INSERT IGNORE INTO c VALUES ($n, $r, $t), ($n, $r, $t)", "INSERT IGNORE INTO d VALUES ($n, $r, NULL), ($n, $r, $r)",
+		"INSERT IGNORE INTO a VALUES ($n, $t, 'p'), ($n, $t, 'q')",
+		"INSERT IGNORE INTO b VALUES ($n, $r, 'r'), ($n, $r, 's')",
+		"INSERT IGNORE INTO c VALUES ($n, $r, $t), ($n, $r, $t)",
+		"INSERT IGNORE INTO d VALUES ($n, $r, NULL), ($n, $r, $r)",
 	}
 	changes := []string{
 		"INSERT INTO b VALUES ($n, $r, 't')", "INSERT INTO d VALUES ($n, $r, NULL), ($n, $r, NULL)",
 		"INSERT INTO b VALUES ($n, $r, 'u') ON DUPLICATE KEY UPDATE id = $n", "REPLACE INTO b VALUES ($n, $r, 'v')",
 		"REPLACE INTO d VALUES ($n, $r, NULL), ($n, $r, NULL)", "UPDATE a SET id = $n WHERE id = $n",
-		"UPDATE a SET code = $t WHERE id = $n", "UPDATE a SET id = id + 1 ORDER BY id DESC", "UPDATE b SET a = $r WHERE id > $n",
-		"UPDATE b SET id = $n, a = $r WHERE id = $n", "UPDATE IGNORE c SET b = $r", "UPDATE d SET id = $n, up = $r WHERE id = $n",
+		"UPDATE a SET code = $t WHERE id = $n", "UPDATE a SET id = id + 1 ORDER BY id DESC",
+		"UPDATE b SET a = $r WHERE id > $n",
+		"UPDATE b SET id = $n, a = $r WHERE id = $n", "UPDATE IGNORE c SET b = $r",
+		"UPDATE d SET id = $n, up = $r WHERE id = $n",
 		"UPDATE d SET up = $r WHERE id = $n", "UPDATE b JOIN c ON c.b = b.id SET b.a = $r WHERE c.id = $n",
 		"DELETE FROM a WHERE id = $n", "DELETE FROM a WHERE id > $n", "DELETE FROM b WHERE id = $n", "DELETE FROM b",
 		"DELETE FROM d WHERE id = $n", "DELETE FROM d WHERE id > $n ORDER BY id", "DELETE FROM c WHERE id = $n",

@@ -55,10 +55,13 @@ func TestForeignKeyDefinitions(t *testing.T) {
 		after(off, "DROP TABLE p", on)("INSERT INTO c VALUES (30, 1)", "error: 1452"),
 		after(off, "DROP TABLE p", "CREATE TABLE p (v INT, id INT, UNIQUE KEY (id))", "INSERT INTO p VALUES (0, 1)", on,
 			"DELETE FROM p")("SELECT id FROM c", "20"),
-		after(off, "CREATE TABLE x (y INT, FOREIGN KEY (y) REFERENCES y (id) ON UPDATE CASCADE)", "INSERT INTO x VALUES (1)",
-			"CREATE TABLE y (id INT PRIMARY KEY)", "INSERT INTO y VALUES (1)", on, "UPDATE y SET id = 4")("SELECT * FROM x", "4"),
+		after(off, "CREATE TABLE x (y INT, FOREIGN KEY (y) REFERENCES y (id) ON UPDATE CASCADE)",
+			"INSERT INTO x VALUES (1)",
+			"CREATE TABLE y (id INT PRIMARY KEY)", "INSERT INTO y VALUES (1)", on,
+			"UPDATE y SET id = 4")("SELECT * FROM x", "4"),
 		after("CREATE TABLE x (a INT, b INT, PRIMARY KEY (a, b))", "INSERT INTO x VALUES (1, 2), (2, 1)",
-			"CREATE TABLE y (b INT, a INT, PRIMARY KEY (a, b), FOREIGN KEY (a, b) REFERENCES x (a, b) ON UPDATE CASCADE)",
+			"CREATE TABLE y (b INT, a INT, PRIMARY KEY (a, b), FOREIGN KEY (a, b) REFERENCES x (a, b) ON UPDATE "+
+				"CASCADE)",
 			"INSERT INTO y VALUES (2, 1)", "UPDATE x SET b = b + 5")("SELECT * FROM y", "7,1"),
 		after("CREATE TABLE x (k VARCHAR(9) PRIMARY KEY)", "INSERT INTO x VALUES ('a')",
 			"CREATE TABLE y (k VARCHAR(2), FOREIGN KEY (k) REFERENCES x (k) ON UPDATE CASCADE)",
@@ -69,7 +72,8 @@ func TestForeignKeyDefinitions(t *testing.T) {
 		refused(after("CREATE TABLE x (p INT, KEY (p), FOREIGN KEY (p) REFERENCES p (id) ON UPDATE CASCADE)",
 			"CREATE TABLE y (p INT PRIMARY KEY, FOREIGN KEY (p) REFERENCES p (id) ON UPDATE CASCADE)",
 			"CREATE TABLE z (y INT, FOREIGN KEY (y) REFERENCES y (p))", "INSERT INTO x VALUES (3)",
-			"INSERT INTO y VALUES (3)", "INSERT INTO z VALUES (3)")("UPDATE IGNORE p SET id = 7 WHERE id = 3", "error: 1451")),
+			"INSERT INTO y VALUES (3)", "INSERT INTO z VALUES (3)")("UPDATE IGNORE p SET id = 7 WHERE id = 3",
+			"error: 1451")),
 		refused(after("ALTER TABLE c ADD t TEXT")("CREATE FULLTEXT INDEX f ON c (t)", "error: only in Dolt")),
 		refused(after()("CREATE TABLE x (t TEXT, FULLTEXT (t))", "error: only in Dolt")),
 		refused(after()("CREATE TRIGGER x BEFORE INSERT ON c FOR EACH ROW SET NEW.p = 1", "error: only in Dolt")),
@@ -92,7 +96,8 @@ func TestReplayLeavesNoOrphan(t *testing.T) {
 		server := compattest.Ours(t)
 		slow, fast := server.Fresh(t), server.Connect(t)
 		slow.Must(t, family...)
-		slow.Must(t, "CREATE TABLE free (p INT, KEY (p))", "INSERT INTO free VALUES (3)", "START TRANSACTION", race.slow)
+		slow.Must(t, "CREATE TABLE free (p INT, KEY (p))", "INSERT INTO free VALUES (3)",
+			"START TRANSACTION", race.slow)
 		fast.Must(t, "USE db", race.fast)
 		require.Regexp(t, race.want, slow.Ask("COMMIT"), race)
 	}

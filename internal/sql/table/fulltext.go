@@ -94,7 +94,8 @@ func searchByWords(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIde
 		if fields := match.ColumnsAsGetFields(); fields != nil && fields[0].TableId() == source.Id() {
 			search := *scan
 			search.Table = wordSearch{&rowexec.FulltextFilterTable{MatchAgainst: match.MatchAgainst, Table: scan}}
-			return plan.NewFilter(ctx, filter.Expression, plan.NewTableAlias(source.Name(), &search)), transform.NewTree, nil
+			return plan.NewFilter(ctx, filter.Expression, plan.NewTableAlias(source.Name(), &search)),
+				transform.NewTree, nil
 		}
 	}
 	return node, transform.SameTree, nil

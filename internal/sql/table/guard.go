@@ -59,7 +59,8 @@ func (r *Root) unmergeable(ctx *sql.Context, table *contents) (reason string, er
 
 // tableOfTrigger is empty if the definition cannot be read.
 func tableOfTrigger(ctx *sql.Context, trigger fragment) string {
-	statement, err := sqlparser.ParseWithOptions(ctx, trigger.text, sql.NewSqlModeFromString(trigger.sqlMode).ParserOptions())
+	statement, err := sqlparser.ParseWithOptions(ctx, trigger.text,
+		sql.NewSqlModeFromString(trigger.sqlMode).ParserOptions())
 	create, ok := statement.(*sqlparser.DDL)
 	if err != nil || !ok {
 		return ""

@@ -126,7 +126,8 @@ func (s *session) ask(query string) string {
 		for i, value := range row {
 			text, err := schema[i].Type.SQL(s.ctx, nil, value)
 			require.NoError(s.t, err)
-			if cells[i] = text.ToString(); value == nil {
+			cells[i] = text.ToString()
+			if value == nil {
 				cells[i] = "NULL"
 			}
 		}

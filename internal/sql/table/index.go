@@ -25,11 +25,14 @@ var _ sql.OrderedIndex = (*index)(nil)
 func (t *Table) newIndex(l *layout.Layout, described *layout.Index) *index {
 	ix := &index{
 		table: t, layout: l, index: described,
-		columns: make([]sql.ColumnExpressionType, len(described.Declared)), names: make([]string, len(described.Declared)),
+		columns: make([]sql.ColumnExpressionType, len(described.Declared)),
+		names:   make([]string, len(described.Declared)),
 	}
 	for i, position := range described.Declared {
 		ix.names[i] = t.name + "." + l.Columns[position].Name
-		ix.columns[i] = sql.ColumnExpressionType{Expression: ix.names[i], Type: compat.BoundType(l.Columns[position].Codec.Type)}
+		ix.columns[i] = sql.ColumnExpressionType{
+			Expression: ix.names[i], Type: compat.BoundType(l.Columns[position].Codec.Type),
+		}
 	}
 	return ix
 }
@@ -58,7 +61,9 @@ func (t *Table) SkipIndexCosting() bool { return false }
 
 // LookupForExpressions implements sql.IndexSearchable. It spares the planner its costing when the filters fix the
 // whole primary key, and it alone chooses a spatial index.
-func (t *Table) LookupForExpressions(ctx *sql.Context, filters ...sql.Expression) (_ sql.IndexLookup, _ *sql.FuncDepSet, rest sql.Expression, ok bool, _ error) {
+func (t *Table) LookupForExpressions(
+	ctx *sql.Context, filters ...sql.Expression,
+) (_ sql.IndexLookup, _ *sql.FuncDepSet, rest sql.Expression, ok bool, _ error) {
 	l := t.currentLayout()
 	if lookup, found := t.spatialLookup(ctx, l, filters); found {
 		return lookup, nil, expression.JoinAnd(filters...), true, nil
@@ -83,7 +88,8 @@ func (t *Table) LookupForExpressions(ctx *sql.Context, filters ...sql.Expression
 		return sql.IndexLookup{}, nil, nil, false, nil
 	}
 	lookup := sql.IndexLookup{Index: t.newIndex(l, l.Primary), Ranges: sql.MySQLRangeCollection{point}}
-	return lookup, sql.NewLookupFDs(&sql.FuncDepSet{}, fixed, fixed, fixed, nil), expression.JoinAnd(others...), true, nil
+	return lookup, sql.NewLookupFDs(&sql.FuncDepSet{}, fixed, fixed, fixed, nil),
+		expression.JoinAnd(others...), true, nil
 }
 
 // exactEquality recognises `column = literal` where converting loses nothing. For any other filter it gives -1.
@@ -121,7 +127,9 @@ func (ix *index) CanSupport(*sql.Context, ...sql.Range) bool                    
 func (ix *index) CanSupportOrderBy(sql.Expression) bool                         { return false }
 
 func (ix *index) CoversColumns(names []string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return ix.index.FieldOf(ix.layout.ColumnByName(name)) < 0 })
+	return !slices.ContainsFunc(names, func(name string) bool {
+		return ix.index.FieldOf(ix.layout.ColumnByName(name)) < 0
+	})
 }
 
 func (ix *index) Order(ctx *sql.Context) sql.IndexOrder {

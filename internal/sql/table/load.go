@@ -17,7 +17,9 @@ import (
 //
 // A plain file is parsed and converted on other goroutines, so a row that fits goes straight to the table's writer.
 // The engine, which spends more on each value than the writer does on a row, sees only the others.
-func buildLoad(ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.InsertInto, row sql.Row) (sql.RowIter, error) {
+func buildLoad(
+	ctx *sql.Context, executor sql.NodeExecBuilder, insert *plan.InsertInto, row sql.Row,
+) (sql.RowIter, error) {
 	file := insert.Source
 	if project, ok := file.(*plan.Project); ok {
 		file = project.Child
@@ -65,7 +67,8 @@ func isPlain(insert *plan.InsertInto, load *plan.LoadData) bool {
 		}
 		return !isLoaded && (c.Default == nil && !c.Nullable && !c.AutoIncrement || !c.Default.IsLiteral())
 	}
-	return load.SetExprs == nil && !slices.ContainsFunc(load.UserVars, func(e sql.Expression) bool { return e != nil }) &&
+	return load.SetExprs == nil &&
+		!slices.ContainsFunc(load.UserVars, func(e sql.Expression) bool { return e != nil }) &&
 		len(insert.Checks()) == 0 && !slices.ContainsFunc(load.DestSch, needsWholeRow)
 }
 
@@ -87,13 +90,16 @@ func buildStrictLoad(
 	})), row)
 }
 
-func wrapFile(ctx *sql.Context, executor sql.NodeExecBuilder, source sql.Node, wrap func(sql.RowIter) sql.RowIter) (sql.Node, error) {
-	source, _, err := transform.Node(ctx, source, func(_ *sql.Context, n sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		if _, isFile := n.(*plan.LoadData); !isFile {
-			return n, transform.SameTree, nil
-		}
-		return compat.Wrap(n, executor, wrap), transform.NewTree, nil
-	})
+func wrapFile(
+	ctx *sql.Context, executor sql.NodeExecBuilder, source sql.Node, wrap func(sql.RowIter) sql.RowIter,
+) (sql.Node, error) {
+	source, _, err := transform.Node(ctx, source,
+		func(_ *sql.Context, n sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			if _, isFile := n.(*plan.LoadData); !isFile {
+				return n, transform.SameTree, nil
+			}
+			return compat.Wrap(n, executor, wrap), transform.NewTree, nil
+		})
 	return source, err
 }
 

@@ -31,12 +31,16 @@ func buildLimit(ctx *sql.Context, executor sql.NodeExecBuilder, limit *plan.Limi
 	return executor.Build(ctx.WithContext(context.WithValue(ctx.Context, underLimit{}, true)), limit, row)
 }
 
-// buildLookupJoin runs an inner or left join that searches an index of ours for each row. The engine's builds a plan for
-// each search and waits for each leaf in turn; this one starts many searches at once. It returns no iterator for another join.
-func buildLookupJoin(ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.JoinNode, outer sql.Row) (sql.RowIter, error) {
+// buildLookupJoin runs an inner or left join that searches an index of ours for each row. The engine's builds a plan
+// for each search and waits for each leaf in turn; this one starts many searches at once. It returns no iterator for
+// another join.
+func buildLookupJoin(
+	ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.JoinNode, outer sql.Row,
+) (sql.RowIter, error) {
 	right, _ := compat.TableUnder(join.Right())
 	search, ok := right.(*plan.IndexedTableAccess)
-	if !ok || len(outer) > 0 || join.ScopeLen > 0 || join.Op != plan.JoinTypeLookup && join.Op != plan.JoinTypeLeftOuterLookup {
+	if !ok || len(outer) > 0 || join.ScopeLen > 0 ||
+		join.Op != plan.JoinTypeLookup && join.Op != plan.JoinTypeLeftOuterLookup {
 		return nil, nil
 	}
 	table, _ := compat.TableOf(search).(*Table)
@@ -92,7 +96,8 @@ func (j *lookupJoin) Next(ctx *sql.Context) (sql.Row, error) {
 		p := &j.probes[0]
 		right, err := p.next(ctx)
 		if errors.Is(err, io.EOF) {
-			if j.probes = j.probes[1:]; !p.joined && j.join.Op.IsLeftOuter() {
+			j.probes = j.probes[1:]
+			if !p.joined && j.join.Op.IsLeftOuter() {
 				return slices.Concat(p.left, make(sql.Row, j.rightWidth)), nil
 			}
 			continue

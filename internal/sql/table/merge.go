@@ -144,7 +144,8 @@ func (m *merger) refuseNamesakes(ctx *sql.Context, added []string) error {
 	}
 	names, err := m.root.allNames(ctx)
 	for _, name := range added {
-		if slices.ContainsFunc(names, func(other string) bool { return other != name && strings.EqualFold(other, name) }) {
+		if slices.ContainsFunc(names,
+			func(other string) bool { return other != name && strings.EqualFold(other, name) }) {
 			return m.clash("table %s: both sides created it, in different letter case", name)
 		}
 	}

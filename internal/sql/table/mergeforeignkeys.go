@@ -85,7 +85,9 @@ func (m *merger) changesTablesOf(key serial.ForeignKey) bool {
 
 // at opens one side of the merge for reading.
 func (m *merger) at(side *rootValue) *Root {
-	return &Root{store: m.root.store, storage: m.root.storage, version: version{base: side, foreignKeys: side.foreignKeys}}
+	return &Root{
+		store: m.root.store, storage: m.root.storage, version: version{base: side, foreignKeys: side.foreignKeys},
+	}
 }
 
 // isAsOnOneSide reports whether the result has a key and both its tables exactly as a side had them.

@@ -40,7 +40,8 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 		}
 	}
 	if !convertible(base.layout, ours.layout) {
-		return m.clash("table %s: one side changed its primary key or a column's type while the other changed the table", name)
+		return m.clash(
+			"table %s: one side changed its primary key or a column's type while the other changed the table", name)
 	}
 	if !extends(base.layout, theirs.layout) {
 		return m.clash("table %s: both sides rewrote it", name)
@@ -73,8 +74,8 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 	return m.root.limitPending(ctx)
 }
 
-// editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through both
-// changes together, so it costs what the smaller does.
+// editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through
+// both changes together, so it costs what the smaller does.
 func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	if r.few = r.listed[versions{r.base.addr, r.theirs.addr}]; r.few != nil {
 		return nil
@@ -335,7 +336,9 @@ func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _
 
 // convert restates a row, and also returns its values. Columns that from lacks come from added if that is not nil,
 // so that a default such as UUID() does not look like a change.
-func (r *rowMerger) convert(ctx *sql.Context, from *layout.Layout, row layout.Row, added sql.Row) (layout.Row, sql.Row, error) {
+func (r *rowMerger) convert(
+	ctx *sql.Context, from *layout.Layout, row layout.Row, added sql.Row,
+) (layout.Row, sql.Row, error) {
 	if r.coders[from] == nil || !row.Exists() {
 		return row, nil, nil
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 // Most of a long read goes to loading leaves. So once a span has proved long, the rest of it is cut into pieces by the
-// entries' numbers, and those are read on spare cores, in memory that is used again. Each round of pieces is larger than
-// the last, so that a LIMIT wastes little.
+// entries' numbers, and those are read on spare cores, in memory that is used again. Each round of pieces is larger
+// than the last, so that a LIMIT wastes little.
 const (
 	// Entries in a piece: some leaves' worth, or fewer if each has its row in a leaf of its own.
 	pieceEntries = 128

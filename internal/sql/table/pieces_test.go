@@ -33,7 +33,8 @@ func (a asker) integer(depth int) string {
 	case depth > 0 && a.IntN(3) == 0:
 		return fmt.Sprintf("(%s %s %s)", a.integer(depth-1), a.pick("+", "-", "*", "%"), a.integer(depth-1))
 	case a.IntN(3) == 0:
-		return a.pick("0", "1", "7", "-7", "10", "200", "-129", "70000", "4294967295", "9223372036854775807", "18446744073709551615", "2.5", "NULL")
+		return a.pick("0", "1", "7", "-7", "10", "200", "-129", "70000", "4294967295", "9223372036854775807",
+			"18446744073709551615", "2.5", "NULL")
 	}
 	return a.pick("id", "tile", "tiny", "wide", "big", "huge")
 }
@@ -41,7 +42,8 @@ func (a asker) integer(depth int) string {
 func (a asker) condition(depth int) string {
 	switch choice := a.IntN(10); {
 	case choice < 3 && depth > 0:
-		return fmt.Sprintf("%s(%s %s %s)", a.pick("", "", "NOT "), a.condition(depth-1), a.pick("AND", "OR"), a.condition(depth-1))
+		return fmt.Sprintf("%s(%s %s %s)", a.pick("", "", "NOT "), a.condition(depth-1), a.pick("AND", "OR"),
+			a.condition(depth-1))
 	case choice == 3:
 		return a.integer(1) + a.pick(" IS NULL", " IS NOT NULL")
 	case choice == 4:
@@ -52,14 +54,18 @@ func (a asker) condition(depth int) string {
 
 // twoCopies has the same rows in t, and in plain. That has no key, so it is read one entry at a time.
 func twoCopies(f *fixture, random *rand.Rand, rows int) chunk.Addr {
-	const columns = "tile SMALLINT, tiny TINYINT UNSIGNED, wide INT UNSIGNED, big BIGINT, huge BIGINT UNSIGNED, name VARCHAR(20) COLLATE utf8mb4_0900_ai_ci, note TEXT"
+	const columns = "tile SMALLINT, tiny TINYINT UNSIGNED, wide INT UNSIGNED, big BIGINT, huge BIGINT UNSIGNED, " +
+		"name VARCHAR(20) COLLATE utf8mb4_0900_ai_ci, note TEXT"
 	s := f.open(chunk.Addr{})
-	s.must("CREATE TABLE t (id INT PRIMARY KEY, "+columns+", KEY (tile, tiny))", "CREATE TABLE plain (id INT NOT NULL, "+columns+")")
+	s.must("CREATE TABLE t (id INT PRIMARY KEY, "+columns+", KEY (tile, tiny))",
+		"CREATE TABLE plain (id INT NOT NULL, "+columns+")")
 	s.insert("t", rows, func(i int) sql.Row {
 		row := sql.Row{
 			int32(i - 100), int16(random.IntN(300) - 20), uint8(random.IntN(256)), random.Uint32() >> random.IntN(32),
-			[]int64{math.MinInt64, math.MaxInt64, 1<<53 + 1, -7, 0, int64(random.IntN(rows))}[random.IntN(6)], random.Uint64() >> random.IntN(64),
-			fmt.Sprint("n", random.IntN(1000)), strings.Repeat(fmt.Sprint(i), []int{0, 20, 20, 400, 400, 1500}[random.IntN(6)]>>random.IntN(4)),
+			[]int64{math.MinInt64, math.MaxInt64, 1<<53 + 1, -7, 0, int64(random.IntN(rows))}[random.IntN(6)],
+			random.Uint64() >> random.IntN(64),
+			fmt.Sprint("n", random.IntN(1000)),
+			strings.Repeat(fmt.Sprint(i), []int{0, 20, 20, 400, 400, 1500}[random.IntN(6)]>>random.IntN(4)),
 		}
 		if column := random.IntN(3 * len(row)); column > 0 && column < len(row) {
 			row[column] = nil
@@ -79,7 +85,8 @@ func TestLongReadsAnswerAsPlainOnesDo(t *testing.T) {
 	s, found := f.open(addr), 0
 	for compared := 0; compared < 120; {
 		from := a.IntN(rows) - 100
-		span := a.pick("TRUE", fmt.Sprintf("id BETWEEN %d AND %d", from, from+a.IntN(rows)), fmt.Sprintf("(id < 40 OR id > %d)", from),
+		span := a.pick("TRUE", fmt.Sprintf("id BETWEEN %d AND %d", from, from+a.IntN(rows)),
+			fmt.Sprintf("(id < 40 OR id > %d)", from),
 			fmt.Sprintf("tile > %d", from/9), fmt.Sprintf("tile BETWEEN 5 AND %d AND tiny < 100", from/9))
 		selected, where := a.pick("id, name, CRC32(note)", "id, tile, tiny", "id, big"), span+" AND "+a.condition(2)
 		want := s.ask(fmt.Sprintf("SELECT %s FROM plain WHERE IF(%s, 1, 0) ORDER BY id + 0", selected, where))
@@ -95,11 +102,14 @@ func TestLongReadsAnswerAsPlainOnesDo(t *testing.T) {
 	require.Equal(t, s.ask("SELECT * FROM plain ORDER BY id"), s.ask("SELECT * FROM t"))
 
 	for range 12 {
-		on := a.pick("r.id = l.tile", "r.id = l.big", "r.tile = l.id", "r.tile = l.tile AND r.tiny = l.tiny") + a.pick("", " AND r.name < l.name")
-		join := fmt.Sprintf("SELECT /*+ JOIN_ORDER(l,r) %%s(l,r) */ l.id, r.id, r.name, CRC32(r.note) FROM t l %s JOIN %%s r ON %s WHERE l.id < %d ORDER BY l.id + 0, r.id",
+		on := a.pick("r.id = l.tile", "r.id = l.big", "r.tile = l.id", "r.tile = l.tile AND r.tiny = l.tiny") +
+			a.pick("", " AND r.name < l.name")
+		join := fmt.Sprintf("SELECT /*+ JOIN_ORDER(l,r) %%s(l,r) */ l.id, r.id, r.name, CRC32(r.note) FROM t l %s "+
+			"JOIN %%s r ON %s WHERE l.id < %d ORDER BY l.id + 0, r.id",
 			a.pick("INNER", "LEFT"), on, a.IntN(rows/2))
 		require.Contains(t, s.ask("EXPLAIN PLAN "+fmt.Sprintf(join, "LOOKUP_JOIN", "t")), "LookupJoin")
-		require.Equal(t, s.ask(fmt.Sprintf(join, "HASH_JOIN", "plain")), s.ask(fmt.Sprintf(join, "LOOKUP_JOIN", "t")), join)
+		require.Equal(t, s.ask(fmt.Sprintf(join, "HASH_JOIN", "plain")),
+			s.ask(fmt.Sprintf(join, "LOOKUP_JOIN", "t")), join)
 	}
 }
 

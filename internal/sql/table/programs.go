@@ -14,7 +14,8 @@ import (
 // procedureTable is where Dolt keeps the definitions of stored procedures.
 const procedureTable = "dolt_procedures"
 
-// Program is the definition of a trigger or an event, for both of which the engine's type of a trigger's has the fields.
+// Program is the definition of a trigger or an event, for both of which the engine's type of a trigger's has the
+// fields.
 type Program = sql.TriggerDefinition
 
 // Triggers lists the triggers that Dolt has defined.

@@ -53,7 +53,8 @@ func (s *selection) start(ctx *sql.Context, t *Table, table *contents, q *Query)
 	}
 	index, fields := table.index(position), s.spans[0].fields[:0]
 	bounded := q.Lower.Field != nil || q.Upper.Field != nil
-	serves := index.IsOrdered() && (len(q.Equal) < len(index.Declared) || len(q.Equal) == len(index.Declared) && !bounded)
+	serves := index.IsOrdered() &&
+		(len(q.Equal) < len(index.Declared) || len(q.Equal) == len(index.Declared) && !bounded)
 	if q.Box != nil {
 		serves = index.Spatial && index.Searchable
 	}

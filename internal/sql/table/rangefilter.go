@@ -16,7 +16,8 @@ import (
 // sql.EngineOverrides.CostedIndexScanExpressionFilter.
 //
 // The engine rounds a bound to the column's type, so `price > 1.005` would become `price > 1.01` and lose rows; and it
-// takes `height <> 2.5` to hold for every number. A condition wrapped in IS TRUE makes no range, and is tested on the rows.
+// takes `height <> 2.5` to hold for every number. A condition wrapped in IS TRUE makes no range, and is tested on the
+// rows.
 type RangeFilter struct{}
 
 // Next keeps conjunctions leaning left: of any other shape the engine forgets which parts it must test again.
@@ -30,7 +31,8 @@ func (RangeFilter) Next(e sql.Expression) sql.Expression {
 
 func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, changed bool) {
 	// The planner panics on a second equality for one binary column.
-	if column := fixedBinary(e); column != 0 && slices.ContainsFunc(dst, func(earlier sql.Expression) bool { return fixedBinary(earlier) == column }) {
+	if column := fixedBinary(e); column != 0 &&
+		slices.ContainsFunc(dst, func(earlier sql.Expression) bool { return fixedBinary(earlier) == column }) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
 	if missesMembers(e) {
@@ -56,11 +58,13 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 		// The engine sorts a lone list by its bytes, so that 'a' and 'A' would each find the rows of both.
 		if list, ok := e.Right().(expression.Tuple); ok && len(list) > 1 && comparesColumn(e, compat.IsLenient) {
 			half := len(list) / 2
-			either := expression.NewOr(expression.NewInTuple(e.Left(), list[:half]), expression.NewInTuple(e.Left(), list[half:]))
+			either := expression.NewOr(expression.NewInTuple(e.Left(), list[:half]),
+				expression.NewInTuple(e.Left(), list[half:]))
 			return append(dst, either), true
 		}
 	case *expression.Not:
-		if comparison, ok := e.Child.(expression.Comparer); ok && (comparesColumn(comparison, rounds) || comparesColumn(comparison, types.IsFloat)) {
+		if comparison, ok := e.Child.(expression.Comparer); ok &&
+			(comparesColumn(comparison, rounds) || comparesColumn(comparison, types.IsFloat)) {
 			return append(dst, expression.NewIsTrue(e)), true
 		}
 	}
@@ -105,7 +109,8 @@ func missesMembers(e sql.Expression) bool {
 func fixedBinary(e sql.Expression) sql.ColumnId {
 	switch e.(type) {
 	case *expression.Equals, *expression.InTuple:
-		if column, ok := e.(expression.Comparer).Left().(*expression.GetField); ok && types.IsBinaryType(column.Type(nil)) {
+		if column, ok := e.(expression.Comparer).Left().(*expression.GetField); ok &&
+			types.IsBinaryType(column.Type(nil)) {
 			return column.Id()
 		}
 	}

@@ -69,7 +69,9 @@ func Open(ctx context.Context, store Store, addr chunk.Addr) (*Root, error) {
 	if store.EditMemory == 0 {
 		store.EditMemory = DefaultEditMemory
 	}
-	r := &Root{store: store, storage: edits.Storage{Source: tree.Source{Chunks: store.Chunks, Cache: store.Cache.nodes}}}
+	r := &Root{
+		store: store, storage: edits.Storage{Source: tree.Source{Chunks: store.Chunks, Cache: store.Cache.nodes}},
+	}
 	r.storage.Files = store.Files
 	if _, remote := store.Chunks.(chunk.Remote); remote {
 		r.storage.Source.Around = new(tree.ReadAround)
@@ -244,7 +246,8 @@ func (r *Root) Flush(ctx context.Context) (chunk.Addr, error) {
 	}
 	addrs := make(map[string]chunk.Addr, len(r.changed))
 	for name, table := range r.changed {
-		if addrs[name] = (chunk.Addr{}); table == nil {
+		addrs[name] = (chunk.Addr{})
+		if table == nil {
 			continue
 		}
 		stored, err := table.store(ctx, &r.storage)
@@ -263,6 +266,7 @@ func (r *Root) Flush(ctx context.Context) (chunk.Addr, error) {
 	if err != nil {
 		return chunk.Addr{}, err
 	}
-	r.base, r.changed = &rootValue{addr: addr, tables: tables.Root, foreignKeys: r.foreignKeys, collation: r.collation}, nil
+	r.base, r.changed = &rootValue{addr: addr, tables: tables.Root, foreignKeys: r.foreignKeys, collation: r.collation},
+		nil
 	return addr, nil
 }

@@ -46,7 +46,8 @@ func (m model) edit(t *testing.T, ctx *sql.Context, random *rand.Rand, editor sq
 		return
 	}
 	var err error
-	if row := (sql.Row{id, next.u, next.name}); exists {
+	row := sql.Row{id, next.u, next.name}
+	if exists {
 		err = editor.Update(ctx, m.row(id), row)
 	} else {
 		err = editor.Insert(ctx, row)
@@ -100,7 +101,9 @@ func TestEditsMatchAModel(t *testing.T) {
 func manyThings(f *fixture, count int) chunk.Addr {
 	s := f.open(chunk.Addr{})
 	s.must(createThings)
-	s.insert("t", count, func(i int) sql.Row { return sql.Row{int32(i), int32(i * 7919 % count), fmt.Sprint("name ", i%1000)} })
+	s.insert("t", count, func(i int) sql.Row {
+		return sql.Row{int32(i), int32(i * 7919 % count), fmt.Sprint("name ", i%1000)}
+	})
 	return s.flush()
 }
 
@@ -145,7 +148,8 @@ func TestBoxSearchReadsOnlyItsPartOfTheIndex(t *testing.T) {
 	f.store.Cache = NewCache(32 << 20)
 	f.chunks.Calls()
 	// Around the origin, the curve leaves the box for half of the map.
-	require.Equal(t, "25", f.open(addr).ask("SELECT COUNT(*) FROM t WHERE ST_Intersects(at, ST_GeomFromText('POLYGON((-2.5 -2.5, 2.5 -2.5, 2.5 2.5, -2.5 2.5, -2.5 -2.5))'))"))
+	require.Equal(t, "25", f.open(addr).ask("SELECT COUNT(*) FROM t WHERE ST_Intersects(at, "+
+		"ST_GeomFromText('POLYGON((-2.5 -2.5, 2.5 -2.5, 2.5 2.5, -2.5 2.5, -2.5 -2.5))'))"))
 	gets, _ := f.chunks.Calls()
 	require.Less(t, gets, 40)
 }
@@ -155,7 +159,10 @@ func TestPushdownSparesTheDecoding(t *testing.T) {
 	f := newFixture(t)
 	s := f.open(manyThings(f, rows))
 	s.must("ALTER TABLE t DROP INDEX by_name")
-	for _, query := range []string{"SELECT id FROM t WHERE name = 'name 7'", "SELECT id FROM t a WHERE id > 5 AND name BETWEEN 'name 7' AND 'name 7!'"} {
+	for _, query := range []string{
+		"SELECT id FROM t WHERE name = 'name 7'",
+		"SELECT id FROM t a WHERE id > 5 AND name BETWEEN 'name 7' AND 'name 7!'",
+	} {
 		allocations := testing.AllocsPerRun(1, func() { require.Equal(t, 19, strings.Count(s.ask(query), ";")) })
 		require.Less(t, allocations, float64(rows/4), query)
 	}
@@ -167,8 +174,10 @@ func TestRefusedWritesChangeNothing(t *testing.T) {
 	f.store.Writable = func() (chunk.ReadWriter, error) { return nil, errors.New("not here") }
 	s := f.open(addr)
 	for _, statement := range []string{
-		"INSERT INTO t VALUES (2, 2, 'b')", "UPDATE t SET u = 2", "DELETE FROM t", "DROP TABLE t", "CREATE TABLE u (id INT)",
-		"ALTER TABLE t ADD COLUMN c INT", "ALTER TABLE t DROP COLUMN name", "CREATE INDEX i ON t (u)", "DROP VIEW v", "RENAME TABLE t TO u",
+		"INSERT INTO t VALUES (2, 2, 'b')", "UPDATE t SET u = 2", "DELETE FROM t", "DROP TABLE t",
+		"CREATE TABLE u (id INT)",
+		"ALTER TABLE t ADD COLUMN c INT", "ALTER TABLE t DROP COLUMN name", "CREATE INDEX i ON t (u)", "DROP VIEW v",
+		"RENAME TABLE t TO u",
 	} {
 		require.Equal(t, "error: not here", s.ask(statement), statement)
 	}
@@ -178,11 +187,14 @@ func TestRefusedWritesChangeNothing(t *testing.T) {
 
 func TestSelect(t *testing.T) {
 	f := newFixture(t)
-	s := f.open(f.commit(chunk.Addr{}, createThings, "INSERT INTO t VALUES (1, 30, 'a'), (2, 20, NULL), (3, 10, 'a'), (4, -5, 'b')"))
+	s := f.open(f.commit(chunk.Addr{}, createThings,
+		"INSERT INTO t VALUES (1, 30, 'a'), (2, 20, NULL), (3, 10, 'a'), (4, -5, 'b')"))
 	number := func(n byte) []byte { return []byte{n, 0, 0, 0} }
 	for want, query := range map[string]Query{
-		"2,NULL;":      {Equal: [][]byte{number(2)}},
-		"3,a;2,NULL;":  {Lower: Bound{Field: number(1)}, Upper: Bound{Field: number(3), Inclusive: true}, Reverse: true},
+		"2,NULL;": {Equal: [][]byte{number(2)}},
+		"3,a;2,NULL;": {
+			Lower: Bound{Field: number(1)}, Upper: Bound{Field: number(3), Inclusive: true}, Reverse: true,
+		},
 		"1,a;3,a;":     {Index: "by_name", Equal: [][]byte{[]byte("a\x00")}},
 		"1,a;3,a;4,b;": {Index: "by_name", Upper: Bound{Field: []byte("z\x00")}},
 		"":             {Index: "by_name", Equal: [][]byte{nil}},

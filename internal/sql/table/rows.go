@@ -227,7 +227,8 @@ func (r *Rows) rowOf(ctx *sql.Context, entry layout.Row) (layout.Row, error) {
 }
 
 func errDanglingEntry(table string, index *layout.Index) error {
-	return fmt.Errorf("%w: index %s of %s has an entry for a row that is not there", tuple.ErrMalformed, index.Name, table)
+	return fmt.Errorf("%w: index %s of %s has an entry for a row that is not there", tuple.ErrMalformed,
+		index.Name, table)
 }
 
 func (r *Rows) recheck(ctx *sql.Context, ranges []sql.MySQLRange) (bool, error) {

@@ -144,7 +144,8 @@ func (p *pieces) readAhead(ctx *sql.Context, first uint64) error {
 	return scout.scout(ctx, p.read.scouting)
 }
 
-// sentFor is how many pieces of a size lie within what was sent for. A round that went further would wait for each leaf.
+// sentFor is how many pieces of a size lie within what was sent for. A round that went further would wait for each
+// leaf.
 func (p *pieces) sentFor(entries uint64) int {
 	stride := p.ahead.Stride(p.next)
 	if p.scouted > p.next {

@@ -24,7 +24,8 @@ func eachScript(t *testing.T, path string, run func(f *fixture, steps []string))
 
 // expect checks an answer against a pattern, in which "..." stands for any text.
 func expect(t testing.TB, want, got, step string) {
-	assert.Regexp(t, "(?s)^"+strings.ReplaceAll(regexp.QuoteMeta(strings.TrimSpace(want)), `\.\.\.`, ".*")+"$", got, step)
+	assert.Regexp(t, "(?s)^"+strings.ReplaceAll(regexp.QuoteMeta(strings.TrimSpace(want)), `\.\.\.`, ".*")+"$", got,
+		step)
 }
 
 // step runs "statement", which must succeed, or "statement => answer".

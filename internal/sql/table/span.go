@@ -101,7 +101,8 @@ func (s *span) locate(key tuple.Tuple) int {
 func (s *span) admits(key tuple.Tuple) bool {
 	for i := range s.fields {
 		iv := &s.fields[i]
-		if i >= s.contiguous && iv.locate(key.Field(i)) != inside || iv.padded != nil && !iv.padded.holds(key.Field(i)) {
+		if i >= s.contiguous && iv.locate(key.Field(i)) != inside ||
+			iv.padded != nil && !iv.padded.holds(key.Field(i)) {
 			return false
 		}
 	}

@@ -44,7 +44,8 @@ func listsKeys(l *layout.Layout, filters []sql.Expression) bool {
 			return false
 		}
 		isKey := func(index *layout.Index) bool {
-			return (index.Unique || index == l.Primary) && slices.Equal(index.Declared, []int{l.ColumnByName(column.Name())})
+			return (index.Unique || index == l.Primary) &&
+				slices.Equal(index.Declared, []int{l.ColumnByName(column.Name())})
 		}
 		return isKey(l.Primary) || slices.ContainsFunc(l.Indexes, isKey)
 	})

@@ -34,7 +34,8 @@ func (f *fixture) diffRows(from, to chunk.Addr) []string {
 
 func TestDiffOfRows(t *testing.T) {
 	f := newFixture(t)
-	base := f.commit(chunk.Addr{}, "create table t (id int primary key, a int, b int)", "insert into t values (1,5,5), (2,6,7)")
+	base := f.commit(chunk.Addr{}, "create table t (id int primary key, a int, b int)",
+		"insert into t values (1,5,5), (2,6,7)")
 	for statement, want := range map[string][]string{
 		"update t set a = 0 where id = 2":        {"[2 6 7] [2 0 7] 1"},
 		"alter table t add c int":                {},

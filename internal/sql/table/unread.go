@@ -62,7 +62,8 @@ func unmentionedLargeColumns(ctx *sql.Context, l *layout.Layout, write sql.Node)
 	transform.InspectExpressions(ctx, write, func(_ *sql.Context, e sql.Expression) bool {
 		switch e := e.(type) {
 		case *expression.GetField:
-			columns = slices.DeleteFunc(columns, func(position int) bool { return position == l.ColumnByName(e.Name()) })
+			columns = slices.DeleteFunc(columns,
+				func(position int) bool { return position == l.ColumnByName(e.Name()) })
 		case *plan.Subquery: // whose references to the row cannot be seen from here
 			columns = nil
 		}

@@ -75,7 +75,9 @@ func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error
 	for _, row := range all {
 		text := func(column string) string { return valueOf[string](table.layout, row, column) }
 		if text("type") == kind && (name == "" || strings.EqualFold(text("name"), name)) {
-			found = append(found, fragment{name: text("name"), text: text("fragment"), sqlMode: text("sql_mode"), row: row})
+			found = append(found, fragment{
+				name: text("name"), text: text("fragment"), sqlMode: text("sql_mode"), row: row,
+			})
 		}
 	}
 	return found, err

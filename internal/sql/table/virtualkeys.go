@@ -22,7 +22,9 @@ import (
 // same key, and no index is searched unless they do for every row: see layout.Index.Searchable.
 
 // IndexKey returns a row's entry in a secondary index, in the memory of reuse.
-func (c *coder) IndexKey(ctx *sql.Context, index *layout.Index, row layout.Row, reuse tuple.Tuple) (tuple.Tuple, error) {
+func (c *coder) IndexKey(
+	ctx *sql.Context, index *layout.Index, row layout.Row, reuse tuple.Tuple,
+) (tuple.Tuple, error) {
 	if !slices.ContainsFunc(index.Declared, func(i int) bool { return c.layout.Columns[i].Virtual }) {
 		return c.EncodeIndexKey(ctx, index, row, nil, reuse)
 	}
@@ -45,7 +47,9 @@ func (c *coder) IndexKey(ctx *sql.Context, index *layout.Index, row layout.Row, 
 }
 
 // keyInDolt overwrites the documents and the virtual columns among values.
-func (c *coder) keyInDolt(ctx *sql.Context, index *layout.Index, row layout.Row, values sql.Row) (_ tuple.Tuple, err error) {
+func (c *coder) keyInDolt(
+	ctx *sql.Context, index *layout.Index, row layout.Row, values sql.Row,
+) (_ tuple.Tuple, err error) {
 	needed := c.layout.VirtualInputs(index)
 	if c.dolts == nil {
 		c.dolts = make([]sql.Expression, len(values))

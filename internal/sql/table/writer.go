@@ -52,7 +52,9 @@ func (r *Root) newWriter(name string, table *contents) *writer {
 	limit := r.store.EditMemory * maxBatchesPending / max(len(table.maps), maxBatchesPending)
 	w.rows = edits.NewWriter(w.storage, table.layout.Primary, table.maps[0], limit)
 	for i, index := range table.layout.Indexes {
-		w.indexes = append(w.indexes, &indexWriter{Writer: edits.NewWriter(w.storage, index, table.maps[1+i], limit), index: index})
+		w.indexes = append(w.indexes, &indexWriter{
+			Writer: edits.NewWriter(w.storage, index, table.maps[1+i], limit), index: index,
+		})
 	}
 	return w
 }

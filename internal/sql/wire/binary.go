@@ -111,7 +111,8 @@ func (p *payload) binaryTime(text []byte) bool {
 		sign = 1
 	}
 	end := len(p.bytes) + 1 + size
-	p.byte(byte(size)).byte(sign).uint32(parts[0] / 24).byte(byte(parts[0] % 24)).byte(byte(parts[1])).byte(byte(parts[2]))
+	p.byte(byte(size)).byte(sign).uint32(parts[0] / 24).byte(byte(parts[0] % 24)).byte(byte(parts[1])).byte(
+		byte(parts[2]))
 	p.bytes = p.uint32(microseconds).bytes[:end]
 	return ok
 }

@@ -36,7 +36,8 @@ var (
 // writers are shared, so that an idle connection holds none.
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBuffer) }}
 
-// Conn is one client's connection. What is written waits until Flush or the next read, and so does any error in writing.
+// Conn is one client's connection. What is written waits until Flush or the next read, and so does any error in
+// writing.
 type Conn struct {
 	// Status has the flags that go out with each OK and each end of rows.
 	Status uint16

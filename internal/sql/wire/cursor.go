@@ -107,8 +107,8 @@ func (c *Conn) WriteCursor(fields []*querypb.Field, warnings uint16) {
 	c.writeEnd(c.Status|mysql.ServerCursorExists, warnings)
 }
 
-// WriteFetched answers COM_STMT_FETCH with up to count rows. As in MySQL, the cursor is exhausted once a fetch has asked
-// for more than it had.
+// WriteFetched answers COM_STMT_FETCH with up to count rows. As in MySQL, the cursor is exhausted once a fetch has
+// asked for more than it had.
 func (c *Conn) WriteFetched(k *Cursor, count uint32) (exhausted bool) {
 	if k.stored == nil && k.file != nil {
 		k.stored = bufio.NewReader(io.NewSectionReader(k.file, 0, k.size))

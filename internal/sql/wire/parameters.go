@@ -41,7 +41,8 @@ const (
 var decimalText = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
 
 func wrongArguments(cause string) error {
-	return mysql.NewSQLError(mysql.ERWrongArguments, mysql.SSUnknownSQLState, "the parameters cannot be read: %s", cause)
+	return mysql.NewSQLError(mysql.ERWrongArguments, mysql.SSUnknownSQLState,
+		"the parameters cannot be read: %s", cause)
 }
 
 // Parameters is what the protocol makes a server remember of a prepared statement's parameters.

@@ -15,7 +15,8 @@ var errUploadCut = errors.New("the connection ended before the file did")
 // RequestFile asks the client for a file, for LOAD DATA LOCAL. Nothing else may use the connection until it is closed.
 func (c *Conn) RequestFile(name string) (io.ReadCloser, error) {
 	if !c.Has(mysql.CapabilityClientLocalFiles) {
-		return nil, mysql.NewSQLError(erLocalFilesDisabled, "42000", "the client does not allow LOAD DATA LOCAL; turn it on there")
+		return nil, mysql.NewSQLError(erLocalFilesDisabled, "42000",
+			"the client does not allow LOAD DATA LOCAL; turn it on there")
 	}
 	c.send(c.compose().byte(mysql.LocalInfilePacket).text(name))
 	return &upload{conn: c}, c.Flush()

@@ -33,7 +33,9 @@ func FuzzParse(f *testing.F) {
 
 func TestAViewGivesBackEveryInstant(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, name := range []string{"Europe/Paris", "Australia/Lord_Howe", "Pacific/Apia", "Africa/Casablanca", "-09:30"} {
+	for _, name := range []string{
+		"Europe/Paris", "Australia/Lord_Howe", "Pacific/Apia", "Africa/Casablanca", "-09:30",
+	} {
 		zone, ok := Zone(name)
 		require.True(t, ok, name)
 		var view View

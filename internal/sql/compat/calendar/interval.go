@@ -121,7 +121,8 @@ func (u Units) Extract(f Fields) (joined int64) {
 		"HOUR": f.Hour, "MINUTE": f.Minute, "SECOND": f.Second, "MICROSECOND": f.Microsecond,
 	}
 	for _, name := range u {
-		if joined *= 100; name == "MICROSECOND" {
+		joined *= 100
+		if name == "MICROSECOND" {
 			joined *= 10_000
 		}
 		joined += int64(values[name])

@@ -41,7 +41,8 @@ func Scan(text, format string) (f Fields, truncated, ok bool) {
 		if s.Hour < 1 || s.Hour > 12 {
 			return f, false, false
 		}
-		if s.Hour %= 12; s.afternoon {
+		s.Hour %= 12
+		if s.afternoon {
 			s.Hour += 12
 		}
 	}
@@ -98,7 +99,8 @@ func (s *scanner) read(letter byte) bool {
 	switch letter {
 	case 'Y', 'y':
 		digits := s.take(isDigit, map[byte]int{'Y': 4, 'y': 2}[letter])
-		if s.Year = number(digits); len(digits) <= 2 {
+		s.Year = number(digits)
+		if len(digits) <= 2 {
 			s.Year = FullYear(s.Year)
 		}
 		return digits != ""

@@ -49,7 +49,8 @@ func IsMisread(from, to sql.Type) bool {
 	case types.IsText(to):
 		return isTemporal(from) || types.IsFloat(from) || types.IsBit(from) && IsBinary(to)
 	case types.IsNumber(to):
-		return isTemporal(from) || types.IsText(from) && IsBinary(from) && !types.IsJSON(from) && from != types.LongBlob // which 0x41 is too
+		// LONGBLOB is left out, since it is also the type of a literal such as 0x41.
+		return isTemporal(from) || types.IsText(from) && IsBinary(from) && !types.IsJSON(from) && from != types.LongBlob
 	}
 	return false
 }
@@ -109,7 +110,8 @@ func prepare(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 	}
 	if collated, ok := to.(sql.TypeWithCollation); ok && IsBinary(from) {
 		decoded, valid := collated.Collation().CharacterSet().Encoder().Decode([]byte(text))
-		if text = string(decoded); !valid {
+		text = string(decoded)
+		if !valid {
 			return nil, errUnfit(ctx, value, from, to)
 		}
 	}
@@ -194,7 +196,8 @@ func prepareNumber(ctx *sql.Context, value any, from, to sql.Type) (any, error) 
 	if name := fmt.Sprint(whole); types.IsEnum(to) && hasMembers(ctx, to, name) {
 		return name, nil
 	}
-	if types.IsEnum(to) && whole == int64(0) || types.IsEnum(to) && whole == uint64(0) { // MySQL stores a value that is no member
+	if types.IsEnum(to) && whole == int64(0) || types.IsEnum(to) && whole == uint64(0) {
+		// MySQL stores a value that is no member
 		return nil, errNotConverted(from, to)
 	}
 	if types.IsYear(to) && isText && whole == uint64(0) && len(text) < len("0000") {

@@ -199,8 +199,8 @@ func (n Number) Decimal(ctx *sql.Context) *apd.Decimal {
 	return d
 }
 
-// Integer gives 64 bits, and whether they stand for a number above the greatest int64. It rounds a number, reads only the
-// digits that a text begins with, and stops at the ends of the range.
+// Integer gives 64 bits, and whether they stand for a number above the greatest int64. It rounds a number, reads only
+// the digits that a text begins with, and stops at the ends of the range.
 func (n Number) Integer(ctx *sql.Context) (bits int64, large bool) {
 	switch v := n.value.(type) {
 	case int64:

@@ -107,7 +107,8 @@ func FloatText(f float64, digits int) string {
 	}
 	text := mantissa + "e" + strconv.Itoa(exponent)
 	if excess := len(text) - width; excess > 0 {
-		mantissa, _, _ = strings.Cut(strconv.FormatFloat(f, 'e', len(mantissa)-strings.Index(mantissa, ".")-1-excess, 64), "e")
+		mantissa, _, _ = strings.Cut(strconv.FormatFloat(f, 'e',
+			len(mantissa)-strings.Index(mantissa, ".")-1-excess, 64), "e")
 		text = strings.TrimRight(mantissa, "0") + "e" + strconv.Itoa(exponent)
 	}
 	return text

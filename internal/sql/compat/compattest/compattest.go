@@ -35,7 +35,8 @@ func Run(t *testing.T, setup []string, cases ...Case) {
 	for _, c := range cases {
 		for _, prepared := range []bool{false, true} {
 			got := c.answer(t, ours, setup, prepared)
-			assert.True(t, c.accepts(got), "%q\n%s (prepared: %t)\nwant: %s\n got: %s", c.Setup, c.Query, prepared, c.Want, got)
+			assert.True(t, c.accepts(got), "%q\n%s (prepared: %t)\nwant: %s\n got: %s", c.Setup, c.Query, prepared,
+				c.Want, got)
 		}
 		if judge != nil && !c.Refused {
 			got := c.answer(t, judge, setup, false)
@@ -145,7 +146,8 @@ func readLines(rows *sql.Rows) (lines []string, _ error) {
 		}
 		texts := make([]string, len(values))
 		for i, value := range values {
-			if texts[i] = value.String; !value.Valid {
+			texts[i] = value.String
+			if !value.Valid {
 				texts[i] = "NULL"
 			}
 		}

@@ -105,7 +105,8 @@ func Template(replacement string, groups int) (string, error) {
 				group = group*10 + int(replacement[i+1]-'0')
 			}
 			if i == start {
-				return "", errors.New(`in a replacement, $ must come before the number of a group; write \$ for the sign`)
+				return "",
+					errors.New(`in a replacement, $ must come before the number of a group; write \$ for the sign`)
 			}
 			fmt.Fprintf(&template, "${%d}", group)
 		default:

@@ -1,7 +1,7 @@
 // Package jsondoc reads, prints, compares and edits JSON by MySQL's rules.
 //
-// A Value is nil, a bool, a string, an int64, a uint64, a float64, an *apd.Decimal, an Array or an Object. These are the
-// types that go-mysql-server uses too. No value is changed once it is made, so documents share their parts.
+// A Value is nil, a bool, a string, an int64, a uint64, a float64, an *apd.Decimal, an Array or an Object. These are
+// the types that go-mysql-server uses too. No value is changed once it is made, so documents share their parts.
 package jsondoc
 
 import (

@@ -70,7 +70,8 @@ func printsAsStored(number []byte) bool {
 	if bytes.IndexByte(digits, '.') < 0 {
 		return len(digits) <= mostDigits && string(number) != "-0"
 	}
-	return len(digits) <= 2*mostDigits && digits[len(digits)-1] != '0' && !bytes.HasPrefix(digits, []byte("0.0000000000"))
+	return len(digits) <= 2*mostDigits && digits[len(digits)-1] != '0' &&
+		!bytes.HasPrefix(digits, []byte("0.0000000000"))
 }
 
 func (r *reprinter) array(depth int) bool {
@@ -108,7 +109,8 @@ func (r *reprinter) object(depth int) bool {
 		if r.take(1)[0] != ':' || !r.value(depth+1) {
 			return false
 		}
-		if members = append(members, member{key, start - first, len(r.out) - first}); !r.separator('}') {
+		members = append(members, member{key, start - first, len(r.out) - first})
+		if !r.separator('}') {
 			return false
 		}
 	}

@@ -215,7 +215,8 @@ func appendDouble(dst []byte, f float64) []byte {
 	if size >= 1e15 && whole || size < 1e-15 && size > 0 {
 		return append(dst, strings.Replace(strconv.FormatFloat(f, 'e', -1, 64), "+", "", 1)...)
 	}
-	if dst = strconv.AppendFloat(dst, f, 'f', -1, 64); whole {
+	dst = strconv.AppendFloat(dst, f, 'f', -1, 64)
+	if whole {
 		dst = append(dst, ".0"...)
 	}
 	return dst

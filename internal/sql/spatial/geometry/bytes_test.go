@@ -11,7 +11,8 @@ func FuzzCheckShape(f *testing.F) {
 	ring := types.LineString{Points: []types.Point{{}, {X: 1}, {Y: 1}, {}}}
 	polygon := types.Polygon{Lines: []types.LineString{ring, ring}}
 	shapes := []types.GeometryValue{
-		types.Point{}, ring, polygon, types.MultiPoint{Points: ring.Points}, types.MultiLineString{Lines: polygon.Lines},
+		types.Point{}, ring, polygon, types.MultiPoint{Points: ring.Points},
+		types.MultiLineString{Lines: polygon.Lines},
 		types.MultiPolygon{Polygons: []types.Polygon{polygon, polygon}}, types.GeomColl{},
 	}
 	for _, shape := range append(shapes, types.GeomColl{Geoms: shapes}) {

@@ -34,7 +34,8 @@ func (s *Shape) planar() geom.Geometry {
 	if len(s.lines) > 0 {
 		parts = append(parts, geom.NewMultiLineString(each(s.lines, libraryLine)).AsGeometry())
 	}
-	if polygons := each(s.polygons, libraryPolygon); s.collection {
+	polygons := each(s.polygons, libraryPolygon)
+	if s.collection {
 		parts = append(parts, each(polygons, geom.Polygon.AsGeometry)...)
 	} else if len(polygons) > 0 {
 		parts = append(parts, geom.NewMultiPolygon(polygons).AsGeometry())

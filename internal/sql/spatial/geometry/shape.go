@@ -47,7 +47,9 @@ func New(value types.GeometryValue) *Shape {
 // Reset is New in the memory of an old shape.
 func (s *Shape) Reset(value types.GeometryValue) {
 	srid := value.GetSRID()
-	*s = Shape{points: s.points[:0], lines: s.lines[:0], polygons: s.polygons[:0], srid: srid, geographic: srid == WGS84}
+	*s = Shape{
+		points: s.points[:0], lines: s.lines[:0], polygons: s.polygons[:0], srid: srid, geographic: srid == WGS84,
+	}
 	s.add(value)
 	if s.geographic {
 		s.normalize()

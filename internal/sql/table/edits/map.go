@@ -160,7 +160,9 @@ func identifying(index *layout.Index) int {
 	return len(index.Declared)
 }
 
-func (m Map) findSettled(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (layout.Row, error) {
+func (m Map) findSettled(
+	ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple,
+) (layout.Row, error) {
 	t, err := m.Tree(ctx, storage, index)
 	if err != nil {
 		return layout.Row{}, err

@@ -139,7 +139,8 @@ func (p pending) each(ctx context.Context, low, high []byte, visit func(sortKey 
 			}
 			previous = append(previous[:0], first.sortKey...)
 		}
-		if err = first.moveTo(first.at + 1); first.sortKey == nil {
+		err = first.moveTo(first.at + 1)
+		if first.sortKey == nil {
 			heap.Pop(&cursors)
 		} else if len(cursors) > 1 {
 			heap.Fix(&cursors, 0)

@@ -108,7 +108,8 @@ func (r *spilledRun) find(prefix []byte) (edit tree.Edit, found bool, err error)
 		if has && !here.Delete {
 			return tree.Edit{Key: slices.Clone(here.Key), Value: slices.Clone(here.Value)}, true, nil
 		}
-		if found = found || has; !bytes.HasPrefix(r.lastKeyOf(block), prefix) {
+		found = found || has
+		if !bytes.HasPrefix(r.lastKeyOf(block), prefix) {
 			break
 		}
 	}

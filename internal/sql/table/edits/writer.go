@@ -123,7 +123,8 @@ func (w *Writer) await() error {
 }
 
 func (w *Writer) closeOwn(runs []*spilledRun) {
-	closeRuns(slices.DeleteFunc(slices.Clone(runs), func(r *spilledRun) bool { return slices.Contains(w.inherited, r) }))
+	closeRuns(slices.DeleteFunc(slices.Clone(runs),
+		func(r *spilledRun) bool { return slices.Contains(w.inherited, r) }))
 }
 
 // Find is Map.Find, on the entries as they are now.
@@ -198,7 +199,8 @@ func (w *Writer) Finish() (Map, error) {
 		return Map{}, err
 	}
 	w.base.paddings = w.paddings
-	if w.inherited = w.base.spilled; len(w.recent.entries) == 0 {
+	w.inherited = w.base.spilled
+	if len(w.recent.entries) == 0 {
 		return w.base, nil
 	}
 	last := w.recent.batch

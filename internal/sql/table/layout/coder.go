@@ -150,7 +150,8 @@ func (c *Coder) encodeKey(ctx context.Context, values sql.Row, reuse tuple.Tuple
 
 func (c *Coder) encodeFields(ctx context.Context, values sql.Row, inKey bool, count int, skipped []int) (err error) {
 	if len(values) != len(c.layout.Columns) {
-		return fmt.Errorf("a row of %d values does not fit the %d columns of %s", len(values), len(c.layout.Columns), c.table)
+		return fmt.Errorf("a row of %d values does not fit the %d columns of %s", len(values),
+			len(c.layout.Columns), c.table)
 	}
 	c.bytes, c.fields = c.bytes[:0], append(c.fields[:0], make([][]byte, count)...)
 	for i := range c.layout.Columns {

@@ -96,11 +96,13 @@ func NewColumn(ctx context.Context, column *sql.Column, tag uint64) (serial.Colu
 	if column.Generated != nil {
 		expression = column.Generated
 	}
-	if types.IsGeometry(column.Type) && expression != nil && expression.Resolved() && geometry.MayBeBytes(expression.Expr.Type(sql.NewEmptyContext())) {
+	if types.IsGeometry(column.Type) && expression != nil && expression.Resolved() &&
+		geometry.MayBeBytes(expression.Expr.Type(sql.NewEmptyContext())) {
 		return serial.Column{}, fmt.Errorf("column %s: %w", column.Name, geometry.ErrNotShape)
 	}
 	return serial.Column{
-		Name: column.Name, SQLType: typeString(column.Type), Tag: tag, Encoding: uint8(encoding), Comment: column.Comment,
+		Name: column.Name, SQLType: typeString(column.Type), Tag: tag, Encoding: uint8(encoding),
+		Comment: column.Comment,
 		Default: storedDefault(ctx, column), Generated: column.Generated != nil, OnUpdate: textOf(column.OnUpdate),
 		Nullable: column.Nullable, AutoIncrement: column.AutoIncrement,
 		Virtual: column.Virtual, Hidden: column.Hidden, SystemHidden: column.HiddenSystem,
@@ -157,7 +159,8 @@ func (d *Definition) Build() (*Layout, error) {
 		}
 	}
 	for _, index := range d.Indexes {
-		rest := slices.DeleteFunc(slices.Clone(d.PrimaryKey), func(tag uint64) bool { return slices.Contains(index.Tags, tag) })
+		rest := slices.DeleteFunc(slices.Clone(d.PrimaryKey),
+			func(tag uint64) bool { return slices.Contains(index.Tags, tag) })
 		index.Columns, index.KeyColumns = d.positions(index.Tags), d.positions(slices.Concat(index.Tags, rest))
 		if !slices.ContainsFunc(index.PrefixLengths, func(length uint16) bool { return length > 0 }) {
 			index.PrefixLengths = nil

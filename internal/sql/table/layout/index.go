@@ -135,7 +135,9 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 		return index.Order.Compare(a, b), nil
 	}, index.valueAddrs)
 	if len(index.Order) > 0 && index.Order[0].IsInteger() {
-		index.tree = index.tree.Numbered(func(key []byte) int64 { return index.Order[0].Number(tuple.Tuple(key).Field(0)) })
+		index.tree = index.tree.Numbered(func(key []byte) int64 {
+			return index.Order[0].Number(tuple.Tuple(key).Field(0))
+		})
 	}
 	return nil
 }
@@ -159,7 +161,8 @@ func (l *Layout) keyField(index *Index, i, position int) KeyField {
 
 func (c Codec) order() (tuple.FieldOrder, error) {
 	order := tuple.FieldOrder{Encoding: c.Encoding}
-	if collated, ok := c.Type.(sql.TypeWithCollation); ok && (c.Encoding == tuple.Text || c.Encoding == tuple.AdaptiveText) {
+	if collated, ok := c.Type.(sql.TypeWithCollation); ok &&
+		(c.Encoding == tuple.Text || c.Encoding == tuple.AdaptiveText) {
 		weight := collated.Collation().Sorter()
 		if weight == nil {
 			return order, fmt.Errorf("%w: collation %s", serial.ErrUnsupported, collated.Collation())

@@ -109,7 +109,8 @@ func (l *Layout) kindOf(e sqlparser.Expr) valueKind {
 
 func (l *Layout) kindOfCall(call *sqlparser.FuncExpr) valueKind {
 	signature, arguments := agreedFunctions[call.Name.Lowered()], call.Exprs
-	if call.Name.EqualString("json_extract") && len(arguments) == 2 && memberPath.MatchString(sqlparser.String(arguments[1])) {
+	if call.Name.EqualString("json_extract") && len(arguments) == 2 &&
+		memberPath.MatchString(sqlparser.String(arguments[1])) {
 		signature.from, signature.to, arguments = document, document, arguments[:1]
 	}
 	for _, argument := range arguments {

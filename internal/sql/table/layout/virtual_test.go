@@ -18,7 +18,9 @@ func TestOnlyKeysThatDoltComputesAlikeAreSearched(t *testing.T) {
 		"(rpad(`name`,4,'x'))": false, "(lower(rpad(`name`,4,'x')))": false, "(concat(`name`,1.0))": false,
 		"(json_unquote(json_extract(`j`, '$[0]')))": false, "(`j`)": false,
 	} {
-		d := &Definition{PrimaryKey: []uint64{0}, Indexes: []IndexDefinition{{Index: serial.Index{Name: "v"}, Tags: []uint64{2}}}}
+		d := &Definition{
+			PrimaryKey: []uint64{0}, Indexes: []IndexDefinition{{Index: serial.Index{Name: "v"}, Tags: []uint64{2}}},
+		}
 		short := types.MustCreateStringWithDefaults(sqltypes.VarChar, 9)
 		for tag, column := range []*sql.Column{
 			{Name: "name", Type: short}, {Name: "j", Type: types.JSON},

@@ -99,7 +99,8 @@ func (s translator) constantTest(e sql.Expression) test {
 // ExactValue converts a literal if both are integers or both are text, where that loses nothing.
 func ExactValue(ctx *sql.Context, typ sql.Type, literal *expression.Literal) (value any, ok bool) {
 	given := literal.Type(ctx)
-	if alike := types.IsInteger(typ) && types.IsInteger(given) || types.IsTextOnly(typ) && types.IsTextOnly(given); !alike ||
+	if alike := types.IsInteger(typ) && types.IsInteger(given) ||
+		types.IsTextOnly(typ) && types.IsTextOnly(given); !alike ||
 		compat.Pads(typ) {
 		return nil, false
 	}

@@ -74,7 +74,8 @@ func (s translator) integer(e sql.Expression) (_ integer, ok bool) {
 		return s.integerColumn(e)
 	case *expression.Literal:
 		if value, ok := s.constant(e); ok {
-			return integer{func(Row) (int64, bool) { return value, false }, bits.Len64(uint64(max(value, -value)))}, true
+			return integer{func(Row) (int64, bool) { return value, false }, bits.Len64(uint64(max(value, -value)))},
+				true
 		}
 	}
 	switch operator, operands := compat.OperatorOf(e), e.Children(); operator {
