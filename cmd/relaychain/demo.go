@@ -15,7 +15,9 @@ import (
 type demoCmd struct{}
 
 func (*demoCmd) Help() string {
-	return `Starts a small cluster in a temporary directory, loads generated map data, and shows a branch being created, rewritten, deleted and created again, with the time that each change took to reach the last replica. On a terminal the cluster then runs until you interrupt it. Otherwise it stops, and its directory is kept for "relaychain up".
+	return `Starts a small cluster in a temporary directory, loads generated map data, and shows a branch being created,
+rewritten, deleted and created again, with the time that each change took to reach the last replica. On a terminal the
+cluster then runs until you interrupt it. Otherwise it stops, and its directory is kept for "relaychain up".
 
 Example:
 

@@ -18,21 +18,26 @@ type remote struct {
 	User     string `default:"root" env:"RELAYCHAIN_USER" help:"The user to log in as."`
 	Password string `env:"RELAYCHAIN_PASSWORD" help:"The password to log in with."`
 	CA       string `name:"ca" placeholder:"FILE" env:"RELAYCHAIN_CA" help:"The cluster's ca.pem, for TLS."`
+	output
 }
 
 func (r remote) login() httpapi.Login {
 	return httpapi.Login{User: r.User, Password: r.Password, Authority: r.CA}
 }
 
-func (r remote) client() (*httpapi.Client, error) { return operate.Connect(r.Node, r.login()) }
+// ProvideClient is called by kong for a command whose Run takes a client. It is for the node that --node names.
+func (r remote) ProvideClient() (*httpapi.Client, error) { return operate.Connect(r.Node, r.login()) }
 
-// voter returns a client for a primary, whatever the role of the node that was named.
-func (r remote) voter(ctx context.Context) (*httpapi.Client, error) {
-	client, err := r.client()
-	if err != nil {
-		return nil, err
+// voterClient calls a primary.
+type voterClient struct{ *httpapi.Client }
+
+// ProvideVoter is like ProvideClient, but finds a primary, whatever the role of the node that was named.
+func (r remote) ProvideVoter(ctx context.Context) (voterClient, error) {
+	client, err := r.ProvideClient()
+	if err == nil {
+		client, err = operate.Voter(ctx, client, "")
 	}
-	return operate.Voter(ctx, client, "")
+	return voterClient{client}, err
 }
 
 // configFile is the path of a node's configuration. The user may give the node's directory instead.

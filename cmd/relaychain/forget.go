@@ -13,22 +13,18 @@ type forgetCmd struct {
 	remote
 	Names []string `arg:"" help:"The names of nodes, or patterns such as 'web-*'."`
 	Undo  bool     `help:"Let a forgotten name join again."`
-	output
 }
 
 func (*forgetCmd) Help() string {
-	return `Use it for a node that is retired, or whose key was lost. The floor may then rise past it, and its certificate is refused. A pattern matches every relay and replica of such a name, running or not.
+	return `Use it for a node that is retired, or whose key was lost. The floor may then rise past it, and its
+certificate is refused. A pattern matches every relay and replica of such a name, running or not.
 
 Example:
 
   relaychain forget --node 127.0.0.1:7400 replica-17 'east-*'`
 }
 
-func (c *forgetCmd) Run(ctx context.Context) error {
-	client, err := c.voter(ctx)
-	if err != nil {
-		return err
-	}
+func (c *forgetCmd) Run(ctx context.Context, client voterClient) error {
 	var failures []error
 	for _, name := range c.Names {
 		result, err := client.Forget(ctx, httpapi.ForgetRequest{Name: name, Undo: c.Undo})

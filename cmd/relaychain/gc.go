@@ -13,22 +13,18 @@ type gcCmd struct {
 	remote
 	DryRun bool `short:"n" help:"Say what would go, and remove nothing."`
 	Full   bool `help:"Read all data, not only what changed lately."`
-	output
 }
 
 func (*gcCmd) Help() string {
-	return `Every node does this by itself each gc_interval, and goes on serving meanwhile. Nothing above the cluster's floor is pruned; "relaychain status" says what holds the floor.
+	return `Every node does this by itself each gc_interval, and goes on serving meanwhile. Nothing above the cluster's
+floor is pruned; "relaychain status" says what holds the floor.
 
 Example:
 
   relaychain gc --node 127.0.0.1:7400 --dry-run`
 }
 
-func (c *gcCmd) Run(ctx context.Context) error {
-	client, err := c.client()
-	if err != nil {
-		return err
-	}
+func (c *gcCmd) Run(ctx context.Context, client *httpapi.Client) error {
 	collected, err := withBar("collecting", func(func(httpapi.Progress)) (store.Collected, error) {
 		return client.Collect(ctx, httpapi.CollectRequest{Full: c.Full, DryRun: c.DryRun})
 	})

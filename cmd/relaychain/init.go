@@ -27,7 +27,8 @@ type initCmd struct {
 }
 
 func (*initCmd) Help() string {
-	return `The first run creates the cluster. To add nodes later, add them to the file and run it again: the nodes that DIR has are left as they are.
+	return `The first run creates the cluster. To add nodes later, add them to the file and run it again: the nodes that
+DIR has are left as they are.
 
 A topology file:
 

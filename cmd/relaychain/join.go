@@ -33,7 +33,8 @@ type joinCmd struct {
 }
 
 func (*joinCmd) Help() string {
-	return `Gets a certificate and a configuration from a primary, and then serves as a replica. It leaves the cluster when it stops, or after 10 s of silence. If DIR has a replica already, that one serves again, with no need of the token.
+	return `Gets a certificate and a configuration from a primary, and then serves as a replica. It leaves the cluster
+when it stops, or after 10 s of silence. If DIR has a replica already, that one serves again, with no need of the token.
 
 Examples:
 

@@ -27,32 +27,30 @@ type logCmd struct {
 	Table    []string         `sep:"none" help:"With --rows, show only this table's. May be repeated."`
 	Resume   string           `placeholder:"TOKEN" help:"With --rows and --after, go on inside an entry, from the resume of its last part."`
 	Follow   bool             `short:"f" help:"Wait for more changes, through restarts of the node."`
-	output
 }
 
 func (*logCmd) Help() string {
-	return `Positions are the same on every node, so you can resume anywhere with --after. A position that was pruned is an error. With --json each entry is one line, or several if it has many rows.
+	return `Positions are the same on every node, so you can resume anywhere with --after. A position that was pruned is
+an error. With --json each entry is one line, or several if it has many rows.
 
 Example:
 
   relaychain log --node 127.0.0.1:7400 --after 1200 --follow --json`
 }
 
-func (c *logCmd) Run(ctx context.Context) error {
-	client, err := c.client()
-	if err != nil {
-		return err
-	}
+func (c *logCmd) Run(ctx context.Context, client *httpapi.Client) error {
 	if !c.Rows && len(c.Table) > 0 {
 		return errors.New("--table needs --rows")
 	} else if c.Resume != "" && (!c.Rows || c.After == nil) {
 		return errors.New("--resume needs --rows and --after")
 	}
-	query := httpapi.LogQuery{
-		Epoch: c.Epoch, Database: c.Database, Refs: c.Ref, Rows: c.Rows, Tables: c.Table, Resume: c.Resume,
-	}
-	if query.After, err = c.start(ctx, client); err != nil {
+	after, err := c.start(ctx, client)
+	if err != nil {
 		return err
+	}
+	query := httpapi.LogQuery{
+		After: after, Epoch: c.Epoch, Resume: c.Resume,
+		Database: c.Database, Refs: c.Ref, Rows: c.Rows, Tables: c.Table,
 	}
 	write := console.Event
 	if c.Rows {

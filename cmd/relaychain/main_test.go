@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,7 +18,8 @@ var commandLine = regexp.MustCompile(`(?m)^[ \t]*(?:bin/)?relaychain ([^#<>|&\n]
 
 func checkCommandLines(t *testing.T, text string) (found int) {
 	for _, match := range commandLine.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", " "), -1) {
-		if found++; !strings.Contains(match[1], "--help") && !strings.Contains(match[1], "--version") {
+		found++
+		if !strings.Contains(match[1], "--help") && !strings.Contains(match[1], "--version") {
 			_, err := newParser(t.Context()).Parse(strings.Fields(strings.ReplaceAll(match[1], `"$position"`, "1")))
 			assert.NoError(t, err, match[0])
 		}
@@ -30,22 +32,13 @@ func TestEveryCommandHasJSONAndAnExampleThatParses(t *testing.T) {
 		assert.Positive(t, checkCommandLines(t, command.Detail), "%s has no example", command.Path())
 		hasJSON := false
 		for node := command; node != nil; node = node.Parent {
-			hasJSON = hasJSON || containsFlag(node, "json")
+			hasJSON = hasJSON || slices.ContainsFunc(node.Flags, func(f *kong.Flag) bool { return f.Name == "json" })
 		}
 		assert.True(t, hasJSON || command.Name == "demo", "%s has no --json", command.Path())
 	}
 }
 
-func containsFlag(node *kong.Node, name string) bool {
-	for _, flag := range node.Flags {
-		if flag.Name == name {
-			return true
-		}
-	}
-	return false
-}
-
-// Those that need several machines cannot be run. test/operations runs the others.
+// Commands that need several machines can only be parsed. The others are also run, in test/operations.
 func TestCommandsInTheDocsParse(t *testing.T) {
 	pages, err := filepath.Glob("../../docs/*.md")
 	require.NoError(t, err)

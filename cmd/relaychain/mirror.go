@@ -23,11 +23,11 @@ type mirrorCmd struct {
 	Yes            bool   `help:"Go ahead although the copy deletes, forces or brings back refs. Without it they are listed, and nothing changes."`
 	Stop           string `placeholder:"DATABASE" help:"End a mirror. The database stays as it is, and takes writes again."`
 	SourcePassword string `env:"DOLT_REMOTE_PASSWORD" help:"The password of the user in the URL."`
-	output
 }
 
 func (*mirrorCmd) Help() string {
-	return `Makes a database's branches and tags equal to those of a Dolt remote, in one log entry. After an interruption, the same command goes on where it stopped. Without arguments, it lists the mirrors.
+	return `Makes a database's branches and tags equal to those of a Dolt remote, in one log entry. After an
+interruption, the same command goes on where it stopped. Without arguments, it lists the mirrors.
 
 Examples:
 
@@ -43,17 +43,15 @@ func (c *mirrorCmd) Validate() error {
 	return nil
 }
 
-func (c *mirrorCmd) Run(ctx context.Context) error {
-	client, err := c.voter(ctx)
+func (c *mirrorCmd) Run(ctx context.Context, voter voterClient) error {
 	switch {
-	case err != nil:
-		return err
 	case c.Source != "":
-		return c.copy(ctx, client)
+		return c.copy(ctx, voter.Client)
 	case c.Stop == "":
-		return c.list(ctx, client)
+		return c.list(ctx, voter.Client)
 	}
-	stopped, err := httpapi.Operate[mirror.Request](ctx, client, "/v1/mirrors/stop", mirror.Request{Database: c.Stop}, nil)
+	request := mirror.Request{Database: c.Stop}
+	stopped, err := httpapi.Operate[mirror.Request](ctx, voter.Client, "/v1/mirrors/stop", request, nil)
 	if err != nil {
 		return err
 	}

@@ -20,11 +20,12 @@ type promoteCmd struct {
 	Survivor []string   `placeholder:"HOST:PORT" help:"Another node to ask what it has. May be repeated."`
 	Yes      bool       `help:"Act. Without it, the plan is shown and nothing changes."`
 	Force    bool       `help:"Act even if the primary group still works, or another node has more of the log or refuses to say."`
-	output
 }
 
 func (*promoteCmd) Help() string {
-	return `The node becomes the only voter. Changes after its position are lost, even confirmed ones, so choose the node that has the most. A commit that it shows but lacks is fetched from the other nodes; if none has it, its branch goes back to the last whole commit. First make sure that the lost primaries stay down.
+	return `The node becomes the only voter. Changes after its position are lost, even confirmed ones, so choose the
+node that has the most. A commit that it shows but lacks is fetched from the other nodes; if none has it, its branch
+goes back to the last whole commit. First make sure that the lost primaries stay down.
 
 Example:
 
@@ -76,7 +77,7 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 
 func (c *promoteCmd) candidate() (operate.Candidate, error) {
 	if c.Config == "" {
-		client, err := c.client()
+		client, err := c.ProvideClient()
 		return operate.Running{Client: client}, err
 	}
 	n, err := openStopped(c.Config)

@@ -10,13 +10,14 @@ import (
 )
 
 type protectCmd struct {
-	accessCmd
+	remote
 	Pattern access.Pattern `arg:"" optional:"" help:"DATABASE/PATTERN, where * stands for any run of characters. Without it, list the protections."`
 	Undo    bool           `help:"Take the protection away."`
 }
 
 func (*protectCmd) Help() string {
-	return `Nobody can delete, rename or move by force a branch or tag that matches, nor drop its database: no admin, push, backup or mirror. Such refs can still be created, and branches can move forward.
+	return `Nobody can delete, rename or move by force a branch or tag that matches, nor drop its database: no admin,
+push, backup or mirror. Such refs can still be created, and branches can move forward.
 
 Example:
 
@@ -26,13 +27,13 @@ Example:
 func (c *protectCmd) Run(ctx context.Context) error {
 	switch {
 	case c.Pattern != "" && c.Undo:
-		return c.edit(ctx, access.Edit{Action: access.Unprotect, Pattern: c.Pattern})
+		return c.editAccess(ctx, access.Edit{Action: access.Unprotect, Pattern: c.Pattern})
 	case c.Pattern != "":
-		return c.edit(ctx, access.Edit{Action: access.Protect, Pattern: c.Pattern})
+		return c.editAccess(ctx, access.Edit{Action: access.Protect, Pattern: c.Pattern})
 	case c.Undo:
 		return errors.New("--undo needs the pattern that is protected")
 	}
-	known, err := c.fetch(ctx)
+	known, err := c.readAccess(ctx)
 	if err != nil {
 		return err
 	}

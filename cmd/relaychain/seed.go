@@ -12,11 +12,11 @@ import (
 type seedCmd struct {
 	remote
 	Dir string `arg:"" help:"An absent or empty directory on the node's machine."`
-	output
 }
 
 func (*seedCmd) Help() string {
-	return `The copy is a whole data directory at one position. On the node's own filesystem it is made of hard links, and takes almost no space or time. For a backup, then copy it to another disk.
+	return `The copy is a whole data directory at one position. On the node's own filesystem it is made of hard links,
+and takes almost no space or time. For a backup, then copy it to another disk.
 
 Examples:
 
@@ -24,11 +24,7 @@ Examples:
   relaychain seed --node 127.0.0.1:7400 /backups/monday`
 }
 
-func (c *seedCmd) Run(ctx context.Context) error {
-	client, err := c.client()
-	if err != nil {
-		return err
-	}
+func (c *seedCmd) Run(ctx context.Context, client *httpapi.Client) error {
 	dir, err := filepath.Abs(c.Dir)
 	if err != nil {
 		return err

@@ -21,7 +21,9 @@ type serveCmd struct {
 }
 
 func (*serveCmd) Help() string {
-	return `Nodes may start in any order. One with an empty data directory copies the data from the others. Changes to the configuration, the users file and the certificates are taken up within about a second, or on SIGHUP. SIGTERM drains the node.
+	return `Nodes may start in any order. One with an empty data directory copies the data from the others. Changes to
+the configuration, the users file and the certificates are taken up within about a second, or on SIGHUP. SIGTERM drains
+the node.
 
 Example:
 

@@ -17,7 +17,6 @@ type statusCmd struct {
 	remote
 	Watch bool `short:"w" help:"Show it again every second, until interrupted."`
 	All   bool `short:"a" help:"List every node and problem. Without it, long runs of alike ones are summed up."`
-	output
 }
 
 func (*statusCmd) Help() string {
@@ -30,11 +29,7 @@ Example:
   relaychain status --node 127.0.0.1:7400 --watch`
 }
 
-func (c *statusCmd) Run(ctx context.Context) error {
-	client, err := c.client()
-	if err != nil {
-		return err
-	}
+func (c *statusCmd) Run(ctx context.Context, client *httpapi.Client) error {
 	for ticks := time.Tick(time.Second); ; {
 		healthy, err := c.show(ctx, client)
 		switch {

@@ -15,22 +15,18 @@ type tokenCmd struct {
 	remote
 	TTL      config.Duration `name:"ttl" default:"1h" placeholder:"DURATION" help:"How long the token works, up to a year."`
 	Upstream []string        `placeholder:"NAME" help:"A relay or primary to follow. May be repeated. Without it, each replica takes the two nearest relays."`
-	output
 }
 
 func (*tokenCmd) Help() string {
-	return `Any number of machines can give the token to "relaychain join" until it expires. Whoever has it can read all data, so keep it secret. To revoke it, forget its ID.
+	return `Any number of machines can give the token to "relaychain join" until it expires. Whoever has it can read all
+data, so keep it secret. To revoke it, forget its ID.
 
 Example:
 
   relaychain token --node 127.0.0.1:7400 --ttl 10m`
 }
 
-func (c *tokenCmd) Run(ctx context.Context) error {
-	client, err := c.voter(ctx)
-	if err != nil {
-		return err
-	}
+func (c *tokenCmd) Run(ctx context.Context, client voterClient) error {
 	token, err := client.Token(ctx, httpapi.TokenRequest{Lifetime: c.TTL.Duration, Upstreams: c.Upstream})
 	if err != nil {
 		return err

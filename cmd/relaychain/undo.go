@@ -24,11 +24,12 @@ type undoCmd struct {
 	To      string         `required:"" placeholder:"WHEN" help:"A position, a time such as 2027-01-05T14:30:00Z, or how long ago, such as 10m or 1d."`
 	Yes     bool           `help:"Carry the plan out. Without this, only show it."`
 	Plan    string         `placeholder:"ID" help:"With --yes, do nothing unless the plan is still the one with this ID."`
-	output
 }
 
 func (*undoCmd) Help() string {
-	return `Refs that were deleted since come back as new incarnations, those that moved go back, and those that were created are deleted, all in one entry. So an undo can itself be undone. It reaches back as far as min_history keeps the log.
+	return `Refs that were deleted since come back as new incarnations, those that moved go back, and those that were
+created are deleted, all in one entry. So an undo can itself be undone. It reaches back as far as min_history keeps the
+log.
 
 Example:
 
@@ -36,7 +37,7 @@ Example:
   relaychain undo --node 127.0.0.1:7400 'atlas/bots/*' --to 1200 --yes`
 }
 
-func (c *undoCmd) Run(ctx context.Context) error {
+func (c *undoCmd) Run(ctx context.Context, voter voterClient) error {
 	request := undo.Request{Pattern: c.Pattern, Apply: c.Yes, Only: c.Plan}
 	if position, err := strconv.ParseUint(c.To, 10, 64); err == nil {
 		request.Position = reflog.Position(position)
@@ -46,11 +47,7 @@ func (c *undoCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("--to: %q is not a position, a time with its zone such as 2027-01-05T14:30:00Z, or a duration",
 			c.To)
 	}
-	client, err := c.voter(ctx)
-	if err != nil {
-		return err
-	}
-	plan, err := httpapi.Operate[undo.Plan](ctx, client, "/v1/undo", request, nil)
+	plan, err := httpapi.Operate[undo.Plan](ctx, voter.Client, "/v1/undo", request, nil)
 	if err != nil {
 		return err
 	}
@@ -63,7 +60,8 @@ func (c *undoCmd) Run(ctx context.Context) error {
 func printUndo(w io.Writer, plan undo.Plan) {
 	counts := map[string]int{}
 	for _, step := range plan.Steps {
-		if counts[step.Action]++; counts[step.Action] > stepsShown {
+		counts[step.Action]++
+		if counts[step.Action] > stepsShown {
 			continue
 		}
 		fmt.Fprintf(w, "%-7s  %s", step.Action, step.Ref)

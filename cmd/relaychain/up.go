@@ -26,7 +26,9 @@ type upCmd struct {
 }
 
 func (*upCmd) Help() string {
-	return `Each node is a process on loopback, where root needs no password. Once all are ready, DIR/cluster.json lists them. A node that dies is not restarted, so you can try failures. Interrupt to stop the cluster, and run again on the same directory to resume it.
+	return `Each node is a process on loopback, where root needs no password. Once all are ready, DIR/cluster.json lists
+them. A node that dies is not restarted, so you can try failures. Interrupt to stop the cluster, and run again on the
+same directory to resume it.
 
 Example:
 
@@ -37,7 +39,8 @@ func (c *upCmd) topology() (t config.Topology, err error) {
 	if max(c.Primaries, c.Relays, c.Replicas) > config.MaxNodes || c.Primaries == 0 {
 		return t, fmt.Errorf("a cluster has at least one primary, and at most %d nodes", config.MaxNodes)
 	}
-	if t = config.Standard(int(c.Primaries), int(c.Relays), int(c.Replicas)); c.Topology != "" {
+	t = config.Standard(int(c.Primaries), int(c.Relays), int(c.Replicas))
+	if c.Topology != "" {
 		if t, err = config.ReadTopology(c.Topology); err != nil {
 			return t, err
 		}
@@ -59,9 +62,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 		return err
 	}
 	began := time.Now()
-	cluster, err := localcluster.Open(ctx, localcluster.Options{Dir: c.Dir, Topology: topology, OnExit: func(n *localcluster.Node, err error) {
-		fmt.Fprintf(os.Stderr, "%s has ended (%v). To start it again: %s\n", n.Name, cmp.Or(err, errors.New("cleanly")), console.Command(n.Command()))
-	}})
+	cluster, err := localcluster.Open(ctx, localcluster.Options{Dir: c.Dir, Topology: topology, OnExit: reportExit})
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,8 @@ func (c *upCmd) Run(ctx context.Context) error {
 	})
 	err = cluster.StartWatched(ctx, func(*localcluster.Node) { _ = bar.Add(1) })
 	slow.Stop()
-	if _ = bar.Finish(); errors.Is(err, context.Canceled) && ctx.Err() != nil {
+	_ = bar.Finish()
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
@@ -83,9 +85,15 @@ func (c *upCmd) Run(ctx context.Context) error {
 		return err
 	}
 	manifest := cluster.Manifest()
-	if err := report(c.output, manifest, func(w io.Writer) { console.Welcome(w, manifest, cluster.ManifestPath(), time.Since(began)) }); err != nil {
+	welcome := func(w io.Writer) { console.Welcome(w, manifest, cluster.ManifestPath(), time.Since(began)) }
+	if err := report(c.output, manifest, welcome); err != nil {
 		return err
 	}
 	<-ctx.Done()
 	return cluster.RemoveManifest()
+}
+
+func reportExit(n *localcluster.Node, err error) {
+	fmt.Fprintf(os.Stderr, "%s has ended (%v). To start it again: %s\n",
+		n.Name, cmp.Or(err, errors.New("cleanly")), console.Command(n.Command()))
 }

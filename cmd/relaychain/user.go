@@ -1,18 +1,14 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
-
-	"golang.org/x/term"
 
 	"github.com/alecthomas/kong"
 
@@ -32,21 +28,18 @@ type userCmd struct {
 }
 
 func (*userCmd) Help() string {
-	return `SQL, HTTP and the Dolt remote share these users. Those of the cluster travel in the log, so a change reaches every node. With --users, the commands change one node's own file instead, which is for emergencies. Passwords are read from the terminal or standard input.
+	return `SQL, HTTP and the Dolt remote share these users. Those of the cluster travel in the log, so a change reaches
+every node. With --users, the commands change one node's own file instead, which is for emergencies. Passwords are read
+from the terminal or standard input.
 
 Example:
 
   relaychain user add --node 127.0.0.1:7400 tiles --role read-only`
 }
 
-// accessCmd is what the commands share that change the cluster's users or protections.
-type accessCmd struct {
-	remote
-	output
-}
-
-func (c accessCmd) edit(ctx context.Context, edit access.Edit) error {
-	client, err := c.voter(ctx)
+// editAccess changes the cluster's users or protections.
+func (r remote) editAccess(ctx context.Context, edit access.Edit) error {
+	client, err := r.ProvideVoter(ctx)
 	if err != nil {
 		return err
 	}
@@ -54,7 +47,7 @@ func (c accessCmd) edit(ctx context.Context, edit access.Edit) error {
 	if err != nil {
 		return err
 	}
-	return report(c.output, edited, func(w io.Writer) {
+	return report(r.output, edited, func(w io.Writer) {
 		fmt.Fprintf(w, "Done. It holds from position %d on.\n", edited.Position)
 		if edited.AlsoOwn {
 			fmt.Fprintf(w, "The primary's own users file also has %s. That account is unchanged, and still gets in.\n", edit.User)
@@ -69,8 +62,8 @@ func (c accessCmd) edit(ctx context.Context, edit access.Edit) error {
 	})
 }
 
-func (c accessCmd) fetch(ctx context.Context) (httpapi.Access, error) {
-	client, err := c.client()
+func (r remote) readAccess(ctx context.Context) (httpapi.Access, error) {
+	client, err := r.ProvideClient()
 	if err != nil {
 		return httpapi.Access{}, err
 	}
@@ -79,7 +72,7 @@ func (c accessCmd) fetch(ctx context.Context) (httpapi.Access, error) {
 
 // usersCmd is what the commands share that work on either the cluster or a file.
 type usersCmd struct {
-	accessCmd
+	remote
 	Users string `placeholder:"FILE" env:"RELAYCHAIN_USERS" help:"Work on this users file of a node, and not on the cluster."`
 }
 
@@ -107,7 +100,7 @@ func (c usersCmd) change(ctx context.Context, edit access.Edit) error {
 		}
 	}
 	if c.Users == "" {
-		return c.edit(ctx, edit)
+		return c.editAccess(ctx, edit)
 	}
 	if err := access.Update(c.Users, edit); err != nil {
 		return err
@@ -172,14 +165,15 @@ func (c *userRemoveCmd) Run(ctx context.Context) error {
 }
 
 type userGrantCmd struct {
-	accessCmd
+	remote
 	Name    string         `arg:""`
 	Pattern access.Pattern `arg:"" help:"DATABASE or DATABASE/PATTERN. A * stands for any run of characters."`
 	Role    access.Role    `required:"" placeholder:"ROLE" help:"read-only, read-write, or for whole databases admin."`
 }
 
 func (*userGrantCmd) Help() string {
-	return `Grants only add: of those that match a ref, the highest role holds. A new grant on the same pattern replaces the old one.
+	return `Grants only add: of those that match a ref, the highest role holds. A new grant on the same pattern replaces
+the old one.
 
 Example:
 
@@ -187,11 +181,11 @@ Example:
 }
 
 func (c *userGrantCmd) Run(ctx context.Context) error {
-	return c.edit(ctx, access.Edit{Action: access.Grant, User: c.Name, Pattern: c.Pattern, Role: c.Role})
+	return c.editAccess(ctx, access.Edit{Action: access.Grant, User: c.Name, Pattern: c.Pattern, Role: c.Role})
 }
 
 type userRevokeCmd struct {
-	accessCmd
+	remote
 	Name    string         `arg:""`
 	Pattern access.Pattern `arg:"" help:"The grant's pattern. That of the role on everything is *."`
 }
@@ -201,28 +195,25 @@ func (*userRevokeCmd) Help() string {
 }
 
 func (c *userRevokeCmd) Run(ctx context.Context) error {
-	return c.edit(ctx, access.Edit{Action: access.Revoke, User: c.Name, Pattern: c.Pattern})
+	return c.editAccess(ctx, access.Edit{Action: access.Revoke, User: c.Name, Pattern: c.Pattern})
 }
 
 type userImportCmd struct {
-	accessCmd
+	remote
 	File string `arg:"" help:"The users file, which stays as it is."`
 }
 
 func (*userImportCmd) Help() string {
-	return `It skips accounts without a password, and names that the cluster has. Afterwards remove the accounts from the nodes' files.
+	return `It skips accounts without a password, and names that the cluster has. Afterwards remove the accounts from
+the nodes' files.
 
 Example:
 
   relaychain user import --node 127.0.0.1:7400 atlas/users.toml`
 }
 
-func (c *userImportCmd) Run(ctx context.Context) error {
+func (c *userImportCmd) Run(ctx context.Context, client voterClient) error {
 	file, err := access.ReadFile(c.File)
-	if err != nil {
-		return err
-	}
-	client, err := c.voter(ctx)
 	if err != nil {
 		return err
 	}
@@ -260,7 +251,7 @@ func (c *userListCmd) Run(ctx context.Context) error {
 	if c.Users != "" {
 		return c.listFile()
 	}
-	known, err := c.fetch(ctx)
+	known, err := c.readAccess(ctx)
 	if err != nil {
 		return err
 	}
@@ -276,39 +267,4 @@ func (c *userListCmd) Run(ctx context.Context) error {
 		}
 		fmt.Fprintf(w, "In this node's own file: %s\n", cmp.Or(strings.Join(known.Own, " "), "nobody"))
 	})
-}
-
-func readPassword(ctx context.Context) (password string, err error) {
-	if stdin := int(os.Stdin.Fd()); term.IsTerminal(stdin) {
-		password, err = askPassword(stdin)
-	} else if password, err = bufio.NewReader(io.LimitReader(os.Stdin, 1024)).ReadString('\n'); errors.Is(err, io.EOF) {
-		err = nil
-	}
-	password = strings.TrimRight(strings.TrimPrefix(password, "\ufeff"), "\r\n")
-	if err == nil && password == "" {
-		err = errors.New("no password was given; type one, or pass it on standard input " +
-			"(--password is the one that you log in with)")
-	}
-	return password, errors.Join(err, ctx.Err())
-}
-
-// askPassword puts the terminal in raw mode, where an interrupt ends the input and leaves echo on afterwards.
-func askPassword(fd int) (string, error) {
-	before, err := term.MakeRaw(fd)
-	if err != nil {
-		return "", err
-	}
-	defer func() { _ = term.Restore(fd, before) }()
-	terminal := term.NewTerminal(struct {
-		io.Reader
-		io.Writer
-	}{os.Stdin, os.Stderr}, "")
-	password, err := terminal.ReadPassword("Password: ")
-	if err != nil {
-		return "", err
-	}
-	if again, err := terminal.ReadPassword("Again: "); err != nil || again != password {
-		return "", errors.New("the passwords differ")
-	}
-	return password, nil
 }

@@ -19,13 +19,14 @@ type verifyCmd struct {
 	remote
 	Config configFile `placeholder:"FILE" help:"Check the node of this configuration, which must be stopped."`
 	Data   string     `placeholder:"DIR" help:"With --config: check this directory, such as a backup, in place of the node's own."`
-	output
 }
 
 func (*verifyCmd) Help() string {
-	return `Checks every chunk against its hash, that nothing is missing, the log's chain and the digest of the refs. A damaged chunk is fetched again from the node's upstreams.
+	return `Checks every chunk against its hash, that nothing is missing, the log's chain and the digest of the refs. A
+damaged chunk is fetched again from the node's upstreams.
 
-Exit code: 0 if the data is whole, 2 if damage remains or the directory of --data lacks data, 1 if it could not be checked.
+Exit code: 0 if the data is whole, 2 if damage remains or the directory of --data lacks data, 1 if it could not be
+checked.
 
 Examples:
 
@@ -43,10 +44,11 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	if c.Data != "" && verified.Partial {
 		verified.Problems = append(verified.Problems, c.Data+" is no backup: its node kept only some refs, or was still filling in")
 	}
-	if err := report(c.output, verified, func(w io.Writer) { console.Verified(w, verified) }); err != nil || len(verified.Problems) == 0 {
-		return err
+	err = report(c.output, verified, func(w io.Writer) { console.Verified(w, verified) })
+	if err == nil && len(verified.Problems) > 0 {
+		return errUnhealthy
 	}
-	return errUnhealthy
+	return err
 }
 
 func (c *verifyCmd) verify(ctx context.Context, progress func(httpapi.Progress)) (store.Verified, error) {
@@ -65,7 +67,7 @@ func (c *verifyCmd) verify(ctx context.Context, progress func(httpapi.Progress))
 	if c.Data != "" {
 		return store.Verified{}, errors.New("--data needs --config, of any node in the same cluster")
 	}
-	client, err := c.client()
+	client, err := c.ProvideClient()
 	if err != nil {
 		return store.Verified{}, err
 	}

@@ -24,16 +24,10 @@ Example:
   relaychain voter replace --node 127.0.0.1:7400 primary-2 primary-4 10.0.0.4:7401`
 }
 
-// voterChange is what the voter commands share.
-type voterChange struct {
-	remote
-	output
-}
-
-func (c voterChange) change(ctx context.Context, request httpapi.VoterRequest) error {
-	client, err := c.client()
-	if err == nil {
-		client, err = operate.Voter(ctx, client, request.Remove) // a voter would not hear the outcome of its own removal
+func (r remote) changeVoters(ctx context.Context, request httpapi.VoterRequest) error {
+	client, err := r.ProvideClient()
+	if err == nil { // A voter would not hear the outcome of its own removal, so another is asked.
+		client, err = operate.Voter(ctx, client, request.Remove)
 	}
 	if err != nil {
 		return err
@@ -42,7 +36,7 @@ func (c voterChange) change(ctx context.Context, request httpapi.VoterRequest) e
 	if err != nil {
 		return err
 	}
-	return report(c.output, voters, func(w io.Writer) {
+	return report(r.output, voters, func(w io.Writer) {
 		fmt.Fprintln(w, "The primary group is now as follows. A new member votes once it has caught up.")
 		for _, voter := range voters {
 			fmt.Fprintf(w, "  %s at %s\n", voter.Name, voter.Address)
@@ -56,7 +50,7 @@ type newVoter struct {
 }
 
 type voterAddCmd struct {
-	voterChange
+	remote
 	newVoter
 }
 
@@ -65,11 +59,11 @@ func (*voterAddCmd) Help() string {
 }
 
 func (c *voterAddCmd) Run(ctx context.Context) error {
-	return c.change(ctx, httpapi.VoterRequest{Add: c.Name, Address: c.Address})
+	return c.changeVoters(ctx, httpapi.VoterRequest{Add: c.Name, Address: c.Address})
 }
 
 type voterReplaceCmd struct {
-	voterChange
+	remote
 	Old string `arg:"" help:"The primary that leaves."`
 	newVoter
 }
@@ -79,16 +73,16 @@ func (*voterReplaceCmd) Help() string {
 }
 
 func (c *voterReplaceCmd) Run(ctx context.Context) error {
-	return c.change(ctx, httpapi.VoterRequest{Add: c.Name, Address: c.Address, Remove: c.Old})
+	return c.changeVoters(ctx, httpapi.VoterRequest{Add: c.Name, Address: c.Address, Remove: c.Old})
 }
 
 type voterRemoveCmd struct {
-	voterChange
+	remote
 	Name string `arg:"" help:"The primary that leaves."`
 }
 
 func (*voterRemoveCmd) Help() string { return "Example:\n\n  relaychain voter remove primary-2" }
 
 func (c *voterRemoveCmd) Run(ctx context.Context) error {
-	return c.change(ctx, httpapi.VoterRequest{Remove: c.Name})
+	return c.changeVoters(ctx, httpapi.VoterRequest{Remove: c.Name})
 }

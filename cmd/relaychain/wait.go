@@ -17,11 +17,11 @@ type waitCmd struct {
 	Position *reflog.Position `arg:"" optional:"" help:"The default is the primary's position now."`
 	Whole    bool             `help:"Also wait until each node holds the data that it keeps, and no longer reads it from upstream."`
 	Timeout  time.Duration    `default:"5m" help:"How long to wait."`
-	output
 }
 
 func (*waitCmd) Help() string {
-	return `After a write, SELECT relaychain_position() gives the position to wait for. Every relay and replica that has joined, and was not forgotten, counts. With --whole, so does every voter, even one that is down.
+	return `After a write, SELECT relaychain_position() gives the position to wait for. Every relay and replica that has
+joined, and was not forgotten, counts. With --whole, so does every voter, even one that is down.
 
 Exit code: 0 once all have it, 2 if some still lack it at the timeout, 1 if the cluster could not be asked.
 
@@ -30,11 +30,7 @@ Example:
   relaychain wait --node 127.0.0.1:7400 1200 --timeout 30s`
 }
 
-func (c *waitCmd) Run(ctx context.Context) error {
-	client, err := c.client()
-	if err != nil {
-		return err
-	}
+func (c *waitCmd) Run(ctx context.Context, client *httpapi.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	spread, err := withBar("nodes that have it", func(progress func(httpapi.Progress)) (operate.Spread, error) {

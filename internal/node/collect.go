@@ -48,7 +48,7 @@ func (i *instance) collectRegularly(ctx context.Context) {
 }
 
 // collect hurries a full pass, since an operator asks for one to get space back.
-func (i *instance) collect(ctx context.Context, request httpapi.CollectRequest, _ func(httpapi.Progress)) (store.Collected, error) {
+func (i *instance) collect(ctx context.Context, request httpapi.CollectRequest) (store.Collected, error) {
 	return i.runPass(ctx, store.CollectOptions{Full: request.Full, DryRun: request.DryRun, Hurry: request.Full})
 }
 

@@ -51,12 +51,12 @@ func (i *instance) assembleMirrors(runner *mirror.Runner) {
 	i.http.Handle("GET /v1/mirrors/list", access.Admin, httpapi.Document(func(*http.Request) ([]mirror.Status, error) {
 		return runner.Statuses(), nil
 	}))
-	i.http.Handle("POST /v1/mirrors/copy", access.Admin, httpapi.Operation(
+	i.http.Handle("POST /v1/mirrors/copy", access.Admin, httpapi.OperationWithProgress(
 		func(ctx context.Context, request mirror.Request, progress func(httpapi.Progress)) (mirror.Result, error) {
 			return runner.Copy(ctx, request, func(done, known uint64) { progress(httpapi.Progress{Done: done, Total: known}) })
 		}))
 	i.http.Handle("POST /v1/mirrors/stop", access.Admin, httpapi.Operation(
-		func(ctx context.Context, request mirror.Request, _ func(httpapi.Progress)) (mirror.Request, error) {
+		func(ctx context.Context, request mirror.Request) (mirror.Request, error) {
 			return mirror.Request{Database: request.Database}, runner.Stop(ctx, request.Database)
 		}))
 }

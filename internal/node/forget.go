@@ -11,9 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
-func (i *instance) forget(
-	ctx context.Context, request httpapi.ForgetRequest, _ func(httpapi.Progress),
-) (result httpapi.Forgotten, err error) {
+func (i *instance) forget(ctx context.Context, request httpapi.ForgetRequest) (result httpapi.Forgotten, err error) {
 	if err := i.needGroup(); err != nil {
 		return result, err
 	}

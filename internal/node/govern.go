@@ -40,7 +40,7 @@ func (i *instance) showAccess(ctx context.Context) (httpapi.Access, error) {
 	}, nil
 }
 
-func (i *instance) editAccess(ctx context.Context, edit access.Edit, _ func(httpapi.Progress)) (httpapi.Edited, error) {
+func (i *instance) editAccess(ctx context.Context, edit access.Edit) (httpapi.Edited, error) {
 	if err := i.needGroup(); err != nil {
 		return httpapi.Edited{}, err
 	}
@@ -103,7 +103,7 @@ func (i *instance) tryEdit(ctx context.Context, edit access.Edit) (reflog.Positi
 	return i.group.Submit(ctx, p, stage)
 }
 
-func (i *instance) undo(ctx context.Context, request undo.Request, _ func(httpapi.Progress)) (undo.Plan, error) {
+func (i *instance) undo(ctx context.Context, request undo.Request) (undo.Plan, error) {
 	if err := i.needGroup(); err != nil {
 		return undo.Plan{}, err
 	}

@@ -20,7 +20,7 @@ import (
 
 func (i *instance) handleOperations() {
 	i.http.Handle("POST /v1/gc", access.Admin, httpapi.Operation(i.collect))
-	i.http.Handle("POST /v1/verify", access.Admin, httpapi.Operation(i.verify))
+	i.http.Handle("POST /v1/verify", access.Admin, httpapi.OperationWithProgress(i.verify))
 	i.http.Handle("POST /v1/seed", access.Admin, httpapi.Operation(i.seed))
 	i.http.Handle("POST /v1/forget", access.Admin, httpapi.Operation(i.forget))
 	i.http.Handle("POST /v1/token", access.Admin, httpapi.Call(i.makeToken))
@@ -36,8 +36,9 @@ func (i *instance) handleOperations() {
 }
 
 func (i *instance) needGroup() error {
-	if cfg := i.Config(); i.group == nil {
-		return fmt.Errorf("%s is a %s; send this to a primary (`relaychain status` lists their addresses)", cfg.Name, cfg.Role)
+	if i.group == nil {
+		return fmt.Errorf("%s is a %s; send this to a primary (`relaychain status` lists their addresses)",
+			i.Config().Name, i.Config().Role)
 	}
 	return nil
 }
@@ -77,7 +78,7 @@ func holdsFiles(dir string) bool {
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != lostAndFound })
 }
 
-func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest, _ func(httpapi.Progress)) (httpapi.Seeded, error) {
+func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpapi.Seeded, error) {
 	dir := filepath.Clean(request.Dir)
 	if inside, _ := filepath.Rel(i.Config().Data, dir); !filepath.IsAbs(dir) || filepath.IsLocal(inside) {
 		return httpapi.Seeded{}, fmt.Errorf("%q must be an absolute path outside the node's own data directory", request.Dir)
@@ -93,7 +94,7 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest, _ func
 	return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err
 }
 
-func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterRequest, _ func(httpapi.Progress)) ([]primary.Voter, error) {
+func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterRequest) ([]primary.Voter, error) {
 	err := i.needGroup()
 	if request.Add != "" {
 		err = cmp.Or(err, config.CheckName("add", request.Add), config.CheckHostPort("address", request.Address))

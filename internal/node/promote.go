@@ -25,7 +25,8 @@ func (n *Node) PlanPromotion(ctx context.Context, survivors []string) (primary.P
 	})
 	options.Fetch = func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error {
 		lease, err := exchange.Salvage(ctx, survivors, roots, atHand)
-		if lease.Release(); transfer.IsOwnFault(err) {
+		lease.Release()
+		if transfer.IsOwnFault(err) {
 			return err
 		}
 		return ctx.Err()
@@ -67,7 +68,7 @@ type promotionOrder struct{ httpapi.PromoteRequest }
 func (*promotionOrder) Error() string { return "the node is being promoted" }
 
 func (i *instance) orderPromotion(
-	_ context.Context, request httpapi.PromoteRequest, _ func(httpapi.Progress),
+	_ context.Context, request httpapi.PromoteRequest,
 ) (httpapi.PromoteRequest, error) {
 	if i.group == nil {
 		return request, errors.New("a follower needs a primary's certificate: stop it, and promote it with --config")

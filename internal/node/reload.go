@@ -13,7 +13,7 @@ import (
 
 const (
 	watchInterval = time.Second
-	// settleTime is how long a changed file must stay as it is, lest it be half written.
+	// settleTime is how long a changed file must stay as it is before it is read, since it may be half written.
 	settleTime = 100 * time.Millisecond
 )
 
@@ -56,7 +56,8 @@ func (i *instance) watch(ctx context.Context) {
 			i.dropKeptData()
 			// A file can become readable without a change to its stamp.
 			if changed := stamps(); changed != i.read || i.users.ShutOut() {
-				if time.Sleep(settleTime); stamps() == changed {
+				time.Sleep(settleTime)
+				if stamps() == changed {
 					i.reload(changed)
 				}
 			}

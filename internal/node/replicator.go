@@ -21,7 +21,7 @@ import (
 // cacheName is the disk cache's place in the data directory.
 const cacheName = "cache"
 
-// replicator is what a primary.Group and a replication.Follower have in common.
+// replicator is what a primary.Group and a follower.Follower have in common.
 type replicator interface {
 	repo.Node
 	follower.Source
@@ -32,7 +32,8 @@ type replicator interface {
 func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) error {
 	self := status.Self{Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, Peer: cfg.Peer(), SQL: cfg.SQL(), HTTP: cfg.HTTP()}
 	var cache *diskcache.Cache
-	if dir := filepath.Join(cfg.Data, cacheName); cfg.Role != status.Primary {
+	dir := filepath.Join(cfg.Data, cacheName)
+	if cfg.Role != status.Primary {
 		cache = diskcache.New(dir, cfg.DiskCache.Bytes)
 	} else if err := os.RemoveAll(dir); err != nil {
 		i.logger.Warn("cannot remove the cache that this node had as a follower", "error", err)

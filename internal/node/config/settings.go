@@ -114,7 +114,8 @@ type Value string
 // UnmarshalTOML takes a string's content, and any other value as it is written.
 func (v *Value) UnmarshalTOML(literal []byte) error {
 	var quoted struct{ Text string }
-	if *v = Value(literal); tomlfile.Decode(append([]byte("Text="), literal...), &quoted) == nil {
+	*v = Value(literal)
+	if tomlfile.Decode(append([]byte("Text="), literal...), &quoted) == nil {
 		*v = Value(quoted.Text)
 	}
 	return nil

@@ -84,7 +84,8 @@ func TestFollowGetsEachEventOnceThroughStaleness(t *testing.T) {
 	next, retries, done := reflog.Position(1), 0, errors.New("done")
 	err := f.client(httpapi.Login{}).Follow(t.Context(), httpapi.LogQuery{Limit: 7}, func(e httpapi.Event) error {
 		require.Equal(t, next, e.Position)
-		if next++; e.Position == last/2 {
+		next++
+		if e.Position == last/2 {
 			f.SetFaults(repotest.Faults{Stale: true})
 		} else if e.Position == last {
 			return done

@@ -13,9 +13,16 @@ import (
 // progressInterval is how often an operation says that it still runs.
 const progressInterval = 250 * time.Millisecond
 
-// Operation serves work that may take long, as lines of JSON: its progress, and then its result or error.
+// Operation is OperationWithProgress for work that cannot tell how far it has got.
+func Operation[Request, Result any](run func(context.Context, Request) (Result, error)) http.Handler {
+	return OperationWithProgress(func(ctx context.Context, request Request, _ func(Progress)) (Result, error) {
+		return run(ctx, request)
+	})
+}
+
+// OperationWithProgress serves work that may take long, as lines of JSON: its progress, and then its result or error.
 // The work is cancelled if the client goes. progress is cheap, and may be called from any goroutine.
-func Operation[Request, Result any](
+func OperationWithProgress[Request, Result any](
 	run func(ctx context.Context, request Request, progress func(Progress)) (Result, error),
 ) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

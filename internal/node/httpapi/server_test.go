@@ -100,7 +100,7 @@ func newFixture(t *testing.T, host string, withUsers bool) *fixture {
 		Node: f, Users: users, Address: config.Address{Host: host}, TLS: &tls.Config{Certificates: []tls.Certificate{certificate}},
 		MaxConnections: 100, Logger: slog.New(slog.DiscardHandler),
 	})
-	f.server.Handle("POST /v1/echo", access.Admin, httpapi.Operation(func(_ context.Context, r httpapi.SeedRequest, _ func(httpapi.Progress)) (string, error) {
+	f.server.Handle("POST /v1/echo", access.Admin, httpapi.Operation(func(_ context.Context, r httpapi.SeedRequest) (string, error) {
 		if r.Dir == "" {
 			return "", errors.New("no dir")
 		}

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,14 +26,14 @@ func (t *trial) catchUp(ctx context.Context) error {
 	if err := stop(ctx, replicas); err != nil {
 		return err
 	}
-	target, p, err := t.backlog(ctx)
+	p, err := t.backlog(ctx)
 	if err != nil {
 		return err
 	}
 	if err := t.timeArrival(ctx, p.plan, replicas); err != nil {
 		return err
 	}
-	return t.audit(ctx, target, p, drive.RecentLog)
+	return t.audit(ctx, t.target, p, drive.RecentLog)
 }
 
 // catchUpBig is catchUp with a backlog of inserts.
@@ -48,17 +47,16 @@ func (t *trial) catchUpBig(ctx context.Context) error {
 		plan = append(plan, editors[0].Insert(0, min(left, size)))
 	}
 	replicas := t.cluster().Nodes(status.Replica)
-	target, err := t.bed.Target(ctx)
-	if err = cmp.Or(err, stop(ctx, replicas)); err != nil {
+	if err := stop(ctx, replicas); err != nil {
 		return err
 	}
-	if _, err := t.commitAll(ctx, target, plan); err != nil {
+	if _, err := t.commitAll(ctx, plan); err != nil {
 		return err
 	}
 	if err := t.timeArrival(ctx, t.unchanged().plan, replicas); err != nil {
 		return err
 	}
-	return t.review(ctx, target, plan)
+	return t.target.Review(ctx, t.catalog().Atlas, plan)
 }
 
 func (t *trial) emptyReplicas(ctx context.Context) error { return t.fromEmpty(ctx, status.Replica) }
@@ -73,8 +71,8 @@ func (t *trial) fromEmpty(ctx context.Context, roles ...status.Role) error {
 	if t.Cluster == "" {
 		nodes = t.cluster().Nodes(roles...)
 	}
-	target, err := t.bed.Target(ctx)
-	if err = cmp.Or(err, wipe(ctx, nodes)); err != nil {
+	wipe := func(_ context.Context, n *localcluster.Node) error { return errors.Join(n.Stop(), n.Wipe()) }
+	if err := testbed.Each(ctx, nodes, wipe); err != nil {
 		return err
 	}
 	// The goodbye of a node whose relay stopped with it is lost, and its name is then taken until it has been silent.
@@ -84,28 +82,16 @@ func (t *trial) fromEmpty(ctx context.Context, roles ...status.Role) error {
 	}
 	figures := t.result.Figures
 	figures["copy_mb_per_second"] = figures["received_mb"] / figures["whole_seconds"]
-	return t.audit(ctx, target, t.unchanged(), drive.Branches)
+	return t.audit(ctx, t.target, t.unchanged(), drive.Branches)
 }
 
 func stop(ctx context.Context, nodes []*localcluster.Node) error {
 	return testbed.Each(ctx, nodes, func(_ context.Context, n *localcluster.Node) error { return n.Stop() })
 }
 
-func wipe(ctx context.Context, nodes []*localcluster.Node) error {
-	return testbed.Each(
-		ctx,
-		nodes,
-		func(_ context.Context, n *localcluster.Node) error { return errors.Join(n.Stop(), n.Wipe()) },
-	)
-}
-
 // timeArrival starts nodes, and times the last replica's first right answer and its whole copy.
 func (t *trial) timeArrival(ctx context.Context, plan *workload.Plan, nodes []*localcluster.Node) error {
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return err
-	}
-	head, err := target.Position(ctx)
+	head, err := t.target.Position(ctx)
 	if err != nil {
 		return err
 	}
@@ -119,8 +105,8 @@ func (t *trial) timeArrival(ctx context.Context, plan *workload.Plan, nodes []*l
 			return err
 		}
 	}
-	answered, whole, found, err := target.Arrive(ctx, plan, head)
-	if t.result.Add(found); err != nil {
+	answered, whole, err := t.target.Arrive(ctx, plan, head)
+	if err != nil {
 		return err
 	}
 	began := stopMeter()
@@ -133,9 +119,7 @@ func (t *trial) timeArrival(ctx context.Context, plan *workload.Plan, nodes []*l
 // settledTraffic is the count from which an arrival is measured. It first lets the relays that run get all the data.
 // With --cluster, the user starts the nodes, so it waits for the first replica.
 func (t *trial) settledTraffic(
-	ctx context.Context,
-	head uint64,
-	stopped []*localcluster.Node,
+	ctx context.Context, head uint64, stopped []*localcluster.Node,
 ) (testbed.Traffic, error) {
 	if existing, isGiven := t.bed.(*testbed.Existing); isGiven {
 		t.logger.Info("waiting for the empty nodes to be started")

@@ -92,8 +92,11 @@ type trial struct {
 
 	network *testbed.Network
 	bed     testbed.Bed
-	record  record
-	result  Result
+	// target is set by populate, for the scenario.
+	target drive.Target
+	found  drive.Recorder
+	record record
+	result Result
 }
 
 func newTrial(system string, s scenario, o Options, logger *slog.Logger) *trial {
@@ -140,6 +143,7 @@ func (t *trial) run(ctx context.Context) (_ *Result, err error) {
 	if err != nil && !errors.Is(err, errAudit) {
 		return nil, err
 	}
+	t.result.Findings = t.found.Sum()
 	t.result.LagP99 = max(t.result.Lag.P99, t.result.EventLag.P99)
 	return &t.result, err
 }
@@ -163,12 +167,13 @@ func (t *trial) populate(ctx context.Context) error {
 		return err
 	}
 	target, err := t.bed.Target(ctx)
+	if err == nil && (!t.scenario.startsEmpty || t.Cluster == "") {
+		err = target.CatchUp(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	t.result.Replicas = len(target.Replicas)
-	if t.scenario.startsEmpty && t.Cluster != "" {
-		return nil
-	}
-	return target.CatchUp(ctx)
+	t.target, err = t.bed.Target(ctx) // another primary may have come to lead meanwhile
+	t.target.Found, t.result.Replicas = &t.found, len(target.Replicas)
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -39,12 +40,12 @@ func (t *trial) cache(ctx context.Context) error {
 		return err
 	}
 	figures := t.result.Figures
-	err = t.mixed(ctx, drive.RecentLog, func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+	err = t.mixed(ctx, drive.RecentLog, func(ctx context.Context, run *drive.Run) error {
 		before, err := t.local().Progress(ctx, replica.Name)
 		if err != nil {
 			return err
 		}
-		drive.Sleep(ctx, run.Left())
+		parallel.Sleep(ctx, run.Left())
 		after, err := t.local().Progress(ctx, replica.Name)
 		local, remote := float64(after.LocalReads-before.LocalReads), float64(after.RemoteReads-before.RemoteReads)
 		figures["remote_reads"], figures["query_hit_percent"] = remote, 100*local/max(1, local+remote)
@@ -70,21 +71,17 @@ func (t *trial) cold(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return err
-	}
 	defer t.meter()()
-	times, found, err := target.TimePoints(ctx, t.unchanged().plan, coldPoints)
-	if t.result.Add(found); err != nil {
+	times, err := t.target.TimePoints(ctx, t.unchanged().plan, coldPoints)
+	if err != nil {
 		return err
 	}
 	pointed, err := t.local().Progress(ctx, replica.Name)
 	if err != nil {
 		return err
 	}
-	took, found, err := target.TimeScan(ctx)
-	if t.result.Add(found); err != nil {
+	took, err := t.target.TimeScan(ctx)
+	if err != nil {
 		return err
 	}
 	scanned, err := t.local().Progress(ctx, replica.Name)

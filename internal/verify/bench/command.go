@@ -22,7 +22,8 @@ type Command struct {
 
 // Help adds to the list of flags.
 func (*Command) Help() string {
-	return `Starts a cluster, loads generated map data, and changes and queries its branches through SQL. Every answer is checked, and a wrong one fails the run. The defaults want about 32 cores; docs/performance.md has the method.
+	return `Starts a cluster, loads generated map data, and changes and queries its branches through SQL. Every answer
+is checked, and a wrong one fails the run. The defaults want about 32 cores; docs/performance.md has the method.
 
 Scenarios:
 
@@ -30,8 +31,10 @@ Scenarios:
 Examples, the second on lossy links, and the third for two cores:
 
   relaychain bench --duration 5m --json
-  relaychain bench --scenario branch-lag --round-trip 80ms --link-rate 100Mbit --loss 1 --replicas 12 --two-upstreams 1 --data 20MB --branches 100 --changes 0/s --queries 0
-  relaychain bench --primaries 1 --relays 2 --replicas 4 --data 50MB --branches 2000 --queries 1000 --changes 5/s --duration 30s`
+  relaychain bench --scenario branch-lag --round-trip 80ms --link-rate 100Mbit --loss 1 \
+    --replicas 12 --two-upstreams 1 --data 20MB --branches 100 --changes 0/s --queries 0
+  relaychain bench --primaries 1 --relays 2 --replicas 4 --data 50MB --branches 2000 --queries 1000 \
+    --changes 5/s --duration 30s`
 }
 
 // Run prints the result, and fails if an answer was wrong.

@@ -60,48 +60,33 @@ func (t *trial) branchWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return err
-	}
 	plan, stopMeter := editors[0].Bystanders(t.catalog(), t.Backlog, 0), t.meter()
-	took, err := t.commitAll(ctx, target, plan)
+	took, err := t.commitAll(ctx, plan)
 	if err != nil {
 		return err
 	}
 	confirmed := time.Now()
-	if err := target.CatchUp(ctx); err != nil {
+	if err := t.target.CatchUp(ctx); err != nil {
 		return err
 	}
 	stopMeter()
 	t.result.Figures["commits_per_second"] = float64(len(plan)) / took.Seconds()
 	t.result.Figures["replicas_behind_seconds"] = time.Since(confirmed).Seconds()
 	if cores := t.result.Usage[status.Replica].Cores; cores > 0 {
-		seconds := cores * t.result.Seconds / float64(len(target.Replicas))
+		seconds := cores * t.result.Seconds / float64(len(t.target.Replicas))
 		t.result.Figures["replica_microseconds_per_commit"] = seconds * 1e6 / float64(len(plan))
 	}
-	return t.review(ctx, target, plan)
+	return t.target.Review(ctx, t.catalog().Atlas, plan)
 }
 
 // commitAll runs transactions without following them to the replicas, and returns how long that took.
-func (t *trial) commitAll(
-	ctx context.Context,
-	target drive.Target,
-	plan []*workload.Transaction,
-) (time.Duration, error) {
-	target.Replicas = nil
-	transactor := drive.NewTransactor(target, t.catalog().Atlas, t.Writers)
-	defer func() { t.result.Add(transactor.Close()) }()
+func (t *trial) commitAll(ctx context.Context, plan []*workload.Transaction) (time.Duration, error) {
+	transactor := drive.NewTransactor(t.primariesOnly(), t.catalog().Atlas, t.Writers)
+	defer transactor.Close()
 	if err := transactor.Connect(ctx); err != nil {
 		return 0, err
 	}
 	began := time.Now()
 	_, err := transactor.Play(ctx, plan)
 	return time.Since(began), err
-}
-
-func (t *trial) review(ctx context.Context, target drive.Target, plan []*workload.Transaction) error {
-	found, err := target.Review(ctx, t.catalog().Atlas, plan)
-	t.result.Add(found)
-	return err
 }

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/verify/bench/drive"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/verify/bench/testbed"
 )
 
@@ -27,9 +27,9 @@ func (t *trial) measure(ctx context.Context) error {
 		t.network.Disturb(ctx, running)
 	}
 	running.Go(func() error {
-		for t.Pause > 0 && drive.Sleep(ctx, pauseEvery-t.Pause) {
+		for t.Pause > 0 && parallel.Sleep(ctx, pauseEvery-t.Pause) {
 			t.signalRelay(syscall.SIGSTOP)
-			drive.Sleep(ctx, t.Pause)
+			parallel.Sleep(ctx, t.Pause)
 			t.signalRelay(syscall.SIGCONT)
 		}
 		return nil

@@ -7,30 +7,27 @@ import (
 	"math"
 	"runtime"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 	"github.com/relaychain/relaychain/internal/verify/bench/testbed"
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 )
 
 // event is something that happens beside the load. It is called when the clock starts.
-type event func(ctx context.Context, run *drive.Run, target drive.Target) error
+type event func(ctx context.Context, run *drive.Run) error
 
 // aThirdIn puts an event off until a third of the way through the load.
 func (t *trial) aThirdIn(happen event) event {
-	return func(ctx context.Context, run *drive.Run, target drive.Target) error {
-		if !drive.Sleep(ctx, t.Duration/3) {
+	return func(ctx context.Context, run *drive.Run) error {
+		if !parallel.Sleep(ctx, t.Duration/3) {
 			return nil
 		}
-		return happen(ctx, run, target)
+		return happen(ctx, run)
 	}
 }
 
 // mixed plays changes and queries at their rates, with an event unless that is nil, and then audits the cluster.
 func (t *trial) mixed(ctx context.Context, depth drive.Depth, happen event) error {
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return err
-	}
 	load := t.load()
 	load.ProbeEach = t.Audit || depth == drive.Everything
 	if t.Queries == 0 {
@@ -40,7 +37,8 @@ func (t *trial) mixed(ctx context.Context, depth drive.Depth, happen event) erro
 	if err != nil {
 		return err
 	}
-	played, err := t.play(ctx, target, workload.Churn{Count: int(math.Ceil(t.changeCount())), Over: t.Duration}, load, happen)
+	churn := workload.Churn{Count: int(math.Ceil(t.changeCount())), Over: t.Duration}
+	played, err := t.play(ctx, t.target, churn, load, happen)
 	if err != nil {
 		return err
 	}
@@ -48,11 +46,18 @@ func (t *trial) mixed(ctx context.Context, depth drive.Depth, happen event) erro
 	if err != nil {
 		return err
 	}
-	if happen == nil && played.plan.Count > 0 && len(target.Replicas) > 0 {
-		last := testbed.Flow{To: target.Replicas[len(target.Replicas)-1].Name}
+	if replicas := t.target.Replicas; happen == nil && played.plan.Count > 0 && len(replicas) > 0 {
+		last := testbed.Flow{To: replicas[len(replicas)-1].Name}
 		t.result.BytesPerChange = (after[last] - before[last]) / int64(played.plan.Count)
 	}
-	return t.audit(ctx, target, played, depth)
+	return t.audit(ctx, t.target, played, depth)
+}
+
+// primariesOnly is the target for changes that are not followed to the replicas.
+func (t *trial) primariesOnly() drive.Target {
+	target := t.target
+	target.Replicas = nil
+	return target
 }
 
 func (t *trial) load() drive.Load {
@@ -68,7 +73,7 @@ type played struct {
 	from uint64
 }
 
-// play puts its measures in the result, in place of any earlier ones. Findings add up.
+// play puts its measures in the result, in place of any earlier ones.
 func (t *trial) play(ctx context.Context, target drive.Target, churn workload.Churn, load drive.Load, happen event) (p played, err error) {
 	if p.plan, err = t.newPlan(churn); err != nil {
 		return p, err
@@ -83,12 +88,12 @@ func (t *trial) play(ctx context.Context, target drive.Target, churn workload.Ch
 	}
 	run, stopMeter := drive.NewRun(target, p.plan, load), testbed.Meter(t.bed)
 	measures, err := run.Play(ctx, func(ctx context.Context) error {
-		if stopMeter = testbed.Meter(t.bed); happen == nil {
+		stopMeter = testbed.Meter(t.bed)
+		if happen == nil {
 			return nil
 		}
-		return happen(ctx, run, target)
+		return happen(ctx, run)
 	})
-	measures.Add(t.result.Findings)
 	t.result.Measures, t.result.Usage, t.result.Seconds = measures, stopMeter(), load.Duration.Seconds()
 	return p, err
 }
@@ -104,9 +109,7 @@ func (t *trial) audit(ctx context.Context, target drive.Target, p played, depth 
 		depth = drive.Everything
 	}
 	t.logger.Info("auditing")
-	found, err := target.Audit(ctx, p.plan, p.from, depth)
-	t.result.Add(found)
-	if err != nil {
+	if err := target.Audit(ctx, p.plan, p.from, depth); err != nil {
 		return fmt.Errorf("%w: %w", errAudit, err)
 	}
 	return nil

@@ -31,6 +31,7 @@ type Result struct {
 	// LagP99 is the main figure: the p99 of Lag, or of EventLag if that is worse.
 	LagP99 float64 `json:"lag_p99_ms"`
 	drive.Measures
+	drive.Findings
 	// BytesPerChange is all that the last replica received, heartbeats included, over the number of changes.
 	BytesPerChange int64                         `json:"bytes_per_change_per_hop,omitempty"`
 	Usage          map[status.Role]testbed.Usage `json:"usage,omitempty"`
@@ -112,7 +113,8 @@ func (r *Result) printCommits(w io.Writer) {
 	for _, c := range r.Commits {
 		fmt.Fprint(w, c.Class)
 		for _, stage := range []drive.Percentiles{c.Confirmed, c.Shown, c.Readable, c.Whole, c.Limit} {
-			if fmt.Fprint(w, "\t"); stage.Samples > 0 {
+			fmt.Fprint(w, "\t")
+			if stage.Samples > 0 {
 				fmt.Fprintf(w, "%.1f / %.1f", stage.P50, stage.P99)
 			}
 		}

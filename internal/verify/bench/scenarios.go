@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -47,32 +48,43 @@ func scenarios() []scenario {
 		{name: "import", about: "mixed, with one big commit", run: (*trial).bigCommit},
 		{name: "big-commit", about: "mixed, timing --import of new rows to the last replica, with --commits to the same branch",
 			positions: true, oneBranch: true, run: (*trial).bigInsert},
-		{name: "editing", about: "mixed, with --commits of every size up to --import, and merges", positions: true, run: (*trial).editing},
+		{name: "editing", about: "mixed, with --commits of every size up to --import, and merges",
+			positions: true, run: (*trial).editing},
 		{name: "scattered", about: "mixed, with --commits that each update --rows far apart",
 			positions: true, oneBranch: true, run: (*trial).scattered},
 		{name: "branch-lag", about: "mixed, with --commits of one row to one branch",
 			positions: true, oneBranch: true, run: (*trial).branchLag},
 		{name: "branch-writes", about: "--writers make a --backlog of one-row commits to one branch",
 			positions: true, oneBranch: true, run: (*trial).branchWrites},
-		{name: "collection", about: "mixed, while all nodes collect garbage every 4 s", ownNodes: true,
-			shape: (*trial).shapeCollection, settle: (*trial).collectPrepared, run: (*trial).collection},
-		{name: "restarts", about: "mixed, killing and restarting a relay and some replicas, with --audit", ownNodes: true, run: (*trial).restarts},
-		{name: "relay-killed", about: "mixed, killing a relay; all replicas have two", ownNodes: true, shape: allDiamonds, run: (*trial).relayKilled},
-		{name: "relay-silent", about: "the same, freezing it", ownNodes: true, shape: allDiamonds, run: (*trial).relaySilent},
-		{name: "writes", about: "changes a second at the primaries alone", shape: followers(0, 0), run: (*trial).writes},
+		{name: "collection", about: "mixed, while all nodes collect garbage every 4 s",
+			ownNodes: true, shape: (*trial).shapeCollection, settle: (*trial).collectPrepared, run: (*trial).collection},
+		{name: "restarts", about: "mixed, killing and restarting a relay and some replicas, with --audit",
+			ownNodes: true, run: (*trial).restarts},
+		{name: "relay-killed", about: "mixed, killing a relay; all replicas have two",
+			ownNodes: true, shape: allDiamonds, run: (*trial).relayKilled},
+		{name: "relay-silent", about: "the same, freezing it",
+			ownNodes: true, shape: allDiamonds, run: (*trial).relaySilent},
+		{name: "writes", about: "changes a second at the primaries alone",
+			shape: followers(0, 0), run: (*trial).writes},
 		{name: "load", about: "LOAD DATA at the primaries alone", shape: followers(0, 0), run: (*trial).bulkLoad},
-		{name: "reads", about: "point, range and index queries a second per core", shape: (*trial).shapeReads, run: (*trial).reads},
-		{name: "catch-up", about: "a replica returns after --backlog changes", ownNodes: true, shape: followers(1, 1), run: (*trial).catchUp},
-		{name: "catch-up-big", about: "the same after --import of new rows, in commits of --rows", ownNodes: true,
-			shape: followers(1, 1), run: (*trial).catchUpBig},
-		{name: "new-replica", about: "an empty replica copies from a relay", ownNodes: true, shape: followers(1, 1), run: (*trial).emptyReplicas},
-		{name: "empty-replicas", about: "all replicas start at once, empty", positions: true, startsEmpty: true, run: (*trial).emptyReplicas},
-		{name: "empty-tree", about: "all relays and replicas do", positions: true, startsEmpty: true, run: (*trial).emptyTree},
-		{name: "cache", about: "mixed, on a full replica and one that only caches a twentieth of the data", ownNodes: true,
-			shape: shapeCache(2), run: (*trial).cache},
-		{name: "cold", about: "point reads and a scan on a replica that holds nothing", ownNodes: true, shape: shapeCache(1), run: (*trial).cold},
-		{name: "own-copy", about: "new-replica, then mixed on its unshared files while it collects in full and verifies", ownNodes: true,
-			shape: followers(1, 1), run: (*trial).ownCopy},
+		{name: "reads", about: "point, range and index queries a second per core",
+			shape: (*trial).shapeReads, run: (*trial).reads},
+		{name: "catch-up", about: "a replica returns after --backlog changes",
+			ownNodes: true, shape: followers(1, 1), run: (*trial).catchUp},
+		{name: "catch-up-big", about: "the same after --import of new rows, in commits of --rows",
+			ownNodes: true, shape: followers(1, 1), run: (*trial).catchUpBig},
+		{name: "new-replica", about: "an empty replica copies from a relay",
+			ownNodes: true, shape: followers(1, 1), run: (*trial).emptyReplicas},
+		{name: "empty-replicas", about: "all replicas start at once, empty",
+			positions: true, startsEmpty: true, run: (*trial).emptyReplicas},
+		{name: "empty-tree", about: "all relays and replicas do",
+			positions: true, startsEmpty: true, run: (*trial).emptyTree},
+		{name: "cache", about: "mixed, on a full replica and one that only caches a twentieth of the data",
+			ownNodes: true, shape: shapeCache(2), run: (*trial).cache},
+		{name: "cold", about: "point reads and a scan on a replica that holds nothing",
+			ownNodes: true, shape: shapeCache(1), run: (*trial).cold},
+		{name: "own-copy", about: "new-replica, then mixed on its unshared files while it collects in full and verifies",
+			ownNodes: true, shape: followers(1, 1), run: (*trial).ownCopy},
 	}
 }
 
@@ -105,12 +117,12 @@ func (t *trial) importAtlas() mapdata.Atlas {
 }
 
 func (t *trial) bigCommit(ctx context.Context) error {
-	return t.mixed(ctx, drive.RecentLog, t.aThirdIn(func(ctx context.Context, run *drive.Run, target drive.Target) error {
+	return t.mixed(ctx, drive.RecentLog, t.aThirdIn(func(ctx context.Context, run *drive.Run) error {
 		took, err := run.During(func() error {
-			if err := target.Import(ctx, t.importAtlas()); err != nil {
+			if err := t.target.Import(ctx, t.importAtlas()); err != nil {
 				return err
 			}
-			return target.CheckImport(ctx, t.importAtlas())
+			return t.target.CheckImport(ctx, t.importAtlas())
 		})
 		t.result.Figures["import_to_last_replica_seconds"] = took.Seconds()
 		return err
@@ -118,21 +130,18 @@ func (t *trial) bigCommit(ctx context.Context) error {
 }
 
 func (t *trial) bulkLoad(ctx context.Context) error {
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return err
-	}
 	t.record.Runs++
 	if err := t.saveRecord(); err != nil {
 		return err
 	}
 	atlas, stopMeter := t.importAtlas(), t.meter()
-	if err := target.Import(ctx, atlas); err != nil {
+	if err := t.target.Import(ctx, atlas); err != nil {
 		return err
 	}
 	stopMeter()
 	t.result.Figures["load_rows_per_second"] = float64(atlas.Rows(mapdata.Roads)) / t.result.Seconds
 	t.result.Figures["load_mb_per_second"] = float64(t.Import.Bytes) / 1e6 / t.result.Seconds
+	target := t.target
 	target.Replicas = target.Primaries[:1]
 	return target.CheckImport(ctx, atlas)
 }
@@ -150,12 +159,13 @@ func (t *trial) shapeCollection() {
 
 // collectPrepared takes the prepared data through its first collection, so that the measured ones are routine.
 func (t *trial) collectPrepared(ctx context.Context) error {
-	for t.logger.Info("waiting for the floor to reach the head"); ; {
+	t.logger.Info("waiting for the floor to reach the head")
+	for {
 		node, err := t.cluster().Nodes()[0].Client.Node(ctx)
 		if err != nil {
 			return err
 		}
-		if node.Floor == node.Position || !drive.Sleep(ctx, shortHistory/10) {
+		if node.Floor == node.Position || !parallel.Sleep(ctx, shortHistory/10) {
 			return t.collect(ctx)
 		}
 	}
@@ -179,10 +189,10 @@ func (t *trial) collect(ctx context.Context) error {
 // collection has all nodes collect at once, again and again, since one pass overlaps too few queries to give a p99.
 func (t *trial) collection(ctx context.Context) error {
 	gap := min(collectionGap, t.Duration/3)
-	return t.mixed(ctx, drive.RowsOnly, func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+	return t.mixed(ctx, drive.RowsOnly, func(ctx context.Context, run *drive.Run) error {
 		var times []time.Duration
 		for len(times) == 0 || run.Left() > gap+gap/4 {
-			drive.Sleep(ctx, gap)
+			parallel.Sleep(ctx, gap)
 			took, err := run.During(func() error { return t.collect(ctx) })
 			if err != nil {
 				return err
@@ -199,12 +209,12 @@ func (t *trial) collection(ctx context.Context) error {
 
 // outage takes nodes away for a third of the run.
 func (t *trial) outage(ctx context.Context, depth drive.Depth, nodes []*localcluster.Node, down, up func(*localcluster.Node) error) error {
-	return t.mixed(ctx, depth, t.aThirdIn(func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+	return t.mixed(ctx, depth, t.aThirdIn(func(ctx context.Context, run *drive.Run) error {
 		_, err := run.During(func() (err error) {
 			for _, n := range nodes {
 				err = errors.Join(err, down(n))
 			}
-			drive.Sleep(ctx, min(t.Duration/3, 30*time.Second))
+			parallel.Sleep(ctx, min(t.Duration/3, 30*time.Second))
 			for _, n := range nodes {
 				err = errors.Join(err, up(n))
 			}
@@ -243,24 +253,19 @@ func (t *trial) relaySilent(ctx context.Context) error {
 	return t.outage(ctx, drive.RecentLog, t.firstRelay(), (*localcluster.Node).Pause, (*localcluster.Node).Resume)
 }
 
-// backlog makes changes as fast as the primaries take them, and returns the whole target.
-func (t *trial) backlog(ctx context.Context) (drive.Target, played, error) {
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return target, played{}, err
-	}
-	primaries := target
-	primaries.Replicas = nil
-	p, err := t.play(ctx, primaries, workload.Churn{Count: t.Backlog}, drive.Load{Writers: t.Writers}, nil)
+// backlog makes changes as fast as the primaries take them.
+func (t *trial) backlog(ctx context.Context) (played, error) {
+	p, err := t.play(ctx, t.primariesOnly(), workload.Churn{Count: t.Backlog}, drive.Load{Writers: t.Writers}, nil)
 	t.result.Seconds = float64(t.Backlog) / t.result.ChangesPerSecond
-	return target, p, err
+	return p, err
 }
 
 func (t *trial) writes(ctx context.Context) error {
-	target, p, err := t.backlog(ctx)
+	p, err := t.backlog(ctx)
 	if err != nil {
 		return err
 	}
+	target := t.target
 	target.Replicas = target.Primaries[len(target.Primaries)-1:]
 	return t.audit(ctx, target, p, drive.RecentLog)
 }
@@ -274,17 +279,14 @@ func (t *trial) shapeReads() {
 }
 
 func (t *trial) reads(ctx context.Context) error {
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return err
-	}
-	role, load := status.Replica, t.load()
+	target, role, load := t.target, status.Replica, t.load()
 	if len(target.Replicas) == 0 {
 		role, target.Replicas = status.Primary, target.Primaries[:1]
 	}
 	load.QueryRate, load.Readers, load.Duration = 0, t.Readers*t.layout.ReaderCPUs*2, t.Duration/3
 	for _, shape := range []workload.Shape{workload.Index, workload.Range, workload.Point} {
-		load.Ranges, load.Indexes = map[workload.Shape]float64{workload.Range: 1}[shape], map[workload.Shape]float64{workload.Index: 1}[shape]
+		share := map[workload.Shape]float64{shape: 1}
+		load.Ranges, load.Indexes = share[workload.Range], share[workload.Index]
 		if _, err := t.play(ctx, target, workload.Churn{}, load, nil); err != nil {
 			return err
 		}
@@ -303,13 +305,15 @@ func (t *trial) ownCopy(ctx context.Context) error {
 		return err
 	}
 	replica := t.cluster().Nodes(status.Replica)[0].Client
-	return t.mixed(ctx, drive.RecentLog|drive.Branches, t.aThirdIn(func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+	return t.mixed(ctx, drive.RecentLog|drive.Branches, t.aThirdIn(func(ctx context.Context, run *drive.Run) error {
 		took, err := run.During(func() error {
 			if _, err := replica.Collect(ctx, httpapi.CollectRequest{Full: true}); err != nil {
 				return err
 			}
 			verified, err := replica.Verify(ctx, nil)
-			t.result.Add(drive.Findings{Violations: len(verified.Problems), Examples: verified.Problems})
+			for _, problem := range verified.Problems {
+				t.found.Violation(errors.New(problem))
+			}
 			return err
 		})
 		t.result.Figures["collect_and_verify_seconds"] = took.Seconds()

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 	"github.com/relaychain/relaychain/internal/verify/bench/testbed"
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
@@ -15,45 +16,36 @@ import (
 
 // editors returns the writers of a run, with their branches at the base.
 func (t *trial) editors(ctx context.Context, count int) ([]*workload.Editor, error) {
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return nil, err
-	}
 	editors := t.catalog().Editors(count, t.record.Runs)
-	if target.Ordinary != "" {
+	if t.target.Ordinary != "" {
 		return editors, nil
 	}
 	t.record.Runs++
 	for _, editor := range editors {
-		if err := target.Exec(ctx, editor.Reset()); err != nil {
+		if err := t.target.Exec(ctx, editor.Reset()); err != nil {
 			return nil, err
 		}
 	}
-	if err := target.Exec(ctx, workload.ResetMain); err != nil {
+	if err := t.target.Exec(ctx, workload.ResetMain); err != nil {
 		return nil, err
 	}
-	return editors, cmp.Or(t.saveRecord(), target.CatchUp(ctx))
+	return editors, cmp.Or(t.saveRecord(), t.target.CatchUp(ctx))
 }
 
 // transact runs a scenario's transactions beside the mixed load, and reports their passages and the traffic.
 func (t *trial) transact(
-	ctx context.Context,
-	play func(context.Context, *drive.Run, *drive.Transactor) ([]*drive.Passage, error),
+	ctx context.Context, play func(context.Context, *drive.Run, *drive.Transactor) ([]*drive.Passage, error),
 ) error {
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return err
-	}
 	before, err := t.traffic(ctx)
 	if err != nil {
 		return err
 	}
-	transactor := drive.NewTransactor(target, t.catalog().Atlas, t.Writers)
-	defer func() { t.result.Add(transactor.Close()) }()
+	transactor := drive.NewTransactor(t.target, t.catalog().Atlas, t.Writers)
+	defer transactor.Close()
 	if err := transactor.Connect(ctx); err != nil {
 		return err
 	}
-	return t.mixed(ctx, drive.RecentLog, func(ctx context.Context, run *drive.Run, _ drive.Target) error {
+	return t.mixed(ctx, drive.RecentLog, func(ctx context.Context, run *drive.Run) error {
 		passages, err := play(ctx, run, transactor)
 		if err != nil {
 			return err
@@ -80,7 +72,7 @@ func (t *trial) bigInsert(ctx context.Context) error {
 			return err
 		})
 		group.Go(func() error {
-			drive.Sleep(ctx, t.Duration/6)
+			parallel.Sleep(ctx, t.Duration/6)
 			_, err := run.During(func() error {
 				passages, err := x.Play(ctx, []*workload.Transaction{big})
 				passage = passages[0]
@@ -141,10 +133,6 @@ func (t *trial) noteTraffic(ctx context.Context, before testbed.Traffic) error {
 	if err != nil {
 		return err
 	}
-	target, err := t.bed.Target(ctx)
-	if err != nil {
-		return err
-	}
 	received := map[string]int64{}
 	t.result.Links = nil
 	for flow, bytes := range after {
@@ -157,13 +145,12 @@ func (t *trial) noteTraffic(ctx context.Context, before testbed.Traffic) error {
 		}
 	}
 	slices.SortFunc(t.result.Links, func(a, b LinkBytes) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	if len(target.Replicas) == 0 {
+	if len(t.target.Replicas) == 0 {
 		return nil
 	}
-	least := slices.MinFunc(
-		target.Replicas,
-		func(a, b drive.Server) int { return cmp.Compare(received[a.Name], received[b.Name]) },
-	)
+	least := slices.MinFunc(t.target.Replicas, func(a, b drive.Server) int {
+		return cmp.Compare(received[a.Name], received[b.Name])
+	})
 	t.result.Figures["received_mb"] = float64(received[least.Name]) / 1e6
 	return nil
 }

@@ -70,7 +70,7 @@ func Listen(target string) (*Proxy, error) {
 	}
 	p := NewProxy(target)
 	p.listener = listener
-	p.running.Go(p.accept)
+	p.running.Go(func() { acceptAll(listener, p.adopt) })
 	return p, nil
 }
 
@@ -130,13 +130,14 @@ func (p *Proxy) Close() (err error) {
 	return err
 }
 
-func (p *Proxy) accept() {
+// acceptAll returns once the listener is closed.
+func acceptAll(listener net.Listener, handle func(net.Conn)) {
 	for {
-		dialler, err := p.listener.Accept()
+		dialler, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		p.adopt(dialler)
+		handle(dialler)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"sync"
 	"time"
 )
 
@@ -14,36 +13,22 @@ import (
 type Gateway struct {
 	listener net.Listener
 	route    func(target string) *Proxy
-	running  sync.WaitGroup
 }
 
-// ListenGateway starts a gateway on a free loopback port. route returns nil for a target that must not be reached.
+// ListenGateway starts a gateway on a free loopback port, which lasts as long as the process.
+// route returns nil for a target that must not be reached.
 func ListenGateway(route func(target string) *Proxy) (*Gateway, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	g := &Gateway{listener: listener, route: route}
-	g.running.Go(func() {
-		for {
-			dialler, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			g.running.Go(func() { g.admit(dialler) })
-		}
-	})
+	go acceptAll(listener, func(dialler net.Conn) { go g.admit(dialler) })
 	return g, nil
 }
 
 // Addr is the gateway's host:port.
 func (g *Gateway) Addr() string { return g.listener.Addr().String() }
-
-// Close stops the gateway. The connections that it has handed over end with their proxies.
-func (g *Gateway) Close() error {
-	defer g.running.Wait()
-	return g.listener.Close()
-}
 
 func (g *Gateway) admit(dialler net.Conn) {
 	const patience = 5 * time.Second

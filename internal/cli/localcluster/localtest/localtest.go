@@ -54,14 +54,16 @@ func Binary(t testing.TB) string {
 
 // Open is localcluster.Open with a temporary directory and Binary. If the test fails it shows the nodes' logs.
 func Open(t testing.TB, opts localcluster.Options) *localcluster.Cluster {
-	if opts.Binary = Binary(t); opts.Dir == "" {
+	opts.Binary = Binary(t)
+	if opts.Dir == "" {
 		opts.Dir = t.TempDir()
 	}
 	c, err := localcluster.Open(t.Context(), opts)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, n := range c.Nodes() {
-			if n.Kill(); t.Failed() {
+			n.Kill()
+			if t.Failed() {
 				t.Logf("log of %s:\n%s", n.Name, n.LogTail(30))
 			}
 		}

@@ -26,35 +26,34 @@ const (
 )
 
 // Audit examines a cluster after a plan was played from the given position on.
-func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, depth Depth) (Findings, error) {
+func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, depth Depth) error {
 	if t.Dolt {
 		depth &^= RecentLog | WholeLog
 	}
-	var found findings
 	end, err := t.Position(ctx)
 	if err != nil {
-		return Findings{}, err
+		return err
 	}
-	listings, err := t.listings(ctx, plan, from, depth, &found)
+	listings, err := t.listings(ctx, plan, from, depth)
 	if err != nil {
-		return Findings{}, err
+		return err
 	}
 	touched := plan.Touched()
-	err = t.onReplicas(ctx, func(ctx context.Context, c *conn, replica int) error {
+	return t.onReplicas(ctx, func(ctx context.Context, c *conn, replica int) error {
 		if err := c.reach(ctx, end); err != nil {
 			return err
 		}
 		for statement, want := range listings {
 			got, err := c.query(ctx, statement)
 			if isPruned(err) {
-				found.failures.add(err)
+				t.Found.failures.add(err)
 				continue
 			}
 			if err != nil {
 				return err
 			}
 			if !bytes.Equal(got, want) {
-				found.violations.add(fmt.Errorf("%s: %s: %s", c.server.Name, statement, difference(got, want)))
+				c.note(fmt.Errorf("%s: %s", statement, difference(got, want)))
 			}
 		}
 		branches := slices.Clone(touched)
@@ -62,26 +61,25 @@ func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, dep
 			branches = append(branches, workload.Branch(b))
 		}
 		connect := func() *conn { return t.reader(c.server) }
-		return share(ctx, 1+reviewers/len(t.Replicas), len(branches), connect, func(ctx context.Context, c *conn, i int) error {
-			return c.review(ctx, plan, branches[i], &found)
-		})
+		review := func(ctx context.Context, c *conn, i int) error { return c.review(ctx, plan, branches[i]) }
+		return share(ctx, 1+reviewers/len(t.Replicas), len(branches), connect, review)
 	})
-	return found.sum(), err
 }
 
 // listings returns statements with the primary's answers, which every replica must give too.
-func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, depth Depth, found *findings) (map[string][]byte, error) {
+func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, depth Depth) (map[string][]byte, error) {
 	const log = "SELECT position, ref, incarnation, kind, old_hash, new_hash, time FROM relaychain_log"
 	recent := fmt.Sprintf("%s WHERE position > %d AND ref LIKE 'refs/heads/b%%'", log, from)
 	c, listings := t.writer(), map[string][]byte{}
 	defer c.close()
-	for part, statement := range map[Depth]string{RecentLog: recent, WholeLog: log, Branches: "SELECT name, hash FROM dolt_branches ORDER BY name"} {
+	const branches = "SELECT name, hash FROM dolt_branches ORDER BY name"
+	for part, statement := range map[Depth]string{RecentLog: recent, WholeLog: log, Branches: branches} {
 		if depth&part == 0 {
 			continue
 		}
 		answer, err := c.ask(ctx, statement)
 		if isPruned(err) {
-			found.failures.add(err)
+			t.Found.failures.add(err)
 			continue
 		}
 		if err != nil {
@@ -91,7 +89,7 @@ func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, 
 	}
 	logged, wasRead := listings[recent]
 	if got := bytes.Count(logged, []byte{'\n'}); wasRead && got != plan.Steps() {
-		found.violations.add(fmt.Errorf("the primary logged %d changes to refs, and %d were made", got, plan.Steps()))
+		t.Found.Violation(fmt.Errorf("the primary logged %d changes to refs, and %d were made", got, plan.Steps()))
 	}
 	return listings, nil
 }
@@ -103,7 +101,7 @@ func isPruned(err error) bool { return err != nil && strings.Contains(err.Error(
 // reviewers is about how many connections read rows when there are few replicas.
 const reviewers = 8
 
-func (c *conn) review(ctx context.Context, plan *workload.Plan, b workload.Branch, found *findings) error {
+func (c *conn) review(ctx context.Context, plan *workload.Plan, b workload.Branch) error {
 	checker := workload.Checker{Plan: plan}
 	for _, q := range plan.Review(b) {
 		answer, err := c.read(ctx, plan.Catalog, q, 0)
@@ -111,7 +109,7 @@ func (c *conn) review(ctx context.Context, plan *workload.Plan, b workload.Branc
 			return err
 		}
 		if err := checker.Check(q, answer, workload.Moment(len(plan.Changes))); err != nil {
-			found.violations.add(fmt.Errorf("%s, at the end: %w", c.server.Name, err))
+			c.target.Found.Violation(fmt.Errorf("%s, at the end: %w", c.server.Name, err))
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 )
 
@@ -19,7 +20,7 @@ func (r *Run) write(ctx context.Context) error {
 			return ctx.Err()
 		}
 		for _, earlier := range change.After {
-			if err := await(ctx, r.changes[earlier].done); err != nil {
+			if err := parallel.Await(ctx, r.changes[earlier].done); err != nil {
 				return err
 			}
 		}
@@ -65,7 +66,7 @@ func (r *Run) submit(ctx context.Context, c *conn, change *workload.Change) (pos
 	err = persist(ctx, func() error {
 		err := attempt(unsure)
 		if unsure = err != nil; unsure {
-			r.findings.failures.add(err)
+			r.target.Found.failures.add(err)
 			c.failOver()
 		}
 		return err
@@ -86,7 +87,7 @@ func (r *Run) watch(ctx context.Context, c *conn, index int) error {
 	// transit is the least time that this replica has taken from a confirmation to its proof.
 	transit := Patience
 	for next := 0; next < len(r.confirmations); {
-		if err := await(ctx, r.confirmations[next].ready); err != nil {
+		if err := parallel.Await(ctx, r.confirmations[next].ready); err != nil {
 			return err
 		}
 		batch := r.waiting(next, r.now()-transit)
@@ -142,7 +143,7 @@ func (r *Run) prove(ctx context.Context, c *conn, checker *workload.Checker, cha
 			return nil
 		}
 		if !r.target.Dolt || time.Since(began) > Patience {
-			r.findings.violations.add(fmt.Errorf("%s, after %s: %w", c.server.Name, change.Statement, err))
+			r.target.Found.Violation(fmt.Errorf("%s, after %s: %w", c.server.Name, change.Statement, err))
 			return nil
 		}
 	}

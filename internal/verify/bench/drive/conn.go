@@ -18,6 +18,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"golang.org/x/sys/unix"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 )
@@ -46,6 +47,8 @@ type Target struct {
 	Dial DialFunc
 	// WaitWhole asks a node what SQL does not tell. It is nil for servers that have all the data that they show.
 	WaitWhole func(ctx context.Context, node string, position uint64) error
+	// Found takes wrong answers and failed statements, which are not returned as errors. Only preparing works without.
+	Found *Recorder
 }
 
 // DialFunc opens a connection.
@@ -261,8 +264,9 @@ func (c *conn) read(ctx context.Context, catalog workload.Catalog, q workload.Qu
 	if err := c.open(ctx); err != nil {
 		return nil, err // which may be "unknown database", but says nothing of the branch
 	}
-	if c.sql = c.sql[:0]; position > 0 {
-		c.sql = append(strconv.AppendUint(append(c.sql, "SET @@relaychain_min_position = "...), position, 10), "; "...)
+	c.sql = c.sql[:0]
+	if position > 0 {
+		c.sql = fmt.Appendf(c.sql, "SET @@relaychain_min_position = %d; ", position)
 	}
 	c.sql = catalog.AppendSQL(c.sql, q, c.target.Dolt)
 	answer, err := c.query(ctx, string(c.sql))
@@ -282,19 +286,8 @@ func isNoBranch(err error) bool {
 func persist(ctx context.Context, try func() error) error {
 	for deadline := time.Now().Add(Patience); ; {
 		err := try()
-		if err == nil || time.Now().After(deadline) || !Sleep(ctx, retryPause) {
+		if err == nil || time.Now().After(deadline) || !parallel.Sleep(ctx, retryPause) {
 			return err
 		}
 	}
-}
-
-// Sleep waits for d, and reports whether ctx is still live.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

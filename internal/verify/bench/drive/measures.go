@@ -31,7 +31,6 @@ type Measures struct {
 	ChangesPerSecond float64 `json:"changes_per_second"`
 	// ByReplica is in the order of the target's.
 	ByReplica []ReplicaMeasures `json:"-"`
-	Findings
 }
 
 // ReplicaMeasures is one replica's share of ReplicaLag and Query.
@@ -59,23 +58,23 @@ type Findings struct {
 	Examples []string `json:"examples,omitempty"`
 }
 
-// Add adds other to f.
-func (f *Findings) Add(other Findings) {
-	f.Violations, f.Failures, f.Examples = f.Violations+other.Violations, f.Failures+other.Failures, append(f.Examples, other.Examples...)
-	f.RefusedReads += other.RefusedReads
-}
-
-type findings struct {
+// Recorder gathers the findings of all that is done on a Target. It is safe for concurrent use.
+type Recorder struct {
 	violations, failures errorList
 	refusedReads         atomic.Int64
 }
 
-func (f *findings) sum() Findings {
-	sum := Findings{Violations: f.violations.count, Failures: f.failures.count, RefusedReads: int(f.refusedReads.Load())}
-	for _, err := range f.violations.first {
+// Violation records a wrong answer that the caller has found itself.
+func (r *Recorder) Violation(err error) { r.violations.add(err) }
+
+// Sum must not be called while anything is still being recorded.
+func (r *Recorder) Sum() Findings {
+	sum := Findings{Violations: r.violations.count, Failures: r.failures.count}
+	sum.RefusedReads = int(r.refusedReads.Load())
+	for _, err := range r.violations.first {
 		sum.Examples = append(sum.Examples, fmt.Sprint("violation: ", err))
 	}
-	for _, err := range f.failures.first {
+	for _, err := range r.failures.first {
 		sum.Examples = append(sum.Examples, fmt.Sprint("failure: ", err))
 	}
 	return sum
@@ -91,15 +90,16 @@ func (l *errorList) add(err error) {
 	const examples = 3
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.count++; l.count <= examples {
+	l.count++
+	if l.count <= examples {
 		l.first = append(l.first, err)
 	}
 }
 
-// note adds what a check found in a server's answer, if anything.
-func (l *errorList) note(c *conn, err error) {
+// note records a violation if the check of this server's answer failed.
+func (c *conn) note(err error) {
 	if err != nil {
-		l.add(fmt.Errorf("%s: %w", c.server.Name, err))
+		c.target.Found.Violation(fmt.Errorf("%s: %w", c.server.Name, err))
 	}
 }
 
@@ -180,7 +180,6 @@ func (r *Run) measures() Measures {
 		Lag: all.percentiles(quietLag), EventLag: all.percentiles(eventLag), ReplicaLag: all.percentiles(replicaLag),
 		Query: all.percentiles(quietQuery), EventQuery: all.percentiles(eventQuery), Confirm: all.percentiles(confirm),
 		ChangeDelay: all.percentiles(changeDelay), QueryDelay: all.percentiles(queryDelay),
-		Findings: r.findings.sum(),
 	}
 	for i := range r.replicas {
 		own := &r.replicas[i].tally

@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 	"github.com/relaychain/relaychain/internal/verify/mapdata"
 )
@@ -43,7 +44,7 @@ func (c *conn) poll(ctx context.Context, statement string, right func([]byte) bo
 	for began := time.Now(); ; {
 		answer, err = c.query(ctx, statement)
 		waited := time.Since(began)
-		if err == nil && right(answer) || waited > Patience || !Sleep(ctx, max(100*time.Microsecond, waited/50)) {
+		if err == nil && right(answer) || waited > Patience || !parallel.Sleep(ctx, max(100*time.Microsecond, waited/50)) {
 			return answer, err
 		}
 	}
@@ -77,11 +78,8 @@ func (t Target) catchUpOrdinary(ctx context.Context) error {
 		return err
 	}
 	return t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
-		answer, err := c.poll(
-			ctx,
-			fmt.Sprint("SELECT id FROM marks WHERE id = ", mark),
-			func(row []byte) bool { return len(row) > 0 },
-		)
+		statement := fmt.Sprint("SELECT id FROM marks WHERE id = ", mark)
+		answer, err := c.poll(ctx, statement, func(row []byte) bool { return len(row) > 0 })
 		if err == nil && len(answer) == 0 {
 			return fmt.Errorf("%s did not catch up", c.server.Name)
 		}

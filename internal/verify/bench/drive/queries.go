@@ -24,7 +24,8 @@ func (r *Run) query(ctx context.Context, reader int) error {
 		if r.load.QueryRate == 0 {
 			due = free
 		} else {
-			due += time.Duration(dice.ExpFloat64() * float64(time.Second) * float64(r.load.Readers*len(r.replicas)) / r.load.QueryRate)
+			readers := float64(r.load.Readers * len(r.replicas))
+			due += time.Duration(dice.ExpFloat64() * float64(time.Second) * readers / r.load.QueryRate)
 		}
 		if max(due, free) >= r.load.Duration {
 			return nil
@@ -39,12 +40,12 @@ func (r *Run) query(ctx context.Context, reader int) error {
 			kind = eventQuery
 		}
 		if err != nil {
-			r.findings.failures.add(err)
-			r.findings.refusedReads.Add(1)
+			r.target.Found.failures.add(err)
+			r.target.Found.refusedReads.Add(1)
 			time.Sleep(retryPause / 10)
 			continue
 		}
-		r.findings.violations.note(c, checker.Check(q, answer, seen))
+		c.note(checker.Check(q, answer, seen))
 		if due >= 0 {
 			replica.tally.record(kind, answered-due)
 			replica.tally.record(queryDelay, sent-max(due, free))
@@ -56,7 +57,8 @@ func (r *Run) query(ctx context.Context, reader int) error {
 }
 
 func (r *Run) pick(queries *workload.Queries, dice *rand.Rand) workload.Query {
-	if next := int(r.confirmed.Load()); len(r.changes) > 0 && dice.IntN(raceOdds) == 0 {
+	if len(r.changes) > 0 && dice.IntN(raceOdds) == 0 {
+		next := int(r.confirmed.Load())
 		return r.plan.Changes[max(0, min(next, len(r.changes)-1)-dice.IntN(2))].Probe
 	}
 	return queries.Next()

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 )
 
@@ -37,7 +38,6 @@ type Run struct {
 	start    time.Time
 	changes  []progress
 	replicas []replica
-	findings findings
 
 	// confirmations[i] is the i-th change to be confirmed. Every replica is probed in this order.
 	confirmations []confirmation
@@ -92,7 +92,7 @@ func NewRun(target Target, plan *workload.Plan, load Load) *Run {
 }
 
 // Play runs the plan. When the clock starts it calls alongside, and it waits for that to return too.
-// A wrong answer is no error: it is in the Measures.
+// A wrong answer is no error: it goes to the target's Recorder.
 func (r *Run) Play(ctx context.Context, alongside func(context.Context) error) (Measures, error) {
 	r.start = time.Now().Add(r.load.Warmup)
 	group, ctx := errgroup.WithContext(ctx)
@@ -129,7 +129,9 @@ func (r *Run) Left() time.Duration { return r.load.Duration - r.now() }
 
 func (r *Run) now() time.Duration { return time.Since(r.start) }
 
-func (r *Run) sleepUntil(ctx context.Context, at time.Duration) bool { return Sleep(ctx, at-r.now()) }
+func (r *Run) sleepUntil(ctx context.Context, at time.Duration) bool {
+	return parallel.Sleep(ctx, at-r.now())
+}
 
 // window is the workload.Window of a read that began when its replica had proved so many confirmations.
 type window struct {
@@ -143,12 +145,3 @@ func (w *window) Shown(change int) bool {
 }
 
 func (w *window) Sent(change int) bool { return w.run.changes[change].sent.Load() }
-
-func await(ctx context.Context, done <-chan struct{}) error {
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

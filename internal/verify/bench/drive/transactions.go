@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 	"github.com/relaychain/relaychain/internal/verify/mapdata"
 )
@@ -29,11 +30,10 @@ type Passage struct {
 
 // Transactor runs transactions, and follows each to every replica.
 type Transactor struct {
-	target   Target
-	atlas    mapdata.Atlas
-	writers  pool
-	probers  []pool
-	findings findings
+	target  Target
+	atlas   mapdata.Atlas
+	writers pool
+	probers []pool
 }
 
 // probersEach is how many transactions may be read at once on one replica, so that a cold one holds up no other.
@@ -53,14 +53,13 @@ func NewTransactor(target Target, atlas mapdata.Atlas, writers int) *Transactor 
 	return x
 }
 
-// Close returns what went wrong. No Play may be running.
-func (x *Transactor) Close() Findings {
+// Close ends the sessions. No Play may be running.
+func (x *Transactor) Close() {
 	for _, p := range append(x.probers, x.writers) {
 		for range cap(p) {
 			(<-p).close()
 		}
 	}
-	return x.findings.sum()
 }
 
 // Connect opens the sessions ahead of time. They last as long as ctx.
@@ -90,14 +89,14 @@ func (x *Transactor) Play(ctx context.Context, transactions []*workload.Transact
 		group.Go(func() error {
 			due := start.Add(p.At)
 			if earlier := byPlan[p.After]; earlier != nil {
-				if err := await(ctx, earlier.done); err != nil {
+				if err := parallel.Await(ctx, earlier.done); err != nil {
 					return err
 				}
 				if earlier.confirmedAt.After(due) {
 					due = earlier.confirmedAt
 				}
 			}
-			if !Sleep(ctx, time.Until(due)) {
+			if !parallel.Sleep(ctx, time.Until(due)) {
 				return ctx.Err()
 			}
 			return x.carry(ctx, p, due)
@@ -130,9 +129,9 @@ func (x *Transactor) commit(ctx context.Context, c *conn, p *Passage, due time.T
 		if position, err = x.attempt(ctx, c, p, due); err == nil || ctx.Err() != nil {
 			break
 		}
-		x.findings.failures.add(err)
+		x.target.Found.failures.add(err)
 		c.failOver()
-		Sleep(ctx, silence/attempts)
+		parallel.Sleep(ctx, silence/attempts)
 	}
 	return position, err
 }
@@ -208,7 +207,7 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 			return err
 		}
 		p.mark(&p.Readable)
-		x.findings.violations.note(c, p.Check(x.atlas, answer))
+		c.note(p.Check(x.atlas, answer))
 		return nil
 	})
 	if err != nil || p.Rows == 1 {
@@ -219,23 +218,17 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 }
 
 // Review checks the rows of up to a thousand transactions, evenly spread, on replicas that have caught up.
-func (t Target) Review(
-	ctx context.Context,
-	atlas mapdata.Atlas,
-	transactions []*workload.Transaction,
-) (Findings, error) {
-	var found findings
-	err := t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
+func (t Target) Review(ctx context.Context, atlas mapdata.Atlas, transactions []*workload.Transaction) error {
+	return t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
 		for i := len(transactions) - 1; i >= 0; i -= 1 + len(transactions)/1000 {
 			answer, err := c.query(ctx, transactions[i].ProofSQL(t.Ordinary == ""))
 			if err != nil {
 				return err
 			}
-			found.violations.note(c, transactions[i].Check(atlas, answer))
+			c.note(transactions[i].Check(atlas, answer))
 		}
 		return nil
 	})
-	return found.sum(), err
 }
 
 // mark notes that one more replica has reached a stage just now.

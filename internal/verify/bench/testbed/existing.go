@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -87,7 +88,7 @@ func leadersView(ctx context.Context, client *httpapi.Client) (*status.Cluster, 
 		if err != nil || answer.Cluster != nil {
 			return answer.Cluster, err
 		}
-		if time.Now().After(deadline) || !drive.Sleep(ctx, 100*time.Millisecond) {
+		if time.Now().After(deadline) || !parallel.Sleep(ctx, 100*time.Millisecond) {
 			return nil, fmt.Errorf("%s reaches no leader: %v", answer.Node.Name, answer.Findings)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -44,7 +45,7 @@ func (e *Existing) WaitWhole(ctx context.Context, name string, position uint64) 
 			return nil
 		}
 		// The pause adds at most a fiftieth to a long wait, and spares the nodes.
-		if time.Since(heard) > drive.Patience || !drive.Sleep(ctx, max(5*time.Millisecond, time.Since(began)/50)) {
+		if time.Since(heard) > drive.Patience || !parallel.Sleep(ctx, max(5*time.Millisecond, time.Since(began)/50)) {
 			return cmp.Or(err, ctx.Err())
 		}
 	}
@@ -69,7 +70,7 @@ func (e *Existing) AwaitReplica(ctx context.Context) error {
 	defer found()
 	for _, n := range replicas {
 		go func() {
-			for drive.Sleep(waiting, 20*time.Millisecond) {
+			for parallel.Sleep(waiting, 20*time.Millisecond) {
 				if _, err := e.Progress(waiting, n.Name); err == nil {
 					found()
 				}
