@@ -57,7 +57,8 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The mirror of {{ $labels.database }} last had all of its source {{ $value | humanizeDuration }} ago."
+          summary: >-
+            The mirror of {{ $labels.database }} last had all of its source {{ $value | humanizeDuration }} ago.
 
       # A node that cannot be scraped has no series of its own, so no rule on those would notice it.
       - alert: RelayChainManyNodesCannotBeScraped

@@ -51,7 +51,8 @@ func (*demoCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if keep = !term.IsTerminal(int(os.Stdout.Fd())); keep {
-		fmt.Println("\nThis is no terminal, so the cluster stops here. To resume it:", console.Command([]string{os.Args[0], "up", "--dir", dir}))
+		fmt.Println("\nThis is no terminal, so the cluster stops here. To resume it:",
+			console.Command([]string{os.Args[0], "up", "--dir", dir}))
 		return nil
 	}
 	fmt.Println("\nThe cluster is running. Ctrl-C stops and removes it.")

@@ -126,7 +126,8 @@ func (c *initCmd) renew(dir provision.Dir, all []config.Node) error {
 		return err
 	}
 	return report(c.output, result, func(w io.Writer) {
-		fmt.Fprintln(w, "Copy ca.pem, node.pem and node-key.pem from each directory to its machine. A running node takes them up.")
+		fmt.Fprintln(w,
+			"Copy ca.pem, node.pem and node-key.pem from each directory to its machine. A running node takes them up.")
 		for _, n := range nodes {
 			fmt.Fprintf(w, "  to %s: %s\n", n.Host, filepath.Dir(dir.Config(n.Name)))
 		}

@@ -51,7 +51,8 @@ var errUnhealthy = errors.New("problems were found")
 func newParser(ctx context.Context) *kong.Kong {
 	return kong.Must(&cli{},
 		kong.Name("relaychain"),
-		kong.Description("RelayChain keeps copies of a versioned, branching SQL database in step through chains of relays.\n\nTo try it: relaychain up --dir cluster"),
+		kong.Description("RelayChain keeps copies of a versioned, branching SQL database in step "+
+			"through chains of relays.\n\nTo try it: relaychain up --dir cluster"),
 		kong.Vars{"version": "relaychain " + version},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),

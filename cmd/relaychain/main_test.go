@@ -46,10 +46,11 @@ func TestCommandsInTheDocsParse(t *testing.T) {
 	require.NoError(t, err)
 	pages = append(pages, nested...)
 	var commands strings.Builder
+	shellBlock := regexp.MustCompile("(?s)```(?:sh|shell)\n(.*?)```")
 	for _, page := range append(pages, "../../README.md") {
 		text, err := os.ReadFile(page)
 		require.NoError(t, err)
-		for _, block := range regexp.MustCompile("(?s)```(?:sh|shell)\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
+		for _, block := range shellBlock.FindAllStringSubmatch(string(text), -1) {
 			commands.WriteString(block[1])
 		}
 	}

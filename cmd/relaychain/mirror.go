@@ -55,7 +55,9 @@ func (c *mirrorCmd) Run(ctx context.Context, voter voterClient) error {
 	if err != nil {
 		return err
 	}
-	return report(c.output, stopped, func(w io.Writer) { fmt.Fprintf(w, "%s is no longer a mirror, and takes writes.\n", c.Stop) })
+	return report(c.output, stopped, func(w io.Writer) {
+		fmt.Fprintf(w, "%s is no longer a mirror, and takes writes.\n", c.Stop)
+	})
 }
 
 func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
@@ -72,7 +74,8 @@ func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
 	}
 	return report(c.output, result, func(w io.Writer) {
 		fmt.Fprintf(w, "%s equals %s at position %d: %d refs changed and %d chunks were copied, in %s.\n",
-			result.Database, result.Source, result.Position, result.Changes, result.Chunks, result.Duration.Round(time.Millisecond))
+			result.Database, result.Source, result.Position, result.Changes, result.Chunks,
+			result.Duration.Round(time.Millisecond))
 		if result.Withheld != "" {
 			fmt.Fprintf(w, "Except that %s.\n", result.Withheld)
 		}
@@ -82,7 +85,7 @@ func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
 	})
 }
 
-// sourceURL adds what only this side knows: the working directory, and the password.
+// sourceURL completes the URL with what the primary cannot know: the working directory, and the password.
 func (c *mirrorCmd) sourceURL() (string, error) {
 	if path, isFile := strings.CutPrefix(c.Source, "file://"); isFile && !filepath.IsAbs(path) {
 		path, err := filepath.Abs(path)

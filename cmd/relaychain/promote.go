@@ -64,9 +64,8 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 	}
 	return cmp.Or(err, report(c.output, plan, func(w io.Writer) {
 		if plan.Done {
-			fmt.Fprintf(w, "Done: the epoch is %d. Start %s if it is stopped, "+
-				"list it among the upstreams of its followers, and add voters: see docs/guides/runbook.md.\n",
-				plan.Epoch, plan.Name)
+			fmt.Fprintf(w, "Done: the epoch is %d. Start %s if it is stopped, list it among the upstreams of "+
+				"its followers, and add voters: see docs/guides/runbook.md.\n", plan.Epoch, plan.Name)
 		} else if c.Yes {
 			fmt.Fprintln(w, "The promotion was not carried out.")
 		} else {

@@ -29,9 +29,13 @@ func (c *seedCmd) Run(ctx context.Context, client *httpapi.Client) error {
 	if err != nil {
 		return err
 	}
-	seeded, err := withBar("copying", func(func(httpapi.Progress)) (httpapi.Seeded, error) { return client.Seed(ctx, dir) })
+	seeded, err := withBar("copying", func(func(httpapi.Progress)) (httpapi.Seeded, error) {
+		return client.Seed(ctx, dir)
+	})
 	if err != nil {
 		return err
 	}
-	return report(c.output, seeded, func(w io.Writer) { fmt.Fprintf(w, "%s holds the data at position %d.\n", seeded.Dir, seeded.Position) })
+	return report(c.output, seeded, func(w io.Writer) {
+		fmt.Fprintf(w, "%s holds the data at position %d.\n", seeded.Dir, seeded.Position)
+	})
 }

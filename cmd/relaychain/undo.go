@@ -44,8 +44,8 @@ func (c *undoCmd) Run(ctx context.Context, voter voterClient) error {
 	} else if ago, err := duration.Parse(c.To); err == nil {
 		request.Time = time.Now().Add(-ago)
 	} else if request.Time, err = time.Parse(time.RFC3339, c.To); err != nil {
-		return fmt.Errorf("--to: %q is not a position, a time with its zone such as 2027-01-05T14:30:00Z, or a duration",
-			c.To)
+		return fmt.Errorf("--to: %q is not a position, a time with its zone such as 2027-01-05T14:30:00Z, "+
+			"or a duration", c.To)
 	}
 	plan, err := httpapi.Operate[undo.Plan](ctx, voter.Client, "/v1/undo", request, nil)
 	if err != nil {

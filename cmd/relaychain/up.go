@@ -70,7 +70,8 @@ func (c *upCmd) Run(ctx context.Context) error {
 
 	bar := newBar(int64(len(cluster.Nodes())), "starting nodes")
 	slow := time.AfterFunc(time.Minute, func() {
-		fmt.Fprintf(os.Stderr, "\nSome nodes are not ready yet. To see why: relaychain status --node %s\n", cluster.Nodes()[0].HTTP)
+		fmt.Fprintf(os.Stderr,
+			"\nSome nodes are not ready yet. To see why: relaychain status --node %s\n", cluster.Nodes()[0].HTTP)
 	})
 	err = cluster.StartWatched(ctx, func(*localcluster.Node) { _ = bar.Add(1) })
 	slow.Stop()

@@ -50,7 +50,8 @@ func (r remote) editAccess(ctx context.Context, edit access.Edit) error {
 	return report(r.output, edited, func(w io.Writer) {
 		fmt.Fprintf(w, "Done. It holds from position %d on.\n", edited.Position)
 		if edited.AlsoOwn {
-			fmt.Fprintf(w, "The primary's own users file also has %s. That account is unchanged, and still gets in.\n", edit.User)
+			fmt.Fprintf(w,
+				"The primary's own users file also has %s. That account is unchanged, and still gets in.\n", edit.User)
 		}
 		if edited.MatchesNothing {
 			fmt.Fprintf(w, "No branch or tag matches %q yet. Patterns look like atlas, atlas/main or atlas/bots/*.\n",

@@ -35,14 +35,17 @@ Examples:
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
-	verified, err := withBar("checking chunks", func(progress func(httpapi.Progress)) (store.Verified, error) { return c.verify(ctx, progress) })
+	verified, err := withBar("checking chunks", func(progress func(httpapi.Progress)) (store.Verified, error) {
+		return c.verify(ctx, progress)
+	})
 	if errors.Is(err, store.ErrCorrupt) {
 		verified.Problems = append(verified.Problems, err.Error())
 	} else if err != nil {
 		return err
 	}
 	if c.Data != "" && verified.Partial {
-		verified.Problems = append(verified.Problems, c.Data+" is no backup: its node kept only some refs, or was still filling in")
+		verified.Problems = append(verified.Problems,
+			c.Data+" is no backup: its node kept only some refs, or was still filling in")
 	}
 	err = report(c.output, verified, func(w io.Writer) { console.Verified(w, verified) })
 	if err == nil && len(verified.Problems) > 0 {

@@ -32,7 +32,9 @@ func (r remote) changeVoters(ctx context.Context, request httpapi.VoterRequest) 
 	if err != nil {
 		return err
 	}
-	voters, err := withBar("changing the group", func(func(httpapi.Progress)) ([]primary.Voter, error) { return client.ChangeVoters(ctx, request) })
+	voters, err := withBar("changing the group", func(func(httpapi.Progress)) ([]primary.Voter, error) {
+		return client.ChangeVoters(ctx, request)
+	})
 	if err != nil {
 		return err
 	}

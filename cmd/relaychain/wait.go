@@ -40,7 +40,8 @@ func (c *waitCmd) Run(ctx context.Context, client *httpapi.Client) error {
 		return err
 	}
 	err = report(c.output, spread, func(w io.Writer) {
-		fmt.Fprintf(w, "Position %d is on %d of %d relays and replicas.\n", spread.Position, spread.Reached, spread.Reached+len(spread.Lacking))
+		fmt.Fprintf(w, "Position %d is on %d of %d relays and replicas.\n",
+			spread.Position, spread.Reached, spread.Reached+len(spread.Lacking))
 		if len(spread.Lacking) > 0 {
 			fmt.Fprintf(w, "Still without it: %s\n", console.Names(spread.Lacking))
 		}

@@ -47,7 +47,7 @@ func (i *instance) collectRegularly(ctx context.Context) {
 	}
 }
 
-// collect hurries a full pass, since an operator asks for one to get space back.
+// collect serves `relaychain gc`. A full pass runs at full speed, since the operator is waiting for the space.
 func (i *instance) collect(ctx context.Context, request httpapi.CollectRequest) (store.Collected, error) {
 	return i.runPass(ctx, store.CollectOptions{Full: request.Full, DryRun: request.DryRun, Hurry: request.Full})
 }
@@ -57,7 +57,8 @@ func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (s
 	if state := i.Status().State; state == status.Joining || state == status.Stopped {
 		return store.Collected{}, fmt.Errorf("%w, and this one is %s", errNotCollecting, state)
 	}
-	if route, _ := i.Route(); route.Rules.Epoch == i.store.Head().Epoch.Number { // another epoch's positions are not ours
+	// A floor from another epoch counts positions in another history.
+	if route, _ := i.Route(); route.Rules.Epoch == i.store.Head().Epoch.Number {
 		options.Floor = route.Rules.Floor
 	}
 	if i.group != nil {
@@ -70,7 +71,8 @@ func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (s
 	case !options.DryRun:
 		i.collector.passes.Add(1)
 		i.collector.bytesFreed.Add(uint64(max(0, collected.BytesFreed)))
-		i.logger.Debug("collected", "floor", collected.Floor, "full", collected.Full, "bytes", collected.BytesFreed, "took", collected.Duration)
+		i.logger.Debug("collected",
+			"floor", collected.Floor, "full", collected.Full, "bytes", collected.BytesFreed, "took", collected.Duration)
 	}
 	return collected, err
 }

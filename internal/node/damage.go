@@ -17,7 +17,7 @@ import (
 // The place for it is inside the data directory, which may be a mount point.
 const (
 	keptName = "damaged"
-	// movingName exists while files are being moved, so that a start after a crash finishes the move before it opens any.
+	// movingName exists while files are being moved. After a crash, the next start sees it and finishes the move.
 	movingName = "damaged.moving"
 )
 
@@ -25,14 +25,15 @@ const (
 func (n *Node) discardData(damage error) error {
 	cfg := n.Config()
 	if cfg.Role == status.Primary && len(sourcesOf(cfg)) == 0 {
-		return fmt.Errorf("%w; this is the only primary, so promote a follower or restore a backup "+
-			"(docs/guides/runbook.md)", damage)
+		return fmt.Errorf("%w; this is the only primary, so promote a follower or restore a backup (docs/guides/runbook.md)",
+			damage)
 	}
 	n.logger.Error("copying the data afresh from other nodes", "error", damage)
 	if cfg.Role != status.Primary {
 		return store.Discard(nil, cfg.Data)
 	}
-	if err := errors.Join(os.Mkdir(filepath.Join(cfg.Data, movingName), 0o750), atomicfile.SyncDir(cfg.Data)); err != nil {
+	moving := filepath.Join(cfg.Data, movingName)
+	if err := errors.Join(os.Mkdir(moving, 0o750), atomicfile.SyncDir(cfg.Data)); err != nil {
 		return errors.Join(damage, err)
 	}
 	return finishMove(cfg.Data)

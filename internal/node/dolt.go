@@ -21,7 +21,7 @@ const FailingMirror status.ProblemKind = "mirror"
 // gapShownFor is how long status reports a gap. The list of mirrors always has the latest.
 const gapShownFor = time.Hour
 
-// leastMirrorLag is no problem whatever max_staleness says, since a quiet source is polled only once a second.
+// leastMirrorLag is tolerated even under a lower max_staleness, since a quiet source is polled only once a second.
 const leastMirrorLag = 3 * time.Second
 
 // assembleDolt adds the Dolt remote and the mirrors.
@@ -53,7 +53,9 @@ func (i *instance) assembleMirrors(runner *mirror.Runner) {
 	}))
 	i.http.Handle("POST /v1/mirrors/copy", access.Admin, httpapi.OperationWithProgress(
 		func(ctx context.Context, request mirror.Request, progress func(httpapi.Progress)) (mirror.Result, error) {
-			return runner.Copy(ctx, request, func(done, known uint64) { progress(httpapi.Progress{Done: done, Total: known}) })
+			return runner.Copy(ctx, request, func(done, known uint64) {
+				progress(httpapi.Progress{Done: done, Total: known})
+			})
 		}))
 	i.http.Handle("POST /v1/mirrors/stop", access.Admin, httpapi.Operation(
 		func(ctx context.Context, request mirror.Request) (mirror.Request, error) {
@@ -73,7 +75,8 @@ func (i *instance) mirrorProblems() (problems []status.Problem) {
 				"%s: the mirror is %s behind its source", m.Database, m.Lag.Round(time.Second))})
 		}
 		if time.Since(m.Gap.Time) < gapShownFor {
-			problems = append(problems, status.Problem{Kind: status.MirrorGap, Detail: m.Database + ": " + m.Gap.String()})
+			problems = append(problems,
+				status.Problem{Kind: status.MirrorGap, Detail: m.Database + ": " + m.Gap.String()})
 		}
 	}
 	return problems
@@ -87,8 +90,8 @@ func (s scraper) collectMirrors(out samples) {
 		out.gauge("mirror_paused", "1 if the mirror waits for an operator.", oneIf(m.State == mirror.Paused),
 			"database", m.Database)
 		if m.Lag > 0 {
-			out.gauge("mirror_lag_seconds", "Time since the database was last known to have every change of its source.",
-				m.Lag.Seconds(), "database", m.Database)
+			const help = "Time since the database was last known to have every change of its source."
+			out.gauge("mirror_lag_seconds", help, m.Lag.Seconds(), "database", m.Database)
 		}
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// instance is a node from the opening of its data directory to the closing.
+// instance is a node while its data directory is open. A promotion or a repair ends one instance and starts the next.
 type instance struct {
 	*Node
 	replicator
@@ -59,11 +59,15 @@ func (n *Node) runInstance(ctx context.Context) error {
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	defer context.AfterFunc(ctx, func() { stop(errStopped) })()
-	i := &instance{Node: n, store: st, peers: peer.NewServer(n.credentials, n.logger), stop: stop, reloaded: make(chan struct{}, 1)}
+	i := &instance{
+		Node: n, store: st, peers: peer.NewServer(n.credentials, n.logger), stop: stop,
+		reloaded: make(chan struct{}, 1),
+	}
 	if err := i.assemble(cfg, listeners); err != nil {
 		return errors.Join(err, i.close())
 	}
-	n.logger.Info("started", "role", cfg.Role, "version", n.opts.Version, "position", st.Head().Position, "sql", cfg.SQL(), "http", cfg.HTTP())
+	n.logger.Info("started", "role", cfg.Role, "version", n.opts.Version, "position", st.Head().Position,
+		"sql", cfg.SQL(), "http", cfg.HTTP())
 	i.serve(running, listeners)
 
 	cause, closeErr := context.Cause(running), i.close()
@@ -108,7 +112,8 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 		return err
 	}
 	i.http = httpapi.NewServer(httpapi.Options{
-		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS(), MaxConnections: cfg.MaxConnections, Logger: i.logger,
+		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS(),
+		MaxConnections: cfg.MaxConnections, Logger: i.logger,
 	})
 	i.http.Handle("GET /metrics", access.ReadOnly, i.metrics())
 	i.handleOperations()
@@ -121,7 +126,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 // Changed implements httpapi.Node.
 func (i *instance) Changed() <-chan struct{} { return i.store.Changed() }
 
-// describe adds to a status what the replicator does not know of, and passes on to the leader.
+// describe adds the node's accounts and problems to the status that the replicator sends to the leader.
 func (i *instance) describe(node *status.Node) {
 	node.Accounts = i.users.Digests()
 	node.Problems = append(node.Problems, i.mirrorProblems()...)

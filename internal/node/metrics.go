@@ -16,7 +16,8 @@ import (
 
 func (i *instance) metrics() http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scraper{i})
+	registry.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scraper{i})
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
 }
 
@@ -41,7 +42,8 @@ func (s scraper) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("durable_position", "The last entry that is on the node's disk.", float64(node.Durable))
 	out.gauge("whole_position", "The last entry at which the node had all the data that it keeps.", float64(node.Whole))
 	out.gauge("disk_cache_bytes", "Size of the chunks that were read from upstream.", float64(node.CacheBytes))
-	out.counter("local_reads_total", "Transactions that were answered locally while the node lacked data.", node.LocalReads)
+	out.counter("local_reads_total",
+		"Transactions that were answered locally while the node lacked data.", node.LocalReads)
 	out.counter("remote_reads_total", "Transactions that needed a chunk from upstream.", node.RemoteReads)
 	out.counter("remote_chunks_total", "Chunks that transactions got from upstream.", node.RemoteChunks)
 	out.gauge("oldest_position", "The position after which the node has the log.", float64(node.Oldest))
@@ -87,8 +89,10 @@ func (s scraper) collectCluster(out samples, self status.Node) {
 			faults = append(faults, finding.Problem)
 		}
 	}
-	out.gauge("cluster_nodes", "Members of the cluster. Only the leader has the cluster_ metrics.", float64(len(cluster.Nodes)))
-	out.gauge("cluster_hold_used_ratio", "The largest share of its hold that a member has used.", held.Seconds()/s.Config().Hold.Seconds())
+	out.gauge("cluster_nodes",
+		"Members of the cluster. Only the leader has the cluster_ metrics.", float64(len(cluster.Nodes)))
+	out.gauge("cluster_hold_used_ratio",
+		"The largest share of its hold that a member has used.", held.Seconds()/s.Config().Hold.Seconds())
 	out.counter("cluster_replicas_lost_total", "Joined replicas that left by falling silent.", uint64(cluster.Lost))
 	out.countByKind("cluster_faults", "Faults of all members.", faults)
 	collectRegions(out, cluster.Nodes)
@@ -111,7 +115,8 @@ func collectRegions(out samples, members []status.Member) {
 	}
 	for home, count := range all {
 		out.gauge("cluster_followers", "Followers, by the first upstream that they list.", count, "upstream", home)
-		out.gauge("cluster_followers_ready", "Those of them that report, and are current.", ready[home], "upstream", home)
+		out.gauge("cluster_followers_ready",
+			"Those of them that report, and are current.", ready[home], "upstream", home)
 	}
 }
 

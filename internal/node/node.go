@@ -43,7 +43,7 @@ type Node struct {
 	config atomic.Pointer[config.Node]
 	// shown is the certificate that clients see, or nil if that is the node's own.
 	shown atomic.Pointer[tls.Certificate]
-	// misread is why the files on disk are not what the node runs with, or nil.
+	// misread says why a changed file was not taken up. It is nil if the node runs with what its files say.
 	misread atomic.Pointer[status.Problem]
 	// read is the state of the files when they were last read. Only one goroutine at a time uses it.
 	read fileStamps

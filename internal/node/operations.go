@@ -51,7 +51,7 @@ func verify(ctx context.Context, st *store.Store, progress func(httpapi.Progress
 	return st.Verify(ctx, func(done, total uint64) { progress(httpapi.Progress{Done: done, Total: total}) })
 }
 
-// VerifyStopped checks the data of a node that is not running, or a backup in dir, and repairs it from the node's upstreams.
+// VerifyStopped checks the data of a stopped node, or a backup in dir, and repairs it from the node's upstreams.
 func (n *Node) VerifyStopped(ctx context.Context, dir string, progress func(httpapi.Progress)) (store.Verified, error) {
 	options := n.storeOptions()
 	options.Dir, options.HistoryAsFound = cmp.Or(dir, options.Dir), true
@@ -81,12 +81,13 @@ func holdsFiles(dir string) bool {
 func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpapi.Seeded, error) {
 	dir := filepath.Clean(request.Dir)
 	if inside, _ := filepath.Rel(i.Config().Data, dir); !filepath.IsAbs(dir) || filepath.IsLocal(inside) {
-		return httpapi.Seeded{}, fmt.Errorf("%q must be an absolute path outside the node's own data directory", request.Dir)
+		return httpapi.Seeded{}, fmt.Errorf("%q must be an absolute path outside the node's own data directory",
+			request.Dir)
 	}
 	if holdsFiles(dir) {
 		return httpapi.Seeded{}, fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
 	}
-	// Such a node's directory is sound in itself, and would pass for a backup.
+	// A copy of unfinished data would open without error, and could be mistaken for a backup.
 	if self := i.Status(); self.State == status.Copying || self.Whole == 0 && self.State != status.Ready {
 		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still copying", store.ErrNotWhole, self.Name)
 	}

@@ -69,7 +69,8 @@ func (i *instance) watch(ctx context.Context) {
 func (i *instance) reload(stamps fileStamps) {
 	i.read = stamps
 	if err := errors.Join(i.users.Reload(), i.reloadConfig(), i.readCertificates()); err != nil {
-		i.misread.Store(&status.Problem{Kind: BadConfig, Detail: fmt.Sprintf("%s has not taken up a changed file: %v", i.Config().Name, err)})
+		i.misread.Store(&status.Problem{Kind: BadConfig,
+			Detail: fmt.Sprintf("%s has not taken up a changed file: %v", i.Config().Name, err)})
 		i.logger.Error("a changed file was not taken up", "error", err)
 		return
 	}
@@ -97,7 +98,8 @@ func (i *instance) reloadConfig() error {
 	default:
 	}
 	if wanted.Address != cfg.Address || wanted.Paths != cfg.Paths || wanted.Fixed != cfg.Fixed {
-		return fmt.Errorf("%s: an address, path or limit has changed; restart the node for that to take effect", i.opts.Config)
+		return fmt.Errorf("%s: an address, path or limit has changed; restart the node for that to take effect",
+			i.opts.Config)
 	}
 	return nil
 }

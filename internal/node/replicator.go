@@ -30,7 +30,9 @@ type replicator interface {
 }
 
 func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) error {
-	self := status.Self{Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, Peer: cfg.Peer(), SQL: cfg.SQL(), HTTP: cfg.HTTP()}
+	self := status.Self{
+		Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, Peer: cfg.Peer(), SQL: cfg.SQL(), HTTP: cfg.HTTP(),
+	}
 	var cache *diskcache.Cache
 	dir := filepath.Join(cfg.Data, cacheName)
 	if cfg.Role != status.Primary {
@@ -81,14 +83,16 @@ func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *tr
 	return err
 }
 
-func (i *instance) assembleFollower(cfg config.Node, self status.Self, exchange *transfer.Exchange, cache *diskcache.Cache) error {
+func (i *instance) assembleFollower(
+	cfg config.Node, self status.Self, exchange *transfer.Exchange, cache *diskcache.Cache,
+) error {
 	place, err := follower.PlaceOf(cfg.Data)
 	if err != nil {
 		return err
 	}
 	follower := follower.NewFollower(follower.Options{
-		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange, Cache: cache,
-		Format: serial.Format{}, Place: place, Logger: i.logger, Describe: i.describe,
+		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
+		Cache: cache, Format: serial.Format{}, Place: place, Logger: i.logger, Describe: i.describe,
 	})
 	i.replicator = follower
 	i.reconfigure = func(cfg config.Node) error {

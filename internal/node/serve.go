@@ -31,7 +31,8 @@ func listen(a config.Address, role status.Role, logger *slog.Logger) (l listener
 		if listener, failure := net.Listen("tcp", a.Local(a.PeerPort)); failure == nil {
 			l.peer = listener
 		} else {
-			logger.Warn("cannot listen on peer_port, so this replica will not share big commits with others", "error", failure)
+			logger.Warn("cannot listen on peer_port, so this replica will not share big commits with others",
+				"error", failure)
 		}
 	}
 	return l, err
@@ -45,7 +46,8 @@ func (l listeners) close() {
 	}
 }
 
-// serve runs until running ends or a part fails. Clients are drained first, while replication can still finish their writes.
+// serve runs until running ends or a part fails.
+// Clients are drained first, while replication can still finish their writes.
 func (i *instance) serve(running context.Context, listeners listeners) {
 	background, endBackground := context.WithCancel(context.WithoutCancel(running))
 	var parts sync.WaitGroup

@@ -14,7 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
-// Beyond these counts, alike things are summed up.
+// Beyond these counts, similar nodes and findings are summed up in one line.
 const (
 	maxAlikeFindings = 5
 	maxAlikeReplicas = 4
@@ -46,7 +46,7 @@ func Status(w io.Writer, s httpapi.Status, all bool) {
 			t.node(m, "", "")
 		}
 	}
-	// What is left hangs from no primary. Relays go first, so that a ring is drawn with its replicas.
+	// The remaining nodes have no path to a primary. Relays go first, so that a ring is drawn with its replicas.
 	for _, role := range []status.Role{status.Relay, status.Replica, ""} {
 		left := slices.DeleteFunc(slices.Clone(members), func(m status.Member) bool {
 			return t.shown[m.Name] || role != "" && m.Role != role
@@ -226,7 +226,7 @@ func hits(local, remote uint64) string {
 	return fmt.Sprintf("%.2f%%", math.Floor(1e4*float64(local)/float64(local+remote))/100)
 }
 
-// state does not repeat the last words of a node that has fallen silent.
+// state does not show the last state that a silent node reported, since that may no longer hold.
 func state(m status.Member) string {
 	if m.Age < 0 {
 		return string(httpapi.Unheard)

@@ -19,7 +19,8 @@ func show(topology config.Topology, all bool, spoil func(*status.Member)) string
 	cluster := status.Cluster{ID: "c", Position: 9, Floor: 4, Leader: "primary-1", FloorHeldBy: "replica-1"}
 	for _, m := range topology.Nodes {
 		member := status.Member{Held: time.Minute, Node: status.Node{
-			Self: status.Self{Name: m.Name, Role: m.Role, Version: "v1", HTTP: "h:1"}, State: status.Ready, Position: 9, Whole: 9,
+			Self:  status.Self{Name: m.Name, Role: m.Role, Version: "v1", HTTP: "h:1"},
+			State: status.Ready, Position: 9, Whole: 9,
 			Staleness: time.Second,
 		}}
 		for i, upstream := range m.Upstreams {
@@ -79,7 +80,8 @@ func TestAThousandNodesFitOnAScreenOrTwo(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffShowsItsLinks(t *testing.T) {
-	self := status.Node{Self: status.Self{Name: "r", Role: status.Replica}, State: status.Stale, Upstreams: []status.Upstream{{Address: "up:1"}}}
+	self := status.Node{Self: status.Self{Name: "r", Role: status.Replica}, State: status.Stale,
+		Upstreams: []status.Upstream{{Address: "up:1"}}}
 	s := httpapi.Diagnose(self, status.Cluster{}, errors.New("no route"))
 	assert.False(t, s.Healthy)
 	var out strings.Builder

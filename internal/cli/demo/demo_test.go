@@ -15,5 +15,6 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 func TestEachStepReachesTheLastReplica(t *testing.T) {
 	var out strings.Builder
 	require.NoError(t, demo.Show(t.Context(), localtest.Up(t, demo.Topology()), &out))
-	require.Regexp(t, `(?s)commit .* ms +Ferngate Library\n.*delete .* ms +Error 1049.*create .*move .*force .*delete .*create .*mysql -h`, out.String())
+	require.Regexp(t, `(?s)commit .* ms +Ferngate Library\n.*delete .* ms +Error 1049`+
+		`.*create .*move .*force .*delete .*create .*mysql -h`, out.String())
 }

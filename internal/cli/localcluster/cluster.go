@@ -166,7 +166,7 @@ func (c *Cluster) grow(settings config.Overrides, members []config.Member) (conf
 		}
 		m.Host = c.host(m.Name).IP()
 		share := shareOfMachine(m.Role, len(grown.Nodes))
-		if settings["memory_limit"] == "" { // from which the node sizes its cache
+		if settings["memory_limit"] == "" { // Given a limit, the node sizes its cache from that.
 			share["cache_size"] = shareOfCache(len(grown.Nodes))
 		}
 		maps.DeleteFunc(share, func(key string, _ config.Value) bool { return settings[key] != "" })
@@ -191,7 +191,7 @@ func shareOfCache(nodes int) config.Value {
 	return config.Value(fmt.Sprint(max(leastMiB, config.DefaultSettings().CacheBytes()>>20/int64(nodes)), "MiB"))
 }
 
-// crowd is the most nodes that share a machine without holding back.
+// crowd is the most nodes that may each use the whole machine. In a larger cluster, followers get a share.
 const crowd = 16
 
 // shareOfMachine keeps hundreds of processes from each sizing itself for the whole machine.
@@ -252,16 +252,16 @@ func (c *Cluster) resume() error {
 	if err != nil {
 		return fmt.Errorf("%s does not hold a cluster that `relaychain up` made: %w", c.opts.Dir, err)
 	}
-	if err := c.RemoveManifest(); err != nil { // that of an earlier run would pass for a sign of readiness
+	if err := c.RemoveManifest(); err != nil { // An old one would make the cluster look ready.
 		return err
 	}
-	var homeless []*config.Member
+	var displaced []*config.Member
 	for i, m := range t.Nodes {
 		if !c.ports.reclaim(m.Address) {
-			homeless = append(homeless, &t.Nodes[i])
+			displaced = append(displaced, &t.Nodes[i])
 		}
 	}
-	for _, m := range homeless {
+	for _, m := range displaced {
 		if m.Address, err = c.ports.take(); err != nil {
 			return err
 		}
@@ -276,7 +276,7 @@ func (c *Cluster) resume() error {
 	c.adopt(t)
 	for i, n := range c.nodes {
 		err := n.Edit(func(cfg *config.Node) error {
-			if len(homeless) > 0 || c.opts.Route != nil || c.opts.Host != nil {
+			if len(displaced) > 0 || c.opts.Route != nil || c.opts.Host != nil {
 				cfg.Address = t.Nodes[i].Address
 				c.link(cfg, t.Nodes[i].Upstreams)
 			}
@@ -345,7 +345,7 @@ func (c *Cluster) StartWatched(ctx context.Context, ready func(*Node), nodes ...
 }
 
 // Settle gives the reports of nodes that have just become ready a few seconds to reach the leader, so
-// that its status is calm.
+// that the first status shows no problems.
 func (c *Cluster) Settle(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 3*protocol.ReportInterval)
 	defer cancel()

@@ -51,9 +51,11 @@ func TestResumingKeepsEditsAndTakesNewSettings(t *testing.T) {
 	require.ErrorContains(t, err, "running already")
 	first.Close()
 
-	second := open(t, localcluster.Options{Dir: dir, Topology: config.Topology{Settings: config.Overrides{"hold": "5s"}}})
+	second := open(t,
+		localcluster.Options{Dir: dir, Topology: config.Topology{Settings: config.Overrides{"hold": "5s"}}})
 	cfg := configOf(t, second.Node("replica-1"))
-	assert.Equal(t, []time.Duration{time.Minute, 5 * time.Second}, []time.Duration{cfg.MaxStaleness.Duration, cfg.Hold.Duration})
+	assert.Equal(t, []time.Duration{time.Minute, 5 * time.Second},
+		[]time.Duration{cfg.MaxStaleness.Duration, cfg.Hold.Duration})
 	assert.Equal(t, []string{second.Node("relay-1").Peer}, cfg.Upstreams)
 	assert.NoFileExists(t, second.ManifestPath(), "it would say that the cluster is ready")
 }
@@ -72,11 +74,12 @@ func TestACopyOfARunningClusterMovesToOtherPorts(t *testing.T) {
 
 func TestRouteIsAskedOnceForEachLink(t *testing.T) {
 	proxies := map[string]string{}
-	c := open(t, localcluster.Options{Dir: t.TempDir(), Topology: config.Standard(2, 1, 0), Route: func(from, to, _ string) string {
+	route := func(from, to, _ string) string {
 		require.NotContains(t, proxies, from+">"+to)
 		proxies[from+">"+to] = fmt.Sprint("127.0.0.1:", len(proxies)+1)
 		return proxies[from+">"+to]
-	}})
+	}
+	c := open(t, localcluster.Options{Dir: t.TempDir(), Topology: config.Standard(2, 1, 0), Route: route})
 	added, err := c.Add(config.Member{Name: "late", Role: status.Replica, Upstreams: []string{"relay-1"}})
 	require.NoError(t, err)
 	require.NoError(t, added[0].Follow("primary-2", "relay-1"))

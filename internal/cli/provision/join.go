@@ -104,7 +104,7 @@ func (j Joiner) Join(ctx context.Context, path string) (a httpapi.Admission, err
 	return a, n.Write(path)
 }
 
-// ask takes the first admission, or the first refusal that every primary would give.
+// ask turns to one primary after another. It returns the first admission, or a refusal that all of them would give.
 func (j Joiner) ask(ctx context.Context, request httpapi.JoinRequest) (httpapi.Admission, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinPatience)
 	defer cancel()

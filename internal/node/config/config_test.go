@@ -55,7 +55,8 @@ func TestAFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
 	require.NoError(t, err)
-	for _, text := range []string{"\ufeff" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), utf16, strings.ReplaceAll(clean, "replica", "Replica")} {
+	for _, text := range []string{"\ufeff" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), utf16,
+		strings.ReplaceAll(clean, "replica", "Replica")} {
 		got, err := config.Read(write(t, text))
 		require.NoError(t, err)
 		assert.Equal(t, want, got)
@@ -93,7 +94,9 @@ func TestABadFileNamesItselfTheKeyAndTheFix(t *testing.T) {
 
 func TestOverrides(t *testing.T) {
 	s := config.DefaultSettings()
-	require.NoError(t, s.Apply(config.Overrides{"min_history": "0", "serve_without_proof": "true", "cpus": "3", "max_log_bytes": "2GB", "log_level": "warn"}))
+	require.NoError(t, s.Apply(config.Overrides{
+		"min_history": "0", "serve_without_proof": "true", "cpus": "3", "max_log_bytes": "2GB", "log_level": "warn",
+	}))
 	assert.Zero(t, s.MinHistory.Duration)
 	assert.True(t, s.ServeWithoutProof)
 	assert.Equal(t, 3, s.CPUs)
@@ -167,7 +170,8 @@ func TestBadTopologies(t *testing.T) {
 
 func TestTheStandardShape(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		primaries, relays, replicas := rapid.IntRange(1, 5).Draw(t, "primaries"), rapid.IntRange(0, 9).Draw(t, "relays"), rapid.IntRange(1, 30).Draw(t, "replicas")
+		primaries, relays := rapid.IntRange(1, 5).Draw(t, "primaries"), rapid.IntRange(0, 9).Draw(t, "relays")
+		replicas := rapid.IntRange(1, 30).Draw(t, "replicas")
 		shape := config.Standard(primaries, relays, replicas)
 		require.NoError(t, shape.Check())
 		require.Len(t, shape.Nodes, primaries+relays+replicas)

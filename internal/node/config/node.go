@@ -7,12 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
-	"net/netip"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -34,17 +31,6 @@ type Node struct {
 	Mirrors map[string]string `toml:"mirrors,inline,omitempty"`
 	Paths
 	Settings
-}
-
-// Address is where a node listens.
-type Address struct {
-	// Host is the name or IP address by which others reach the node.
-	Host string `toml:"host,omitempty"`
-	// Bind is the local address to listen on, if that is not Host.
-	Bind     string `toml:"bind,omitempty"`
-	PeerPort int    `toml:"peer_port,omitempty"`
-	SQLPort  int    `toml:"sql_port,omitempty"`
-	HTTPPort int    `toml:"http_port,omitempty"`
 }
 
 // Paths are relative to the node's file, until Load makes them absolute.
@@ -72,11 +58,6 @@ func (p Paths) From(dir string) Paths {
 	return p
 }
 
-// DefaultAddress is the address of a file that names none.
-func DefaultAddress() Address {
-	return Address{Host: "127.0.0.1", PeerPort: 7401, SQLPort: 3306, HTTPPort: 7400}
-}
-
 // DefaultNode is what a file starts from.
 func DefaultNode() Node {
 	return Node{
@@ -84,29 +65,6 @@ func DefaultNode() Node {
 		Paths: Paths{Data: "data", Authority: "ca.pem", Cert: "node.pem", Key: "node-key.pem"},
 	}
 }
-
-// Peer is the host and port at which other nodes reach the node.
-func (a Address) Peer() string { return hostPort(a.Host, a.PeerPort) }
-
-// SQL is the host and port for MySQL clients.
-func (a Address) SQL() string { return hostPort(a.Host, a.SQLPort) }
-
-// HTTP is the host and port for operators and Dolt clients.
-func (a Address) HTTP() string { return hostPort(a.Host, a.HTTPPort) }
-
-// Local is the address to listen on for one of the ports.
-func (a Address) Local(port int) string { return hostPort(cmp.Or(a.Bind, a.Host), port) }
-
-// Exposed reports whether the node listens beyond loopback. Clients must then use TLS and a password.
-func (a Address) Exposed() bool { return !IsLoopback(cmp.Or(a.Bind, a.Host)) }
-
-// IsLoopback reports whether host can only mean this machine. It asks no resolver.
-func IsLoopback(host string) bool {
-	ip, err := netip.ParseAddr(host)
-	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
-}
-
-func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
 // Read reads and checks a node's file, and leaves its paths as written.
 func Read(path string) (Node, error) {
@@ -132,9 +90,11 @@ func Load(path string) (Node, error) {
 		return n, err
 	}
 	n.Paths = n.From(dir)
-	for _, kept := range []string{filepath.Join(dir, filepath.Base(path)), n.Authority, n.Cert, n.Key, n.Users, n.ClientCert, n.ClientKey} {
+	self := filepath.Join(dir, filepath.Base(path))
+	for _, kept := range []string{self, n.Authority, n.Cert, n.Key, n.Users, n.ClientCert, n.ClientKey} {
 		if inside, err := filepath.Rel(n.Data, kept); err == nil && filepath.IsLocal(inside) {
-			return n, fmt.Errorf("%s: data: %s holds %s, but a data directory may be wiped; give it a directory of its own", path, n.Data, kept)
+			return n, fmt.Errorf("%s: data: %s holds %s, but a data directory may be wiped; "+
+				"give it a directory of its own", path, n.Data, kept)
 		}
 	}
 	return n, nil
@@ -174,16 +134,19 @@ func (n Node) Check() error {
 		errs = append(errs, errors.New("voters: only a primary has them; list the addresses as upstreams instead"))
 	}
 	if n.Role != status.Primary && len(n.Mirrors) > 0 {
-		errs = append(errs, errors.New("mirrors: only a primary copies from a source; move the key to the primaries' files"))
+		errs = append(errs,
+			errors.New("mirrors: only a primary copies from a source; move the key to the primaries' files"))
 	}
 	if n.Data == "" || n.Authority == "" || n.Cert == "" || n.Key == "" {
-		errs = append(errs, errors.New("data, authority, cert, key: none may be empty; remove the key to get its default"))
+		errs = append(errs,
+			errors.New("data, authority, cert, key: none may be empty; remove the key to get its default"))
 	}
 	if (n.ClientCert == "") != (n.ClientKey == "") {
 		errs = append(errs, errors.New("client_facing_cert, client_facing_key: set both or neither"))
 	}
 	if n.Exposed() && n.Users == "" {
-		errs = append(errs, fmt.Errorf("users: %s is beyond loopback, where clients need a password and TLS; name a users file, or listen on 127.0.0.1", cmp.Or(n.Bind, n.Host)))
+		errs = append(errs, fmt.Errorf("users: %s is beyond loopback, where clients need a password and TLS; "+
+			"name a users file, or listen on 127.0.0.1", cmp.Or(n.Bind, n.Host)))
 	}
 	return errors.Join(errs...)
 }
@@ -199,19 +162,18 @@ func checkNode(name string, role status.Role, upstreams []string) error {
 	case role != status.Primary && role != status.Relay && role != status.Replica:
 		return fmt.Errorf("role: %q is not one; use primary, relay or replica", role)
 	case role == status.Primary && len(upstreams) > 0:
-		return errors.New("upstreams: a primary follows no one, since only the primary group makes changes; remove the key")
+		return errors.New("upstreams: a primary follows no one, since only the primary group makes changes; " +
+			"remove the key")
 	case role != status.Primary && (len(upstreams) == 0 || len(upstreams) > maxUpstreams):
-		return fmt.Errorf("upstreams: a %s needs from 1 to %d; list the primaries or relays that it follows", role, maxUpstreams)
+		return fmt.Errorf("upstreams: a %s needs from 1 to %d; list the primaries or relays that it follows",
+			role, maxUpstreams)
 	case len(slices.Compact(slices.Sorted(slices.Values(upstreams)))) < len(upstreams):
 		return errors.New("upstreams: one is listed twice; remove the repeat")
 	}
 	return nil
 }
 
-var (
-	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}(\.[a-z0-9]{8})?$`)
-	validHost = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,252}$`)
-)
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}(\.[a-z0-9]{8})?$`)
 
 // CheckName refuses what cannot be a node's name, which is also that of its directory.
 func CheckName(key, name string) error {
@@ -224,34 +186,8 @@ func CheckName(key, name string) error {
 // CheckListedName also refuses a name of the form that only `relaychain join` gives out.
 func CheckListedName(key, name string) error {
 	if status.Transient(name) {
-		return fmt.Errorf("%s: %q has a dot, which only `relaychain join` adds; use letters, digits, - and _", key, name)
+		return fmt.Errorf("%s: %q has a dot, which only `relaychain join` adds; use letters, digits, - and _",
+			key, name)
 	}
 	return CheckName(key, name)
-}
-
-// CheckHostPort refuses what is not "host:port".
-func CheckHostPort(key, address string) error {
-	host, digits, err := net.SplitHostPort(address)
-	if port, _ := strconv.Atoi(digits); err != nil || !isHost(host) || port < 1 || port > 65535 {
-		return fmt.Errorf(`%s: %q is not an address; write "HOST:PORT"`, key, address)
-	}
-	return nil
-}
-
-func isHost(host string) bool {
-	_, err := netip.ParseAddr(host)
-	return err == nil || validHost.MatchString(host)
-}
-
-func (a Address) check() error {
-	if ip, _ := netip.ParseAddr(a.Host); !isHost(a.Host) || ip.IsUnspecified() {
-		return fmt.Errorf("host: others cannot reach %q; give a name or IP address without a port, and use bind to listen on all interfaces", a.Host)
-	}
-	if a.Bind != "" && !isHost(a.Bind) {
-		return fmt.Errorf(`bind: %q is not a local address; write one without a port, such as "0.0.0.0"`, a.Bind)
-	}
-	if a.PeerPort == a.SQLPort || a.PeerPort == a.HTTPPort || a.SQLPort == a.HTTPPort {
-		return errors.New("peer_port, sql_port, http_port: two are the same; give each its own")
-	}
-	return errors.Join(within("peer_port", a.PeerPort, 1, 65535), within("sql_port", a.SQLPort, 1, 65535), within("http_port", a.HTTPPort, 1, 65535))
 }

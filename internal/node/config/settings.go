@@ -89,7 +89,8 @@ func (s Settings) check() error {
 		within("cpus", s.CPUs, 0, 1024),
 		within("heap_growth_percent", s.HeapGrowthPercent, 10, 10_000),
 		within("cache_size", cmp.Or(s.CacheSize.Bytes, leastCacheBytes), leastCacheBytes, 1<<44),
-		within("max_staleness_cap", cmp.Or(s.MaxStalenessCap, s.MaxStaleness).Duration, s.MaxStaleness.Duration, 3650*day),
+		within("max_staleness_cap", cmp.Or(s.MaxStalenessCap, s.MaxStaleness).Duration,
+			s.MaxStaleness.Duration, 3650*day),
 		within("sync_interval", s.SyncInterval.Duration, time.Millisecond, time.Minute),
 		within("max_connections", s.MaxConnections, 1, 1_000_000),
 		within("max_packet", s.MaxPacket.Bytes, 1<<10, 1<<30),
@@ -140,7 +141,8 @@ func (s *Settings) Apply(o Overrides) error {
 		}
 		err := tomlfile.Decode([]byte(strconv.Quote(key)+"="+literal), s)
 		if err != nil && key == "keep" {
-			return fmt.Errorf(`keep: %s is no list of quoted patterns; write it like ["atlas/main", "atlas/release/*"]`, o[key])
+			return fmt.Errorf(`keep: %s is no list of quoted patterns; write it like ["atlas/main", "atlas/release/*"]`,
+				o[key])
 		} else if err != nil {
 			return err
 		}

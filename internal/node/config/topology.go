@@ -35,8 +35,9 @@ type Member struct {
 	Settings  Overrides `toml:"settings,inline,omitempty"`
 }
 
-// Standard is the shape of `relaychain up`. Nodes are primary-1, relay-1, replica-1 and so on. The first half of the relays
-// list all voters. Each of the others lists two of those, and each replica two relays, so one death cuts no one off.
+// Standard is the shape of `relaychain up`. Nodes are primary-1, relay-1, replica-1 and so on. The first half of the
+// relays list all voters. Each of the others lists two of those, and each replica lists two relays, so the loss of
+// one node cuts no other off.
 func Standard(primaries, relays, replicas int) Topology {
 	var t Topology
 	add := func(role status.Role, count int, upstreams func(i int) []string) (names []string) {
@@ -108,7 +109,8 @@ func (t Topology) Check() error {
 		}
 	}
 	if voters := len(t.Named(status.Primary)); voters < 1 || voters > MaxVoters {
-		return fmt.Errorf("node: a cluster needs from 1 to %d primaries, not %d; three survive the loss of one", MaxVoters, voters)
+		return fmt.Errorf("node: a cluster needs from 1 to %d primaries, not %d; three survive the loss of one",
+			MaxVoters, voters)
 	}
 	if len(t.Nodes) > MaxNodes {
 		return fmt.Errorf("node: %d are over the limit of %d", len(t.Nodes), MaxNodes)
@@ -160,10 +162,14 @@ func (t Topology) Configs(users string) ([]Node, error) {
 	for i, m := range t.Nodes {
 		n := DefaultNode()
 		n.Name, n.Role, n.Users = m.Name, m.Role, users
-		n.Address = Address{cmp.Or(m.Host, n.Host), m.Bind, cmp.Or(m.PeerPort, n.PeerPort), cmp.Or(m.SQLPort, n.SQLPort), cmp.Or(m.HTTPPort, n.HTTPPort)}
+		n.Address = Address{
+			Host: cmp.Or(m.Host, n.Host), Bind: m.Bind, PeerPort: cmp.Or(m.PeerPort, n.PeerPort),
+			SQLPort: cmp.Or(m.SQLPort, n.SQLPort), HTTPPort: cmp.Or(m.HTTPPort, n.HTTPPort),
+		}
 		for _, address := range []string{n.Peer(), n.SQL(), n.HTTP()} {
 			if other, taken := owners[address]; taken {
-				return nil, fmt.Errorf("node %q: %s is also used by %s; set host, or peer_port, sql_port and http_port", m.Name, address, other)
+				return nil, fmt.Errorf("node %q: %s is also used by %s; set host, or peer_port, sql_port and http_port",
+					m.Name, address, other)
 			}
 			owners[address] = m.Name
 		}

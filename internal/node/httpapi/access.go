@@ -31,10 +31,10 @@ type Edited struct {
 	MatchesNothing bool `json:"matches_nothing,omitempty"`
 }
 
-// OwnAccounts is the finding of a node whose users file lets somebody in whom the leader's does not.
+// OwnAccounts is the finding of a node whose users file has an account that the leader's file lacks.
 const OwnAccounts status.ProblemKind = "own_accounts"
 
-// compareAccounts finds no faults, since such an account may be meant.
+// compareAccounts adds OwnAccounts findings. They are notes and not faults, since such an account may be intended.
 func (s *Status) compareAccounts(cluster status.Cluster) {
 	leader := slices.IndexFunc(cluster.Nodes, func(m status.Member) bool { return m.Name == cluster.Leader })
 	if leader < 0 {

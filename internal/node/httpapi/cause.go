@@ -15,7 +15,7 @@ import (
 type census struct {
 	members map[string]status.Member
 	names   map[string]string
-	// silent has those for whom the leader has waited long enough, unlike those whom it has only not heard yet.
+	// silent has the nodes that the leader reports as silent. A node that a new leader has yet to hear is not one.
 	silent map[string]bool
 }
 
@@ -55,7 +55,7 @@ func traceCauses(s *Status, silent map[string]bool) {
 	}
 }
 
-// nameOf knows the name of an upstream that the follower has never reached, too.
+// nameOf returns an upstream's name. If the follower has never reached it, the name is found by its address.
 func (c census) nameOf(u status.Upstream) string {
 	if u.Address == "" {
 		return u.Name
@@ -73,7 +73,7 @@ func (c census) nameUpstream(f *Finding, member status.Member) {
 	}
 }
 
-// failedAbove names the highest of an unbroken line of failed upstreams, or none.
+// failedAbove climbs from upstream to upstream as long as they have failed, and names the last that has, or none.
 func (c census) failedAbove(member status.Member) (cause string) {
 	seen := map[string]bool{member.Name: true}
 	for len(member.Upstreams) > 0 {

@@ -46,7 +46,8 @@ func openDashboard(t *testing.T, choices string) dashboard {
 			Self: status.Self{Name: m.Name, Role: m.Role}, State: status.Ready, Position: 2, Whole: 2,
 		}}
 		for i, upstream := range m.Upstreams {
-			member.Upstreams = append(member.Upstreams, status.Upstream{Name: upstream, Connected: true, Following: i == 0})
+			member.Upstreams = append(member.Upstreams,
+				status.Upstream{Name: upstream, Connected: true, Following: i == 0})
 		}
 		switch m.Name {
 		case "replica-1":

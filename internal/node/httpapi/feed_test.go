@@ -65,8 +65,10 @@ func TestPagesJoinUp(t *testing.T) {
 		}))
 		return seen
 	}
-	assert.Equal(t, []string{"3 create refs/heads/c", "4 create refs/heads/d", "5 create refs/heads/e"}, read(httpapi.LogQuery{After: 2, Limit: 2}))
-	assert.Equal(t, []string{"2 create refs/heads/b"}, read(httpapi.LogQuery{Database: "atlas", Refs: []string{"b"}, Limit: 1}))
+	assert.Equal(t, []string{"3 create refs/heads/c", "4 create refs/heads/d", "5 create refs/heads/e"},
+		read(httpapi.LogQuery{After: 2, Limit: 2}))
+	assert.Equal(t, []string{"2 create refs/heads/b"},
+		read(httpapi.LogQuery{Database: "atlas", Refs: []string{"b"}, Limit: 1}))
 	assert.Empty(t, read(httpapi.LogQuery{Database: "other"}))
 	assert.Empty(t, read(httpapi.LogQuery{After: 99}))
 	assert.Zero(t, f.Open(), "views left open")
@@ -117,8 +119,10 @@ func TestAPrunedPositionIsGone(t *testing.T) {
 	f.create("a", "b", "c", "d", "e")
 	f.Resync(2, 3)
 	client := f.client(httpapi.Login{})
-	err := client.Follow(t.Context(), httpapi.LogQuery{After: 1}, func(httpapi.Event) error { return errors.New("an event") }, nil)
-	assert.Equal(t, &httpapi.Error{Status: http.StatusGone, Message: (&reflog.PrunedError{After: 1, Oldest: 2}).Error(), Oldest: 2}, err)
+	refuse := func(httpapi.Event) error { return errors.New("an event") }
+	err := client.Follow(t.Context(), httpapi.LogQuery{After: 1}, refuse, nil)
+	pruned := reflog.PrunedError{After: 1, Oldest: 2}
+	assert.Equal(t, &httpapi.Error{Status: http.StatusGone, Message: pruned.Error(), Oldest: 2}, err)
 
 	page, err := httpapi.Get[httpapi.LogPage](t.Context(), client, "/v1/log")
 	require.NoError(t, err)
@@ -145,7 +149,8 @@ func TestAPositionThatAPromotionUndidIsRefused(t *testing.T) {
 		epoch uint64
 		after reflog.Position
 		want  int
-	}{{2, 4, 0}, {1, 3, 0}, {1, 4, http.StatusConflict}, {1, 9, http.StatusConflict}, {0, 1, http.StatusConflict}, {3, 1, http.StatusServiceUnavailable}} {
+	}{{2, 4, 0}, {1, 3, 0}, {1, 4, http.StatusConflict}, {1, 9, http.StatusConflict}, {0, 1, http.StatusConflict},
+		{3, 1, http.StatusServiceUnavailable}} {
 		_, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{After: c.after, Epoch: &c.epoch})
 		assert.Equal(t, c.want, statusOf(err), c)
 	}

@@ -72,7 +72,8 @@ func RightsOf(ctx context.Context) *access.Rights {
 	return ctx.Value(rightsKey{}).(func() *access.Rights)()
 }
 
-// read opens a view of what the user may read. It asks for the rights afterwards, so a long poll ends with them.
+// read opens a view of what the user may read. It looks the rights up after the wait for the view,
+// so a user who is removed during a long poll gets nothing more.
 func (s *Server) read(ctx context.Context, need repo.Need) (repo.View, error) {
 	view, err := s.opts.Node.Read(ctx, need)
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// fullRefName takes a name without "refs/" for a branch's.
+// fullRefName treats a name that does not start with "refs/" as the name of a branch.
 func fullRefName(name string) string {
 	if strings.HasPrefix(name, "refs/") {
 		return name

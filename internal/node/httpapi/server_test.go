@@ -73,7 +73,8 @@ func (f *fixture) Cluster(context.Context) (status.Cluster, error) {
 // newFixture listens on loopback whatever host is. With users, each has its role's name as name and as password.
 func newFixture(t *testing.T, host string, withUsers bool) *fixture {
 	dir := t.TempDir()
-	f := &fixture{Node: repotest.New(chunktest.Format{}), t: t, changed: make(chan struct{}), authority: filepath.Join(dir, "ca.pem")}
+	f := &fixture{Node: repotest.New(chunktest.Format{}), t: t, changed: make(chan struct{}),
+		authority: filepath.Join(dir, "ca.pem")}
 	authority, err := peer.NewAuthority("test")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(f.authority, authority.Cert, 0o600))
@@ -97,15 +98,17 @@ func newFixture(t *testing.T, host string, withUsers bool) *fixture {
 	require.NoError(t, err)
 
 	f.server = httpapi.NewServer(httpapi.Options{
-		Node: f, Users: users, Address: config.Address{Host: host}, TLS: &tls.Config{Certificates: []tls.Certificate{certificate}},
+		Node: f, Users: users, Address: config.Address{Host: host},
+		TLS:            &tls.Config{Certificates: []tls.Certificate{certificate}},
 		MaxConnections: 100, Logger: slog.New(slog.DiscardHandler),
 	})
-	f.server.Handle("POST /v1/echo", access.Admin, httpapi.Operation(func(_ context.Context, r httpapi.SeedRequest) (string, error) {
+	echo := func(_ context.Context, r httpapi.SeedRequest) (string, error) {
 		if r.Dir == "" {
 			return "", errors.New("no dir")
 		}
 		return r.Dir, nil
-	}))
+	}
+	f.server.Handle("POST /v1/echo", access.Admin, httpapi.Operation(echo))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	f.address = listener.Addr().String()
@@ -153,7 +156,8 @@ func TestRolesOnAnExposedNode(t *testing.T) {
 		user, password string
 		read, operate  int
 	}{
-		{"", "", 401, 401}, {"admin", "wrong", 401, 401}, {"read-only", "read-only", 0, 403}, {"read-write", "read-write", 0, 403}, {"admin", "admin", 0, 0},
+		{"", "", 401, 401}, {"admin", "wrong", 401, 401}, {"read-only", "read-only", 0, 403},
+		{"read-write", "read-write", 0, 403}, {"admin", "admin", 0, 0},
 	} {
 		client := f.client(httpapi.Login{User: c.user, Password: c.password, Authority: f.authority})
 		assert.NoError(t, client.Ready(t.Context()), "a load balancer has no password")

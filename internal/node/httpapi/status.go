@@ -72,7 +72,7 @@ func Silent(m status.Member) bool { return m.Age < 0 || m.Age >= protocol.Silenc
 
 func (s *Status) examine(n status.Node) {
 	for _, problem := range n.Problems {
-		// A resync is over, and a link that is down or was replaced shows as a fault of the node at its other end.
+		// A resync needs no action. Nor does a ready node's failed link, since the other end gets the fault.
 		elsewhere := problem.Kind == status.Unreachable || problem.Kind == status.Borrowed
 		harmless := problem.Kind == status.Resynced || problem.Kind == status.MirrorGap ||
 			elsewhere && n.State == status.Ready

@@ -37,7 +37,8 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 	_, noDolt := exec.LookPath(dolt)
 	switch {
 	case s.ownNodes && (o.Cluster != "" || o.System == dolt):
-		return nil, fmt.Errorf("the %s scenario needs a RelayChain cluster of its own: it works with neither --cluster nor --system dolt", s.name)
+		return nil, fmt.Errorf("the %s scenario needs a RelayChain cluster of its own: "+
+			"it works with neither --cluster nor --system dolt", s.name)
 	case s.positions && o.System == dolt:
 		return nil, fmt.Errorf("the %s scenario does not work with --system dolt", s.name)
 	case o.System == dolt && o.links().Exist():
@@ -99,6 +100,9 @@ type trial struct {
 	result Result
 }
 
+// step is one part of a trial.
+type step func(*trial, context.Context) error
+
 func newTrial(system string, s scenario, o Options, logger *slog.Logger) *trial {
 	t := &trial{Options: o, system: system, scenario: s, logger: logger.With("system", system), layout: testbed.Layout{
 		Primaries: o.Primaries, Relays: o.Relays, Replicas: o.Replicas, TwoUpstreams: o.TwoUpstreams, Settings: o.Set,
@@ -131,8 +135,7 @@ func (t *trial) run(ctx context.Context) (_ *Result, err error) {
 		return nil, err
 	}
 	defer t.bed.Close()
-	steps := []func(*trial, context.Context) error{(*trial).prepare, t.scenario.settle, (*trial).populate, (*trial).measure}
-	for _, step := range steps {
+	for _, step := range []step{(*trial).prepare, t.scenario.settle, (*trial).populate, (*trial).measure} {
 		if step != nil && err == nil {
 			err = step(t, ctx)
 		}

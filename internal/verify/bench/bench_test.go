@@ -22,8 +22,8 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-const tiny = "--system relaychain --primaries 1 --relays 2 --replicas 2 --data 1MB --import 1MB --branches 30 --backlog 100 " +
-	"--changes 40/s --writers 4 --queries 200 --readers 1 --duration 1500ms --warmup 0s "
+const tiny = "--system relaychain --primaries 1 --relays 2 --replicas 2 --data 1MB --import 1MB " +
+	"--branches 30 --backlog 100 --changes 40/s --writers 4 --queries 200 --readers 1 --duration 1500ms --warmup 0s "
 
 func run(t *testing.T, flags string) (*bench.Result, error) {
 	var o bench.Options
@@ -155,7 +155,8 @@ func TestARunOutlivesTheLeader(t *testing.T) {
 	before, err := client.Status(t.Context())
 	require.NoError(t, err)
 	go func() {
-		_, _ = client.Log(t.Context(), httpapi.LogQuery{After: before.Cluster.Position + 5, Limit: 1, Wait: 20 * time.Second})
+		_, _ = client.Log(t.Context(),
+			httpapi.LogQuery{After: before.Cluster.Position + 5, Limit: 1, Wait: 20 * time.Second})
 		cluster.Node(before.Cluster.Leader).Kill()
 	}()
 	result := clean(t, flags+" --duration 4s")

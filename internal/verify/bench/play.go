@@ -74,14 +74,17 @@ type played struct {
 }
 
 // play puts its measures in the result, in place of any earlier ones.
-func (t *trial) play(ctx context.Context, target drive.Target, churn workload.Churn, load drive.Load, happen event) (p played, err error) {
+func (t *trial) play(
+	ctx context.Context, target drive.Target, churn workload.Churn, load drive.Load, happen event,
+) (p played, err error) {
 	if p.plan, err = t.newPlan(churn); err != nil {
 		return p, err
 	}
 	if p.from, err = target.Position(ctx); err != nil {
 		return p, err
 	}
-	t.logger.Info("running", "changes", churn.Count, "replicas", len(target.Replicas), "duration", load.Warmup+load.Duration)
+	t.logger.Info("running",
+		"changes", churn.Count, "replicas", len(target.Replicas), "duration", load.Warmup+load.Duration)
 	if len(target.Replicas) > runtime.NumCPU() && t.Cluster == "" {
 		// Each idle processor of the generator spins whenever another wakes, on cores that the replicas need.
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.NumCPU(), max(4, runtime.NumCPU()/4))))

@@ -50,8 +50,10 @@ func (t *trial) readRecord() error {
 		return fmt.Errorf("%s is damaged, or from another version: use a new --dir", t.recordPath())
 	}
 	r, want := t.record, t.catalog()
-	if r.Atlas != want.Atlas || r.History != want.History || r.Branches > want.Branches || r.Edited != min(want.Edited, r.Branches) {
-		return fmt.Errorf("%s was prepared with --seed %d --data %d --history %d --branches %d --edited-branches %d: use those, more branches, or a new --dir",
+	if r.Atlas != want.Atlas || r.History != want.History || r.Branches > want.Branches ||
+		r.Edited != min(want.Edited, r.Branches) {
+		return fmt.Errorf("%s was prepared with --seed %d --data %d --history %d --branches %d --edited-branches %d: "+
+			"use those, more branches, or a new --dir",
 			t.recordPath(), r.Atlas.Seed, r.Atlas.Bytes, r.History, r.Branches, r.Edited)
 	}
 	return nil

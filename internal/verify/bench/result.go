@@ -79,7 +79,8 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.0f\t%.0f\n", role, u.Processes, u.Cores, u.MeanPrivateMB, u.MaxPrivateMB)
 	}
 	_ = table.Flush()
-	fmt.Fprintf(w, "\n%d violations, %d failed statements, of which %d were refused reads\n", r.Violations, r.Failures, r.RefusedReads)
+	fmt.Fprintf(w, "\n%d violations, %d failed statements, of which %d were refused reads\n",
+		r.Violations, r.Failures, r.RefusedReads)
 	for _, example := range r.Examples {
 		fmt.Fprintln(w, " ", example)
 	}
@@ -100,7 +101,8 @@ func (r *Result) printTimes(w io.Writer) {
 		{"generator's delay, changes", r.ChangeDelay}, {"generator's delay, queries", r.QueryDelay},
 	} {
 		if row.Samples > 0 {
-			fmt.Fprintf(w, "%s%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%d\n", heading, row.name, row.P50, row.P90, row.P99, row.P999, row.Max, row.Samples)
+			fmt.Fprintf(w, "%s%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%d\n",
+				heading, row.name, row.P50, row.P90, row.P99, row.P999, row.Max, row.Samples)
 			heading = ""
 		}
 	}
@@ -134,7 +136,8 @@ func (r *Result) printLinks(w io.Writer) {
 
 func (r *Result) printFigures(w io.Writer) {
 	figures := map[string]float64{
-		"queries_per_second": r.QueriesPerSecond, "changes_per_second": r.ChangesPerSecond, "bytes_per_change_per_hop": float64(r.BytesPerChange),
+		"queries_per_second": r.QueriesPerSecond, "changes_per_second": r.ChangesPerSecond,
+		"bytes_per_change_per_hop": float64(r.BytesPerChange),
 	}
 	maps.Copy(figures, r.Figures)
 	fmt.Fprintln(w)

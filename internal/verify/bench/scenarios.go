@@ -7,14 +7,9 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 	"github.com/relaychain/relaychain/internal/verify/bench/testbed"
@@ -34,8 +29,8 @@ type scenario struct {
 	startsEmpty bool
 	// shape overrides the flags that the scenario has no use for. It may be nil.
 	shape func(*trial)
-	// settle, which may be nil, runs while only the primaries do; run, once all nodes do.
-	settle, run func(*trial, context.Context) error
+	// settle is called while only the primaries are up, and may be nil. run is called once all nodes are up.
+	settle, run step
 }
 
 func scenarios() []scenario {
@@ -46,7 +41,8 @@ func scenarios() []scenario {
 	return []scenario{
 		{name: "mixed", about: "lag to the last replica under queries", run: (*trial).steady},
 		{name: "import", about: "mixed, with one big commit", run: (*trial).bigCommit},
-		{name: "big-commit", about: "mixed, timing --import of new rows to the last replica, with --commits to the same branch",
+		{name: "big-commit",
+			about:     "mixed, timing --import of new rows to the last replica, with --commits to the same branch",
 			positions: true, oneBranch: true, run: (*trial).bigInsert},
 		{name: "editing", about: "mixed, with --commits of every size up to --import, and merges",
 			positions: true, run: (*trial).editing},
@@ -57,7 +53,8 @@ func scenarios() []scenario {
 		{name: "branch-writes", about: "--writers make a --backlog of one-row commits to one branch",
 			positions: true, oneBranch: true, run: (*trial).branchWrites},
 		{name: "collection", about: "mixed, while all nodes collect garbage every 4 s",
-			ownNodes: true, shape: (*trial).shapeCollection, settle: (*trial).collectPrepared, run: (*trial).collection},
+			ownNodes: true, shape: (*trial).shapeCollection, settle: (*trial).collectPrepared,
+			run: (*trial).collection},
 		{name: "restarts", about: "mixed, killing and restarting a relay and some replicas, with --audit",
 			ownNodes: true, run: (*trial).restarts},
 		{name: "relay-killed", about: "mixed, killing a relay; all replicas have two",
@@ -83,7 +80,8 @@ func scenarios() []scenario {
 			ownNodes: true, shape: shapeCache(2), run: (*trial).cache},
 		{name: "cold", about: "point reads and a scan on a replica that holds nothing",
 			ownNodes: true, shape: shapeCache(1), run: (*trial).cold},
-		{name: "own-copy", about: "new-replica, then mixed on its unshared files while it collects in full and verifies",
+		{name: "own-copy",
+			about:    "new-replica, then mixed on its unshared files while it collects in full and verifies",
 			ownNodes: true, shape: followers(1, 1), run: (*trial).ownCopy},
 	}
 }
@@ -144,113 +142,6 @@ func (t *trial) bulkLoad(ctx context.Context) error {
 	target := t.target
 	target.Replicas = target.Primaries[:1]
 	return target.CheckImport(ctx, atlas)
-}
-
-const (
-	// shortHistory lets the floor follow the head, as it does a day behind in real use.
-	shortHistory = time.Second
-	// collectionGap is the time for which changes gather before each collection.
-	collectionGap = 4 * time.Second
-)
-
-func (t *trial) shapeCollection() {
-	t.layout.Settings = t.Set.Over(config.Overrides{"min_history": config.Value(shortHistory.String()), "gc_interval": "0s"})
-}
-
-// collectPrepared takes the prepared data through its first collection, so that the measured ones are routine.
-func (t *trial) collectPrepared(ctx context.Context) error {
-	t.logger.Info("waiting for the floor to reach the head")
-	for {
-		node, err := t.cluster().Nodes()[0].Client.Node(ctx)
-		if err != nil {
-			return err
-		}
-		if node.Floor == node.Position || !parallel.Sleep(ctx, shortHistory/10) {
-			return t.collect(ctx)
-		}
-	}
-}
-
-func (t *trial) collect(ctx context.Context) error {
-	nodes := t.cluster().Nodes()
-	all, ctx := errgroup.WithContext(ctx)
-	for _, n := range nodes {
-		all.Go(func() error {
-			collected, err := n.Client.Collect(ctx, httpapi.CollectRequest{})
-			if n == nodes[0] {
-				t.result.Figures["chunks_examined"] = float64(collected.ChunksExamined)
-			}
-			return err
-		})
-	}
-	return all.Wait()
-}
-
-// collection has all nodes collect at once, again and again, since one pass overlaps too few queries to give a p99.
-func (t *trial) collection(ctx context.Context) error {
-	gap := min(collectionGap, t.Duration/3)
-	return t.mixed(ctx, drive.RowsOnly, func(ctx context.Context, run *drive.Run) error {
-		var times []time.Duration
-		for len(times) == 0 || run.Left() > gap+gap/4 {
-			parallel.Sleep(ctx, gap)
-			took, err := run.During(func() error { return t.collect(ctx) })
-			if err != nil {
-				return err
-			}
-			times = append(times, took)
-		}
-		slices.Sort(times)
-		t.result.Figures["collections"] = float64(len(times))
-		t.result.Figures["collection_seconds"] = times[len(times)/2].Seconds()
-		t.result.Figures["slowest_collection_seconds"] = times[len(times)-1].Seconds()
-		return nil
-	})
-}
-
-// outage takes nodes away for a third of the run.
-func (t *trial) outage(ctx context.Context, depth drive.Depth, nodes []*localcluster.Node, down, up func(*localcluster.Node) error) error {
-	return t.mixed(ctx, depth, t.aThirdIn(func(ctx context.Context, run *drive.Run) error {
-		_, err := run.During(func() (err error) {
-			for _, n := range nodes {
-				err = errors.Join(err, down(n))
-			}
-			parallel.Sleep(ctx, min(t.Duration/3, 30*time.Second))
-			for _, n := range nodes {
-				err = errors.Join(err, up(n))
-			}
-			return errors.Join(err, t.cluster().Start(ctx, nodes...))
-		})
-		return err
-	}))
-}
-
-func kill(n *localcluster.Node) error {
-	n.Kill()
-	return nil
-}
-
-// firstRelay feeds replicas and other relays.
-func (t *trial) firstRelay() []*localcluster.Node {
-	relays := t.cluster().Nodes(status.Relay)
-	return relays[:min(1, len(relays))]
-}
-
-func (t *trial) restarts(ctx context.Context) error {
-	const oneIn = 19 // a prime, so that they are under different relays
-	victims := t.firstRelay()
-	for replicas := range slices.Chunk(t.cluster().Nodes(status.Replica), oneIn) {
-		victims = append(victims, replicas[0])
-	}
-	t.result.Figures["nodes_restarted"] = float64(len(victims))
-	return t.outage(ctx, drive.Everything, victims, kill, (*localcluster.Node).Start)
-}
-
-func (t *trial) relayKilled(ctx context.Context) error {
-	return t.outage(ctx, drive.RecentLog, t.firstRelay(), kill, (*localcluster.Node).Start)
-}
-
-func (t *trial) relaySilent(ctx context.Context) error {
-	return t.outage(ctx, drive.RecentLog, t.firstRelay(), (*localcluster.Node).Pause, (*localcluster.Node).Resume)
 }
 
 // backlog makes changes as fast as the primaries take them.

@@ -99,8 +99,8 @@ func (t *trial) bigInsert(ctx context.Context) error {
 		return err
 	}
 	for name, took := range map[string]time.Duration{
-		"writing": passage.Writing, "confirmed": passage.Confirmed, "shown": passage.Shown, "readable": passage.Readable,
-		"start_to_readable": passage.Writing + passage.Readable,
+		"writing": passage.Writing, "confirmed": passage.Confirmed, "shown": passage.Shown,
+		"readable": passage.Readable, "start_to_readable": passage.Writing + passage.Readable,
 	} {
 		t.result.Figures[name+"_seconds"] = took.Seconds()
 	}

@@ -25,10 +25,13 @@ func (t Table) String() string { return [...]string{"places", "roads"}[t] }
 // Create returns the statement that creates an empty table of t's shape under the given name.
 func (t Table) Create(name string) string {
 	columns := [...]string{
-		`kind VARCHAR(16) NOT NULL, tile INT NOT NULL, lat_e7 INT NOT NULL, lon_e7 INT NOT NULL, tags VARCHAR(400) NOT NULL`,
-		`class VARCHAR(16) NOT NULL, from_place BIGINT NOT NULL, to_place BIGINT NOT NULL, length_m INT NOT NULL, shape VARCHAR(1000) NOT NULL`,
+		`kind VARCHAR(16) NOT NULL, tile INT NOT NULL, lat_e7 INT NOT NULL, lon_e7 INT NOT NULL, ` +
+			`tags VARCHAR(400) NOT NULL`,
+		`class VARCHAR(16) NOT NULL, from_place BIGINT NOT NULL, to_place BIGINT NOT NULL, ` +
+			`length_m INT NOT NULL, shape VARCHAR(1000) NOT NULL`,
 	}[t]
-	return fmt.Sprintf("CREATE TABLE %s (id BIGINT PRIMARY KEY, revision BIGINT NOT NULL, name VARCHAR(80) NOT NULL, %s)", name, columns)
+	return fmt.Sprintf("CREATE TABLE %s (id BIGINT PRIMARY KEY, revision BIGINT NOT NULL, "+
+		"name VARCHAR(80) NOT NULL, %s)", name, columns)
 }
 
 // CreateIndex is the statement that indexes the places by tile.
@@ -56,7 +59,8 @@ func (a Atlas) Rows(t Table) int64 { return max(a.Bytes/2/t.RowBytes(), placesPe
 // Tile returns the tile that a place lies in. The places of a tile are far apart in key order.
 func (a Atlas) Tile(place int64) int64 { return Scatter(place%a.tiles(), a.tiles()) }
 
-// Neighbours describes the places that share a tile with place: they are first, first+step, ... to the end of the table.
+// Neighbours describes the places that share a tile with place.
+// They are first, first+step and so on, to the end of the table.
 func (a Atlas) Neighbours(place int64) (first, step int64) { return place % a.tiles(), a.tiles() }
 
 func (a Atlas) tiles() int64 { return a.Rows(Places) / placesPerTile }

@@ -30,7 +30,8 @@ var (
 			return "", err
 		}
 		path = filepath.Join(buildDir, "relaychain")
-		cmd := exec.Command("go", "build", "-tags", "gms_pure_go", "-buildvcs=false", "-o", path, "github.com/relaychain/relaychain/cmd/relaychain")
+		cmd := exec.Command("go", "build", "-tags", "gms_pure_go", "-buildvcs=false", "-o", path,
+			"github.com/relaychain/relaychain/cmd/relaychain")
 		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 		if output, err := cmd.CombinedOutput(); err != nil {
 			return "", fmt.Errorf("build relaychain: %w\n%s", err, output)

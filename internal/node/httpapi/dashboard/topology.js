@@ -14,7 +14,7 @@ const moved = (node) => !node.overdue && followed(node) && (followed(node).borro
 
 const upstreamOf = (node) => (followed(node) ?? node.upstreams?.[0])?.name;
 
-// arrange orders the distributors depth first. Those that hang from no primary, as in a ring that is cut off, come last.
+// arrange orders the distributors depth first. Those with no path to a primary, as in a cut-off ring, come last.
 function arrange(nodes) {
   const below = Map.groupBy(nodes, upstreamOf);
   const rows = [],

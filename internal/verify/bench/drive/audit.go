@@ -67,7 +67,9 @@ func (t Target) Audit(ctx context.Context, plan *workload.Plan, from uint64, dep
 }
 
 // listings returns statements with the primary's answers, which every replica must give too.
-func (t Target) listings(ctx context.Context, plan *workload.Plan, from uint64, depth Depth) (map[string][]byte, error) {
+func (t Target) listings(
+	ctx context.Context, plan *workload.Plan, from uint64, depth Depth,
+) (map[string][]byte, error) {
 	const log = "SELECT position, ref, incarnation, kind, old_hash, new_hash, time FROM relaychain_log"
 	recent := fmt.Sprintf("%s WHERE position > %d AND ref LIKE 'refs/heads/b%%'", log, from)
 	c, listings := t.writer(), map[string][]byte{}

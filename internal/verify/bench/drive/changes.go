@@ -13,30 +13,32 @@ import (
 
 // write submits each change when it is due and those that it depends on are confirmed.
 func (r *Run) write(ctx context.Context) error {
-	return share(ctx, r.load.Writers, len(r.changes), r.target.writer, func(ctx context.Context, c *conn, i int) (err error) {
-		change, p := &r.plan.Changes[i], &r.changes[i]
-		_ = c.open(ctx) // ahead of time if possible; submit tries again
-		if !r.sleepUntil(ctx, change.At) {
-			return ctx.Err()
-		}
-		for _, earlier := range change.After {
-			if err := parallel.Await(ctx, r.changes[earlier].done); err != nil {
-				return err
-			}
-		}
-		p.sentAt = r.now()
-		p.sent.Store(true)
-		if p.position, err = r.submit(ctx, c, change); err != nil {
+	return share(ctx, r.load.Writers, len(r.changes), r.target.writer, r.writeChange)
+}
+
+func (r *Run) writeChange(ctx context.Context, c *conn, i int) (err error) {
+	change, p := &r.plan.Changes[i], &r.changes[i]
+	_ = c.open(ctx) // ahead of time if possible; submit tries again
+	if !r.sleepUntil(ctx, change.At) {
+		return ctx.Err()
+	}
+	for _, earlier := range change.After {
+		if err := parallel.Await(ctx, r.changes[earlier].done); err != nil {
 			return err
 		}
-		p.confirmedAt = r.now()
-		rank := r.confirmed.Add(1)
-		p.rank.Store(rank)
-		r.confirmations[rank-1].change = i
-		close(r.confirmations[rank-1].ready)
-		close(p.done)
-		return nil
-	})
+	}
+	p.sentAt = r.now()
+	p.sent.Store(true)
+	if p.position, err = r.submit(ctx, c, change); err != nil {
+		return err
+	}
+	p.confirmedAt = r.now()
+	rank := r.confirmed.Add(1)
+	p.rank.Store(rank)
+	r.confirmations[rank-1].change = i
+	close(r.confirmations[rank-1].ready)
+	close(p.done)
+	return nil
 }
 
 // submit makes a change exactly once, and returns a position at or after it.
@@ -113,9 +115,10 @@ func (r *Run) watch(ctx context.Context, c *conn, index int) error {
 	return nil
 }
 
-// waiting returns the confirmations that one read may prove, of which the first is ready. A node shows a prefix of the log,
-// so a watcher that has fallen behind reads only the latest, rather than load the replica further. Dolt promises no such thing.
-// Changes confirmed after cutoff are left out: they cannot have arrived, and the wait for them would count against the others.
+// waiting returns the confirmations that one read may prove, of which the first is ready. A node shows a prefix of the
+// log, so a watcher that has fallen behind reads only the latest, rather than load the replica further. Dolt promises
+// no such thing. Changes confirmed after cutoff are left out: they cannot have arrived, and the wait for them would
+// count against the others.
 func (r *Run) waiting(first int, cutoff time.Duration) []confirmation {
 	end := first + 1
 	for ; end < len(r.confirmations) && !r.load.ProbeEach && !r.target.Dolt; end++ {
@@ -133,7 +136,9 @@ func (r *Run) waiting(first int, cutoff time.Duration) []confirmation {
 
 // prove sends one read that waits at the replica for the change's position, so an old answer is a violation.
 // Dolt cannot be told to wait, but each read makes it pull, so it is asked until it shows the change.
-func (r *Run) prove(ctx context.Context, c *conn, checker *workload.Checker, change *workload.Change, shown *window) error {
+func (r *Run) prove(
+	ctx context.Context, c *conn, checker *workload.Checker, change *workload.Change, shown *window,
+) error {
 	for began := time.Now(); ; {
 		answer, err := c.read(ctx, r.plan.Catalog, change.Probe, r.changes[change.Index].position)
 		if err != nil {

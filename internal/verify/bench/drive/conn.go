@@ -136,13 +136,15 @@ func (c *conn) connector(dial DialFunc) (driver.Connector, error) {
 		return c.target.Driver(c.target.User, c.server.Address, dial)
 	}
 	config := mysql.NewConfig()
-	config.Addr, config.DBName, config.Timeout, config.Logger = c.server.Address, c.database, silence, &mysql.NopLogger{}
+	config.Addr, config.DBName = c.server.Address, c.database
+	config.Timeout, config.Logger = silence, &mysql.NopLogger{}
 	config.User, config.Passwd, config.TLS = c.target.User, c.target.Password, c.target.TLS
 	config.MultiStatements, config.DialFunc = !c.target.Dolt, dial
 	return mysql.NewConnector(config)
 }
 
-// silence is how long a server's machine may acknowledge nothing before its connections fail. A slow statement is not silence.
+// silence is how long a server's machine may acknowledge nothing before its connections fail.
+// A slow statement is not silence.
 const silence = 2 * time.Second
 
 func (c *conn) dialer() DialFunc {

@@ -170,7 +170,8 @@ func (r *Run) measures() Measures {
 		if r.plan.Over > 0 {
 			all.record(changeDelay, p.sentAt-change.At)
 		}
-		if slices.ContainsFunc(r.events, func(event span) bool { return change.At < event.to && p.provenAt > event.from }) {
+		overlaps := func(event span) bool { return change.At < event.to && p.provenAt > event.from }
+		if slices.ContainsFunc(r.events, overlaps) {
 			all.record(eventLag, p.provenAt-change.At)
 		} else if len(r.replicas) > 0 {
 			all.record(quietLag, p.provenAt-change.At)

@@ -25,7 +25,9 @@ const (
 
 // lastWrite asks for the position of the session's last commit. PostgreSQL has no read that waits, so it needs none.
 func (o Ordinary) lastWrite() string {
-	return map[Ordinary]string{"": "SELECT @@relaychain_last_write", MariaDB: "SELECT SUBSTRING_INDEX(@@last_gtid, '-', -1)"}[o]
+	return map[Ordinary]string{
+		"": "SELECT @@relaychain_last_write", MariaDB: "SELECT SUBSTRING_INDEX(@@last_gtid, '-', -1)",
+	}[o]
 }
 
 // waitFor is the text that makes the read after it wait for a position.
@@ -44,7 +46,8 @@ func (c *conn) poll(ctx context.Context, statement string, right func([]byte) bo
 	for began := time.Now(); ; {
 		answer, err = c.query(ctx, statement)
 		waited := time.Since(began)
-		if err == nil && right(answer) || waited > Patience || !parallel.Sleep(ctx, max(100*time.Microsecond, waited/50)) {
+		if err == nil && right(answer) || waited > Patience ||
+			!parallel.Sleep(ctx, max(100*time.Microsecond, waited/50)) {
 			return answer, err
 		}
 	}

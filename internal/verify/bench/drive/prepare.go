@@ -21,7 +21,7 @@ func (t Target) Exec(ctx context.Context, statements ...string) error {
 	return c.exec(ctx, statements...)
 }
 
-// LoadAtlas creates the database, fills its tables, makes their history and tags the result as the base of all branches.
+// LoadAtlas creates the database, fills its tables and makes their history. It tags the result as the branches' base.
 func (t Target) LoadAtlas(ctx context.Context, catalog workload.Catalog) error {
 	c := t.writer()
 	defer c.close()
@@ -63,14 +63,18 @@ func (c *conn) upload(ctx context.Context, rows io.Reader, table string) error {
 }
 
 // BuildBranches makes each of the branches what the catalog says, over several connections.
-func (t Target) BuildBranches(ctx context.Context, catalog workload.Catalog, branches []workload.Branch, writers int) error {
+func (t Target) BuildBranches(
+	ctx context.Context, catalog workload.Catalog, branches []workload.Branch, writers int,
+) error {
 	return share(ctx, writers, len(branches), t.writer, func(ctx context.Context, c *conn, i int) error {
 		return c.write(ctx, catalog.Build(branches[i])...)
 	})
 }
 
 // share hands out the jobs from 0 to count, in order, to workers that have a connection each.
-func share(ctx context.Context, workers, count int, connect func() *conn, do func(context.Context, *conn, int) error) error {
+func share(
+	ctx context.Context, workers, count int, connect func() *conn, do func(context.Context, *conn, int) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var taken atomic.Int64
 	for range min(workers, count) {

@@ -22,7 +22,8 @@ type Load struct {
 	Writers  int
 	// Readers is the number of connections that query each replica.
 	Readers int
-	// QueryRate is the queries a second over all replicas, open loop. With 0, each reader asks as fast as it is answered.
+	// QueryRate is the queries a second over all replicas, open loop.
+	// With 0, each reader asks as fast as it is answered.
 	QueryRate float64
 	workload.Mix
 	// ProbeEach reads every change's own row on every replica, even when later changes are waiting.
@@ -113,7 +114,8 @@ func (r *Run) Play(ctx context.Context, alongside func(context.Context) error) (
 	return r.measures(), nil
 }
 
-// During runs an event. The changes and queries that it overlaps are measured apart from the others. Only one may run at a time.
+// During runs an event. The changes and queries that it overlaps are measured apart from the others.
+// Only one may run at a time.
 func (r *Run) During(event func() error) (time.Duration, error) {
 	from := r.now()
 	r.eventUntil.Store(math.MaxInt64)

@@ -142,7 +142,8 @@ func (x *Transactor) attempt(ctx context.Context, c *conn, p *Passage, due time.
 	}
 	write := func() error {
 		if p.Insert.Count > 0 {
-			if err := c.upload(ctx, x.atlas.Span(mapdata.Roads, p.Insert.First, p.Insert.Count), mapdata.Roads.String()); err != nil {
+			rows := x.atlas.Span(mapdata.Roads, p.Insert.First, p.Insert.Count)
+			if err := c.upload(ctx, rows, mapdata.Roads.String()); err != nil {
 				return err
 			}
 		}

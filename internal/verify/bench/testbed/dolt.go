@@ -17,7 +17,8 @@ import (
 )
 
 // Dolt is Dolt's own replication, at its fastest: a primary pushes each commit to a remote on the same disk before it
-// answers, and read replicas pull from there. With no replicas it is one plain server. It listens on loopback and sends no telemetry.
+// answers, and read replicas pull from there. With no replicas it is one plain server. It listens on loopback and sends
+// no telemetry.
 type Dolt struct {
 	binary, dir string
 	layout      Layout
@@ -26,8 +27,9 @@ type Dolt struct {
 
 const (
 	doltPrimary = "primary"
-	doltGlobals = `{"metrics.disabled": "true", "versioncheck.disabled": "true", "user.name": "bench", "user.email": "bench@example.com"}`
-	doltConfig  = `log_level: error
+	doltGlobals = `{"metrics.disabled": "true", "versioncheck.disabled": "true", ` +
+		`"user.name": "bench", "user.email": "bench@example.com"}`
+	doltConfig = `log_level: error
 listener: {host: 127.0.0.1, port: %d}
 system_variables: {local_infile: 1, dolt_stats_enabled: 0, %s}
 `
@@ -57,7 +59,8 @@ func (d *Dolt) path(parts ...string) string { return filepath.Join(d.dir, filepa
 func (d *Dolt) start(ctx context.Context, name, variables string, cpus int) error {
 	port, err := freePort()
 	configPath := d.path(name + ".yaml")
-	if err = errors.Join(err, os.WriteFile(configPath, fmt.Appendf(nil, doltConfig, port, variables), 0o600)); err != nil {
+	err = errors.Join(err, os.WriteFile(configPath, fmt.Appendf(nil, doltConfig, port, variables), 0o600))
+	if err != nil {
 		return err
 	}
 	cmd := exec.Command(d.binary, "sql-server", "--config", configPath)
@@ -103,7 +106,8 @@ func (d *Dolt) Populate(ctx context.Context) error {
 	replicas := make([]string, d.layout.Replicas)
 	for i := range replicas {
 		replicas[i] = filepath.Join("replicas", fmt.Sprint(i+1))
-		if err := os.CopyFS(d.path(replicas[i], workload.Database), os.DirFS(d.path(doltPrimary, workload.Database))); err != nil {
+		files := os.DirFS(d.path(doltPrimary, workload.Database))
+		if err := os.CopyFS(d.path(replicas[i], workload.Database), files); err != nil {
 			return err
 		}
 	}
@@ -111,7 +115,8 @@ func (d *Dolt) Populate(ctx context.Context) error {
 		return err
 	}
 	for _, name := range replicas {
-		if err := d.start(ctx, name, "dolt_read_replica_remote: origin, dolt_replicate_all_heads: 1", d.layout.ReaderCPUs); err != nil {
+		const pullAll = "dolt_read_replica_remote: origin, dolt_replicate_all_heads: 1"
+		if err := d.start(ctx, name, pullAll, d.layout.ReaderCPUs); err != nil {
 			return err
 		}
 	}

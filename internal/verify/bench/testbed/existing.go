@@ -32,7 +32,8 @@ func OpenExisting(path string, login httpapi.Login) (*Existing, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Existing{manifest: func() localcluster.Manifest { return manifest }, login: login, clients: map[string]*httpapi.Client{}}
+	e := &Existing{login: login, clients: map[string]*httpapi.Client{}}
+	e.manifest = func() localcluster.Manifest { return manifest }
 	if len(e.nodes(status.Primary)) == 0 {
 		return nil, errors.New(path + " lists no primary")
 	}
@@ -40,7 +41,9 @@ func OpenExisting(path string, login httpapi.Login) (*Existing, error) {
 }
 
 func (e *Existing) nodes(role status.Role) []localcluster.Listing {
-	return slices.DeleteFunc(slices.Clone(e.manifest().Nodes), func(n localcluster.Listing) bool { return n.Role != role })
+	return slices.DeleteFunc(slices.Clone(e.manifest().Nodes), func(n localcluster.Listing) bool {
+		return n.Role != role
+	})
 }
 
 // Target implements Bed. SQL uses TLS whenever HTTP does.

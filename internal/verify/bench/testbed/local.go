@@ -50,11 +50,12 @@ func OpenLocal(
 	return l, nil
 }
 
-// startPrimaries also undoes what earlier runs left: their settings, their followers, and the holds of those on the log.
+// startPrimaries also undoes what earlier runs left: their settings, their followers, and holds on the log.
 func (l *Local) startPrimaries(ctx context.Context) error {
 	primaries := l.Cluster.Nodes(status.Primary)
 	if len(primaries) != l.layout.Primaries {
-		return fmt.Errorf("%s was prepared with %d primaries, not %d", l.Cluster.Dir(), len(primaries), l.layout.Primaries)
+		return fmt.Errorf("%s was prepared with %d primaries, not %d",
+			l.Cluster.Dir(), len(primaries), l.layout.Primaries)
 	}
 	err := l.removeFollowers()
 	for _, n := range primaries {
@@ -94,7 +95,8 @@ func (l *Local) Populate(ctx context.Context) error {
 		return err
 	}
 	source := l.Cluster.Nodes(status.Primary)[0]
-	if err := Each(ctx, followers, func(ctx context.Context, n *localcluster.Node) error { return n.SeedFrom(ctx, source) }); err != nil {
+	seed := func(ctx context.Context, n *localcluster.Node) error { return n.SeedFrom(ctx, source) }
+	if err := Each(ctx, followers, seed); err != nil {
 		return err
 	}
 	// Replicas that started before their relays would settle on whichever came up first.

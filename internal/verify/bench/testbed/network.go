@@ -122,10 +122,11 @@ func (n *Network) Disturb(ctx context.Context, running *errgroup.Group) {
 	}
 	for _, path := range n.feeding {
 		running.Go(func() error {
-			if _, err := path.Flow(ctx, math.MaxInt64); ctx.Err() == nil {
-				return err
+			_, err := path.Flow(ctx, math.MaxInt64)
+			if ctx.Err() != nil {
+				return nil
 			}
-			return nil
+			return err
 		})
 	}
 }

@@ -1,4 +1,5 @@
-// Package testbed provides the clusters that a benchmark runs on: one of local processes, one that runs already, and other databases'.
+// Package testbed provides the clusters that a benchmark runs on: one of local processes, one that runs already, and
+// other databases'.
 package testbed
 
 import (

@@ -94,14 +94,15 @@ func anyTable(r *rand.Rand) mapdata.Table {
 	return mapdata.Places
 }
 
-// Past yields the statements that make the history, on the main branch. Every other one undoes the last, so the base has
-// the same rows however long its history is.
+// Past yields the statements that make the history, on the main branch. Every other one undoes the last, so the base
+// has the same rows however long its history is.
 func (c Catalog) Past() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		r := rand.New(rand.NewPCG(c.Seed, math.MaxUint32))
 		for i := range c.History / 2 {
 			row := c.anyRow(r)
-			if !yield(c.update("main", &commit{row: row, revision: mapdata.Revision(i + 1)})) || !yield(c.update("main", &commit{row: row})) {
+			if !yield(c.update("main", &commit{row: row, revision: mapdata.Revision(i + 1)})) ||
+				!yield(c.update("main", &commit{row: row})) {
 				return
 			}
 		}
@@ -124,8 +125,8 @@ func (c Catalog) Build(b Branch) []string {
 }
 
 func (c Catalog) update(branch string, edit *commit) string {
-	return fmt.Sprintf("UPDATE `%s/%s`.%s SET revision = %d, name = '%s' WHERE id = %d", Database, branch, edit.row.Table,
-		edit.revision, c.AppendName(nil, edit.row.Table, edit.row.Key, edit.revision), edit.row.Key)
+	return fmt.Sprintf("UPDATE `%s/%s`.%s SET revision = %d, name = '%s' WHERE id = %d", Database, branch,
+		edit.row.Table, edit.revision, c.AppendName(nil, edit.row.Table, edit.row.Key, edit.revision), edit.row.Key)
 }
 
 func branchCall(first string, rest ...string) string {

@@ -52,7 +52,8 @@ func (c *Checker) Check(q Query, answer []byte, w Window) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s: got %.200q, want %.200q or a later state", c.Plan.AppendSQL(nil, q, false), answer, c.answer(q, oldest))
+	return fmt.Errorf("%s: got %.200q, want %.200q or a later state",
+		c.Plan.AppendSQL(nil, q, false), answer, c.answer(q, oldest))
 }
 
 // answer is valid until the next call.

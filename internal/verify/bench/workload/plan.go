@@ -78,7 +78,8 @@ func NewPlan(catalog Catalog, churn Churn) *Plan {
 		plan.start[b] = catalog.initial(Branch(b))
 	}
 	r := rand.New(rand.NewPCG(catalog.Seed, ^churn.Run))
-	p := planner{Plan: plan, rand: r, hot: newZipf(r, defaultSkew, int64(catalog.Branches)), names: catalog.Branches, lastUse: map[Branch]int{}}
+	p := planner{Plan: plan, rand: r, hot: newZipf(r, defaultSkew, int64(catalog.Branches)), names: catalog.Branches,
+		lastUse: map[Branch]int{}}
 	for i, at := range schedule(r, churn) {
 		p.next = Change{Index: i, At: at}
 		for !p.attempt() {

@@ -38,7 +38,8 @@ func TestEditingAlwaysHasItsTail(t *testing.T) {
 	catalog := workload.Catalog{Atlas: mapdata.Atlas{Seed: 1, Bytes: 1e9}}
 	for seed := range uint64(5) {
 		var rows []int64
-		for _, planned := range workload.Editing(catalog.Editors(8, seed), 300, time.Minute, 450e6, rand.New(rand.NewPCG(seed, 0))) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		for _, planned := range workload.Editing(catalog.Editors(8, seed), 300, time.Minute, 450e6, dice) {
 			if planned.Branch != "main" {
 				rows = append(rows, planned.Rows)
 			}
