@@ -25,8 +25,8 @@ const (
 func (n *Node) discardData(damage error) error {
 	cfg := n.Config()
 	if cfg.Role == status.Primary && len(sourcesOf(cfg)) == 0 {
-		return fmt.Errorf("%w; this is the only primary, so promote a follower or restore a backup (docs/guides/runbook.md)",
-			damage)
+		return fmt.Errorf("%w; this is the only primary, so promote a follower or restore a backup "+
+			"(docs/guides/runbook.md)", damage)
 	}
 	n.logger.Error("copying the data afresh from other nodes", "error", damage)
 	if cfg.Role != status.Primary {

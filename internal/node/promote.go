@@ -67,9 +67,7 @@ type promotionOrder struct{ httpapi.PromoteRequest }
 
 func (*promotionOrder) Error() string { return "the node is being promoted" }
 
-func (i *instance) orderPromotion(
-	_ context.Context, request httpapi.PromoteRequest,
-) (httpapi.PromoteRequest, error) {
+func (i *instance) orderPromotion(_ context.Context, request httpapi.PromoteRequest) (httpapi.PromoteRequest, error) {
 	if i.group == nil {
 		return request, errors.New("a follower needs a primary's certificate: stop it, and promote it with --config")
 	}

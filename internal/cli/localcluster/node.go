@@ -111,17 +111,7 @@ func (n *Node) Start() error {
 	return nil
 }
 
-func (p *process) running() bool {
-	if p == nil {
-		return false
-	}
-	select {
-	case <-p.done:
-		return false
-	default:
-		return true
-	}
-}
+func (p *process) running() bool { return p != nil && !parallel.IsClosed(p.done) }
 
 func (n *Node) current() *process {
 	n.mu.Lock()

@@ -16,19 +16,16 @@ import (
 func (t *trial) outage(
 	ctx context.Context, depth drive.Depth, nodes []*localcluster.Node, down, up func(*localcluster.Node) error,
 ) error {
-	return t.mixed(ctx, depth, t.aThirdIn(func(ctx context.Context, run *drive.Run) error {
-		_, err := run.During(func() (err error) {
-			for _, n := range nodes {
-				err = errors.Join(err, down(n))
-			}
-			parallel.Sleep(ctx, min(t.Duration/3, 30*time.Second))
-			for _, n := range nodes {
-				err = errors.Join(err, up(n))
-			}
-			return errors.Join(err, t.cluster().Start(ctx, nodes...))
-		})
-		return err
-	}))
+	return t.mixedAround(ctx, depth, "", func(ctx context.Context) (err error) {
+		for _, n := range nodes {
+			err = errors.Join(err, down(n))
+		}
+		parallel.Sleep(ctx, min(t.Duration/3, 30*time.Second))
+		for _, n := range nodes {
+			err = errors.Join(err, up(n))
+		}
+		return errors.Join(err, t.cluster().Start(ctx, nodes...))
+	})
 }
 
 func kill(n *localcluster.Node) error {

@@ -16,14 +16,21 @@ import (
 // event is something that happens beside the load. It is called when the clock starts.
 type event func(ctx context.Context, run *drive.Run) error
 
-// aThirdIn puts an event off until a third of the way through the load.
-func (t *trial) aThirdIn(happen event) event {
-	return func(ctx context.Context, run *drive.Run) error {
+// mixedAround is mixed with some work that begins a third of the way through the load, and is measured apart.
+// Unless figure is empty, the result has the work's duration under that name.
+func (t *trial) mixedAround(
+	ctx context.Context, depth drive.Depth, figure string, work func(context.Context) error,
+) error {
+	return t.mixed(ctx, depth, func(ctx context.Context, run *drive.Run) error {
 		if !parallel.Sleep(ctx, t.Duration/3) {
 			return nil
 		}
-		return happen(ctx, run)
-	}
+		took, err := run.During(func() error { return work(ctx) })
+		if figure != "" {
+			t.result.Figures[figure] = took.Seconds()
+		}
+		return err
+	})
 }
 
 // mixed plays changes and queries at their rates, with an event unless that is nil, and then audits the cluster.

@@ -115,16 +115,12 @@ func (t *trial) importAtlas() mapdata.Atlas {
 }
 
 func (t *trial) bigCommit(ctx context.Context) error {
-	return t.mixed(ctx, drive.RecentLog, t.aThirdIn(func(ctx context.Context, run *drive.Run) error {
-		took, err := run.During(func() error {
-			if err := t.target.Import(ctx, t.importAtlas()); err != nil {
-				return err
-			}
-			return t.target.CheckImport(ctx, t.importAtlas())
-		})
-		t.result.Figures["import_to_last_replica_seconds"] = took.Seconds()
-		return err
-	}))
+	return t.mixedAround(ctx, drive.RecentLog, "import_to_last_replica_seconds", func(ctx context.Context) error {
+		if err := t.target.Import(ctx, t.importAtlas()); err != nil {
+			return err
+		}
+		return t.target.CheckImport(ctx, t.importAtlas())
+	})
 }
 
 func (t *trial) bulkLoad(ctx context.Context) error {
@@ -196,18 +192,15 @@ func (t *trial) ownCopy(ctx context.Context) error {
 		return err
 	}
 	replica := t.cluster().Nodes(status.Replica)[0].Client
-	return t.mixed(ctx, drive.RecentLog|drive.Branches, t.aThirdIn(func(ctx context.Context, run *drive.Run) error {
-		took, err := run.During(func() error {
-			if _, err := replica.Collect(ctx, httpapi.CollectRequest{Full: true}); err != nil {
-				return err
-			}
-			verified, err := replica.Verify(ctx, nil)
-			for _, problem := range verified.Problems {
-				t.found.Violation(errors.New(problem))
-			}
+	const depth = drive.RecentLog | drive.Branches
+	return t.mixedAround(ctx, depth, "collect_and_verify_seconds", func(ctx context.Context) error {
+		if _, err := replica.Collect(ctx, httpapi.CollectRequest{Full: true}); err != nil {
 			return err
-		})
-		t.result.Figures["collect_and_verify_seconds"] = took.Seconds()
+		}
+		verified, err := replica.Verify(ctx, nil)
+		for _, problem := range verified.Problems {
+			t.found.Violation(errors.New(problem))
+		}
 		return err
-	}))
+	})
 }

@@ -122,14 +122,10 @@ func (r *Run) watch(ctx context.Context, c *conn, index int) error {
 func (r *Run) waiting(first int, cutoff time.Duration) []confirmation {
 	end := first + 1
 	for ; end < len(r.confirmations) && !r.load.ProbeEach && !r.target.Dolt; end++ {
-		select {
-		case <-r.confirmations[end].ready:
-			if r.changes[r.confirmations[end].change].confirmedAt <= cutoff {
-				continue
-			}
-		default:
+		next := &r.confirmations[end]
+		if !parallel.IsClosed(next.ready) || r.changes[next.change].confirmedAt > cutoff {
+			break
 		}
-		break
 	}
 	return r.confirmations[first:end]
 }

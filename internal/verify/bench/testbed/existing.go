@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,11 +67,8 @@ func (e *Existing) targetFrom(ctx context.Context, informant localcluster.Listin
 	if err != nil {
 		return drive.Target{}, err
 	}
-	target := drive.Target{Login: drive.Login{User: e.login.User, Password: e.login.Password, TLS: client.TLS()}}
-	target.WaitWhole, target.Dial = e.WaitWhole, e.login.Dial
-	if target.User == "" {
-		target.User = "root"
-	}
+	login := drive.Login{User: cmp.Or(e.login.User, "root"), Password: e.login.Password, TLS: client.TLS()}
+	target := drive.Target{Login: login, WaitWhole: e.WaitWhole, Dial: e.login.Dial}
 	for _, n := range e.nodes(status.Primary) {
 		place := len(target.Primaries)
 		if n.Name == cluster.Leader {

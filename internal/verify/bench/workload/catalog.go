@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/verify/mapdata"
 )
@@ -129,10 +130,6 @@ func (c Catalog) update(branch string, edit *commit) string {
 		edit.row.Table, edit.revision, c.AppendName(nil, edit.row.Table, edit.row.Key, edit.revision), edit.row.Key)
 }
 
-func branchCall(first string, rest ...string) string {
-	call := "CALL dolt_branch('" + first
-	for _, argument := range rest {
-		call += "', '" + argument
-	}
-	return call + "')"
+func branchCall(arguments ...string) string {
+	return "CALL dolt_branch('" + strings.Join(arguments, "', '") + "')"
 }
