@@ -7,7 +7,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// BenchmarkReads is what rights add to a lookup, for a user who reads everything and for those with more and more grants.
+// BenchmarkReads is what rights add to a lookup, for a user who reads everything and for those with more and more
+// grants.
 func BenchmarkReads(b *testing.B) {
 	ref := reflog.Ref{Database: "atlas", Name: "refs/heads/team-0/edit"}
 	for _, grants := range []int{0, 2, 16, maxGrants} {

@@ -6,7 +6,8 @@ import (
 	"strings"
 )
 
-// Limits on a policy. Each read by a limited user tries that user's grants, and each delete all protections.
+// Limits on a policy. They keep checks cheap: each read by a limited user tries all that user's grants, and each delete
+// tries all protections.
 const (
 	maxUsers     = 10_000
 	maxGrants    = 256
@@ -38,7 +39,7 @@ type Edit struct {
 	Role Role `json:"role,omitempty"`
 }
 
-// plan returns the facts that an edit takes away, and those that it states.
+// plan checks an edit. It returns a test for the facts that the edit removes, and the facts that it adds.
 func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _ error) {
 	e.Pattern = e.Pattern.Canonical()
 	if err := p.check(e); err != nil {

@@ -19,7 +19,8 @@ const Root = "root"
 // MySQL limits a name to 32 characters, and HTTP Basic authentication cannot carry a colon in one.
 var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@-]{0,31}$`)
 
-// File is the content of a users file: the accounts of one node, which work whatever the log says. It may have none.
+// File is the content of a users file: the accounts of one node, which work whatever the cluster's policy says. It may
+// have no accounts.
 type File struct {
 	Format tomlfile.Format `toml:"format"`
 	Users  map[string]User `toml:"users"`
@@ -32,7 +33,7 @@ type User struct {
 	Hash string `toml:"hash"`
 }
 
-// Hash returns what is stored of a password. That of an empty one is empty.
+// Hash returns the bcrypt hash of a password, or "" for an empty password.
 func Hash(password string) (string, error) {
 	if password == "" {
 		return "", nil
@@ -85,8 +86,8 @@ func Update(path string, edit Edit) error {
 	return f.Write(path)
 }
 
-// lockFile locks the file itself, since a lock file would belong to whoever came first. The last holder may have
-// replaced it, and then the new one is locked.
+// lockFile locks the users file itself, since a separate lock file would belong to whichever system user came first. If
+// the last holder has replaced the file, lockFile locks the new one.
 func lockFile(path string) (*os.File, error) {
 	for {
 		file, err := os.Open(path)

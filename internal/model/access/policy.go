@@ -18,8 +18,9 @@ import (
 //	properties/grant/NAME/ROLE/PATTERN
 //	properties/protected/PATTERN
 //
-// Every node has all refs, whichever chunks it lacks, and no chunk that a client could ask for holds a password's hash.
-// Their targets mean nothing. Each change renews versionRef, so its incarnation names the policy.
+// Names have two advantages over chunks. Every node has all refs, whichever chunks it lacks, and no chunk that a client
+// could ask for holds a password's hash. The refs' targets mean nothing. Each change renews versionRef, so its
+// incarnation identifies the policy.
 const (
 	versionRef      = reflog.PropertyPrefix + "version"
 	userPrefix      = reflog.PropertyPrefix + "user/"
@@ -102,7 +103,8 @@ func (p *Policy) Users() map[string]Grants {
 	return users
 }
 
-// Propose returns what makes an edit, unless another comes first. New refs point at filler.
+// Propose returns the proposal that makes an edit. It conflicts with any other edit that is committed first. New refs
+// point at filler.
 func (p *Policy) Propose(edit Edit, filler chunk.Addr) (*reflog.Proposal, error) {
 	dropped, added, err := p.plan(edit)
 	if err != nil {
@@ -125,12 +127,12 @@ func (p *Policy) Propose(edit Edit, filler chunk.Addr) (*reflog.Proposal, error)
 	return &reflog.Proposal{Database: reflog.ClusterDatabase, Scope: reflog.AnyDatabase, Updates: updates}, nil
 }
 
-// Next is reflog.Next, unless the policy at head forbids the proposal: then it fails with ErrDenied.
-// Every entry is made here, so no way of writing gets round the rights or the protections.
+// Next is like reflog.Next, but fails with ErrDenied if p, the policy at head, forbids the proposal. Every entry is
+// made here, so no way of writing gets round the rights or the protections.
 func (p *Policy) Next(
 	head reflog.Head, refs reflog.Catalog, proposal *reflog.Proposal, now time.Time,
 ) (*reflog.Entry, error) {
-	// Rights come first, since a conflict would tell of a ref that the author may not see.
+	// Rights are checked first, since a conflict would reveal a ref that the author may not see.
 	if err := p.checkAuthor(proposal); err != nil {
 		return nil, err
 	}
@@ -146,7 +148,8 @@ func (p *Policy) Next(
 	return entry, nil
 }
 
-// checkAuthor trusts the voter for an account of its own, which the others cannot know.
+// checkAuthor checks that the author may make the proposal. It trusts an account from a voter's own users file, which
+// that voter has checked and the others cannot know.
 func (p *Policy) checkAuthor(proposal *reflog.Proposal) error {
 	author, database := proposal.Author, reflog.Ref{Database: proposal.Database}
 	if author.Account == 0 {
@@ -161,7 +164,8 @@ func (p *Policy) checkAuthor(proposal *reflog.Proposal) error {
 	case proposal.Scope == reflog.DropDatabase:
 		return a.rights.Require(Admin, database)
 	}
-	// A property may change as a side effect of a write to a ref. By itself it concerns the whole database.
+	// A property may change as a side effect of a write to a ref. A proposal that changes only properties needs rights
+	// on the whole database.
 	movesRefs := false
 	for _, u := range proposal.Updates {
 		ref := reflog.Ref{Database: proposal.Database, Name: u.Name}

@@ -69,7 +69,9 @@ func (g *group) write(author reflog.Author, name string, kind reflog.Kind) error
 	if kind != reflog.Delete {
 		update.Target = g.newTarget()
 	}
-	return g.submit(reflog.Proposal{Author: author, Database: "atlas", Scope: reflog.AnyDatabase, Updates: []reflog.Update{update}})
+	return g.submit(reflog.Proposal{
+		Author: author, Database: "atlas", Scope: reflog.AnyDatabase, Updates: []reflog.Update{update},
+	})
 }
 
 func TestThePrimaryJudgesAWriteByThePolicyAtItsPosition(t *testing.T) {
@@ -81,7 +83,9 @@ func TestThePrimaryJudgesAWriteByThePolicyAtItsPosition(t *testing.T) {
 	require.NoError(t, g.write(root, "refs/heads/main", reflog.Create))
 	require.NoError(t, g.write(bot, "refs/heads/bots/1", reflog.Create))
 	require.NoError(t, g.write(bot, "refs/tags/bots/1", reflog.Create))
-	for _, name := range []string{"refs/heads/main", "refs/heads/bots", "refs/heads/Bots/2", "properties/default-branch"} {
+	for _, name := range []string{
+		"refs/heads/main", "refs/heads/bots", "refs/heads/Bots/2", "properties/default-branch",
+	} {
 		assert.ErrorIs(t, g.write(bot, name, reflog.Move), ErrDenied, name)
 	}
 	assert.ErrorIs(t, g.submit(reflog.Proposal{Author: bot, Database: "atlas", Scope: reflog.DropDatabase}), ErrDenied)

@@ -51,7 +51,7 @@ type Rights struct {
 	reflog.Author
 	// Role holds for all databases and for the cluster itself.
 	Role Role
-	// Grants are those beyond Role.
+	// Grants give higher roles than Role on some refs.
 	Grants Grants
 }
 
@@ -66,7 +66,7 @@ func Fixed(name string, role Role) func() *Rights {
 	return func() *Rights { return rights }
 }
 
-// Equal reports whether the two allow the same.
+// Equal reports whether r and other have the same role and the same grants.
 func (r *Rights) Equal(other *Rights) bool {
 	return r == other || r.Role == other.Role && maps.Equal(r.Grants, other.Grants)
 }

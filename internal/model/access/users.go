@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	// Guessing takes at most maxHashing cores. Logins with a password that was seen to be right do not queue behind it.
+	// maxHashing bounds the cores that checking passwords can take, and so that guessing can. A login with a password
+	// that was already found right needs no hashing, and does not queue.
 	maxHashing  = 2
 	hashingWait = 5 * time.Second
 	// maxPassword is where bcrypt stops reading.
@@ -35,8 +36,8 @@ const (
 
 // Authenticator is what a server needs of Users.
 type Authenticator interface {
-	// Login checks a password. rights tells what the user may do at each later moment. It is cheap enough for every
-	// statement, and is as current as any view that was opened before it is called.
+	// Login checks a password. The function rights returns what the user may do at the moment of its call. It is cheap
+	// enough for every statement, and at least as current as any view that was opened before the call.
 	Login(name, password string) (rights func() *Rights, ok bool)
 }
 
@@ -54,11 +55,12 @@ type Users struct {
 type account struct {
 	hash   string
 	rights *Rights
-	// known is the digest of the password, once a login has shown it.
+	// known is a quick digest of the hash and the password, saved by the first login that had the right password.
 	known atomic.Pointer[[sha256.Size]byte]
 }
 
-// newAccount spares the user of an earlier account, which may be nil, another wait for a hash.
+// newAccount makes an account. It takes over the known password of an earlier account, which may be nil, so that the
+// user's next login need not wait for bcrypt.
 func newAccount(hash string, rights *Rights, earlier *account) *account {
 	a := &account{hash: hash, rights: rights}
 	if earlier != nil {
@@ -76,8 +78,9 @@ func Open(path string, exposed bool) (*Users, error) {
 	return u, u.takeUp()
 }
 
-// Reload reads the file again. A file that cannot be read may no longer have any of the users, so nobody gets in until
-// it can. One with a mistake in it adds and changes nobody, but those whom it plainly leaves out are removed.
+// Reload reads the file again. If the file cannot be read, any of its users may have been removed, so none of them can
+// log in until it can. If it has a mistake, no user is added or changed, but those whom it plainly leaves out are
+// removed.
 func (u *Users) Reload() error {
 	err := u.takeUp()
 	_, unreadable := errors.AsType[*fs.PathError](err)
@@ -95,8 +98,8 @@ func (u *Users) Reload() error {
 // ShutOut reports whether the file could not be read at the last try.
 func (u *Users) ShutOut() bool { return u.unreadable.Load() }
 
-// Follow lets the cluster's users in, as a node's data has them. head must be cheaper than open.
-// No login may be in use meanwhile.
+// Follow lets the cluster's users log in, by the policy in the node's data. It calls head often, and open only when the
+// head has moved. Call Follow before any login.
 func (u *Users) Follow(head func() reflog.Head, open func() repo.View) {
 	type reading struct {
 		at     reflog.Hash
@@ -119,7 +122,8 @@ func (u *Users) Follow(head func() reflog.Head, open func() repo.View) {
 	}
 }
 
-// dropUnlisted goes by the file's names if its syntax is right, and otherwise by its hashes.
+// dropUnlisted removes the accounts that a file with a mistake no longer has. If the file is valid TOML it goes by the
+// names, and otherwise it looks for each name and hash in the text.
 func (u *Users) dropUnlisted() {
 	var document map[string]any
 	syntaxErr := tomlfile.Read(u.path, &document)
@@ -183,8 +187,8 @@ func (u *Users) Login(name, password string) (rights func() *Rights, ok bool) {
 // Own lists the names of the node's own accounts.
 func (u *Users) Own() []string { return slices.Sorted(maps.Keys(*u.accounts.Load())) }
 
-// Digests gives each of the node's own accounts a number, which changes with its role or its password.
-// Those beyond maxDigests share one, since every report of the node carries them.
+// Digests gives each of the node's own accounts a number, which changes with its role or its password. The accounts
+// beyond maxDigests share one number, since every report of the node carries the result.
 func (u *Users) Digests() map[string]uint32 {
 	accounts, digests := *u.accounts.Load(), map[string]uint32{}
 	for i, name := range slices.Sorted(maps.Keys(accounts)) {
@@ -214,7 +218,7 @@ func (u *Users) accepts(a *account, password string) bool {
 	case <-time.After(hashingWait):
 		return a.knows(digest)
 	}
-	// Of a crowd that logs in at once, only the first pays for a hash.
+	// If many log in at once with the same password, only the first pays for bcrypt.
 	if !a.knows(digest) && bcrypt.CompareHashAndPassword([]byte(a.hash), []byte(password)) == nil {
 		a.known.Store(&digest)
 	}

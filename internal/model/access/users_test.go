@@ -45,7 +45,8 @@ func TestOnlyTheRightPasswordGetsIn(t *testing.T) {
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
 	assert.NotContains(t, string(text), "é")
-	assert.ErrorIs(t, bcrypt.CompareHashAndPassword([]byte(decoy), []byte("x")), bcrypt.ErrMismatchedHashAndPassword, "the decoy must cost a real hash")
+	assert.ErrorIs(t, bcrypt.CompareHashAndPassword([]byte(decoy), []byte("x")), bcrypt.ErrMismatchedHashAndPassword,
+		"the decoy must cost a real hash")
 }
 
 func TestChangesReachOpenSessions(t *testing.T) {

@@ -26,13 +26,13 @@ type filtered struct {
 	rights *Rights
 }
 
-// filteredRemote still shows that it reads through.
+// filteredRemote is a filtered view that is still a chunk.Remote.
 type filteredRemote struct {
 	chunk.Remote
 	filtered
 }
 
-// shows lets a database's properties be read by all who may read some of it.
+// shows reports whether the user may see a ref. A database's properties are visible to all who may read any part of it.
 func (f filtered) shows(ref reflog.Ref) bool {
 	if ref.IsProperty() {
 		return ref.Database != reflog.ClusterDatabase && f.rights.Within(ref.Database) >= ReadOnly
@@ -64,7 +64,8 @@ func (f filtered) Databases() ([]string, error) {
 	return slices.DeleteFunc(slices.Clone(names), hidden), err
 }
 
-// Events keeps an event of which nothing is visible, since readers rely on dense positions.
+// Events hides the changes that the user may not see. It still yields an event that has none left, since readers rely
+// on getting every position.
 func (f filtered) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 	hidden := func(c reflog.Change) bool { return !f.shows(c.Ref) }
 	return func(yield func(reflog.Event, error) bool) {

@@ -23,7 +23,7 @@ import (
 const (
 	// MaxSize bounds the uncompressed chunks of one bundle. It leaves room for the largest chunk at the end of a part.
 	MaxSize = chunk.MaxSize + recordSize
-	// itemOverhead is the least that an item counts for, which bounds their number.
+	// itemOverhead is the least size that an item counts for, which bounds the number of items in a bundle.
 	itemOverhead = 64
 	// maxBases bounds the bytes of the bases of one bundle, which a receiver holds all at once.
 	maxBases = 32 << 20
@@ -68,13 +68,14 @@ func begun(bundle []byte) []byte {
 	return bundle
 }
 
-// Contents are the items of a bundle. Chunks[i] came either as Packed[i] or as Edits[i], and the other is zero.
+// Contents are the items of a bundle. Chunks[i] came either whole, as Packed[i], or as the delta Edits[i]. The other of
+// the two is zero.
 type Contents struct {
 	Chunks    []chunk.Chunk
 	Packed    []chunk.Packed
 	Edits     []chunk.Edit
 	Shipments []Reference
-	// RecordAt[i] is where Packed[i] is in the bundle if its checksum follows it there, and else zero.
+	// RecordAt[i] is the offset of Packed[i] in the bundle if its checksum follows it there, and otherwise zero.
 	RecordAt []int
 }
 
@@ -184,4 +185,21 @@ func (u *unpacker) charge(size int) error {
 		return fmt.Errorf("over the limit of %d bytes", MaxSize)
 	}
 	return nil
+}
+
+// IsInline reports whether a bundle carries all its chunks itself, and refers to no shipment. It unpacks nothing.
+func IsInline(bundle []byte) bool {
+	r := codec.NewReader(bundle[min(len(bundle), 1):]) // without the version
+	for r.More() {
+		switch r.Byte() {
+		case whole:
+		case delta:
+			var base chunk.Addr
+			r.Fill(base[:])
+		default:
+			return false
+		}
+		r.Bytes()
+	}
+	return true
 }

@@ -60,7 +60,8 @@ func TestAnEditLeansOnWhatItReplaces(t *testing.T) {
 		}
 	}
 
-	rest, err := bundle.Unpack(t.Context(), format, chunktest.NewGraph(2), bundle.Refer(packed, bundle.Reference{ID: 7, After: 3}))
+	rest, err := bundle.Unpack(t.Context(), format, chunktest.NewGraph(2),
+		bundle.Refer(packed, bundle.Reference{ID: 7, After: 3}))
 	require.True(t, chunk.IsMissing(err), "got %v", err)
 	require.NotEmpty(t, rest.Chunks)
 	require.Subset(t, contents.Chunks, rest.Chunks)
@@ -110,7 +111,8 @@ func TestABundleCannotSwellPastItsLimit(t *testing.T) {
 	zeros := chunktest.New(make([]byte, 1<<20))
 	graph := chunktest.NewGraph(1)
 	one := pack(t, graph, chunk.Addr{}, chunktest.Commit{Root: zeros.Addr, Chunks: []chunk.Chunk{zeros}})
-	_, err := bundle.Unpack(t.Context(), format, graph, append(one[:1:1], bytes.Repeat(one[1:], bundle.MaxSize>>20+1)...))
+	_, err := bundle.Unpack(t.Context(), format, graph,
+		append(one[:1:1], bytes.Repeat(one[1:], bundle.MaxSize>>20+1)...))
 	require.ErrorContains(t, err, "over the limit")
 }
 
@@ -133,7 +135,9 @@ func FuzzUnpack(f *testing.F) {
 func TestAStreamOfLargeChunksComesOutWithParentsFirst(t *testing.T) {
 	for seed := range uint64(40) {
 		graph := chunktest.NewGraph(seed)
-		tree := graph.Tree(chunktest.Shape{Depth: int(seed % 3), Fanout: 2 + int(seed%7), LeafSize: 1 + int(seed*seed*seed%9000)})
+		tree := graph.Tree(chunktest.Shape{
+			Depth: int(seed % 3), Fanout: 2 + int(seed%7), LeafSize: 1 + int(seed*seed*seed%9000),
+		})
 		var chunks []chunk.Chunk
 		// The tree is one task, so its parts come in order.
 		commit := bundletest.Commit(graph, []reflog.Update{{Target: tree.Root}}, tree.Chunks)

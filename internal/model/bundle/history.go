@@ -14,12 +14,13 @@ import (
 )
 
 // History is the commits that Wants reach and Haves do not. Its stream has them oldest first, each as an edit of its
-// first parent. So it costs what the commits did when they were new, and every prefix of it is whole.
+// first parent. So the stream is as small as the commits were when they were new, and a node that has stored some of
+// them has all that those reach.
 type History struct {
 	Format       chunk.Format
 	Wants, Haves []chunk.Addr
-	// Stored counts every chunk that the sender has as new, until it is marked. Wants and Haves that it lacks are left
-	// out.
+	// Stored is the sender's store, in which every chunk counts as new until it is marked. Wants and Haves that it
+	// lacks are ignored.
 	Stored Fresh
 }
 
@@ -45,7 +46,8 @@ type Piece struct {
 // smallCommit is the most chunks that a commit may have and still travel in one bundle.
 const smallCommit = 1024
 
-// commits yields the root of each commit, marked, with its first parent as the base. Parents come first.
+// commits marks and yields the root chunk of each unmarked commit that heads reach, with its first parent as the base.
+// Parents come before their children.
 func (h History) commits(ctx context.Context, heads []chunk.Addr) iter.Seq2[item, error] {
 	type visit struct {
 		addr, parent chunk.Addr
@@ -179,7 +181,7 @@ type batch struct {
 	big     []item
 }
 
-// divide cuts the walk into batches. A commit counts as small until it has proved big.
+// divide cuts the walk into batches. A commit counts as small until it passes smallCommit chunks or recordSize bytes.
 func (h History) divide(ctx context.Context, start func(batch)) error {
 	var next batch
 	var current []item
@@ -199,7 +201,8 @@ func (h History) divide(ctx context.Context, start func(batch)) error {
 	}
 	err := h.walk(ctx, func(it item, isRoot bool) error {
 		if isRoot {
-			if finishCommit(); isBig || count >= 4*itemsPerShipmentTask {
+			finishCommit()
+			if isBig || count >= 4*itemsPerShipmentTask {
 				startNext()
 			}
 			isBig = false

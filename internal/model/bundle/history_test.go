@@ -64,7 +64,8 @@ func (r *receiver) take(piece bundle.Piece) error {
 
 func TestEveryPrefixOfAHistoryIsWhole(t *testing.T) {
 	shapes := []chunktest.Shape{
-		{Depth: 2, Fanout: 5, LeafSize: 100}, {Depth: 2, Fanout: 40, LeafSize: 30}, {Depth: 1, Fanout: 9, LeafSize: 60_000},
+		{Depth: 2, Fanout: 5, LeafSize: 100}, {Depth: 2, Fanout: 40, LeafSize: 30},
+		{Depth: 1, Fanout: 9, LeafSize: 60_000},
 	}
 	kinds := map[bundle.PieceKind]int{}
 	for seed := range uint64(20) {

@@ -28,7 +28,9 @@ func TestSmallDeltasCannotClaimManyLargeBases(t *testing.T) {
 	for i := range 20 {
 		c := chunktest.New(fmt.Append(bytes.Clone(base.Data[len(base.Data)-1000:]), i))
 		chunks = append(chunks, c)
-		p.Updates = append(p.Updates, reflog.Update{Expect: reflog.State{Incarnation: 1, Target: base.Addr}, Target: c.Addr})
+		p.Updates = append(p.Updates, reflog.Update{
+			Expect: reflog.State{Incarnation: 1, Target: base.Addr}, Target: c.Addr,
+		})
 	}
 
 	one, _, err := bundletest.Commit(graph, p.Updates, chunks[:1]).Pack(t.Context())

@@ -9,10 +9,10 @@ import (
 // maxNoticeRefs keeps routes, which list notices, small.
 const maxNoticeRefs = 4
 
-// Notice tells of a shipment, so that a node can decide whether to take it.
+// Notice describes a shipment, so that a node can decide whether to take it.
 type Notice struct {
 	Reference
-	// Refs are those that the commit is for. Nil stands for too many to list.
+	// Refs are the refs that the commit is for. Nil means too many to list.
 	Refs []reflog.Ref `cbor:",omitempty"`
 	// IsCopy marks a stream of History, which goes only to the nodes that ask for it.
 	IsCopy bool `cbor:",omitempty"`

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// Later entries wait behind a record while it crosses a link, and while it is unpacked. These keep that to
-	// about 20 ms at 100 Mbit/s, and 10 ms.
+	// recordBytes bounds the bundle that travels with an entry, and recordSize its uncompressed chunks. Later entries
+	// wait behind it: about 20 ms while it crosses a link of 100 Mbit/s, and 10 ms while it is unpacked.
 	recordBytes = 256 << 10
 	recordSize  = 4 << 20
 	// A hop passes on a part only once it has all of it. A part ends at partBytes, or at partSize uncompressed.
@@ -26,8 +26,8 @@ const (
 	// The first tasks make parts of firstPartBytes, so that a short shipment is quick over many hops, and an upstream
 	// that begins to send to all its followers can soon stop.
 	firstPartBytes = partBytes / 4
-	// A shipment's task is enough for a few parts of ordinary chunks. A record's is smaller, so that an update of some
-	// hundred scattered rows has all the packers.
+	// A task for a shipment has enough ordinary chunks for a few parts. A task for a record is smaller, so that an
+	// update of a few hundred scattered rows keeps all the packers busy.
 	itemsPerShipmentTask = 128
 	itemsPerRecordTask   = 32
 	maxPackers           = 8
@@ -67,8 +67,8 @@ func (c Commit) PackParts(ctx context.Context, emit func(part []byte) error) err
 	return c.pack(ctx, itemsPerShipmentTask, func(_ int, part *packer) error { return emit(part.bundle) })
 }
 
-// pack shares the stream out as tasks, which are numbered in its order. It does the last task itself, so a small commit
-// needs no other goroutine.
+// pack divides the stream into tasks, numbered in order, and packs them in parallel. It does the last task itself, so a
+// small commit needs no other goroutine.
 func (c Commit) pack(ctx context.Context, itemsPerTask int, emit func(task int, part *packer) error) error {
 	packers, packing := errgroup.WithContext(ctx)
 	packers.SetLimit(min(runtime.GOMAXPROCS(0), maxPackers))
@@ -126,7 +126,7 @@ func (c Commit) packItems(ctx context.Context, items []item, maxBytes, maxSize i
 type packer struct {
 	Commit
 	bundle []byte
-	// size and bases are the uncompressed bytes of its chunks, and of what they lean on.
+	// size is the uncompressed bytes of the bundle's chunks, and bases the bytes of the bases of its deltas.
 	size, bases int
 }
 
@@ -138,7 +138,7 @@ func (p *packer) add(ctx context.Context, it item) error {
 	if err != nil {
 		return err
 	}
-	// A delta that saves most of the chunk needs no comparing.
+	// A delta that is under a quarter of the chunk is taken without comparing it with the compressed chunk.
 	deltaSize := chunk.AddrSize + len(edit)
 	if edit != nil && 4*deltaSize < len(it.Data) {
 		p.addDelta(it, edit)
@@ -163,7 +163,7 @@ func (p *packer) add(ctx context.Context, it item) error {
 	return err
 }
 
-// diff returns nil if the item has no base that this bundle could lean on.
+// diff returns the item as a delta. It returns nil if the item has no base, or the bundle has no room for another base.
 func (p *packer) diff(ctx context.Context, it *item) (_ chunk.Delta, err error) {
 	if it.base.Data == nil || p.bases+len(it.base.Data) > maxBases {
 		return nil, nil

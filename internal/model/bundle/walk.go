@@ -30,16 +30,15 @@ type Commit struct {
 	asRecords bool
 }
 
-// item is a new chunk, and the old one that it probably replaces. The bytes of either are there only if the walk read
-// them.
+// item is a new chunk, and the old one that it probably replaces. Each has its Data only if the walk has read it.
 type item struct {
 	chunk.Chunk
 	base chunk.Chunk
 }
 
-// walk yields each new chunk that the targets reach, parents first, so that a node which shows the commit early has
-// the top of it soon. It knows nothing of the format but a chunk's children: a new target replaces the old one, and
-// a new child replaces the child that stood in its place. A wrong guess costs only bytes.
+// walk yields each new chunk that the targets reach. A chunk comes before its children, so a node that applies the
+// entry early soon has the top of the tree. walk guesses each chunk's base from the children alone: a new target
+// replaces the old one, and a new child replaces the child that stood in its place. A wrong guess costs only bytes.
 func (c Commit) walk(ctx context.Context) iter.Seq2[item, error] {
 	var todo []item
 	for _, u := range slices.Backward(c.Updates) {
@@ -91,7 +90,8 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 	return todo, nil
 }
 
-// readBase drops a base that is gone. The ref has then moved on, so the proposal will be refused anyway.
+// readBase reads an item's base, or drops the base if it is gone. The ref has then moved on, so the proposal will be
+// refused anyway.
 func (c Commit) readBase(ctx context.Context, it *item) (err error) {
 	if it.base.Addr.IsZero() || it.base.Data != nil {
 		return nil
@@ -108,8 +108,9 @@ type childPairs struct {
 	before, after []chunk.Addr
 }
 
-// appendNew adds the children that the base lacks. Children that both have are the anchors, and between two anchors the
-// new ones take the places of the lost ones in order. One more may lean on the last of those, as when a node was split.
+// appendNew appends an item for each child that the base lacks. The children that both have are anchors. Between two
+// anchors, the new children are paired in order with the ones that are gone. One extra child may share the last base,
+// as when a tree node was split.
 func (p *childPairs) appendNew(items []item) []item {
 	before, after, _ := chunk.Unshared(p.before, p.after)
 	places := make(map[chunk.Addr]int, len(before))

@@ -15,8 +15,8 @@ var (
 	ErrMismatch = errors.New("the refs do not match the log")
 )
 
-// Extend returns the head after e, if e is the next entry and agrees with refs, the refs at h.
-// It never tests ancestry, so no rewrite can wedge a node.
+// Extend returns the head after e, if e is the next entry and agrees with refs, which are the refs at h. It never tests
+// the ancestry of commits, so no rewriting of a branch can stop a node.
 func (h Head) Extend(e *Entry, refs Refs) (Head, error) {
 	if e.Position != h.Position+1 {
 		return h, fmt.Errorf("%w: entry %d at position %d", ErrNotNext, e.Position, h.Position)
@@ -34,7 +34,8 @@ func (h Head) Extend(e *Entry, refs Refs) (Head, error) {
 			found = e.Changes[i-1].After()
 		}
 		if found != c.Before() {
-			return h, fmt.Errorf("%w: entry %d finds %s as %v, not %v", ErrMismatch, e.Position, c.Ref, found, c.Before())
+			return h, fmt.Errorf("%w: entry %d finds %s as %v, not %v",
+				ErrMismatch, e.Position, c.Ref, found, c.Before())
 		}
 		next.Digest = next.Digest.Apply(c)
 		if c.Kind == Delete {

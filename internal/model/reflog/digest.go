@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 )
 
-// Digest sums a hash of each live ref, so a change updates it without reading the others.
-// It detects accidents, not forgery: entries are protected by their hash chain.
+// Digest is the sum of the hashes of all live refs, so a change updates it without reading the other refs. It detects
+// accidents, not forgery: entries are protected by their hash chain.
 type Digest [2]uint64
 
 // Add returns d with one more ref. A state that does not exist adds nothing.

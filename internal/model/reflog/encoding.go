@@ -29,7 +29,8 @@ func (e *Entry) Bytes() []byte { return e.encoded }
 
 // finish places e after head, and encodes it. The caller has set its epoch and its contents.
 func (e *Entry) finish(head Head, now time.Time) *Entry {
-	e.Position, e.Prev, e.Digest, e.Time = head.Position+1, head.Hash, head.Digest, time.UnixMicro(now.UnixMicro()).UTC()
+	e.Position, e.Prev, e.Digest = head.Position+1, head.Hash, head.Digest
+	e.Time = time.UnixMicro(now.UnixMicro()).UTC()
 	for _, c := range e.Changes {
 		e.Digest = e.Digest.Apply(c)
 	}
@@ -63,12 +64,13 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 	return e
 }
 
-// Decode reads an entry and keeps data.
+// Decode reads an entry. The entry keeps data, which the caller must not change.
 func Decode(data []byte) (*Entry, error) {
 	r := codec.NewReader(data)
 	version := r.Byte()
 	if version != versionPlain && version != versionOfUser {
-		return nil, fmt.Errorf("decode entry: format version %d, and this release reads up to %d", version, versionOfUser)
+		return nil, fmt.Errorf("decode entry: format version %d, and this release reads up to %d",
+			version, versionOfUser)
 	}
 	e := &Entry{encoded: data}
 	e.Epoch = Epoch{Number: r.Uvarint(), Start: Position(r.Uvarint())}

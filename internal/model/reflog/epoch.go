@@ -8,7 +8,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// Epoch is one reign of a primary group. The zero Epoch is the one that a cluster is created in.
+// Epoch is the stretch of the log that one primary group has written. A cluster is created in the zero Epoch, and each
+// promotion begins another.
 type Epoch struct {
 	// Number is the epoch's identity, and is higher than that of every epoch before it. See NextEpoch.
 	Number uint64 `json:"number"`
@@ -23,7 +24,7 @@ const firstDated = 1 << 32
 
 func (e Epoch) isDated() bool { return e.Number >= firstDated }
 
-// Follows reports whether e was begun in the history of the epoch with that number, with none in between.
+// Follows reports whether e directly follows the epoch with that number.
 func (e Epoch) Follows(number uint64) bool {
 	if e.isDated() {
 		return number == e.Parent
@@ -31,7 +32,7 @@ func (e Epoch) Follows(number uint64) bool {
 	return number+1 == e.Number
 }
 
-// Includes reports whether a position that was read in the epoch with that number is known to be of e's history.
+// Includes reports whether a position that was read in the epoch with that number is known to belong to e's history.
 func (e Epoch) Includes(number uint64, position Position) bool {
 	return number == e.Number || e.Follows(number) && position < e.Start
 }
@@ -44,8 +45,8 @@ func (e Epoch) Skips(number uint64) bool {
 // NextEpoch draws the number of a new epoch, which is higher than above.
 //
 // Two nodes may be promoted without knowing of each other, so counting would give both the same number. The time in
-// microseconds tells them apart, and also says which promotion replaces the other. A clock that is behind gives way to
-// chance.
+// microseconds tells them apart, and also says which promotion replaces the other. If the clock is behind above, the
+// number is random instead.
 func NextEpoch(above uint64, now time.Time) uint64 {
 	above = max(above, firstDated)
 	if micros := now.UnixMicro(); micros > 0 && uint64(micros) > above {
@@ -60,7 +61,8 @@ func NextEpoch(above uint64, now time.Time) uint64 {
 type Loss struct {
 	// Changes force each ref whose target is lost back to an earlier one, or delete it.
 	Changes []Change
-	// Targets are those of the log that are lost. No node waits for them once it has the epoch's first entry.
+	// Targets are the targets in the log whose chunks are lost. No node waits for them once it has the epoch's first
+	// entry.
 	Targets []chunk.Addr
 }
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 )
 
-// MAC shows that the primary group made the entry at a Mark. Only voters can make or check one, and nobody needs to
-// until a follower says that it has an entry which the group lacks.
+// MAC is a message authentication code, which proves that the primary group made the entry at a Mark. Only voters can
+// make or check one. They check it only when a follower says that it has an entry which the group lacks.
 type MAC uint64
 
 const macSize = 8
@@ -35,7 +35,7 @@ func (s *Signer) Of(m Mark) MAC {
 	return MAC(binary.LittleEndian.Uint64(s.buffer) | 1)
 }
 
-// Sign finishes an entry that Next or BeginEpoch has just made. Its hash stays the same.
+// Sign sets the MAC of an entry that Next or BeginEpoch has just made. The entry's hash stays the same.
 func (s *Signer) Sign(e *Entry) {
 	e.MAC = s.Of(e.Mark)
 	binary.LittleEndian.PutUint64(e.encoded[len(e.encoded)-macSize:], uint64(e.MAC))

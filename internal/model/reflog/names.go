@@ -17,13 +17,14 @@ const (
 	ClusterDatabase = "/cluster"
 )
 
-// MarksGap reports whether c says that changes of its database's source may be missing before its entry.
+// MarksGap reports whether c says that a mirror may have missed changes of its source before c's entry.
 func (c Change) MarksGap() bool { return c.Ref.Name == GapRef && c.Kind != Delete }
 
 // IsProperty reports whether r holds a fact about its database, and so is neither a branch nor a tag.
 func (r Ref) IsProperty() bool { return strings.HasPrefix(r.Name, PropertyPrefix) }
 
-// OnlyProperties reports whether p changes properties and nothing else. A mirrored database takes that from anyone.
+// OnlyProperties reports whether p changes properties and nothing else. A mirrored database accepts such a proposal
+// even if it is not from the mirror.
 func (p *Proposal) OnlyProperties() bool {
 	other := func(u Update) bool { return !Ref{Name: u.Name}.IsProperty() }
 	return len(p.Updates) > 0 && !slices.ContainsFunc(p.Updates, other)

@@ -61,12 +61,12 @@ type Update struct {
 // Author is the user who makes a proposal.
 type Author struct {
 	Name string
-	// Account is the position at which the cluster's user got the password that was shown. It is zero for an account
-	// of the node's own, and for the cluster itself.
+	// Account is the position at which the user was given the password that they logged in with. It is zero for an
+	// account in a node's own users file, and for the cluster itself.
 	Account Position
 }
 
-// Guard demands that a ref still has an incarnation, wherever it points.
+// Guard requires that a ref still has a given incarnation, whatever its target is now.
 type Guard struct {
 	Name        string
 	Incarnation Position
@@ -83,10 +83,11 @@ type Proposal struct {
 	// NoTombstoneSince, if not zero, refuses a create when any ref was deleted after that position. Deleted names are
 	// not remembered, so a writer that must not revive one reads the log up to a position and names that position here.
 	NoTombstoneSince Position
-	// Mirror is the source on whose behalf the proposal is made. A mirrored database takes no others.
+	// Mirror is the source on whose behalf the proposal is made. A mirrored database refuses the proposals of others.
 	Mirror string
-	// AllowTwins lets the proposal create a name that differs from a live one in letter case alone. It is set on those
-	// from before that was refused, so that a Raft log which has them gives the same entries as it did then.
+	// AllowTwins lets the proposal create a name that differs from a live one in letter case alone. It is set on
+	// proposals from releases that allowed this, so that replaying an old Raft log gives the same entries as it did
+	// then.
 	AllowTwins bool
 }
 
@@ -187,7 +188,8 @@ func Next(head Head, refs Catalog, p *Proposal, now time.Time) (*Entry, error) {
 }
 
 func (p *Proposal) checkScope(refs Refs) error {
-	// An expected live ref vouches for its database, which spares most writes a scan.
+	// If the first update expects a live ref, checking it also shows that the database exists. That saves most writes a
+	// scan.
 	if p.Scope == AnyDatabase || p.Scope == InDatabase && len(p.Updates) > 0 && p.Updates[0].Expect.Exists() {
 		return nil
 	}

@@ -14,7 +14,7 @@ import (
 // Position numbers entries densely from 1. Position 0 is the empty log.
 type Position uint64
 
-// Hash is the SHA-256 of an encoded entry without its MAC, which covers the hash of the entry before it.
+// Hash is the SHA-256 of an encoded entry without its MAC. The encoding includes the hash of the entry before it.
 type Hash [32]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:6]) }
@@ -38,13 +38,14 @@ type Mark struct {
 	Hash     Hash     `json:"hash"`
 }
 
-// Head is all that a node must know of a prefix of the log, besides its refs, to extend it. The zero Head is the empty log.
+// Head is all that a node must know of the log so far, besides the refs, to apply the next entry. The zero Head is the
+// empty log.
 type Head struct {
 	Mark
 	Digest Digest
 	// LastTombstone is the position of the latest entry that deleted a ref.
 	LastTombstone Position
-	// MAC is that of the entry at Mark.
+	// MAC is the MAC of the entry at Mark. The tag is its name on disk and on the wire.
 	MAC MAC `json:"Seal"`
 }
 
@@ -54,7 +55,7 @@ type Ref struct {
 	Name     string
 }
 
-// String leaves out a name that may hold the hash of a password.
+// String names a ref for people. It hides the names in ClusterDatabase, which may hold the hash of a password.
 func (r Ref) String() string {
 	if r.Database == ClusterDatabase {
 		return "the list of users and protections"
@@ -111,7 +112,7 @@ func (k Kind) String() string {
 	return fmt.Sprintf("kind(%d)", uint8(k))
 }
 
-// Change is one step in the life of one incarnation. Old is zero for a Create, New for a Delete.
+// Change creates, moves or deletes one incarnation of a ref. Old is zero for a Create, and New for a Delete.
 type Change struct {
 	Ref         Ref
 	Incarnation Position

@@ -45,7 +45,9 @@ func (h *history) apply(t testing.TB, e *reflog.Entry) {
 
 // set points a ref at target, or deletes it.
 func (h *history) set(t testing.TB, name string, target chunk.Addr) *reflog.Entry {
-	e, err := h.next(reflog.Proposal{Scope: reflog.AnyDatabase, Updates: []reflog.Update{{Name: name, Expect: h.state(name), Target: target}}})
+	e, err := h.next(reflog.Proposal{
+		Scope: reflog.AnyDatabase, Updates: []reflog.Update{{Name: name, Expect: h.state(name), Target: target}},
+	})
 	require.NoError(t, err)
 	h.apply(t, e)
 	return e
@@ -84,7 +86,10 @@ func TestWriteNeverLandsOnANamesake(t *testing.T) {
 
 	_, err := h.next(reflog.Proposal{Updates: []reflog.Update{{Name: "b", Expect: seen, Target: second}}})
 	require.EqualError(t, err, "db/b was deleted and created again")
-	_, err = h.next(reflog.Proposal{Guards: []reflog.Guard{{Name: "b", Incarnation: seen.Incarnation}}, Updates: []reflog.Update{{Name: "c", Target: first}}})
+	_, err = h.next(reflog.Proposal{
+		Guards:  []reflog.Guard{{Name: "b", Incarnation: seen.Incarnation}},
+		Updates: []reflog.Update{{Name: "c", Target: first}},
+	})
 	require.EqualError(t, err, "db/b was deleted and created again")
 }
 
@@ -143,7 +148,9 @@ func TestExtendTakesOnlyTheNextEntryOfItsOwnHistory(t *testing.T) {
 	forked := other.set(t, "b", first)
 	follower.apply(t, one)
 
-	for e, want := range map[*reflog.Entry]error{one: reflog.ErrNotNext, three: reflog.ErrNotNext, forked: reflog.ErrFork} {
+	for e, want := range map[*reflog.Entry]error{
+		one: reflog.ErrNotNext, three: reflog.ErrNotNext, forked: reflog.ErrFork,
+	} {
 		_, err := follower.head.Extend(e, follower.refs)
 		require.ErrorIs(t, err, want)
 	}

@@ -13,7 +13,8 @@ type Pattern struct {
 
 // Matches reports whether ref fits the pattern.
 func (p Pattern) Matches(ref Ref) bool {
-	return matchWildcards(p.Name, ref.Name) && matchWildcards(strings.ToLower(p.Database), strings.ToLower(ref.Database))
+	return matchWildcards(p.Name, ref.Name) &&
+		matchWildcards(strings.ToLower(p.Database), strings.ToLower(ref.Database))
 }
 
 func matchWildcards(pattern, text string) bool {
@@ -52,7 +53,7 @@ func (s Selection) Touches(changes []Change) bool {
 	return !s.Partial || slices.ContainsFunc(changes, func(c Change) bool { return c.Kind != Delete && s.Has(c.Ref) })
 }
 
-// Equal reports whether the two are spelled alike.
+// Equal reports whether the two selections have the same patterns in the same order.
 func (s Selection) Equal(other Selection) bool {
 	return s.Partial == other.Partial && slices.Equal(s.Patterns, other.Patterns)
 }

@@ -34,7 +34,8 @@ func CheckDatabaseTwin(refs Catalog, database string) error {
 	return err
 }
 
-// Spellings judges the names of the branches that one entry creates in a database.
+// Spellings checks that the branches which one entry creates in a database have no twins: names that differ in letter
+// case alone.
 type Spellings struct {
 	refs     Refs
 	database string
@@ -70,8 +71,9 @@ func (s *Spellings) Add(ref string) error {
 	return nil
 }
 
-// liveTwins follows the spellings that some branch begins with, so its cost depends on the name, and not on the number
-// of branches. The names of branches are ASCII.
+// liveTwins returns the live branches that equal ref but for letter case. It goes through ref letter by letter, and
+// keeps only the spellings that some branch begins with. So its cost depends on the name, and not on the number of
+// branches. The names of branches are ASCII.
 func (s *Spellings) liveTwins(ref string) (twins []string, _ error) {
 	// first is the first branch that begins with prefix.
 	type spelling struct{ prefix, first string }
@@ -112,7 +114,7 @@ func (s *Spellings) liveTwins(ref string) (twins []string, _ error) {
 	return twins, nil
 }
 
-// checkTwins judges only the names that changes create, so a pair that is there already stays usable.
+// checkTwins checks only the names that the changes create, so a pair of twins that already exists stays usable.
 func (p *Proposal) checkTwins(refs Catalog, changes []Change) error {
 	if p.AllowTwins || !slices.ContainsFunc(changes, func(c Change) bool { return c.Kind == Create }) {
 		return nil

@@ -30,14 +30,18 @@ func TestAnEntryIsRefusedJustIfItCreatesATwin(t *testing.T) {
 		var created []string
 		for _, name := range names(4).Draw(t, "toggled") {
 			if i := slices.Index(after, name); i >= 0 {
-				p.Updates, after = append(p.Updates, reflog.Update{Name: name, Expect: someState}), slices.Delete(after, i, i+1)
+				p.Updates = append(p.Updates, reflog.Update{Name: name, Expect: someState})
+				after = slices.Delete(after, i, i+1)
 			} else {
-				p.Updates, created = append(p.Updates, reflog.Update{Name: name, Target: someState.Target}), append(created, name)
+				p.Updates = append(p.Updates, reflog.Update{Name: name, Target: someState.Target})
+				created = append(created, name)
 			}
 		}
 		after = append(after, created...)
 		makesTwin := slices.ContainsFunc(created, func(name string) bool {
-			return slices.ContainsFunc(after, func(other string) bool { return other != name && strings.EqualFold(other, name) })
+			return slices.ContainsFunc(after, func(other string) bool {
+				return other != name && strings.EqualFold(other, name)
+			})
 		})
 		if _, err := reflog.Next(reflog.Head{}, refs, p, time.Time{}); makesTwin {
 			require.ErrorAs(t, err, new(*reflog.TwinError))

@@ -1,4 +1,5 @@
-// Package status is what nodes say of themselves to operators. No decision of the protocol rests on it.
+// Package status has the types in which nodes describe themselves to operators. No decision of the protocol rests on
+// them.
 package status
 
 import (
@@ -61,7 +62,7 @@ const (
 type Problem struct {
 	Kind   ProblemKind `json:"kind"`
 	Detail string      `json:"detail"`
-	// About names the other node, if the problem is one that the leader has with a member, or a node with another.
+	// About names the node that the problem concerns, if that is not the node which reports it.
 	About string `json:"about,omitempty"`
 }
 
@@ -86,8 +87,9 @@ type Node struct {
 	Whole reflog.Position `json:"whole"`
 	// Partial says that the node keeps only some refs.
 	Partial bool `json:"partial"`
-	// CacheBytes is the disk that chunks take which were read through. While the node lacked data, LocalReads
-	// transactions found all that they read on it, and RemoteReads did not: they got RemoteChunks from upstream.
+	// CacheBytes is the size of the disk cache of chunks that were read through. Of the transactions that ran while the
+	// node lacked data, LocalReads found all their chunks on the node, and RemoteReads did not. Those fetched
+	// RemoteChunks chunks from upstream.
 	CacheBytes   int64  `json:"cache_bytes"`
 	LocalReads   uint64 `json:"local_reads"`
 	RemoteReads  uint64 `json:"remote_reads"`
@@ -102,10 +104,11 @@ type Node struct {
 	// BytesReceived counts from the node's start, over all its upstream links.
 	BytesReceived uint64     `json:"bytes_received"`
 	Upstreams     []Upstream `json:"upstreams,omitempty"`
-	// Feeds names the upstreams from which the node takes small entries at once, the main one first.
+	// Feeds names the upstreams that send the node small entries, the parent first.
 	Feeds    []string  `json:"feeds,omitempty"`
 	Problems []Problem `json:"problems,omitempty"`
-	// Accounts has a digest for each account in the node's own users file. Only nodes are told.
+	// Accounts has a digest for each account in the node's own users file. It travels between nodes, and is not in the
+	// JSON.
 	Accounts map[string]uint32 `json:"-" cbor:",omitempty"`
 }
 
@@ -116,7 +119,7 @@ type Upstream struct {
 	Name      string `json:"name"`
 	Connected bool   `json:"connected"`
 	Following bool   `json:"following"`
-	// Borrowed marks one that the node does not list, and has found by itself.
+	// Borrowed marks an upstream that the node does not list, and has found by itself.
 	Borrowed bool            `json:"borrowed"`
 	Position reflog.Position `json:"position"`
 }
@@ -124,9 +127,9 @@ type Upstream struct {
 // Member is a node as the leader sees it.
 type Member struct {
 	Node
-	// Age is how old the node's account is; negative if this leader has had none.
+	// Age is the time since the node's last report, and is negative if this leader has had none.
 	Age time.Duration `json:"age_ns"`
-	// Held is how much of the node's hold has run.
+	// Held is how long the node has been behind without progress.
 	Held time.Duration `json:"held_ns"`
 	// Suffrage is "leader", "voter" or "learner" for a primary.
 	Suffrage string `json:"suffrage,omitempty"`

@@ -3,8 +3,8 @@ package bulk
 import "time"
 
 const (
-	// A segment may go unread for tripsUnread round trips, which lets TCP resend a packet twice, and for queuesUnread
-	// times the queue that the link may keep.
+	// A segment may go unread for tripsUnread round trips, which lets TCP resend a packet twice, plus queuesUnread
+	// times the queue that the link may keep. After that it counts as late, and the credit shrinks.
 	tripsUnread  = 4
 	queuesUnread = 3
 
@@ -12,14 +12,14 @@ const (
 	leastCredit = 8 << 10
 )
 
-// credit bounds the bytes that the caller has yet to read. It matters only where TCP cannot see the bottleneck, which
-// is then a proxy or the caller itself, and has buffers that would take megabytes.
-// It has no I/O or clock, and is not safe for concurrent use.
+// credit bounds the bytes that were sent and that the caller has yet to read. It matters only where TCP cannot see the
+// bottleneck. That is then a proxy or the caller itself, whose buffers would take megabytes. It has no I/O or clock,
+// and is not safe for concurrent use.
 type credit struct {
 	size int
 	// shortest is the least time that the caller has taken to acknowledge a segment, or zero before the first.
 	shortest time.Duration
-	// lossAt is when TCP last resent a packet. A segment that is late for that reason says nothing of any buffer.
+	// lossAt is when TCP last resent a packet. A segment that is late because of a loss does not show a full buffer.
 	lossAt     time.Time
 	sent, read uint64
 	unread     []segment
@@ -39,7 +39,8 @@ func (c *credit) spend(now time.Time, size int) {
 	c.unread = append(c.unread, segment{c.sent, now, int(c.sent - c.read)})
 }
 
-// acknowledge says that the caller has read total bytes. trip is TCP's, and queue is what the link may keep.
+// acknowledge records that the caller has read total bytes, and resizes the credit. trip is TCP's round trip, and queue
+// is the queue that the link may keep.
 func (c *credit) acknowledge(now time.Time, total uint64, trip, queue time.Duration) {
 	var last segment
 	for len(c.unread) > 0 && c.unread[0].end <= total {

@@ -3,8 +3,8 @@ package bulk
 import "time"
 
 const (
-	// Bulk may keep a queue of leastQueue at the link's bottleneck, and entries wait that long at each busy hop.
-	// A long link varies more by itself, and gets one part in tripsPerQueue of its round trip on top.
+	// Bulk may keep a queue of leastQueue at the link's bottleneck, so entries wait that long at each busy hop. The
+	// delay of a long link varies more by itself, so it is also allowed its round trip divided by tripsPerQueue.
 	leastQueue    = 5 * time.Millisecond
 	tripsPerQueue = 8
 
@@ -13,14 +13,15 @@ const (
 	leastRate = 32e3
 	// growth is how far the limit may run ahead of deliveries until a queue has shown what the link can carry.
 	growth = 1.5
-	// yieldTo is the share of its best rate that bulk keeps when giving way does not empty the queue.
+	// yieldTo is the share of its best rate down to which bulk slows to empty a queue. A queue that still remains is
+	// another flow's.
 	yieldTo = 0.7
 
 	// leastSpan is the shortest time over which a rate is measured. Over less, it is mostly the scheduler's noise.
 	leastSpan = 50 * time.Millisecond
-	// memory is how long the best rate, and a delay that was found to be somebody else's, are remembered.
-	// All links forget at the same time by the clock. Otherwise those that share a bottleneck would each go on taking
-	// the others' queue for a stranger's.
+	// memory is how long the governor remembers the best rate, and a delay that it has blamed on other traffic. All
+	// links forget at the same time by the clock. Otherwise links that share a bottleneck would each go on blaming the
+	// others for the queue.
 	memory = 5 * time.Second
 )
 
@@ -51,13 +52,13 @@ type span struct {
 // Loss and fairness are left to TCP. So is any delay that bulk does not cause: jitter, or another flow's queue.
 // It has no I/O or clock, and is not safe for concurrent use.
 type governor struct {
-	// queue is what bulk may keep on the shortest link.
+	// queue is the queue that bulk may keep on a link of no length. See leastQueue.
 	queue time.Duration
 	// shortest is the round trip of the empty link, and base is that plus the delay that is not bulk's doing.
 	shortest, base time.Duration
 	// rate is what the link is thought to carry, and best is the most that it has carried lately.
 	rate, best float64
-	// found says that a queue of bulk's own has set rate.
+	// found says that rate was measured while bulk itself kept a queue, and so is the link's capacity.
 	found    bool
 	forgetAt time.Time
 	// recent begins with the last reading that is at least a span old.
@@ -113,8 +114,9 @@ func (g *governor) measure(r reading) span {
 	return s
 }
 
-// judge decides whose the delay is. While bulk alone keeps a queue, the link delivers at its full rate. So a delay is
-// not bulk's doing if the rate could still grow after it, or if it lasted while the rate was well below its best.
+// judge decides whether bulk is the cause of a delay. While bulk alone keeps a queue, the link delivers at its full
+// rate. So bulk is not the cause if the rate could still grow after the delay began, or if the delay lasted while the
+// rate was well below its best.
 func (g *governor) judge(r reading, now span, late time.Duration) {
 	before := g.recent[0]
 	grew := before.busy && now.rate > growth*before.best

@@ -16,10 +16,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-// lanes hold 12 MB in flight with Linux's usual limits on sockets, which is 1 Gbit/s at 100 ms.
+// lanes is the number of connections. With Linux's usual limits on sockets they hold 12 MB in flight, which is 1 Gbit/s
+// at 100 ms.
 const lanes = 4
 
 // The caller's frames go on the first lane, and its acknowledgements on the second.
@@ -38,7 +40,7 @@ const (
 
 const ackSize = 16
 
-// segmentOverhead counts for each segment, so that an empty one can be acknowledged too.
+// segmentOverhead is added to the size of each segment, so that an empty one can be acknowledged too.
 const segmentOverhead = 32
 
 // hello joins a connection to a link.
@@ -86,15 +88,11 @@ func Dial(
 	return c, nil
 }
 
-// acknowledge tells of all that was read since its last call, so it sends less often the faster data comes.
+// acknowledge tells the server how much has been read. One message covers all that was read since the last, so fast
+// data needs few of them.
 func (c *Caller) acknowledge(ctx context.Context) {
 	defer c.close()
-	for began := time.Now(); ; {
-		select {
-		case <-c.unacked:
-		case <-ctx.Done():
-			return
-		}
+	for began := time.Now(); parallel.Await(ctx, c.unacked) == nil; {
 		ack := binary.LittleEndian.AppendUint64(make([]byte, 0, ackSize), c.received.Load())
 		if c.lanes[ackLane].Send(kindAck, binary.LittleEndian.AppendUint64(ack, uint64(time.Since(began)))) != nil {
 			return
@@ -128,7 +126,8 @@ func (c *Caller) ReceiveInto(buf []byte) (peer.Kind, []byte, error) {
 			return 0, nil, fmt.Errorf("%s sent a message of over %d bytes, which is the limit", lane.Peer.Name, c.Limit)
 		}
 		// If the segment was read in place, this copies it onto itself.
-		if body = append(body, segment...); kind != kindMore && kind != kindProbe {
+		body = append(body, segment...)
+		if kind != kindMore && kind != kindProbe {
 			return kind, body, nil
 		}
 	}

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// step is how often a busy link's limit is renewed. A segment takes no longer, so that it is no queue by itself.
+	// step is how often a busy link's limit is renewed. A segment takes no longer than this to send, so that one
+	// segment is never a queue by itself.
 	step = 2 * time.Millisecond
 	// The smallest segment fits one packet, and the largest fills one TLS record.
 	minSegment = 1400
@@ -21,7 +22,7 @@ const (
 	leastShare = 1.0 / 16
 
 	// The lanes' sockets together hold about one round trip of unsent data. With less, a lane that waits to resend a
-	// packet would stop the others. More would only be out of the limit's reach.
+	// packet would stop the others. With more, a lower limit would take effect late.
 	minUnsent = 16 << 10
 	maxUnsent = 1 << 20
 )
@@ -38,7 +39,7 @@ type pacer struct {
 	governor governor
 	credit   credit
 	last     reading
-	// unsentLimit is for each lane.
+	// unsentLimit bounds the unsent bytes in each lane's socket.
 	unsentLimit int
 	// held says that the limit has made the sender wait since the last reading.
 	held bool
@@ -72,7 +73,7 @@ func (p *pacer) await(ctx context.Context, lane, wanted int) (int, error) {
 	}
 }
 
-// grant counts a segment as sent, unless there is no credit. It may go after the wait.
+// grant counts a segment as sent, unless there is no credit. The caller may send it once wait has passed.
 func (p *pacer) grant(lane, wanted int) (size int, wait time.Duration, granted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -94,7 +94,8 @@ func (f *forming) join(ctx context.Context, conn *peer.Conn, greeting hello) (*S
 		f.links[key] = s
 	}
 	s.lanes[greeting.Lane] = conn
-	if s.joined++; s.joined == lanes {
+	s.joined++
+	if s.joined == lanes {
 		close(s.complete)
 	}
 	f.mu.Unlock()
@@ -153,7 +154,8 @@ func (s *Server) Send(kind peer.Kind, parts ...[]byte) error {
 		s.scratch, parts = cut(s.scratch[:0], parts, size)
 		rest -= size
 		segmentKind := kindMore
-		if last = rest == 0; last {
+		last = rest == 0
+		if last {
 			segmentKind = kind
 		}
 		if err := s.lanes[s.next].Send(segmentKind, s.scratch...); err != nil {
@@ -170,7 +172,8 @@ func cut(front, parts [][]byte, size int) (_, rest [][]byte) {
 	for size > 0 {
 		n := min(size, len(parts[0]))
 		front, size = append(front, parts[0][:n]), size-n
-		if parts[0] = parts[0][n:]; len(parts[0]) == 0 {
+		parts[0] = parts[0][n:]
+		if len(parts[0]) == 0 {
 			parts = parts[1:]
 		}
 	}

@@ -30,7 +30,7 @@ type Cache struct {
 	// mu is never held while a chunk is read or written.
 	mu     sync.Mutex
 	queues [2]queue
-	// limit is the operator's, and room what the disk has space for.
+	// limit is the size that the operator allows, and room is the size that the disk has space for.
 	limit, room int64
 	lastNumber  uint32
 	closed      bool
@@ -40,8 +40,8 @@ type Cache struct {
 	tasks   sync.WaitGroup
 }
 
-// New opens the cache that has dir to itself, and takes at most limit bytes there. What an earlier process left
-// becomes readable in the background.
+// New opens a cache of at most limit bytes in dir, which nothing else may use. The chunks that an earlier process left
+// there become readable in the background.
 func New(dir string, limit int64) *Cache { return open(dir, limit, diskSpace) }
 
 func open(dir string, limit int64, disk func(string) (free, total int64)) *Cache {
@@ -94,7 +94,7 @@ func (c *Cache) Has(addr chunk.Addr) bool {
 	if !found {
 		return false
 	}
-	// A damaged list leaves a segment's chunks in the index when it goes.
+	// If a segment's list of keys is damaged, its eviction leaves its chunks in the index.
 	_, found = c.segments.Load(at.segment)
 	return found
 }
@@ -135,7 +135,7 @@ func (c *Cache) Put(addr chunk.Addr, packed chunk.Packed) {
 	c.write(kind, addr, packed, 0, false)
 }
 
-// write appends a chunk to a queue. One that is moving may use the room that is kept free for that.
+// write appends a chunk to a queue. A chunk that an eviction is moving may use the room that is kept free for that.
 func (c *Cache) write(kind queueKind, addr chunk.Addr, packed chunk.Packed, uses uint32, moving bool) {
 	s, at, number := c.reserve(kind, len(packed), moving)
 	if s == nil {
@@ -181,7 +181,7 @@ func (c *Cache) reserve(kind queueKind, length int, moving bool) (_ *segment, of
 	return s, offset, number
 }
 
-// SetLimit gives back what is over a lower limit in the background.
+// SetLimit changes the limit. Any excess is evicted in the background.
 func (c *Cache) SetLimit(limit int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

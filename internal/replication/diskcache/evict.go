@@ -14,7 +14,7 @@ const (
 	main
 )
 
-// queue has segments, the oldest first. open is the last, or nil if that takes no more records.
+// queue is a list of segments, the oldest first. open is the last one, or nil if that takes no more records.
 type queue struct {
 	segments []*segment
 	open     *segment
@@ -27,7 +27,7 @@ const (
 	maxSegment   = 256 << 20
 	// spareSegments is the room that eviction keeps free, so that a write need not wait for it.
 	spareSegments = 4
-	// The trial queue is evicted from while it has more than one part in trialShare.
+	// Eviction takes from the trial queue while that has more than one part in trialShare of the capacity.
 	trialShare = 10
 
 	// The cache leaves the store one part in storeShare of the disk free, or maxStoreRoom if that is less.
@@ -35,7 +35,7 @@ const (
 	maxStoreRoom = 10 << 30
 	tendInterval = 2 * time.Second
 
-	// bytesPerGhost gives the ghosts about as many places as the cache has chunks.
+	// bytesPerGhost sizes the ghosts so that they have about as many slots as the cache has chunks.
 	bytesPerGhost = 4 << 10
 )
 
@@ -102,7 +102,7 @@ func (c *Cache) nextVictim() *segment {
 	return q.segments[0]
 }
 
-// tendLater watches the disk, which the store may fill while nothing is put here.
+// tendLater schedules another look at the disk, since the store may fill it while nothing is put in the cache.
 func (c *Cache) tendLater() {
 	if c.timer != nil {
 		c.timer.Stop()
@@ -118,7 +118,8 @@ func (c *Cache) tendLater() {
 }
 
 // evict removes a segment. Its chunks that were used, here or in the cache in memory, move to the end of the main
-// queue. Eviction still ends: each move costs a chunk one use, and those used only in memory get half of a segment.
+// queue. Eviction still makes progress: each move costs a chunk one use, and the chunks that were used only in memory
+// may fill half of a segment at most.
 func (c *Cache) evict(s *segment) {
 	var keptForMemory int64
 	for addr, listed := range s.listed() {

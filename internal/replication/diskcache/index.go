@@ -8,8 +8,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// index says where chunks are, by the first 5 bytes of their addresses. Two chunks that agree in those take turns,
-// since a record's checksum covers its whole address.
+// index says where chunks are, by the first 5 bytes of their addresses. Of two chunks that share those, the later
+// replaces the earlier. No read returns the wrong one, since a record's checksum covers its whole address.
 type index struct {
 	shards [256]struct {
 		mu     sync.Mutex
@@ -81,7 +81,8 @@ func (x *index) clear() {
 	}
 }
 
-// ghosts remembers most of the chunks that have lately failed their trial. One that comes back skips it.
+// ghosts remembers most of the chunks that were lately evicted from the trial queue unused. If one is put again, it
+// goes straight to the main queue.
 type ghosts []atomic.Uint32
 
 func (g *ghosts) slot(addr chunk.Addr) *atomic.Uint32 {

@@ -107,7 +107,8 @@ func (s *segment) read(addr chunk.Addr, offset int64) chunk.Packed {
 	return nil
 }
 
-// listed yields as many records as the list still has. The segment must take no more of them.
+// listed yields the segment's records from its list of keys, as far as that is readable. The segment must be closed to
+// new records.
 func (s *segment) listed() iter.Seq2[chunk.Addr, place] {
 	return func(yield func(chunk.Addr, place) bool) {
 		s.writers.Wait()

@@ -11,10 +11,11 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// shipmentPatience is how long the log waits for a shipment, before its entry is shown without it.
+// shipmentPatience is how long an entry waits for its shipment. After that the entry is applied without those chunks.
 const shipmentPatience = 20 * time.Millisecond
 
-// apply shows an entry with its chunks if it can, and else without them. It never waits for another node.
+// apply adds an entry to the store, with its chunks if they are all here. Otherwise it adds the entry alone, which
+// opens a gap that fillGaps closes. It never waits for another node.
 func (f *Follower) apply(ctx context.Context, record store.Record) error {
 	bases := f.store.NewScratchReader()
 	defer bases.Release()
@@ -43,7 +44,8 @@ func (f *Follower) apply(ctx context.Context, record store.Record) error {
 	return f.store.Apply(ctx, store.Batch{Record: record, MayLack: true})
 }
 
-// supersede stops a replica from fetching the imports that an entry, which it has whole, has made garbage.
+// supersede stops a replica from fetching shipments that nothing needs any more, because an entry has deleted their ref
+// or forced it elsewhere. The entry's own chunks must be present.
 func (f *Follower) supersede(entry *reflog.Entry) {
 	if f.opts.Self.Role != status.Replica || !f.store.HasGap() {
 		return
@@ -55,7 +57,7 @@ func (f *Follower) supersede(entry *reflog.Entry) {
 	}
 }
 
-// cache keeps chunks that cannot count as present, for queries and for the filling of the gap.
+// cache keeps the chunks of a bundle that the store could not take. Queries and the filling of the gap find them there.
 func (f *Follower) cache(contents bundle.Contents) {
 	for i, c := range contents.Chunks {
 		packed := contents.Packed[i]
@@ -66,7 +68,8 @@ func (f *Follower) cache(contents bundle.Contents) {
 	}
 }
 
-// expect sends for the shipments of an entry, unless they are here or coming, and gives them a moment.
+// expect requests the shipments that an entry refers to, unless they are here or on their way, and waits for them for
+// up to shipmentPatience.
 func (f *Follower) expect(ctx context.Context, entry *reflog.Entry, shipments []bundle.Reference) {
 	if len(shipments) == 0 {
 		return

@@ -6,15 +6,16 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// noteDistributors has the latest list of distributors, so that a node which starts while its upstreams are down can
-// borrow another.
+// noteDistributors names the store's note with the latest list of distributors. It lets a node borrow an upstream even
+// if it starts while its own are down.
 const noteDistributors = "follower.feeders"
 
-// knownDistributors returns nothing if the note cannot be read. The next list then replaces it.
+// knownDistributors reads the saved list. It returns nil if the note is unreadable, and the next list then replaces it.
 func knownDistributors(st *store.Store) (distributors []protocol.Distributor) {
 	if cbor.Unmarshal(st.Note(noteDistributors), &distributors) != nil {
 		return nil
@@ -22,7 +23,8 @@ func knownDistributors(st *store.Store) (distributors []protocol.Distributor) {
 	return distributors
 }
 
-func (f *Follower) noteDistributors(ctx context.Context) {
+// saveDistributors updates the note whenever the route brings a different list.
+func (f *Follower) saveDistributors(ctx context.Context) {
 	for noted := knownDistributors(f.store); ctx.Err() == nil; {
 		route, changed := f.Route()
 		if !slices.Equal(route.Distributors, noted) {
@@ -31,9 +33,6 @@ func (f *Follower) noteDistributors(ctx context.Context) {
 				noted = route.Distributors
 			}
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
+		_ = parallel.Await(ctx, changed) // the loop checks ctx
 	}
 }

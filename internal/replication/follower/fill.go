@@ -2,7 +2,6 @@ package follower
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -27,7 +26,7 @@ const (
 	pausePerTry       = 4
 )
 
-// Keep changes which refs the node holds the data of. A fill that is under way starts again, with what it has.
+// Keep changes the refs whose data the node holds. A fill that is under way restarts, and keeps what it has fetched.
 func (f *Follower) Keep(ctx context.Context, keeps reflog.Selection) error {
 	if keeps.Equal(f.store.Keeps()) {
 		return nil
@@ -44,7 +43,8 @@ func (f *Follower) restartFill() {
 	}
 }
 
-// fillGaps fetches what the store shows and lacks, for as long as ctx lasts.
+// fillGaps runs until ctx ends. Whenever the store has entries without their chunks, which is called a gap, it fetches
+// those chunks.
 func (f *Follower) fillGaps(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -85,8 +85,8 @@ func (f *Follower) fillGaps(ctx context.Context) {
 	}
 }
 
-// watchFill reports a gap for which nothing has come for long. The wait may be in another node, so no error need show
-// it.
+// watchFill raises a problem when the filling of a gap has made no progress for a while. The fill may be waiting inside
+// another node, in which case it never fails with an error.
 func (f *Follower) watchFill(ctx context.Context) {
 	const patience = 5 * time.Second
 	stalled := &status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name + " shows a commit that no upstream " +
@@ -102,18 +102,15 @@ func (f *Follower) watchFill(ctx context.Context) {
 	}
 }
 
-// awaitGap returns once there is a gap, or false once ctx has ended. Any source can fill it, with or without a leader.
+// awaitGap returns true once the store has a gap, or false once ctx has ended. It does not wait for a leader, since any
+// source can fill a gap.
 func (f *Follower) awaitGap(ctx context.Context) bool {
-	for ctx.Err() == nil && !f.store.HasGap() {
-		select {
-		case <-f.store.GapOpened():
-		case <-ctx.Done():
-		}
+	for !f.store.HasGap() && parallel.Await(ctx, f.store.GapOpened()) == nil {
 	}
 	return ctx.Err() == nil
 }
 
-// fill makes the store whole at the position that it shows now.
+// fill fetches all the chunks that the store lacks up to its present position.
 func (f *Follower) fill(ctx context.Context) error {
 	route, _ := f.Route()
 	defer f.fillPins.hold(f.neededToFill(route.Rules.Floor))()
@@ -139,8 +136,8 @@ func (f *Follower) fill(ctx context.Context) error {
 	return nil
 }
 
-// salvage fills in those targets of a failed fill that can still be had. Without the primaries some may be lost for
-// good, and they must not hold back the others.
+// salvage fetches those targets of a failed fill that some source still has, by halving the list. While the primaries
+// are gone some targets may be lost for good, and they must not hold back the others.
 func (f *Follower) salvage(ctx context.Context, targets []chunk.Addr, failure error) {
 	f.mu.Lock()
 	sources := f.core.Sources()
@@ -156,7 +153,8 @@ func (f *Follower) salvage(ctx context.Context, targets []chunk.Addr, failure er
 	}
 }
 
-// neededToFill is the position whose chunks the upstreams must keep meanwhile. Only a relay fills in the past.
+// neededToFill is the position from which the upstreams must keep their chunks during a fill. A relay also fills in old
+// entries, while a replica needs only the head.
 func (f *Follower) neededToFill(floor reflog.Position) reflog.Position {
 	head := f.store.Head().Position
 	if f.opts.Self.Role == status.Relay {
@@ -165,15 +163,11 @@ func (f *Follower) neededToFill(floor reflog.Position) reflog.Position {
 	return head
 }
 
-// makeRoom gives back all the disk that the node can do without.
+// makeRoom reports that the disk is the cause of a failed fill, and frees all the space that the node can do without.
 func (f *Follower) makeRoom(ctx context.Context, cause error) {
-	// The text of a file's error has a new name each time, and would read as a new problem.
-	for errors.Unwrap(cause) != nil {
-		cause = errors.Unwrap(cause)
-	}
 	f.fillFailure.Store(&status.Problem{Kind: status.Disk, Detail: fmt.Sprintf(
 		"%s cannot store all its data, and reads the rest through; give it more room, or set keep: %v",
-		f.opts.Self.Name, cause)})
+		f.opts.Self.Name, rootCause(cause))})
 	f.transfer.MakeRoom()
 	if _, err := f.store.Collect(ctx, store.CollectOptions{Full: true}); err != nil {
 		f.opts.Logger.Debug("cannot collect to make room", "error", err)

@@ -71,7 +71,8 @@ func TestACommitThatNobodyHasHoldsBackNoOther(t *testing.T) {
 	eventually(t, func() bool { route, _ := leaf.Route(); return len(route.Path) == 0 }, "the leaf has no leader")
 
 	require.NoError(t, leaf.Keep(t.Context(), reflog.Selection{}))
-	eventually(t, func() bool { return leaf.holds(roots[1]) && leaf.holds(roots[3]) }, "the leaf has what the relay has")
+	eventually(t, func() bool { return leaf.holds(roots[1]) && leaf.holds(roots[3]) },
+		"the leaf has what the relay has")
 	require.True(t, leaf.store.HasGap())
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -34,10 +35,10 @@ type Options struct {
 	Credentials *peer.Credentials
 	Store       *store.Store
 	Exchange    *transfer.Exchange
-	// Cache is that of Exchange.
+	// Cache is the disk cache that Exchange was given.
 	Cache  *diskcache.Cache
 	Format chunk.Format
-	// Place is the result of PlaceOf for the data directory.
+	// Place identifies the data directory, and comes from PlaceOf.
 	Place  string
 	Logger *slog.Logger
 	// Describe, if not nil, adds to the status what other parts of the node know.
@@ -46,33 +47,35 @@ type Options struct {
 	Clock func() time.Duration
 }
 
-// Follower is a relay or a replica: it gives a protocol.Follower links, a store and a clock.
-// It implements repo.Node and Source. The floor to collect to is in Route().Rules.
+// Follower is a relay or a replica. Its core, a protocol.Follower, makes the decisions, and the Follower supplies the
+// links, the store and the clock. It implements repo.Node and Source. Route().Rules has the floor, up to which the
+// store may be pruned.
 type Follower struct {
 	opts     Options
 	store    *store.Store
 	transfer *transfer.Exchange
 	received atomic.Uint64
-	// pins are those of views, and fillPins those of the filling of a gap.
+	// pins has the positions that open views need from upstream, and fillPins those that the filling of a gap needs.
 	pins, fillPins pins
 	warmer         *warmer
-	// localReads and remoteReads count the views that could read through, by whether they had to.
+	// localReads counts the read-through views that found all their chunks on this node, and remoteReads the others.
+	// remoteChunks counts the chunks that the others fetched.
 	localReads, remoteReads, remoteChunks atomic.Uint64
 	// fillFailure is why the gap cannot be filled.
 	fillFailure   atomic.Pointer[status.Problem]
 	interruptFill atomic.Pointer[context.CancelFunc]
 	// complaints keeps a failure that repeats from filling the log.
 	complaints rate.Sometimes
-	// currentUntil is the uptime until which reads need not ask the core.
+	// currentUntil is the uptime until which the latest proof satisfies max_staleness, so that reads need no lock.
 	currentUntil atomic.Int64
 	// turn is held by the link that applies an entry.
 	turn chan struct{}
-	// lateJoins belongs to the one join that runs at a time.
+	// lateJoins counts the joins in a row that timed out. It needs no lock, since one join runs at a time.
 	lateJoins int
 
 	mu   sync.Mutex
 	core *protocol.Follower
-	// copied is the progress that the core was last told of.
+	// copied is the count of copied bytes that the core was last given.
 	copied uint64
 	// running is the context of Run, and nil outside it. Goroutines start only within it, and count in tasks.
 	running context.Context
@@ -83,7 +86,7 @@ type Follower struct {
 	tickAt time.Duration
 
 	links map[string]*link
-	// early has the records that came before their turn, each at its position modulo the length.
+	// early holds the records that arrived ahead of their predecessors, each at its position modulo the length.
 	early [protocol.MaxEarly]arrival
 	// announced holds the shipments that the route lists. It has nil for one that this node does not take.
 	announced    map[uint64]*transfer.Shipment
@@ -101,11 +104,8 @@ func NewFollower(opts Options) *Follower {
 	}
 	f := &Follower{
 		opts: opts, store: opts.Store, links: map[string]*link{}, announced: map[uint64]*transfer.Shipment{},
-		transfer:   opts.Exchange,
-		warmer:     newWarmer(),
-		turn:       make(chan struct{}, 1),
-		tick:       time.NewTimer(protocol.TickInterval),
-		complaints: rate.Sometimes{Interval: 10 * time.Second},
+		transfer: opts.Exchange, warmer: newWarmer(), turn: make(chan struct{}, 1),
+		tick: time.NewTimer(protocol.TickInterval), complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
 	config.Distributors = knownDistributors(opts.Store)
@@ -113,14 +113,15 @@ func NewFollower(opts Options) *Follower {
 	return f
 }
 
-// Run follows until ctx ends. It fails early, with store.ErrCorrupt, only if the refs disagree with the log.
+// Run follows the upstreams until ctx ends. It returns sooner, with store.ErrCorrupt, only if the refs disagree with
+// the log.
 func (f *Follower) Run(ctx context.Context) error {
 	// Links outlive ctx by a moment, to carry the last report.
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	f.tell(func(time.Duration) {
 		f.running, f.fail = running, fail
 		f.spawn(f.fillGaps)
-		f.spawn(f.noteDistributors)
+		f.spawn(f.saveDistributors)
 		f.spawn(f.keepWarm)
 	})
 	for ctx.Err() == nil && running.Err() == nil {
@@ -143,15 +144,13 @@ func (f *Follower) Run(ctx context.Context) error {
 	return nil
 }
 
-// leave says goodbye, so that a successor elsewhere need not wait for this process to fall silent.
+// leave sends the node's last report, so that a successor of the same name need not wait for this process to fall
+// silent.
 func (f *Follower) leave() {
 	f.mu.Lock()
 	f.core.Leave(f.opts.Clock())
 	f.running = nil
-	var links []*link
-	for _, l := range f.links {
-		links = append(links, l)
-	}
+	links := slices.Collect(maps.Values(f.links))
 	f.mu.Unlock()
 	deadline, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
 	defer cancel()
@@ -160,7 +159,7 @@ func (f *Follower) leave() {
 	}
 }
 
-// Reconfigure takes effect at once.
+// Reconfigure applies new settings at once.
 func (f *Follower) Reconfigure(settings Settings) {
 	f.tell(func(now time.Duration) {
 		f.opts.Settings = settings
@@ -175,7 +174,8 @@ func (f *Follower) Status() status.Node {
 	return f.core.Status(f.opts.Clock())
 }
 
-// tell gives the core an event, and passes on whatever that changed.
+// tell runs event, which calls the core, under the lock. It then brings the links, the transfers, the timer and the
+// route into line with what the core has decided.
 func (f *Follower) tell(event func(now time.Duration)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -186,7 +186,8 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	nearest, _ := f.core.Nearest()
 	f.transfer.SetNearest(nearest)
 	f.prefetchAnnounced(now)
-	// A short wait must not be put off by each event, and a long one is meant to be.
+	// A stream of events must not keep postponing a short tick. A long tick is only a fallback, so each event resets
+	// it.
 	if wait := f.core.NextTick(); f.tickAt == 0 || wait > protocol.TickInterval || now+wait < f.tickAt {
 		f.tickAt = now + wait
 		f.tick.Reset(wait)
@@ -195,7 +196,8 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.publishFreshness()
 	route := f.core.Route()
 	route.Lacking = f.ReadsThrough()
-	// A new route wakes every node below. These two change often, and can wait for the next heartbeat.
+	// A new route wakes every node below. Delay and Lacking change often, so they travel with the next heartbeat
+	// instead.
 	f.route.Delay, f.route.Lacking = route.Delay, route.Lacking
 	if !reflect.DeepEqual(route, f.route) {
 		f.route = route
@@ -216,7 +218,7 @@ func (f *Follower) publishFreshness() {
 	}
 }
 
-// spawn runs task within Run. The caller holds the lock.
+// spawn runs task in a goroutine that Run waits for. It does nothing outside Run. The caller holds the lock.
 func (f *Follower) spawn(task func(ctx context.Context)) {
 	if ctx := f.running; ctx != nil {
 		f.tasks.Go(func() { task(ctx) })

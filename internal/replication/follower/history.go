@@ -9,17 +9,19 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// historyLinger is how long a position stays pinned after its view, which carries a reader from one page to the next.
+// historyLinger is how long a position stays pinned after its view is released, so that a reader can ask for its next
+// page.
 const historyLinger = 10 * time.Second
 
-// historyView also reads the old targets of the log, which a replica does not keep.
-// Upstreams have them above the floor.
+// historyView is a view that can also read the commits of earlier entries. A replica does not keep those, but its
+// upstreams have all that are above the floor.
 type historyView struct {
 	*throughView
 	floor reflog.Position
 }
 
-// withHistory takes over a view, and keeps the upstreams from pruning what the log reaches after a position.
+// withHistory releases view and returns a historyView in its place. While that is open, the upstreams keep the commits
+// of the entries after a position.
 func (f *Follower) withHistory(view repo.View, after reflog.Position) repo.View {
 	route, _ := f.Route()
 	floor := route.Rules.Floor

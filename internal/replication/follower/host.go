@@ -37,8 +37,8 @@ func (h host) HangUp(address string) {
 	}
 }
 
-// Copied stands still while a view needs an earlier position than any copy. Copies renew the hold, and a forgotten
-// transaction would otherwise keep the floor down for ever.
+// Copied stops counting while an open view is what holds the floor down. Progress in copying renews the node's hold on
+// the log, so a forgotten transaction could otherwise keep the floor down for ever.
 func (h host) Copied() uint64 {
 	if needed := h.neededWithoutViews(); h.f.pins.lowest(needed) == needed {
 		h.f.copied = h.f.transfer.Copied()
@@ -46,7 +46,8 @@ func (h host) Copied() uint64 {
 	return h.f.copied
 }
 
-// Needed reads the durable position first. A view that is pinned after that is at least as late.
+// Needed reads the durable position before it reads the pins. A view that is pinned in between is at that position or a
+// later one, so the result covers it.
 func (h host) Needed() reflog.Position { return h.f.pins.lowest(h.neededWithoutViews()) }
 
 func (h host) neededWithoutViews() reflog.Position { return h.f.fillPins.lowest(h.Durable().Position) }
@@ -56,13 +57,14 @@ func (h host) Describe(node *status.Node) {
 	node.Refs, node.DiskBytes = stats.Refs, stats.DiskBytes
 	node.BytesReceived = h.f.received.Load() + h.f.transfer.Received()
 	node.Whole, node.Partial = min(node.Position, h.f.store.WholeAt()), h.f.store.Keeps().Partial
-	node.CacheBytes, node.LocalReads, node.RemoteReads = h.f.opts.Cache.Size(), h.f.localReads.Load(), h.f.remoteReads.Load()
-	node.RemoteChunks = h.f.remoteChunks.Load()
+	node.CacheBytes, node.RemoteChunks = h.f.opts.Cache.Size(), h.f.remoteChunks.Load()
+	node.LocalReads, node.RemoteReads = h.f.localReads.Load(), h.f.remoteReads.Load()
 	if failure := h.f.fillFailure.Load(); failure != nil && stats.Failure == nil && h.f.store.HasGap() {
 		node.Problems = append(node.Problems, *failure)
 	}
 	if stats.Failure != nil {
-		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf("%s cannot write: %v", node.Name, stats.Failure)})
+		detail := fmt.Sprintf("%s cannot write: %v", node.Name, stats.Failure)
+		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: detail})
 	}
 	if h.f.opts.Describe != nil {
 		h.f.opts.Describe(node)
@@ -82,8 +84,9 @@ func (h host) Start(job protocol.Job) {
 	})
 }
 
-// joinTimeout covers an election, but not an upstream that has fallen silent. Each hop costs three round trips,
-// so it doubles with each join in a row that runs out of time, up to maxJoinDoublings times.
+// joinTimeout is long enough for an election, and short enough to give up on a silent upstream. A join costs three
+// round trips for each hop, so the timeout doubles with each join in a row that runs out of time, up to
+// maxJoinDoublings times.
 const (
 	joinTimeout      = 5 * time.Second
 	maxJoinDoublings = 3
@@ -93,7 +96,9 @@ func (f *Follower) join(ctx context.Context, job protocol.Job) (start uint64, er
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout<<min(f.lateJoins, maxJoinDoublings))
 	defer cancel()
 	start, err = joinMethod.Call(ctx, f.opts.Credentials, job.Address, upward[protocol.Join]{Request: job.Join})
-	if f.lateJoins++; ctx.Err() == nil {
+	if ctx.Err() != nil {
+		f.lateJoins++
+	} else {
 		f.lateJoins = 0
 	}
 	return start, err

@@ -58,10 +58,11 @@ func TestWordyReportsDoNotBreakARelaysLink(t *testing.T) {
 }
 
 func TestAnOversizedReportIsRefused(t *testing.T) {
-	feed := protocol.Downstream{Name: "leaf", Role: status.Replica}
-	require.ErrorContains(t, feed.Receive(0, protocol.Up{Reports: []protocol.Report{wordyReport("leaf", 30_000)}}), "limit")
+	downstream := protocol.Downstream{Name: "leaf", Role: status.Replica}
+	require.ErrorContains(t,
+		downstream.Receive(0, protocol.Up{Reports: []protocol.Report{wordyReport("leaf", 30_000)}}), "limit")
 	twice := []protocol.Report{wordyReport("leaf", 1), wordyReport("leaf", 1)}
-	require.ErrorContains(t, feed.Receive(0, protocol.Up{Reports: twice}), "limit")
+	require.ErrorContains(t, downstream.Receive(0, protocol.Up{Reports: twice}), "limit")
 }
 
 func TestANodeWithManyUpstreamsShortensItsOwnReport(t *testing.T) {
@@ -77,12 +78,14 @@ func TestANodeWithManyUpstreamsShortensItsOwnReport(t *testing.T) {
 
 // What a distributor accepts from below, it must be able to pass up.
 func FuzzUp(f *testing.F) {
-	seed, err := cbor.Marshal(protocol.Up{Ask: &protocol.Ask{ID: 1}, Reports: []protocol.Report{wordyReport("leaf", 10)}})
+	seed, err := cbor.Marshal(protocol.Up{
+		Ask: &protocol.Ask{ID: 1}, Reports: []protocol.Report{wordyReport("leaf", 10)},
+	})
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		m, err := peer.Decode[protocol.Up](body)
-		if feed := (protocol.Downstream{Role: status.Relay}); err != nil || feed.Receive(0, m) != nil {
+		if downstream := (protocol.Downstream{Role: status.Relay}); err != nil || downstream.Receive(0, m) != nil {
 			return
 		}
 		body, err = cbor.Marshal(protocol.Up{Reports: m.Reports})
@@ -110,7 +113,9 @@ func (emptyHost) Copied() uint64                               { return 0 }
 
 // Whatever comes down a link, a node is ready only on a proof of the head that it has.
 func FuzzDown(f *testing.F) {
-	offer, err := cbor.Marshal(protocol.Offer{Sequence: 1, Route: protocol.Route{Path: []string{"origin"}, Rules: protocol.Rules{Forgotten: []string{"x"}}}})
+	offer, err := cbor.Marshal(protocol.Offer{
+		Sequence: 1, Route: protocol.Route{Path: []string{"origin"}, Rules: protocol.Rules{Forgotten: []string{"x"}}},
+	})
 	require.NoError(f, err)
 	proof, err := cbor.Marshal(protocol.Proof{Ask: protocol.Ask{ID: 1}})
 	require.NoError(f, err)
@@ -118,7 +123,8 @@ func FuzzDown(f *testing.F) {
 	f.Fuzz(func(t *testing.T, offerBody, proofBody []byte) {
 		offer, _ := peer.Decode[protocol.Offer](offerBody)
 		proof, _ := peer.Decode[protocol.Proof](proofBody)
-		core := protocol.NewFollower(0, protocol.Config{Self: status.Self{Name: "leaf"}, Settings: settings("up")}, emptyHost{})
+		config := protocol.Config{Self: status.Self{Name: "leaf"}, Settings: settings("up")}
+		core := protocol.NewFollower(0, config, emptyHost{})
 		core.Connected(0, "up", "origin")
 		core.Finished(0, protocol.Job{Kind: protocol.JoinCluster}, 1, nil)
 		core.Offered(0, "up", offer)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -17,12 +18,12 @@ import (
 )
 
 const (
-	// redialAfter is the silence after which a link is dialled afresh. The core stops relying on it much sooner. The old
-	// connection may only be late, so it stays until a new one is up, or for followerPatience.
+	// redialAfter is the silence after which a link is dialled afresh. The core stops relying on it much sooner. The
+	// old connection may only be late, so it stays open until a new one is up, or for followerPatience.
 	redialAfter = 10 * time.Second
 	minRedial   = 20 * time.Millisecond
 	maxRedial   = 500 * time.Millisecond
-	// outboxSize bounds the messages that wait for a link. More are dropped, which the protocol bears.
+	// outboxSize bounds the messages that wait for a link. Further ones are dropped, and the protocol repeats them.
 	outboxSize = 256
 )
 
@@ -101,9 +102,7 @@ func (l *link) run(ctx context.Context) {
 		if time.Since(began) > time.Second {
 			wait = minRedial
 		}
-		select {
-		case <-time.After(wait/2 + rand.N(wait/2)):
-		case <-ctx.Done():
+		if !parallel.Sleep(ctx, wait/2+rand.N(wait/2)) {
 			return
 		}
 	}
@@ -112,23 +111,31 @@ func (l *link) run(ctx context.Context) {
 func (l *link) problem(err error) status.Problem {
 	self := l.f.opts.Self.Name
 	if foreign, ok := errors.AsType[*peer.ForeignError](err); ok {
-		return status.Problem{Kind: status.Foreign, Detail: fmt.Sprintf("%s lists %s as an upstream, but %v", self, l.address, foreign)}
+		detail := fmt.Sprintf("%s lists %s as an upstream, but %v", self, l.address, foreign)
+		return status.Problem{Kind: status.Foreign, Detail: detail}
 	}
 	if errors.Is(err, protocol.ErrForgotten) {
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s: %v", self, protocol.ErrForgotten)}
 	}
-	// A network error's own text has a new port each time, and would read as a new problem.
+	detail := fmt.Sprintf("%s cannot follow %s: %v", self, l.address, rootCause(err))
+	return status.Problem{Kind: status.Unreachable, Detail: detail}
+}
+
+// rootCause returns the innermost error. The outer ones name a port or a file that differs at each attempt, so one
+// lasting problem would be logged as many.
+func rootCause(err error) error {
 	for errors.Unwrap(err) != nil {
 		err = errors.Unwrap(err)
 	}
-	return status.Problem{Kind: status.Unreachable, Detail: fmt.Sprintf("%s cannot follow %s: %v", self, l.address, err)}
+	return err
 }
 
 func (l *link) dial(ctx context.Context) (*peer.Conn, error) {
 	return l.f.opts.Credentials.Dial(ctx, l.address, followService)
 }
 
-// converse returns when the connection ends, with its successor if one was made.
+// converse exchanges messages until the connection ends. If it ended by being replaced, converse returns the
+// replacement.
 func (l *link) converse(ctx context.Context, conn *peer.Conn) (successor *peer.Conn, err error) {
 	conn.Patience = followerPatience
 	talking, hangUp := context.WithCancel(ctx)
@@ -145,19 +152,18 @@ func (l *link) converse(ctx context.Context, conn *peer.Conn) (successor *peer.C
 	return replacement, err
 }
 
-// replaceIfSilent returns a new connection once the present one is silent and that is not, or nil when talking ends.
-// It counts bytes, since one record may take longer than redialAfter.
+// replaceIfSilent dials again once the present connection has been silent for redialAfter, and returns the new
+// connection. It returns nil when talking ends. Silence is measured in bytes, since one record may take longer than
+// redialAfter to arrive.
 func (l *link) replaceIfSilent(ctx, talking context.Context, present *peer.Conn) *peer.Conn {
-	for heard, silence := uint64(0), time.Duration(0); ; {
-		const interval = redialAfter / 5
-		select {
-		case <-time.After(interval):
-		case <-talking.Done():
-			return nil
-		}
+	const interval = redialAfter / 5
+	var heard uint64
+	var silence time.Duration
+	for parallel.Sleep(talking, interval) {
+		silence += interval
 		if now := present.Received(); now != heard {
 			heard, silence = now, 0
-		} else if silence += interval; silence >= redialAfter {
+		} else if silence >= redialAfter {
 			// The new connection must outlive talking, but an attempt that hangs must not.
 			dialling, giveUp := context.WithCancel(ctx)
 			keep := context.AfterFunc(talking, giveUp)
@@ -168,6 +174,7 @@ func (l *link) replaceIfSilent(ctx, talking context.Context, present *peer.Conn)
 			giveUp()
 		}
 	}
+	return nil
 }
 
 func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGroup, hangUp func()) error {
@@ -198,7 +205,8 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 	}
 }
 
-// send returns when the connection fails. The receiver learns why.
+// send writes the outbox to conn, and an empty message now and then as a ping. It returns no error, since the goroutine
+// that reads conn sees the same failure.
 func (l *link) send(ctx context.Context, conn *peer.Conn) {
 	ping := time.NewTicker(followerPatience / 4)
 	defer ping.Stop()

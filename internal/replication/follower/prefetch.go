@@ -10,8 +10,8 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
-// prefetchAnnounced holds the shipments that the route lists, and reports which of them a writer need not wait for.
-// The caller holds the lock.
+// prefetchAnnounced fetches and holds the shipments that the route announces. It tells the core which of them this node
+// has or does not want, so that their writers can stop waiting. The caller holds the lock.
 func (f *Follower) prefetchAnnounced(now time.Duration) {
 	listed := f.core.Route().Announced
 	for id, shipment := range f.announced {
@@ -40,10 +40,8 @@ func (f *Follower) reportWhenUnloaded(shipment *transfer.Shipment) {
 		return
 	}
 	f.spawn(func(ctx context.Context) {
-		select {
-		case <-shipment.Unloaded():
+		if parallel.Await(ctx, shipment.Unloaded()) == nil {
 			f.tell(func(time.Duration) {})
-		case <-ctx.Done():
 		}
 	})
 }

@@ -2,23 +2,67 @@ package follower
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/drain"
-	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
-// This file makes a Follower a read-only repo.Node.
-var _ repo.Node = (*Follower)(nil)
+// This file opens views for reads, within the bounds on staleness that they ask for.
 
 // maxReadWait bounds the wait for a minimum position or for a new proof.
 const maxReadWait = 10 * time.Second
 
-// readWithinOwnBound applies max_staleness.
+// Read opens a view if the node can prove that it meets need.
+func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if need.Latest || need.MinPosition > 0 && need.MinPosition > f.store.Head().Position {
+		if err := f.await(ctx, need); err != nil {
+			return nil, err
+		}
+	}
+	var view repo.View
+	var err error
+	if need.MaxStaleness == 0 {
+		view, err = f.readWithinOwnBound()
+	} else {
+		view, err = f.readWithin(ctx, need)
+	}
+	if errors.Is(err, repo.ErrStale) && need.MaxOutdated > 0 && f.provenWithin(need.MaxOutdated) {
+		return repo.Outdate(f.view(), err), nil
+	}
+	if err == nil && need.History {
+		return f.withHistory(view, need.HistoryAfter), nil
+	}
+	return view, err
+}
+
+// readWithin opens a view if the node meets the bound of one read. The node asks for proofs only as often as its
+// max_staleness needs, so to meet a tighter bound it may ask for one more.
+func (f *Follower) readWithin(ctx context.Context, need repo.Need) (repo.View, error) {
+	if need.Latest || f.provenWithin(need.MaxStaleness) {
+		return f.view(), nil
+	}
+	if f.opts.Clock() <= time.Duration(f.currentUntil.Load()) {
+		if err := f.await(ctx, repo.Need{Latest: true}); err != nil {
+			return nil, err
+		}
+		return f.view(), nil
+	}
+	return nil, refusal(f.Status(), fmt.Sprintf("this read's bound of %s", need.MaxStaleness))
+}
+
+// provenWithin reports whether the node was provably current within bound. It is false until the first proof.
+func (f *Follower) provenWithin(bound time.Duration) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.core.Freshness().Within(f.opts.Clock(), bound)
+}
+
+// readWithinOwnBound opens a view if the node meets its own max_staleness, or is set to serve unproven reads.
 func (f *Follower) readWithinOwnBound() (repo.View, error) {
 	// The head only rises, so a view opened after the check is at least as current as the check found.
 	if f.opts.Clock() <= time.Duration(f.currentUntil.Load()) {
@@ -73,16 +117,3 @@ func markUnproven(view repo.View) repo.View {
 type unproven struct{ repo.View }
 
 func (unproven) Unproven() bool { return true }
-
-// NewStage refuses: only the primary group makes entries.
-func (f *Follower) NewStage() (repo.Stage, error) { return nil, f.readOnly() }
-
-// Submit refuses likewise.
-func (f *Follower) Submit(context.Context, *reflog.Proposal, repo.Stage) (reflog.Position, error) {
-	return 0, f.readOnly()
-}
-
-func (f *Follower) readOnly() error {
-	route, _ := f.Route()
-	return &repo.ReadOnlyError{Primary: route.Writers}
-}

@@ -16,8 +16,9 @@ type arrival struct {
 	address string
 }
 
-// receive is the live path. It runs on the goroutine that read the record, and touches no disk but to read.
-// The links take turns, so that two copies of an entry that arrive together are not both unpacked.
+// receive applies a record from a link, and then any that had arrived ahead of it. Every entry takes this path, so it
+// runs on the goroutine that read the record and waits for no disk write. The links take turns, so that two copies of
+// an entry that arrive together are not both unpacked.
 func (f *Follower) receive(ctx context.Context, next arrival) error {
 	select {
 	case f.turn <- struct{}{}:
@@ -34,8 +35,8 @@ func (f *Follower) receive(ctx context.Context, next arrival) error {
 	return nil
 }
 
-// admit reports whether a record is to be applied now. It keeps a small one that has come before its turn, since a
-// quick feed would otherwise be of no use from the first big entry on.
+// admit reports whether a record is to be applied now. It saves a small record that has overtaken its predecessors.
+// Otherwise a feed would be useless after the first big entry, which only the parent sends.
 func (f *Follower) admit(a arrival) bool {
 	if a.Entry == nil {
 		return false
@@ -49,7 +50,8 @@ func (f *Follower) admit(a arrival) bool {
 	return verdict == protocol.Apply
 }
 
-// applied tells the core, and returns the record that follows position if it has come early.
+// applied tells the core that the entry at position is applied. It returns the next record, if that has already
+// arrived.
 func (f *Follower) applied(position reflog.Position) (next arrival) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -158,7 +158,8 @@ func TestForkedAndForeignUpstreamsAreNamedAndNotFollowed(t *testing.T) {
 	leaf.Reconfigure(settings(other.address, foreign.address))
 	eventually(t, func() bool { return leaf.has(status.Fork) && leaf.has(status.Foreign) }, "both are named")
 	require.Equal(t, o.store.Head(), leaf.store.Head())
-	eventually(t, func() bool { return other.reportOf("leaf").Shown == o.store.Head().Mark }, "the forked primary is told")
+	eventually(t, func() bool { return other.reportOf("leaf").Shown == o.store.Head().Mark },
+		"the forked primary is told")
 }
 
 func TestForgottenNodeIsShutOut(t *testing.T) {

@@ -69,7 +69,8 @@ func newOrigin(t testing.TB) *origin { return newOriginIn(t, peertest.NewCluster
 func newOriginIn(t testing.TB, cluster peertest.Cluster, seed uint64) *origin {
 	o := &origin{
 		t: t, cluster: cluster, graph: chunktest.NewGraph(seed), store: openStore(t, status.Primary),
-		route: protocol.Route{Path: []string{"origin"}, Writers: "origin:3306"}, changed: make(chan struct{}), reports: map[string]protocol.Report{},
+		route: protocol.Route{Path: []string{"origin"}, Writers: "origin:3306"}, changed: make(chan struct{}),
+		reports: map[string]protocol.Report{},
 	}
 	credentials := cluster.Node(t, "origin", status.Primary)
 	o.exchange = transfer.New(transfer.Options{Credentials: credentials, Store: o.store, Format: chunktest.Format{}})
@@ -149,7 +150,8 @@ func (o *origin) update(name string, target chunk.Addr) []reflog.Update {
 
 // notice describes a shipment for a branch.
 func (o *origin) notice(id uint64, name string) bundle.Notice {
-	return bundle.NewNotice(bundle.Reference{ID: 1<<63 | id, After: o.store.Head().Position}, []reflog.Ref{{Database: "db", Name: name}})
+	reference := bundle.Reference{ID: 1<<63 | id, After: o.store.Head().Position}
+	return bundle.NewNotice(reference, []reflog.Ref{{Database: "db", Name: name}})
 }
 
 // ship puts a commit in the origin's store, and makes its shipment.
@@ -201,10 +203,13 @@ func settings(upstreams ...string) follower.Settings {
 func (n *node) run(upstreams ...string) {
 	t := n.origin.t
 	cache := diskcache.New(t.TempDir(), 1<<30)
-	exchange := transfer.New(transfer.Options{Credentials: n.credentials, Store: n.store, Format: chunktest.Format{}, Cache: cache})
+	exchange := transfer.New(transfer.Options{
+		Credentials: n.credentials, Store: n.store, Format: chunktest.Format{}, Cache: cache,
+	})
 	running := follower.NewFollower(follower.Options{
 		Settings: settings(upstreams...), Self: status.Self{Name: n.credentials.Name, Role: n.credentials.Role},
-		Credentials: n.credentials, Store: n.store, Exchange: exchange, Cache: cache, Format: chunktest.Format{}, Logger: quiet,
+		Credentials: n.credentials, Store: n.store, Exchange: exchange, Cache: cache, Format: chunktest.Format{},
+		Logger: quiet,
 	})
 	server := peer.NewServer(n.credentials, quiet)
 	follower.Serve(server, n.store, exchange, running)
@@ -235,7 +240,8 @@ func (n *node) requireShown() {
 	t := n.origin.t
 	t.Helper()
 	head := n.origin.store.Head()
-	eventually(t, func() bool { return n.store.Head() == head && n.Status().State == status.Ready }, n.credentials.Name+" catches up")
+	eventually(t, func() bool { return n.store.Head() == head && n.Status().State == status.Ready },
+		n.credentials.Name+" catches up")
 	view, err := n.Read(t.Context(), repo.Need{})
 	require.NoError(t, err)
 	defer view.Release()

@@ -67,14 +67,16 @@ func TestAShipmentPassesThroughARelayAndHoldsUpNoEntry(t *testing.T) {
 	leaf.requireCurrent()
 	commit, notice := o.graph.Tree(big), o.notice(7, "import")
 	require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
-	shipment, stream := o.exchange.Ship(notice), bundletest.Commit(o.graph, o.update("import", commit.Root), commit.Chunks)
+	shipment := o.exchange.Ship(notice)
+	stream := bundletest.Commit(o.graph, o.update("import", commit.Root), commit.Chunks)
 	defer shipment.Release()
 	stall := stalling{stream.Fresh, commit.Chunks[len(commit.Chunks)/2].Addr, make(chan struct{})}
 	stream.Fresh = stall
 	packed := make(chan error)
 	go func() { packed <- shipment.Pack(t.Context(), stream) }()
 	o.list(notice)
-	eventually(t, func() bool { return leaf.Status().BytesReceived > packedSize(commit)/4 }, "the first parts reach the leaf")
+	eventually(t, func() bool { return leaf.Status().BytesReceived > packedSize(commit)/4 },
+		"the first parts reach the leaf")
 
 	o.set("import", commit.Root, nil, notice.Reference)
 	o.create("later", 3)
@@ -131,7 +133,8 @@ func TestAnAnnouncedShipmentThatIsListedAgainIsReportedAgain(t *testing.T) {
 	for _, listed := range [][]bundle.Notice{announced[:1], announced[1:2], announced} {
 		o.list(listed...)
 		eventually(t, func() bool {
-			return slices.EqualFunc(o.reportOf("leaf").Prefetched, listed, func(id uint64, n bundle.Notice) bool { return id == n.ID })
+			return slices.EqualFunc(o.reportOf("leaf").Prefetched, listed,
+				func(id uint64, n bundle.Notice) bool { return id == n.ID })
 		}, "the leaf reports all that is listed")
 	}
 }

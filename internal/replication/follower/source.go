@@ -1,4 +1,5 @@
-// Package follower runs the protocol over real links: a Follower takes the log from upstream, Serve passes it on.
+// Package follower runs the replication protocol over real links. A Follower takes the log from its upstreams, and
+// Serve passes a node's log on to the followers below it.
 package follower
 
 import (
@@ -17,7 +18,7 @@ type Source interface {
 	Prove(ctx context.Context) (reflog.Mark, error)
 	// Report passes reports on. It does not block, and may lose them.
 	Report(reports []protocol.Report)
-	// Join returns a start number, or an error that wraps one of protocol.JoinRefusals, or another.
+	// Join asks the leader for a start number. If the leader refuses, the error wraps one of protocol.JoinRefusals.
 	Join(ctx context.Context, join protocol.Join) (uint64, error)
 	// Cluster returns the leader's picture of the cluster.
 	Cluster(ctx context.Context) (status.Cluster, error)

@@ -41,13 +41,14 @@ func (f *Follower) view() repo.View {
 		return whole
 	}
 	whole.Release()
-	// The pin comes first, so that no report can pass the view's position unseen.
+	// The pin is taken before the view is opened. Otherwise a report could release the view's position in between.
 	unpin := sync.OnceFunc(f.pins.hold(f.store.Head().Position))
 	stored := f.store.View()
 	return &throughView{View: stored, stored: stored, follower: f, unpin: unpin}
 }
 
-// throughView reads what the store lacks from elsewhere on this node, or else from upstream. Its Has is the store's.
+// throughView is a view that reads through: it gets the chunks that the store lacks from the cache or a transfer on
+// this node, or else from upstream. Has still reports only what the store holds.
 type throughView struct {
 	repo.View
 	stored   *store.View
@@ -121,35 +122,3 @@ func (v *throughView) Ref(ref reflog.Ref) (reflog.State, error) {
 }
 
 func (v *throughView) Unproven() bool { return v.unproven }
-
-// pins counts the positions whose chunks this node may yet ask its upstreams for.
-type pins struct {
-	mu      sync.Mutex
-	holders map[reflog.Position]int
-}
-
-func (p *pins) hold(position reflog.Position) (release func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.holders == nil {
-		p.holders = map[reflog.Position]int{}
-	}
-	p.holders[position]++
-	return func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.holders[position]--; p.holders[position] == 0 {
-			delete(p.holders, position)
-		}
-	}
-}
-
-// lowest returns the lowest pinned position, if that is below limit.
-func (p *pins) lowest(limit reflog.Position) reflog.Position {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for position := range p.holders {
-		limit = min(limit, position)
-	}
-	return limit
-}

@@ -83,7 +83,8 @@ func TestAViewThatReadsThroughHoldsTheFloor(t *testing.T) {
 	leaf := o.start("leaf", status.Replica, o.address)
 	require.NoError(t, leaf.Keep(t.Context(), keeping()))
 	o.create("b", 2)
-	eventually(t, func() bool { return leaf.store.WholeAt() == 2 && leaf.Status().State == status.Ready }, "the leaf shows it")
+	eventually(t, func() bool { return leaf.store.WholeAt() == 2 && leaf.Status().State == status.Ready },
+		"the leaf shows it")
 	view, err := leaf.Read(t.Context(), repo.Need{})
 	require.NoError(t, err)
 	o.set("b", chunk.Addr{}, nil)

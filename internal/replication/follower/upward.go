@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
@@ -27,17 +28,17 @@ func (f *Follower) Prove(ctx context.Context) (reflog.Mark, error) {
 	return freshness.Head, err
 }
 
-// awaitProof asks for a new proof, and waits until reached has got that far.
-func (f *Follower) awaitProof(ctx context.Context, reached func(protocol.Freshness) protocol.Ticket) (protocol.Freshness, error) {
+// awaitProof asks for a new proof, and waits until the ticket that reached picks from the node's freshness covers it.
+func (f *Follower) awaitProof(
+	ctx context.Context, reached func(protocol.Freshness) protocol.Ticket,
+) (protocol.Freshness, error) {
 	f.mu.Lock()
 	ticket := f.core.WantProof(f.opts.Clock())
 	for reached(f.freshness) < ticket {
 		proved := f.proved.Next()
 		f.mu.Unlock()
-		select {
-		case <-proved:
-		case <-ctx.Done():
-			return protocol.Freshness{}, ctx.Err()
+		if err := parallel.Await(ctx, proved); err != nil {
+			return protocol.Freshness{}, err
 		}
 		f.mu.Lock()
 	}
@@ -68,7 +69,10 @@ func withHops(ctx context.Context, hops int) context.Context {
 	return context.WithValue(ctx, hopsKey{}, hops)
 }
 
-func callUp[Request, Reply any](ctx context.Context, f *Follower, method peer.Method[upward[Request], Reply], request Request) (reply Reply, err error) {
+// callUp hands a call to the upstream through which the leader is reached.
+func callUp[Request, Reply any](
+	ctx context.Context, f *Follower, method peer.Method[upward[Request], Reply], request Request,
+) (reply Reply, err error) {
 	hops, _ := ctx.Value(hopsKey{}).(int)
 	if hops >= maxHops {
 		return reply, fmt.Errorf("the leader is more than %d hops away", maxHops)

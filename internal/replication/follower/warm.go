@@ -12,11 +12,12 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// When a ref that is read but not kept moves, the cached chunks of its old target go out of use, and queries would miss
-// their replacements. Those did not all come with the entry: a delta's base may be absent, and shipments are not sent
-// for such refs. So the node fetches the replacement of each chunk that it has cached, and no others.
+// This file keeps the cache warm for refs that the node reads but does not keep. When such a ref moves, new chunks
+// replace some of the cached ones, and queries would miss them. They do not all come with the entry: the base of a
+// delta may be absent, and shipments are not sent for such refs. So the node fetches the replacement of each chunk that
+// it has cached, and no others.
 const (
-	// A ref counts as read for this long.
+	// readLately is how long after a read a ref is kept warm.
 	readLately = 10 * time.Minute
 	// maxMoves bounds the moves that wait. Further ones are left to the queries.
 	maxMoves = 1024
@@ -26,7 +27,8 @@ const (
 
 type warmer struct {
 	seed maphash.Seed
-	// readUntil has an uptime in seconds for each hash of a ref. A collision costs a needless fetch.
+	// readUntil has, for each hash of a ref, the uptime in seconds until which the ref is kept warm. A collision only
+	// costs a needless fetch.
 	readUntil [1 << 16]atomic.Uint32
 	moves     chan bundle.Replacement
 }
@@ -45,7 +47,7 @@ func (w *warmer) noteRead(now time.Duration, ref reflog.Ref) {
 	}
 }
 
-// rewarm queues an entry's moves of refs that are read through.
+// rewarm queues the moves in an entry whose refs were read lately and are not kept.
 func (f *Follower) rewarm(entry *reflog.Entry) {
 	for _, change := range entry.Changes {
 		if change.Old.IsZero() || change.New.IsZero() || f.store.Keeps().Has(change.Ref) ||
@@ -59,7 +61,8 @@ func (f *Follower) rewarm(entry *reflog.Entry) {
 	}
 }
 
-// keepWarm follows all waiting moves down together, at one round trip for each level, for as long as ctx lasts.
+// keepWarm runs until ctx ends. It walks down the trees of all queued moves together, so each level costs one round
+// trip.
 func (f *Follower) keepWarm(ctx context.Context) {
 	for {
 		var level []bundle.Replacement

@@ -6,7 +6,8 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
-// followService is a link: protocol.Up messages go up, and the other kinds come down.
+// followService is a follower's link to an upstream. Frames of kindUp go to the upstream, and the other kinds come
+// back.
 var followService = peer.Service{
 	Name: "relaychain.follow.1", Servers: peer.Distributors, Callers: []status.Role{status.Relay, status.Replica},
 	Refusals: []error{protocol.ErrForgotten},
@@ -22,16 +23,23 @@ const (
 // upward is a call that each relay hands on to its own upstream.
 type upward[T any] struct {
 	Request T
-	// Hops ends a call that goes round while routes are changing.
+	// Hops counts the relays passed. It ends a call that circles while routes are changing.
 	Hops int
 }
+
+type (
+	joinCall    = upward[protocol.Join]
+	clusterCall = upward[struct{}]
+)
 
 const maxHops = 32
 
 var (
-	joinMethod = peer.Method[upward[protocol.Join], uint64]{
+	joinMethod = peer.Method[joinCall, uint64]{
 		Name: "relaychain.join.1", Servers: peer.Distributors, Callers: followService.Callers,
 		Refusals: protocol.JoinRefusals,
 	}
-	clusterMethod = peer.Method[upward[struct{}], status.Cluster]{Name: "relaychain.cluster.1", Servers: peer.Distributors, Callers: followService.Callers}
+	clusterMethod = peer.Method[clusterCall, status.Cluster]{
+		Name: "relaychain.cluster.1", Servers: peer.Distributors, Callers: followService.Callers,
+	}
 )

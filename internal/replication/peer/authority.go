@@ -64,8 +64,8 @@ func authorityTemplate(cluster string) *x509.Certificate {
 	}
 }
 
-// LoadAuthority reads what NewAuthority made. Up to release 5677a85 that allowed no Issuer below it. Such a certificate
-// is replaced in the result by one for the same name and key, under which all that was issued stays valid.
+// LoadAuthority reads what NewAuthority made. An authority from release 5677a85 or earlier allows no Issuer below it.
+// The result then has a new certificate for the same name and key, so all that was issued stays valid.
 func LoadAuthority(pair KeyPair) (*Authority, error) {
 	signer, err := tls.X509KeyPair(pair.Cert, pair.Key)
 	if err != nil {
@@ -98,7 +98,7 @@ func (a *Authority) Issue(id Identity, hosts ...string) (KeyPair, error) {
 	return pair, errors.Join(pairErr, issuerErr, secretErr)
 }
 
-// Issuer signs on line, at a primary. Nodes accept its signature only for a replica that has a transient name.
+// Issuer lets a running primary sign certificates. Nodes accept its signature only for a replica with a transient name.
 type Issuer struct {
 	cluster string
 	signer  tls.Certificate
@@ -129,7 +129,8 @@ func nodeTemplate(id Identity, hosts []string) *x509.Certificate {
 	return template
 }
 
-// GroupSecret follows from the authority's key, so a primary that is added or promoted later gets the same.
+// GroupSecret derives the primaries' shared secret from the authority's key, so a primary that is added or promoted
+// later gets the same one.
 func (a *Authority) GroupSecret() ([]byte, error) {
 	key, err := x509.MarshalPKCS8PrivateKey(a.signer.PrivateKey)
 	if err != nil {

@@ -8,16 +8,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// A replica asks only for itself, so it gets a small share of a server. A relay opens a connection for each call from below.
+// A replica asks only for itself, so it gets a small share of a server. Relays have no such limits, since they open a
+// connection for each call from below.
 const (
 	maxReplicaConnections = 256
 	maxReplicaRequest     = 64 << 10
 )
 
-// readmitInterval is how often Server.Admit is asked again about those who are connected.
+// readmitInterval is how often Server.Admit is asked again about the callers that are connected.
 const readmitInterval = time.Second
 
 // callers are a server's open connections.
@@ -31,7 +33,8 @@ func (c *callers) add(conn *Conn) error {
 	defer c.mu.Unlock()
 	if conn.Peer.Role == status.Replica {
 		if len(c.conns[conn.Peer]) >= maxReplicaConnections {
-			return fmt.Errorf("%s has %d connections to this node, which is the limit", conn.Peer.Name, maxReplicaConnections)
+			return fmt.Errorf("%s has %d connections to this node, which is the limit",
+				conn.Peer.Name, maxReplicaConnections)
 		}
 		conn.Limit = maxReplicaRequest
 	}
@@ -48,14 +51,10 @@ func (c *callers) remove(conn *Conn) {
 	}
 }
 
-// evictRefused hangs up on those whom admit has come to refuse, until ctx ends. They hear why when they dial again.
+// evictRefused runs until ctx ends, and hangs up on the callers that admit now refuses. They hear why when they dial
+// again.
 func (c *callers) evictRefused(ctx context.Context, admit func(Identity) error) {
-	for ticks := time.Tick(readmitInterval); ; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
+	for parallel.Sleep(ctx, readmitInterval) {
 		c.mu.Lock()
 		connected := slices.Collect(maps.Keys(c.conns))
 		c.mu.Unlock()

@@ -25,7 +25,7 @@ const (
 
 	headerSize = 5
 	bufferSize = 32 << 10
-	// growthStep bounds the memory that a declared length can claim before its bytes arrive.
+	// growthStep bounds the memory that is allocated for a frame before its bytes arrive, whatever length it declares.
 	growthStep = 1 << 20
 
 	handshakeTimeout = 10 * time.Second
@@ -42,7 +42,7 @@ type Conn struct {
 	Peer Identity
 	// Limit bounds the frames that Receive takes.
 	Limit int
-	// Patience bounds the silence that Receive, and the stall that a send, will bear. Set both before sharing the Conn.
+	// Patience is how long a receive or a send may make no progress. Set it and Limit before sharing the Conn.
 	Patience time.Duration
 
 	stream   Stream
@@ -122,7 +122,7 @@ func (c *Conn) Send(kind Kind, parts ...[]byte) error {
 // Received counts the bytes that have been read, those of an unfinished frame included.
 func (c *Conn) Received() uint64 { return c.received.Load() }
 
-// Receive returns the next frame in memory of its own. The error that a peer's handler ended with is a *RemoteError.
+// Receive returns the next frame in new memory. If the peer's handler has failed, it returns a *RemoteError.
 func (c *Conn) Receive() (Kind, []byte, error) { return c.ReceiveInto(nil) }
 
 // ReceiveInto is Receive, using buf if the body fits.
@@ -180,8 +180,9 @@ func (c *Conn) Unexpected(kind Kind) error {
 	return fmt.Errorf("%s sent an unexpected message of kind %d", c.Peer.Name, kind)
 }
 
-// patient renews the deadline for every step, so that a big frame may take long while it keeps moving.
-// Hearing from the peer renews it for a stalled send too: the peer is alive, and has a reason not to read yet.
+// patient renews the deadline at every read and write, so that a big frame may take long as long as it keeps moving. A
+// read also renews the deadline of a stalled write, since it shows that the peer is alive and has a reason not to read
+// yet.
 type patient struct{ *Conn }
 
 func (p patient) Read(b []byte) (int, error) {
@@ -199,7 +200,8 @@ func (p patient) Write(b []byte) (written int, err error) {
 			return written, err
 		}
 		n, err := p.stream.Write(step)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

@@ -84,7 +84,7 @@ func NewCredentials(authorityPEM, certPEM, keyPEM []byte) (*Credentials, error) 
 	return c, c.verify(chain)
 }
 
-// Keys returns those that new connections use.
+// Keys returns the keys that new connections use.
 func (c *Credentials) Keys() *Keys { return c.keys.Load() }
 
 // Replace takes up the keys of other, which must be for the same node. Open connections go on.
@@ -114,7 +114,7 @@ func (c *Credentials) verify(chain []*x509.Certificate) error {
 	}
 	var err error
 	if len(chain) > 1 && id.Role == status.Replica && status.Transient(id.Name) {
-		// The two signatures are checked apart, so that a node need not have the authority's newest certificate.
+		// The two signatures are checked separately, so that a node need not have the authority's newest certificate.
 		err, chain = chain[0].CheckSignatureFrom(chain[1]), chain[1:]
 	}
 	if err == nil {

@@ -20,8 +20,10 @@ import (
 
 var (
 	errNoName = errors.New("no name given")
-	greet     = peer.Method[string, string]{Name: "test.greet.1", Servers: peer.Distributors, Callers: peer.Distributors, Refusals: []error{errNoName}}
-	echo      = peer.Service{Name: "test.echo.1", Servers: peer.Everyone, Callers: peer.Everyone}
+	greet     = peer.Method[string, string]{
+		Name: "test.greet.1", Servers: peer.Distributors, Callers: peer.Distributors, Refusals: []error{errNoName},
+	}
+	echo = peer.Service{Name: "test.echo.1", Servers: peer.Everyone, Callers: peer.Everyone}
 )
 
 func serve(t *testing.T, credentials *peer.Credentials) string {
@@ -106,7 +108,8 @@ func TestFramesUpToTheLimitArriveWhole(t *testing.T) {
 func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
 	relay := peertest.NewCluster(t).Node(t, "r", status.Relay)
 	conn, err := tls.Dial("tcp", serve(t, relay), &tls.Config{
-		Certificates: []tls.Certificate{relay.Keys().Certificate}, NextProtos: []string{echo.Name}, InsecureSkipVerify: true,
+		Certificates: []tls.Certificate{relay.Keys().Certificate}, NextProtos: []string{echo.Name},
+		InsecureSkipVerify: true,
 	})
 	require.NoError(t, err)
 	defer func() { _ = conn.Close() }()

@@ -16,8 +16,8 @@ type Service struct {
 	// Name carries the version of its messages, as in "relaychain.follow.1".
 	Name             string
 	Servers, Callers []status.Role
-	// Refusals are the sentinels that errors.Is finds in a server's *RemoteError. Any other is about the server,
-	// and must not read as the caller's own: that its disk is damaged, say.
+	// Refusals are the sentinel errors that errors.Is finds in a server's *RemoteError. Others are hidden, so that the
+	// caller cannot take a fault of the server, such as a damaged disk, for its own.
 	Refusals []error
 }
 
@@ -52,7 +52,8 @@ func (c *Credentials) Dial(ctx context.Context, address string, service Service)
 	conn.refusals = service.Refusals
 	if !slices.Contains(service.Servers, conn.Peer.Role) {
 		conn.Close()
-		return nil, fmt.Errorf("%s at %s is a %s, which may not serve %s", conn.Peer.Name, address, conn.Peer.Role, service.Name)
+		return nil, fmt.Errorf("%s at %s is a %s, which may not serve %s",
+			conn.Peer.Name, address, conn.Peer.Role, service.Name)
 	}
 	return conn, nil
 }
@@ -81,7 +82,9 @@ type Method[Request, Reply any] Service
 const kindValue Kind = 1
 
 // Call asks the node at address.
-func (m Method[Request, Reply]) Call(ctx context.Context, c *Credentials, address string, request Request) (reply Reply, err error) {
+func (m Method[Request, Reply]) Call(
+	ctx context.Context, c *Credentials, address string, request Request,
+) (reply Reply, err error) {
 	conn, err := c.Dial(ctx, address, Service(m))
 	if err != nil {
 		return reply, err
@@ -94,7 +97,9 @@ func (m Method[Request, Reply]) Call(ctx context.Context, c *Credentials, addres
 }
 
 // Handle answers the method on s.
-func (m Method[Request, Reply]) Handle(s *Server, answer func(ctx context.Context, caller Identity, request Request) (Reply, error)) {
+func (m Method[Request, Reply]) Handle(
+	s *Server, answer func(ctx context.Context, caller Identity, request Request) (Reply, error),
+) {
 	s.Handle(Service(m), func(ctx context.Context, conn *Conn) error {
 		request, err := ReceiveValue[Request](conn, kindValue)
 		if err != nil {

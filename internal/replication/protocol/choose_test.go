@@ -37,9 +37,11 @@ func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {
 		from                   string
 		at                     time.Duration
 	}{
-		"the standby is empty":                {standbyAt: never, from: "preferred"},
-		"the preferred is later":              {preferredAt: 3 * time.Second, from: "standby"},
-		"both are empty at first":             {preferredAt: 3 * time.Second, standbyAt: 5 * time.Second, from: "preferred", at: 3 * time.Second},
+		"the standby is empty":   {standbyAt: never, from: "preferred"},
+		"the preferred is later": {preferredAt: 3 * time.Second, from: "standby"},
+		"both are empty at first": {
+			preferredAt: 3 * time.Second, standbyAt: 5 * time.Second, from: "preferred", at: 3 * time.Second,
+		},
 		"a resync, and the standby is empty":  {position: 5, floor: 50, standbyAt: never, from: "preferred"},
 		"a resync, and only a standby has it": {position: 5, floor: 50, preferredAt: never, from: "standby"},
 	} {
@@ -47,14 +49,17 @@ func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {
 			host, relays := &idleHost{}, []string{"preferred", "standby"}
 			host.head.Position = c.position
 			f := NewFollower(0, Config{
-				Self: status.Self{Name: "replica", Role: status.Replica}, Settings: Settings{Upstreams: relays, MaxStaleness: time.Minute},
+				Self:     status.Self{Name: "replica", Role: status.Replica},
+				Settings: Settings{Upstreams: relays, MaxStaleness: time.Minute},
 			}, host)
 			for _, relay := range relays {
 				f.Connected(0, relay, relay)
 			}
 			for now := time.Duration(0); now < time.Minute; now += TickInterval {
 				for i, readyAt := range []time.Duration{c.preferredAt, c.standbyAt} {
-					offer := Offer{Sequence: 1 + uint64(now), Route: Route{Path: []string{"primary", relays[i]}, Rules: Rules{Version: 1, Floor: c.floor}}}
+					offer := Offer{Sequence: 1 + uint64(now), Route: Route{
+						Path: []string{"primary", relays[i]}, Rules: Rules{Version: 1, Floor: c.floor},
+					}}
 					if now >= readyAt {
 						offer.Head.Position, offer.Oldest = head, head
 					}
@@ -86,7 +91,8 @@ func TestAnEmptyNodeAsksForNoEntryUntilItKnowsTheLogIsShort(t *testing.T) {
 	for head, replays := range map[reflog.Position]bool{replayLimit: true, replayLimit + 1: false} {
 		host := &listeningHost{}
 		f := NewFollower(0, Config{
-			Self: status.Self{Name: "replica", Role: status.Replica}, Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
+			Self:     status.Self{Name: "replica", Role: status.Replica},
+			Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
 		}, host)
 		f.Connected(0, "relay", "relay")
 		offer := Offer{Sequence: 1, Route: Route{Path: []string{"primary", "relay"}}}
@@ -106,8 +112,10 @@ func TestANodeResyncsOnceNoVoterCanGetTheLogThatItNeeds(t *testing.T) {
 		resyncs bool
 	}{
 		"the relay is filling it in": {lost: func(time.Duration) reflog.Position { return 0 }},
-		"the voter is filling it in": {lost: func(now time.Duration) reflog.Position { return oldest - reflog.Position(now/(lostAfter/2)) }},
-		"nobody has it":              {lost: func(time.Duration) reflog.Position { return oldest }, resyncs: true},
+		"the voter is filling it in": {
+			lost: func(now time.Duration) reflog.Position { return oldest - reflog.Position(now/(lostAfter/2)) },
+		},
+		"nobody has it": {lost: func(time.Duration) reflog.Position { return oldest }, resyncs: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := &idleHost{}
@@ -118,8 +126,12 @@ func TestANodeResyncsOnceNoVoterCanGetTheLogThatItNeeds(t *testing.T) {
 			}, host)
 			f.Connected(0, "relay", "relay")
 			for now := time.Duration(0); now < 4*lostAfter; now += HeartbeatInterval {
-				route := Route{Path: []string{"primary", "relay"}, Rules: Rules{Version: 1, Floor: floor}, Lost: c.lost(now)}
-				f.Offered(now, "relay", Offer{Sequence: 1 + uint64(now), Head: reflog.Mark{Position: 200}, Oldest: oldest, Route: route})
+				route := Route{
+					Path: []string{"primary", "relay"}, Rules: Rules{Version: 1, Floor: floor}, Lost: c.lost(now),
+				}
+				f.Offered(now, "relay", Offer{
+					Sequence: 1 + uint64(now), Head: reflog.Mark{Position: 200}, Oldest: oldest, Route: route,
+				})
 				if now == 0 {
 					f.Finished(now, host.jobs[0], 1, nil)
 				}

@@ -9,21 +9,22 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// With discover, a follower dials distributors that it does not list, a few at a time, and measures them. It keeps one
-// for either of two reasons. A short cut is a feed that is quicker than the listed ones, or that they are too few to
-// supply. A borrowed upstream is the parent, for as long as no listed one is sound.
+// With the setting discover, a follower dials distributors that it does not list, a few at a time, and measures them.
+// It keeps one for either of two reasons. It takes a short cut, which is an extra feed, if that is quicker than the
+// listed upstreams or if it lists too few. And it borrows an upstream as its parent while no listed one is sound.
 const (
-	// unlinkedAfter lets a link that was reset, or a node that has just started, connect before the node borrows.
+	// unlinkedAfter is how long a node without a link waits before it borrows. That is time enough to connect after a
+	// reset or a start.
 	unlinkedAfter = 3 * TickInterval
-	// troubledAfter lets an upstream that still talks mend its own way up. Otherwise every election would set all
-	// followers dialling.
+	// troubledAfter is how long a node waits before it borrows, if its upstream still talks but has no way to the
+	// leader. Without this wait, every election would set all followers dialling.
 	troubledAfter = 7 * TickInterval
-	// A replica leaves the voters alone, unless the relays have been no use for votersAfter.
+	// votersAfter is how long a replica tries to borrow a relay before it also tries the voters.
 	votersAfter = 500 * time.Millisecond
 	// maxOnTrial bounds the distributors that are tried at once. Each has trialFor to become a feed or the parent.
 	maxOnTrial = 6
 	trialFor   = 4 * time.Second
-	// A distributor that was let go is not dialled within restFor, however great the need.
+	// restFor is the least time before a distributor that was dropped is dialled again.
 	restFor = 4 * time.Second
 	// surveyInterval is how often each distributor is measured again. One that was not sound is tried sooner.
 	surveyInterval = 20 * time.Minute
@@ -46,13 +47,13 @@ type discovery struct {
 	known map[string]*discovered
 }
 
-// discovered is what a follower knows of a distributor that it does not list. It outlasts links.
+// discovered is what a follower knows of a distributor that it does not list. It is kept after the link is closed.
 type discovered struct {
 	isVoter bool
 	lot     uint64
-	// usedAt is when the distributor was last dialled, a feed or the parent.
+	// usedAt is when the distributor was last dialled, or last served as a feed or as the parent.
 	usedAt time.Duration
-	// The rest describes its last trial.
+	// The remaining fields describe its last trial.
 	roundTrip time.Duration
 	wasSound  bool
 	retry     backoff
@@ -85,7 +86,8 @@ func (f *Follower) noteSoundness() {
 	state.borrowing = state.listedSoundAt < f.now && f.now-state.listedSoundAt >= f.patience()
 }
 
-// patience is how long the node goes without a sound listed upstream before it borrows. A silent one has had its time.
+// patience is how long the node goes without a sound listed upstream before it borrows. It is zero for an upstream that
+// has fallen silent, since noticing the silence has already taken time.
 func (f *Follower) patience() time.Duration {
 	patience := unlinkedAfter
 	for _, u := range f.upstreams {
@@ -100,7 +102,7 @@ func (f *Follower) patience() time.Duration {
 	return patience
 }
 
-// discover lets go of the distributors that are of no use, and dials others.
+// discover drops the unlisted upstreams whose trial has ended without their being used, and dials others.
 func (f *Follower) discover() {
 	onTrial, listedSound := 0, 0
 	f.upstreams = slices.DeleteFunc(f.upstreams, func(u *upstream) bool {
@@ -139,7 +141,8 @@ func (f *Follower) discover() {
 	}
 }
 
-// dial adds up to count distributors that are due to the upstreams, those known to be near first.
+// dial adds to the upstreams up to count of the distributors that are due for a trial. Those known to be near come
+// first.
 func (f *Follower) dial(count int, votersToo bool, due func(*discovered) bool) {
 	self := f.config.Self.Name
 	var candidates []*upstream
@@ -153,11 +156,14 @@ func (f *Follower) dial(count int, votersToo bool, due func(*discovered) bool) {
 		if d == nil {
 			d = &discovered{isVoter: isVoter, lot: lot(self, distributor.Name), roundTrip: unmeasured}
 		}
-		candidates = append(candidates, &upstream{address: distributor.Address, name: distributor.Name, downAt: f.now, found: d})
+		candidates = append(candidates,
+			&upstream{address: distributor.Address, name: distributor.Name, downAt: f.now, found: d})
 	}
 	slices.SortFunc(candidates, func(a, b *upstream) int {
 		return cmp.Or(
-			f.compareRoles(a, b), cmp.Compare(a.found.roundTrip, b.found.roundTrip), cmp.Compare(a.found.lot, b.found.lot),
+			f.compareRoles(a, b),
+			cmp.Compare(a.found.roundTrip, b.found.roundTrip),
+			cmp.Compare(a.found.lot, b.found.lot),
 		)
 	})
 	for _, u := range candidates[:min(len(candidates), max(count, 0))] {

@@ -11,20 +11,22 @@ import (
 // A feed is an upstream that sends small entries as soon as it has them. The parent is one, and the others race it.
 // An entry has the same position and bytes on every path, so the node applies the first copy and drops the rest.
 const (
-	// A relay has two feeds by the quickest path, and one by another. A replica relies on its relays for that.
+	// By default a relay has two feeds on the quickest path and one on another. A replica needs fewer, since its relays
+	// already use both paths.
 	relayFeeds, replicaFeeds = 3, 2
 
-	// When every link is crowdedAfter late, the queue is on the node's own line, and second copies would add to it.
+	// If every link is late by crowdedAfter, the node's own line is congested, and second copies would make that worse.
 	crowdedAfter = 200 * time.Millisecond
 	// longestCrowded bounds the time for which such a node then takes entries from its parent alone.
 	longestCrowded = time.Minute
-	// behindAfter is how long the node may lack an entry before it stops racing, since it cannot use the newest ones.
+	// behindAfter is how long the node may lack an entry before it turns its extra feeds off. A node that is so far
+	// behind cannot apply the newest entries anyway.
 	behindAfter = 2 * time.Second
 	// repeatAfter is how long a subscription may go unacknowledged before it is sent again.
 	repeatAfter = time.Second
 )
 
-// feeds is the state of the race.
+// feeds is the state of a node's extra feeds.
 type feeds struct {
 	// extra are the feeds besides the parent.
 	extra []*upstream
@@ -66,6 +68,7 @@ func (f *Follower) quickestDelay() time.Duration {
 	return delay
 }
 
+// chooseFeeds picks the extra feeds from the sound upstreams, the quickest first.
 func (f *Follower) chooseFeeds() {
 	candidates := slices.DeleteFunc(slices.Clone(f.upstreams), func(u *upstream) bool {
 		avoidedVoter := !f.isRelay() && !u.listed() && u.found.isVoter
@@ -87,8 +90,8 @@ func (f *Follower) chooseFeeds() {
 	f.feeds.extra = chosen
 }
 
-// addsAPath reports whether the feeds would take at least two paths with u among them. Feeds over one path fail
-// together, and the only sign of one path that a node can see is the same delay.
+// addsAPath reports whether the feeds would use at least two network paths with u among them. Feeds that share a path
+// fail together. A node cannot see paths, so it takes a different delay to mean a different path.
 func addsAPath(u, parent *upstream, chosen []*upstream) bool {
 	differs := func(other *upstream) bool {
 		return !closeTo(max(other.delay(), parent.delay()), min(other.delay(), parent.delay()))
@@ -96,7 +99,8 @@ func addsAPath(u, parent *upstream, chosen []*upstream) bool {
 	return differs(u) || slices.ContainsFunc(chosen, differs)
 }
 
-// quickest picks from those with the least delay a near one, and keeps to a feed that the node already has.
+// quickest picks the upstream with the least delay. Among near ties it prefers the nearest, and then one that is
+// already a feed.
 func (f *Follower) quickest(pool []*upstream) *upstream {
 	pool = nearTheLeast(nearTheLeast(pool, (*upstream).delay), (*upstream).roundTrip)
 	pool = preferring(pool, func(u *upstream) bool { return slices.Contains(f.feeds.extra, u) })
@@ -116,7 +120,8 @@ func preferring(pool []*upstream, wanted func(*upstream) bool) []*upstream {
 	return slices.DeleteFunc(slices.Clone(pool), func(u *upstream) bool { return !wanted(u) })
 }
 
-// mayRace reports whether second copies would do the node any good.
+// mayRace reports whether the extra feeds should send. They should not while the node is far behind, or while its own
+// line is congested.
 func (f *Follower) mayRace() bool {
 	state, crowded := &f.feeds, len(f.feeds.extra) > 0
 	for _, u := range f.upstreams {
@@ -154,8 +159,8 @@ func (f *Follower) subscribe() {
 	}
 }
 
-// checkSubscription subscribes again if an offer shows that the last subscription, or an entry, did not arrive.
-// Offers and entries share a stream, so a slow link is never mistaken for that, and no backlog is sent twice.
+// checkSubscription subscribes again if an offer shows that the last subscription, or an entry, was lost. Offers and
+// entries travel in order on one stream, so a slow link is never mistaken for a loss, and no backlog is sent twice.
 func (f *Follower) checkSubscription(u *upstream) {
 	sent, offer := u.subscription, u.offer
 	unacknowledged := offer.Subscription != sent.number && f.now-u.lateness-u.measured-sent.sentAt >= repeatAfter

@@ -25,18 +25,18 @@ type Host interface {
 	Describe(node *status.Node)
 	// Copied counts the bytes of bulk copies.
 	Copied() uint64
-	// Needed is the durable position, or an earlier one that a query or a copy still reads through.
+	// Needed is the durable position, or an earlier one whose chunks a query or a copy may still fetch from upstream.
 	Needed() reflog.Position
 }
 
 // Config is what a Follower is told at its start.
 type Config struct {
 	Self status.Self
-	// Instance and Place are those of Join.
+	// Instance and Place identify the process and its data directory. See Join.
 	Instance uint64
 	Place    string
 	Settings Settings
-	// Distributors is the last list that an earlier process had.
+	// Distributors is the list that the node saved before it last stopped.
 	Distributors []Distributor
 }
 
@@ -49,12 +49,13 @@ type Settings struct {
 	ServeUnproven bool
 	// Discover lets the node use upstreams that it does not list.
 	Discover bool
-	// Feeds is from how many upstreams at once the node takes small entries. Zero chooses by its role.
+	// Feeds is the number of upstreams from which the node takes small entries at once. Zero means the default for its
+	// role.
 	Feeds int
 }
 
-// Follower is the mind of a relay or a replica. Links are named by their upstream's address.
-// It is not safe for concurrent use.
+// Follower makes the decisions of a relay or a replica. Its host reports events by calling its methods, and names each
+// link by the upstream's address. It is not safe for concurrent use.
 type Follower struct {
 	config Config
 	host   Host
@@ -70,11 +71,12 @@ type Follower struct {
 	rules   Rules
 	writers string
 
-	// start is zero until the primary gives one. Without it the node copies and proves nothing.
+	// start is the number that the primary gave this process when it joined. While it is zero, the node applies no
+	// entries and asks for no proofs.
 	start uint64
 	// refusal is why the primary gives no start number.
 	refusal *status.Problem
-	// outlived, once set, stops the node: it holds entries that a later epoch does not.
+	// outlived is set, and stops the node for good, once the node is found to hold entries that a later epoch lacks.
 	outlived *status.Problem
 	resync   *status.Problem
 	resyncAt time.Duration
@@ -85,10 +87,13 @@ type Follower struct {
 	discovery discovery
 }
 
-// NewFollower returns a follower with no link up. The caller has locked the data directory, and its clock is the machine's uptime.
+// NewFollower returns a follower with no link up. The caller must have locked the data directory, and now must be the
+// machine's uptime.
 func NewFollower(now time.Duration, config Config, host Host) *Follower {
 	f := &Follower{config: config, host: host, began: now}
-	f.discovery = discovery{distributors: config.Distributors, listedSoundAt: now, anySoundAt: now, known: map[string]*discovered{}}
+	f.discovery = discovery{
+		distributors: config.Distributors, listedSoundAt: now, anySoundAt: now, known: map[string]*discovered{},
+	}
 	f.Reconfigure(now, config.Settings)
 	return f
 }
@@ -98,7 +103,8 @@ func (f *Follower) Reconfigure(now time.Duration, settings Settings) {
 	defer f.step(now)()
 	upstreams := make([]*upstream, len(settings.Upstreams))
 	for i, address := range settings.Upstreams {
-		if upstreams[i] = f.upstream(address); upstreams[i] == nil {
+		upstreams[i] = f.upstream(address)
+		if upstreams[i] == nil {
 			upstreams[i] = &upstream{address: address, downAt: now}
 		}
 		upstreams[i].found = nil
@@ -120,8 +126,8 @@ func (f *Follower) Tick(now time.Duration) {
 	f.reports.flush = true
 }
 
-// NextTick says how soon Tick is due, if no other event comes first. A replica for which all is well takes its time
-// from its upstream's heartbeats, since hundreds of idle nodes on one machine would otherwise keep it busy.
+// NextTick says how soon Tick is due, if no other event comes first. A healthy replica ticks seldom and relies on its
+// upstream's heartbeats, since hundreds of idle nodes would otherwise keep one machine busy.
 func (f *Follower) NextTick() time.Duration {
 	position := f.position()
 	if f.isRelay() || f.freshness.Settled == 0 || f.isUneasy() ||
@@ -189,7 +195,7 @@ const (
 	Early
 )
 
-// Admit judges an entry that arrived on a link.
+// Admit decides what the host should do with an entry that arrived on a link.
 func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) Verdict {
 	u := f.upstream(address)
 	if u == nil || !u.connected {
@@ -244,8 +250,8 @@ func (f *Follower) WayUp() (address string, ok bool) {
 	return u.address, true
 }
 
-// Sources lists the upstreams that chunks may be asked of: the parent, and then the others that can be heard.
-// Any chunk is right if its hash is, so this only leaves out those that would cost time.
+// Sources lists the upstreams to ask for chunks: the parent, and then the others that are in touch. Chunks are verified
+// by their hashes, so a source is left out only because asking it would waste time.
 func (f *Follower) Sources() (addresses []string) {
 	if u := f.parent.upstream; u != nil && u.cycle == nil {
 		addresses = append(addresses, u.address)
@@ -269,11 +275,13 @@ func (f *Follower) Nearest() (address string, ok bool) {
 		return "", false
 	}
 	pool = preferring(pool, func(u *upstream) bool { return !u.offer.Route.Lacking })
-	pool = preferring(nearTheLeast(pool, (*upstream).roundTrip), func(u *upstream) bool { return u == f.parent.upstream })
+	pool = nearTheLeast(pool, (*upstream).roundTrip)
+	pool = preferring(pool, func(u *upstream) bool { return u == f.parent.upstream })
 	return pool[0].address, true
 }
 
-// step sets the clock, and returns what to do once the caller has recorded its event.
+// step sets the clock and returns decide. A method that reports an event defers the result, so that the decisions
+// follow the event.
 func (f *Follower) step(now time.Duration) func() {
 	f.now = now
 	return f.decide
@@ -285,8 +293,8 @@ func (f *Follower) decide() {
 	f.chooseParent()
 	f.chooseFeeds()
 	f.discover()
-	// Each voter names itself. Heeding the other upstreams too would change the route at their every offer, and a change of route
-	// wakes every node below.
+	// Writers comes from the parent alone. Each voter names itself there, so taking it from every upstream would change
+	// the route at each offer, and a change of route wakes every node below.
 	if u := f.parent.upstream; u != nil && u.offer.Route.Writers != "" {
 		f.writers = u.offer.Route.Writers
 	}
@@ -304,8 +312,11 @@ func (f *Follower) learn(route Route) {
 	if route.Rules.Newer(f.rules) {
 		f.rules = route.Rules
 	}
-	if f.start != 0 && slices.Contains(route.NameConflicts.Superseded, Process{Name: f.config.Self.Name, Start: f.start}) {
-		f.start = 0 // the next join tells a live twin from a dead predecessor whose own join came late
+	self := Process{Name: f.config.Self.Name, Start: f.start}
+	if f.start != 0 && slices.Contains(route.NameConflicts.Superseded, self) {
+		// The node joins again. That shows whether the name went to a live process, or to a dead predecessor whose
+		// join arrived late.
+		f.start = 0
 	}
 	if f.rules.Forgets(f.config.Self.Name) {
 		f.refuse(ErrForgotten)

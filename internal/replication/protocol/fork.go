@@ -7,7 +7,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// Diverged reports whether mark is known not to be of the same history as log.
+// Diverged reports whether mark is known to belong to a different history from that of log.
 func Diverged(log Log, mark reflog.Mark) bool {
 	head := log.Head().Mark
 	if mark.Position <= head.Position {
@@ -31,8 +31,8 @@ func (f *Follower) checkHistory(u *upstream, mark reflog.Mark) {
 	}
 }
 
-// forked stops using u, whose history is of the given epoch and differs at or before a position.
-// If that epoch is the later one, it is this node that was left behind.
+// forked stops using u, whose history is of the given epoch and differs from this node's at or before a position. If
+// that epoch is the later one, this node has the abandoned history, and stops.
 func (f *Follower) forked(u *upstream, epoch reflog.Epoch, at reflog.Position) {
 	head := f.host.Head()
 	u.fork = fmt.Sprintf("%s (epoch %d) and %s (epoch %d) have different histories at position %d",

@@ -20,12 +20,14 @@ const (
 	maxUnsettled = 32
 )
 
-// Ticket stands for the next ask that a follower makes. That one and all later ones began after the ticket was taken.
+// Ticket is the ID of the next ask that a follower will make. The answer to that ask, or to a later one, was made after
+// the ticket was taken.
 type Ticket uint64
 
 // Freshness is what a follower has proved.
 type Freshness struct {
-	// Answered is the latest ticket with an answer, Head. A relay may pass that on before it has the entries.
+	// Answered is the latest ticket that has an answer, and Head is that answer. A relay may pass it on before it has
+	// the entries up to Head.
 	Answered Ticket
 	Head     reflog.Mark
 	// Settled is the latest ticket whose answer the node has applied, and CurrentAt the time of its ask.
@@ -44,7 +46,7 @@ type freshness struct {
 	last Ask
 	// askedOf is the link that carried the last ask, or nil if the way up has been lost since.
 	askedOf *upstream
-	// waitingSince is when the asks last stopped being all answered.
+	// waitingSince is when the node began to wait for its next answer.
 	waitingSince time.Duration
 	wanted       bool
 	// unsettled are proofs of entries that the node has yet to apply, oldest first.
@@ -79,18 +81,22 @@ func (f *Follower) Proved(now time.Duration, address string, proof Proof) {
 	defer f.step(now)()
 	u.heardAt = now
 	f.checkHistory(u, proof.Head)
-	// A true leader has every entry that this node showed before it asked. One restored from a backup may not.
+	// A true leader has every entry that this node had when it asked. A leader restored from a backup may not.
 	if u.fork != "" || proof.Head.Position < proof.Ask.Shown {
 		return
 	}
 	state.Answered, state.Head, state.waitingSince = Ticket(proof.Ask.ID), proof.Head, now
-	// An earlier proof of a higher position says less than this one, and may be of a history that never comes.
-	state.unsettled = slices.DeleteFunc(state.unsettled, func(earlier Proof) bool { return earlier.Head.Position > proof.Head.Position })
+	// Earlier proofs of a higher position are dropped. This one is both newer and easier to reach, and they may be of a
+	// history that never arrives.
+	state.unsettled = slices.DeleteFunc(state.unsettled, func(earlier Proof) bool {
+		return earlier.Head.Position > proof.Head.Position
+	})
 	state.unsettled = append(state.unsettled[:min(len(state.unsettled), maxUnsettled-1)], proof)
 	f.settleProofs()
 }
 
-// settleProofs turns the proofs whose entries are applied into freshness, and reports whether there were any.
+// settleProofs advances the node's freshness by the proofs whose entries it has applied, and reports whether there were
+// any.
 func (f *Follower) settleProofs() (settled bool) {
 	state := &f.freshness
 	for len(state.unsettled) > 0 && state.unsettled[0].Head.Position <= f.position() {

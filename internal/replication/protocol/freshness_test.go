@@ -21,7 +21,8 @@ func TestAProofOfALostHistoryDoesNotHoldUpLaterOnes(t *testing.T) {
 	host := &provableHost{}
 	host.head.Mark = reflog.Mark{Position: 20, Hash: reflog.Hash{1}}
 	f := NewFollower(0, Config{
-		Self: status.Self{Name: "replica", Role: status.Replica}, Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
+		Self:     status.Self{Name: "replica", Role: status.Replica},
+		Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
 	}, host)
 	f.Connected(0, "relay", "relay")
 	f.Offered(0, "relay", Offer{Sequence: 1, Head: host.head.Mark, Route: Route{Path: []string{"primary", "relay"}}})

@@ -17,7 +17,8 @@ type JobKind int
 const (
 	// JoinCluster gets a start number.
 	JoinCluster JobKind = iota
-	// Snapshot replaces the node's refs with an upstream's, if AcceptSnapshot agrees. The chunks are filled in afterwards.
+	// Snapshot replaces the node's refs with an upstream's, if AcceptSnapshot agrees. The chunks are fetched
+	// afterwards.
 	Snapshot
 	// Backfill extends the node's log back to the floor.
 	Backfill
@@ -57,8 +58,9 @@ func (f *Follower) startJobs() {
 	case f.useOf(u) == forSnapshot:
 		f.startJob(Snapshot, u)
 	case !f.jobs[Snapshot].running && f.host.Oldest() > f.rules.Floor:
+		oldest := f.host.Oldest()
 		for _, source := range append([]*upstream{u}, f.upstreams...) {
-			if f.useOf(source) != useless && source.offer.Oldest < f.host.Oldest() && source.offer.Head.Position >= f.host.Oldest() {
+			if f.useOf(source) != useless && source.offer.Oldest < oldest && source.offer.Head.Position >= oldest {
 				f.startJob(Backfill, source)
 				break
 			}
@@ -121,7 +123,7 @@ func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error)
 	}
 }
 
-// refuse takes the node's start number away. It goes on asking for one.
+// refuse records that the primary has turned the node away, and drops its start number. The node keeps trying to join.
 func (f *Follower) refuse(err error) {
 	problem := status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s: %v", f.config.Self.Name, ErrForgotten)}
 	if errors.Is(err, ErrDuplicate) {

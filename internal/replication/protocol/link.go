@@ -18,15 +18,15 @@ type Log interface {
 
 // Up is a message from a follower to one of its upstreams. Any may be lost, repeated or overtaken.
 type Up struct {
-	// Subscription, if not zero, numbers a subscription that replaces those with lower numbers. Subscribe then asks for
-	// the entries after a position, or for none if it is nil. SmallOnly leaves out all but SmallEntries.
+	// Subscription, if not zero, is the number of a subscription, which replaces those with lower numbers. Subscribe
+	// then asks for the entries after a position, or for none if it is nil. SmallOnly asks only for small entries.
 	Subscription uint64           `cbor:",omitempty"`
 	Subscribe    *reflog.Position `cbor:",omitempty"`
 	SmallOnly    bool             `cbor:",omitempty"`
 
 	Ask     *Ask     `cbor:",omitempty"`
 	Reports []Report `cbor:",omitempty"`
-	// Probe is the follower's clock. Its echo gives the round trip.
+	// Probe is a reading of the follower's clock. The upstream echoes it in an Offer, which measures the round trip.
 	Probe time.Duration `cbor:",omitempty"`
 }
 
@@ -49,13 +49,14 @@ type Proof struct {
 type Offer struct {
 	// Sequence rises with each offer on a link.
 	Sequence uint64
-	// At is the sender's clock. Only its rate matters: it shows how much later than usual the offer arrives.
+	// At is a reading of the sender's clock. The follower compares it only with earlier ones, to see how much later
+	// than usual the offer has arrived.
 	At time.Duration `cbor:",omitempty"`
 	// Echo is the latest Probe, and EchoHeld how long the sender has had it.
 	Echo, EchoHeld time.Duration `cbor:",omitempty"`
 	Head           reflog.Mark
 	Oldest         reflog.Position
-	// Subscription is the number of the one in force, and Sent how far the sender has got with it.
+	// Subscription is the number of the subscription in force, and Sent is the last position sent under it.
 	Subscription uint64          `cbor:",omitempty"`
 	Sent         reflog.Position `cbor:",omitempty"`
 	Route        Route

@@ -1,6 +1,7 @@
-// Package protocol holds the decisions of replication: whom to follow, what to apply, when a node is current.
-// It has no I/O, goroutines or clock, so a simulator drives the same code as production.
-// Times are readings of the calling node's own clock, and no promise rests on comparing them with another machine's.
+// Package protocol holds the decisions of replication: which upstream to follow, which entries to apply, and when a
+// node is current. It has no I/O, goroutines or clock, so a simulator drives the same code as production.
+//
+// Times are readings of the calling node's own clock. No promise rests on comparing them with another machine's.
 package protocol
 
 import (
@@ -35,8 +36,8 @@ type Route struct {
 	Delay time.Duration `cbor:",omitempty"`
 	// Lacking says that the sender does not hold all the data, and would pass requests for chunks on.
 	Lacking bool `cbor:",omitempty"`
-	// Lost, if not zero, is where the log of the voter at the start of Path begins, although the floor is lower.
-	// No voter that it is in touch with has more.
+	// Lost, if not zero, says that the entries between the floor and this position are gone. The voter at the start of
+	// Path lacks them, and so does every voter that it is in touch with.
 	Lost reflog.Position `cbor:",omitempty"`
 	// Borrowed says that some node on Path follows an upstream that it does not list.
 	Borrowed bool `cbor:",omitempty"`
@@ -46,12 +47,12 @@ type Route struct {
 	Announced []bundle.Notice `cbor:"Staging"`
 }
 
-// NameConflicts is what the leader has to tell about names that more than one process has used lately. Both lists are
-// in order.
+// NameConflicts lists the processes that have lately used a name that another process has. Both lists are sorted.
 type NameConflicts struct {
-	// Superseded still report, although a later start has taken their name.
+	// Superseded are processes that still send reports, although a later process has taken their name.
 	Superseded []Process `cbor:",omitempty"`
-	// Rivals were refused a name. The process that has it repeats this in its reports, which no dead one can.
+	// Rivals are processes that were refused a name. The holder of the name repeats them in its reports, which proves
+	// that it is alive.
 	Rivals []Rival `cbor:",omitempty"`
 }
 
@@ -66,7 +67,7 @@ type Rival struct {
 	Instance uint64
 }
 
-// Rules are committed by the primary group. Those with the highest (Epoch, Version) hold.
+// Rules are committed by the primary group. A node obeys those with the highest (Epoch, Version) that it has seen.
 type Rules struct {
 	Epoch, Version uint64
 	// Floor is the position up to which the log may be pruned. Within an epoch it only rises.
@@ -96,43 +97,51 @@ type Process struct {
 type Join struct {
 	Name string
 	Role status.Role
-	// Instance is random for each process, so asking again gives the same number.
+	// Instance is a random number for each process. A process that asks twice gets the same start number.
 	Instance uint64
 	// Place identifies the locked data directory on this boot of this machine. Two live processes cannot share one, so
 	// a restart in the same place need not wait for its predecessor to fall silent.
 	Place string
-	// Began is that machine's uptime at the process's start. It tells a successor in a Place from a predecessor whose Join is late.
+	// Began is the machine's uptime when the process started. Of two Joins from one Place, it shows which is from the
+	// later process.
 	Began time.Duration
-	// Refused says that the process has had ErrDuplicate, and so has outlived the proof that it has a live twin.
+	// Refused means that this process was already told, by ErrDuplicate, that another live process uses its name.
 	Refused bool
-	// Shown and its MAC let a primary that was restored from a backup find out before it answers.
+	// Shown is the node's head, and MAC proves that the primary group made it. From these, a primary that was restored
+	// from a backup finds out that it has lost entries before it answers.
 	Shown reflog.Mark
 	MAC   reflog.MAC `cbor:"Seal"`
 }
 
 // Reasons for which a Join is refused.
 var (
-	// ErrTaken means that another process of that name has been heard from lately, which may have died since.
+	// ErrTaken means that another process of that name was heard from lately. It may have died since, so the node asks
+	// again.
 	ErrTaken = errors.New("another process has used this identity lately")
-	// ErrDuplicate means that the other one is known to have run after this one began. After either the node may ask again.
+	// ErrDuplicate means that the other process is known to have been alive after this one started. The node may still
+	// ask again.
 	ErrDuplicate = errors.New("another live process has this identity")
 	ErrForgotten = errors.New("this node was forgotten")
 
 	JoinRefusals = []error{ErrTaken, ErrDuplicate, ErrForgotten}
 )
 
-// Report flows up to the leader under its node's name. The highest (Start, Counter) wins.
+// Report is a follower's state, which relays pass up to the leader. For each name the leader keeps the report with the
+// highest (Start, Counter).
 type Report struct {
 	Process
 	Counter uint64
-	// Durable is the node's progress, or an earlier position whose chunks it may yet ask for. The log above it must be kept.
+	// Durable is the position that the node has on disk, or an earlier one whose chunks it may still ask for. The
+	// primary keeps the log above it.
 	Durable reflog.Position
-	// Shown is the node's head. A leader of the same epoch that has no such entry is contradicted, if the MAC is right.
+	// Shown is the node's head. If the MAC is valid and a leader of the same epoch lacks that entry, the leader has
+	// lost entries.
 	Shown reflog.Mark
 	MAC   reflog.MAC `cbor:"Seal"`
-	// Copied counts the bytes of bulk copies since Durable last changed. Getting further than before restarts the hold.
+	// Copied counts the bytes of bulk copies since Durable last changed. A new highest count is progress, and so renews
+	// the node's hold on the log.
 	Copied uint64
-	// Prefetched lists the IDs in Route.Announced that the node does not wait for.
+	// Prefetched lists the shipments in Route.Announced that the node has, or does not want.
 	Prefetched []uint64 `cbor:"Staged"`
 	// Rivals lists the instances that Route.NameConflicts has under this node's name.
 	Rivals []uint64 `cbor:",omitempty"`

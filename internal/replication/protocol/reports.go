@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// MaxReports bounds the reports in one message, and maxReportSize each of them, so that a relay's upstream takes
-	// whatever the relay took.
+	// MaxReports bounds the reports in one message, and maxReportSize bounds each report. So whatever a relay accepts
+	// from below, its own upstream accepts too.
 	MaxReports    = 256
 	maxReportSize = 15 << 10
-	// maxWaitingReports bounds those that a relay holds for its next tick. Each is soon made again.
+	// maxWaitingReports bounds the reports that a relay holds for its next tick. A dropped one is soon replaced.
 	maxWaitingReports = 64 * MaxReports
 	maxRivals         = 16
 )
@@ -21,11 +21,11 @@ type reports struct {
 	counter    uint64
 	due        time.Duration
 	prefetched []uint64
-	// durable is the position last reported, and copiedBefore what the host had copied when that was new.
+	// durable is the position last reported, and copiedBefore is what the host had copied when it was first reported.
 	durable      reflog.Position
 	copiedBefore uint64
-	// waiting are from nodes below, and go up when flush is set. A relay passes each on once and keeps none,
-	// so no record can circle in a ring.
+	// waiting are the reports from nodes below, which go up when flush is set. A relay passes each on once and keeps
+	// none, so no report can circle in a ring.
 	waiting []Report
 	flush   bool
 }
@@ -40,11 +40,12 @@ func (f *Follower) Relay(below []Report) {
 	}
 }
 
-// Prefetched says which of the listed shipments the node has, or has no use for.
+// Prefetched says which of the announced shipments the node has, or does not want.
 func (f *Follower) Prefetched(now time.Duration, ids []uint64) {
 	if !slices.Equal(ids, f.reports.prefetched) {
 		defer f.step(now)()
-		if f.reports.prefetched = ids; len(ids) > 0 {
+		f.reports.prefetched = ids
+		if len(ids) > 0 {
 			f.reports.due = now
 		}
 	}
@@ -69,7 +70,7 @@ func (f *Follower) report() {
 	}
 	u := f.wayUp()
 	if u == nil {
-		// If the fork is a primary's that was restored from a backup, this node's report is what stops it.
+		// The fork may come from a primary that was restored from a backup. This node's report then stops it.
 		u, batch = f.forkedUpstream(), nil
 	}
 	if u == nil {
@@ -113,19 +114,20 @@ func (f *Follower) ownReport(via *upstream) Report {
 			report.Rivals = append(report.Rivals, rival.Instance)
 		}
 	}
-	// The node's own status still has them all.
+	// An oversized report loses some upstreams and problems. The node's own status still shows them all.
 	for node := &report.Status; report.size() > maxReportSize && len(node.Upstreams)+len(node.Problems) > 0; {
 		node.Upstreams, node.Problems = node.Upstreams[:len(node.Upstreams)/2], node.Problems[:len(node.Problems)/2]
 	}
 	return report
 }
 
-// size is no less than the report takes on the wire.
+// size is an upper bound on the report's encoded size.
 func (r *Report) size() int {
 	const fixed, perItem = 768, 80
 	node := &r.Status
 	size := fixed + perItem*(len(r.Prefetched)+len(r.Rivals)+len(node.Upstreams)+len(node.Problems)) +
-		len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) + len(node.Peer) + len(node.SQL) + len(node.HTTP) + len(node.State)
+		len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) +
+		len(node.Peer) + len(node.SQL) + len(node.HTTP) + len(node.State)
 	for _, u := range node.Upstreams {
 		size += len(u.Address) + len(u.Name)
 	}

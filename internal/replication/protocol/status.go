@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// unreachableAfter keeps a restart upstream, or nodes starting in any order, from counting as a problem.
+	// unreachableAfter is how long an upstream may be down before that is a problem. It covers a restart, and nodes
+	// that start in any order.
 	unreachableAfter = 5 * time.Second
 	// resyncShownFor is how long a resync stays among the problems.
 	resyncShownFor = 10 * time.Minute
@@ -79,10 +80,12 @@ func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.P
 	self := f.config.Self.Name
 	switch {
 	case !u.listed():
-		return status.Problem{Kind: status.Borrowed, Detail: fmt.Sprintf(
-			"%s follows %s, which it does not list, until one of its own upstreams has recovered", self, u.name)}, u == f.parent.upstream
+		detail := fmt.Sprintf("%s follows %s, which it does not list, until one of its own upstreams has recovered",
+			self, u.name)
+		return status.Problem{Kind: status.Borrowed, Detail: detail}, u == f.parent.upstream
 	case !u.heard():
-		return u.failure, u.failure.Kind != "" && (u.failure.Kind != status.Unreachable || now-u.downAt >= unreachableAfter)
+		mayPass := u.failure.Kind == status.Unreachable && now-u.downAt < unreachableAfter
+		return u.failure, u.failure.Kind != "" && !mayPass
 	case now-u.heardAt >= unreachableAfter:
 		return status.Problem{Kind: status.Unreachable, Detail: fmt.Sprintf(
 			"%s cannot follow %s: it has sent nothing lately", self, u.address)}, true
@@ -93,9 +96,11 @@ func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.P
 			"%s is below %s, which has another history than the primary and has stopped; mend that first",
 			self, u.offer.Route.Forked)}, true
 	case u.listedCycle:
-		return status.Problem{Kind: status.Cycle, Detail: fmt.Sprintf("%s -> %s is a cycle", strings.Join(u.cycle, " -> "), self)}, true
+		return status.Problem{Kind: status.Cycle, Detail: fmt.Sprintf(
+			"%s -> %s is a cycle", strings.Join(u.cycle, " -> "), self)}, true
 	case f.rules.Forgets(u.name):
-		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %s, which was forgotten, as an upstream", self, u.name)}, true
+		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf(
+			"%s lists %s, which was forgotten, as an upstream", self, u.name)}, true
 	}
 	return problem, false
 }

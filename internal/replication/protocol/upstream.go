@@ -15,7 +15,7 @@ const (
 	silentAfter = 4 * HeartbeatInterval
 	// lateAfter is the lateness at which a link, or a relay, counts as lagging.
 	lateAfter = time.Second
-	// clockDrift lets two clocks run apart by one part in so many, without that being taken for lateness.
+	// Two clocks may drift apart by one part in clockDrift without that being taken for lateness.
 	clockDrift = 1000
 	// The round trip of a link is measured with each of its first offers, and then once in probeInterval.
 	firstProbes   = 4
@@ -44,10 +44,10 @@ type connection struct {
 	heardAt   time.Duration
 	// unsoundAt is when the upstream was last seen not to be sound.
 	unsoundAt time.Duration
-	// fork says how its history differs from this node's.
+	// fork, if not empty, says how the upstream's history differs from this node's.
 	fork string
-	// cycle is the last path that it offered, if that ran through this node. listedCycle says that no link in that
-	// path was borrowed, and so that the operator has made the cycle.
+	// cycle is the last path that the upstream offered, if that ran through this node. listedCycle says that no link in
+	// that path was borrowed, so the cycle is in the operator's settings.
 	cycle       []string
 	listedCycle bool
 
@@ -57,8 +57,8 @@ type connection struct {
 	// lostAt is when the Lost of its route last changed.
 	lostAt time.Duration
 
-	// clockGap is the least by which this node's clock has been ahead of an offer's. lateness is how much more it was
-	// for the last offer.
+	// clockGap is the smallest difference seen between this node's clock and an offer's At. lateness is by how much the
+	// last offer's difference exceeded it, and so how long that offer was delayed.
 	clockGap, lateness time.Duration
 	// measured is the smoothed round trip, or zero.
 	measured, probedAt time.Duration
@@ -86,7 +86,7 @@ func (u *upstream) routed(now time.Duration) bool {
 	return len(u.offer.Route.Path) > 0 && u.cycle == nil && now-u.heardAt < silentAfter
 }
 
-// hear takes an offer, which came while this node was at position.
+// hear records an offer that arrived while this node was at position.
 func (u *upstream) hear(now time.Duration, offer Offer, self string, position reflog.Position) {
 	u.measure(now, offer)
 	if offer.Route.Distributors == nil {
@@ -121,7 +121,8 @@ func (u *upstream) measure(now time.Duration, offer Offer) {
 			u.measured = sample
 		}
 		u.measured = min(sample, u.measured+u.measured/16+100*time.Microsecond)
-		// The offer is no later than the probe's trip was long. Any more is a clock that stood still or jumped.
+		// The offer cannot have been delayed by more than the probe's round trip was. Any further gap comes from a
+		// clock that stood still or jumped.
 		u.clockGap = max(u.clockGap, gap-(sample-u.measured))
 	}
 	u.lateness = gap - u.clockGap
@@ -140,7 +141,7 @@ func (u *upstream) waited(now time.Duration, position reflog.Position) time.Dura
 	return now - u.aheadAt
 }
 
-// closeTo reports whether a delay is too little above the best one to matter, or to be measured reliably.
+// closeTo reports whether a delay exceeds the best one by too little to matter, or to be measured reliably.
 func closeTo(delay, best time.Duration) bool { return delay <= best+best/4+10*time.Millisecond }
 
 // backoff is a pause that doubles each time that it is needed again soon.

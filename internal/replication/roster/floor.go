@@ -11,7 +11,7 @@ import (
 
 // Limits say how much log is kept.
 type Limits struct {
-	// Hold is how long a member may be behind without progress and still keep the floor down.
+	// Hold is how long the log is kept for a member that is behind and makes no progress.
 	Hold time.Duration
 	// MinHistory is how long every entry is kept.
 	MinHistory time.Duration
@@ -28,7 +28,8 @@ func (l Limits) Interval() time.Duration {
 	return min(max(min(l.Hold, l.MinHistory)/8, shortest), longest)
 }
 
-// Progress is the command that passes time and moves the floor. It carries the limits, so all voters use the leader's.
+// Progress is the Raft command that advances the roster's time and moves the floor. It carries the limits, so that all
+// voters use the leader's.
 type Progress struct {
 	Limits
 	Elapsed time.Duration
@@ -95,8 +96,8 @@ func (r *Roster) advance(a Advance, head reflog.Position) {
 	m.note(a, head)
 }
 
-// note renews the hold only for what no earlier process of the member has done, or a loop of crashes
-// would keep it for ever.
+// note records a member's progress. It renews the hold only if the member has got further than any of its earlier
+// processes did. Otherwise a member that keeps crashing would hold the log for ever.
 func (m *Member) note(a Advance, head reflog.Position) {
 	switch {
 	case a.Durable >= head:
@@ -159,7 +160,7 @@ func (r *Roster) cappedFloor(maxBytes int64, log Log) (floor reflog.Position) {
 // Expired reports whether a member's hold has run out.
 func (l Limits) Expired(m Member) bool { return m.Held > l.Hold }
 
-// settled reports whether time alone can change nothing.
+// settled reports whether the passing of time would leave the roster as it is.
 func (r *Roster) settled(limits Limits, head reflog.Position) bool {
 	return r.Head == head && len(r.Samples) == 0 &&
 		!slices.ContainsFunc(r.Members, func(m Member) bool { return m.Durable < head && !limits.Expired(m) })

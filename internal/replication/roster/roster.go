@@ -23,15 +23,16 @@ const (
 	// MaxName bounds a name and a Place in bytes.
 	MaxName = 256
 
-	// A start number adds its epoch's number, shifted by this much, so that it exceeds all that earlier primaries gave
-	// out. An epoch's number is a time in microseconds.
+	// Start numbers count up from the epoch's number shifted left by epochShift, so they exceed all that earlier
+	// primaries gave out. An epoch's number is a time in microseconds.
 	epochShift = 10
 )
 
 // ErrNotMember refuses to forget a name that never joined, or to readmit one that is not forgotten.
 var ErrNotMember = errors.New("no such follower")
 
-// Roster is ready to use when zero. Its slices belong to it, except Rules.Forgotten, which is never changed in place.
+// Roster is the replicated record of the followers. Its zero value is ready to use. It owns its slices, except for
+// Rules.Forgotten, which is shared and never changed in place.
 type Roster struct {
 	Rules protocol.Rules
 	// Members are in order of name.
@@ -54,15 +55,16 @@ type Member struct {
 	Role            status.Role
 	Start, Instance uint64
 	Place           string
-	// Durable is the member's last word on its progress; from a Join until then, the floor at that time.
+	// Durable is the position that the member last reported. Between a Join and the first report, it is the floor at
+	// the time of the Join.
 	Durable reflog.Position
-	// Copied is the most that any of its processes has copied since the member last got further.
+	// Copied is the most bytes that any of the member's processes has copied since Reached last rose.
 	Copied uint64
-	// Held is how much of its hold has run.
+	// Held is how long the member has been behind without progress.
 	Held time.Duration
 	// Reached is the highest position that any of its processes has reported.
 	Reached reflog.Position
-	// Began is that of the latest Join.
+	// Began is Join.Began of the member's latest process.
 	Began time.Duration
 }
 
@@ -120,10 +122,11 @@ func (r *Roster) enrol(name string) (*Member, error) {
 	return &r.Members[i], nil
 }
 
-// Join gives a process its start number, and pins the floor for it: its disk may be older than its last report.
-// The hold runs on, since a start is no progress.
-// The number is at least atLeast, if that is below 2^48. Passing a time keeps numbers rising even across a restore
-// of the primary from a backup; nothing else rests on it.
+// Join gives a process its start number. It also holds the floor where it is, since the process's disk may be older
+// than the member's last report. It does not renew the hold, because a start is not progress.
+//
+// The number is at least atLeast, if that is below 2^48. Passing a time keeps the numbers rising even if the primary is
+// restored from a backup. Nothing else rests on it.
 func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err error) {
 	if len(join.Place) > MaxName {
 		return 0, fmt.Errorf("the place of %.80q has over %d bytes", join.Name, MaxName)
@@ -140,8 +143,8 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 	return m.Start, nil
 }
 
-// Forget ends a member's hold and shuts it out. With force, the name need not be a member's.
-// Nor need a transient name, whose key still works after it has left.
+// Forget ends a member's hold and shuts it out. The name must be a member's, unless force is set or the name is
+// transient. A transient member's key still works after it has left the roster.
 func (r *Roster) Forget(name string, force bool) error {
 	at, forgotten := slices.BinarySearch(r.Rules.Forgotten, name)
 	_, member := r.index(name)

@@ -96,12 +96,20 @@ func TestRestartsAloneRenewNoHold(t *testing.T) {
 		reports func(start int) []protocol.Report
 		holds   bool
 	}{
-		"silent":            {func(int) []protocol.Report { return nil }, false},
-		"at one position":   {func(int) []protocol.Report { return []protocol.Report{{Durable: 20}} }, false},
-		"over the same log": {func(int) []protocol.Report { return []protocol.Report{{Durable: 10}, {Durable: 20}} }, false},
-		"in the same copy":  {func(int) []protocol.Report { return []protocol.Report{{Copied: 100}, {Copied: 200}} }, false},
-		"further each time": {func(start int) []protocol.Report { return []protocol.Report{{Durable: reflog.Position(20 + start)}} }, true},
-		"copying more":      {func(start int) []protocol.Report { return []protocol.Report{{Copied: uint64(100 + start)}} }, true},
+		"silent":          {func(int) []protocol.Report { return nil }, false},
+		"at one position": {func(int) []protocol.Report { return []protocol.Report{{Durable: 20}} }, false},
+		"over the same log": {
+			func(int) []protocol.Report { return []protocol.Report{{Durable: 10}, {Durable: 20}} }, false,
+		},
+		"in the same copy": {
+			func(int) []protocol.Report { return []protocol.Report{{Copied: 100}, {Copied: 200}} }, false,
+		},
+		"further each time": {func(start int) []protocol.Report {
+			return []protocol.Report{{Durable: reflog.Position(20 + start)}}
+		}, true},
+		"copying more": {
+			func(start int) []protocol.Report { return []protocol.Report{{Copied: uint64(100 + start)}} }, true,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader(Limits{Hold: 10 * time.Second})
@@ -121,7 +129,9 @@ func TestRestartsAloneRenewNoHold(t *testing.T) {
 }
 
 func TestAMemberWhoseHoldRanOutGetsAnotherByProgress(t *testing.T) {
-	for name, progress := range map[string]protocol.Report{"caught up": {Durable: 50}, "wiped and copying": {Copied: 1}} {
+	for name, progress := range map[string]protocol.Report{
+		"caught up": {Durable: 50}, "wiped and copying": {Copied: 1},
+	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader(Limits{Hold: 10 * time.Second, MinHistory: 5 * time.Second})
 			first := l.mustJoin(t, "r1", 1)
@@ -283,7 +293,8 @@ func TestTheFloorKeepsItsPromisesAndStillRises(t *testing.T) {
 			for _, f := range followers {
 				require.True(t, floor <= f.Durable || l.now-f.progressed > l.Hold)
 			}
-			require.True(t, floor == l.head || l.now-made[floor+1] < max(l.MinHistory, l.Hold)*21/20+5*time.Second, "the floor lags")
+			require.True(t, floor == l.head || l.now-made[floor+1] < max(l.MinHistory, l.Hold)*21/20+5*time.Second,
+				"the floor lags")
 		}
 	}
 }

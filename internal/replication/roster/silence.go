@@ -42,7 +42,7 @@ func (t *Tracker) heardAt(name string) time.Duration {
 	return at
 }
 
-// saidGoodbye reports whether the last that was heard of a member is that it stops.
+// saidGoodbye reports whether the last thing heard from a member is that it is stopping.
 func (t *Tracker) saidGoodbye(name string) bool {
 	last := t.latest[name]
 	return last.Leaving && last.at >= t.heardAt(name)
@@ -53,7 +53,8 @@ func (t *Tracker) gone(name string, now time.Duration) bool {
 	return status.Transient(name) && (t.saidGoodbye(name) || now-max(t.heardAt(name), t.listening) >= TransientSilence)
 }
 
-// departures lists the members that are gone, and drops what was heard of those whose departure is in the roster.
+// departures lists the transient members that are gone. It also forgets what was heard from those that the roster has
+// already dropped.
 func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.Process) {
 	for _, m := range r.Members {
 		if t.gone(m.Name, now) {
@@ -75,8 +76,8 @@ func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.
 // Lost counts the transient members that have left the roster in this term because they fell silent.
 func (t *Tracker) Lost() int { return t.lost }
 
-// Absence is the gist of a silent member's last report. A leader tells the other voters, so that after an election
-// the member's silence does not start from zero.
+// Absence is a summary of a silent member's last report. The leader sends these to the other voters, so that the next
+// leader knows how long the member has been silent.
 type Absence struct {
 	_               struct{} `cbor:",toarray"`
 	Name            string
@@ -107,7 +108,8 @@ func (t *Tracker) Absences(r *Roster, now time.Duration) (absences []Absence) {
 	return absences
 }
 
-// Inherit takes the Absences that an earlier leader made at a time. No decision on names or holds rests on them.
+// Inherit takes the Absences that an earlier leader listed at madeAt. They serve the status, and decide nothing about
+// names or holds.
 func (t *Tracker) Inherit(absences []Absence, madeAt time.Duration) {
 	for _, a := range absences {
 		t.inherited[a.Name] = heard{at: madeAt - a.Age, Report: protocol.Report{Status: status.Node{

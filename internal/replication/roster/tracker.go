@@ -26,9 +26,8 @@ type Tracker struct {
 	inherited  map[string]heard
 	latest     map[string]heard
 	admissions map[string]admission
-	// superseded has the latest reports of processes that have lost their name, and rivals the latest
-	// refusals of Joins.
-	// twins has those of rivals that know their name to be another live process's.
+	// superseded has the processes that still report although they have lost their name. rivals has the processes whose
+	// Join was refused. twins has the names that two live processes are known to use.
 	superseded recent[protocol.Process]
 	rivals     recent[protocol.Rival]
 	twins      recent[string]
@@ -74,8 +73,8 @@ func NewTracker(now time.Duration) *Tracker {
 	}
 }
 
-// Observe takes a follower's report. The caller has checked Contradiction, and passes a report that is not of this
-// history with its Durable set to zero.
+// Observe takes a follower's report. The caller has checked it with Contradiction, and has set Durable to zero if the
+// report is of another history.
 func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) {
 	member, _ := r.Member(report.Name)
 	last, known := t.latest[report.Name]
@@ -112,7 +111,8 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	case reported && !last.Leaving && now-last.at < protocol.Silence,
 		!reported && admitted && now-holder.at < protocol.Silence:
 		t.rivals.see(protocol.Rival{Name: join.Name, Instance: join.Instance}, now)
-		// No length of time shows that a process is alive, as its reports may be late by any.
+		// A recent report does not prove that the holder is alive, since reports can be delayed for any time. Only a
+		// report that names this rival does.
 		if !reported || !slices.Contains(last.Rivals, join.Instance) {
 			return fmt.Errorf("%s: %w", join.Name, protocol.ErrTaken)
 		}
@@ -132,8 +132,9 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	return nil
 }
 
-// Progress returns the command to propose, or false if it would change nothing. Call it every limits.Interval().
-// It counts at most two intervals or two seconds, so a leader that was paused, or whose clock jumped, ends no hold.
+// Progress returns the command to propose, or false if it would change nothing. Call it every limits.Interval(). One
+// command counts at most two intervals or two seconds, so no hold expires because the leader was paused or its clock
+// jumped.
 func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now time.Duration) (Progress, bool) {
 	most := 2 * max(limits.Interval(), time.Second)
 	if now-t.counted > most {
@@ -163,10 +164,11 @@ func (t *Tracker) Drop(name string) {
 	delete(t.inherited, name)
 }
 
-// Resume leaves out the time since Progress. Call it once that command is applied, since what it samples is that late.
+// Resume restarts the count of time. Call it once a Progress command is applied: the command samples the log at that
+// moment, so the time since it was made must not count towards the sample's age.
 func (t *Tracker) Resume(now time.Duration) { t.counted = now }
 
-// NameConflicts is for the routes.
+// NameConflicts lists the recent conflicts, for the leader to put in its route.
 func (t *Tracker) NameConflicts(now time.Duration) protocol.NameConflicts {
 	return protocol.NameConflicts{
 		Superseded: t.superseded.since(now-protocol.Silence, func(a, b protocol.Process) int {
@@ -186,7 +188,8 @@ func (t *Tracker) Duplicates(now time.Duration) []string {
 	return t.twins.since(now-twinsShownFor, cmp.Compare[string])
 }
 
-// Prefetched counts the followers that are live and serving, and those of them that have copied a big commit.
+// Prefetched counts the followers that are live and serving, and those of them that have the shipment id or do not want
+// it.
 func (t *Tracker) Prefetched(id uint64, now time.Duration) (have, live int) {
 	for _, last := range t.latest {
 		if last.Leaving || now-last.at >= protocol.Silence || last.Status.State != status.Ready {
@@ -200,7 +203,8 @@ func (t *Tracker) Prefetched(id uint64, now time.Duration) (have, live int) {
 	return have, live
 }
 
-// Relays lists those that have reported in this term, in no order. It returns false until all have had time to.
+// Relays lists the relays that have reported in this term, in no order. known is false until all have had time to
+// report.
 func (t *Tracker) Relays(now time.Duration) (relays []protocol.Distributor, known bool) {
 	for name, last := range t.latest {
 		if last.Status.Role == status.Relay && last.Status.Peer != "" {
@@ -242,9 +246,9 @@ func (t *Tracker) Describe(
 	return members, problems
 }
 
-// Contradiction says why a follower's head shows that the primary has lost entries, or returns "".
-// If the follower is ahead, that counts only with a log that was read after a barrier begun once shown had arrived.
-// A follower of an earlier epoch contradicts nothing: it is the one that was left behind.
+// Contradiction says why a follower's head proves that the primary has lost entries, or returns "". A follower that is
+// ahead proves it only if log was read after a read barrier that began once shown had arrived. A follower of an earlier
+// epoch proves nothing, since its history is the abandoned one.
 func Contradiction(log protocol.Log, name string, shown reflog.Mark) string {
 	head := log.Head()
 	switch {

@@ -10,30 +10,31 @@ import (
 )
 
 const (
-	// aheadBatch is small, since a query that needs one chunk of a batch waits for all of it.
+	// aheadBatch is the number of chunks in one request. It is small, since a query that needs one of them waits for
+	// all.
 	aheadBatch = 128
-	// maxAheadBatches bounds what all queries of a node have sent for and not yet got.
+	// maxAheadBatches bounds the requests that all queries of a node have under way.
 	maxAheadBatches = 256
-	// A generation of arrivals ends at this size, and is dropped when the next one ends.
+	// The arrivals are kept in two generations. When the young one reaches generationBytes, the older one is dropped.
 	generationBytes = 40 << 20
-	// All are dropped once none has come for this long.
+	// arrivalsIdle is the time without a new arrival after which all are dropped.
 	arrivalsIdle = 3 * time.Second
 )
 
-// arrivals has in memory what was read ahead a moment ago. So a scan works with a disk cache of any size, and the
-// cache does not take the scan's one read of a chunk for a second use.
+// arrivals keeps in memory the chunks that were prefetched a moment ago. So a scan works with a disk cache of any size,
+// and that cache does not count the scan's one read of a chunk as a second use.
 type arrivals struct {
 	mu           sync.RWMutex
 	young, older map[chunk.Addr]arrival
 	youngBytes   int
 	timer        *time.Timer
-	// batches counts those that are under way.
+	// batches counts the requests that are under way.
 	batches atomic.Int64
 }
 
 type arrival struct {
 	packed chunk.Packed
-	// remote is set if it came from another node for a query, and so counts as that query's miss.
+	// remote is set if the chunk came from another node for a query, and so counts as a miss of that query.
 	remote bool
 }
 
@@ -68,24 +69,19 @@ func (a *arrivals) drop() {
 	a.older, a.young, a.youngBytes = nil, nil, 0
 }
 
-// Prefetch sends for chunks that a query will soon read. It does not wait, and nothing depends on its success.
+// Prefetch requests chunks that a query will soon read. It does not wait, and nothing depends on its success.
 func (x *Exchange) Prefetch(addrs []chunk.Addr) { x.prefetch(addrs, true) }
 
 // Warm is Prefetch for chunks that no query has asked for yet.
 func (x *Exchange) Warm(addrs []chunk.Addr) { x.prefetch(addrs, false) }
 
 func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
-	arrivals, view := &x.nearby.arrivals, x.store.View()
-	lacking := slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
-		if arrivals.get(addr).packed != nil || x.flights.carries(addr) {
-			return true
-		}
-		// What the cache has is taken out now, since the scan itself may evict it before it gets there.
-		present, _ := view.Has(addr)
-		return present
+	// Chunks in the disk cache are loaded into memory too, since the scan itself may evict them before it needs them.
+	arrivals := &x.nearby.arrivals
+	unrequested := slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
+		return arrivals.get(addr).packed != nil || x.flights.carries(addr)
 	})
-	view.Release()
-	for batch := range slices.Chunk(lacking, aheadBatch) {
+	for batch := range slices.Chunk(x.lacking(unrequested), aheadBatch) {
 		if arrivals.batches.Add(1) > maxAheadBatches {
 			arrivals.batches.Add(-1)
 			return
@@ -96,11 +92,12 @@ func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
 			arrivals.add(c.Addr, arrival{slices.Clone(packed), remote})
 			return nil
 		}
-		// The flight begins here, so that a query which goes on at once does not ask for the same chunks one by one.
+		// The chunks are registered before the goroutine starts, so that a query which goes on at once does not ask for
+		// them again one by one.
 		l.want(batch)
-		own, _, land := x.flights.join(ahead, batch, l.lacking())
+		own, _, unregister := x.flights.join(ahead, batch, l.lacking())
 		finish := func() {
-			land()
+			unregister()
 			arrivals.batches.Add(-1)
 		}
 		if !x.begin(func() {

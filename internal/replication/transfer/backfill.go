@@ -14,19 +14,19 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A backfill is a request, answered with a frame for each record from Last down to just above Floor, and an end.
-// Going down, each entry is vouched for by the hash in the one after it.
+// backfillRequest begins a backfill. The answer is a frame for each record from Last down to just above Floor, and then
+// kindEnd. In that order, each entry is verified by the hash in the one that came before it.
 type backfillRequest struct {
 	Floor, Last reflog.Position
 	WithBundle  bool `cbor:"WithCargo"`
 }
 
 const (
-	// readWindow is how many records a server reads, forwards, to send them backwards.
+	// readWindow is how many records a server reads at a time. It reads them forwards and sends them backwards.
 	readWindow = 64
 	// prependSize is the bytes of records that a client adds to its log in one step.
 	prependSize = 2 << 20
-	// backfillDelay is the longest that a backfill gives way to a first copy.
+	// backfillDelay is the longest that a replica's backfill waits for its first copy to finish.
 	backfillDelay = 30 * time.Second
 )
 
@@ -79,15 +79,12 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 			break
 		}
 	}
-	conn, err := x.opts.Credentials.Dial(ctx, address, backfillService)
+	request := backfillRequest{Floor: floor, Last: x.store.Oldest(), WithBundle: x.role() != status.Replica}
+	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, backfillService, request)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	request := backfillRequest{Floor: floor, Last: x.store.Oldest(), WithBundle: x.role() != status.Replica}
-	if err := peer.SendValue(conn, kindRequest, request); err != nil {
-		return err
-	}
 	var records []store.Record
 	for size := 0; ; {
 		kind, body, err := conn.Receive()
@@ -113,7 +110,8 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 	}
 }
 
-// prepend takes records in falling order. A relay fills in their chunks afterwards, and a voter first.
+// prepend adds records, given newest first, to the start of the log. A voter fetches their chunks first, and a relay
+// afterwards.
 func (x *Exchange) prepend(ctx context.Context, address string, records []store.Record) error {
 	slices.Reverse(records)
 	if x.role() != status.Primary {

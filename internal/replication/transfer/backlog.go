@@ -5,19 +5,20 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// maxBacklog bounds the memory of the backlog. Beyond it the oldest entries leave, and their chunks are fetched
-// instead.
+// maxBacklog bounds the memory of the backlog. Beyond it the oldest entries are dropped, and their chunks are fetched
+// by hash.
 const maxBacklog = 32 << 20
 
-// backlog has the bundles of the entries that were shown without their chunks, oldest first. A commit is an edit of the
-// one before it, so while one is missing all that follow it wait here. Replaying them needs no other node, which is why
-// a gap closes however fast commits come.
+// backlog holds the bundles of the entries that were applied without their chunks, oldest first. Each commit is an edit
+// of the one before it, so while one is missing, all that follow it wait here. Replaying them needs no other node,
+// which is why a gap closes however fast commits come.
 type backlog struct {
 	mu      sync.Mutex
 	entries []*deferred
@@ -37,7 +38,7 @@ type deferred struct {
 
 func (d *deferred) weight() int { return len(d.bundle) + 512 }
 
-// Defer keeps the bundle of an entry that is shown without its chunks, for Replay.
+// Defer keeps the bundle of an entry that is applied without its chunks, until Replay can store them.
 func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference) {
 	view := x.store.View()
 	defer view.Release()
@@ -84,7 +85,8 @@ func (b *backlog) advance(done *deferred) *deferred {
 	return b.entries[0]
 }
 
-// awaitBases waits until the entries that a shipment may build on have been replayed. Those up to wholeAt need not be.
+// awaitBases waits until the entries that a shipment may build on have been replayed. It ignores those up to wholeAt,
+// whose chunks are present.
 func (b *backlog) awaitBases(ctx context.Context, notice bundle.Notice, wholeAt reflog.Position) error {
 	var last *deferred
 	b.mu.Lock()
@@ -97,16 +99,11 @@ func (b *backlog) awaitBases(ctx context.Context, notice bundle.Notice, wholeAt 
 	if last == nil {
 		return nil
 	}
-	select {
-	case <-last.replayed:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return parallel.Await(ctx, last.replayed)
 }
 
-// Replay stores the chunks of the deferred entries up to a position, each after its shipments. It passes over an entry
-// that cannot be stored, since the fill that follows loads what is needed, or finds the cause.
+// Replay stores the chunks of the deferred entries up to a position, each after its shipments. It skips an entry that
+// cannot be stored. The fill that follows then fetches what is missing, or reports the cause.
 func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 	for d := x.backlog.advance(nil); d != nil && d.position <= until; d = x.backlog.advance(d) {
 		if err := x.Await(ctx, d.shipments); err != nil {
@@ -119,8 +116,8 @@ func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })
 }
 
-// applyBundle stores the chunks of a small commit as the log would have, so its edits stay deltas. It returns the
-// first.
+// applyBundle stores the chunks of a small commit as if they had come with their entry, so that deltas stay deltas. It
+// returns the address of the first chunk.
 func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.Addr, err error) {
 	bases := x.store.NewScratchReader()
 	defer bases.Release()
@@ -134,8 +131,8 @@ func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.A
 	return contents.Chunks[0].Addr, x.store.Apply(ctx, store.Batch{Chunks: contents.Chunks, Edits: contents.Edits})
 }
 
-// Supersede stops the shipments for a ref that no longer needs them, since it was deleted or forced to a commit that is
-// present. It reports whether there were any. It is only for a node that keeps no history.
+// Supersede drops the shipments for a ref that was deleted, or forced to a commit that is present, and reports whether
+// there were any. Only a node that keeps no history may call it.
 func (x *Exchange) Supersede(ref reflog.Ref) (found bool) {
 	x.backlog.mu.Lock()
 	neededUntil := max(x.backlog.crossedAt, x.store.WholeAt())

@@ -6,18 +6,19 @@ import (
 )
 
 const (
-	// hopCost is the delay that each link of a chain is taken to add.
+	// hopCost is the delay that each link of a chain is assumed to add.
 	hopCost = 10 * time.Millisecond
-	// chainRate is the most bytes a second that a chain is taken to carry, since each member checks all signatures in
-	// turn.
+	// chainRate is the most bytes a second that a chain is assumed to carry, since each member checks all signatures
+	// one after another.
 	chainRate = 128 << 20
 	// judgingPeriod is the time over which a link's progress is measured.
 	judgingPeriod = 400 * time.Millisecond
-	// Only a successor can show that a replica receives slowly, and the head has nobody before it to be compared with.
-	// So the head goes to the end after firstTerm, and each later one after termGrowth times as long.
+	// A member is judged by comparing it with the one before it, and the head of the chain has none. So a slow head is
+	// never noticed, and heads take turns instead. The first moves to the end after firstTerm, and each later one after
+	// termGrowth times as long.
 	firstTerm  = time.Second
 	termGrowth = 4
-	// leastToCome is the guess at the rest of a shipment that has only just begun.
+	// leastToCome is how much more an unfinished shipment is assumed to bring at least.
 	leastToCome = 1 << 20
 )
 
@@ -29,10 +30,10 @@ const (
 type chain struct {
 	members []*member
 	formed  bool
-	// judgedAt is the start of the present period, and pace what a sound link carries in one.
+	// judgedAt is the start of the present judging period, and pace is the bytes that a sound link carries in one.
 	judgedAt time.Duration
 	pace     int64
-	// moved is the sum for the incomplete members, which last changed at movedAt.
+	// moved is the sum of moved over the incomplete members, which last changed at movedAt.
 	moved   int64
 	movedAt time.Duration
 	// The head's term began at termFrom.
@@ -42,14 +43,14 @@ type chain struct {
 // member is one replica in a chain.
 type member struct {
 	*sibling
-	// The upstream keeps these two up to date.
+	// The upstream keeps headway and refused up to date.
 	headway
-	// refused says that it could not take from its source. The chain clears it.
+	// refused says that the member could not take from its source. The chain clears it.
 	refused bool
 
 	// source is nil for the upstream.
 	source *member
-	// joined and before are its headway when it joined, and at the start of the period.
+	// joined is the member's headway when it joined, and before its headway at the start of the period.
 	joined, before headway
 }
 
@@ -58,7 +59,7 @@ type headway struct {
 	offset int64
 	// moved counts the bytes of all shipments, since one may wait behind another on a sound link.
 	moved int64
-	// detoured is set while the upstream sends it nothing.
+	// detoured is set while the member takes from a sibling, and the upstream sends it nothing.
 	detoured bool
 	complete bool
 }
@@ -74,8 +75,8 @@ func (c *chain) remove(m *member) {
 	c.members = slices.DeleteFunc(c.members, func(other *member) bool { return other == m })
 }
 
-// update sets each member's source. now counts from the making of the chain, and spooled is what the upstream has.
-// It returns false once all members are complete, or those that are not have stopped taking.
+// update sets each member's source. now is the age of the chain, and spooled is how much of the shipment the upstream
+// has. It returns false once all members are complete, or the incomplete ones have stopped taking.
 func (c *chain) update(now time.Duration, spooled extent) (useful bool) {
 	var moved int64
 	for _, m := range c.members {
@@ -120,10 +121,10 @@ func (c *chain) mend(now time.Duration, size int64) {
 	}
 }
 
-// pays reports whether a chain would end sooner, at the rate that the upstream has shown so far.
+// pays reports whether a chain would finish sooner than sending to all, at the rate that the upstream has shown so far.
 func (c *chain) pays(now time.Duration, spooled extent) bool {
-	// Sending to all can slow what the upstream receives so much that nothing is ever owed. So a shipment that has not
-	// ended is taken to be half done at most.
+	// Sending to all can slow the upstream's own download so much that the members never fall behind it. So a shipment
+	// that has not ended is assumed to be half done at most.
 	size := spooled.size
 	if !spooled.ended {
 		size += max(size, leastToCome)
@@ -149,8 +150,8 @@ func (c *chain) measurePace() {
 	}
 }
 
-// lags reports whether a member got little in a period, although its source had more for it all that time. Those that
-// the upstream sends to divide its link, so they lag only if they get nothing.
+// lags reports whether a member got little in a period, although its source had more for it all that time. The members
+// that the upstream sends to share its link, so they lag only if they get nothing.
 func (c *chain) lags(m *member, size int64) bool {
 	gain := m.moved - m.before.moved
 	switch {
@@ -180,7 +181,7 @@ func (c *chain) rotate(size int64) {
 	}
 }
 
-// link gives each member the one before it, and reports whether anything changed.
+// link makes each member's source the member before it, and reports whether anything changed.
 func (c *chain) link() (changed bool) {
 	var last *member
 	for _, m := range c.members {

@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// sendToAll has an upstream divide its rate among replicas, and reports whether it formed a chain before they were done.
+// sendToAll has an upstream divide its rate among replicas, and reports whether it formed a chain before they were
+// done.
 func sendToAll(replicas int, size, bytesPerSecond int64) bool {
 	var c chain
 	for range replicas {

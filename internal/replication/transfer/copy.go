@@ -19,22 +19,26 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A copy is a shipment of many commits, which a node makes when one that is empty or far behind asks for it. All empty
-// nodes get the same one, so it passes through empty relays and along chains of siblings as a big commit does.
+// A copy is a shipment of many commits, which a node makes when a follower that is empty or far behind asks for it. All
+// empty nodes get the same one, the first copy, so it passes through empty relays and along chains of siblings as a big
+// commit does.
 
-// copyRequest has addresses end to end. Without Wants it asks for a first copy, of all refs.
+// copyRequest asks for the commits that Wants reach and Haves do not. Both are addresses end to end. Without Wants it
+// asks for the first copy, which has all refs.
 type copyRequest struct{ Wants, Haves []byte }
 
 const (
-	// maxListed bounds each list of a request. What that leaves out comes with the next.
+	// maxListed bounds the addresses in each list of a request. Further wants are left to the next copy.
 	maxListed = 1 << 20
 	// maxPacking bounds the copies that a node makes at once.
 	maxPacking = 4
-	// A copy begins with a look at all refs, at both ends. That is not worth it for fewer than shortGap entries.
+	// shortGap is the number of missing entries up to which a node takes no copy. A copy begins with a look at all
+	// refs, at both ends, which costs too much for so few.
 	shortGap = 256
 	// A store with fewer chunks than nearlyEmpty takes a first copy.
 	nearlyEmpty = 1024
-	// noteCopied has the latest commit of a copy under way, so that an interrupted one goes on from there.
+	// noteCopied names the store's note with the latest commit of an unfinished copy. After an interruption the node
+	// goes on from there.
 	noteCopied = "transfer.copied"
 )
 
@@ -60,8 +64,8 @@ func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
 	return peer.SendValue(conn, kindHeader, s.Notice)
 }
 
-// firstCopy returns, held, the first copy that is in use on this node or still current, or else the one that begin
-// returns.
+// firstCopy returns the first copy on this node, if that is in use or still current. Otherwise it gets a new one from
+// begin. The caller must release the result.
 func (x *Exchange) firstCopy(ctx context.Context, begin func(context.Context) (*Shipment, error)) (*Shipment, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallPatience)
 	defer cancel()
@@ -87,7 +91,7 @@ func (x *Exchange) firstCopy(ctx context.Context, begin func(context.Context) (*
 	return s, err
 }
 
-// provideFirstCopy makes one, unless this is a relay that lacks most of the data itself. That asks its own source.
+// provideFirstCopy makes a first copy. A relay that lacks most of the data requests one from its own source instead.
 func (x *Exchange) provideFirstCopy(ctx context.Context) (*Shipment, error) {
 	view := x.store.View()
 	present, err := view.Landmarks()
@@ -103,6 +107,7 @@ func (x *Exchange) provideFirstCopy(ctx context.Context) (*Shipment, error) {
 	return x.requestCopy(ctx, sources[0], copyRequest{})
 }
 
+// lacking returns those of addrs that are not present in the store.
 func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr {
 	view := x.store.View()
 	defer view.Release()
@@ -114,7 +119,7 @@ func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr {
 
 var errCopyIsFull = errors.New("the copy has reached its limit")
 
-// makeCopy takes over view, and returns a held shipment that is being made from it.
+// makeCopy starts making a copy from view, which it releases when it is done. The caller must release the result.
 func (x *Exchange) makeCopy(view *store.View, wants, haves []chunk.Addr) (*Shipment, error) {
 	x.depot.mu.Lock()
 	defer x.depot.mu.Unlock()
@@ -147,16 +152,13 @@ func (x *Exchange) makeCopy(view *store.View, wants, haves []chunk.Addr) (*Shipm
 	return s, nil
 }
 
-// requestCopy returns a held shipment that is on its way from address.
+// requestCopy starts fetching a copy from the node at address. The caller must release the result.
 func (x *Exchange) requestCopy(ctx context.Context, address string, request copyRequest) (*Shipment, error) {
-	conn, err := x.opts.Credentials.Dial(ctx, address, copyService)
+	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, copyService, request)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	if err := peer.SendValue(conn, kindRequest, request); err != nil {
-		return nil, err
-	}
 	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindHeader)
 	if err != nil {
 		return nil, err
@@ -169,22 +171,24 @@ func (x *Exchange) requestCopy(ctx context.Context, address string, request copy
 	return nil, errGone
 }
 
-// copier makes roots present. It takes copies for as long as they help, and loads the rest by hash.
+// copier makes some roots, and all that they reach, present. It takes copies for as long as they help, and loads the
+// rest by hash.
 type copier struct {
-	route
+	fetcher
 	// taken keeps what the copies have brought, since no ref may reach it yet.
 	taken *store.Lease
-	// tips has those of its commits that are no other's parent. The last one alone would not cover the other side of a
-	// merge, and the copies could then go from one side to the other for ever.
+	// tips has the copied commits that are no other copied commit's parent. They are the haves of the next request. The
+	// last commit alone would not cover the other side of a merge, and copies could then alternate between the two
+	// sides for ever.
 	tips map[chunk.Addr]bool
-	// commits counts those that the latest copy brought.
+	// commits counts the commits that the latest copy brought.
 	commits int
-	// failures counts the copies that brought none for want of a source.
+	// failures counts the copies that brought nothing because their source failed.
 	failures int
 }
 
-func (r route) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
-	c := &copier{route: r, taken: r.store.NewLease(), tips: map[chunk.Addr]bool{}}
+func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
+	c := &copier{fetcher: f, taken: f.store.NewLease(), tips: map[chunk.Addr]bool{}}
 	defer c.taken.Release()
 	if unfinished := c.lacking(addrsIn(c.store.Note(noteCopied))); len(unfinished) > 0 && c.store.HasSavedStage() {
 		if err := c.takeBigCommit(ctx, unfinished[0], nil); err != nil && !chunk.IsMissing(err) {
@@ -214,7 +218,8 @@ func (c *copier) note(ctx context.Context, commit []byte) error {
 	return c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: commit}})
 }
 
-// takeCopy reports whether another copy would help. That a source gives none is no failure.
+// takeCopy requests and stores one copy, and reports whether another would help. It is no error if the source gives
+// none.
 func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, err error) {
 	wants, from, head := c.lacking(roots), c.from(), c.store.Head().Position
 	if len(wants) == 0 || len(from) == 0 {
@@ -224,10 +229,8 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	copied := addrsIn(c.store.Note(noteCopied))
 	isFirst := len(copied) == 0 && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial
 	if isFirst {
-		s, _ = c.firstCopy(ctx, func(ctx context.Context) (*Shipment,
-			error) {
-			return c.requestCopy(ctx, from[0], copyRequest{})
-		})
+		begin := func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) }
+		s, _ = c.firstCopy(ctx, begin)
 	} else {
 		view := c.store.View()
 		haves, err := view.Landmarks()
@@ -239,7 +242,8 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 		if len(c.lacking(copied)) == 0 {
 			haves = append(copied, haves...)
 		}
-		s, _ = c.requestCopy(ctx, from[0], copyRequest{list(wants), list(append(slices.Collect(maps.Keys(c.tips)), haves...))})
+		haves = append(slices.Collect(maps.Keys(c.tips)), haves...)
+		s, _ = c.requestCopy(ctx, from[0], copyRequest{Wants: list(wants), Haves: list(haves)})
 	}
 	if s == nil {
 		return c.mayRetry(ctx), ctx.Err()
@@ -257,12 +261,13 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	if c.commits == 0 {
 		return parts.err != nil && c.mayRetry(ctx), ctx.Err()
 	}
-	// A first copy was made for another node, perhaps long ago, and has none of the past that a relay keeps.
+	// The first copy may have been made long ago for another node, and it lacks the old commits that a relay keeps.
 	fallsShort := isFirst && (s.After+shortGap < head || len(c.lacking(wants)) > shortGap)
 	return parts.nextKind(ctx) != partEnd || fallsShort || len(wants) > maxListed, ctx.Err()
 }
 
-// mayRetry bears a few failures, since loading everything by hash would cost much more than the wait.
+// mayRetry pauses and returns true for the first few failures, since loading everything by hash would cost much more
+// than the wait.
 func (c *copier) mayRetry(ctx context.Context) bool {
 	c.failures++
 	return c.failures < 3 && parallel.Sleep(ctx, aliveInterval)
@@ -304,7 +309,7 @@ func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (e
 	return cmp.Or(c.note(ctx, last[:]), err)
 }
 
-// takeBigCommit loads by hash whatever the parts, which may be nil, do not bring.
+// takeBigCommit stores one big commit from parts, which may be nil, and loads by hash whatever they do not bring.
 func (c *copier) takeBigCommit(ctx context.Context, root chunk.Addr, parts *partReader) error {
 	if err := c.note(ctx, root[:]); err != nil {
 		return err

@@ -20,7 +20,8 @@ func TestACopyEndsAlthoughBothSidesOfAMergeTakeSeveral(t *testing.T) {
 	var history chunktest.Commit
 	commit := func(parents ...chunk.Addr) chunk.Addr {
 		tree := p.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 20, LeafSize: 2000})
-		c := chunktest.New(fmt.Appendf(nil, "%64d", len(history.Chunks)), append([]chunk.Addr{tree.Root}, parents...)...)
+		c := chunktest.New(fmt.Appendf(nil, "%64d", len(history.Chunks)),
+			append([]chunk.Addr{tree.Root}, parents...)...)
 		history.Chunks = append(append(history.Chunks, tree.Chunks...), c)
 		return c.Addr
 	}

@@ -18,28 +18,29 @@ import (
 )
 
 const (
-	// maxShipments bounds those that a node takes from others, each of which has a file open. Further commits come by
-	// hash.
+	// maxShipments bounds the shipments that a node takes from others, each of which has a file open. The chunks of
+	// further commits are loaded by hash.
 	maxShipments = 1024
-	// A voter or a relay keeps the latest shipments that have landed, for followers that catch up.
+	// A voter or a relay keeps the latest shipments that have landed, which means that their entries have come.
+	// Followers that catch up may ask for them.
 	keptShipments = maxShipments / 2
 	keptBytes     = 1 << 30
-	// shipmentGrace keeps a shipment that nobody holds: its entry may be on its way, or another node about to ask for
-	// it.
+	// shipmentGrace is how long a shipment that nobody holds is kept. Its entry may be on its way, or another node may
+	// be about to ask for it.
 	shipmentGrace = 10 * time.Second
 	// unloadedFor is the longest that a landed shipment keeps its chunks for the filling of a gap.
 	unloadedFor = 5 * time.Minute
-	// maxLoose bounds the shipments whose chunks are kept although they were not whole, since each may hold megabytes
-	// of memory.
+	// maxLoose bounds the shipments whose chunks are kept although some were missing, since each may hold megabytes of
+	// memory.
 	maxLoose      = 16
 	sweepInterval = time.Second
 )
 
-// depot has the shipments that are on this node. It is only a faster way: whatever one does not bring is loaded by
+// depot holds the shipments that are on this node. Shipments only save time: whatever one does not bring is loaded by
 // hash.
 type depot struct {
 	unloading, packing *semaphore.Weighted
-	// beginning is held to find or begin a first copy.
+	// beginning is held while a first copy is looked up or begun, so that only one is made.
 	beginning *semaphore.Weighted
 
 	// mu also guards the fields of each Shipment that say so.
@@ -48,7 +49,7 @@ type depot struct {
 	// watchers are told of each new shipment, under mu.
 	watchers map[*shipper]struct{}
 	sweeping bool
-	// firstCopy is the latest, or nil.
+	// firstCopy is the latest first copy, or nil.
 	firstCopy *Shipment
 }
 
@@ -62,7 +63,7 @@ type Shipment struct {
 	// life ends when the shipment is dropped.
 	life context.Context
 	drop context.CancelFunc
-	// fillsGap says that the node is not whole without it, so that its bytes are progress.
+	// fillsGap says that the store has a gap which this shipment fills, so its bytes count as progress.
 	fillsGap atomic.Bool
 	// ownSource, if set, has the one address that it comes from, in place of the node's sources.
 	ownSource atomic.Pointer[sources]
@@ -70,7 +71,7 @@ type Shipment struct {
 	// The depot's lock guards the rest.
 	holds  int
 	idleAt time.Time
-	// position is that of its entry, once this node or a caller has seen that.
+	// position is the position of the shipment's entry, or zero until this node or a caller has seen that entry.
 	position reflog.Position
 	landedAt time.Time
 	// unloading is nil on a node that only passes the shipment on.
@@ -79,7 +80,8 @@ type Shipment struct {
 	referring bool
 }
 
-// open returns a held shipment, and whether it is new. The caller holds the lock.
+// open finds or creates a shipment, takes a hold on it, and reports whether it is new. The caller holds the depot's
+// lock.
 func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 	d := &x.depot
 	s = d.shipments[notice.ID]
@@ -158,16 +160,14 @@ func (d *depot) awaitUnloaded(ctx context.Context, matches func(*Shipment) bool)
 	}
 	d.mu.Unlock()
 	for _, u := range awaited {
-		select {
-		case <-u.done:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := parallel.Await(ctx, u.done); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// Await returns once some shipments, as far as they are here, have brought all that they will.
+// Await waits until those of the shipments that this node is taking have brought all that they will.
 func (x *Exchange) Await(ctx context.Context, shipments []bundle.Reference) error {
 	if len(shipments) == 0 {
 		return nil
@@ -175,8 +175,8 @@ func (x *Exchange) Await(ctx context.Context, shipments []bundle.Reference) erro
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return slices.Contains(shipments, s.Reference) })
 }
 
-// AwaitFrom is Await, and takes the rest from a node that has their entry, since their origin may be dead or slow by
-// now.
+// AwaitFrom is like Await, but takes the rest of the shipments from the node at address, which has their entry. Their
+// origin may be dead or slow by now.
 func (x *Exchange) AwaitFrom(ctx context.Context, address string, shipments []bundle.Reference) error {
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool {
 		awaited := slices.Contains(shipments, s.Reference)

@@ -14,8 +14,9 @@ const (
 	reachedInterval = 50 * time.Millisecond
 	// siblingPatience is how long a sibling may take to connect and answer.
 	siblingPatience = time.Second
-	// siblingQueue is longer than the queue that bulk keeps elsewhere. A chain loses what any of its links loses by
-	// standing idle, while an entry waits in just one of their queues.
+	// siblingQueue is the queue that a link between siblings may keep, which is longer than on other bulk links.
+	// Whenever one link of a chain stands idle the whole chain loses time, while an entry waits in just one of the
+	// queues.
 	siblingQueue = 25 * time.Millisecond
 )
 
@@ -25,11 +26,11 @@ type detour struct {
 	upstream *session
 	// taken is set while the upstream sends nothing.
 	taken bool
-	// stop returns when the latest referral is no longer followed.
+	// stop stops following the latest referral, and waits until that is done.
 	stop func()
 }
 
-// follow replaces the last referral.
+// follow takes the rest of the shipment from the node that a referral names, in place of the last one.
 func (d *detour) follow(to referral) {
 	d.stop()
 	ctx, cancel := context.WithCancel(d.life)
@@ -50,15 +51,16 @@ func (d *detour) follow(to referral) {
 	}()
 }
 
-// takeFrom returns nil when the spool has ended. The upstream is told to stop only once the sibling has answered, so
-// one that cannot be reached costs little.
+// takeFrom takes the shipment from a sibling, and returns nil when the spool has ended. The upstream is told to stop
+// sending only once the sibling has answered, so a sibling that cannot be reached costs little.
 func (d *detour) takeFrom(ctx context.Context, to referral) error {
 	sibling := d.x.session(to.Address, siblingService)
 	trip, err := sibling.roundTrip(ctx)
 	if err != nil {
 		return err
 	}
-	// A chain of distant siblings is slow, so it must not add more time than the shipment has taken without it.
+	// A chain of distant siblings is slow. So the node switches only once the shipment has already taken as long as the
+	// chain would add.
 	if !parallel.Sleep(ctx, time.Duration(to.Hops)*trip/2-time.Since(d.openedAt)) {
 		return ctx.Err()
 	}
@@ -105,7 +107,7 @@ func (s *session) roundTrip(ctx context.Context) (trip time.Duration, err error)
 	return trip, err
 }
 
-// post sends a frame that only saves work, unless the server has stopped reading.
+// post queues a frame that may be lost without harm. It drops the frame if the server has stopped reading.
 func (s *session) post(kind peer.Kind, body []byte) {
 	select {
 	case s.outbox <- frame{kind, body}:

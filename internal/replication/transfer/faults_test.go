@@ -68,7 +68,8 @@ func TestDamageAtTheSourceIsNotTakenForDamageHere(t *testing.T) {
 	cluster, c := peertest.NewCluster(t), chunktest.New([]byte("rotten"))
 	source := newVoter(t, cluster, "source", c)
 	source.damage()
-	client := newExchange(t, cluster.Node(t, "sound", status.Primary), openStore(t, chunktest.Format{}), chunktest.Format{})
+	client := newExchange(t, cluster.Node(t, "sound", status.Primary), openStore(t, chunktest.Format{}),
+		chunktest.Format{})
 	_, err := client.Pull(t.Context(), source.address, []chunk.Addr{c.Addr}, nil)
 	require.ErrorContains(t, err, "damaged")
 	require.NotErrorIs(t, err, store.ErrCorrupt)

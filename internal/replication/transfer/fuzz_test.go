@@ -75,13 +75,16 @@ func encoded[T any](t testing.TB, value T) []byte {
 func FuzzCallersFrames(f *testing.F) {
 	input := appendFrame(nil, kindWatch, encoded(f, reflog.Selection{}))
 	input = appendFrame(input, kindShare, []byte("address"))
-	input = appendFrame(input, kindWant, encoded(f, want{Notice: bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}}))
+	input = appendFrame(input, kindWant, encoded(f, want{
+		Notice: bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}},
+	}))
 	input = appendFrame(input, kindReached, appendNumbers(nil, fuzzedShipment, 1))
 	input = appendFrame(input, kindGet, get{id: 1, addrs: make([]chunk.Addr, 2)}.encode())
 	f.Add(appendFrame(appendFrame(input, kindDrop, appendNumbers(nil, fuzzedShipment)), kindAlive, nil))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		onARelay(t, func(t *testing.T, x *Exchange) {
-			require.Error(t, x.serve(t.Context(), recorded{codec.NewReader(input)}, peer.Identity{Role: status.Replica}, background))
+			require.Error(t,
+				x.serve(t.Context(), recorded{codec.NewReader(input)}, peer.Identity{Role: status.Replica}, background))
 			time.Sleep(time.Minute)
 			x.depot.mu.Lock()
 			defer x.depot.mu.Unlock()
@@ -95,7 +98,8 @@ func FuzzServersFrames(f *testing.F) {
 	c := chunktest.New([]byte("wanted"))
 	input := appendFrame(nil, kindNotice, encoded(f, bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}))
 	input = appendFrame(input, kindPart, appendNumbers(nil, fuzzedShipment, 0, 0, 0))
-	f.Add(appendFrame(input, kindRefer, append(appendNumbers(nil, fuzzedShipment), encoded(f, referral{"sibling", 2})...)))
+	f.Add(appendFrame(input, kindRefer,
+		append(appendNumbers(nil, fuzzedShipment), encoded(f, referral{"sibling", 2})...)))
 	input = appendFrame(nil, kindChunks, codec.AppendBytes(append(appendNumbers(nil, 1), 0), chunk.Pack(c.Data)))
 	f.Add(appendFrame(appendFrame(input, kindDone, appendNumbers(nil, 1)), kindGone, appendNumbers(nil, 1)))
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -152,7 +156,7 @@ func FuzzCopies(f *testing.F) {
 				require.NoError(t, sp.add(secret, parts.Byte(), parts.Bytes()))
 			}
 			sp.end(nil)
-			c := &copier{route: route{Exchange: x}, taken: x.store.NewLease(), tips: map[chunk.Addr]bool{}}
+			c := &copier{fetcher: fetcher{Exchange: x}, taken: x.store.NewLease(), tips: map[chunk.Addr]bool{}}
 			defer c.taken.Release()
 			_ = c.takeCommits(t.Context(), &partReader{spool: sp})
 			verified, err := x.store.Verify(t.Context(), nil)

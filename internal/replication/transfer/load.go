@@ -39,7 +39,8 @@ const (
 	ReadPatience = 10 * time.Second
 	// firstPatience is the silence after which a query first tries the next source. It doubles with each round.
 	firstPatience = time.Second
-	// sharePatience ends a wait for another's load, which could be waiting for this one while routes form a ring.
+	// sharePatience bounds the wait for a chunk that another load is fetching. While routes form a ring, that load
+	// could be waiting for this one.
 	sharePatience = 30 * time.Second
 	retryInterval = 100 * time.Millisecond
 )
@@ -64,28 +65,26 @@ type load struct {
 // want sets the chunks to load.
 func (l *load) want(addrs []chunk.Addr) { l.addrs, l.taken = addrs, make([]bool, len(addrs)) }
 
-// run loads the chunks that have yet to be taken. It fails with a *chunk.MissingError if a source has answered that one
-// cannot be had, and else with errOutage.
+// run loads the chunks that have yet to be taken. It fails with a *chunk.MissingError if a source has answered that a
+// chunk cannot be had, and with errOutage if no source has answered.
 func (l *load) run(ctx context.Context) error {
 	if err := l.takeNearby(); err != nil {
 		return err
 	}
-	own, others, land := l.flights.join(l.urgency, l.addrs, l.lacking())
+	own, others, unregister := l.flights.join(l.urgency, l.addrs, l.lacking())
 	err := l.fetch(ctx, own)
-	land()
+	unregister()
 	if err != nil || len(others) == 0 {
 		return err
 	}
-	patience := time.After(sharePatience)
+	patience := sharePatience
 	if l.urgency == urgent {
-		patience = time.After(firstPatience) // the other load may be reading ahead, behind much bulk
+		patience = firstPatience // the other load may be a prefetch, behind much bulk
 	}
-	for i, waiting := 0, true; i < len(others) && waiting; i++ {
-		select {
-		case <-others[i]:
-		case <-patience:
-			waiting = false
-		case <-ctx.Done():
+	limited, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, other := range others {
+		if parallel.Await(limited, other) != nil && ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -180,26 +179,29 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 // flights has the chunks that are on their way here, so that each crosses the link once however many want it.
 type flights struct {
 	mu sync.Mutex
-	// A query never waits for bulk, so the two are apart. Each channel is closed when its load has ended.
+	// The two tables are apart so that a query never waits for a copy. Each channel is closed when its load has ended.
 	forQueries, inBulk map[chunk.Addr]chan struct{}
 }
 
-// join splits the wanted indexes of addrs into the caller's own, which it must fetch and then land, and those of other
-// loads.
-func (f *flights) join(u urgency, addrs []chunk.Addr, wanted []int) (own []int, others []chan struct{}, land func()) {
+// join registers the chunks of addrs at the wanted indexes. It returns the indexes that the caller must fetch itself,
+// and the channels of the other loads that are fetching the rest. The caller calls unregister when its own fetch has
+// ended.
+func (f *flights) join(
+	u urgency, addrs []chunk.Addr, wanted []int,
+) (own []int, others []chan struct{}, unregister func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.forQueries == nil {
 		f.forQueries, f.inBulk = map[chunk.Addr]chan struct{}{}, map[chunk.Addr]chan struct{}{}
 	}
-	table, landed := f.forQueries, make(chan struct{})
+	table, ended := f.forQueries, make(chan struct{})
 	if u == background {
 		table = f.inBulk
 	}
 	for _, i := range wanted {
 		switch other := table[addrs[i]]; {
 		case other == nil:
-			own, table[addrs[i]] = append(own, i), landed
+			own, table[addrs[i]] = append(own, i), ended
 		case !slices.Contains(others, other):
 			others = append(others, other)
 		}
@@ -211,7 +213,7 @@ func (f *flights) join(u urgency, addrs []chunk.Addr, wanted []int) (own []int, 
 		for _, i := range taken {
 			delete(table, addrs[i])
 		}
-		close(landed)
+		close(ended)
 	}
 }
 
@@ -247,8 +249,8 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 	}
 }
 
-// Fetch asks the nodes at addresses in turn for one chunk of their own, which it does not verify.
-// It serves as store.Options.Repair, and so works without a store.
+// Fetch asks the nodes at addresses in turn for one chunk, which they must have themselves. It does not verify the
+// chunk. It serves as store.Options.Repair, and so works without a store.
 func Fetch(
 	ctx context.Context, credentials *peer.Credentials, addresses []string, addr chunk.Addr,
 ) (chunk.Packed, error) {

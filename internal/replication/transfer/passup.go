@@ -9,11 +9,11 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// answerFromElsewhere looks among the chunks that are on their way into the store, and passes the request up for the
-// rest.
+// answerFromElsewhere answers for the chunks that the store lacks. It looks among those that are on their way into the
+// store, and asks upstream for the rest.
 //
-// A load never waits for the caller, since the node's other loads share its connection and its chunks. What comes while
-// the caller is a burst behind is put off, and is then loaded again, usually from the cache.
+// The load never waits for a slow caller, since the node's other loads share its connection and its chunks. A chunk
+// that arrives while the caller is a burst behind is put off, and is loaded again later, usually from the cache.
 func (c *caller) answerFromElsewhere(ctx context.Context, request get, lacking []int, out *reply) error {
 	for count := len(lacking); len(lacking) > 0; count = min(count, len(lacking)) {
 		putOff, err := c.passOn(ctx, request, lacking[:count], out)
@@ -52,7 +52,8 @@ func (c *caller) passOn(ctx context.Context, request get, indexes []int, out *re
 		if err == nil {
 			err = out.addAndSend(next.index, next.packed)
 		}
-		if queuedBytes.Add(-int64(len(next.packed))); err != nil {
+		queuedBytes.Add(-int64(len(next.packed)))
+		if err != nil {
 			cancel()
 		}
 	}
@@ -84,8 +85,8 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 	return l.takeNearby()
 }
 
-// above lists whom to ask on the caller's behalf. A relay asks only the upstream that it follows, and a voter asks the
-// others only for a follower, so no request comes back to a node that has passed it on. A replica asks nobody.
+// above lists whom to ask on the caller's behalf. A relay asks only its parent, and a voter asks the other voters only
+// for a follower, so no request comes back to a node that has passed it on. A replica asks nobody.
 func (c *caller) above(hops byte) (addresses []string, mayAsk bool) {
 	addresses = c.sources.Load().addresses
 	if c.role() == status.Primary {

@@ -15,11 +15,11 @@ const (
 	// A pull has pullBatches requests under way, of pullBatchSize chunks. Together they fill 1 Gbit/s at 130 ms.
 	pullBatches   = 32
 	pullBatchSize = 256
-	// A pull that fails has to walk again all that it has fetched, or even loses it. So it bears an outage for as long
-	// as it had been running before, from minOutage to maxOutage.
+	// A pull that fails has to walk all that it has fetched again, or even loses it. So it waits out an outage for as
+	// long as it had been working before, but at least minOutage and at most maxOutage.
 	minOutage = time.Second
 	maxOutage = 5 * time.Minute
-	// saveInterval is the most work that a crash takes from a resumable pull.
+	// saveInterval is how often a resumable pull is saved, and so the most work that a crash can cost it.
 	saveInterval = 30 * time.Second
 )
 
@@ -28,7 +28,7 @@ const (
 func (x *Exchange) Pull(
 	ctx context.Context, address string, roots []chunk.Addr, atHand []chunk.Chunk,
 ) (*store.Lease, error) {
-	return route{Exchange: x, addresses: []string{address}}.pull(ctx, roots, atHand)
+	return fetcher{Exchange: x, addresses: []string{address}}.pull(ctx, roots, atHand)
 }
 
 // Salvage is Pull for a cluster that has lost its primaries. Each chunk may come from any of the nodes at addresses,
@@ -36,13 +36,13 @@ func (x *Exchange) Pull(
 func (x *Exchange) Salvage(
 	ctx context.Context, addresses []string, roots []chunk.Addr, atHand []chunk.Chunk,
 ) (*store.Lease, error) {
-	return route{Exchange: x, addresses: append([]string{}, addresses...), hops: maxHops}.pull(ctx, roots, atHand)
+	return fetcher{Exchange: x, addresses: append([]string{}, addresses...), hops: maxHops}.pull(ctx, roots, atHand)
 }
 
 // Fill is Pull from the sources, for one caller at a time, and begins with a copy if the gap is long. It goes on where
 // the last call was interrupted, even by a restart.
 func (x *Exchange) Fill(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
-	return route{Exchange: x}.obtain(ctx, roots)
+	return fetcher{Exchange: x}.obtain(ctx, roots)
 }
 
 // IsOwnFault reports whether a pull failed because of this node's disk, and not of a link or another node.
@@ -51,24 +51,24 @@ func IsOwnFault(err error) bool {
 		!errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
 }
 
-// route says where to fetch from.
-type route struct {
+// fetcher is an Exchange together with the nodes to fetch from.
+type fetcher struct {
 	*Exchange
 	// addresses are nil for the node's sources, as they are at each moment.
 	addresses []string
 	hops      byte
 }
 
-func (r route) from() []string {
-	if r.addresses != nil {
-		return r.addresses
+func (f fetcher) from() []string {
+	if f.addresses != nil {
+		return f.addresses
 	}
-	return r.sources.Load().addresses
+	return f.sources.Load().addresses
 }
 
-// pull fills one stage.
+// pull fetches all that some roots reach into one stage, and then admits that to the store.
 type pull struct {
-	route
+	fetcher
 	stage     *store.Stage
 	resumable bool
 	pulled    atomic.Uint64
@@ -77,8 +77,8 @@ type pull struct {
 	worked, saved atomic.Int64
 }
 
-func (r route) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
-	p := &pull{route: r, stage: r.store.NewStage()}
+func (f fetcher) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
+	p := &pull{fetcher: f, stage: f.store.NewStage()}
 	defer p.stage.Close()
 	for _, c := range atHand {
 		if err := p.stage.PutChunk(ctx, c); err != nil {
@@ -88,15 +88,15 @@ func (r route) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chun
 	return p.finish(ctx, roots, nil)
 }
 
-// resume is a pull that keeps what it has if it fails. It begins with the chunks that are next in parts, which may be
-// nil.
-func (r route) resume(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
-	stage, err := r.store.ResumeStage(ctx)
+// resume is a pull that saves what it has if it fails, and goes on from what was saved. It begins with the chunks that
+// are next in parts, which may be nil.
+func (f fetcher) resume(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
+	stage, err := f.store.ResumeStage(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer stage.Close()
-	p := &pull{route: r, stage: stage, resumable: true}
+	p := &pull{fetcher: f, stage: stage, resumable: true}
 	lease, err := p.finish(ctx, roots, parts)
 	switch {
 	case err == nil:
@@ -136,7 +136,7 @@ func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader
 	return nil, ctx.Err()
 }
 
-// took counts bytes that have reached the stage, and saves that if it is due.
+// took counts bytes that have reached the stage, and saves the stage if that is due.
 func (p *pull) took(ctx context.Context, bytes int) error {
 	p.progress.note(p.pulled.Add(uint64(bytes)), false)
 	last, now := p.saved.Load(), int64(time.Since(p.began))
@@ -165,7 +165,7 @@ func (p *pull) fetch(ctx context.Context, addrs []chunk.Addr, put func(chunk.Chu
 	}
 }
 
-// sitOut pauses and returns true if err may pass, and the pull has come too far to be given up yet.
+// sitOut pauses and returns true if err is an outage that the pull should wait out. See minOutage.
 func (p *pull) sitOut(ctx context.Context, err error) bool {
 	worked := time.Duration(p.worked.Load())
 	outage := time.Since(p.began) - worked

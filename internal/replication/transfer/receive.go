@@ -23,10 +23,11 @@ var (
 	errRerouted = errors.New("the sources have changed")
 )
 
-// Receive sees to it that a shipment comes, from one address or, if that is empty, from the sources, and that its
-// chunks go into the store. It returns the shipment held, or nil if this node has no use or no room for it.
+// Receive starts fetching a shipment, unless it is here or on its way, and unloads its chunks into the store. It
+// fetches from the address from, or from the sources if that is empty. The caller must release the result, which is nil
+// if this node has no use or no room for the shipment.
 func (x *Exchange) Receive(notice bundle.Notice, from string) *Shipment {
-	// A first copy will reach the commit in its own time, and has none of the bases until then.
+	// A node that is still taking its first copy has none of the bases of the deltas. The copy will bring the commit.
 	if x.store == nil || !notice.Concerns(x.store.Keeps()) || x.store.HasGap() && x.store.WholeAt() == 0 {
 		return nil
 	}
@@ -39,7 +40,8 @@ func (x *Exchange) Receive(notice bundle.Notice, from string) *Shipment {
 	return s
 }
 
-// fetchShipment returns a held shipment that is here or on its way, or nil. The caller holds the depot's lock.
+// fetchShipment starts fetching a shipment, unless it is here or on its way, and takes a hold on it. It returns nil if
+// the node has no room for it. The caller holds the depot's lock.
 func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
 	if x.life.Err() != nil || notice.ID == 0 ||
 		x.depot.shipments[notice.ID] == nil && len(x.depot.shipments) >= maxShipments {
@@ -55,7 +57,7 @@ func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
 	return s
 }
 
-// redirect has the rest of the shipment taken from one address. The caller holds the depot's lock.
+// redirect makes the rest of the shipment come from one address. The caller holds the depot's lock.
 func (s *Shipment) redirect(address string) {
 	old := s.ownSource.Load()
 	if old != nil && old.addresses[0] == address {
@@ -67,8 +69,9 @@ func (s *Shipment) redirect(address string) {
 	}
 }
 
-// download returns when the spool has ended, or with the reason to end it. It asks only the best source: two relays
-// that are each other's standby would otherwise wait for each other's copy for ever, once the origin's is gone.
+// download fills the spool. It returns nil when the spool has ended, or else the reason to give up. It asks only the
+// best source. Otherwise, once the origin had dropped the shipment, two relays that list each other would wait for each
+// other for ever.
 func (s *Shipment) download() error {
 	for progressAt := time.Now(); ; {
 		own, before := s.ownSource.Load(), s.spool.extent().size
@@ -154,7 +157,7 @@ func (s *Shipment) ask(ctx context.Context, source *session) error {
 	return sendValue(ctx, source, kindWant, want{s.Notice, s.landedPosition(), s.spool.extent().size})
 }
 
-// referralIn reads what a source says of a shipment that it does not send.
+// referralIn reads a source's answer about a shipment that it does not send: either a referral, or errGone.
 func referralIn(f frame) (referral, error) {
 	if f.kind != kindRefer {
 		return referral{}, errGone
@@ -184,15 +187,13 @@ func (s *session) takePart(body []byte) error {
 	return shipment.spool.take(offset, body[header:])
 }
 
-// watch has the best source push its shipments as they begin, which saves a round trip at every hop.
+// watch asks the best source to push its shipments as they begin, which saves a round trip at every hop. It asks again
+// whenever the sources change.
 func (x *Exchange) watch() {
 	for x.life.Err() == nil {
 		sources := x.sources.Load()
 		if len(sources.addresses) == 0 {
-			select {
-			case <-sources.replaced:
-			case <-x.life.Done():
-			}
+			_ = parallel.Await(x.life, sources.replaced) // the loop checks life
 			continue
 		}
 		x.watchSource(x.life, sources)

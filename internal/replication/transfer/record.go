@@ -16,7 +16,7 @@ func QueueRecord(conn *peer.Conn, kind peer.Kind, record store.Record) error {
 	return conn.Queue(kind, binary.LittleEndian.AppendUint32(nil, uint32(len(entry))), entry, record.Bundle)
 }
 
-// DecodeRecord reads the body of such a frame, and keeps it.
+// DecodeRecord reads the body of a frame that QueueRecord made. The record shares body's memory.
 func DecodeRecord(body []byte) (store.Record, error) {
 	if len(body) < 4 || uint64(binary.LittleEndian.Uint32(body)) > uint64(len(body)-4) {
 		return store.Record{}, fmt.Errorf("decode record: %w", codec.ErrMalformed)

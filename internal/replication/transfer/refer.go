@@ -15,13 +15,14 @@ const (
 	strikeMemory = time.Minute
 )
 
-// sibling is what an upstream knows of a replica that shares. The depot's lock guards it.
+// sibling is what an upstream knows of a replica that shares shipments with other replicas. The depot's lock guards it.
 type sibling struct {
 	// address is where the replica listens, and empty if it does not share.
 	address string
-	// since orders new chains, which therefore use the connections that earlier ones made.
+	// since gives the replica its place in new chains. The order is stable, so they reuse the connections of earlier
+	// ones.
 	since time.Time
-	// strikes counts the slow links that it was an end of.
+	// strikes counts the times that the replica was at either end of a slow link.
 	strikes  int
 	struckAt time.Time
 }
@@ -53,7 +54,8 @@ type seat struct {
 	delivery *delivery
 }
 
-// startReferring is called under the depot's lock, whenever the shipment is to go to a replica that shares.
+// startReferring starts the shipment's referrer, unless that is running. It is called under the depot's lock, whenever
+// the shipment is to go to a replica that shares.
 func (s *Shipment) startReferring() {
 	if s.referring {
 		return
@@ -66,7 +68,8 @@ func (s *Shipment) startReferring() {
 	})
 }
 
-// step returns false once the chain is of no more use, and has then referred all members to this node.
+// step updates the chain and sends the referrals. It returns false once the chain is of no more use, and has then
+// referred all members back to this node.
 func (r *referrer) step(now time.Duration) bool {
 	r.x.depot.mu.Lock()
 	defer r.x.depot.mu.Unlock()
@@ -120,14 +123,15 @@ func (sh *shipper) observe(s seat, now extent) bool {
 	return s.address != "" && (s.complete || sh.sending[d.ID] == d)
 }
 
-// refer has a referral sent, unless the caller knows of it. The first part goes before, since it has the origin's key.
+// refer queues a referral, unless the caller already has it. No referral goes before the first part, which has the
+// origin's key.
 func (sh *shipper) refer(d *delivery, to referral) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if d.referral.Address != to.Address && d.offset > 0 {
-		d.referral, d.unreferred = to, true
+		d.referral, d.referralDue = to, true
 	}
-	if d.unreferred || d.referral.Address != "" && !d.detoured {
-		wake(sh.more) // also for the end of its time to switch
+	if d.referralDue || d.referral.Address != "" && !d.detoured {
+		wake(sh.more) // the time that the caller gets to switch may also have run out
 	}
 }

@@ -24,7 +24,7 @@ const (
 	burstSize = 16 * frameSize
 )
 
-// caller is the server's end of a session.
+// caller is the server's end of a session, and stands for the node that has called.
 type caller struct {
 	*Exchange
 	conn    carrier
@@ -101,14 +101,12 @@ func wake(signal chan<- struct{}) {
 	}
 }
 
-// keepAlive tells a caller that waits that the wait is not the link's fault. It runs no timer while nothing is owed.
+// keepAlive sends kindAlive while the caller is owed an answer, so that it can tell a slow answer from a dead link. It
+// runs no timer while nothing is owed.
 func (c *caller) keepAlive(ctx context.Context) error {
 	for {
 		if c.owed.Load() == 0 {
-			select {
-			case <-c.owing:
-			case <-ctx.Done():
-			}
+			_ = parallel.Await(ctx, c.owing) // the sleep checks ctx
 		}
 		if !parallel.Sleep(ctx, aliveInterval) {
 			return nil
@@ -121,7 +119,7 @@ func (c *caller) keepAlive(ctx context.Context) error {
 	}
 }
 
-// answer fails only if it cannot send.
+// answer sends the chunks of a request, and then kindDone with the error, if any. It fails only if it cannot send.
 func (c *caller) answer(ctx context.Context, request get) error {
 	out := &reply{caller: c, id: request.id}
 	lacking, err := c.answerFromStore(ctx, request, out)
@@ -140,7 +138,7 @@ func (c *caller) answer(ctx context.Context, request get) error {
 	return c.conn.Send(kindDone, done)
 }
 
-// answerFromStore returns the indexes of the chunks that are not present.
+// answerFromStore sends the chunks that the store has, and returns the indexes of the others.
 func (c *caller) answerFromStore(ctx context.Context, request get, out *reply) (lacking []int, err error) {
 	view := c.store.View()
 	defer view.Release()
@@ -181,7 +179,7 @@ func (c *caller) repair(ctx context.Context, view *store.View, addr chunk.Addr, 
 type reply struct {
 	*caller
 	id uint64
-	// frames are full, and last is not.
+	// frames are the full frames, and last is the one that is being filled.
 	frames [][]byte
 	last   []byte
 	size   int

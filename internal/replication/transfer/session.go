@@ -20,7 +20,8 @@ import (
 // errOutage marks a failure of the link or of the other node, which may pass.
 var errOutage = errors.New("no source could give the data")
 
-// outage hides the chain of err, since that another node's disk is damaged must not read as this one's being so.
+// outage wraps errOutage, and keeps only the text of err. Otherwise errors.Is could take the damage of another node's
+// disk for this node's.
 func outage(address string, err error) error {
 	return fmt.Errorf("%w: %s: %s", errOutage, address, err.Error())
 }
@@ -39,7 +40,7 @@ type sessionKey struct{ address, service string }
 type session struct {
 	x       *Exchange
 	address string
-	// toSibling marks a server that is not trusted.
+	// toSibling says that the server is a replica, whose parts are trusted only with the origin's signature.
 	toSibling bool
 	// life ends, with the cause, when the connection does.
 	life   context.Context
@@ -247,7 +248,8 @@ func (s *session) begin(id uint64) (_ uint64, c *call, leave func()) {
 	}
 }
 
-// answered is for a call that ended as it should. One that was given up leaves the server owing a frame.
+// answered ends a call that got its whole answer. A call that is given up ends with leave alone, so the server still
+// owes a frame and its silence is noticed.
 func (s *session) answered(leave func()) {
 	leave()
 	s.heard()

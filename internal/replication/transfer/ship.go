@@ -7,9 +7,10 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// Ship starts a shipment at its origin, and returns it held. The caller must then call Pack.
+// Ship starts a shipment at its origin. The caller must call Pack, and release the result.
 func (x *Exchange) Ship(notice bundle.Notice) *Shipment {
 	x.depot.mu.Lock()
 	defer x.depot.mu.Unlock()
@@ -20,12 +21,7 @@ func (x *Exchange) Ship(notice bundle.Notice) *Shipment {
 // Pack makes the stream of a commit. Other nodes take its first parts while the later ones are being made.
 func (s *Shipment) Pack(ctx context.Context, commit bundle.Commit) error {
 	return s.produce(func(emit func(kind byte, body []byte) error) error {
-		var roots []chunk.Addr
-		for _, u := range commit.Updates {
-			if !u.Target.IsZero() {
-				roots = append(roots, u.Target)
-			}
-		}
+		roots := (&reflog.Proposal{Updates: commit.Updates}).Targets()
 		for some := range slices.Chunk(roots, frameSize/chunk.AddrSize) {
 			if err := emit(partRoots, appendAddrs(nil, some)); err != nil {
 				return err
@@ -35,7 +31,8 @@ func (s *Shipment) Pack(ctx context.Context, commit bundle.Commit) error {
 	})
 }
 
-// produce fills the spool with what write emits, signed, between the key and the end.
+// produce fills the spool with a new public key, then the parts that write emits, and then the end. It signs every
+// part.
 func (s *Shipment) produce(write func(emit func(kind byte, body []byte) error) error) (err error) {
 	defer func() { s.spool.end(err) }()
 	key, secret, err := ed25519.GenerateKey(nil)

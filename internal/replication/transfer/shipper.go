@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -16,10 +17,11 @@ import (
 )
 
 const (
-	// headStart is how much of a shipment goes before the rest of a longer one, so that a small commit passes an
-	// import.
+	// Once headStart bytes of a shipment are sent, it gives way to those that have had less. So a small commit
+	// overtakes an import.
 	headStart = 8 << 20
-	// A request that comes within pushMemory of the end of a push has crossed it on the way, and needs no answer.
+	// pushMemory is how long a finished push is remembered. A request within that time has crossed the push on the way,
+	// and needs no answer.
 	pushMemory = shipmentGrace / 2
 )
 
@@ -30,7 +32,7 @@ type shipper struct {
 	more    chan struct{}
 	sibling sibling
 
-	// mu comes after the depot's lock.
+	// mu is taken after the depot's lock, never before it.
 	mu      sync.Mutex
 	watched reflog.Selection
 	sending map[uint64]*delivery
@@ -40,19 +42,20 @@ type shipper struct {
 	moved int64
 }
 
-// delivery is a shipment on its way to one caller. It keeps the shipment only while it moves, or waits for more of it:
-// a caller that takes nothing would otherwise fill the depot. One that is too late is told that it is gone.
+// delivery is a shipment on its way to one caller. It keeps the shipment in the depot only while it advances, or waits
+// for more parts. Otherwise a caller that reads nothing could fill the depot. A caller that is too slow is told that
+// the shipment is gone.
 type delivery struct {
 	*Shipment
 	offset int64
-	// unasked marks a push, and unannounced one whose notice has yet to be sent.
-	unasked, unannounced bool
-	dropped              bool
-	stopWaking           func()
-	// referral is the latest for the caller, and unreferred says that it has yet to be sent.
-	referral   referral
-	unreferred bool
-	referredAt time.Time
+	// unasked says that the shipment is being pushed, and noticeDue that its notice has yet to be sent.
+	unasked, noticeDue bool
+	dropped            bool
+	stopWaking         func()
+	// referral is the caller's latest referral, and referralDue says that it has yet to be sent.
+	referral    referral
+	referralDue bool
+	referredAt  time.Time
 	// detoured is set while the caller takes from a sibling, and refused when it could not.
 	detoured, refused bool
 }
@@ -73,7 +76,7 @@ func (sh *shipper) push(s *Shipment) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if s.Concerns(sh.watched) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
-		sh.add(&delivery{Shipment: s, unasked: true, unannounced: true})
+		sh.add(&delivery{Shipment: s, unasked: true, noticeDue: true})
 	}
 }
 
@@ -114,7 +117,8 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 	return unexpected(sh.peer.Name, kind)
 }
 
-// share makes the caller a candidate for chains, or ends that.
+// share records the address at which the caller serves its siblings, which lets it join chains. An empty address
+// withdraws it.
 func (sh *shipper) share(address string) error {
 	if len(address) > maxAddress || address != "" && sh.peer.Role != status.Replica {
 		return fmt.Errorf("offer to share: %w", codec.ErrMalformed)
@@ -148,7 +152,7 @@ func (sh *shipper) note(kind peer.Kind, body *codec.Reader) {
 	}
 }
 
-// start returns false if the shipment cannot be sent.
+// start begins or resumes the delivery that a caller has asked for. It returns false if the shipment cannot be sent.
 func (sh *shipper) start(request want) bool {
 	sh.depot.mu.Lock()
 	defer sh.depot.mu.Unlock()
@@ -176,8 +180,8 @@ func (sh *shipper) start(request want) bool {
 	return sh.sending[s.ID] != nil
 }
 
-// mayPassUp reports whether this node should fetch a shipment for its caller. If it has the commit, loads by hash are
-// nearer.
+// mayPassUp reports whether this node should fetch a shipment for its caller. It should not if it has the commit's
+// chunks, since the caller can then load them from here by hash.
 func (sh *shipper) mayPassUp(request want) bool {
 	hasCommit := request.Position != 0 && request.Position <= sh.store.WholeAt() && request.Concerns(sh.store.Keeps())
 	return sh.role() == status.Relay && !hasCommit && !request.IsCopy
@@ -189,12 +193,10 @@ func (sh *shipper) run(ctx context.Context) error {
 		d, state := sh.next()
 		if d == nil {
 			buffer = nil
-			select {
-			case <-sh.more:
-				continue
-			case <-ctx.Done():
+			if parallel.Await(ctx, sh.more) != nil {
 				return nil
 			}
+			continue
 		}
 		var err error
 		if buffer, err = sh.sendNext(d, state, buffer); err != nil {
@@ -214,13 +216,13 @@ func (sh *shipper) close() {
 }
 
 // next picks a delivery that has something to send, and returns it with a copy of its state. Older commits go first,
-// since newer ones lean on them.
+// since newer ones may be deltas against them.
 func (sh *shipper) next() (best *delivery, state delivery) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	for _, d := range sh.sending {
 		now := d.spool.extent()
-		if d.dropped || d.unannounced || d.unreferred || now.failure != nil || now.ended && now.size <= d.offset {
+		if d.dropped || d.noticeDue || d.referralDue || now.failure != nil || now.ended && now.size <= d.offset {
 			best = d
 			break
 		}
@@ -233,15 +235,16 @@ func (sh *shipper) next() (best *delivery, state delivery) {
 	}
 	if best != nil {
 		state = *best
-		if best.unreferred {
+		if best.referralDue {
 			best.referredAt = time.Now()
 		}
-		best.unannounced, best.unreferred = false, false
+		best.noticeDue, best.referralDue = false, false
 	}
 	return best, state
 }
 
-// isSwitching leaves the link to the head of a chain, for the moment that a caller needs to reach its sibling.
+// isSwitching reports whether the caller was referred to a sibling a moment ago. It is sent nothing while it connects,
+// which leaves the link to the head of the chain.
 func (d *delivery) isSwitching() bool {
 	return time.Since(d.referredAt) < time.Duration(d.referral.Hops)*hopCost/2
 }
@@ -258,13 +261,13 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 	switch {
 	case state.dropped:
 		// The caller may have asked again just before its drop, and must not wait in vain.
-	case state.unannounced:
+	case state.noticeDue:
 		notice, err := cbor.Marshal(d.Notice)
 		if err != nil {
 			return buffer, err
 		}
 		return buffer, sh.conn.Send(kindNotice, notice)
-	case state.unreferred:
+	case state.referralDue:
 		to, err := cbor.Marshal(state.referral)
 		if err != nil {
 			return buffer, err

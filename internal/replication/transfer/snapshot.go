@@ -13,8 +13,9 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A snapshot is a request and a header. A second request is answered with all refs, in frames of data and an end.
-// What the refs reach stays while the connection lasts.
+// A snapshot is a conversation. The caller sends a snapshotRequest and gets a snapshotHeader. Each further request is
+// answered with all refs, in frames of kindData and a last one of kindEnd. For a voter, what the refs reach is kept
+// while the connection lasts.
 type snapshotRequest struct {
 	Notes []string
 }
@@ -24,7 +25,7 @@ type snapshotHeader struct {
 	Notes map[string][]byte
 }
 
-// maxSnapshotTime bounds how long a caller can hold a snapshot. TCP's keep-alive ends that of a dead one sooner.
+// maxSnapshotTime bounds how long a caller can hold a snapshot. TCP's keep-alive notices a dead caller sooner.
 const maxSnapshotTime = 7 * 24 * time.Hour
 
 func (x *Exchange) serveSnapshot(_ context.Context, conn *peer.Conn) error {
@@ -35,7 +36,8 @@ func (x *Exchange) serveSnapshot(_ context.Context, conn *peer.Conn) error {
 	if len(request.Notes) > 0 && conn.Peer.Role != status.Primary {
 		return fmt.Errorf("%s is a %s, and only a voter may have the group's notes", conn.Peer.Name, conn.Peer.Role)
 	}
-	// Only a voter fetches the chunks before it takes the refs. What a follower shows is kept by the floor.
+	// Only a voter needs a lease, since it fetches the chunks before it takes the refs. A follower's chunks are kept by
+	// the floor.
 	var view *store.View
 	if conn.Peer.Role == status.Primary {
 		var lease *store.Lease
@@ -79,18 +81,15 @@ func sendRefs(conn *peer.Conn, view *store.View) error {
 	return conn.Send(kindEnd, frame)
 }
 
-// Snapshot replaces the store's refs, and the named notes, with those of the node at address, durably. accept sees the
-// head first, and may refuse it. A follower is left with a gap. A voter first fetches the chunks that are missing, and
-// that no interrupted call has fetched.
+// Snapshot durably replaces the store's refs, and the named notes, with those of the node at address. accept sees the
+// head first, and may refuse it. A follower is left with a gap to fill. A voter first fetches the missing chunks, going
+// on from where an earlier call was interrupted.
 func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string, accept func(reflog.Head) error) error {
-	conn, err := x.opts.Credentials.Dial(ctx, address, snapshotService)
+	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, snapshotService, snapshotRequest{Notes: notes})
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	if err := peer.SendValue(conn, kindRequest, snapshotRequest{Notes: notes}); err != nil {
-		return err
-	}
 	header, err := peer.ReceiveValue[snapshotHeader](conn, kindHeader)
 	if err != nil {
 		return err
@@ -100,7 +99,7 @@ func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string,
 	}
 	var obtain store.Obtain
 	if x.role() == status.Primary {
-		obtain = route{Exchange: x, addresses: []string{address}}.obtain
+		obtain = fetcher{Exchange: x, addresses: []string{address}}.obtain
 	}
 	return x.store.Replace(ctx, header.Head, x.receiveRefs(conn), header.Notes, obtain)
 }

@@ -38,7 +38,7 @@ const (
 	partCut     = 6                    // a copy ends here, although there is more
 )
 
-// part is at least a header.
+// part is an encoded part. It is at least partHeader bytes long.
 type part []byte
 
 func (p part) kind() byte        { return p[kindAt] }
@@ -92,10 +92,11 @@ type spool struct {
 
 func newSpool(disk *store.Spool) *spool { return &spool{disk: disk, ended: make(chan struct{})} }
 
-// ownPacksAfter is the size from which a commit is worth packs of its own.
+// ownPacksAfter is the size from which the rest of a commit is spooled into pack files, which the store can adopt
+// without copying.
 const ownPacksAfter = 2 << 20
 
-// add makes a part of body. It is for the origin.
+// add signs and appends a new part. Only the shipment's origin calls it.
 func (sp *spool) add(secret ed25519.PrivateKey, kind byte, body []byte) error {
 	p, digest := newPart(kind, body), sha256.Sum256(body)
 	sp.appending.Lock()
@@ -208,10 +209,8 @@ func (sp *spool) await(ctx context.Context, offset int64) (extent, error) {
 		if now := sp.extent(); now.size > offset || now.ended {
 			return now, nil
 		}
-		select {
-		case <-more:
-		case <-ctx.Done():
-			return extent{}, ctx.Err()
+		if err := parallel.Await(ctx, more); err != nil {
+			return extent{}, err
 		}
 	}
 }

@@ -106,7 +106,7 @@ func (x *Exchange) SetSources(addresses []string) {
 	}
 }
 
-// SetNearest names the node that this node's own queries ask before the sources. Empty means none.
+// SetNearest names the node that this node's own queries ask first, before the sources. Empty means none.
 func (x *Exchange) SetNearest(address string) {
 	if old := x.nearest.Swap(&address); address != "" && (old == nil || *old != address) {
 		x.session(address, urgentService) // so that the first cold read need not wait for a handshake
@@ -154,7 +154,8 @@ func (x *Exchange) ServeSiblings(peers *peer.Server) {
 // Received counts all bytes of data received.
 func (x *Exchange) Received() uint64 { return x.received.Load() }
 
-// Copied measures progress in bytes. A pull that fails again and again, say on a full disk, adds to it only once.
+// Copied counts the bytes that copies have brought, as a measure of progress. A pull that fails again and again, say on
+// a full disk, is counted only once.
 func (x *Exchange) Copied() uint64 {
 	x.progress.mu.Lock()
 	defer x.progress.mu.Unlock()
@@ -163,7 +164,8 @@ func (x *Exchange) Copied() uint64 {
 
 type progress struct {
 	mu sync.Mutex
-	// kept counts the bytes of shipments and finished pulls, and furthest the most that any pull has reached since.
+	// kept counts the bytes of shipments and of finished pulls. furthest is the most bytes that any pull has fetched
+	// since the last one finished.
 	kept, furthest uint64
 }
 

@@ -33,7 +33,9 @@ type pair struct {
 }
 
 func openStore(t *testing.T, format chunk.Format) *store.Store {
-	st, err := store.Open(store.Options{Dir: "data", FS: disktest.Memory(), Cluster: "test", Format: format, Logger: quiet})
+	st, err := store.Open(store.Options{
+		Dir: "data", FS: disktest.Memory(), Cluster: "test", Format: format, Logger: quiet,
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, st.Close()) })
 	return st
@@ -68,9 +70,12 @@ func (p *pair) point(t *testing.T, commit chunktest.Commit) {
 	state, err := view.Ref(reflog.Ref{Database: "db", Name: "b"})
 	require.NoError(t, err)
 	update := reflog.Update{Name: "b", Expect: state, Target: commit.Root}
-	entry, err := reflog.Next(view.Head(), view, &reflog.Proposal{Database: "db", Scope: reflog.AnyDatabase, Updates: []reflog.Update{update}}, time.Now())
+	entry, err := reflog.Next(view.Head(), view, &reflog.Proposal{
+		Database: "db", Scope: reflog.AnyDatabase, Updates: []reflog.Update{update},
+	}, time.Now())
 	require.NoError(t, err)
-	require.NoError(t, p.from.Apply(t.Context(), store.Batch{Record: store.Record{Entry: entry}, Chunks: commit.Chunks}))
+	require.NoError(t,
+		p.from.Apply(t.Context(), store.Batch{Record: store.Record{Entry: entry}, Chunks: commit.Chunks}))
 }
 
 func (p *pair) requireWhole(t *testing.T, root chunk.Addr) {
@@ -98,7 +103,8 @@ func TestPullFetchesOnlyWhatIsMissing(t *testing.T) {
 
 func TestAFailedPullLeavesNothingPresentAndIsNoProgressTwice(t *testing.T) {
 	p := newPair(t)
-	known, unknown := p.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 4, LeafSize: 50}), chunktest.New([]byte("nobody has this"))
+	known := p.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 4, LeafSize: 50})
+	unknown := chunktest.New([]byte("nobody has this"))
 	p.point(t, known)
 	var progress []uint64
 	for range 2 {
@@ -146,7 +152,9 @@ func TestNotesAreForVotersOnly(t *testing.T) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	create := &reflog.Proposal{Database: "db", Scope: reflog.AnyDatabase, Updates: []reflog.Update{{Name: "b", Target: chunk.Addr{1}}}}
+	create := &reflog.Proposal{
+		Database: "db", Scope: reflog.AnyDatabase, Updates: []reflog.Update{{Name: "b", Target: chunk.Addr{1}}},
+	}
 	entry, err := reflog.Next(reflog.Head{}, reflogtest.Refs{}, create, time.Now())
 	require.NoError(f, err)
 	f.Add(append(append([]byte{byte(len(entry.Bytes())), 0, 0, 0}, entry.Bytes()...), "bundle"...))

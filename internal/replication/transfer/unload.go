@@ -19,8 +19,8 @@ const (
 	maxUnpackers = 8
 )
 
-// unloading takes the chunks of a shipment into a stage, and admits them if they are whole. It then keeps them,
-// admitted or not, until it is told to let go.
+// unloading unpacks the chunks of a shipment into a stage, and admits them to the store if none is missing. It then
+// keeps them, admitted or not, until letGo is called.
 type unloading struct {
 	life  context.Context
 	letGo context.CancelFunc
@@ -76,8 +76,8 @@ func (s *Shipment) startUnloading() *unloading {
 // turnPatience ends the wait of a shipment that is from far ahead of this node, or from a history that never comes.
 const turnPatience = time.Minute
 
-// awaitTurn waits until the bases of the deltas are as near as they will get, and then takes a place among the
-// unloadings.
+// awaitTurn waits for the earlier commits that the shipment's deltas may be based on, and then for one of the
+// maxUnloading places.
 func (s *Shipment) awaitTurn(ctx context.Context) error {
 	limited, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
@@ -147,8 +147,8 @@ func (r *partReader) take() []byte {
 	return p.body()
 }
 
-// unpackChunks takes parts for as long as they have chunks, and tells took the size of each. It leaves a processor to
-// the log and to queries.
+// unpackChunks unpacks into stage the parts of kind partChunks that come next, and tells took the size of each. It
+// leaves one processor free for the log and for queries.
 func (x *Exchange) unpackChunks(
 	ctx context.Context, parts *partReader, stage *store.Stage, took func(context.Context, int) error,
 ) error {
@@ -164,7 +164,8 @@ func (x *Exchange) unpackChunks(
 	return cmp.Or(context.Cause(ctx), unpackers.Wait())
 }
 
-// unpackPart passes over a delta whose base is not here. What that leaves missing is loaded by hash.
+// unpackPart puts the chunks of one part in stage. It skips a delta whose base is not here, and that chunk is later
+// loaded by hash.
 func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []byte, from *store.Spool, at int64) error {
 	bases := x.store.NewScratchReader()
 	defer bases.Release()
@@ -186,7 +187,8 @@ func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []by
 	return nil
 }
 
-// Unpack is bundle.Unpack with the bases that are anywhere on this node. Bad bytes are their source's fault.
+// Unpack is like bundle.Unpack, but finds bases anywhere on this node. It reports a malformed bundle as an outage,
+// since that is the source's fault.
 func (x *Exchange) Unpack(ctx context.Context, stored chunk.Getter, packed []byte) (bundle.Contents, error) {
 	contents, err := bundle.Unpack(ctx, x.opts.Format, chunk.Either(stored, &x.nearby), packed)
 	if err != nil && !chunk.IsMissing(err) {

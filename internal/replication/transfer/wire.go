@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -12,7 +13,8 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-// The two services for chunks speak alike. They are two so that a query's chunks never queue behind bulk.
+// urgentService and bulkService use the same frames. They are separate so that a query's chunks never queue behind
+// bulk.
 var (
 	urgentService = peer.Service{Name: "relaychain.read.1", Servers: peer.Distributors, Callers: peer.Everyone}
 	bulkService   = peer.Service{Name: "relaychain.bulk.1", Servers: peer.Everyone, Callers: peer.Everyone}
@@ -34,7 +36,22 @@ func unexpected(from string, kind peer.Kind) error {
 	return fmt.Errorf("%s sent an unexpected message of kind %d", from, kind)
 }
 
-// The frames of a snapshot or a backfill.
+// dialAndAsk opens the conversation of a snapshot, a copy or a backfill by sending its request.
+func dialAndAsk[T any](
+	ctx context.Context, credentials *peer.Credentials, address string, service peer.Service, request T,
+) (*peer.Conn, error) {
+	conn, err := credentials.Dial(ctx, address, service)
+	if err != nil {
+		return nil, err
+	}
+	if err := peer.SendValue(conn, kindRequest, request); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// The frames of a snapshot, a backfill or the request for a copy.
 const (
 	kindRequest peer.Kind = iota + 1
 	kindHeader
@@ -66,7 +83,7 @@ const (
 )
 
 const (
-	// idSize is that of the number of a request or a shipment, with which the server's frames begin.
+	// idSize is the size of a request's number or a shipment's ID, with which the server's frames begin.
 	idSize = 8
 	// maxAddress has room for any host name and port.
 	maxAddress = 300
@@ -108,7 +125,7 @@ func decodeGet(body []byte) (get, error) {
 // want asks for a shipment from an offset on.
 type want struct {
 	bundle.Notice
-	// Position is that of its entry, or zero if the caller has yet to see that.
+	// Position is the position of the shipment's entry, or zero if the caller has yet to see that entry.
 	Position reflog.Position
 	Offset   int64
 }

@@ -1,0 +1,213 @@
+package follower
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+const (
+	// sendWindow is the bytes of records read for one follower at a time. The socket's buffer is the only other queue.
+	sendWindow = 256 << 10
+	// followerPatience is how long a follower may neither send nor read before its link is closed. A follower with
+	// nothing to say sends pings.
+	followerPatience = 5 * time.Minute
+)
+
+// sender is the upstream's end of one follower's link.
+type sender struct {
+	conn   *peer.Conn
+	store  *store.Store
+	source Source
+	began  time.Time
+	// moved wakes the sender when the subscription changes.
+	moved chan struct{}
+	// budget limits the small entries that go to a follower whose parent is another node. unsent is the latest entry
+	// that such a follower was not sent.
+	budget *rate.Limiter
+	unsent reflog.Position
+
+	mu         sync.Mutex
+	downstream protocol.Downstream
+}
+
+func (s *sender) now() time.Duration { return time.Since(s.began) + 1 }
+
+func (s *sender) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.receive(ctx) })
+	group.Go(func() error {
+		// Closing stops the receiver. A follower that was refused hears why when it dials again.
+		defer s.conn.Close()
+		return s.send(ctx)
+	})
+	return group.Wait()
+}
+
+func (s *sender) receive(ctx context.Context) error {
+	var provers errgroup.Group
+	provers.SetLimit(2 * protocol.MaxAsks)
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		s.conn.Close()
+		_ = provers.Wait() // a proof that fails is asked for again
+	}()
+	for {
+		m, err := peer.ReceiveValue[protocol.Up](s.conn, kindUp)
+		if err != nil {
+			return err
+		}
+		s.mu.Lock()
+		err = s.downstream.Receive(s.now(), m)
+		s.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		if m.Subscription != 0 {
+			select {
+			case s.moved <- struct{}{}:
+			default:
+			}
+		}
+		if len(m.Reports) > 0 {
+			s.source.Report(m.Reports)
+		}
+		if m.Ask != nil {
+			provers.TryGo(func() error { return s.prove(ctx, *m.Ask) })
+		}
+	}
+}
+
+func (s *sender) prove(ctx context.Context, ask protocol.Ask) error {
+	head, err := s.source.Prove(ctx)
+	if err != nil {
+		return err
+	}
+	return peer.SendValue(s.conn, kindProof, protocol.Proof{Ask: ask, Head: head})
+}
+
+// send pushes entries as they are applied, and offers in between.
+func (s *sender) send(ctx context.Context) error {
+	heartbeat := time.NewTimer(0)
+	defer heartbeat.Stop()
+	// spacing delays the offer that mentions entries which this link did not carry. The follower is getting them from
+	// another upstream, and is busy with them just now.
+	var spacing <-chan time.Time
+	var routeChanged <-chan struct{}
+	var offered protocol.Offer
+	for offerDue := true; ; {
+		changed := s.store.Changed()
+		wants, more, err := s.sendRecords()
+		if err != nil {
+			return err
+		}
+		if offerDue || s.store.Oldest() < offered.Oldest {
+			earlierRoute := routeChanged
+			if offered, routeChanged, err = s.offer(); err != nil {
+				return err
+			}
+			heartbeat.Reset(untilHeartbeat(routeChanged != earlierRoute))
+		}
+		if wants == protocol.NoEntries {
+			s.unsent = s.store.Head().Position
+		}
+		if spacing == nil && s.unsent > offered.Head.Position {
+			spacing = time.After(protocol.OfferSpacing)
+		}
+		switch {
+		case more:
+			changed = alreadyClosed
+		case spacing != nil && wants == protocol.NoEntries:
+			changed = nil
+		}
+		select {
+		case <-changed:
+			offerDue = false
+		case <-spacing:
+			offerDue, spacing = true, nil
+		case <-s.moved:
+			offerDue = true
+		case <-routeChanged:
+			offerDue = true
+		case <-heartbeat.C:
+			offerDue = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// untilHeartbeat is the time to the next heartbeat. It is random after a new route, which all followers are sent at the
+// same moment. Their heartbeats, and the reports and asks that answer those, would otherwise stay in step, and each
+// such rush would delay entries.
+func untilHeartbeat(rerouted bool) time.Duration {
+	if rerouted {
+		return protocol.HeartbeatInterval - rand.N(protocol.HeartbeatInterval-protocol.OfferSpacing)
+	}
+	return protocol.HeartbeatInterval
+}
+
+// sendRecords sends up to sendWindow bytes of the entries that the follower has subscribed to.
+func (s *sender) sendRecords() (wants protocol.Entries, more bool, err error) {
+	head := s.store.Head().Position
+	s.mu.Lock()
+	after, wants := s.downstream.Cursor(head)
+	s.mu.Unlock()
+	// If the follower is behind the oldest entry here, the offers tell it to wait or to take a snapshot.
+	if wants == protocol.NoEntries || after >= head || after < s.store.Oldest() {
+		return wants, false, nil
+	}
+	records, err := s.store.Records(after, sendWindow)
+	if err != nil {
+		return wants, false, err
+	}
+	for _, record := range records {
+		if wants == protocol.SmallEntries && !s.races(record) {
+			s.unsent = record.Entry.Position
+		} else if err := transfer.QueueRecord(s.conn, kindRecord, record); err != nil {
+			return wants, false, err
+		}
+	}
+	last := after + reflog.Position(len(records))
+	s.mu.Lock()
+	s.downstream.Sent(after, last)
+	s.mu.Unlock()
+	return wants, last < s.store.Head().Position, s.conn.Flush()
+}
+
+// races reports whether a record should go to a follower that also gets it from its parent. A record with a shipment
+// should not. Its chunks come down the tree, and if the entry overtook them, reads would have to fetch them one by one.
+func (s *sender) races(record store.Record) bool {
+	size := recordSize(record)
+	return size <= protocol.MaxSmallRecord && bundle.IsInline(record.Bundle) && s.budget.AllowN(time.Now(), size)
+}
+
+func (s *sender) offer() (protocol.Offer, <-chan struct{}, error) {
+	route, changed := s.source.Route()
+	if err := admit(route, s.conn.Peer); err != nil {
+		return protocol.Offer{}, nil, err
+	}
+	s.mu.Lock()
+	offer := s.downstream.Offer(s.now(), s.store, route)
+	s.mu.Unlock()
+	return offer, changed, peer.SendValue(s.conn, kindOffer, offer)
+}
+
+// alreadyClosed makes a select go on at once.
+var alreadyClosed = func() <-chan struct{} {
+	c := make(chan struct{})
+	close(c)
+	return c
+}()
