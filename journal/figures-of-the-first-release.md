@@ -36,7 +36,7 @@ Rows marked † differ from the default size of 3 primaries, 240 replicas, 2 GB 
 | The same at 2 GB † | 1.5x | **missed** in one | 1.14x, 1.22x, 2.20x | | 1.03x, 1.04x, 1.04x |
 
 The 240 replicas have the `heap_growth_percent = 100` that a crowded machine gets. With a 16 MiB cache and otherwise default settings a replica **passes 100 MB** during a 500 MB import
-(110 to 125 MB), and [on machines of its own](#on-separate-machines). One that has 2.6 GB to itself serves it [under a cap of 200 MB](../docs/internals/storage.md#data-larger-than-memory).
+(110 to 125 MB), and [on machines of its own](#on-separate-machines). One that has 2.6 GB to itself serves it [under a cap of 200 MB](memory-and-history.md#trying-a-memory-cap).
 [The journal](missed-targets.md) says what stands in the way of each missed target.
 
 **The machines** were virtual, each with 32 AMD EPYC cores and 125 GB, and ran nothing else. The data fitted in the page cache.

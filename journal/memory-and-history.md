@@ -6,7 +6,7 @@ Three claims had not been measured. All runs are on 4 cores of a busy 32-core ma
 
 A seeded replica shares its files with the primary, whose page cache is not on the replica's account, so a cap on it proves little.
 In the `own-copy` scenario the replica copies everything for itself, inside a control group, and then answers uniform queries while it
-collects in full and verifies. [docs/internals/storage.md](../docs/internals/storage.md#data-larger-than-memory) has the command. The program's own pages
+collects in full and verifies. The command is [below](#trying-a-memory-cap). The program's own pages
 may still be on another account. The data is 2 GB of rows and 40,000 branches, 2.6 GB on disk.
 
 | Cap of 200 MB, page cache included | |
