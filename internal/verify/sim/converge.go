@@ -2,10 +2,7 @@ package sim
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -189,22 +186,12 @@ func (w *world) checkNothingIsLeft() {
 	for _, n := range w.nodes {
 		w.checkNoSpools(n.Name, n.process.store)
 	}
+	w.checkNoUnnamedFiles()
 	w.collectEverywhere()
 	w.checkNoNodeHas(w.primary.churn.abandoned...)
 }
 
-// checkNoOpenFiles looks at the descriptors of this process, since that is the only way to files without names.
-func (w *world) checkNoOpenFiles(dir string) {
-	descriptors, err := filepath.Glob("/proc/self/fd/*")
-	w.must(err, "the simulator", "list its files")
-	for _, descriptor := range descriptors {
-		if target, err := os.Readlink(descriptor); err == nil && strings.HasPrefix(target, dir+"/") {
-			w.fail("%s is left open", target)
-		}
-	}
-}
-
-// checkNoSpools sees every spool that has a file, since no stage adopts the first part of a shipment.
+// checkNoSpools checks the store's own count, by which it decides whether there is room for more shipments.
 func (w *world) checkNoSpools(name string, st *store.Store) {
 	if bytes := st.Stats().SpooledBytes; bytes != 0 {
 		w.fail("%s still has %d bytes of shipments", name, bytes)

@@ -61,8 +61,8 @@ func (n *node) boot() {
 
 func (w *world) openStore(name string, disk vfs.FS, keepHistory bool) *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: "data", FS: disktest.Over(disk), Cluster: cluster, Format: chunktest.Format{}, KeepHistory: keepHistory,
-		Logger: silent,
+		Dir: "data", FS: watchedDisk{FS: disktest.Over(disk), owner: name, open: &w.openFiles},
+		Cluster: cluster, Format: chunktest.Format{}, KeepHistory: keepHistory, Logger: silent,
 	})
 	w.must(err, name, "open its store")
 	return st

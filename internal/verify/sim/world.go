@@ -21,8 +21,10 @@ type world struct {
 	// plan draws the topology and the faults, and nothing whose order depends on goroutines. dice draws the rest.
 	dice
 	plan dice
-	// dir has the files that are real: those of shipments and caches.
+	// dir has the files that are real: those of caches.
 	dir string
+	// openFiles has the files that stores have created in memory, and not closed. See watchedDisk.
+	openFiles sync.Map
 
 	// now is true time, which no node can read.
 	now    time.Duration
@@ -116,6 +118,7 @@ func (w *world) shutDown() {
 	w.must(w.primary.store.Close(), "the primary", "close its store")
 	synctest.Wait()
 	w.checkNoOpenFiles(w.dir)
+	w.checkNoUnnamedFiles()
 }
 
 // fail ends the run. Only the director may call it.
