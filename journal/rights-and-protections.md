@@ -40,8 +40,13 @@ All databases share one store, and Dolt asks by address.
 Dolt walks from the top, so the search runs only after a restart, or for an address that is refused.
 
 A push could put a branch on a hidden commit by naming its hash. So for a limited user the node denies having a commit or tag that no visible ref reaches, and the push must bring it. The same rule for
-every chunk would need a walk of the database for a push of one row, which shares nearly all its chunks with its parent. Root values and tables, whose addresses `dolt_hashof_db()` and `dolt_hashof_table()` print, are denied with no search, which costs a push one small chunk for each table.
+every chunk would need a walk of the database for a push of one row, which shares nearly all its chunks with its parent. Tables, whose addresses `dolt_hashof_table()` prints, are denied with no search, which costs a push one small chunk for each table.
+Root values, which `dolt_hashof_db()` prints, were at first denied in the same way. That broke a forced push of a commit that the node already had: Dolt sends only a working set, and stops with
+"dangling references" if its root value is denied. So a root value is admitted if a visible commit has it. The search runs only for one that the node has, and reads all visible commits if it is hidden.
 The address of a tree node is still enough to build on it. Those are known only to someone who could read the data or a parent of it.
+
+**A fault that remains.** A limited user pushes a commit to one branch, forces that branch back, and then pushes the same commit to a branch that exists. The push is refused with "no branch or tag
+... reaches chunk". The node still has the commit's closure, so Dolt does not send it, but then reads it to check for a fast-forward, and no visible ref reaches it any more. Nothing is lost or disclosed.
 
 ## What it costs
 

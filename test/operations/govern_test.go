@@ -281,6 +281,9 @@ func TestDoltClientsMeetTheSameRights(t *testing.T) {
 	bot.Run("push", "--user", "bot", "origin", "main:bots/7")
 	refused(bot, "lacks the role read-write", "push", "--user", "bot", "origin", "main")
 	assert.Equal(t, "bot", valueOf(t, root, "SELECT user FROM relaychain_log WHERE ref = 'refs/heads/bots/7'"))
+	bot.Run("branch", "earlier", "main~1")
+	bot.Run("push", "--user", "bot", "origin", "main:bots/8") // the node has all that these two pushes need
+	bot.Run("push", "--user", "bot", "--force", "origin", "earlier:bots/8")
 	govern(t, primary, "user grant bot atlas --role read-write")
 	refused(bot, "is protected", "push", "--user", "bot", "--force", "origin", "main:release/1")
 	refused(bot, "is protected", "push", "--user", "bot", "origin", ":release/1")

@@ -158,8 +158,8 @@ func (s *Server) search(ctx context.Context, c *caller, f *finder, r *reach, add
 }
 
 // withholds reports whether a limited user's push must bring a chunk that the node has, because its address would
-// otherwise be enough to read it. That goes for all whose addresses Dolt prints: commits and tags that the user cannot
-// read in the database, and every root value and table, which cost less to send again than to search for. The addresses
+// otherwise be enough to read it. That goes for all whose addresses Dolt prints: commits, tags and root values that the
+// user cannot read in the database, and every table, which costs less to send again than to search for. The addresses
 // of other chunks are known only to those who have their content or a parent's.
 func withholds(
 	ctx context.Context, rights *access.Rights, view repo.View, database string, addr chunk.Addr,
@@ -172,8 +172,8 @@ func withholds(
 	}
 	data, err := view.Get(ctx, addr)
 	kind := serial.KindOf(data)
-	if err != nil || kind != serial.KindCommit && kind != serial.KindTag {
-		return kind == serial.KindRootValue || kind == serial.KindTable, err
+	if err != nil || kind != serial.KindCommit && kind != serial.KindTag && kind != serial.KindRootValue {
+		return kind == serial.KindTable, err
 	}
 	targets := map[chunk.Addr]bool{}
 	for live, err := range rights.Filter(view).Refs(database, "refs/") {
@@ -184,6 +184,10 @@ func withholds(
 	}
 	if kind == serial.KindTag {
 		return true, nil
+	}
+	if kind == serial.KindRootValue {
+		found, err := inHistory(ctx, view, targets, addr)
+		return !found, err
 	}
 	wanted, err := commit.Load(ctx, view, addr)
 	if err != nil {
@@ -199,4 +203,23 @@ func withholds(
 		}
 	}
 	return true, nil
+}
+
+// inHistory reports whether any commit under the targets has a root value. When Dolt pushes a commit that the node has,
+// it sends a working set with that commit's root value, and gives up if the node then denies having it.
+func inHistory(ctx context.Context, view repo.View, targets map[chunk.Addr]bool, root chunk.Addr) (bool, error) {
+	var heads []*commit.Commit
+	for target := range targets {
+		head, err := commit.Peel(ctx, view, target)
+		if err != nil {
+			return false, err
+		}
+		heads = append(heads, head)
+	}
+	for c, err := range commit.Log(ctx, view, heads...) {
+		if err = errors.Join(err, ctx.Err()); err != nil || c.Root == root {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
