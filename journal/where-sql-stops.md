@@ -37,7 +37,7 @@ The engine holds all text in UTF-8, but measures a `latin1` text by its bytes, s
 character sets is private. A wider type underneath would have shown in every catalogue. So such a column has a thin type of our own, which
 counts characters when the engine's count fails. The risk was the engine's code that looks for its own concrete type, so the test has
 groups, joins, unions and `ALTER`s under a collation that ignores case, and MySQL 9.6 agrees with all of it. Dolt has the engine's count,
-so by its source a clone will give error 1406 for some statements on such a value. That was not run.
+so Dolt 2.3.0 reads such a value and updates its row, but gives error 1406 for a `GROUP BY` on it.
 
 The test found a worse fault beside it. Under `IGNORE` the engine cut a long text of any character set after as many *bytes* as the
 column has characters, so `'ñøüßé'` became `'ñø'` in a `VARCHAR(4)`. We now cut it first.
@@ -52,3 +52,16 @@ random calls each, with 17 awkward arguments. All but 41 differed. Most of those
 dates or documents the others need anyway. Refusing the rare ones, such as `SOUNDEX`, would save about 150 lines, and would stop the
 writes to any table whose generated columns use them. The rest of the code implements what the manual promises, so a fifth can go
 only with features: spatial relations (3,000 lines), the fast path (2,300), or subqueries (2,200).
+
+A second reader looked again, for the 2,000 lines by which the folder had grown since `5677a85`, and did not find them either.
+
+| Where | What was there |
+|---|---|
+| Dead code | `deadcode` reports nothing, even without the tests |
+| Code that no test of SQL reaches | The change feed and most of `vcs/forward.go`, which are in use. Elsewhere it is single functions, mostly those that the engine's interfaces demand |
+| Twins | Among the first 200 pairs of similar text, those in SQL are imports, tests and switches of a few lines |
+| The boilerplate of expressions | There are only 31 methods `WithChildren`. Four types that change a value on its way to a column became one, which saved little |
+| Special cases that gain under 10% | The journal's figures show none of more than a few dozen lines. The operators gain about three to twenty times |
+
+Imports and package clauses take 4,400 lines, so joining small files would lower the count, and make nothing simpler. It was not done.
+Keeping lines within 120 columns added about 400.

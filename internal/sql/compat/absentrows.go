@@ -80,7 +80,7 @@ type unlessAbsent struct {
 	from, to int
 }
 
-// UnlessNull tells package bounds that the result is this expression's, or NULL.
+// UnlessNull tells package limits that the result is this expression's, or NULL.
 func (u *unlessAbsent) UnlessNull() sql.Expression { return u.Expression }
 
 func (u *unlessAbsent) Children() []sql.Expression { return []sql.Expression{u.Expression} }

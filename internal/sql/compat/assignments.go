@@ -1,8 +1,6 @@
 package compat
 
 import (
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -21,49 +19,26 @@ func init() {
 }
 
 func convertAssigned(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if set, ok := e.(*expression.SetField); ok {
-		_, isColumn := set.LeftChild.(*expression.GetField)
-		if value, same := assignedTo(ctx, set.RightChild, set.LeftChild.Type(ctx)); isColumn &&
-			same == transform.NewTree {
-			return expression.NewSetField(set.LeftChild, value), same, nil
+	if set, ok := e.(*expression.SetField); ok && isOfType[*expression.GetField](set.LeftChild) {
+		if value := assignedTo(ctx, set.RightChild, set.LeftChild.Type(ctx)); value != nil {
+			return expression.NewSetField(set.LeftChild, value), transform.NewTree, nil
 		}
 	}
 	return e, transform.SameTree, nil
 }
 
-// convertInserted relies on the analyzer, which makes the source a projection with an expression for each column.
 func convertInserted(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	insert, ok := node.(*plan.InsertInto)
 	if !ok {
 		return node, transform.SameTree, nil
 	}
-	if insert.OnDupExprs.HasUpdates() {
-		if node, same, err := transform.OneNodeExpressions(ctx, insert, convertAssigned); same == transform.NewTree ||
-			err != nil {
-			return node, same, err
+	convert := func(value sql.Expression, query sql.Node, column sql.Type) sql.Expression {
+		if field, ok := value.(*expression.GetField); ok {
+			return assignedTo(ctx, withTypeIn(ctx, field, query), column)
 		}
+		return nil
 	}
-	source, projected := insert.Source.(*plan.Project)
-	schema := insert.Destination.Schema(ctx)
-	if !projected || len(source.Projections) != len(schema) {
-		return node, transform.SameTree, nil
-	}
-	values, allSame := slices.Clone(source.Projections), transform.SameTree
-	for i, column := range schema {
-		if field, ok := values[i].(*expression.GetField); ok {
-			var same transform.TreeIdentity
-			values[i], same = assignedTo(ctx, withTypeIn(ctx, field, source.Child), column.Type)
-			allSame = allSame && same
-			if same == transform.SameTree {
-				values[i] = field
-			}
-		}
-	}
-	if allSame == transform.SameTree {
-		return node, allSame, nil
-	}
-	converted, err := source.WithExpressions(ctx, values...)
-	return insert.WithSource(converted), allSame, err
+	return rewriteInserted(ctx, insert, convertAssigned, convert)
 }
 
 // withTypeIn gives a reference the type of the column that it reads. The analyzer gives it that of the destination.
@@ -78,32 +53,17 @@ func withTypeIn(ctx *sql.Context, field *expression.GetField, query sql.Node) sq
 	return field
 }
 
-func assignedTo(ctx *sql.Context, value sql.Expression, column sql.Type) (sql.Expression, transform.TreeIdentity) {
-	if _, done := value.(*assignedValue); done {
-		return value, transform.SameTree
+// assignedTo returns nil for a value that needs no conversion.
+func assignedTo(ctx *sql.Context, value sql.Expression, column sql.Type) sql.Expression {
+	if isOfType[*written[restated]](value) ||
+		column.Type() != sqltypes.Char && !coerce.IsMisread(value.Type(ctx), column) {
+		return nil
 	}
-	if column.Type() != sqltypes.Char && !coerce.IsMisread(value.Type(ctx), column) {
-		return value, transform.SameTree
-	}
-	return &assignedValue{value, column}, transform.NewTree
+	return &written[restated]{value, restated{column}, column}
 }
 
-type assignedValue struct {
-	sql.Expression
-	column sql.Type
-}
+type restated struct{ column sql.Type }
 
-func (a *assignedValue) Type(*sql.Context) sql.Type { return a.column }
-func (a *assignedValue) Children() []sql.Expression { return []sql.Expression{a.Expression} }
-
-func (a *assignedValue) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &assignedValue{children[0], a.column}, nil
-}
-
-func (a *assignedValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	value, err := a.Expression.Eval(ctx, row)
-	if value == nil || err != nil {
-		return nil, err
-	}
-	return coerce.Restate(ctx, value, a.Expression.Type(ctx), a.column)
+func (r restated) apply(ctx *sql.Context, value any, source sql.Expression) (any, error) {
+	return coerce.Restate(ctx, value, source.Type(ctx), r.column)
 }

@@ -80,28 +80,21 @@ func (o operand) forDateColumn(ctx *sql.Context, column sql.Type) (any, error) {
 	return nil, errIncorrectValue(mysql.ERTruncatedWrongValue, column.String(), o.text(ctx))
 }
 
-// columnValue applies ForColumn. It prints as the value does.
+// columnValue applies ForColumn.
 type columnValue struct {
-	sql.Expression
 	// from is the value's type, which the engine may have replaced by the column's.
 	from, column sql.Type
 	// lenient is for INSERT IGNORE, which stores zero for a date that is wrong.
 	lenient bool
 }
 
-func (v *columnValue) Type(*sql.Context) sql.Type { return v.column }
-func (v *columnValue) Children() []sql.Expression { return []sql.Expression{v.Expression} }
-
-func (v *columnValue) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &columnValue{children[0], v.from, v.column, v.lenient}, nil
+func (v columnValue) of(value sql.Expression) sql.Expression {
+	return &written[columnValue]{value, v, v.column}
 }
 
-func (v *columnValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	value, err := v.Expression.Eval(ctx, row)
-	if err != nil {
-		return nil, err
-	}
-	if value, err = ForColumn(ctx, value, v.from, v.column); err != nil && v.lenient && isMoment(v.column) {
+func (v columnValue) apply(ctx *sql.Context, value any, _ sql.Expression) (any, error) {
+	value, err := ForColumn(ctx, value, v.from, v.column)
+	if err != nil && v.lenient && isMoment(v.column) {
 		ctx.Warn(mysql.ERTruncatedWrongValue, "%s", err.Error())
 		return v.column.Zero(), nil
 	}
@@ -110,8 +103,7 @@ func (v *columnValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 // needsColumnValue is false for what has been converted.
 func needsColumnValue(value sql.Expression, from, column sql.Type) bool {
-	_, converted := value.(*columnValue)
-	return !converted && column != nil && (isDateOrJSON(column) || isDateOrJSON(from))
+	return !isOfType[*written[columnValue]](value) && column != nil && (isDateOrJSON(column) || isDateOrJSON(from))
 }
 
 func convertAssignment(ctx *sql.Context, set *expression.SetField) (sql.Expression, transform.TreeIdentity, error) {
@@ -123,7 +115,7 @@ func convertAssignment(ctx *sql.Context, set *expression.SetField) (sql.Expressi
 		!needsColumnValue(set.RightChild, from, column) {
 		return set, transform.SameTree, nil
 	}
-	value := &columnValue{Expression: set.RightChild, from: from, column: column}
+	value := columnValue{from: from, column: column}.of(set.RightChild)
 	return expression.NewSetField(set.LeftChild, value), transform.NewTree, nil
 }
 
@@ -133,7 +125,7 @@ func ConvertedDefault(ctx *sql.Context, d *sql.ColumnDefaultValue) *sql.ColumnDe
 		return d
 	}
 	converted := *d
-	converted.Expr = &columnValue{Expression: d.Expr, from: d.Expr.Type(ctx), column: d.OutType}
+	converted.Expr = columnValue{from: d.Expr.Type(ctx), column: d.OutType}.of(d.Expr)
 	return &converted
 }
 
@@ -168,7 +160,7 @@ func convertInsertedRows(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, t
 			return value
 		}
 		same = transform.NewTree
-		return &columnValue{value, from, column, insert.Ignore}
+		return columnValue{from, column, insert.Ignore}.of(value)
 	}
 	values, listed := project.Child.(*plan.Values)
 	if listed { // each row's value has a type of its own

@@ -1,7 +1,6 @@
 package compat
 
 import (
-	"slices"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -47,59 +46,35 @@ func measureWrites(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIde
 	if !ok || !insert.Ignore {
 		return node, transform.SameTree, nil
 	}
-	if node, same, err := transform.OneNodeExpressions(ctx, node, cutAssigned); same == transform.NewTree ||
-		err != nil {
-		return node, same, err
+	cut := func(value sql.Expression, _ sql.Node, column sql.Type) sql.Expression {
+		return cutFor(ctx, value, column)
 	}
-	source, projected := insert.Source.(*plan.Project)
-	schema := insert.Destination.Schema(ctx)
-	if !projected || len(source.Projections) != len(schema) {
-		return node, transform.SameTree, nil
-	}
-	values, same := slices.Clone(source.Projections), transform.SameTree
-	for i, column := range schema {
-		if needsCut(ctx, values[i], column.Type) {
-			values[i], same = &cutText{values[i], column.Type.(sql.StringType)}, transform.NewTree
-		}
-	}
-	if same == transform.SameTree {
-		return node, same, nil
-	}
-	cut, err := source.WithExpressions(ctx, values...)
-	return insert.WithSource(cut), same, err
+	return rewriteInserted(ctx, insert, cutAssigned, cut)
 }
 
 func cutAssigned(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	set, ok := e.(*expression.SetField)
-	if !ok || !needsCut(ctx, set.RightChild, set.LeftChild.Type(ctx)) {
-		return e, transform.SameTree, nil
+	if set, ok := e.(*expression.SetField); ok {
+		if cut := cutFor(ctx, set.RightChild, set.LeftChild.Type(ctx)); cut != nil {
+			return expression.NewSetField(set.LeftChild, cut), transform.NewTree, nil
+		}
 	}
-	cut := &cutText{set.RightChild, set.LeftChild.Type(ctx).(sql.StringType)}
-	return expression.NewSetField(set.LeftChild, cut), transform.NewTree, nil
+	return e, transform.SameTree, nil
 }
 
-func needsCut(ctx *sql.Context, value sql.Expression, column sql.Type) bool {
-	isCut := func(_ *sql.Context, e sql.Expression) bool { return isOfType[*cutText](e) }
-	return types.IsTextOnly(column) && !isOfType[*sql.ColumnDefaultValue](value) &&
-		!transform.InspectExpr(ctx, value, isCut)
+// cutFor returns nil for a value that needs no cut.
+func cutFor(ctx *sql.Context, value sql.Expression, column sql.Type) sql.Expression {
+	if !types.IsTextOnly(column) || isOfType[*sql.ColumnDefaultValue](value) || hasStep[cutText](ctx, value) {
+		return nil
+	}
+	return &written[cutText]{Expression: value, step: cutText{column.(sql.StringType)}}
 }
 
 // cutText gives as many whole characters of a text as its column holds.
-type cutText struct {
-	sql.Expression
-	column sql.StringType
-}
+type cutText struct{ column sql.StringType }
 
-func (c *cutText) Children() []sql.Expression { return []sql.Expression{c.Expression} }
-
-func (c *cutText) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &cutText{children[0], c.column}, nil
-}
-
-func (c *cutText) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	value, err := c.Expression.Eval(ctx, row)
-	if _, _, unfit := c.column.Convert(ctx, value); err != nil || !types.ErrLengthBeyondLimit.Is(unfit) {
-		return value, err
+func (c cutText) apply(ctx *sql.Context, value any, _ sql.Expression) (any, error) {
+	if _, _, err := c.column.Convert(ctx, value); !types.ErrLengthBeyondLimit.Is(err) {
+		return value, nil
 	}
 	text, err := types.ConvertToString(ctx, value, types.LongText, nil)
 	if err != nil {

@@ -69,6 +69,40 @@ func TestLatin1ColumnsCountCharacters(t *testing.T) {
 	}...)
 }
 
+func TestLatin1KeysCountCharacters(t *testing.T) {
+	const both = "SELECT code, label FROM region WHERE code = 'ÉÉ'"
+	compattest.Run(t, []string{
+		`CREATE TABLE region (code VARCHAR(2) PRIMARY KEY, name VARCHAR(3), label VARCHAR(3) AS (name) STORED,
+			UNIQUE (name(2))) CHARSET latin1`,
+		`CREATE TABLE town (id INT PRIMARY KEY, code VARCHAR(2), wide VARCHAR(2) CHARSET utf8mb4,
+			FOREIGN KEY (code) REFERENCES region (code) ON UPDATE CASCADE) CHARSET latin1`,
+		"INSERT INTO region (code, name) VALUES ('éé', 'àèù')", "INSERT INTO town VALUES (1, 'ÉÉ', 'ñø')",
+	}, []compattest.Case{
+		{Query: both, Want: "éé,àèù"},
+		{Setup: []string{"UPDATE region SET name = 'ñøü'"}, Query: both, Want: "éé,ñøü"},
+		{Query: "INSERT INTO region (code) VALUES ('ÉÉ')", Want: "error: 1062"},
+		{Query: "INSERT INTO region (code, name) VALUES ('a', 'àèx')", Want: "error: 1062"},
+		{Query: "INSERT INTO town (id, code) VALUES (2, 'ñø')", Want: "error: 1452"},
+		{Setup: []string{"UPDATE region SET code = 'ñø'"}, Query: "SELECT code FROM town", Want: "ñø"},
+		{
+			Setup: []string{"ALTER TABLE town MODIFY wide VARCHAR(2) CHARSET latin1 DEFAULT 'üü'"},
+			Query: "SELECT wide FROM town", Want: "ñø",
+		},
+		{
+			Setup: []string{"ALTER TABLE town ALTER code SET DEFAULT 'éé'", "INSERT INTO town (id) VALUES (2)"},
+			Query: "SELECT code FROM town WHERE id = 2", Want: "éé",
+		},
+		{
+			Setup: []string{"ALTER TABLE town RENAME COLUMN code TO region", "ALTER TABLE town ADD n VARCHAR(2)"},
+			Query: "SELECT region, n FROM town", Want: "ÉÉ,NULL",
+		},
+		{
+			Setup: []string{"ALTER TABLE town MODIFY code VARCHAR(2) NOT NULL"},
+			Query: "SELECT code FROM town", Want: "ÉÉ",
+		},
+	}...)
+}
+
 func TestIgnoreCutsTextsAtCharacters(t *testing.T) {
 	const ask = "SELECT s, c, CHAR_LENGTH(x) FROM t"
 	const insert = "INSERT IGNORE INTO t VALUES (1, '京都市', 'éèà', REPEAT('é', 200))"

@@ -39,34 +39,20 @@ func guardRange(ctx *sql.Context, e sql.Expression, ignore bool) (sql.Expression
 		return e, transform.SameTree, nil
 	}
 	column := set.LeftChild.Type(ctx)
-	isGuard := func(_ *sql.Context, e sql.Expression) bool {
-		_, guarded := e.(*valueInRange)
-		return guarded
-	}
-	if !types.IsInteger(column) && !types.IsFloat(column) || transform.InspectExpr(ctx, set.RightChild, isGuard) {
+	if !types.IsInteger(column) && !types.IsFloat(column) || hasStep[valueInRange](ctx, set.RightChild) {
 		return e, transform.SameTree, nil
 	}
-	return expression.NewSetField(set.LeftChild, &valueInRange{set.RightChild, column, ignore}), transform.NewTree, nil
+	guarded := &written[valueInRange]{Expression: set.RightChild, step: valueInRange{column, ignore}}
+	return expression.NewSetField(set.LeftChild, guarded), transform.NewTree, nil
 }
 
 // valueInRange fails for a number that its column cannot hold, and leaves any other fault to the assignment.
 type valueInRange struct {
-	sql.Expression
 	column sql.Type
 	ignore bool
 }
 
-func (v *valueInRange) Children() []sql.Expression { return []sql.Expression{v.Expression} }
-
-func (v *valueInRange) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &valueInRange{children[0], v.column, v.ignore}, nil
-}
-
-func (v *valueInRange) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	value, err := v.Expression.Eval(ctx, row)
-	if value == nil || err != nil {
-		return nil, err
-	}
+func (v valueInRange) apply(ctx *sql.Context, value any, _ sql.Expression) (any, error) {
 	switch _, fit, err := v.column.Convert(ctx, value); {
 	case err != nil || fit == sql.InRange:
 	case !v.ignore:

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -88,14 +89,7 @@ func epoch(s *Session, ctx *sql.Context, _ []string) (any, error) {
 	return view.Head().Epoch.Number, s.tx.Outdated()
 }
 
-func (f *function) Resolved() bool {
-	for _, arg := range f.args {
-		if !arg.Resolved() {
-			return false
-		}
-	}
-	return true
-}
+func (f *function) Resolved() bool { return expression.ExpressionsResolved(f.args...) }
 
 func (f *function) String() string {
 	args := make([]string, len(f.args))

@@ -31,7 +31,7 @@ func ForColumn(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	converted, inRange, err := to.Convert(ctx, prepared)
+	converted, inRange, err := CountingCharacters(to).Convert(ctx, prepared)
 	if err != nil && types.IsGeometry(to) {
 		return nil, err
 	}

@@ -88,7 +88,7 @@ func (d *Definition) NewTag(table string, column *sql.Column) uint64 {
 
 // NewColumn describes one of the engine's columns, in today's encoding for its type.
 func NewColumn(ctx context.Context, column *sql.Column, tag uint64) (serial.Column, error) {
-	encoding, ok := encodingFor(column.Type)
+	encoding, ok := encodings[column.Type.Type()]
 	if !ok {
 		return serial.Column{}, fmt.Errorf("column %s: type %s cannot be stored", column.Name, column.Type)
 	}

@@ -139,7 +139,7 @@ func parseCodec(column *serial.Column) (Codec, error) {
 		}
 	}
 	stored := tuple.Encoding(column.Encoding)
-	if usual, ok := encodingFor(typ); !ok || modern(usual) != modern(stored) {
+	if usual, ok := encodings[typ.Type()]; !ok || modern(usual) != modern(stored) {
 		return Codec{}, fmt.Errorf("%w: type %s in encoding %d", serial.ErrUnsupported, typ, stored)
 	}
 	return Codec{Type: coerce.CountingCharacters(typ), Encoding: stored}, nil

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -38,58 +39,38 @@ const (
 	zeroYear  = 255
 )
 
-// encodingFor is what Dolt chooses today for a new column.
-func encodingFor(typ sql.Type) (tuple.Encoding, bool) {
-	switch typ.Type() {
-	case sqltypes.Int8:
-		return tuple.Int8, true
-	case sqltypes.Uint8:
-		return tuple.Uint8, true
-	case sqltypes.Int16:
-		return tuple.Int16, true
-	case sqltypes.Uint16:
-		return tuple.Uint16, true
-	case sqltypes.Int24, sqltypes.Int32:
-		return tuple.Int32, true
-	case sqltypes.Uint24, sqltypes.Uint32:
-		return tuple.Uint32, true
-	case sqltypes.Int64:
-		return tuple.Int64, true
-	case sqltypes.Uint64, sqltypes.Bit:
-		return tuple.Uint64, true
-	case sqltypes.Float32:
-		return tuple.Float32, true
-	case sqltypes.Float64:
-		return tuple.Float64, true
-	case sqltypes.Decimal:
-		return tuple.Decimal, true
-	case sqltypes.Year:
-		return tuple.Year, true
-	case sqltypes.Date:
-		return tuple.Date, true
-	case sqltypes.Time:
-		return tuple.Time, true
-	case sqltypes.Datetime, sqltypes.Timestamp:
-		return tuple.Datetime, true
-	case sqltypes.Enum:
-		return tuple.Enum, true
-	case sqltypes.Set:
-		return tuple.Set, true
-	case sqltypes.Char, sqltypes.VarChar:
-		return tuple.Text, true
-	case sqltypes.Binary, sqltypes.VarBinary:
-		return tuple.Bytes, true
-	case sqltypes.Text:
-		return tuple.AdaptiveText, true
-	case sqltypes.Blob, sqltypes.Vector:
-		return tuple.AdaptiveBytes, true
-	case sqltypes.TypeJSON:
-		return tuple.AdaptiveJSON, true
-	case sqltypes.Geometry:
-		return tuple.AdaptiveGeometry, true
-	default:
-		return 0, false
-	}
+// encodings are what Dolt chooses today for a new column.
+var encodings = map[querypb.Type]tuple.Encoding{
+	sqltypes.Int8:      tuple.Int8,
+	sqltypes.Uint8:     tuple.Uint8,
+	sqltypes.Int16:     tuple.Int16,
+	sqltypes.Uint16:    tuple.Uint16,
+	sqltypes.Int24:     tuple.Int32,
+	sqltypes.Int32:     tuple.Int32,
+	sqltypes.Uint24:    tuple.Uint32,
+	sqltypes.Uint32:    tuple.Uint32,
+	sqltypes.Int64:     tuple.Int64,
+	sqltypes.Uint64:    tuple.Uint64,
+	sqltypes.Bit:       tuple.Uint64,
+	sqltypes.Float32:   tuple.Float32,
+	sqltypes.Float64:   tuple.Float64,
+	sqltypes.Decimal:   tuple.Decimal,
+	sqltypes.Year:      tuple.Year,
+	sqltypes.Date:      tuple.Date,
+	sqltypes.Time:      tuple.Time,
+	sqltypes.Datetime:  tuple.Datetime,
+	sqltypes.Timestamp: tuple.Datetime,
+	sqltypes.Enum:      tuple.Enum,
+	sqltypes.Set:       tuple.Set,
+	sqltypes.Char:      tuple.Text,
+	sqltypes.VarChar:   tuple.Text,
+	sqltypes.Binary:    tuple.Bytes,
+	sqltypes.VarBinary: tuple.Bytes,
+	sqltypes.Text:      tuple.AdaptiveText,
+	sqltypes.Blob:      tuple.AdaptiveBytes,
+	sqltypes.Vector:    tuple.AdaptiveBytes,
+	sqltypes.TypeJSON:  tuple.AdaptiveJSON,
+	sqltypes.Geometry:  tuple.AdaptiveGeometry,
 }
 
 // modern maps every encoding to the one that holds the same kind of value in a new column.
