@@ -97,7 +97,8 @@ func TestALongStreamComesInPartsAndKeepsItsDeltas(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		for i, c := range contents.Chunks {
-			if got[c.Addr]++; contents.Edits[i].Delta != nil {
+			got[c.Addr]++
+			if contents.Edits[i].Delta != nil {
 				deltas++
 			}
 		}

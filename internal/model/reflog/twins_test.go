@@ -43,13 +43,14 @@ func TestAnEntryIsRefusedJustIfItCreatesATwin(t *testing.T) {
 				return other != name && strings.EqualFold(other, name)
 			})
 		})
-		if _, err := reflog.Next(reflog.Head{}, refs, p, time.Time{}); makesTwin {
+		_, err := reflog.Next(reflog.Head{}, refs, p, time.Time{})
+		if makesTwin {
 			require.ErrorAs(t, err, new(*reflog.TwinError))
 		} else {
 			require.NoError(t, err)
 		}
 		p.AllowTwins = true
-		_, err := reflog.Next(reflog.Head{}, refs, p, time.Time{})
+		_, err = reflog.Next(reflog.Head{}, refs, p, time.Time{})
 		require.NoError(t, err)
 	})
 }

@@ -18,7 +18,8 @@ func (o *origin) edit(name string, root chunk.Addr, commits int) chunk.Addr {
 	for i := range commits {
 		commit := o.graph.Edit(root)
 		o.set(name, commit.Root, commit.Chunks)
-		if root = commit.Root; i%100 == 0 {
+		root = commit.Root
+		if i%100 == 0 {
 			o.set(fmt.Sprint(name, o.store.Head().Position), root, nil)
 		}
 	}

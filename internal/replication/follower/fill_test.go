@@ -84,7 +84,8 @@ func TestCommitsBehindAnImportNeedNoSecondFetch(t *testing.T) {
 	commit := o.graph.Tree(big)
 	finish, size := o.shipHalf(7, "b", commit), packedSize(commit)
 	for id := range uint64(300) {
-		if commit = o.graph.Edit(commit.Root); id%100 != 50 {
+		commit = o.graph.Edit(commit.Root)
+		if id%100 != 50 {
 			o.set("b", commit.Root, commit.Chunks)
 			continue
 		}

@@ -22,7 +22,8 @@ func (p *pins) hold(position reflog.Position) (release func()) {
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.holders[position]--; p.holders[position] == 0 {
+		p.holders[position]--
+		if p.holders[position] == 0 {
 			delete(p.holders, position)
 		}
 	}

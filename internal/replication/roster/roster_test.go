@@ -279,7 +279,8 @@ func TestTheFloorKeepsItsPromisesAndStillRises(t *testing.T) {
 			for i := range followers {
 				if f := &followers[i]; l.now >= f.absentUntil {
 					f.Durable, f.progressed = l.head, l.now
-					if l.hear(f.Report); random.IntN(500) == 0 {
+					l.hear(f.Report)
+					if random.IntN(500) == 0 {
 						f.absentUntil = l.now + time.Duration(random.IntN(900))*time.Second
 					}
 				}

@@ -35,7 +35,8 @@ func appendFrame(input []byte, kind peer.Kind, body []byte) []byte {
 }
 
 func (r recorded) ReceiveInto([]byte) (peer.Kind, []byte, error) {
-	if time.Sleep(time.Millisecond); !r.frames.More() {
+	time.Sleep(time.Millisecond)
+	if !r.frames.More() {
 		return 0, nil, io.EOF
 	}
 	return peer.Kind(r.frames.Byte()), r.frames.Bytes(), nil
@@ -130,7 +131,8 @@ func FuzzParts(f *testing.F) {
 				require.NoError(t, shipment.spool.add(secret, parts.Byte(), parts.Bytes()))
 			}
 			shipment.spool.end(nil)
-			if <-x.Receive(notice, "").Unloaded(); shipment.unloading.err == nil {
+			<-x.Receive(notice, "").Unloaded()
+			if shipment.unloading.err == nil {
 				view := x.store.View()
 				defer view.Release()
 				_, err := chunktest.Walk(t.Context(), view, shipment.unloading.roots...)
