@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 )
@@ -93,10 +94,7 @@ func (i *instance) reloadConfig() error {
 	if err := i.reconfigure(cfg); err != nil {
 		return err
 	}
-	select {
-	case i.reloaded <- struct{}{}:
-	default:
-	}
+	parallel.Wake(i.reloaded)
 	if wanted.Address != cfg.Address || wanted.Paths != cfg.Paths || wanted.Fixed != cfg.Fixed {
 		return fmt.Errorf("%s: an address, path or limit has changed; restart the node for that to take effect",
 			i.opts.Config)

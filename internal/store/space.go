@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
@@ -109,10 +110,7 @@ func (sp *space) claim(bytes int) error {
 // AskForRoom asks for a pass as soon as possible. A write that finds the disk full calls it too.
 func (s *Store) AskForRoom() {
 	s.space.refused.Store(new(time.Now()))
-	select {
-	case s.space.wanted <- struct{}{}:
-	default:
-	}
+	parallel.Wake(s.space.wanted)
 }
 
 // isShort reports whether a write has found the disk full lately.

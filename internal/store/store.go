@@ -154,10 +154,7 @@ func (s *Store) Await(ctx context.Context, position reflog.Position) error {
 func (s *Store) publish(next *state) {
 	before := s.state.Swap(next)
 	if !before.hasGap() && next.hasGap() {
-		select {
-		case s.gaps.opened <- struct{}{}:
-		default:
-		}
+		parallel.Wake(s.gaps.opened)
 	}
 	if before.head != next.head || before.saved.oldest() != next.saved.oldest() {
 		s.changed.Raise()

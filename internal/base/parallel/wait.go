@@ -37,7 +37,15 @@ func IsClosed(c <-chan struct{}) bool {
 	}
 }
 
-// Await waits until a channel that only signals is closed, or fails with ctx's error.
+// Wake puts a token in a channel that has room for one, unless one is there already. It never blocks.
+func Wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Await waits until a channel that only signals is closed or has a token, or fails with ctx's error.
 func Await(ctx context.Context, c <-chan struct{}) error {
 	select {
 	case <-c:

@@ -10,8 +10,9 @@ import (
 	"net/url"
 )
 
-// An ownership ends up in the store's files, which seeds and backups share with nodes that must not know a source's
-// password. So an ownership has it encrypted, under a secret that only primaries have, outside their data directories.
+// The record of ownership ends up in the store's files, which seeds and backups share with nodes that must not know a
+// source's password. So the password is encrypted, under a secret that only primaries have, outside their data
+// directories.
 
 var (
 	errNoSecret = errors.New("this primary cannot keep a source's password: its key file lacks the group " +
@@ -47,7 +48,7 @@ func (s Source) changePassword(secret []byte, change func(cipher.AEAD, string) (
 	return s, err
 }
 
-// parseEncrypted gives the same result on every primary, since ownerships are compared as text.
+// parseEncrypted gives the same result on every primary, since records of ownership are compared as text.
 func parseEncrypted(text string, secret []byte) (Source, error) {
 	source, err := ParseSource(text)
 	if err != nil {

@@ -115,10 +115,7 @@ func (c *Caller) ReceiveInto(buf []byte) (peer.Kind, []byte, error) {
 		}
 		c.next = (c.next + 1) % lanes
 		c.received.Add(uint64(len(segment)) + segmentOverhead)
-		select {
-		case c.unacked <- struct{}{}:
-		default:
-		}
+		parallel.Wake(c.unacked)
 		if c.Heard != nil {
 			c.Heard()
 		}

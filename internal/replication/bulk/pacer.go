@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
@@ -127,10 +128,7 @@ func (p *pacer) acknowledge(total uint64) {
 	now := time.Now()
 	p.renew(now)
 	p.credit.acknowledge(now, total, p.last.trip, p.governor.queue)
-	select {
-	case p.acknowledged <- struct{}{}:
-	default:
-	}
+	parallel.Wake(p.acknowledged)
 }
 
 func (p *pacer) allowQueue(queue time.Duration) {

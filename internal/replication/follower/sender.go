@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/peer"
@@ -76,10 +77,7 @@ func (s *sender) receive(ctx context.Context) error {
 			return err
 		}
 		if m.Subscription != 0 {
-			select {
-			case s.moved <- struct{}{}:
-			default:
-			}
+			parallel.Wake(s.moved)
 		}
 		if len(m.Reports) > 0 {
 			s.source.Report(m.Reports)

@@ -132,6 +132,6 @@ func (sh *shipper) refer(d *delivery, to referral) {
 		d.referral, d.referralDue = to, true
 	}
 	if d.referralDue || d.referral.Address != "" && !d.detoured {
-		wake(sh.more) // the time that the caller gets to switch may also have run out
+		parallel.Wake(sh.more) // the time that the caller gets to switch may also have run out
 	}
 }

@@ -91,14 +91,7 @@ func (c *caller) read(start func(func(context.Context) error), shipper *shipper)
 
 func (c *caller) owe() {
 	c.owed.Add(1)
-	wake(c.owing)
-}
-
-func wake(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	parallel.Wake(c.owing)
 }
 
 // keepAlive sends kindAlive while the caller is owed an answer, so that it can tell a slow answer from a dead link. It

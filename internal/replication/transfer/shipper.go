@@ -87,7 +87,7 @@ func (sh *shipper) add(d *delivery) {
 	}
 	sh.sending[d.ID], d.stopWaking = d, d.spool.notify(sh.more)
 	sh.owe()
-	wake(sh.more)
+	parallel.Wake(sh.more)
 }
 
 // take handles the caller's frames about shipments.
@@ -141,10 +141,10 @@ func (sh *shipper) note(kind peer.Kind, body *codec.Reader) {
 	case d == nil:
 	case kind == kindDrop:
 		d.dropped = true
-		wake(sh.more)
+		parallel.Wake(sh.more)
 	case kind == kindRefused:
 		d.refused, d.referral = true, referral{}
-		wake(sh.more)
+		parallel.Wake(sh.more)
 	default:
 		offset := int64(min(body.Uint64(), uint64(d.spool.extent().size)))
 		sh.moved += max(0, offset-d.offset)
@@ -173,7 +173,7 @@ func (sh *shipper) start(request want) bool {
 			d.offset, d.dropped, d.detoured = request.Offset, false, false
 		}
 		d.referral = referral{} // the caller follows none now
-		wake(sh.more)
+		parallel.Wake(sh.more)
 	} else if time.Since(sh.pushed[s.ID]) >= pushMemory {
 		sh.add(&delivery{Shipment: s, offset: request.Offset})
 	}

@@ -164,7 +164,7 @@ func (sp *spool) endLocked(failure error) {
 
 func (sp *spool) wakeReaders() {
 	for _, reader := range sp.readers {
-		wake(reader)
+		parallel.Wake(reader)
 	}
 }
 

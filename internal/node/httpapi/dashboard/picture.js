@@ -108,7 +108,7 @@ export function picture() {
   };
 }
 
-// feedsOf names the upstreams from which a node is known to take entries now, the main one first.
+// feedsOf names the upstreams from which a node is known to take entries now, the parent first.
 export const feedsOf = (node) => (["unknown", "silent"].includes(node?.grade) ? [] : (node?.feeds ?? []));
 
 // doubtOf says why a reader of the log, which is {position, answeredAt, failure}, may lack changes. It may be empty.
