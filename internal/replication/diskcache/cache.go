@@ -16,7 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// Cache is safe for concurrent use. A nil Cache keeps nothing.
+// Cache is safe for concurrent use. A voter has a nil Cache, which keeps nothing and allows only Get, Put and Close.
 type Cache struct {
 	dir   string
 	index index
@@ -87,9 +87,6 @@ func (c *Cache) read(addr chunk.Addr, at place) chunk.Packed {
 
 // Has reports whether Get is likely to find a chunk. It reads no file, and does not count as a use.
 func (c *Cache) Has(addr chunk.Addr) bool {
-	if c == nil {
-		return false
-	}
 	at, found := c.index.use(addr, 0)
 	if !found {
 		return false
@@ -100,25 +97,14 @@ func (c *Cache) Has(addr chunk.Addr) bool {
 }
 
 // Favor treats a chunk as if it had been read often.
-func (c *Cache) Favor(addr chunk.Addr) {
-	if c != nil {
-		c.index.use(addr, maxUses)
-	}
-}
+func (c *Cache) Favor(addr chunk.Addr) { c.index.use(addr, maxUses) }
 
 // Consult tells c how to ask whether the cache in memory has a chunk. The reads that memory answers are never seen
 // here, so the hottest chunks would otherwise look unused.
-func (c *Cache) Consult(inUse func(chunk.Addr) bool) {
-	if c != nil {
-		c.inUse.Store(&inUse)
-	}
-}
+func (c *Cache) Consult(inUse func(chunk.Addr) bool) { c.inUse.Store(&inUse) }
 
 // InUse asks the cache that was named by Consult.
 func (c *Cache) InUse(addr chunk.Addr) bool {
-	if c == nil {
-		return false
-	}
 	inUse := c.inUse.Load()
 	return inUse != nil && (*inUse)(addr)
 }
@@ -193,9 +179,6 @@ func (c *Cache) SetLimit(limit int64) {
 
 // Size is the bytes on disk.
 func (c *Cache) Size() int64 {
-	if c == nil {
-		return 0
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.size()
@@ -212,9 +195,6 @@ func (c *Cache) size() (size int64) {
 
 // Clear gives all the space back. The cache stays usable.
 func (c *Cache) Clear() {
-	if c == nil {
-		return
-	}
 	c.mu.Lock()
 	all := c.takeAll()
 	c.mu.Unlock()

@@ -4,9 +4,13 @@ package follower
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
@@ -22,4 +26,79 @@ type Source interface {
 	Join(ctx context.Context, join protocol.Join) (uint64, error)
 	// Cluster returns the leader's picture of the cluster.
 	Cluster(ctx context.Context) (status.Cluster, error)
+}
+
+// This file makes a Follower the Source of the nodes below it.
+// A Follower is the Source of the nodes below it.
+var _ Source = (*Follower)(nil)
+
+// Route returns what this node passes down, and a channel that is closed when that changes.
+func (f *Follower) Route() (protocol.Route, <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.route, f.routeChanged.Next()
+}
+
+// Prove returns the answer to an ask that this node made after the call began.
+func (f *Follower) Prove(ctx context.Context) (reflog.Mark, error) {
+	freshness, err := f.awaitProof(ctx, func(f protocol.Freshness) protocol.Ticket { return f.Answered })
+	return freshness.Head, err
+}
+
+// awaitProof asks for a new proof, and waits until the ticket that reached picks from the node's freshness covers it.
+func (f *Follower) awaitProof(
+	ctx context.Context, reached func(protocol.Freshness) protocol.Ticket,
+) (protocol.Freshness, error) {
+	f.mu.Lock()
+	ticket := f.core.WantProof(f.opts.Clock())
+	for reached(f.freshness) < ticket {
+		proved := f.proved.Next()
+		f.mu.Unlock()
+		if err := parallel.Await(ctx, proved); err != nil {
+			return protocol.Freshness{}, err
+		}
+		f.mu.Lock()
+	}
+	defer f.mu.Unlock()
+	return f.freshness, nil
+}
+
+// Report passes reports up.
+func (f *Follower) Report(reports []protocol.Report) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.core.Relay(reports)
+}
+
+// Join passes a request for a start number up.
+func (f *Follower) Join(ctx context.Context, join protocol.Join) (uint64, error) {
+	return callUp(ctx, f, joinMethod, join)
+}
+
+// Cluster asks the leader for its picture of the cluster.
+func (f *Follower) Cluster(ctx context.Context) (status.Cluster, error) {
+	return callUp(ctx, f, clusterMethod, struct{}{})
+}
+
+type hopsKey struct{}
+
+func withHops(ctx context.Context, hops int) context.Context {
+	return context.WithValue(ctx, hopsKey{}, hops)
+}
+
+// callUp hands a call to the upstream through which the leader is reached.
+func callUp[Request, Reply any](
+	ctx context.Context, f *Follower, method peer.Method[upward[Request], Reply], request Request,
+) (reply Reply, err error) {
+	hops, _ := ctx.Value(hopsKey{}).(int)
+	if hops >= maxHops {
+		return reply, fmt.Errorf("the leader is more than %d hops away", maxHops)
+	}
+	f.mu.Lock()
+	address, ok := f.core.WayUp()
+	f.mu.Unlock()
+	if !ok {
+		return reply, errors.New(f.opts.Self.Name + " has no way to the leader")
+	}
+	return method.Call(ctx, f.opts.Credentials, address, upward[Request]{Request: request, Hops: hops + 1})
 }

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -206,4 +208,25 @@ func (p patient) Write(b []byte) (written int, err error) {
 		}
 	}
 	return written, nil
+}
+
+// Stream carries the bytes of one connection, once each end knows the other and the service.
+type Stream struct {
+	net.Conn
+	Peer    Identity
+	Service string
+}
+
+// streamOf takes a connection whose handshake is done.
+func streamOf(secured *tls.Conn) Stream {
+	state := secured.ConnectionState()
+	return Stream{Conn: secured, Peer: identityOf(state.PeerCertificates[0]), Service: state.NegotiatedProtocol}
+}
+
+// socket is the connection beneath TLS.
+func (s Stream) socket() net.Conn {
+	if secured, ok := s.Conn.(*tls.Conn); ok {
+		return secured.NetConn()
+	}
+	return s.Conn
 }
