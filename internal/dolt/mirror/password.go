@@ -15,9 +15,11 @@ import (
 // directories.
 
 var (
-	errNoSecret = errors.New("this primary cannot keep a source's password: its key file lacks the group " +
-		"secret that `relaychain init` writes")
-	errUndecryptable = errors.New("this primary cannot read the source's password: run `relaychain mirror --follow` again")
+	errNoSecret = errors.New(
+		"this primary cannot keep a source's password: its key file lacks the group " +
+			"secret that `relaychain init` writes")
+	errUndecryptable = errors.New("this primary cannot read the source's password: " +
+		"run `relaychain mirror --follow` again")
 )
 
 func derive(secret []byte, purpose string) []byte {

@@ -113,7 +113,8 @@ func (r *Runner) recordConfigured(ctx context.Context) {
 		if owner.source.url.String() == source.url.String() && (owner.follow || r.job(database) != nil) {
 			continue
 		}
-		if err := r.opts.Mirrors.SetMirror(ctx, database, ownership{source: source, follow: true}.record()); err != nil {
+		owner = ownership{source: source, follow: true}
+		if err := r.opts.Mirrors.SetMirror(ctx, database, owner.record()); err != nil {
 			r.opts.Logger.Debug("cannot record a mirror yet", "database", database, "error", err)
 		}
 	}

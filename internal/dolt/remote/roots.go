@@ -49,7 +49,9 @@ type roots struct {
 }
 
 func newRoots(rootStore *rootStore, cluster string) *roots {
-	return &roots{rootStore: rootStore, cluster: cluster, latest: make(map[scope]root), served: make(map[chunk.Addr]time.Time)}
+	return &roots{
+		rootStore: rootStore, cluster: cluster, latest: make(map[scope]root), served: make(map[chunk.Addr]time.Time),
+	}
 }
 
 // serve returns the root at a view that open gives, with that view. A writer gets a pin on the root.

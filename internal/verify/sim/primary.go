@@ -77,7 +77,9 @@ func (p *primary) listDistributors() {
 	slices.SortFunc(relays, func(a, b protocol.Distributor) int { return strings.Compare(a.Name, b.Name) })
 	p.distributors = nil
 	for _, v := range p.voters {
-		p.distributors = append(p.distributors, protocol.Distributor{Name: v.name, Address: v.name, Role: status.Primary})
+		p.distributors = append(p.distributors, protocol.Distributor{
+			Name: v.name, Address: v.name, Role: status.Primary,
+		})
 	}
 	p.distributors = append(p.distributors, relays...)
 }

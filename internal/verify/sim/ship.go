@@ -81,6 +81,8 @@ func (s *shipping) withdraw() {
 	for _, shipment := range append(s.copies, s.origin) {
 		shipment.Release()
 	}
-	s.announced = slices.DeleteFunc(slices.Clone(s.announced), func(n bundle.Notice) bool { return n.ID == s.notice.ID })
+	s.announced = slices.DeleteFunc(slices.Clone(s.announced), func(n bundle.Notice) bool {
+		return n.ID == s.notice.ID
+	})
 	s.publishRoutes()
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
 // socket is one end of a connection. A write never blocks: package synctest stops the clock while a goroutine waits for
@@ -71,7 +73,7 @@ func (s *socket) expire() {
 	// A connection outlasts any lag, so that nodes get messages which are very old.
 	if !s.deadline.IsZero() && time.Since(s.deadline) >= 2*s.wire.lag {
 		s.expired = true
-		wake(s.readable)
+		parallel.Wake(s.readable)
 	}
 }
 
@@ -113,7 +115,7 @@ func (s *socket) change(do func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	do()
-	wake(s.readable)
+	parallel.Wake(s.readable)
 }
 
 // abort closes the socket from outside. Unless its machine sends what is left, that is lost.

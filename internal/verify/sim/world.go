@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/verify/sim/agenda"
 )
@@ -187,7 +188,7 @@ func (w *world) post(do func()) {
 	w.mail.mu.Lock()
 	defer w.mail.mu.Unlock()
 	w.mail.posted = append(w.mail.posted, do)
-	wake(w.mail.arrived)
+	parallel.Wake(w.mail.arrived)
 }
 
 func (m *mailbox) take() (posted []func()) {
@@ -210,13 +211,6 @@ func ask[T any](ctx context.Context, w *world, question func(answer func(T, erro
 		return r.value, r.err
 	case <-ctx.Done():
 		return value, ctx.Err()
-	}
-}
-
-func wake(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
 	}
 }
 
