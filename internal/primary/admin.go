@@ -40,7 +40,7 @@ func (g *Group) Leading() bool {
 	return s.Leader == g.name && s.current
 }
 
-// Forget shuts out a follower or a former voter, and ends its hold.
+// Forget shuts out a follower or a former voter, and stops keeping the log for it.
 func (g *Group) Forget(ctx context.Context, name string) error {
 	if err := roster.CheckName(name); err != nil {
 		return err
@@ -63,14 +63,14 @@ func (g *Group) Voters() []Voter {
 		voters = voters[:0]
 	}
 	for _, member := range members {
-		voters = append(voters, Voter{
-			Name: member.Name, Address: g.links.address(member.Name), Learner: member.Learner,
-			Replaces: member.Replaces,
-		})
+		member.Address = g.links.address(member.Name)
+		voters = append(voters, Voter(member))
 	}
-	slices.SortFunc(voters, func(a, b Voter) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(voters, byName)
 	return voters
 }
+
+func byName(a, b Voter) int { return cmp.Compare(a.Name, b.Name) }
 
 func (v Voter) check() error {
 	_, _, err := net.SplitHostPort(v.Address)

@@ -24,28 +24,21 @@ type job struct {
 	copyFrom string
 }
 
-// runMachine is the only goroutine that changes the store's refs and notes.
-func (g *Group) runMachine(ctx context.Context) {
-	for {
-		select {
-		case j := <-g.jobs:
-			if j.copyFrom == "" {
-				g.applyAll(ctx, j.entries)
-				continue
-			}
-			err := g.download(&g.copying, j.copyFrom, func() error { return g.catchUp(ctx, j.copyFrom) })
-			kind := status.Resynced
-			if isDiskFull(err) {
-				kind = status.Disk
-			}
-			if g.failed(troubleApply, kind, err) {
-				parallel.Sleep(ctx, retryInterval)
-			}
-			g.tell(g.restored)
-		case <-ctx.Done():
-			return
-		}
+// runJob is the only code that changes the store's refs and notes, and one task runs all jobs.
+func (g *Group) runJob(ctx context.Context, j job) {
+	if j.copyFrom == "" {
+		g.applyAll(ctx, j.entries)
+		return
 	}
+	err := g.download(&g.copying, j.copyFrom, func() error { return g.catchUp(ctx, j.copyFrom) })
+	kind := status.Resynced
+	if isDiskFull(err) {
+		kind = status.Disk
+	}
+	if g.failed(troubleApply, kind, err) {
+		parallel.Sleep(ctx, retryInterval)
+	}
+	g.tell(g.restored)
 }
 
 // restored tells the core of a snapshot. The caller holds mu.
@@ -86,36 +79,30 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 
 // applyEntry applies e, fetching what it lacks; or if the others have pruned that too, takes a snapshot beyond it.
 func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcome, resynced bool, err error) {
-	t := g.prepared.find(e.ID)
-	o, err = g.machine.apply(ctx, e, t)
-	if t != nil && o.position != 0 {
-		for _, shipment := range t.contents.Shipments {
+	p := g.prepared.find(e.ID)
+	o, err = g.machine.apply(ctx, e, p)
+	if p != nil && o.position != 0 {
+		for _, shipment := range p.contents.Shipments {
 			g.transfer.Landed(shipment.ID, o.position)
 		}
 	}
 	if err == nil && e.Membership != nil {
-		// After a restart a voter waits for every member that its disk names. A failure shows in the store's own
-		// status.
-		_ = g.store.Sync(ctx)
+		// After a restart a voter waits for every member that its disk names, so the disk must not lag.
+		_ = g.store.Sync(ctx) // a failure shows in the store's own status
 	}
 	if !chunk.IsMissing(err) {
 		return o, false, err
 	}
 	sources := g.standing().others()
 	for _, name := range sources {
-		var lease *store.Lease
-		err = g.download(&g.fetching, name, func() (err error) {
-			lease, err = g.fetch(ctx, name, e.Command)
-			return err
-		})
-		if err == nil {
+		if lease, err := g.fetch(ctx, name, e.Command, true); err == nil {
 			defer lease.Release()
-			o, err = g.machine.apply(ctx, e, nil)
+			o, err := g.machine.apply(ctx, e, nil)
 			return o, false, err
 		}
 	}
 	for _, name := range sources {
-		// Chunks that do not fit may have been deleted since, so this is worth a try then too.
+		// This helps a full disk too, since the chunks that did not fit may have been deleted since.
 		err = g.download(&g.applying, name, func() error {
 			return g.takeSnapshot(ctx, name, g.store.Head().Position+1)
 		})

@@ -17,9 +17,9 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-// A voter has one connection to the leader of a term, for all of its questions. Each frame starts with a uvarint, which
-// is the number of its question or else the term. Either side pings, and the leader lets go of everything when the
-// connection ends.
+// A voter asks the leader to make a write for it, or for a branch's turn, over one connection for each term. Each frame
+// starts with a uvarint: the number of its question, or the term in a ping. Both sides ping. When the connection ends,
+// the leader releases all that it holds for that voter.
 var askService = peer.Service{Name: "relaychain.ask.1", Servers: peer.Voters, Callers: peer.Voters}
 
 const (
@@ -176,13 +176,12 @@ func (g sequencer) AskLeader(
 	for interrupted, patience := ctx.Done(), (<-chan time.Time)(nil); cause == nil; {
 		select {
 		case r := <-replies:
-			answer := repo.Answer{Body: r.body, Term: a.term, End: func() {}, Lost: a.life.Done()}
 			if r.kind == kindDeclined {
 				return repo.Answer{}, repo.ErrNotAsked
-			} else if r.kind == kindKept {
-				answer.End = end
+			} else if r.kind != kindKept {
+				end = func() {}
 			}
-			return answer, nil
+			return repo.Answer{Body: r.body, Term: a.term, End: end, Lost: a.life.Done()}, nil
 		case <-a.life.Done():
 			cause = context.Cause(a.life)
 		case <-interrupted:

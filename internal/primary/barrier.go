@@ -18,14 +18,14 @@ type round struct {
 	number uint64
 	began  time.Time
 	done   chan struct{}
-	// position has all that was confirmed before the round began. It may be read once done is closed.
+	// position includes every write confirmed before the round began. It may be read once done is closed.
 	position reflog.Position
 }
 
 // rounds are the read rounds that the core has yet to confirm. A caller only ever joins a round that the core has not
 // sent yet, so the majority that answers it does so after the call began.
 type rounds struct {
-	// mu is taken last. join and confirm are called with the core's lock too, which keeps them in the core's order.
+	// join and confirm are also called with the core's lock held, which keeps them in the core's order.
 	mu      sync.Mutex
 	waiting []*round
 	// proven is when the latest confirmed round began.
@@ -45,7 +45,7 @@ func (rs *rounds) join(number uint64) *round {
 	return rs.waiting[len(rs.waiting)-1]
 }
 
-// confirm ends the rounds up to one, with the position that the voter has applied.
+// confirm ends the round with that number and all earlier ones, at the position that the voter has applied.
 func (rs *rounds) confirm(number uint64, position reflog.Position) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()

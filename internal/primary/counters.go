@@ -26,7 +26,7 @@ func (c counters) DropCounter(ctx context.Context, old repo.Counter) error {
 	return harmless(c.group.order(ctx, order{DropCounter: &old}).err)
 }
 
-// harmless is for a command that changes no data, so that the client may try again whether or not it was applied.
+// harmless turns an unknown outcome into an error that the client may retry, as a counter's command changes no data.
 func harmless(err error) error {
 	if errors.Is(err, repo.ErrUnknownOutcome) {
 		return fmt.Errorf("%w: it did not answer a request about AUTO_INCREMENT values", repo.ErrUnavailable)
@@ -34,7 +34,8 @@ func harmless(err error) error {
 	return err
 }
 
-// reserve takes the index of its Raft entry for an era. Indexes start again only when every voter does.
+// reserve uses the index of its Raft entry as the counter's era. Indexes are reused only in a new group, where every
+// voter starts afresh.
 func (s *step) reserve(r repo.Reservation) {
 	s.counters, s.outcome.start = s.counters.Reserve(r, s.checkpoint.Applied.Index)
 	s.outcome.counter, s.countersChanged = s.counters.Counter(r.CounterName), true

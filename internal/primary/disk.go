@@ -21,20 +21,10 @@ const (
 	tidyInterval  = 100 * time.Millisecond
 )
 
-// writeLog sits out a failing disk. The core sees a slow write, and keeps out of the group's way.
-func (g *Group) writeLog(ctx context.Context) {
-	for {
-		select {
-		case record := <-g.writes:
-			for g.failed(troubleLog, status.Disk, g.appendRecord(ctx, record)) {
-				if !parallel.Sleep(ctx, retryInterval) {
-					return
-				}
-			}
-			g.tell(g.core.Written)
-		case <-ctx.Done():
-			return
-		}
+// writeLog keeps trying while the disk fails. The core then sees a slow write, and lets the others go on without it.
+func (g *Group) writeLog(ctx context.Context, record consensus.Record) {
+	if g.retryOnDisk(ctx, troubleLog, func() error { return g.appendRecord(ctx, record) }) {
+		g.tell(g.core.Written)
 	}
 }
 

@@ -81,7 +81,8 @@ func TestASecondProcessIsRefusedAndASupersededOneIsTold(t *testing.T) {
 		}
 		first.tell(n)
 		_, err = n.Join(t.Context(), twin)
-		if twin.Refused = errors.Is(err, protocol.ErrDuplicate); !twin.Refused {
+		twin.Refused = errors.Is(err, protocol.ErrDuplicate)
+		if !twin.Refused {
 			require.ErrorIs(t, err, protocol.ErrTaken)
 		}
 		cluster, err := n.Cluster(t.Context())

@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +25,6 @@ func bootstrap(ctx context.Context, st *store.Store, filesystem disk.FS, dir str
 		return fmt.Errorf("a primary group has 1 to %d voters, not %d", consensus.MaxMembers, len(voters))
 	}
 	var membership consensus.Membership
-	byName := func(a, b Voter) int { return cmp.Compare(a.Name, b.Name) }
 	for _, voter := range slices.SortedFunc(slices.Values(voters), byName) {
 		if err := voter.check(); err != nil {
 			return err
@@ -58,14 +56,12 @@ func readLog(filesystem disk.FS, dir string) (consensus.Record, error) {
 }
 
 // found applies s as the beginning of a new group, and returns the first record of its Raft log.
-func (m *machine) found(
-	ctx context.Context, s *step, membership consensus.Membership,
-) (first consensus.Record, _ error) {
+func (m *machine) found(ctx context.Context, s *step, members consensus.Membership) (first consensus.Record, _ error) {
 	head := m.store.Head().Mark
 	if s.batch.Entry != nil {
 		head = s.batch.Entry.Mark
 	}
-	s.checkpoint, first = consensus.Found(head.Epoch.Number, head.Hash[:], membership)
+	s.checkpoint, first = consensus.Found(head.Epoch.Number, head.Hash[:], members)
 	s.groupChanged, s.countersChanged = true, true
 	return first, m.commit(ctx, s, true)
 }

@@ -103,13 +103,14 @@ type Group struct {
 	links      *links
 	rounds     rounds
 	prepared   preparedWrites
-	pulls      pulls
 	rooms      rooms
 	contests   contests
 	troubles   troubles
 
-	// These space out the downloads of one write's chunks, of a snapshot in place of those, and of one that Raft asks
-	// for.
+	// pulls maps each commit that is being pulled to a channel, which is closed when its latest pull ends.
+	pulls sync.Map
+	// These space out three kinds of download while the disk is too small: a write's chunks, a snapshot that skips a
+	// write which cannot be applied, and a snapshot that Raft asks for.
 	fetching, applying, copying backoff
 	// historyEnd is a position below which no voter in touch had the log.
 	historyEnd atomic.Uint64
@@ -119,7 +120,7 @@ type Group struct {
 	halted   atomic.Pointer[string]
 	answerer atomic.Pointer[repo.Answerer]
 
-	// writes and jobs have room for the one of each that the core hands out at a time.
+	// The core hands out one write and one job at a time, so sending on these never blocks.
 	writes chan consensus.Record
 	jobs   chan job
 
@@ -221,8 +222,9 @@ func (g *Group) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { g.end(errStopping) })()
 	close(g.started)
 	for _, task := range []func(context.Context){
-		g.keepTime, g.writeLog, g.tidyLog, g.runMachine, g.backfill, g.keepCurrent, g.takeReports, g.keepFloor,
-		g.prepared.unpackAhead, g.watchRoom,
+		g.keepTime, g.keepCurrent, g.keepFloor, g.tidyLog, g.backfill, g.watchRoom,
+		handleEach(g.writes, g.writeLog), handleEach(g.jobs, g.runJob), handleEach(g.leadership.reports, g.observe),
+		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),
 	} {
 		g.spawn(task)
 	}
@@ -234,7 +236,7 @@ func (g *Group) Run(ctx context.Context) error {
 	return g.log.Close()
 }
 
-// tell runs f with the lock, unless the group has ended. Raft panics when it finds that its rules were broken, and
+// tell runs f with mu held, unless the group has ended. Raft panics when it finds that its rules were broken, and
 // is of no use afterwards; that ends the group with an error.
 func (g *Group) tell(f func()) {
 	g.mu.Lock()

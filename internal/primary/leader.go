@@ -39,7 +39,7 @@ type term struct {
 	// duplicates have been logged.
 	duplicates []string
 
-	// These are renewed at each use.
+	// These are refreshed by each call of leading.
 	standing
 	roster *roster.Roster
 	now    time.Duration
@@ -107,7 +107,8 @@ func (t *term) distributors(earlier []protocol.Distributor) []protocol.Distribut
 		}
 	}
 	for _, member := range t.Members {
-		distributors = append(distributors, protocol.Distributor{Name: member.Name, Address: member.Address, Role: status.Primary})
+		voter := protocol.Distributor{Name: member.Name, Address: member.Address, Role: status.Primary}
+		distributors = append(distributors, voter)
 	}
 	slices.SortFunc(distributors, func(a, b protocol.Distributor) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
@@ -139,7 +140,8 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 	return o.start, o.err
 }
 
-// checkShown stops the group if a follower's head contradicts it, and is of the group's own making.
+// checkShown stops the group if a follower has an entry that the group once made and no longer has. The entry's MAC
+// proves that the group made it.
 func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, mac reflog.MAC) error {
 	if g.roster().Rules.Forgets(name) || roster.Contradiction(g.store, name, shown) == "" {
 		return nil
@@ -179,17 +181,6 @@ func (l *leadership) queue(reports []protocol.Report) {
 	select {
 	case l.reports <- reports:
 	default:
-	}
-}
-
-func (g *Group) takeReports(ctx context.Context) {
-	for {
-		select {
-		case reports := <-g.leadership.reports:
-			g.observe(ctx, reports)
-		case <-ctx.Done():
-			return
-		}
 	}
 }
 

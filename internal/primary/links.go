@@ -75,6 +75,7 @@ type linkOwner interface {
 	receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error
 	// lost says that the connection which brings a voter's heartbeats has ended.
 	lost(name string)
+	// outlived says that a voter is in a later epoch than this one.
 	outlived(by string)
 }
 
@@ -107,7 +108,7 @@ func (ls *links) post(to linkKey, f frame) {
 	l := ls.outgoing[to]
 	if l == nil {
 		l = &link{linkKey: to, queue: make(chan frame, linkQueue)}
-		if !ls.tasks.spawn(func(ctx context.Context) { ls.run(ctx, l) }) {
+		if !ls.tasks.spawn(handleEach(l.queue, func(ctx context.Context, first frame) { ls.connect(ctx, l, first) })) {
 			return
 		}
 		ls.outgoing[to] = l
@@ -152,7 +153,7 @@ func (ls *links) noteFailure(l *link, err error) {
 	}
 }
 
-// address prefers what is recorded to a voter's own word.
+// address is where the configuration or the group has a voter, or else where it said that it is.
 func (ls *links) address(name string) string {
 	recorded := ls.owner.recordedAddress(name)
 	ls.mu.Lock()
@@ -173,26 +174,20 @@ func (ls *links) dial(ctx context.Context, name string, service peer.Service) (*
 	return conn, err
 }
 
-// run dials whenever there is something to send. What waited for a connection that failed is dropped.
-func (ls *links) run(ctx context.Context, l *link) {
-	for {
-		select {
-		case first := <-l.queue:
-			err := ls.carry(ctx, l, first)
-			if errors.Is(err, errLaterEpoch) {
-				ls.owner.outlived(l.name)
-			}
-			if ctx.Err() == nil {
-				ls.noteFailure(l, err)
-			}
-			for len(l.queue) > 0 {
-				<-l.queue
-			}
-			parallel.Sleep(ctx, redialInterval)
-		case <-ctx.Done():
-			return
-		}
+// connect dials because there is a frame to send, and uses the connection until it fails. The frames that are then still
+// queued are dropped.
+func (ls *links) connect(ctx context.Context, l *link, first frame) {
+	err := ls.carry(ctx, l, first)
+	if errors.Is(err, errLaterEpoch) {
+		ls.owner.outlived(l.name)
 	}
+	if ctx.Err() == nil {
+		ls.noteFailure(l, err)
+	}
+	for len(l.queue) > 0 {
+		<-l.queue
+	}
+	parallel.Sleep(ctx, redialInterval)
 }
 
 // carry sends frames over one connection, and returns why that ended.

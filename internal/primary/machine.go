@@ -29,7 +29,8 @@ type machine struct {
 	policies access.Policies
 }
 
-// outcome is what a command came to: a position, a start number or first value, or the reason why it did nothing.
+// outcome is the result of a command. A write has a position. start is a follower's start number for a join, and the
+// first AUTO_INCREMENT value for a reservation. If err is set, the command did nothing.
 type outcome struct {
 	position reflog.Position
 	start    uint64
@@ -85,8 +86,8 @@ type step struct {
 	groupChanged, countersChanged bool
 }
 
-// apply changes nothing if it fails, and may be called again. t, which may be nil, has the command unpacked.
-func (m *machine) apply(ctx context.Context, e consensus.Committed, t *preparedWrite) (_ outcome, err error) {
+// apply changes nothing if it fails, and may be called again. p is the prepared form of a write, or nil.
+func (m *machine) apply(ctx context.Context, e consensus.Committed, p *preparedWrite) (_ outcome, err error) {
 	before := m.state.Load()
 	s := &step{progress: m.progress, shared: *before}
 	s.checkpoint.Advance(e)
@@ -97,7 +98,7 @@ func (m *machine) apply(ctx context.Context, e consensus.Committed, t *preparedW
 			s.roster.Drop(member.Name)
 		}
 	case isWrite(e.Data):
-		err = m.planWrite(ctx, s, e.Data, t)
+		err = m.planWrite(ctx, s, e.Data, p)
 	case len(e.Data) > 0:
 		err = m.planOrder(s, e.Data)
 	}
@@ -142,23 +143,23 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 	return nil
 }
 
-func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *preparedWrite) (err error) {
+func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *preparedWrite) (err error) {
 	var contents *bundle.Contents
-	if t != nil {
-		contents = t.unpacked()
+	if p != nil {
+		contents = p.unpacked()
 	} else {
-		t = &preparedWrite{}
-		if t.write, err = decodeWrite(data); err != nil {
+		p = &preparedWrite{}
+		if p.write, err = decodeWrite(data); err != nil {
 			return err
 		}
 	}
-	if t.term != 0 && t.term != s.checkpoint.Applied.Term {
+	if p.term != 0 && p.term != s.checkpoint.Applied.Term {
 		s.outcome.err = fmt.Errorf("%w: the leader has changed", repo.ErrUnavailable)
 		return nil
 	}
 	view := m.store.View()
 	defer view.Release()
-	entry, err := m.next(view, t.write)
+	entry, err := m.next(view, p.write)
 	if isRefusal(err) {
 		s.outcome.err = err
 		return nil
@@ -167,13 +168,13 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, t *prepar
 	}
 	if contents == nil {
 		contents = new(bundle.Contents)
-		*contents, err = bundle.Unpack(ctx, m.format, view, t.bundle)
+		*contents, err = bundle.Unpack(ctx, m.format, view, p.bundle)
 	}
 	s.batch = store.Batch{
-		Record: store.Record{Entry: entry, Bundle: t.bundle}, Chunks: contents.Chunks, Edits: contents.Edits,
+		Record: store.Record{Entry: entry, Bundle: p.bundle}, Chunks: contents.Chunks, Edits: contents.Edits,
 	}
 	s.outcome.position = entry.Position
-	s.logBytes += int64(len(entry.Bytes())+len(t.bundle)) + t.shippedBytes
+	s.logBytes += int64(len(entry.Bytes())+len(p.bundle)) + p.shippedBytes
 	return err
 }
 
@@ -194,7 +195,7 @@ func (m *machine) next(view *store.View, w *write) (*reflog.Entry, error) {
 	return policy.Next(view.Head(), view, w.Proposal, w.time)
 }
 
-// isRefusal tells the errors that every voter gets alike from those of one disk.
+// isRefusal reports whether every voter gets this error for the command. Any other error is this voter's own.
 func isRefusal(err error) bool {
 	_, conflict := errors.AsType[*reflog.ConflictError](err)
 	return conflict || err != nil && slices.ContainsFunc([]error{

@@ -182,7 +182,8 @@ func TestAVoterCatchesUpUnderWritesThatOutrunItsCopy(t *testing.T) {
 			r := newRig(t, 3, func(opts *Options) { opts.RaftLogBytes = 64 << 10 })
 			leader, others := r.roles()
 			late, main := others[0], leader.create("main", small)
-			if late.stop(); disk == "empty" {
+			late.stop()
+			if disk == "empty" {
 				late.disk = emptyDisk()
 			}
 			r.await("compaction", func() bool { leader.edit(main, 10); return leader.store.Durable().Position > 300 })

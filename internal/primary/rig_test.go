@@ -177,8 +177,7 @@ func (n *node) logger() *slog.Logger {
 func (n *node) openStore() *store.Store {
 	st, err := store.Open(store.Options{
 		Dir: n.dir, FS: disktest.Over(n.fs()), Cluster: n.credentials.Cluster, Format: chunktest.Format{},
-		KeepHistory:  true,
-		SyncInterval: time.Hour, Logger: n.logger(),
+		KeepHistory: true, SyncInterval: time.Hour, Logger: n.logger(),
 	})
 	require.NoError(n.rig, err)
 	return st
@@ -302,7 +301,8 @@ func (n *node) set(b *branch, commit chunktest.Commit) error {
 		Name: b.name, Expect: b.state, Target: commit.Root,
 	}, commit.Chunks)
 	if err == nil {
-		if b.state.Target = commit.Root; !b.state.Exists() {
+		b.state.Target = commit.Root
+		if !b.state.Exists() {
 			b.state.Incarnation = position
 		}
 	}

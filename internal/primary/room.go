@@ -36,8 +36,9 @@ const (
 	// maxFreeingBytes is the largest bundle that a delete may bring to a full group. It has room for a database's
 	// properties.
 	maxFreeingBytes = 64 << 10
-	// roomPatience is how long a voter's word on its disk is believed.
-	roomPatience       = 3 * time.Second
+	// roomPatience is how long a voter's report on its disk is believed.
+	roomPatience = 3 * time.Second
+	// collectionPatience is how long a write waits for room.
 	collectionPatience = 2 * time.Second
 )
 
@@ -52,7 +53,7 @@ type room struct {
 	at time.Time
 }
 
-// rooms has the latest word on every voter's disk, this one's too. Its lock is taken last.
+// rooms has the latest report on every voter's disk, including this one's. No other lock is taken under its own.
 type rooms struct {
 	mu     sync.Mutex
 	byName map[string]room
@@ -89,8 +90,9 @@ func (r *rooms) haveMajority(voters []string, except string, meets func(room) bo
 func isAmple(r room) bool      { return r.Ample }
 func takesEntries(r room) bool { return !r.SitsOut }
 
-// claim counts bytes against every disk until its voter next speaks, or else names the voters that have no room for
-// them. A leader is never outvoted, since it cannot take entries more slowly than it makes them. It hands over instead.
+// claim subtracts bytes from every voter's room until its next report, or else names the voters that lack the room.
+// A full voter is ignored if a majority has ample room. But a full leader always counts, since it must store each entry
+// that it makes; it hands over the lead instead.
 func (r *rooms) claim(voters []string, leader string, bytes int64) (full []string) {
 	outvoted := r.haveMajority(voters, "", func(found room) bool { return found.Ample && found.Spare >= bytes })
 	r.mu.Lock()

@@ -56,7 +56,8 @@ func (g *Group) reroute(edits ...func(*routing)) {
 		edit(r)
 	}
 	old := r.route
-	route := protocol.Route{Writers: g.settings.Load().Writers, Rules: g.roster().Rules, Distributors: r.bulletin.Distributors}
+	route := protocol.Route{Writers: g.settings.Load().Writers, Rules: g.roster().Rules}
+	route.Distributors = r.bulletin.Distributors
 	if g.standing().current {
 		route.Path, route.Announced = []string{g.name}, r.announced
 	}

@@ -84,7 +84,7 @@ func (s *salvage) incomplete() (refs []reflog.LiveRef) {
 	return refs
 }
 
-// fill fetches all that can be had.
+// fill fetches every missing commit that some survivor can give.
 func (s *salvage) fill(ctx context.Context, fetch Fetch) error {
 	var targets []chunk.Addr
 	for _, live := range s.incomplete() {
@@ -129,7 +129,7 @@ func (s *salvage) fill(ctx context.Context, fetch Fetch) error {
 // loss says what the new epoch's first entry must give up, for the log and for the operator.
 func (s *salvage) loss() (loss reflog.Loss, lostRefs []LostRef, _ error) {
 	lost := map[chunk.Addr]bool{}
-	// ways has the way back of each ref whose target is lost, as of the entry that is being read.
+	// ways says where each ref whose target is lost would go back to, as of the entry that is being read.
 	ways := map[reflog.Ref]LostRef{}
 	for record := range s.records() {
 		for _, target := range append(record.Entry.OldTargets(), record.Entry.Targets()...) {
@@ -158,7 +158,7 @@ func (s *salvage) loss() (loss reflog.Loss, lostRefs []LostRef, _ error) {
 	return loss, lostRefs, s.failure
 }
 
-// followWays brings the ways back up to date with an entry. A renamed ref keeps its way.
+// followWays updates, for one entry, where each ref with a lost commit would go back to. A renamed ref keeps that.
 func followWays(ways map[reflog.Ref]LostRef, entry *reflog.Entry, lost map[chunk.Addr]bool) {
 	renamed := map[chunk.Addr]LostRef{}
 	for _, c := range entry.Changes {

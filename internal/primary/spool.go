@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
@@ -114,11 +113,9 @@ func (g *Group) catchUp(ctx context.Context, from string) error {
 	}
 	for {
 		err := g.applySpool(ctx, s)
-		// The core takes the checkpoint for durable, and acknowledges it.
-		for g.failed(troubleApply, status.Disk, g.store.Sync(ctx)) {
-			if !parallel.Sleep(ctx, retryInterval) {
-				return ctx.Err()
-			}
+		// The core will acknowledge the checkpoint to the leader, so it must be durable first.
+		if !g.retryOnDisk(ctx, troubleApply, func() error { return g.store.Sync(ctx) }) {
+			return ctx.Err()
 		}
 		if err != nil || len(s.waiting) <= handOverBatches {
 			return err
@@ -153,7 +150,8 @@ func (s *spool) fill(conn *peer.Conn) (err error) {
 	var kind peer.Kind
 	var body []byte
 	for err == nil {
-		if kind, body, err = conn.ReceiveInto(body); err == nil && kind == kindBatch {
+		kind, body, err = conn.ReceiveInto(body)
+		if err == nil && kind == kindBatch {
 			err = s.put(body)
 		}
 	}

@@ -70,7 +70,7 @@ func (s standing) whyNotCurrent() string {
 	return fmt.Sprintf("%s has not caught up with the leader, %s", s.name, s.Leader)
 }
 
-// refusal says why this voter answers nothing until an operator acts, or is nil.
+// refusal says why this voter has stopped and needs an operator. It is nil if the voter has not stopped.
 func (g *Group) refusal() error {
 	if committed := g.machine.state.Load().halted; committed != "" {
 		return errors.New(committed)

@@ -10,10 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
-	"golang.org/x/time/rate"
 )
 
 // trouble names a part of the voter that can fail and recover.
@@ -27,7 +29,7 @@ const (
 	troubleHistory trouble = "history"
 )
 
-// troubles has the parts that are failing now. Its lock is taken last.
+// troubles has the parts that are failing now. No other lock is taken under its own.
 type troubles struct {
 	mu      sync.Mutex
 	byPart  map[trouble]status.Problem
@@ -64,6 +66,16 @@ func (g *Group) failed(part trouble, kind status.ProblemKind, err error) bool {
 		g.complain("the voter is held up, and will keep trying", err)
 	}
 	return err != nil
+}
+
+// retryOnDisk repeats a write until it succeeds, and reports whether that came before ctx ended.
+func (g *Group) retryOnDisk(ctx context.Context, part trouble, write func() error) bool {
+	for g.failed(part, status.Disk, write()) {
+		if !parallel.Sleep(ctx, retryInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 func (g *Group) complain(message string, err error) {

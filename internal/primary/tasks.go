@@ -11,7 +11,7 @@ type tasks struct {
 	end     context.CancelCauseFunc
 	started chan struct{}
 
-	// mu keeps a task from starting while wait is called. It is taken last.
+	// mu keeps a task from starting once wait has begun to wait. No other lock is taken under it.
 	mu      sync.Mutex
 	running sync.WaitGroup
 }
@@ -43,4 +43,18 @@ func (t *tasks) wait() {
 	<-t.life.Done()
 	t.spawn(nil) // it starts nothing now, but waits for a call that began earlier
 	t.running.Wait()
+}
+
+// handleEach returns a task that handles the items of a queue, one at a time.
+func handleEach[T any](queue <-chan T, handle func(context.Context, T)) func(context.Context) {
+	return func(ctx context.Context) {
+		for {
+			select {
+			case item := <-queue:
+				handle(ctx, item)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
 }

@@ -14,42 +14,32 @@ const (
 	recentBytes = 2 << 20
 )
 
-// unpackAhead unpacks chained writes while they wait for the disk, in the order in which they came. That is half the
-// work of applying them.
-func (ts *preparedWrites) unpackAhead(ctx context.Context) {
-	var recent recentChunks
-	for {
-		select {
-		case t := <-ts.toUnpack:
-			t.unpacking.Do(func() {
-				view := ts.store.View()
-				defer view.Release()
-				recent.store = view
-				if contents, err := bundle.Unpack(ctx, ts.format, &recent, t.bundle); err == nil {
-					t.ahead = &contents
-					recent.add(contents.Chunks)
-				}
-			})
-		case <-ctx.Done():
-			return
+// unpackAhead unpacks a chained write while it waits for the disk. That is half the work of applying it. One task calls
+// this for all writes, in the order in which they came.
+func (ps *preparedWrites) unpackAhead(ctx context.Context, p *preparedWrite) {
+	p.unpacking.Do(func() {
+		view := ps.store.View()
+		defer view.Release()
+		if contents, err := bundle.Unpack(ctx, ps.format, chunk.Either(&ps.recent, view), p.bundle); err == nil {
+			p.ahead = &contents
+			ps.recent.add(contents.Chunks)
 		}
-	}
+	})
 }
 
 // unpacked returns the contents of the prepared write's bundle, or nil if the caller must unpack it.
-func (t *preparedWrite) unpacked() *bundle.Contents {
-	if !t.chained {
-		return &t.contents
+func (p *preparedWrite) unpacked() *bundle.Contents {
+	if !p.chained {
+		return &p.contents
 	}
-	t.unpacking.Do(func() {})
-	return t.ahead
+	p.unpacking.Do(func() {})
+	return p.ahead
 }
 
 // recentChunks has the bases that the next writes of a chain need, and that the store does not have yet.
 type recentChunks struct {
 	newer, older map[chunk.Addr][]byte
 	newerBytes   int
-	store        chunk.Getter
 }
 
 func (r *recentChunks) add(chunks []chunk.Chunk) {
@@ -62,12 +52,12 @@ func (r *recentChunks) add(chunks []chunk.Chunk) {
 	}
 }
 
-func (r *recentChunks) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+func (r *recentChunks) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
 	if data, ok := r.newer[addr]; ok {
 		return data, nil
 	}
 	if data, ok := r.older[addr]; ok {
 		return data, nil
 	}
-	return r.store.Get(ctx, addr)
+	return nil, chunk.Missing(addr)
 }

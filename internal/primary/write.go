@@ -71,14 +71,14 @@ func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflo
 			return 0, err
 		}
 	}
-	t, err := g.prepared.prepare(ctx, data)
+	prepared, err := g.prepared.prepare(ctx, data)
 	if err != nil {
 		return 0, err
 	}
-	release := t.releaseLeases
+	release := prepared.releaseLeases
 	defer func() { release() }()
 	o := g.execute(ctx, len(data), func(id consensus.ID) {
-		release = g.prepared.share(id, t)
+		release = g.prepared.share(id, prepared)
 		g.core.Submit(data)
 		placed()
 	})

@@ -97,7 +97,7 @@ func (p Promotion) Unasked() (Survivor, bool) {
 	return Survivor{}, false
 }
 
-// Objection says why the plan may lose more than it must, or is nil.
+// Objection says why the plan may lose more data than another would. It is nil if there is no such reason.
 func (p Promotion) Objection() error {
 	switch {
 	case p.Leader != "":

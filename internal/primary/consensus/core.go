@@ -292,8 +292,8 @@ func (c *Core) send(to string, m Message) {
 	c.host.Send(to, m)
 }
 
-// SetLacksHistory keeps a learner from its vote, and so keeps the member that it replaces, while the host has more to
-// copy.
+// SetLacksHistory says whether the host still has old log to copy. Meanwhile a learner gets no vote, so the member that
+// it replaces stays in the group.
 func (c *Core) SetLacksHistory(lacks bool) { c.lacksHistory = lacks }
 
 func (c *Core) learn(name string) { c.names[idOf(name)] = name }

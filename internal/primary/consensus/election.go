@@ -19,7 +19,7 @@ type election struct {
 
 const (
 	silenceTicks = 10
-	// turnTicks is enough for the voter before to have asked for votes, at 80 ms round trips.
+	// Voters stand turnTicks apart. That lets one ask for votes before the next stands, at 80 ms round trips.
 	turnTicks = 3
 	// retryTicks doubles with every third failure, up to maxDoublings times, so that slow disks and links get their
 	// time.
@@ -76,7 +76,7 @@ func (c *Core) fit() bool {
 	return c.node != nil && c.mayVoteFor(c.log.last()) && !c.machine.copying && !c.stalled()
 }
 
-// reign is what a leader keeps for one term.
+// reign is the state that a leader keeps for one term.
 type reign struct {
 	since ticks
 	term  uint64

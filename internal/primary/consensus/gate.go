@@ -186,7 +186,7 @@ func (c *Core) Fetched(id ID, ok bool) {
 	c.retry()
 }
 
-// wedgeTicks is how long a leader bears an entry that no majority can secure.
+// wedgeTicks is how long a leader waits on an entry that no majority can secure, before it steps down.
 const wedgeTicks = 20
 
 // wedged reports whether the log has been held up for long by an entry whose data the leader cannot supply,

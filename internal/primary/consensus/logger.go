@@ -5,7 +5,7 @@ import (
 	"log/slog"
 )
 
-// raftLogger passes on only what Raft stops for: the rest is either routine or in the Status.
+// raftLogger passes on only Raft's errors and panics. The rest is routine, or shows in the Status.
 type raftLogger struct{ logger *slog.Logger }
 
 func (raftLogger) Debug(...any)            {}

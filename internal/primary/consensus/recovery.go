@@ -160,7 +160,7 @@ func (c *Core) trust(term uint64, bound Point) {
 	c.noteCaughtUp()
 }
 
-// abstainThrough spends the voter's vote for a term on itself. It cannot stand in that term any more.
+// abstainThrough moves the voter to a term and marks its vote as used, so it neither votes nor stands in that term.
 func (c *Core) abstainThrough(term uint64) { c.state.Term, c.state.Vote = term, c.id }
 
 // witnesses lists the voters of the latest membership that anyone has applied, and of any change that may have been

@@ -236,7 +236,8 @@ func (n *simNode) applyEntry(e Committed) {
 			m.blob = blob
 		}
 	}
-	if n.observe(n, e, before); e.Membership != nil {
+	n.observe(n, e, before)
+	if e.Membership != nil {
 		n.disk.machine = n.machine
 	}
 	if op := n.swaps[e.ID]; op != nil {
@@ -298,11 +299,13 @@ func (n *simNode) swap(withBlob bool) *operation {
 	n.swaps[id] = op
 	n.core.Submit(binary.LittleEndian.AppendUint64(nil, op.value))
 	n.after(clientPatience, func() {
-		if release(); n.swaps[id] == nil {
+		release()
+		if n.swaps[id] == nil {
 			return
 		}
 		delete(n.swaps, id)
-		if op.failed = !n.core.Abandon(id); op.failed && op.index != 0 {
+		op.failed = !n.core.Abandon(id)
+		if op.failed && op.index != 0 {
 			violated("applied twice, or after it had failed: value %d was reported as failed", op.value)
 		}
 	})

@@ -302,7 +302,8 @@ func TestAnEntryThatItsLeaderCannotSupplyDoesNotWedgeTheLog(t *testing.T) {
 		w.run(3 * time.Second)
 		leader := w.leader()
 		others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *simNode) bool { return n == leader })
-		if leader.rottenUntil = time.Hour; c.down > 0 {
+		leader.rottenUntil = time.Hour
+		if c.down > 0 {
 			others[1].crash()
 		}
 		doomed := leader.swap(true)
@@ -321,7 +322,8 @@ func TestAVoterCatchesUpWhileTheOthersWriteAndCompact(t *testing.T) {
 		leader := w.leader()
 		late := w.nodes[(slices.Index(w.nodes, leader)+1)%len(w.nodes)]
 		leader.every(30*time.Millisecond, func() { leader.swap(false) })
-		if w.restart(late, 10*time.Second); seed%2 == 0 {
+		w.restart(late, 10*time.Second)
+		if seed%2 == 0 {
 			late.disk, late.forgetful = simDisk{}, true
 		}
 		w.run(10*time.Second + healingTime)
@@ -359,7 +361,8 @@ func TestFailover(t *testing.T) {
 			term := leader.core.state.Term
 			w.run(5*time.Second + w.around(time.Second))
 			require.Equal(t, term, w.leader().core.state.Term, "an election without a fault")
-			if leader.core = nil; !c.silent {
+			leader.core = nil
+			if !c.silent {
 				leader.hangUp()
 			}
 			op := w.nodes[(slices.Index(w.nodes, leader)+1)%len(w.nodes)].swap(false)

@@ -72,7 +72,8 @@ func newWorld(seed uint64, adjust func(*scenario)) *world {
 	var founders Membership
 	for i := range w.voters + w.standbys {
 		n := &simNode{world: w, name: string(rune('a' + i))}
-		if w.nodes = append(w.nodes, n); i < w.voters {
+		w.nodes = append(w.nodes, n)
+		if i < w.voters {
 			founders.Members = append(founders.Members, Member{Name: n.name})
 		}
 	}
@@ -259,7 +260,8 @@ func essential(operations []*operation) []*operation {
 	first, last := map[uint64]*operation{}, map[uint64]*operation{}
 	for _, op := range operations {
 		if op.value == 0 && op.done {
-			if last[op.found] = op; first[op.found] == nil || op.ended < first[op.found].ended {
+			last[op.found] = op
+			if first[op.found] == nil || op.ended < first[op.found].ended {
 				first[op.found] = op
 			}
 		}

@@ -78,7 +78,8 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 					break
 				}
 				model.Merge(pending)
-				if next += uint64(len(pending.Entries)); random.IntN(3) == 0 {
+				next += uint64(len(pending.Entries))
+				if random.IntN(3) == 0 {
 					compacted = max(compacted, next-min(next, 8))
 					_ = log.Tidy(compacted)
 				}
@@ -90,7 +91,8 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 			if found.Term != model.Term {
 				model.Merge(pending)
 			}
-			if next = compacted + 1; len(model.Entries) > 0 {
+			next = compacted + 1
+			if len(model.Entries) > 0 {
 				next = model.Entries[len(model.Entries)-1].GetIndex() + 1
 			}
 		}

@@ -1,0 +1,108 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// Fetch implements consensus.Host.
+func (h host) Fetch(from string, c consensus.Command) {
+	g := h.g
+	g.spawn(func(ctx context.Context) {
+		lease, err := g.fetch(ctx, from, c, false)
+		defer lease.Release()
+		if err != nil {
+			g.complain("cannot get the chunks of a write", err)
+			parallel.Sleep(ctx, retryInterval)
+		}
+		g.tell(func() { g.core.Fetched(c.ID, err == nil) })
+	})
+}
+
+// fetch gets the chunks that a write needs from another voter, unless the disk was lately too small for such a fetch.
+func (g *Group) fetch(ctx context.Context, from string, c consensus.Command, toApply bool) (*store.Lease, error) {
+	if !isWrite(c.Data) {
+		return nil, errLaterRelease
+	}
+	w, err := decodeWrite(c.Data)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := g.untilAnotherLeads(ctx, from)
+	defer stop()
+	var lease *store.Lease
+	err = g.download(&g.fetching, from, func() (err error) {
+		if w.chained && !toApply { // its old target may be on no voter yet, and is not needed to acknowledge it
+			lease, err = g.pull(ctx, from, w.external, nil)
+		} else {
+			lease, err = g.pullWrite(ctx, from, w)
+		}
+		return err
+	})
+	return lease, err
+}
+
+// pullWrite pulls the old targets first, because the bundle cannot be unpacked without them.
+func (g *Group) pullWrite(ctx context.Context, from string, w *write) (*store.Lease, error) {
+	if old := w.oldTargets(); len(old) > 0 {
+		lease, err := g.pull(ctx, from, old, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer lease.Release()
+	}
+	contents, err := g.prepared.unpack(ctx, w)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.transfer.AwaitFrom(ctx, g.links.address(from), contents.Shipments); err != nil {
+		return nil, err
+	}
+	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
+}
+
+// untilAnotherLeads ends a fetch once a voter other than its source has been elected. The source may be dead or slow,
+// and the log waits for the fetch, while the new leader has the chunks of all its entries.
+func (g *Group) untilAnotherLeads(ctx context.Context, source string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	former := g.standing().Leader
+	go func() {
+		for parallel.Sleep(ctx, retryInterval) {
+			if leader := g.standing().Leader; leader != "" && leader != former && leader != source {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// pull makes what roots reach present and durable. It waits for another pull of the same commit rather than repeat it.
+func (g *Group) pull(ctx context.Context, from string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
+	if len(roots) == 0 {
+		return nil, nil
+	}
+	ended := make(chan struct{})
+	defer g.pulls.CompareAndDelete(roots[0], ended)
+	defer close(ended)
+	if earlier, found := g.pulls.Swap(roots[0], ended); found {
+		select {
+		case <-earlier.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	lease, err := g.transfer.Pull(ctx, g.links.address(from), roots, atHand)
+	if err == nil {
+		err = g.store.SyncAdmitted(ctx)
+	}
+	if err != nil {
+		lease.Release()
+		return nil, fmt.Errorf("pull from %s: %w", from, err)
+	}
+	return lease, nil
+}
