@@ -200,6 +200,7 @@ func TestAVoterCatchesUpUnderWritesThatOutrunItsCopy(t *testing.T) {
 				n.distance.Store(0)
 			}
 			r.agree(main)
+			require.Zero(t, late.store.Stats().SpooledBytes, "the spool was not released")
 
 			// What it told the leader that it has must be on its disk.
 			late.restartFrom(late.copyDisk())

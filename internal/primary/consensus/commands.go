@@ -98,9 +98,12 @@ func (c *Core) sendPending() {
 	}
 }
 
+// sendCommand keeps the commands in order across an election: one is sent in a term only after the one before it was.
+// Otherwise a write could overtake the one that it builds on, and be refused as a conflict.
 func (c *Core) sendCommand(command *pendingCommand) {
+	i, _ := c.pending.find(command.ID, c.run)
 	switch {
-	case c.leader == "":
+	case c.leader == "" || i > 0 && c.pending.list[i-1].Term != c.state.Term:
 		return
 	case command.Term == 0:
 		command.Term, command.copies = c.state.Term, 0

@@ -375,3 +375,29 @@ func TestFailover(t *testing.T) {
 		assert.Less(t, times[len(times)-1], c.limit, c.name)
 	}
 }
+
+func TestAVotersCommandsStayInOrderAcrossAnElection(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, func(s *scenario) {
+			// With any more latency the simulated network would reorder messages, which a real link does not.
+			*s = scenario{voters: 3, latency: time.Nanosecond, sync: 5 * time.Millisecond}
+		})
+		w.healed = true
+		w.run(3 * time.Second)
+		leader := w.leader()
+		writer := w.nodes[(slices.Index(w.nodes, leader)+1+int(seed%2))%len(w.nodes)]
+		var swaps []*operation
+		for i := range 1000 {
+			if i == 20 {
+				leader.core = nil
+				leader.hangUp()
+			}
+			swaps = append(swaps, writer.swap(false))
+			w.run(time.Millisecond)
+		}
+		w.run(time.Second)
+		for i, swap := range swaps[1:] {
+			require.Greater(t, swap.index, swaps[i].index, "seed %d, command %d", seed, i+1)
+		}
+	}
+}
