@@ -200,7 +200,8 @@ func TestAVoterCatchesUpUnderWritesThatOutrunItsCopy(t *testing.T) {
 				n.distance.Store(0)
 			}
 			r.agree(main)
-			require.Zero(t, late.store.Stats().SpooledBytes, "the spool was not released")
+			// A shipment that brought the snapshot's chunks is kept for some seconds, and is counted here too.
+			r.await("the spool to be released", func() bool { return late.store.Stats().SpooledBytes == 0 })
 
 			// What it told the leader that it has must be on its disk.
 			late.restartFrom(late.copyDisk())

@@ -31,9 +31,8 @@ func TestAPromotionThatDeletesTheDefaultBranchChoosesNoOther(t *testing.T) {
 		for _, query := range []string{"USE atlas", "SELECT COUNT(*) FROM atlas.places"} {
 			_, err := bare.ExecContext(r.ctx, query)
 			require.EqualValues(t, codeMissing, errorCode(err), "%s after %s", query, statement)
+			require.ErrorContains(t, err, "has lost its default branch (refs/heads/release", query)
 		}
-		_, err := named.primary.ExecContext(r.ctx, "CALL relaychain_default_branch()")
-		require.ErrorContains(t, err, "has lost its default branch (refs/heads/release")
 	}
 	_, err := bare.ExecContext(r.ctx, "SELECT * FROM information_schema.tables")
 	require.NoError(t, err)

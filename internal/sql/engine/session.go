@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync"
@@ -199,7 +200,10 @@ func (s *Session) open(ctx context.Context, name string) (*vcs.Checkout, error) 
 	}
 	s.current.noteDatabase(name)
 	checkout, err := s.tx.Open(ctx, s.locate(name))
-	if vcs.IsNotFound(err) {
+	switch {
+	case errors.Is(err, vcs.ErrDefaultLost):
+		return nil, sql.ErrDatabaseNotFound.New(err.Error())
+	case vcs.IsNotFound(err):
 		return nil, sql.ErrDatabaseNotFound.New(name)
 	}
 	return checkout, err

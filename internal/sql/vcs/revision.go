@@ -3,6 +3,7 @@ package vcs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -114,13 +115,16 @@ func (t *Tx) findRef(ctx context.Context, database, name string) (reflog.LiveRef
 	return t.ref(database, refname.Tag(name))
 }
 
+// ErrDefaultLost means that a promotion deleted a database's default branch. It comes with ErrNotFound.
+var ErrDefaultLost = errors.New("has lost its default branch")
+
 // defaultBranch looks at all refs, since a bare name must mean the same branch to every user.
 func (t *Tx) defaultBranch(ctx context.Context, database string) (reflog.LiveRef, error) {
 	branch, err := defaultbranch.Find(ctx, t.view, database)
 	switch {
 	case err == nil && !branch.Exists() && branch.Name != "" && t.rights.Reads(branch.Ref):
-		return branch, fmt.Errorf("%s has lost its default branch (%s was %w); "+
-			"USE `%[1]s/BRANCH`, and CALL relaychain_default_branch(BRANCH)", database, branch.Name, ErrNotFound)
+		return branch, fmt.Errorf("%s %w (%s was %w); USE `%[1]s/BRANCH`, and CALL relaychain_default_branch(BRANCH)",
+			database, ErrDefaultLost, branch.Name, ErrNotFound)
 	case err != nil || !branch.Exists() || t.rights.Reads(branch.Ref):
 		return branch, err
 	case t.rights.Within(database) < access.ReadOnly:
