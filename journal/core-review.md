@@ -48,3 +48,17 @@ and [a loop of crashes](restarts-holds-and-twins.md) could hold the log.
 - A node that slept through two promotions and is below the floor is resynced, not stopped, if it forked at the first:
   a head names only its latest epoch.
 - A backfill's server holds 64 records at a time, whatever their size. A relay's 4 MiB of CBOR can decode to about 50 times that.
+
+## The voter, after it was split into parts
+
+The package was read again for the order of its locks, lost wake-ups and wedges, and run under the race detector. No fault of those kinds was found.
+These were, and each now has a test.
+
+| Fault | Fix |
+|---|---|
+| After an election, a voter's new commands overtook those that still waited to learn their fate in the old term. A chained write then met a conflict, as did all after it. SQL tries again, so it cost only time. With the leader stopped during a chain of 500, 7 runs of 8 failed | A command is sent in a term only after the one before it. 96 runs of 96 passed. A lost frame can still reorder them, which is safe |
+| A voter that had called the old log lost went on saying so while it copied that log from a voter that had come back, and might wait 30 s before it asked. Its followers are resynced after 15 s | A voter that comes in touch is asked at once, and the loss is taken back meanwhile. Taking it back at every retry would have restarted the followers' 15 s each time |
+| `wait --whole` passed a wiped voter unless its last report said "copying". In an idle cluster, its report from before the wipe said that it had everything | Each voter must report during the wait. Passing over voters that are down would be kinder to scripts, but a wiped voter looks down when it has just started |
+| When a promotion had deleted a database's recorded default branch, the next delete of any branch made `main` the default, and the next new branch would have become it | The record stays until a user chooses, and the error says how |
+
+A default branch that was never recorded, and that a promotion deletes, still gives way to the next by rank. The promotion's plan lists the deleted ref.

@@ -40,3 +40,5 @@ A profile of the leader at 200 changes a second is flat: 1.8 ms of CPU a change,
 
 Unpacking ahead and the leader's pool of answering goroutines were taken out for a trial of `branch-writes` with 32 writers. It made 407 to 569 commits
 a second without them (one run of five did not finish in 40 s) and 312 to 502 with them, but the load was 110 to 280, so that decides nothing. Both stay.
+A second trial took out only the pool, at a load of 27 to 35, in four alternating pairs of 15,000 commits. With the pool it made 6,648, 4,885, 3,580 and 4,151
+a second, and without it 5,396, 3,989, 5,688 and 3,579. The pool won three pairs of four, but the noise is larger than the difference.
