@@ -41,8 +41,7 @@ func (c leaderCall[Request, Reply]) ask(ctx context.Context, g *Group, request R
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	for {
-		leader := g.standing().Leader
-		switch leader {
+		switch leader := g.standing().Leader; leader {
 		case "":
 			err = fmt.Errorf("%s knows of no leader", g.name)
 		case g.name:

@@ -174,8 +174,8 @@ func (ls *links) dial(ctx context.Context, name string, service peer.Service) (*
 	return conn, err
 }
 
-// connect dials because there is a frame to send, and uses the connection until it fails. The frames that are then still
-// queued are dropped.
+// connect dials because there is a frame to send, and uses the connection until it fails. The frames that are then
+// still queued are dropped.
 func (ls *links) connect(ctx context.Context, l *link, first frame) {
 	err := ls.carry(ctx, l, first)
 	if errors.Is(err, errLaterEpoch) {

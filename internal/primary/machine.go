@@ -119,19 +119,16 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 	}
 	s.batch.Notes = map[string][]byte{noteApplied: s.appliedNote(head)}
 	if s.groupChanged {
-		if s.batch.Notes[noteGroup], err = s.groupNote(s.checkpoint.Membership); err != nil {
-			return err
-		}
+		s.batch.Notes[noteGroup], err = s.groupNote(s.checkpoint.Membership)
 	}
-	if rosterChanged {
-		if s.batch.Notes[noteRoster], err = encodeNote(s.roster); err != nil {
-			return err
-		}
+	if err == nil && rosterChanged {
+		s.batch.Notes[noteRoster], err = encodeNote(s.roster)
 	}
-	if s.countersChanged {
-		if s.batch.Notes[noteCounters], err = encodeNote(s.counters); err != nil {
-			return err
-		}
+	if err == nil && s.countersChanged {
+		s.batch.Notes[noteCounters], err = encodeNote(s.counters)
+	}
+	if err != nil {
+		return err
 	}
 	if err := m.store.Apply(ctx, s.batch); err != nil {
 		return err

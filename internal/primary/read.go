@@ -25,12 +25,7 @@ func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 		}
 		return nil, err
 	}
-	if need.MinPosition > 0 {
-		if err := g.awaitPosition(ctx, need.MinPosition); err != nil {
-			return nil, err
-		}
-	}
-	return g.store.View(), nil
+	return sequencer{g}.Applied(ctx, need.MinPosition)
 }
 
 // meets reports whether the voter can answer by itself, within a bound on staleness. It applies only what a majority
@@ -43,16 +38,6 @@ func (g *Group) meets(need repo.Need, bound time.Duration) bool {
 	// The monotonic clock stands still while the machine is suspended, and the wall clock may be set back.
 	age := max(time.Since(provenAt), time.Since(provenAt.Round(0)))
 	return !provenAt.IsZero() && age <= bound && g.refusal() == nil && g.life.Err() == nil
-}
-
-func (g *Group) awaitPosition(ctx context.Context, position reflog.Position) error {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	if g.store.Await(ctx, position) != nil {
-		return fmt.Errorf("%w: the log ends at position %d, and the read needs %d",
-			repo.ErrStale, g.store.Head().Position, position)
-	}
-	return nil
 }
 
 // Prove returns a head that the group had at some moment after the call began.

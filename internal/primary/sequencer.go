@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -24,8 +25,11 @@ type sequencer struct{ *Group }
 
 func (g sequencer) Applied(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
 	if g.store.Head().Position < atLeast {
-		if err := g.awaitPosition(ctx, atLeast); err != nil {
-			return nil, err
+		ctx, cancel := context.WithTimeout(ctx, readPatience)
+		defer cancel()
+		if g.store.Await(ctx, atLeast) != nil {
+			return nil, fmt.Errorf("%w: the log ends at position %d, and the read needs %d",
+				repo.ErrStale, g.store.Head().Position, atLeast)
 		}
 	}
 	return g.store.View(), nil
