@@ -6,19 +6,7 @@ import (
 	"time"
 )
 
-// Small entries race down several feeds, so no timer here decides how soon a change shows. These rules only replace a
-// parent that no longer brings the rest: big entries, backlogs, chunks and proofs.
 const (
-	// overdueAfter is how long an idle parent may fail to send an entry that another upstream has.
-	overdueAfter = 100 * time.Millisecond
-	// unprovenAfter is how long an idle parent may leave an ask unanswered.
-	unprovenAfter = 2 * time.Second
-	// busyFor is how long a parent counts as busy after it has sent something new. It outlasts a lost packet.
-	busyFor = 500 * time.Millisecond
-	// longMessage is more bytes than a heartbeat has.
-	longMessage = 2 << 10
-	// steadyFor is how long a preferred upstream must have been sound before the node goes back to it.
-	steadyFor = 2 * time.Second
 	// longestAvoided bounds the time for which a parent that let the node down is passed over.
 	longestAvoided = time.Minute
 	// lostAfter is how long the node still waits for an old log that the voters lack, in case another node has it.
@@ -80,85 +68,8 @@ func (f *Follower) wayUp() *upstream {
 	return nil
 }
 
-// isSound reports whether u reaches the leader and, as far as can be told, passes on its changes without delay.
-func (f *Follower) isSound(u *upstream) bool {
-	if f.useOf(u) < forRequests || f.now-u.heardAt >= quietAfter || u.offer.Route.Lagging {
-		return false
-	}
-	if u == f.parent.upstream {
-		return !f.isLetDown() && (u.lateness < lateAfter || f.parentIsBusy())
-	}
-	return u.lateness < lateAfter && u.roundTrip() < unprovenAfter
-}
-
-func (f *Follower) isSteady(u *upstream) bool {
-	return f.isSound(u) && f.now-u.unsoundAt >= steadyFor && f.now >= u.avoided.until
-}
-
-func (f *Follower) parentIsBusy() bool { return f.now < f.parent.busyUntil }
-
-// parentHasBacklog reports whether entries are queued for this node, at the parent or on the way from it.
-func (f *Follower) parentHasBacklog() bool {
-	p := f.parent
-	return f.parentIsBusy() && (p.unread > longMessage || p.offer.Head.Position > f.position() ||
-		max(p.lateness, f.behindFor()) >= crowdedAfter)
-}
-
-// behindFor is how long the node has lacked an entry that it could have had.
-func (f *Follower) behindFor() (longest time.Duration) {
-	for _, u := range f.upstreams {
-		longest = max(longest, u.waited(f.now, f.position()))
-	}
-	return longest
-}
-
-// isLetDown reports whether the node has waited too long for its parent.
-//
-// A busy parent gets until a third of max_staleness. The narrow place may be this node's own line, and another parent
-// would then only send the same bytes again. That patience doubles for each busy parent that was left in vain.
-func (f *Follower) isLetDown() bool {
-	var forProof, forEntry time.Duration
-	if f.freshness.unanswered() {
-		forProof = f.now - max(f.freshness.waitingSince, f.parent.since)
-	}
-	busy, parentUse := f.parentIsBusy(), f.useOf(f.parent.upstream)
-	for _, u := range f.upstreams {
-		// A short cut is ahead of the listed tree by design.
-		if u != f.parent.upstream && f.useOf(u) >= parentUse && (busy || f.mayBeParent(u)) {
-			forEntry = max(forEntry, min(u.waited(f.now, f.position()), f.now-f.parent.since))
-		}
-	}
-	if forProof >= unprovenAfter && !f.parentHasBacklog() {
-		return true
-	}
-	if busy {
-		return max(forProof, forEntry, f.parent.lateness) >= f.config.Settings.MaxStaleness/3<<f.busyParentsLeft
-	}
-	return forEntry >= overdueAfter && !f.jobs[Snapshot].running
-}
-
-// isLagging reports whether the nodes below would do better elsewhere.
-func (f *Follower) isLagging() bool {
-	u := f.parent.upstream
-	return u != nil && (!f.isSound(u) || max(u.lateness, u.waited(f.now, f.position())) >= lateAfter)
-}
-
-// watchParent notes that a long record is still arriving, during which the parent can send no offer.
-func (f *Follower) watchParent() {
-	p := &f.parent
-	if p.upstream == nil {
-		return
-	}
-	unread := f.host.Unread(p.address)
-	if unread > longMessage && unread != p.unread {
-		p.heardAt, p.busyUntil = f.now, f.now+busyFor
-	}
-	p.unread = unread
-	if f.now-p.since > longestAvoided && !f.parentHasBacklog() {
-		f.busyParentsLeft = 0
-	}
-}
-
+// chooseParent takes a more useful upstream at once. It takes one of equal use if the parent has let the node down,
+// if only the other is sound, or if the operator prefers the other and it has been steady.
 func (f *Follower) chooseParent() {
 	current, rival := f.parent.upstream, f.bestRival()
 	currentUse, rivalUse := f.useOf(current), f.useOf(rival)
