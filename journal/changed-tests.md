@@ -306,3 +306,15 @@ The verdicts are model-labelled, by a reader who wrote none of these tests. The 
 | Two expected sentences of the dashboard | As strict. Both are matched as fully as before |
 | The console's table has `FEEDS` | As strict: the whole text is still compared. Its fixture gives each node its upstreams as feeds, so it would not notice if the column showed upstreams |
 | The alerts | Stricter. Two cases were added, each with times at which the alert must not fire, and none was changed |
+
+## A second reading: epochs, siblings, the Raft spool and entries without a MAC
+
+The verdicts are model-labelled, by a reader who made none of these changes. One check had been lost.
+
+| Change | Verdict |
+|---|---|
+| Four tests no longer expect epoch 1 | As strict. They compare with the number that the promotion returned, and still check where the epoch starts. The roster's test draws its number from a clock at 1970, which is the hardest case for outnumbering old starts |
+| A replica serves the bulk service | Follows the new rule. The refusals of the log and of snapshots remain, and a forgotten node is now also tried |
+| `TestASpoolIsBoundedAndRefusesDamage` | Sound together with the store's tests. Its limit in bytes is now a stand-in's, so it shows only that a refused batch is not queued. `TestSpoolsTakeHalfOfTheSpareDiskAtMost` checks the real limit |
+| `TestAVoterCatchesUpUnderWritesThatOutrunItsCopy` no longer looks for the spool's directory | **Weaker. Restored.** Nothing showed that the spool's space comes back. The store must now count no spooled bytes, and the test fails when the spool is not closed. It waits for that, since the count includes shipments, which are kept for 10 s |
+| The two tests of entries without a MAC are gone, with `store/testdata/version1` | Sound. The files were committed in `0b94109`, before `1252a5d`, and their test said that they came from a build before MACs. `1252a5d` will not open a voter or promote without the secret, and signs each entry where it commits it. The store's format version is the same as in the releases, whose own directories `test/operations` opens. A directory that still has entries from such an unreleased build no longer opens |
