@@ -46,6 +46,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 ## Storage
 
 - [own-store-or-pebble](own-store-or-pebble.md): why the store has its own files
+- [the-store-in-parts](the-store-in-parts.md): which jobs got a type and a lock of their own, and which could not
 - [generational-collection](generational-collection.md): collecting without reading old data
 - [space-comes-back](space-comes-back.md): collecting by the bytes that died
 - [flushing-together](flushing-together.md): the tail of lag when nodes share a disk

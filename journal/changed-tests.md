@@ -218,13 +218,19 @@ must still refuse to feed the log or a snapshot.
 
 ## Copies
 
-These three have not yet been judged by a second reader.
-
 | Test | Why it failed | Now |
 |---|---|---|
 | `TestASlowFirstCopyKeepsItsHold` | It deleted the branch that a replica was copying, and wanted the copy to go on. A replica now gives such a branch up | A relay, which keeps history, copies the deleted branch, and a replica copies one that stays. The relay's case found a fault that `5677a85` has too: progress counted only at the end of a batch, so a slow copy lost its hold |
 | `TestASnapshotOutlastsCollectionAtItsSource` | It wanted a pass to remove the chunks of a snapshot under way, which an open view could still read. A lease now keeps them | The pass runs at the same moment, the snapshot must be whole, and the chunks must go afterwards |
 | The simulator's check that no shipment is left | It did not fail, but looked in a directory that spools no longer use | Every store must count no spooled bytes |
+
+A second reader judged each by planting the bug that it should catch. The verdicts are model-labelled.
+
+| Test | Planted bug | Verdict |
+|---|---|---|
+| `TestASlowFirstCopyKeepsItsHold` | Copied bytes do not count as progress | As strict. All four cases fail, the replica's too. A replica whose branch is deleted during its copy now has `TestAReplicaGivesUpImportsThatWereDeleted` |
+| `TestASnapshotOutlastsCollectionAtItsSource` | The snapshot's lease keeps nothing | As strict. It fails 20 times in 20 with a missing chunk, so the pass does run, and only the lease keeps the chunks |
+| No shipment is left | Closing a spool never releases its files | **Weaker, and made strict again.** The old check looked at open descriptors, those of ended processes too. The new one took the live stores' own count, and with this bug the tests of spools and spoilt shipments passed. The simulator now also lists the files that each store creates, and fails on one that is removed and still open, after convergence and at the end. That catches the bug |
 
 ## Entries without seals, and the Raft spool
 
