@@ -38,6 +38,8 @@ type sender struct {
 	// that such a follower was not sent.
 	budget *rate.Limiter
 	unsent reflog.Position
+	// overBudgetAt is when the budget last ran out.
+	overBudgetAt time.Time
 
 	mu         sync.Mutex
 	downstream protocol.Downstream
@@ -188,8 +190,15 @@ func (s *sender) sendRecords() (wants protocol.Entries, more bool, err error) {
 // races reports whether a record should go to a follower that also gets it from its parent. A record with a shipment
 // should not. Its chunks come down the tree, and if the entry overtook them, reads would have to fetch them one by one.
 func (s *sender) races(record store.Record) bool {
-	size := recordSize(record)
-	return size <= protocol.MaxSmallRecord && bundle.IsInline(record.Bundle) && s.budget.AllowN(time.Now(), size)
+	size, now := recordSize(record), time.Now()
+	if size > protocol.MaxSmallRecord || !bundle.IsInline(record.Bundle) {
+		return false
+	}
+	if !s.budget.AllowN(now, size) {
+		s.overBudgetAt = now
+	}
+	// Once some entries are left out, the follower waits for its parent anyway, and the rest would be wasted.
+	return now.Sub(s.overBudgetAt) > time.Second
 }
 
 func (s *sender) offer() (protocol.Offer, <-chan struct{}, error) {

@@ -18,7 +18,7 @@ const (
 	// MaxSmallRecord is the longest record that races, in bytes. It fits in the first flight of an idle TCP connection.
 	MaxSmallRecord = 14 << 10
 	// SmallRate bounds the bytes a second that a feed other than the parent sends, and SmallBurst those at once.
-	// That is room for some 500 one-row changes a second. What is over comes from the parent alone.
+	// That is room for some 500 one-row changes a second. Beyond that the parent alone sends.
 	SmallRate, SmallBurst = 512 << 10, 128 << 10
 	// MaxEarly is how far beyond its own position a follower keeps the small entries that come before their turn.
 	MaxEarly = 256

@@ -33,6 +33,8 @@ type feeds struct {
 	// crowdedSince is when all links became late, or zero.
 	crowdedSince time.Duration
 	crowded      backoff
+	// behindUntil is when the node stops counting as far behind, unless it is still catching up then.
+	behindUntil time.Duration
 }
 
 // subscription is what the node last asked of an upstream.
@@ -135,7 +137,10 @@ func (f *Follower) mayRace() bool {
 	case f.now-state.crowdedSince >= HeartbeatInterval:
 		state.crowded.begin(f.now, longestCrowded)
 	}
-	return f.behindFor() < behindAfter && f.now >= state.crowded.until
+	if behind := f.behindFor(); behind >= behindAfter || behind >= crowdedAfter && f.now < state.behindUntil {
+		state.behindUntil = f.now + behindAfter
+	}
+	return f.now >= state.behindUntil && f.now >= state.crowded.until
 }
 
 // subscribe tells each upstream what to send. The node asks only for what follows its own position, which is why an
