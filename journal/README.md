@@ -6,6 +6,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 ## Replication
 
 - [routes-and-proofs](routes-and-proofs.md): keeping requests and reports from circling in a graph with cycles
+- [the-log-takes-every-good-path](the-log-takes-every-good-path.md): racing small entries down several feeds, short cuts, and a slow line with two upstreams
 - [when-a-relay-forwards](when-a-relay-forwards.md): on arrival, after applying, or after the disk
 - [deltas](deltas.md): sending a chunk as an edit of the one that it replaces
 - [deltas-in-packs](deltas-in-packs.md): storing those edits as they came, without tying collection to them
