@@ -45,8 +45,8 @@ func (p period) meets(others []period) bool {
 }
 
 // excuseRestarts gives a node one restart for each time that its disk was damaged, from the moment when it finds that.
-// To start afresh with no such cause is a violation. A restart that meets an outage does not count, because a node that
-// is killed before it has discarded its data finds the same damage again.
+// To start afresh with no such cause is a violation. A restart that meets an outage uses up no cause, because a node
+// that is killed before it has discarded its data finds the same damage again.
 func (j *judge) excuseRestarts() {
 	causes, restarts := map[string]int{}, map[string][]period{}
 	for _, e := range j.damage {
@@ -56,13 +56,13 @@ func (j *judge) excuseRestarts() {
 		case e.Fault.DamagesDisk:
 			causes[e.Node]++
 		case slices.ContainsFunc(restarts[e.Node], continues): // a node says it twice
-		case restart.meets(outages):
-			restarts[e.Node] = append(restarts[e.Node], restart)
-		case causes[e.Node] > 0:
-			causes[e.Node]--
-			restarts[e.Node] = append(restarts[e.Node], restart)
-		default:
+		case causes[e.Node] == 0:
 			j.check(Recovers, false, e, "the node discarded data that no fault had damaged")
+		default:
+			restarts[e.Node] = append(restarts[e.Node], restart)
+			if !restart.meets(outages) {
+				causes[e.Node]--
+			}
 		}
 	}
 	for node, periods := range restarts {

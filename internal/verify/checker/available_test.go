@@ -63,6 +63,7 @@ func TestDamageExcusesOneRestartFromWhenItIsFound(t *testing.T) {
 		"killed in the restart": {[]int{10}, []int{49, 95}, 0, 0},
 		"and one more after it": {[]int{10}, []int{49, 55, 95}, 1, 1},
 		"a restart for nothing": {nil, []int{95}, 1, 1},
+		"the same after a kill": {nil, []int{51}, 1, 1},
 	} {
 		s, h := lawful(), header
 		h.Voters, h.HasOutages = []string{"p1"}, true
