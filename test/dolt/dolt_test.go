@@ -21,7 +21,8 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 
 func mirror(t testing.TB, n *localcluster.Node, args ...string) {
 	t.Helper()
-	output, err := exec.CommandContext(t.Context(), localtest.Binary(t), append([]string{"mirror", "--node", n.HTTP}, args...)...).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), localtest.Binary(t),
+		append([]string{"mirror", "--node", n.HTTP}, args...)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 

@@ -65,5 +65,7 @@ func TestTheClientFacingCertificateIsReplacedWithoutARestart(t *testing.T) {
 	assert.Equal(t, []string{"first.test", "first.test"}, shownNames(t, n))
 
 	require.NoError(t, errors.Join(os.WriteFile(key, second.Key, 0o600), n.Signal(syscall.SIGHUP)))
-	eventually(t, func(c *assert.CollectT) { assert.Equal(c, []string{"second.test", "second.test"}, shownNames(c, n)) })
+	eventually(t, func(c *assert.CollectT) {
+		assert.Equal(c, []string{"second.test", "second.test"}, shownNames(c, n))
+	})
 }

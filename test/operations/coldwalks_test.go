@@ -42,7 +42,8 @@ func fillForWalks(b *testing.B, db *sql.DB) {
 		writers.Go(func() error {
 			_, err := db.Exec(fmt.Sprintf("CALL atlas.dolt_branch('b%d')", i))
 			if err == nil {
-				_, err = db.Exec(fmt.Sprintf("CALL `atlas/b%d`.dolt_commit('--allow-empty', '-m', 'work on b%[1]d')", i))
+				_, err = db.Exec(
+					fmt.Sprintf("CALL `atlas/b%d`.dolt_commit('--allow-empty', '-m', 'work on b%[1]d')", i))
 			}
 			return err
 		})
@@ -89,7 +90,8 @@ func BenchmarkColdWalks(b *testing.B) {
 		{"branch names", "SELECT SUM(CRC32(CONCAT(name, hash))) FROM atlas.dolt_branches"},
 		{"branch messages", "SELECT SUM(CRC32(latest_commit_message)) FROM atlas.dolt_branches"},
 		{"tags", "SELECT SUM(CRC32(tag_hash)) FROM atlas.dolt_tags"},
-		{"columns", "SELECT COUNT(*) FROM information_schema.columns WHERE table_schema = 'atlas' AND table_name = 'p'"},
+		{"columns",
+			"SELECT COUNT(*) FROM information_schema.columns WHERE table_schema = 'atlas' AND table_name = 'p'"},
 		{"table status", "SHOW TABLE STATUS FROM wide"},
 		{"ancestor", "SELECT name FROM `atlas/main~300`.p WHERE id = 2"},
 		{"history", "SELECT SUM(CRC32(name)) FROM atlas.dolt_history_p WHERE id = 2"},

@@ -47,9 +47,11 @@ func TestTheCommandsInTheDocs(t *testing.T) {
 
 			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
-			shell := exec.CommandContext(ctx, "bash", "-euxo", "pipefail", "-c", strings.ReplaceAll(script.String(), "127.0.0.1:7400", address))
+			shell := exec.CommandContext(ctx, "bash", "-euxo", "pipefail", "-c",
+				strings.ReplaceAll(script.String(), "127.0.0.1:7400", address))
 			shell.Dir = dir
-			shell.Env = append(os.Environ(), "PATH="+filepath.Join(dir, "bin")+":"+os.Getenv("PATH"), "RELAYCHAIN_NODE="+address, "no_proxy=127.0.0.1")
+			shell.Env = append(os.Environ(), "PATH="+filepath.Join(dir, "bin")+":"+os.Getenv("PATH"),
+				"RELAYCHAIN_NODE="+address, "no_proxy=127.0.0.1")
 			output, err := shell.CombinedOutput()
 			t.Logf("%s", output)
 			require.NoError(t, err)

@@ -113,7 +113,8 @@ func edit(random *rand.Rand, step int) []string {
 	case 2:
 		return []string{"ALTER TABLE roads ADD extra INT" + []string{"", " DEFAULT 4", " FIRST"}[step/10%3]}
 	case 3:
-		return []string{fmt.Sprintf("UPDATE roads SET extra = %d, doc = JSON_OBJECT('n', id) WHERE id %% 500 = %d", id, id%500)}
+		return []string{fmt.Sprintf(
+			"UPDATE roads SET extra = %d, doc = JSON_OBJECT('n', id) WHERE id %% 500 = %d", id, id%500)}
 	case 4:
 		return []string{"ALTER TABLE roads DROP extra"}
 	case 5:
@@ -123,8 +124,11 @@ func edit(random *rand.Rand, step int) []string {
 	case 7:
 		return []string{"ALTER TABLE roads MODIFY id " + []string{"BIGINT", "INT"}[step/10%2]}
 	case 8:
-		return []string{"CALL dolt_checkout('-B', 'edit')", "INSERT INTO notes VALUES (7)", "CALL dolt_checkout('main')",
-			fmt.Sprintf("REPLACE INTO roads (id, name) VALUES (%d, REPEAT('é\"', 9000))", id), "CALL dolt_merge('edit')"}
+		return []string{
+			"CALL dolt_checkout('-B', 'edit')", "INSERT INTO notes VALUES (7)", "CALL dolt_checkout('main')",
+			fmt.Sprintf("REPLACE INTO roads (id, name) VALUES (%d, REPEAT('é\"', 9000))", id),
+			"CALL dolt_merge('edit')",
+		}
 	}
 	return []string{"RENAME TABLE notes TO aside", "RENAME TABLE aside TO notes"}
 }
@@ -136,9 +140,10 @@ func TestReplayingTheFeedsRowsGivesTheSource(t *testing.T) {
 	db.SetMaxOpenConns(1)
 	statements := []string{
 		"CREATE DATABASE atlas", "USE atlas", "CREATE TABLE notes (n INT)",
-		"CREATE TABLE roads (id INT PRIMARY KEY, name TEXT, kind ENUM('road', 'lane'), toll DECIMAL(8,2), at DATETIME(3), doc JSON)",
-		"INSERT INTO roads SELECT a.i * 80 + b.i, REPEAT('r', 60), 'road', a.i, '2026-01-02 03:04:05.678', 'null' FROM " +
-			"(WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 74) SELECT i FROM n) a, " +
+		"CREATE TABLE roads (id INT PRIMARY KEY, name TEXT, kind ENUM('road', 'lane'), toll DECIMAL(8,2), " +
+			"at DATETIME(3), doc JSON)",
+		"INSERT INTO roads SELECT a.i * 80 + b.i, REPEAT('r', 60), 'road', a.i, '2026-01-02 03:04:05.678', 'null' " +
+			"FROM (WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 74) SELECT i FROM n) a, " +
 			"(WITH RECURSIVE m (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM m WHERE i < 79) SELECT i FROM m) b",
 	}
 	random := rand.New(rand.NewPCG(1, 2))
@@ -191,7 +196,9 @@ func TestReplayingTheFeedsRowsGivesTheSource(t *testing.T) {
 	assert.Contains(t, text, `insert  notes  {"n":7}`)
 	assert.NotContains(t, text, "roads")
 
-	for resume, want := range map[string]int{"x": http.StatusBadRequest, strings.Repeat("0", 16) + ".1.1.74": http.StatusConflict} {
+	for resume, want := range map[string]int{
+		"x": http.StatusBadRequest, strings.Repeat("0", 16) + ".1.1.74": http.StatusConflict,
+	} {
 		_, err = clients[0].Log(t.Context(), httpapi.LogQuery{After: 3, Rows: true, Resume: resume})
 		var refusal *httpapi.Error
 		require.ErrorAs(t, err, &refusal)

@@ -175,8 +175,9 @@ func governed(t *testing.T) (c *localcluster.Cluster, primary, replica *localclu
 	primary, replica = c.Node("primary-1"), c.Node("replica-1")
 	addPlaces(t, primary, 1, 1)
 	root = connect(t, primary.DSN("atlas"))
-	execAll(t, root, "CALL dolt_branch('release/1')", "INSERT INTO places VALUES (2, 'place 2')", "CALL dolt_branch('bots/0')",
-		"CREATE DATABASE payroll", "CREATE TABLE payroll.pay (id INT PRIMARY KEY, amount INT)", "INSERT INTO payroll.pay VALUES (1, 9)")
+	execAll(t, root, "CALL dolt_branch('release/1')", "INSERT INTO places VALUES (2, 'place 2')",
+		"CALL dolt_branch('bots/0')", "CREATE DATABASE payroll",
+		"CREATE TABLE payroll.pay (id INT PRIMARY KEY, amount INT)", "INSERT INTO payroll.pay VALUES (1, 9)")
 	for _, command := range []string{
 		"user add bot", "user grant bot atlas --role read-only", "user grant bot atlas/bots/* --role read-write",
 		"user add viewer", "user grant viewer atlas/release/* --role read-only", "protect atlas/release/*",
@@ -194,17 +195,21 @@ func TestABotWritesOnlyItsBranchesAndNobodyLosesARelease(t *testing.T) {
 		"CALL dolt_branch('-f', 'bots/1', 'main~1')", "CALL dolt_branch('-D', 'bots/1')")
 	refusesAll(t, bot, "1227", "INSERT INTO places VALUES (3, 'x')", "CREATE TABLE t (a INT PRIMARY KEY)",
 		"CALL dolt_branch('mine')", "CALL dolt_branch('-m', 'bots/0', 'mine')", "CALL dolt_tag('v2')",
-		"CALL dolt_commit('--allow-empty', '-m', 'x')", "CALL dolt_reset('--hard', 'HEAD~1')", "CALL dolt_revert('HEAD')",
-		"CALL relaychain_default_branch('bots/0')", "CREATE DATABASE other", "CREATE DATABASE payroll", "DROP DATABASE atlas")
-	assert.Equal(t, "bot,bot,bot,bot", valueOf(t, root, "SELECT GROUP_CONCAT(user) FROM relaychain_log WHERE ref = 'refs/heads/bots/1'"))
+		"CALL dolt_commit('--allow-empty', '-m', 'x')", "CALL dolt_reset('--hard', 'HEAD~1')",
+		"CALL dolt_revert('HEAD')", "CALL relaychain_default_branch('bots/0')", "CREATE DATABASE other",
+		"CREATE DATABASE payroll", "DROP DATABASE atlas")
+	assert.Equal(t, "bot,bot,bot,bot",
+		valueOf(t, root, "SELECT GROUP_CONCAT(user) FROM relaychain_log WHERE ref = 'refs/heads/bots/1'"))
 	assert.Contains(t, exits(t, 0, "log", "--node", primary.HTTP, "--ref", "bots/1"), "by bot")
-	assert.Contains(t, exits(t, 1, "protect", "--undo", "atlas/release/*", "--node", primary.HTTP, "--user", "bot", "--password", userPassword), "needs the role")
+	assert.Contains(t, exits(t, 1, "protect", "--undo", "atlas/release/*", "--node", primary.HTTP, "--user", "bot",
+		"--password", userPassword), "needs the role")
 
 	release := connect(t, primary.DSN("atlas%2Frelease%2F1"))
 	execAll(t, release, "CALL dolt_merge('main')", "CALL dolt_branch('release/2')")
 	refusesAll(t, release, "protected", "CALL dolt_reset('--hard', 'HEAD~1')", "CALL dolt_commit('--amend', '-m', 'x')")
-	refusesAll(t, root, "protected", "CALL dolt_branch('-D', 'release/1')", "CALL dolt_branch('-m', 'release/1', 'old')",
-		"CALL dolt_branch('-f', 'release/1', 'main~1')", "DROP DATABASE atlas")
+	refusesAll(t, root, "protected", "CALL dolt_branch('-D', 'release/1')",
+		"CALL dolt_branch('-m', 'release/1', 'old')", "CALL dolt_branch('-f', 'release/1', 'main~1')",
+		"DROP DATABASE atlas")
 	govern(t, replica, "protect --undo atlas/release/*")
 	execAll(t, root, "CALL dolt_branch('-D', 'release/1')")
 }
@@ -212,28 +217,34 @@ func TestABotWritesOnlyItsBranchesAndNobodyLosesARelease(t *testing.T) {
 func TestALimitedUserReadsNothingElse(t *testing.T) {
 	t.Parallel()
 	_, primary, replica, root := governed(t)
-	hidden, foreign := valueOf(t, root, "SELECT hashof('main')"), valueOf(t, connect(t, primary.DSN("payroll")), "SELECT hashof('main')")
+	hidden := valueOf(t, root, "SELECT hashof('main')")
+	foreign := valueOf(t, connect(t, primary.DSN("payroll")), "SELECT hashof('main')")
 	shown := valueOf(t, root, "SELECT hashof('release/1~1')")
 	for _, n := range []*localcluster.Node{primary, replica} {
 		// What an admin has read is in the node's caches.
 		admin := connect(t, n.DSN("atlas"))
-		execAll(t, admin, "SELECT * FROM places AS OF '"+hidden+"' WHERE id = 2", "SELECT * FROM payroll.pay WHERE id = 1")
-		assert.Equal(t, "atlas,information_schema,payroll", valueOf(t, admin, "SELECT GROUP_CONCAT(schema_name ORDER BY schema_name) FROM information_schema.schemata"))
+		execAll(t, admin, "SELECT * FROM places AS OF '"+hidden+"' WHERE id = 2",
+			"SELECT * FROM payroll.pay WHERE id = 1")
+		assert.Equal(t, "atlas,information_schema,payroll",
+			valueOf(t, admin, "SELECT GROUP_CONCAT(schema_name ORDER BY schema_name) FROM information_schema.schemata"))
 
 		viewer := connectAs(t, "viewer", n, "atlas%2Frelease%2F1")
 		assert.Equal(t, "place 1", valueOf(t, viewer, "SELECT name FROM places WHERE id = 1"))
 		assert.Equal(t, "0", valueOf(t, viewer, "SELECT COUNT(*) FROM places AS OF '"+shown+"'"))
 		assert.Equal(t, "release/1", valueOf(t, viewer, "SELECT GROUP_CONCAT(name) FROM dolt_branches"))
 		assert.Equal(t, "refs/heads/release/1", valueOf(t, viewer, "SELECT GROUP_CONCAT(ref) FROM relaychain_log"))
-		assert.Equal(t, "places", valueOf(t, viewer, "SELECT GROUP_CONCAT(table_name) FROM information_schema.tables WHERE table_schema <> 'information_schema'"))
-		assert.Equal(t, "0", valueOf(t, viewer, "SELECT COUNT(*) FROM information_schema.schemata WHERE schema_name = 'payroll'"))
+		assert.Equal(t, "places", valueOf(t, viewer, "SELECT GROUP_CONCAT(table_name) FROM information_schema.tables "+
+			"WHERE table_schema <> 'information_schema'"))
+		assert.Equal(t, "0",
+			valueOf(t, viewer, "SELECT COUNT(*) FROM information_schema.schemata WHERE schema_name = 'payroll'"))
 		refusesAll(t, viewer, "not found|denied",
-			"SELECT * FROM payroll.pay WHERE id = 1", "SELECT * FROM PAYROLL.pay", "SHOW TABLES FROM payroll", "USE payroll",
-			"SELECT * FROM `payroll/"+foreign+"`.pay", "SELECT * FROM `atlas/"+foreign+"`.pay",
+			"SELECT * FROM payroll.pay WHERE id = 1", "SELECT * FROM PAYROLL.pay", "SHOW TABLES FROM payroll",
+			"USE payroll", "SELECT * FROM `payroll/"+foreign+"`.pay", "SELECT * FROM `atlas/"+foreign+"`.pay",
 			"SELECT * FROM atlas.places WHERE id = 2", "SELECT * FROM `atlas/main`.places WHERE id = 2",
 			"SELECT * FROM places AS OF 'main' WHERE id = 2", "SELECT * FROM places AS OF '"+hidden+"' WHERE id = 2",
 			"SELECT * FROM `atlas/"+hidden+"`.places", "SELECT hashof('refs/heads/main')", "CALL dolt_checkout('main')",
-			"SELECT * FROM dolt_diff('HEAD', 'main', 'places')", "SELECT * FROM dolt_diff('HEAD', '"+hidden+"', 'places')",
+			"SELECT * FROM dolt_diff('HEAD', 'main', 'places')",
+			"SELECT * FROM dolt_diff('HEAD', '"+hidden+"', 'places')",
 			"SELECT * FROM dolt_log('main')", "SELECT dolt_merge_base('HEAD', 'main')",
 			"SELECT * FROM dolt_commit_diff_places WHERE from_commit = '"+shown+"' AND to_commit = '"+hidden+"'")
 
@@ -242,10 +253,12 @@ func TestALimitedUserReadsNothingElse(t *testing.T) {
 		assert.Contains(t, feed, "release/1")
 		assert.NotRegexp(t, "main|payroll|bots|place 2", feed)
 		assert.Contains(t, exits(t, 1, append([]string{"status"}, login...)...), "needs the role read-only")
-		state, err := httpapi.Get[httpapi.RefState](t.Context(), clientAs(t, "viewer", n), "/v1/ref?database=payroll&ref=main")
+		state, err := httpapi.Get[httpapi.RefState](t.Context(), clientAs(t, "viewer", n),
+			"/v1/ref?database=payroll&ref=main")
 		require.NoError(t, err)
 		assert.False(t, state.DatabaseExists)
-		assert.NotRegexp(t, `\$2a\$|/cluster`, exits(t, 0, "log", "--node", n.HTTP, "--rows", "--json")+exits(t, 0, "user", "list", "--node", n.HTTP, "--json"))
+		assert.NotRegexp(t, `\$2a\$|/cluster`, exits(t, 0, "log", "--node", n.HTTP, "--rows", "--json")+
+			exits(t, 0, "user", "list", "--node", n.HTTP, "--json"))
 	}
 
 	bot := connectAs(t, "bot", replica, "atlas")
@@ -270,7 +283,8 @@ func TestDoltClientsMeetTheSameRights(t *testing.T) {
 	bot, viewer := dolt.In("bot"), dolt.In("viewer")
 	assert.NotRegexp(t, "main|bots", viewer.Run("branch", "-a"))
 
-	execAll(t, root, "INSERT INTO `atlas/release/1`.places VALUES (5, 'place 5')", "INSERT INTO places VALUES (6, 'place 6')")
+	execAll(t, root, "INSERT INTO `atlas/release/1`.places VALUES (5, 'place 5')",
+		"INSERT INTO places VALUES (6, 'place 6')")
 	eventually(t, func(c *assert.CollectT) {
 		_, err := viewer.Try("pull", "--user", "viewer")
 		assert.NoError(c, err)
@@ -295,7 +309,8 @@ func TestDoltClientsMeetTheSameRights(t *testing.T) {
 
 func TestAMirrorCannotDeleteAProtectedRef(t *testing.T) {
 	t.Parallel()
-	source, copied := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1"), localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	source := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	copied := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
 	addPlaces(t, source, 1, 1)
 	editor, reader := connect(t, source.DSN("atlas")), connect(t, copied.DSN("atlas"))
 	execAll(t, editor, "CALL dolt_branch('release/1')")
@@ -304,7 +319,8 @@ func TestAMirrorCannotDeleteAProtectedRef(t *testing.T) {
 	awaitPlaces(t, "1", copied)
 	execAll(t, editor, "CALL dolt_branch('-D', 'release/1')")
 	awaitFinding(t, copied, "mirror", "is protected")
-	assert.Equal(t, "(mirror)", valueOf(t, reader, "SELECT GROUP_CONCAT(user) FROM relaychain_log WHERE ref = 'refs/heads/release/1'"))
+	assert.Equal(t, "(mirror)",
+		valueOf(t, reader, "SELECT GROUP_CONCAT(user) FROM relaychain_log WHERE ref = 'refs/heads/release/1'"))
 
 	before := valueOf(t, reader, "SELECT relaychain_position()")
 	govern(t, copied, "protect --undo atlas/release/*")

@@ -101,7 +101,8 @@ func awaitPlaces(t *testing.T, ids string, nodes ...*localcluster.Node) {
 		db := connect(t, n.DSN(""))
 		eventually(t, func(c *assert.CollectT) {
 			var got string
-			require.NoError(c, db.QueryRow("SELECT GROUP_CONCAT(id ORDER BY id) FROM atlas.places WHERE name = CONCAT('place ', id)").Scan(&got), n.Name)
+			require.NoError(c, db.QueryRow("SELECT GROUP_CONCAT(id ORDER BY id) FROM atlas.places "+
+				"WHERE name = CONCAT('place ', id)").Scan(&got), n.Name)
 			assert.Equal(c, ids, got, n.Name)
 		})
 	}

@@ -85,7 +85,8 @@ func TestSIGTERMLetsARunningWriteFinish(t *testing.T) {
 	}()
 	eventually(t, func(c *assert.CollectT) {
 		var running int
-		require.NoError(c, db.QueryRow("SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'INSERT%'").Scan(&running))
+		require.NoError(c,
+			db.QueryRow("SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'INSERT%'").Scan(&running))
 		assert.Equal(c, 1, running)
 	})
 	require.NoError(t, n.Stop())
@@ -147,7 +148,8 @@ func TestInitThenAddANodeAndSeedIt(t *testing.T) {
 	dir, path, topology := provision.Dir(t.TempDir()), filepath.Join(t.TempDir(), "topology.toml"), ""
 	grow := func(n *localcluster.Node, extra string) {
 		port := func(address string) string { _, port, _ := net.SplitHostPort(address); return port }
-		topology += fmt.Sprintf("[[node]]\nname = %q\nrole = %q\npeer_port = %s\nsql_port = %s\nhttp_port = %s\n%s\n", n.Name, n.Role, port(n.Peer), port(n.SQL), port(n.HTTP), extra)
+		topology += fmt.Sprintf("[[node]]\nname = %q\nrole = %q\npeer_port = %s\nsql_port = %s\nhttp_port = %s\n%s\n",
+			n.Name, n.Role, port(n.Peer), port(n.SQL), port(n.HTTP), extra)
 		require.NoError(t, os.WriteFile(path, []byte(topology), 0o600))
 		assert.Contains(t, exits(t, 0, "init", "--topology", path, "--dir", string(dir)), "Wrote 1 node")
 	}
@@ -169,8 +171,10 @@ func TestInitThenAddANodeAndSeedIt(t *testing.T) {
 func TestInitGivesAClusterBeyondLoopbackAPassword(t *testing.T) {
 	t.Parallel()
 	dir := provision.Dir(t.TempDir())
-	assert.Contains(t, exits(t, 0, "init", "--topology", "../../deploy/topology.toml", "--dir", string(dir)), "The password of root")
+	assert.Contains(t, exits(t, 0, "init", "--topology", "../../deploy/topology.toml", "--dir", string(dir)),
+		"The password of root")
 	exits(t, 0, "serve", "--check", "--config", dir.Config("primary-1"))
 	require.NoError(t, os.WriteFile(dir.Users(), []byte("[users.root]\nrole = 'admin'"), 0o600))
-	assert.Contains(t, exits(t, 1, "serve", "--check", "--config", dir.Config("primary-1")), "has no password, and this node listens beyond loopback")
+	assert.Contains(t, exits(t, 1, "serve", "--check", "--config", dir.Config("primary-1")),
+		"has no password, and this node listens beyond loopback")
 }

@@ -27,12 +27,14 @@ func TestUndoWhatABotDid(t *testing.T) {
 	first, replica := c.Node("primary-1"), c.Node("replica-1")
 	addPlaces(t, first, 1, 3)
 	db := connect(t, first.DSN("atlas"))
-	execAll(t, db, "CALL dolt_branch('bots/deleted')", "CALL dolt_branch('bots/rewritten')", "CALL dolt_branch('bots/replaced')",
-		"CALL dolt_branch('bots/untouched')", "CALL dolt_tag('bots/tag')", "INSERT INTO `atlas/bots/deleted`.places VALUES (9, 'place 9')")
+	execAll(t, db, "CALL dolt_branch('bots/deleted')", "CALL dolt_branch('bots/rewritten')",
+		"CALL dolt_branch('bots/replaced')", "CALL dolt_branch('bots/untouched')", "CALL dolt_tag('bots/tag')",
+		"INSERT INTO `atlas/bots/deleted`.places VALUES (9, 'place 9')")
 	good, position, when := valueOf(t, db, allRefs), valueOf(t, db, "SELECT relaychain_position()"), time.Now()
 	execAll(t, db, "CALL dolt_branch('-D', 'bots/deleted')", "CALL dolt_branch('-f', 'bots/rewritten', 'main~2')",
-		"CALL dolt_branch('-D', 'bots/replaced')", "CALL dolt_branch('bots/replaced', 'main~1')", "CALL dolt_branch('bots/new')",
-		"CALL dolt_tag('-d', 'bots/tag')", "CALL dolt_branch('other')", "CALL relaychain_default_branch('other')")
+		"CALL dolt_branch('-D', 'bots/replaced')", "CALL dolt_branch('bots/replaced', 'main~1')",
+		"CALL dolt_branch('bots/new')", "CALL dolt_tag('-d', 'bots/tag')", "CALL dolt_branch('other')",
+		"CALL relaychain_default_branch('other')")
 	command := func(pattern, to string, more ...string) []string {
 		return append([]string{"undo", "--node", replica.HTTP, pattern, "--to", to}, more...)
 	}
@@ -64,7 +66,8 @@ func TestUndoWhatABotDid(t *testing.T) {
 	done := asJSON[undo.Plan](t, 0, command("atlas/bots/*", position, "--yes", "--plan", plan.ID)...)
 	assert.ErrorContains(t, onImpostor.Commit(), "deleted and created again")
 	assert.Equal(t, "bots/deleted,bots/replaced,bots/tag", valueOf(t, db, fmt.Sprintf(
-		"SELECT GROUP_CONCAT(SUBSTRING_INDEX(ref, '/', -2)) FROM relaychain_log WHERE position = %d AND incarnation = position AND user = 'root'", done.Entry)))
+		"SELECT GROUP_CONCAT(SUBSTRING_INDEX(ref, '/', -2)) FROM relaychain_log "+
+			"WHERE position = %d AND incarnation = position AND user = 'root'", done.Entry)))
 	assert.Equal(t, "1", valueOf(t, db, "SELECT COUNT(*) FROM dolt_branches WHERE name = 'other'"))
 
 	exits(t, 0, command("atlas", position, "--yes")...)
@@ -111,7 +114,8 @@ func TestUndoADroppedDatabase(t *testing.T) {
 		t.Logf("%s: %s", what, time.Since(began).Round(time.Millisecond))
 		began = time.Now()
 	}
-	assert.Contains(t, exits(t, 0, "undo", "--node", first.HTTP, "atlas", "--to", position), fmt.Sprint("restore ", *undoneBranches+2))
+	assert.Contains(t, exits(t, 0, "undo", "--node", first.HTTP, "atlas", "--to", position),
+		fmt.Sprint("restore ", *undoneBranches+2))
 	timed("plan")
 	done := asJSON[undo.Plan](t, 0, "undo", "--node", first.HTTP, "atlas", "--to", position, "--yes")
 	timed("undo")
@@ -124,5 +128,6 @@ func TestUndoADroppedDatabase(t *testing.T) {
 	assert.Equal(t, "on 7", valueOf(t, shown, "SELECT name FROM `atlas/edit/7`.places WHERE id = 2"))
 	exits(t, 0, "verify", "--node", replica.HTTP)
 	execAll(t, db, "INSERT INTO atlas.ids VALUES (NULL)")
-	assert.Equal(t, "1", valueOf(t, db, "SELECT id > 3 FROM atlas.ids"), "a value of a branch that came back is not given again")
+	assert.Equal(t, "1", valueOf(t, db, "SELECT id > 3 FROM atlas.ids"),
+		"a value of a branch that came back is not given again")
 }

@@ -33,7 +33,8 @@ func TestStatusWaitAndForgetAroundADeadReplica(t *testing.T) {
 	addPlaces(t, primary, 2, 2)
 	awaitFinding(t, live, status.Silent, dead.Name)
 	assert.Contains(t, exits(t, 2, "status", "--node", live.HTTP), "PROBLEM [silent] replica-1")
-	assert.Contains(t, asJSON[operate.Spread](t, 2, "wait", "--node", primary.HTTP, "--timeout", "2s").Lacking, dead.Name)
+	assert.Contains(t, asJSON[operate.Spread](t, 2, "wait", "--node", primary.HTTP, "--timeout", "2s").Lacking,
+		dead.Name)
 	exits(t, 1, "status", "--node", dead.HTTP)
 
 	exits(t, 0, "forget", "--node", live.HTTP, dead.Name)
@@ -53,7 +54,8 @@ func TestLogFollowsThroughARestart(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 0, 1))
 	primary, replica := c.Node("primary-1"), c.Node("replica-1")
-	follow := exec.CommandContext(t.Context(), localtest.Binary(t), "log", "--node", replica.HTTP, "--after", "0", "--follow", "--json")
+	follow := exec.CommandContext(t.Context(), localtest.Binary(t), "log", "--node", replica.HTTP, "--after", "0",
+		"--follow", "--json")
 	stdout, err := follow.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, follow.Start())

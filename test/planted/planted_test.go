@@ -50,17 +50,20 @@ var bugs = []struct {
 	}, random, "TestPrunedChunksComeBack"},
 	{"apply a duplicate", []edit{
 		{"replication/protocol/follower.go", "case e.Position <= head.Position ||", "case false ||"},
-		{"model/reflog/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
+		{"model/reflog/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { " +
+			"return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
 	}, "TestAnEntryThatComesTwice", "TestNemesis"},
 	{"answer before the first proof", []edit{
-		{"replication/protocol/freshness.go", "f.Settled != 0 && now-f.CurrentAt <= bound", "f.Settled == 0 || now-f.CurrentAt <= bound"},
+		{"replication/protocol/freshness.go", "f.Settled != 0 && now-f.CurrentAt <= bound",
+			"f.Settled == 0 || now-f.CurrentAt <= bound"},
 	}, random, "TestAFollowerRecoversByItself"},
 	{"reuse an incarnation", []edit{
 		{"model/reflog/propose.go", "change.Incarnation = head.Position + 1", "change.Incarnation = 1"},
 		{"model/reflog/encoding.go", "(c.Kind == Create) == (c.Incarnation == position)", "true"},
 	}, random, "TestDeleteAndRecreateBehindALaggingRelay"},
 	{"pass on an old proof", []edit{
-		{"replication/protocol/freshness.go", "ticket := Ticket(f.freshness.last.ID + 1)", "ticket := max(f.freshness.Answered, 1)"},
+		{"replication/protocol/freshness.go", "ticket := Ticket(f.freshness.last.ID + 1)",
+			"ticket := max(f.freshness.Answered, 1)"},
 	}, random, "TestARingFallsToHeartbeats"},
 	{"collect what only the log reaches", []edit{
 		{"store/mark.go", "if p.store.opts.KeepHistory {", "if false {"},
@@ -73,7 +76,8 @@ var bugs = []struct {
 		{"store/whole.go", "return fresh, s.checkPresent(now, needed)", "return fresh, nil"},
 	}, "TestABranchIsCreatedAgainAtAnOrphan", ""},
 	{"trust the cache", []edit{
-		{"replication/diskcache/segment.go", "checksum(addr, packed) == binary.LittleEndian.Uint64(record[4:])", "true"},
+		{"replication/diskcache/segment.go", "checksum(addr, packed) == binary.LittleEndian.Uint64(record[4:])",
+			"true"},
 	}, "TestASpoiltCache", ""},
 	{"forget a gap at a start", []edit{
 		{"store/gap.go", "loadKeeps() error {", "loadKeeps() error { delete(s.state.Load().notes, noteGap)"},
@@ -100,13 +104,16 @@ var bugs = []struct {
 		{"model/access/policy.go", checkProtection, checkProtection + " return nil;"},
 	}, "", "TestStorm$"},
 	{"trust a source", []edit{
-		{"replication/transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)", "chunk.Chunk{Addr: l.addrs[i], Data: l.data}, nil"},
+		{"replication/transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)",
+			"chunk.Chunk{Addr: l.addrs[i], Data: l.data}, nil"},
 	}, "TestASourceThatSendsBadChunks", ""},
 }
 
 var (
-	unpinned    = edit{"replication/follower/host.go", "h.f.pins.lowest(h.neededWithoutViews())", "h.neededWithoutViews()"}
-	noPassingUp = edit{"replication/transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops", "nil, false"}
+	unpinned = edit{"replication/follower/host.go", "h.f.pins.lowest(h.neededWithoutViews())",
+		"h.neededWithoutViews()"}
+	noPassingUp = edit{"replication/transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops",
+		"nil, false"}
 )
 
 // overlay writes the edited files and returns the compiler's list of them.
@@ -119,7 +126,8 @@ func overlay(t *testing.T, edits []edit) string {
 		require.NoError(t, err)
 		require.Equal(t, 1, strings.Count(string(source), e.old), "%s must have %q once", e.file, e.old)
 		replace[path] = filepath.Join(dir, strconv.Itoa(i)+".go")
-		require.NoError(t, os.WriteFile(replace[path], []byte(strings.Replace(string(source), e.old, e.planted, 1)), 0o600))
+		require.NoError(t,
+			os.WriteFile(replace[path], []byte(strings.Replace(string(source), e.old, e.planted, 1)), 0o600))
 	}
 	list, err := json.Marshal(struct{ Replace map[string]string }{replace})
 	require.NoError(t, err)
@@ -147,7 +155,8 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 				t.Run(check, func(t *testing.T) {
 					turns <- struct{}{}
 					defer func() { <-turns }()
-					test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-failfast", tests.dir, "-run", tests.pattern)
+					test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-failfast",
+						tests.dir, "-run", tests.pattern)
 					test.Dir, test.Env = root, append(os.Environ(), flags, "RELAYCHAIN_BINARY=") // that one has no bug
 					output, _ := test.CombinedOutput()
 					t.Logf("%s", output)
