@@ -243,19 +243,30 @@ in bytes. `TestAVoterCatchesUpUnderWritesThatOutrunItsCopy` no longer checks tha
 
 ## The judge of availability, and the storm's probes
 
-The first five have not yet been judged by a second reader.
+The first five are judged under this table.
 
 | Test | Why it was wrong | Now |
 |---|---|---|
 | A node that repairs damage | Its excuse ended 5 s after a byte was flipped, but a node may find that byte minutes later. That made 351 violations | One restart of 10 s for each damage, from when the node logs its finding. **Stricter** in two ways: to discard data that no fault damaged is a violation, and so is a second restart for one cause |
 | The same rule, at first | It took a second finding within 10 s for the same restart. In a rehearsal with 240 replicas the fault's own kill came between the two, and 66 refusals in a restart of 8 s counted | A restart that meets an outage uses up no cause. That record, judged again, has no violation |
 | A check of a release | It asked for `latest` on each of 35 queries, and so charged one limit with 35 round trips to the leader. See [the storm](the-storm.md#widening-it-again) | It asks once, since a node never goes back. The limit is still 15 s for the whole check |
-| The start of the clients | They connected before a replica had the new database, and error 1049 counted as a refusal | They wait up to 15 s for each node, before any fault |
+| The start of the clients | They connected before a replica had the new database, and error 1049 counted as a refusal | They wait for every node, up to 15 s in all, before any fault |
 | `TestPrunedChunksComeBack` | It took error 1049 as proof that a replica had pruned a commit. A replica now reads such a commit from upstream | With its link cut, the replica must say that no source could give the chunk. That shows the chunk itself to be gone, which the old probe did not |
 | The simulator's rare paths | `af126a9` dropped "chunks pruned past a hold" when it went from 100 seeds to 32, and this file did not say so | **Restored.** 100 seeds reached it 39, 40 and 47 times |
 | `TestADiamondAppliesEachEntryOnce` | A replica now takes small entries from two feeds, so the tip gets two copies | Sound, by a reader who did not make the change. With `feeds = 1` it has the old bound of 1.5 copies. The new bound of 2.5 catches only a feed that sends twice |
 
 A run that fails now has its disks verified too.
+
+These verdicts are model-labelled, by a reader who made none of the changes.
+
+| Change | Verdict |
+|---|---|
+| One restart for each damage | Sound. It excuses at most 10 s from a logged finding, and a case on each side of that limit is tested |
+| A restart that meets an outage uses up no cause | **Weaker than it had to be. Made strict.** Such a restart needed no cause either. So a node that discarded sound data after every `kill -9` would have passed, with 10 s of excuse each time. It now needs a cause that is not used up, and a new case has a finding just after a kill on a sound disk |
+| One `latest` for each check of a release | As strict about answers. The same refs and rows must be there, and a node that went back between two queries would now be caught, where a new proof could have hidden it. The check no longer shows that 35 `latest` reads fit in 15 s, which nothing promises. Single `latest` reads are still judged |
+| The clients wait for the new database | Sound. It comes before the first fault, and a node that is later than 15 s is not excused. A read that names a database which a node has yet to get may fail within `max_staleness` |
+| The probe in `TestPrunedChunksComeBack` | Stricter. A stale node, or a hash that is merely refused, gives another message, so only a chunk that is missing passes. It does not say which of the commit's chunks that is |
+| `expectWhatMySQLShows` in the engine's suite | Sound, and stricter than the skips that it replaced. MySQL 9.6 was asked: it gives `VIRTUAL GENERATED` for the hidden column, and warning 1265 for the cut text. The count of warnings and all other cells are still compared. MySQL also lists two columns of InnoDB's, which we do not have |
 
 ## SQL
 
