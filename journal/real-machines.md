@@ -306,3 +306,76 @@ The benchmark offered 50,000 queries a second beside the checker. In 13 samples,
 
 Three things in the logs were not followed up. A voter said "cannot replay the Raft log yet: chunk is missing" once, at a start after a kill, and recovered. Followers warned of a cycle
 57 times, although the listed upstreams have none. Two replicas were still stopping 12 s or more after SIGTERM, and were killed; [slow-stops](slow-stops.md) has the likely cause.
+
+## A fourth series: lossy links and shared copies
+
+There were 51 machines (AMD EPYC, Linux 6.18, BBR, 60,000-byte packets, 2 ms apart at best). The three primaries and the generator had 8 cores each, the six relays 4,
+and the replicas shared 40 machines of 4 cores. The primaries were one site, and three relays with half of the replicas each of two more, near and far. The near relays listed two
+primaries, the far relays two near ones, and each replica two relays of its own site. The generator had a site of its own, with no delay or loss to any node, so one clock timed everything.
+It was the benchmark of `5677a85`, the last release, for both builds. Every run had a new cluster, with TLS and a password, and the builds alternated, `444b0b7` first.
+
+### Lag at 1% loss
+
+The round trips were 80 ms from the primaries to the near site, 160 ms from there to the far one, and 240 ms directly, so no path to a far replica is shorter than 120 ms.
+Each link between sites lost 1% of its packets, each way; links inside a site lost none. The 240 replicas had default settings, 5 MB of data and 1,000 branches.
+A run was 1,000 one-row commits at 20 a second, beside 2,400 queries a second. None had a violation or a failed statement.
+
+| In ms | `444b0b7` | `5677a85` |
+|---|--:|--:|
+| Lag to the last replica: p50 | 134, 136, 137 | 138, 137, 139 |
+| p90 | 138, 141, 142 | 242, 229, 246 |
+| **p99** | **143.6, 148.7, 152.7** | 354, 311, 344 |
+| Worst | 154, 212, 208 | 417, 482, 501 |
+| Confirmation alone: p50 | 7.5, 9.2, 9.1 | 9.7, 9.2, 10.9 |
+| Bytes for a change on one hop | 1,439, 1,440, 1,441 | 837, 855, 837 |
+
+The target is 1.25 times the path, or 150 ms. **It was met in two runs and missed in the third.** Loss has all but left the p99, which is now 10 to 16 ms above the median,
+at the price of 1.7 times the bytes. The rate was chosen to fit 1,000 samples in a short run. It favours both builds, as a later packet shows up a lost one sooner.
+
+### 520 MB to 240 replicas
+
+The sites, the caps of 1 Gbit/s and the load were those of the third series, with no loss. The commit was 546 MB on the wire, and no run had a violation.
+
+| | `444b0b7` | `5677a85` |
+|---|--:|--:|
+| Until it is confirmed, in s | 38.2, 37.5, 38.1 | none, 38.4 |
+| Until the last replica can read it | 41.5, 41.6, 39.3 | none, 38.7 |
+| **Until the last replica has all of it** | **44.6, 52.7, 44.5** | about 95, 53.9 |
+| Small edits' lag to the last replica meanwhile: p50, in ms | 239, 357, 334 | none, 137 |
+| **p99** | **892, 1,300, 1,168** | none, 233 |
+| The same before the commit: p99 | 105, 109, 118 | none, 124 |
+| Queries meanwhile: p99, in ms | 24, 31, 29 | none, 27 |
+| Small writes that failed with "bad connection" | 2, 3, 0 | none, 4 |
+| Written by one replica in a whole run, in GB (one machine, one run) | 0.70 to 0.71 | 1.37 to 1.45 |
+
+The first run of `5677a85` was stopped by a time limit of 150 s before it printed its report, so "none" is no figure, and its 95 s are estimated from the generator's log.
+
+- **The target of 20 s is missed**, and confirmation is no faster than it was. A replica does now write the commit only once.
+- **The relays are the limit.** In the second run, the three that were looked at sent 350 to 540 MB/s for half a minute, with their machines 70 to 80% busy. That is 22 to 31 copies each,
+  where a chain of siblings would need one or two. Replica machines sent 20 to 130 MB/s. So siblings share little when the relay's link is fast, and its processors are what runs out.
+- **Small edits suffer four to five times as much as in the last release**, by its one complete run. The likely cause is that they now wait behind bulk data in those relays' tunnels,
+  which the [bulk window](keeping-the-queue-short.md) used to keep short. That was not shown.
+- The failed writes came with both builds, all at the first primary. In the one run whose logs were read, it led throughout and logged no warning. The generator drops
+  a connection whose peer acknowledges nothing for 2 s, which may be the cause; that was not shown either.
+
+### 1,000 empty replicas under 30 empty relays
+
+The layout and data were those of the third series, with no added delay. Times are from the first follower's join, by the status of the cluster, which was polled without a break.
+
+| | `444b0b7` | `5677a85` |
+|---|--:|--:|
+| Until all serve, in s | 7.1, 5.6, 4.5 | 9.6, 8.4 |
+| Until half are whole | 22.3, 19.5, 19.0 | 126, 106 |
+| **Until all are whole** | **34.7, 29.8, 25.9** | 170, 143 |
+| The most that one node received, in MB | 61, 59, 60 | 1,011, 289 |
+| The most followers of one node, where 50 is even | 88, 65, 61 | 53, 58 |
+| Afterwards, with no writes: the leader's share of a core, in % | 27, 16, 17 | 25, 17 |
+| The other voters' | 13 and 15, 20 and 9, 21 and 13 | 15 and 11, 18 and 12 |
+| A voter's open sockets | 34 to 43, 35 to 44, 28 to 41 | 26 to 52, 21 to 34 |
+
+The voters were sampled for 5 s, starting a few seconds after the last follower was whole. They sent 210 to 260 MB between them in a run of `444b0b7`, the relays' machines
+25 to 29 GB, and the replicas' machines 30 to 33 GB. So siblings carried over half, and both kinds of machine were 70 to 90% busy.
+
+**What the machines allow** is 1.5 GB into and out of each replica machine, for its 25 copies. When all 40 sent that much at once in a ring of plain TCP connections, the fastest took 5.9 s,
+the median 15 s, and four had not finished after 35 s. That was just after 1,000 processes had been killed, and freed memory [holds up these machines' networks](#the-stalls-of-04-to-09-s).
+By the 7 s that the third series' 200 MB/s gives, the runs took 3.7 to 5 times what is possible, and **missed the target of three times**. By the ring's median they took 1.7 to 2.3 times.
