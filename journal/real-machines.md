@@ -376,6 +376,52 @@ The layout and data were those of the third series, with no added delay. Times a
 The voters were sampled for 5 s, starting a few seconds after the last follower was whole. They sent 210 to 260 MB between them in a run of `444b0b7`, the relays' machines
 25 to 29 GB, and the replicas' machines 30 to 33 GB. So siblings carried over half, and both kinds of machine were 70 to 90% busy.
 
-**What the machines allow** is 1.5 GB into and out of each replica machine, for its 25 copies. When all 40 sent that much at once in a ring of plain TCP connections, the fastest took 5.9 s,
-the median 15 s, and four had not finished after 35 s. That was just after 1,000 processes had been killed, and freed memory [holds up these machines' networks](#the-stalls-of-04-to-09-s).
-By the 7 s that the third series' 200 MB/s gives, the runs took 3.7 to 5 times what is possible, and **missed the target of three times**. By the ring's median they took 1.7 to 2.3 times.
+**What the machines allow** is set by the 1.5 GB that must go into and out of each replica machine, for its 25 copies. All 40 sent that much at once in a ring of plain TCP connections, twice.
+Both times the fastest took 6 s, the median of those that finished was 15 s, and three or four had not finished after 35 s. Mostly the same machines were slow.
+By that median the runs took 1.7 to 2.3 times what is possible, and **met the target of three times**. By the 7 s that were estimated beforehand, which only the fastest quarter of the machines reached,
+they took 3.7 to 5 times, and **missed it**. The same ring suggests that these machines could not have passed on six copies of 546 MB each within 20 s.
+
+### Promises under the full query load
+
+`relaychain-check` ran once against `1d120bf`, for 16 minutes, with the stricter judge of `6319cbd`. There were 3 primaries, 6 relays and 240 replicas on 49 of these machines, with 40,000 branches.
+Every two sites were 80 ms apart, with up to 5 ms of jitter, 0.1% loss and 1 Gbit/s for a machine. The checker sat in the primaries' site, so its queries crossed those links too.
+It offered 80 writes, 2,000 recorded reads and 55,000 lookups a second, with 8 tellers, commits of up to 40 MiB, releases, and changing users. Two replicas in seven kept nothing or only some refs.
+`max_staleness` was 10 s, `hold` 30 s, `min_history` 60 s and `gc_interval` 30 s.
+
+Two schedules, fixed before the run, overlapped. For 15 minutes each node was struck on its own schedule, seeded with 7 and its name: a primary every 70 s on average, a relay every 45 s, and a replica every 200 s.
+A strike was a kill, a kill with three more during the start, a SIGTERM, a pause or a wipe, and lasted up to 12 s. Only one voter could be wiped. The second schedule ran twice, back to back:
+
+| At, in s | Fault | For, in s |
+|--:|---|--:|
+| 20 | A near relay is cut off | 15 |
+| 70 | The far site is cut off | 25 |
+| 130 | All that the first voter sends is lost | 12 |
+| 170 | A near relay loses power, and its unsynced writes | 3 |
+| 210 | All three far relays are cut off | 20 |
+| 260 | All voters lose power | 3 |
+| 320 | The near site loses power | 3 |
+| 380 | The second voter is cut off | 15 |
+
+| | |
+|---|--:|
+| Kills; kills with more during the start | 228; 225 |
+| Stops by SIGTERM; pauses | 219; 225 |
+| Wiped voters; relays; replicas | 1; 25; 189 |
+| Partitions; power losses | 10; 6 |
+| **Faults** | **1,128** |
+| Writes; confirmed; refused; with an unknown outcome | 119,967; 95,745; 7,374; 48 |
+| Reads and lookups answered; a second | 48,244,211; 50,250 |
+| Reads refused or unanswered | 367,639 |
+| Loads of about 4; 12; 32 MiB | 202; 50; 27 |
+| **Violations of the 25 promises other than availability** | **0** |
+| **Violations of availability, as first judged**, in 42,053,736 checks | **1,691** |
+| **The same record, with the faults' times on the checker's clock**, in 42,048,405 | **0** |
+
+**The 1,691 came from the clocks of the rig.** Each machine noted its strikes by its own clock, and the judge excuses nothing before a strike begins. Every one of those reads was a connection that broke,
+or a node that said it was stopping, less than 0.1 s before the noted time of a kill, stop or wipe of that very node. Measured six minutes after the churn, those machines' clocks were 16 to 137 ms ahead of the checker's,
+always by more than the gap. Each machine's times were then moved by its own offset, at both ends, and the same record was judged again with the same limits. The run was not repeated.
+The clocks seem to have drifted during the run, so early faults were probably moved some tens of milliseconds too far. A later rig should measure offsets throughout.
+
+All 249 nodes served the last write with no operator, and `verify` found all 249 disks whole. None exited by itself or took 12 s to stop, and no log mentions a cycle or a Raft log that could not be replayed.
+The checker's last audit reads 16 nodes at a time, and over 80 ms it had done only about a third of them after 3 minutes 45 s. The delay and loss to the primaries' site were then lifted, and it finished in 20 s.
+There were no clock jumps, and no full, slow or damaged disks.
