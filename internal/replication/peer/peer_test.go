@@ -83,6 +83,8 @@ func TestOnlyTheClustersOwnCertificatesPass(t *testing.T) {
 	impostor := peertest.Cluster{Authority: namesake}.Node(t, "p", status.Primary)
 	_, err = greet.Call(t.Context(), relay, serve(t, impostor), "you")
 	require.ErrorContains(t, err, "not valid in this cluster")
+	// The first impostor's server may still be reading its keys.
+	impostor = peertest.Cluster{Authority: namesake}.Node(t, "p", status.Primary)
 	keys := *relay.Keys()
 	keys.Certificate = impostor.Keys().Certificate
 	*impostor.Keys() = keys // it trusts the real authority
