@@ -105,7 +105,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 
 - [baseline](baseline.md): the first whole version, and its figures
 - [figures-of-the-first-release](figures-of-the-first-release.md): its figures beside that version and Dolt
-- [missed-targets](missed-targets.md): what stands in the way of each
+- [figures-of-the-second-release](figures-of-the-second-release.md): its figures on clean links, with reads and writes beside PostgreSQL and MariaDB
+- [missed-targets](missed-targets.md): what stood in the way of each target that it missed
+- [figures-of-the-third-release](figures-of-the-third-release.md): lossy links beside the second, and what is missed now
 - [where-the-lag-goes](where-the-lag-goes.md): the way of a change to the last replica, and what did not shorten it
 - [the-tail-is-a-crowd](the-tail-is-a-crowd.md): five more tries at it, and why none helped
 - [measuring-lag](measuring-lag.md): timing 240 replicas without slowing them

@@ -1,6 +1,6 @@
 # The targets that are missed
 
-[docs/performance.md](../docs/performance.md) has the figures. This is what is known of each miss, and what is only a guess.
+This is the state at `5677a85`, and [here](figures-of-the-second-release.md) are its figures. It is what is known of each miss, and what is only a guess.
 
 | Target | What stands in the way |
 |---|---|

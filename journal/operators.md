@@ -46,7 +46,7 @@ All were kept, though the machine's noise was about 15%.
 
 ## Twice the better peer was missed
 
-[The figures](../docs/performance.md#reads-beside-mariadb-and-postgresql) are mostly ahead, but not by that much. By `perf`, 62% of a point read is in the kernel, and a third of a range or an index lookup.
+[The figures](figures-of-the-second-release.md#reads-beside-mariadb-and-postgresql) are mostly ahead, but not by that much. By `perf`, 62% of a point read is in the kernel, and a third of a range or an index lookup.
 Most of the rest waits for memory: a node costs a miss each in the cache's set, its entry, the `Node` and the bytes, one after another. Finding a batch of rows level by level would overlap
 those, and is untried. `BEGIN` and `COMMIT` still go through the planner, and so does that slow join once it has an expression.
 

@@ -46,7 +46,7 @@ transactions, and the floor treats that as it treats a lagging node.
 
 ## What it gave
 
-[docs/performance.md](../docs/performance.md) has the runs. The first version met the target for the big commit at once, at 1.01 times one link's time, and missed the one for small
+[The figures of that release](figures-of-the-second-release.md) have the runs. The first version met the target for the big commit at once, at 1.01 times one link's time, and missed the one for small
 edits by far, since [the queue was in the link](keeping-the-queue-short.md). Forty replicas of one relay needed [siblings](siblings-in-a-chain.md).
 
 An update of 300 scattered rows then spent half of the primary's time on making deltas, on one goroutine. Packing a record on several cores (`61993b1`) took its p99

@@ -51,7 +51,7 @@ Size the cache by the hot *leaves*, since one hot row keeps its whole leaf. Thes
 | `--skew 2`, 3,000 changes an hour | 99.33% | 6.6 ms, 6.1 ms |
 | `--skew 3`, 3,000 changes an hour | 99.89% | 9.1 ms, 9.0 ms |
 
-The cache never filled in these, so their misses are first reads. [Performance](../docs/performance.md) has the default skew of 1.01,
+The cache never filled in these, so their misses are first reads. [That release](figures-of-the-second-release.md) has the default skew of 1.01,
 at which about seven queries in ten are local, and a cold scan at 100 Mbit/s.
 
 | `--scenario cold --hops 1 --round-trip 80ms` | A scan of 218 MB | Of the link's rate |
