@@ -267,6 +267,10 @@ These verdicts are model-labelled, by a reader who made none of the changes.
 | The clients wait for the new database | Sound. It comes before the first fault, and a node that is later than 15 s is not excused. A read that names a database which a node has yet to get may fail within `max_staleness` |
 | The probe in `TestPrunedChunksComeBack` | Stricter. A stale node, or a hash that is merely refused, gives another message, so only a chunk that is missing passes. It does not say which of the commit's chunks that is |
 | `expectWhatMySQLShows` in the engine's suite | Sound, and stricter than the skips that it replaced. MySQL 9.6 was asked: it gives `VIRTUAL GENERATED` for the hidden column, and warning 1265 for the cut text. The count of warnings and all other cells are still compared. MySQL also lists two columns of InnoDB's, which we do not have |
+| The simulator lists the files that a store has open (`ba91303`) | Stricter. It adds a check for a removed file that is still open, and takes none away |
+
+`TestOnlyTheClustersOwnCertificatesPass` had a data race of its own: it overwrote the keys of a node whose server was still in a handshake. It now overwrites those of a second
+node from the same false authority, with the same assertions. Nobody else has judged that change.
 
 ## SQL
 

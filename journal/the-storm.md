@@ -57,7 +57,7 @@ was lost. A third, of 60 s with 120 replicas, passed. So the long run has 120, a
 **The second rehearsal found a violation of "writers take turns".** One autocommit `UPDATE` of 619 checks got error 1213. If a statement could not start its second
 run, its client was told of the clash and not of the cause. `0c24a8a` mends that, and `TestAStatementThatCannotRunAgainSaysWhyAndReportsNoClash` failed before it.
 
-**The long run, at `0c24a8a`, failed with 475 violations of "available"** and none of another promise. It was not repeated. [promises.md](../docs/promises.md) has the counts.
+**The long run, at `0c24a8a`, failed with 475 violations of "available"** and none of another promise. It was not repeated. [Its counts](#the-counts-at-0c24a8a) follow.
 Other tests shared the machine in minutes 0 to 6 and 9 to 14 of the faults. That does not explain the late reads: the six spans of five minutes had 4, 11, 24, 33, 22 and 30 of them.
 
 - **Lists of branches.** The first guess was overload, or a starved checker. But the `mysql` client, tried on 20 replicas during the run, also waited over 16 s on five and 13 s on one,
@@ -67,6 +67,69 @@ Other tests shared the machine in minutes 0 to 6 and 9 to 14 of the faults. That
   all their other reads, about 300 each, meanwhile. So overload is likely, but not shown.
 - **Nodes that started afresh.** Each had logged damage to its data directory. The judge's excuse ends 5 s after a byte is flipped, and a collection may find that byte much later.
   The judge was left as it is.
+
+### The counts at `0c24a8a`
+
+The counts are from one run of `TestStorm` at commit `0c24a8a`, with the flags of [the present run](../docs/promises.md#running-the-checks) but for the replicas: 3 voters, 6 relays,
+120 replicas and 40,000 branches, under 30 minutes of random faults on one 32-core machine, at a load average of about 200.
+**The run failed: "available" does not hold in full.** It found no wrong answer and no lost write.
+
+It had half of Ferngate's replicas, since the proxies for 240 need more than that machine's limit of 20,000 open files.
+A failed run does not go on to verify the nodes' disks.
+
+- **140,121 writes**, of which the first 40,000 made the branches before any fault. 16,025 were refused, and 541 had an unknown outcome.
+- **4,990,487 reads.** 150,483 were refused or got no answer, and one failed on a damaged disk.
+- **6,733 faults**, on every role. They included 275 pauses, 269 power losses, 764 partitions,
+  775 late, capped or slow links, 1,094 wiped, old, full or damaged disks, and 250 changes of `keep`.
+
+| Promise | Also checked by | Checks | Violations |
+|---|---|--:|--:|
+| One history | `ARestoredPrimaryIsCaught`, `PromoteAfterTheMajorityIsLost`, `AnotherClustersNodeIsNamed` | 3,506,390 | 0 |
+| Never backwards | `AFollowerRecoversByItself` | 4,840,003 | 0 |
+| Deleted stays deleted | `DeleteAndRecreateBehindALaggingRelay`, `FollowersPastTheirHoldAreResynced` | 2,287,696 | 0 |
+| Whole data | `PrunedChunksComeBack`, `FlippedBytesAreNeverServed` | 4,241,979 | 0 |
+| Confirmed is saved | `AMajorityThatForgotAnEntryDoesNotGoOn`, `AllVotersLosePowerAtOnce`, `EveryVoterCanBeWipedInTurn` | 91,800 | 0 |
+| Only what was sent, once | `WritesResumeAfterTheLeaderDies` | 91,923 | 0 |
+| No lost update or namesake | | 14,147 | 0 |
+| Linearizable | `VotersAreAddedReplacedAndRemoved` | 223,929 | 0 |
+| A session reads its writes | | 12,412 | 0 |
+| Imports, merges and tags | `SmallWritesPassALargeImport` | 392 | 0 |
+| Clones and pushes | | 43 | 0 |
+| Exactly-once feed | `ADiamondAppliesEachEntryOnce` | 1,218,784 | 0 |
+| Bounded staleness | `ADeposedLeaderGivesNoProofAndNoRead`, `ARingFallsToHeartbeats`, `ServingWithoutProofSaysSo` | 4,840,003 | 0 |
+| Minimum position | | 202,328 | 0 |
+| `latest` | | 182,873 | 0 |
+| Big commits | `AVoterTakesTheRestOfABigCommitFromAnother` | 6,195 | 0 |
+| Available | `ReplicasBorrowARelayAndGiveItBack`, `ReplicasLeaveARelayThatLags` | 3,578,212 | **475** |
+| Writers take turns | `ACrowdOnOneBranchOutlivesItsLeader`, `LongStatementsFinishBesideWritersOnOtherVoters` | 10,602 | 0 |
+| Locks | | 8,633 | 0 |
+| A transaction reads one position | | 6,091 | 0 |
+| No value is generated twice | `VotersThatInsertAtOnceGiveNoValueTwice` | 4,700 | 0 |
+| The default branch | | 766 | 0 |
+| Recovers | `ADamagedOrphanDoesNotStopTheGroup`, `ADuplicateIdentityIsRefusedByName` | 129 | 0 |
+
+The other promises have no count of their own. Wrong bytes from a sibling or a cache would count against "whole data".
+
+| Promise | Checked by |
+|---|---|
+| Nothing needed is pruned | `ReplicasReturnAfterThreeDaysOfChurn`, `ASlowFirstCopyOutlastsCollection`, `LongQueriesOutlastTheirBranch`, `TombstonesLeaveNothingBehind` |
+| No echo | `ARingFallsToHeartbeats`, `ADiamondAppliesEachEntryOnce`, `APrimaryRefusesToFollow` |
+| Clocks need not agree | `ClockJumpsEndNoHoldAndKeepNoProofAlive`, and the storm's clock jumps |
+
+The tests named are part of `make test`, scaled down. They were not run at full size at this commit. Later commits changed SQL expressions and the dashboard.
+
+On 49 virtual machines in three sites, with all 240 replicas, 40,000 branches and 50,000 queries a second offered beside it, 15 minutes of `relaychain-check`
+at `0c24a8a` found no violation in 11,204,714 checks, under 1,423 faults. That run did not judge availability or the answers to those queries, and had no clock jumps and no full or damaged disks.
+
+#### Where availability failed
+
+| Reads | What happened |
+|--:|---|
+| 99 | A list of all 40,000 branches took over 15 s. At that commit `dolt_branches` waited for each head commit in turn. It now [prefetches them](../docs/guides/sizing.md#cold-reads) |
+| 25 | A check of a release, which is dozens of queries, took over 15 s in all. The likely cause is the overloaded machine, where a `latest` read took 0.65 s on average |
+| 351 | A node found damage from an earlier fault, and refused reads for up to 6 s while it started afresh. The promise excuses a node that is not sound, but the check does not |
+
+[The violations of earlier checks](fault-testing.md) have a page of their own, with their cures.
 
 ## Widening it again
 
@@ -94,6 +157,32 @@ A rehearsal of 60 s with 240 replicas and 40,000 branches had no violation once 
 **The 25 late checks of releases.** The record was not kept, so this comes from the figures above and the client's code. The release that stays is checked with `latest`, and the client asked for that
 on each of its 35 queries. At the 0.65 s that such a read then took on average, they need 23 s, and the check had 15 s for all. That fits the late nodes answering all their other reads.
 It does not show that all 25 were of that kind.
+
+## The final check
+
+[promises.md](../docs/promises.md#the-result) has the counts of the long run, which was made once, at `6319cbd`. That is the program of `1d120bf` with a stricter judge.
+Its schedule is `test/faults/testdata/long-storm.jsonl.gz`. It failed with 16 violations of "available". The 108 findings of damage all had a cause.
+Three reads failed on a damaged disk, as they may. No log has a cycle, or a Raft log that could not be replayed.
+
+- **A slow leader, 3 reads.** From 158 s to 167 s the leader, primary-1, had links that were 400 ms late and capped at 100 KiB a second. No election followed. Three reads
+  on primary-2 gave up after 5 s with "has not caught up with the leader", and those on primary-3 took up to 4.7 s. A leader gives way for a stuck disk, but not for a slow link. **Not mended.**
+- **Checks of releases, 13 reads.** Asking for `latest` only once did not end these, so that was not their whole cause. Seven were on replicas that kept nothing, two on ones that kept some refs,
+  and four on ones that kept all; it is not known whether those were whole. In each span of 15 s the node answered 133 to 203 other reads, with a median under 0.2 s and none over 3.8 s. In each, several relays
+  were struck. None came in the first 13 minutes. The record has no time for each query of a check, so it cannot tell one stalled query from many slow ones. **Not explained.**
+
+The shorter runs shared the machine with each other and with CI. All have seed 2.
+
+| Run | Commit | Reads judged for availability | Violations |
+|---|---|--:|--:|
+| `TestLossyStorm`, 3 voters, 12 replicas, 3 minutes | `ea60604` | 123,689 | 0 |
+| `TestThePrimariesAreLostInAStorm`, 16 replicas, 4 losses | `ea60604` | 14,585 | 0 |
+| `TestStorm`, 5 voters, 12 replicas, commits of 40 MiB | `ea60604` | 113,919 | **106** |
+| The same schedule, once more | `3e8d416`, which has the program of `1d120bf` | 86,084 | 0 |
+
+The 106 were refusals by one replica in 1.2 s, after a SIGKILL that the nemesis had not sent. The kernel had killed nothing for memory. A script that tested upgrades beside it ended within 30 ms of that moment, and as it ended
+it killed process numbers that it had finished with 22 s before. Those numbers are soon used again on that machine, so the script is almost surely the cause. The failed run drew no more faults after that, so both runs have only about 135 s of them.
+
+That script upgraded loaded clusters of `1252a5d` and `5677a85` to `ea60604`, by the changelog's steps. No write failed, the rows, the feed, a mirror, a user and a seed were intact, and the commands in each release's docs still worked.
 
 ## Not covered
 
