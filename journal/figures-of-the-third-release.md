@@ -19,7 +19,8 @@ Three alternating runs of `test/links/compare.sh lag`, each of 996 samples at 12
 | A relay hangs | the same | 96, 92, 93, with 56, 60, 55 | 361, 361, 361 |
 
 The last two rows of `1d120bf` are from the series before. Their replicas list a second relay, which is 40 ms farther.
-The final build was not run at one change a second: the lowest rate was four, at `08f0a30`.
+At one change a second and 1% loss, with 1,008 samples over 16 clusters, three more alternating runs gave 46/48, 45/48 and 46/48,
+against 88/321, 86/321 and 87/320.
 
 ## Big commits
 
