@@ -139,3 +139,10 @@ meet. The regression tests and the probe do.
 | Minimum position | 223,622 |
 | `latest` | 196,045 |
 | Recovers | 249 |
+
+## Writes refused, and no finding
+
+On a busy machine `TestFullVotersRefuseWritesAndGoOnDeleting` saw writes refused for 6 s for want of room, and then no finding on the voter.
+By reading, a write is refused on the room that is free now, while the finding left out what a running collection would give back. So a slow
+collection could refuse writes in silence. A voter that is low on room now says so for 15 s after any voter had next to none. The test is
+unchanged. The failure was seen once and not reproduced, and this change to status came after the long storm.

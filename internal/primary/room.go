@@ -40,6 +40,8 @@ const (
 	roomPatience = 3 * time.Second
 	// collectionPatience is how long a write waits for room.
 	collectionPatience = 2 * time.Second
+	// shortageShownFor is how long status reports a shortage of room that a collection has ended.
+	shortageShownFor = 15 * time.Second
 )
 
 // room is what a voter says of its disk.
@@ -85,6 +87,14 @@ func (r *rooms) haveMajority(voters []string, except string, meets func(room) bo
 		}
 	}
 	return count > len(voters)/2
+}
+
+// anyBelow reports whether a voter that takes entries has less than so many bytes to spare.
+func (r *rooms) anyBelow(voters []string, bytes int64) bool {
+	return slices.ContainsFunc(voters, func(name string) bool {
+		found, known := r.of(name)
+		return known && !found.SitsOut && found.Spare < bytes
+	})
 }
 
 func isAmple(r room) bool      { return r.Ample }
@@ -144,6 +154,8 @@ func (g *Group) watchRoom(ctx context.Context) {
 	// Between two snapshots there is time for a collection, which may be all that it takes.
 	const copyRounds = int(3 * time.Second / tidyInterval)
 	var atRest store.Room
+	// lowAt is when this voter last lacked ample room, and shortAt when any voter had next to none.
+	var lowAt, shortAt time.Time
 	for round, satOut := 0, 0; ; round++ {
 		disk := g.store.Room()
 		margin := min(disk.Total/8, maxMargin)
@@ -170,13 +182,21 @@ func (g *Group) watchRoom(ctx context.Context) {
 		} else {
 			satOut = 0
 		}
-		if satOut == 0 && lasting < margin/8 {
+		if satOut > 0 || lasting < margin/8 {
+			g.store.AskForRoom()
+		}
+		if !own.Ample {
+			lowAt = time.Now()
+		}
+		if own.Spare < margin/8 || g.rooms.anyBelow(s.Voters(), margin/8) {
+			shortAt = time.Now()
+		}
+		// Writes are also refused while a slow collection holds the room, and the operator must see why. The voters
+		// that are low too are named, since a majority with ample room would have gone on.
+		if satOut == 0 && max(time.Since(lowAt), time.Since(shortAt)) < shortageShownFor {
 			problem = fmt.Errorf("the disk of %s is nearly full. Free some space there, or delete branches", g.name)
 		}
 		g.troubles.set(troubleRoom, status.Disk, problem)
-		if problem != nil {
-			g.store.AskForRoom()
-		}
 		handsOver := dispensable && s.Leader == g.name && own.Spare < margin/8
 		// A backlog can come faster than this loop runs, so the core is told how much of it fits.
 		credit := (own.Spare + margin/2) / copiesOnDisk
