@@ -11,6 +11,6 @@ COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/bin/relaychain /usr/local/bin/relaychain
 USER 65532:65532
 VOLUME /var/lib/relaychain
-EXPOSE 3306 7400 7401
+EXPOSE 3306 7400 7401 7401/udp
 ENTRYPOINT ["/usr/local/bin/relaychain"]
 CMD ["--help"]

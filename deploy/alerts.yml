@@ -90,6 +90,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The log has grown for half a hold because one node is absent. Repair it or forget it."}
 
+      - alert: RelayChainCertificateExpires
+        expr: relaychain_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The client_facing_cert of {{ $labels.instance }} has less than two weeks left."}
+
       - alert: RelayChainDiskDamagesData
         expr: increase(relaychain_repairs_total[1h]) > 0
         labels: {severity: ticket}

@@ -197,3 +197,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, database: slow}
             exp_annotations: {summary: "The mirror of slow last had all of its source 2m 15s ago."}
+
+  - name: one certificate has two weeks and a minute left, and one a year
+    interval: 15s
+    input_series:
+      - {series: 'relaychain_certificate_expiry_timestamp_seconds{instance="east-1"}', values: 1209660x10}
+      - {series: 'relaychain_certificate_expiry_timestamp_seconds{instance="west-1"}', values: 31536000x10}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: RelayChainCertificateExpires}
+      - eval_time: 2m
+        alertname: RelayChainCertificateExpires
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: east-1}
+            exp_annotations: {summary: "The client_facing_cert of east-1 has less than two weeks left."}

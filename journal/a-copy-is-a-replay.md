@@ -1,5 +1,7 @@
 # A copy is a replay
 
+The replay was later replaced: see [a-copy-is-the-packs](a-copy-is-the-packs.md).
+
 ## The problem
 
 At `5677a85` a commit travelled as deltas only to a node that was there when it was made. Everything else came by hash, and a hash does not name its base.

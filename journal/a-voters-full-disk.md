@@ -26,6 +26,16 @@ of bytes, and a leader that is short of room holds writes back until it has hand
 
 The price is that one full voter stops writes when the others have under a quarter of their disks, or 1 GB, to spare.
 
+## When another program fills the disk
+
+A voter sat out as soon as less than half its margin was free, whoever had taken the room. It then refused reads for want of a few bytes, since
+even an idle group commits its followers' progress. What matters is how much the voter itself adds, so inside the margin its store may now grow by
+half the margin, or a quarter of what is free. For a voter that fills its own disk that is the old rule. With disks of 100 MB filled in turn to 12
+or 2 MB free, no read is refused; under the old rule both cases fail.
+
+The other way to keep such a voter reading is to refuse all writes for its sake. Then one stray file on one machine would stop the cluster. So a
+voter that cannot store what the others go on writing still ends up refusing reads.
+
 ## How long to rest
 
 A rest that doubled from 1 s still downloaded 454 MiB in 8 s onto a disk of 60 MB. Pings also give the size of each store, so a voter

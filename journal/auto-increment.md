@@ -52,3 +52,10 @@ existing branches, so a value that was rolled back, or only on a deleted branch,
   a gap of that size.
 
 The last was built. Its cost to the rate of inserts was not measured.
+
+## A stray high value
+
+One insert of the column's largest value on a scratch branch stopped every branch for good: the next draw reserved above it, in the
+counter and the ceiling. Now a draw that must fail records nothing, and a value in the upper half of the range is passed over only once
+it is on a branch. That cannot help once such values were generated. Letting `ALTER TABLE ... AUTO_INCREMENT` lower the counter, as in
+MySQL, would let a routine script break the promise that no value is given twice, so the reset is a procedure of its own, for admins.

@@ -339,3 +339,81 @@ The verdicts are model-labelled, by a reader who made none of these changes. One
 | `TestASpoolIsBoundedAndRefusesDamage` | Sound together with the store's tests. Its limit in bytes is now a stand-in's, so it shows only that a refused batch is not queued. `TestSpoolsTakeHalfOfTheSpareDiskAtMost` checks the real limit |
 | `TestAVoterCatchesUpUnderWritesThatOutrunItsCopy` no longer looks for the spool's directory | **Weaker. Restored.** Nothing showed that the spool's space comes back. The store must now count no spooled bytes, and the test fails when the spool is not closed. It waits for that, since the count includes shipments, which are kept for 10 s |
 | The two tests of entries without a MAC are gone, with `store/testdata/version1` | Sound. The files were committed in `0b94109`, before `1252a5d`, and their test said that they came from a build before MACs. `1252a5d` will not open a voter or promote without the secret, and signs each entry where it commits it. The store's format version is the same as in the releases, whose own directories `test/operations` opens. A directory that still has entries from such an unreleased build no longer opens |
+
+## Users in files
+
+`TestMovingUsersFromFilesIntoTheCluster` expected that an old copy of a users file still lets a removed user in. That was the fault, and it now expects a refusal.
+
+## The storm, when positions began to jump
+
+| Change | Judgement |
+|---|---|
+| The story of a promotion followed `after`, and no longer demanded consecutive positions | Too loose: an event could skip entries and still name the right `after`. Now only an epoch's first entry may jump, and only to the epoch's number |
+| Two promotions no longer give one position to two writes, so that assertion was turned round | Right. The lost position is now refused even with the later epoch, which is stricter |
+| Reads that share a session have 15 s each, not 15 s in all | Right. The promise is about each read, and the one that was blamed had never been sent |
+| A forced move may give the position of another write | It must leave the branch at its target there, that position must be the latest, and each entry still needs a write of its own |
+| `AS OF` is not asked for a whole millisecond | A commit's date names that commit, a moment before its entry. That is documented, and leaves out one time in a thousand |
+| A voter's check of a release is now one transaction | Not judged by a second reader yet. Its dozens of queries share 15 s, and a voter asked the majority for each, so two that answered every read within 5 s were blamed for the sum. The limit, and the check of followers, are the same |
+
+## Every change from `9cc68fa` to `6d2c8e0`
+
+The verdicts are model-labelled, by a reader who made none of these changes. Each was judged by reading it against the test before it.
+
+| Change | Verdict |
+|---|---|
+| Heads are compared by their `Mark` alone, since they now hold a list | **Weaker. Restored** in the simulator and the tests of followers, voters and a full store. The digest, the MAC, the last tombstone and the holes were no longer compared. They agree |
+| The test of two promotions no longer reads from the lost position without an epoch | **Weaker. Restored.** That is the form which clients use |
+| The checker's test of damage subtracts all violations of "available for writes" | **Weaker. Restored:** it now demands their number |
+| The planted "ignore a protection" no longer fitted the code | **Broken.** It is planted in `access.Gate` now |
+| A leader's write for another voter is asked again if it goes unanswered | A little weaker: a first question that always failed would pass. A second of silence does end a question, so the old test failed on a starved machine. An answer is checked as fully as before |
+| An old voter reports a rival, and no longer stops | Follows the new rule. It must still refuse all work |
+| `AS OF` a future time, or a time on `main~0`, is refused, and that walk has left the test of cold walks | Follows the documented rule. The case about time zones still tells the zones apart |
+| A column whose type changed on one side fails to merge for a row, and not for its table | Follows the new rule |
+| Beside Dolt, our defaults of `ENUM`, `SET` and `VARBINARY` are rewritten as Dolt shows them | Sound. Only listed values are, and another test loads what we show |
+| A second feed brings 20 records and not 10 | Follows the new rule that the entry of a shipment travels on every feed. The large record must still come once |
+| A forced move is no longer a write of its own for Porcupine | Sound. Its entry is, and the move must find its target at the position that it was told |
+| Each read in a session has 15 s, and a voter's release is checked in one transaction | Sound, as the promise is about each read. Replicas and relays still get the queries one by one. The one read that timed out on a half-cut voter was such a check: many queries under one limit, begun 6 s before the fault |
+| The simulator passes over a store at a lost position | Sound. Such a node must now stay there and answer nobody |
+| Positions that count decisions; "move aside" for "empty"; new methods of stand-ins; `lentBytes = 0` | As strict |
+| The storm's new faults, loads and promises; the judge of `AS OF`; more releases, types and seeds' promotions | Stricter |
+
+Two changes came with this reading, and nobody else has judged them:
+
+| Change | Reason |
+|---|---|
+| In the Raft simulation, a link with a rate keeps the order of its bulky messages and drops a queue that is 3 s old | Real links do both. With its queue reordered, `TestTheLeadStaysWhenAllAreSlow` had passed while its queues grew to 48 minutes, and the new rule against a standstill then caused elections. All other links still reorder. [New tests](clogged-links.md) demand that narrow links carry writes |
+| The store's test removes the files that `Owns` names, and no longer calls `Discard` | That function is gone. The lock, the empty store and the foreign file are still checked |
+
+## Every change from `6d2c8e0` to `3698c94`
+
+These verdicts are model-labelled too, by a reader who made none of the changes.
+
+| Change | Verdict |
+|---|---|
+| A spool's test reads 4,000 bytes from the middle of each part, where it read the whole stream | **Weaker. Restored.** A read may no longer span parts, but both ends of each part went unchecked. The stream also repeated every 10 bytes, so all its parts were alike; now they differ |
+| The round trip of a delta shares its edits with a new test, and made 8 of them for 12 | **Weaker. Restored** |
+| `TestEveryPrefixOfAHistoryIsWhole` went with the replay of commits | Sound. The store's tests of a copy demand that every prefix is whole and that nothing else is sent. They count the records only for an empty receiver |
+| The tests of a chain of siblings went with the chain | Sound. The tree's width and its one entry into each host have tests, and those of failing, stopping and forging siblings are unchanged but for their addresses |
+| A copy of a merge is no longer cut at 100 kB | Sound, as copies are no longer cut. The limit on its bytes is the same |
+| An interrupted copy may leave chunks, where it had to leave none | Follows the new rule. The root must be absent, and all that is present must be whole |
+| The fuzzing of copies has records for bundles | As strict: the store must still pass `Verify` |
+| The test of the scratch reader reads through `Latest` | Sound. That reader is gone |
+| A big commit in the voters' tests has twice the bytes | Follows the limit of a command, now 2 MiB. Shorter commits have tests of their own |
+| The fixed clock of the literal rows has a fraction; `DEFAULT` and `NOW()` are among their values; a long shipment has 560 ms for 650 | Stricter |
+| The benchmark's tests name the scenario `mixed`; `relaychain.sibling.2`; an edit holds its base's address; new arguments; an unused helper removed; long lines broken | As strict |
+| The test of Prometheus stops a replica cleanly after the leader's loss, and no longer before | **Weaker, and not restored.** The old order found a false alarm: a replica that said goodbye just before the leader was lost counts as lost. That is documented, not mended. A clean stop at any other time must still not count |
+| A simulated voter refuses any snapshot that has applied less | Follows the same change in the program, which has a test of its own |
+| Replicas on their upstream's host do not share | No test changed, but **`TestStorm` lost its siblings**, since all its nodes have one address. The lossy storm gives each node its own, and does not count what they share |
+| The test of later copies asks for room; the docs' test needs `mariadb-dump` and takes a free port; the alerts' test has a client certificate; an archive's `history` is in the shared settings; *chain* is *cascade* | As strict |
+| The three restorations above | They are in place |
+| The two changes above that nobody had judged | Sound. Only links with a rate keep their order, as TCP does, and the random faults still reorder, lose and repeat. The store's test still checks the lock, the empty store and the foreign file |
+
+## With the siblings' tree
+
+These are their author's reasons. The reading above found them sound.
+
+| Change | Reason |
+|---|---|
+| `TestAChainFormsOnlyWhereItPays` and `TestAnUpstreamStopsWatchingReplicasThatTakeNothing` are gone | So are the rule and the watching that they tested. `fanout_test.go` tests the shapes, and that no delivery stays open |
+| The family in `transfer/siblings_test.go` takes its addresses in order, and calls its upstream `localhost` | Places now follow the address, and a replica on its upstream's host does not share. The limits are the same |
+| The fuzzers' seeds and the follower's test name the new frames and `relaychain.sibling.2` | As strict |

@@ -1,6 +1,6 @@
 # Updating one row without the planner
 
-This path was [later removed](one-queue-for-a-branch.md#the-direct-update).
+The first design was [removed](one-queue-for-a-branch.md#the-direct-update). [The second](#the-second-design) is in use.
 
 **Problem.** A change's commit is the one serial part of its lag: about 2.5 ms of 4 to 6. By `perf`, a one-row `UPDATE` took 1.16 ms of the leader's
 CPU, all of it cold: 0.14 to parse, 0.44 to bind, plan and run, 0.12 to write the tree and 0.37 to submit.
@@ -32,3 +32,32 @@ would have to be worked out again after a real round, and a voter that is cut of
 "safe to try again".
 
 **A direct `CALL dolt_branch`.** It would save the same parser and planner, for a statement that is already the quicker one.
+
+## The second design
+
+**Problem.** A transaction of 1,000 one-row statements spends [most of its time](scattered-rows.md#the-second-profile) before its commit. There a
+quarter of a millisecond is paid a thousand times.
+
+**Choice** (e716479). The first design had its own way into the transaction, so it repeated the rules about rights, branches, clashes and warnings.
+This one starts from the parsed statement, inside `Session.Query`, and replaces only the call of go-mysql-server. Its constants are converted by
+the code of the many-row `INSERT`, and its row goes through the table's own reader and editor. It takes constants, parameters and `c = c + 1`, with
+a key of integers. Anything else, a missing row and a row that may be unchanged are planned as before. The price is that parsing stays.
+
+`TestUpdatesByKeyEqualPlannedOnes` has two clients on each of two nodes, and after every statement compares the bytes that come back and the address
+of each branch's data. One run with 40 seeds and 60,000 statements showed no difference. At least a twentieth of each seed's statements skip the plan.
+
+Use the command of [scattered rows](scattered-rows.md#figures) with `--scenario assignments --duration 1250ms`. Each figure is the median of five
+transactions of 1,000 statements, in ms until the right answer on the replica. Runs alternated on six cores of a machine whose load was 150 to 500.
+
+| | 9cc68fa | Planned | By key | PostgreSQL |
+|---|---|---|---|---|
+| Three rounds | 956, 858, 748 | 477, 468, 562 | 438, 416, 426 | 224, 203, 218 |
+| A disturbed round | 5,468 | 742 | 472 | no result |
+| Three earlier rounds, at the highest load | | 783, 847, 845 | 586, 508, 642 | |
+
+The planned build is 3e48071, so the two also differ in other ways. The gain is 8 to 40%, and least when the
+machine is calmest, where I had expected half. That is 0.5 of 9cc68fa, and twice PostgreSQL's time. Of the 206 µs of CPU that such a statement
+took in a profile, 56 are parsing, 42 reading a cold leaf, 31 the editor and 28 the socket.
+
+**Not built.** Keeping a plan for statements that differ only in their constants would serve computed values too. But the corrections choose
+conversions by a constant's value, so each would have to be proved indifferent. `WHERE id IN (...)` is planned once, so there is little to save.

@@ -54,3 +54,9 @@ those that leave by silence, and another alert watches that.
 Beside 250 nodes on one busy 32-core machine, with a tiny database, three runs of `join` took 162, 152 and 127 ms from the start of the process to the first
 row read by `mariadb`. With 40,000 branches and 362 MB on each relay, at a load average of 185, they took 99, 117 and 115 ms: the replica reads
 through while it copies. All of this was on loopback; over a real link, add its round trips. With the primary that made the token dead, the next is asked after a second.
+
+## A first upstream that is dead
+
+A follower learns whom it may borrow from its first upstream. So a replica that joined just after its relay had died never served, although it had just spoken
+to a primary. Listing that primary as a last upstream would have made it the second feed of every joined replica. Saving it in the data directory would have lost it
+with the next wipe. `join` writes the voters into the replica's file instead, under the key that primaries have, and they count only until the leader's list has come.

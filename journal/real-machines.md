@@ -425,3 +425,70 @@ The clocks seem to have drifted during the run, so early faults were probably mo
 All 249 nodes served the last write with no operator, and `verify` found all 249 disks whole. None exited by itself or took 12 s to stop, and no log mentions a cycle or a Raft log that could not be replayed.
 The checker's last audit reads 16 nodes at a time, and over 80 ms it had done only about a third of them after 3 minutes 45 s. The delay and loss to the primaries' site were then lifted, and it finished in 20 s.
 There were no clock jumps, and no full, slow or damaged disks.
+
+## A fifth series: siblings in a tree
+
+The layout was that of the fourth series, with four more machines that sent 48,000 of the 50,000 queries a second. All their answers were checked too. Every two of the three sites were 80 ms apart, with 1% loss
+each way and 1 Gbit/s for a machine. The far relays listed near ones, so they need a short cut to be one link from the voters. Nodes ran as root, with BBR, on Linux 7.3.
+
+Routes between sites had an MTU of 1,500, and those inside a site 60,000. So both releases sent small packets across sites, which the tunnels pay for one by one. That costs the TCP of `9cc68fa` far more than
+in the fourth series, and both releases gain from the large packets inside a site.
+
+**These machines were slow.** Plain TCP, for 4 s:
+
+| MB/s | One connection | Four |
+|---|--:|--:|
+| In a ring of ten machines of one site | 36 to 213 | 62 to 330 |
+| From a primary to another site, BBR | 15 | 44 |
+| The same, CUBIC | 1 | 2 |
+
+So 520 MB needs 12 s for one link between sites, where the cap alone would allow 4.2. A round trip inside a site took 2 to 4 ms, and confirming one row 10 to 16 ms.
+
+The builds alternated, `b3bb404` first, each run on a new cluster. The commands were `bench --cluster F --data 5MB --branches 1000` with
+`--scenario branch-lag --commits 10/s`, `--scenario inserts --rows 204 --commits 4/s`, `--scenario inserts --rows 2040 --commits 2/s`, each for 20 s, and `--scenario big-commit --import 477MB --changes 10/s --commits 5/s --queries 2400`.
+With 200, 80 and 40 samples, a p99 is the worst or second worst. No answer was wrong. The first big commit of `b3bb404` was stopped during its last audit, by the rig's timetable.
+
+| From submitting to readable on the last of 240, in ms | `b3bb404` | `9cc68fa` | Target |
+|---|--:|--:|--:|
+| One row: p50 | 76, 64, 68 | 64, 104, 109 | |
+| **p99** | **203, 78, 216** | 88, 116, 147 | 65 |
+| 100 kB: p50 | 165, 115, 193 | 389, 386, 400 | |
+| **p99** | **379, 151, 275** | 670, 654, 606 | 100 |
+| 1 MB: p50 | 300, 290, 293 | 673, 653, 743 | |
+| **p99** | **578, 688, 757** | 2,818; 3,504; 1,164 | 200 |
+| Queries beside one row: p99 | 19, 8, 59 | 14, 9, 9 | |
+
+| 520 MB | `b3bb404` | `9cc68fa` | Target |
+|---|--:|--:|--:|
+| From `COMMIT` until the last replica is whole, in s | **28.3, 29.0, 27.2** | 51.2, 57.5, 56.2 | 16 |
+| p99 of small edits to other branches meanwhile, in ms | **270, 198, 177** | 687, 682, 1,087 | quiet + 50 |
+| The same outside the commit | 110, 71, 83 | 79, 123, 143 | |
+| Sent by each far relay, in GB | 0.58 to 0.90 | 2.4 to 14.5 | |
+| By each near relay, which also feeds a far one | 1.0 to 2.0 | 6.8 to 13.3 | |
+| Failed statements | 0, 0, 0 | 2, 0, 1 | |
+| A replica's private memory afterwards, in MB | 236 to 267 | 262 to 299 | |
+
+**Every target is missed.** A relay now sends one or two copies, and the medians of 100 kB, 1 MB and 520 MB are at most about half of what they were.
+
+- **One row has a worse tail in two runs of three, and that is not explained.** Queries were slow in the same two runs, which points at the hosts, but no probe was on. `9cc68fa` had short cuts only in its first run.
+- **The rig alone exceeds the targets for one row and 100 kB.** With no queries and only one near replica watched, p50/p99 were 60/70 ms for one row, 89/99 for 100 kB and 154/178 for 1 MB.
+  Of those medians the link is 40, confirmation 14, 18 and 38, and the statements before `COMMIT` 0, 16 and 33. Watching 240 adds two rounds of 240 queries through one machine's tunnel.
+- **1 MB takes another 140 ms to reach the last of 240.** A far replica with no short cut took 54 ms longer than a near one, and 1 MB is at the limit of what a short cut takes. No machine was over a third busy on average.
+  The bulk link's cautious start was a wrong guess: with a first rate of 125 MB/s and a first credit of 2 MiB, the medians at `0747fc8` were 298 and 317 ms against 321 and 280. The rest of that gap is not accounted for.
+- **520 MB is bound by the machines.** A commit that long is confirmed only once the followers have it. In the one run that was watched, the primary had sent its last byte within about 16 s. Meanwhile the two replica machines that were sampled
+  were 80 and 95% busy, with six replicas each. Of a replica's time, system calls took 41%, most of it for writing the spool and for the sockets, unpacking 13% and checking signatures 11%.
+  A relay spent a fifth of its time on Zstandard. Earlier builds of the tree took 22.9, 23.9 and 28.9 s.
+
+One run of 10 s for each size, at `5141ddc`, showed no cliff. The medians from submitting were 72 ms for one row, 117 for 20 kB, 125 for 100 kB, 164 for 300 kB, 258 for 1 MB and 628 for 4 MB.
+All but the first include three more statements and a second read.
+
+### 240 replicas on one machine
+
+These are three alternating runs on an otherwise idle machine of 32 cores, of `--scenario mixed --data 200MB --branches 4000 --changes 20/s --duration 30s`. Replicas on their relay's host do not share. There is no regression.
+
+| | `285cd65` | `9cc68fa` |
+|---|--:|--:|
+| Lag to the last replica: p50, in ms | 11.7, 12.6, 12.0 | 15.2, 12.2, 12.7 |
+| p99 | 30, 58, 53 | 105, 57, 59 |
+| A query: p99 | 6.0, 8.1, 6.6 | 20.1, 6.8, 7.5 |
+| The most private memory of a replica, in MB | 40, 42, 41 | 45, 45, 45 |

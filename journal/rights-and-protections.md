@@ -62,3 +62,18 @@ All on one machine at a load average near 50, so only the allocations are exact.
 
 No difference stands out of the noise. `BenchmarkReads` gives what one ref's check adds: under 1 ns with a role on everything, 0.1 µs with two grants, 0.4 µs with 16, and 5 µs at the limit of 256.
 An entry grows by the user's name and one byte.
+
+## Names that changed their meaning
+
+A protected tag could be hidden by a branch of its name, and a protected default branch replaced by any writer. A new rule in the state machine would change what an old Raft log gives
+when it is replayed, so every write would need a new kind of command. The proposing voter checks instead, and binds the result to the entry: a new branch carries a guard that no tag has
+its name, which old voters understand. Only where the tag exists, or the default changes, does the proposal watch the protections. Letting a protected tag win at read time was not built:
+clones would read another thing than the cluster.
+
+An admin may still choose another default. Moving it from one release to the next is routine, and lifting the protection for that would open the releases to deletes.
+
+## A feed whose user loses a grant
+
+A page is filtered by the rights of the moment, and its position moves on. Filtering each entry by the rights at its own position would show a user old changes of refs that are now
+forbidden. So a query that names something forbidden gets 403, and keeps its place. A wider query cannot be refused, as a part of it is allowed; it gets a mark at each entry that
+changed the user's grants. The mark is in the log, so it comes on any node and needs nothing from the client.

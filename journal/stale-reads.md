@@ -22,3 +22,24 @@ It uses a connection's bound only when it has no majority. For a read by hash it
 statement needs no ref, and one that does should outlast an election.
 
 **A tighter bound** than the node's would mostly fail, since a follower asks for a proof only every 2 s. So it asks for one more, and waits.
+
+**`serve_without_proof`** is the operator's way round all of this, for one follower. A connection's own bound needs a change in every client, and a
+first proof, which a node that restarts during the outage never gets. The switch needs neither. It is off by default because an old disk would then show
+deleted branches again, and so each answer carries a warning and status calls the node `unproven`.
+
+## A stale node has stale rights
+
+**Problem.** An outside check cut a joined replica off, removed a user and ran `wait`. That succeeded after 10 s, when the replica left the roster, although it
+served the user for 20 s more. The user could then set a bound of a week, since by default nothing capped it. Looking for the same kind found four more ways: a
+read by hash, a transaction that was already open, a voter without a majority, and a node that was forgotten while it was cut off.
+
+**The cap is now `max_staleness` unless it is raised.** A commit is the same everywhere, but the right to read it is not. So every node has one limit past which
+it answers nothing, and it tells the primary that limit when it joins.
+
+| How `wait` learns of a node that has gone | Outcome |
+|---|---|
+| Keep it in the roster until its limit | With a cap of a week, a pod that was killed is a fault in the status and holds the floor for a week. It also misses forgotten nodes |
+| The leader remembers it | Lost at an election, which is likely in the same outage |
+| **The roster keeps each follower's limit, apart from its membership** | Status, alerts and the floor are as before. A new leader counts the silence afresh, which errs on the safe side |
+
+The price: a killed node cannot be told from one that is cut off, so `wait` takes up to 33 s after a kill. A follower that stops cleanly says so, and costs nothing.

@@ -70,7 +70,7 @@ Other tests shared the machine in minutes 0 to 6 and 9 to 14 of the faults. That
 
 ### The counts at `0c24a8a`
 
-The counts are from one run of `TestStorm` at commit `0c24a8a`, with the flags of [the present run](../docs/promises.md#running-the-checks) but for the replicas: 3 voters, 6 relays,
+The counts are from one run of `TestStorm` at commit `0c24a8a`, with the flags of [the present run](../docs/promises.md#running-the-checks), but with no `-undone`, and: 3 voters, 6 relays,
 120 replicas and 40,000 branches, under 30 minutes of random faults on one 32-core machine, at a load average of about 200.
 **The run failed: "available" does not hold in full.** It found no wrong answer and no lost write.
 
@@ -158,9 +158,9 @@ A rehearsal of 60 s with 240 replicas and 40,000 branches had no violation once 
 on each of its 35 queries. At the 0.65 s that such a read then took on average, they need 23 s, and the check had 15 s for all. That fits the late nodes answering all their other reads.
 It does not show that all 25 were of that kind.
 
-## The final check
+## The check of `9cc68fa`
 
-[promises.md](../docs/promises.md#the-result) has the counts of the long run, which was made once, at `6319cbd`. That is the program of `1d120bf` with a stricter judge.
+The long run, whose [counts](#the-counts-at-1d120bf) are below, was made once, at `6319cbd`. That is the program of `1d120bf` with a stricter judge.
 Its schedule is `test/faults/testdata/long-storm.jsonl.gz`. It failed with 16 violations of "available". The 108 findings of damage all had a cause.
 Three reads failed on a damaged disk, as they may. No log has a cycle, or a Raft log that could not be replayed.
 
@@ -184,7 +184,77 @@ it killed process numbers that it had finished with 22 s before. Those numbers a
 
 That script upgraded loaded clusters of `1252a5d` and `5677a85` to `ea60604`, by the changelog's steps. No write failed, the rows, the feed, a mirror, a user and a seed were intact, and the commands in each release's docs still worked.
 
-## Not covered
+### The counts at `1d120bf`
+
+Both long runs had 3 voters, 6 relays, 240 replicas and 40,000 branches, and all 249 disks were verified after each.
+
+| | One machine | Real machines |
+|---|---|---|
+| Setup | `TestStorm` on 32 cores, at a load average of 550 to 790 | `relaychain-check` against 49 virtual machines, in three sites 80 ms apart, with 0.1% loss |
+| Faults | 8,223 in 30 minutes, of 27 kinds | 1,128 in 15 minutes: kills, stops, pauses, power losses, partitions and wipes |
+| Answers a second | about 4,000 | 50,250 |
+| Largest commit | 5 MiB | 40 MiB |
+| Confirmed writes; refused; unknown | 71,467; 12,489; 445 | 95,745; 7,374; 48 |
+| Answered reads; refused, mostly by nodes that were struck | 7.7 million; 240,243 | 48.2 million; 367,639 |
+
+| Promise | Checks on one machine | On real machines | Violations |
+|---|--:|--:|--:|
+| One history | 3,200,569 | 2,246,453 | 0 |
+| Never backwards | 4,865,591 | 4,353,102 | 0 |
+| Deleted stays deleted | 2,167,641 | 1,264,615 | 0 |
+| Exactly-once feed | 1,031,832 | 981,172 | 0 |
+| The change feed's rows | 4,008 | 882 | 0 |
+| Whole data | 4,227,232 | 4,042,586 | 0 |
+| Bounded staleness | 4,865,591 | 4,353,102 | 0 |
+| Minimum position | 199,221 | 130,374 | 0 |
+| `latest` | 165,238 | 106,146 | 0 |
+| A session reads its writes | 6,856 | 12,834 | 0 |
+| A transaction reads one position | 4,071 | 1,334 | 0 |
+| Confirmed is saved | 68,521 | 92,691 | 0 |
+| Only what was sent, once | 68,672 | 92,708 | 0 |
+| No lost update or namesake | 8,518 | 13,000 | 0 |
+| Linearizable | 179,356 | 168,609 | 0 |
+| Imports, merges and tags | 506 | 410 | 0 |
+| Big commits | 6,747 | 3,933 | 0 |
+| Writers take turns | 6,960 | 7,671 | 0 |
+| Locks | 5,601 | 12,121 | 0 |
+| Foreign keys | 4,060 | 1,345 | 0 |
+| No value is generated twice | 3,219 | 6,630 | 0 |
+| The default branch | 670 | 507 | 0 |
+| Clones and pushes | 37 | not checked | 0 |
+| A mirror | 6,677 | not checked | 0 |
+| Rights and protections | 1,351 | 1,828 | 0 |
+| Available | 5,785,099 | 42,048,405 | **16** on one machine; 0 after a correction on real ones |
+| Recovers | 249 | 249 | 0 |
+
+"No echo", "nothing needed is pruned", `keep` and siblings have no count of their own: a wrong answer would count against
+one of the others. Clock jumps, and full or damaged disks, were only on the one machine.
+
+Availability failed in these ways:
+
+| Reads | Run | What happened |
+|--:|---|---|
+| 3 | one machine | The leader's links were 400 ms late and capped at 100 KiB a second, for 9 s. That program kept a slow leader, so a sound voter could not catch up within 5 s, and gave error 1297. Such a leader is now replaced |
+| 13 | one machine | A replica took over 15 s for a check of a release, which is dozens of queries, while it answered its other reads. Nine of these were on replicas that keep some data or none. The likely cause is reading through on an overloaded machine, but that is not shown |
+
+On real machines, the first judgement found 1,691 refused reads. Each came less than 0.1 s before the noted time of its
+own node's kill, stop or wipe, on a machine whose clock was ahead of the checker's by more than that gap. With the
+faults' times corrected by the measured offsets, the same record has none.
+[Real machines](real-machines.md#promises-under-the-full-query-load) has the details.
+
+## The check at `3698c94`
+
+[promises.md](../docs/promises.md#the-result) has the counts, and every violation. What follows is how the runs went.
+
+- **The set-up is long.** `-undone 10000` adds 40,000 branches to the 40,000 of the churn, and each goes to 249 nodes. A rehearsal on 20 cores at a load of 300 to 500 timed out after 12 minutes, just as the branches were made. The real one took 5 minutes, the first three beside the short storms.
+- **The machine was overloaded,** mostly by the storm itself, which had 22 cores where the last check had 32. That check had 16 refused reads in 30 minutes, and this one 739 in 12. Of those, 399 come from a rule that is new, the staleness of a mirror. Whether the rest is the fewer cores, the added load or a regression is not known: the two programs were not run side by side.
+- **The report spells out eight violations of a promise.** To sort all 793, the record was judged again with that bound raised, which gave the same counts.
+- **The voters' two spells** were at 615 to 635 s and 735 to 745 s of the record. The mirror's were at 530 to 545, 710 to 760 and 975 to 1,025 s.
+- **The capped leader** had been elected 4 s before, while it was cut from one voter, and stayed until a handover 17 s after the cap began. In the same run a leader whose links grew late was replaced in 3 s. **Not mended.**
+- **`wait` got no check in the long storm,** as its operation did not come to one in 12 minutes.
+
+## Not covered at `9cc68fa`
 
 Refused writes are recorded but not judged. In a search of six records, those that had no excuse were clashes, missing branches, and the stall above.
-CI's commits stop at 5 MiB, below the size at which a writer waits for the followers. Undo, changes of voters and replicas that join are not in the workload.
+CI's commits stop at 5 MiB, below the size at which a writer waits for the followers. Undo, changes of voters and replicas that join were not in the workload.
+They, and the judging of writes, [came later](rare-operations-in-the-storm.md).

@@ -35,3 +35,23 @@ Each branch has a commit of its own. The database is dropped, and every node col
 | Show the plan | 0.30 | 0.30 | 0.34 |
 | Plan again and carry it out | 0.61 | 0.78 | 0.61 |
 | Then until every node has it, with all chunks | 0.48 | 1.10 | 0.68 |
+
+## A copy that escaped
+
+A compare-and-swap on the refs of the plan says nothing about the others. A copy of a bad branch, made between the plan and its entry, fitted neither order: before the undo it would
+have been deleted, and after it it would have been good. None of the first three options was built.
+
+| Option | Why not |
+|---|---|
+| Require that the log has not moved | any write to any database defeats the undo |
+| Each voter reads its log since the plan | voters prune at different moments, as above |
+| Fence the pattern with an entry of its own | the fence needs an expiry, and blocks writers if the command dies |
+| A **watch**: the proposal carries the digest of the refs under its pattern (chosen) | each voter reads those refs once. A command with one has a new kind, which only `undo` and two rare checks use |
+
+With `--by`, the others are meant to go on working, and a watch would let any of them defeat the undo. Their writes outside the plan commute with it. The user's own do not, so the log
+between plan and entry is read afterwards, and those refs are listed.
+
+## Lives of a database
+
+The lives of `atlas` and `Atlas` never overlap, so their changes can be followed by the ref's name alone. An entry has one database, so it cannot drop one spelling and restore the other.
+Two entries would show a moment with neither, and SQL ignores the case anyway. So a database that exists keeps its spelling.

@@ -32,3 +32,26 @@ created again, 30 tags, a second user, a mirror, a seed, and a replica that was 
 No write failed, and reads were refused only on a replica that was restarting. New followers stayed current under old relays and under old primaries. Afterwards every node had the
 rows, refs, log and feed that the old release had shown, and passed `verify` after `gc --full`. The scripts in each release's README and docs that run beside `relaychain up`
 worked with the new program, on a directory that the old one had made. Those for several machines were not run.
+
+## From `9cc68fa`
+
+The changelog again had single steps and no order. Each cluster had 3 primaries, 2 relays and 8 replicas: one had joined with a token, one was stopped before the load, and one was forgotten.
+It held 100,000 rows, 200 branches of which 40 were deleted and 20 created again, 20 tags, a user with a grant, a removed user, a protection, and a mirror of a Dolt server.
+Every primary took commits of 1, 300 and 20,000 rows throughout, and Dolt of 1 and 500. A reader on each node checked the sum of the latest commit at its position. The load average was 300 to 500, on 20 cores.
+
+| Run | Result |
+|---|---|
+| To `e854a29`, the leader last, with only one-row writes while the primaries restart | No error but on the node that restarted |
+| The same, with no pause | 45 commits of 300 rows or more were refused with error 1297, one of them by the last old primary. None landed |
+| To `161918e`, the leader first, with no pause | An upgraded primary led beside an old one, and the mirror stopped at a commit of 500 rows. Once all were upgraded, every node refused reads of its database as stale: 594 reads. It caught up about 19 s after the last restart |
+| To `161918e`, the leader last, twice | The old leader took 8 s and 4 s to stop. The other primaries refused two reads and a write in one run, and a write in the other, with error 1297 |
+
+So the procedure pauses the sources of mirrors, and lets small writes go on, which the last one could not.
+
+After the two runs to `e854a29`, all 12 nodes had every confirmed row, no refused one, and the old refs and log, and passed `verify`. The feed gave the old events, with the new field `access`.
+The grant, the removal, the protection and the forgotten name held, the old token was refused, and a new one admitted. The runs to `161918e` lost no row of the writers either, but their script miscounted Dolt's commits, which hid the comparison of refs.
+The scripts in seven pages of `9cc68fa`, the README among them, worked with `161918e` on directories that the old program had made.
+
+The procedure passed again to `5169c33`. But in four of five runs to that commit or to `e854a29`, the stopped replica was ready and yet took a minute longer to become whole. `cf7c7fd` mends such a wait, and two runs to `3698c94`, which did not compare the data, had none.
+
+Not run: links with a delay, so no new node tried datagrams with an old one; several machines; and a rolling upgrade from the releases before.

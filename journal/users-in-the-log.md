@@ -42,3 +42,9 @@ If a name is in both places, the cluster's account is tried first, so that an im
 password the node remembered was dropped: it would have made a user's rights depend on who had logged in before.
 
 A new user of the cluster has no rights unless `--role` is given. With the file's default, `user add bot` and one grant would have left the bot reading every database.
+
+## An imported password that outlived its change
+
+Trying the cluster's account first and then the file's, as above, let a leaked password in after `user passwd`: an import leaves the same hash in every node's file. Preferring the cluster's
+while it exists is not enough, since `user remove` would then revive the oldest password. Recording each retired hash would spare a file's account that has another password, but grows with
+every rotation, and knows nothing of changes made by earlier releases. So the rule goes by name, and a removal leaves one fact, `removed-user/NAME`. The way in for an emergency is a new name in the file.

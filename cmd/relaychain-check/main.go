@@ -29,8 +29,7 @@ It exits with 0 only if the record has no violation.`
 type commands struct {
 	Run   runCommand   `cmd:"" help:"Write to a new database, read it from every node, and judge the record."`
 	Judge judgeCommand `cmd:"" help:"Judge a record again."`
-
-	BenchPostgres benchPostgres `cmd:"" name:"bench-postgresql" help:"Run 'relaychain bench' on PostgreSQL."`
+	Bench benchCommand `cmd:"" help:"Measure a cluster under load, checking every answer."`
 }
 
 type output struct {
@@ -56,6 +55,7 @@ type runCommand struct {
 	Tellers      int           `help:"Clients that write to one branch at once, with locks and keys."`
 	LargestMiB   int           `name:"largest-mib" help:"Also make commits of every size up to this many MiB."`
 	Users        bool          `help:"Also add and remove users and protections. It needs --ca, and an admin."`
+	Undone       int           `help:"Also delete branches, up to this many at once, and undo that. It needs an admin."`
 	Seed         uint64        `default:"1"`
 	output
 }
@@ -83,11 +83,14 @@ func (c *runCommand) Run() error {
 		Record: c.Record, MaxStaleness: c.MaxStaleness, Branches: c.Branches,
 		WritesPerSecond: c.Writes, ReadsPerSecond: c.Reads, Consumers: c.Consumers, Releases: releases, Seed: c.Seed,
 		Tellers: c.Tellers, LargestCommit: c.LargestMiB << 20, OwnBounds: true, QueriesPerSecond: c.Queries,
-		Authority: authority,
+		Authority: authority, Undone: c.Undone, PastReads: true,
 	})
 	if err != nil {
 		return err
 	}
+	node, clock := checker.FurthestClock(run.Clocks())
+	slog.Info("measured the nodes' clocks",
+		"measured", len(run.Clocks()), "furthest", node, "ahead", clock.Ahead, "margin", clock.Margin)
 	slog.Info("recording; faults may start",
 		"database", run.Database(), "nodes", len(manifest.Nodes), "for", c.Duration)
 	select {
@@ -104,7 +107,7 @@ func (c *runCommand) Run() error {
 
 type judgeCommand struct {
 	Record string `arg:"" type:"existingfile"`
-	Faults string `type:"existingfile" help:"The faults and their times, to judge refused reads by."`
+	Faults string `type:"existingfile" help:"The faults and their times, to judge refusals by."`
 	output
 }
 

@@ -3,14 +3,17 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/cli/console"
 	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/node"
 )
 
 type promoteCmd struct {
@@ -25,7 +28,8 @@ type promoteCmd struct {
 func (*promoteCmd) Help() string {
 	return `The node becomes the only voter. Changes after its position are lost, even confirmed ones, so choose the
 node that has the most. A commit that it shows but lacks is fetched from the other nodes; if none has it, its branch
-goes back to the last whole commit. First make sure that the lost primaries stay down.
+goes back to the last whole commit. First make sure that the lost primaries stay down. If the command is
+interrupted, run it again.
 
 Example:
 
@@ -58,7 +62,7 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 	}
 	if c.Yes {
 		if err = plan.Objection(); err == nil || c.Force {
-			plan.Epoch, err = candidate.Promote(ctx, plan.Epoch-1)
+			plan.Epoch, err = candidate.Promote(ctx, plan.Request())
 		}
 		plan.Done = err == nil
 	}
@@ -79,6 +83,13 @@ func (c *promoteCmd) candidate() (operate.Candidate, error) {
 		client, err := c.ProvideClient()
 		return operate.Running{Client: client}, err
 	}
+	path, dir := string(c.Config), provision.Dir(c.Dir)
 	n, err := openStopped(c.Config)
-	return operate.Stopped{Node: n, Path: string(c.Config), Dir: provision.Dir(c.Dir)}, err
+	if _, unfit := errors.AsType[*node.CertificateError](err); unfit && dir != "" {
+		// An earlier run may have ended between the key, the certificate and the configuration.
+		if err = atomicfile.KeepOwner(filepath.Dir(path), func() error { return dir.Recertify(path) }); err == nil {
+			n, err = openStopped(c.Config)
+		}
+	}
+	return operate.Stopped{Node: n, Path: path, Dir: dir}, err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -15,9 +16,11 @@ import (
 )
 
 type serveCmd struct {
-	Config configFile `required:"" placeholder:"FILE" help:"The node's configuration, or its directory."`
-	Check  bool       `help:"Check the configuration, certificates and users, and exit."`
-	JSON   bool       `name:"json" help:"Log as JSON."`
+	Config  configFile `placeholder:"FILE" help:"The node's configuration, or its directory."`
+	Backup  string     `xor:"mode" placeholder:"DIR" help:"Serve this backup over SQL, read-only, and call no other node. --config is then optional."`
+	SQLPort uint16     `name:"sql-port" placeholder:"PORT" help:"With --backup, the port to listen on."`
+	Check   bool       `xor:"mode" help:"Check the configuration, certificates and users, and exit."`
+	JSON    bool       `name:"json" help:"Log as JSON."`
 }
 
 func (*serveCmd) Help() string {
@@ -25,9 +28,25 @@ func (*serveCmd) Help() string {
 the configuration, the users file and the certificates are taken up within about a second, or on SIGHUP. SIGTERM drains
 the node.
 
-Example:
+A backup is served on 127.0.0.1:3306, to its own users and to root. With --config, the host, the port, the users
+file and the certificate are that node's.
 
-  relaychain serve --config atlas/relay-1/relaychain.toml`
+Examples:
+
+  relaychain serve --config atlas/relay-1/relaychain.toml
+  relaychain serve --backup /backups/monday --sql-port 3307`
+}
+
+// Validate is called by kong.
+func (c *serveCmd) Validate() error {
+	switch {
+	case c.Backup != "":
+	case c.Config == "":
+		return errors.New("missing flags: --config=FILE or --backup=DIR")
+	case c.SQLPort != 0:
+		return errors.New("--sql-port is for --backup; a node's port is sql_port in its file")
+	}
+	return nil
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
@@ -38,13 +57,17 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if c.JSON {
 		handler = slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})
 	}
-	n, err := node.Open(node.Options{
+	options := node.Options{
 		Config: string(c.Config), Version: version, Logger: slog.New(handler), Reload: reload,
 		Tune: func(settings config.Live) {
 			level.Set(settings.LogLevel)
 			tuneRuntime(settings)
 		},
-	})
+	}
+	if c.Backup != "" {
+		return node.ServeBackup(ctx, options, c.Backup, int(c.SQLPort))
+	}
+	n, err := node.Open(options)
 	if err != nil || c.Check {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -48,10 +49,20 @@ func (r remote) editAccess(ctx context.Context, edit access.Edit) error {
 		return err
 	}
 	return report(r.output, edited, func(w io.Writer) {
-		fmt.Fprintf(w, "Done. It holds from position %d on.\n", edited.Position)
-		if edited.AlsoOwn {
-			fmt.Fprintf(w,
-				"The primary's own users file also has %s. That account is unchanged, and still gets in.\n", edit.User)
+		wider := edited.Outranked
+		if wider != nil && edit.Action == access.Grant {
+			fmt.Fprintf(w, "Recorded at position %d, but this grant changes nothing, since grants only add.\n",
+				edited.Position)
+		} else {
+			fmt.Fprintf(w, "Done. It holds from position %d on.\n", edited.Position)
+		}
+		if wider != nil {
+			fmt.Fprintf(w, "%s still has %s there, by the grant on %q. To give less, revoke or lower that one.\n",
+				edit.User, wider.Role, wider.Pattern)
+		}
+		if edited.AlsoOwn && edit.Pattern == "" {
+			fmt.Fprintf(w, "The primary's own users file also has %s. The cluster's word on that name prevails, "+
+				"so that account no longer gets in.\n", edit.User)
 		}
 		if edited.MatchesNothing {
 			fmt.Fprintf(w, "No branch or tag matches %q yet. Patterns look like atlas, atlas/main or atlas/bots/*.\n",
@@ -106,6 +117,10 @@ func (c usersCmd) change(ctx context.Context, edit access.Edit) error {
 	if err := access.Update(c.Users, edit); err != nil {
 		return err
 	}
+	if edit.Action != access.AddUser {
+		fmt.Fprintf(os.Stderr, "If %s was imported into the cluster, only the same command with --node takes effect.\n",
+			edit.User)
+	}
 	return c.listFile()
 }
 
@@ -128,7 +143,7 @@ func (c usersCmd) listFile() error {
 type userAddCmd struct {
 	usersCmd
 	Name string      `arg:""`
-	Role access.Role `placeholder:"ROLE" help:"The role on everything: read-only, read-write or admin. Without it, a user of the cluster has only later grants, and one in a file is read-only."`
+	Role access.Role `placeholder:"ROLE" help:"The role on everything: monitor, read-only, read-write or admin. Without it, a user of the cluster has only later grants, and one in a file is read-only."`
 }
 
 func (*userAddCmd) Help() string {
@@ -145,7 +160,7 @@ type userPasswdCmd struct {
 }
 
 func (*userPasswdCmd) Help() string {
-	return "Example:\n\n  relaychain user passwd --users atlas/users.toml root"
+	return "Example:\n\n  relaychain user passwd --node 127.0.0.1:7400 editor"
 }
 
 func (c *userPasswdCmd) Run(ctx context.Context) error {
@@ -169,7 +184,7 @@ type userGrantCmd struct {
 	remote
 	Name    string         `arg:""`
 	Pattern access.Pattern `arg:"" help:"DATABASE or DATABASE/PATTERN. A * stands for any run of characters."`
-	Role    access.Role    `required:"" placeholder:"ROLE" help:"read-only, read-write, or for whole databases admin."`
+	Role    access.Role    `required:"" placeholder:"ROLE" help:"read-only or read-write; for whole databases admin; for * also monitor."`
 }
 
 func (*userGrantCmd) Help() string {
@@ -205,8 +220,8 @@ type userImportCmd struct {
 }
 
 func (*userImportCmd) Help() string {
-	return `It skips accounts without a password, and names that the cluster has. Afterwards remove the accounts from
-the nodes' files.
+	return `It skips accounts without a password, and names that the cluster has. From then on, the accounts of
+these names in the nodes' files no longer count.
 
 Example:
 

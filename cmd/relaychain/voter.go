@@ -14,6 +14,7 @@ type voterCmd struct {
 	Add     voterAddCmd     `cmd:"" help:"Add a primary, which votes once it has caught up."`
 	Replace voterReplaceCmd `cmd:"" help:"Give one primary's vote to another, once that has caught up."`
 	Remove  voterRemoveCmd  `cmd:"" help:"Take a primary out of the group."`
+	Lead    voterLeadCmd    `cmd:"" help:"Hand the lead to a primary. No write fails."`
 }
 
 func (*voterCmd) Help() string {
@@ -87,4 +88,26 @@ func (*voterRemoveCmd) Help() string { return "Example:\n\n  relaychain voter re
 
 func (c *voterRemoveCmd) Run(ctx context.Context) error {
 	return c.changeVoters(ctx, httpapi.VoterRequest{Remove: c.Name})
+}
+
+type voterLeadCmd struct {
+	remote
+	Name string `arg:"" help:"The primary that is to lead."`
+}
+
+func (*voterLeadCmd) Help() string {
+	return `Do this before you stop the leader. The primary keeps the lead until it fails, or another would do much better.
+
+Example:
+
+  relaychain voter lead primary-2`
+}
+
+func (c *voterLeadCmd) Run(ctx context.Context, client voterClient) error {
+	if _, err := client.ChangeVoters(ctx, httpapi.VoterRequest{Lead: c.Name}); err != nil {
+		return err
+	}
+	return report(c.output, map[string]string{"leader": c.Name}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s leads the primary group.\n", c.Name)
+	})
 }

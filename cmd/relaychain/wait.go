@@ -20,8 +20,9 @@ type waitCmd struct {
 }
 
 func (*waitCmd) Help() string {
-	return `After a write, SELECT relaychain_position() gives the position to wait for. Every relay and replica that has
-joined, and was not forgotten, counts. With --whole, so does every voter, even one that is down.
+	return `After a write, SELECT relaychain_position() gives the position to wait for. Every relay and replica in the
+status counts. So does a silent voter, and a node that has left or was forgotten, until it is too stale to answer reads.
+With --whole, every voter counts, even one that has long been down.
 
 Exit code: 0 once all have it, 2 if some still lack it at the timeout, 1 if the cluster could not be asked.
 

@@ -64,6 +64,14 @@ func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (s
 	if i.group != nil {
 		options.Floor = i.group.Floor()
 	}
+	var err error
+	if options.Floor, err = i.ownFloor(ctx, options.Floor); err != nil {
+		i.collector.failures.Add(1)
+		return store.Collected{}, err
+	}
+	if i.follower != nil && !options.DryRun {
+		i.follower.DropSpareCache()
+	}
 	collected, err := i.store.Collect(ctx, options)
 	switch {
 	case err != nil:

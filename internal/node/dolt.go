@@ -21,9 +21,6 @@ const FailingMirror status.ProblemKind = "mirror"
 // gapShownFor is how long status reports a gap. The list of mirrors always has the latest.
 const gapShownFor = time.Hour
 
-// leastMirrorLag is tolerated even under a lower max_staleness, since a quiet source is polled only once a second.
-const leastMirrorLag = 3 * time.Second
-
 // assembleDolt adds the Dolt remote and the mirrors.
 func (i *instance) assembleDolt(cfg config.Node) {
 	server := remote.NewServer(remote.Options{
@@ -46,16 +43,20 @@ func (i *instance) assembleDolt(cfg config.Node) {
 }
 
 func (i *instance) assembleMirrors(runner *mirror.Runner) {
-	i.tasks = append(i.tasks, runner.Run)
+	i.tasks = append(i.tasks, runner.Run, i.keepDecisions)
 	i.mirrors = runner
 	i.http.Handle("GET /v1/mirrors/list", access.Admin, httpapi.Document(func(*http.Request) ([]mirror.Status, error) {
 		return runner.Statuses(), nil
 	}))
 	i.http.Handle("POST /v1/mirrors/copy", access.Admin, httpapi.OperationWithProgress(
 		func(ctx context.Context, request mirror.Request, progress func(httpapi.Progress)) (mirror.Result, error) {
-			return runner.Copy(ctx, request, func(done, known uint64) {
+			result, err := runner.Copy(ctx, request, func(done, known uint64) {
 				progress(httpapi.Progress{Done: done, Total: known})
 			})
+			if err == nil {
+				err = i.setStale(ctx, request.Database, false)
+			}
+			return result, err
 		}))
 	i.http.Handle("POST /v1/mirrors/stop", access.Admin, httpapi.Operation(
 		func(ctx context.Context, request mirror.Request) (mirror.Request, error) {
@@ -68,11 +69,15 @@ func (i *instance) mirrorProblems() (problems []status.Problem) {
 		return nil
 	}
 	for _, m := range i.mirrors.Statuses() {
+		about := m.Database
+		if i.group.Decided().Stale[m.Database] {
+			about += " is stale, and no node answers reads of it"
+		}
 		if m.State == mirror.Failing || m.State == mirror.Paused {
-			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: m.Database + ": " + m.Error})
-		} else if m.Lag > max(i.Config().MaxStaleness.Duration, leastMirrorLag) {
+			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: about + ": " + m.Error})
+		} else if m.Lag > i.mirrorBound() {
 			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: fmt.Sprintf(
-				"%s: the mirror is %s behind its source", m.Database, m.Lag.Round(time.Second))})
+				"%s: the mirror is %s behind its source", about, m.Lag.Round(time.Second))})
 		}
 		if time.Since(m.Gap.Time) < gapShownFor {
 			problems = append(problems,

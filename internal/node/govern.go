@@ -9,8 +9,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
-	"github.com/relaychain/relaychain/internal/dolt/undo"
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -21,6 +21,7 @@ func (i *instance) handleGovernance() {
 		return i.showAccess(r.Context())
 	}))
 	i.http.Handle("POST /v1/access", access.Admin, httpapi.Operation(i.editAccess))
+	i.http.Handle("GET /v1/tokens", access.Admin, httpapi.Document(i.listTokens))
 	i.http.Handle("POST /v1/undo", access.Admin, httpapi.Operation(i.undo))
 }
 
@@ -55,7 +56,7 @@ func (i *instance) editAccess(ctx context.Context, edit access.Edit) (httpapi.Ed
 		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
 			return httpapi.Edited{
 				Position: position, AlsoOwn: slices.Contains(i.users.Own(), edit.User),
-				MatchesNothing: addsPattern && i.matchesNothing(edit.Pattern),
+				MatchesNothing: addsPattern && i.matchesNothing(edit.Pattern), Outranked: i.outranking(edit),
 			}, err
 		}
 	}
@@ -76,6 +77,24 @@ func (i *instance) matchesNothing(pattern access.Pattern) bool {
 	return err == nil
 }
 
+// outranking finds the grant by which a user still has what a grant or a revoke was about. It too is for a hint.
+func (i *instance) outranking(edit access.Edit) *access.Edit {
+	if edit.Action != access.Grant && edit.Action != access.Revoke {
+		return nil
+	}
+	view := i.store.View()
+	defer view.Release()
+	policy, err := new(access.Policies).At(view)
+	if err != nil {
+		return nil
+	}
+	wider, role := policy.Users()[edit.User].Covering(edit.Pattern.Canonical())
+	if role < max(edit.Role, access.ReadOnly) {
+		return nil
+	}
+	return &access.Edit{Action: access.Grant, User: edit.User, Pattern: wider, Role: role}
+}
+
 func (i *instance) tryEdit(ctx context.Context, edit access.Edit) (reflog.Position, error) {
 	view, err := i.group.Read(ctx, repo.Need{Latest: true})
 	if err != nil {
@@ -88,11 +107,11 @@ func (i *instance) tryEdit(ctx context.Context, edit access.Edit) (reflog.Positi
 	}
 	defer stage.Close()
 	policy, policyErr := new(access.Policies).At(view)
-	filler, fillerErr := commit.Initial(ctx, stage, 0, commit.Meta{}) // the same chunks every time
+	target, fillerErr := filler(ctx, stage)
 	if err := errors.Join(policyErr, fillerErr); err != nil {
 		return 0, err
 	}
-	p, err := policy.Propose(edit, filler.Addr)
+	p, err := policy.Propose(edit, target)
 	if errors.Is(err, reflog.ErrNoChange) {
 		return view.Head().Position, nil
 	} else if err != nil {
@@ -103,13 +122,11 @@ func (i *instance) tryEdit(ctx context.Context, edit access.Edit) (reflog.Positi
 	return i.group.Submit(ctx, p, stage)
 }
 
-func (i *instance) undo(ctx context.Context, request undo.Request) (undo.Plan, error) {
-	if err := i.needGroup(); err != nil {
-		return undo.Plan{}, err
+// filler stages the commit at which the cluster's own refs point. It has the same chunks every time.
+func filler(ctx context.Context, stage chunk.ReadWriter) (chunk.Addr, error) {
+	empty, err := commit.Initial(ctx, stage, 0, commit.Meta{})
+	if err != nil {
+		return chunk.Addr{}, err
 	}
-	plan, err := undo.Run(ctx, i.group, httpapi.RightsOf(ctx).Author, request)
-	if _, mirrored := i.group.Mirrors()[plan.Database]; mirrored && plan.Entry == 0 {
-		plan.Objection = repo.ErrMirrored.Error()
-	}
-	return plan, err
+	return empty.Addr, nil
 }

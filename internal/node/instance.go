@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
@@ -13,7 +14,9 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/sql/server"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -22,10 +25,12 @@ import (
 type instance struct {
 	*Node
 	replicator
-	store *store.Store
-	// group and mirrors are nil on a follower.
+	store    *store.Store
+	exchange *transfer.Exchange
+	// group and mirrors are nil on a follower, and follower is nil on a voter.
 	group       *primary.Group
 	mirrors     *mirror.Runner
+	follower    *follower.Follower
 	reconfigure func(config.Node) error
 
 	peers *peer.Server
@@ -49,7 +54,7 @@ func (n *Node) runInstance(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.opts.Config, err)
 	}
-	if err := finishMove(cfg.Data); err != nil {
+	if err := finishMove(cfg.Data, cfg.Role); err != nil {
 		return err
 	}
 	st, err := store.Open(n.storeOptions())
@@ -95,27 +100,25 @@ var (
 )
 
 func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
+	if listeners.datagrams != nil {
+		i.credentials.Datagrams.Store(listeners.datagrams)
+	}
+	i.switchDatagrams(cfg)
 	if err := i.assembleReplicator(cfg, listeners); err != nil {
 		return err
 	}
 	i.users.Follow(i.store.Head, func() repo.View { return i.store.View() })
-	capped := repo.CapStaleness(i.replicator, func() time.Duration { return i.config.Load().MaxStalenessCap.Duration })
-	i.sql, err = server.NewServer(server.Options{
-		Node: capped, Listener: listeners.sql, TLS: i.clientTLS(), RequireTLS: cfg.Exposed(), Users: i.users,
-		CacheBytes: cfg.CacheBytes(), TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
-		Limits: server.Limits{
-			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
-			MaxTransactionBytes: cfg.MaxTransactionBytes.Bytes, MaxTransactionAge: cfg.MaxTransactionAge.Duration,
-		},
-	})
-	if err != nil {
+	capped := repo.CapStaleness(i.replicator, func() time.Duration { return i.config.Load().StalenessCap() })
+	options := i.sqlOptions(capped, listeners.sql)
+	options.CheckStaleness, options.Status, options.TempDir = i.checkStaleness, i.replicator.Status, cfg.Data
+	if i.sql, err = server.NewServer(options); err != nil {
 		return err
 	}
 	i.http = httpapi.NewServer(httpapi.Options{
-		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS(),
+		Node: i, Users: i.users, Address: cfg.Address, TLS: i.httpTLS(),
 		MaxConnections: cfg.MaxConnections, Logger: i.logger,
 	})
-	i.http.Handle("GET /metrics", access.ReadOnly, i.metrics())
+	i.http.Handle("GET /metrics", access.Monitor, i.metrics())
 	i.handleOperations()
 	i.handleGovernance()
 	i.tasks = append(i.tasks, i.watch, i.collectRegularly)
@@ -123,13 +126,39 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	return nil
 }
 
+func (n *Node) sqlOptions(served repo.Node, listener net.Listener) server.Options {
+	cfg := n.Config()
+	options := server.Options{
+		Node: served, Listener: listener, Users: n.users,
+		RequireTLS: cfg.RequireTLS && cfg.Exposed(), PasswordsWithoutTLS: !cfg.RequireTLS,
+		CacheBytes: cfg.CacheBytes(), Logger: n.logger, Version: n.opts.Version,
+		Limits: server.Limits{
+			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
+			MaxTransactionBytes: cfg.MaxTransactionBytes.Bytes, MaxTransactionAge: cfg.MaxTransactionAge.Duration,
+		},
+	}
+	if n.credentials != nil {
+		options.TLS = n.sqlTLS()
+	}
+	return options
+}
+
+func (i *instance) switchDatagrams(cfg config.Node) {
+	if endpoint := i.credentials.Datagrams.Load(); endpoint != nil {
+		endpoint.Enable(cfg.Datagrams)
+	}
+}
+
 // Changed implements httpapi.Node.
 func (i *instance) Changed() <-chan struct{} { return i.store.Changed() }
 
 // describe adds the node's accounts and problems to the status that the replicator sends to the leader.
 func (i *instance) describe(node *status.Node) {
+	node.StalenessLimit = i.stalenessLimit()
+	node.Retention = new(voterSettings(i.Config()).Retention())
 	node.Accounts = i.users.Digests()
 	node.Problems = append(node.Problems, i.mirrorProblems()...)
+	node.Problems = append(node.Problems, i.certificateProblems()...)
 	if problem := i.misread.Load(); problem != nil {
 		node.Problems = append(node.Problems, *problem)
 	}

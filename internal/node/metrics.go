@@ -17,8 +17,16 @@ import (
 func (i *instance) metrics() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scraper{i})
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scraper{i}, i.lag)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+}
+
+func newLagHistogram() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name:    "relaychain_lag_seconds",
+		Help:    "Time from an entry's making, by the leader's clock, until this node showed it, by its own.",
+		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .075, .1, .15, .25, .5, 1, 2.5, 5, 15, 60, 300},
+	})
 }
 
 // scraper reads the node's figures when they are asked for, so that keeping them costs nothing meanwhile.
@@ -64,11 +72,23 @@ func (s scraper) Collect(metrics chan<- prometheus.Metric) {
 	for _, upstream := range node.Upstreams {
 		out.gauge("upstream_connected", "1 if the link is up.", oneIf(upstream.Connected), "address", upstream.Address)
 	}
+	if shown := s.shown.Load(); shown != nil {
+		out.gauge("certificate_expiry_timestamp_seconds",
+			"When the client_facing_cert in use expires.", float64(shown.Leaf.NotAfter.Unix()))
+	}
 	s.collectMirrors(out)
 	out.countByKind("problems", "The node's own problems.", node.Problems)
 	if s.group != nil && s.group.Leading() {
 		s.collectCluster(out, node)
+	} else if s.group != nil {
+		// The series must exist before an election. Otherwise replicas that were lost with the last leader are in its
+		// first sample, and show as no increase.
+		countLost(out, 0)
 	}
+}
+
+func countLost(out samples, lost int) {
+	out.counter("cluster_replicas_lost_total", "Joined replicas that left by falling silent.", uint64(lost))
 }
 
 // collectCluster lets one scrape of the primaries stand for the whole cluster.
@@ -90,10 +110,10 @@ func (s scraper) collectCluster(out samples, self status.Node) {
 		}
 	}
 	out.gauge("cluster_nodes",
-		"Members of the cluster. Only the leader has the cluster_ metrics.", float64(len(cluster.Nodes)))
+		"Members of the cluster. Only the leader counts for the cluster.", float64(len(cluster.Nodes)))
 	out.gauge("cluster_hold_used_ratio",
 		"The largest share of its hold that a member has used.", held.Seconds()/s.Config().Hold.Seconds())
-	out.counter("cluster_replicas_lost_total", "Joined replicas that left by falling silent.", uint64(cluster.Lost))
+	countLost(out, cluster.Lost)
 	out.countByKind("cluster_faults", "Faults of all members.", faults)
 	collectRegions(out, cluster.Nodes)
 }

@@ -11,6 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -46,6 +49,8 @@ type Node struct {
 	shown atomic.Pointer[tls.Certificate]
 	// misread says why a changed file was not taken up. It is nil if the node runs with what its files say.
 	misread atomic.Pointer[status.Problem]
+	// lag counts how long entries took to become visible here.
+	lag prometheus.Histogram
 	// read is the state of the files when they were last read. Only one goroutine at a time uses it.
 	read fileStamps
 }
@@ -59,6 +64,7 @@ func Open(opts Options) (*Node, error) {
 	}
 	n := &Node{opts: opts, logger: opts.Logger.With("node", cfg.Name), read: stampsOf(configStamp, cfg)}
 	n.config.Store(&cfg)
+	n.lag = newLagHistogram()
 	if n.users, err = access.Open(cfg.Users, cfg.Exposed()); err != nil {
 		return nil, fmt.Errorf("%s: users: %w", opts.Config, err)
 	}
@@ -83,18 +89,20 @@ func (n *Node) tune() {
 
 // Run serves until ctx ends, and then drains. A data directory that turns out damaged is copied afresh.
 func (n *Node) Run(ctx context.Context) error {
-	for pause := time.Duration(0); ; {
+	var pause backoff.Backoff
+	for {
 		switch err := n.runInstance(ctx); {
 		case errors.Is(err, errReopen):
 		case errors.Is(err, store.ErrCorrupt):
 			if err := n.discardData(err); err != nil {
 				return err
 			}
-			pause = min(2*pause+100*time.Millisecond, time.Minute) // a bad disk must not keep the upstreams busy
+			// A bad disk must not keep the upstreams busy.
+			pause.Next(backoff.Range{Shortest: 100 * time.Millisecond, Longest: time.Minute})
 		default:
 			return err
 		}
-		if !parallel.Sleep(ctx, pause) {
+		if !parallel.Sleep(ctx, pause.Last()) {
 			return nil
 		}
 	}
@@ -117,6 +125,7 @@ func (n *Node) storeOptions() store.Options {
 	return store.Options{
 		Dir: cfg.Data, Cluster: n.credentials.Cluster, Format: serial.Format{}, Logger: n.logger,
 		KeepHistory: cfg.Role != status.Replica, SyncInterval: cfg.SyncInterval.Duration,
+		Applied: func(made time.Time) { n.lag.Observe(max(0, time.Since(made).Seconds())) },
 		Repair: func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 			return transfer.Fetch(ctx, n.credentials, sourcesOf(n.Config()), addr)
 		},

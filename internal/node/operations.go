@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -27,7 +28,7 @@ func (i *instance) handleOperations() {
 	i.http.Handle("POST /v1/join", access.None, httpapi.Call(i.admit))
 	i.http.Handle("POST /v1/voters", access.Admin, httpapi.Operation(i.changeVoters))
 	i.http.Handle("POST /v1/promote", access.Admin, httpapi.Operation(i.orderPromotion))
-	i.http.Handle("GET /v1/voters", access.ReadOnly, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
+	i.http.Handle("GET /v1/voters", access.Monitor, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
 		if err := i.needGroup(); err != nil {
 			return nil, refusalOf(http.StatusMisdirectedRequest, err)
 		}
@@ -91,7 +92,16 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpa
 	if self := i.Status(); self.State == status.Copying || self.Whole == 0 && self.State != status.Ready {
 		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still copying", store.ErrNotWhole, self.Name)
 	}
-	head, err := i.store.Seed(ctx, dir)
+	var head reflog.Head
+	var err error
+	switch byPosition, byTime := request.Position != 0, !request.Time.IsZero(); {
+	case byPosition && byTime:
+		err = errors.New("give either a position or a time")
+	case byPosition || byTime:
+		head, err = i.seedAt(ctx, dir, request)
+	default:
+		head, err = i.store.Seed(ctx, dir)
+	}
 	return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err
 }
 
@@ -102,6 +112,10 @@ func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterReques
 	}
 	switch added := (primary.Voter{Name: request.Add, Address: request.Address}); {
 	case err != nil:
+	case request.Lead != "" && request != httpapi.VoterRequest{Lead: request.Lead}:
+		err = errors.New("hand over the lead in a request of its own")
+	case request.Lead != "":
+		err = i.group.HandOver(ctx, request.Lead)
 	case request.Add != "" && request.Remove != "":
 		err = i.group.ReplaceVoter(ctx, request.Remove, added)
 	case request.Add != "":
@@ -109,7 +123,7 @@ func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterReques
 	case request.Remove != "":
 		err = i.group.RemoveVoter(ctx, request.Remove)
 	default:
-		err = errors.New("name a voter to add or to remove")
+		err = errors.New("name a voter to add, to remove or to lead")
 	}
 	if err != nil {
 		return nil, err

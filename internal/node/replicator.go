@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -15,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/replication/diskcache"
 	"github.com/relaychain/relaychain/internal/replication/follower"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
@@ -27,6 +29,7 @@ type replicator interface {
 	follower.Source
 	Run(ctx context.Context) error
 	Status() status.Node
+	ProvenWithin(bound time.Duration) bool
 }
 
 func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) error {
@@ -48,6 +51,7 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 		Credentials: i.credentials, Store: i.store, Format: serial.Format{}, Cache: cache,
 		SiblingAddress: siblingAddress,
 	})
+	i.exchange = exchange
 	i.closers = append(i.closers, func() error {
 		exchange.Close()
 		cache.Close()
@@ -73,7 +77,7 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *transfer.Exchange) (err error) {
 	i.group, err = primary.Open(primary.Options{
 		Settings: voterSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
-		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Describe: i.describe,
+		Format: serial.Format{}, Filler: filler, Dir: cfg.Data, Logger: i.logger, Describe: i.describe,
 	}, i.peers)
 	i.replicator = i.group
 	i.reconfigure = func(cfg config.Node) error {
@@ -90,11 +94,15 @@ func (i *instance) assembleFollower(
 	if err != nil {
 		return err
 	}
+	var voters []protocol.Distributor
+	for _, voter := range votersOf(cfg) {
+		voters = append(voters, protocol.Distributor{Name: voter.Name, Address: voter.Address, Role: status.Primary})
+	}
 	follower := follower.NewFollower(follower.Options{
 		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
-		Cache: cache, Format: serial.Format{}, Place: place, Logger: i.logger, Describe: i.describe,
+		Cache: cache, Format: serial.Format{}, Place: place, Voters: voters, Logger: i.logger, Describe: i.describe,
 	})
-	i.replicator = follower
+	i.replicator, i.follower = follower, follower
 	i.reconfigure = func(cfg config.Node) error {
 		follower.Reconfigure(followerSettings(cfg))
 		cache.SetLimit(cfg.DiskCache.Bytes)

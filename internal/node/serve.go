@@ -11,9 +11,14 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/replication/datagram"
 )
 
-type listeners struct{ peer, sql, http net.Listener }
+type listeners struct {
+	peer, sql, http net.Listener
+	// datagrams is nil if the node could open no UDP socket.
+	datagrams *datagram.Endpoint
+}
 
 func listen(a config.Address, role status.Role, logger *slog.Logger) (l listeners, err error) {
 	open := func(key string, port int) net.Listener {
@@ -35,10 +40,26 @@ func listen(a config.Address, role status.Role, logger *slog.Logger) (l listener
 				"error", failure)
 		}
 	}
+	if err == nil {
+		l.datagrams = listenForDatagrams(a, logger)
+	}
 	return l, err
 }
 
+// listenForDatagrams takes any port if peer_port is in use. The node can then still get datagrams, but send none.
+func listenForDatagrams(a config.Address, logger *slog.Logger) *datagram.Endpoint {
+	endpoint, err := datagram.Listen(a.Local(a.PeerPort))
+	if err != nil {
+		logger.Warn("cannot listen for UDP on peer_port, so this node will send by TCP alone", "error", err)
+		endpoint, _ = datagram.Listen(a.Local(0)) // without one it also receives by TCP
+	}
+	return endpoint
+}
+
 func (l listeners) close() {
+	if l.datagrams != nil {
+		l.datagrams.Close()
+	}
 	for _, listener := range []net.Listener{l.peer, l.sql, l.http} {
 		if listener != nil {
 			_ = listener.Close()

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -28,11 +29,12 @@ func (g *Group) SetMirror(ctx context.Context, database, source string) error {
 	if len(source) > maxMirrorSource {
 		return fmt.Errorf("a mirror's source has at most %d bytes", maxMirrorSource)
 	}
-	return g.order(ctx, order{Mirror: &mirrorOrder{Database: []byte(database), Source: []byte(source)}}).err
+	edit := decision.MirrorEdit{Database: []byte(database), Source: []byte(source)}
+	return g.Decide(ctx, reflog.Author{}, decision.Edit{Mirror: &edit})
 }
 
 // Mirrors maps databases to their sources.
-func (g *Group) Mirrors() map[string]string { return maps.Clone(g.machine.state.Load().mirrors) }
+func (g *Group) Mirrors() map[string]string { return maps.Clone(g.Decided().Mirrors) }
 
 // Leading reports whether this node leads the group now.
 func (g *Group) Leading() bool {
@@ -45,7 +47,7 @@ func (g *Group) Forget(ctx context.Context, name string) error {
 	if err := roster.CheckName(name); err != nil {
 		return err
 	}
-	return g.order(ctx, order{Forget: name}).err
+	return g.Decide(ctx, reflog.Author{}, decision.Edit{Forget: name})
 }
 
 // Readmit lets a forgotten name join again.
@@ -53,7 +55,7 @@ func (g *Group) Readmit(ctx context.Context, name string) error {
 	if err := roster.CheckName(name); err != nil {
 		return err
 	}
-	return g.order(ctx, order{Readmit: name}).err
+	return g.Decide(ctx, reflog.Author{}, decision.Edit{Readmit: name})
 }
 
 // Voters lists the members that this node knows of, or before it knows any, the configured peers.
@@ -122,21 +124,51 @@ func (g *Group) RemoveVoter(ctx context.Context, name string) error {
 	return g.change(ctx, consensus.Change{Remove: name})
 }
 
+// HandOver makes a voter the leader. Writes wait for a round trip or two meanwhile.
+func (g *Group) HandOver(ctx context.Context, name string) error {
+	if err := roster.CheckName(name); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	for {
+		if g.standing().Leader == name && g.barrier(ctx) == nil && g.standing().Leader == name {
+			return nil
+		}
+		err := errStopping
+		g.tell(func() { err = g.core.HandOver(name) })
+		if err != nil {
+			return err
+		}
+		if !parallel.Sleep(ctx, retryInterval) {
+			return fmt.Errorf("%s has not taken the lead: it must be in touch with a majority, have caught up and "+
+				"have room on its disk. See its status", name)
+		}
+	}
+}
+
 func (g *Group) change(ctx context.Context, change consensus.Change) error {
 	return g.execute(ctx, 0, func(consensus.ID) { g.core.SubmitChange(change) }).err
 }
 
 // Coordinates implements repo.Node. The coordinator is the voter whose name comes first, rather than the leader, so
 // that a client can be configured with its address, and no election takes a lock from its holder.
-func (g *Group) Coordinates() error {
+func (g *Group) Coordinates() (tenure uint64, _ error) {
 	for _, voter := range g.Voters() {
 		if voter.Learner {
 			continue
 		}
 		if voter.Name != g.opts.Self.Name {
-			return fmt.Errorf("connect to %s, the first primary by name", voter.Name)
+			return 0, fmt.Errorf("connect to %s, the first primary by name", voter.Name)
 		}
-		return nil
+		return g.tenure.Load(), nil
 	}
-	return errors.New("this node does not know the primaries yet")
+	return 0, errors.New("this node does not know the primaries yet")
+}
+
+// noteVoters ends this voter's tenure as the coordinator if another comes first among the new voters.
+func (g *Group) noteVoters(names []string) {
+	if slices.ContainsFunc(names, func(name string) bool { return name < g.name }) || !slices.Contains(names, g.name) {
+		g.tenure.Add(1)
+	}
 }

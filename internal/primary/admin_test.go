@@ -64,17 +64,18 @@ func (n *node) promote(wantRecovered bool) reflog.Mark {
 		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: n.voter, Peers: r.voters(),
 	}
 	opts.GroupSecret = n.credentials.GroupSecret
-	before := st.Head()
+	stored := st.Head().Position
 	plan, err := PlanPromotion(r.Context(), opts)
 	require.NoError(r, err)
-	require.Equal(r, before, st.Head())
-	require.Equal(r, wantRecovered, plan.Recovered > 0)
+	require.Equal(r, plan.Head, st.Head().Mark)
+	require.Equal(r, wantRecovered, plan.Head.Position+reflog.Position(plan.Recovered) > stored)
 	require.Len(r, plan.Dropped, len(r.nodes)-1)
 	mark, err := Promote(r.Context(), opts)
 	require.NoError(r, err)
-	require.Equal(r, plan.Head.Position+reflog.Position(plan.Recovered)+1, mark.Epoch.Start)
+	require.Equal(r, plan.Head.Position, mark.After())
+	require.Equal(r, mark.Position+reflog.Position(plan.Recovered), st.Head().Position)
 	require.True(r, mark.Epoch.Follows(plan.Head.Epoch.Number))
-	require.Equal(r, reflog.NewSigner(opts.GroupSecret).Of(mark), st.Head().MAC)
+	require.Equal(r, reflog.NewSigner(opts.GroupSecret).Of(st.Head().Mark), st.Head().MAC)
 	require.NoError(r, st.Close())
 	return mark
 }
@@ -104,8 +105,8 @@ func TestPromoteGoesOnFromOneSurvivor(t *testing.T) {
 	require.Greater(t, start, oldStart)
 
 	others[1].start()
-	r.await("the old voter to stop", func() bool { return others[1].Status().State == status.Stopped })
-	require.Contains(t, others[1].Status().Problems[0].Detail, "empty its data directory")
+	r.await("the old voter to learn of it", func() bool { return len(others[1].rivalProblems()) > 0 })
+	require.Contains(t, others[1].Status().Problems[1].Detail, "move its data directory aside")
 	others[1].refuses()
 	others[1].restartFrom(emptyDisk())
 	others[0].start()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -24,13 +25,14 @@ func (g *Group) lacksHistory() bool {
 
 // backfill extends the log back to the floor, so that followers can use this voter as well as any other.
 func (g *Group) backfill(ctx context.Context) {
-	const shortest, longest = 100 * time.Millisecond, 30 * time.Second
-	var disk backoff
+	var disk downloads
+	var pause backoff.Backoff
+	pauses := backoff.Range{Shortest: 2 * tidyInterval, Longest: 30 * time.Second}
 	// The last try asked these voters, and left the log starting at tried.
 	var asked []string
 	var tried reflog.Position
 	var notBefore time.Time
-	for wait := shortest; parallel.Sleep(ctx, shortest); {
+	for parallel.Sleep(ctx, tidyInterval) {
 		s, floor, oldest := g.standing(), g.roster().Rules.Floor, g.store.Oldest()
 		if oldest <= floor {
 			g.troubles.set(troubleHistory, status.Resynced, nil)
@@ -45,12 +47,13 @@ func (g *Group) backfill(ctx context.Context) {
 			g.historyEnd.Store(0)
 		}
 		err := g.backfillFrom(ctx, sources, &disk, floor)
-		asked, tried, wait = sources, g.store.Oldest(), min(2*wait, longest)
+		asked, tried = sources, g.store.Oldest()
+		wait := pause.Next(pauses)
 		switch {
 		case tried <= floor:
-			wait = shortest
+			wait, pause = 0, backoff.Backoff{}
 		case isDiskFull(err):
-			wait = shortest // the backoff spaces the tries
+			wait, pause = 0, backoff.Backoff{} // disk spaces the tries
 			g.troubles.set(troubleHistory, status.Disk, err)
 		case err != nil:
 			wait = min(wait, time.Second)
@@ -67,7 +70,7 @@ func (g *Group) backfill(ctx context.Context) {
 }
 
 // backfillFrom returns nil once it has all that the voters can give.
-func (g *Group) backfillFrom(ctx context.Context, voters []string, disk *backoff, floor reflog.Position) (err error) {
+func (g *Group) backfillFrom(ctx context.Context, voters []string, disk *downloads, floor reflog.Position) (err error) {
 	for _, name := range voters {
 		if g.store.Oldest() > floor {
 			copyLog := func() error { return g.transfer.Backfill(ctx, g.links.address(name), floor) }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -18,8 +19,10 @@ type round struct {
 	number uint64
 	began  time.Time
 	done   chan struct{}
-	// position includes every write confirmed before the round began. It may be read once done is closed.
+	// position includes every write confirmed before the round began, and term is the voter's when it ended. They
+	// may be read once done is closed.
 	position reflog.Position
+	term     uint64
 }
 
 // rounds are the read rounds that the core has yet to confirm. A caller only ever joins a round that the core has not
@@ -46,12 +49,13 @@ func (rs *rounds) join(number uint64) *round {
 }
 
 // confirm ends the round with that number and all earlier ones, at the position that the voter has applied.
-func (rs *rounds) confirm(number uint64, position reflog.Position) {
+func (rs *rounds) confirm(number, term uint64, position reflog.Position) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for len(rs.waiting) > 0 && rs.waiting[0].number <= number {
 		r := rs.waiting[0]
-		rs.proven, r.position, rs.waiting = r.began, position, rs.waiting[1:]
+		rs.proven, rs.waiting = r.began, rs.waiting[1:]
+		r.position, r.term = position, term
 		close(r.done)
 	}
 }
@@ -73,18 +77,24 @@ func (g *Group) barrier(ctx context.Context) error {
 }
 
 func (g *Group) beginRound() (r *round, err error) {
-	g.tell(func() {
-		// The round is listed first, because a lone voter confirms it at once.
-		r = g.rounds.join(g.core.NextRound())
-		g.core.Read()
-	})
+	g.tell(func() { r = g.joinRound() })
 	if r == nil {
 		err = errStopping
 	}
 	return r, cmp.Or(g.refusal(), err)
 }
 
+// joinRound lists the round first, because a lone voter confirms it at once. The caller holds mu.
+func (g *Group) joinRound() *round {
+	r := g.rounds.join(g.core.NextRound())
+	g.core.Read()
+	return r
+}
+
 func (g *Group) awaitRound(ctx context.Context, r *round) error {
+	if parallel.IsClosed(r.done) {
+		return g.refusal()
+	}
 	patience := time.NewTimer(readPatience)
 	defer patience.Stop()
 	select {

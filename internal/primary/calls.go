@@ -18,9 +18,8 @@ type leaderCall[Request, Reply any] struct {
 }
 
 var (
-	joinCall       = leaderCall[protocol.Join, uint64]{"relaychain.leader.join.1", (*Group).admit}
-	clusterCall    = leaderCall[struct{}, status.Cluster]{"relaychain.leader.cluster.1", (*Group).describe}
-	prefetchedCall = leaderCall[uint64, prefetchCount]{"relaychain.leader.staged.1", (*Group).countPrefetched}
+	joinCall    = leaderCall[protocol.Join, uint64]{"relaychain.leader.join.1", (*Group).admit}
+	clusterCall = leaderCall[struct{}, status.Cluster]{"relaychain.leader.cluster.1", (*Group).describe}
 )
 
 func (c leaderCall[Request, Reply]) method() peer.Method[Request, Reply] {
@@ -30,8 +29,17 @@ func (c leaderCall[Request, Reply]) method() peer.Method[Request, Reply] {
 	}
 }
 
+// handle passes on the call of a voter that cannot reach the leader. That cannot circle, since a voter that has ceased
+// to lead can name only the leader of a later term.
 func (c leaderCall[Request, Reply]) handle(g *Group, server *peer.Server) {
 	c.method().Handle(server, func(ctx context.Context, _ peer.Identity, request Request) (Reply, error) {
+		if s := g.standing(); s.Leader != "" && s.Leader != g.name && s.towardsLeader() == s.Leader {
+			reply, err := c.method().Call(ctx, g.opts.Credentials, g.links.address(s.Leader), request)
+			if _, answered := errors.AsType[*peer.RemoteError](err); err != nil && !answered {
+				err = errNotLeader // the caller tries again
+			}
+			return reply, err
+		}
 		return c.answer(g, ctx, request)
 	})
 }
@@ -41,7 +49,7 @@ func (c leaderCall[Request, Reply]) ask(ctx context.Context, g *Group, request R
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	for {
-		switch leader := g.standing().Leader; leader {
+		switch leader := g.standing().towardsLeader(); leader {
 		case "":
 			err = fmt.Errorf("%s knows of no leader", g.name)
 		case g.name:

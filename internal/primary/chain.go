@@ -66,7 +66,9 @@ func (l *chainLink) carries(addr chunk.Addr) bool {
 }
 
 // Submit implements repo.Link.
-func (l *chainLink) Submit(ctx context.Context) (position reflog.Position, err error) {
+func (l *chainLink) Submit(
+	ctx context.Context, check func(context.Context) error,
+) (position reflog.Position, err error) {
 	place := sync.OnceFunc(func() { close(l.placed) })
 	earlier := l.earlier.Load()
 	defer func() {
@@ -85,6 +87,11 @@ func (l *chainLink) Submit(ctx context.Context) (position reflog.Position, err e
 	}
 	g := l.stage.group
 	w, fits, err := l.pack(ctx, earlier)
+	if check != nil {
+		if err := check(ctx); err != nil {
+			return 0, err
+		}
+	}
 	if fits {
 		position, err = g.submitWrite(ctx, w, place)
 	}
@@ -110,12 +117,19 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 	defer marker.Release()
 	walk := &externalWalk{Fresh: marker, carried: make(map[chunk.Addr]bool)}
 	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
-	old := chunk.Either(earlier, l.stage)
+	old := l.stage.bases(chunk.Either(earlier, l.stage))
 	commit := bundle.Commit{Format: g.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: old}
 	w := &write{Proposal: l.proposal, chained: true, term: l.stage.term}
-	if w.bundle, fits, err = commit.Pack(ctx); !fits {
+	pending := earlier != nil && !earlier.landed.Load()
+	after := g.store.Head().Position
+	stream, err := commit.Begin(ctx)
+	if err != nil {
 		return nil, false, err
 	}
+	if !g.mayCarry(stream) {
+		return nil, false, nil
+	}
+	w.load(stream, after, pending)
 	if earlier != nil {
 		<-earlier.placed
 	}

@@ -2,6 +2,8 @@ package primary
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"testing"
 
@@ -46,7 +48,7 @@ func (n *node) chain(b *branch, commits []chunktest.Commit) (errs []error) {
 	for i, commit := range commits {
 		link := n.Sequencer().Chain(moveOf(&tip, commit.Root), n.stageOf(commit), earlier)
 		earlier, tip.state.Target = link, commit.Root
-		writers.Go(func() { _, errs[i] = link.Submit(n.rig.Context()) })
+		writers.Go(func() { _, errs[i] = link.Submit(n.rig.Context(), nil) })
 	}
 	writers.Wait()
 	for i, err := range errs {
@@ -115,6 +117,21 @@ func TestVotersFetchTheExternalChunksOfAChainedWrite(t *testing.T) {
 	r.agree(main)
 }
 
+// writeWhenAsked has the node make p for a question that names p's ref. It returns a channel that is closed on release.
+func (n *node) writeWhenAsked(p *reflog.Proposal) chan struct{} {
+	released, sequencer := make(chan struct{}), n.Sequencer()
+	sequencer.Serve(func(ctx context.Context, q repo.Question, stage repo.Stage) ([]byte, func()) {
+		if string(q.Body) != p.Updates[0].Name {
+			return nil, nil
+		}
+		if _, err := sequencer.Chain(p, stage, nil).Submit(ctx, nil); err != nil {
+			return []byte(err.Error()), nil
+		}
+		return q.Body, func() { close(released) }
+	})
+	return released
+}
+
 func TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, nil)
@@ -125,25 +142,39 @@ func TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked(t *testing.T) {
 
 	late := leader.stageOf(commit).(*stage)
 	late.term = leader.standing().Term - 1
-	_, err := leader.Sequencer().Chain(p, late, nil).Submit(t.Context())
+	_, err := leader.Sequencer().Chain(p, late, nil).Submit(t.Context(), nil)
 	require.ErrorIs(t, err, repo.ErrUnavailable)
 	r.agree(main)
 
-	released := make(chan struct{})
-	leader.Sequencer().Serve(func(ctx context.Context, q repo.Question, stage repo.Stage) ([]byte, func()) {
-		if _, err := leader.Sequencer().Chain(p, stage, nil).Submit(ctx); err != nil {
-			return []byte(err.Error()), nil
+	// A question is given up after a second of silence, and with its term. A starved machine can bring about either, and
+	// the question is then put afresh, as a transaction would run again.
+	var asker repo.Sequencer
+	var answer repo.Answer
+	var released chan struct{}
+	var tries int
+	r.await("the leader has made a write for another voter", func() bool {
+		tries++
+		leader, others = r.roles()
+		b := others[0].create(fmt.Sprint("asked-", tries), small)
+		commit := r.graph.Edit(b.state.Target)
+		p := moveOf(b, commit.Root)
+		asker, released = others[0].Sequencer(), leader.writeWhenAsked(p)
+		question := repo.Question{Position: others[0].store.Head().Position, Body: []byte(b.name)}
+		answer, err = asker.AskLeader(t.Context(), question, others[0].stageOf(commit), p.Updates...)
+		if _, unanswered := errors.AsType[*repo.UnansweredError](err); unanswered || errors.Is(err, repo.ErrNotAsked) {
+			return false
 		}
-		return q.Body, func() { close(released) }
+		require.NoError(t, err)
+		over := asker.TermOver(answer.Term)
+		if s := leader.standing(); s.Leader != s.name || s.Term != answer.Term || others[0].standing().Term != s.Term {
+			return false
+		}
+		require.False(t, over)
+		require.Equal(t, b.name, string(answer.Body))
+		b.state.Target = commit.Root
+		r.agree(main, b)
+		return true
 	})
-	asker := others[0].Sequencer()
-	question := repo.Question{Position: others[0].store.Head().Position, Body: []byte("done")}
-	answer, err := asker.AskLeader(t.Context(), question, others[0].stageOf(commit), p.Updates...)
-	require.NoError(t, err)
-	require.Equal(t, "done", string(answer.Body))
-	main.state.Target = commit.Root
-	r.agree(main)
-	require.False(t, asker.TermOver(answer.Term))
 
 	leader.stop()
 	<-released

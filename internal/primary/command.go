@@ -8,8 +8,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -21,7 +23,10 @@ import (
 //	write: unix-microseconds(8) shippedBytes request(16) database scope(1) no-tombstone-since mirror
 //	       count (name incarnation old(20) new(20) flags(1))...  count (name incarnation)...  bundle
 //	chained write: the same, and then  term  count external(20)...
-//	either, if its kind has the bit withAuthor, ends in:  user account
+//	decision: a write, and then its decision.Edit in CBOR
+//	each, if its kind has the bit withAuthor, ends in:  user account
+//	and then, if it has the bit withWatches, in:  count (database pattern digest(16))...
+//	and then, if it has the bit withShipment, in:  id(8) after pending(1) count bundle...
 //	order: CBOR
 //
 // Numbers are uvarints, and names and the bundle have their length in front.
@@ -31,9 +36,13 @@ const (
 	commandOrder
 	commandWrite
 	commandChainedWrite
+	commandDecision
 
-	// withAuthor makes a kind that a voter of an earlier release knows to be from a later one.
-	withAuthor = 0x80
+	// These bits make kinds that a voter of an earlier release knows to be from a later one.
+	withAuthor   = 0x80
+	withWatches  = 0x40
+	withShipment = 0x20
+	withAny      = withAuthor | withWatches | withShipment
 )
 
 // The flags of an update.
@@ -50,6 +59,10 @@ type write struct {
 	*reflog.Proposal
 	time   time.Time
 	bundle []byte
+	// carried is nil unless the command has a short shipment, to which bundle refers.
+	carried *carried
+	// made is not encoded. At the write's origin it has what unpacking would give.
+	made *bundle.Contents
 	// shippedBytes is the size of a big commit, whose chunks went ahead.
 	shippedBytes int64
 	// A chained write needs only the external chunks, besides its bundle and what its old target reaches.
@@ -57,18 +70,23 @@ type write struct {
 	external []chunk.Addr
 	// term, if not zero, is the only one in which a chained write makes an entry.
 	term uint64
+	// edit is set for a decision, whose proposal is a decision.Blank.
+	edit []byte
 }
 
 // order is any other command. One field is set.
 type order struct {
 	Join     *joinOrder       `cbor:",omitempty"`
 	Progress *roster.Progress `cbor:",omitempty"`
-	Forget   string           `cbor:",omitempty"`
-	Readmit  string           `cbor:",omitempty"`
-	Mirror   *mirrorOrder     `cbor:",omitempty"`
+	// Forget, Readmit and Mirror are only in the Raft logs of earlier releases.
+	Forget  string               `cbor:",omitempty"`
+	Readmit string               `cbor:",omitempty"`
+	Mirror  *decision.MirrorEdit `cbor:",omitempty"`
 	// Reserve and DropCounter are about AUTO_INCREMENT values.
 	Reserve     *repo.Reservation `cbor:",omitempty"`
 	DropCounter *repo.Counter     `cbor:",omitempty"`
+	// Close moves the log's clock on to a time, in Unix microseconds.
+	Close int64 `cbor:",omitempty"`
 	// Halt is why the group must take no more writes.
 	Halt string `cbor:",omitempty"`
 }
@@ -78,19 +96,22 @@ type joinOrder struct {
 	AtLeast uint64
 }
 
-// Names are bytes here, since CBOR refuses a text that is not UTF-8.
-type mirrorOrder struct{ Database, Source []byte }
-
 func (o *order) encode() ([]byte, error) {
-	body, err := cbor.Marshal(o)
-	if err == nil {
-		err = cbor.Unmarshal(body, &order{}) // a command that cannot be read would stop every voter
-	}
+	body, err := encodeReadable(*o)
 	return append([]byte{commandOrder}, body...), err
 }
 
+// encodeReadable fails unless its result can be decoded, since a command that cannot would stop every voter.
+func encodeReadable[T any](v T) ([]byte, error) {
+	body, err := cbor.Marshal(v)
+	if err == nil {
+		err = cbor.Unmarshal(body, new(T))
+	}
+	return body, err
+}
+
 func (w *write) encode() []byte {
-	b := append(make([]byte, 0, 176+len(w.bundle)+96*len(w.Updates)), commandWrite)
+	b := append(make([]byte, 0, 176+len(w.bundle)+w.carried.size()*65/64+96*len(w.Updates)), commandWrite)
 	if w.AllowTwins {
 		b[0] = commandTwinWrite
 	}
@@ -122,9 +143,25 @@ func (w *write) encode() []byte {
 			b = append(b, addr[:]...)
 		}
 	}
+	if w.edit != nil {
+		b = codec.AppendBytes(b, w.edit)
+		b[0] = commandDecision
+	}
 	if w.Author.Name != "" {
 		b[0] |= withAuthor
 		b = binary.AppendUvarint(codec.AppendBytes(b, w.Author.Name), uint64(w.Author.Account))
+	}
+	if len(w.Watches) > 0 {
+		b[0] |= withWatches
+		b = binary.AppendUvarint(b, uint64(len(w.Watches)))
+		for _, watch := range w.Watches {
+			b = codec.AppendBytes(codec.AppendBytes(b, watch.Database), watch.Name)
+			b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, watch.Digest[0]), watch.Digest[1])
+		}
+	}
+	if w.carried != nil {
+		b[0] |= withShipment
+		b = w.carried.append(b)
 	}
 	return b
 }
@@ -133,14 +170,14 @@ func isWrite(data []byte) bool {
 	if len(data) == 0 {
 		return false
 	}
-	kind := data[0] &^ withAuthor
-	return kind == commandWrite || kind == commandTwinWrite || kind == commandChainedWrite
+	kind := data[0] &^ withAny
+	return kind == commandWrite || kind == commandTwinWrite || kind == commandChainedWrite || kind == commandDecision
 }
 
 // decodeWrite keeps data.
 func decodeWrite(data []byte) (*write, error) {
-	const minUpdateSize, minGuardSize = 43, 2
-	kind, r := data[0]&^withAuthor, codec.NewReader(data[1:])
+	const minUpdateSize, minGuardSize, minWatchSize = 43, 2, 18
+	kind, r := data[0]&^withAny, codec.NewReader(data[1:])
 	w := &write{Proposal: &reflog.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), shippedBytes: int64(r.Uvarint())}
 	w.AllowTwins = kind == commandTwinWrite
 	r.Fill(w.Request[:])
@@ -166,8 +203,21 @@ func decodeWrite(data []byte) (*write, error) {
 			r.Fill(w.external[i][:])
 		}
 	}
+	if kind == commandDecision {
+		w.edit = r.Bytes()
+	}
 	if data[0]&withAuthor != 0 {
 		w.Author = reflog.Author{Name: string(r.Bytes()), Account: reflog.Position(r.Uvarint())}
+	}
+	if data[0]&withWatches != 0 {
+		for range r.Count(minWatchSize) {
+			w.Watches = append(w.Watches, reflog.Watch{
+				Database: string(r.Bytes()), Name: string(r.Bytes()), Digest: reflog.Digest{r.Uint64(), r.Uint64()},
+			})
+		}
+	}
+	if data[0]&withShipment != 0 {
+		w.carried = readCarried(r)
 	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("decode a write: %w", err)

@@ -53,7 +53,7 @@ func (g *Group) tidyLog(ctx context.Context) {
 		var surplus int64
 		// A voter that is out of touch, or is taking a snapshot, will need the whole of the log that is kept.
 		s := g.standing()
-		needed := !s.current || slices.ContainsFunc(s.others(), g.links.isDown) || g.spooling.Load() > 0
+		needed := !s.current || slices.ContainsFunc(s.others(), g.links.isDown) || g.sequelsServed.Load() > 0
 		g.tell(func() {
 			_, size := g.core.Surplus(0)
 			if size < sizeWhenBusy || size > sizeWhenBusy+quietLogBytes || needed {

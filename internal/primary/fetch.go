@@ -2,7 +2,9 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -24,6 +26,26 @@ func (h host) Fetch(from string, c consensus.Command) {
 	})
 }
 
+// fetchFromAny asks the other voters in turn for the chunks of a committed write. A fetch that ended for a better
+// source does not show that its voter lacks them, so the turns then begin again.
+func (g *Group) fetchFromAny(ctx context.Context, c consensus.Command) (lease *store.Lease, err error) {
+	err = errNoVoterInReach
+	for names := g.standing().inDirectReach(); len(names) > 0 && err != nil && ctx.Err() == nil; {
+		lease, err = g.fetch(ctx, names[0], c, true)
+		if names = names[1:]; errors.Is(err, context.Canceled) {
+			names = g.standing().inDirectReach()
+		}
+	}
+	return lease, err
+}
+
+var errNoVoterInReach = errors.New("no other voter is in direct reach")
+
+// inDirectReach lists the other voters that need no detour, since chunks cannot take one.
+func (s standing) inDirectReach() []string {
+	return slices.DeleteFunc(s.others(), func(name string) bool { return s.Detours[name] != "" })
+}
+
 // fetch gets the chunks that a write needs from another voter, unless the disk was lately too small for such a fetch.
 func (g *Group) fetch(ctx context.Context, from string, c consensus.Command, toApply bool) (*store.Lease, error) {
 	if !isWrite(c.Data) {
@@ -33,7 +55,13 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command, toA
 	if err != nil {
 		return nil, err
 	}
-	ctx, stop := g.untilAnotherLeads(ctx, from)
+	// The log waits for the fetch, so that ends as soon as there is a better source: the voter on the way round a bad
+	// link, or a new leader in direct reach, which has the chunks of all its entries.
+	former := g.standing().Leader
+	ctx, stop := g.until(ctx, func(s standing) bool {
+		isNew := s.Leader != "" && s.Leader != former && s.Leader != from
+		return s.Detours[from] != "" || isNew && s.Detours[s.Leader] == ""
+	})
 	defer stop()
 	var lease *store.Lease
 	err = g.download(&g.fetching, from, func() (err error) {
@@ -66,14 +94,12 @@ func (g *Group) pullWrite(ctx context.Context, from string, w *write) (*store.Le
 	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
 }
 
-// untilAnotherLeads ends a fetch once a voter other than its source has been elected. The source may be dead or slow,
-// and the log waits for the fetch, while the new leader has the chunks of all its entries.
-func (g *Group) untilAnotherLeads(ctx context.Context, source string) (context.Context, context.CancelFunc) {
+// until returns a context that ends soon after the voter's standing has come to meet a condition.
+func (g *Group) until(ctx context.Context, ended func(standing) bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	former := g.standing().Leader
 	go func() {
 		for parallel.Sleep(ctx, retryInterval) {
-			if leader := g.standing().Leader; leader != "" && leader != former && leader != source {
+			if ended(g.standing()) {
 				cancel()
 			}
 		}

@@ -58,7 +58,7 @@ func TestTheFloorFollowsReportsThroughALeaderChange(t *testing.T) {
 	})
 	require.Error(t, n.Forget(t.Context(), "typo"))
 	require.NoError(t, n.Forget(t.Context(), "r1"))
-	r.await("the floor", func() bool { return n.floor() == 10 })
+	r.await("the floor", func() bool { return n.floor() == 11 }) // forgetting is an entry too
 	_, err = n.join("r1", 2, "here")
 	require.ErrorIs(t, err, protocol.ErrForgotten)
 	require.NoError(t, n.Readmit(t.Context(), "r1"))

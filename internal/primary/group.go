@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,7 +42,7 @@ type Voter struct {
 	Replaces string `json:"replaces,omitempty"`
 }
 
-// Settings are what an operator may change while a voter runs. Of the limits on the log, the leader's count.
+// Settings are what an operator may change while a voter runs. Of the limits on the log, the longest count.
 type Settings struct {
 	// Peers says where voters are reached, and overrides the addresses that the group has recorded. It makes nobody a
 	// member. It may include this node.
@@ -51,10 +52,6 @@ type Settings struct {
 	Hold, MinHistory time.Duration
 	// MaxLogBytes caps the retained log, whatever Hold and MinHistory say. Zero means no cap.
 	MaxLogBytes int64
-}
-
-func (s Settings) limits() roster.Limits {
-	return roster.Limits{Hold: s.Hold, MinHistory: s.MinHistory, MaxBytes: s.MaxLogBytes}
 }
 
 func namesOf(voters []Voter) []string {
@@ -74,6 +71,7 @@ type Options struct {
 	Store    *store.Store
 	Exchange *transfer.Exchange
 	Format   chunk.Format
+	Filler   Filler
 	// Dir is the data directory. The Raft log is kept in its subdirectory "raft".
 	Dir string
 	// FS is nil for the real disk.
@@ -106,18 +104,27 @@ type Group struct {
 	rooms      rooms
 	contests   contests
 	troubles   troubles
+	waiters    waiters
+
+	announcements *announcements
 
 	// pulls maps each commit that is being pulled to a channel, which is closed when its latest pull ends.
 	pulls sync.Map
 	// These space out three kinds of download while the disk is too small: a write's chunks, a snapshot that skips a
 	// write which cannot be applied, and a snapshot that Raft asks for.
-	fetching, applying, copying backoff
+	fetching, applying, resyncing downloads
 	// historyEnd is a position below which no voter in touch had the log.
 	historyEnd atomic.Uint64
-	// spooling counts the voters that are taking a snapshot from this one.
-	spooling atomic.Int32
+	// recent is the last standing that was taken, which is at most a tick old. Reading it needs no lock.
+	recent atomic.Pointer[standing]
+	// tenure rises, before Voters shows it, whenever another voter may have been the coordinator.
+	tenure atomic.Uint64
+	// sequelsServed counts the voters that are taking a snapshot from this one.
+	sequelsServed atomic.Int32
 	// halted is set as soon as this voter has a reason to stop, which the group may not have committed yet.
-	halted   atomic.Pointer[string]
+	halted atomic.Pointer[string]
+	// rival is the latest node of a later epoch that this voter has met.
+	rival    atomic.Pointer[sighting]
 	answerer atomic.Pointer[repo.Answerer]
 
 	// The core hands out one write and one job at a time, so sending on these never blocks.
@@ -126,10 +133,9 @@ type Group struct {
 
 	// mu guards the core, and what must change in step with it. It is never held across I/O, except for look-ups of
 	// chunks.
-	mu      sync.Mutex
-	core    *consensus.Core
-	waiters map[consensus.ID]chan<- outcome
-	asker   *asker
+	mu    sync.Mutex
+	core  *consensus.Core
+	asker *asker
 }
 
 var (
@@ -150,6 +156,9 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	if len(opts.Credentials.GroupSecret) == 0 {
 		return nil, errNoSecret
 	}
+	if err := checkNotPromoting(opts.Store); err != nil {
+		return nil, err
+	}
 	if err := opts.Store.RequireAll(); err != nil {
 		return nil, fmt.Errorf("%w: it was a follower's, and %w", store.ErrCorrupt, err)
 	}
@@ -165,9 +174,12 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 			toUnpack: make(chan *preparedWrite, unpackQueue),
 		},
 		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
-		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), waiters: map[consensus.ID]chan<- outcome{},
+		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1),
+		waiters: waiters{byID: map[consensus.ID]chan<- outcome{}},
 	}
 	g.settings.Store(&opts.Settings)
+	g.prepared.forward = g.forward
+	g.announcements = newAnnouncements()
 	g.links = newLinks(opts.Credentials, g.tasks, host{g})
 	var err error
 	if g.machine, err = loadMachine(opts.Store, opts.Format, opts.Credentials.GroupSecret); err != nil {
@@ -185,17 +197,16 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	g.core = consensus.New(consensus.Config{
-		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.checkpoint, Log: record,
+		Name: g.name, Peers: peersToAsk(opts.Peers, g.machine.checkpoint.Membership),
+		Checkpoint: g.machine.checkpoint, Log: record,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
 	}, host{g})
 	g.reroute()
 	server.Handle(linkService, g.links.serve)
-	server.Handle(announceService, g.serveAnnouncement)
 	server.Handle(askService, g.serveAsker)
-	server.Handle(spoolService, g.serveSpool)
+	server.Handle(sequelService, g.serveSequel)
 	joinCall.handle(g, server)
 	clusterCall.handle(g, server)
-	prefetchedCall.handle(g, server)
 	return g, nil
 }
 
@@ -222,9 +233,9 @@ func (g *Group) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { g.end(errStopping) })()
 	close(g.started)
 	for _, task := range []func(context.Context){
-		g.keepTime, g.keepCurrent, g.keepFloor, g.tidyLog, g.backfill, g.watchRoom,
+		g.keepTime, g.keepCurrent, g.keepFloor, g.keepDecisions, g.tidyLog, g.backfill, g.watchRoom,
 		handleEach(g.writes, g.writeLog), handleEach(g.jobs, g.runJob), handleEach(g.leadership.reports, g.observe),
-		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),
+		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead), g.tellNews,
 	} {
 		g.spawn(task)
 	}
@@ -236,14 +247,14 @@ func (g *Group) Run(ctx context.Context) error {
 	return g.log.Close()
 }
 
-// tell runs f with mu held, unless the group has ended. Raft panics when it finds that its rules were broken, and
-// is of no use afterwards; that ends the group with an error.
+// tell runs f with mu held, unless the group has ended. A panic, whether Raft's or our own, leaves the core in an
+// unknown state. So it ends the group, with an error that has the stack.
 func (g *Group) tell(f func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	defer func() {
 		if reason := recover(); reason != nil {
-			g.end(fmt.Errorf("the voter's Raft state is inconsistent: %v", reason))
+			g.end(fmt.Errorf("internal error in the voter: %v\n\n%s", reason, debug.Stack()))
 		}
 	}()
 	if g.life.Err() == nil {
@@ -297,7 +308,7 @@ func (g *Group) keepCurrent(ctx context.Context) {
 // Reconfigure takes effect at once.
 func (g *Group) Reconfigure(settings Settings) {
 	g.settings.Store(&settings)
-	g.tell(func() { g.core.SetPeers(namesOf(settings.Peers)) })
+	g.tell(func() { g.core.SetPeers(peersToAsk(settings.Peers, g.core.Status().Membership)) })
 	g.reroute()
 }
 

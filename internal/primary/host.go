@@ -1,11 +1,13 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -22,15 +24,16 @@ func (h host) Send(to string, m consensus.Message) {
 
 func (h host) Write(r consensus.Record)                  { h.g.writes <- r }
 func (h host) Apply(entries []consensus.Committed)       { h.g.jobs <- job{entries: entries} }
-func (h host) Copy(from string)                          { h.g.jobs <- job{copyFrom: from} }
-func (h host) Confirm(round uint64)                      { h.g.rounds.confirm(round, h.g.store.Head().Position) }
+func (h host) Resync(from string)                        { h.g.jobs <- job{resyncFrom: from} }
 func (h host) Secure(c consensus.Command) (func(), bool) { return h.g.prepared.secure(h.g.life, c) }
+
+func (h host) Confirm(round, term uint64) { h.g.rounds.confirm(round, term, h.g.store.Head().Position) }
 
 func (h host) Fail(id consensus.ID, err error) {
 	if errors.Is(err, consensus.ErrOutcomeLost) {
 		err = fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, err)
 	}
-	h.g.settle(id, outcome{err: err})
+	h.g.waiters.settle(id, outcome{err: err})
 }
 
 func (h host) recordedAddress(name string) string {
@@ -50,9 +53,15 @@ func (h host) ownAddress() string {
 
 func (h host) lost(name string) { h.g.tell(func() { h.g.core.Lost(name) }) }
 
-func (h host) outlived(by string) {
-	h.g.halt(by + " is in a later epoch, so this group has been replaced: stop this voter, save what you need, " +
-		"empty its data directory, start it again and add it to the new group")
+func (h host) epoch() (uint64, bool) {
+	group := h.g.standing().Group
+	return group.Epoch, !group.IsZero()
+}
+
+func (h host) turnAway(name string, epoch uint64) error { return h.g.turnAway(name, epoch) }
+
+func (h host) outlived(ctx context.Context, by string, epoch reflog.Epoch) {
+	_ = h.g.meetRival(ctx, by, epoch) // the status shows it
 }
 
 func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
@@ -71,14 +80,20 @@ func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		if err != nil {
 			return err
 		}
-		return h.receiveMessage(ctx, from, m)
+		return h.receiveMessage(ctx, conn, m)
 	case kindReports:
 		reports, err := peer.Decode[[]protocol.Report](body)
-		g.leadership.queue(reports)
+		if s := g.standing(); s.towardsLeader() == s.Leader { // one detour is enough, and cannot circle
+			g.Report(reports)
+		}
 		return err
 	case kindStatus:
 		node, err := peer.Decode[status.Node](body)
 		_ = g.leading(func(t *term) { t.voters[from] = voterStatus{Node: node, at: time.Now()} })
+		return err
+	case kindNews:
+		n, err := peer.Decode[news](body)
+		g.hearNews(from, n)
 		return err
 	case kindContest:
 		return g.contests.receive(body)
@@ -90,8 +105,8 @@ func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 	return conn.Unexpected(kind)
 }
 
-func (h host) receiveMessage(ctx context.Context, from string, m consensus.Message) error {
-	g := h.g
+func (h host) receiveMessage(ctx context.Context, conn *peer.Conn, m consensus.Message) error {
+	g, from := h.g, conn.Peer.Name
 	for _, command := range m.Uncommitted() {
 		release, ok := g.prepared.secure(ctx, command)
 		if !ok {
@@ -109,9 +124,9 @@ func (h host) receiveMessage(ctx context.Context, from string, m consensus.Messa
 	switch {
 	case ours.IsZero() || m.Group.IsZero():
 	case m.Group.Epoch < ours.Epoch:
-		return errLaterEpoch
+		return cmp.Or(peer.SendValue(conn, kindEpoch, g.store.Head().Epoch), errLaterEpoch)
 	case m.Group.Epoch > ours.Epoch:
-		h.outlived(from)
+		return g.turnAway(from, m.Group.Epoch)
 	}
 	return nil
 }

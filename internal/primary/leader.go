@@ -66,7 +66,7 @@ func (g *Group) leading(f func(t *term)) error {
 		g.opts.Logger.Info("leading the primary group", "term", s.Term)
 		l.term = &term{began: time.Now(), tracker: roster.NewTracker(now), voters: map[string]voterStatus{}}
 		earlier, _ := g.routing.news()
-		l.term.tracker.Inherit(earlier.Absences, earlier.at.Sub(l.opened))
+		l.term.tracker.Inherit(earlier.Absences, earlier.at.Sub(l.opened), earlier.Absent...)
 	}
 	l.term.standing, l.term.roster, l.term.now = s, g.roster(), now
 	f(l.term)
@@ -81,6 +81,7 @@ func (g *Group) sendBulletin() {
 			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),
 			Absences: t.tracker.Absences(t.roster, t.now),
 		}
+		news.Absent = t.tracker.Selves(news.Absences)
 		g.takeBulletin(news)
 		postValue(g.links, kindBulletin, news, t.others()...)
 		duplicates := t.tracker.Duplicates(t.now)
@@ -152,6 +153,9 @@ func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, 
 		g.complain("ignoring a follower's false word, or that of a relay above it", err)
 		return err
 	}
+	if shown.Epoch.Number > g.store.Head().Epoch.Number {
+		return g.meetRival(ctx, name, shown.Epoch)
+	}
 	// The follower may only have been quicker than this voter's own store.
 	if err := g.barrier(ctx); err != nil {
 		return err
@@ -160,15 +164,15 @@ func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, 
 	if reason == "" {
 		return nil
 	}
-	reason += ", so the primary was restored from a backup or has been replaced. It has stopped. " +
-		"Promote the most advanced node, unless that was done already"
+	reason += ", so the primary was restored from a backup. It has stopped. Promote the most advanced node, " +
+		"unless that was done already, and keep the data of the others"
 	g.halt(reason)
 	return errors.New(reason)
 }
 
 // Report passes followers' reports to the leader.
 func (g *Group) Report(reports []protocol.Report) {
-	switch leader := g.standing().Leader; leader {
+	switch leader := g.standing().towardsLeader(); leader {
 	case "":
 	case g.name:
 		g.leadership.queue(slices.Clone(reports))
@@ -198,6 +202,7 @@ func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
 			}
 		}
 	})
+	g.announcements.recount()
 }
 
 // keepFloor commits the followers' progress and the passing of time.
@@ -207,12 +212,13 @@ func (g *Group) keepFloor(ctx context.Context) {
 		var progress roster.Progress
 		var due bool
 		_ = g.leading(func(t *term) {
-			if limits := g.settings.Load().limits(); t.now-last >= limits.Interval() && t.current {
+			voters := g.census(t)
+			if limits := g.limits(voters); t.now-last >= limits.Interval() && t.current {
 				for _, member := range t.Members {
 					t.tracker.Drop(member.Name)
 				}
 				progress, due = t.tracker.Progress(t.roster, limits, g.store.Head().Position, t.now)
-				last = t.now
+				progress.Limits, last = voters.untilComplete(limits), t.now
 			}
 		})
 		if due {

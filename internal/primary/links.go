@@ -3,14 +3,15 @@ package primary
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
@@ -29,6 +30,8 @@ const (
 	kindStatus   // to the leader: status.Node
 	kindBulletin // from the leader: a bulletin
 	kindContest  // a database and the name of a ref
+	kindEpoch    // back, before errLaterEpoch: a reflog.Epoch
+	kindNews     // news of long shipments
 )
 
 const (
@@ -37,15 +40,16 @@ const (
 	// linkPatience ends a silent connection, which TCP would retry ever more slowly after a partition.
 	linkPatience   = 3 * time.Second
 	redialInterval = 50 * time.Millisecond
+	// maxUnsent keeps a link's backlog out of its socket, from where it could not be dropped.
+	maxUnsent = 64 << 10
 )
-
-// errLaterEpoch tells a voter that it was left behind by a promotion.
-var errLaterEpoch = errors.New("this voter is in a later epoch")
 
 type hello struct {
 	// Address is where the group has the sender, for a voter that has yet to learn of it.
 	Address string
 	Bulky   bool
+	// Epoch is that of the sender's group. It is zero if the sender has none yet.
+	Epoch uint64 `cbor:",omitempty"`
 }
 
 type linkKey struct {
@@ -56,6 +60,8 @@ type linkKey struct {
 type link struct {
 	linkKey
 	queue chan frame
+	// later is the epoch that the other end has named in refusing the link.
+	later atomic.Pointer[reflog.Epoch]
 }
 
 // frame has a message if its kind is kindMessage, else a body.
@@ -63,6 +69,27 @@ type frame struct {
 	kind    peer.Kind
 	message consensus.Message
 	body    []byte
+	posted  time.Time
+}
+
+// next waits for a frame. If that has queued for linkPatience, the link is offered more than it can carry, and all
+// behind it are dropped: many are outdated, and appends are of no use after a gap. What still matters is sent again.
+func (l *link) next(ctx context.Context) (frame, error) {
+	select {
+	case f := <-l.queue:
+		if time.Since(f.posted) > linkPatience {
+			l.dropQueue()
+		}
+		return f, nil
+	case <-ctx.Done():
+		return frame{}, ctx.Err()
+	}
+}
+
+func (l *link) dropQueue() {
+	for range len(l.queue) {
+		<-l.queue
+	}
 }
 
 // linkOwner is the voter as its links see it. Its methods are called with no lock held.
@@ -75,8 +102,12 @@ type linkOwner interface {
 	receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error
 	// lost says that the connection which brings a voter's heartbeats has ended.
 	lost(name string)
-	// outlived says that a voter is in a later epoch than this one.
-	outlived(by string)
+	// epoch is that of this voter's group, if it has one.
+	epoch() (_ uint64, known bool)
+	// turnAway returns the refusal for a voter that has dialled from a later epoch.
+	turnAway(name string, epoch uint64) error
+	// outlived says that a voter which this one has dialled is in a later epoch. It may block.
+	outlived(ctx context.Context, by string, epoch reflog.Epoch)
 }
 
 // links are a voter's connections to the others. Posting never blocks, so the core may do it under its lock. A frame
@@ -92,12 +123,15 @@ type links struct {
 	// introduced has the addresses that voters gave for themselves, and broken why each link that is down failed.
 	introduced map[string]string
 	broken     map[string]error
+	// roundTrips has the shortest that TCP saw in the handshake of each link.
+	roundTrips map[string]time.Duration
 }
 
 func newLinks(credentials *peer.Credentials, tasks *tasks, owner linkOwner) *links {
 	return &links{
 		credentials: credentials, tasks: tasks, owner: owner,
 		outgoing: map[linkKey]*link{}, introduced: map[string]string{}, broken: map[string]error{},
+		roundTrips: map[string]time.Duration{},
 	}
 }
 
@@ -113,6 +147,7 @@ func (ls *links) post(to linkKey, f frame) {
 		}
 		ls.outgoing[to] = l
 	}
+	f.posted = time.Now()
 	select {
 	case l.queue <- f:
 	default:
@@ -153,6 +188,21 @@ func (ls *links) noteFailure(l *link, err error) {
 	}
 }
 
+func (ls *links) noteRoundTrip(l *link, conn *peer.Conn) {
+	if info, err := conn.TCPInfo(); err == nil {
+		ls.mu.Lock()
+		defer ls.mu.Unlock()
+		ls.roundTrips[l.name] = time.Duration(info.Min_rtt) * time.Microsecond
+	}
+}
+
+// roundTrip is zero if it is not known.
+func (ls *links) roundTrip(name string) time.Duration {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return ls.roundTrips[name]
+}
+
 // address is where the configuration or the group has a voter, or else where it said that it is.
 func (ls *links) address(name string) string {
 	recorded := ls.owner.recordedAddress(name)
@@ -178,15 +228,13 @@ func (ls *links) dial(ctx context.Context, name string, service peer.Service) (*
 // still queued are dropped.
 func (ls *links) connect(ctx context.Context, l *link, first frame) {
 	err := ls.carry(ctx, l, first)
-	if errors.Is(err, errLaterEpoch) {
-		ls.owner.outlived(l.name)
-	}
 	if ctx.Err() == nil {
 		ls.noteFailure(l, err)
 	}
-	for len(l.queue) > 0 {
-		<-l.queue
+	if epoch := l.later.Swap(nil); epoch != nil {
+		ls.owner.outlived(ctx, l.name, *epoch)
 	}
+	l.dropQueue()
 	parallel.Sleep(ctx, redialInterval)
 }
 
@@ -201,8 +249,11 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 		return err
 	}
 	conn.Patience = linkPatience
+	conn.LimitUnsent(maxUnsent)
+	ls.noteRoundTrip(l, conn)
 	ls.tasks.running.Go(func() { cancel(ls.hearPings(l, conn)) })
-	err = peer.SendValue(conn, kindHello, hello{Address: ls.owner.ownAddress(), Bulky: l.bulky})
+	epoch, _ := ls.owner.epoch()
+	err = peer.SendValue(conn, kindHello, hello{Address: ls.owner.ownAddress(), Bulky: l.bulky, Epoch: epoch})
 	var buffer []byte
 	for err == nil {
 		if f.kind == kindMessage {
@@ -218,11 +269,7 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 			err = conn.Flush()
 		}
 		if err == nil {
-			select {
-			case f = <-l.queue:
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
+			f, err = l.next(ctx)
 		}
 	}
 	cancel(err)
@@ -231,10 +278,15 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 
 func (ls *links) hearPings(l *link, conn *peer.Conn) error {
 	for {
-		if _, _, err := conn.Receive(); err != nil {
+		kind, body, err := conn.Receive()
+		if err != nil {
 			return err
 		}
-		ls.noteFailure(l, nil)
+		if kind != kindEpoch {
+			ls.noteFailure(l, nil)
+		} else if epoch, err := peer.Decode[reflog.Epoch](body); err == nil {
+			l.later.Store(&epoch)
+		}
 	}
 }
 
@@ -250,6 +302,9 @@ func (ls *links) serve(ctx context.Context, conn *peer.Conn) error {
 		return ctx.Err()
 	}
 	from := conn.Peer.Name
+	if own, known := ls.owner.epoch(); known && h.Epoch > own {
+		return ls.owner.turnAway(from, h.Epoch)
+	}
 	ls.mu.Lock()
 	ls.introduced[from] = h.Address
 	ls.mu.Unlock()

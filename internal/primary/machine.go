@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -25,17 +27,24 @@ type machine struct {
 	format chunk.Format
 	signer *reflog.Signer
 	progress
-	state    atomic.Pointer[shared]
-	policies access.Policies
+	state atomic.Pointer[shared]
+	// shownClock is progress.clock, for other goroutines.
+	shownClock atomic.Int64
+	// shownIndex is the Raft index that is applied, and advanced is raised after each batch of entries.
+	shownIndex atomic.Uint64
+	advanced   parallel.Signal
+	gate       access.Gate
 }
 
 // outcome is the result of a command. A write has a position. start is a follower's start number for a join, and the
 // first AUTO_INCREMENT value for a reservation. If err is set, the command did nothing.
 type outcome struct {
 	position reflog.Position
-	start    uint64
-	counter  repo.Counter
-	err      error
+	// shipments are those that the entry at position refers to.
+	shipments []bundle.Reference
+	start     uint64
+	counter   repo.Counter
+	err       error
 }
 
 func loadMachine(st *store.Store, format chunk.Format, secret []byte) (*machine, error) {
@@ -46,10 +55,34 @@ func loadMachine(st *store.Store, format chunk.Format, secret []byte) (*machine,
 func (m *machine) reload() error {
 	p, state, err := readNotes(m.store)
 	if err == nil {
+		s := step{progress: p, shared: *state}
+		s.shutOut()
 		m.progress = p
-		m.state.Store(state)
+		m.show()
+		m.state.Store(&s.shared)
 	}
 	return err
+}
+
+func (m *machine) show() {
+	m.shownClock.Store(m.clock)
+	m.shownIndex.Store(m.checkpoint.Applied.Index)
+}
+
+// awaitApplied reports whether a committed index is applied within a tick.
+func (m *machine) awaitApplied(index uint64) bool {
+	var patience <-chan time.Time
+	for advanced := m.advanced.Next(); m.shownIndex.Load() < index; advanced = m.advanced.Next() {
+		if patience == nil {
+			patience = time.After(consensus.TickInterval)
+		}
+		select {
+		case <-advanced:
+		case <-patience:
+			return false
+		}
+	}
+	return true
 }
 
 // unapplied returns the entries of a Raft log that continue the machine.
@@ -102,6 +135,9 @@ func (m *machine) apply(ctx context.Context, e consensus.Committed, p *preparedW
 	case len(e.Data) > 0:
 		err = m.planOrder(s, e.Data)
 	}
+	if s.groupChanged && s.shutOut() {
+		s.roster.Rules.Version++
+	}
 	if err == nil {
 		err = m.commit(ctx, s, s.roster != before.roster)
 	}
@@ -116,13 +152,16 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 	if s.batch.Entry != nil {
 		m.signer.Sign(s.batch.Entry)
 		head = s.batch.Entry.Mark
+		if s.clock != 0 {
+			s.clock = s.batch.Entry.Time.UnixMicro()
+		}
 	}
 	s.batch.Notes = map[string][]byte{noteApplied: s.appliedNote(head)}
 	if s.groupChanged {
 		s.batch.Notes[noteGroup], err = s.groupNote(s.checkpoint.Membership)
 	}
 	if err == nil && rosterChanged {
-		s.batch.Notes[noteRoster], err = encodeNote(s.roster)
+		s.batch.Notes[noteRoster], err = s.rosterNote()
 	}
 	if err == nil && s.countersChanged {
 		s.batch.Notes[noteCounters], err = encodeNote(s.counters)
@@ -134,6 +173,7 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 		return err
 	}
 	m.progress = s.progress
+	m.show()
 	if s.groupChanged || s.countersChanged || rosterChanged {
 		m.state.Store(new(s.shared))
 	}
@@ -156,7 +196,12 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *prepar
 	}
 	view := m.store.View()
 	defer view.Release()
-	entry, err := m.next(view, p.write)
+	var entry *reflog.Entry
+	if p.edit != nil {
+		entry, err = m.decide(view, s, p.write)
+	} else {
+		entry, err = m.next(view, p.write)
+	}
 	if isRefusal(err) {
 		s.outcome.err = err
 		return nil
@@ -165,13 +210,14 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *prepar
 	}
 	if contents == nil {
 		contents = new(bundle.Contents)
-		*contents, err = bundle.Unpack(ctx, m.format, view, p.bundle)
+		*contents, err = p.unpack(ctx, m.format, view)
 	}
 	s.batch = store.Batch{
-		Record: store.Record{Entry: entry, Bundle: p.bundle}, Chunks: contents.Chunks, Edits: contents.Edits,
+		Record: store.Record{Entry: entry, Bundle: p.bundle},
+		Chunks: contents.Chunks, Edits: contents.Edits, Packed: contents.Packed,
 	}
-	s.outcome.position = entry.Position
-	s.logBytes += int64(len(entry.Bytes())+len(p.bundle)) + p.shippedBytes
+	s.outcome.position, s.outcome.shipments = entry.Position, contents.Shipments
+	s.logBytes += int64(len(entry.Bytes())+len(p.bundle)+p.carried.size()) + p.shippedBytes
 	return err
 }
 
@@ -181,15 +227,11 @@ func (m *machine) next(view *store.View, w *write) (*reflog.Entry, error) {
 	if s.halted != "" {
 		return nil, fmt.Errorf("%w: %s", repo.ErrUnavailable, s.halted)
 	}
-	if w.Mirror != s.mirrors[w.Database] && (w.Mirror != "" || !w.OnlyProperties()) {
+	if w.Mirror != s.decided.Mirrors[w.Database] && (w.Mirror != "" || !w.OnlyProperties()) {
 		// the source may hold a password, so it is not named
 		return nil, fmt.Errorf("%w, or its source has changed: %s", repo.ErrMirrored, w.Database)
 	}
-	policy, err := m.policies.At(view)
-	if err != nil {
-		return nil, err
-	}
-	return policy.Next(view.Head(), view, w.Proposal, w.time)
+	return m.gate.Next(view.Head(), view, w.Proposal, m.stamp(w.time))
 }
 
 // isRefusal reports whether every voter gets this error for the command. Any other error is this voter's own.
@@ -197,11 +239,9 @@ func isRefusal(err error) bool {
 	_, conflict := errors.AsType[*reflog.ConflictError](err)
 	return conflict || err != nil && slices.ContainsFunc([]error{
 		reflog.ErrNoChange, reflog.ErrNoDatabase, reflog.ErrDatabaseExists, reflog.ErrTombstoneSince, reflog.ErrInvalid,
-		repo.ErrUnavailable, repo.ErrMirrored, access.ErrDenied,
+		repo.ErrUnavailable, repo.ErrMirrored, access.ErrDenied, decision.ErrRefused,
 	}, func(refusal error) bool { return errors.Is(err, refusal) })
 }
-
-const maxMirrors = 4096
 
 func (m *machine) planOrder(s *step, data []byte) error {
 	o, err := decodeOrder(data)
@@ -212,11 +252,13 @@ func (m *machine) planOrder(s *step, data []byte) error {
 		s.outcome.err = fmt.Errorf("%w: %s", repo.ErrUnavailable, s.halted)
 		return nil
 	}
-	switch {
+	switch edit, old := o.oldEdit(); {
 	case o.Halt != "":
 		s.halted, s.groupChanged = o.Halt, true
-	case o.Mirror != nil:
-		s.outcome.err = s.setMirror(string(o.Mirror.Database), string(o.Mirror.Source))
+	case o.Close > 0:
+		s.clock = max(s.clock, o.Close)
+	case old:
+		s.outcome.err = s.applyOldEdit(edit)
 	case o.Reserve != nil:
 		s.reserve(*o.Reserve)
 	case o.DropCounter != nil:
@@ -232,33 +274,8 @@ func (m *machine) planOrder(s *step, data []byte) error {
 			return voter
 		})
 		s.roster.Advance(*o.Progress, roster.Log{Head: m.store.Head().Position, Bytes: s.logBytes})
-	case o.Forget != "":
-		s.outcome.err = s.forget(o.Forget)
-	case o.Readmit != "":
-		s.roster = s.roster.Clone()
-		s.outcome.err = s.roster.Readmit(o.Readmit)
 	default:
 		return errLaterRelease
 	}
 	return nil
-}
-
-func (s *step) setMirror(database, source string) error {
-	if _, exists := s.mirrors[database]; !exists && source != "" && len(s.mirrors) >= maxMirrors {
-		return fmt.Errorf("%d databases are mirrors, which is the limit", maxMirrors)
-	}
-	s.mirrors, s.groupChanged = maps.Clone(s.mirrors), true
-	s.mirrors[database] = source
-	if source == "" {
-		delete(s.mirrors, database)
-	}
-	return nil
-}
-
-func (s *step) forget(name string) error {
-	if _, member := s.checkpoint.Find(name); member {
-		return fmt.Errorf("%s is in the primary group: remove it from there first", name)
-	}
-	s.roster = s.roster.Clone()
-	return s.roster.Forget(name, slices.Contains(s.checkpoint.Former, name))
 }

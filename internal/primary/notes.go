@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -17,7 +18,7 @@ import (
 // The group's state is kept in the store's notes, which change atomically with the refs, so a copy of the store is a
 // Raft snapshot. Each note starts with a version byte.
 //
-//	applied:  epoch group(8) term index log-bytes head-hash(8)   uvarints unless sized; written with every command
+//	applied:  epoch group(8) term index log-bytes head-hash(8) [clock]   uvarints unless sized, with every command
 //	group:    groupNote in CBOR
 //	roster:   roster.Roster in CBOR
 //	counters: repo.CounterList in CBOR
@@ -27,12 +28,15 @@ const (
 	noteRoster   = "primary.roster"
 	noteCounters = "primary.counters"
 	noteVersion  = 1
+	// laterVersion is that of the group's note once the decisions are in the log, and of the applied note once the log
+	// has a clock. An earlier release would heed neither, and so must refuse the note.
+	laterVersion = 2
 )
 
 // shared is the replicated state besides the refs. It is never changed in place.
 type shared struct {
 	roster   *roster.Roster
-	mirrors  map[string]string
+	decided  decision.Record
 	counters repo.CounterList
 	// halted is why the group takes no writes, if it was contradicted.
 	halted string
@@ -40,7 +44,8 @@ type shared struct {
 
 type groupNote struct {
 	consensus.Membership
-	Mirrors []mirrorOrder
+	// Mirrors are here only until the decisions are in the log.
+	Mirrors []decision.MirrorEdit `cbor:",omitempty"`
 	Halted  string
 }
 
@@ -49,22 +54,63 @@ type progress struct {
 	checkpoint consensus.Checkpoint
 	// logBytes counts all that was ever added to the log.
 	logBytes int64
+	// clock is the latest time that the log has closed, in Unix microseconds, or zero if it has yet to start.
+	clock int64
 }
 
 func hashPrefix(head reflog.Mark) uint64 { return binary.LittleEndian.Uint64(head.Hash[:]) }
 
 func (p progress) appliedNote(head reflog.Mark) []byte {
 	c := p.checkpoint
-	b := append(make([]byte, 0, 48), noteVersion)
+	b := append(make([]byte, 0, 64), noteVersion)
 	b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, c.Group.Epoch), c.Group.ID)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.Applied.Term), c.Applied.Index)
-	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(p.logBytes)), hashPrefix(head))
+	b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(p.logBytes)), hashPrefix(head))
+	if p.clock != 0 {
+		b[0] = laterVersion
+		b = binary.AppendUvarint(b, uint64(p.clock))
+	}
+	return b
+}
+
+// parseApplied reads an appliedNote, which has no membership. It returns zero unless that was made for head.
+func parseApplied(note []byte, head reflog.Mark) (progress, error) {
+	body, err := noteBody(noteApplied, note)
+	if body == nil {
+		return progress{}, err
+	}
+	r := codec.NewReader(body)
+	p := progress{checkpoint: consensus.Checkpoint{
+		Group:   consensus.Group{Epoch: r.Uvarint(), ID: r.Uint64()},
+		Applied: consensus.Point{Term: r.Uvarint(), Index: r.Uvarint()},
+	}, logBytes: int64(r.Uvarint())}
+	madeFor := r.Uint64()
+	if note[0] == laterVersion {
+		p.clock = int64(r.Uvarint())
+	}
+	if madeFor != hashPrefix(head) || r.Close() != nil {
+		return progress{}, nil
+	}
+	return p, nil
 }
 
 func (s *shared) groupNote(membership consensus.Membership) ([]byte, error) {
 	note := groupNote{Membership: membership, Halted: s.halted}
-	for database, source := range s.mirrors {
-		note.Mirrors = append(note.Mirrors, mirrorOrder{Database: []byte(database), Source: []byte(source)})
+	if s.decided.InLog {
+		encoded, err := encodeNote(note)
+		encoded[0] = laterVersion
+		return encoded, err
+	}
+	for database, source := range s.decided.Mirrors {
+		note.Mirrors = append(note.Mirrors, decision.MirrorEdit{Database: []byte(database), Source: []byte(source)})
+	}
+	return encodeNote(note)
+}
+
+func (s *shared) rosterNote() ([]byte, error) {
+	note := *s.roster
+	if s.decided.InLog {
+		note.Rules.Forgotten = nil
 	}
 	return encodeNote(note)
 }
@@ -74,19 +120,18 @@ func encodeNote[T any](v T) ([]byte, error) {
 	return append([]byte{noteVersion}, body...), err
 }
 
-func noteBody(view *store.View, name string) ([]byte, error) {
-	note := view.Note(name)
+func noteBody(name string, note []byte) ([]byte, error) {
 	if len(note) == 0 {
 		return nil, nil
 	}
-	if note[0] != noteVersion {
+	if note[0] != noteVersion && (name != noteGroup && name != noteApplied || note[0] != laterVersion) {
 		return nil, fmt.Errorf("%s has format version %d, and this release reads %d", name, note[0], noteVersion)
 	}
 	return note[1:], nil
 }
 
 func decodeNote[T any](view *store.View, name string, v *T) error {
-	body, err := noteBody(view, name)
+	body, err := noteBody(name, view.Note(name))
 	if err == nil && body != nil {
 		if err = cbor.Unmarshal(body, v); err != nil {
 			err = fmt.Errorf("%w: %s: %w", store.ErrCorrupt, name, err)
@@ -101,29 +146,25 @@ func readNotes(st *store.Store) (progress, *shared, error) {
 	view := st.View()
 	defer view.Release()
 	var group groupNote
-	state := &shared{roster: &roster.Roster{}, mirrors: map[string]string{}}
+	state := &shared{roster: &roster.Roster{}}
 	if err := decodeNote(view, noteGroup, &group); err != nil {
 		return progress{}, nil, err
 	}
 	if err := decodeNote(view, noteRoster, state.roster); err != nil {
 		return progress{}, nil, err
 	}
-	for _, mirror := range group.Mirrors {
-		state.mirrors[string(mirror.Database)] = string(mirror.Source)
+	var err error
+	if state.decided, err = decision.Read(view); err != nil {
+		return progress{}, nil, err
 	}
-	body, err := noteBody(view, noteApplied)
-	if body == nil {
+	if !state.decided.InLog {
+		state.decided = oldDecisions(group, state.roster.Rules.Forgotten)
+	}
+	p, err := parseApplied(view.Note(noteApplied), view.Head().Mark)
+	if err != nil || p.checkpoint.Group.IsZero() {
 		return progress{}, state, err
 	}
-	r := codec.NewReader(body)
-	p := progress{checkpoint: consensus.Checkpoint{
-		Group:      consensus.Group{Epoch: r.Uvarint(), ID: r.Uint64()},
-		Applied:    consensus.Point{Term: r.Uvarint(), Index: r.Uvarint()},
-		Membership: group.Membership,
-	}, logBytes: int64(r.Uvarint())}
-	if r.Uint64() != hashPrefix(view.Head().Mark) || r.Close() != nil {
-		return progress{}, state, nil
-	}
+	p.checkpoint.Membership = group.Membership
 	state.halted = group.Halted
 	return p, state, decodeNote(view, noteCounters, &state.counters)
 }

@@ -36,6 +36,7 @@ func (p *preparedWrite) releaseLeases() {
 type preparedWrites struct {
 	store    *store.Store
 	format   chunk.Format
+	forward  func(*write)
 	toUnpack chan *preparedWrite
 	// recent is used only by unpackAhead.
 	recent recentChunks
@@ -47,12 +48,17 @@ type preparedWrites struct {
 // leaseBatch is the most roots that the store leases without going to disk.
 const leaseBatch = 4096
 
-// prepare decodes a write and leases what it needs. It fails with a *chunk.MissingError if any of that is absent.
-func (ps *preparedWrites) prepare(ctx context.Context, data []byte) (p *preparedWrite, err error) {
+// prepare decodes a write and leases what it needs. It fails with a *chunk.MissingError if any of that is absent. made
+// is nil, except at the write's origin.
+func (ps *preparedWrites) prepare(
+	ctx context.Context, data []byte, made *bundle.Contents,
+) (p *preparedWrite, err error) {
 	p = &preparedWrite{}
 	if p.write, err = decodeWrite(data); err != nil {
 		return nil, err
 	}
+	p.made = made
+	ps.forward(p.write)
 	needs := p.external
 	if !p.chained {
 		if p.contents, err = ps.unpack(ctx, p.write); err != nil {
@@ -80,20 +86,15 @@ func (ps *preparedWrites) prepare(ctx context.Context, data []byte) (p *prepared
 func (p *preparedWrite) needs(format chunk.Format) (needs []chunk.Addr, err error) {
 	needs = p.Targets()
 	carried := make(map[chunk.Addr]bool, len(p.contents.Chunks))
-	var children, vouched []chunk.Addr
 	for i, c := range p.contents.Chunks {
-		carried[c.Addr], vouched = true, vouched[:0]
-		base := p.contents.Edits[i].Base
-		children, err = format.Children(children[:0], c.Data)
-		if err == nil && len(children) > 0 && !base.Addr.IsZero() {
-			needs = append(needs, base.Addr)
-			vouched, err = format.Children(vouched, base.Data)
+		carried[c.Addr] = true
+		if edit := p.contents.Edits[i]; edit.Base.IsZero() {
+			if needs, err = format.Children(needs, c.Data); err != nil {
+				return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
+			}
+		} else if !edit.IsLeaf {
+			needs = append(append(needs, edit.Base), edit.Unshared...)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
-		}
-		unvouched, _, _ := chunk.Unshared(children, vouched)
-		needs = append(needs, unvouched...)
 	}
 	return append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), p.oldTargets()...), nil
 }
@@ -111,7 +112,7 @@ func (w *write) oldTargets() (addrs []chunk.Addr) {
 func (ps *preparedWrites) unpack(ctx context.Context, w *write) (bundle.Contents, error) {
 	view := ps.store.View()
 	defer view.Release()
-	return bundle.Unpack(ctx, ps.format, view, w.bundle)
+	return w.unpack(ctx, ps.format, view)
 }
 
 // secure implements consensus.Host.Secure.
@@ -123,7 +124,7 @@ func (ps *preparedWrites) secure(ctx context.Context, c consensus.Command) (rele
 	if release := ps.share(c.ID, nil); release != nil {
 		return release, true
 	}
-	p, err := ps.prepare(ctx, c.Data)
+	p, err := ps.prepare(ctx, c.Data, nil)
 	if err != nil {
 		return nil, false
 	}
@@ -141,7 +142,7 @@ func (ps *preparedWrites) share(id consensus.ID, fresh *preparedWrite) (release 
 		return nil
 	case p == nil:
 		p, ps.byID[id] = fresh, fresh
-		if p.chained {
+		if p.chained && p.made == nil {
 			select {
 			case ps.toUnpack <- p:
 			default:

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -21,8 +22,8 @@ import (
 // margin above the store's reserve, and tells the others how much room it has beyond that.
 //
 //   - A write that adds data is refused if a voter has no room for it. The margin is then left for deletes.
-//   - But one small disk does not stop a majority that has ample room. Its voter sits out once it has used half its
-//     margin: it takes no more entries. When the data would fit again it takes a snapshot, which skips what was
+//   - But one small disk does not stop a majority that has ample room. Its voter sits out once it has used up its
+//     leeway, and takes no more entries. When the data would fit again it takes a snapshot, which skips what was
 //     deleted.
 //
 // Disks of one size fill and are collected out of step, so a bare majority with room would leave one of them behind.
@@ -51,6 +52,8 @@ type room struct {
 	Ample, SitsOut bool
 	// Floor lets a voter that sits out, and so applies no new floor, go on pruning.
 	Floor reflog.Position
+	// Clock is the voter's wall clock, in Unix microseconds.
+	Clock int64
 
 	at time.Time
 }
@@ -101,16 +104,16 @@ func isAmple(r room) bool      { return r.Ample }
 func takesEntries(r room) bool { return !r.SitsOut }
 
 // claim subtracts bytes from every voter's room until its next report, or else names the voters that lack the room.
-// A full voter is ignored if a majority has ample room. But a full leader always counts, since it must store each entry
-// that it makes; it hands over the lead instead.
-func (r *rooms) claim(voters []string, leader string, bytes int64) (full []string) {
+// A full voter is ignored if a majority has ample room. But the write's origin always counts, since it must apply the
+// write to know its outcome. So does the leader, which must store each entry that it makes; it hands over instead.
+func (r *rooms) claim(voters []string, origin, leader string, bytes int64) (full []string) {
 	outvoted := r.haveMajority(voters, "", func(found room) bool { return found.Ample && found.Spare >= bytes })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, name := range voters {
 		found := r.byName[name]
 		hasSay := (!outvoted || name == leader) && !found.SitsOut && time.Since(found.at) < roomPatience
-		if hasSay && found.Spare < bytes {
+		if (hasSay || name == origin && !found.at.IsZero()) && found.Spare < bytes {
 			full = append(full, name)
 		}
 	}
@@ -130,7 +133,11 @@ func (w *write) makesRoom() bool {
 	frees := func(u reflog.Update) bool {
 		return u.Expect.Exists() && (u.Target.IsZero() || u.Force && len(w.bundle) == 0)
 	}
-	return len(w.bundle) <= maxFreeingBytes && (w.Scope == reflog.DropDatabase || slices.ContainsFunc(w.Updates, frees))
+	if w.edit != nil { // forgetting a node, or keeping less, is how an operator frees the log
+		return true
+	}
+	return len(w.bundle)+w.carried.size() <= maxFreeingBytes &&
+		(w.Scope == reflog.DropDatabase || slices.ContainsFunc(w.Updates, frees))
 }
 
 // claimRoom refuses a write of so many bytes if the voters have no room for it.
@@ -138,36 +145,32 @@ func (g *Group) claimRoom(ctx context.Context, bytes int64) error {
 	var full []string
 	// A collection that is under way may soon give room back, or another voter take the lead.
 	for range collectionPatience / tidyInterval {
-		s := g.standing()
-		full = g.rooms.claim(s.Voters(), s.Leader, copiesOnDisk*bytes)
+		s := g.recent.Load()
+		full = g.rooms.claim(s.Voters(), g.name, s.Leader, copiesOnDisk*bytes)
 		if full == nil {
 			return nil
 		}
 		parallel.Sleep(ctx, tidyInterval)
 	}
 	return fmt.Errorf("%w: there is no room for this write on the disk of %s. Free some space there, or delete "+
-		"branches, whose space comes back after min_history", repo.ErrUnavailable, strings.Join(full, " and "))
+		"branches that nobody needs, whose space comes back after min_history", repo.ErrUnavailable, strings.Join(full, " and "))
 }
 
 // watchRoom measures the disk, tells the other voters, and has this one sit out while it must.
 func (g *Group) watchRoom(ctx context.Context) {
 	// Between two snapshots there is time for a collection, which may be all that it takes.
-	const copyRounds = int(3 * time.Second / tidyInterval)
-	var atRest store.Room
+	const resyncRounds = int(3 * time.Second / tidyInterval)
+	var leeway leeway
 	// lowAt is when this voter last lacked ample room, and shortAt when any voter had next to none.
 	var lowAt, shortAt time.Time
 	for round, satOut := 0, 0; ; round++ {
 		disk := g.store.Room()
-		margin := min(disk.Total/8, maxMargin)
+		margin := marginOf(disk)
 		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0}
 		own.Floor = g.roster().Rules.Floor
 		own.Ample = own.Spare > min(disk.Total/4, maxAmple)
 		g.rooms.note(g.name, own)
-		if !disk.Collecting {
-			atRest = disk
-		}
-		// A collection takes room for its copies, which is no reason to sit out.
-		lasting := max(disk.Spare, atRest.Spare+atRest.Used-disk.Used) - margin
+		lasting := leeway.observe(disk)
 		// The voter stays out even when the others have filled up too, since it has no room for what it has missed.
 		s, goOnWithout := g.standing(), isAmple
 		if satOut > 0 {
@@ -175,14 +178,15 @@ func (g *Group) watchRoom(ctx context.Context) {
 		}
 		var problem error
 		dispensable := g.rooms.haveMajority(s.Voters(), g.name, goOnWithout)
-		if dispensable && lasting < -margin/2 {
+		if dispensable && leeway.left(lasting) < 0 {
 			satOut++
 			problem = fmt.Errorf("the disk of %s is full, so it takes no more changes. Free some space there, or "+
-				"delete branches. If that was done, stop it, empty its data directory and start it again", g.name)
+				"delete branches that nobody needs. If it stays full, and only while all other voters are ready, "+
+				"stop it, empty its data directory and start it again", g.name)
 		} else {
 			satOut = 0
 		}
-		if satOut > 0 || lasting < margin/8 {
+		if satOut > 0 || lasting.Spare-margin < margin/8 {
 			g.store.AskForRoom()
 		}
 		if !own.Ample {
@@ -194,20 +198,23 @@ func (g *Group) watchRoom(ctx context.Context) {
 		// Writes are also refused while a slow collection holds the room, and the operator must see why. The voters
 		// that are low too are named, since a majority with ample room would have gone on.
 		if satOut == 0 && max(time.Since(lowAt), time.Since(shortAt)) < shortageShownFor {
-			problem = fmt.Errorf("the disk of %s is nearly full. Free some space there, or delete branches", g.name)
+			problem = fmt.Errorf("the disk of %s is nearly full. Free some space there, or delete branches "+
+				"that nobody needs", g.name)
 		}
 		g.troubles.set(troubleRoom, status.Disk, problem)
-		handsOver := dispensable && s.Leader == g.name && own.Spare < margin/8
 		// A backlog can come faster than this loop runs, so the core is told how much of it fits.
-		credit := (own.Spare + margin/2) / copiesOnDisk
+		credit := leeway.left(disk) / copiesOnDisk
+		cannotApply, cannotResync := g.resting(&g.applying) != nil, g.resting(&g.resyncing) != nil
 		g.tell(func() {
-			g.core.SitOut(satOut > 0 || handsOver || g.applying.isResting())
+			g.core.SitOut(satOut > 0 || cannotApply)
+			g.core.AvoidLeading(dispensable && own.Spare < margin/8)
 			g.core.AllowEntries(credit, !dispensable)
-			if satOut%copyRounds == copyRounds-1 && !g.copying.isResting() && g.wouldFit(s.Leader) {
-				g.core.CopyFromLeader()
+			if satOut%resyncRounds == resyncRounds-1 && !cannotResync && g.wouldFit(s.Leader) {
+				g.core.ResyncFromLeader()
 			}
 		})
 		if round%int(pingInterval/tidyInterval) == 0 || !own.Ample {
+			own.Clock = time.Now().UnixMicro()
 			g.links.ping(own, s.others())
 		}
 		if !parallel.Sleep(ctx, tidyInterval) {
@@ -233,55 +240,66 @@ func (g *Group) wouldFit(other string) bool {
 	return known && theirs.Used < own.Used+own.Spare
 }
 
-const (
-	// After a download has filled the disk, the next waits for a time that doubles from shortestRest to longestRest,
-	// and for at least restPerTry times as long as it took.
-	shortestRest = time.Second
-	longestRest  = 5 * time.Minute
-	restPerTry   = 4
-	hopelessRest = time.Minute
-)
+// restRange spaces the downloads that fill the disk. One that could not have fitted waits hopelessRest at least.
+var restRange = backoff.Range{Shortest: time.Second, Longest: 5 * time.Minute}
 
-// backoff spaces out one kind of download while the disk is too small for it, since each try throws its bytes away.
-type backoff struct {
+const hopelessRest = time.Minute
+
+// downloads spaces out one kind of download while the disk is too small for it, since each try throws its bytes away.
+type downloads struct {
 	mu      sync.Mutex
-	rest    time.Duration
+	rest    backoff.Backoff
 	until   time.Time
 	failure error
-	// hopeless says that the source's data would not have fitted. The rest then ends as soon as it would.
-	hopeless bool
+	// hopeless names the source, if its data would not have fitted. The rest then ends as soon as it would.
+	hopeless string
+	// capacity is what the store could have grown to. The rest also ends when another program gives space back.
+	capacity int64
 }
 
-func (b *backoff) isResting() bool {
+// rests reports whether it is too early for another try. The caller holds mu.
+func (b *downloads) rests(disk store.Room, wouldFit func(source string) bool) bool {
+	hasRoom := b.hopeless != "" && wouldFit(b.hopeless) || capacityOf(disk) > b.capacity+marginOf(disk)
+	return time.Now().Before(b.until) && !hasRoom
+}
+
+// resting returns the failure of b's last try, unless it is time for another.
+func (g *Group) resting(b *downloads) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return time.Now().Before(b.until)
+	if b.until.IsZero() || !b.rests(g.store.Room(), g.wouldFit) {
+		return nil
+	}
+	return b.failure
 }
 
+func capacityOf(disk store.Room) int64 { return disk.Used + disk.Spare }
+
 // download runs work, which copies from a voter. While b rests it fails at once, as the last try did.
-func (g *Group) download(b *backoff, from string, work func() error) error {
-	b.mu.Lock()
-	failure, resting := b.failure, time.Now().Before(b.until) && (!b.hopeless || !g.wouldFit(from))
-	b.mu.Unlock()
-	if resting {
+func (g *Group) download(b *downloads, from string, work func() error) error {
+	if failure := g.resting(b); failure != nil {
 		return failure
 	}
 	began, hopeless := time.Now(), !g.wouldFit(from)
+	before := capacityOf(g.store.Room())
 	err := work()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if isDiskFull(err) {
-		b.rest = min(max(2*b.rest, shortestRest), longestRest)
+		rest := b.rest.AfterWaste(time.Since(began), restRange)
+		b.hopeless = ""
 		if hopeless {
-			b.rest = max(b.rest, hopelessRest)
+			b.hopeless = from
+			rest = max(rest, hopelessRest)
 		}
-		b.until, b.hopeless = time.Now().Add(max(b.rest, restPerTry*time.Since(began))), hopeless
+		b.until = time.Now().Add(rest)
+		b.capacity = max(before, capacityOf(g.store.Room()))
 		b.failure = fmt.Errorf("the disk of %s is too small for what it must copy: %w", g.name, syscall.ENOSPC)
 		return b.failure
 	}
 	b.until = time.Time{}
 	if err == nil {
-		b.rest = 0
+		b.rest = backoff.Backoff{}
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -18,8 +19,9 @@ const maxAnnounced = 32
 type bulletin struct {
 	protocol.NameConflicts
 	Distributors []protocol.Distributor `cbor:"Feeders"`
-	// Absences are for the next leader.
+	// Absences, and the addresses in Absent, are for the next leader.
 	Absences []roster.Absence `cbor:",omitempty"`
+	Absent   []status.Self    `cbor:",omitempty"`
 	at       time.Time
 }
 
@@ -82,8 +84,8 @@ func (g *Group) takeBulletin(news bulletin) {
 	g.reroute(func(r *routing) { r.bulletin = news })
 }
 
-// announce lists a shipment in the route, so that followers keep it until its entry comes.
-func (g *Group) announce(notice bundle.Notice) (retract func()) {
+// list puts a shipment in the route, so that followers keep it until its entry comes.
+func (g *Group) list(notice bundle.Notice) (unlist func()) {
 	g.reroute(func(r *routing) {
 		if len(r.announced) < maxAnnounced {
 			r.announced = append(slices.Clip(r.announced), notice)

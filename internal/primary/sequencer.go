@@ -37,6 +37,14 @@ func (g sequencer) Applied(ctx context.Context, atLeast reflog.Position) (repo.V
 
 func (g sequencer) TermOver(term uint64) bool { return g.standing().Applied.Term > term }
 
+func (g sequencer) EndTerm(term uint64) {
+	g.tell(func() {
+		if g.core.Status().Term == term {
+			_ = g.core.HandOver(g.name) // it fails only for a learner, which must wait
+		}
+	})
+}
+
 func (g sequencer) Contested(ref reflog.Ref) bool { return g.contests.age(ref) < contestedFor }
 
 func (g sequencer) Contest(ref reflog.Ref) {

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,36 +33,44 @@ func (g *Group) standing() standing {
 	s := standing{Status: g.core.Status(), name: g.name, provenAt: g.rounds.provenAt()}
 	g.mu.Unlock()
 	s.current = s.Leader != "" && time.Since(s.provenAt) < currentFor && g.refusal() == nil && g.life.Err() == nil
+	g.recent.Store(&s)
 	return s
 }
 
-// others lists the rest of the group, the leader first.
+// others lists the rest of the group, best source first: the leader, or the voter that leads to it.
 func (s standing) others() (names []string) {
-	if s.Leader != "" && s.Leader != s.name {
-		names = append(names, s.Leader)
-	}
-	for _, member := range s.Members {
-		if member.Name != s.name && member.Name != s.Leader {
-			names = append(names, member.Name)
+	add := func(name string) {
+		if name != "" && name != s.name && !slices.Contains(names, name) {
+			names = append(names, name)
 		}
+	}
+	add(s.towardsLeader())
+	add(s.Leader)
+	for _, member := range s.Members {
+		add(member.Name)
 	}
 	return names
 }
 
+// towardsLeader is the leader, or if the link to that is bad, the voter that passes messages on.
+func (s standing) towardsLeader() string { return cmp.Or(s.Detours[s.Leader], s.Leader) }
+
+// promoteOnce allows for a voter that cannot know of a promotion: a second one would undo the writes since the first.
+const promoteOnce = "promote the most advanced node, unless that was done already"
+
 func (s standing) whyNotCurrent() string {
 	_, member := s.Find(s.name)
 	switch {
-	case s.Copying:
+	case s.Resyncing:
 		return s.name + " is copying the state of another voter"
 	case !member && slices.Contains(s.Former, s.name):
 		return s.name + " was removed from the primary group"
 	case s.Doubting && s.Blank:
 		return s.name + " has no Raft log, and waits for a leader that the other voters have elected. A new voter " +
-			"must be added to the group. If most voters have lost their data, promote the most advanced node"
+			"must be added to the group. If most voters have lost their data, " + promoteOnce
 	case s.Doubting:
 		return fmt.Sprintf("%s has restarted and cannot know that its disk is current, so it waits for a leader or "+
-			"for %s. If those are gone for good, promote the most advanced node", s.name,
-			strings.Join(s.Unheard, " and "))
+			"for %s. If those are gone for good, %s", s.name, strings.Join(s.Unheard, " and "), promoteOnce)
 	case s.Leader == "":
 		return s.name + " is not in touch with a majority of the voters"
 	case s.Leader == s.name:

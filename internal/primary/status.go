@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -91,19 +92,20 @@ func (g *Group) Status() status.Node {
 		Self: g.opts.Self, State: status.Ready, Epoch: head.Epoch.Number, Position: head.Position, Whole: head.Position,
 		Durable: g.store.Durable().Position, Oldest: g.store.Oldest(), Floor: g.roster().Rules.Floor,
 		Staleness: -1, Refs: stats.Refs, DiskBytes: stats.DiskBytes, BytesReceived: g.transfer.Received(),
+		Retention: new(g.settings.Load().Retention()),
 	}
 	s, refusal, lacksHistory := g.standing(), g.refusal(), g.lacksHistory()
 	if !s.provenAt.IsZero() {
 		node.Staleness = time.Since(s.provenAt)
 	}
-	if s.Copying || lacksHistory {
+	if s.Resyncing || lacksHistory {
 		node.Whole = 0
 	}
 	switch {
 	case refusal != nil:
 		node.State = status.Stopped
 		node.Problems = []status.Problem{{Kind: status.Contradicted, Detail: refusal.Error()}}
-	case s.current && lacksHistory, !s.current && s.Copying:
+	case s.current && lacksHistory, !s.current && s.Resyncing:
 		node.State = status.Copying
 	case !s.current:
 		node.State, node.Problems = status.Stale, []status.Problem{{Kind: status.NoQuorum, Detail: s.whyNotCurrent()}}
@@ -111,7 +113,7 @@ func (g *Group) Status() status.Node {
 			node.State = status.Joining
 		}
 	}
-	node.Problems = append(append(node.Problems, g.troubles.list()...), g.linkProblems(s)...)
+	node.Problems = slices.Concat(node.Problems, g.rivalProblems(), g.troubles.list(), g.linkProblems(s))
 	if err := cmp.Or(stats.Damage, stats.Failure); err != nil {
 		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: err.Error()})
 	}
@@ -146,12 +148,16 @@ func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
 	self := g.Status()
 	cluster := status.Cluster{
 		ID: g.opts.Credentials.Cluster, Epoch: self.Epoch, Position: self.Position, Floor: self.Floor, Leader: g.name,
+		Holes: g.store.Head().Holes(),
 	}
 	err := g.leading(func(t *term) {
 		t.voters[g.name] = voterStatus{Node: self, at: time.Now()}
-		followers, problems := t.tracker.Describe(t.roster, g.settings.Load().limits(), t.now)
+		voters := g.census(t)
+		followers, problems := t.tracker.Describe(t.roster, g.limits(voters), t.now)
 		cluster.Nodes, cluster.Problems = append(t.describeVoters(), followers...), problems
+		cluster.Problems = append(cluster.Problems, g.retentionProblems(voters)...)
 		cluster.FloorHeldBy, cluster.Lost = t.roster.HeldBy, t.tracker.Lost()
+		cluster.Lingering = append(t.lingeringVoters(self.StalenessLimit), t.tracker.Lingering(t.roster, t.now)...)
 		cluster.UnixMilli, cluster.Transfers = time.Now().UnixMilli(), g.describeTransfers(t)
 		if err := g.refusal(); err != nil {
 			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Contradicted, Detail: err.Error()})
@@ -180,6 +186,21 @@ func (g *Group) describeTransfers(t *term) (transfers []status.Transfer) {
 		transfers = append(transfers, transfer)
 	}
 	return transfers
+}
+
+// lingeringVoters lists the voters that could answer a connection which accepts staleness. One that this leader has not
+// heard from had its last proof before the term began, and is taken to have the leader's limit.
+func (t *term) lingeringVoters(ownLimit time.Duration) (lingering []status.Lingerer) {
+	for _, m := range t.Members {
+		last, heard := t.voters[m.Name]
+		if !heard {
+			last.at = t.began
+		}
+		if roster.MayAnswer(cmp.Or(last.StalenessLimit, ownLimit), time.Since(last.at)) {
+			lingering = append(lingering, status.Lingerer{Name: m.Name, Epoch: last.Epoch, Position: last.Position})
+		}
+	}
+	return lingering
 }
 
 func (t *term) describeVoters() (voters []status.Member) {

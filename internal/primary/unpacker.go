@@ -20,7 +20,7 @@ func (ps *preparedWrites) unpackAhead(ctx context.Context, p *preparedWrite) {
 	p.unpacking.Do(func() {
 		view := ps.store.View()
 		defer view.Release()
-		if contents, err := bundle.Unpack(ctx, ps.format, chunk.Either(&ps.recent, view), p.bundle); err == nil {
+		if contents, err := p.unpack(ctx, ps.format, chunk.Either(&ps.recent, view)); err == nil {
 			p.ahead = &contents
 			ps.recent.add(contents.Chunks)
 		}

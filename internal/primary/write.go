@@ -17,8 +17,6 @@ const (
 	// for each patienceBytes.
 	writePatience = 10 * time.Second
 	patienceBytes = 1 << 20
-	// maxWaiters bounds the commands that are under way from one voter.
-	maxWaiters = 16384
 )
 
 // Submit implements repo.Node. It works on any voter, and rides through an election.
@@ -47,20 +45,29 @@ func (g *Group) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stag
 	return g.submit(ctx, p, own)
 }
 
-func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
+func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (reflog.Position, error) {
 	w := &write{Proposal: p}
 	if staged != nil {
-		if w.bundle, err = staged.bundleFor(ctx, p); err != nil {
+		if err := staged.load(ctx, w); err != nil {
 			return 0, err
 		}
-		w.shippedBytes = staged.shippedBytes
 	}
 	return g.submitWrite(ctx, w, func() {})
 }
 
 // submitWrite calls placed once the core has the command.
 func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflog.Position, error) {
-	w.time = time.Now()
+	if len(w.Watches) > 0 { // they would hold up a voter of an earlier release
+		if err := g.awaitUpgrade(ctx); err != nil {
+			return 0, err
+		}
+	}
+	if w.carried != nil {
+		if err := g.checkUpgraded(); err != nil {
+			return 0, err
+		}
+	}
+	w.time = g.now()
 	data := w.encode()
 	if len(data) > reflog.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d",
@@ -71,7 +78,7 @@ func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflo
 			return 0, err
 		}
 	}
-	prepared, err := g.prepared.prepare(ctx, data)
+	prepared, err := g.prepared.prepare(ctx, data, w.made)
 	if err != nil {
 		return 0, err
 	}
@@ -102,12 +109,11 @@ func (g *Group) execute(ctx context.Context, size int, submit func(consensus.ID)
 	var id consensus.ID
 	g.tell(func() {
 		refusal = g.refusal()
-		if refusal == nil && len(g.waiters) >= maxWaiters {
+		id = g.core.NextID()
+		if refusal == nil && !g.waiters.add(id, result) {
 			refusal = fmt.Errorf("%d writes are under way on %s, which is the limit", maxWaiters, g.name)
 		}
 		if refusal == nil {
-			id = g.core.NextID()
-			g.waiters[id] = result
 			submit(id)
 		}
 	})
@@ -143,13 +149,5 @@ func (g *Group) giveUp(id consensus.ID, cause error) {
 	if g.core.Abandon(id) {
 		class = repo.ErrUnknownOutcome
 	}
-	g.settle(id, outcome{err: fmt.Errorf("%w: %w", class, cause)})
-}
-
-// settle wakes whoever waits for a command. The caller holds mu.
-func (g *Group) settle(id consensus.ID, o outcome) {
-	if result, ok := g.waiters[id]; ok {
-		delete(g.waiters, id)
-		result <- o
-	}
+	g.waiters.settle(id, outcome{err: fmt.Errorf("%w: %w", class, cause)})
 }

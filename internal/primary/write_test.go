@@ -16,9 +16,9 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A big commit is too much for a bundle. For a huge one, followers get three seconds.
+// A big commit is too much for a command. For a huge one, followers get three seconds.
 var (
-	big  = chunktest.Shape{Depth: 2, Fanout: 24, LeafSize: 4096}
+	big  = chunktest.Shape{Depth: 2, Fanout: 24, LeafSize: 8192}
 	huge = chunktest.Shape{Depth: 2, Fanout: 24, LeafSize: 64 << 10}
 )
 
@@ -66,7 +66,7 @@ func TestRefusalsMakeNoEntry(t *testing.T) {
 
 	n.edit(main, 1)
 	r.agree(main)
-	require.EqualValues(t, 3, n.store.Head().Position)
+	require.EqualValues(t, 5, n.store.Head().Position, "two are the mirror's start and end")
 }
 
 func TestWritersRideThroughElections(t *testing.T) {

@@ -26,25 +26,25 @@ func (st *Stage) Admit(ctx context.Context, roots []chunk.Addr) (lease *Lease, e
 		}
 	}()
 	roots = slices.Clone(roots)
-	chunks, isSmall, err := st.reached(roots)
+	reached, isSmall, err := st.reached(roots)
 	switch {
 	case err != nil:
 		return nil, err
 	case isSmall:
-		return st.admitSmall(ctx, chunks, roots)
+		return st.admitSmall(ctx, reached, roots)
 	}
 	return st.admitBig(ctx, roots)
 }
 
 // reached returns the staged chunks that roots reach, if the work is small enough to be done as one step.
-func (st *Stage) reached(roots []chunk.Addr) (chunks []chunk.Chunk, isSmall bool, err error) {
+func (st *Stage) reached(roots []chunk.Addr) (b Batch, isSmall bool, err error) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.closed || st.spill != nil || len(roots) > manyAddrs {
-		return nil, false, nil
+		return b, false, nil
 	}
 	seen := make(map[chunk.Addr]bool, len(st.small))
-	for todo := slices.Clone(roots); len(todo) > 0 && len(chunks) < len(st.small); {
+	for todo := slices.Clone(roots); len(todo) > 0 && len(b.Chunks) < len(st.small); {
 		addr := todo[len(todo)-1]
 		todo = todo[:len(todo)-1]
 		data, held := st.small[addr]
@@ -52,18 +52,22 @@ func (st *Stage) reached(roots []chunk.Addr) (chunks []chunk.Chunk, isSmall bool
 			continue
 		}
 		seen[addr] = true
-		chunks = append(chunks, chunk.Chunk{Addr: addr, Data: data})
-		if todo, err = st.store.appendChildren(todo, chunks[len(chunks)-1]); err != nil {
-			return nil, false, err
+		b.Chunks = append(b.Chunks, chunk.Chunk{Addr: addr, Data: data})
+		if todo, err = st.store.appendChildren(todo, b.Chunks[len(b.Chunks)-1]); err != nil {
+			return b, false, err
 		}
 	}
 	// Leaves then come in the order of their keys, and before their parents.
-	slices.Reverse(chunks)
-	return chunks, true, nil
+	slices.Reverse(b.Chunks)
+	for _, c := range b.Chunks {
+		f := st.forms[c.Addr]
+		b.Packed, b.Edits = append(b.Packed, f.packed), append(b.Edits, f.edit)
+	}
+	return b, true, nil
 }
 
-func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []chunk.Addr) (*Lease, error) {
-	s := st.store
+func (st *Stage) admitSmall(ctx context.Context, b Batch, roots []chunk.Addr) (*Lease, error) {
+	s, chunks := st.store, b.Chunks
 	// Chunks that fill a gap can wait for room on the disk. Others cannot: a voter must store what its group agreed on.
 	if len(chunks) > 0 && s.HasGap() {
 		if err := s.ClaimRoom(chunks); err != nil {
@@ -81,10 +85,11 @@ func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []c
 	if err != nil {
 		return nil, err
 	}
-	fresh, err := s.checkWhole(now, chunks, nil, roots)
+	fresh, err := s.checkWhole(now, chunks, b.Edits, roots)
 	if err != nil {
 		return nil, err
 	}
+	b.lendPacked(fresh)
 	s.enqueue(now, &step{fresh: fresh, admitted: true})
 	return s.barrier.lease(roots), nil
 }

@@ -17,6 +17,8 @@ type Batch struct {
 	// Edits is an optional hint: Edits[i], unless it is zero, says how Chunks[i] was made from a verified base. If the
 	// store has that base, it skips the look-ups of the children that the two share, and may store the delta.
 	Edits []chunk.Edit
+	// Packed is an optional hint too: Packed[i], unless it is nil, is Chunks[i] compressed, and is stored as it is.
+	Packed []chunk.Packed
 	// Notes are small named values that become durable with, and only with, this step. An empty value removes a note.
 	Notes map[string][]byte
 	// MayLack accepts the entry even if kept targets are absent, which opens a gap. Chunks must then be empty.
@@ -59,8 +61,25 @@ func (s *Store) Apply(ctx context.Context, b Batch) error {
 	if err != nil {
 		return err
 	}
+	b.lendPacked(p.fresh)
 	s.enqueue(now, p)
+	if b.Entry != nil && s.opts.Applied != nil {
+		s.opts.Applied(b.Entry.Time)
+	}
 	return nil
+}
+
+// lendPacked gives fresh, which are some of the batch's chunks in their order, the compressed forms that it has.
+func (b Batch) lendPacked(fresh []freshChunk) {
+	for i, packed := range b.Packed {
+		if len(fresh) == 0 || fresh[0].Addr != b.Chunks[i].Addr {
+			continue
+		}
+		if isCompact(b.Chunks[i], packed) {
+			fresh[0].packed = packed
+		}
+		fresh = fresh[1:]
+	}
 }
 
 func keptTargets(entry *reflog.Entry, keeps reflog.Selection) []chunk.Addr {

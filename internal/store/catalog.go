@@ -36,7 +36,8 @@ type catalog struct {
 	// Log is unbroken up to Head. If Appending, its last file may have steps beyond the manifest.
 	Log       []segment.Segment
 	Appending bool
-	// Resynced is the history up to and including the last resync, for the change feed. It ends within Log.
+	// Resynced is the history up to and including the last resync, or the last entry whose chunks were never
+	// fetched. It ends within Log. It keeps those of its chunks that the store has, but serves no follower.
 	Resynced []segment.Segment
 	// LastPruned is the newest event that was pruned. The log may have come to start elsewhere since.
 	LastPruned prunedEvent `json:",omitzero"`
@@ -61,6 +62,8 @@ type catalog struct {
 type packFile struct {
 	File       *files.File
 	Size, Live int64
+	// growing says that an intake may still admit more of it, so it is not joined with others.
+	growing bool
 }
 
 func (p packFile) garbage() int64 { return p.Size - files.HeaderSize - p.Live }

@@ -124,6 +124,10 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 			return result, err
 		}
 	}
+	// A pass would throw away all that a copy has brought so far. Only a full disk is worth that.
+	if s.state.Load().isMidCopy() && !s.space.isShort() {
+		return result, nil
+	}
 	s.mu.Lock()
 	stamp := passStamp{done: true, events: s.barrier.events, floor: result.Floor}
 	s.mu.Unlock()
@@ -163,7 +167,7 @@ const restPerFalseAlarm = 20
 
 // dueTail chooses the runs for a routine pass. The caller holds turn.
 func (c *collector) dueTail(saved *catalog) deadTail {
-	if c.store.state.Load().isUnanchored() {
+	if c.store.state.Load().awaitsChunks() {
 		return deadTail{first: saved.Old}
 	}
 	most := int64(math.MaxInt64)
@@ -180,8 +184,9 @@ func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace
 	defer s.logStart.Unlock()
 	view := s.View()
 	defer view.Release()
-	saved, floor := view.state.saved, result.Floor
-	result.EntriesPruned = uint64(max(floor, saved.oldest()) - saved.oldest())
+	holes := view.Head().Holes()
+	saved, floor := view.state.saved, holes.Back(result.Floor, 0)
+	result.EntriesPruned = holes.Count(saved.oldest(), floor)
 	pruned := saved.clone()
 	pruned.prune(floor)
 	if result.DryRun || result.EntriesPruned == 0 && pruned.oldestEvent() == saved.oldestEvent() {
@@ -189,6 +194,7 @@ func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace
 	}
 	var orphans uint64
 	if s.opts.KeepHistory {
+		orphans = holes.Count(saved.oldestEvent(), min(pruned.oldestEvent(), saved.oldest()))
 		for item, err := range pace.Each(pacer, whileOpen(view, view.state.entries(saved.oldest()))) {
 			if err != nil {
 				return err
@@ -212,7 +218,7 @@ func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace
 // however often passes are asked for.
 func (c *collector) isRoutinePassDue(floor reflog.Position) bool {
 	now := c.store.state.Load()
-	if now.isUnanchored() {
+	if now.awaitsChunks() {
 		return false
 	}
 	young := now.chunkCount() - index.Count(now.saved.Index[:now.saved.Old]...)
@@ -251,7 +257,7 @@ func (s *Store) FullPassDue() bool {
 	switch {
 	case s.space.isShort() && (now.saved.Orphans > 0 || 64*garbage > size):
 		return true
-	case now.isUnanchored():
+	case now.awaitsChunks():
 		return false
 	case garbage > 4*s.limits.deadBytes && 8*garbage > size, small > smallPacksPerRun*(len(now.saved.Index)+1):
 		return true

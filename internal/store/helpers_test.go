@@ -49,7 +49,9 @@ func (m refMap) Ref(ref reflog.Ref) (reflog.State, error) { return m[ref], nil }
 
 func (m refMap) Refs(string, string) iter.Seq2[reflog.LiveRef, error] { return m.all() }
 
-func (m refMap) Databases() ([]string, error) { return reflogtest.Refs(m).Databases() }
+func (m refMap) Records(first reflog.Ref) iter.Seq2[reflog.LiveRef, error] {
+	return reflogtest.Refs(m).Records(first)
+}
 
 func (m refMap) sorted() (live []reflog.LiveRef) {
 	for _, ref := range slices.SortedFunc(maps.Keys(m), reflog.Ref.Compare) {
@@ -142,7 +144,12 @@ func (o *origin) edit(c chunk.Chunk, base chunk.Addr) chunk.Edit {
 	if err != nil {
 		return chunk.Edit{}
 	}
-	return chunk.Edit{Base: chunk.Chunk{Addr: base, Data: data}, Delta: chunk.Diff(data, c.Data)}
+	return editOf(chunk.Chunk{Addr: base, Data: data}, c)
+}
+
+func editOf(base, c chunk.Chunk) chunk.Edit {
+	edit, _ := chunk.NewEdit(chunktest.Format{}, base, c.Data, chunk.Diff(base.Data, c.Data)) // the zero Edit will do
+	return edit
 }
 
 func (o *origin) repair(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {

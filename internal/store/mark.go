@@ -146,6 +146,9 @@ func (p *pass) markRoots(ctx context.Context) error {
 		if err := p.markLog(ctx); err != nil {
 			return err
 		}
+		if err := p.markResynced(ctx); err != nil {
+			return err
+		}
 	}
 	return p.markGap(ctx)
 }
@@ -219,6 +222,30 @@ func (p *pass) markLog(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// markResynced is markLog for the history before the last resync.
+func (p *pass) markResynced(ctx context.Context) error {
+	segments, keeps := p.view.state.saved.Resynced, p.store.Keeps()
+	if p.result.DryRun {
+		segments = segmentsAfter(slices.Clone(segments), p.result.Floor)
+	}
+	for _, seg := range segments {
+		for item, err := range paced(p, seg.Items(seg.After)) {
+			if err != nil {
+				return err
+			}
+			for _, c := range item.Event().Changes {
+				if !keeps.Has(c.Ref) {
+					continue
+				}
+				if err := p.mark(ctx, holderOf(c.Ref, c.Incarnation), c.Old, c.New); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store/index"
@@ -69,35 +70,66 @@ func (m *Marker) Release() {
 	}
 }
 
-// ViewMarker is a Marker for all the chunks of a view. It is valid as long as the view.
+// ViewMarker is a Marker for all the chunks of a view. It is valid as long as the view, and safe for concurrent use.
 type ViewMarker struct {
 	*View
 	life   context.Context
 	inRuns *index.Marks
-	recent map[chunk.Addr]bool
+	// recent has the addresses of the marked chunks that no run has yet.
+	recent sync.Map
 }
 
 // NewMarker returns a marker whose repairs end with life.
 func (v *View) NewMarker(life context.Context) *ViewMarker {
-	return &ViewMarker{View: v, life: life, inRuns: index.NewMarks(v.state.saved.Index), recent: map[chunk.Addr]bool{}}
+	return &ViewMarker{View: v, life: life, inRuns: index.NewMarks(v.state.saved.Index)}
 }
 
 // Mark reports whether the view has a chunk that was not marked before, and if so whether it is known to be a leaf.
 func (m *ViewMarker) Mark(_ context.Context, addr chunk.Addr) (fresh, leaf bool, err error) {
-	if m.released.Load() {
-		return false, false, ErrClosed
-	}
-	entry, isRecent := m.state.flushed.Get(addr)
-	if !isRecent {
-		_, isRecent = m.state.unflushed.Get(addr)
-	}
-	if isRecent {
-		fresh, m.recent[addr] = !m.recent[addr], true
-		return fresh, entry.Leaf, nil
-	}
-	entry, outcome, err := m.inRuns.Mark(addr)
+	at, found, err := m.locate(addr)
 	isHidden := m.state.sweep != nil && !m.state.surelyHas(addr)
-	return outcome == index.Marked && !isHidden, entry.Leaf, m.store.noteDamage(err)
+	return found && !isHidden && m.set(at), at.Leaf, err
+}
+
+// place is where a view has a chunk. It has no slot if no run has the chunk yet, and no pack if it is only in memory.
+type place struct {
+	index.Entry
+	slot index.Slot
+}
+
+func (m *ViewMarker) locate(addr chunk.Addr) (at place, found bool, err error) {
+	if m.released.Load() {
+		return at, false, ErrClosed
+	}
+	if _, found := m.state.unflushed.Get(addr); found {
+		return place{Entry: index.Entry{Addr: addr}}, true, nil
+	}
+	if entry, found := m.state.flushed.Get(addr); found {
+		return place{Entry: entry}, true, nil
+	}
+	// A wrong place fails the record's checksum, and a wrong flag only leaves chunks out of a walk that saves time.
+	if at.Entry, at.slot, _ = m.inRuns.Locate(addr, index.Quick); at.slot == (index.Slot{}) {
+		at.Entry, at.slot, err = m.inRuns.Locate(addr, index.Checked)
+	}
+	return at, at.slot != index.Slot{}, m.store.noteDamage(err)
+}
+
+// has reports whether a chunk is marked. Any marker of the view may have located it.
+func (m *ViewMarker) has(at place) bool {
+	if at.slot != (index.Slot{}) {
+		return m.inRuns.Has(at.slot)
+	}
+	_, marked := m.recent.Load(at.Addr)
+	return marked
+}
+
+// set marks a chunk, and reports whether it was unmarked.
+func (m *ViewMarker) set(at place) bool {
+	if at.slot != (index.Slot{}) {
+		return m.inRuns.Set(at.slot)
+	}
+	_, marked := m.recent.LoadOrStore(at.Addr, nil)
+	return !marked
 }
 
 // GetPacked reads a chunk of the view. It may run beside any other call.

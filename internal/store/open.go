@@ -24,6 +24,9 @@ func Open(opts Options) (*Store, error) { return open(opts, defaultLimits()) }
 
 func open(opts Options, limits limits) (*Store, error) {
 	opts.FS, opts.Logger = cmp.Or(opts.FS, disk.System), cmp.Or(opts.Logger, slog.Default())
+	if opts.ReadOnly {
+		opts.FS, opts.HistoryAsFound = disk.ReadOnly(opts.FS), true
+	}
 	dir, err := files.Lock(opts.FS, opts.Dir)
 	if err != nil {
 		return nil, err
@@ -59,8 +62,10 @@ func (s *Store) recover() error {
 	if err := saved.open(s.dir, held, s.limits.openFiles); err != nil {
 		return err
 	}
-	if err := s.removeStrays(held); err != nil {
-		return err
+	if !s.opts.ReadOnly {
+		if err := s.removeStrays(held); err != nil {
+			return err
+		}
 	}
 	if saved.Appending {
 		if err := now.replay(); err != nil {
@@ -68,7 +73,7 @@ func (s *Store) recover() error {
 		}
 	}
 	s.gaps.lastLacking = now.head.Position
-	if err := s.loadKeeps(); err != nil {
+	if err := s.loadKeeps(); err != nil || s.opts.ReadOnly {
 		return err
 	}
 	if s.opts.KeepHistory && !saved.History {
@@ -76,7 +81,7 @@ func (s *Store) recover() error {
 		// it is pruned. The first entry of an epoch stays, since it needs no chunks.
 		floor := now.head.Position
 		if floor > 0 && floor == now.head.Epoch.Start {
-			floor--
+			floor = now.head.After()
 		}
 		return s.flusher.commit(s.life, func(next *catalog) {
 			next.prune(floor)
@@ -93,7 +98,9 @@ func (s *Store) recover() error {
 
 func (s *Store) loadCatalog() (*catalog, error) {
 	saved, err := readManifest(s.dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if s.opts.ReadOnly {
+		return saved, err
+	} else if errors.Is(err, fs.ErrNotExist) {
 		if found, err := s.dir.List(); err != nil {
 			return nil, err
 		} else if len(found) > 0 {
@@ -175,7 +182,10 @@ func (s *Store) Close() error {
 	defer s.collector.turn.Release(1)
 	s.merger.mu.Lock()
 	defer s.merger.mu.Unlock()
-	err := s.flusher.checkpoint(ctx)
+	var err error
+	if !s.opts.ReadOnly {
+		err = s.flusher.checkpoint(ctx)
+	}
 	_ = s.flusher.turn.Acquire(ctx, 1)
 	defer s.flusher.turn.Release(1)
 	return errors.Join(err, s.release())
@@ -197,17 +207,8 @@ func (s *Store) release() error {
 	return err
 }
 
-// Discard empties a data directory that is not open, so that the node can copy afresh. filesystem is nil for the real
-// disk. Names that are not the store's are left alone. If it is interrupted, Open says ErrCorrupt and it can be called
-// again.
-func Discard(filesystem disk.FS, path string) (err error) {
-	dir, err := files.Lock(cmp.Or(filesystem, disk.System), path)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, dir.Close()) }()
-	return empty(dir)
-}
+// Owns reports whether a name in a data directory is that of one of the store's files. Without those it opens empty.
+func Owns(name string) bool { return name == manifestName || files.IsNumbered(name) }
 
 func empty(dir *files.Dir) error {
 	found, err := dir.List()

@@ -95,7 +95,7 @@ func (r *repacker) put(addr chunk.Addr, record pack.Record) (at pack.Location, e
 	return at, nil
 }
 
-func (s *Store) isSmall(p packFile) bool { return p.Size < s.limits.packBytes/4 }
+func (s *Store) isSmall(p packFile) bool { return p.Size < s.limits.packBytes/4 && !p.growing }
 
 // join copies the small packs end to end into a new one, if there are enough of them. The packs must be sealed, and
 // only the runs that are being rewritten may use them. A record's checksum does not depend on its place, so records are

@@ -80,7 +80,7 @@ func (s *Store) Replace(
 		}
 	}
 	return s.flusher.commit(ctx, func(next *catalog) {
-		next.resync(jump)
+		next.resync(jump, head.Holes())
 		next.Head, next.Refs, next.RefCount = head, []*refs.Run{run}, run.Count
 		next.Notes = withNotes(next.Notes, cloneNotes(notes))
 		if firstCopy {
@@ -90,13 +90,13 @@ func (s *Store) Replace(
 }
 
 // resync moves the log, and then the jump if there is one, to the history that only the change feed reads.
-func (c *catalog) resync(jump segment.Segment) {
+func (c *catalog) resync(jump segment.Segment, holes reflog.Holes) {
 	if jump.File != nil {
 		if n := len(c.Resynced); n > 0 {
 			c.Log = segmentsAfter(c.Log, c.Resynced[n-1].Last)
 		}
 		c.Resynced = append(append(c.Resynced, c.Log...), jump)
-		c.Orphans += uint64(jump.Last - c.oldest())
+		c.Orphans += holes.Count(c.oldest(), jump.Last)
 	}
 	c.Log = nil
 }
@@ -110,7 +110,9 @@ func (s *Store) writeResync(view *View, head reflog.Head, later refs.Set) (segme
 		return segment.Segment{}, s.noteDamage(err)
 	}
 	event := reflog.Event{
-		After: view.Head().Position, Position: head.Position, Resync: true, Time: time.Now(), Changes: changes,
+		After: view.Head().Position, Position: head.Position, Resync: true, Changes: changes,
+		// This node's clock may be slow, and the resync must not seem to end before its last entry.
+		Time: time.UnixMicro(max(time.Now().UnixMicro(), head.Time)),
 	}
 	jump, err := s.writeSegment(func(w *segment.Writer) { w.AppendResync(event) })
 	jump.After, jump.Last, jump.Resync = event.After, event.Position, true

@@ -7,39 +7,19 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// ScratchReader reads chunks into pooled memory, for one goroutine that needs them only for a moment. It holds no
-// files.
-type ScratchReader struct {
-	store   *Store
-	buffers []*readBuffer
-	// free is the unused end of the last buffer.
-	free []byte
+// Latest returns a chunk.Getter, and Filler, that reads the store as it is at each call. It holds no files.
+func (s *Store) Latest() chunk.Getter { return latest{s} }
+
+type latest struct{ store *Store }
+
+func (l latest) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	return l.GetInto(ctx, addr, nil)
 }
 
-// NewScratchReader returns a reader that must be released.
-func (s *Store) NewScratchReader() *ScratchReader { return &ScratchReader{store: s} }
-
-// Get implements chunk.Getter. The bytes are valid until Release, and nobody may append to them.
-func (r *ScratchReader) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
-	if len(r.free) < len(readBuffer{})/4 {
-		buf := r.store.buffers.get()
-		r.buffers, r.free = append(r.buffers, buf), buf[:]
-	}
-	view := r.store.View()
+func (l latest) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
+	view := l.store.View()
 	defer view.Release()
-	data, err := view.GetInto(ctx, addr, r.free)
-	if len(data) > 0 && &data[0] == &r.free[0] {
-		r.free = r.free[len(data):]
-	}
-	return data, err
-}
-
-// Release gives the memory back.
-func (r *ScratchReader) Release() {
-	for _, buf := range r.buffers {
-		r.store.buffers.put(buf)
-	}
-	r.buffers, r.free = nil, nil
+	return view.GetInto(ctx, addr, buf)
 }
 
 // bufferPool keeps buffers that are big enough for a chunk of ordinary size.

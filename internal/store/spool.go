@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -14,9 +16,9 @@ import (
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
 
-// Spool keeps on disk a stream of bytes that is passing through the node. The parts of the stream that hold pack
-// records go into pack files, which a stage can adopt as they are. So a big commit is written only once. The other
-// parts go to a scratch file that has no name.
+// Spool keeps a stream of bytes that is passing through the node. It begins in memory, which it borrows as a stage
+// does. On disk, the parts of the stream that hold pack records go into pack files, which a stage can adopt as they
+// are. So a big commit is written only once. The other parts go to a scratch file that has no name.
 //
 // Bytes that no stage has adopted are called loose. The loose bytes of all spools together never take more than half of
 // the disk that the store can spare.
@@ -26,7 +28,11 @@ type Spool struct {
 	loose atomic.Int64
 
 	// mu is held for reading while a file is used, so that Close waits for that.
-	mu            sync.RWMutex
+	mu sync.RWMutex
+	// memory has the whole stream, which is remembered bytes long, until onDisk is set.
+	memory        []piece
+	remembered    int64
+	onDisk        bool
 	scratch, open *spoolFile
 	// stretches are in the order of the stream.
 	stretches []stretch
@@ -49,18 +55,66 @@ type stretch struct {
 	file          *spoolFile
 }
 
+// piece is the bytes of one Append, from byte start of the stream on. One slice for all would be copied as it grew.
+type piece struct {
+	start int64
+	bytes []byte
+}
+
 // NewSpool returns an empty spool, which must be closed before the store.
 func (s *Store) NewSpool() *Spool { return &Spool{store: s} }
 
-// SpoolsAreCrowded reports whether spools have taken half of the room that they may take. A stream that can wait should
-// then do so, and leave the rest to those that cannot.
-func (s *Store) SpoolsAreCrowded() bool {
-	spare, _ := s.space.spare()
-	return 3*s.space.spooled.Load() >= spare
-}
-
 // Append adds bytes to the stream. Calls must not overlap. Consecutive calls with records share a pack.
 func (sp *Spool) Append(data []byte, hasRecords bool) error {
+	if !hasRecords && sp.remember(data) {
+		return nil
+	}
+	if err := sp.MoveToDisk(); err != nil {
+		return err
+	}
+	return sp.write(data, hasRecords)
+}
+
+// remember adds bytes to a stream that is in memory, if there is room.
+func (sp *Spool) remember(data []byte) bool {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if sp.closed || sp.onDisk || int(sp.remembered)+len(data) > sp.store.limits.stageBytes {
+		return false
+	}
+	if sp.store.lent.Add(int64(len(data))) > sp.store.limits.lentBytes {
+		sp.store.lent.Add(-int64(len(data)))
+		return false
+	}
+	sp.memory = append(sp.memory, piece{sp.remembered, bytes.Clone(data)})
+	sp.remembered += int64(len(data))
+	return true
+}
+
+// MoveToDisk frees the spool's memory. It must not overlap Append. If it fails, the spool can still be read, but must
+// not be appended to.
+func (sp *Spool) MoveToDisk() error {
+	sp.mu.RLock()
+	memory := sp.memory
+	sp.mu.RUnlock()
+	for _, held := range memory {
+		if err := sp.write(held.bytes, false); err != nil {
+			return err
+		}
+	}
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	sp.forget()
+	return nil
+}
+
+// forget gives the memory back. The caller holds mu.
+func (sp *Spool) forget() {
+	sp.store.lent.Add(-sp.remembered)
+	sp.memory, sp.remembered, sp.onDisk = nil, 0, true
+}
+
+func (sp *Spool) write(data []byte, hasRecords bool) error {
 	if spare, _ := sp.store.space.spare(); sp.store.space.spooled.Load()+2*int64(len(data)) > spare {
 		return fmt.Errorf("%w for data in transit", syscall.ENOSPC)
 	}
@@ -127,6 +181,13 @@ func (sp *Spool) locate(at int64) (*spoolFile, int64, error) {
 func (sp *Spool) Read(p []byte, at int64) error {
 	sp.mu.RLock()
 	defer sp.mu.RUnlock()
+	if 0 <= at && at < sp.remembered {
+		held := sp.memory[sort.Search(len(sp.memory), func(i int) bool { return sp.memory[i].start > at })-1]
+		if copy(p, held.bytes[at-held.start:]) < len(p) {
+			return io.ErrUnexpectedEOF
+		}
+		return nil
+	}
 	file, offset, err := sp.locate(at)
 	if err == nil {
 		_, err = file.ReadAt(p, offset)
@@ -139,6 +200,7 @@ func (sp *Spool) Close() {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
 	sp.closed = true
+	sp.forget()
 	sp.store.space.spooled.Add(-sp.loose.Swap(0))
 	sp.held.release()
 }

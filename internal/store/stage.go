@@ -17,7 +17,7 @@ import (
 // stage keeps them in memory while they are few, and then in packs of its own. It is safe for concurrent use.
 //
 // No reader of the store and no pass sees a staged chunk. Only Admit makes chunks present, and only after it has
-// checked that everything under them is there.
+// checked that everything under them is there. PutEdits has the one exception.
 type Stage struct {
 	store *Store
 	size  atomic.Int64
@@ -28,12 +28,26 @@ type Stage struct {
 	// inherited counts the chunks that an earlier stage saved for this one.
 	inherited uint64
 	admitted  atomic.Bool
+	// earlyLeaves counts the leaves that PutEdits has met.
+	earlyLeaves atomic.Int64
 
 	// mu guards the fields below. Puts to a spill share it. It may be held during I/O, but never with Store.mu.
-	mu     sync.RWMutex
-	small  map[chunk.Addr][]byte
-	spill  *spill
+	mu    sync.RWMutex
+	small map[chunk.Addr][]byte
+	// forms has how some chunks of small arrived.
+	forms map[chunk.Addr]form
+	// borrowed is the stage's part of Store.lent.
+	borrowed int64
+	spill    *spill
+	// leases keep the leaves that PutEdits has made present.
+	leases []*Lease
 	closed bool
+}
+
+// form is an encoding of a chunk that the store need not make again. Either field may be zero.
+type form struct {
+	packed chunk.Packed
+	edit   chunk.Edit
 }
 
 // NewStage starts a set of chunks that do not count as present. A small one never touches the disk.
@@ -45,20 +59,32 @@ func (st *Stage) Size() int64 { return st.size.Load() }
 // Put implements chunk.Putter.
 func (st *Stage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
 	c := chunk.Chunk{Addr: st.store.opts.Format.Hash(data), Data: data}
-	return c.Addr, st.put(ctx, c, nil, true)
+	return c.Addr, st.put(ctx, c, form{}, true)
 }
 
 // PutChunk is Put for a chunk that the caller has verified.
-func (st *Stage) PutChunk(ctx context.Context, c chunk.Chunk) error { return st.put(ctx, c, nil, true) }
+func (st *Stage) PutChunk(ctx context.Context, c chunk.Chunk) error {
+	return st.put(ctx, c, form{}, true)
+}
 
 // PutPacked is PutChunk for a chunk that the caller has in both forms; packed may be nil. It keeps neither slice.
 func (st *Stage) PutPacked(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error {
-	return st.put(ctx, c, packed, false)
+	return st.put(ctx, c, form{packed: packed}, false)
 }
 
-func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, owned bool) error {
+// KeepPacked is PutPacked that keeps both slices.
+func (st *Stage) KeepPacked(ctx context.Context, c chunk.Chunk, packed chunk.Packed) error {
 	if !st.spilled.Load() {
-		if done, err := st.putSmall(ctx, c, owned); done || err != nil {
+		if err := st.store.space.claim(len(packed)); err != nil {
+			return err
+		}
+	}
+	return st.put(ctx, c, form{packed: packed}, true)
+}
+
+func (st *Stage) put(ctx context.Context, c chunk.Chunk, f form, owned bool) error {
+	if !st.spilled.Load() {
+		if done, err := st.putSmall(ctx, c, f, owned); done || err != nil {
 			return err
 		}
 	}
@@ -67,7 +93,7 @@ func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, ow
 	if st.closed {
 		return ErrClosed
 	}
-	added, err := st.spill.add(ctx, c, packed)
+	added, err := st.spill.add(ctx, c, f.packed)
 	if added {
 		st.size.Add(int64(len(c.Data)))
 	}
@@ -75,7 +101,8 @@ func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, ow
 }
 
 // putSmall keeps c in memory if there is room. Otherwise it moves the stage to disk, and leaves c to the caller.
-func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done bool, err error) {
+// Chunks that are not owned come in bulk, so they borrow no memory.
+func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, f form, owned bool) (done bool, err error) {
 	const overhead = 64
 	st.mu.Lock()
 	defer st.mu.Unlock()
@@ -85,11 +112,17 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 	if _, held := st.small[c.Addr]; held || st.spill != nil {
 		return held, nil
 	}
-	if int(st.Size())+len(c.Data)+overhead*len(st.small) > st.store.limits.stageBytes {
+	excess := st.Size() + int64(len(c.Data)+overhead*len(st.small)-st.store.limits.stageBytes)
+	if excess > 0 && (!owned || !st.borrow(excess)) {
 		return false, st.moveToDisk(ctx)
 	}
 	if !owned {
 		c.Data = bytes.Clone(c.Data)
+	} else if f.edit.Delta != nil || isCompact(c, f.packed) {
+		if st.forms == nil {
+			st.forms = map[chunk.Addr]form{}
+		}
+		st.forms[c.Addr] = f
 	}
 	if st.small == nil {
 		st.small = map[chunk.Addr][]byte{}
@@ -99,13 +132,37 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 	return true, nil
 }
 
+// borrow raises the stage's share of Store.lent to so many bytes. If it returns false, the stage must move to disk.
+// The caller holds mu.
+func (st *Stage) borrow(bytes int64) bool {
+	more := bytes - st.borrowed
+	st.borrowed = bytes
+	return st.store.lent.Add(more) <= st.store.limits.lentBytes
+}
+
+// dropSmall frees the stage's memory. The caller holds mu.
+func (st *Stage) dropSmall() {
+	st.store.lent.Add(-st.borrowed)
+	st.small, st.forms, st.borrowed = nil, nil, 0
+}
+
+// Shrink moves the stage to disk if it has borrowed memory. Admit then holds up no flush of other steps.
+func (st *Stage) Shrink(ctx context.Context) error {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.borrowed == 0 {
+		return nil
+	}
+	return st.moveToDisk(ctx)
+}
+
 // moveToDisk turns small into a spill. The caller holds mu.
 func (st *Stage) moveToDisk(ctx context.Context) error {
 	// Every put waits for this, so the chunks are compressed in parallel. They are written by one goroutine, because
 	// each further writer would start a pack of its own.
 	addrs, packed := slices.Collect(maps.Keys(st.small)), make([]chunk.Packed, len(st.small))
-	err := parallel.Each(len(addrs), func(i int) error {
-		packed[i] = chunk.Pack(st.small[addrs[i]])
+	err := parallel.EachInBulk(len(addrs), func(i int) error {
+		packed[i] = st.packSmall(addrs[i])
 		return nil
 	})
 	if err != nil {
@@ -118,9 +175,18 @@ func (st *Stage) moveToDisk(ctx context.Context) error {
 			return err
 		}
 	}
-	st.spill, st.small = onDisk, nil
+	st.spill = onDisk
+	st.dropSmall()
 	st.spilled.Store(true)
 	return nil
+}
+
+// packSmall returns a chunk of small in the form that packs have. The caller holds mu.
+func (st *Stage) packSmall(addr chunk.Addr) chunk.Packed {
+	if packed := st.forms[addr].packed; packed != nil {
+		return packed
+	}
+	return chunk.Pack(st.small[addr])
 }
 
 // Holds reports whether the stage itself has the chunk. That says nothing of its children.
@@ -157,7 +223,7 @@ func (st *Stage) Peek(addr chunk.Addr) (packed chunk.Packed, held bool, err erro
 	if held && st.spill != nil {
 		packed, err = st.spill.readPacked(entry)
 	} else if held {
-		packed = chunk.Pack(st.small[addr])
+		packed = st.packSmall(addr)
 	}
 	return packed, held, err
 }
@@ -201,6 +267,13 @@ func (st *Stage) snapshot(ctx context.Context, durable bool) (*spill, error) {
 
 // Close drops what was not admitted. It may be called more than once.
 func (st *Stage) Close() {
+	for _, lease := range st.close() {
+		lease.Release()
+	}
+}
+
+// close returns the leases, whose release needs Store.mu.
+func (st *Stage) close() (leases []*Lease) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.spill != nil {
@@ -209,5 +282,8 @@ func (st *Stage) Close() {
 	if st.resumable && !st.closed {
 		st.store.resuming.Release(1)
 	}
-	st.small, st.spill, st.closed = nil, nil, true
+	st.dropSmall()
+	leases, st.leases = st.leases, nil
+	st.spill, st.closed = nil, true
+	return leases
 }

@@ -51,6 +51,8 @@ type step struct {
 type freshChunk struct {
 	chunk.Chunk
 	leaf, mended bool
+	// packed, if not nil, is the chunk compressed.
+	packed chunk.Packed
 	// delta, if not nil, makes the chunk from base.
 	base  chunk.Addr
 	delta chunk.Delta
@@ -61,7 +63,7 @@ func (p *step) weight() int {
 	const stepOverhead, chunkOverhead = 384, 128
 	weight := stepOverhead + Record{p.Entry, p.Bundle}.weight()
 	for _, c := range p.fresh {
-		weight += chunkOverhead + len(c.Data)
+		weight += chunkOverhead + len(c.Data) + len(c.packed)
 	}
 	for _, note := range p.Notes {
 		weight += len(note)

@@ -41,12 +41,16 @@ type Options struct {
 	KeepHistory bool
 	// HistoryAsFound takes KeepHistory from the directory, so that inspecting it does not change what it keeps.
 	HistoryAsFound bool
+	// ReadOnly opens a directory of any cluster as it is found, and neither locks nor changes it.
+	ReadOnly bool
 	// SyncInterval is how long an applied entry may wait for the disk. With zero the store does nothing in the
 	// background, and entries wait until Sync is called or too many have gathered.
 	SyncInterval time.Duration
 	// Repair fetches a chunk that is damaged here. It may be nil.
 	Repair func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error)
-	Logger *slog.Logger
+	// Applied, unless nil, is given the time of each entry that Apply has made visible. It must not block.
+	Applied func(made time.Time)
+	Logger  *slog.Logger
 }
 
 var (
@@ -69,6 +73,9 @@ type limits struct {
 	packBytes, segmentBytes          int64
 	// A stage moves to disk when it outgrows stageBytes, and then writes its index in runs of stageEntries.
 	stageBytes, stageEntries int
+	// But stages and spools may borrow lentBytes between them, so that a changeset of a few thousand rows stays in
+	// memory.
+	lentBytes int64
 	// smallStore is a number of chunks so low that a pass over all of them is always affordable.
 	smallStore uint64
 	// deltaBytes is the smallest chunk that is kept as a delta.
@@ -81,10 +88,10 @@ type limits struct {
 
 func defaultLimits() limits {
 	return limits{
-		flushBytes: 3 << 20, waitingBytes: 10 << 20,
+		flushBytes: 3 << 20, waitingBytes: 32 << 20,
 		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
-		stageBytes: 4 << 20, stageEntries: 48 << 10,
+		stageBytes: 4 << 20, stageEntries: 48 << 10, lentBytes: 48 << 20,
 		smallStore: 16 << 10, deltaBytes: 512, deadBytes: 1 << 20, openFiles: files.OpenLimit() / 2,
 	}
 }
@@ -108,6 +115,8 @@ type Store struct {
 	repairer  repairer
 	space     space
 	gaps      gaps
+	// lent is the memory that stages and spools have borrowed.
+	lent atomic.Int64
 	// resuming is held by the one resumable stage that may be open.
 	resuming *semaphore.Weighted
 
@@ -156,7 +165,7 @@ func (s *Store) publish(next *state) {
 	if !before.hasGap() && next.hasGap() {
 		parallel.Wake(s.gaps.opened)
 	}
-	if before.head != next.head || before.saved.oldest() != next.saved.oldest() {
+	if before.head.Mark != next.head.Mark || before.saved.oldest() != next.saved.oldest() {
 		s.changed.Raise()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -56,13 +57,20 @@ func TestDiscardLeavesForeignFiles(t *testing.T) {
 	foreign := filepath.Join(f.opts.Dir, "raft", "00000001.log")
 	require.NoError(t, os.Mkdir(filepath.Dir(foreign), 0o750))
 	require.NoError(t, os.WriteFile(foreign, nil, 0o600))
-	require.ErrorContains(t, Discard(nil, f.opts.Dir), "is locked")
+	_, err := Open(f.opts)
+	require.ErrorContains(t, err, "is locked")
 	require.NoError(t, f.Close())
 
 	require.NoError(t, os.Remove(filepath.Join(f.opts.Dir, manifestName)))
-	_, err := Open(f.opts)
+	_, err = Open(f.opts)
 	require.ErrorIs(t, err, ErrCorrupt)
-	require.NoError(t, Discard(nil, f.opts.Dir))
+	entries, err := os.ReadDir(f.opts.Dir)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		if Owns(entry.Name()) {
+			require.NoError(t, os.RemoveAll(filepath.Join(f.opts.Dir, entry.Name())))
+		}
+	}
 	f.reopen()
 	require.Equal(t, Stats{}, f.Stats())
 	require.FileExists(t, foreign)
@@ -106,9 +114,9 @@ func TestBaseVouchesOnlyForWhatItHasAndIfPresent(t *testing.T) {
 
 	edit := chunktest.New(nil, a.Addr, absent.Addr, b.Addr)
 	twin := chunktest.New([]byte("twin"), a.Addr, absent.Addr, b.Addr)
-	addsAChild := Batch{Chunks: []chunk.Chunk{edit}, Edits: []chunk.Edit{{Base: base}}}
+	addsAChild := Batch{Chunks: []chunk.Chunk{edit}, Edits: []chunk.Edit{editOf(base, edit)}}
 	requireMissing(t, f.Apply(t.Context(), addsAChild), absent.Addr)
-	circular := Batch{Chunks: []chunk.Chunk{edit, twin}, Edits: []chunk.Edit{{Base: twin}, {Base: edit}}}
+	circular := Batch{Chunks: []chunk.Chunk{edit, twin}, Edits: []chunk.Edit{editOf(twin, edit), editOf(edit, twin)}}
 	requireMissing(t, f.Apply(t.Context(), circular), absent.Addr)
 }
 
@@ -240,7 +248,7 @@ func TestFullDiskBlocksApplyAndRecoversByItself(t *testing.T) {
 	f.requireSound()
 
 	full.Store(false)
-	hasRecovered := func() bool { return f.Durable() == f.Head() && f.Stats().Failure == nil }
+	hasRecovered := func() bool { return reflect.DeepEqual(f.Durable(), f.Head()) && f.Stats().Failure == nil }
 	require.Eventually(t, hasRecovered, patience, time.Millisecond)
 	f.push("a", f.origin.Tree(smallTree))
 	f.reopen()

@@ -63,6 +63,11 @@ func (v *View) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
 	return whileOpen(v, v.state.refs.Refs(database, prefix))
 }
 
+// Records implements reflog.Catalog.
+func (v *View) Records(first reflog.Ref) iter.Seq2[reflog.LiveRef, error] {
+	return whileOpen(v, v.state.refs.Records(first))
+}
+
 // All yields every live ref, by database and then name.
 func (v *View) All() iter.Seq2[reflog.LiveRef, error] {
 	return whileOpen(v, v.state.refs.From(reflog.Ref{}))

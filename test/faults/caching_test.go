@@ -11,7 +11,7 @@ import (
 )
 
 func TestLongTransactionsThatReadThroughOutlastTheirBranch(t *testing.T) {
-	topology := chain(nil)
+	topology := cascade(nil)
 	last := &topology.Nodes[len(topology.Nodes)-1]
 	last.Settings = config.Overrides{"keep": keepNone}
 	r := start(t, topology)

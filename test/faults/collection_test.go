@@ -31,7 +31,7 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
-func chain(settings config.Overrides) config.Topology {
+func cascade(settings config.Overrides) config.Topology {
 	return shape(settings, voters("p1"), relay("upper", "p1"), relay("lower", "upper"), replica("leaf", "lower"))
 }
 
@@ -72,7 +72,7 @@ func (a *atlas) lacks(ctx context.Context, n *localcluster.Node, hash string) er
 
 func TestPrunedChunksComeBack(t *testing.T) {
 	// The primary and the relays keep the orphans at first. The replica never does.
-	r := start(t, chain(config.Overrides{"min_history": "1h"}))
+	r := start(t, cascade(config.Overrides{"min_history": "1h"}))
 	a, leaf := r.atlas(r.Node("p1")), r.Node("leaf")
 	p := places{"phoenix", 1, 2000}
 	a.requireRows(p, a.load(p), leaf)
@@ -116,7 +116,7 @@ func TestPrunedChunksComeBack(t *testing.T) {
 
 func TestASlowFirstCopyOutlastsCollection(t *testing.T) {
 	// The hold is shorter than the copy: a node that is making progress must not be timed out into copying for ever.
-	r := start(t, chain(config.Overrides{"hold": "3s", "min_history": "2s"}))
+	r := start(t, cascade(config.Overrides{"hold": "3s", "min_history": "2s"}))
 	a, hops := r.atlas(r.Node("p1")), r.Nodes()
 	kept, doomed := places{"kept", 1, sized(10_000, 200_000)}, places{"doomed", 2, sized(10_000, 200_000)}
 	a.load(kept)
@@ -162,7 +162,7 @@ func (r *rig) awaitNoReadsThrough(n *localcluster.Node) uint64 {
 }
 
 func TestLongQueriesOutlastTheirBranch(t *testing.T) {
-	r := start(t, chain(nil))
+	r := start(t, cascade(nil))
 	a := r.atlas(r.Node("p1"))
 	p := places{"doomed", 1, 20_000}
 	// A reader on a node that is not yet whole would hold the floor, and then nothing would be pruned under it.
@@ -203,7 +203,7 @@ func TestTombstonesLeaveNothingBehind(t *testing.T) {
 		t.Skip("two million tombstones take many minutes; run with -full")
 	}
 	const tombstones, writers = 2_000_000, 100
-	r := open(t, chain(config.Overrides{"gc_interval": "5s"}))
+	r := open(t, cascade(config.Overrides{"gc_interval": "5s"}))
 	r.churn(workload.Options{Branches: 1000, WritesPerSecond: 5, ReadsPerSecond: 100, Seed: 1})
 	r.atlas(r.Node("p1"))
 

@@ -22,7 +22,7 @@ func TestFlippedBytesAreNeverServed(t *testing.T) {
 		"index": func(path string) bool { return !isPack(path) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := start(t, chain(nil))
+			r := start(t, cascade(nil))
 			a, random := r.atlas(r.Node("p1")), rand.New(rand.NewPCG(*seed, 0))
 			p := places{"main-map", 1, 20_000} // most of the disk, and far more than the cache
 			a.requireRows(p, a.load(p), r.Nodes()...)

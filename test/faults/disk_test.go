@@ -182,7 +182,16 @@ func (v *volume) losePower() error {
 	if err := errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlush), dir.Close()); err != nil {
 		return err
 	}
-	return errors.Join(v.unmount(), v.mount())
+	if err := v.unmount(); err != nil {
+		return err
+	}
+	// Any program on the machine that has made a mount namespace meanwhile, as `ip netns exec` does, keeps the dead
+	// file system alive. Mounting the same image would find that one again, so a copy takes its place.
+	fresh := v.image + ".new"
+	if err := command("cp", "--sparse=always", v.image, fresh); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(fresh, v.image), v.mount())
 }
 
 // filler is a file without a name, which takes a volume's free space. Closing it gives the space back.

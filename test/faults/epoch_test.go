@@ -61,7 +61,7 @@ func (r *rig) awaitWritable(voter *localcluster.Node, branch string) *atlas {
 func TestARestoredPrimaryIsCaught(t *testing.T) {
 	for name, forks := range map[string]bool{"behind": false, "forked": true} {
 		t.Run(name, func(t *testing.T) {
-			r := start(t, chain(nil))
+			r := start(t, cascade(nil))
 			primary, upper, leaf := r.Node("p1"), r.Node("upper"), r.Node("leaf")
 			r.atlas(primary)
 			r.kill(primary)

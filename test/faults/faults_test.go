@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/verify/checker"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
@@ -21,6 +22,11 @@ type fault struct {
 	needsVolume, needsClock, followersOnly bool
 	// harmless faults may cost their victim time, but no read.
 	harmless bool
+	// A fault of a programme goes to a node of role, or to the leader, or else to any node. It lasts
+	// atLeast that long, so that its victim cannot simply sit it out.
+	role     status.Role
+	atLeader bool
+	atLeast  time.Duration
 	// strike injects the fault, calls during while it is in force, and undoes it. It may leave the node down.
 	strike func(r *rig, n *localcluster.Node, random *rand.Rand, during func())
 }

@@ -31,6 +31,7 @@ var (
 	tellers    = flag.Int("tellers", 6, "the storm's writers on one branch")
 	largest    = flag.Int("largest", 5, "the storm's largest commit, in MiB")
 	uplink     = flag.Int64("uplink", 40, "the MiB a second that each node of the storm can send")
+	undone     = flag.Int("undone", 300, "the branches that the storm's largest mistake deletes, and undo brings back")
 	stormHold  = flag.String("hold", "20s", "the storm's hold")
 )
 
@@ -39,15 +40,20 @@ const keepAll, keepNone, keepSome = `["*"]`, `[]`, `["*/main", "*/edit-1*", "*/l
 
 // TestStorm is the nemesis on a cluster with its defaults for finding upstreams and siblings, capped links, and
 // followers that keep little. Commits of every size are in flight, many clients write to one branch, and refused reads
-// are judged.
+// and writes are judged. Now and then comes one of the rare operations.
 func TestStorm(t *testing.T) {
-	topology := stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8))
-	r := newRig(t, topology)
-	r.provision(localcluster.Options{Topology: topology})
-	r.openGateways(*uplink << 20)
+	r := stormRig(t, stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8)))
 	opts := stormWorkload(r)
 	opts.Mirror = r.mirror()
 	storm(r, opts)
+}
+
+// stormRig has every node dial through a gateway, and starts none.
+func stormRig(t *testing.T, topology config.Topology) *rig {
+	r := newRig(t, topology)
+	r.provision(localcluster.Options{Topology: topology})
+	r.openGateways(*uplink << 20)
+	return r
 }
 
 // stormWorkload starts the nodes.
@@ -56,7 +62,7 @@ func stormWorkload(r *rig) workload.Options {
 	return workload.Options{
 		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, QueriesPerSecond: *queries, Consumers: 4,
 		Releases: r.releases(), Tellers: *tellers, LargestCommit: *largest << 20, OwnBounds: true, HasOutages: true,
-		Authority: r.Dir().AuthorityCert(), Seed: *seed,
+		Authority: r.Dir().AuthorityCert(), Undone: *undone, PastReads: true, Seed: *seed,
 	}
 }
 
@@ -79,29 +85,34 @@ func (r *rig) mirror() *workload.Mirror {
 	return &workload.Mirror{Source: source.DB, Database: "source"}
 }
 
-func storm(r *rig, opts workload.Options) {
+func storm(r *rig, opts workload.Options, programmes ...programme) {
 	r.churn(opts)
 	// The last lane on the voters takes the majority away, but seldom, since that excuses every refusal.
 	lanes := slices.Repeat([]lane{{status.Primary, 4 * time.Second}}, *voterCount/2)
 	lanes = append(lanes, lane{status.Primary, time.Minute}, lane{status.Relay, 2 * time.Second},
 		lane{status.Relay, 8 * time.Second})
 	lanes = append(lanes, slices.Repeat([]lane{{status.Replica, time.Second}}, 2+*replicas/15)...)
-	(&nemesis{rig: r}).rage(slices.Concat(faults, stormFaults), lanes)
+	programmes = append(programmes, programme{faults: rareOperations, rest: 20 * time.Second})
+	(&nemesis{rig: r}).rage(slices.Concat(faults, stormFaults), lanes, programmes...)
 }
 
-// stormTopology gives each relay, of every four replicas, two that share, one that keeps nothing and one that keeps
-// some. The last of four or more relays keeps only some too.
 func stormTopology(relays, replicas int) config.Topology {
-	topology := config.Standard(*voterCount, relays, replicas)
+	return stormTopologyOf(*voterCount, relays, replicas)
+}
+
+// stormTopologyOf gives each relay, of every four replicas, two that share, one that keeps nothing and one that keeps
+// some. The last of four or more relays keeps only some too.
+func stormTopologyOf(voters, relays, replicas int) config.Topology {
+	topology := config.Standard(voters, relays, replicas)
 	topology.Settings = config.Overrides{
 		"discover": "true", "max_staleness": "10s", "hold": config.Value(*stormHold), "disk_cache": "32MiB",
 	}.Over(pruning)
 	for i := range replicas {
 		keep := []config.Value{keepAll, keepAll, keepNone, keepSome}[i/relays%4]
-		topology.Nodes[*voterCount+relays+i].Settings = config.Overrides{"keep": keep}
+		topology.Nodes[voters+relays+i].Settings = config.Overrides{"keep": keep}
 	}
 	if relays >= 4 {
-		topology.Nodes[*voterCount+relays-1].Settings = config.Overrides{"keep": keepSome}
+		topology.Nodes[voters+relays-1].Settings = config.Overrides{"keep": keepSome}
 	}
 	return topology
 }

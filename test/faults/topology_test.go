@@ -112,7 +112,7 @@ func TestARingFallsToHeartbeats(t *testing.T) {
 }
 
 func TestServingWithoutProofSaysSo(t *testing.T) {
-	r := start(t, chain(nil))
+	r := start(t, cascade(nil))
 	r.finish()
 	leaf := r.Node("leaf")
 	r.isolate("leaf")
@@ -132,7 +132,7 @@ func TestServingWithoutProofSaysSo(t *testing.T) {
 }
 
 func TestAPrimaryRefusesToFollow(t *testing.T) {
-	r := start(t, chain(nil))
+	r := start(t, cascade(nil))
 	primary := r.Node("p1")
 	sound, err := os.ReadFile(primary.Config)
 	require.NoError(t, err)
@@ -160,7 +160,7 @@ func (r *rig) relaychain(args ...string) (string, error) {
 }
 
 func TestAnotherClustersNodeIsNamed(t *testing.T) {
-	r := start(t, chain(nil))
+	r := start(t, cascade(nil))
 	other := localtest.Up(t, shape(nil, voters("alien")))
 	leaf, alien := r.Node("leaf"), other.Node("alien")
 	r.note("leaf", "foreign upstream")
@@ -175,7 +175,7 @@ func TestAnotherClustersNodeIsNamed(t *testing.T) {
 }
 
 func TestADuplicateIdentityIsRefusedByName(t *testing.T) {
-	r := start(t, chain(nil))
+	r := start(t, cascade(nil))
 	leaf, twin := r.Node("leaf"), r.add(replica("twin", "upper"))
 	require.NoError(t, twin.Edit(func(c *config.Node) error {
 		home := filepath.Dir(leaf.Config)

@@ -6,11 +6,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 )
 
@@ -24,7 +26,7 @@ var pages = []string{
 
 func TestTheCommandsInTheDocs(t *testing.T) {
 	t.Parallel()
-	for _, tool := range []string{"bash", "mariadb", "curl"} {
+	for _, tool := range []string{"bash", "mariadb", "mariadb-dump", "curl"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skip("needs " + tool)
 		}
@@ -47,8 +49,11 @@ func TestTheCommandsInTheDocs(t *testing.T) {
 
 			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
+			free, err := localcluster.FreePorts()
+			require.NoError(t, err)
+			ports := strings.NewReplacer("127.0.0.1:7400", address, "3307", strconv.Itoa(free.SQLPort))
 			shell := exec.CommandContext(ctx, "bash", "-euxo", "pipefail", "-c",
-				strings.ReplaceAll(script.String(), "127.0.0.1:7400", address))
+				"trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n"+ports.Replace(script.String()))
 			shell.Dir = dir
 			shell.Env = append(os.Environ(), "PATH="+filepath.Join(dir, "bin")+":"+os.Getenv("PATH"),
 				"RELAYCHAIN_NODE="+address, "no_proxy=127.0.0.1")

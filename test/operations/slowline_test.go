@@ -34,6 +34,18 @@ func BenchmarkASlowLine(b *testing.B) {
 	}
 }
 
+// openThrough connects to a node from its own host.
+func openThrough(b *testing.B, network *packetnet.Network, node *localcluster.Node) *sql.DB {
+	settings, err := mysql.ParseDSN(node.DSN(""))
+	require.NoError(b, err)
+	settings.DialFunc = network.DialContext
+	connector, err := mysql.NewConnector(settings)
+	require.NoError(b, err)
+	db := sql.OpenDB(connector)
+	b.Cleanup(func() { _ = db.Close() })
+	return db
+}
+
 func measureSlowLine(b *testing.B, commitBytes int, upstreams []string) {
 	const lineRate, burst, length = 1_250_000, 12_000_000, 45 * time.Second
 	network := packetnet.New(packetnet.Conditions{Delay: 40 * time.Millisecond})
@@ -59,17 +71,8 @@ func measureSlowLine(b *testing.B, commitBytes int, upstreams []string) {
 		},
 	})
 	require.NoError(b, cluster.Start(b.Context(), cluster.Nodes()...))
-	open := func(name string) *sql.DB {
-		settings, err := mysql.ParseDSN(cluster.Node(name).DSN(""))
-		require.NoError(b, err)
-		settings.DialFunc = network.DialContext
-		connector, err := mysql.NewConnector(settings)
-		require.NoError(b, err)
-		db := sql.OpenDB(connector)
-		b.Cleanup(func() { _ = db.Close() })
-		return db
-	}
-	primary, replica := open("primary"), open("replica")
+	primary := openThrough(b, network, cluster.Node("primary"))
+	replica := openThrough(b, network, cluster.Node("replica"))
 	write := func(statement string, args ...any) {
 		_, err := primary.ExecContext(b.Context(), statement, args...)
 		require.NoError(b, err)

@@ -104,8 +104,10 @@ func TestTheExampleAlertsUseMetricsThatExist(t *testing.T) {
 	defer source.Close()
 	require.NoError(t, c.Node("primary-1").Edit(func(cfg *config.Node) error {
 		cfg.Mirrors = map[string]string{"atlas": source.URL + "/atlas"}
+		cfg.ClientCert, cfg.ClientKey = cfg.Cert, cfg.Key
 		return nil
 	}))
+	require.NoError(t, c.Node("primary-1").Restart())
 	alerts, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)
 	names := regexp.MustCompile(`relaychain_\w+`).FindAllString(string(alerts), -1)

@@ -27,9 +27,8 @@ const root = "../.."
 type edit struct{ file, old, planted string }
 
 const (
-	random          = "TestRandomClusters"
-	findOrphans     = "findOrphans(ctx *sql.Context, l *link) error {"
-	checkProtection = "checkProtection(c reflog.Change) error {"
+	random      = "TestRandomClusters"
+	findOrphans = "findOrphans(ctx *sql.Context, l *link) error {"
 )
 
 // A bug that two layers guard against is planted in both.
@@ -50,8 +49,8 @@ var bugs = []struct {
 	}, random, "TestPrunedChunksComeBack"},
 	{"apply a duplicate", []edit{
 		{"replication/protocol/follower.go", "case e.Position <= head.Position ||", "case false ||"},
-		{"model/reflog/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { " +
-			"return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
+		{"model/reflog/apply.go", "if e.After() != h.Position {", "if e.Position <= h.Position { " +
+			"return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.After() != h.Position {"},
 	}, "TestAnEntryThatComesTwice", "TestNemesis"},
 	{"answer before the first proof", []edit{
 		{"replication/protocol/freshness.go", "f.Settled != 0 && now-f.CurrentAt <= bound",
@@ -101,7 +100,7 @@ var bugs = []struct {
 		{"sql/table/mergeforeignkeys.go", findOrphans, findOrphans + " return nil;"},
 	}, "", "TestStorm$"},
 	{"ignore a protection", []edit{
-		{"model/access/policy.go", checkProtection, checkProtection + " return nil;"},
+		{"model/access/gate.go", `protections.Of(c.Ref.Name); pattern != ""`, "protections.Of(c.Ref.Name); false"},
 	}, "", "TestStorm$"},
 	{"trust a source", []edit{
 		{"replication/transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)",

@@ -68,16 +68,14 @@ func (f systemFile) Fd() uintptr { return f.fd }
 
 func (f systemFile) SyncData() error { return unix.Fdatasync(int(f.fd)) }
 
-// WriteBack relies on sync_file_range only under ext4. Some other filesystems accept it and do nothing.
+// WriteBack is no sync: it commits no journal, and does not flush the disk's cache. Where it does nothing, as on ZFS,
+// the next sync has all the work.
 func (f systemFile) WriteBack(offset int64) error {
-	var stat unix.Statfs_t
-	if unix.Fstatfs(int(f.fd), &stat) == nil && stat.Type == unix.EXT4_SUPER_MAGIC {
-		err := unix.SyncFileRange(int(f.fd), 0, offset, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
-		if !errors.Is(err, unix.ENOSYS) {
-			return err
-		}
+	err := unix.SyncFileRange(int(f.fd), 0, offset, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	if errors.Is(err, unix.ENOSYS) {
+		return nil
 	}
-	return f.SyncData()
+	return err
 }
 
 func open(name string, flags int) (File, error) {

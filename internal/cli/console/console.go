@@ -4,6 +4,7 @@ package console
 import (
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"time"
@@ -28,9 +29,15 @@ func Event(w io.Writer, e httpapi.Event) {
 	if e.Resync {
 		fmt.Fprintf(w, "%s  resync  skipped here from position %d, which amounts to %d changes\n",
 			lead, e.After, len(e.Changes))
-	} else if len(e.Changes) == 0 && len(e.Gaps) == 0 {
+	} else if len(e.Changes) == 0 && len(e.Gaps) == 0 && len(e.Access) == 0 {
 		fmt.Fprintf(w, "%s  other   no branch or tag changed: a promotion, "+
 			"or a property such as users or a default branch%s\n", lead, by)
+	}
+	for _, edit := range e.Access {
+		fmt.Fprintf(w, "%s  access  %s%s\n", lead, plain(edit.String()), by)
+	}
+	if e.RightsChanged {
+		fmt.Fprintf(w, "%s  rights  yours changed here, so the lines before may lack changes\n", lead)
 	}
 	for _, database := range e.Gaps {
 		fmt.Fprintf(w, "%s  gap     %s may lack changes of its source here\n", lead, plain(database))
@@ -71,6 +78,10 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	if len(p.Dropped) > 0 {
 		fmt.Fprintf(w, "Voters that lose their place: %s\n", Names(p.Dropped))
 	}
+	for _, database := range slices.Sorted(maps.Keys(p.Mirrors)) {
+		fmt.Fprintf(w, "The mirror %s goes on if %s can reach %s, and otherwise becomes stale.\n",
+			plain(database), p.Name, plain(p.Mirrors[database]))
+	}
 	for _, lost := range p.LostRefs {
 		fate := "is deleted"
 		if !lost.BackTo.IsZero() {
@@ -89,7 +100,7 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	case len(p.Ahead) > 0:
 		fmt.Fprintf(w, "LOST: at least %d confirmed entries; "+
 			"`relaychain log --after %d` on a node that has them lists them.\n", p.Lost, p.Position)
-		fmt.Fprintf(w, "Nodes that have them, and would stop until they are wiped: %s\n", Names(p.Ahead))
+		fmt.Fprintf(w, "Nodes that have them, and would stop until their data is moved aside: %s\n", Names(p.Ahead))
 	case answered == 0:
 		fmt.Fprintln(w, "No other node answered, so what would be lost is unknown. Name some with --dir or --survivor.")
 	default:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node"
@@ -24,7 +25,7 @@ type Candidate interface {
 	// Describe says what the node has, once it has fetched what it lacks from the peer addresses of the survivors.
 	Describe(ctx context.Context, survivors []string) (Description, error)
 	// Promote returns the number of the new epoch.
-	Promote(ctx context.Context, aboveEpoch uint64) (epoch uint64, err error)
+	Promote(ctx context.Context, request httpapi.PromoteRequest) (epoch uint64, err error)
 }
 
 // Description is what a Candidate says of itself.
@@ -33,6 +34,7 @@ type Description struct {
 	// Dropped names the voters that would lose their place.
 	Dropped []string
 	Lost    []primary.LostRef
+	Mirrors map[string]string
 }
 
 // Promotion says what promoting a node keeps and loses.
@@ -40,15 +42,17 @@ type Promotion struct {
 	Name string `json:"name"`
 	// Epoch is the number of the new epoch. Until Done it is the lowest that this can be.
 	Epoch uint64 `json:"epoch"`
-	// Position is the last that is sure to be kept. A voter also keeps what only its Raft log has so far.
+	// Position is the last that is sure to be kept. A voter also keeps the later writes of its Raft log.
 	Position reflog.Position `json:"position"`
 	// Lost counts the entries after Position that a survivor has. Nodes that did not answer may have more.
 	Lost uint64 `json:"lost"`
-	// Ahead names the survivors that have such entries. They stop, until they are wiped.
+	// Ahead names the survivors that have such entries. They stop, until their data is moved aside.
 	Ahead   []string `json:"ahead"`
 	Dropped []string `json:"dropped"`
 	// LostRefs are moved back or deleted, because no node that answered could give their commits.
 	LostRefs []primary.LostRef `json:"lost_refs"`
+	// Mirrors maps databases to the sources that the node must now reach. A primary that runs lists none.
+	Mirrors map[string]string `json:"mirrors,omitempty"`
 	// Leader names a leader that still works.
 	Leader    string     `json:"leader,omitempty"`
 	Survivors []Survivor `json:"survivors"`
@@ -64,16 +68,26 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 	plan := Promotion{
 		Name: self.Name, Epoch: self.Epoch + 1, Position: self.Position, Leader: self.Leader,
 		Ahead: []string{}, Dropped: self.Dropped, LostRefs: append([]primary.LostRef{}, self.Lost...),
+		Mirrors: self.Mirrors,
 	}
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
 	for _, s := range plan.Survivors {
 		plan.Epoch, plan.Leader = max(plan.Epoch, s.Epoch+1), cmp.Or(plan.Leader, s.Leader)
 		if s.compare(self.Survivor) > 0 {
 			plan.Ahead = append(plan.Ahead, s.Name)
-			plan.Lost = max(plan.Lost, uint64(s.Position-min(s.Position, self.Position)))
+			plan.Lost = max(plan.Lost, s.entriesBeyond(self.Survivor))
 		}
 	}
 	return plan, nil
+}
+
+// entriesBeyond is at least how many entries s has that a node which is behind it lacks.
+func (s Survivor) entriesBeyond(behind Survivor) uint64 {
+	after := behind.Position
+	if start := reflog.Position(s.Epoch); after < start && start <= s.Position { // a hole lies between the two
+		after = start - 1
+	}
+	return uint64(s.Position - min(s.Position, after))
 }
 
 // sourcesAmong lists the peer addresses of the survivors that answered, those that hold the most first.
@@ -85,6 +99,11 @@ func sourcesAmong(survivors []Survivor) (addresses []string) {
 		}
 	}
 	return addresses
+}
+
+// Request is the order that carries the plan out.
+func (p Promotion) Request() httpapi.PromoteRequest {
+	return httpapi.PromoteRequest{AboveEpoch: new(p.Epoch - 1), Survivors: sourcesAmong(p.Survivors)}
 }
 
 // Unasked returns the first of the survivors that could not be asked.
@@ -154,15 +173,15 @@ func (r Running) Describe(ctx context.Context, _ []string) (self Description, er
 }
 
 // Promote returns once the node serves in its new epoch.
-func (r Running) Promote(ctx context.Context, aboveEpoch uint64) (uint64, error) {
+func (r Running) Promote(ctx context.Context, request httpapi.PromoteRequest) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, promotionPatience)
 	defer cancel()
-	request := httpapi.PromoteRequest{AboveEpoch: &aboveEpoch}
 	if _, err := httpapi.Operate[httpapi.PromoteRequest](ctx, r.Client, "/v1/promote", request, nil); err != nil {
 		return 0, err
 	}
+	above := *request.AboveEpoch
 	for ticks := time.Tick(pollInterval); ; {
-		if self, err := r.Client.Node(ctx); err == nil && self.Epoch > aboveEpoch && self.State == status.Ready {
+		if self, err := r.Client.Node(ctx); err == nil && self.Epoch > above && self.State == status.Ready {
 			return self.Epoch, nil
 		}
 		select {
@@ -186,17 +205,19 @@ type Stopped struct {
 func (s Stopped) Describe(ctx context.Context, survivors []string) (Description, error) {
 	plan, err := s.Node.PlanPromotion(ctx, survivors)
 	self := Survivor{Name: s.Node.Config().Name, Epoch: plan.Head.Epoch.Number, Position: plan.Head.Position}
-	return Description{Survivor: self, Dropped: plan.Dropped, Lost: plan.Lost}, err
+	return Description{
+		Survivor: self, Dropped: plan.Dropped, Lost: plan.Lost, Mirrors: mirror.Followed(plan.Mirrors),
+	}, err
 }
 
 // Promote also rewrites a follower's configuration and certificate.
-func (s Stopped) Promote(ctx context.Context, aboveEpoch uint64) (uint64, error) {
+func (s Stopped) Promote(ctx context.Context, request httpapi.PromoteRequest) (uint64, error) {
 	cfg, err := config.Read(s.Path)
 	if err != nil {
 		return 0, err
 	}
 	if cfg.Role == status.Primary {
-		mark, err := s.Node.Promote(ctx, aboveEpoch)
+		mark, err := s.Node.Promote(ctx, request)
 		return mark.Epoch.Number, err
 	}
 	if s.Dir == "" {
@@ -215,7 +236,7 @@ func (s Stopped) Promote(ctx context.Context, aboveEpoch uint64) (uint64, error)
 	if err != nil {
 		return 0, err
 	}
-	mark, err := s.Node.PromoteWith(ctx, aboveEpoch, secret)
+	mark, err := s.Node.PromoteWith(ctx, request, secret)
 	if err != nil {
 		return 0, err
 	}

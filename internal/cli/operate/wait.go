@@ -17,7 +17,8 @@ const pollInterval = 200 * time.Millisecond
 type Spread struct {
 	Position reflog.Position `json:"position"`
 	Done     bool            `json:"done"`
-	// Reached counts the relays and replicas that have reported the position, and Lacking names the others.
+	// Reached counts the relays and replicas that have reported the position, and Lacking names the others, and
+	// any further node that could still answer a read without it.
 	Reached int      `json:"reached"`
 	Lacking []string `json:"lacking"`
 }
@@ -30,8 +31,9 @@ type Goal struct {
 	Whole bool
 }
 
-// Wait returns once every follower has reached goal, or when ctx ends. For Whole, every voter must also say that it
-// has copied everything. Wait fails only if it never saw the cluster.
+// Wait returns once every follower has reached goal and no other node could answer a read without it, or when ctx ends.
+// For Whole, every voter must also say that it has copied everything. Wait fails only if it never saw the cluster, or
+// if a promotion has undone the position.
 func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(httpapi.Progress)) (Spread, error) {
 	var spread Spread
 	began, unseen := time.Now(), errors.New("the node gave no answer in time")
@@ -42,6 +44,9 @@ func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(
 		case err == nil && s.Cluster != nil:
 			if goal.Position == nil {
 				goal.Position = new(latestIn(s))
+			}
+			if lost := s.Cluster.Holes.Check(*goal.Position); lost != nil {
+				return Spread{}, lost
 			}
 			spread, unseen = goal.spreadIn(s.Cluster, time.Since(began)), nil
 			if spread.Done {
@@ -77,16 +82,26 @@ func latestIn(s httpapi.Status) reflog.Position {
 func (g Goal) spreadIn(cluster *status.Cluster, waited time.Duration) Spread {
 	position := *g.Position
 	spread := Spread{Position: position, Lacking: []string{}}
+	// settled has the nodes whose lingering need not be looked at.
+	settled := map[string]bool{}
 	for _, member := range cluster.Nodes {
 		unheardVoter := member.Role == status.Primary && (member.Age < 0 || member.Age > waited)
+		settled[member.Name] = true
 		switch {
 		case g.Whole && (member.Whole < position || unheardVoter):
 			spread.Lacking = append(spread.Lacking, member.Name)
-		case member.Role == status.Primary: // a read there is always of the latest position
+		case member.Role == status.Primary:
+			// One that is past its limit answers again only after a new proof, which brings the position.
+			settled[member.Name] = !unheardVoter && (member.Staleness < 0 || member.Staleness > member.StalenessLimit)
 		case member.Position >= position && member.Epoch == cluster.Epoch && member.State != status.Stopped:
 			spread.Reached++
 		default:
 			spread.Lacking = append(spread.Lacking, member.Name)
+		}
+	}
+	for _, node := range cluster.Lingering {
+		if !settled[node.Name] && (node.Position < position || node.Epoch != cluster.Epoch) {
+			spread.Lacking = append(spread.Lacking, node.Name)
 		}
 	}
 	spread.Done = len(spread.Lacking) == 0 && cluster.Position >= position

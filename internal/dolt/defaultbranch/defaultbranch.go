@@ -15,6 +15,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/property"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -73,19 +74,32 @@ func first(view repo.View, database string) (reflog.LiveRef, error) {
 	return reflog.LiveRef{}, nil
 }
 
-// Set adds to a proposal, which was made from view, what makes a live branch the default.
-func Set(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *reflog.Proposal, branch reflog.LiveRef) error {
+// Set adds to a proposal, which was made from view, what makes a live branch the default. Only an admin may take that
+// rank from a protected branch.
+func Set(
+	ctx context.Context, view repo.View, stage chunk.ReadWriter, p *reflog.Proposal, branch reflog.LiveRef,
+	role access.Role,
+) error {
 	current, recorded, err := find(ctx, view, p.Database)
 	if err != nil || current == branch {
 		return err
+	}
+	if role < access.Admin && current.Name != "" {
+		err := access.RequireUnprotected(view, p, "so only an admin can choose another default branch", current.Name)
+		if err != nil {
+			return err
+		}
 	}
 	guard(p, branch)
 	return record(ctx, stage, p, recorded, branch.Name)
 }
 
 // Keep adds to a proposal, which was made from view, what leaves the default as it is, or fails with ErrProtected.
-// The proposal then meets a conflict if another default is chosen before it.
+// The proposal then meets a conflict if another default is chosen before it. Keep also does what KeepTags does.
 func Keep(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *reflog.Proposal) error {
+	if err := KeepTags(view, p); err != nil {
+		return err
+	}
 	bestNew, deleted := effectOf(p)
 	if bestNew == "" && len(deleted) == 0 {
 		return nil
@@ -114,6 +128,31 @@ func Keep(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *reflog
 	return nil
 }
 
+// KeepTags refuses a new branch with the name of a protected tag, since a bare name means the branch if there are both.
+// It makes the proposal meet a conflict if such a tag, or its protection, comes first.
+func KeepTags(view repo.View, p *reflog.Proposal) error {
+	var hidden []string
+	for _, u := range p.Updates {
+		name, isBranch := strings.CutPrefix(u.Name, refname.BranchPrefix)
+		if !isBranch || u.Expect.Exists() || u.Target.IsZero() {
+			continue
+		}
+		tag, err := lookUp(view, p.Database, refname.Tag(name))
+		if err != nil {
+			return err
+		}
+		if tag.Exists() {
+			hidden = append(hidden, tag.Name)
+		} else {
+			guard(p, tag)
+		}
+	}
+	if len(hidden) == 0 {
+		return nil
+	}
+	return access.RequireUnprotected(view, p, "and a branch of its name would hide it", hidden...)
+}
+
 // effectOf returns the highest-ranking branch that a proposal creates, or "", and those that it deletes.
 func effectOf(p *reflog.Proposal) (bestNew string, deleted []string) {
 	for _, u := range p.Updates {
@@ -128,8 +167,8 @@ func effectOf(p *reflog.Proposal) (bestNew string, deleted []string) {
 	return bestNew, deleted
 }
 
-func guard(p *reflog.Proposal, branch reflog.LiveRef) {
-	p.Guards = append(p.Guards, reflog.Guard{Name: branch.Name, Incarnation: branch.Incarnation})
+func guard(p *reflog.Proposal, ref reflog.LiveRef) {
+	p.Guards = append(p.Guards, reflog.Guard{Name: ref.Name, Incarnation: ref.Incarnation})
 }
 
 func record(ctx context.Context, stage chunk.ReadWriter, p *reflog.Proposal, old property.Value, ref string) error {

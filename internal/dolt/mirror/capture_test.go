@@ -235,6 +235,7 @@ func TestAWithheldChangeIsAGap(t *testing.T) {
 	v.awaitLog("create topic", "gap", "gap")
 
 	d.set(targets{mainRef: {}})
+	v.awaitLog("create topic", "gap", "gap", "gap") // the status may still be that of the first delete
 	v.await(mirror.Failing, "stays here as the default")
 	remotetest.Set(t, v, atlas, func(stage chunk.ReadWriter) targets {
 		update, err := property.DefaultBranch.Change(t.Context(), stage, property.Value{}, topic)

@@ -83,7 +83,7 @@ func (c *copier) continues(ctx context.Context, next *synced) (bool, error) {
 		return false, nil
 	}
 	if was, now := c.synced.stamp, next.stamp; was.Cluster != "" && was.Cluster == now.Cluster {
-		return now.Epoch == was.Epoch || now.Epoch.Follows(was.Epoch.Number) && now.Epoch.Start > was.Position, nil
+		return now.Epoch == was.Epoch || now.Epoch.Continues(was.Epoch.Number, was.Position), nil
 	}
 	absent, err := c.store.Lacks(ctx, []chunk.Addr{c.synced.root})
 	return len(absent) == 0, err

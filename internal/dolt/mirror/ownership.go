@@ -31,6 +31,17 @@ func (c ownership) record() string {
 	return oncePrefix + c.source.url.String()
 }
 
+// Followed maps those of the recorded mirrors that go on by themselves to their sources, without credentials.
+func Followed(records map[string]string) map[string]string {
+	sources := map[string]string{}
+	for database, record := range records {
+		if c, err := parseOwnership(record); err == nil && c.follow && c.pause == "" {
+			sources[database] = c.source.String()
+		}
+	}
+	return sources
+}
+
 func parseOwnership(record string) (ownership, error) {
 	text, follow := strings.CutPrefix(record, followPrefix)
 	pause := ""

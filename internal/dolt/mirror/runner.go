@@ -12,8 +12,10 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -57,6 +59,8 @@ type job struct {
 	cancel context.CancelFunc
 	began  time.Time
 	ended  chan struct{}
+	// heard is when the source last gave chunks or answered a poll, or else when the job began.
+	heard atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	status Status
@@ -128,11 +132,15 @@ func (r *Runner) begin(ctx context.Context, database string, c ownership) (conte
 		return ctx, nil
 	}
 	j := &job{began: time.Now(), ended: make(chan struct{})}
+	j.heard.Store(&j.began)
 	j.status = Status{Database: database, Source: c.source.String(), State: Copying}
 	j.copier = copier{
 		node: r.opts.Node, cluster: r.opts.Cluster, database: database, ownership: c, lasting: c.follow,
 		secret: r.opts.Secret, downloadDir: r.downloadDir(database), refMaps: make(refMaps),
-		progress: func(done, known uint64) { j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known }) },
+		progress: func(done, known uint64) {
+			j.heard.Store(new(time.Now()))
+			j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known })
+		},
 	}
 	ctx, j.cancel = context.WithCancel(ctx)
 	r.jobs[database] = j
@@ -190,7 +198,7 @@ func (r *Runner) pause(ctx context.Context, j *job, reason error) error {
 func (r *Runner) follow(ctx context.Context, j *job) {
 	defer r.end(j)
 	logger := r.opts.Logger.With("database", j.database)
-	var retryDelay time.Duration
+	var pause backoff.Backoff
 	var lastRoot chunk.Addr
 	lastChange := time.Now()
 	for {
@@ -204,18 +212,18 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 			return
 		}
 		if err != nil {
-			if retryDelay == 0 {
+			if pause.Last() == 0 {
 				logger.Warn("a mirror is failing, and will keep trying", "error", err)
 			}
 			j.update(func(s *Status) { s.State, s.Error = Failing, err.Error() })
-			retryDelay = min(2*retryDelay+statePolls.quickest, maxRetryDelay)
-			parallel.Sleep(ctx, retryDelay)
+			parallel.Sleep(ctx, pause.Next(backoff.Range{Shortest: statePolls.quickest, Longest: maxRetryDelay}))
 			continue
 		}
-		if retryDelay > 0 {
+		if pause.Last() > 0 {
 			logger.Info("a mirror has caught up again", "position", round.Position)
 		}
-		retryDelay = 0
+		pause = backoff.Backoff{}
+		j.heard.Store(new(time.Now()))
 		j.update(func(s *Status) {
 			synced := s.Synced
 			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position}

@@ -36,6 +36,8 @@ type Status struct {
 	Synced   time.Time       `json:"synced,omitzero"`
 	// Lag is the time since Synced, or since this node began to follow. Only the leader knows it.
 	Lag time.Duration `json:"lag_ns,omitempty"`
+	// Unheard is the time since the source last gave anything. Only the leader knows it.
+	Unheard time.Duration `json:"-"`
 	// Exact says that the mirror follows the source's journal, change by change. Gap is the last time that it did not.
 	Exact bool `json:"exact"`
 	Gap   Gap  `json:"gap,omitzero"`
@@ -65,6 +67,7 @@ func (r *Runner) Statuses() []Status {
 			status = j.update(func(*Status) {})
 			if c.follow {
 				status.Lag = time.Since(cmp.Or(status.Synced, j.began))
+				status.Unheard = time.Since(*j.heard.Load())
 			}
 		case c.follow && r.opts.Mirrors.Leading():
 			status.State = Copying

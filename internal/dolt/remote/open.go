@@ -53,6 +53,9 @@ func (s *Server) openDatabase(
 		return nil, false, err
 	}
 	exists, err = ingest.Exists(view, database)
+	if err == nil {
+		err = s.staleMirrors.Check(view, database)
+	}
 	if err == nil && !exists && (c.rights().Within(database) < access.ReadWrite || s.refusesWrites() != nil) {
 		err = status.Errorf(codes.NotFound,
 			"there is no database %q; only a push to the primary, by a user who may write, creates one", database)

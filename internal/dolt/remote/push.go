@@ -113,6 +113,12 @@ func (p *push) apply(ctx context.Context) error {
 	if err != nil || len(write.Moves) == 0 {
 		return err
 	}
+	// A ref that is hidden from the user is not in the root, so it would seem to have changed at every try.
+	for _, move := range write.Moves {
+		if err := p.rights.Require(access.ReadWrite, reflog.Ref{Database: p.database, Name: move.Ref}); err != nil {
+			return err
+		}
+	}
 	for _, file := range p.named {
 		file.tried.Store(true)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -54,6 +55,8 @@ type Server struct {
 	uploads   *uploads
 	clones    *clones
 	reaches   *reaches
+
+	staleMirrors decision.StaleMirrors
 
 	// closing ends every request. Each holds running, shared, so that Close can wait for them.
 	closing   context.Context

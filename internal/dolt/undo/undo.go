@@ -5,6 +5,7 @@
 package undo
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -33,6 +34,8 @@ type Request struct {
 	Pattern  access.Pattern  `json:"pattern"`
 	Position reflog.Position `json:"position,omitempty"`
 	Time     time.Time       `json:"time,omitzero"`
+	// By, if set, is the one user whose changes are undone.
+	By string `json:"by,omitempty"`
 	// Apply carries the plan out. With Only, it does so only if the plan has that ID.
 	Apply bool   `json:"apply,omitempty"`
 	Only  string `json:"only,omitempty"`
@@ -46,6 +49,8 @@ type Plan struct {
 	// To is the position whose refs come back.
 	To    reflog.Position `json:"to"`
 	Steps []Step          `json:"steps"`
+	// Left lists what an undo of one user's changes does not take back.
+	Left []Left `json:"left,omitempty"`
 	// Objection says why the primary would refuse the plan.
 	Objection string `json:"objection,omitempty"`
 	// Entry is the position of the entry that carried the plan out, or zero.
@@ -63,7 +68,7 @@ type Step struct {
 
 // Run makes a plan on a voter, and carries it out if the request says so.
 func Run(ctx context.Context, node repo.Node, author reflog.Author, request Request) (Plan, error) {
-	database, _ := request.Pattern.Split()
+	database, refs := request.Pattern.Split()
 	if _, err := refname.Select([]string{string(request.Pattern)}); err != nil {
 		return Plan{}, err
 	} else if strings.Contains(database, "*") {
@@ -71,7 +76,7 @@ func Run(ctx context.Context, node repo.Node, author reflog.Author, request Requ
 	} else if (request.Position == 0) == request.Time.IsZero() {
 		return Plan{}, errors.New("give either a position above 0 or a time to go back to")
 	}
-	u := &undoing{Request: request, author: author, database: database, spans: map[string]span{}}
+	u := &undoing{Request: request, author: author, database: database, whole: refs == "*", spans: map[string]span{}}
 	for range maxTries {
 		plan, err := u.try(ctx, node)
 		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
@@ -83,14 +88,16 @@ func Run(ctx context.Context, node repo.Node, author reflog.Author, request Requ
 
 type undoing struct {
 	Request
-	author   reflog.Author
+	author reflog.Author
+	// database is spelled as the entry must spell it.
 	database string
+	// whole says that the pattern selects all refs of the database.
+	whole bool
 	// spans has the selected refs that changed after Position, up to the position read.
-	spans map[string]span
-	read  reflog.Position
+	spans     map[string]span
+	spellings spellings
+	read      reflog.Position
 }
-
-type span struct{ then, now reflog.State }
 
 func (u *undoing) try(ctx context.Context, node repo.Node) (Plan, error) {
 	view, err := node.Read(ctx, repo.Need{Latest: true})
@@ -106,7 +113,16 @@ func (u *undoing) try(ctx context.Context, node repo.Node) (Plan, error) {
 	if err := u.readLog(ctx, view); err != nil {
 		return Plan{}, err
 	}
-	plan, proposal := u.plan()
+	spans := maps.Clone(u.spans)
+	maps.DeleteFunc(spans, func(_ string, s span) bool { return s.then.Target == s.now.Target })
+	var left []Left
+	if u.By != "" {
+		if left, err = u.leaveOut(ctx, view, spans); err != nil {
+			return Plan{}, err
+		}
+	}
+	plan, proposal := u.plan(spans)
+	plan.Left = left
 	if u.Only != "" && u.Only != plan.ID {
 		return plan, fmt.Errorf("nothing was undone: the refs have changed since plan %s was made", u.Only)
 	}
@@ -119,81 +135,56 @@ func (u *undoing) try(ctx context.Context, node repo.Node) (Plan, error) {
 	} else if objection != nil {
 		plan.Objection = objection.Error()
 	} else if u.Apply {
-		plan.Entry, err = node.Submit(ctx, proposal, stage)
+		err = u.carryOut(ctx, node, view, stage, &plan, proposal)
 	}
 	return plan, err
 }
 
-// readLog brings spans up to the view's position.
-func (u *undoing) readLog(ctx context.Context, view repo.View) (err error) {
-	if u.read == 0 && !u.Time.IsZero() {
-		if u.Position, err = positionAt(ctx, view, u.Time); err != nil {
+func (u *undoing) carryOut(
+	ctx context.Context, node repo.Node, view repo.View, stage repo.Stage, plan *Plan, p *reflog.Proposal,
+) (err error) {
+	if u.By == "" {
+		if err := u.watch(view, p); err != nil {
 			return err
 		}
 	}
-	if head := view.Head().Position; u.Position > head {
-		return fmt.Errorf("position %d is in the future: the log ends at %d", u.Position, head)
+	if plan.Entry, err = node.Submit(ctx, p, stage); err != nil || u.By == "" {
+		return err
 	}
-	_, refs := u.Pattern.Split()
-	for event, err := range view.Events(max(u.read, u.Position)) {
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return fmt.Errorf("an undo can go back as far as min_history keeps the log: %w", err)
-		}
-		for _, c := range event.Changes {
-			// Of the properties, only the default branch is a user's choice. The others must never go back.
-			isDefault := c.Ref.Name == string(property.DefaultBranch) && refs == "*"
-			if c.Ref.IsProperty() && !isDefault || !u.Pattern.Matches(c.Ref) {
-				continue
-			}
-			if len(u.spans) > 0 && c.Ref.Database != u.database {
-				return fmt.Errorf("the name was spelled both %q and %q since then", u.database, c.Ref.Database)
-			}
-			s, seen := u.spans[c.Ref.Name]
-			if !seen {
-				s.then = c.Before()
-			}
-			u.database, u.spans[c.Ref.Name] = c.Ref.Database, span{s.then, c.After()}
-		}
+	late, err := u.lateChanges(ctx, node, plan.Entry)
+	if err != nil {
+		return fmt.Errorf("entry %d carried the plan out, but %s may have made changes meanwhile: %w",
+			plan.Entry, u.By, err)
 	}
-	u.read = view.Head().Position
+	plan.Left = append(plan.Left, late...)
 	return nil
 }
 
-// positionAt returns the position before the first entry that is later than a time.
-func positionAt(ctx context.Context, view repo.View, when time.Time) (reflog.Position, error) {
-	if when.After(time.Now()) {
-		return 0, fmt.Errorf("%s is in the future", when.Format(time.RFC3339))
+// watch makes the proposal meet a conflict if a selected ref that is not in the plan changes first. Otherwise a copy
+// of a bad branch could be made before the undo, and outlast it.
+func (u *undoing) watch(view repo.View, p *reflog.Proposal) error {
+	_, refs := u.Pattern.Split()
+	patterns := []string{refname.Branch(refs), refname.Tag(refs)}
+	if u.whole {
+		patterns = append(patterns, string(property.DefaultBranch))
 	}
-	pruned := view.PrunedUntil()
-	covered := view.OldestEvent() == 0 || !pruned.IsZero() && !pruned.After(when)
-	position := view.OldestEvent()
-	for event, err := range view.Events(position) {
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return 0, err
+	for _, pattern := range patterns {
+		watch, err := reflog.NewWatch(view, u.database, pattern)
+		if err != nil {
+			return err
 		}
-		if event.Time.After(when) {
-			covered = covered && !event.Resync // a resync hides when its changes were made
-			break
-		}
-		position, covered = event.Position, true
+		p.Watches = append(p.Watches, watch)
 	}
-	if !covered {
-		return 0, fmt.Errorf("this node's log does not go back to %s; min_history says how long it is kept",
-			when.Format(time.RFC3339))
-	}
-	return position, nil
+	return nil
 }
 
-func (u *undoing) plan() (Plan, *reflog.Proposal) {
+func (u *undoing) plan(spans map[string]span) (Plan, *reflog.Proposal) {
 	plan := Plan{Database: u.database, To: u.Position, Steps: []Step{}}
 	proposal := &reflog.Proposal{Author: u.author, Database: u.database}
 	_, _ = rand.Read(proposal.Request[:])
 	id := sha256.New()
-	for _, name := range slices.Sorted(maps.Keys(u.spans)) {
-		s := u.spans[name]
-		if s.then.Target == s.now.Target {
-			continue
-		}
+	for _, name := range slices.Sorted(maps.Keys(spans)) {
+		s := spans[name]
 		update := reflog.Update{Name: name, Expect: s.now, Target: s.then.Target, Force: true}
 		step := Step{Ref: name, Action: "move", From: s.now.Target, To: s.then.Target}
 		switch {
@@ -205,13 +196,20 @@ func (u *undoing) plan() (Plan, *reflog.Proposal) {
 			step.Action, update.Renew = "replace", true
 		}
 		if name == string(property.DefaultBranch) {
-			step = Step{Ref: "the default branch", Action: "move"}
+			step = Step{Ref: displayName(name), Action: "move"}
 		}
 		plan.Steps, proposal.Updates = append(plan.Steps, step), append(proposal.Updates, update)
 		id.Write(reflog.LiveRef{Ref: reflog.Ref{Name: name}, State: s.now}.Append(s.then.Target[:]))
 	}
 	plan.ID = fmt.Sprintf("%.6x", id.Sum(nil))
 	return plan, proposal
+}
+
+func displayName(ref string) string {
+	if ref == string(property.DefaultBranch) {
+		return "the default branch"
+	}
+	return ref
 }
 
 func (u *undoing) checkExists(view repo.View) error {
@@ -232,30 +230,30 @@ func (u *undoing) complete(ctx context.Context, view repo.View, stage repo.Stage
 	if !current.Exists() {
 		p.Scope = reflog.AnyDatabase
 	}
-	if _, refs := u.Pattern.Split(); refs != "*" {
-		err = defaultbranch.Keep(ctx, view, stage, p)
+	choosesDefault := func(update reflog.Update) bool { return update.Name == string(property.DefaultBranch) }
+	if u.whole && (u.By == "" || slices.ContainsFunc(p.Updates, choosesDefault)) {
+		err = cmp.Or(u.checkBranchStays(view, p), defaultbranch.KeepTags(view, p))
 	} else {
-		err = u.checkBranchStays(view)
+		err = defaultbranch.Keep(ctx, view, stage, p)
 	}
 	if err != nil {
 		return err
 	}
-	policy, err := new(access.Policies).At(view)
-	if err == nil {
-		_, err = policy.Next(view.Head(), view, p, time.Now())
-	}
+	_, err = new(access.Gate).Next(view.Head(), view, p, time.Now())
 	return err
 }
 
 // checkBranchStays refuses to go back to before the database was created.
-func (u *undoing) checkBranchStays(view repo.View) error {
-	for name, s := range u.spans {
-		if strings.HasPrefix(name, refname.BranchPrefix) && s.then.Exists() {
+func (u *undoing) checkBranchStays(view repo.View, p *reflog.Proposal) error {
+	deleted := map[string]bool{}
+	for _, update := range p.Updates {
+		if strings.HasPrefix(update.Name, refname.BranchPrefix) && !update.Target.IsZero() {
 			return nil
 		}
+		deleted[update.Name] = true
 	}
 	for live, err := range view.Refs(u.database, refname.BranchPrefix) {
-		if _, changed := u.spans[live.Name]; !changed || err != nil {
+		if !deleted[live.Name] || err != nil {
 			return err
 		}
 	}

@@ -53,14 +53,18 @@ func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _
 		if e.Action == AddUser && e.Role != None {
 			added = append(added, grant(e.Role, Everything))
 		}
+	case RemoveUser:
+		added = append(added, removedPrefix+e.User)
 	case Grant:
 		added = append(added, grant(e.Role, e.Pattern))
 	case Protect:
 		added = append(added, protection)
 	}
-	granted := grant(p.Users()[e.User][e.Pattern], e.Pattern)
+	granted := grant(p.grantsOf(e.User)[e.Pattern], e.Pattern)
 	return func(fact string) bool {
 		switch e.Action {
+		case AddUser:
+			return fact == removedPrefix+e.User
 		case SetPassword:
 			return strings.HasPrefix(fact, passwords)
 		case RemoveUser:
@@ -72,8 +76,17 @@ func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _
 	}, added, nil
 }
 
+// grantsOf returns nil if there is no such user.
+func (p *Policy) grantsOf(user string) Grants {
+	if a := p.accounts[user]; a != nil {
+		return a.rights.allGrants()
+	}
+	return nil
+}
+
 func (p *Policy) check(e Edit) error {
-	grants, exists := p.Users()[e.User]
+	grants := p.grantsOf(e.User)
+	exists := grants != nil
 	protected := slices.Contains(p.Protected, e.Pattern)
 	_, refs := e.Pattern.Split()
 	switch {
@@ -97,8 +110,10 @@ func (p *Policy) check(e Edit) error {
 		return checkAccount(e.User, e.Hash)
 	case e.Action == Revoke && grants[e.Pattern] == None:
 		return fmt.Errorf("user %q has no grant on %q; `relaychain user list` shows the grants", e.User, e.Pattern)
-	case e.Action == Grant && e.Role < ReadOnly:
+	case e.Action == Grant && e.Role < Monitor:
 		return fmt.Errorf("a grant on %q needs a role", e.Pattern)
+	case e.Action == Grant && e.Role == Monitor && e.Pattern != Everything:
+		return fmt.Errorf("monitor is a role on the whole cluster; grant it on * and not on %q", e.Pattern)
 	case e.Action == Grant && e.Role == Admin && refs != "*":
 		return fmt.Errorf("admin is a role on whole databases, and %q selects only some refs", e.Pattern)
 	case e.Action == Grant && grants[e.Pattern] == None && len(grants) >= maxGrants:

@@ -19,8 +19,8 @@ const Root = "root"
 // MySQL limits a name to 32 characters, and HTTP Basic authentication cannot carry a colon in one.
 var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@-]{0,31}$`)
 
-// File is the content of a users file: the accounts of one node, which work whatever the cluster's policy says. It may
-// have no accounts.
+// File is the content of a users file: the accounts of one node, which work unless the cluster has had a user of
+// the same name. It may have no accounts.
 type File struct {
 	Format tomlfile.Format `toml:"format"`
 	Users  map[string]User `toml:"users"`
@@ -134,8 +134,8 @@ func (f File) check() error {
 		return errors.New("there must be at least one user, or else the line `format = 1`")
 	}
 	for name, user := range f.Users {
-		if user.Role < ReadOnly || user.Role > Admin {
-			return fmt.Errorf("user %q: set role to read-only, read-write or admin", name)
+		if user.Role < Monitor || user.Role > Admin {
+			return fmt.Errorf("user %q: set role to monitor, read-only, read-write or admin", name)
 		}
 		if err := checkAccount(name, cmp.Or(user.Hash, decoy)); err != nil {
 			return err

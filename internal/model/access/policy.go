@@ -1,12 +1,9 @@
 package access
 
 import (
-	"fmt"
-	"maps"
+	"iter"
 	"slices"
-	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -15,6 +12,7 @@ import (
 // A policy is kept in the names of the refs of reflog.ClusterDatabase, one for each fact:
 //
 //	properties/user/NAME/HASH
+//	properties/removed-user/NAME
 //	properties/grant/NAME/ROLE/PATTERN
 //	properties/protected/PATTERN
 //
@@ -24,6 +22,7 @@ import (
 const (
 	versionRef      = reflog.PropertyPrefix + "version"
 	userPrefix      = reflog.PropertyPrefix + "user/"
+	removedPrefix   = reflog.PropertyPrefix + "removed-user/"
 	grantPrefix     = reflog.PropertyPrefix + "grant/"
 	protectedPrefix = reflog.PropertyPrefix + "protected/"
 )
@@ -38,27 +37,26 @@ type Policy struct {
 	facts    map[string]reflog.State
 }
 
-func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Policy, error) {
+// readPolicy reads the facts whose names begin with one of the prefixes.
+func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy, prefixes ...string) (*Policy, error) {
 	p := &Policy{version: version, accounts: map[string]*account{}, facts: map[string]reflog.State{}}
 	grants := map[string]Grants{}
-	for live, err := range refs.Refs(reflog.ClusterDatabase, reflog.PropertyPrefix) {
+	for live, err := range factsUnder(refs, prefixes) {
 		if err != nil {
 			return nil, err
 		}
 		p.facts[live.Name] = live.State
-		if pattern, is := strings.CutPrefix(live.Name, protectedPrefix); is {
-			p.Protected = append(p.Protected, Pattern(pattern))
-		} else if fact, is := strings.CutPrefix(live.Name, userPrefix); is {
-			name, hash, _ := strings.Cut(fact, "/")
-			rights := &Rights{Author: reflog.Author{Name: name, Account: live.Incarnation}, Role: Limited}
-			p.accounts[name] = newAccount(hash, rights, earlier.accounts[name])
-		} else if fact, is := strings.CutPrefix(live.Name, grantPrefix); is {
-			name, fact, _ := strings.Cut(fact, "/")
-			role, pattern, _ := strings.Cut(fact, "/")
-			if grants[name] == nil {
-				grants[name] = Grants{}
+		switch fact, _ := editOf(live.Ref); fact.Action {
+		case Protect:
+			p.Protected = append(p.Protected, fact.Pattern)
+		case AddUser:
+			rights := &Rights{Author: reflog.Author{Name: fact.User, Account: live.Incarnation}, Role: Limited}
+			p.accounts[fact.User] = newAccount(fact.Hash, rights, earlier.accounts[fact.User])
+		case Grant:
+			if grants[fact.User] == nil {
+				grants[fact.User] = Grants{}
 			}
-			grants[name][Pattern(pattern)] = Role(max(slices.Index(roleNames, role), 0))
+			grants[fact.User][fact.Pattern] = fact.Role
 		}
 	}
 	for name, a := range p.accounts {
@@ -66,6 +64,18 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 		delete(a.rights.Grants, Everything)
 	}
 	return p, nil
+}
+
+func factsUnder(refs reflog.Refs, prefixes []string) iter.Seq2[reflog.LiveRef, error] {
+	return func(yield func(reflog.LiveRef, error) bool) {
+		for _, prefix := range prefixes {
+			for live, err := range refs.Refs(reflog.ClusterDatabase, prefix) {
+				if !yield(live, err) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Policies remembers the policy that was last read. It is safe for concurrent use.
@@ -83,7 +93,7 @@ func (c *Policies) At(refs reflog.Refs) (*Policy, error) {
 	} else if last.version == version {
 		return last, nil
 	}
-	p, err := readPolicy(refs, version, last)
+	p, err := readPolicy(refs, version, last, reflog.PropertyPrefix)
 	if err == nil {
 		c.last.Store(p)
 	}
@@ -94,13 +104,14 @@ func (c *Policies) At(refs reflog.Refs) (*Policy, error) {
 func (p *Policy) Users() map[string]Grants {
 	users := make(map[string]Grants, len(p.accounts))
 	for name, a := range p.accounts {
-		users[name] = Grants{}
-		maps.Copy(users[name], a.rights.Grants)
-		if a.rights.Role > Limited {
-			users[name][Everything] = a.rights.Role
-		}
+		users[name] = a.rights.allGrants()
 	}
 	return users
+}
+
+// owns reports whether the cluster has, or has had, a user of a name.
+func (p *Policy) owns(name string) bool {
+	return p.accounts[name] != nil || p.facts[removedPrefix+name].Exists()
 }
 
 // Propose returns the proposal that makes an edit. It conflicts with any other edit that is committed first. New refs
@@ -125,75 +136,4 @@ func (p *Policy) Propose(edit Edit, filler chunk.Addr) (*reflog.Proposal, error)
 		return nil, reflog.ErrNoChange
 	}
 	return &reflog.Proposal{Database: reflog.ClusterDatabase, Scope: reflog.AnyDatabase, Updates: updates}, nil
-}
-
-// Next is like reflog.Next, but fails with ErrDenied if p, the policy at head, forbids the proposal. Every entry is
-// made here, so no way of writing gets round the rights or the protections.
-func (p *Policy) Next(
-	head reflog.Head, refs reflog.Catalog, proposal *reflog.Proposal, now time.Time,
-) (*reflog.Entry, error) {
-	// Rights are checked first, since a conflict would reveal a ref that the author may not see.
-	if err := p.checkAuthor(proposal); err != nil {
-		return nil, err
-	}
-	entry, err := reflog.Next(head, refs, proposal, now)
-	if err != nil {
-		return nil, err
-	}
-	for _, c := range entry.Changes {
-		if err := p.checkProtection(c); err != nil {
-			return nil, err
-		}
-	}
-	return entry, nil
-}
-
-// checkAuthor checks that the author may make the proposal. It trusts an account from a voter's own users file, which
-// that voter has checked and the others cannot know.
-func (p *Policy) checkAuthor(proposal *reflog.Proposal) error {
-	author, database := proposal.Author, reflog.Ref{Database: proposal.Database}
-	if author.Account == 0 {
-		return nil
-	}
-	a := p.accounts[author.Name]
-	switch {
-	case a == nil || a.rights.Author != author:
-		return fmt.Errorf("%w: user '%s' was removed, or has a new password", ErrDenied, author.Name)
-	case proposal.Database == reflog.ClusterDatabase && a.rights.Role < Admin:
-		return fmt.Errorf("%w: user '%s' is not an admin of the cluster", ErrDenied, author.Name)
-	case proposal.Scope == reflog.DropDatabase:
-		return a.rights.Require(Admin, database)
-	}
-	// A property may change as a side effect of a write to a ref. A proposal that changes only properties needs rights
-	// on the whole database.
-	movesRefs := false
-	for _, u := range proposal.Updates {
-		ref := reflog.Ref{Database: proposal.Database, Name: u.Name}
-		if ref.IsProperty() || u.Target == u.Expect.Target {
-			continue
-		}
-		if err := a.rights.Require(ReadWrite, ref); err != nil {
-			return err
-		}
-		movesRefs = true
-	}
-	if movesRefs {
-		return nil
-	}
-	return a.rights.Require(ReadWrite, database)
-}
-
-func (p *Policy) checkProtection(c reflog.Change) error {
-	if c.Kind == reflog.Create || c.Kind == reflog.Move || c.Ref.IsProperty() {
-		return nil
-	}
-	// No two branches differ in letter case alone, so a pattern in another case can only mean this one.
-	folded := reflog.Ref{Database: c.Ref.Database, Name: strings.ToLower(c.Ref.Name)}
-	for _, pattern := range p.Protected {
-		if Pattern(strings.ToLower(string(pattern))).Matches(folded) {
-			return fmt.Errorf("%w: %s is protected by %q, and cannot be deleted, renamed or moved by force",
-				ErrDenied, c.Ref, pattern)
-		}
-	}
-	return nil
 }

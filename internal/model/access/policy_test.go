@@ -23,6 +23,7 @@ type group struct {
 	head     reflog.Head
 	refs     reflogtest.Refs
 	policies Policies
+	gate     Gate
 }
 
 func newGroup(t *testing.T) *group { return &group{t: t, refs: reflogtest.Refs{}} }
@@ -34,7 +35,7 @@ func (g *group) policy() *Policy {
 }
 
 func (g *group) submit(p reflog.Proposal) error {
-	entry, err := g.policy().Next(g.head, g.refs, &p, time.Now())
+	entry, err := g.gate.Next(g.head, g.refs, &p, time.Now())
 	if err != nil {
 		return err
 	}

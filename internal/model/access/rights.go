@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -39,12 +40,38 @@ func (p Pattern) Split() (database, name string) {
 // Matches reports whether p selects a branch or a tag. A ref without a name stands for its whole database.
 func (p Pattern) Matches(ref reflog.Ref) bool {
 	database, name := p.Split()
-	_, short, _ := strings.Cut(strings.TrimPrefix(ref.Name, "refs/"), "/")
-	return reflog.Pattern{Database: database, Name: name}.Matches(reflog.Ref{Database: ref.Database, Name: short})
+	short := reflog.Ref{Database: ref.Database, Name: shortName(ref.Name)}
+	return reflog.Pattern{Database: database, Name: name}.Matches(short)
+}
+
+// within reports whether p can select any ref of a database.
+func (p Pattern) within(database string) bool {
+	databases, _ := p.Split()
+	return Pattern(databases).Matches(reflog.Ref{Database: database})
+}
+
+// shortName takes refs/heads/ or refs/tags/ off.
+func shortName(ref string) string {
+	_, short, _ := strings.Cut(strings.TrimPrefix(ref, "refs/"), "/")
+	return short
 }
 
 // Grants give roles on refs. They only add: of those that match a ref, the highest holds.
 type Grants map[Pattern]Role
+
+// Covering returns the highest of the other grants that select all that a pattern does. Its role is None if there is no
+// such grant.
+func (g Grants) Covering(pattern Pattern) (wider Pattern, role Role) {
+	// Read as a name, the pattern is matched only by those that have a * wherever it has one.
+	database, name := pattern.Split()
+	asRef := reflog.Ref{Database: database, Name: reflog.BranchPrefix + name}
+	for _, other := range slices.Sorted(maps.Keys(g)) {
+		if other != pattern && g[other] > role && other.Matches(asRef) {
+			wider, role = other, g[other]
+		}
+	}
+	return wider, role
+}
 
 // Rights is what one user may do at one moment. It is never changed.
 type Rights struct {
@@ -71,6 +98,16 @@ func (r *Rights) Equal(other *Rights) bool {
 	return r == other || r.Role == other.Role && maps.Equal(r.Grants, other.Grants)
 }
 
+// allGrants has the role on Everything among the grants.
+func (r *Rights) allGrants() Grants {
+	grants := Grants{}
+	maps.Copy(grants, r.Grants)
+	if r.Role > Limited {
+		grants[Everything] = r.Role
+	}
+	return grants
+}
+
 // On returns the user's role on a branch or a tag, or on a whole database if ref has no name.
 func (r *Rights) On(ref reflog.Ref) Role {
 	role := r.Role
@@ -89,7 +126,7 @@ func (r *Rights) Reads(ref reflog.Ref) bool { return r.Role >= ReadOnly || r.On(
 func (r *Rights) Within(database string) Role {
 	role := r.Role
 	for pattern, granted := range r.Grants {
-		if databases, _ := pattern.Split(); Pattern(databases).Matches(reflog.Ref{Database: database}) {
+		if pattern.within(database) {
 			role = max(role, granted)
 		}
 	}

@@ -163,25 +163,35 @@ func (u *Users) takeUp() error {
 	return nil
 }
 
-// Login implements Authenticator. If the cluster and the node both have the name, the cluster's account is tried first.
+// Login implements Authenticator.
 func (u *Users) Login(name, password string) (rights func() *Rights, ok bool) {
-	inCluster := func() *account { return u.policy().accounts[name] }
-	inFile := func() *account { return (*u.accounts.Load())[name] }
-	if inCluster() == nil && inFile() == nil {
+	found := u.find(name)
+	if found == nil {
 		u.accepts(&account{hash: decoy}, password)
+		return nil, false
 	}
-	for _, find := range []func() *account{inCluster, inFile} {
-		if found := find(); found != nil && u.accepts(found, password) {
-			return func() *Rights {
-				if now := find(); now != nil && now.hash == found.hash && now.rights.Author == found.rights.Author {
-					return now.rights
-				}
-				// A write that was under way still names its author, so that the primary refuses it.
-				return &Rights{Author: found.rights.Author}
-			}, true
+	if !u.accepts(found, password) {
+		return nil, false
+	}
+	author := found.rights.Author
+	return func() *Rights {
+		// The session of an account in the file goes on when that account is imported into the cluster.
+		now := u.find(name)
+		if now != nil && now.hash == found.hash && (now.rights.Author == author || author.Account == 0) {
+			return now.rights
 		}
+		// A write that was under way still names its author, so that the primary refuses it.
+		return &Rights{Author: author}
+	}, true
+}
+
+// find returns the account of a name, or nil. The file counts only for names that the cluster has never had. Otherwise
+// an imported password would outlive its change, or the removal of its user.
+func (u *Users) find(name string) *account {
+	if policy := u.policy(); policy.owns(name) {
+		return policy.accounts[name]
 	}
-	return nil, false
+	return (*u.accounts.Load())[name]
 }
 
 // Own lists the names of the node's own accounts.

@@ -3,6 +3,7 @@ package access
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -33,9 +34,13 @@ type filteredRemote struct {
 }
 
 // shows reports whether the user may see a ref. A database's properties are visible to all who may read any part of it.
+// Of the cluster's, users see their own grants.
 func (f filtered) shows(ref reflog.Ref) bool {
+	if ref.Database == reflog.ClusterDatabase {
+		return strings.HasPrefix(ref.Name, grantPrefix+f.rights.Name+"/")
+	}
 	if ref.IsProperty() {
-		return ref.Database != reflog.ClusterDatabase && f.rights.Within(ref.Database) >= ReadOnly
+		return f.rights.Within(ref.Database) >= ReadOnly
 	}
 	return f.rights.Reads(ref)
 }
@@ -49,8 +54,16 @@ func (f filtered) Ref(ref reflog.Ref) (reflog.State, error) {
 }
 
 func (f filtered) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
+	return f.shown(f.View.Refs(database, prefix))
+}
+
+func (f filtered) Records(first reflog.Ref) iter.Seq2[reflog.LiveRef, error] {
+	return f.shown(f.View.Records(first))
+}
+
+func (f filtered) shown(refs iter.Seq2[reflog.LiveRef, error]) iter.Seq2[reflog.LiveRef, error] {
 	return func(yield func(reflog.LiveRef, error) bool) {
-		for live, err := range f.View.Refs(database, prefix) {
+		for live, err := range refs {
 			if (err != nil || f.shows(live.Ref)) && !yield(live, err) {
 				return
 			}

@@ -16,6 +16,10 @@ type Notice struct {
 	Refs []reflog.Ref `cbor:",omitempty"`
 	// IsCopy marks a stream of History, which goes only to the nodes that ask for it.
 	IsCopy bool `cbor:",omitempty"`
+	// Size is the bytes of the stream's bundles: exact for a short one, an estimate for a long one, or zero if unknown.
+	Size int64 `cbor:",omitempty"`
+	// Pending says that the commit may build on anything before its own entry, and not only on what there was at After.
+	Pending bool `cbor:",omitempty"`
 }
 
 // NewNotice describes a shipment for some refs.
@@ -32,7 +36,9 @@ func NoticeOf(shipment Reference, entry *reflog.Entry) Notice {
 	for i, change := range entry.Changes {
 		refs[i] = change.Ref
 	}
-	return NewNotice(shipment, refs)
+	notice := NewNotice(shipment, refs)
+	notice.Pending = true // the entry does not say
+	return notice
 }
 
 // Concerns reports whether the commit may be for a selected ref.

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"runtime"
-	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
@@ -16,8 +14,7 @@ import (
 )
 
 const (
-	// recordBytes bounds the bundle that travels with an entry, and recordSize its uncompressed chunks. Later entries
-	// wait behind it: about 20 ms while it crosses a link of 100 Mbit/s, and 10 ms while it is unpacked.
+	// recordBytes bounds a bundle that holds a whole commit, and recordSize its uncompressed chunks.
 	recordBytes = 256 << 10
 	recordSize  = 4 << 20
 	// A hop passes on a part only once it has all of it. A part ends at partBytes, or at partSize uncompressed.
@@ -26,50 +23,47 @@ const (
 	// The first tasks make parts of firstPartBytes, so that a short shipment is quick over many hops, and an upstream
 	// that begins to send to all its followers can soon stop.
 	firstPartBytes = partBytes / 4
-	// A task for a shipment has enough ordinary chunks for a few parts. A task for a record is smaller, so that an
-	// update of a few hundred scattered rows keeps all the packers busy.
+	// A task has enough ordinary chunks for a few parts. The first tasks are smaller, so that an update of a few
+	// hundred scattered rows keeps all the packers busy.
 	itemsPerShipmentTask = 128
-	itemsPerRecordTask   = 32
+	itemsPerFirstTask    = 32
+	firstTasks           = 2 * maxPackers
 	maxPackers           = 8
 )
 
-var errTooLong = errors.New("the stream is too long for a record")
-
-// Pack returns the whole stream as the bundle of a record, or false if it is too long for one.
+// Pack returns the whole stream as one bundle, or false if it is too long for one.
 func (c Commit) Pack(ctx context.Context) (bundle []byte, fits bool, err error) {
-	var mu sync.Mutex
-	var length, size, bases int
-	byTask := map[int][]byte{}
-	err = c.pack(ctx, itemsPerRecordTask, func(task int, part *packer) error {
-		mu.Lock()
-		defer mu.Unlock()
-		length, size, bases = length+len(part.bundle), size+part.size, bases+part.bases
-		if length > recordBytes || size > recordSize || bases > maxBases {
-			return errTooLong
-		}
-		byTask[task] = append(byTask[task], part.bundle[1:]...) // without the version
-		return nil
-	})
-	if errors.Is(err, errTooLong) {
-		return nil, false, nil
-	} else if err != nil {
+	stream, err := c.Begin(ctx)
+	if err != nil {
 		return nil, false, err
 	}
-	for task := range len(byTask) {
-		bundle = append(begun(bundle), byTask[task]...)
-	}
-	return bundle, true, nil
+	bundle, fits = stream.Join(recordBytes)
+	return bundle, fits, nil
 }
 
 // PackParts cuts the stream into bundles, and calls emit with each from several goroutines. emit must not keep it.
 func (c Commit) PackParts(ctx context.Context, emit func(part []byte) error) error {
-	c.asRecords = true
-	return c.pack(ctx, itemsPerShipmentTask, func(_ int, part *packer) error { return emit(part.bundle) })
+	return c.PackOn(ctx, &Stream{}, emit)
 }
 
-// pack divides the stream into tasks, numbered in order, and packs them in parallel. It does the last task itself, so a
-// small commit needs no other goroutine.
-func (c Commit) pack(ctx context.Context, itemsPerTask int, emit func(task int, part *packer) error) error {
+// PackOn is PackParts for a stream that Begin has found to be long. It does not pack again what that has packed.
+func (c Commit) PackOn(ctx context.Context, begun *Stream, emit func(part []byte) error) error {
+	for _, part := range begun.Parts {
+		if err := emit(part); err != nil {
+			return err
+		}
+	}
+	done := make(map[chunk.Addr]bool, len(begun.Contents.Chunks))
+	for _, packed := range begun.Contents.Chunks {
+		done[packed.Addr] = true
+	}
+	c.asRecords = true
+	return c.pack(ctx, done, func(part *packer) error { return emit(part.bundle) })
+}
+
+// pack divides the chunks that are not done into tasks, numbered in order, and packs them in parallel. It does the last
+// task itself, so a small commit needs no other goroutine.
+func (c Commit) pack(ctx context.Context, done map[chunk.Addr]bool, emit func(*packer) error) error {
 	packers, packing := errgroup.WithContext(ctx)
 	packers.SetLimit(min(runtime.GOMAXPROCS(0), maxPackers))
 	var next task
@@ -77,8 +71,11 @@ func (c Commit) pack(ctx context.Context, itemsPerTask int, emit func(task int, 
 		if err = cmp.Or(err, packing.Err()); err != nil {
 			return cmp.Or(packers.Wait(), err)
 		}
+		if done[it.Addr] {
+			continue
+		}
 		next.items, next.size = append(next.items, it), next.size+len(it.Data)+len(it.base.Data)
-		if len(next.items) == itemsPerTask || next.size >= partSize {
+		if c.isFull(next) {
 			full := next
 			packers.Go(func() error { return c.packTask(packing, full, emit) })
 			next = task{number: full.number + 1}
@@ -96,12 +93,22 @@ type task struct {
 	size int
 }
 
-func (c Commit) packTask(ctx context.Context, t task, emit func(task int, part *packer) error) error {
+func (c Commit) isFirst(t task) bool { return !c.asRecords && t.number < firstTasks }
+
+func (c Commit) isFull(t task) bool {
+	return len(t.items) == itemsPerShipmentTask || c.isFirst(t) && len(t.items) == itemsPerFirstTask ||
+		t.size >= partSize
+}
+
+func (c Commit) packTask(ctx context.Context, t task, emit func(*packer) error) error {
 	limit := partBytes
-	if t.number < maxPackers {
+	if c.isFirst(t) {
 		limit = firstPartBytes
 	}
-	return c.packItems(ctx, t.items, limit, partSize, func(part *packer) error { return emit(t.number, part) })
+	return c.packItems(ctx, t.items, limit, partSize, func(part *packer) error {
+		part.task = t.number
+		return emit(part)
+	})
 }
 
 // packItems calls emit with each bundle, which ends at maxBytes, or at maxSize uncompressed. emit must not keep it.
@@ -128,6 +135,9 @@ type packer struct {
 	bundle []byte
 	// size is the uncompressed bytes of the bundle's chunks, and bases the bytes of the bases of its deltas.
 	size, bases int
+	// contents are the items so far. A whole chunk has its Data only if that was read.
+	contents Contents
+	task     int
 }
 
 func (p *packer) add(ctx context.Context, it item) error {
@@ -141,17 +151,16 @@ func (p *packer) add(ctx context.Context, it item) error {
 	// A delta that is under a quarter of the chunk is taken without comparing it with the compressed chunk.
 	deltaSize := chunk.AddrSize + len(edit)
 	if edit != nil && 4*deltaSize < len(it.Data) {
-		p.addDelta(it, edit)
-		return nil
+		return p.addDelta(it, edit)
 	}
 	packed, err := p.Fresh.GetPacked(it.Addr)
 	if err != nil {
 		return err
 	}
 	if edit != nil && deltaSize < len(packed) {
-		p.addDelta(it, edit)
-		return nil
+		return p.addDelta(it, edit)
 	}
+	p.keep(it.Chunk, packed, chunk.Edit{})
 	size, err := s2.DecodedLen(packed)
 	p.size += max(size, itemOverhead)
 	if !p.asRecords {
@@ -176,7 +185,22 @@ func (p *packer) diff(ctx context.Context, it *item) (_ chunk.Delta, err error) 
 	return chunk.Diff(it.base.Data, it.Data), nil
 }
 
-func (p *packer) addDelta(it item, edit chunk.Delta) {
-	p.bundle = codec.AppendBytes(append(append(begun(p.bundle), delta), it.base.Addr[:]...), edit)
+func (p *packer) addDelta(it item, block chunk.Delta) error {
+	p.bundle = codec.AppendBytes(append(append(begun(p.bundle), delta), it.base.Addr[:]...), block)
 	p.size, p.bases = p.size+max(len(it.Data), itemOverhead), p.bases+len(it.base.Data)
+	if p.asRecords {
+		return nil
+	}
+	edit, err := chunk.NewEdit(p.Format, it.base, it.Data, block)
+	p.keep(it.Chunk, nil, edit)
+	return err
+}
+
+func (p *packer) keep(c chunk.Chunk, packed chunk.Packed, edit chunk.Edit) {
+	if p.asRecords {
+		return
+	}
+	p.contents.Chunks = append(p.contents.Chunks, c)
+	p.contents.Packed = append(p.contents.Packed, packed)
+	p.contents.Edits = append(p.contents.Edits, edit)
 }

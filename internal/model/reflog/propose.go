@@ -27,11 +27,12 @@ type Refs interface {
 	Refs(database, prefix string) iter.Seq2[LiveRef, error]
 }
 
-// Catalog is Refs that can also list the databases.
+// Catalog is Refs that can also be searched at a cost which does not grow with the refs that were deleted.
 type Catalog interface {
 	Refs
-	// Databases lists the databases that have refs, in byte order, without reading all refs.
-	Databases() ([]string, error)
+	// Records yields the refs of all databases from first onwards, in order. Among them may be deleted refs, with the
+	// zero State. Which of those there are differs from node to node, so no decision may depend on them.
+	Records(first Ref) iter.Seq2[LiveRef, error]
 }
 
 // Scope says what a proposal expects of its database, which exists while it has refs.
@@ -80,6 +81,7 @@ type Proposal struct {
 	Scope    Scope
 	Updates  []Update
 	Guards   []Guard
+	Watches  []Watch
 	// NoTombstoneSince, if not zero, refuses a create when any ref was deleted after that position. Deleted names are
 	// not remembered, so a writer that must not revive one reads the log up to a position and names that position here.
 	NoTombstoneSince Position
@@ -100,7 +102,8 @@ var (
 	ErrInvalid        = errors.New("invalid proposal")
 )
 
-// ConflictError says that a ref was not as a proposal expected.
+// ConflictError says that a ref was not as a proposal expected. For a Watch, Ref has its pattern, and both
+// states are zero.
 type ConflictError struct {
 	Ref             Ref
 	Expected, Found State
@@ -108,6 +111,8 @@ type ConflictError struct {
 
 func (e *ConflictError) Error() string {
 	switch {
+	case e.Found == e.Expected:
+		return fmt.Sprintf("%s changed meanwhile", e.Ref)
 	case !e.Found.Exists():
 		return fmt.Sprintf("%s was deleted", e.Ref)
 	case !e.Expected.Exists():
@@ -193,16 +198,33 @@ func (p *Proposal) checkScope(refs Refs) error {
 	if p.Scope == AnyDatabase || p.Scope == InDatabase && len(p.Updates) > 0 && p.Updates[0].Expect.Exists() {
 		return nil
 	}
-	for _, err := range refs.Refs(p.Database, "") {
-		if err == nil && p.Scope == CreateDatabase {
-			return ErrDatabaseExists
-		}
+	exists, err := p.findDatabase(refs)
+	switch {
+	case err != nil:
 		return err
-	}
-	if p.Scope != CreateDatabase {
+	case exists && p.Scope == CreateDatabase:
+		return ErrDatabaseExists
+	case !exists && p.Scope != CreateDatabase:
 		return ErrNoDatabase
 	}
 	return nil
+}
+
+// findDatabase tries the guarded refs first, since a scan must pass over all deleted refs before the first live one.
+func (p *Proposal) findDatabase(refs Refs) (exists bool, _ error) {
+	for _, guard := range p.Guards {
+		if state, err := refs.Ref(Ref{p.Database, guard.Name}); state.Exists() || err != nil {
+			return err == nil, err
+		}
+	}
+	return hasRefs(refs, p.Database)
+}
+
+func hasRefs(refs Refs, database string) (bool, error) {
+	for _, err := range refs.Refs(database, "") {
+		return err == nil, err
+	}
+	return false, nil
 }
 
 func (p *Proposal) changes(head Head, refs Refs) ([]Change, error) {
@@ -214,6 +236,11 @@ func (p *Proposal) changes(head Head, refs Refs) ([]Change, error) {
 		}
 		if found.Incarnation != guard.Incarnation {
 			return nil, &ConflictError{Ref: ref, Expected: State{Incarnation: guard.Incarnation}, Found: found}
+		}
+	}
+	for _, watch := range p.Watches {
+		if err := watch.check(refs); err != nil {
+			return nil, err
 		}
 	}
 	if p.Scope == DropDatabase {

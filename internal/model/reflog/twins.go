@@ -2,6 +2,7 @@ package reflog
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 )
@@ -22,16 +23,46 @@ func (e *TwinError) Unwrap() error { return ErrInvalid }
 
 // CheckDatabaseTwin returns a *TwinError if the database does not exist, but one of another letter case does.
 func CheckDatabaseTwin(refs Catalog, database string) error {
-	for _, err := range refs.Refs(database, "") {
+	if exists, err := hasRefs(refs, database); exists || err != nil {
 		return err
 	}
-	others, err := refs.Databases()
+	under := func(prefix string) iter.Seq2[string, error] { return recordedDatabases(refs, prefix) }
+	others, err := newFoldedSearch(under).spellingsOf(database)
 	for _, other := range others {
-		if strings.EqualFold(other, database) {
+		if exists, err := hasRefs(refs, other); err != nil {
+			return err
+		} else if exists {
 			return &TwinError{Kind: "database", Name: database, Twin: other}
 		}
 	}
 	return err
+}
+
+// recordedDatabases yields the databases that begin with a prefix, with one seek for each. Some may have been dropped.
+func recordedDatabases(refs Catalog, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for next, more := prefix, true; more; {
+			more = false
+			for first, err := range refs.Records(Ref{Database: next}) {
+				more = (err != nil || strings.HasPrefix(first.Database, prefix)) && yield(first.Database, err)
+				next = first.Database + "\x01"
+				break
+			}
+		}
+	}
+}
+
+// recordedBranches yields the branches that begin with a prefix, without BranchPrefix. Some may have been deleted.
+func recordedBranches(refs Catalog, database, prefix string) iter.Seq2[string, error] {
+	first := Ref{database, BranchPrefix + prefix}
+	return func(yield func(string, error) bool) {
+		for record, err := range refs.Records(first) {
+			beyond := err == nil && (record.Database != database || !strings.HasPrefix(record.Name, first.Name))
+			if beyond || !yield(strings.TrimPrefix(record.Name, BranchPrefix), err) {
+				return
+			}
+		}
+	}
 }
 
 // Spellings checks that the branches which one entry creates in a database have no twins: names that differ in letter
@@ -39,14 +70,19 @@ func CheckDatabaseTwin(refs Catalog, database string) error {
 type Spellings struct {
 	refs     Refs
 	database string
+	recorded *foldedSearch
 	deleted  map[string]bool
-	// added maps each name in lower case to its spelling.
+	// added maps each folded name to its spelling.
 	added map[string]string
 }
 
 // NewSpellings starts from the live refs of a database.
-func NewSpellings(refs Refs, database string) *Spellings {
-	return &Spellings{refs: refs, database: database, deleted: make(map[string]bool), added: make(map[string]string)}
+func NewSpellings(refs Catalog, database string) *Spellings {
+	under := func(prefix string) iter.Seq2[string, error] { return recordedBranches(refs, database, prefix) }
+	return &Spellings{
+		refs: refs, database: database, recorded: newFoldedSearch(under),
+		deleted: make(map[string]bool), added: make(map[string]string),
+	}
 }
 
 // Delete frees the name of a live ref for the calls of Add that follow.
@@ -54,64 +90,29 @@ func (s *Spellings) Delete(ref string) { s.deleted[ref] = true }
 
 // Add takes the name of a new ref, or returns a *TwinError.
 func (s *Spellings) Add(ref string) error {
-	if !strings.HasPrefix(ref, BranchPrefix) {
+	name, isBranch := strings.CutPrefix(ref, BranchPrefix)
+	if !isBranch {
 		return nil
 	}
-	twins, err := s.liveTwins(ref)
+	others, err := s.recorded.spellingsOf(name)
 	if err != nil {
 		return err
 	}
-	folded := strings.ToLower(ref)
-	for _, twin := range append(twins, s.added[folded]) {
-		if twin != "" && !s.deleted[twin] {
-			return &TwinError{Kind: "branch", Name: ref[len(BranchPrefix):], Twin: twin[len(BranchPrefix):]}
+	for _, other := range others {
+		state, err := s.refs.Ref(Ref{s.database, BranchPrefix + other})
+		if err != nil {
+			return err
+		}
+		if state.Exists() && !s.deleted[BranchPrefix+other] {
+			return &TwinError{Kind: "branch", Name: name, Twin: other}
 		}
 	}
-	s.added[folded] = ref
+	folded := fold(name)
+	if other, taken := s.added[folded]; taken {
+		return &TwinError{Kind: "branch", Name: name, Twin: other}
+	}
+	s.added[folded] = name
 	return nil
-}
-
-// liveTwins returns the live branches that equal ref but for letter case. It goes through ref letter by letter, and
-// keeps only the spellings that some branch begins with. So its cost depends on the name, and not on the number of
-// branches. The names of branches are ASCII.
-func (s *Spellings) liveTwins(ref string) (twins []string, _ error) {
-	// first is the first branch that begins with prefix.
-	type spelling struct{ prefix, first string }
-	live := []spelling{{prefix: BranchPrefix}}
-	for i := len(BranchPrefix); i < len(ref) && len(live) > 0; i++ {
-		letters := []string{strings.ToUpper(ref[i : i+1])}
-		if lower := strings.ToLower(letters[0]); lower != letters[0] {
-			letters = append(letters, lower)
-		}
-		var next []spelling
-		for _, known := range live {
-			for _, letter := range letters {
-				prefix := known.prefix + letter
-				// Past its last letter, the name's own spelling can only lead to itself.
-				if rest := ref[i+1:]; strings.HasPrefix(ref, prefix) && strings.ToLower(rest) == strings.ToUpper(rest) {
-					continue
-				}
-				if strings.HasPrefix(known.first, prefix) {
-					next = append(next, spelling{prefix, known.first})
-					continue
-				}
-				for found, err := range s.refs.Refs(s.database, prefix) {
-					if err != nil {
-						return nil, err
-					}
-					next = append(next, spelling{prefix, found.Name})
-					break
-				}
-			}
-		}
-		live = next
-	}
-	for _, whole := range live {
-		if whole.first == whole.prefix {
-			twins = append(twins, whole.first)
-		}
-	}
-	return twins, nil
 }
 
 // checkTwins checks only the names that the changes create, so a pair of twins that already exists stays usable.

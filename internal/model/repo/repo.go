@@ -24,8 +24,11 @@ type Node interface {
 	// The stage may be nil, and stays open.
 	// The errors of reflog.Next come back as they are. Only after ErrUnknownOutcome may a failed write have happened.
 	Submit(ctx context.Context, p *reflog.Proposal, stage Stage) (reflog.Position, error)
-	// Coordinates returns nil on the one node of the cluster that may keep locks. Elsewhere its error says where to go.
-	Coordinates() error
+	// Settle has the primaries close a time that has passed, so that no entry can be given it any more.
+	Settle(ctx context.Context, when time.Time) (Settled, error)
+	// Coordinates succeeds on the one node of the cluster that may keep locks. Elsewhere its error says where to go.
+	// The tenure changes whenever another node may have coordinated in between.
+	Coordinates() (tenure uint64, _ error)
 	// Caching is nil on a primary.
 	Caching() Caching
 	// Counters is nil on a follower.
@@ -34,9 +37,17 @@ type Node interface {
 	Sequencer() Sequencer
 }
 
+// Settled says that every entry after Head is later than Until, which is in Unix microseconds.
+type Settled struct {
+	Until int64
+	Head  reflog.Mark
+}
+
 // Need is how current a view must be, beyond the node's bound on staleness.
 type Need struct {
 	MinPosition reflog.Position
+	// Kept is a position that a client has named, and at most MinPosition. No promotion may have undone it.
+	Kept reflog.Position
 	// Latest asks for every change that was confirmed before the read began.
 	Latest bool
 	// MaxStaleness, unless it is zero, takes the place of the node's bound.
@@ -48,12 +59,32 @@ type Need struct {
 	HistoryAfter reflog.Position
 }
 
+// Check fails with ErrStale if a promotion has undone the position that must be kept.
+func (n Need) Check(head reflog.Head) error {
+	if err := head.CheckKept(n.Kept); err != nil {
+		return fmt.Errorf("%w: %w", ErrStale, err)
+	}
+	return nil
+}
+
+// Checked passes on the result of a read, unless Check fails for its view.
+func (n Need) Checked(view View, err error) (View, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := n.Check(view.Head()); err != nil {
+		view.Release()
+		return nil, err
+	}
+	return view, nil
+}
+
 // View is the refs at one position. Every chunk that they reach stays readable until Release. On a follower that lacks
 // data, a read may wait for an upstream, and fail with ErrStale if none has the chunk.
 // It is safe for concurrent use.
 type View interface {
 	Chunks
-	reflog.Refs
+	reflog.Catalog
 	Head() reflog.Head
 	// Databases lists the databases that have refs, in byte order, without reading all refs.
 	Databases() ([]string, error)
@@ -82,6 +113,9 @@ type Stage interface {
 	chunk.ReadWriter
 	// Fill fetches what roots reach and the node and the stage lack. Nothing else may use the stage meanwhile.
 	Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplier) error
+	// FindBasesIn names a cache that may have the chunks which the new ones replace, so that they need not be read again
+	// to make deltas. Call it before anything else.
+	FindBasesIn(cache chunk.Getter)
 	// SendAhead starts the chunks that p's targets reach on their way to the other nodes, if they are many, and returns
 	// once the voters have them. A later Submit with this stage, of p or of a proposal that builds on its chunks, then
 	// costs only what was put since. Submit does this by itself; a writer calls it before it takes a turn that others

@@ -30,6 +30,8 @@ type Sequencer interface {
 	Serve(Answerer)
 	// TermOver reports whether this voter has applied everything that the leader of a term will ever have committed.
 	TermOver(term uint64) bool
+	// EndTerm asks the leader of a term, if that still leads, to hand over to this voter. It does not wait.
+	EndTerm(term uint64)
 }
 
 // EarlyView is a view that a writer may work on while the voter hears from a majority.
@@ -44,7 +46,8 @@ type EarlyView interface {
 type Link interface {
 	chunk.Getter
 	// Submit is Node.Submit. It puts the proposal in the log behind the earlier one, without waiting for its outcome.
-	Submit(ctx context.Context) (reflog.Position, error)
+	// It calls check, unless that is nil, once the chunks are packed, and proposes nothing if it fails.
+	Submit(ctx context.Context, check func(context.Context) error) (reflog.Position, error)
 }
 
 // Question is what one voter asks of the leader.

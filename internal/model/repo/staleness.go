@@ -2,6 +2,8 @@ package repo
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"math"
 	"time"
@@ -37,6 +39,9 @@ func (o Outdated) Refs(string, string) iter.Seq2[reflog.LiveRef, error] {
 	return func(yield func(reflog.LiveRef, error) bool) { yield(reflog.LiveRef{}, o.Reason) }
 }
 
+// Records implements View, by failing.
+func (o Outdated) Records(reflog.Ref) iter.Seq2[reflog.LiveRef, error] { return o.Refs("", "") }
+
 // Databases implements View, by failing.
 func (o Outdated) Databases() ([]string, error) { return nil, o.Reason }
 
@@ -60,7 +65,7 @@ func (Outdated) Unproven() bool { return false }
 // Release implements View.
 func (o Outdated) Release() { o.Old.Release() }
 
-// CapStaleness returns a node on which no read may ask for a bound looser than limit gives. Zero is no limit.
+// CapStaleness returns a node on which no read may ask for a bound looser than limit gives.
 func CapStaleness(node Node, limit func() time.Duration) Node { return capped{node, limit} }
 
 type capped struct {
@@ -69,8 +74,11 @@ type capped struct {
 }
 
 func (c capped) Read(ctx context.Context, need Need) (View, error) {
-	if limit := c.limit(); limit > 0 {
-		need.MaxStaleness, need.MaxOutdated = min(need.MaxStaleness, limit), min(need.MaxOutdated, limit)
+	limit, asked := c.limit(), need.MaxStaleness
+	need.MaxStaleness, need.MaxOutdated = min(asked, limit), min(need.MaxOutdated, limit)
+	view, err := c.Node.Read(ctx, need)
+	if asked > limit && errors.Is(err, ErrStale) {
+		err = fmt.Errorf("%w (the connection accepts %s, but the node's max_staleness_cap allows %s)", err, asked, limit)
 	}
-	return c.Node.Read(ctx, need)
+	return view, err
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -55,7 +56,10 @@ const (
 	Incomplete   ProblemKind = "incomplete"
 	HoldExpired  ProblemKind = "hold_expired"
 	Contradicted ProblemKind = "contradicted"
+	Retention    ProblemKind = "retention"
 	NoQuorum     ProblemKind = "no_quorum"
+	TooDeep      ProblemKind = "too_deep"
+	Certificate  ProblemKind = "certificate"
 )
 
 // Problem is one thing that an operator should know. Detail names the nodes concerned and, if there is one, the cure.
@@ -99,14 +103,18 @@ type Node struct {
 	Floor  reflog.Position `json:"floor"`
 	// Staleness is the time since the node was last provably current with the primary; negative if it never was.
 	Staleness time.Duration `json:"staleness_ns"`
-	Refs      uint64        `json:"refs"`
-	DiskBytes int64         `json:"disk_bytes"`
+	// StalenessLimit is the most staleness at which the node answers any read, whatever a connection asks for.
+	StalenessLimit time.Duration `json:"staleness_limit_ns"`
+	Refs           uint64        `json:"refs"`
+	DiskBytes      int64         `json:"disk_bytes"`
 	// BytesReceived counts from the node's start, over all its upstream links.
 	BytesReceived uint64     `json:"bytes_received"`
 	Upstreams     []Upstream `json:"upstreams,omitempty"`
 	// Feeds names the upstreams that send the node small entries, the parent first.
 	Feeds    []string  `json:"feeds,omitempty"`
 	Problems []Problem `json:"problems,omitempty"`
+	// Retention is what the node's file asks for, and is not in the JSON. An earlier release sends none.
+	Retention *decision.Retention `json:"-" cbor:",omitempty"`
 	// Accounts has a digest for each account in the node's own users file. It travels between nodes, and is not in the
 	// JSON.
 	Accounts map[string]uint32 `json:"-" cbor:",omitempty"`
@@ -122,6 +130,9 @@ type Upstream struct {
 	// Borrowed marks an upstream that the node does not list, and has found by itself.
 	Borrowed bool            `json:"borrowed"`
 	Position reflog.Position `json:"position"`
+	// Datagrams says that the upstream's data comes as UDP. Otherwise, if the link is up, WhyTCP gives the reason.
+	Datagrams bool   `json:"datagrams" cbor:",omitempty"`
+	WhyTCP    string `json:"why_tcp,omitempty" cbor:",omitempty"`
 }
 
 // Member is a node as the leader sees it.
@@ -141,6 +152,8 @@ type Cluster struct {
 	Epoch    uint64          `json:"epoch"`
 	Position reflog.Position `json:"position"`
 	Floor    reflog.Position `json:"floor"`
+	// Holes are the positions that promotions have skipped.
+	Holes reflog.Holes `json:"holes,omitempty" cbor:",omitempty"`
 	// FloorHeldBy names the member that keeps the floor down, and is empty if only min_history does.
 	FloorHeldBy string    `json:"floor_held_by"`
 	Leader      string    `json:"leader"`
@@ -150,8 +163,19 @@ type Cluster struct {
 	UnixMilli int64 `json:"unix_ms"`
 	// Lost counts the transient replicas that this leader has let go because they fell silent.
 	Lost int `json:"lost,omitempty"`
+	// Lingering are the nodes that could still answer reads, besides the relays and replicas in Nodes: voters, and
+	// followers that were forgotten or have left by falling silent.
+	Lingering []Lingerer `json:"lingering,omitempty"`
 	// Transfers are the big commits on their way ahead of their entries, as far as the leader sends them.
 	Transfers []Transfer `json:"transfers,omitempty"`
+}
+
+// Lingerer is a node that was heard from too lately to have reached its limit on staleness.
+type Lingerer struct {
+	Name string `json:"name"`
+	// Epoch and Position are those of its last report to this leader, or else zero.
+	Epoch    uint64          `json:"epoch"`
+	Position reflog.Position `json:"position"`
 }
 
 // Transfer is the data of one big commit while it travels.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/tomlfile"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -26,7 +27,7 @@ type Node struct {
 	Role   status.Role     `toml:"role"`
 	Address
 	Upstreams []string          `toml:"upstreams,omitempty" comment:"Peer addresses to follow, the preferred one first."`
-	Voters    map[string]string `toml:"voters,inline,omitempty" comment:"Peer addresses of the primary group."`
+	Voters    map[string]string `toml:"voters,inline,omitempty" comment:"Peer addresses of the primary group. A follower may borrow them."`
 	// Mirrors maps databases to the URLs of the Dolt remotes that they are copied from.
 	Mirrors map[string]string `toml:"mirrors,inline,omitempty"`
 	Paths
@@ -127,15 +128,16 @@ func (n Node) Check() error {
 	for _, name := range slices.Sorted(maps.Keys(n.Voters)) {
 		errs = append(errs, CheckName("voters", name), CheckHostPort("voters", n.Voters[name]))
 	}
-	switch {
-	case n.Role == status.Primary && len(n.Voters) == 0:
+	if n.Role == status.Primary && len(n.Voters) == 0 {
 		errs = append(errs, errors.New(`voters: a primary needs its group; write voters = { NAME = "HOST:PORT", ... }`))
-	case n.Role != status.Primary && len(n.Voters) > 0:
-		errs = append(errs, errors.New("voters: only a primary has them; list the addresses as upstreams instead"))
 	}
 	if n.Role != status.Primary && len(n.Mirrors) > 0 {
 		errs = append(errs,
 			errors.New("mirrors: only a primary copies from a source; move the key to the primaries' files"))
+	}
+	if keeps, _ := refname.Select(n.Keep); !n.History.IsOff() && (n.Role != status.Relay || keeps.Partial) {
+		errs = append(errs, errors.New("history: only a relay that keeps all refs can be an archive; "+
+			"move the key to such a node's file"))
 	}
 	if n.Data == "" || n.Authority == "" || n.Cert == "" || n.Key == "" {
 		errs = append(errs,

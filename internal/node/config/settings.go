@@ -13,6 +13,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/tomlfile"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/decision"
 )
 
 // Settings tune a node.
@@ -23,15 +24,23 @@ type Settings struct {
 
 // Live are the settings that a running node takes up when its file changes.
 type Live struct {
-	MaxStaleness      Duration   `toml:"max_staleness" comment:"Reads fail once the node cannot prove that it was current this recently."`
-	MaxStalenessCap   Duration   `toml:"max_staleness_cap" comment:"The most staleness that a connection may accept, or a read by hash. 0 is no cap."`
-	ServeWithoutProof bool       `toml:"serve_without_proof" comment:"For emergencies: answer reads while stale, with a warning."`
-	Discover          bool       `toml:"discover" comment:"Followers: find quicker feeds, and borrow a relay while no upstream is sound."`
-	Feeds             int        `toml:"feeds" comment:"Followers: from how many upstreams at once to take small changes. 0 is 3 on a relay, 2 on a replica."`
-	Keep              []string   `toml:"keep" comment:"Followers: the branches and tags to hold whole, such as 'atlas/release/*'. The rest is read from upstream."`
-	DiskCache         Size       `toml:"disk_cache" comment:"Followers: the most disk for data that was read from upstream."`
-	Hold              Duration   `toml:"hold" comment:"Primaries: how long the log is kept for a node that is absent or stuck."`
-	MinHistory        Duration   `toml:"min_history" comment:"Primaries: the log is kept at least this long, so that a delete can be undone."`
+	MaxStaleness    Duration `toml:"max_staleness" comment:"Reads fail once the node cannot prove that it was current this recently."`
+	MaxStalenessCap Duration `toml:"max_staleness_cap" comment:"The most staleness that a connection may accept, or a read by hash. 0 is max_staleness."`
+	// ServeWithoutProof keeps a follower answering through an outage of any length, even straight after a restart. It
+	// is off by default because the node may then show deleted branches and serve removed users. Turn it on only while
+	// the primaries cannot be reached and old rows are better than none. See journal/stale-reads.md.
+	ServeWithoutProof bool     `toml:"serve_without_proof" comment:"For emergencies: answer reads while stale, with a warning."`
+	Discover          bool     `toml:"discover" comment:"Followers: find quicker feeds, and borrow a relay while no upstream is sound."`
+	Datagrams         bool     `toml:"datagrams" comment:"Use UDP, with repair packets, on far links. With false, the node keeps to TCP."`
+	Feeds             int      `toml:"feeds" comment:"Followers: from how many upstreams at once to take small changes. 0 is 3 on a relay, 2 on a replica."`
+	Keep              []string `toml:"keep" comment:"Followers: the branches and tags to hold whole, such as 'atlas/release/*'. The rest is read from upstream."`
+	DiskCache         Size     `toml:"disk_cache" comment:"Followers: the most disk for data that was read from upstream."`
+	History           History  `toml:"history" comment:"Relays: keep the log and its commits this long, or 'forever', as an archive. 0 prunes with the primaries."`
+	Hold              Duration `toml:"hold" comment:"Primaries: how long the log is kept for a node that is absent or stuck."`
+	MinHistory        Duration `toml:"min_history" comment:"Primaries: the log is kept at least this long, so that a delete can be undone."`
+	// MaxLogBytes bounds the log, whatever Hold and MinHistory say. It is off by default because a burst of writes
+	// would then resync the nodes that are away, and put a recent delete beyond undo. Set it where a week of log does
+	// not fit on the disk of a voter or relay. See journal/decisions-in-the-log.md.
 	MaxLogBytes       Size       `toml:"max_log_bytes" comment:"Primaries: past this much log, holds end early. 0 is no cap."`
 	GCInterval        Duration   `toml:"gc_interval" comment:"Time between collections of the log and of unreachable chunks. 0 is never."`
 	DrainTimeout      Duration   `toml:"drain_timeout" comment:"How long open work may take to finish after SIGTERM."`
@@ -41,6 +50,13 @@ type Live struct {
 	MemoryLimit       Size       `toml:"memory_limit" comment:"Limit on the heap; near it, SQL statements are stopped. 0 is half of the machine's memory, at most 8GiB."`
 }
 
+// StalenessCap is the most staleness that a connection may accept.
+//
+// A cap above max_staleness lets clients read old data through a long outage. It is off by default because a node that
+// is cut off also serves users who were removed meanwhile, and wait must outlast that. Raise it on nodes whose data is
+// public, such as those of a tile server. See journal/stale-reads.md.
+func (l Live) StalenessCap() time.Duration { return cmp.Or(l.MaxStalenessCap, l.MaxStaleness).Duration }
+
 // Fixed are the settings that need a restart.
 type Fixed struct {
 	CacheSize           Size     `toml:"cache_size" comment:"Memory for decoded table data. 0 is an eighth of memory_limit."`
@@ -49,6 +65,10 @@ type Fixed struct {
 	MaxPacket           Size     `toml:"max_packet" comment:"The largest SQL statement."`
 	MaxTransactionBytes Size     `toml:"max_transaction_bytes"`
 	MaxTransactionAge   Duration `toml:"max_transaction_age"`
+	// Without RequireTLS, SQL clients that have no TLS, such as GDAL, can log in. That is not the default, since anyone
+	// on their path can read their rows, or pose as the node and learn the password. Turn it off only on a node whose
+	// network is trusted. See journal/passwords-without-tls.md.
+	RequireTLS bool `toml:"require_tls" comment:"false lets SQL clients log in without TLS. Only for a trusted network."`
 }
 
 // DefaultSettings returns the settings of a file that names none.
@@ -57,10 +77,11 @@ func DefaultSettings() Settings {
 		Live{
 			MaxStaleness:      Duration{30 * time.Second},
 			Discover:          true,
+			Datagrams:         true,
 			Keep:              []string{"*"},
 			DiskCache:         Size{10 << 30},
-			Hold:              Duration{7 * day},
-			MinHistory:        Duration{day},
+			Hold:              Duration{decision.DefaultRetention().Hold},
+			MinHistory:        Duration{decision.DefaultRetention().MinHistory},
 			GCInterval:        Duration{10 * time.Minute},
 			DrainTimeout:      Duration{10 * time.Second},
 			HeapGrowthPercent: 200,
@@ -71,6 +92,7 @@ func DefaultSettings() Settings {
 			MaxPacket:           Size{64 << 20},
 			MaxTransactionBytes: Size{64 << 30},
 			MaxTransactionAge:   Duration{30 * time.Minute},
+			RequireTLS:          true,
 		},
 	}
 }
@@ -89,8 +111,7 @@ func (s Settings) check() error {
 		within("cpus", s.CPUs, 0, 1024),
 		within("heap_growth_percent", s.HeapGrowthPercent, 10, 10_000),
 		within("cache_size", cmp.Or(s.CacheSize.Bytes, leastCacheBytes), leastCacheBytes, 1<<44),
-		within("max_staleness_cap", cmp.Or(s.MaxStalenessCap, s.MaxStaleness).Duration,
-			s.MaxStaleness.Duration, 3650*day),
+		within("max_staleness_cap", s.StalenessCap(), s.MaxStaleness.Duration, 3650*day),
 		within("sync_interval", s.SyncInterval.Duration, time.Millisecond, time.Minute),
 		within("max_connections", s.MaxConnections, 1, 1_000_000),
 		within("max_packet", s.MaxPacket.Bytes, 1<<10, 1<<30),

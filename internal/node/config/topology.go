@@ -9,20 +9,30 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/tomlfile"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 // Limits on a topology.
 const (
 	MaxNodes  = 10_000
-	MaxVoters = 7
+	MaxVoters = consensus.MaxMembers
 )
 
 // Topology is a whole cluster in one file. Any graph of links is allowed, cycles included.
 type Topology struct {
 	Format tomlfile.Format `toml:"format"`
-	// Settings apply to every node.
+	// Settings apply to every node, as SettingsOf gives them.
 	Settings Overrides `toml:"settings,omitempty"`
 	Nodes    []Member  `toml:"node"`
+}
+
+// SettingsOf returns the shared settings for the nodes of one role. Only the relays take history.
+func (t Topology) SettingsOf(role status.Role) Overrides {
+	settings := t.Settings.Over(nil)
+	if role != status.Relay {
+		delete(settings, "history")
+	}
+	return settings
 }
 
 // Member is one node of a Topology. The zero parts of its Address take their defaults.
@@ -186,7 +196,7 @@ func (t Topology) Configs(users string) ([]Node, error) {
 				n.Voters[voter] = peers[voter]
 			}
 		}
-		if err := cmp.Or(n.Apply(m.Settings.Over(t.Settings)), n.Check()); err != nil {
+		if err := cmp.Or(n.Apply(m.Settings.Over(t.SettingsOf(m.Role))), n.Check()); err != nil {
 			return nil, fmt.Errorf("node %q: %w", m.Name, err)
 		}
 	}

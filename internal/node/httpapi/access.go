@@ -25,10 +25,12 @@ type Access struct {
 type Edited struct {
 	// Position is one from which on the edit holds.
 	Position reflog.Position `json:"position"`
-	// AlsoOwn says that the node's own file has an account of the edited user's name, which the edit does not touch.
+	// AlsoOwn says that the node's own file has an account of the edited user's name, which no longer gets in.
 	AlsoOwn bool `json:"also_own,omitempty"`
 	// MatchesNothing says that a new grant or protection selects no ref yet, which is often a mistake in its pattern.
 	MatchesNothing bool `json:"matches_nothing,omitempty"`
+	// Outranked is a wider grant of the user, which still holds after a revoke, or gives as much as a new grant does.
+	Outranked *access.Edit `json:"outranked_by,omitempty"`
 }
 
 // OwnAccounts is the finding of a node whose users file has an account that the leader's file lacks.

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -53,9 +52,7 @@ func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
 	q = LogQuery{Database: values.Get("database"), Resume: values.Get("resume"), Limit: defaultLimit}
 	isEmpty := func(name string) bool { return name == "" }
 	q.Refs, q.Tables = slices.DeleteFunc(values["ref"], isEmpty), slices.DeleteFunc(values["table"], isEmpty)
-	for i, ref := range q.Refs {
-		q.Refs[i] = fullRefName(ref)
-	}
+	q.Refs = fullRefNames(q.Refs)
 	for key := range values {
 		text := values.Get(key)
 		number, err := strconv.ParseUint(text, 10, 64)
@@ -94,25 +91,29 @@ func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
 	case q.Resume != "" && !values.Has("after"):
 		return q, false, refusal(http.StatusBadRequest, "resume needs after")
 	}
-	return q, !values.Has("after"), nil
+	return q, !values.Has("after"), q.checkNames()
 }
 
 func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (LogPage, error) {
-	view, err := s.read(ctx, repo.Need{History: q.Rows, HistoryAfter: q.After})
+	view, err := s.read(ctx, repo.Need{History: q.Rows, HistoryAfter: q.After}, q.Database)
 	if err != nil {
 		return LogPage{}, err
 	}
 	defer view.Release()
+	rights := RightsOf(ctx)
+	if err := q.checkRights(rights); err != nil {
+		return LogPage{}, err
+	}
 	head := view.Head()
 	page := LogPage{
 		Events: []Event{}, Next: q.After, Epoch: head.Epoch.Number, Position: head.Position,
-		Oldest: view.OldestEvent(), Unproven: view.Unproven(),
+		Oldest: view.OldestEvent(), Holes: head.Holes(), Unproven: view.Unproven(),
 	}
 	page.Resume = q.Resume
 	if fromOldest {
 		page.Next = page.Oldest
 	}
-	if err := checkEpoch(q, head.Epoch); err != nil || page.Next >= head.Position {
+	if err := checkHistory(q, head); err != nil || page.Next >= head.Position {
 		return page, err
 	}
 	events := view.Events(page.Next)
@@ -132,12 +133,13 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 			return page, err
 		}
 		shown, selected := q.show(event)
+		q.showAccess(&shown, event, rights)
 		if q.Rows {
-			if err := addRows(rows, &shown, page.Resume, head.Epoch); err != nil {
+			if err := s.addRows(rows, &shown, page.Resume, head.Epoch); err != nil {
 				return page, err
 			}
 		}
-		if selected {
+		if selected || shown.RightsChanged {
 			page.Events = append(page.Events, shown)
 		}
 		if page.Resume = shown.Resume; page.Resume != "" {
@@ -152,10 +154,13 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 	return page, nil
 }
 
-// checkEpoch refuses to continue from a position that may belong to another history than the node's.
-func checkEpoch(q LogQuery, now reflog.Epoch) error {
-	switch {
-	case q.Epoch == nil || now.Includes(*q.Epoch, q.After):
+// checkHistory refuses to continue from a position that may belong to another history than the node's.
+func checkHistory(q LogQuery, head reflog.Head) error {
+	now := head.Epoch
+	switch lost := head.CheckKept(q.After); {
+	case lost != nil && (q.Epoch == nil || *q.Epoch <= now.Number):
+		return refusal(http.StatusConflict, "%v; read the branches afresh", lost)
+	case q.Epoch == nil || head.Includes(*q.Epoch, q.After):
 		return nil
 	case *q.Epoch > now.Number:
 		return refusal(http.StatusServiceUnavailable, "this node is still in epoch %d, not %d", now.Number, *q.Epoch)
@@ -173,18 +178,18 @@ func (q LogQuery) show(event reflog.Event) (Event, bool) {
 		Changes: []Change{},
 	}
 	for _, c := range event.Changes {
-		if q.Database != "" && !strings.EqualFold(q.Database, c.Ref.Database) {
+		if !q.selectsDatabase(c.Ref.Database) {
 			continue
 		}
 		if c.MarksGap() {
 			shown.Gaps = append(shown.Gaps, c.Ref.Database)
 		}
-		if !c.Ref.IsProperty() && (len(q.Refs) == 0 || slices.Contains(q.Refs, c.Ref.Name)) {
+		if !c.Ref.IsProperty() && q.selectsRef(c.Ref.Name) {
 			shown.Changes = append(shown.Changes, Change{
 				Database: c.Ref.Database, Ref: c.Ref.Name, Incarnation: c.Incarnation, Kind: c.Kind.String(),
 				Old: c.Old, New: c.New,
 			})
 		}
 	}
-	return shown, len(shown.Changes) > 0 || len(shown.Gaps) > 0 || event.Resync || q.Database == "" && len(q.Refs) == 0
+	return shown, len(shown.Changes) > 0 || len(shown.Gaps) > 0 || event.Resync || q.selectsAll()
 }

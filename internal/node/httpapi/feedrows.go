@@ -39,7 +39,7 @@ func parseResume(token string) (change string, at rowfeed.Place, err error) {
 }
 
 // addRows gives an event's changes their rows. It drops the changes before resume, and those that do not fit the page.
-func addRows(page *rowfeed.Page, event *Event, resume string, now reflog.Epoch) error {
+func (s *Server) addRows(page *rowfeed.Page, event *Event, resume string, now reflog.Epoch) error {
 	var from rowfeed.Place
 	if resume != "" {
 		change, at, err := parseResume(resume)
@@ -60,7 +60,7 @@ func addRows(page *rowfeed.Page, event *Event, resume string, now reflog.Epoch) 
 		}
 		tables, rest, err := page.List(c.Old, c.New, from)
 		if err != nil {
-			return rowsError(*event, *c, now, err)
+			return s.rowsError(*event, *c, now, err)
 		}
 		c.Tables, from = tables, rowfeed.Place{}
 		if rest != nil {
@@ -112,7 +112,7 @@ func prefetchRows(
 	}
 }
 
-func rowsError(event Event, c Change, now reflog.Epoch, err error) error {
+func (s *Server) rowsError(event Event, c Change, now reflog.Epoch, err error) error {
 	refused := refusal(http.StatusInternalServerError, "cannot list the rows of %s %s at position %d: %v",
 		c.Database, c.Ref, event.Position, err)
 	switch {
@@ -121,6 +121,8 @@ func rowsError(event Event, c Change, now reflog.Epoch, err error) error {
 	case event.Position <= now.Start && chunk.IsMissing(err):
 		refused.Status = http.StatusConflict
 		refused.Message += "; the commit was lost in a promotion, so read the branches afresh"
+	case chunk.IsMissing(err) && event.After < s.opts.Node.Status().Floor: // a relay got the entry too late for them
+		refused.Status, refused.Oldest = http.StatusGone, event.Position
 	case errors.Is(err, repo.ErrStale):
 		refused.Status = http.StatusServiceUnavailable
 	}

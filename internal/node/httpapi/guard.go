@@ -73,8 +73,8 @@ func RightsOf(ctx context.Context) *access.Rights {
 }
 
 // read opens a view of what the user may read. It looks the rights up after the wait for the view,
-// so a user who is removed during a long poll gets nothing more.
-func (s *Server) read(ctx context.Context, need repo.Need) (repo.View, error) {
+// so a user who is removed during a long poll gets nothing more. database is empty if the read is of all.
+func (s *Server) read(ctx context.Context, need repo.Need, database string) (repo.View, error) {
 	view, err := s.opts.Node.Read(ctx, need)
 	if err != nil {
 		return nil, refusal(http.StatusServiceUnavailable, "%v", err)
@@ -83,6 +83,10 @@ func (s *Server) read(ctx context.Context, need repo.Need) (repo.View, error) {
 	if rights.Role == access.None {
 		view.Release()
 		return nil, refusal(http.StatusUnauthorized, "access denied: the user was removed, or has a new password")
+	}
+	if err := s.staleMirrors.Check(view, database); err != nil && rights.Within(database) >= access.ReadOnly {
+		view.Release()
+		return nil, refusal(http.StatusServiceUnavailable, "%v", err)
 	}
 	return rights.Filter(view), nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
@@ -34,7 +35,7 @@ type IssuedToken struct {
 	Expires time.Time `json:"expires"`
 }
 
-// Token lets any number of machines join as replicas until it expires. Nodes store nothing of it.
+// Token lets any number of machines join as replicas while it is valid. Nodes do not store its MAC.
 type Token struct {
 	_       struct{} `cbor:",toarray"`
 	ID      string
@@ -99,6 +100,8 @@ type Admission struct {
 	// Upstreams are peer addresses: those of the token in order, or else all that the replica may choose from.
 	Upstreams []string         `json:"upstreams"`
 	Settings  config.Overrides `json:"settings"`
+	// Voters has the primaries' peer addresses, by name.
+	Voters map[string]string `json:"voters"`
 	// Passwordless says that the primary lets root in as an admin without a password, as under `up`.
 	Passwordless bool `json:"passwordless"`
 }
@@ -108,7 +111,12 @@ func (c *Client) Token(ctx context.Context, request TokenRequest) (IssuedToken, 
 	return decode[IssuedToken](post(ctx, c, "/v1/token", request))
 }
 
-// Join asks one of the token's primaries to admit a replica. The token is sent only after TLS has shown that it is one.
+// Tokens lists the tokens that are valid. The node must be a primary.
+func (c *Client) Tokens(ctx context.Context) ([]decision.Token, error) {
+	return Get[[]decision.Token](ctx, c, "/v1/tokens")
+}
+
+// Join asks a primary to admit a replica. The token is sent only after TLS has shown that it is one.
 func (t Token) Join(ctx context.Context, primary string, request JoinRequest) (Admission, error) {
 	authority, err := x509.ParseCertificate(t.Authority)
 	if err != nil {

@@ -18,19 +18,22 @@ func fullRefName(name string) string {
 }
 
 // ref tells a ref that does not exist from one whose changes were pruned, which the change feed cannot.
-// It matches names as the change feed does.
+// It matches plain names as the change feed does.
 func (s *Server) ref(r *http.Request) (RefState, error) {
 	database, name := r.URL.Query().Get("database"), r.URL.Query().Get("ref")
 	if database == "" || name == "" {
 		return RefState{}, refusal(http.StatusBadRequest, "database and ref are both required")
+	} else if isPattern(name) {
+		return RefState{}, refusal(http.StatusBadRequest, "ref names one branch or tag here, and takes no pattern")
 	}
-	view, err := s.read(r.Context(), repo.Need{})
+	view, err := s.read(r.Context(), repo.Need{}, database)
 	if err != nil {
 		return RefState{}, err
 	}
 	defer view.Release()
 	head := view.Head()
 	answer := RefState{Epoch: head.Epoch.Number, Position: head.Position, Oldest: view.OldestEvent()}
+	answer.Holes = head.Holes()
 	databases, err := view.Databases()
 	found := slices.IndexFunc(databases, func(other string) bool { return strings.EqualFold(other, database) })
 	if err != nil || found < 0 {

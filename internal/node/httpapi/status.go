@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
@@ -24,11 +25,25 @@ const (
 	Unheard status.ProblemKind = "unheard"
 )
 
+func (s *Server) node(r *http.Request) (status.Node, error) {
+	if RightsOf(r.Context()).Role < access.ReadOnly {
+		return redactNode(s.opts.Node.Status()), nil
+	}
+	return s.opts.Node.Status(), nil
+}
+
 func (s *Server) status(r *http.Request) (Status, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), leaderPatience)
+	if RightsOf(r.Context()).Role < access.ReadOnly {
+		return redactStatus(s.diagnose(r.Context())), nil
+	}
+	return s.diagnose(r.Context()), nil
+}
+
+func (s *Server) diagnose(ctx context.Context) Status {
+	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
 	defer cancel()
 	cluster, err := s.opts.Node.Cluster(ctx)
-	return Diagnose(s.opts.Node.Status(), cluster, err), nil
+	return Diagnose(s.opts.Node.Status(), cluster, err)
 }
 
 // Diagnose puts together a node's own account and the leader's picture, or the error that came in its place.

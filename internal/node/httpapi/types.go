@@ -4,6 +4,7 @@ package httpapi
 import (
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -38,6 +39,7 @@ type RefState struct {
 	Position reflog.Position `json:"position"`
 	// Oldest is the position after which the node has the log.
 	Oldest         reflog.Position `json:"oldest"`
+	Holes          reflog.Holes    `json:"holes,omitempty"`
 	DatabaseExists bool            `json:"database_exists"`
 	// Incarnation is zero if the ref does not exist.
 	Incarnation reflog.Position `json:"incarnation"`
@@ -47,9 +49,11 @@ type RefState struct {
 // LogQuery selects a page of the change feed.
 type LogQuery struct {
 	After reflog.Position
-	// Epoch, if set, is that of the page that gave After. A position that a promotion has cut off is then refused.
+	// Epoch, if set, is that of the page that gave After. It is needed only across a promotion by an earlier release,
+	// which used the lost positions again.
 	Epoch *uint64
-	// Database and Refs, if set, leave out other changes. A ref without "refs/" is a branch.
+	// Database and Refs, if set, leave out other changes. A * stands for any run of characters. A ref without
+	// "refs/" is a branch, and such a pattern selects tags too.
 	Database string
 	Refs     []string
 	// Rows asks for the rows that each move of a branch changed: in Tables, if any are named.
@@ -74,6 +78,8 @@ type LogPage struct {
 	// Position is the node's head, and Oldest the lowest position that it can continue from.
 	Position reflog.Position `json:"position"`
 	Oldest   reflog.Position `json:"oldest"`
+	// Holes are the positions that promotions have skipped.
+	Holes reflog.Holes `json:"holes,omitempty"`
 	// Unproven says that the node is stale, and was told to serve anyway.
 	Unproven bool `json:"unproven,omitempty"`
 }
@@ -89,6 +95,10 @@ type Event struct {
 	// User made the changes. It is empty if the cluster itself did, for a resync, and in entries of earlier releases.
 	User    string   `json:"user,omitempty"`
 	Changes []Change `json:"changes"`
+	// Access lists the edits of users, grants and protections that the user may see.
+	Access []access.Edit `json:"access,omitempty"`
+	// RightsChanged says that the user's own grants changed here, so earlier pages may lack changes.
+	RightsChanged bool `json:"rights_changed,omitempty"`
 	// Resume is set if this is only a part of the event. A query with it and with After gives the rest.
 	Resume string `json:"resume,omitempty"`
 }
@@ -121,6 +131,9 @@ type CollectRequest struct {
 type SeedRequest struct {
 	// Dir is an absolute path on the node's machine. It must be absent or empty.
 	Dir string `json:"dir"`
+	// Position or Time, if one is set, names an earlier moment.
+	Position reflog.Position `json:"position,omitempty"`
+	Time     time.Time       `json:"time,omitzero"`
 }
 
 // Seeded is the result of /v1/seed.
@@ -150,12 +163,16 @@ type VoterRequest struct {
 	// Address is the peer address of Add.
 	Address string `json:"address,omitempty"`
 	Remove  string `json:"remove,omitempty"`
+	// Lead names the voter that is to lead. It goes with no other field.
+	Lead string `json:"lead,omitempty"`
 }
 
 // PromoteRequest is the body of /v1/promote. The node answers, and then restarts itself as the only voter.
 type PromoteRequest struct {
 	// AboveEpoch is the highest epoch that any node has seen. It is required, so a repeated order is refused.
 	AboveEpoch *uint64 `json:"above_epoch"`
+	// Survivors are peer addresses. Writes of the Raft log that those nodes show keep their positions.
+	Survivors []string `json:"survivors,omitempty"`
 }
 
 // Error is the body of every refusal.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A command is applied at most once, however often it is sent. Each copy names a term, and only that term's leader
@@ -23,8 +25,9 @@ const (
 	// resendTicks doubles with each copy, up to maxDoublings times.
 	resendTicks = 5
 	// A parked proposal is dropped after parkTicks, unless its origin has sent it again.
-	parkTicks = 4 * resendTicks << maxDoublings
-	maxParked = 4096
+	parkTicks   = 4 * resendTicks << maxDoublings
+	maxParked   = 4096
+	maxGathered = 64
 )
 
 type pendingCommand struct {
@@ -107,7 +110,7 @@ func (c *Core) sendCommand(command *pendingCommand) {
 		return
 	case command.Term == 0:
 		command.Term, command.copies = c.state.Term, 0
-	case command.Term != c.state.Term || c.now < command.resendAt:
+	case command.Term != c.state.Term || c.now < command.resendAt+c.transit(c.leader):
 		return
 	}
 	command.resendAt = c.now + resendTicks<<min(command.copies, maxDoublings)
@@ -170,11 +173,57 @@ func (c *Core) receiveProposal(from string, proposal *Proposal) {
 	}
 	s.oldest = max(s.oldest, proposal.Oldest)
 	p := parked{Proposal: proposal, from: from, commit: c.state.Commit, until: c.now + parkTicks}
-	if i := slices.IndexFunc(r.parked, func(old parked) bool { return old.ID == p.ID }); i >= 0 {
-		r.parked[i].until = p.until
-	} else if !c.propose(p) && len(r.parked) < maxParked {
-		r.parked = append(r.parked, p)
+	r.gathered = append(r.gathered, p)
+	if from == c.name {
+		c.proposeGathered()
+	} else { // the host has prepared it only for this call
+		c.takeGathered()
 	}
+}
+
+// proposeGathered takes the proposals that have come, unless the entries before them still wait both for this disk and
+// for a majority. They would then only wait for the disks too, and it is cheaper to send them all in one message.
+func (c *Core) proposeGathered() {
+	behindOthers := c.disk.busy && c.state.Commit < c.log.last().Index
+	if r := c.reign; r != nil && (!behindOthers || len(r.gathered) >= maxGathered) {
+		c.takeGathered()
+	}
+}
+
+func (c *Core) takeGathered() {
+	r := c.reign
+	gathered := r.gathered
+	r.gathered = nil
+	for _, p := range gathered {
+		if c.reign != r {
+			return
+		}
+		if i := slices.IndexFunc(r.parked, func(old parked) bool { return old.ID == p.ID }); i >= 0 {
+			r.parked[i].until = p.until
+		} else if !c.propose(p) && len(r.parked) < maxParked {
+			r.parked = append(r.parked, p)
+		}
+	}
+	c.appendAccepted()
+}
+
+// appendAccepted gives Raft the commands that propose has accepted.
+func (c *Core) appendAccepted() {
+	r := c.reign
+	if r == nil || len(r.accepted) == 0 {
+		return
+	}
+	accepted, entries := r.accepted, make([]*pb.Entry, len(r.accepted))
+	r.accepted = nil
+	for i, command := range accepted {
+		entries[i] = &pb.Entry{Data: command.encode()}
+	}
+	if c.node.Step(&pb.Message{Type: new(pb.MsgProp), From: new(c.id), Entries: entries}) != nil {
+		for _, command := range accepted { // their origins will send them again
+			delete(r.sessions[command.ID.Run].taken, command.ID.Seq)
+		}
+	}
+	c.drain()
 }
 
 func (c *Core) proposeParked() {
@@ -182,10 +231,12 @@ func (c *Core) proposeParked() {
 		r.parked = slices.DeleteFunc(r.parked, func(p parked) bool {
 			return c.reign != r || c.now > p.until || c.propose(p)
 		})
+		c.appendAccepted()
 	}
+	c.proposeGathered()
 }
 
-// propose reports whether the leader is done with p.
+// propose reports whether the leader is done with p. The caller must then call appendAccepted.
 func (c *Core) propose(p parked) bool {
 	s := c.reign.sessions[p.ID.Run]
 	reason, taken := s.taken[p.ID.Seq]
@@ -194,16 +245,14 @@ func (c *Core) propose(p parked) bool {
 	case c.backlogged() || c.changing() || c.node.BasicStatus().LeadTransferee != 0:
 		return false
 	case p.Change != nil:
+		c.appendAccepted()
 		if taken, reason = c.proposeChange(p.ID, *p.Change); !taken {
 			return false
 		}
 		s.taken[p.ID.Seq] = reason
-	case c.secure(Point{Term: c.reign.term, Index: c.log.last().Index + 1}, p.Command):
-		if c.node.Propose(p.encode()) != nil {
-			return false
-		}
+	case c.secure(Point{Term: c.reign.term, Index: c.log.last().Index + uint64(len(c.reign.accepted)) + 1}, p.Command):
+		c.reign.accepted = append(c.reign.accepted, p.Command)
 		s.taken[p.ID.Seq] = ""
-		c.drain()
 	default:
 		if c.checkpoint.Applied.Index >= p.commit {
 			c.fetch(p.from, p.Command)

@@ -20,15 +20,29 @@ type diskQueue struct {
 	waiting, inFlight []*pb.Message
 	busy              bool
 	since             ticks
+	// slowness is the whole ticks that the slowest of the latest writes took, up to stallTicks.
+	slowness ticks
 	// full is set while the voter sits out for want of room.
 	full bool
+	// short is set while the others should lead, since they have more room.
+	short bool
 	// allowed is the bytes of entries that may still come, if the host has limited those.
 	allowed int64
 	limited bool
 }
 
+// holdsVote reports whether a vote, or a request for votes, waits for the disk.
+func (d *diskQueue) holdsVote() bool {
+	return slices.ContainsFunc(slices.Concat(d.inFlight, d.waiting), func(m *pb.Message) bool {
+		return m.GetType() == pb.MsgVote || m.GetType() == pb.MsgVoteResp && !m.GetReject()
+	})
+}
+
 // SitOut says whether the voter should take no more entries, and avoid leading, because its disk is full.
 func (c *Core) SitOut(full bool) { c.disk.full = full }
+
+// AvoidLeading says whether the voter is short of room for new entries, which a leader must store.
+func (c *Core) AvoidLeading(short bool) { c.disk.short = short }
 
 // AllowEntries limits the bytes of entries that the voter takes from a leader, until the next call. Those that are not
 // applied yet count too. A voter that its group needs may always take one more message, which may have a delete.
@@ -39,10 +53,10 @@ func (c *Core) AllowEntries(bytes int64, needed bool) {
 	}
 }
 
-// CopyFromLeader asks for a snapshot, by which a voter that sits out can skip what it has no room for.
-func (c *Core) CopyFromLeader() {
+// ResyncFromLeader asks for a snapshot, by which a voter that sits out can skip what it has no room for.
+func (c *Core) ResyncFromLeader() {
 	if c.leader != "" && c.reign == nil {
-		c.copyFrom(c.leader)
+		c.resyncFrom(c.leader)
 	}
 }
 
@@ -66,17 +80,32 @@ func (c *Core) flush() {
 // Written ends a Host.Write.
 func (c *Core) Written() {
 	messages := c.disk.inFlight
+	c.disk.slowness = max(c.disk.slowness*3/4, min(c.now-c.disk.since-1, stallTicks))
 	c.disk.inFlight, c.disk.busy, c.disk.sound = nil, false, c.disk.saved.Sound
 	c.deliverAll(messages)
+	c.proposeGathered()
 	c.flush()
 	c.drain()
 }
 
+// deliverAll leaves out each acknowledgement that the last one implies. The leader would otherwise commit the entries
+// of one write one by one, and tell every follower of each step.
 func (c *Core) deliverAll(messages []*pb.Message) {
+	var last *pb.Message
 	for _, m := range messages {
-		c.deliver(m)
+		if isAck(m) {
+			last = m
+		}
+	}
+	for _, m := range messages {
+		implied := m != last && isAck(m) && m.GetTerm() == last.GetTerm() && m.GetIndex() <= last.GetIndex()
+		if !implied {
+			c.deliver(m)
+		}
 	}
 }
+
+func isAck(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !m.GetReject() }
 
 // machineQueue gives the state machine one job at a time.
 type machineQueue struct {
@@ -84,11 +113,11 @@ type machineQueue struct {
 	// entries are being applied, and Raft wants responses afterwards.
 	entries   []Committed
 	responses []*pb.Message
-	copying   bool
+	resyncing bool
 	since     ticks
 }
 
-func (q *machineQueue) busy() bool { return q.copying || len(q.entries) > 0 }
+func (q *machineQueue) busy() bool { return q.resyncing || len(q.entries) > 0 }
 
 func (c *Core) dispatch() {
 	q := &c.machine
@@ -127,14 +156,14 @@ func (c *Core) Applied() {
 	c.retry()
 }
 
-func (c *Core) copyFrom(name string) {
+func (c *Core) resyncFrom(name string) {
 	if !c.machine.busy() {
-		c.machine.copying, c.machine.since = true, c.now
-		c.host.Copy(name)
+		c.machine.resyncing, c.machine.since = true, c.now
+		c.host.Resync(c.nextHop(name))
 	}
 }
 
-// Restored ends a Host.Copy or Host.Apply with the checkpoint that the state machine now has, moved or not.
+// Restored ends a Host.Resync or Host.Apply with the checkpoint that the state machine now has, moved or not.
 func (c *Core) Restored(checkpoint Checkpoint) {
 	c.machine = machineQueue{}
 	if checkpoint.Group.IsZero() { // the first copy failed
@@ -190,7 +219,7 @@ func (c *Core) diskStalled() bool {
 }
 
 func (c *Core) stalled() bool {
-	return c.diskStalled() || c.machine.busy() && c.now-c.machine.since > stallTicks
+	return c.diskStalled() || c.disk.short || c.machine.busy() && c.now-c.machine.since > stallTicks
 }
 
 func (c *Core) backlogged() bool { return c.log.bytesAfter(c.checkpoint.Applied.Index) > maxBacklog }

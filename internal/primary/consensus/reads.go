@@ -36,6 +36,13 @@ func (c *Core) Read() {
 // IsIdle reports whether every entry that the voter has is applied.
 func (c *Core) IsIdle() bool { return c.log.last().Index == c.checkpoint.Applied.Index }
 
+// Committed gives the term and the commit index of a leader that has committed an entry of its own. If a read round
+// that begins later ends in that term, nothing beyond that index had been committed by now.
+func (c *Core) Committed() (_ Point, leads bool) {
+	term, _ := c.log.term(c.state.Commit)
+	return Point{Term: term, Index: c.state.Commit}, c.reign != nil && term == c.reign.term
+}
+
 // mayRead holds back a new leader. Raft does that too, but not for a lone voter, whose saved commit index lags.
 func (c *Core) mayRead() bool {
 	term, _ := c.log.term(c.state.Commit)
@@ -75,7 +82,7 @@ func (c *Core) noteReads(states []raft.ReadState) {
 func (c *Core) confirmReads() {
 	r := &c.reads
 	for len(r.waiting) > 0 && r.waiting[0].index <= c.checkpoint.Applied.Index {
-		c.host.Confirm(r.waiting[0].round)
+		c.host.Confirm(r.waiting[0].round, c.state.Term)
 		r.waiting = r.waiting[1:]
 	}
 }

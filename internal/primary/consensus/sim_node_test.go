@@ -86,6 +86,7 @@ func (n *simNode) start() {
 	n.every(TickInterval, func() {
 		n.plant()
 		n.core.Tick()
+		n.plantAfterTick()
 	})
 	n.every(400*time.Millisecond, n.flush)
 }
@@ -247,11 +248,9 @@ func (n *simNode) applyEntry(e Committed) {
 	}
 }
 
-// snapshot may go back in the Raft log if the source was itself rolled back, but never to another value.
 func (n *simNode) snapshot(from *simNode, atLeast uint64) bool {
 	theirs := from.machine
-	if !n.connected(n, from) || theirs.Group.IsZero() || theirs.Applied.Index < atLeast ||
-		theirs.Applied.Index < n.machine.Applied.Index && theirs.register != n.machine.register ||
+	if !n.connected(n, from) || theirs.Group.IsZero() || theirs.Applied.Index < max(atLeast, n.machine.Applied.Index) ||
 		!n.fetch(from, theirs.blob) {
 		return false
 	}
@@ -260,7 +259,7 @@ func (n *simNode) snapshot(from *simNode, atLeast uint64) bool {
 	return true
 }
 
-func (n *simNode) Copy(from string) {
+func (n *simNode) Resync(from string) {
 	n.after(n.around(4*n.latency+4*n.sync), func() {
 		n.snapshot(n.node(from), 0)
 		n.after(n.around(time.Millisecond), func() { n.core.Restored(n.machine.Checkpoint) })
@@ -269,7 +268,7 @@ func (n *simNode) Copy(from string) {
 
 func (n *simNode) Fail(id ID, _ error) { delete(n.swaps, id) }
 
-func (n *simNode) Confirm(round uint64) {
+func (n *simNode) Confirm(round, _ uint64) {
 	for _, earlier := range slices.Sorted(maps.Keys(n.reads)) {
 		if earlier > round {
 			return
@@ -297,7 +296,7 @@ func (n *simNode) swap(withBlob bool) *operation {
 	n.operations, n.byValue[op.value] = append(n.operations, op), op
 	id, release := n.core.NextID(), n.lease(op.value)
 	n.swaps[id] = op
-	n.core.Submit(binary.LittleEndian.AppendUint64(nil, op.value))
+	n.core.Submit(append(binary.LittleEndian.AppendUint64(nil, op.value), make([]byte, n.filler)...))
 	n.after(clientPatience, func() {
 		release()
 		if n.swaps[id] == nil {
@@ -316,7 +315,7 @@ func (n *simNode) read() *operation {
 	op, round := &operation{began: n.now, index: n.last}, n.core.NextRound()
 	n.operations, n.reads[round] = append(n.operations, op), append(n.reads[round], op)
 	if n.bug == "a leader reads alone" && n.core.reign != nil && n.machine.Applied == n.core.log.last() {
-		n.Confirm(round)
+		n.Confirm(round, 0)
 		return op
 	}
 	n.core.Read()

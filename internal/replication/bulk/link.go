@@ -4,6 +4,8 @@
 // The data goes over several TCP connections in turn, called lanes, since one holds too little for a long, fast link
 // and slows too much after a loss. TCP alone would fill the queue at the link's bottleneck, and entries would stand in
 // it behind the bulk. So the server watches TCP's round trip, and sends no faster than keeps its own queue short.
+//
+// Datagrams need none of that. While a link can use them, it stays on one lane and leaves the pace to them.
 package bulk
 
 import (
@@ -11,6 +13,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +27,9 @@ import (
 // at 100 ms.
 const lanes = 4
 
+// Window is the peer.Service.Window of a link. It holds 1 Gbit/s for a round trip of 250 ms.
+const Window = 32 << 20
+
 // The caller's frames go on the first lane, and its acknowledgements on the second.
 const (
 	requestLane = iota
@@ -32,10 +38,13 @@ const (
 
 // The kinds of frame that a link keeps for itself. A service must use others.
 const (
-	kindHello peer.Kind = 255 - iota // a hello as CBOR, first on each lane
-	kindAck                          // how much the caller has read(8), and when(8) by its clock (unused)
-	kindMore                         // a segment that is not the last of its frame
-	kindProbe                        // nothing; its acknowledgement times the empty link
+	kindHello    peer.Kind = 255 - iota // a hello as CBOR, first on each lane
+	kindAck                             // how much the caller has read(8), and when(8) by its clock (unused)
+	kindMore                            // a segment that is not the last of its frame
+	kindProbe                           // nothing; its acknowledgement times the empty link
+	kindStay                            // nothing; the segments that follow all come on this lane
+	kindTurn                            // nothing; from here on the lanes take turns again
+	kindSqueezed                        // a segment's kind(1), and its body as a Zstandard frame
 )
 
 const ackSize = 16
@@ -49,6 +58,20 @@ type hello struct {
 	Lane int
 }
 
+// turn says on which lane the next segment travels. Both ends keep it in step.
+type turn struct {
+	lane    int
+	staying bool
+}
+
+func (t *turn) pass(kind peer.Kind) {
+	if kind == kindStay || kind == kindTurn {
+		t.staying = kind == kindStay
+	} else if !t.staying {
+		t.lane = (t.lane + 1) % lanes
+	}
+}
+
 // Caller is the end of a link that receives the bulk. One goroutine may receive while any number send.
 type Caller struct {
 	// Limit bounds the frames that ReceiveInto takes.
@@ -56,8 +79,9 @@ type Caller struct {
 	// Heard, if not nil, is called for each piece of a frame.
 	Heard func()
 
-	lanes    [lanes]*peer.Conn
-	next     int
+	lanes [lanes]*peer.Conn
+	turn
+	squeezer
 	received atomic.Uint64
 	unacked  chan struct{}
 	close    context.CancelFunc
@@ -69,23 +93,59 @@ func Dial(
 ) (*Caller, error) {
 	c := &Caller{Limit: peer.MaxRequest, unacked: make(chan struct{}, 1)}
 	ctx, c.close = context.WithCancel(ctx)
-	var dialling errgroup.Group
+	conns, err := dialOneNode(ctx, credentials, address, service)
 	link := rand.Uint64()
-	for lane := range c.lanes {
-		dialling.Go(func() (err error) {
-			if c.lanes[lane], err = credentials.Dial(ctx, address, service); err != nil {
-				return err
-			}
-			c.lanes[lane].Patience, c.lanes[lane].Limit = patience, peer.MaxRequest
-			return peer.SendValue(c.lanes[lane], kindHello, hello{link, lane})
-		})
+	for lane := 0; lane < lanes && err == nil; lane++ {
+		c.lanes[lane] = conns[lane]
+		c.lanes[lane].Patience, c.lanes[lane].Limit = patience, peer.MaxRequest
+		err = peer.SendValue(c.lanes[lane], kindHello, hello{link, lane})
 	}
-	if err := dialling.Wait(); err != nil {
+	if err != nil {
 		c.close()
 		return nil, err
 	}
 	go c.acknowledge(ctx)
 	return c, nil
+}
+
+// maxBalanced is the most nodes that may take turns at answering one address.
+const maxBalanced = 32
+
+// dialOneNode returns a connection for each lane, all to the same node. The address may be that of a balancer, so it
+// dials until one node has answered often enough.
+func dialOneNode(
+	ctx context.Context, credentials *peer.Credentials, address string, service peer.Service,
+) (chosen []*peer.Conn, _ error) {
+	var all []*peer.Conn
+	defer func() {
+		for _, conn := range all {
+			if conn != nil && !slices.Contains(chosen, conn) {
+				conn.Close()
+			}
+		}
+	}()
+	byNode := map[peer.Identity][]*peer.Conn{}
+	for len(all) < maxBalanced*lanes {
+		round := make([]*peer.Conn, max(lanes, len(all)))
+		var dialling errgroup.Group
+		for i := range round {
+			dialling.Go(func() (err error) {
+				round[i], err = credentials.Dial(ctx, address, service)
+				return err
+			})
+		}
+		err := dialling.Wait()
+		all = append(all, round...)
+		if err != nil {
+			return nil, err
+		}
+		for _, conn := range round {
+			if byNode[conn.Peer] = append(byNode[conn.Peer], conn); len(byNode[conn.Peer]) == lanes {
+				return byNode[conn.Peer], nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("%d different nodes answer at %s, and the limit is %d", len(byNode), address, maxBalanced)
 }
 
 // acknowledge tells the server how much has been read. One message covers all that was read since the last, so fast
@@ -108,12 +168,17 @@ func (c *Caller) Send(kind peer.Kind, parts ...[]byte) error {
 // ReceiveInto returns the next frame, in buf if it fits.
 func (c *Caller) ReceiveInto(buf []byte) (peer.Kind, []byte, error) {
 	for body := buf[:0]; ; {
-		lane := c.lanes[c.next]
+		lane := c.lanes[c.lane]
 		kind, segment, err := lane.ReceiveInto(body[len(body):])
+		if err == nil && kind == kindSqueezed {
+			kind, segment, err = c.unsqueeze(segment)
+		}
 		if err != nil {
 			return 0, nil, err
 		}
-		c.next = (c.next + 1) % lanes
+		if c.pass(kind); kind == kindStay || kind == kindTurn {
+			continue
+		}
 		c.received.Add(uint64(len(segment)) + segmentOverhead)
 		parallel.Wake(c.unacked)
 		if c.Heard != nil {

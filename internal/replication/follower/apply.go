@@ -2,8 +2,8 @@ package follower
 
 import (
 	"context"
-	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -11,19 +11,18 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// shipmentPatience is how long an entry waits for its shipment. After that the entry is applied without those chunks.
-const shipmentPatience = 20 * time.Millisecond
-
-// apply adds an entry to the store, with its chunks if they are all here. Otherwise it adds the entry alone, which
-// opens a gap that fillGaps closes. It never waits for another node.
-func (f *Follower) apply(ctx context.Context, record store.Record) error {
-	bases := f.store.NewScratchReader()
-	defer bases.Release()
-	contents, err := f.transfer.Unpack(ctx, bases, record.Bundle)
+// apply adds an entry to the store, with its chunks if they are all here. Otherwise it holds the entry back, if mayHold
+// and its shipments are arriving, or else adds the entry alone, which opens a gap that fillGaps closes. It never waits
+// for another node.
+func (f *Follower) apply(ctx context.Context, record store.Record, mayHold bool) error {
+	contents, err := f.transfer.Unpack(ctx, f.store.Latest(), record.Bundle)
 	if err != nil && !chunk.IsMissing(err) {
 		return err
 	}
-	f.expect(ctx, record.Entry, contents.Shipments)
+	arriving := f.expect(record.Entry, contents.Shipments)
+	if len(arriving) > 0 && mayHold && f.hold(record, arriving) {
+		return nil
+	}
 	kept := f.store.Keeps().Touches(record.Entry.Changes)
 	if kept && f.store.ClaimRoom(contents.Chunks) == nil {
 		err := f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
@@ -68,20 +67,22 @@ func (f *Follower) cache(contents bundle.Contents) {
 	}
 }
 
-// expect requests the shipments that an entry refers to, unless they are here or on their way, and waits for them for
-// up to shipmentPatience.
-func (f *Follower) expect(ctx context.Context, entry *reflog.Entry, shipments []bundle.Reference) {
-	if len(shipments) == 0 {
-		return
-	}
+// keepsUp reports whether the entries that arrive were made a moment ago.
+func (f *Follower) keepsUp() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.core.MayHold(f.opts.Clock())
+}
+
+// expect requests the shipments that an entry refers to, unless they are here or on their way. It returns a channel for
+// each that is still arriving, which is closed once that has brought all that it will.
+func (f *Follower) expect(entry *reflog.Entry, shipments []bundle.Reference) (arriving []<-chan struct{}) {
 	for _, reference := range shipments {
-		shipment := f.transfer.Receive(bundle.NoticeOf(reference, entry), "")
-		f.transfer.Landed(reference.ID, entry.Position)
+		shipment := f.transfer.Expect(reference, entry, f.keepsUp())
+		if shipment != nil && !parallel.IsClosed(shipment.Unloaded()) {
+			arriving = append(arriving, shipment.Unloaded())
+		}
 		shipment.Release()
 	}
-	if !f.store.HasGap() {
-		ctx, cancel := context.WithTimeout(ctx, shipmentPatience)
-		defer cancel()
-		_ = f.transfer.Await(ctx, shipments) // the entry is shown either way
-	}
+	return arriving
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -15,15 +16,11 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-const (
-	// A fill that failed is tried again after a pause that doubles from the shortest to the longest.
-	shortestPause = 50 * time.Millisecond
-	longestPause  = 2 * time.Second
-	// If this node's disk was at fault, every try downloads what it then throws away. The pauses are longer, and at
-	// least pausePerTry times as long as the try took.
-	shortestDiskPause = time.Second
-	longestDiskPause  = time.Minute
-	pausePerTry       = 4
+var (
+	// refilling spaces the tries of a fill.
+	refilling = backoff.Range{Shortest: 50 * time.Millisecond, Longest: 2 * time.Second}
+	// fullDisk spaces them if this node's disk was at fault, since every try then downloads what it throws away.
+	fullDisk = backoff.Range{Shortest: time.Second, Longest: time.Minute}
 )
 
 // Keep changes the refs whose data the node holds. A fill that is under way restarts, and keeps what it has fetched.
@@ -49,31 +46,29 @@ func (f *Follower) fillGaps(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { f.watchFill(ctx) })
-	var pause, diskPause time.Duration
+	var pause, diskPause backoff.Backoff
 	for f.awaitGap(ctx) {
 		began := time.Now()
 		attempt, interrupt := context.WithCancel(ctx)
 		f.interruptFill.Store(&interrupt)
-		if diskPause > 0 {
+		if diskPause.Last() > 0 {
 			// What was read through may be taking the room that the same data needs in the store.
 			f.opts.Cache.Clear()
 		}
 		_, rerouted := f.Route()
 		err := f.fill(attempt)
-		wait := min(max(2*pause, shortestPause), longestPause)
+		var wait time.Duration
 		switch {
 		case err == nil:
-			pause, diskPause = 0, 0
+			pause, diskPause = backoff.Backoff{}, backoff.Backoff{}
 			f.fillFailure.Store(nil)
-			wait = 0
 		case transfer.IsOwnFault(err):
 			f.makeRoom(ctx, err)
-			diskPause = min(max(2*diskPause, shortestDiskPause), longestDiskPause)
-			wait, rerouted = max(diskPause, pausePerTry*time.Since(began)), nil
+			wait, rerouted = diskPause.AfterWaste(time.Since(began), fullDisk), nil
 		default:
-			pause = wait
+			wait = pause.Next(refilling)
 		}
-		if ctx.Err() == nil && pause+diskPause >= longestPause {
+		if ctx.Err() == nil && pause.Last()+diskPause.Last() >= refilling.Longest {
 			f.complaints.Do(func() { f.opts.Logger.Warn("cannot fill in the data yet; will try again", "error", err) })
 		}
 		select {
@@ -89,8 +84,9 @@ func (f *Follower) fillGaps(ctx context.Context) {
 // another node, in which case it never fails with an error.
 func (f *Follower) watchFill(ctx context.Context) {
 	const patience = 5 * time.Second
-	stalled := &status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name + " shows a commit that no upstream " +
-		"gives it. Bring back a node that has it, or promote a node if the primaries are lost"}
+	stalled := &status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name + " lacks data of a commit that " +
+		"it shows, and has got none of it lately. It keeps trying. If that lasts, check its upstreams and the links " +
+		"to them, or bring back a node that has the data"}
 	for ctx.Err() == nil {
 		hadGap, whole, copied := f.store.HasGap(), f.store.WholeAt(), f.transfer.Copied()
 		parallel.Sleep(ctx, patience)
@@ -112,12 +108,11 @@ func (f *Follower) awaitGap(ctx context.Context) bool {
 
 // fill fetches all the chunks that the store lacks up to its present position.
 func (f *Follower) fill(ctx context.Context) error {
-	route, _ := f.Route()
-	defer f.fillPins.hold(f.neededToFill(route.Rules.Floor))()
-	gap, err := f.store.Gap(route.Rules.Floor)
+	gap, unpin, err := f.pinGap()
 	if err != nil {
 		return err
 	}
+	defer unpin()
 	if err := f.transfer.Replay(ctx, gap.Until); err != nil {
 		return err
 	}
@@ -130,10 +125,16 @@ func (f *Follower) fill(ctx context.Context) error {
 	if err := f.store.CloseGap(gap); err != nil {
 		return err
 	}
-	if f.store.RequireAll() == nil {
-		f.opts.Cache.Clear() // the store has it all now
-	}
+	f.DropSpareCache()
 	return nil
+}
+
+// DropSpareCache empties the disk cache if the store has all the data. Chunks enter it even then: a relay passes on
+// requests for a commit that has yet to land, and a load may outlast the gap. They must not outlive their branch.
+func (f *Follower) DropSpareCache() {
+	if f.store.RequireAll() == nil {
+		f.opts.Cache.Clear()
+	}
 }
 
 // salvage fetches those targets of a failed fill that some source still has, by halving the list. While the primaries
@@ -153,10 +154,23 @@ func (f *Follower) salvage(ctx context.Context, targets []chunk.Addr, failure er
 	}
 }
 
-// neededToFill is the position from which the upstreams must keep their chunks during a fill. A relay also fills in old
-// entries, while a replica needs only the head.
-func (f *Follower) neededToFill(floor reflog.Position) reflog.Position {
-	head := f.store.Head().Position
+// pinGap lists what the store lacks, and has the upstreams keep that until unpin is called.
+//
+// A first pin covers the listing, since a report could otherwise release the gap's position meanwhile. It cannot serve
+// for the whole fill: a snapshot opens its gap before it moves the head, so an empty node would hold the floor at zero.
+func (f *Follower) pinGap() (gap store.Gap, unpin func(), err error) {
+	route, _ := f.Route()
+	floor := route.Rules.Floor
+	defer f.fillPins.hold(f.neededToFill(floor, f.store.Head().Position))()
+	if gap, err = f.store.Gap(floor); err != nil {
+		return gap, nil, err
+	}
+	return gap, f.fillPins.hold(f.neededToFill(floor, gap.Until)), nil
+}
+
+// neededToFill is the position from which the upstreams must keep their chunks during a fill up to head. A relay also
+// fills in old entries, while a replica needs only the head.
+func (f *Follower) neededToFill(floor, head reflog.Position) reflog.Position {
 	if f.opts.Self.Role == status.Relay {
 		return min(head, max(floor, f.store.WholeAt()))
 	}

@@ -1,6 +1,7 @@
 package follower_test
 
 import (
+	"reflect"
 	"strconv"
 	"testing"
 
@@ -93,7 +94,7 @@ func TestCommitsBehindAnImportNeedNoSecondFetch(t *testing.T) {
 		o.ship(notice, commit)
 		o.set("b", commit.Root, nil, notice.Reference)
 	}
-	eventually(t, func() bool { return leaf.store.Head() == o.store.Head() }, "the leaf shows it all")
+	eventually(t, func() bool { return reflect.DeepEqual(leaf.store.Head(), o.store.Head()) }, "the leaf shows it all")
 
 	// Nothing can be had by hash any more.
 	require.NoError(t, o.store.Keep(t.Context(), keeping()))

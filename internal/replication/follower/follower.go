@@ -39,7 +39,9 @@ type Options struct {
 	Cache  *diskcache.Cache
 	Format chunk.Format
 	// Place identifies the data directory, and comes from PlaceOf.
-	Place  string
+	Place string
+	// Voters are those that the node may borrow until it has learnt the cluster's list of distributors.
+	Voters []protocol.Distributor
 	Logger *slog.Logger
 	// Describe, if not nil, adds to the status what other parts of the node know.
 	Describe func(*status.Node)
@@ -72,6 +74,9 @@ type Follower struct {
 	turn chan struct{}
 	// lateJoins counts the joins in a row that timed out. It needs no lock, since one join runs at a time.
 	lateJoins int
+	// held changes only with the turn and the lock. holding is raised when it is set.
+	held    atomic.Pointer[heldRecord]
+	holding parallel.Signal
 
 	mu   sync.Mutex
 	core *protocol.Follower
@@ -88,6 +93,8 @@ type Follower struct {
 	links map[string]*link
 	// early holds the records that arrived ahead of their predecessors, each at its position modulo the length.
 	early [protocol.MaxEarly]arrival
+	// awaitingLatest counts the reads that wait for a new proof.
+	awaitingLatest int
 	// announced holds the shipments that the route lists. It has nil for one that this node does not take.
 	announced    map[uint64]*transfer.Shipment
 	route        protocol.Route
@@ -108,7 +115,9 @@ func NewFollower(opts Options) *Follower {
 		tick: time.NewTimer(protocol.TickInterval), complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
-	config.Distributors = knownDistributors(opts.Store)
+	if config.Distributors = knownDistributors(opts.Store); len(config.Distributors) == 0 {
+		config.Distributors = opts.Voters
+	}
 	f.core = protocol.NewFollower(f.opts.Clock(), config, host{opts.Store, f})
 	return f
 }
@@ -183,6 +192,8 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	event(now)
 	f.dialUpstreams()
 	f.transfer.SetSources(f.core.Sources())
+	f.transfer.SetShortCut(transfer.ShortCut(f.core.ShortCut()))
+	f.reviewHold(now)
 	nearest, _ := f.core.Nearest()
 	f.transfer.SetNearest(nearest)
 	f.prefetchAnnounced(now)
@@ -195,7 +206,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.logProblems(now)
 	f.publishFreshness()
 	route := f.core.Route()
-	route.Lacking = f.ReadsThrough()
+	route.Lacking, route.Refilling = f.ReadsThrough(), f.core.NoteWhole(now, f.store.WholeAt())
 	// A new route wakes every node below. Delay and Lacking change often, so they travel with the next heartbeat
 	// instead.
 	f.route.Delay, f.route.Lacking = route.Delay, route.Lacking

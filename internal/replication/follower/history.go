@@ -26,6 +26,9 @@ func (f *Follower) withHistory(view repo.View, after reflog.Position) repo.View 
 	route, _ := f.Route()
 	floor := route.Rules.Floor
 	unpin := f.pins.hold(max(after, floor))
+	if f.store.KeepsHistory() && !f.store.Keeps().Partial {
+		floor = 0 // it has the commits of its own log, however far that goes back
+	}
 	stored, unproven := f.store.View(), view.Unproven()
 	view.Release()
 	through := &throughView{View: stored, stored: stored, follower: f, unproven: unproven}

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/datagram"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
 // host is the protocol.Host of a Follower. The core calls it with the follower's lock held.
@@ -59,6 +62,12 @@ func (h host) Describe(node *status.Node) {
 	node.Whole, node.Partial = min(node.Position, h.f.store.WholeAt()), h.f.store.Keeps().Partial
 	node.CacheBytes, node.RemoteChunks = h.f.opts.Cache.Size(), h.f.remoteChunks.Load()
 	node.LocalReads, node.RemoteReads = h.f.localReads.Load(), h.f.remoteReads.Load()
+	for i := range node.Upstreams {
+		if u, l := &node.Upstreams[i], h.f.links[node.Upstreams[i].Address]; u.Connected && l != nil && l.conn != nil {
+			way := l.conn.Way()
+			u.Datagrams, u.WhyTCP = way == datagram.ByDatagrams, way.WhyTCP()
+		}
+	}
 	if failure := h.f.fillFailure.Load(); failure != nil && stats.Failure == nil && h.f.store.HasGap() {
 		node.Problems = append(node.Problems, *failure)
 	}
@@ -84,16 +93,12 @@ func (h host) Start(job protocol.Job) {
 	})
 }
 
-// joinTimeout is long enough for an election, and short enough to give up on a silent upstream. A join costs three
-// round trips for each hop, so the timeout doubles with each join in a row that runs out of time, up to
-// maxJoinDoublings times.
-const (
-	joinTimeout      = 5 * time.Second
-	maxJoinDoublings = 3
-)
+// joinTimeouts begin long enough for an election, and short enough to give up on a silent upstream. A join costs three
+// round trips for each hop, so the timeout doubles with each join in a row that runs out of time.
+var joinTimeouts = backoff.Range{Shortest: 5 * time.Second, Longest: 40 * time.Second}
 
 func (f *Follower) join(ctx context.Context, job protocol.Job) (start uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout<<min(f.lateJoins, maxJoinDoublings))
+	ctx, cancel := context.WithTimeout(ctx, joinTimeouts.Nth(f.lateJoins))
 	defer cancel()
 	start, err = joinMethod.Call(ctx, f.opts.Credentials, job.Address, upward[protocol.Join]{Request: job.Join})
 	if ctx.Err() != nil {
@@ -109,7 +114,8 @@ func (f *Follower) do(ctx context.Context, job protocol.Job) (start uint64, err 
 	case protocol.JoinCluster:
 		return f.join(ctx, job)
 	case protocol.Snapshot:
-		return 0, f.transfer.Snapshot(ctx, job.Address, nil, func(head reflog.Head) error {
+		return 0, f.transfer.Snapshot(ctx, job.Address, nil, func(offered transfer.SnapshotHeader) error {
+			head := offered.Head
 			f.opts.Logger.Info("copying a snapshot", "upstream", job.Address, "from", job.From, "to", head.Position)
 			return protocol.AcceptSnapshot(f.store, head)
 		})

@@ -9,16 +9,17 @@ import (
 	"github.com/relaychain/relaychain/internal/base/drain"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
 // This file opens views for reads, within the bounds on staleness that they ask for.
 
-// maxReadWait bounds the wait for a minimum position or for a new proof.
-const maxReadWait = 10 * time.Second
-
 // Read opens a view if the node can prove that it meets need.
 func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	return need.Checked(f.read(ctx, need))
+}
+
+func (f *Follower) read(ctx context.Context, need repo.Need) (repo.View, error) {
 	if need.Latest || need.MinPosition > 0 && need.MinPosition > f.store.Head().Position {
 		if err := f.await(ctx, need); err != nil {
 			return nil, err
@@ -31,7 +32,7 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 	} else {
 		view, err = f.readWithin(ctx, need)
 	}
-	if errors.Is(err, repo.ErrStale) && need.MaxOutdated > 0 && f.provenWithin(need.MaxOutdated) {
+	if errors.Is(err, repo.ErrStale) && need.MaxOutdated > 0 && f.ProvenWithin(need.MaxOutdated) {
 		return repo.Outdate(f.view(), err), nil
 	}
 	if err == nil && need.History {
@@ -43,7 +44,7 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 // readWithin opens a view if the node meets the bound of one read. The node asks for proofs only as often as its
 // max_staleness needs, so to meet a tighter bound it may ask for one more.
 func (f *Follower) readWithin(ctx context.Context, need repo.Need) (repo.View, error) {
-	if need.Latest || f.provenWithin(need.MaxStaleness) {
+	if need.Latest || f.ProvenWithin(need.MaxStaleness) {
 		return f.view(), nil
 	}
 	if f.opts.Clock() <= time.Duration(f.currentUntil.Load()) {
@@ -55,8 +56,8 @@ func (f *Follower) readWithin(ctx context.Context, need repo.Need) (repo.View, e
 	return nil, refusal(f.Status(), fmt.Sprintf("this read's bound of %s", need.MaxStaleness))
 }
 
-// provenWithin reports whether the node was provably current within bound. It is false until the first proof.
-func (f *Follower) provenWithin(bound time.Duration) bool {
+// ProvenWithin reports whether the node was provably current within bound. It is false until the first proof.
+func (f *Follower) ProvenWithin(bound time.Duration) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.core.Freshness().Within(f.opts.Clock(), bound)
@@ -92,10 +93,10 @@ func refusal(node status.Node, bound string) error {
 }
 
 func (f *Follower) await(ctx context.Context, need repo.Need) error {
-	ctx, cancel := drain.WithTimeout(ctx, maxReadWait)
+	ctx, cancel := drain.WithTimeout(ctx, transfer.ReadPatience)
 	defer cancel()
 	if need.Latest {
-		if _, err := f.awaitProof(ctx, func(f protocol.Freshness) protocol.Ticket { return f.Settled }); err != nil {
+		if err := f.awaitLatest(ctx); err != nil {
 			return fmt.Errorf("%w: %s got no new proof from the primary: %w", repo.ErrStale, f.opts.Self.Name, err)
 		}
 	}

@@ -26,7 +26,9 @@ func (f *Follower) readOnly() error {
 }
 
 // Coordinates always fails, and names the node to use instead.
-func (f *Follower) Coordinates() error { return errors.New("connect to the first primary by name") }
+func (f *Follower) Coordinates() (uint64, error) {
+	return 0, errors.New("connect to the first primary by name")
+}
 
 // Counters returns nil.
 func (f *Follower) Counters() repo.Counters { return nil }

@@ -20,20 +20,34 @@ type arrival struct {
 // runs on the goroutine that read the record and waits for no disk write. The links take turns, so that two copies of
 // an entry that arrive together are not both unpacked.
 func (f *Follower) receive(ctx context.Context, next arrival) error {
-	select {
-	case f.turn <- struct{}{}:
-		defer func() { <-f.turn }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := f.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer f.endTurn()
+	if held := f.held.Load(); held != nil && held.Entry.Position == next.Entry.After() {
+		if err := f.showHeld(ctx, held); err != nil {
+			return err
+		}
 	}
 	for f.admit(next) {
-		if err := f.apply(ctx, next.Record); err != nil {
+		if err := f.apply(ctx, next.Record, true); err != nil {
 			return f.notApplied(ctx, next.Entry.Position, err)
 		}
 		next = f.applied(next.Entry.Position)
 	}
 	return nil
 }
+
+func (f *Follower) takeTurn(ctx context.Context) error {
+	select {
+	case f.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (f *Follower) endTurn() { <-f.turn }
 
 // admit reports whether a record is to be applied now. It saves a small record that has overtaken its predecessors.
 // Otherwise a feed would be useless after the first big entry, which only the parent sends.
@@ -45,21 +59,21 @@ func (f *Follower) admit(a arrival) bool {
 	defer f.mu.Unlock()
 	verdict := f.core.Admit(f.opts.Clock(), a.address, a.Entry)
 	if verdict == protocol.Early && recordSize(a.Record) <= protocol.MaxSmallRecord {
-		f.early[a.Entry.Position%protocol.MaxEarly] = a
+		f.early[a.Entry.After()%protocol.MaxEarly] = a
 	}
 	return verdict == protocol.Apply
 }
 
-// applied tells the core that the entry at position is applied. It returns the next record, if that has already
-// arrived.
+// applied tells the core that the entry at position is applied or held. It returns the next record, if that has
+// already arrived.
 func (f *Follower) applied(position reflog.Position) (next arrival) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.core.Applied(f.opts.Clock()) {
 		f.publishFreshness()
 	}
-	slot := &f.early[(position+1)%protocol.MaxEarly]
-	if slot.Entry != nil && slot.Entry.Position == position+1 {
+	slot := &f.early[position%protocol.MaxEarly]
+	if slot.Entry != nil && slot.Entry.After() == position {
 		next = *slot
 	}
 	*slot = arrival{}

@@ -3,6 +3,7 @@ package follower_test
 import (
 	"context"
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -88,6 +89,10 @@ func (o *origin) Route() (protocol.Route, <-chan struct{}) {
 }
 
 func (o *origin) Prove(context.Context) (reflog.Mark, error) { return o.store.Head().Mark, nil }
+
+func (o *origin) Settle(_ context.Context, when time.Time) (repo.Settled, error) {
+	return repo.Settled{Until: when.UnixMicro()}, nil
+}
 
 func (o *origin) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{Leader: "origin"}, nil
@@ -240,7 +245,7 @@ func (n *node) requireShown() {
 	t := n.origin.t
 	t.Helper()
 	head := n.origin.store.Head()
-	eventually(t, func() bool { return n.store.Head() == head && n.Status().State == status.Ready },
+	eventually(t, func() bool { return reflect.DeepEqual(n.store.Head(), head) && n.Status().State == status.Ready },
 		n.credentials.Name+" catches up")
 	view, err := n.Read(t.Context(), repo.Need{})
 	require.NoError(t, err)

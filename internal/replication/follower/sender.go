@@ -10,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -109,7 +108,8 @@ func (s *sender) send(ctx context.Context) error {
 	var offered protocol.Offer
 	for offerDue := true; ; {
 		changed := s.store.Changed()
-		wants, more, err := s.sendRecords()
+		held, holding := s.heldBack()
+		wants, more, err := s.sendRecords(held)
 		if err != nil {
 			return err
 		}
@@ -123,7 +123,7 @@ func (s *sender) send(ctx context.Context) error {
 		if wants == protocol.NoEntries {
 			s.unsent = s.store.Head().Position
 		}
-		if spacing == nil && s.unsent > offered.Head.Position {
+		if spacing == nil && min(s.unsent, s.store.Head().Position) > offered.Head.Position {
 			spacing = time.After(protocol.OfferSpacing)
 		}
 		switch {
@@ -134,6 +134,8 @@ func (s *sender) send(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
+			offerDue = false
+		case <-holding:
 			offerDue = false
 		case <-spacing:
 			offerDue, spacing = true, nil
@@ -159,39 +161,57 @@ func untilHeartbeat(rerouted bool) time.Duration {
 	return protocol.HeartbeatInterval
 }
 
-// sendRecords sends up to sendWindow bytes of the entries that the follower has subscribed to.
-func (s *sender) sendRecords() (wants protocol.Entries, more bool, err error) {
+func (s *sender) heldBack() (store.Record, <-chan struct{}) {
+	if relay, ok := s.source.(holder); ok {
+		return relay.heldBack()
+	}
+	return store.Record{}, nil
+}
+
+// sendRecords sends up to sendWindow bytes of the entries that the follower has subscribed to. They end with held.
+func (s *sender) sendRecords(held store.Record) (wants protocol.Entries, more bool, err error) {
 	head := s.store.Head().Position
 	s.mu.Lock()
 	after, wants := s.downstream.Cursor(head)
 	s.mu.Unlock()
 	// If the follower is behind the oldest entry here, the offers tell it to wait or to take a snapshot.
-	if wants == protocol.NoEntries || after >= head || after < s.store.Oldest() {
+	if wants == protocol.NoEntries || after < s.store.Oldest() {
 		return wants, false, nil
 	}
-	records, err := s.store.Records(after, sendWindow)
-	if err != nil {
-		return wants, false, err
+	var records []store.Record
+	last := after
+	if after < head {
+		if records, err = s.store.Records(after, sendWindow); err != nil {
+			return wants, false, err
+		}
+	}
+	if len(records) > 0 {
+		last = records[len(records)-1].Entry.Position
+	}
+	if held.Entry != nil && held.Entry.After() == last {
+		records = append(records, held)
+	}
+	if len(records) == 0 {
+		return wants, false, nil
 	}
 	for _, record := range records {
-		if wants == protocol.SmallEntries && !s.races(record) {
+		last = record.Entry.Position
+		if wants.Races() && !s.races(record, wants) {
 			s.unsent = record.Entry.Position
 		} else if err := transfer.QueueRecord(s.conn, kindRecord, record); err != nil {
 			return wants, false, err
 		}
 	}
-	last := after + reflog.Position(len(records))
 	s.mu.Lock()
 	s.downstream.Sent(after, last)
 	s.mu.Unlock()
 	return wants, last < s.store.Head().Position, s.conn.Flush()
 }
 
-// races reports whether a record should go to a follower that also gets it from its parent. A record with a shipment
-// should not. Its chunks come down the tree, and if the entry overtook them, reads would have to fetch them one by one.
-func (s *sender) races(record store.Record) bool {
+// races reports whether a record should go to a follower that also gets it from its parent.
+func (s *sender) races(record store.Record, wants protocol.Entries) bool {
 	size, now := recordSize(record), time.Now()
-	if size > protocol.MaxSmallRecord || !bundle.IsInline(record.Bundle) {
+	if size > wants.Longest() {
 		return false
 	}
 	if !s.budget.AllowN(now, size) {

@@ -39,6 +39,7 @@ func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, so
 		}
 		return source.Join(withHops(ctx, call.Hops), join)
 	})
+	serveSettling(server, source)
 	clusterMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call clusterCall) (status.Cluster, error) {
 		return source.Cluster(withHops(ctx, call.Hops))
 	})

@@ -35,9 +35,9 @@ func TestAReplicaServesOnlySiblingsThatAreNotForgotten(t *testing.T) {
 		}()
 		return <-heard
 	}
-	require.NoError(t, greet("sibling", status.Replica, "relaychain.sibling.1"))
-	require.ErrorContains(t, greet("forgotten", status.Replica, "relaychain.sibling.1"), "forgotten")
-	require.ErrorContains(t, greet("relay", status.Relay, "relaychain.sibling.1"), "may not use")
+	require.NoError(t, greet("sibling", status.Replica, "relaychain.sibling.2"))
+	require.ErrorContains(t, greet("forgotten", status.Replica, "relaychain.sibling.2"), "forgotten")
+	require.ErrorContains(t, greet("relay", status.Relay, "relaychain.sibling.2"), "may not use")
 	require.NoError(t, greet("heir", status.Relay, "relaychain.bulk.1"), "a node that is being promoted")
 	require.ErrorContains(t, greet("forgotten", status.Relay, "relaychain.bulk.1"), "forgotten")
 	for _, service := range []string{"relaychain.follow.1", "relaychain.snapshot.1"} {

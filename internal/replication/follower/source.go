@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -24,6 +26,8 @@ type Source interface {
 	Report(reports []protocol.Report)
 	// Join asks the leader for a start number. If the leader refuses, the error wraps one of protocol.JoinRefusals.
 	Join(ctx context.Context, join protocol.Join) (uint64, error)
+	// Settle is that of repo.Node.
+	Settle(ctx context.Context, when time.Time) (repo.Settled, error)
 	// Cluster returns the leader's picture of the cluster.
 	Cluster(ctx context.Context) (status.Cluster, error)
 }
@@ -91,8 +95,8 @@ func callUp[Request, Reply any](
 	ctx context.Context, f *Follower, method peer.Method[upward[Request], Reply], request Request,
 ) (reply Reply, err error) {
 	hops, _ := ctx.Value(hopsKey{}).(int)
-	if hops >= maxHops {
-		return reply, fmt.Errorf("the leader is more than %d hops away", maxHops)
+	if hops >= protocol.MaxHops {
+		return reply, fmt.Errorf("the leader is more than %d hops away", protocol.MaxHops)
 	}
 	f.mu.Lock()
 	address, ok := f.core.WayUp()

@@ -10,7 +10,7 @@ import (
 // back.
 var followService = peer.Service{
 	Name: "relaychain.follow.1", Servers: peer.Distributors, Callers: []status.Role{status.Relay, status.Replica},
-	Refusals: []error{protocol.ErrForgotten},
+	Refusals: []error{protocol.ErrForgotten}, Window: 4 << 20,
 }
 
 const (
@@ -31,8 +31,6 @@ type (
 	joinCall    = upward[protocol.Join]
 	clusterCall = upward[struct{}]
 )
-
-const maxHops = 32
 
 var (
 	joinMethod = peer.Method[joinCall, uint64]{

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -34,8 +33,10 @@ type Server struct {
 	credentials *Credentials
 	logger      *slog.Logger
 	handlers    map[string]Handler
-	callers     callers
-	complaints  rate.Sometimes
+	// protocols are what the server agrees to in ALPN, the preferred first.
+	protocols  []string
+	callers    callers
+	complaints rate.Sometimes
 }
 
 // NewServer returns a server without services.
@@ -48,6 +49,10 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 
 // Handle adds a service. It must be called before Serve.
 func (s *Server) Handle(service Service, handler Handler) {
+	if service.Window > 0 && s.credentials.Datagrams.Load() != nil {
+		s.protocols = append(s.protocols, service.Name+withDatagrams)
+	}
+	s.protocols = append(s.protocols, service.Name)
 	s.handlers[service.Name] = func(ctx context.Context, conn *Conn) error {
 		if !slices.Contains(service.Callers, conn.Peer.Role) {
 			return fmt.Errorf("%s is a %s, which may not use %s", conn.Peer.Name, conn.Peer.Role, service.Name)
@@ -71,7 +76,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer handlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	config := s.credentials.tlsConfig(slices.Sorted(maps.Keys(s.handlers))...)
+	config := s.credentials.tlsConfig(s.protocols...)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	if s.Admit != nil {
 		handlers.Go(func() { s.callers.evictRefused(ctx, s.Admit) })
@@ -108,7 +113,12 @@ func (s *Server) serve(ctx context.Context, raw *tls.Conn) {
 		_ = raw.NetConn().Close()
 		return
 	}
-	s.ServeStream(ctx, streamOf(raw))
+	stream, err := s.credentials.acceptDatagrams(streamOf(raw))
+	if err != nil {
+		_ = raw.NetConn().Close()
+		return
+	}
+	s.ServeStream(ctx, stream)
 }
 
 // ServeStream holds the conversation on one stream, and then closes it.

@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// longestAvoided bounds the time for which a parent that let the node down is passed over.
-	longestAvoided = time.Minute
 	// lostAfter is how long the node still waits for an old log that the voters lack, in case another node has it.
 	lostAfter = 15 * time.Second
 
@@ -21,7 +19,8 @@ const (
 type parent struct {
 	*upstream
 	since time.Duration
-	// busyUntil is when the parent stops counting as busy, unless a new entry or more of a long record comes.
+	// busyUntil is when the parent stops counting as busy, a heartbeat after the last new entry or piece of a long
+	// record. That outlasts a lost packet.
 	busyUntil time.Duration
 	// unread is what the host last had of an unfinished record.
 	unread    uint64
@@ -81,11 +80,11 @@ func (f *Follower) chooseParent() {
 	case rivalUse < currentUse || f.jobs[Snapshot].running:
 	case f.parent.failedJob || f.isLetDown():
 		if f.parentHasBacklog() {
-			f.busyParentsLeft = min(f.busyParentsLeft+1, 10)
+			f.busyParentsLeft++
 		}
-		current.avoided.begin(f.now, longestAvoided)
+		current.avoided.Begin(f.now, shunning)
 		f.follow(rival)
-	case !f.isSound(current) && f.isSound(rival) && f.now >= rival.avoided.until,
+	case !f.isSound(current) && f.isSound(rival) && f.now >= rival.avoided.Until(),
 		f.isSteady(rival) && f.comparePreference(rival, current) < 0 && !f.parentHasBacklog():
 		f.follow(rival)
 	}
@@ -97,7 +96,7 @@ func (f *Follower) bestRival() (best *upstream) {
 		if u != f.parent.upstream && f.mayBeParent(u) && (best == nil || cmp.Or(
 			cmp.Compare(f.useOf(best), f.useOf(u)),
 			falseFirst(!f.isSound(u), !f.isSound(best)),
-			cmp.Compare(max(u.avoided.until, f.now), max(best.avoided.until, f.now)),
+			cmp.Compare(max(u.avoided.Until(), f.now), max(best.avoided.Until(), f.now)),
 			falseFirst(!f.isSteady(u), !f.isSteady(best)),
 			f.comparePreference(u, best),
 		) < 0) {

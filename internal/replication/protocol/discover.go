@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -19,13 +20,10 @@ const (
 	// troubledAfter is how long a node waits before it borrows, if its upstream still talks but has no way to the
 	// leader. Without this wait, every election would set all followers dialling.
 	troubledAfter = 7 * TickInterval
-	// votersAfter is how long a replica tries to borrow a relay before it also tries the voters.
-	votersAfter = 500 * time.Millisecond
-	// maxOnTrial bounds the distributors that are tried at once. Each has trialFor to become a feed or the parent.
+	// maxOnTrial bounds the distributors that are tried at once. Each has trialFor to become a feed or the parent,
+	// and is not dialled again for as long after that.
 	maxOnTrial = 6
 	trialFor   = 4 * time.Second
-	// restFor is the least time before a distributor that was dropped is dialled again.
-	restFor = 4 * time.Second
 	// surveyInterval is how often each distributor is measured again. One that was not sound is tried sooner.
 	surveyInterval = 20 * time.Minute
 )
@@ -56,7 +54,7 @@ type discovered struct {
 	// The remaining fields describe its last trial.
 	roundTrip time.Duration
 	wasSound  bool
-	retry     backoff
+	retry     backoff.Backoff
 }
 
 // Addresses lists the upstreams that the host should keep links to.
@@ -116,8 +114,9 @@ func (f *Follower) discover() {
 		case f.now-u.found.usedAt < trialFor:
 			onTrial++
 		default:
-			u.found.roundTrip, u.found.wasSound = u.roundTrip(), f.isSound(u)
-			u.found.retry.begin(f.now, surveyInterval)
+			// A trial says nothing of an upstream that could not have been a feed, as while this node takes a snapshot.
+			u.found.roundTrip, u.found.wasSound = u.roundTrip(), f.isSound(u) && f.useOf(u) == forEverything
+			u.found.retry.Begin(f.now, backoff.Range{Shortest: trialFor, Longest: surveyInterval})
 			return true
 		}
 		return false
@@ -128,15 +127,17 @@ func (f *Follower) discover() {
 	unsoundFor, wanted := f.now-f.discovery.anySoundAt, f.wantedFeeds()
 	switch {
 	case f.discovery.borrowing && unsoundFor > 0:
-		votersToo := f.isRelay() || unsoundFor >= f.patience()+votersAfter
+		// A replica tries the relays alone for a heartbeat.
+		votersToo := f.isRelay() || unsoundFor >= f.patience()+HeartbeatInterval
 		f.dial(maxOnTrial-onTrial, votersToo, func(*discovered) bool { return true })
+	case f.position() == 0: // an empty node takes no feeds
 	case wanted > 1 && f.freshness.Settled != 0 && unsoundFor == 0 && (f.isRelay() || listedSound < wanted):
-		tooFew := 1+len(f.feeds.extra) < wanted && f.position() > 0 && onTrial == 0
+		tooFew := 1+len(f.feeds.extra) < wanted && onTrial == 0
 		f.dial(maxOnTrial-onTrial, f.isRelay(), func(d *discovered) bool {
 			if d.wasSound {
 				return tooFew || f.now-d.usedAt >= surveyInterval
 			}
-			return f.now >= d.retry.until
+			return f.now >= d.retry.Until()
 		})
 	}
 }
@@ -149,12 +150,12 @@ func (f *Follower) dial(count int, votersToo bool, due func(*discovered) bool) {
 	for _, distributor := range f.discovery.distributors {
 		d, isVoter := f.discovery.known[distributor.Address], distributor.Role == status.Primary
 		linked := func(u *upstream) bool { return u.name == distributor.Name || u.address == distributor.Address }
-		if count <= 0 || isVoter && !votersToo || d != nil && (f.now-d.usedAt < trialFor+restFor || !due(d)) ||
+		if count <= 0 || isVoter && !votersToo || d != nil && (f.now-d.usedAt < 2*trialFor || !due(d)) ||
 			distributor.Name == self || f.rules.Forgets(distributor.Name) || slices.ContainsFunc(f.upstreams, linked) {
 			continue
 		}
 		if d == nil {
-			d = &discovered{isVoter: isVoter, lot: lot(self, distributor.Name), roundTrip: unmeasured}
+			d = &discovered{isVoter: isVoter, lot: lot(self, distributor.Name), roundTrip: lateAfter}
 		}
 		candidates = append(candidates,
 			&upstream{address: distributor.Address, name: distributor.Name, downAt: f.now, found: d})

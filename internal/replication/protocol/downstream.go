@@ -15,8 +15,10 @@ const (
 	// OfferSpacing is how long an upstream waits before it tells a follower of new entries that it has not sent.
 	OfferSpacing = 50 * time.Millisecond
 
-	// MaxSmallRecord is the longest record that races, in bytes. It fits in the first flight of an idle TCP connection.
-	MaxSmallRecord = 14 << 10
+	// MaxSmallRecord is the longest record that races, in bytes. A commit that needs more has a shipment.
+	MaxSmallRecord = 16 << 10
+	// MaxTinyRecord is the longest record that races where the second copy seldom wins. It has room for a few rows.
+	MaxTinyRecord = 4 << 10
 	// SmallRate bounds the bytes a second that a feed other than the parent sends, and SmallBurst those at once.
 	// That is room for some 500 one-row changes a second. Beyond that the parent alone sends.
 	SmallRate, SmallBurst = 512 << 10, 128 << 10
@@ -27,12 +29,24 @@ const (
 // Entries says which entries a follower wants from an upstream.
 type Entries int
 
-// A follower wants all from its parent, small ones from its other feeds, and none from the rest.
+// A follower wants all from its parent, small or tiny ones from its other feeds, and none from the rest.
 const (
 	NoEntries Entries = iota
+	TinyEntries
 	SmallEntries
 	AllEntries
 )
+
+// Longest is the length of the longest record that is wanted from a feed besides the parent.
+func (e Entries) Longest() int {
+	if e == TinyEntries {
+		return MaxTinyRecord
+	}
+	return MaxSmallRecord
+}
+
+// Races reports whether the entries are second copies.
+func (e Entries) Races() bool { return e == TinyEntries || e == SmallEntries }
 
 // Downstream is the upstream's end of one link. Its whole state is a cursor, so a slow follower costs no memory,
 // and an entry is only ever sent to a node that asked for what follows its own position.
@@ -70,7 +84,9 @@ func (d *Downstream) Receive(now time.Duration, m Up) error {
 		if m.Subscribe != nil {
 			d.wants, d.sent = AllEntries, *m.Subscribe
 		}
-		if m.SmallOnly {
+		if m.TinyOnly {
+			d.wants = TinyEntries
+		} else if m.SmallOnly {
 			d.wants = SmallEntries
 		}
 	}
@@ -91,7 +107,7 @@ func MaySpeakFor(caller string, role status.Role, name string) error {
 // Cursor returns which entries the follower wants, and after which position. A feed that is not the parent sends no
 // backlog: it skips to the latest entries.
 func (d *Downstream) Cursor(head reflog.Position) (after reflog.Position, wants Entries) {
-	if d.wants == SmallEntries && head > d.sent+MaxEarly {
+	if d.wants.Races() && head > d.sent+MaxEarly {
 		d.sent = head
 	}
 	return d.sent, d.wants
@@ -112,8 +128,10 @@ func (d *Downstream) Offer(now time.Duration, log Log, route Route) Offer {
 	} else {
 		d.distributors = route.Distributors
 	}
+	head := log.Head()
 	return Offer{
 		Sequence: d.offers, At: now, Echo: d.echo, EchoHeld: now - d.echoAt,
-		Oldest: log.Oldest(), Head: log.Head().Mark, Subscription: d.subscription, Sent: d.sent, Route: route,
+		Oldest: log.Oldest(), Head: head.Mark, Earlier: head.Earlier,
+		Subscription: d.subscription, Sent: d.sent, Route: route,
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -17,22 +18,17 @@ const (
 
 	// If every link is late by crowdedAfter, the node's own line is congested, and second copies would make that worse.
 	crowdedAfter = 200 * time.Millisecond
-	// longestCrowded bounds the time for which such a node then takes entries from its parent alone.
-	longestCrowded = time.Minute
-	// behindAfter is how long the node may lack an entry before it turns its extra feeds off. A node that is so far
-	// behind cannot apply the newest entries anyway.
-	behindAfter = 2 * time.Second
-	// repeatAfter is how long a subscription may go unacknowledged before it is sent again.
-	repeatAfter = time.Second
 )
 
 // feeds is the state of a node's extra feeds.
 type feeds struct {
 	// extra are the feeds besides the parent.
 	extra []*upstream
+	// shortCut is the one of them that pushes shipments, or nil.
+	shortCut *upstream
 	// crowdedSince is when all links became late, or zero.
 	crowdedSince time.Duration
-	crowded      backoff
+	crowded      backoff.Backoff
 	// behindUntil is when the node stops counting as far behind, unless it is still catching up then.
 	behindUntil time.Duration
 }
@@ -85,11 +81,24 @@ func (f *Follower) chooseFeeds() {
 		case room == 1 && f.parent.upstream != nil:
 			pool = preferring(pool, func(u *upstream) bool { return addsAPath(u, f.parent.upstream, chosen) })
 		}
+		if f.isRelay() && len(chosen) == 0 {
+			pool = f.leadingToVoters(pool)
+		}
 		best := f.quickest(pool)
 		chosen = append(chosen, best)
 		candidates = slices.DeleteFunc(candidates, func(u *upstream) bool { return u == best })
 	}
 	f.feeds.extra = chosen
+}
+
+// leadingToVoters keeps, of the quickest upstreams in pool, those that are nearest to the voters, unless the parent is
+// about as quick. The relays of a far region would otherwise each rely on the short cut of another, and none keep one.
+func (f *Follower) leadingToVoters(pool []*upstream) []*upstream {
+	quickest := nearTheLeast(pool, (*upstream).delay)
+	if p := f.parent.upstream; p == nil || closeTo(p.delay(), quickest[0].delay()) {
+		return pool
+	}
+	return nearTheLeast(quickest, func(u *upstream) time.Duration { return u.offer.Route.Delay })
 }
 
 // addsAPath reports whether the feeds would use at least two network paths with u among them. Feeds that share a path
@@ -101,10 +110,11 @@ func addsAPath(u, parent *upstream, chosen []*upstream) bool {
 	return differs(u) || slices.ContainsFunc(chosen, differs)
 }
 
-// quickest picks the upstream with the least delay. Among near ties it prefers the nearest, and then one that is
-// already a feed.
+// quickest picks the upstream with the least delay. Among near ties it prefers the nearest, then a relay's own voter,
+// and then one that is already a feed.
 func (f *Follower) quickest(pool []*upstream) *upstream {
 	pool = nearTheLeast(nearTheLeast(pool, (*upstream).delay), (*upstream).roundTrip)
+	pool = preferring(pool, f.isOwnVoter)
 	pool = preferring(pool, func(u *upstream) bool { return slices.Contains(f.feeds.extra, u) })
 	return slices.MinFunc(pool, f.comparePreference)
 }
@@ -122,25 +132,25 @@ func preferring(pool []*upstream, wanted func(*upstream) bool) []*upstream {
 	return slices.DeleteFunc(slices.Clone(pool), func(u *upstream) bool { return !wanted(u) })
 }
 
-// mayRace reports whether the extra feeds should send. They should not while the node is far behind, or while its own
-// line is congested.
+// mayRace reports whether the extra feeds should send. They should not while the node is so far behind that it cannot
+// apply the newest entries anyway, or while its own line is congested.
 func (f *Follower) mayRace() bool {
 	state, crowded := &f.feeds, len(f.feeds.extra) > 0
 	for _, u := range f.upstreams {
 		crowded = crowded && (!u.heard() || u.lateness >= crowdedAfter)
 	}
 	switch {
-	case !crowded || f.now < state.crowded.until:
+	case !crowded || f.now < state.crowded.Until():
 		state.crowdedSince = 0
 	case state.crowdedSince == 0:
 		state.crowdedSince = f.now
 	case f.now-state.crowdedSince >= HeartbeatInterval:
-		state.crowded.begin(f.now, longestCrowded)
+		state.crowded.Begin(f.now, shunning)
 	}
-	if behind := f.behindFor(); behind >= behindAfter || behind >= crowdedAfter && f.now < state.behindUntil {
-		state.behindUntil = f.now + behindAfter
+	if behind := f.behindFor(); behind >= silentAfter || behind >= crowdedAfter && f.now < state.behindUntil {
+		state.behindUntil = f.now + silentAfter
 	}
-	return f.now >= state.behindUntil && f.now >= state.crowded.until
+	return f.now >= state.behindUntil && f.now >= state.crowded.Until()
 }
 
 // subscribe tells each upstream what to send. The node asks only for what follows its own position, which is why an
@@ -156,7 +166,7 @@ func (f *Follower) subscribe() {
 		case u == f.parent.upstream:
 			wants = AllEntries
 		case racing && slices.Contains(f.feeds.extra, u):
-			wants = SmallEntries
+			wants = f.racedBy(u)
 		}
 		if wants != u.subscription.wants {
 			f.sendSubscription(u, wants)
@@ -164,12 +174,21 @@ func (f *Follower) subscribe() {
 	}
 }
 
+// racedBy says which entries an extra feed should send. A replica's relay already takes two paths, so a slower spare
+// wins only while that relay stalls. Every replica pays for its own copy, over what is likely a wide link.
+func (f *Follower) racedBy(u *upstream) Entries {
+	if p := f.parent.upstream; !f.isRelay() && p != nil && !closeTo(u.delay(), p.delay()) {
+		return TinyEntries
+	}
+	return SmallEntries
+}
+
 // checkSubscription subscribes again if an offer shows that the last subscription, or an entry, was lost. Offers and
 // entries travel in order on one stream, so a slow link is never mistaken for a loss, and no backlog is sent twice.
 func (f *Follower) checkSubscription(u *upstream) {
 	sent, offer := u.subscription, u.offer
-	unacknowledged := offer.Subscription != sent.number && f.now-u.lateness-u.measured-sent.sentAt >= repeatAfter
-	entryLost := sent.wants == AllEntries && offer.Sent > f.position()
+	unacknowledged := offer.Subscription != sent.number && f.now-u.lateness-u.measured-sent.sentAt >= lateAfter
+	entryLost := sent.wants == AllEntries && offer.Sent > f.received()
 	// The upstream has pruned or skipped what it was to send next, but another feed has taken the node past that.
 	cursorLost := sent.wants != NoEntries && offer.Sent < offer.Oldest && offer.Oldest <= f.position()
 	if unacknowledged || offer.Subscription == sent.number && (entryLost || cursorLost) {
@@ -183,5 +202,7 @@ func (f *Follower) sendSubscription(u *upstream, wants Entries) {
 	if wants != NoEntries {
 		after = new(f.position())
 	}
-	f.host.Send(u.address, Up{Subscription: u.subscription.number, Subscribe: after, SmallOnly: wants == SmallEntries})
+	f.host.Send(u.address, Up{
+		Subscription: u.subscription.number, Subscribe: after, SmallOnly: wants.Races(), TinyOnly: wants == TinyEntries,
+	})
 }

@@ -66,7 +66,9 @@ type Follower struct {
 	parent    parent
 	feeds     feeds
 	// busyParentsLeft counts the parents that the node has left since it fell behind, although they were sending.
-	busyParentsLeft uint
+	busyParentsLeft int
+	// held is the position of the entry that the host holds back, or zero.
+	held reflog.Position
 
 	rules   Rules
 	writers string
@@ -76,7 +78,7 @@ type Follower struct {
 	start uint64
 	// refusal is why the primary gives no start number.
 	refusal *status.Problem
-	// outlived is set, and stops the node for good, once the node is found to hold entries that a later epoch lacks.
+	// outlived is set, and stops the node, if it holds entries that a later epoch lacks. See checkOutlived.
 	outlived *status.Problem
 	resync   *status.Problem
 	resyncAt time.Duration
@@ -129,8 +131,8 @@ func (f *Follower) Tick(now time.Duration) {
 // NextTick says how soon Tick is due, if no other event comes first. A healthy replica ticks seldom and relies on its
 // upstream's heartbeats, since hundreds of idle nodes would otherwise keep one machine busy.
 func (f *Follower) NextTick() time.Duration {
-	position := f.position()
-	if f.isRelay() || f.freshness.Settled == 0 || f.isUneasy() ||
+	position := f.received()
+	if f.isRelay() || f.held != 0 || f.freshness.Settled == 0 || f.isUneasy() ||
 		slices.ContainsFunc(f.upstreams, func(u *upstream) bool { return u.aheadOf > position }) {
 		return TickInterval
 	}
@@ -169,8 +171,8 @@ func (f *Follower) Offered(now time.Duration, address string, offer Offer) {
 		return
 	}
 	defer f.step(now)()
-	u.hear(now, offer, f.config.Self.Name, f.position())
-	f.checkHistory(u, offer.Head)
+	u.hear(now, offer, f.config.Self.Name, f.received())
+	f.checkHistory(u, offer.Head, offer.Earlier...)
 	if u.fork != "" {
 		return
 	}
@@ -204,19 +206,21 @@ func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) Ver
 	f.now, u.heardAt = now, now
 	head := f.host.Head()
 	f.checkHistory(u, e.Mark)
-	if e.Position == head.Position+1 && e.Prev != head.Hash {
+	if e.After() == head.Position && e.Prev != head.Hash {
 		f.forked(u, e.Epoch, head.Position)
 	}
 	switch {
 	case u.fork != "":
 		f.decide()
 		return Drop
-	case e.Position <= head.Position || e.Position > head.Position+MaxEarly || !f.mayCopy() || f.jobs[Snapshot].running:
+	case e.Position <= head.Position || e.After() >= head.Position+MaxEarly || !f.mayCopy() || f.jobs[Snapshot].running:
 		return Drop
-	case e.Position > head.Position+1:
+	case e.Position == f.held:
+		return Drop
+	case e.After() > head.Position:
 		return Early
 	case u == f.parent.upstream:
-		f.parent.busyUntil = now + busyFor
+		f.parent.busyUntil = now + HeartbeatInterval
 	}
 	return Apply
 }
@@ -288,6 +292,7 @@ func (f *Follower) step(now time.Duration) func() {
 }
 
 func (f *Follower) decide() {
+	f.checkOutlived()
 	f.watchParent()
 	f.noteSoundness()
 	f.chooseParent()
@@ -303,6 +308,7 @@ func (f *Follower) decide() {
 	}
 	f.startJobs()
 	f.subscribe()
+	f.chooseShortCut()
 	f.ask()
 	f.report()
 }

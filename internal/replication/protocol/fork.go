@@ -1,47 +1,61 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// Diverged reports whether mark is known to belong to a different history from that of log.
-func Diverged(log Log, mark reflog.Mark) bool {
-	head := log.Head().Mark
+// SetDataAside is the cure for a node that has another history, and perhaps the only copy of it.
+const SetDataAside = "stop it, move its data directory aside, since it may hold the only copy, and start it again"
+
+// Diverged reports whether mark is known to belong to a different history from that of log. earlier has the epochs
+// before the mark's, if the caller knows them.
+func Diverged(log Log, mark reflog.Mark, earlier ...reflog.Epoch) bool {
+	head := log.Head()
 	if mark.Position <= head.Position {
 		if hash, known := log.HashAt(mark.Position); known {
 			return hash != mark.Hash
 		}
 	}
-	older, newer := head, mark
-	if older.Epoch.Number > newer.Epoch.Number {
-		older, newer = newer, older
+	if mark.Epoch.Number > head.Epoch.Number {
+		return reflog.Head{Mark: mark, Earlier: earlier}.Excludes(head.Mark)
 	}
-	if older.Epoch.Number == newer.Epoch.Number {
-		return older.Epoch != newer.Epoch
-	}
-	return older.Position >= newer.Epoch.Start || newer.Epoch.Skips(older.Epoch.Number)
+	return head.Excludes(mark)
 }
 
-func (f *Follower) checkHistory(u *upstream, mark reflog.Mark) {
-	if u.fork == "" && Diverged(f.host, mark) {
+func (f *Follower) checkHistory(u *upstream, mark reflog.Mark, earlier ...reflog.Epoch) {
+	if u.fork == "" && Diverged(f.host, mark, earlier...) {
 		f.forked(u, mark.Epoch, min(mark.Position, f.position()))
 	}
 }
 
 // forked stops using u, whose history is of the given epoch and differs from this node's at or before a position. If
-// that epoch is the later one, this node has the abandoned history, and stops.
+// that epoch is the later one, this node may have the abandoned history.
 func (f *Follower) forked(u *upstream, epoch reflog.Epoch, at reflog.Position) {
 	head := f.host.Head()
 	u.fork = fmt.Sprintf("%s (epoch %d) and %s (epoch %d) have different histories at position %d",
 		u.name, epoch.Number, f.config.Self.Name, head.Epoch.Number, at)
-	if epoch.Number > head.Epoch.Number && f.outlived == nil {
-		f.outlived = &status.Problem{Kind: status.Fork, Detail: fmt.Sprintf(
-			"%s has entries up to %d that epoch %d, begun at %d, does not have: stop it, save what you need, empty "+
-				"its data directory and start it again",
-			f.config.Self.Name, head.Position, epoch.Number, epoch.Start)}
+	if epoch.Number > head.Epoch.Number {
+		u.replaces = &status.Problem{Kind: status.Fork, Detail: fmt.Sprintf(
+			"%s has entries up to %d that epoch %d does not have: %s",
+			f.config.Self.Name, head.Position, epoch.Number, SetDataAside)}
+	}
+}
+
+// checkOutlived stops a node that has entries which a later epoch lacks, unless its own epoch still has a leader. The
+// later one may then be a restored copy's.
+func (f *Follower) checkOutlived() {
+	for _, u := range f.upstreams {
+		f.outlived = cmp.Or(f.outlived, u.replaces)
+	}
+	if f.outlived != nil && slices.ContainsFunc(f.upstreams, func(u *upstream) bool {
+		return f.useOf(u) >= forRequests && u.offer.Route.Rules.Epoch == f.host.Head().Epoch.Number
+	}) {
+		f.outlived = nil
 	}
 }
 

@@ -11,8 +11,6 @@ const (
 	// MaxAsks bounds the unanswered asks on a link. Asks overlap because with one at a time,
 	// each relay would double the wait of those below it.
 	MaxAsks = 16
-	// askAgainAfter is how long an ask may go unanswered before it is taken for lost.
-	askAgainAfter = time.Second
 	// A node asks five times within max_staleness, and at least every maxAskInterval.
 	asksPerStaleness = 5
 	maxAskInterval   = 2 * time.Second
@@ -51,6 +49,7 @@ type freshness struct {
 	wanted       bool
 	// unsettled are proofs of entries that the node has yet to apply, oldest first.
 	unsettled []Proof
+	refill    refill
 }
 
 func (f *freshness) unanswered() bool { return Ticket(f.last.ID) > f.Answered }
@@ -124,7 +123,7 @@ func (f *Follower) ask() {
 	idle := f.now - state.last.At
 	due := state.askedOf == nil || // there was no way up until now
 		state.wanted && Ticket(state.last.ID)-state.Answered < MaxAsks ||
-		state.unanswered() && (u != state.askedOf || idle >= askAgainAfter) ||
+		state.unanswered() && (u != state.askedOf || idle >= lateAfter) ||
 		idle >= f.askInterval()
 	if !due {
 		return

@@ -27,8 +27,6 @@ const (
 
 func (k JobKind) String() string { return [...]string{"join", "snapshot", "backfill"}[k] }
 
-const retryJobAfter = 500 * time.Millisecond
-
 // Job is work for the host to do with one upstream.
 type Job struct {
 	Kind    JobKind
@@ -80,16 +78,20 @@ func (f *Follower) startJob(kind JobKind, u *upstream) {
 		Join: Join{
 			Name: self.Name, Role: self.Role, Instance: f.config.Instance, Place: f.config.Place, Began: f.began,
 			Refused: f.refusal != nil && f.refusal.Kind == status.Duplicate, Shown: head.Mark, MAC: head.MAC,
+			StalenessLimit: f.Status(f.now).StalenessLimit,
 		},
 	})
 }
 
 // AcceptSnapshot refuses a snapshot that would not move log forward in its own history.
 func AcceptSnapshot(log Log, snapshot reflog.Head) error {
-	if head := log.Head(); snapshot.Position <= head.Position {
+	head := log.Head()
+	if snapshot.Position <= head.Position {
 		return fmt.Errorf("a snapshot at position %d is not ahead of %d", snapshot.Position, head.Position)
 	}
-	if Diverged(log, snapshot.Mark) {
+	// After two promotions by an earlier release the epochs cannot tell, and then the node may have had more.
+	continues := head.Position == 0 || snapshot.Includes(head.Epoch.Number, head.Position)
+	if !continues || Diverged(log, snapshot.Mark, snapshot.Earlier...) {
 		return fmt.Errorf("a snapshot of epoch %d: %w", snapshot.Epoch.Number, reflog.ErrFork)
 	}
 	return nil
@@ -100,7 +102,7 @@ func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error)
 	defer f.step(now)()
 	f.jobs[job.Kind] = jobState{}
 	if err != nil || job.Kind == Backfill {
-		f.jobs[job.Kind].notBefore = now + retryJobAfter
+		f.jobs[job.Kind].notBefore = now + HeartbeatInterval
 	}
 	if u := f.parent.upstream; u != nil && u.address == job.Address && job.Kind != Backfill {
 		f.parent.failedJob = err != nil && !slices.ContainsFunc(JoinRefusals, func(refusal error) bool {
@@ -110,11 +112,16 @@ func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error)
 	switch {
 	case errors.Is(err, ErrDuplicate), errors.Is(err, ErrForgotten):
 		f.refuse(err)
+	case job.Kind == Snapshot && errors.Is(err, reflog.ErrFork):
+		if u := f.upstream(job.Address); u != nil && u.heard() {
+			f.forked(u, u.offer.Head.Epoch, f.position())
+		}
 	case err != nil:
 	case job.Kind == JoinCluster:
 		f.start, f.refusal, f.reports.due = start, nil, now
 	case job.Kind == Snapshot:
 		f.settleProofs()
+		f.reports.due = now // the last report holds the floor where the node was before
 		if job.From > 0 {
 			f.resyncAt, f.resync = now, &status.Problem{Kind: status.Resynced, Detail: fmt.Sprintf(
 				"%s was at position %d, whose log no upstream has (the floor is %d), and was resynced to %d",

@@ -19,10 +19,12 @@ type Log interface {
 // Up is a message from a follower to one of its upstreams. Any may be lost, repeated or overtaken.
 type Up struct {
 	// Subscription, if not zero, is the number of a subscription, which replaces those with lower numbers. Subscribe
-	// then asks for the entries after a position, or for none if it is nil. SmallOnly asks only for small entries.
+	// then asks for the entries after a position, or for none if it is nil. SmallOnly asks only for small entries,
+	// and TinyOnly narrows that to tiny ones.
 	Subscription uint64           `cbor:",omitempty"`
 	Subscribe    *reflog.Position `cbor:",omitempty"`
 	SmallOnly    bool             `cbor:",omitempty"`
+	TinyOnly     bool             `cbor:",omitempty"`
 
 	Ask     *Ask     `cbor:",omitempty"`
 	Reports []Report `cbor:",omitempty"`
@@ -56,6 +58,8 @@ type Offer struct {
 	Echo, EchoHeld time.Duration `cbor:",omitempty"`
 	Head           reflog.Mark
 	Oldest         reflog.Position
+	// Earlier is that of the sender's head. It shows a fork that lies behind any number of promotions.
+	Earlier []reflog.Epoch `cbor:",omitempty"`
 	// Subscription is the number of the subscription in force, and Sent is the last position sent under it.
 	Subscription uint64          `cbor:",omitempty"`
 	Sent         reflog.Position `cbor:",omitempty"`

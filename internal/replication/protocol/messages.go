@@ -20,6 +20,10 @@ const ReportInterval = time.Second
 // Silence is how long after its last report a process still counts as live.
 const Silence = 3 * ReportInterval
 
+// MaxHops is how far below a primary a node may be. A call that is handed up ends after so many hops, since it may
+// circle while routes are changing. So a node that is further down cannot join, and reports status.TooDeep.
+const MaxHops = 32
+
 // Route is what flows down from the primary besides entries. Each relay adds its name to Path and passes it on.
 type Route struct {
 	// Path runs from a primary down to the sender. It is empty while the sender has no way to a leader.
@@ -36,6 +40,8 @@ type Route struct {
 	Delay time.Duration `cbor:",omitempty"`
 	// Lacking says that the sender does not hold all the data, and would pass requests for chunks on.
 	Lacking bool `cbor:",omitempty"`
+	// Refilling says that the sender is still fetching what it missed while it was empty or away.
+	Refilling bool `cbor:",omitempty"`
 	// Lost, if not zero, says that the entries between the floor and this position are gone. The voter at the start of
 	// Path lacks them, and so does every voter that it is in touch with.
 	Lost reflog.Position `cbor:",omitempty"`
@@ -107,6 +113,8 @@ type Join struct {
 	Began time.Duration
 	// Refused means that this process was already told, by ErrDuplicate, that another live process uses its name.
 	Refused bool
+	// StalenessLimit is that of the node's status, which the primary must know before it gives the node a proof.
+	StalenessLimit time.Duration `cbor:",omitempty"`
 	// Shown is the node's head, and MAC proves that the primary group made it. From these, a primary that was restored
 	// from a backup finds out that it has lost entries before it answers.
 	Shown reflog.Mark

@@ -26,7 +26,7 @@ func TestARouteChangesWithTheFollowedUpstreamAlone(t *testing.T) {
 	}
 	f.Finished(0, host.jobs[0], 1, nil)
 
-	settled := Route{Path: []string{"primary-1", "relay"}, Writers: "primary-1:3306", Delay: unmeasured / 2}
+	settled := Route{Path: []string{"primary-1", "relay"}, Writers: "primary-1:3306", Delay: lateAfter / 2}
 	for now := OfferSpacing; now < time.Second; now += OfferSpacing {
 		for _, voter := range voters {
 			offer(now, voter)

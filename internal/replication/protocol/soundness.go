@@ -1,36 +1,35 @@
 package protocol
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/base/backoff"
+)
 
 // Small entries race down several feeds, so no timer here decides how soon a change shows. These rules only find a
 // parent that no longer brings the rest: big entries, backlogs, chunks and proofs.
 const (
 	// overdueAfter is how long an idle parent may fail to send an entry that another upstream has.
 	overdueAfter = 100 * time.Millisecond
-	// unprovenAfter is how long an idle parent may leave an ask unanswered.
-	unprovenAfter = 2 * time.Second
-	// busyFor is how long a parent counts as busy after it has sent something new. It outlasts a lost packet.
-	busyFor = 500 * time.Millisecond
 	// longMessage is more bytes than a heartbeat has.
 	longMessage = 2 << 10
-	// steadyFor is how long a preferred upstream must have been sound before the node goes back to it.
-	steadyFor = 2 * time.Second
 )
 
 // isSound reports whether u reaches the leader and, as far as can be told, passes on its changes without delay.
 func (f *Follower) isSound(u *upstream) bool {
-	if f.useOf(u) < forRequests || f.now-u.heardAt >= quietAfter || u.offer.Route.Lagging {
+	if f.useOf(u) < forRequests || f.now-u.heardAt >= quietAfter || u.offer.Route.Lagging || f.holdsUp(u) {
 		return false
 	}
 	if u == f.parent.upstream {
 		return !f.isLetDown() && (u.lateness < lateAfter || f.parentIsBusy())
 	}
-	return u.lateness < lateAfter && u.roundTrip() < unprovenAfter
+	return u.lateness < lateAfter && u.roundTrip() < silentAfter
 }
 
 // isSteady reports whether u has been sound for long enough to go back to.
 func (f *Follower) isSteady(u *upstream) bool {
-	return f.isSound(u) && f.now-u.unsoundAt >= steadyFor && f.now >= u.avoided.until
+	return f.isSound(u) && f.now-u.unsoundAt >= silentAfter && f.now >= u.avoided.Until()
 }
 
 func (f *Follower) parentIsBusy() bool { return f.now < f.parent.busyUntil }
@@ -38,14 +37,14 @@ func (f *Follower) parentIsBusy() bool { return f.now < f.parent.busyUntil }
 // parentHasBacklog reports whether entries are queued for this node, at the parent or on the way from it.
 func (f *Follower) parentHasBacklog() bool {
 	p := f.parent
-	return f.parentIsBusy() && (p.unread > longMessage || p.offer.Head.Position > f.position() ||
+	return f.parentIsBusy() && (p.unread > longMessage || p.offer.Head.Position > f.received() ||
 		max(p.lateness, f.behindFor()) >= crowdedAfter)
 }
 
 // behindFor is how long the node has lacked an entry that it could have had.
 func (f *Follower) behindFor() (longest time.Duration) {
 	for _, u := range f.upstreams {
-		longest = max(longest, u.waited(f.now, f.position()))
+		longest = max(longest, u.waited(f.now, f.received()))
 	}
 	return longest
 }
@@ -63,14 +62,15 @@ func (f *Follower) isLetDown() bool {
 	for _, u := range f.upstreams {
 		// A short cut is ahead of the listed tree by design.
 		if u != f.parent.upstream && f.useOf(u) >= parentUse && (busy || f.mayBeParent(u)) {
-			forEntry = max(forEntry, min(u.waited(f.now, f.position()), f.now-f.parent.since))
+			forEntry = max(forEntry, min(u.waited(f.now, f.received()), f.now-f.parent.since))
 		}
 	}
-	if forProof >= unprovenAfter && !f.parentHasBacklog() {
+	if forProof >= silentAfter && !f.parentHasBacklog() {
 		return true
 	}
 	if busy {
-		return max(forProof, forEntry, f.parent.lateness) >= f.config.Settings.MaxStaleness/3<<f.busyParentsLeft
+		patience := backoff.Range{Shortest: f.config.Settings.MaxStaleness / 3, Longest: math.MaxInt64}
+		return max(forProof, forEntry, f.parent.lateness) >= patience.Nth(f.busyParentsLeft)
 	}
 	return forEntry >= overdueAfter && !f.jobs[Snapshot].running
 }
@@ -78,7 +78,7 @@ func (f *Follower) isLetDown() bool {
 // isLagging reports whether the nodes below would do better elsewhere.
 func (f *Follower) isLagging() bool {
 	u := f.parent.upstream
-	return u != nil && (!f.isSound(u) || max(u.lateness, u.waited(f.now, f.position())) >= lateAfter)
+	return u != nil && (!f.isSound(u) || max(u.lateness, u.waited(f.now, f.received())) >= lateAfter)
 }
 
 // watchParent notes that a long record is still arriving, during which the parent can send no offer.
@@ -89,10 +89,10 @@ func (f *Follower) watchParent() {
 	}
 	unread := f.host.Unread(p.address)
 	if unread > longMessage && unread != p.unread {
-		p.heardAt, p.busyUntil = f.now, f.now+busyFor
+		p.heardAt, p.busyUntil = f.now, f.now+HeartbeatInterval
 	}
 	p.unread = unread
-	if f.now-p.since > longestAvoided && !f.parentHasBacklog() {
+	if f.now-p.since > shunning.Longest && !f.parentHasBacklog() {
 		f.busyParentsLeft = 0
 	}
 }

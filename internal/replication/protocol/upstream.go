@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
@@ -11,18 +12,22 @@ import (
 const (
 	// quietAfter is two missed heartbeats, after which an upstream is no longer sound.
 	quietAfter = 2*HeartbeatInterval + TickInterval
-	// silentAfter is how long an upstream may say nothing before its route is not believed.
+	// silentAfter is how long an upstream may keep the node waiting for anything before the node gives up on it: for a
+	// word, after which its route is not believed, for a proof, or for an entry. One that has been sound for as long is
+	// trusted again.
 	silentAfter = 4 * HeartbeatInterval
-	// lateAfter is the lateness at which a link, or a relay, counts as lagging.
+	// lateAfter is the lateness at which a link, or a relay, counts as lagging. A message that has had no answer for
+	// as long is taken for lost.
 	lateAfter = time.Second
 	// Two clocks may drift apart by one part in clockDrift without that being taken for lateness.
 	clockDrift = 1000
 	// The round trip of a link is measured with each of its first offers, and then once in probeInterval.
 	firstProbes   = 4
 	probeInterval = 5 * time.Second
-	// unmeasured stands for the round trip of a link that has not answered a probe, so that it ranks last.
-	unmeasured = time.Second
 )
+
+// shunning is how long the node does without something that has let it down: a parent, or its extra feeds.
+var shunning = backoff.Range{Shortest: trialFor, Longest: time.Minute}
 
 // upstream is what a follower knows of one link.
 type upstream struct {
@@ -31,7 +36,7 @@ type upstream struct {
 	failure status.Problem
 	downAt  time.Duration
 	// avoided keeps the node from going straight back to a parent that let it down.
-	avoided backoff
+	avoided backoff.Backoff
 	// found is nil for an upstream that the settings list.
 	found *discovered
 	connection
@@ -46,6 +51,8 @@ type connection struct {
 	unsoundAt time.Duration
 	// fork, if not empty, says how the upstream's history differs from this node's.
 	fork string
+	// replaces is what this node says if it stops for that, and is nil unless the upstream's epoch is the later one.
+	replaces *status.Problem
 	// cycle is the last path that the upstream offered, if that ran through this node. listedCycle says that no link in
 	// that path was borrowed, so the cycle is in the operator's settings.
 	cycle       []string
@@ -70,9 +77,10 @@ func (u *upstream) listed() bool { return u.found == nil }
 
 func (u *upstream) heard() bool { return u.offer.Sequence != 0 }
 
+// roundTrip ranks a link last until it has answered a probe.
 func (u *upstream) roundTrip() time.Duration {
 	if u.measured == 0 {
-		return unmeasured
+		return lateAfter
 	}
 	return u.measured
 }
@@ -143,18 +151,6 @@ func (u *upstream) waited(now time.Duration, position reflog.Position) time.Dura
 
 // closeTo reports whether a delay exceeds the best one by too little to matter, or to be measured reliably.
 func closeTo(delay, best time.Duration) bool { return delay <= best+best/4+10*time.Millisecond }
-
-// backoff is a pause that doubles each time that it is needed again soon.
-type backoff struct{ until, length time.Duration }
-
-func (b *backoff) begin(now, longest time.Duration) {
-	const shortest = 4 * time.Second
-	if now-b.until > longest {
-		b.length = 0
-	}
-	b.length = min(max(2*b.length, shortest), longest)
-	b.until = now + b.length
-}
 
 // falseFirst orders two flags.
 func falseFirst(a, b bool) int {

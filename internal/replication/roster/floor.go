@@ -37,6 +37,8 @@ type Progress struct {
 	Advances []Advance
 	// Departures are the transient members that have gone. One that has started again since then stays.
 	Departures []protocol.Process `cbor:",omitempty"`
+	// StalenessLimits are those that have changed.
+	StalenessLimits []StalenessLimit `cbor:",omitempty"`
 }
 
 // Advance is the part of a report that the roster keeps.
@@ -71,6 +73,9 @@ func (r *Roster) Advance(p Progress, log Log) {
 	}
 	for _, a := range p.Advances {
 		r.advance(a, log.Head)
+	}
+	for _, l := range p.StalenessLimits {
+		r.setLimit(l)
 	}
 	for _, departed := range p.Departures {
 		if m, _ := r.Member(departed.Name); m.Start == departed.Start {

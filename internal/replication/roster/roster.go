@@ -5,7 +5,6 @@ package roster
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,7 +17,7 @@ import (
 
 // Limits on a roster.
 const (
-	// MaxMembers bounds the members, and separately the forgotten names.
+	// MaxMembers bounds the members.
 	MaxMembers = 16384
 	// MaxName bounds a name and a Place in bytes.
 	MaxName = 256
@@ -27,9 +26,6 @@ const (
 	// primaries gave out. An epoch's number is a time in microseconds.
 	epochShift = 10
 )
-
-// ErrNotMember refuses to forget a name that never joined, or to readmit one that is not forgotten.
-var ErrNotMember = errors.New("no such follower")
 
 // Roster is the replicated record of the followers. Its zero value is ready to use. It owns its slices, except for
 // Rules.Forgotten, which is shared and never changed in place.
@@ -46,6 +42,8 @@ type Roster struct {
 	Samples []Sample
 	// HeldBy names the member that keeps the floor down, and is empty if only the limits do.
 	HeldBy string
+	// StalenessLimits are those of the members, and of the followers that linger. They are in order of name.
+	StalenessLimits []StalenessLimit `cbor:",omitempty"`
 }
 
 // Member is a follower that has joined and was not forgotten.
@@ -93,6 +91,7 @@ func (r *Roster) Member(name string) (Member, bool) {
 func (r *Roster) Clone() *Roster {
 	clone := *r
 	clone.Members, clone.Samples = slices.Clone(r.Members), slices.Clone(r.Samples)
+	clone.StalenessLimits = slices.Clone(r.StalenessLimits)
 	return &clone
 }
 
@@ -113,7 +112,7 @@ func (r *Roster) enrol(name string) (*Member, error) {
 	case ok:
 	case err != nil:
 		return nil, err
-	case len(r.Members) >= MaxMembers:
+	case max(len(r.Members), len(r.StalenessLimits)) >= MaxMembers:
 		return nil, fmt.Errorf("the cluster has %d followers, which is the limit: forget those that are gone",
 			MaxMembers)
 	default:
@@ -140,26 +139,16 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
 		m.Began, m.Durable = join.Began, r.Rules.Floor
 	}
+	r.setLimit(StalenessLimit{Name: join.Name, Limit: join.StalenessLimit})
 	return m.Start, nil
 }
 
-// Forget ends a member's hold and shuts it out. The name must be a member's, unless force is set or the name is
-// transient. A transient member's key still works after it has left the roster.
-func (r *Roster) Forget(name string, force bool) error {
-	at, forgotten := slices.BinarySearch(r.Rules.Forgotten, name)
-	_, member := r.index(name)
-	switch {
-	case forgotten:
-		return nil
-	case !member && !force && !status.Transient(name):
-		return fmt.Errorf("%w: %q has never joined", ErrNotMember, name)
-	case len(r.Rules.Forgotten) >= MaxMembers:
-		return fmt.Errorf("%d names are forgotten, which is the limit", MaxMembers)
+// ShutOut ends the holds of the forgotten names, which are in order, and refuses those and no others from now on.
+func (r *Roster) ShutOut(names []string) {
+	r.Rules.Forgotten = names
+	for _, name := range names {
+		r.Drop(name)
 	}
-	r.Drop(name)
-	r.Rules.Forgotten = slices.Insert(slices.Clone(r.Rules.Forgotten), at, name)
-	r.Rules.Version++
-	return nil
 }
 
 // Drop ends a member's hold without shutting it out. It is for a follower that becomes a voter.
@@ -167,17 +156,6 @@ func (r *Roster) Drop(name string) {
 	if i, member := r.index(name); member {
 		r.Members = slices.Delete(r.Members, i, i+1)
 	}
-}
-
-// Readmit lets a forgotten name join again.
-func (r *Roster) Readmit(name string) error {
-	at, forgotten := slices.BinarySearch(r.Rules.Forgotten, name)
-	if !forgotten {
-		return fmt.Errorf("%w: %q is not forgotten", ErrNotMember, name)
-	}
-	r.Rules.Forgotten = slices.Delete(slices.Clone(r.Rules.Forgotten), at, at+1)
-	r.Rules.Version++
-	return nil
 }
 
 // BeginEpoch hands the roster to a promoted primary, whose log starts after floor.
@@ -188,6 +166,7 @@ func (r *Roster) BeginEpoch(epoch uint64, floor reflog.Position) {
 	r.Samples, r.Head, r.HeldBy = nil, floor, ""
 	for i := range r.Members {
 		m := &r.Members[i]
-		m.Durable, m.Reached, m.Copied, m.Held = floor, floor, 0, 0
+		m.Durable, m.Copied, m.Held = floor, 0, 0
+		m.Reached = min(m.Reached, floor) // what it gains below the floor is still progress
 	}
 }

@@ -26,6 +26,9 @@ func (t *Tracker) lastReport(name string) (heard, bool) {
 	if last, ok := t.latest[name]; ok {
 		return last, true
 	}
+	if last, ok := t.dropped[name]; ok {
+		return last, true
+	}
 	last, ok := t.inherited[name]
 	return last, ok
 }
@@ -44,7 +47,7 @@ func (t *Tracker) heardAt(name string) time.Duration {
 
 // saidGoodbye reports whether the last thing heard from a member is that it is stopping.
 func (t *Tracker) saidGoodbye(name string) bool {
-	last := t.latest[name]
+	last, _ := t.lastReport(name)
 	return last.Leaving && last.at >= t.heardAt(name)
 }
 
@@ -57,8 +60,13 @@ func (t *Tracker) gone(name string, now time.Duration) bool {
 // already dropped.
 func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.Process) {
 	for _, m := range r.Members {
-		if t.gone(m.Name, now) {
-			departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
+		if !t.gone(m.Name, now) {
+			continue
+		}
+		departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
+		_, reported := t.latest[m.Name]
+		if _, admitted := t.admissions[m.Name]; !reported && !admitted {
+			t.unheard[m.Name] = struct{}{}
 		}
 	}
 	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(t.latest)), maps.Keys(t.admissions)) {
@@ -74,7 +82,7 @@ func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.
 }
 
 // Lost counts the transient members that have left the roster in this term because they fell silent.
-func (t *Tracker) Lost() int { return t.lost }
+func (t *Tracker) Lost() int { return t.lost + len(t.unheard) }
 
 // Absence is a summary of a silent member's last report. The leader sends these to the other voters, so that the next
 // leader knows how long the member has been silent.
@@ -108,12 +116,25 @@ func (t *Tracker) Absences(r *Roster, now time.Duration) (absences []Absence) {
 	return absences
 }
 
-// Inherit takes the Absences that an earlier leader listed at madeAt. They serve the status, and decide nothing about
-// names or holds.
-func (t *Tracker) Inherit(absences []Absence, madeAt time.Duration) {
+// Selves gives the addresses of the absent members. They travel apart, since an Absence is an array of fixed length.
+func (t *Tracker) Selves(absences []Absence) (selves []status.Self) {
+	for _, a := range absences {
+		last, _ := t.lastReport(a.Name)
+		selves = append(selves, last.Status.Self)
+	}
+	return selves
+}
+
+// Inherit takes the Absences and any Selves that an earlier leader listed at madeAt. They serve the status, and decide
+// nothing about names or holds.
+func (t *Tracker) Inherit(absences []Absence, madeAt time.Duration, selves ...status.Self) {
+	byName := map[string]status.Self{}
+	for _, self := range selves {
+		byName[self.Name] = self
+	}
 	for _, a := range absences {
 		t.inherited[a.Name] = heard{at: madeAt - a.Age, Report: protocol.Report{Status: status.Node{
-			State: status.Stale, Staleness: -1,
+			Self: byName[a.Name], State: status.Stale, Staleness: -1,
 			Epoch: a.Epoch, Position: a.Position, Whole: a.Whole, Partial: a.Partial,
 			Upstreams: []status.Upstream{{Name: a.Upstream}},
 		}}}

@@ -22,8 +22,12 @@ type Tracker struct {
 	listening time.Duration
 	// lost counts the transient members that went without a last report.
 	lost int
+	// unheard has those that went before this leader had heard from them at all.
+	unheard map[string]struct{}
 	// inherited is what the previous leader had last heard of the members that were silent then.
-	inherited  map[string]heard
+	inherited map[string]heard
+	// dropped has the last reports of the followers that have left the roster, while they linger.
+	dropped    map[string]heard
 	latest     map[string]heard
 	admissions map[string]admission
 	// superseded has the processes that still report although they have lost their name. rivals has the processes whose
@@ -68,7 +72,8 @@ type admission struct {
 func NewTracker(now time.Duration) *Tracker {
 	return &Tracker{
 		since: now, counted: now, listening: now,
-		inherited: map[string]heard{}, latest: map[string]heard{}, admissions: map[string]admission{},
+		inherited: map[string]heard{}, dropped: map[string]heard{}, latest: map[string]heard{},
+		admissions: map[string]admission{}, unheard: map[string]struct{}{},
 		superseded: recent[protocol.Process]{}, rivals: recent[protocol.Rival]{}, twins: recent[string]{},
 	}
 }
@@ -154,11 +159,16 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 			p.Advances = append(p.Advances, a)
 		}
 	}
-	return p, len(p.Advances)+len(p.Departures) > 0 || !r.settled(limits, head)
+	p.StalenessLimits = t.changedLimits(r, now)
+	return p, len(p.Advances)+len(p.Departures)+len(p.StalenessLimits) > 0 || !r.settled(limits, head)
 }
 
 // Drop forgets what was heard from a follower, which Progress would otherwise enrol again.
 func (t *Tracker) Drop(name string) {
+	if last, ok := t.lastReport(name); ok {
+		last.Leaving, last.at = t.saidGoodbye(name), t.heardAt(name)
+		t.dropped[name] = last
+	}
 	delete(t.latest, name)
 	delete(t.admissions, name)
 	delete(t.inherited, name)

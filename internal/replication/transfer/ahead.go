@@ -70,23 +70,31 @@ func (a *arrivals) drop() {
 }
 
 // Prefetch requests chunks that a query will soon read. It does not wait, and nothing depends on its success.
-func (x *Exchange) Prefetch(addrs []chunk.Addr) { x.prefetch(addrs, true) }
+func (x *Exchange) Prefetch(addrs []chunk.Addr) {
+	if !x.isBringingTheGap() {
+		x.prefetch(addrs, true)
+	}
+}
 
 // Warm is Prefetch for chunks that no query has asked for yet.
 func (x *Exchange) Warm(addrs []chunk.Addr) { x.prefetch(addrs, false) }
 
 func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
+	from := x.querySources()
+	if len(from) == 0 {
+		return
+	}
 	// Chunks in the disk cache are loaded into memory too, since the scan itself may evict them before it needs them.
 	arrivals := &x.nearby.arrivals
 	unrequested := slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
-		return arrivals.get(addr).packed != nil || x.flights.carries(addr)
+		return arrivals.get(addr).packed != nil || x.flights.carries(from[0], addr)
 	})
 	for batch := range slices.Chunk(x.lacking(unrequested), aheadBatch) {
 		if arrivals.batches.Add(1) > maxAheadBatches {
 			arrivals.batches.Add(-1)
 			return
 		}
-		l := &load{Exchange: x, urgency: ahead, from: x.querySources(), patience: sessionPatience, cached: true}
+		l := &load{Exchange: x, urgency: ahead, from: from, cached: true}
 		var remote bool
 		l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
 			arrivals.add(c.Addr, arrival{slices.Clone(packed), remote})
@@ -95,28 +103,24 @@ func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
 		// The chunks are registered before the goroutine starts, so that a query which goes on at once does not ask for
 		// them again one by one.
 		l.want(batch)
-		own, _, unregister := x.flights.join(ahead, batch, l.lacking())
+		flight := l.board(from[0])
+		l.boarded = flight
 		finish := func() {
-			unregister()
+			if l.boarded != nil {
+				flight.land()
+			}
 			arrivals.batches.Add(-1)
 		}
 		if !x.begin(func() {
 			defer finish()
 			if l.takeNearby() == nil {
 				remote = forQuery
-				_ = l.fetch(x.life, slices.DeleteFunc(own, func(i int) bool { return l.taken[i] }))
+				_ = l.fetch(x.life)
 			}
 		}) {
 			finish()
 		}
 	}
-}
-
-// carries reports whether a chunk is on its way for a query.
-func (f *flights) carries(addr chunk.Addr) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.forQueries[addr] != nil
 }
 
 // begin runs a task unless the Exchange is closed.

@@ -36,8 +36,9 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 		return err
 	}
 	conn.Patience = idlePatience
+	holes := x.store.Head().Holes()
 	for last := request.Last; last > max(request.Floor, x.store.Oldest()); {
-		after := max(request.Floor, x.store.Oldest(), last-min(last, readWindow))
+		after := max(request.Floor, x.store.Oldest(), holes.Back(last, readWindow))
 		records, err := x.recordsIn(after, last)
 		if err != nil {
 			return err
@@ -65,8 +66,9 @@ func (x *Exchange) recordsIn(after, last reflog.Position) (records []store.Recor
 		if len(more) == 0 {
 			return nil, errors.New("the log does not reach that far yet")
 		}
-		more = more[:min(reflog.Position(len(more)), last-after)]
-		records, after = append(records, more...), after+reflog.Position(len(more))
+		after = more[len(more)-1].Entry.Position
+		isBeyond := func(r store.Record) bool { return r.Entry.Position > last }
+		records = append(records, slices.DeleteFunc(more, isBeyond)...)
 	}
 	return records, nil
 }
@@ -80,32 +82,44 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 		}
 	}
 	request := backfillRequest{Floor: floor, Last: x.store.Oldest(), WithBundle: x.role() != status.Replica}
+	var records []store.Record
+	var size int
+	err := x.readBackwards(ctx, address, request, func(record store.Record) error {
+		records = append(records, record)
+		if size += len(record.Entry.Bytes()) + len(record.Bundle); size < prependSize {
+			return nil
+		}
+		full := records
+		records, size = nil, 0
+		return x.prepend(ctx, address, full)
+	})
+	if err != nil {
+		return err
+	}
+	return x.prepend(ctx, address, records)
+}
+
+// readBackwards gives take the records that the node at address answers with, newest first.
+func (x *Exchange) readBackwards(
+	ctx context.Context, address string, request backfillRequest, take func(store.Record) error,
+) error {
 	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, backfillService, request)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	var records []store.Record
-	for size := 0; ; {
+	for {
 		kind, body, err := conn.Receive()
-		if err != nil {
+		if err != nil || kind == kindEnd {
 			return err
-		}
-		if kind == kindEnd {
-			return x.prepend(ctx, address, records)
 		}
 		x.received.Add(uint64(len(body)))
 		record, err := DecodeRecord(body)
+		if err == nil {
+			err = take(record)
+		}
 		if err != nil {
 			return err
-		}
-		records = append(records, record)
-		size += len(body)
-		if size >= prependSize {
-			if err := x.prepend(ctx, address, records); err != nil {
-				return err
-			}
-			records, size = nil, 0
 		}
 	}
 }

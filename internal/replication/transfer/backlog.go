@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
@@ -25,6 +26,8 @@ type backlog struct {
 	bytes   int
 	// crossedAt is the latest entry that may build on a shipment for another ref, as a merge does.
 	crossedAt reflog.Position
+	// replaying is the entry that Replay is at, or nil.
+	replaying atomic.Pointer[deferred]
 }
 
 type deferred struct {
@@ -37,6 +40,34 @@ type deferred struct {
 }
 
 func (d *deferred) weight() int { return len(d.bundle) + 512 }
+
+// claims reports whether the entry refers to a shipment, which has then landed. If Expect passed it over and it was
+// pushed afterwards, it would otherwise wait for its entry while the entry waited for it. The caller holds the depot's
+// lock.
+func (d *deferred) claims(s *Shipment) bool {
+	refers := slices.Contains(d.shipments, s.Reference)
+	if refers {
+		s.land(d.position)
+	}
+	return refers
+}
+
+// Expect is Receive and Landed for a shipment that an entry refers to. A node that is far behind asks only for those of
+// recent entries, which are being pushed anyway. Its source has dropped the oldest, and a copy would bring the others a
+// second time.
+func (x *Exchange) Expect(shipment bundle.Reference, entry *reflog.Entry, isRecent bool) *Shipment {
+	if !isRecent && x.isFarBehind() && x.depot.find(shipment.ID) == nil {
+		return nil
+	}
+	defer x.Landed(shipment.ID, entry.Position)
+	return x.Receive(bundle.NoticeOf(shipment, entry), "")
+}
+
+// isFarBehind reports whether the store's gap is long enough for a copy.
+func (x *Exchange) isFarBehind() bool {
+	wholeAt, head := x.store.WholeAt(), x.store.Head()
+	return head.Holes().Count(wholeAt, head.Position) > shortGap
+}
 
 // Defer keeps the bundle of an entry that is applied without its chunks, until Replay can store them.
 func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference) {
@@ -105,30 +136,30 @@ func (b *backlog) awaitBases(ctx context.Context, notice bundle.Notice, wholeAt 
 // Replay stores the chunks of the deferred entries up to a position, each after its shipments. It skips an entry that
 // cannot be stored. The fill that follows then fetches what is missing, or reports the cause.
 func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
+	defer x.backlog.replaying.Store(nil)
 	for d := x.backlog.advance(nil); d != nil && d.position <= until; d = x.backlog.advance(d) {
-		if err := x.Await(ctx, d.shipments); err != nil {
+		x.backlog.replaying.Store(d)
+		if err := x.depot.awaitUnloaded(ctx, d.claims); err != nil {
 			return err
 		}
-		if _, err := x.applyBundle(ctx, d.bundle); err != nil && ctx.Err() != nil {
+		if err := x.applyBundle(ctx, d.bundle); err != nil && ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })
 }
 
-// applyBundle stores the chunks of a small commit as if they had come with their entry, so that deltas stay deltas. It
-// returns the address of the first chunk.
-func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.Addr, err error) {
-	bases := x.store.NewScratchReader()
-	defer bases.Release()
-	contents, err := x.Unpack(ctx, bases, packed)
+// applyBundle stores the chunks of a small commit as if they had come with their entry, so that deltas stay deltas.
+func (x *Exchange) applyBundle(ctx context.Context, packed []byte) error {
+	contents, err := x.Unpack(ctx, x.store.Latest(), packed)
 	if err != nil || len(contents.Chunks) == 0 {
-		return root, err
+		return err
 	}
+	defer x.awaited.brought(contents.Chunks...)
 	if err := x.store.ClaimRoom(contents.Chunks); err != nil {
-		return root, err
+		return err
 	}
-	return contents.Chunks[0].Addr, x.store.Apply(ctx, store.Batch{Chunks: contents.Chunks, Edits: contents.Edits})
+	return x.store.Apply(ctx, store.Batch{Chunks: contents.Chunks, Edits: contents.Edits})
 }
 
 // Supersede drops the shipments for a ref that was deleted, or forced to a commit that is present, and reports whether

@@ -1,211 +1,121 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
-	"math/rand/v2"
 	"slices"
-	"syscall"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
-	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A copy is a shipment of many commits, which a node makes when a follower that is empty or far behind asks for it. All
-// empty nodes get the same one, the first copy, so it passes through empty relays and along chains of siblings as a big
-// commit does.
-
-// copyRequest asks for the commits that Wants reach and Haves do not. Both are addresses end to end. Without Wants it
-// asks for the first copy, which has all refs.
-type copyRequest struct{ Wants, Haves []byte }
+// A copy is a shipment of many commits, which a node makes when a follower that is empty or far behind asks for it. It
+// has the records of the sender's packs as they are, and the receiver's spool becomes its packs. So a copy of any
+// length takes no room of its own at either end. All empty nodes get the same one, the first copy, so it passes through
+// empty relays and along cascades of siblings as a big commit does.
+//
+// This file has the receiver. offer.go decides which copy it gets, and export.go makes one.
 
 const (
 	// maxListed bounds the addresses in each list of a request. Further wants are left to the next copy.
 	maxListed = 1 << 20
-	// maxPacking bounds the copies that a node makes at once.
-	maxPacking = 4
 	// shortGap is the number of missing entries up to which a node takes no copy. A copy begins with a look at all
 	// refs, at both ends, which costs too much for so few.
 	shortGap = 256
 	// A store with fewer chunks than nearlyEmpty takes a first copy.
 	nearlyEmpty = 1024
-	// noteCopied names the store's note with the latest commit of an unfinished copy. After an interruption the node
-	// goes on from there.
+	// noteCopied names the store's note with the bookmark of an unfinished copy.
 	noteCopied = "transfer.copied"
+	// manyTips is the count from which a bookmark leaves out the tips that the node can find again among its refs.
+	manyTips = 4096
+	// maxFruitless is how many copies may bring nothing before the node loads the rest by hash.
+	maxFruitless = 3
 )
 
-// maxCopyBytes bounds the spool of one copy. A longer history takes several. Only tests change it.
-var maxCopyBytes int64 = 4 << 30
-
-func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
-	conn.Limit = 2*maxListed*chunk.AddrSize + frameSize
-	request, err := peer.ReceiveValue[copyRequest](conn, kindRequest)
-	if err != nil {
-		return err
-	}
-	var s *Shipment
-	if len(request.Wants) > 0 {
-		s, err = x.makeCopy(x.store.View(), addrsIn(request.Wants), addrsIn(request.Haves))
-	} else {
-		s, err = x.firstCopy(ctx, x.provideFirstCopy)
-	}
-	if err != nil {
-		return err
-	}
-	defer s.Release()
-	return peer.SendValue(conn, kindHeader, s.Notice)
+// place is a byte of a first copy.
+type place struct {
+	ID     uint64
+	Offset int64
 }
 
-// firstCopy returns the first copy on this node, if that is in use or still current. Otherwise it gets a new one from
-// begin. The caller must release the result.
-func (x *Exchange) firstCopy(ctx context.Context, begin func(context.Context) (*Shipment, error)) (*Shipment, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallPatience)
-	defer cancel()
-	if err := x.depot.beginning.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer x.depot.beginning.Release(1)
-	x.depot.mu.Lock()
-	s := x.depot.firstCopy
-	joinable := s != nil && s.life.Err() == nil && s.spool.extent().failure == nil &&
-		(s.holds > 0 || time.Since(s.idleAt) < time.Second || s.After >= x.store.Head().Position)
-	if joinable {
-		s.holds++
-	}
-	x.depot.mu.Unlock()
-	if joinable {
-		return s, nil
-	}
-	s, err := begin(ctx)
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	x.depot.firstCopy = s
-	return s, err
+func (p place) encode() []byte { return appendNumbers(nil, p.ID, uint64(p.Offset)) }
+
+func readPlace(r *codec.Reader) place { return place{r.Uint64(), max(0, int64(r.Uint64()))} }
+
+// bookmark is how far an unfinished copy has come. It is saved in the same step as the chunks that it speaks of.
+type bookmark struct {
+	// at is where the node is in a first copy. It is zero once the node takes copies of its own.
+	at place
+	// taken counts the bytes of all its copies.
+	taken int64
+	// tips reach all that those brought.
+	tips []chunk.Addr
 }
 
-// provideFirstCopy makes a first copy. A relay that lacks most of the data requests one from its own source instead.
-func (x *Exchange) provideFirstCopy(ctx context.Context) (*Shipment, error) {
-	view := x.store.View()
-	present, err := view.Landmarks()
-	sources := x.sources.Load().addresses
-	lacksMost := (x.store.WholeAt() == 0 || x.store.Keeps().Partial) && uint64(2*len(present)) < x.store.Stats().Refs
-	if err == nil && (x.role() != status.Relay || len(sources) == 0 || !lacksMost) {
-		return x.makeCopy(view, present, nil)
-	}
-	view.Release()
-	if err != nil {
-		return nil, err
-	}
-	return x.requestCopy(ctx, sources[0], copyRequest{})
+func (b bookmark) encode() []byte {
+	return appendAddrs(appendNumbers(b.at.encode(), uint64(b.taken)), b.tips)
 }
 
-// lacking returns those of addrs that are not present in the store.
-func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr {
+// bookmark returns the saved bookmark, without what a pass has removed since.
+func (x *Exchange) bookmark() bookmark {
+	note := x.store.Note(noteCopied)
+	r := codec.NewReader(note)
+	b := bookmark{at: readPlace(r), taken: int64(r.Uint64())}
+	var gone []chunk.Addr
+	if b.tips, gone = x.sortOut(addrsIn(note[len(note)-r.Len():])); len(gone) > 0 || len(b.tips) == 0 && b.taken == 0 {
+		b.at = place{}
+	}
+	return b
+}
+
+// sortOut divides addrs by whether they are present in the store.
+func (x *Exchange) sortOut(addrs []chunk.Addr) (present, lacking []chunk.Addr) {
 	view := x.store.View()
 	defer view.Release()
-	return slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
-		present, _ := view.Has(addr)
-		return present
-	})
-}
-
-var errCopyIsFull = errors.New("the copy has reached its limit")
-
-// makeCopy starts making a copy from view, which it releases when it is done. The caller must release the result.
-func (x *Exchange) makeCopy(view *store.View, wants, haves []chunk.Addr) (*Shipment, error) {
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	if x.life.Err() != nil || len(x.depot.shipments) >= maxShipments {
-		view.Release()
-		return nil, errors.New("it has no room for another shipment")
+	for _, addr := range addrs {
+		if has, _ := view.Has(addr); has {
+			present = append(present, addr)
+		} else {
+			lacking = append(lacking, addr)
+		}
 	}
-	reference := bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}
-	s, _ := x.open(bundle.Notice{Reference: reference, IsCopy: true})
-	x.spawn(func() {
-		defer view.Release()
-		_ = s.produce(func(emit func(kind byte, body []byte) error) error { // the spool has the failure
-			if err := x.depot.packing.Acquire(s.life, 1); err != nil {
-				return err
-			}
-			defer x.depot.packing.Release(1)
-			history := bundle.History{Format: x.opts.Format, Wants: wants, Haves: haves, Stored: view.NewMarker(s.life)}
-			err := history.Pack(s.life, func(piece bundle.Piece) error {
-				if s.spool.extent().size > maxCopyBytes || x.store.SpoolsAreCrowded() {
-					return errCopyIsFull
-				}
-				return emit(byte(piece.Kind), piece.Body)
-			})
-			if errors.Is(err, errCopyIsFull) {
-				return emit(partCut, nil)
-			}
-			return err
-		})
-	})
-	return s, nil
-}
-
-// requestCopy starts fetching a copy from the node at address. The caller must release the result.
-func (x *Exchange) requestCopy(ctx context.Context, address string, request copyRequest) (*Shipment, error) {
-	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, copyService, request)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindHeader)
-	if err != nil {
-		return nil, err
-	}
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	if s := x.fetchShipment(notice, address); s != nil {
-		return s, nil
-	}
-	return nil, errGone
+	return present, lacking
 }
 
 // copier makes some roots, and all that they reach, present. It takes copies for as long as they help, and loads the
 // rest by hash.
 type copier struct {
 	fetcher
+	roots []chunk.Addr
+	// isRoot has the roots, once it is needed.
+	isRoot map[chunk.Addr]bool
 	// taken keeps what the copies have brought, since no ref may reach it yet.
 	taken *store.Lease
-	// tips has the copied commits that are no other copied commit's parent. They are the haves of the next request. The
-	// last commit alone would not cover the other side of a merge, and copies could then alternate between the two
-	// sides for ever.
-	tips map[chunk.Addr]bool
-	// commits counts the commits that the latest copy brought.
-	commits int
-	// failures counts the copies that brought nothing because their source failed.
-	failures int
+	// fruitless counts the copies in a row that brought nothing.
+	fruitless int
+	// useless is the ID of the latest such copy. It may be damaged on its way, so the source is asked for another.
+	useless uint64
 }
 
 func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
-	c := &copier{fetcher: f, taken: f.store.NewLease(), tips: map[chunk.Addr]bool{}}
-	defer c.taken.Release()
-	if unfinished := c.lacking(addrsIn(c.store.Note(noteCopied))); len(unfinished) > 0 && c.store.HasSavedStage() {
-		if err := c.takeBigCommit(ctx, unfinished[0], nil); err != nil && !chunk.IsMissing(err) {
-			return nil, err
-		}
-	}
-	wholeAt := c.store.WholeAt()
-	isFar := c.addresses != nil || wholeAt == 0 || c.store.Head().Position-wholeAt > shortGap
+	c := &copier{fetcher: f, roots: roots}
+	defer func() { c.taken.Release() }()
+	// A new node that has replayed a short log may lack all the data, although its gap is short.
+	isNew := !c.store.Keeps().Partial && (c.isEmpty() || c.store.Note(noteCopied) != nil)
+	isFar := isNew || c.addresses != nil || c.store.WholeAt() == 0 || c.isFarBehind()
 	for more := isFar && !c.store.HasSavedStage(); more; {
 		var err error
-		if more, err = c.takeCopy(ctx, roots); err != nil {
+		if more, err = c.takeCopy(ctx); err != nil {
 			return nil, err
 		}
 	}
-	lease, err := c.resume(ctx, roots, nil)
+	lease, err := c.resume(ctx, roots)
 	if err == nil && c.store.Note(noteCopied) != nil {
-		err = c.note(ctx, nil)
+		err = c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: nil, store.NoteIntake: nil}})
 	}
 	if err != nil {
 		lease.Release()
@@ -214,123 +124,167 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	return lease, nil
 }
 
-func (c *copier) note(ctx context.Context, commit []byte) error {
-	return c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: commit}})
-}
-
 // takeCopy requests and stores one copy, and reports whether another would help. It is no error if the source gives
 // none.
-func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, err error) {
-	wants, from, head := c.lacking(roots), c.from(), c.store.Head().Position
+func (c *copier) takeCopy(ctx context.Context) (more bool, err error) {
+	from, head, before := c.from(), c.store.Head(), c.bookmark()
+	present, wants := c.sortOut(c.roots)
 	if len(wants) == 0 || len(from) == 0 {
 		return false, nil
 	}
-	var s *Shipment
-	copied := addrsIn(c.store.Note(noteCopied))
-	isFirst := len(copied) == 0 && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial
-	if isFirst {
-		begin := func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) }
-		s, _ = c.firstCopy(ctx, begin)
-	} else {
-		view := c.store.View()
-		haves, err := view.Landmarks()
-		view.Release()
-		if err != nil {
-			return false, err
-		}
-		list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }
-		if len(c.lacking(copied)) == 0 {
-			haves = append(copied, haves...)
-		}
-		haves = append(slices.Collect(maps.Keys(c.tips)), haves...)
-		s, _ = c.requestCopy(ctx, from[0], copyRequest{Wants: list(wants), Haves: list(haves)})
-	}
-	if s == nil {
-		return c.mayRetry(ctx), ctx.Err()
-	}
-	defer s.Release()
-	if !isFirst {
-		defer s.drop() // nobody else takes it
-	}
-	c.commits = 0
-	parts := &partReader{spool: s.spool}
-	// A big commit that was saved half way must be finished first, which the next call does.
-	if err := c.takeCommits(ctx, parts); errors.Is(err, syscall.ENOSPC) || err != nil && c.store.HasSavedStage() {
+	request, err := c.requestFor(before, present, wants)
+	if err != nil {
 		return false, err
 	}
-	if c.commits == 0 {
-		return parts.err != nil && c.mayRetry(ctx), ctx.Err()
+	var s offered
+	if request.isFirst() {
+		s, _ = c.firstCopy(ctx, request, func(ctx context.Context) (offered, error) {
+			return c.requestCopy(ctx, from[0], request)
+		})
+	} else if s, err = c.requestCopy(ctx, from[0], request); err == nil {
+		defer s.drop() // nobody else takes it
 	}
-	// The first copy may have been made long ago for another node, and it lacks the old commits that a relay keeps.
-	fallsShort := isFirst && (s.After+shortGap < head || len(c.lacking(wants)) > shortGap)
-	return parts.nextKind(ctx) != partEnd || fallsShort || len(wants) > maxListed, ctx.Err()
+	if s.Shipment == nil {
+		return c.mayRetry(ctx, from[0], before)
+	}
+	defer s.Release()
+	ended, err := c.take(ctx, s, before, request.isFirst())
+	if ctx.Err() != nil || IsOwnFault(err) {
+		return false, errors.Join(err, ctx.Err())
+	}
+	switch after := c.bookmark(); {
+	case ended && after.at == place{}:
+		// The first copy may have been made long ago for another node, and it lacks the old commits that a relay keeps.
+		lacking := c.lacking(wants)
+		isOld := head.Holes().Count(s.After, head.Position) > shortGap
+		return request.isFirst() && (isOld || len(lacking) > shortGap) ||
+			len(wants) > maxListed && len(lacking) < len(wants), nil
+	case after.taken == before.taken && after.at == before.at:
+		c.useless = s.ID
+		return c.mayRetry(ctx, from[0], before)
+	}
+	c.fruitless = 0
+	return true, nil
 }
 
-// mayRetry pauses and returns true for the first few failures, since loading everything by hash would cost much more
-// than the wait.
-func (c *copier) mayRetry(ctx context.Context) bool {
-	c.failures++
-	return c.failures < 3 && parallel.Sleep(ctx, aliveInterval)
+func (c *copier) isEmpty() bool {
+	return c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty
 }
 
-// takeCommits stores the commits of a copy until that ends or breaks off.
-func (c *copier) takeCommits(ctx context.Context, parts *partReader) (err error) {
-	for err == nil {
-		switch parts.nextKind(ctx) {
-		case partKey:
-			parts.take()
-		case partCommits:
-			err = c.takeSmallCommits(ctx, codec.NewReader(parts.take()))
-		case partRoots:
-			var root chunk.Addr
-			copy(root[:], parts.take())
-			err = c.takeBigCommit(ctx, root, parts)
-		default:
-			return nil
-		}
+func (c *copier) requestFor(b bookmark, present, wants []chunk.Addr) (request copyRequest, _ error) {
+	list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }
+	request.Not = c.useless
+	switch isEmpty := c.isEmpty(); {
+	case c.store.Keeps().Partial || !isEmpty && b.at == place{}:
+		request.Wants = list(wants)
+	case isEmpty:
+		return request, nil
+	default:
+		request.After, request.Taken = b.at, b.taken
 	}
-	return err
-}
-
-func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (err error) {
-	var last chunk.Addr
-	for commits.More() && err == nil {
-		var root chunk.Addr
-		packed := commits.Bytes()
-		if root, err = c.applyBundle(ctx, packed); err == nil {
-			c.addCommit(ctx, root)
-			c.progress.add(uint64(len(packed)))
-			last = root
-		}
-	}
-	if last.IsZero() {
-		return err
-	}
-	return cmp.Or(c.note(ctx, last[:]), err)
-}
-
-// takeBigCommit stores one big commit from parts, which may be nil, and loads by hash whatever they do not bring.
-func (c *copier) takeBigCommit(ctx context.Context, root chunk.Addr, parts *partReader) error {
-	if err := c.note(ctx, root[:]); err != nil {
-		return err
-	}
-	lease, err := c.resume(ctx, []chunk.Addr{root}, parts)
-	if err == nil {
-		c.addCommit(ctx, root)
-	}
-	lease.Release()
-	return err
-}
-
-// addCommit records a commit that has just been stored.
-func (c *copier) addCommit(ctx context.Context, root chunk.Addr) {
-	c.taken.Add(root)
-	c.tips[root] = true
-	c.commits++
 	view := c.store.View()
 	defer view.Release()
-	data, _ := view.Get(ctx, root) // a parent that stays among the tips does no harm
-	for _, parent := range c.opts.Format.Parents(data) {
-		delete(c.tips, parent)
+	landmarks, err := view.Landmarks()
+	if len(landmarks) == 0 {
+		landmarks = present // a voter takes the refs only when it has their chunks
 	}
+	request.Haves = list(slices.Concat(b.tips, landmarks))
+	return request, err
+}
+
+// mayRetry pauses after a copy that brought nothing, and returns true the first few times. Loading everything by hash
+// would cost much more than the wait, so a copy that has begun is not given up only because its source is away.
+func (c *copier) mayRetry(ctx context.Context, source string, b bookmark) (bool, error) {
+	if b.taken > 0 {
+		if err := c.session(source, bulkService).get(ctx, get{}, sessionPatience, nil); err != nil {
+			return false, err
+		}
+	}
+	c.fruitless++
+	return c.fruitless < maxFruitless && parallel.Sleep(ctx, aliveInterval), ctx.Err()
+}
+
+// take stores a copy as far as it goes, moves the bookmark on from b, and reports whether the copy came to its end.
+func (c *copier) take(ctx context.Context, s offered, b bookmark, isFirst bool) (ended bool, err error) {
+	intake := c.store.NewIntake(store.IntakeOptions{
+		Tips: b.tips, Start: s.offset, Fetch: (&pull{fetcher: c.fetcher, began: time.Now()}).fetch,
+		Notes: func(reached int64, tips []chunk.Addr) map[string][]byte {
+			moved := bookmark{taken: b.taken + reached - s.offset, tips: c.worthNoting(tips)}
+			if isFirst {
+				moved.at = place{s.ID, reached}
+			}
+			return map[string][]byte{noteCopied: moved.encode()}
+		},
+	})
+	parts := &partReader{spool: s.spool, offset: s.offset}
+	err = c.feed(ctx, intake, parts)
+	var last byte
+	if err == nil {
+		last = parts.nextKind(ctx)
+	}
+	ended = last == partEnd || last == partLeadsTo
+	lease, failure := intake.Finish(ctx, ended)
+	c.taken.Release()
+	c.taken = lease
+	if err = errors.Join(err, failure); err != nil && ctx.Err() == nil {
+		// After a failed sync the spool's files cannot be trusted, and after any other failure its bytes are no use.
+		s.drop()
+	}
+	switch {
+	case errors.Is(err, store.ErrBadBatch):
+		return false, outage("its source", err)
+	case err != nil || !ended || !isFirst:
+		return ended && err == nil, err
+	}
+	b = c.bookmark()
+	if b.at = (place{}); last == partLeadsTo {
+		b.at = readPlace(codec.NewReader(parts.take()))
+	}
+	return true, c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: b.encode()}})
+}
+
+// partBuffers has memory for the parts of copies, which are long and many.
+var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func partBuffer() *[]byte { return partBuffers.Get().(*[]byte) }
+
+// feed gives an intake the batches that come next.
+func (c *copier) feed(ctx context.Context, intake *store.Intake, parts *partReader) error {
+	if parts.offset == 0 && parts.nextKind(ctx) == partKey {
+		parts.take()
+	}
+	for ctx.Err() == nil {
+		buffer := partBuffer()
+		if parts.buffer = *buffer; !isBatch(parts.nextKind(ctx)) {
+			break
+		}
+		*buffer = parts.next
+		at := parts.spool.onDisk(parts.offset + partHeader)
+		batch := parts.take()
+		done := func() { partBuffers.Put(buffer) }
+		if err := intake.Add(ctx, batch, parts.offset, parts.spool.disk, at, done); err != nil {
+			return err
+		}
+		c.progress.add(uint64(len(batch)))
+	}
+	return nil
+}
+
+// worthNoting returns the tips that a bookmark must have. Of very many, nearly all are the targets of refs.
+func (c *copier) worthNoting(tips []chunk.Addr) []chunk.Addr {
+	if len(tips) < manyTips {
+		return tips
+	}
+	if c.isRoot == nil {
+		c.isRoot = make(map[chunk.Addr]bool, len(c.roots))
+		for _, root := range c.roots {
+			c.isRoot[root] = true
+		}
+	}
+	return slices.DeleteFunc(tips, func(tip chunk.Addr) bool { return c.isRoot[tip] })
+}
+
+func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr {
+	_, lacking := x.sortOut(addrs)
+	return lacking
 }

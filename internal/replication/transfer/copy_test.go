@@ -10,12 +10,10 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
-func TestACopyEndsAlthoughBothSidesOfAMergeTakeSeveral(t *testing.T) {
-	transfer.LimitCopies(t, 100<<10)
+func TestACopyBringsBothSidesOfAMergeOnce(t *testing.T) {
 	p := newPair(t)
 	var history chunktest.Commit
 	commit := func(parents ...chunk.Addr) chunk.Addr {
@@ -34,7 +32,7 @@ func TestACopyEndsAlthoughBothSidesOfAMergeTakeSeveral(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	require.NoError(t, p.client.Snapshot(ctx, p.address, nil, func(reflog.Head) error { return nil }))
+	require.NoError(t, p.client.Snapshot(ctx, p.address, nil, func(transfer.SnapshotHeader) error { return nil }))
 	p.requireWhole(t, history.Root)
-	require.Less(t, p.client.Received(), uint64(2<<20), "one uncut copy takes 1.85 MiB, and no commit comes twice")
+	require.Less(t, p.client.Received(), uint64(2<<20), "the history takes 1.85 MiB, and no commit comes twice")
 }

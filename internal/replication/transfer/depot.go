@@ -18,15 +18,15 @@ import (
 )
 
 const (
-	// maxShipments bounds the shipments that a node takes from others, each of which has a file open. The chunks of
-	// further commits are loaded by hash.
+	// maxShipments bounds the shipments that a node takes from others, each of which may have a file open. A relay
+	// reaches it at about 250 short ones a second. The chunks of further commits are loaded by hash.
 	maxShipments = 1024
 	// A voter or a relay keeps the latest shipments that have landed, which means that their entries have come.
 	// Followers that catch up may ask for them.
 	keptShipments = maxShipments / 2
 	keptBytes     = 1 << 30
 	// shipmentGrace is how long a shipment that nobody holds is kept. Its entry may be on its way, or another node may
-	// be about to ask for it.
+	// be about to ask for it. A short one that has landed gets only a sweepInterval, since it is in memory.
 	shipmentGrace = 10 * time.Second
 	// unloadedFor is the longest that a landed shipment keeps its chunks for the filling of a gap.
 	unloadedFor = 5 * time.Minute
@@ -39,18 +39,21 @@ const (
 // depot holds the shipments that are on this node. Shipments only save time: whatever one does not bring is loaded by
 // hash.
 type depot struct {
-	unloading, packing *semaphore.Weighted
+	// arriving and arrived have a token for each shipment that is being unpacked. See maxUnloading.
+	arriving, arrived chan struct{}
+	// packing and packingLong have the places of the copies that are being made. See maxPacking.
+	packing, packingLong *semaphore.Weighted
 	// beginning is held while a first copy is looked up or begun, so that only one is made.
 	beginning *semaphore.Weighted
 
 	// mu also guards the fields of each Shipment that say so.
 	mu        sync.Mutex
 	shipments map[uint64]*Shipment
-	// watchers are told of each new shipment, under mu.
-	watchers map[*shipper]struct{}
+	// watchers are told of each new shipment, under mu and inOrder.
+	watchers []*shipper
 	sweeping bool
-	// firstCopy is the latest first copy, or nil.
-	firstCopy *Shipment
+	// firstCopies has the latest first copy for the nodes that left an earlier one at each place. They are not held.
+	firstCopies map[place]offered
 }
 
 // Shipment is the stream of one commit's chunks, as far as it has reached this node.
@@ -60,6 +63,8 @@ type Shipment struct {
 	spool *spool
 	// openedAt is when this node first heard of it.
 	openedAt time.Time
+	// landed is closed when position is set.
+	landed chan struct{}
 	// life ends when the shipment is dropped.
 	life context.Context
 	drop context.CancelFunc
@@ -67,6 +72,10 @@ type Shipment struct {
 	fillsGap atomic.Bool
 	// ownSource, if set, has the one address that it comes from, in place of the node's sources.
 	ownSource atomic.Pointer[sources]
+	// upstreamHas is how much of it the upstream last said that it had, during a detour.
+	upstreamHas atomic.Int64
+	// pushedBy is the latest session that has sent its notice.
+	pushedBy atomic.Pointer[session]
 
 	// The depot's lock guards the rest.
 	holds  int
@@ -76,8 +85,10 @@ type Shipment struct {
 	landedAt time.Time
 	// unloading is nil on a node that only passes the shipment on.
 	unloading *unloading
-	// referring is set while a referrer runs.
-	referring bool
+	// fanOuts has the trees of the near and the far replicas, once they are planned. A nil one means no sharing.
+	fanOuts map[bool]*fanOut
+	// detour is the latest on a replica, or nil.
+	detour *detour
 }
 
 // open finds or creates a shipment, takes a hold on it, and reports whether it is new. The caller holds the depot's
@@ -90,10 +101,11 @@ func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 		return s, false
 	}
 	s = &Shipment{Notice: notice, x: x, spool: newSpool(x.store.NewSpool()), openedAt: time.Now(), holds: 1}
+	s.landed, s.fanOuts = make(chan struct{}), map[bool]*fanOut{}
 	s.life, s.drop = context.WithCancel(x.life)
 	context.AfterFunc(s.life, s.spool.close)
 	d.shipments[notice.ID] = s
-	for watcher := range d.watchers {
+	for _, watcher := range d.watchers {
 		watcher.push(s)
 	}
 	if !d.sweeping {
@@ -139,6 +151,7 @@ func (x *Exchange) Landed(id uint64, position reflog.Position) {
 func (s *Shipment) land(position reflog.Position) {
 	if s.position == 0 && position != 0 {
 		s.position, s.landedAt = position, time.Now()
+		close(s.landed)
 	}
 }
 
@@ -202,6 +215,22 @@ func (x *Exchange) MakeRoom() { x.sweep(true) }
 
 // sweep drops what is no longer needed.
 func (x *Exchange) sweep(diskIsFull bool) {
+	for _, s := range x.dropUnneeded(diskIsFull) {
+		if s.spool.moveToDisk() != nil {
+			s.drop()
+		}
+	}
+}
+
+func (s *Shipment) grace() time.Duration {
+	if now := s.spool.extent(); s.position != 0 && now.ended && now.size <= ownPacksAfter {
+		return sweepInterval
+	}
+	return shipmentGrace
+}
+
+// dropUnneeded returns the shipments that are kept only in case another node asks.
+func (x *Exchange) dropUnneeded(diskIsFull bool) (resting []*Shipment) {
 	d := &x.depot
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -210,7 +239,7 @@ func (x *Exchange) sweep(diskIsFull bool) {
 	var size int64
 	latestFirst := func(a, b *Shipment) int { return cmp.Compare(b.position, a.position) }
 	for _, s := range slices.SortedFunc(maps.Values(d.shipments), latestFirst) {
-		idle := s.holds == 0 && !s.spool.isAwaited() && (diskIsFull || time.Since(s.idleAt) >= shipmentGrace)
+		idle := s.holds == 0 && !s.spool.isAwaited() && (diskIsFull || time.Since(s.idleAt) >= s.grace())
 		if u := s.unloading; s.position != 0 && u != nil && u.life.Err() == nil {
 			if !parallel.IsClosed(u.done) {
 				continue
@@ -225,13 +254,17 @@ func (x *Exchange) sweep(diskIsFull bool) {
 			u.letGo()
 		}
 		now := s.spool.extent()
-		keep := x.role() != status.Replica && !diskIsFull && s.position > oldest && now.ended && now.failure == nil
+		keep := x.role() != status.Replica && !diskIsFull && s.position > oldest && now.ended && now.failure == nil &&
+			s.life.Err() == nil
 		if keep {
 			kept, size = kept+1, size+now.size
 		}
 		if idle && (!keep || kept > keptShipments || size > keptBytes) {
 			s.drop()
 			delete(d.shipments, s.ID)
+		} else if idle {
+			resting = append(resting, s)
 		}
 	}
+	return resting
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
@@ -138,8 +137,9 @@ func TestASnapshotOutlastsAResetOfEveryConnection(t *testing.T) {
 		link.Cut()
 		link.Heal()
 	}
-	client := newExchange(t, p.credentials, p.to, &countingFormat{limit: int64(len(tree.Chunks)) / 2, reached: reset})
-	require.NoError(t, client.Snapshot(t.Context(), link.Addr(), nil, func(reflog.Head) error { return nil }))
+	p.hashing.limit, p.hashing.reached = int64(len(tree.Chunks))/2, reset
+	client := p.client
+	require.NoError(t, client.Snapshot(t.Context(), link.Addr(), nil, func(transfer.SnapshotHeader) error { return nil }))
 	p.requireWhole(t, tree.Root)
 	require.Less(t, client.Received(), whole*21/20)
 }
@@ -159,21 +159,27 @@ func (f *countingFormat) Hash(data []byte) chunk.Addr {
 	return f.Format.Hash(data)
 }
 
+func (f *countingFormat) HashAll(chunks []chunk.Chunk) {
+	for i := range chunks {
+		chunks[i].Addr = f.Hash(chunks[i].Data)
+	}
+}
+
 func TestAnInterruptedSnapshotGoesOnWhereItStopped(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)
 	tree := p.graph.Tree(chunktest.Shape{Depth: 3, Fanout: 32, LeafSize: 1000})
 	p.point(t, tree)
-	accept, whole := func(reflog.Head) error { return nil }, uint64(0)
+	accept, whole := func(transfer.SnapshotHeader) error { return nil }, uint64(0)
 	for _, c := range tree.Chunks {
 		whole += uint64(len(chunk.Pack(c.Data)))
 	}
 
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	format := &countingFormat{limit: int64(len(tree.Chunks)) * 2 / 3, reached: interrupt}
-	require.Error(t, newExchange(t, p.credentials, p.to, format).Snapshot(ctx, p.address, nil, accept))
-	require.Zero(t, p.to.Stats().Chunks)
+	p.hashing.limit, p.hashing.reached = int64(len(tree.Chunks))*2/3, interrupt
+	require.Error(t, newExchange(t, p.credentials, p.to, chunktest.Format{}).Snapshot(ctx, p.address, nil, accept))
+	p.requireUnfinished(t, tree.Root)
 
 	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, accept))
 	p.requireWhole(t, tree.Root)
@@ -192,11 +198,12 @@ func TestAFollowersInterruptedFillGoesOnWhereItStopped(t *testing.T) {
 	leaf := p.cluster.Node(t, "leaf", status.Replica)
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	first := newExchange(t, leaf, p.to, &countingFormat{limit: int64(len(tree.Chunks)) * 2 / 3, reached: interrupt})
+	p.hashing.limit, p.hashing.reached = int64(len(tree.Chunks))*2/3, interrupt
+	first := newExchange(t, leaf, p.to, chunktest.Format{})
 	first.SetSources([]string{p.address})
 	_, err := first.Fill(ctx, []chunk.Addr{tree.Root})
 	require.Error(t, err)
-	require.Zero(t, p.to.Stats().Chunks)
+	p.requireUnfinished(t, tree.Root)
 
 	second := newExchange(t, leaf, p.to, chunktest.Format{})
 	second.SetSources([]string{p.address})

@@ -3,8 +3,10 @@ package transfer
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"io"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +25,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/store/pack"
 )
 
 const fuzzedShipment = 1<<63 | 7
@@ -74,8 +77,7 @@ func encoded[T any](t testing.TB, value T) []byte {
 
 // Whatever a caller sends, the server ends with the connection and keeps no shipment for it.
 func FuzzCallersFrames(f *testing.F) {
-	input := appendFrame(nil, kindWatch, encoded(f, reflog.Selection{}))
-	input = appendFrame(input, kindShare, []byte("address"))
+	input := appendFrame(nil, kindWatch, encoded(f, interest{SharesAt: "address"}))
 	input = appendFrame(input, kindWant, encoded(f, want{
 		Notice: bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}},
 	}))
@@ -100,7 +102,7 @@ func FuzzServersFrames(f *testing.F) {
 	input := appendFrame(nil, kindNotice, encoded(f, bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}))
 	input = appendFrame(input, kindPart, appendNumbers(nil, fuzzedShipment, 0, 0, 0))
 	f.Add(appendFrame(input, kindRefer,
-		append(appendNumbers(nil, fuzzedShipment), encoded(f, referral{"sibling", 2})...)))
+		append(appendNumbers(nil, fuzzedShipment), encoded(f, referral{[]string{"sibling"}, time.Second})...)))
 	input = appendFrame(nil, kindChunks, codec.AppendBytes(append(appendNumbers(nil, 1), 0), chunk.Pack(c.Data)))
 	f.Add(appendFrame(appendFrame(input, kindDone, appendNumbers(nil, 1)), kindGone, appendNumbers(nil, 1)))
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -146,21 +148,30 @@ func FuzzParts(f *testing.F) {
 func FuzzCopies(f *testing.F) {
 	graph := chunktest.NewGraph(1)
 	tree := graph.Tree(chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 8})
-	packed, _, err := bundletest.Commit(graph, []reflog.Update{{Target: tree.Root}}, tree.Chunks).Pack(f.Context())
-	require.NoError(f, err)
-	f.Add(appendFrame(nil, peer.Kind(partCommits), codec.AppendBytes(nil, packed)))
-	f.Add(appendFrame(appendFrame(nil, peer.Kind(partRoots), tree.Root[:]), peer.Kind(partChunks), packed))
+	var places []pack.Location
+	var records []byte
+	for _, c := range tree.Chunks {
+		before := len(records)
+		records = pack.Encode(records, c.Addr, pack.Record{Block: chunk.Pack(c.Data)})
+		places = append(places, pack.Location{Length: uint32(len(records) - before)})
+	}
+	batch := appendFrame(nil, partRecords, append(pack.AppendTable(nil, places), records...))
+	f.Add(appendFrame(batch, partEnd, nil))
+	f.Add(appendFrame(slices.Clone(batch), partLeadsTo, place{1, 1}.encode()))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		onARelay(t, func(t *testing.T, x *Exchange) {
-			sp, secret := newSpool(x.store.NewSpool()), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-			defer sp.close()
+			shipment := x.Ship(bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}, IsCopy: true})
+			sp, secret := shipment.spool, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 			for parts := codec.NewReader(input); parts.More() && !parallel.IsClosed(sp.ended); {
-				require.NoError(t, sp.add(secret, parts.Byte(), parts.Bytes()))
+				kind, body := parts.Byte(), parts.Bytes()
+				p := newPart(kind, body)
+				p.sign(secret, sp.size, sha256.Sum256(body))
+				require.NoError(t, sp.take(sp.size, p))
 			}
 			sp.end(nil)
-			c := &copier{fetcher: fetcher{Exchange: x}, taken: x.store.NewLease(), tips: map[chunk.Addr]bool{}}
+			c := &copier{fetcher: fetcher{Exchange: x}}
+			_, _ = c.take(t.Context(), offered{Shipment: shipment}, bookmark{}, true)
 			defer c.taken.Release()
-			_ = c.takeCommits(t.Context(), &partReader{spool: sp})
 			verified, err := x.store.Verify(t.Context(), nil)
 			require.NoError(t, err)
 			require.Empty(t, verified.Problems)

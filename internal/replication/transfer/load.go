@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/drain"
@@ -35,10 +34,8 @@ func (u urgency) service() peer.Service {
 }
 
 const (
-	// ReadPatience is how long a query waits for a source.
+	// ReadPatience is how long a query waits for another node.
 	ReadPatience = 10 * time.Second
-	// firstPatience is the silence after which a query first tries the next source. It doubles with each round.
-	firstPatience = time.Second
 	// sharePatience bounds the wait for a chunk that another load is fetching. While routes form a ring, that load
 	// could be waiting for this one.
 	sharePatience = 30 * time.Second
@@ -48,10 +45,9 @@ const (
 // load is one attempt to get some chunks, from this node if it has them, and else from each source in turn.
 type load struct {
 	*Exchange
-	urgency  urgency
-	from     []string
-	hops     byte
-	patience time.Duration
+	urgency urgency
+	from    []string
+	hops    byte
 	// cached puts what comes from other nodes in the cache.
 	cached bool
 	// take is called once for each chunk, in any order, with its index. It must keep neither form of the chunk.
@@ -60,6 +56,8 @@ type load struct {
 	addrs []chunk.Addr
 	taken []bool
 	data  []byte
+	// boarded, if not nil, is the flight to the first source, which was joined before the load began to run.
+	boarded *flight
 }
 
 // want sets the chunks to load.
@@ -71,19 +69,52 @@ func (l *load) run(ctx context.Context) error {
 	if err := l.takeNearby(); err != nil {
 		return err
 	}
-	own, others, unregister := l.flights.join(l.urgency, l.addrs, l.lacking())
-	err := l.fetch(ctx, own)
-	unregister()
-	if err != nil || len(others) == 0 {
+	return l.fetch(ctx)
+}
+
+// fetch asks each source for what those before it did not give.
+func (l *load) fetch(ctx context.Context) error {
+	failure, answered := errOutage, false
+	for _, address := range l.from {
+		if !slices.Contains(l.taken, false) {
+			break
+		}
+		if err := l.ask(ctx, address); err == nil {
+			answered = true
+		} else if errors.Is(err, errOutage) {
+			failure = err
+		} else {
+			return err
+		}
+	}
+	switch first := slices.Index(l.taken, false); {
+	case first < 0:
+		return nil
+	case answered:
+		return chunk.Missing(l.addrs[first])
+	}
+	return failure
+}
+
+// ask gets what it can from one source. It does not request a chunk that another load is requesting there, unless that
+// load fails to bring it.
+func (l *load) ask(ctx context.Context, address string) error {
+	flight := l.boarded
+	if l.boarded = nil; flight == nil {
+		flight = l.board(address)
+	}
+	err := l.fetchFrom(ctx, address, flight.own)
+	flight.land()
+	if err != nil || len(flight.others) == 0 {
 		return err
 	}
 	patience := sharePatience
 	if l.urgency == urgent {
-		patience = firstPatience // the other load may be a prefetch, behind much bulk
+		patience = hedgeAfter // the other load may be a prefetch, behind much bulk
 	}
 	limited, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for _, other := range others {
+	for _, other := range flight.others {
 		if parallel.Await(limited, other) != nil && ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -91,7 +122,11 @@ func (l *load) run(ctx context.Context) error {
 	if err := l.takeNearby(); err != nil {
 		return err
 	}
-	return l.fetch(ctx, l.lacking())
+	return l.fetchFrom(ctx, address, l.lacking())
+}
+
+func (l *load) board(address string) *flight {
+	return l.flights.join(route{address, l.urgency == background}, l.addrs, l.lacking())
 }
 
 // lacking lists the indexes of the chunks that have not been taken.
@@ -129,38 +164,17 @@ func (l *load) hand(i int, c chunk.Chunk, packed chunk.Packed) error {
 	return l.take(i, c, packed)
 }
 
-// fetch asks each source for what those before it did not give.
-func (l *load) fetch(ctx context.Context, indexes []int) error {
-	failure, answered := errOutage, false
-	for _, address := range l.from {
-		if len(indexes) == 0 {
-			break
-		}
-		if err := l.fetchFrom(ctx, address, indexes); err == nil {
-			answered = true
-		} else if errors.Is(err, errOutage) {
-			failure = err
-		} else {
-			return err
-		}
-		indexes = slices.DeleteFunc(indexes, func(i int) bool { return l.taken[i] })
-	}
+func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) error {
+	indexes = slices.DeleteFunc(indexes, func(i int) bool { return l.taken[i] })
 	if len(indexes) == 0 {
 		return nil
 	}
-	if answered {
-		return chunk.Missing(l.addrs[indexes[0]])
-	}
-	return failure
-}
-
-func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) error {
 	request := get{hops: l.hops, addrs: make([]chunk.Addr, len(indexes))}
 	for at, i := range indexes {
 		request.addrs[at] = l.addrs[i]
 	}
 	source := l.session(address, l.urgency.service())
-	return source.get(ctx, request, l.patience, func(at int, packed chunk.Packed) error {
+	return source.get(ctx, request, sessionPatience, func(at int, packed chunk.Packed) error {
 		i := indexes[at]
 		if l.taken[i] {
 			return nil
@@ -176,47 +190,6 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 	})
 }
 
-// flights has the chunks that are on their way here, so that each crosses the link once however many want it.
-type flights struct {
-	mu sync.Mutex
-	// The two tables are apart so that a query never waits for a copy. Each channel is closed when its load has ended.
-	forQueries, inBulk map[chunk.Addr]chan struct{}
-}
-
-// join registers the chunks of addrs at the wanted indexes. It returns the indexes that the caller must fetch itself,
-// and the channels of the other loads that are fetching the rest. The caller calls unregister when its own fetch has
-// ended.
-func (f *flights) join(
-	u urgency, addrs []chunk.Addr, wanted []int,
-) (own []int, others []chan struct{}, unregister func()) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.forQueries == nil {
-		f.forQueries, f.inBulk = map[chunk.Addr]chan struct{}{}, map[chunk.Addr]chan struct{}{}
-	}
-	table, ended := f.forQueries, make(chan struct{})
-	if u == background {
-		table = f.inBulk
-	}
-	for _, i := range wanted {
-		switch other := table[addrs[i]]; {
-		case other == nil:
-			own, table[addrs[i]] = append(own, i), ended
-		case !slices.Contains(others, other):
-			others = append(others, other)
-		}
-	}
-	taken := slices.Clone(own)
-	return own, others, func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		for _, i := range taken {
-			delete(table, addrs[i])
-		}
-		close(ended)
-	}
-}
-
 // Read returns a chunk that a view of the store lacks, and says whether it had to come from another node. It waits up
 // to ReadPatience for a source, and fails with a *chunk.MissingError if none has the chunk.
 func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remote bool, err error) {
@@ -229,19 +202,19 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 	}
 	limited, cancel := drain.WithTimeout(ctx, ReadPatience)
 	defer cancel()
-	l := &load{Exchange: x, urgency: urgent, patience: firstPatience, cached: true}
+	l := &load{Exchange: x, urgency: urgent, cached: true}
 	l.take = func(_ int, c chunk.Chunk, _ chunk.Packed) error {
 		data = c.Data // the load takes no other chunk, so its buffer is not used again
 		return nil
 	}
 	l.want([]chunk.Addr{addr})
-	for cause := errOutage; ; l.patience = min(2*l.patience, sessionPatience) {
+	for cause := errOutage; ; {
 		l.from = x.querySources()
-		err := l.run(limited)
+		remote, err := l.runHedged(limited)
 		if errors.Is(err, errOutage) {
 			cause = err
 		} else if err == nil || limited.Err() == nil {
-			return data, true, err
+			return data, remote, err
 		}
 		if !parallel.Sleep(limited, retryInterval) {
 			return nil, true, errors.Join(ctx.Err(), cause)
@@ -256,6 +229,7 @@ func Fetch(
 ) (chunk.Packed, error) {
 	x := &Exchange{opts: Options{Credentials: credentials}}
 	x.life, x.end = context.WithCancel(ctx)
+	x.sources.Store(&sources{addresses: addresses})
 	defer x.Close()
 	var found chunk.Packed
 	var failures []error

@@ -23,13 +23,17 @@ const (
 	partHeader = kindAt + 1 + ed25519.SignatureSize
 	maxPart    = partHeader + 2*bundle.MaxSize
 
-	partRoots   = byte(bundle.Root)    // addresses of the commit's targets
-	partChunks  = byte(bundle.Chunks)  // a bundle
-	partKey     = 3                    // the first part: the public key for the signatures
-	partEnd     = 4                    // the last part, with no body
-	partCommits = byte(bundle.Commits) // small commits of a copy
-	partCut     = 6                    // a copy ends here, although there is more
+	partRoots  = 1 // addresses of the commit's targets
+	partChunks = 2 // a bundle
+	partKey    = 3 // the first part: the public key for the signatures
+	partEnd    = 4 // the last part, with no body
+	// A copy has these between its key and its end:
+	partRecords = 7 // a batch of the store's records
+	partHistory = 8 // the same, with many deltas
+	partLeadsTo = 9 // shipment(8) offset(8): the place in another copy at which to go on
 )
+
+func isBatch(kind byte) bool { return kind == partRecords || kind == partHistory }
 
 // part is an encoded part. It is at least partHeader bytes long.
 type part []byte
@@ -40,9 +44,14 @@ func (p part) body() []byte      { return p[partHeader:] }
 
 func newPart(kind byte, body []byte) part {
 	p := part(append(make([]byte, partHeader, partHeader+len(body)), body...))
-	binary.LittleEndian.PutUint32(p[8:], uint32(len(body)))
-	p[kindAt] = kind
+	p.describe(kind)
 	return p
+}
+
+// describe sets the part's kind and length.
+func (p part) describe(kind byte) {
+	binary.LittleEndian.PutUint32(p[8:], uint32(len(p.body())))
+	p[kindAt] = kind
 }
 
 // sign completes a part for its offset. digest is the SHA-256 of its body.

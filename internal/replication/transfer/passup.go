@@ -66,7 +66,7 @@ func (c *caller) passOn(ctx context.Context, request get, indexes []int, out *re
 // loadForCaller calls take with those of a request's chunks that can be had.
 func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, take func(int, chunk.Packed)) error {
 	l := &load{
-		Exchange: c.Exchange, urgency: c.urgency, hops: request.hops + 1, patience: sessionPatience, cached: true,
+		Exchange: c.Exchange, urgency: c.urgency, hops: request.hops + 1, cached: true,
 	}
 	l.take = func(at int, _ chunk.Chunk, packed chunk.Packed) error {
 		take(indexes[at], packed)
@@ -79,10 +79,14 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 	l.want(addrs)
 	var mayAsk bool
 	l.from, mayAsk = c.above(request.hops)
-	if mayAsk {
-		return l.run(ctx)
+	switch {
+	case !mayAsk:
+		return l.takeNearby()
+	case c.urgency == urgent && len(addrs) == 1:
+		_, err := l.runHedged(ctx)
+		return err
 	}
-	return l.takeNearby()
+	return l.run(ctx)
 }
 
 // above lists whom to ask on the caller's behalf. A relay asks only its parent, and a voter asks the other voters only

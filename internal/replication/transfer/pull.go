@@ -45,9 +45,10 @@ func (x *Exchange) Fill(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	return fetcher{Exchange: x}.obtain(ctx, roots)
 }
 
-// IsOwnFault reports whether a pull failed because of this node's disk, and not of a link or another node.
+// IsOwnFault reports whether a pull failed because of this node's disk, and not of a link or another node. A
+// spool or a stage that was closed meanwhile says nothing about the disk.
 func IsOwnFault(err error) bool {
-	return err != nil && !errors.Is(err, errOutage) && !chunk.IsMissing(err) &&
+	return err != nil && !errors.Is(err, errOutage) && !chunk.IsMissing(err) && !errors.Is(err, store.ErrClosed) &&
 		!errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
 }
 
@@ -85,19 +86,18 @@ func (f fetcher) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Ch
 			return nil, err
 		}
 	}
-	return p.finish(ctx, roots, nil)
+	return p.finish(ctx, roots)
 }
 
-// resume is a pull that saves what it has if it fails, and goes on from what was saved. It begins with the chunks that
-// are next in parts, which may be nil.
-func (f fetcher) resume(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
+// resume is a pull that saves what it has if it fails, and goes on from what was saved.
+func (f fetcher) resume(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
 	stage, err := f.store.ResumeStage(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer stage.Close()
 	p := &pull{fetcher: f, stage: stage, resumable: true}
-	lease, err := p.finish(ctx, roots, parts)
+	lease, err := p.finish(ctx, roots)
 	switch {
 	case err == nil:
 	case IsOwnFault(err):
@@ -112,14 +112,9 @@ func (f fetcher) resume(ctx context.Context, roots []chunk.Addr, parts *partRead
 	return lease, err
 }
 
-func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
+func (p *pull) finish(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
 	p.began = time.Now()
 	defer p.nearby.add(p.stage)()
-	if parts != nil {
-		if err := p.unpackChunks(ctx, parts, p.stage, p.took); err != nil {
-			return nil, err
-		}
-	}
 	supplier := chunk.Supplier{Fetch: p.fetch, Batches: pullBatches, BatchSize: pullBatchSize}
 	for wanted := roots; ctx.Err() == nil; {
 		if err := p.stage.Fill(ctx, wanted, supplier); err != nil {
@@ -149,7 +144,7 @@ func (p *pull) took(ctx context.Context, bytes int) error {
 }
 
 func (p *pull) fetch(ctx context.Context, addrs []chunk.Addr, put func(chunk.Chunk, chunk.Packed) error) error {
-	l := &load{Exchange: p.Exchange, urgency: background, hops: p.hops, patience: sessionPatience}
+	l := &load{Exchange: p.Exchange, urgency: background, hops: p.hops}
 	l.want(addrs)
 	l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
 		if err := put(c, packed); err != nil {

@@ -12,7 +12,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
 // stallPatience is how long a shipment may make no progress for want of a source.
@@ -34,7 +33,11 @@ func (x *Exchange) Receive(notice bundle.Notice, from string) *Shipment {
 	x.depot.mu.Lock()
 	defer x.depot.mu.Unlock()
 	s := x.fetchShipment(notice, from)
-	if s != nil && s.unloading == nil {
+	if s == nil {
+		return nil
+	}
+	s.noticed(notice)
+	if s.unloading == nil {
 		s.unloading = s.startUnloading()
 	}
 	return s
@@ -73,6 +76,7 @@ func (s *Shipment) redirect(address string) {
 // best source. Otherwise, once the origin had dropped the shipment, two relays that list each other would wait for each
 // other for ever.
 func (s *Shipment) download() error {
+	s.awaitPush()
 	for progressAt := time.Now(); ; {
 		own, before := s.ownSource.Load(), s.spool.extent().size
 		sources := cmp.Or(own, s.x.sources.Load())
@@ -107,9 +111,11 @@ func (s *Shipment) download() error {
 	}
 }
 
+// landedPosition needs no lock, since the position is set only once, before landed is closed.
 func (s *Shipment) landedPosition() reflog.Position {
-	s.x.depot.mu.Lock()
-	defer s.x.depot.mu.Unlock()
+	if !parallel.IsClosed(s.landed) {
+		return 0
+	}
 	return s.position
 }
 
@@ -123,28 +129,20 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err 
 		leave()
 		return err
 	}
-	detour := &detour{Shipment: s, upstream: source, stop: func() {}}
 	for err == nil && !parallel.IsClosed(s.spool.ended) {
 		select {
 		case <-s.spool.ended:
-		case f := <-c.frames:
-			var to referral
-			if to, err = referralIn(f); err == nil {
-				detour.follow(to)
-			}
+		case <-c.frames:
+			err = errGone
 		case <-rerouted:
 			err = errRerouted
 		case <-source.life.Done():
 			err = source.failure()
 		}
 	}
-	detour.stop()
 	source.answered(leave)
 	now := s.spool.extent()
-	if detour.taken {
-		_ = source.send(s.x.life, kindReached, s.reached())
-	}
-	if now.failure != nil || !now.ended || detour.taken {
+	if now.failure != nil || !now.ended {
 		_ = source.send(s.x.life, kindDrop, appendNumbers(nil, s.ID)) // without the session there is nothing to stop
 	}
 	if now.ended {
@@ -154,15 +152,11 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err 
 }
 
 func (s *Shipment) ask(ctx context.Context, source *session) error {
-	return sendValue(ctx, source, kindWant, want{s.Notice, s.landedPosition(), s.spool.extent().size})
+	return sendValue(ctx, source, kindWant, s.rest())
 }
 
-// referralIn reads a source's answer about a shipment that it does not send: either a referral, or errGone.
-func referralIn(f frame) (referral, error) {
-	if f.kind != kindRefer {
-		return referral{}, errGone
-	}
-	return peer.Decode[referral](f.body[idSize:])
+func (s *Shipment) rest() want {
+	return want{Notice: s.Notice, Position: s.landedPosition(), Offset: s.spool.extent().size}
 }
 
 // takePart gives a part to its spool. It ignores those of a shipment that is not wanted here.
@@ -172,6 +166,7 @@ func (s *session) takePart(body []byte) error {
 		return fmt.Errorf("part of a shipment: %w", codec.ErrMalformed)
 	}
 	r := codec.NewReader(body)
+	s.parts.Add(1)
 	shipment, offset := s.x.depot.find(r.Uint64()), int64(r.Uint64())
 	if shipment == nil {
 		return nil
@@ -184,47 +179,8 @@ func (s *session) takePart(body []byte) error {
 	if shipment.fillsGap.Load() {
 		s.x.progress.add(uint64(len(body)))
 	}
+	if offset == shipment.spool.extent().size {
+		s.news.Add(int64(len(body)))
+	}
 	return shipment.spool.take(offset, body[header:])
-}
-
-// watch asks the best source to push its shipments as they begin, which saves a round trip at every hop. It asks again
-// whenever the sources change.
-func (x *Exchange) watch() {
-	for x.life.Err() == nil {
-		sources := x.sources.Load()
-		if len(sources.addresses) == 0 {
-			_ = parallel.Await(x.life, sources.replaced) // the loop checks life
-			continue
-		}
-		x.watchSource(x.life, sources)
-	}
-}
-
-func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
-	source := x.session(sources.addresses[0], bulkService)
-	x.session(sources.addresses[0], urgentService) // so that the first cold read need not wait for a handshake
-	keeps, address := x.store.Keeps(), x.opts.SiblingAddress
-	if keeps.Partial {
-		address = ""
-	}
-	_ = source.send(ctx, kindShare, []byte(address))
-	_ = sendValue(ctx, source, kindWatch, keeps)
-	select {
-	case <-sources.replaced:
-		_ = sendValue(ctx, source, kindWatch, reflog.Selection{Partial: true})
-	case <-source.life.Done():
-		select {
-		case <-sources.replaced:
-		case <-ctx.Done():
-		case <-time.After(aliveInterval):
-		}
-	}
-}
-
-// Rewatch tells the source that the store keeps other refs now.
-func (x *Exchange) Rewatch() {
-	old := x.sources.Load()
-	if x.sources.CompareAndSwap(old, &sources{old.addresses, make(chan struct{})}) {
-		close(old.replaced)
-	}
 }

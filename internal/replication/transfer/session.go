@@ -1,15 +1,19 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
@@ -26,7 +30,10 @@ func outage(address string, err error) error {
 	return fmt.Errorf("%w: %s: %s", errOutage, address, err.Error())
 }
 
-var errSilent = errors.New("it does not answer")
+var (
+	errSilent = errors.New("it does not answer")
+	errUnused = errors.New("the connection was no longer used")
+)
 
 // sessions has this node's open connections for chunks, at most one for each address and service.
 type sessions struct {
@@ -43,9 +50,18 @@ type session struct {
 	// toSibling says that the server is a replica, whose parts are trusted only with the origin's signature.
 	toSibling bool
 	// life ends, with the cause, when the connection does.
-	life   context.Context
-	end    context.CancelCauseFunc
-	outbox chan frame
+	life      context.Context
+	end       context.CancelCauseFunc
+	outbox    chan frame
+	dialledAt time.Time
+	// usedAt is when the session was last handed out. The lock of the sessions guards it.
+	usedAt time.Time
+	// parts counts the parts of shipments that the server has sent.
+	parts atomic.Uint64
+	// news counts the bytes of those that this node lacked.
+	news atomic.Int64
+	// connected is set once the server of a link has spoken.
+	connected atomic.Bool
 
 	mu sync.Mutex
 	// calls has the open requests under small numbers, and the awaited shipments under their random IDs.
@@ -79,10 +95,13 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 	x.sessions.mu.Lock()
 	defer x.sessions.mu.Unlock()
 	if s := x.sessions.open[key]; s != nil && s.life.Err() == nil {
+		s.usedAt = time.Now()
 		return s
 	}
 	s := &session{x: x, address: address, outbox: make(chan frame, outboxSize), calls: map[uint64]*call{}}
 	s.toSibling = service.Name == siblingService.Name
+	s.dialledAt = time.Now()
+	s.usedAt = s.dialledAt
 	s.life, s.end = context.WithCancelCause(x.life)
 	s.watchdog = time.AfterFunc(idlePatience, s.checkSilence)
 	if x.sessions.open == nil {
@@ -93,9 +112,46 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 		x.tasks.Go(func() {
 			s.end(s.run(service))
 			s.watchdog.Stop()
+			x.sessions.forget(key, s)
 		})
 	}
 	return s
+}
+
+func (all *sessions) forget(key sessionKey, ended *session) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.open[key] == ended {
+		delete(all.open, key)
+	}
+}
+
+// closeWhenUnused ends the session once its server is no source any more, and nobody has used it for a while. A session
+// with a sibling waits for longer, since the next fan-out is likely to use it again.
+func (s *session) closeWhenUnused(ctx context.Context) error {
+	patience := sessionPatience
+	if s.toSibling {
+		patience = idlePatience
+	}
+	for ctx.Err() == nil {
+		if sources := s.x.sources.Load(); !s.toSibling && slices.Contains(sources.addresses, s.address) {
+			_ = parallel.Await(ctx, sources.replaced) // the loop checks ctx
+		} else if parallel.Sleep(ctx, patience) {
+			s.endIfUnusedFor(patience)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (s *session) endIfUnusedFor(patience time.Duration) {
+	s.x.sessions.mu.Lock()
+	defer s.x.sessions.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	isSource := !s.toSibling && slices.Contains(s.x.querySources(), s.address)
+	if len(s.calls) == 0 && time.Since(s.usedAt) >= patience && !isSource {
+		s.end(errUnused)
+	}
 }
 
 func (s *session) run(service peer.Service) error {
@@ -107,6 +163,7 @@ func (s *session) run(service peer.Service) error {
 	defer conn.Close()
 	conversation.Go(func() error { return s.write(ctx, conn) })
 	conversation.Go(func() error { return s.read(ctx, conn) })
+	conversation.Go(func() error { return s.closeWhenUnused(ctx) })
 	return conversation.Wait()
 }
 
@@ -115,7 +172,7 @@ func (s *session) dial(ctx context.Context, service peer.Service) (carrier, erro
 	if service.Name != urgentService.Name {
 		link, err := bulk.Dial(ctx, s.x.opts.Credentials, s.address, service, idlePatience)
 		if err == nil {
-			link.Limit, link.Heard = limit, s.heard
+			link.Limit, link.Heard = limit, s.hearLink
 		}
 		return link, err
 	}
@@ -128,9 +185,6 @@ func (s *session) dial(ctx context.Context, service peer.Service) (carrier, erro
 
 func (s *session) write(ctx context.Context, conn carrier) error {
 	pings := time.Tick(idlePatience / 4)
-	if s.toSibling {
-		pings = nil // chains change, so a connection that is no longer used must end
-	}
 	for {
 		next := frame{kind: kindAlive}
 		select {
@@ -146,14 +200,20 @@ func (s *session) write(ctx context.Context, conn carrier) error {
 }
 
 func (s *session) read(ctx context.Context, conn carrier) error {
-	var buffer []byte
+	var buffer, spare []byte
+	var storing behind
 	for {
 		kind, body, err := conn.ReceiveInto(buffer)
-		if err != nil {
+		if err = cmp.Or(storing.wait(), err); err != nil {
 			return err
 		}
 		s.heard()
 		s.x.received.Add(uint64(len(body)))
+		if kind == kindPart && len(body) > longPart {
+			_ = storing.start(func() error { return s.takePart(body) }) // no other task is under way
+			buffer, spare = spare, body
+			continue
+		}
 		buffer = body
 		switch kind {
 		case kindAlive:
@@ -161,7 +221,13 @@ func (s *session) read(ctx context.Context, conn carrier) error {
 			err = s.takeNotice(ctx, body)
 		case kindPart:
 			err = s.takePart(body)
-		case kindChunks, kindDone, kindGone, kindRefer:
+		case kindSqueezed:
+			err = s.takeSqueezed(body)
+		case kindRefer:
+			err = s.takeReferral(ctx, body)
+		case kindHas:
+			s.takeSize(codec.NewReader(body))
+		case kindChunks, kindDone, kindGone:
 			s.deliver(ctx, frame{kind, body})
 			buffer = nil
 		default:
@@ -185,6 +251,9 @@ func (s *session) takeNotice(ctx context.Context, body []byte) error {
 	// A relay may have no use for it, and yet have asked for it on behalf of a follower.
 	if shipment == nil && s.x.depot.find(notice.ID) == nil {
 		return s.send(ctx, kindDrop, appendNumbers(nil, notice.ID))
+	}
+	if shipment != nil {
+		shipment.pushedBy.Store(s)
 	}
 	shipment.Release()
 	return nil
@@ -267,6 +336,12 @@ func (s *session) heard() {
 	default:
 		s.owedSince = time.Now()
 	}
+}
+
+// hearLink is heard for a link, whose server speaks as soon as it is connected.
+func (s *session) hearLink() {
+	s.connected.Store(true)
+	s.heard()
 }
 
 // silence is how long the server has owed a frame.

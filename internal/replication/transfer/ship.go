@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
@@ -20,27 +21,66 @@ func (x *Exchange) Ship(notice bundle.Notice) *Shipment {
 
 // Pack makes the stream of a commit. Other nodes take its first parts while the later ones are being made.
 func (s *Shipment) Pack(ctx context.Context, commit bundle.Commit) error {
-	return s.produce(func(emit func(kind byte, body []byte) error) error {
-		roots := (&reflog.Proposal{Updates: commit.Updates}).Targets()
-		for some := range slices.Chunk(roots, frameSize/chunk.AddrSize) {
-			if err := emit(partRoots, appendAddrs(nil, some)); err != nil {
-				return err
-			}
+	return s.PackOn(ctx, commit, &bundle.Stream{})
+}
+
+// PackOn is Pack for a commit whose stream has been begun.
+func (s *Shipment) PackOn(ctx context.Context, commit bundle.Commit, begun *bundle.Stream) error {
+	return s.produce(func(emit emitter) error {
+		if err := emitRoots(emit, (&reflog.Proposal{Updates: commit.Updates}).Targets()); err != nil {
+			return err
 		}
-		return commit.PackParts(ctx, func(body []byte) error { return emit(partChunks, body) })
+		return commit.PackOn(ctx, begun, func(body []byte) error { return emit(partChunks, body) })
 	})
 }
 
-// produce fills the spool with a new public key, then the parts that write emits, and then the end. It signs every
-// part.
-func (s *Shipment) produce(write func(emit func(kind byte, body []byte) error) error) (err error) {
-	defer func() { s.spool.end(err) }()
-	key, secret, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return err
+// Forward makes a shipment of bundles that are packed already, in the background, unless it is here. Nodes that are
+// given the same arguments make the same bytes. seed is the secret for the signatures.
+func (x *Exchange) Forward(notice bundle.Notice, seed [ed25519.SeedSize]byte, roots []chunk.Addr, bundles [][]byte) {
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	if x.depot.shipments[notice.ID] != nil {
+		return
 	}
+	s, _ := x.open(notice)
+	x.spawn(func() {
+		defer s.Release()
+		_ = s.produceFrom(seed, func(emit emitter) error { // the spool has the failure
+			err := emitRoots(emit, roots)
+			for i := 0; i < len(bundles) && err == nil; i++ {
+				err = emit(partChunks, bundles[i])
+			}
+			return err
+		})
+	})
+}
+
+// emitter adds a part to a shipment.
+type emitter = func(kind byte, body []byte) error
+
+func emitRoots(emit emitter, roots []chunk.Addr) error {
+	for some := range slices.Chunk(roots, frameSize/chunk.AddrSize) {
+		if err := emit(partRoots, appendAddrs(nil, some)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// produce is produceFrom a new seed.
+func (s *Shipment) produce(write func(emit emitter) error) error {
+	var seed [ed25519.SeedSize]byte
+	_, _ = rand.Read(seed[:]) // it never fails
+	return s.produceFrom(seed, write)
+}
+
+// produceFrom fills the spool with a public key, then the parts that write emits, and then the end. It signs every
+// part.
+func (s *Shipment) produceFrom(seed [ed25519.SeedSize]byte, write func(emit emitter) error) (err error) {
+	defer func() { s.spool.end(err) }()
+	secret := ed25519.NewKeyFromSeed(seed[:])
 	emit := func(kind byte, body []byte) error { return s.spool.add(secret, kind, body) }
-	if err := emit(partKey, key); err != nil {
+	if err := emit(partKey, secret.Public().(ed25519.PublicKey)); err != nil {
 		return err
 	}
 	if err := write(emit); err != nil {

@@ -1,45 +1,48 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"math"
+	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/codec"
-	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/bulk"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-const (
-	// Once headStart bytes of a shipment are sent, it gives way to those that have had less. So a small commit
-	// overtakes an import.
-	headStart = 8 << 20
-	// pushMemory is how long a finished push is remembered. A request within that time has crossed the push on the way,
-	// and needs no answer.
-	pushMemory = shipmentGrace / 2
-)
+// pushMemory is how long a finished push is remembered. A request within that time has crossed the push on the way,
+// and needs no answer.
+const pushMemory = shipmentGrace / 2
 
 // shipper sends shipments to one caller, a part at a time, and keeps only an offset for each.
 type shipper struct {
 	*caller
 	// more wakes run.
-	more    chan struct{}
-	sibling sibling
+	more chan struct{}
+	// parts sends the long parts, of which inFlight is the latest. Only run uses them.
+	parts    behind
+	inFlight []byte
+	sibling  sibling
+	// opened is woken by each new shipment in the depot.
+	opened chan struct{}
 
 	// mu is taken after the depot's lock, never before it.
 	mu      sync.Mutex
-	watched reflog.Selection
+	watched interest
 	sending map[uint64]*delivery
 	// pushed has the times at which the latest pushes ended.
 	pushed map[uint64]time.Time
-	// moved counts the bytes by which all deliveries have advanced.
-	moved int64
 }
 
 // delivery is a shipment on its way to one caller. It keeps the shipment in the depot only while it advances, or waits
@@ -52,38 +55,44 @@ type delivery struct {
 	unasked, noticeDue bool
 	dropped            bool
 	stopWaking         func()
-	// referral is the caller's latest referral, and referralDue says that it has yet to be sent.
+	// referral names the siblings that the caller should take from, and referralDue says that it has yet to be sent.
 	referral    referral
 	referralDue bool
-	referredAt  time.Time
-	// detoured is set while the caller takes from a sibling, and refused when it could not.
-	detoured, refused bool
+	// detoured is set while the caller is sent only the first part, which has the origin's key. reached is how far it
+	// last said that it had come.
+	detoured bool
+	reached  int64
 }
 
 func newShipper(c *caller) *shipper {
 	sh := &shipper{
-		caller: c, more: make(chan struct{}, 1), watched: reflog.Selection{Partial: true},
+		caller: c, more: make(chan struct{}, 1), opened: make(chan struct{}, 1), watched: noInterest,
 		sending: map[uint64]*delivery{}, pushed: map[uint64]time.Time{},
 	}
 	c.depot.mu.Lock()
 	defer c.depot.mu.Unlock()
-	c.depot.watchers[sh] = struct{}{}
+	c.depot.watchers = append(c.depot.watchers, sh)
+	slices.SortStableFunc(c.depot.watchers, inOrder)
 	return sh
 }
 
 // push offers a new shipment. The caller holds the depot's lock.
 func (sh *shipper) push(s *Shipment) {
+	parallel.Wake(sh.opened)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if s.Concerns(sh.watched) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
+	if sh.watched.covers(s.Notice) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
 		sh.add(&delivery{Shipment: s, unasked: true, noticeDue: true})
 	}
 }
 
 // add is called under the depot's lock and the shipper's.
 func (sh *shipper) add(d *delivery) {
-	if sh.sibling.address != "" {
-		d.startReferring()
+	// Siblings soon drop a short shipment, so a replica that asks for one late gets it from here.
+	if d.unasked || d.Size == 0 || d.Size > bundle.ShortBytes {
+		d.referral = d.refer(sh.sibling)
+		d.detoured = len(d.referral.Sources) > 0
+		d.referralDue = d.detoured
 	}
 	sh.sending[d.ID], d.stopWaking = d, d.spool.notify(sh.more)
 	sh.owe()
@@ -94,21 +103,22 @@ func (sh *shipper) add(d *delivery) {
 func (sh *shipper) take(kind peer.Kind, body []byte) error {
 	switch kind {
 	case kindWatch:
-		watched, err := peer.Decode[reflog.Selection](body)
-		sh.mu.Lock()
-		defer sh.mu.Unlock()
-		sh.watched = watched
-		return err
-	case kindShare:
-		return sh.share(string(body))
-	case kindDrop, kindReached, kindRefused:
-		sh.note(kind, codec.NewReader(body))
+		watched, err := peer.Decode[interest](body)
+		return cmp.Or(err, sh.watch(watched))
+	case kindUnused:
 		return nil
+	case kindDrop:
+		sh.drop(codec.NewReader(body).Uint64())
+		return nil
+	case kindReached:
+		r := codec.NewReader(body)
+		return sh.detour(r.Uint64(), int64(r.Uint64()))
 	case kindWant:
 		request, err := peer.Decode[want](body)
 		if err != nil || request.Offset < 0 {
 			return fmt.Errorf("request for a shipment: %w", codec.ErrMalformed)
 		}
+		sh.awaitNotice(request.ID)
 		if !sh.start(request) {
 			return sh.conn.Send(kindGone, appendNumbers(nil, request.ID))
 		}
@@ -117,38 +127,62 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 	return unexpected(sh.peer.Name, kind)
 }
 
-// share records the address at which the caller serves its siblings, which lets it join chains. An empty address
-// withdraws it.
-func (sh *shipper) share(address string) error {
-	if len(address) > maxAddress || address != "" && sh.peer.Role != status.Replica {
+// watch records what the caller wants pushed, and whether it shares.
+func (sh *shipper) watch(watched interest) error {
+	if address := watched.SharesAt; len(address) > maxAddress || address != "" && sh.peer.Role != status.Replica {
 		return fmt.Errorf("offer to share: %w", codec.ErrMalformed)
 	}
 	sh.depot.mu.Lock()
 	defer sh.depot.mu.Unlock()
-	if sh.role() != status.Replica && address != sh.sibling.address {
-		sh.sibling.address = address
-		sh.sibling.goLast()
+	if link, isBulk := sh.conn.(*bulk.Server); isBulk && sh.role() != status.Replica {
+		sh.sibling = sibling{watched.SharesAt, link.RoundTrip()}
+		slices.SortStableFunc(sh.depot.watchers, inOrder)
 	}
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.watched = watched
 	return nil
 }
 
-// note takes what the caller says of one delivery.
-func (sh *shipper) note(kind peer.Kind, body *codec.Reader) {
+func (sh *shipper) drop(id uint64) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	d := sh.sending[body.Uint64()]
-	switch {
-	case d == nil:
-	case kind == kindDrop:
+	if d := sh.sending[id]; d != nil {
 		d.dropped = true
 		parallel.Wake(sh.more)
-	case kind == kindRefused:
-		d.refused, d.referral = true, referral{}
-		parallel.Wake(sh.more)
-	default:
-		offset := int64(min(body.Uint64(), uint64(d.spool.extent().size)))
-		sh.moved += max(0, offset-d.offset)
-		d.offset, d.detoured = offset, true
+	}
+}
+
+// detour takes the word of a caller that takes from a sibling, and tells it how much it could have by now.
+func (sh *shipper) detour(id uint64, reached int64) error {
+	sh.mu.Lock()
+	d := sh.sending[id]
+	if d == nil {
+		sh.mu.Unlock()
+		return nil
+	}
+	size := d.spool.extent().size
+	reached = min(reached, size)
+	advanced := reached > d.reached
+	d.detoured, d.reached = true, max(d.reached, reached)
+	sh.mu.Unlock()
+	if advanced {
+		d.touch()
+	}
+	return sh.conn.Send(kindHas, appendNumbers(nil, id, uint64(size)))
+}
+
+// awaitNotice lets a replica hear of a shipment that its sibling has heard of a moment sooner.
+func (sh *shipper) awaitNotice(id uint64) {
+	if sh.role() != status.Replica {
+		return
+	}
+	for late := time.After(leastPatience / 2); sh.depot.find(id) == nil; {
+		select {
+		case <-sh.opened:
+		case <-late:
+			return
+		}
 	}
 }
 
@@ -156,7 +190,12 @@ func (sh *shipper) note(kind peer.Kind, body *codec.Reader) {
 func (sh *shipper) start(request want) bool {
 	sh.depot.mu.Lock()
 	defer sh.depot.mu.Unlock()
-	if sh.depot.shipments[request.ID] == nil && !sh.mayPassUp(request) {
+	here := sh.depot.shipments[request.ID]
+	if here == nil && !sh.mayPassUp(request) {
+		return false
+	}
+	// A replica that began a long shipment late is no use to a sibling that is far ahead of it.
+	if sh.role() == status.Replica && request.Offset-here.spool.extent().size > bulk.Window {
 		return false
 	}
 	// This may push the shipment to the caller, so it comes before the shipper's own lock.
@@ -168,16 +207,25 @@ func (sh *shipper) start(request want) bool {
 	s.holds, s.idleAt = s.holds-1, time.Now()
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if d := sh.sending[s.ID]; d != nil {
-		if d.dropped || d.detoured || d.offset < request.Offset {
-			d.offset, d.dropped, d.detoured = request.Offset, false, false
-		}
-		d.referral = referral{} // the caller follows none now
-		parallel.Wake(sh.more)
-	} else if time.Since(sh.pushed[s.ID]) >= pushMemory {
-		sh.add(&delivery{Shipment: s, offset: request.Offset})
+	d := sh.sending[s.ID]
+	switch {
+	case d == nil && time.Since(sh.pushed[s.ID]) < pushMemory && !request.Itself:
+		return false
+	case d == nil:
+		d = &delivery{Shipment: s, offset: request.Offset}
+		sh.add(d)
+	case d.dropped:
+		d.offset, d.dropped, d.referralDue = request.Offset, false, d.detoured
+	case d.detoured && request.Itself:
+		d.offset = request.Offset
+	default:
+		d.offset = max(d.offset, request.Offset)
 	}
-	return sh.sending[s.ID] != nil
+	if request.Itself {
+		d.detoured, d.referralDue = false, false
+	}
+	parallel.Wake(sh.more)
+	return true
 }
 
 // mayPassUp reports whether this node should fetch a shipment for its caller. It should not if it has the commit's
@@ -192,7 +240,10 @@ func (sh *shipper) run(ctx context.Context) error {
 	for {
 		d, state := sh.next()
 		if d == nil {
-			buffer = nil
+			if err := sh.parts.wait(); err != nil {
+				return err
+			}
+			buffer, sh.inFlight = nil, nil
 			if parallel.Await(ctx, sh.more) != nil {
 				return nil
 			}
@@ -208,52 +259,80 @@ func (sh *shipper) run(ctx context.Context) error {
 // close ends all deliveries, once run and take have returned.
 func (sh *shipper) close() {
 	sh.depot.mu.Lock()
-	delete(sh.depot.watchers, sh)
+	sh.depot.watchers = slices.DeleteFunc(sh.depot.watchers, func(other *shipper) bool { return other == sh })
 	sh.depot.mu.Unlock()
 	for _, d := range sh.sending {
 		d.stopWaking()
 	}
 }
 
-// next picks a delivery that has something to send, and returns it with a copy of its state. Older commits go first,
-// since newer ones may be deltas against them.
+// next picks a delivery that has something to send, and returns it with a copy of its state.
 func (sh *shipper) next() (best *delivery, state delivery) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
+	var ready []*delivery
 	for _, d := range sh.sending {
 		now := d.spool.extent()
-		if d.dropped || d.noticeDue || d.referralDue || now.failure != nil || now.ended && now.size <= d.offset {
+		if d.dropped || d.noticeDue || d.mayRefer() || now.failure != nil || now.ended && now.size <= d.offset {
 			best = d
 			break
 		}
-		if d.detoured || d.isSwitching() || now.size <= d.offset {
+		if d.detoured && d.offset > 0 || now.size <= d.offset {
 			continue
 		}
-		if best == nil || d.goesBefore(best) {
-			best = d
-		}
+		ready = append(ready, d)
+	}
+	if best == nil {
+		best = firstOf(ready)
 	}
 	if best != nil {
 		state = *best
-		if best.referralDue {
-			best.referredAt = time.Now()
-		}
-		best.noticeDue, best.referralDue = false, false
+		best.referralDue = best.referralDue && (state.noticeDue || !state.mayRefer())
+		best.noticeDue = false
 	}
 	return best, state
 }
 
-// isSwitching reports whether the caller was referred to a sibling a moment ago. It is sent nothing while it connects,
-// which leaves the link to the head of the chain.
-func (d *delivery) isSwitching() bool {
-	return time.Since(d.referredAt) < time.Duration(d.referral.Hops)*hopCost/2
+// firstOf picks among deliveries that have parts to send. One never overtakes another that it may build on. The caller
+// could not unpack it any sooner, and on a busy branch the short ones would starve the long one that they all await.
+func firstOf(ready []*delivery) (best *delivery) {
+	for _, d := range ready {
+		isBase := func(other *delivery) bool { return other != d && d.mayBuildOn(other.Shipment) }
+		if (best == nil || d.goesBefore(best)) && !slices.ContainsFunc(ready, isBase) {
+			best = d
+		}
+	}
+	if best == nil && len(ready) > 0 {
+		return ready[0] // only false notices can build on each other
+	}
+	return best
 }
 
+// mayRefer reports whether the referral should go now. It follows the origin's key, which checks what siblings send.
+func (d *delivery) mayRefer() bool { return d.referralDue && d.offset > 0 }
+
+// goesBefore lets a shipment overtake one that has far more left to send. Otherwise the older commit goes first, since
+// the newer may be deltas against it.
 func (d *delivery) goesBefore(other *delivery) bool {
-	if long, otherLong := d.offset >= headStart, other.offset >= headStart; long != otherLong {
-		return otherLong
+	return cmp.Or(
+		cmp.Compare(d.magnitude(), other.magnitude()), cmp.Compare(d.After, other.After),
+		d.openedAt.Compare(other.openedAt),
+	) < 0
+}
+
+// magnitude rises by one each time that the bytes left to send grow fourfold, from those of one frame.
+func (d *delivery) magnitude() int {
+	now := d.spool.extent()
+	left := now.size - d.offset
+	switch {
+	case d.IsCopy:
+		left = math.MaxInt64
+	case !now.ended && d.Size > now.size:
+		left = d.Size - d.offset
+	case !now.ended: // its length is not known, so it is taken to be as long again
+		left += now.size
 	}
-	return d.After < other.After || d.After == other.After && d.offset < other.offset
+	return (bits.Len64(uint64(left/frameSize)) + 1) / 2
 }
 
 func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte, error) {
@@ -267,7 +346,7 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 			return buffer, err
 		}
 		return buffer, sh.conn.Send(kindNotice, notice)
-	case state.referralDue:
+	case state.mayRefer():
 		to, err := cbor.Marshal(state.referral)
 		if err != nil {
 			return buffer, err
@@ -277,7 +356,7 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 		if part, err := d.spool.read(state.offset, buffer); err == nil {
 			d.touch()
 			sh.advance(d, state.offset, int64(len(part)))
-			return part, sh.conn.Send(kindPart, appendNumbers(nil, d.ID, uint64(state.offset)), part)
+			return sh.sendPart(d.ID, state.offset, part)
 		}
 	case now.failure == nil && state.offset == now.size:
 		sh.finish(d, state, true)
@@ -286,7 +365,20 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 	if !sh.finish(d, state, false) {
 		return buffer, nil
 	}
-	return buffer, sh.conn.Send(kindGone, appendNumbers(nil, d.ID))
+	return buffer, cmp.Or(sh.parts.wait(), sh.conn.Send(kindGone, appendNumbers(nil, d.ID)))
+}
+
+// sendPart sends a part, or begins to. It returns a buffer that is free.
+func (sh *shipper) sendPart(id uint64, offset int64, p part) (free []byte, _ error) {
+	send := func() error { return sendPart(sh.conn, id, offset, p) }
+	if len(p) > longPart {
+		free, sh.inFlight = sh.inFlight, p
+		return free, sh.parts.start(send)
+	}
+	if err := sh.parts.wait(); err != nil {
+		return p, err
+	}
+	return p, send()
 }
 
 // advance moves a delivery past a part, unless the caller has moved it meanwhile.
@@ -295,7 +387,6 @@ func (sh *shipper) advance(d *delivery, from, by int64) {
 	defer sh.mu.Unlock()
 	if d.offset == from {
 		d.offset += by
-		sh.moved += by
 	}
 }
 

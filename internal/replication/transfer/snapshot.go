@@ -13,14 +13,15 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A snapshot is a conversation. The caller sends a snapshotRequest and gets a snapshotHeader. Each further request is
+// A snapshot is a conversation. The caller sends a snapshotRequest and gets a SnapshotHeader. Each further request is
 // answered with all refs, in frames of kindData and a last one of kindEnd. For a voter, what the refs reach is kept
 // while the connection lasts.
 type snapshotRequest struct {
 	Notes []string
 }
 
-type snapshotHeader struct {
+// SnapshotHeader is all of a snapshot but its refs.
+type SnapshotHeader struct {
 	Head  reflog.Head
 	Notes map[string][]byte
 }
@@ -49,7 +50,7 @@ func (x *Exchange) serveSnapshot(_ context.Context, conn *peer.Conn) error {
 		view = x.store.View()
 	}
 	defer view.Release()
-	header := snapshotHeader{Head: view.Head(), Notes: map[string][]byte{}}
+	header := SnapshotHeader{Head: view.Head(), Notes: map[string][]byte{}}
 	for _, name := range request.Notes {
 		if note := view.Note(name); note != nil {
 			header.Notes[name] = note
@@ -82,19 +83,21 @@ func sendRefs(conn *peer.Conn, view *store.View) error {
 }
 
 // Snapshot durably replaces the store's refs, and the named notes, with those of the node at address. accept sees the
-// head first, and may refuse it. A follower is left with a gap to fill. A voter first fetches the missing chunks, going
+// header first, and may refuse it. A follower is left with a gap to fill. A voter first fetches the missing chunks, going
 // on from where an earlier call was interrupted.
-func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string, accept func(reflog.Head) error) error {
+func (x *Exchange) Snapshot(
+	ctx context.Context, address string, notes []string, accept func(SnapshotHeader) error,
+) error {
 	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, snapshotService, snapshotRequest{Notes: notes})
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	header, err := peer.ReceiveValue[snapshotHeader](conn, kindHeader)
+	header, err := peer.ReceiveValue[SnapshotHeader](conn, kindHeader)
 	if err != nil {
 		return err
 	}
-	if err := accept(header.Head); err != nil {
+	if err := accept(header); err != nil {
 		return err
 	}
 	var obtain store.Obtain

@@ -12,14 +12,19 @@ import (
 	"sync"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
 var errEnded = errors.New("the shipment has ended")
 
-// spool is the parts of a shipment so far, on disk. Each reader has its own offset, so a slow one costs no memory.
+// spool is the parts of a shipment so far. Each reader has its own offset, so a slow one costs no memory.
 type spool struct {
-	disk *store.Spool
+	// disk has the parts from start on, unless they are in outline, as at the origin of a copy. start is zero unless
+	// the node has joined a copy on its way. Both are set before anyone else knows of the spool.
+	disk    *store.Spool
+	outline *store.Outline
+	start   int64
 	// appending is held while a part is made and written. It is apart from mu, so that readers do not wait for that.
 	// Changes to size need both.
 	appending sync.Mutex
@@ -38,17 +43,38 @@ type spool struct {
 
 func newSpool(disk *store.Spool) *spool { return &spool{disk: disk, ended: make(chan struct{})} }
 
+// keepAs makes a new spool keep an outline of its parts.
+func (sp *spool) keepAs(outline *store.Outline) { sp.outline = outline }
+
+// skipTo makes a new spool begin at an offset. If that is beyond the first part, key stands in for it.
+func (sp *spool) skipTo(offset int64, key ed25519.PublicKey) {
+	sp.start, sp.size = offset, offset
+	if offset > 0 && len(key) == ed25519.PublicKeySize {
+		sp.key = key
+	}
+}
+
+// onDisk returns the place in disk of a byte of the shipment.
+func (sp *spool) onDisk(offset int64) int64 { return offset - sp.start }
+
 // ownPacksAfter is the size from which the rest of a commit is spooled into pack files, which the store can adopt
-// without copying.
-const ownPacksAfter = 2 << 20
+// without copying. It leaves room for the headers of a short stream's parts.
+const ownPacksAfter = bundle.ShortBytes * 9 / 8
 
 // add signs and appends a new part. Only the shipment's origin calls it.
 func (sp *spool) add(secret ed25519.PrivateKey, kind byte, body []byte) error {
-	p, digest := newPart(kind, body), sha256.Sum256(body)
+	return sp.addPart(secret, newPart(kind, body), sha256.Sum256(body), nil)
+}
+
+// addPart is add for a part and the digest of its body. from is the excerpt that the body was read from, or nil.
+func (sp *spool) addPart(secret ed25519.PrivateKey, p part, digest [sha256.Size]byte, from *store.Excerpt) error {
 	sp.appending.Lock()
 	defer sp.appending.Unlock()
 	p.sign(secret, sp.size, digest)
-	return sp.write(p, false)
+	if sp.outline != nil {
+		return sp.write(p, func() error { return sp.outline.Append(p, from) })
+	}
+	return sp.write(p, func() error { return sp.disk.Append(p, false) })
 }
 
 // take adds a part that came from another node, if it is the next one. A failure of this node's disk ends the spool.
@@ -65,14 +91,15 @@ func (sp *spool) take(offset int64, p part) error {
 	if p.kind() != partChunks {
 		sp.commitBytes = 0
 	}
-	_ = sp.write(p, sp.commitBytes > ownPacksAfter)
+	_ = sp.write(p, func() error { return sp.disk.Append(p, sp.commitBytes > ownPacksAfter || isBatch(p.kind())) })
 	return nil
 }
 
-func (sp *spool) write(p part, hasRecords bool) error {
+// write stores a part by keep, and tells the readers.
+func (sp *spool) write(p part, keep func() error) error {
 	err := errEnded
 	if !parallel.IsClosed(sp.ended) {
-		err = sp.disk.Append(p, hasRecords)
+		err = keep()
 	}
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
@@ -164,7 +191,7 @@ func (sp *spool) await(ctx context.Context, offset int64) (extent, error) {
 // read returns the part at an offset below the size, in buf if it fits.
 func (sp *spool) read(offset int64, buf []byte) (part, error) {
 	var header [partHeader]byte
-	if err := sp.disk.Read(header[:], offset); err != nil {
+	if err := sp.readBytes(header[:], offset); err != nil {
 		return nil, err
 	}
 	size := partHeader + int(binary.LittleEndian.Uint32(header[8:]))
@@ -172,14 +199,31 @@ func (sp *spool) read(offset int64, buf []byte) (part, error) {
 		return nil, errBadPart
 	}
 	p := slices.Grow(buf[:0], size)[:size]
-	if err := sp.disk.Read(p, offset); err != nil {
+	if err := sp.readBytes(p, offset); err != nil {
 		return nil, err
 	}
 	return p, checkPart(p, offset)
+}
+
+func (sp *spool) readBytes(p []byte, offset int64) error {
+	if sp.outline != nil {
+		return sp.outline.Read(p, offset)
+	}
+	return sp.disk.Read(p, sp.onDisk(offset))
+}
+
+// moveToDisk frees the memory of a spool that has ended.
+func (sp *spool) moveToDisk() error {
+	sp.appending.Lock()
+	defer sp.appending.Unlock()
+	return sp.disk.MoveToDisk()
 }
 
 // close gives the space back. Reads fail from then on.
 func (sp *spool) close() {
 	sp.end(errors.New("the shipment was dropped"))
 	sp.disk.Close()
+	if sp.outline != nil {
+		sp.outline.Close()
+	}
 }

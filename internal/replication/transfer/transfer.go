@@ -16,9 +16,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/bulk"
@@ -49,9 +51,12 @@ type Exchange struct {
 
 	sources  atomic.Pointer[sources]
 	nearest  atomic.Pointer[string]
+	shortCut shortCut
 	sessions sessions
+	siblings siblings
 	nearby   nearby
 	flights  flights
+	awaited  awaited
 	depot    depot
 	backlog  backlog
 	progress progress
@@ -71,9 +76,12 @@ type sources struct {
 func New(opts Options) *Exchange {
 	x := &Exchange{opts: opts, store: opts.Store, nearby: nearby{store: opts.Store, cache: opts.Cache}}
 	x.life, x.end = context.WithCancel(context.Background())
-	x.depot.unloading = semaphore.NewWeighted(maxUnloading)
-	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
-	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
+	x.depot.arriving, x.depot.arrived = make(chan struct{}, maxUnloading), make(chan struct{}, maxUnloading)
+	x.depot.packing, x.depot.packingLong = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(maxPacking)
+	x.depot.beginning, x.depot.firstCopies = semaphore.NewWeighted(1), map[place]offered{}
+	x.depot.shipments = map[uint64]*Shipment{}
+	x.siblings = siblings{began: time.Now(), shunned: map[string]backoff.Backoff{}}
+	x.awaited.racing, x.awaited.waiting = make(chan struct{}, maxRacing), map[chunk.Addr][]*context.CancelFunc{}
 	x.sources.Store(&sources{replaced: make(chan struct{})})
 	if x.role() != status.Primary {
 		x.tasks.Go(x.watch)
@@ -133,6 +141,7 @@ func (x *Exchange) Serve(peers *peer.Server) {
 	peers.Handle(snapshotService, x.serveSnapshot)
 	peers.Handle(copyService, x.serveCopy)
 	peers.Handle(backfillService, x.serveBackfill)
+	witnessMethod.Handle(peers, x.witness)
 }
 
 func (x *Exchange) serveBulk(peers *peer.Server) {
@@ -142,9 +151,10 @@ func (x *Exchange) serveBulk(peers *peer.Server) {
 }
 
 // ServeSiblings lets other replicas take from this one, when their upstream refers them to it. A node that is being
-// promoted may Pull from it too.
+// promoted may Pull from it too, and ask what it has shown.
 func (x *Exchange) ServeSiblings(peers *peer.Server) {
 	x.serveBulk(peers)
+	witnessMethod.Handle(peers, x.witness)
 	bulk.Handle(peers, siblingService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
 		link.AllowQueue(siblingQueue)
 		return x.serve(ctx, link, link.Peer, background)

@@ -30,6 +30,8 @@ type pair struct {
 	address     string
 	credentials *peer.Credentials
 	client      *transfer.Exchange
+	// hashing is the format of to.
+	hashing *countingFormat
 }
 
 func openStore(t *testing.T, format chunk.Format) *store.Store {
@@ -43,7 +45,8 @@ func openStore(t *testing.T, format chunk.Format) *store.Store {
 
 func newPair(t *testing.T) *pair {
 	cluster, format := peertest.NewCluster(t), chunktest.Format{}
-	p := &pair{graph: chunktest.NewGraph(1), from: openStore(t, format), to: openStore(t, format)}
+	p := &pair{graph: chunktest.NewGraph(1), from: openStore(t, format), hashing: &countingFormat{}}
+	p.to = openStore(t, p.hashing)
 	p.cluster, p.credentials = cluster, cluster.Node(t, "learner", status.Primary)
 	p.address = serve(t, cluster.Node(t, "source", status.Primary), p.from)
 	p.client = newExchange(t, p.credentials, p.to, format)
@@ -83,6 +86,20 @@ func (p *pair) requireWhole(t *testing.T, root chunk.Addr) {
 	defer view.Release()
 	_, err := chunktest.Walk(t.Context(), view, root)
 	require.NoError(t, err)
+}
+
+// requireUnfinished checks that root is absent, and that whatever is present has all under it.
+func (p *pair) requireUnfinished(t *testing.T, root chunk.Addr) {
+	view := p.to.View()
+	defer view.Release()
+	chunks, err := chunktest.Walk(t.Context(), p.graph, root)
+	require.NoError(t, err)
+	for _, c := range chunks {
+		if present, err := view.Has(c.Addr); present || err != nil {
+			require.NotEqual(t, root, c.Addr)
+			p.requireWhole(t, c.Addr)
+		}
+	}
 }
 
 func TestPullFetchesOnlyWhatIsMissing(t *testing.T) {
@@ -134,7 +151,7 @@ func TestASnapshotOutlastsCollectionAtItsSource(t *testing.T) {
 		_, err := p.from.Collect(t.Context(), store.CollectOptions{Floor: 2, Full: true})
 		return err
 	}
-	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, func(reflog.Head) error {
+	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, func(transfer.SnapshotHeader) error {
 		p.point(t, chunktest.Commit{})
 		return collect()
 	}))
@@ -147,7 +164,7 @@ func TestASnapshotOutlastsCollectionAtItsSource(t *testing.T) {
 func TestNotesAreForVotersOnly(t *testing.T) {
 	p := newPair(t)
 	leaf := newExchange(t, p.cluster.Node(t, "leaf", status.Replica), p.to, chunktest.Format{})
-	err := leaf.Snapshot(t.Context(), p.address, []string{"secrets"}, func(reflog.Head) error { return nil })
+	err := leaf.Snapshot(t.Context(), p.address, []string{"secrets"}, func(transfer.SnapshotHeader) error { return nil })
 	require.ErrorContains(t, err, "only a voter")
 }
 

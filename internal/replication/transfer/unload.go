@@ -8,13 +8,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
 const (
-	// maxUnloading bounds the shipments that are unpacked at once, and so their memory. The others wait on disk.
+	// maxUnloading bounds the shipments that are unpacked as they arrive, and so their memory. The others wait on disk.
+	// Those that have arrived in full have as many places of their own, so none of them waits for a slow link.
 	maxUnloading = 8
 	maxUnpackers = 8
 )
@@ -52,12 +54,13 @@ func (s *Shipment) startUnloading() *unloading {
 		defer stage.Close()
 		var lease *store.Lease
 		hide := func() {}
-		if u.err = s.awaitTurn(u.life); u.err == nil {
+		var places chan struct{}
+		if places, u.err = s.awaitTurn(u.life); u.err == nil {
 			hide = s.x.nearby.add(stage)
 			if u.roots, u.err = s.unpack(u.life, stage); u.err == nil {
 				lease, u.err = stage.Admit(u.life, u.roots)
 			}
-			s.x.depot.unloading.Release(1)
+			<-places
 		}
 		defer lease.Release()
 		defer hide()
@@ -76,27 +79,60 @@ func (s *Shipment) startUnloading() *unloading {
 // turnPatience ends the wait of a shipment that is from far ahead of this node, or from a history that never comes.
 const turnPatience = time.Minute
 
-// awaitTurn waits for the earlier commits that the shipment's deltas may be based on, and then for one of the
-// maxUnloading places.
-func (s *Shipment) awaitTurn(ctx context.Context) error {
-	limited, cancel := context.WithTimeout(ctx, turnPatience)
-	defer cancel()
-	if err := s.x.store.Await(limited, s.After); err != nil {
-		return err
-	}
-	if err := s.x.backlog.awaitBases(limited, s.Notice, s.x.store.WholeAt()); err != nil {
-		return err
-	}
-	isEarlier := func(other *Shipment) bool {
-		return other.position != 0 && other.position <= s.After && other.After < s.After && s.Overlaps(other.Notice)
-	}
-	if err := s.x.depot.awaitUnloaded(ctx, isEarlier); err != nil {
-		return err
+// awaitTurn waits for the earlier commits that the shipment's deltas may be based on, and then for a place. It returns
+// the channel in which it has taken that place.
+func (s *Shipment) awaitTurn(ctx context.Context) (places chan struct{}, _ error) {
+	if err := s.awaitBases(ctx); err != nil {
+		return nil, err
 	}
 	if _, err := s.spool.await(ctx, 0); err != nil {
+		return nil, err
+	}
+	places, ended := s.x.depot.arriving, s.spool.ended
+	for {
+		select {
+		case places <- struct{}{}:
+			return places, nil
+		case <-ended:
+			places, ended = s.x.depot.arrived, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *Shipment) awaitBases(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	after := s.After
+	if s.Pending {
+		if err := parallel.Await(limited, s.landed); err != nil {
+			return err
+		}
+		after = s.landedPosition() - 1
+	}
+	if err := s.x.store.Await(limited, after); err != nil {
 		return err
 	}
-	return s.x.depot.unloading.Acquire(ctx, 1)
+	basis := s.Notice
+	basis.After = after
+	if err := s.x.backlog.awaitBases(limited, basis, s.x.store.WholeAt()); err != nil {
+		return err
+	}
+	return s.x.depot.awaitUnloaded(ctx, s.mayBuildOn)
+}
+
+// mayBuildOn reports whether other is for an earlier commit of the same ref.
+func (s *Shipment) mayBuildOn(other *Shipment) bool {
+	earlier, own := other.landedPosition(), s.landedPosition()
+	switch {
+	case earlier == 0 || !s.Overlaps(other.Notice):
+		return false
+	case !s.Pending:
+		return earlier <= s.After && other.After < s.After
+	}
+	// One entry may have a big commit, and what that added in catching up with its branch.
+	return own == 0 || earlier < own || earlier == own && other.After < s.After
 }
 
 // unpack puts the chunks of a commit's shipment in a stage.
@@ -108,7 +144,7 @@ func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chun
 	for parts.nextKind(ctx) == partRoots {
 		roots = append(roots, addrsIn(parts.take())...)
 	}
-	if err := s.x.unpackChunks(ctx, parts, stage, func(context.Context, int) error { return nil }); err != nil {
+	if err := s.x.unpackChunks(ctx, parts, stage); err != nil {
 		return nil, err
 	}
 	return roots, parts.err
@@ -119,6 +155,8 @@ type partReader struct {
 	spool  *spool
 	offset int64
 	next   part
+	// buffer is memory for the next part, or nil.
+	buffer []byte
 	// err is why the parts have ended early.
 	err error
 }
@@ -128,7 +166,8 @@ func (r *partReader) nextKind(ctx context.Context) byte {
 	if r.next == nil && r.err == nil {
 		now, err := r.spool.await(ctx, r.offset)
 		if r.offset < now.size {
-			r.next, err = r.spool.read(r.offset, nil)
+			r.next, err = r.spool.read(r.offset, r.buffer)
+			r.buffer = nil
 		} else if now.failure != nil {
 			err = outage("its source", now.failure)
 		}
@@ -147,19 +186,15 @@ func (r *partReader) take() []byte {
 	return p.body()
 }
 
-// unpackChunks unpacks into stage the parts of kind partChunks that come next, and tells took the size of each. It
-// leaves one processor free for the log and for queries.
-func (x *Exchange) unpackChunks(
-	ctx context.Context, parts *partReader, stage *store.Stage, took func(context.Context, int) error,
-) error {
+// unpackChunks unpacks into stage the parts of kind partChunks that come next. It leaves one processor free for the
+// log and for queries.
+func (x *Exchange) unpackChunks(ctx context.Context, parts *partReader, stage *store.Stage) error {
 	unpackers, ctx := errgroup.WithContext(ctx)
 	unpackers.SetLimit(max(1, min(runtime.GOMAXPROCS(0)-1, maxUnpackers)))
 	for ctx.Err() == nil && parts.nextKind(ctx) == partChunks {
 		at := parts.offset + partHeader
 		body := parts.take()
-		unpackers.Go(func() error {
-			return cmp.Or(x.unpackPart(ctx, stage, body, parts.spool.disk, at), took(ctx, len(body)))
-		})
+		unpackers.Go(func() error { return x.unpackPart(ctx, stage, body, parts.spool.disk, at) })
 	}
 	return cmp.Or(context.Cause(ctx), unpackers.Wait())
 }
@@ -167,24 +202,29 @@ func (x *Exchange) unpackChunks(
 // unpackPart puts the chunks of one part in stage. It skips a delta whose base is not here, and that chunk is later
 // loaded by hash.
 func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []byte, from *store.Spool, at int64) error {
-	bases := x.store.NewScratchReader()
-	defer bases.Release()
-	contents, err := x.Unpack(ctx, bases, part)
+	contents, err := x.Unpack(ctx, x.store.Latest(), part)
 	if err != nil && !chunk.IsMissing(err) {
 		return err
 	}
+	defer x.awaited.brought(contents.Chunks...)
+	var edited []chunk.Chunk
+	var edits []chunk.Edit
 	for i, c := range contents.Chunks {
-		if start := contents.RecordAt[i]; start == 0 {
-			err = stage.PutPacked(ctx, c, contents.Packed[i])
-		} else {
-			record := part[start:][:len(contents.Packed[i])+chunk.ChecksumSize]
+		packed, start := contents.Packed[i], contents.RecordAt[i]
+		switch {
+		case packed == nil:
+			edited, edits, err = append(edited, c), append(edits, contents.Edits[i]), nil
+		case start == 0:
+			err = stage.KeepPacked(ctx, c, packed)
+		default:
+			record := part[start:][:len(packed)+chunk.ChecksumSize]
 			err = stage.PutSpooled(ctx, c, record, from, at+int64(start))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return stage.PutEdits(ctx, edited, edits)
 }
 
 // Unpack is like bundle.Unpack, but finds bases anywhere on this node. It reports a malformed bundle as an outage,

@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/bulk"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -17,12 +18,16 @@ import (
 // urgentService and bulkService use the same frames. They are separate so that a query's chunks never queue behind
 // bulk.
 var (
-	urgentService = peer.Service{Name: "relaychain.read.1", Servers: peer.Distributors, Callers: peer.Everyone}
-	bulkService   = peer.Service{Name: "relaychain.bulk.1", Servers: peer.Everyone, Callers: peer.Everyone}
+	urgentService = peer.Service{
+		Name: "relaychain.read.1", Servers: peer.Distributors, Callers: peer.Everyone, Window: 4 << 20,
+	}
+	bulkService = peer.Service{
+		Name: "relaychain.bulk.1", Servers: peer.Everyone, Callers: peer.Everyone, Window: bulk.Window,
+	}
 	// A replica serves bulk to its siblings under a name of its own, so that it is never taken for an upstream.
-	siblingService  = peer.Service{Name: "relaychain.sibling.1", Servers: peer.Replicas, Callers: peer.Replicas}
+	siblingService  = peer.Service{Name: "relaychain.sibling.2", Servers: peer.Replicas, Callers: peer.Replicas}
 	snapshotService = peer.Service{Name: "relaychain.snapshot.1", Servers: peer.Distributors, Callers: peer.Everyone}
-	copyService     = peer.Service{Name: "relaychain.copy.1", Servers: peer.Distributors, Callers: peer.Everyone}
+	copyService     = peer.Service{Name: "relaychain.copy.2", Servers: peer.Distributors, Callers: peer.Everyone}
 	backfillService = peer.Service{Name: "relaychain.backfill.1", Servers: peer.Distributors, Callers: peer.Everyone}
 )
 
@@ -75,12 +80,14 @@ const (
 	kindGone   // shipment(8): the server cannot give the rest
 	// From either, with no body. A server answers it, and also sends it while it owes an answer.
 	kindAlive
+	kindUnused // ignored; followers before this release sent it
 	// From a replica to its upstream:
-	kindShare   // the address at which its siblings can reach it, or nothing if they may not
-	kindReached // shipment(8) offset(8): a sibling has brought it so far. Send none of it until the next kindWant.
-	kindRefused // shipment(8): the sibling could not give it
+	kindReached // shipment(8) offset(8): a sibling has brought it so far. Send none until it is wanted from you itself.
 	// From the upstream:
+	kindHas   // shipment(8) size(8), in answer to kindReached
 	kindRefer // shipment(8) and a referral as CBOR
+	// From the server, and only for a copy:
+	kindSqueezed // kindPart, with the part as a frame of Zstandard
 )
 
 const (
@@ -129,14 +136,16 @@ type want struct {
 	// Position is the position of the shipment's entry, or zero if the caller has yet to see that entry.
 	Position reflog.Position
 	Offset   int64
+	// Itself says that the caller has been referred to siblings, and that none of them will do.
+	Itself bool `cbor:",omitempty"`
 }
 
 // referral tells a replica from whom to take the rest of a shipment.
 type referral struct {
-	// Address is a sibling's, or empty for the upstream itself.
-	Address string
-	// Hops is the length of the chain.
-	Hops int
+	// Sources are the addresses of siblings, the best first.
+	Sources []string
+	// Patience is how long the first of them may fall short.
+	Patience time.Duration
 }
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {

@@ -23,9 +23,12 @@ func init() {
 	register(Correction{Name: "datewrites", Order: -1, Node: convertWrites, Expression: convertDefault})
 }
 
-// ForColumn converts a value that is written to a column, if either of them is a date, a TIME or a document. Any other
-// value stays as it is. from is the type of the expression that gave the value.
+// ForColumn converts a value that is written to a column, if either of them is a date, a TIME or a document, and a
+// shape that is written to a text. Any other value stays as it is. from is the type of the expression that gave it.
 func ForColumn(ctx *sql.Context, value any, from, column sql.Type) (any, error) {
+	if shape, ok := value.(types.GeometryValue); ok && types.IsText(column) {
+		return shape.Serialize(), nil // the engine measures bytes, but no shape
+	}
 	if value == nil || !isDateOrJSON(column) && !isDateOrJSON(from) {
 		return value, nil
 	}
@@ -103,7 +106,8 @@ func (v columnValue) apply(ctx *sql.Context, value any, _ sql.Expression) (any, 
 
 // needsColumnValue is false for what has been converted.
 func needsColumnValue(value sql.Expression, from, column sql.Type) bool {
-	return !isOfType[*written[columnValue]](value) && column != nil && (isDateOrJSON(column) || isDateOrJSON(from))
+	return !isOfType[*written[columnValue]](value) && column != nil &&
+		(isDateOrJSON(column) || isDateOrJSON(from) || types.IsGeometry(from) && types.IsText(column))
 }
 
 func convertAssignment(ctx *sql.Context, set *expression.SetField) (sql.Expression, transform.TreeIdentity, error) {
@@ -145,7 +149,23 @@ func convertWrites(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIde
 	case *plan.InsertInto:
 		return convertInsertedRows(ctx, n)
 	}
-	return node, transform.SameTree, nil
+	node, same := swapWrapped(node, func(table sql.Table) sql.Table { return convertVirtualColumns(ctx, table) })
+	return node, same, nil
+}
+
+// convertVirtualColumns returns nil if the table has none to convert. The engine computes them outside any node.
+func convertVirtualColumns(ctx *sql.Context, table sql.Table) (converted sql.Table) {
+	virtual, ok := table.(*plan.VirtualColumnTable)
+	if !ok {
+		return nil
+	}
+	projections := slices.Clone(virtual.Projections)
+	for i, projection := range projections {
+		if value, same, _ := convertDefault(ctx, projection); same == transform.NewTree {
+			projections[i], converted = value, plan.NewVirtualColumnTable(virtual.Table, projections)
+		}
+	}
+	return converted
 }
 
 // convertInsertedRows changes the projection with which the planner puts an INSERT's values in the table's order.
@@ -183,6 +203,10 @@ func convertInsertedRows(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, t
 			value := tuple[field.Index()]
 			if _, isDefault := value.(*expression.Wrapper); !isDefault &&
 				needsColumnValue(value, value.Type(ctx), field.Type(ctx)) {
+				value, err := AsItRuns(ctx, value) // for its type: NOW() has no fraction, but the engine's has
+				if err != nil {
+					return nil, same, err
+				}
 				values.ExpressionTuples[row] = slices.Clone(tuple)
 				values.ExpressionTuples[row][field.Index()] = convert(value, value.Type(ctx), field.Type(ctx))
 			}

@@ -80,3 +80,30 @@ func TestDatesAndDocumentsAreWritten(t *testing.T) {
 		{Query: "UPDATE t SET j = '{\"n\": 1} x'", Want: "error"},
 	}...)
 }
+
+func TestAVirtualColumnHasTheValueOfAStoredOne(t *testing.T) {
+	setup := []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, at DATETIME, v VARCHAR(20) AS (DATE(at)), n BIGINT AS (DATE(at)))",
+		"INSERT INTO t (id, at) VALUES (1, '2020-01-02 03:04:05')",
+	}
+	compattest.Run(t, setup, []compattest.Case{
+		{Query: "SELECT v, n FROM t", Want: "2020-01-02,20200102"},
+		{Query: "SELECT LENGTH(v) FROM t WHERE id = 1", Want: "10"},
+		{Query: "SELECT id FROM t WHERE v = '2020-01-02'", Want: "1"},
+		{Query: "SELECT /*+ LOOKUP_JOIN(a, b) */ b.v FROM t a JOIN t b ON b.id = a.id", Want: "2020-01-02"},
+		{Setup: []string{"DELETE FROM t WHERE v = '2020-01-02'"}, Query: "SELECT COUNT(*) FROM t", Want: "0"},
+	}...)
+}
+
+func TestAShapeMustFitAColumnOfBytes(t *testing.T) {
+	setup := []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(5), short VARBINARY(24), b VARBINARY(25), p POINT)",
+		"INSERT INTO t (id, p) VALUES (1, POINT(0, 0))",
+	}
+	compattest.Run(t, setup, []compattest.Case{
+		{Query: "INSERT INTO t (id, s) VALUES (2, POINT(0, 0))", Want: "error"},
+		{Query: "INSERT INTO t (id, short) SELECT 2, p FROM t", Want: "error"},
+		{Query: "UPDATE t SET short = p", Want: "error"},
+		{Setup: []string{"UPDATE t SET b = p"}, Query: "SELECT LENGTH(b) FROM t", Want: "25"},
+	}...)
+}

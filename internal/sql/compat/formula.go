@@ -11,7 +11,10 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
@@ -340,6 +343,14 @@ func (a *formulaArgs) bytes(i int) string {
 	return data
 }
 
+// view is bytes without a copy, for a function that only reads them.
+func (a *formulaArgs) view(i int) []byte {
+	if data, ok := a.values[i].([]byte); ok && coerce.IsBinary(a.call.argTypes[i]) {
+		return data
+	}
+	return encodings.StringToBytes(a.bytes(i))
+}
+
 func (a *formulaArgs) number(i int) coerce.Number {
 	n, err := coerce.NumberOf(a.ctx, a.values[i], a.call.argTypes[i])
 	a.fail(err)
@@ -380,10 +391,23 @@ const (
 	ofNumber  = 5
 )
 
+// isNamedSubquery tells the stand-in that the planner puts for a subquery, in a copy of an aggregate that it only
+// prints. The stand-in panics if it is asked for its collation.
+func isNamedSubquery(_ *sql.Context, e sql.Expression) bool {
+	query, ok := e.(*plan.Subquery)
+	if ok {
+		_, ok = query.Query.(*plan.StrExpr)
+	}
+	return ok
+}
+
 // sharedCollation is that of a text which is put together from others. Bytes make it binary.
 func sharedCollation(ctx *sql.Context, parts []sql.Expression) (collation sql.CollationID, coercibility byte) {
 	collation, coercibility = ctx.GetCollation(), ofNumber
 	for _, part := range parts {
+		if transform.InspectExpr(ctx, part, isNamedSubquery) {
+			continue
+		}
 		typ := part.Type(ctx)
 		next, strength := sql.GetCoercibility(ctx, part)
 		switch {

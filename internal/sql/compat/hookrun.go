@@ -48,6 +48,17 @@ func rewriteNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdent
 	return node, transform.SameTree, nil
 }
 
+// AsItRuns gives an expression as the corrections will have rewritten it by the time that its node runs.
+func AsItRuns(ctx *sql.Context, e sql.Expression) (_ sql.Expression, err error) {
+	for range maxRewrites {
+		var same transform.TreeIdentity
+		if e, same, err = transform.Expr(ctx, e, rewriteExpression); same == transform.SameTree || err != nil {
+			return e, err
+		}
+	}
+	return nil, fmt.Errorf("the corrections of a %T do not come to an end", e)
+}
+
 func rewriteExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	for _, c := range hooks.expression {
 		if rewritten, same, err := c.Expression(ctx, e); same == transform.NewTree || err != nil {

@@ -168,7 +168,7 @@ func (c characters) offset(n int) int {
 func (c characters) cut(from, to int) string { return c.text[c.offset(from):c.offset(max(from, to))] }
 
 func byteLength(unit int) func(*formulaArgs) any {
-	return func(a *formulaArgs) any { return unit * len(a.bytes(0)) }
+	return func(a *formulaArgs) any { return unit * len(a.view(0)) }
 }
 
 func charLength(a *formulaArgs) any { return a.characters(0).length() }
@@ -178,7 +178,7 @@ func firstByte(a *formulaArgs) any { return (a.bytes(0) + "\x00")[0] }
 func firstCharacter(a *formulaArgs) any {
 	a.values[0] = a.characters(0).cut(0, 1)
 	code := 0
-	for _, b := range []byte(a.bytes(0)) {
+	for _, b := range a.view(0) {
 		code = code<<8 | int(b)
 	}
 	return code
@@ -444,7 +444,7 @@ func toHex(a *formulaArgs) any {
 	if typ := a.call.argTypes[0]; types.IsNumber(typ) || types.IsYear(typ) || types.IsBit(typ) {
 		return digitsInBase(a.hexBits(), 16)
 	}
-	return strings.ToUpper(hex.EncodeToString([]byte(a.bytes(0))))
+	return strings.ToUpper(hex.EncodeToString(a.view(0)))
 }
 
 // hexBits gives all ones for what is out of range.
@@ -478,18 +478,18 @@ func fromHex(a *formulaArgs) any {
 func toBase64(a *formulaArgs) any {
 	const bytesPerLine = 57
 	var lines []string
-	for line := range slices.Chunk([]byte(a.bytes(0)), bytesPerLine) {
+	for line := range slices.Chunk(a.view(0), bytesPerLine) {
 		lines = append(lines, base64.StdEncoding.EncodeToString(line))
 	}
 	return strings.Join(lines, "\n")
 }
 
-func checksum(a *formulaArgs) any { return crc32.ChecksumIEEE([]byte(a.bytes(0))) }
+func checksum(a *formulaArgs) any { return crc32.ChecksumIEEE(a.view(0)) }
 
 func digestBy(newHash func() hash.Hash) func(*formulaArgs) any {
 	return func(a *formulaArgs) any {
 		h := newHash()
-		h.Write([]byte(a.bytes(0)))
+		h.Write(a.view(0))
 		return hex.EncodeToString(h.Sum(nil))
 	}
 }

@@ -63,10 +63,18 @@ func cutAssigned(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.
 
 // cutFor returns nil for a value that needs no cut.
 func cutFor(ctx *sql.Context, value sql.Expression, column sql.Type) sql.Expression {
-	if !types.IsTextOnly(column) || isOfType[*sql.ColumnDefaultValue](value) || hasStep[cutText](ctx, value) {
+	if !types.IsText(column) || isOfType[*sql.ColumnDefaultValue](value) || hasStep[cutText](ctx, value) {
 		return nil
 	}
 	return &written[cutText]{Expression: value, step: cutText{column.(sql.StringType)}}
+}
+
+// Uncut undoes cutFor, for values that are known to fit.
+func Uncut(value sql.Expression) sql.Expression {
+	if cut, ok := value.(*written[cutText]); ok {
+		return cut.Expression
+	}
+	return value
 }
 
 // cutText gives as many whole characters of a text as its column holds.
@@ -76,12 +84,19 @@ func (c cutText) apply(ctx *sql.Context, value any, _ sql.Expression) (any, erro
 	if _, _, err := c.column.Convert(ctx, value); !types.ErrLengthBeyondLimit.Is(err) {
 		return value, nil
 	}
-	text, err := types.ConvertToString(ctx, value, types.LongText, nil)
+	whole := types.LongText
+	if coerce.IsBinary(c.column) {
+		whole = types.LongBlob
+	}
+	text, err := types.ConvertToString(ctx, value, whole, nil)
 	if err != nil {
 		return nil, err
 	}
 	const erDataTruncated = 1265
 	ctx.Warn(erDataTruncated, "a text was cut to fit the type %s", c.column)
+	if coerce.IsBinary(c.column) { // for which the engine would panic, unless the value is a text
+		return []byte(text[:c.column.MaxByteLength()]), nil
+	}
 	if types.IsTextBlob(c.column) && c.column.CharacterSet().MaxLength() > 1 { // whose limit is in bytes
 		return string(types.TruncateInvalidUTF8([]byte(text[:c.column.MaxByteLength()]))), nil
 	}

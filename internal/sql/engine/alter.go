@@ -2,28 +2,37 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// run plans a statement and begins to run it. An ALTER TABLE may take several plans, and the rows are the last one's.
+// run plans a statement and begins to run it. A CREATE TABLE or an ALTER TABLE may take several plans.
 func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
+	if statement.abridged != nil {
+		return s.runAbridged(ctx, statement, bindings)
+	}
+	if result, err := s.updateByKey(ctx, statement, bindings); !errors.Is(err, table.ErrNeedsPlan) {
+		return types.OkResultSchema, result, err
+	}
+	if ddl, ok := s.current.meant.AST.(*sqlparser.DDL); ok {
+		if bare, additions := compat.CreateSteps(ddl); additions != nil {
+			return s.createInSteps(ctx, bare, additions, bindings)
+		}
+	}
 	if alter, ok := s.current.meant.AST.(*sqlparser.AlterTable); ok {
 		if err := s.convertColumns(ctx, alter); err != nil {
 			return nil, nil, err
 		}
 		steps := compat.AlterSteps(alter)
 		for _, step := range steps[:len(steps)-1] {
-			_, rows, _, err := s.engine.gms.QueryWithBindings(ctx, s.current.meant.Text, step, nil, nil)
-			if err != nil {
-				return nil, nil, err
-			}
-			if _, err := sql.RowIterToRows(ctx, rows); err != nil {
+			if err := s.runStep(ctx, step); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -31,6 +40,31 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 	}
 	schema, rows, err := s.query(ctx, statement, bindings)
 	return schema, rows, asDropError(s.current.meant.AST, err)
+}
+
+func (s executor) runStep(ctx *sql.Context, step sqlparser.Statement) error {
+	_, rows, _, err := s.engine.gms.QueryWithBindings(ctx, s.current.meant.Text, step, nil, nil)
+	if err == nil {
+		_, err = sql.RowIterToRows(ctx, rows)
+	}
+	return err
+}
+
+// createInSteps creates a table, and then adds to it unless it was there before.
+func (s executor) createInSteps(
+	ctx *sql.Context, create *sqlparser.DDL, additions []sqlparser.Statement, bindings Bindings,
+) (sql.Schema, sql.RowIter, error) {
+	schema, created, err := s.query(ctx, Statement{Text: s.current.meant.Text, AST: create}, bindings)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows, err := sql.RowIterToRows(ctx, created)
+	for _, addition := range additions {
+		if err == nil && s.tx.Edited() != nil {
+			err = s.runStep(ctx, addition)
+		}
+	}
+	return schema, sql.RowsToRowIter(rows...), err
 }
 
 // convertColumns runs the clause CONVERT TO, of which the engine takes only the table's new default.

@@ -107,9 +107,18 @@ func (c Recoder) speaksLatin1() bool {
 	return strings.EqualFold(name, sql.CharacterSet_latin1.Name())
 }
 
+// mayNeedRecoding asks first what is quicker to tell.
+func (c Recoder) mayNeedRecoding(text string) bool {
+	const quickerThanAVariable = 256
+	if len(text) <= quickerThanAVariable {
+		return !isASCII(text) && c.speaksLatin1()
+	}
+	return c.speaksLatin1() && !isASCII(text)
+}
+
 // FromClient gives a client's text as UTF-8, and reports whether that changed any byte.
 func (c Recoder) FromClient(text string) (_ string, recoded bool) {
-	if isASCII(text) || !c.speaksLatin1() {
+	if !c.mayNeedRecoding(text) {
 		return text, false
 	}
 	// MySQL's latin1 is Windows-1252, with the five unused bytes standing for the control characters of their numbers.
@@ -213,6 +222,10 @@ func (s *Session) CheckRecoded(ctx context.Context, statement Statement, params 
 	}
 	if len(params) == 0 && isASCII(statement.Text) {
 		return nil
+	}
+	statement, err := s.unabridged(statement)
+	if err != nil {
+		return err
 	}
 	return s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
 		s.current.incidental = !s.tx.active()

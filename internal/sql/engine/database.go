@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -68,6 +69,7 @@ func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	}
 	names, err := view.Databases()
 	s.current.failLater(err)
+	names = s.withoutStaleMirrors(ctx, names)
 	s.current.failLater(s.prefetchDatabases(ctx, names))
 	var all []sql.Database
 	for _, name := range names {
@@ -164,7 +166,8 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf an
 	}
 	t, found, err := d.table(ctx, checkout, name)
 	if !found && err == nil {
-		err = sessionOf(ctx).tx.Outdated() // the name may be that of a view at the head
+		tx := sessionOf(ctx).tx // the name may be that of a view at the head
+		err = cmp.Or(tx.Outdated(), tx.CheckSource(ctx, checkout.Database))
 	}
 	return t, found, err
 }
@@ -186,6 +189,9 @@ func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (
 	t, found, err := checkout.Root.Table(ctx, d.name, name)
 	if !found {
 		return nil, false, err
+	}
+	if current := &sessionOf(ctx).current; !current.mayList { // information_schema looks at every table
+		current.namesTable = true
 	}
 	return t, true, nil
 }
@@ -282,6 +288,7 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (view sql.Vie
 	// The planner would follow a view that contains itself until the stack overflows.
 	if found {
 		current := &sessionOf(ctx).current
+		current.viewHome = d.name
 		if current.views++; current.views > maxViews {
 			return view, false, fmt.Errorf("the statement uses more than %d views; perhaps %s contains itself",
 				maxViews, name)

@@ -10,7 +10,7 @@ import (
 )
 
 // A voter must hear from a majority before it knows that its view is the latest. A write that is a transaction of its
-// own is planned and run meanwhile. In the rare case that its view was behind it runs again, as it would after a clash.
+// own is planned, run and packed meanwhile. If its view was behind, which is rare, it runs again.
 
 // mayRunEarly picks the statements that leave no trace until they submit a change or give a result.
 func mayRunEarly(ast sqlparser.Statement) bool {
@@ -23,16 +23,16 @@ func mayRunEarly(ast sqlparser.Statement) bool {
 	return false
 }
 
-// executeEarly is execute, without the wait for a majority if the statement can do without it.
+// executeEarly is executeAndCommit, without the wait for a majority if the statement can do without it.
 func (s executor) executeEarly(
 	ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer,
 ) (sql.Schema, *[]sql.Row, error) {
 	if s.spansStatements() || s.locks != nil || !mayRunEarly(s.current.meant.AST) {
-		return s.execute(ctx, statement, bindings, consume)
+		return s.executeAndCommit(ctx, statement, bindings, consume)
 	}
 	early := s.tx.ReadEarly()
 	if early == nil {
-		return s.execute(ctx, statement, bindings, consume)
+		return s.executeAndCommit(ctx, statement, bindings, consume)
 	}
 	// A result may be worked out only as it is read, so all of it is read before any is given.
 	var schema sql.Schema
@@ -48,7 +48,7 @@ func (s executor) executeEarly(
 			streamed = append(streamed, row)
 		}
 	}
-	of, rows, err := s.execute(ctx, statement, bindings, held)
+	of, rows, err := s.executeAndCommit(ctx, statement, bindings, held)
 	if rows == nil {
 		of, rows = schema, &streamed
 	}
@@ -65,5 +65,5 @@ func (s executor) executeEarly(
 	s.tx.ForgetEarly()
 	s.current.failure = nil
 	s.ClearWarnings()
-	return s.execute(ctx, statement, bindings, consume)
+	return s.executeAndCommit(ctx, statement, bindings, consume)
 }

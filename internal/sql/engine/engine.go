@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	gms "github.com/dolthub/go-mysql-server"
@@ -25,6 +26,7 @@ import (
 	"github.com/sirupsen/logrus"
 
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
@@ -51,6 +53,10 @@ type Config struct {
 	Node                repo.Node
 	MaxTransactionBytes int64
 	MaxTransactionAge   time.Duration
+	// Status, if not nil, describes the node for SHOW REPLICA STATUS.
+	Status func() status.Node
+	// CheckStaleness, if not nil, fails while the node is too stale for an open transaction to go on.
+	CheckStaleness func() error
 	// MaxValueBytes bounds a value that a statement computes; zero means the default.
 	MaxValueBytes int64
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
@@ -60,6 +66,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Variables are the global values of system variables, and their first values in each session.
 	Variables map[string]any
+	// PlansEveryUpdate is for the test that holds updates by key equal to planned ones: see journal/direct-updates.md.
+	PlansEveryUpdate bool
 }
 
 // Engine serves any number of sessions.
@@ -69,7 +77,9 @@ type Engine struct {
 	repo   *vcs.Repo
 	shapes fastpath.Shapes
 	memory limits.Memory
-	locks  namedlock.Table
+
+	updatesByKey atomic.Uint64
+	locks        namedlock.Tables
 
 	mu       sync.Mutex
 	sessions map[uint32]*Session
@@ -81,7 +91,7 @@ func New(config Config) *Engine {
 	publishNodeVariables(config.Node, config.Variables)
 	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
 	a := compat.NewAnalyzer(analyzer.NewBuilder(provider{}), sql.EngineOverrides{
-		Builder:                         sql.BuilderOverrides{Parser: limits.NewParser()},
+		Builder:                         sql.BuilderOverrides{Parser: viewParser{limits.NewParser()}},
 		CostedIndexScanExpressionFilter: table.RangeFilter{},
 	})
 	// The default looks for a database "mysql" in every statement, which would fix the transaction's position.

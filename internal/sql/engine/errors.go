@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"syscall"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
@@ -55,6 +56,8 @@ func MySQLError(err error) *mysql.SQLError {
 		return as(erDuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again")
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable):
 		return as(erTemporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")
+	case errors.Is(err, syscall.ENOSPC):
+		return as(erTemporary, mysql.SSUnknownSQLState, "; it is safe to try again once there is room, or on another node")
 	case is[*repo.ReadOnlyError](err), errors.Is(err, repo.ErrMirrored), errors.Is(err, vcs.ErrNotBranch):
 		return as(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, access.ErrDenied):

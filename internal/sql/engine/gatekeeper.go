@@ -131,6 +131,10 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		return executor{s}.lockTables(ctx, node)
 	case *plan.ShowDatabases:
 		s.current.mayList = true
+	case *plan.ShowReplicaStatus:
+		if describe := s.engine.config.Status; describe != nil {
+			return replicaStatus(describe(), node.Schema(ctx)), nil
+		}
 	case *plan.Kill:
 		return nil, processList{session: s}.checkKill(node.ConnID)
 	case *plan.DropDB, *plan.DropSchema:

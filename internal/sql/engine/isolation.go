@@ -16,6 +16,9 @@ const (
 	serializable    isolation = "SERIALIZABLE"
 )
 
+// followsCommits picks the levels at which each statement takes a new position.
+func (i isolation) followsCommits() bool { return i == readCommitted || i == readUncommitted }
+
 // traits are what SET TRANSACTION sets.
 type traits struct {
 	isolation isolation
@@ -34,7 +37,7 @@ func (s *Session) isolate(ctx *sql.Context) error {
 		return nil
 	}
 	tx := s.tx
-	follows := s.traits.isolation == readCommitted || s.traits.isolation == readUncommitted || tx.behind
+	follows := s.traits.isolation.followsCommits() || tx.behind
 	s.current.firstRead, tx.unread, tx.behind = tx.unread, false, false
 	if !follows || !tx.Started() || s.locks != nil {
 		return nil

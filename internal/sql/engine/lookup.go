@@ -131,10 +131,11 @@ func (l lookupSource) Open(
 	if !isStored(name, tableName) {
 		return fastpath.ErrDeclined
 	}
+	l.s.tx.NoteQuery()
 	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
 		return err
 	}
-	if asOf != nil && l.s.tx.Outdated() != nil {
+	if asOf != nil && (l.s.tx.Outdated() != nil || l.s.tx.CheckSource(ctx, l.s.locate(name).Database) != nil) {
 		return fastpath.ErrDeclined
 	}
 	return l.openInCheckout(ctx, reader, name, asOf, tableName)

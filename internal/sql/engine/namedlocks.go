@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"fmt"
+	"errors"
 	"math"
 	"strconv"
 	"strings"
@@ -20,10 +20,14 @@ const (
 	erLockName  = 3057
 )
 
+var errVoidLocks = errors.New("another may have had that place, so this session's are void; SELECT RELEASE_ALL_LOCKS()")
+
 // namedLocks are one session's part in GET_LOCK and its kin. Only the cluster's coordinator gives out locks, so each
 // has one holder in the whole cluster, and ends with its connection.
 type namedLocks struct {
 	node   repo.Node
+	tables *namedlock.Tables
+	// all is the table in which the session holds its locks, or last looked for one.
 	all    *namedlock.Table
 	holder namedlock.Holder
 }
@@ -43,7 +47,7 @@ func (l *namedLocks) lockName(ctx *sql.Context, name string) (string, error) {
 	if length := utf8.RuneCountInString(name); length == 0 || length > maxLockName {
 		return "", mysql.NewSQLError(erLockName, "42000", "a lock's name has from 1 to %d characters", maxLockName)
 	}
-	if err := l.node.Coordinates(); err != nil {
+	if _, err := l.node.Coordinates(); err != nil {
 		return "", notCoordinator(err)
 	}
 	// A node that is cut off may have lost its place without knowing.
@@ -52,7 +56,20 @@ func (l *namedLocks) lockName(ctx *sql.Context, name string) (string, error) {
 		return "", err
 	}
 	view.Release()
-	return strings.ToLower(name), nil
+	return strings.ToLower(name), l.enterTenure()
+}
+
+// enterTenure moves the session to the table that is in force, unless it holds locks in another.
+func (l *namedLocks) enterTenure() error {
+	tenure, err := l.node.Coordinates()
+	if l.holder.HoldsAny() && (err != nil || l.all != l.tables.Of(tenure)) {
+		return notCoordinator(errVoidLocks)
+	}
+	if err != nil {
+		return notCoordinator(err)
+	}
+	l.all = l.tables.Of(tenure)
+	return nil
 }
 
 func notCoordinator(cause error) error {
@@ -65,10 +82,7 @@ func (l *namedLocks) checkValid() error {
 	if !l.holder.HoldsAny() {
 		return nil
 	}
-	if err := l.node.Coordinates(); err != nil {
-		return notCoordinator(fmt.Errorf("%w, so this session's are void; call RELEASE_ALL_Table()", err))
-	}
-	return nil
+	return l.enterTenure()
 }
 
 func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
@@ -82,7 +96,7 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 	}
 	timeout := time.NewTimer(time.Duration(seconds * float64(time.Second)))
 	defer timeout.Stop()
-	defer l.all.StopWaiting(&l.holder)
+	defer func() { l.all.StopWaiting(&l.holder) }()
 	for {
 		freed, err := l.all.Take(&l.holder, name, seconds > 0)
 		if err != nil {
@@ -96,6 +110,10 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 		}
 		select {
 		case <-freed:
+			l.all.StopWaiting(&l.holder)
+			if _, err := l.lockName(ctx, name); err != nil { // the tenure may have ended meanwhile
+				return nil, err
+			}
 		case <-timeout.C:
 			return int8(0), nil
 		case <-ctx.Done():
@@ -106,22 +124,27 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 
 func (l *namedLocks) releaseLock(_ *sql.Context, args []string) (any, error) {
 	name := strings.ToLower(args[0])
+	void := l.enterTenure() != nil
 	switch l.all.Holder(name) {
 	case nil:
 		return nil, nil
 	case &l.holder:
-		l.all.Release(name)
-		return int8(1), nil
+		if l.all.Release(name); !void {
+			return int8(1), nil
+		}
 	}
 	return int8(0), nil
 }
 
 func (l *namedLocks) isUsedLock(ctx *sql.Context, args []string) (any, error) {
 	name, err := l.lockName(ctx, args[0])
+	if err != nil {
+		return nil, err
+	}
 	if holder := l.all.Holder(name); holder != nil {
 		return holder.Connection, nil
 	}
-	return nil, err
+	return nil, nil
 }
 
 func (l *namedLocks) isFreeLock(ctx *sql.Context, args []string) (any, error) {

@@ -47,6 +47,9 @@ func (s executor) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prep
 		}
 	}
 	inner, _, err := s.Parse(text, false)
+	if err == nil {
+		inner, err = s.unabridged(inner) // EXECUTE has the engine run the syntax tree
+	}
 	if err != nil {
 		return err
 	}

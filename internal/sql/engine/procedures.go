@@ -60,6 +60,8 @@ func findProcedure(name string) (procedure, bool) {
 		return procedure{picked, (*call).revert}, true
 	case "dolt_tag":
 		return procedure{status, (*call).tag}, true
+	case "relaychain_reset_auto_increment":
+		return procedure{sql.Schema{{Name: "next", Type: types.Uint64}}, (*call).resetAutoIncrement}, true
 	case "relaychain_default_branch":
 		return procedure{sql.Schema{text("branch")}, (*call).defaultBranch}, true
 	}
@@ -305,10 +307,18 @@ func (c *call) commit() (sql.Row, error) {
 		options.Message = options.Branch.Commit.Message
 	}
 	// The writes that the message is meant for may be committed already.
-	options.Adopt = *all || *allAndNew || s.tx.Edited() == nil && !*allowEmpty
+	if *all || *allAndNew {
+		options.Adopt = vcs.AdoptAll
+	} else if s.tx.Edited() == nil && !*allowEmpty {
+		options.Adopt = vcs.AdoptOwn
+	}
 	outcome, err := s.tx.Commit(c.ctx, options)
 	if err == nil && !outcome.Moved {
-		c.ctx.Warn(mysql.ERUnknownError, "nothing to commit")
+		advice := ""
+		if options.Adopt == vcs.AdoptOwn && vcs.IsUnnamed(options.Branch.Commit) {
+			advice = " from this session; '-a' also takes what other sessions wrote without a message"
+		}
+		c.ctx.Warn(mysql.ERUnknownError, "nothing to commit%s", advice)
 	}
 	return sql.Row{outcome.Head.String()}, err
 }

@@ -49,6 +49,7 @@ type Session struct {
 	// branches has the branch that dolt_checkout chose, by the lower-case name of its database.
 	branches  map[string]string
 	lastWrite reflog.Position
+	ownWrites vcs.OwnWrites
 	// tx is nil between transactions. expired tells the next statement that the timer ended one.
 	tx      *transaction
 	expired bool
@@ -65,6 +66,8 @@ type Session struct {
 	variables holdings
 	lookups   lookups
 }
+
+func (r rules) OwnWrites() *vcs.OwnWrites { return &r.s.ownWrites }
 
 // maxWarnings bounds what one statement keeps, such as a load that skips a million duplicates.
 const maxWarnings = 1024
@@ -84,7 +87,7 @@ var _ sql.TransactionSession = (*Session)(nil)
 // NewSession starts a session, which must be closed.
 func (e *Engine) NewSession(client Client) *Session {
 	s := &Session{engine: e, client: client}
-	s.namedLocks = namedLocks{e.config.Node, &e.locks, namedlock.Holder{Connection: client.ID}}
+	s.namedLocks = namedLocks{e.config.Node, &e.locks, e.locks.Of(0), namedlock.Holder{Connection: client.ID}}
 	s.start()
 	s.activity.since = time.Now()
 	e.mu.Lock()
@@ -107,6 +110,7 @@ func (s *Session) start() {
 		}
 	}
 	s.settings = settings{}
+	s.ownWrites = vcs.OwnWrites{}
 	s.readSettings(ctx)
 	s.traits = s.settings.traits
 }
@@ -145,7 +149,7 @@ func (s *Session) release() {
 	ctx := s.Context(context.Background())
 	s.lookups.count(ctx)
 	if s.namedLocks.holder.HoldsAny() {
-		s.engine.locks.ReleaseAll(&s.namedLocks.holder)
+		s.namedLocks.all.ReleaseAll(&s.namedLocks.holder)
 	}
 }
 

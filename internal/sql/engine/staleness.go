@@ -2,12 +2,16 @@ package engine
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/duration"
+	"github.com/relaychain/relaychain/internal/model/decision"
 )
 
 const varMaxStaleness = "relaychain_max_staleness"
@@ -26,6 +30,20 @@ func parseMaxStaleness(value any) (time.Duration, error) {
 	return bound, nil
 }
 
+// checkStaleness refuses a further statement of an open transaction on a node that is past its limit. The user's rights
+// are checked at each statement, and such a node may have missed their end.
+// The transaction stays open, and may be ended.
+func (s *Session) checkStaleness(statement Statement) error {
+	switch statement.AST.(type) {
+	case *sqlparser.Commit, *sqlparser.Rollback:
+		return nil
+	}
+	if check := s.engine.config.CheckStaleness; check != nil && s.tx.Started() {
+		return check()
+	}
+	return nil
+}
+
 // mayReadOutdated reports whether the statement could succeed on commits that it names by their hashes.
 // One that needs a ref after all fails as it would have without a view.
 func (s *Session) mayReadOutdated() bool {
@@ -42,8 +60,26 @@ func (s *Session) mayReadOutdated() bool {
 // unlessOutdated drops the refusal to open the head of a branch, for a step that reads nothing of it: choosing a
 // database, or one that the planner takes even for a table AS OF a hash. Any other table is refused at the next step.
 func (s *Session) unlessOutdated(err error) error {
-	if reason := s.tx.Outdated(); reason != nil && errors.Is(err, reason) {
+	reason := s.tx.Outdated()
+	if reason != nil && errors.Is(err, reason) || errors.Is(err, decision.ErrStaleMirror) {
 		return nil
 	}
 	return err
+}
+
+// withoutStaleMirrors keeps a stale mirror from failing what information_schema says of other databases. It stays in
+// the list, and so fails the statement, if that may be about it.
+func (s *Session) withoutStaleMirrors(ctx *sql.Context, databases []string) []string {
+	if s.current.listsOnlyNames() {
+		return databases
+	}
+	return slices.DeleteFunc(slices.Clone(databases), func(name string) bool {
+		err := s.tx.CheckSource(ctx, name)
+		if err == nil || strings.Contains(strings.ToLower(s.current.text+" "+s.GetCurrentDatabase()),
+			strings.ToLower(name)) {
+			return false
+		}
+		ctx.Warn(mysql.ERUnknownError, "%s is left out: %v", name, err)
+		return true
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/limits"
+	"github.com/relaychain/relaychain/internal/sql/literals"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -44,13 +45,12 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 				return err
 			}
 			schema, rows, err := executor{s}.executeEarly(ctx, statement, bindings, consume)
-			if err != nil || rows == nil {
+			if rows == nil {
 				return err
 			}
 			alone := s.endsWithStatement() && isRepeatable(s.current.meant.AST)
-			err = s.commitIfDue(ctx)
 			var clash *table.ClashError
-			if alone && errors.As(err, &clash) {
+			if alone && s.tx.Finished() && errors.As(err, &clash) {
 				// The clash is not the client's to handle, so it is told what prevented the second run.
 				if err := s.tx.Reopen(ctx); err != nil {
 					return err
@@ -78,6 +78,17 @@ func isRepeatable(ast sqlparser.Statement) bool {
 // executor is the part of a session that has the engine plan and run a statement, inside its transaction.
 type executor struct{ *Session }
 
+// executeAndCommit is execute, and then the commit that is due before the result is given.
+func (s executor) executeAndCommit(
+	ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer,
+) (sql.Schema, *[]sql.Row, error) {
+	schema, rows, err := s.execute(ctx, statement, bindings, consume)
+	if err == nil && rows != nil {
+		err = s.commitIfDue(ctx)
+	}
+	return schema, rows, err
+}
+
 // execute returns the rows of a result that must wait for the commit, and nil for one that it has streamed.
 func (s executor) execute(
 	ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer,
@@ -89,7 +100,7 @@ func (s executor) execute(
 		return nil, nil, s.showGrants(ctx, grants, consume)
 	}
 	s.lookups.count(ctx)
-	defer s.protectReads()()
+	defer s.tx.ProtectReads(s.readMode())()
 	if len(bindings) > 0 {
 		s.PrepareQuery(statement.Text, statement.AST)
 		defer s.UnprepareQuery(statement.Text)
@@ -99,6 +110,9 @@ func (s executor) execute(
 		return nil, nil, err
 	}
 	defer func() { err = cmp.Or(err, iter.Close(ctx)) }()
+	if s.current.namesTable && hasRows(schema) && !s.current.isShow() {
+		s.tx.NoteQuery()
+	}
 	if hasRows(schema) && !isRepeatable(s.current.meant.AST) {
 		return nil, nil, consume(ctx, schema, s.settings.guards.limitRows(s.Statement(), iter))
 	}
@@ -158,8 +172,9 @@ func (s *Session) enter(statement Statement) error {
 	}
 	if s.tx == nil {
 		s.begin()
+		return nil
 	}
-	return nil
+	return s.checkStaleness(statement)
 }
 
 // settle runs body, and then commits, undoes or keeps what it did.
@@ -252,6 +267,10 @@ type statementState struct {
 	// mayList marks a statement that needs the list of databases, and prefetchedDatabases one that has had it.
 	mayList, prefetchedDatabases bool
 	views                        int
+	// namesTable marks a statement for which the planner has found a stored table.
+	namesTable bool
+	// viewHome is the database, or the revision, of the view whose text the planner is about to parse.
+	viewHome string
 	// commit ends the transaction with the statement, whatever @@autocommit says.
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().
@@ -264,6 +283,10 @@ type statementState struct {
 	setChecked bool
 	// firstRead marks the statement that ended transaction.unread.
 	firstRead bool
+	// literals are the rows of an abridged INSERT, until its table takes them.
+	literals *literals.Insert
+	// encodedAhead counts the rows of an import that took the quickest way.
+	encodedAhead uint64
 	// wrote tells the client what is confirmed already, should the statement fail afterwards.
 	wrote string
 	// failure is an error that an interface of go-mysql-server had no way to return.

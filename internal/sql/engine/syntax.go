@@ -15,6 +15,8 @@ type Statement struct {
 	Text string
 	AST  sqlparser.Statement
 	clauses
+	// abridged is nil unless AST has only the first of the rows that an INSERT lists.
+	abridged *abridgement
 }
 
 // clauses are what the parser accepts but leaves out of the syntax tree.
@@ -59,11 +61,23 @@ func (s *Session) Parse(text string, multi bool) (statement Statement, rest stri
 	if mode.noBackslashEscapes {
 		text, unread = escapeBackslashes(text, mode.parser.AnsiQuotes, multi)
 	}
+	statement, rest, ok := s.parseAbridged(text, multi)
+	if !ok {
+		statement, rest, err = s.parseWhole(text, multi, mode)
+	}
+	if err != nil {
+		return Statement{}, "", err
+	}
+	return statement, rest + unread, nil
+}
+
+// parseWhole takes a text in which backslashes escape, whatever the mode.
+func (s *Session) parseWhole(text string, multi bool, mode sqlMode) (statement Statement, rest string, err error) {
 	parser := s.engine.gms.Parser
 	ast, first, rest, err := parser.ParseWithOptions(context.Background(), text, ';', multi, mode.parser)
 	if errors.Is(err, sqlparser.ErrEmpty) {
 		// The engine answers a statement that is only a comment with a warning.
-		return Statement{Text: first}, rest + unread, nil
+		return Statement{Text: first}, rest, nil
 	}
 	if is[*mysql.SQLError](err) { // a correction has refused the statement
 		return Statement{}, "", err
@@ -76,7 +90,7 @@ func (s *Session) Parse(text string, multi bool) (statement Statement, rest stri
 	if statement.chain == yes && statement.release == yes {
 		return Statement{}, "", errChainAndRelease
 	}
-	return statement, rest + unread, mode.apply(statement)
+	return statement, rest, mode.apply(statement)
 }
 
 // tokens yields the kind and value of each of a statement's tokens, as the parser saw them, without comments.

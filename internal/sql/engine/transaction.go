@@ -60,7 +60,7 @@ type rules struct{ s *Session }
 func (r rules) Need() repo.Need {
 	settings := &r.s.settings
 	need := repo.Need{
-		MinPosition: max(settings.minPosition, r.s.lastWrite), Latest: settings.latest,
+		MinPosition: max(settings.minPosition, r.s.lastWrite), Kept: settings.minPosition, Latest: settings.latest,
 		MaxStaleness: settings.maxStaleness,
 	}
 	if r.s.mayReadOutdated() {
@@ -116,6 +116,8 @@ func (s *Session) endTransaction() {
 	if s.tx.active() && !s.current.incidental {
 		s.traits = s.settings.traits
 	}
+	// A client that repeats a write must be able to wait for the first try, which may be all that the second found.
+	s.lastWrite = max(s.lastWrite, s.tx.ReadForWriting())
 	s.locks.leaveTransaction()
 	s.tx.Close()
 	s.tx = nil
@@ -237,11 +239,15 @@ func (s admission) checkPosition(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if now := view.Head().Epoch; epoch != nil && !now.Includes(*epoch, s.settings.minPosition) {
-		return fmt.Errorf("%w: it is in epoch %d, so a promotion may have undone position %d of epoch %d",
-			repo.ErrStale, now.Number, s.settings.minPosition, *epoch)
+	head := view.Head()
+	if err := (repo.Need{Kept: s.settings.minPosition}).Check(head); err != nil {
+		return err
 	}
-	if position := view.Head().Position; position < s.settings.minPosition {
+	if epoch != nil && !head.Includes(*epoch, s.settings.minPosition) {
+		return fmt.Errorf("%w: it is in epoch %d, so a promotion may have undone position %d of epoch %d",
+			repo.ErrStale, head.Epoch.Number, s.settings.minPosition, *epoch)
+	}
+	if position := head.Position; position < s.settings.minPosition {
 		return fmt.Errorf("%w: the open transaction reads position %d, below @@%s; end it first", repo.ErrStale,
 			position, varMinPosition)
 	}

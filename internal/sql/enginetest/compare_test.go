@@ -25,10 +25,21 @@ func (s scenario) show() string { return "SHOW CREATE TABLE " + s.table }
 // checkBesideVirtual finds a check that Dolt leaves out of SHOW CREATE TABLE, since the table has a virtual column.
 var checkBesideVirtual = regexp.MustCompile(`(\* 2\)\),.*),\\n  CONSTRAINT \S+ CHECK \(\(.n. < 1000\)\)`)
 
-// asDoltShows gives an answer without such a check. TestChecksHoldBesideVirtualColumns covers those.
+// misshownDefault finds a default that Dolt shows in a form which cannot be loaded again.
+var misshownDefault = regexp.MustCompile(`(enum|set|varbinary)\([^)]*\) DEFAULT '[^']*'`)
+
+var doltsDefaults = strings.NewReplacer(
+	"DEFAULT 'poi'", "DEFAULT '1'", "DEFAULT 'road'", "DEFAULT '2'", "DEFAULT 'area'", "DEFAULT '3'",
+	"DEFAULT 'foot'", "DEFAULT '1'", "DEFAULT 'bike'", "DEFAULT '2'", "DEFAULT 'foot,car'", "DEFAULT '5'",
+	"DEFAULT 'foot,bike,car'", "DEFAULT '7'", "varbinary(20) DEFAULT ''", "varbinary(20) DEFAULT 0x",
+)
+
+// asDoltShows gives an answer without such a check, and with such defaults. TestChecksHoldBesideVirtualColumns and
+// TestWhatShowCreateTablePrintsMakesTheSameTable cover those.
 func asDoltShows(lines []string) []string {
 	for i := range lines {
 		lines[i] = checkBesideVirtual.ReplaceAllString(lines[i], "$1")
+		lines[i] = misshownDefault.ReplaceAllStringFunc(lines[i], doltsDefaults.Replace)
 	}
 	return lines
 }

@@ -1,7 +1,7 @@
 // Package fastpath answers common queries from stored fields, without parsing or planning them again.
 //
 // A statement is reduced to its shape, which is the text without literals or branch. Each shape is parsed once into a
-// template. That is fitted once to each set of schemas, which gives a plan: a chain of a few operators, which search an
+// template. That is fitted once to each set of schemas, which gives a plan: a few nested operators, which search an
 // index, filter, join, sort, drop duplicates and total. At that point the engine itself checks the statement and
 // describes its result. Whatever might be answered differently from the engine is declined, and left to the engine.
 package fastpath

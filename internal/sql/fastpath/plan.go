@@ -100,7 +100,7 @@ func (t *template) fit(layouts []*layout.Layout) *plan {
 	if last == nil {
 		return nil
 	}
-	p.plan.first = p.chain(paths, last)
+	p.plan.first = p.nest(paths, last)
 	return p.plan
 }
 
@@ -231,8 +231,8 @@ func (p *planner) tests(terms []term) (tests []test) {
 	return tests
 }
 
-// chain makes the operators that read the paths, one inside the other, and pass each row to last.
-func (p *planner) chain(paths []*path, last operator) operator {
+// nest makes the operators that read the paths, one inside the other, and pass each row to last.
+func (p *planner) nest(paths []*path, last operator) operator {
 	lookups := make([]*lookup, len(paths))
 	for i, path := range slices.Backward(paths) {
 		if len(path.after) > 0 {

@@ -10,12 +10,12 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// maxChain bounds the tokens that can end up on one path of a syntax tree, such as those of a long chain of ORs.
+// maxPathTokens bounds the tokens that can end up on one path of a syntax tree, such as those of a long run of ORs.
 // Parser and planner recurse along it.
-const maxChain = 20_000
+const maxPathTokens = 20_000
 
 var errTooDeep = fmt.Errorf("the statement is too deep: an expression, a FROM or WITH clause or a chain of UNIONs "+
-	"has more than %d tokens", maxChain)
+	"has more than %d tokens", maxPathTokens)
 
 // NewParser returns go-mysql-server's parser, with limits.
 func NewParser() sql.Parser { return parser{sql.NewMysqlParser()} }
@@ -50,13 +50,13 @@ func (p parser) ParseWithOptions(
 // list is what stands between two parentheses. It counts as its longest item, so any number of rows is fine.
 type list struct {
 	item, longest int
-	// chained marks a list of tables, which the planner nests.
-	chained bool
+	// nested marks a list of tables, which the planner nests.
+	nested bool
 }
 
 // checkTokens looks at the first statement of text.
 func checkTokens(text string, options sqlparser.ParserOptions) error {
-	if len(text) <= maxChain && !strings.Contains(strings.ToLower(text), "binary") {
+	if len(text) <= maxPathTokens && !strings.Contains(strings.ToLower(text), "binary") {
 		return nil
 	}
 	tokens := sqlparser.NewStringTokenizer(text)
@@ -71,10 +71,10 @@ func checkTokens(text string, options sqlparser.ParserOptions) error {
 		switch {
 		case token == 0 || token == sqlparser.LEX_ERROR || token == ';' && !compound:
 			return nil
-		case token == ',' && !inner.chained || token == ';':
+		case token == ',' && !inner.nested || token == ';':
 			inner.item = 0
 		case token == '(':
-			open = append(open, list{chained: inner.chained && precedesTable(previous)})
+			open = append(open, list{nested: inner.nested && precedesTable(previous)})
 		case token == ')' && len(open) > 1:
 			open = open[:len(open)-1]
 			open[len(open)-1].item += inner.longest + 1
@@ -86,9 +86,9 @@ func checkTokens(text string, options sqlparser.ParserOptions) error {
 			compound = compound || token == sqlparser.PROCEDURE || token == sqlparser.TRIGGER ||
 				token == sqlparser.EVENT
 			inner.item++
-			inner.chained = listsTables(token, previous, inner.chained)
+			inner.nested = listsTables(token, previous, inner.nested)
 		}
-		if inner.longest = max(inner.longest, inner.item); inner.longest+unions+len(open) > maxChain {
+		if inner.longest = max(inner.longest, inner.item); inner.longest+unions+len(open) > maxPathTokens {
 			return errTooDeep
 		}
 		// The planner evaluates a constant cast, padding included, before anything else could look at it.

@@ -22,7 +22,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/fit"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
@@ -51,8 +51,7 @@ type target struct {
 	column   int
 	// assigned marks a column that the SET clause then replaces.
 	assigned bool
-	// shortcut may be nil.
-	shortcut shortcut
+	shortcut fit.Shortcut
 }
 
 // assignment has an expression over a row in the order of the table's schema.
@@ -117,7 +116,7 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 	addColumn := func(column int) {
 		r.targets = append(r.targets, target{
 			column: column, assigned: r.node.SetExprs != nil && r.node.SetExprs[column] != nil,
-			shortcut: shortcutFor(schema[column].Type),
+			shortcut: fit.ShortcutFor(schema[column].Type),
 		})
 	}
 	for i, name := range ast.Columns {
@@ -184,7 +183,7 @@ func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
 	}
 	whole, row := make(sql.Row, len(r.node.DestSch)), make(sql.Row, len(r.columns))
 	if err := r.assign(ctx, string(r.line.text), r.line.fields, whole, row); err != nil {
-		return nil, r.atLine(err)
+		return nil, errAtLine(r.records.line, err)
 	}
 	return row, nil
 }
@@ -216,7 +215,13 @@ func (r *Rows) readLine(s *sheet) error {
 	}
 }
 
-func (r *Rows) atLine(err error) error { return errAtLine(r.records.line, err) }
+// Line is the number of the line that Next has just given, or 0 if it gave an error.
+func (r *Rows) Line() int {
+	if r.ended {
+		return 0
+	}
+	return r.records.line
+}
 
 func errAtLine(line int, err error) error { return fmt.Errorf("line %d of the file: %w", line, err) }
 
@@ -256,7 +261,7 @@ func (r *Rows) take(ctx *sql.Context, target target, text string, f field, whole
 	if target.variable != "" {
 		return ctx.SetUserVariable(ctx, target.variable, f.value(text), types.ApproximateTypeFromValue(f.value(text)))
 	}
-	if target.shortcut != nil && !f.null {
+	if !f.null {
 		if whole[target.column] = target.shortcut(text[f.start:f.end]); whole[target.column] != nil {
 			return nil
 		}
@@ -270,14 +275,14 @@ func (r *Rows) take(ctx *sql.Context, target target, text string, f field, whole
 
 func isNumeric(t sql.Type) bool { return types.IsNumber(t) && !types.IsBit(t) }
 
-// convert is fit, with the rules for text that comes from a file.
+// convert is fit.Value, with the rules for text that comes from a file.
 func convert(ctx *sql.Context, column *sql.Column, field any, from sql.Type) (any, error) {
 	text, isText := field.(string)
 	if !isText {
-		return store(ctx, column, field, from)
+		return fit.Value(ctx, column, field, from)
 	}
 	if text == "" && !types.IsText(column.Type) || isNumeric(column.Type) && strings.TrimSpace(text) == "" {
-		return fit(ctx, column, nil)
+		return fit.Prepared(ctx, column, nil)
 	}
 	if types.IsTextOnly(column.Type) && !utf8.ValidString(text) {
 		return nil, fmt.Errorf("column %s: %.40q is not UTF-8; name the file's encoding with CHARACTER SET",
@@ -292,15 +297,7 @@ func convert(ctx *sql.Context, column *sql.Column, field any, from sql.Type) (an
 			return nil, fmt.Errorf("column %s: %w", column.Name, err)
 		}
 	}
-	return store(ctx, column, field, types.LongText)
-}
-
-func store(ctx *sql.Context, column *sql.Column, value any, from sql.Type) (any, error) {
-	value, err := compat.ForColumn(ctx, value, from, column.Type)
-	if err != nil {
-		return nil, fmt.Errorf("column %s: %w", column.Name, err)
-	}
-	return fit(ctx, column, value)
+	return fit.Value(ctx, column, field, types.LongText)
 }
 
 // Close implements sql.RowIter. It waits until the client has sent all of the file.

@@ -119,7 +119,7 @@ func (c *client) releaseLarge() {
 func (c *client) obey(p wire.Parser) error {
 	switch command := p.Byte(); command {
 	case mysql.ComQuery:
-		return c.query(string(p.Rest()))
+		return c.query(wire.Text(p.Rest()))
 	case mysql.ComPrepare:
 		return c.prepare(string(p.Rest()))
 	case mysql.ComStmtExecute:

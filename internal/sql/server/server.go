@@ -8,6 +8,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -22,6 +24,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/wire"
 )
@@ -55,9 +58,15 @@ type Limits struct {
 type Options struct {
 	Node     repo.Node
 	Listener net.Listener
-	// TLS is offered to clients if it is not nil. Passwords are accepted only inside it.
+	// Status, if not nil, describes the node for SHOW REPLICA STATUS.
+	Status func() status.Node
+	// CheckStaleness, if not nil, fails while the node is too stale for an open transaction to go on.
+	CheckStaleness func() error
+	// TLS is offered to clients if it is not nil.
 	TLS        *tls.Config
 	RequireTLS bool
+	// PasswordsWithoutTLS lets a client outside TLS send its password, encrypted with a key that the server makes.
+	PasswordsWithoutTLS bool
 	// Users may be nil, to let anyone in as an admin.
 	Users  access.Authenticator
 	Limits Limits
@@ -89,6 +98,8 @@ type Server struct {
 	engine      *engine.Engine
 	cursors     *wire.CursorSpace
 	largeValues largeValues
+	// passwordKey is nil unless options.PasswordsWithoutTLS is set.
+	passwordKey *rsa.PrivateKey
 
 	// ctx ends when a shutdown runs out of time, and cancels the statements that still run.
 	ctx        context.Context
@@ -117,16 +128,25 @@ func NewServer(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 
 	s := &Server{options: options, sockets: make(map[*socket]struct{})}
+	if options.PasswordsWithoutTLS {
+		var err error
+		if s.passwordKey, err = rsa.GenerateKey(rand.Reader, wire.PasswordKeyBits); err != nil {
+			return nil, err
+		}
+	}
 	s.cursors = wire.NewCursorSpace(options.TempDir, maxCursorBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ctx, s.beginDrain = drain.Announce(s.ctx)
 	s.engine = engine.New(engine.Config{
 		Node:                options.Node,
+		Status:              options.Status,
+		CheckStaleness:      options.CheckStaleness,
 		MaxTransactionBytes: limits.MaxTransactionBytes,
 		MaxTransactionAge:   limits.MaxTransactionAge,
 		MaxValueBytes:       int64(limits.MaxPacket),
 		CacheBytes:          options.CacheBytes,
 		TempDir:             options.TempDir,
+		PlansEveryUpdate:    options.engineOnly,
 		Logger:              options.Logger,
 		Variables: map[string]any{
 			"max_allowed_packet": limits.MaxPacket,

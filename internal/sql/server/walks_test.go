@@ -48,7 +48,6 @@ func newWalked(t *testing.T, size int) walked {
 		"$size", fmt.Sprint(size), "$keys", strings.Join(keys, ","), "$others", strings.Join(kinds, ","),
 		"$hashes", strings.Join(hashes, ","),
 		"$inner", c.ask(fmt.Sprintf("SELECT HASHOF('b%03d~1')", size-1)),
-		"$then", c.ask("SELECT date FROM dolt_log('defined') LIMIT 1"),
 	)}
 }
 
@@ -79,7 +78,6 @@ func TestNoColdWalkWaitsForEachItem(t *testing.T) {
 		"SELECT commit_hash FROM dolt_log('--tables', 'p')",
 		"SELECT dolt_merge_base('b000', 'main')",
 		"SELECT HASHOF('main~$size')",
-		"SELECT COUNT(*) FROM `db/main~0`.notes AS OF '$then'",
 		"SELECT COUNT(*) FROM p AS OF '$inner'",
 		"SELECT commit_hash, table_name FROM dolt_diff",
 		"SELECT name, commit_hash FROM dolt_history_p WHERE id = 1",

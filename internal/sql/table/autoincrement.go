@@ -42,7 +42,8 @@ const erAutoIncrementFailed = 1467
 
 // ErrCounterExhausted refuses a row for which there is no new value.
 var ErrCounterExhausted = mysql.NewSQLError(erAutoIncrementFailed, mysql.SSUnknownSQLState,
-	"the AUTO_INCREMENT column has used up its values, on this branch or another; give it a wider type")
+	"the AUTO_INCREMENT column has used up its values, on this branch or another; give it a wider type, or delete "+
+		"the branch that has the highest and have an admin CALL relaychain_reset_auto_increment(TABLE)")
 
 // drawn has the values that the statement under way has taken for a table.
 type drawn struct {
@@ -71,10 +72,14 @@ func countInsertedRows(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 	}
 	values, listed := source.(*plan.Values)
 	if t, ours := destination.(*Table); ours && listed {
-		t.root.giveBack()
-		t.root.drawn = drawn{table: t.name, rows: uint64(len(values.ExpressionTuples))}
+		t.expectRows(len(values.ExpressionTuples))
 	}
 	return node, transform.SameTree, nil
+}
+
+func (t *Table) expectRows(count int) {
+	t.root.giveBack()
+	t.root.drawn = drawn{table: t.name, rows: uint64(count)}
 }
 
 // giveBack ends a statement's draws.
@@ -219,11 +224,37 @@ func (t *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, 
 	if err != nil {
 		return 0, err
 	}
-	value := converted.(uint64)
-	if table.layout.AutoIncrement < 0 || value <= table.layout.MaxAutoIncrement { // else the row is about to be refused
+	t.skipChosen(table.layout, converted.(uint64))
+	return converted.(uint64), nil
+}
+
+// skipChosen has other writers pass over a value that the client chose, which spares them a clash. For a high one they
+// wait until it is on a branch, since it may yet be rolled back, and would leave them few.
+func (t *Table) skipChosen(l *layout.Layout, value uint64) {
+	if l.AutoIncrement < 0 || value <= l.MaxAutoIncrement/2 {
 		t.root.store.Counters.Skip(t.name, successor(value))
 	}
-	return value, nil
+}
+
+// ResetAutoIncrement makes the table forget the values that are above those of its rows.
+func (t *Table) ResetAutoIncrement(ctx *sql.Context) error {
+	table, err := t.writable(ctx)
+	if err != nil {
+		return err
+	}
+	if table.layout.AutoIncrement < 0 {
+		return sql.ErrNoAutoIncrementCol
+	}
+	table = table.copy()
+	table.autoIncrement = 1
+	err = t.eachRow(ctx, func(row layout.Row) error {
+		table.autoIncrement = max(table.autoIncrement, nextAfter(table.layout, row))
+		return nil
+	})
+	if err == nil {
+		t.root.set(t.name, table)
+	}
+	return err
 }
 
 // AutoIncrementSetter implements sql.AutoIncrementTable.

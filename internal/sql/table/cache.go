@@ -21,6 +21,8 @@ type Cache struct {
 	tables      *addrcache.Cache[*contents]
 	layouts     *addrcache.Cache[*layout.Layout]
 	foreignKeys *addrcache.Cache[[]serial.ForeignKey]
+	// written has the tables that commits have made. Most are replaced by the next commit, and would fill tables.
+	written *addrcache.Cache[*contents]
 	// located has the address of a table, or zero, by Name.in.
 	located *addrcache.Cache[chunk.Addr]
 }
@@ -28,11 +30,15 @@ type Cache struct {
 // NewCache returns a cache of about maxBytes, tree nodes included, which it takes only as it fills.
 func NewCache(maxBytes int64) *Cache {
 	const overhead, locatedBytes = 400, 80
+	const maxWrittenBytes = 8 << 20
+	weigh := func(c *contents) int { return 2*overhead + c.storedSize }
+	written := min(maxBytes/32, maxWrittenBytes)
 	return &Cache{
 		nodes: tree.NewCache(maxBytes * 10 / 16),
 		roots: addrcache.New(maxBytes/32, 512,
 			func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
-		tables:  addrcache.New(maxBytes*3/16, 2<<10, func(c *contents) int { return 2*overhead + c.storedSize }),
+		tables:  addrcache.New(maxBytes*3/16-written, 2<<10, weigh),
+		written: addrcache.New(written, 2<<10, weigh),
 		layouts: addrcache.New(maxBytes/32, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
 		foreignKeys: addrcache.New(maxBytes/128, 4<<10,
 			func(keys []serial.ForeignKey) int { return overhead * len(keys) }),
@@ -45,7 +51,8 @@ func (c *Cache) Nodes() *tree.Cache { return c.nodes }
 
 // Holds reports whether something that was decoded from a chunk is kept.
 func (c *Cache) Holds(addr chunk.Addr) bool {
-	return c.nodes.Holds(addr) || c.roots.Has(addr) || c.tables.Has(addr) || c.layouts.Has(addr)
+	return c.nodes.Holds(addr) || c.roots.Has(addr) || c.tables.Has(addr) || c.written.Has(addr) ||
+		c.layouts.Has(addr)
 }
 
 // rootValue is a commit.Root without its store.
@@ -90,8 +97,15 @@ func (c *Cache) foreignKeysAt(ctx context.Context, source tree.Source, addr chun
 	})
 }
 
-func (c *Cache) table(ctx context.Context, source tree.Source, name string, addr chunk.Addr) (*contents, error) {
+func (c *Cache) keptTable(addr chunk.Addr) (*contents, bool) {
 	if table, found := c.tables.Get(addr); found {
+		return table, true
+	}
+	return c.written.Get(addr)
+}
+
+func (c *Cache) table(ctx context.Context, source tree.Source, name string, addr chunk.Addr) (*contents, error) {
+	if table, found := c.keptTable(addr); found {
 		return table, nil
 	}
 	if source.Scratch != nil && c.tables.Wants(addr) {

@@ -38,6 +38,8 @@ type enforcer struct {
 	// columns are those in any of the table's links so far.
 	columns []int
 	finders []*finder
+	// parents has an entry for each of the rules' references.
+	parents []*parents
 	// hasMovedRows is set once an action has changed the key of a row.
 	hasMovedRows bool
 }
@@ -115,6 +117,7 @@ func (e *enforcer) addReferences(ctx *sql.Context) error {
 			reference.SelfCols = positionsByName(schema)
 		}
 		e.rules.References = append(e.rules.References, reference)
+		e.parents = append(e.parents, &parents{child: l.child, finder: reference.RowMapper.Updater.(*finder)})
 	}
 	return nil
 }
@@ -296,7 +299,7 @@ func (e *enforcer) Insert(ctx *sql.Context, row sql.Row) error {
 	if err := e.writer.insert(ctx, row); err != nil {
 		return err
 	}
-	e.tellFinders()
+	e.tellFinders(e.writer.row)
 	return nil
 }
 
@@ -314,7 +317,7 @@ func (e *enforcer) Update(ctx *sql.Context, before, after sql.Row) error {
 		return err
 	}
 	e.cascade.edits++
-	e.tellFinders()
+	e.tellFinders(e.writer.row)
 	l := e.writer.table.layout
 	e.hasMovedRows = e.hasMovedRows || isCascaded && (l.Keyless || !slices.Equal(e.writer.key, e.writer.row.Key))
 	return e.recheckSelfReferences(ctx, before, after)
@@ -368,9 +371,9 @@ func (e *enforcer) Delete(ctx *sql.Context, row sql.Row) error {
 	return e.writer.delete(ctx, row)
 }
 
-func (e *enforcer) tellFinders() {
+func (e *enforcer) tellFinders(written layout.Row) {
 	for _, f := range e.finders {
-		f.noteWritten(e.writer.row)
+		f.noteWritten(written)
 	}
 }
 

@@ -160,13 +160,6 @@ func (r *Root) referrerOf(ctx *sql.Context, table string) (found *serial.Foreign
 	return found, err
 }
 
-// mayNeedParents reports whether a new row has to pass a foreign key, or that this cannot be told.
-func (t *Table) mayNeedParents(ctx *sql.Context) bool {
-	keys, err := t.root.loadForeignKeys(ctx, t.root.foreignKeys)
-	isDeclared := func(key serial.ForeignKey) bool { return isChild(key, t.name) }
-	return err != nil || slices.ContainsFunc(keys, isDeclared) && checksForeignKeys(ctx)
-}
-
 // keepLinkedValues refuses a change that may give new values to a column of a foreign key.
 func (t *Table) keepLinkedValues(ctx *sql.Context, position int, changed *sql.Column) error {
 	old := t.currentLayout().Columns[position]

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -24,7 +25,14 @@ type rowMerger struct {
 	few []tree.Difference
 	// coders has one for each layout of base and theirs that is not that of ours.
 	coders map[*layout.Layout]*coder
+	// standIn is nil in a replay, which pairs no rows.
+	standIn standIn
+	// loserOnlyRemoved is set once checkWinnable has found that the losing side added no row.
+	loserOnlyRemoved bool
 }
+
+// errDoesNotFit has no winner, like a check that fails.
+var errDoesNotFit = errors.New("does not fit the type that the other side gave that column")
 
 // rowClash says why one row cannot be merged.
 type rowClash string
@@ -59,6 +67,9 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 			r.coders[l] = newCoder(l, name, &m.root.storage)
 		}
 	}
+	if m.mode == MergeBranches {
+		r.standIn = findStandIn(base, ours, theirs)
+	}
 	if m.preview != nil {
 		return r.listConflicts(ctx)
 	}
@@ -73,6 +84,9 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 	m.root.set(name, merged)
 	return m.root.limitPending(ctx)
 }
+
+// worthPreloading is how many rows both sides must have changed, for their leaves to be read on several cores.
+const worthPreloading = 64
 
 // editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through
 // both changes together, so it costs what the smaller does.
@@ -94,7 +108,13 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	for {
+	for steps := 0; ; steps++ {
+		if steps == worthPreloading {
+			err := errors.Join(r.root.preload(ctx, r.base, r.ours), r.root.preload(ctx, r.base, r.theirs))
+			if err != nil {
+				return err
+			}
+		}
 		if _, found, err := ours.Next(ctx); !found {
 			r.ours, r.theirs, r.swapped = r.theirs, r.ours, !r.swapped
 			return err
@@ -127,7 +147,8 @@ func (r *rowMerger) theirDifferences(ctx *sql.Context, yield func(tree.Differenc
 	return err
 }
 
-// convertible reports whether rows of one layout keep their identity and their values in another.
+// convertible reports whether rows of one layout keep their identity and their values in another. Where a column
+// is narrower there, that is still to be seen for each row.
 func convertible(from, to *layout.Layout) bool {
 	if from.Addr == to.Addr {
 		return true
@@ -137,7 +158,11 @@ func convertible(from, to *layout.Layout) bool {
 		if position < 0 && (from.Keyless || column.Place.InKey) {
 			return false
 		}
-		if position >= 0 && !layout.Widens(column.Codec.Type, to.Columns[position].Codec.Type) {
+		if position < 0 {
+			continue
+		}
+		was, is := column.Codec.Type, to.Columns[position].Codec.Type
+		if !layout.Holds(is, was) && !layout.Holds(was, is) {
 			return false
 		}
 	}
@@ -150,6 +175,11 @@ func extends(from, to *layout.Layout) bool {
 	for _, column := range to.Columns {
 		if position := from.ColumnByTag(column.Tag); position >= 0 && from.Columns[position].Place == column.Place {
 			kept++
+			// A value that is stored anew only looks changed. A key could not be paired with its old self.
+			isKey := from.Keyless || column.Place.InKey
+			if isKey && !layout.Widens(from.Columns[position].Codec.Type, column.Codec.Type) {
+				return false
+			}
 		} else if position >= 0 || !column.Virtual && (column.Default != "" || !column.Nullable) {
 			return false
 		}
@@ -174,9 +204,7 @@ func (r *rowMerger) apply(ctx *sql.Context) error {
 
 // eachChange visits each row that the merge changes in ours, and records the clashes.
 func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout.Row) error) error {
-	return r.theirDifferences(ctx, func(difference tree.Difference) error {
-		base := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
-		theirs := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
+	return r.theirChanges(ctx, func(_ []byte, base, theirs layout.Row) error {
 		before, after, err := r.resolve(ctx, base, theirs)
 		if isConflict(err) && r.winners.of(r.name) != 0 {
 			before, after, err = r.settle(ctx, base, theirs, r.winners.of(r.name))
@@ -193,7 +221,8 @@ func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout
 
 func isRowClash(err error) bool {
 	return isConflict(err) || sql.ErrUniqueKeyViolation.Is(err) || sql.ErrCheckConstraintViolated.Is(err) ||
-		sql.ErrInsertIntoNonNullableProvidedNull.Is(err) || sql.ErrPrimaryKeyViolation.Is(err)
+		sql.ErrInsertIntoNonNullableProvidedNull.Is(err) || sql.ErrPrimaryKeyViolation.Is(err) ||
+		errors.Is(err, errUnpaired) || errors.Is(err, errDoesNotFit)
 }
 
 func (r *rowMerger) describe(ctx *sql.Context, base, theirs layout.Row) string {
@@ -225,7 +254,8 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 			return ours, merged, err
 		}
 	}
-	if ours, err = r.findOurs(ctx, base, theirs); err != nil {
+	ours, identified, err := r.findOurs(ctx, base, theirs)
+	if err != nil {
 		return ours, merged, err
 	}
 	replayed := theirs
@@ -239,7 +269,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 		merged = theirs
 	case r.ours.layout.Keyless && r.mode == Replay && tuple.Copies(replayed.Value) > tuple.Copies(base.Value):
 		merged = withCopies(replayed, tuple.Copies(ours.Value)+tuple.Copies(theirs.Value)-tuple.Copies(base.Value))
-	case r.ours.layout.Keyless || r.mode == Replay:
+	case !identified || r.mode == Replay:
 		return ours, merged, rowClash("both sides changed it")
 	case sameRow(ours, theirs):
 		return ours, ours, nil
@@ -255,12 +285,17 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	return ours, merged, err
 }
 
-func (r *rowMerger) findOurs(ctx *sql.Context, base, theirs layout.Row) (layout.Row, error) {
-	key := theirs.Key
-	if key == nil {
-		key = base.Key
+// findOurs finds our row for a change in our layout. identified is false if only its values tell that row from others.
+func (r *rowMerger) findOurs(ctx *sql.Context, base, theirs layout.Row) (ours layout.Row, identified bool, err error) {
+	row := theirs
+	if !row.Exists() {
+		row = base
 	}
-	return r.ours.maps[0].Find(ctx, &r.root.storage, r.ours.layout.Primary, key)
+	if ours, identified, err = r.namesake(ctx, r.ours, row); identified || err != nil {
+		return ours, identified, err
+	}
+	ours, err = r.ours.maps[0].Find(ctx, &r.root.storage, r.ours.layout.Primary, row.Key)
+	return ours, !r.ours.layout.Keyless, err
 }
 
 func (r *rowMerger) check(ctx *sql.Context, row layout.Row) error {
@@ -352,7 +387,11 @@ func (r *rowMerger) convert(
 	var missing []int
 	for i, column := range to.Columns {
 		if position := from.ColumnByTag(column.Tag); position >= 0 {
-			values[i] = old[position]
+			var fits bool
+			values[i], fits = layout.Refit(ctx, old[position], from.Columns[position].Codec.Type, column.Codec.Type)
+			if !fits && !column.Generated {
+				return row, nil, fmt.Errorf("its %s %w", column.Name, errDoesNotFit)
+			}
 		} else if added == nil {
 			missing = append(missing, i)
 		}

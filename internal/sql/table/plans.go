@@ -79,6 +79,9 @@ func (t *Table) storedColumns(ctx *sql.Context, id sql.TableId) pushdown.Columns
 func runFaster(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	switch n := node.(type) {
 	case *plan.InsertInto:
+		if rows, err := buildLiterals(ctx, executor, n, row); rows != nil || err != nil {
+			return rows, err
+		}
 		if !n.OnDupExprs.HasUpdates() {
 			return buildLoad(ctx, executor, n, row)
 		}

@@ -14,6 +14,8 @@ type ReadMode uint8
 const (
 	// SnapshotReads are left out, until the Root holds a lock.
 	SnapshotReads ReadMode = iota
+	// WritersReads, by which a statement decides what to write, go in unless the statement's edits show them.
+	WritersReads
 	// SerializableReads go in.
 	SerializableReads
 	// LockingReads go in, and count as locks.
@@ -32,6 +34,48 @@ type protection struct {
 	// stop a rival with the same lock. So all later reads are protected, and the rival's effects are met there.
 	locked  bool
 	written map[string]*writtenKeys
+	// lastRead is the row that a writer has just read by a unique key. It joins ranges unless that row is written next, so
+	// the commonest writes have no footprint to check.
+	lastRead rowKey
+}
+
+// rowKey picks at most one row, by the declared columns of a unique index.
+type rowKey struct {
+	table string
+	index *layout.Index
+	key   tuple.Tuple
+}
+
+// picks reports whether the key is that of a row, which may be the zero Row.
+func (k rowKey) picks(table string, l *layout.Layout, row layout.Row) bool {
+	if k.index == nil || k.table != table || !row.Exists() {
+		return false
+	}
+	for i, column := range k.index.Declared {
+		field := row.At(l.Columns[column].Place)
+		if field == nil || k.index.Order[i].Compare(k.key.Field(i), field) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *protection) readRow(table string, index *layout.Index, key tuple.Tuple) {
+	p.keepLastRead()
+	p.lastRead = rowKey{table, index, append(p.lastRead.key[:0], key...)}
+}
+
+func (p *protection) keepLastRead() {
+	last := p.lastRead
+	if last.index == nil {
+		return
+	}
+	p.lastRead.index = nil
+	var sortKey []byte
+	for i := range last.index.Declared {
+		sortKey = last.index.Order[i].AppendSortKey(sortKey, last.key.Field(i))
+	}
+	p.add(last.table, last.index.Name, keysBetween(sortKey, sortKey))
 }
 
 func (p *protection) add(table, index string, keys KeyRange) {
@@ -81,6 +125,7 @@ func (p *protection) lockRow(table string, primary *layout.Index, key tuple.Tupl
 
 // Footprint returns what has been gathered so far. It is valid until the Root is used again.
 func (r *Root) Footprint() Footprint {
+	r.protection.keepLastRead()
 	r.protection.replaceAll(KeyRanges.tidied)
 	return r.protection.ranges
 }
@@ -108,9 +153,10 @@ func (r *Root) readMode() ReadMode {
 }
 
 // protectRead notes the spans of a read that is about to start, whether or not it will reach their ends.
-func (r *Root) protectRead(table string, index *layout.Index, spans []span) {
+func (r *Root) protectRead(table string, l *layout.Layout, index *layout.Index, spans []span) {
 	mode := r.readMode()
-	if mode == SnapshotReads {
+	// Every statement looks for views. One that redefines a view read no rows, and so can count as the later of the two.
+	if mode == SnapshotReads || mode == WritersReads && (table == fragmentTable || table == procedureTable) {
 		return
 	}
 	r.protection.locked = mode == LockingReads
@@ -118,8 +164,25 @@ func (r *Root) protectRead(table string, index *layout.Index, spans []span) {
 		r.protection.addTable(table)
 		return
 	}
+	if mode == WritersReads && (index.Primary || index.Unique && !l.HasVirtual) && len(spans) == 1 {
+		if key := spans[0].onlyKey(len(index.Declared)); key != nil {
+			r.protection.readRow(table, index, key)
+			return
+		}
+	}
 	for i := range spans {
 		r.protection.add(table, index.Name, spans[i].keys())
+	}
+}
+
+// protectRival notes a row that is in the way of a write, which INSERT IGNORE then skips.
+func (r *Root) protectRival(table string, primary *layout.Index, key tuple.Tuple) {
+	switch {
+	case r.readMode() == SnapshotReads:
+	case primary.HasLargeField || len(primary.Declared) == 0:
+		r.protection.addTable(table)
+	default:
+		r.protection.readRow(table, primary, key)
 	}
 }
 
@@ -151,6 +214,9 @@ func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, 
 	key := after.Key
 	if !after.Exists() {
 		key = before.Key
+	}
+	if r.readMode() == WritersReads && r.protection.lastRead.picks(name, l, before) {
+		r.protection.lastRead.index = nil
 	}
 	written := r.protection.written[name]
 	if written == nil || written.layout.Addr != l.Addr {

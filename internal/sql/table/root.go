@@ -159,15 +159,19 @@ func (r *Root) set(name string, table *contents) {
 	r.changed, r.dirty = changed, true
 }
 
-// limitPending keeps a transaction that touches many tables within bounded memory.
-func (r *Root) limitPending(ctx context.Context) error {
-	pending := 0
+// Pending is how many bytes of memory the edits take that have yet to reach their trees.
+func (r *Root) Pending() (size int) {
 	for _, table := range r.changed {
 		if table != nil {
-			pending += table.pending()
+			size += table.pending()
 		}
 	}
-	if pending <= maxBatchesPending*r.store.EditMemory {
+	return size
+}
+
+// limitPending keeps a transaction that touches many tables within bounded memory.
+func (r *Root) limitPending(ctx context.Context) error {
+	if r.Pending() <= maxBatchesPending*r.store.EditMemory {
 		return nil
 	}
 	for name, table := range r.changed {
@@ -255,7 +259,7 @@ func (r *Root) Flush(ctx context.Context) (chunk.Addr, error) {
 			return chunk.Addr{}, err
 		}
 		addrs[name] = stored.addr
-		r.store.Cache.tables.Set(stored.addr, stored)
+		r.store.Cache.written.Set(stored.addr, stored)
 	}
 	tables, err := r.tablesOf(r.base).SetAddrs(ctx, r.storage.Out, addrs)
 	if err != nil {

@@ -69,13 +69,25 @@ func listFew(ctx context.Context, differ *tree.Differ) ([]tree.Difference, error
 
 // differ compares the rows of two versions of a table.
 func (r *Root) differ(ctx context.Context, from, to *contents) (*tree.Differ, error) {
-	before, err := from.maps[0].Tree(ctx, &r.storage, from.layout.Primary)
-	if err != nil {
-		return nil, err
-	}
-	after, err := to.maps[0].Tree(ctx, &r.storage, to.layout.Primary)
+	before, after, err := r.rowTrees(ctx, from, to)
 	if err != nil {
 		return nil, err
 	}
 	return tree.NewDiffer(before, after), nil
+}
+
+// preload readies the cache for a differ that has many differences to find.
+func (r *Root) preload(ctx context.Context, from, to *contents) error {
+	before, after, err := r.rowTrees(ctx, from, to)
+	if err != nil {
+		return err
+	}
+	return tree.Preload(ctx, before, after)
+}
+
+func (r *Root) rowTrees(ctx context.Context, from, to *contents) (before, after tree.Tree, err error) {
+	if before, err = from.maps[0].Tree(ctx, &r.storage, from.layout.Primary); err == nil {
+		after, err = to.maps[0].Tree(ctx, &r.storage, to.layout.Primary)
+	}
+	return before, after, err
 }

@@ -42,7 +42,9 @@ type Rows struct {
 	pieces *pieces
 	// scouted is how many of the coming entries a scout has seen, and scouting how far it last went.
 	scouted, scouting int
-	row               layout.Row
+	// preloaded, unless it is zero, is the fewest spans that can be left while the first was preloaded.
+	preloaded int
+	row       layout.Row
 	// repeats is how many more copies of a keyless row are due.
 	repeats uint64
 	rowKey  tuple.Tuple
@@ -62,7 +64,7 @@ type output struct {
 // start completes rows, whose spans are set, for a read of the map at position.
 func (t *Table) start(ctx *sql.Context, rows *Rows, table *contents, position int, columns []int) error {
 	index := table.index(position)
-	t.root.protectRead(t.name, index, rows.spans)
+	t.root.protectRead(t.name, table.layout, index, rows.spans)
 	// Only a lookup by primary key sees pending edits. Any other read has them put into its tree first.
 	if table.maps[position].Pending() > 0 && (position > 0 || slices.ContainsFunc(rows.spans, func(s span) bool {
 		return s.onlyKey(len(index.Fields)) == nil
@@ -282,7 +284,7 @@ func (r *Rows) decode(ctx *sql.Context, kept *keeper) (row sql.Row, err error) {
 	row, r.slab = r.slab[:width:width], r.slab[width:]
 	for i := range row {
 		codec, field := &r.outputs[i].codec, r.Field(i)
-		if kept != nil && codec.Encoding.Width() == 0 {
+		if kept != nil && codec.SharesMemory() {
 			field = kept.keep(field)
 		}
 		if row[i], err = codec.Decode(ctx, r.storage, field); err != nil {

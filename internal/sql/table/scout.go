@@ -44,11 +44,31 @@ func (r *Rows) scoutIfDue(ctx *sql.Context) error {
 		return nil
 	}
 	if !r.isCold() {
-		return nil
+		return r.preloadSpans(ctx)
 	}
 	r.scouting = min(max(4*r.scouting, firstScouting), maxScouting)
 	r.scouted = r.scouting - 1
 	return r.scout(ctx, r.scouting)
+}
+
+// preloadSpans reads the first leaves of many spans into the cache, on idle cores. Only a write does so: its leaves are
+// seldom cached, and a busy replica has no cores to spare.
+func (r *Rows) preloadSpans(ctx *sql.Context) error {
+	const together, fewest = 16, 64
+	if len(r.spans) < fewest || r.cursor != nil || r.storage.Out == nil || r.storage.Source.Scratch != nil ||
+		r.preloaded > 0 && len(r.spans) >= r.preloaded {
+		return nil
+	}
+	spans := r.spans[:min(len(r.spans), maxScouting)]
+	r.preloaded = len(r.spans) - len(spans) + 1
+	return parallel.EachInBulk((len(spans)+together-1)/together, func(part int) error {
+		for _, s := range spans[part*together : min((part+1)*together, len(spans))] {
+			if err := r.readFirst(ctx, s); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // scout prefetches what the next count entries lead to.

@@ -272,6 +272,9 @@ func (ix *indexWriter) apply(ctx *sql.Context) error {
 }
 
 func (w *writer) duplicate(ctx *sql.Context, index *layout.Index, rival layout.Row) error {
+	if w.protector != nil {
+		w.protector.protectRival(w.name, w.table.layout.Primary, rival.Key)
+	}
 	return errDuplicate(ctx, w.coder, w.table.layout, index, rival)
 }
 

@@ -5,39 +5,34 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// maxDisorder is how far the times of entries may be out of order. Each comes from the clock of the voter that proposed
-// it, and was taken before the wait for a leader.
+// maxDisorder is how far the times of an earlier release's entries may be out of order. The log does not show where
+// those end, so only an entry that is this much later tells by itself that a time is settled.
 const maxDisorder = time.Minute
 
-var errSkipped = errors.New("a resync skipped the changes of the branch")
+// settlePatience is long enough for an election or two.
+const settlePatience = 6 * time.Second
 
-// AsOf returns the commit that a revision had at a time.
+// AsOf returns the commit that a branch had at a time, or refuses if the log does not show that.
 //
-// Commits cannot tell that: a fast-forward gives a branch commits that are older than the move, and a reset takes
-// some away. So the log answers for a branch, and a time that it no longer has is refused. The dates of first parents
-// stand in only for a time before the branch was created, and for a revision that is no branch.
+// Commits cannot tell it: a fast-forward gives a branch commits that are older than the move, and a reset takes some
+// away.
 func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (*commit.Commit, error) {
+	p := past{t, revision.Source, when}
 	if revision.Branch == "" {
-		return t.firstParentAt(ctx, revision.Commit, when)
+		return nil, p.unknown("only a branch can be read at a time")
 	}
-	start, covered, err := t.logBefore(when)
+	held, err := p.held(ctx)
 	if err != nil {
-		return nil, err
-	}
-	held, existed, err := t.heldAt(ctx, revision.Source, start, when)
-	if errors.Is(err, errSkipped) || err == nil && existed && !covered {
-		return nil, fmt.Errorf("%s as of %s UTC %w: this node's log does not go back that far; "+
-			"`%s/%[1]s~0` AS OF that time goes by the dates of its commits instead",
-			revision.Branch, when.UTC().Format(time.DateTime), ErrNotFound, revision.Database)
-	} else if err != nil {
 		return nil, err
 	}
 	head, err := t.oldCommit(ctx, held)
@@ -45,98 +40,159 @@ func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (*comm
 		return nil, fmt.Errorf("commit %s %w: %s has left it since, and it was collected",
 			held, ErrNotFound, revision.Branch)
 	}
-	if err != nil || existed {
-		return head, err
-	}
-	return t.firstParentAt(ctx, head, when)
+	return head, err
 }
 
-// logBefore returns a position from which to read the log for the changes made after when. covered is false if some of
-// those changes may have been pruned.
-func (t *Tx) logBefore(when time.Time) (start reflog.Position, covered bool, err error) {
-	oldest := t.view.OldestEvent()
-	early, count := when.Add(-maxDisorder), int(t.view.Head().Position-oldest)
-	n := sort.Search(count, func(i int) bool {
-		next, failure := t.timeAfter(oldest + reflog.Position(i))
-		err = cmp.Or(err, unlessPruned(failure))
-		// A position that a resync skipped is no place to start from, so the search goes on before it.
-		return failure != nil || next.After(early)
-	})
-	start = oldest + reflog.Position(max(n-1, 0))
-	pruned := t.view.PrunedUntil()
-	if covered = oldest == 0 || !pruned.IsZero() && !pruned.After(when); err != nil || covered {
-		return start, covered, err
-	}
-	if count == 0 { // a node that has just been copied knows only the present, which NOW() gives to the second
-		return start, pruned.IsZero() && time.Since(when) < time.Second, nil
-	}
-	first, err := t.timeAfter(oldest)
-	return start, !first.After(when), err
+// past asks what a branch held at a time.
+type past struct {
+	*Tx
+	branch reflog.LiveRef
+	when   time.Time
 }
 
-// timeAfter returns the time of the event that follows a position.
-func (t *Tx) timeAfter(position reflog.Position) (time.Time, error) {
-	for event, err := range t.view.Events(position) {
-		return event.Time, err
-	}
-	return time.Time{}, nil
+func (p past) unknown(reason string) error {
+	return fmt.Errorf("the state as of %s UTC was %w: %s; name a tag or a commit instead",
+		p.when.UTC().Format(time.DateTime), ErrNotFound, reason)
 }
 
-// heldAt finds the branch's first change after a time, and returns the commit that it held until then. If the branch
-// was created later, it returns the earliest commit that the log knows of it, and false.
-func (t *Tx) heldAt(
-	ctx context.Context, branch reflog.LiveRef, start reflog.Position, when time.Time,
-) (_ chunk.Addr, existed bool, _ error) {
-	// elsewhere has the commits that other refs were given since that time.
+// held finds the branch's first change after the time, and returns the commit that it held until then.
+func (p past) held(ctx context.Context) (chunk.Addr, error) {
+	start, err := p.start()
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	// elsewhere has the commits that other refs were given just after the time.
 	elsewhere := make(map[chunk.Addr]bool)
-	for event, err := range t.view.Events(start) {
+	// passed is set once no later entry can be from before the time.
+	var passed bool
+	var held chunk.Addr
+	for event, err := range p.view.Events(start) {
 		if err = errors.Join(err, ctx.Err()); err != nil {
-			return chunk.Addr{}, false, err
+			return chunk.Addr{}, err
 		}
-		if !event.Time.After(when) {
+		if !event.Time.After(p.when) {
+			if !held.IsZero() && p.isChangedBy(event) {
+				return chunk.Addr{}, p.unknown("the primaries' clocks disagree on the order of the changes then")
+			}
 			continue
 		}
+		// A jump, by a resync or a promotion, does not show a change that was undone within it, nor when any was made.
+		if jumps(event) && !passed && held.IsZero() {
+			return chunk.Addr{}, p.unknown("this node's log lacks the changes around that time")
+		}
+		if !passed && time.Until(event.Time) > maxDisorder {
+			return chunk.Addr{}, p.unknown("the log's clock has jumped ahead of this node's since")
+		}
+		passed = passed || event.Time.Sub(p.when) > maxDisorder
 		for _, c := range event.Changes {
 			switch {
-			case c.Ref != branch.Ref:
-				if event.Time.Sub(when) < maxDisorder {
+			case !held.IsZero():
+			case c.Ref != p.branch.Ref:
+				if !passed {
 					elsewhere[c.New] = true
 				}
-			case c.Kind != reflog.Create && c.Incarnation != branch.Incarnation:
-				return chunk.Addr{}, false, fmt.Errorf("%s as of %s UTC %w: it was deleted and created again since",
-					c.Ref, when.UTC().Format(time.DateTime), ErrNotFound)
-			case event.Resync:
-				return chunk.Addr{}, false, errSkipped
-			case c.Kind == reflog.Create && c.Incarnation != branch.Incarnation:
-				return branch.Target, false, nil
-			case c.Kind == reflog.Create:
-				return c.New, false, nil
-			case !elsewhere[c.New] && t.isDated(ctx, c.New, when):
+			case c.Incarnation == p.branch.Incarnation && !passed && !elsewhere[c.New] && p.isDateOf(ctx, c.New):
 				// A commit's date is a moment before its entry's. That date, as dolt_log shows it, means the commit.
-				return c.New, true, nil
+				held = c.New
+			case c.Incarnation != p.branch.Incarnation || c.Kind == reflog.Create:
+				return chunk.Addr{}, p.unknown(c.Ref.String() + " was created since")
 			default:
-				return c.Old, true, nil
+				held = c.Old
 			}
 		}
+		if passed && !held.IsZero() {
+			break
+		}
 	}
-	return branch.Target, true, nil
+	if !passed {
+		err = p.checkReached(ctx)
+	}
+	return cmp.Or(held, p.branch.Target), err
 }
 
-func (t *Tx) isDated(ctx context.Context, addr chunk.Addr, when time.Time) bool {
+func jumps(event reflog.Event) bool { return event.Resync || event.Position > event.After+1 }
+
+func (p past) isChangedBy(event reflog.Event) bool {
+	return slices.ContainsFunc(event.Changes, func(c reflog.Change) bool { return c.Ref == p.branch.Ref })
+}
+
+// start returns a position from which the log has all the changes made after the time.
+func (p past) start() (reflog.Position, error) {
+	oldest := p.view.OldestEvent()
+	// since is when the log begins. It is unknown on a node that has had no entry since it was copied.
+	since := p.view.PrunedUntil()
+	if since.IsZero() {
+		since = p.timeAfter(oldest)
+	}
+	if oldest > 0 && (since.IsZero() || since.After(p.when)) {
+		return 0, p.unknown("this node's log does not go back that far")
+	}
+	early := p.when.Add(-maxDisorder)
+	n := sort.Search(int(p.view.Head().Position-oldest), func(i int) bool {
+		// A position within a jump is no place to start from, so the search goes on before it.
+		next := p.timeAfter(oldest + reflog.Position(i))
+		return next.IsZero() || next.After(early)
+	})
+	return oldest + reflog.Position(max(n-1, 0)), nil
+}
+
+// timeAfter returns the time of the event that follows a position, or zero if that cannot be read.
+func (p past) timeAfter(position reflog.Position) time.Time {
+	for event, err := range p.view.Events(position) {
+		if err == nil {
+			return event.Time
+		}
+		break
+	}
+	return time.Time{}
+}
+
+// checkReached fails unless the transaction's position includes every change that the branch had by the time.
+func (p past) checkReached(ctx context.Context) error {
+	settled, err := p.settle(ctx)
+	if err != nil || settled.Head.Epoch == p.view.Head().Epoch && settled.Head.Position <= p.view.Head().Position {
+		return err
+	}
+	view, err := p.repo.node.Read(ctx, repo.Need{MinPosition: settled.Head.Position, Kept: settled.Head.Position})
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	behind := fmt.Errorf("%w: the transaction reads a position from before %s UTC", repo.ErrStale,
+		p.when.UTC().Format(time.DateTime))
+	for event, err := range view.Events(p.view.Head().Position) {
+		if err != nil || jumps(event) || p.isChangedBy(event) && !event.Time.After(p.when) {
+			return behind
+		}
+	}
+	return nil
+}
+
+// settle learns where the entries up to the time end. The last answer serves for all the times that it covers.
+func (p past) settle(ctx context.Context) (repo.Settled, error) {
+	known := p.repo.settled.Load()
+	if known != nil && known.Until >= p.when.UnixMicro() && known.Head.Epoch == p.view.Head().Epoch {
+		return *known, nil
+	}
+	if p.when.After(time.Now()) {
+		return repo.Settled{}, p.unknown("that time is in the future")
+	}
+	ctx, cancel := context.WithTimeout(ctx, settlePatience)
+	defer cancel()
+	settled, err := p.repo.node.Settle(ctx, p.when)
+	if err != nil {
+		return settled, fmt.Errorf("%w: changes from before %s UTC may still be under way: %s", repo.ErrStale,
+			p.when.UTC().Format(time.DateTime), err.Error())
+	}
+	p.repo.settled.Store(&settled)
+	return settled, nil
+}
+
+func (p past) isDateOf(ctx context.Context, addr chunk.Addr) bool {
 	if addr.IsZero() {
 		return false
 	}
 	// A read that fails for want of an upstream fails the statement: see watchedView.
-	c, _ := t.oldCommit(ctx, addr)
-	return c != nil && c.Committer.Time.Equal(when)
-}
-
-// firstParentAt goes back from c to a commit that was made at or before a time. It passes over what merges brought in.
-func (t *Tx) firstParentAt(ctx context.Context, c *commit.Commit, when time.Time) (*commit.Commit, error) {
-	for c, err := range commit.FirstParents(ctx, t.History(), c) {
-		if err != nil || !c.Committer.Time.After(when) {
-			return c, err
-		}
-	}
-	return nil, fmt.Errorf("commit %w at or before %s UTC", ErrNotFound, when.UTC().Format(time.DateTime))
+	c, _ := p.oldCommit(ctx, addr)
+	return c != nil && c.Committer.Time.Equal(p.when)
 }

@@ -120,7 +120,8 @@ func (t *Tx) SetDefaultBranch(ctx context.Context, database, name string) error 
 		if err != nil {
 			return err
 		}
-		return defaultbranch.Set(ctx, c.view, c.stage, &c.proposal, branch)
+		role := t.rights.On(reflog.Ref{Database: c.proposal.Database})
+		return defaultbranch.Set(ctx, c.view, c.stage, &c.proposal, branch, role)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
@@ -18,6 +17,8 @@ import (
 type change struct {
 	*Tx
 	proposal reflog.Proposal
+	// index has the place in the proposal of each ref that was set.
+	index map[string]int
 }
 
 // apply finishes a transaction without edits by submitting what decide asks for, and asks again if a ref has moved.
@@ -34,7 +35,7 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		if err != nil {
 			return err
 		}
-		c := &change{Tx: t, proposal: reflog.Proposal{Database: name}}
+		c := &change{Tx: t, proposal: reflog.Proposal{Database: name}, index: make(map[string]int)}
 		if err := decide(c); err != nil {
 			return err
 		}
@@ -82,22 +83,19 @@ func (c *change) lookUp(name string) (reflog.LiveRef, error) { return c.ref(c.pr
 // resolve finds a revision, and demands that the ref behind it stays where it is.
 func (c *change) resolve(ctx context.Context, name Name) (Revision, error) {
 	revision, err := c.Resolve(ctx, name)
-	if err == nil && revision.Source.Exists() && c.indexOf(revision.Source.Name) < 0 {
+	if _, isSet := c.index[revision.Source.Name]; err == nil && revision.Source.Exists() && !isSet {
 		c.set(revision.Source, revision.Source.Target, false)
 	}
 	return revision, err
 }
 
-func (c *change) indexOf(name string) int {
-	return slices.IndexFunc(c.proposal.Updates, func(u reflog.Update) bool { return u.Name == name })
-}
-
 // set points a ref at target, or deletes it if that is zero.
 func (c *change) set(ref reflog.LiveRef, target chunk.Addr, force bool) {
 	update := reflog.Update{Name: ref.Name, Expect: ref.State, Target: target, Force: force}
-	if i := c.indexOf(ref.Name); i >= 0 {
+	if i, isSet := c.index[ref.Name]; isSet {
 		c.proposal.Updates[i] = update
 	} else {
+		c.index[ref.Name] = len(c.proposal.Updates)
 		c.proposal.Updates = append(c.proposal.Updates, update)
 	}
 }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -22,8 +24,8 @@ type CommitOptions struct {
 	AllowEmpty bool
 	// Amend replaces the head that the transaction read, which must not have moved.
 	Amend bool
-	// Adopt makes the changes of the unnamed commits at the branch's head those of this commit too.
-	Adopt bool
+	// Adopt makes the changes of unnamed commits at the branch's head those of this commit too.
+	Adopt Adopting
 }
 
 // Outcome is the end of a commit or a merge.
@@ -48,15 +50,21 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 		return Outcome{}, t.checkLocks(ctx)
 	}
 	t.clashed = c.Source
-	root := c.Commit.Root
+	root, news := c.Commit.Root, int64(c.Root.Pending())
+	if t.stage != nil {
+		news += t.stage.written.Load()
+	}
 	if c.Root.Dirty() {
 		var err error
 		if root, err = c.Root.Flush(ctx); err != nil {
 			return Outcome{}, err
 		}
 	}
-	adopts := options.Adopt && !options.Amend && IsUnnamed(c.Commit)
-	if root == c.Commit.Root && !options.AllowEmpty && !options.Amend && !adopts {
+	adopted, err := t.findAdoption(ctx, c, options)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if root == c.Commit.Root && !options.AllowEmpty && !options.Amend && adopted == nil {
 		return Outcome{Head: c.Commit.Addr}, t.checkLocks(ctx)
 	}
 	if err := t.StartWriting(); err != nil {
@@ -67,15 +75,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	}
 	d := t.draft(c, root)
 	d.Meta, d.amend = options.Meta, options.Amend
-	if adopts {
-		var err error
-		if d.Adoption, err = t.adoptionOf(ctx, c); err != nil {
-			return Outcome{}, err
-		}
-	}
-	if err := t.confirmEarly(ctx); err != nil {
-		return Outcome{}, err
-	}
+	d.Adoption, d.news = adopted, news
 	landed, err := t.land(ctx, c, d)
 	if _, clash := errors.AsType[*table.ClashError](err); !clash {
 		t.releaseTurns()
@@ -84,6 +84,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 		return Outcome{}, err
 	}
 	t.owner.Wrote(landed.Position)
+	t.owner.OwnWrites().note(&d, landed)
 	return Outcome{Head: landed.Head, Moved: true}, nil
 }
 
@@ -100,15 +101,31 @@ func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, e
 	position, err := t.repo.node.Submit(ctx, p, t.stage.Stage)
 	if err == nil {
 		t.owner.Wrote(position)
+	} else if applied, unknown := t.repo.sequencer.Applied(ctx, 0); unknown == nil {
+		t.refusedAt = applied.Head().Position
+		applied.Release()
 	}
-	return position, err
+	return position, explainCollected(err, p)
 }
 
-// Reopen starts the transaction afresh after a clash. It holds the branch's turn, so that no writer on any voter
-// can cause another, and fails if the branch is no longer the same incarnation.
+// explainCollected reports a target that was collected after this voter had found it as any other unknown commit.
+func explainCollected(err error, p *reflog.Proposal) error {
+	if missing, ok := errors.AsType[*chunk.MissingError](err); ok && !errors.Is(err, repo.ErrUnknownOutcome) {
+		for _, update := range p.Updates {
+			if slices.Contains(missing.Addrs, update.Target) {
+				return noSuchRevision(update.Target.String())
+			}
+		}
+	}
+	return err
+}
+
+// Reopen starts the transaction afresh after a clash. It holds the turns of the branches that it wrote or depended on,
+// so that no writer on any voter can cause another, and fails if the written one is no longer the same incarnation.
 func (t *Tx) Reopen(ctx context.Context) error {
+	read := refsOf(t.protected())
 	t.forget()
-	if _, err := t.holdTurn(ctx, t.clashed.Ref); err != nil {
+	if _, err := t.holdTurn(ctx, t.clashed.Ref, read...); err != nil {
 		return err
 	}
 	if _, err := t.View(ctx); err != nil {

@@ -3,6 +3,7 @@ package vcs
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"sync"
 	"time"
@@ -93,14 +94,25 @@ func (c counters) lock(table string) (*supply, repo.Counter) {
 		counter = group.Counter(c.name(table))
 	}
 	if s.era != 0 && s.era != counter.Era {
-		s.next, s.end, s.skipped, s.drawn, s.seen = 0, 0, 0, 0, 0
+		s.empty()
 	}
 	s.era = counter.Era
 	return s, counter
 }
 
-func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
+func (s *supply) empty() { s.next, s.end, s.skipped, s.drawn, s.seen = 0, 0, 0, 0, 0 }
+
+// lockFor is lock for a draw. If values from elsewhere have left it none, they may be gone, so it looks again.
+func (c counters) lockFor(want table.Draw) (*supply, repo.Counter) {
 	s, counter := c.lock(want.Table)
+	if s.skipped > want.Limit {
+		s.empty()
+	}
+	return s, counter
+}
+
+func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
+	s, counter := c.lockFor(want)
 	seen := s.seen
 	// A new range starts above the counter, which may have been checked much more recently.
 	if s.end <= s.next && (seen == 0 || counter.Seen > seen+shortLog) {
@@ -121,6 +133,11 @@ func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 	}
 
 	s.mu.Lock()
+	// A draw that is bound to fail leaves no trace, or the counter would outlast the branch that is to blame.
+	if max(stored, want.AtLeast, s.next) > min(want.Limit, math.MaxUint64-1) {
+		s.mu.Unlock()
+		return 0, table.ErrCounterExhausted
+	}
 	if seen != 0 && stored > s.next {
 		s.passed = time.Now()
 	}
@@ -148,7 +165,7 @@ type drawRequest struct {
 // drawHere takes values from this node's supply, and reserves more if it must.
 func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error) {
 	for {
-		s, _ := c.lock(want.Table)
+		s, _ := c.lockFor(want.Draw)
 		if want.AtLeast > s.next {
 			s.skipTo(want.AtLeast)
 		}
@@ -285,4 +302,36 @@ func (c counters) drop(ctx context.Context, view repo.View, name string, counter
 		return nil
 	}
 	return err
+}
+
+// ResetCounter finishes a transaction without edits by making a table's counter start again above the values that the
+// branches have. It returns the first value that may follow.
+func (t *Tx) ResetCounter(ctx context.Context, database, table string) (uint64, error) {
+	t.finished = true
+	database, err := t.Database(ctx, database)
+	if err != nil {
+		return 0, err
+	}
+	c, group := counters{t, database}, t.repo.node.Counters()
+	era := group.Counter(c.name(table)).Era
+	// The ceiling goes first, or the next counter would start there. A draw meanwhile makes either step do nothing.
+	for dropped := false; !dropped; {
+		counter := group.Counter(c.name(table))
+		_, ceiling, err := c.latestCeiling(ctx, table)
+		if err == nil && ceiling.State.Exists() {
+			err = c.writeCeiling(ctx, table, ceiling, "")
+		}
+		if _, raced := errors.AsType[*reflog.ConflictError](err); raced {
+			continue
+		}
+		if err == nil {
+			err = group.DropCounter(ctx, counter)
+		}
+		if err != nil {
+			return 0, err
+		}
+		dropped = era == 0 || group.Counter(c.name(table)).Era != era
+	}
+	t.repo.supplies.forget(c.name(table))
+	return c.nextStored(ctx, table, 0)
 }

@@ -34,6 +34,10 @@ type draft struct {
 	// A draft that amends its parent is landed by its own voter.
 	amend bool
 	stage *meteredStage
+	// news is about how many bytes the edits have, without what they rewrite around them.
+	news int64
+	// confirmView must succeed before the draft is proposed. It is nil at a leader that was sent the draft.
+	confirmView func(context.Context) error
 	// chunks reads the stage, and all that Base and Root reach.
 	chunks chunk.Getter
 	// rows may list the edits, to shorten a replay.
@@ -42,8 +46,9 @@ type draft struct {
 
 // landing is where a draft ended up.
 type landing struct {
-	Head     chunk.Addr
-	Position reflog.Position
+	// The branch moved from Before to Head.
+	Before, Head chunk.Addr
+	Position     reflog.Position
 }
 
 type branchHead struct {
@@ -57,6 +62,7 @@ func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
 		Position: t.view.Head().Position, Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
 		stage: t.stage, chunks: chunk.Either(t.stage, chunk.Either(c.view, t.view)),
 	}
+	d.confirmView = t.confirmEarly
 	_, _ = rand.Read(d.Request[:])
 	return d
 }

@@ -76,8 +76,11 @@ func (r *Repo) forward(ctx context.Context, d draft) (landing, error) {
 	return landing{}, errMustHold
 }
 
-// findOutcome looks for a draft's entry in the log. If the leader's term ends without one, there will be none.
+// findOutcome looks for a draft's entry in the log. If the leader's term ends without one, there will be none. Nothing
+// else shows that, so once the entry is overdue this voter asks for the lead, which costs the others a round trip.
 func (r *Repo) findOutcome(ctx context.Context, d draft, unanswered *repo.UnansweredError) (landing, error) {
+	overdue := time.NewTicker(outcomePatience / 3)
+	defer overdue.Stop()
 	for began := time.Now(); ctx.Err() == nil && time.Since(began) < outcomePatience; time.Sleep(outcomePoll) {
 		over := r.sequencer.TermOver(unanswered.Term)
 		landed, searched, whole := r.searchLog(ctx, d)
@@ -90,6 +93,11 @@ func (r *Repo) findOutcome(ctx context.Context, d draft, unanswered *repo.Unansw
 			return landing{}, errOvertaken
 		}
 		d.Position = searched
+		select {
+		case <-overdue.C:
+			r.sequencer.EndTerm(unanswered.Term)
+		default:
+		}
 	}
 	return landing{}, fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, unanswered)
 }
@@ -106,7 +114,8 @@ func (r *Repo) searchLog(ctx context.Context, d draft) (_ landing, searched refl
 			return landing{}, 0, false
 		}
 		if event.Request == d.Request {
-			return landing{Head: event.Changes[0].New, Position: event.Position}, event.Position, true
+			move := event.Changes[0]
+			return landing{Before: move.Old, Head: move.New, Position: event.Position}, event.Position, true
 		}
 	}
 	return landing{}, view.Head().Position, true

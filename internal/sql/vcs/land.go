@@ -14,7 +14,10 @@ import (
 
 const (
 	// maxQueuedBytes is the most chunks that a transaction may have written and still be replayed while others wait.
-	maxQueuedBytes = 1 << 20
+	// Scattered edits rewrite a whole node for each row, but cost the other voters only deltas. So a transaction with up
+	// to maxQueuedBytes of edits may write up to maxRewrittenBytes.
+	maxQueuedBytes    = 1 << 20
+	maxRewrittenBytes = 24 << 20
 	// A bigger one catches up until a round takes less than quickRound, or for maxRounds.
 	quickRound = 10 * time.Millisecond
 	maxRounds  = 8
@@ -23,8 +26,8 @@ const (
 // land makes the commit of a draft.
 func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
-	queued := !d.amend && len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes &&
-		len(t.othersProtected(c)) == 0
+	queued := !d.amend && len(t.turns) == 0 && d.isLight() &&
+		len(t.othersProtected(c)) == 0 && (d.Adoption == nil || !d.Adoption.onlyOwn)
 	for tries := 0; queued && tries < maxQueuedTries; tries++ {
 		landed, err := t.repo.landQueued(ctx, d)
 		if errors.Is(err, errMustHold) {
@@ -34,6 +37,9 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 			return landed, err
 		}
 	}
+	if err := d.confirmView(ctx); err != nil {
+		return landing{}, err
+	}
 	if len(t.turns) == 0 {
 		if err := t.catchUp(ctx, &d); err != nil {
 			return landing{}, err
@@ -42,11 +48,19 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	return t.landAlone(ctx, c, &d)
 }
 
+func (d *draft) isLight() bool {
+	written := d.stage.written.Load()
+	return written <= maxQueuedBytes || d.news <= maxQueuedBytes && written <= maxRewrittenBytes
+}
+
 func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 	if err := ctx.Err(); err != nil {
 		return landing{}, err
 	}
 	if r.sequencer.Contested(d.Ref) {
+		if err := d.confirmView(ctx); err != nil {
+			return landing{}, err
+		}
 		if landed, err := r.forward(ctx, d); !errors.Is(err, repo.ErrNotAsked) {
 			return landed, err
 		}
@@ -70,10 +84,11 @@ func (t *Tx) catchUp(ctx *sql.Context, d *draft) error {
 	return nil
 }
 
-// landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded.
+// landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded, so after
+// one it also holds the turns of all the branches that it depends on.
 func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
-	for {
-		position, err := t.holdTurn(ctx, d.Ref)
+	for others := []reflog.Ref(nil); ; others = refsOf(t.protected()) {
+		position, err := t.holdTurn(ctx, d.Ref, others...)
 		if err != nil {
 			return landing{}, err
 		}
@@ -81,15 +96,13 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 		if err != nil {
 			return landing{}, err
 		}
-		head := p.Updates[0].Target
-		expectations, err := t.checkOthers(ctx, c)
-		if err != nil {
+		move := p.Updates[0]
+		if err := t.checkOthers(ctx, c, p); err != nil {
 			return landing{}, err
 		}
-		p.Updates = append(expectations, p.Updates...)
 		position, err = t.repo.node.Submit(ctx, p, t.stage.Stage)
 		if _, moved := errors.AsType[*reflog.ConflictError](err); !moved || errors.Is(err, repo.ErrUnknownOutcome) {
-			return landing{Head: head, Position: position}, err
+			return landing{Before: move.Expect.Target, Head: move.Target, Position: position}, err
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 // Nothing here waits for a lock. A transaction gathers a table.Footprint for each branch, and its commit fails if
 // another has changed what lies in one.
 
-// errTwoDatabases refuses a commit that no single entry could make safe.
+// errTwoDatabases refuses locks, and serializable transactions, that span databases.
 func errTwoDatabases(written, read string) error {
 	return compat.Unsupported("a transaction cannot write to one database (%s) and protect rows of another (%s)",
 		written, read)
@@ -27,10 +27,10 @@ func errTwoDatabases(written, read string) error {
 // its commit, since all that it read was true at one position.
 func (t *Tx) Serializable() { t.readMode = max(t.readMode, table.SerializableReads) }
 
-// LockReads makes reads count as locks, as FOR UPDATE asks, until stop is called.
-func (t *Tx) LockReads() (stop func()) {
+// ProtectReads protects what is read at least as mode does, until stop is called.
+func (t *Tx) ProtectReads(mode table.ReadMode) (stop func()) {
 	before := t.readMode
-	t.readMode = table.LockingReads
+	t.readMode = max(before, mode)
 	return func() { t.readMode = before }
 }
 
@@ -64,20 +64,34 @@ func (t *Tx) checkLocks(ctx *sql.Context) error {
 	return err
 }
 
-// checkOthers checks the footprints on the branches that are not written. It returns updates that make the commit fail
-// if one of those branches moves first.
-func (t *Tx) checkOthers(ctx *sql.Context, written *Checkout) ([]reflog.Update, error) {
-	others := t.othersProtected(written)
-	for _, c := range others {
-		if c.Database != written.Database {
-			return nil, errTwoDatabases(written.Database, c.Database)
-		}
+func refsOf(branches []*Checkout) (refs []reflog.Ref) {
+	for _, c := range branches {
+		refs = append(refs, c.Source.Ref)
 	}
-	return t.checkBranches(ctx, others)
+	return refs
 }
 
-// checkBranches checks footprints against the latest heads, and returns updates that expect those and move nothing.
-func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (expectations []reflog.Update, _ error) {
+// checkOthers checks the footprints on the branches that are not written, and makes p fail if one of those moves first.
+func (t *Tx) checkOthers(ctx *sql.Context, written *Checkout, p *reflog.Proposal) error {
+	others := t.othersProtected(written)
+	for _, c := range others {
+		if c.Database != written.Database && (c.Root.HoldsLocks() || t.readMode >= table.SerializableReads) {
+			return errTwoDatabases(written.Database, c.Database)
+		}
+	}
+	heads, err := t.checkBranches(ctx, others)
+	for _, head := range heads {
+		if head.Database == p.Database {
+			p.Updates = slices.Insert(p.Updates, 0, reflog.Update{Name: head.Name, Expect: head.State, Target: head.Target})
+		} else {
+			p.Watches = append(p.Watches, reflog.WatchOf(head.Ref, head.State))
+		}
+	}
+	return err
+}
+
+// checkBranches checks footprints against the latest heads, and returns those.
+func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (heads []reflog.LiveRef, _ error) {
 	if len(branches) == 0 {
 		return nil, nil
 	}
@@ -102,7 +116,7 @@ func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (expectations
 		if err := c.Root.Footprint().Check(ctx, store, c.Commit.Root, head.Root); err != nil {
 			return nil, fmt.Errorf("branch %s changed since the transaction began: %w", c.Branch, err)
 		}
-		expectations = append(expectations, reflog.Update{Name: c.Source.Name, Expect: state, Target: state.Target})
+		heads = append(heads, reflog.LiveRef{Ref: c.Source.Ref, State: state})
 	}
-	return expectations, nil
+	return heads, nil
 }

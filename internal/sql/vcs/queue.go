@@ -3,7 +3,6 @@ package vcs
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +44,8 @@ type queue struct {
 	members atomic.Int32 // changed only under queues.mu
 	turn    chan struct{}
 	// last belongs to whoever has the turn.
-	last *queuedCommit
+	last    *queuedCommit
+	errands errands
 }
 
 // queuedCommit is on its way to the log.
@@ -92,13 +92,7 @@ func (q *queue) take(ctx context.Context) error {
 	}
 }
 
-// pass ends a turn. It yields the processor to the next writer, so that the queue does not wait for a thread to wake.
-func (q *queue) pass() {
-	<-q.turn
-	if len(q.turn) > 0 {
-		runtime.Gosched()
-	}
-}
+func (q *queue) pass() { <-q.turn }
 
 // underWay returns the commit that the next one should build on, or nil if that is the branch's head.
 func (q *queue) underWay() *queuedCommit {
@@ -116,17 +110,18 @@ func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 		// If this fails, the replay does too, and says why.
 		d.rows, _ = table.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunks}, d.Base, d.Root)
 	}
-	if err := q.take(ctx); err != nil {
-		return landing{}, err
-	}
-	earlier := q.underWay()
-	made, err := r.extend(ctx, q, earlier, d)
+	var earlier, made *queuedCommit
+	err := q.inTurn(ctx, func() (err error) {
+		earlier = q.underWay()
+		made, err = r.extend(ctx, q, earlier, d)
+		return err
+	})
 	if err != nil {
 		return landing{}, earlier.confirm(ctx, d, err)
 	}
 	defer close(made.ended)
-	if made.position, err = made.link.Submit(ctx); err == nil {
-		return landing{Head: made.Addr, Position: made.position}, nil
+	if made.position, err = made.link.Submit(ctx, d.confirmView); err == nil {
+		return landing{Before: made.Parents[len(made.Parents)-1], Head: made.Addr, Position: made.position}, nil
 	}
 	first := !made.broken.Swap(true)
 	_, moved := errors.AsType[*reflog.ConflictError](err)
@@ -154,9 +149,8 @@ func (c *queuedCommit) confirm(ctx context.Context, d draft, err error) error {
 	return err
 }
 
-// extend uses the turn to make the next commit, and passes it on.
+// extend uses the turn to make the next commit.
 func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft) (*queuedCommit, error) {
-	defer q.pass()
 	view, err := r.sequencer.Applied(ctx, d.Position)
 	if err != nil {
 		return nil, err

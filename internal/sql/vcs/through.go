@@ -81,5 +81,8 @@ func (t *Tx) EndReads(ctx context.Context) error {
 	return nil
 }
 
+// NoteQuery makes the transaction count in the hit rate of a node that lacks data.
+func (t *Tx) NoteQuery() { t.queried = true }
+
 // MayWait reports whether a read on this node may have to wait for another node.
 func (r *Repo) MayWait() bool { return r.caching != nil && r.caching.ReadsThrough() }

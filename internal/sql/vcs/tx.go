@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/addrcache"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -49,6 +50,9 @@ type Repo struct {
 	heads     *addrcache.Cache[*commit.Commit]
 	queues    queues
 	supplies  supplies
+	settled   atomic.Pointer[repo.Settled]
+
+	staleMirrors decision.StaleMirrors
 }
 
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
@@ -80,6 +84,8 @@ type Owner interface {
 	MayWrite() error
 	// Wrote is told the position of each confirmed write.
 	Wrote(reflog.Position)
+	// OwnWrites is kept up to date by the session's transactions.
+	OwnWrites() *OwnWrites
 }
 
 // Tx is a transaction, for one goroutine. Its position is fixed by the first read.
@@ -100,6 +106,10 @@ type Tx struct {
 	// clashed is the branch on which Commit met a clash.
 	clashed  reflog.LiveRef
 	finished bool
+	// queried marks one that has read rows for its client.
+	queried bool
+	// refusedAt is a position that shows why the primaries refused the transaction's proposal.
+	refusedAt reflog.Position
 	// sharesView marks a Tx that reads the view of another, and so must not replace it.
 	sharesView bool
 }
@@ -136,6 +146,10 @@ func (t *Tx) Close() {
 
 // forget makes the next read take a new position.
 func (t *Tx) forget() {
+	if remote, lacksData := t.chunks().(repo.RemoteView); lacksData && t.queried {
+		remote.CountInHitRate()
+	}
+	t.queried = false
 	if t.view != nil {
 		t.view.Release()
 	}
@@ -147,6 +161,14 @@ func (t *Tx) forget() {
 
 // Started reports whether the transaction has a position.
 func (t *Tx) Started() bool { return t.view != nil }
+
+// ReadForWriting is the position by which a transaction that set out to write has decided what to do, or zero.
+func (t *Tx) ReadForWriting() reflog.Position {
+	if t.stage == nil || t.view == nil {
+		return t.refusedAt
+	}
+	return max(t.refusedAt, t.view.Head().Position)
+}
 
 // Unproven reports whether the node served the transaction's position without proof.
 func (t *Tx) Unproven() bool { return t.view != nil && t.view.Unproven() }
@@ -200,6 +222,7 @@ func (t *Tx) StartWriting() error {
 		if err != nil {
 			return err
 		}
+		stage.FindBasesIn(t.repo.nodes)
 		t.stage = &meteredStage{Stage: stage, limit: t.repo.maxBytes}
 	}
 	return t.owner.MayWrite()
@@ -314,10 +337,24 @@ type meteredStage struct {
 }
 
 func (s *meteredStage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
-	if s.written.Add(int64(len(data))) > s.limit {
-		return chunk.Addr{}, fmt.Errorf("%w: the limit is %d bytes of chunks", ErrTooLarge, s.limit)
+	if err := s.count(data); err != nil {
+		return chunk.Addr{}, err
 	}
 	return s.Stage.Put(ctx, data)
+}
+
+func (s *meteredStage) PutChunk(ctx context.Context, c chunk.Chunk) error {
+	if err := s.count(c.Data); err != nil {
+		return err
+	}
+	return s.Stage.PutChunk(ctx, c)
+}
+
+func (s *meteredStage) count(data []byte) error {
+	if s.written.Add(int64(len(data))) > s.limit {
+		return fmt.Errorf("%w: the limit is %d bytes of chunks", ErrTooLarge, s.limit)
+	}
+	return nil
 }
 
 // History reads commits and their ancestors. The transaction must have resolved a name already.

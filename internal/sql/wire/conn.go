@@ -6,13 +6,14 @@ package wire
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/vitess/go/mysql"
 )
 
@@ -70,9 +71,17 @@ func (c *Conn) ReadCommand(limit int) ([]byte, error) {
 	return c.readPacket(limit)
 }
 
+// Text gives the end of a command as a string. A long one has memory of its own, and so is not copied.
+func Text(command []byte) string {
+	if len(command) > readBuffer {
+		return encodings.BytesToString(command)
+	}
+	return string(command)
+}
+
 // readPacket takes memory only as the bytes arrive, and none for a packet that fits the read buffer.
 func (c *Conn) readPacket(limit int) ([]byte, error) {
-	var packet bytes.Buffer
+	var packet []byte
 	for total := 0; ; {
 		size, err := c.readHeader()
 		if err != nil {
@@ -89,7 +98,7 @@ func (c *Conn) readPacket(limit int) ([]byte, error) {
 			_, _ = c.in.Discard(len(small))
 			return small, err
 		default:
-			_, err = io.CopyN(&packet, c.in, int64(size))
+			packet, err = c.appendFrame(packet, size)
 		}
 		switch {
 		case err != nil:
@@ -97,9 +106,23 @@ func (c *Conn) readPacket(limit int) ([]byte, error) {
 		case size < maxFrame && total > limit:
 			return nil, ErrTooLarge
 		case size < maxFrame:
-			return packet.Bytes(), nil
+			return packet, nil
 		}
 	}
+}
+
+// appendFrame takes at most so many times the memory of the bytes that have come, and so copies few of them twice.
+func (c *Conn) appendFrame(packet []byte, size int) ([]byte, error) {
+	const mostAhead = 16
+	for size > 0 {
+		start, step := len(packet), min(size, mostAhead*max(len(packet), readBuffer))
+		packet = slices.Grow(packet, step)[:start+step]
+		if _, err := io.ReadFull(c.in, packet[start:]); err != nil {
+			return nil, err
+		}
+		size -= step
+	}
+	return packet, nil
 }
 
 func (c *Conn) readHeader() (size int, err error) {

@@ -113,6 +113,12 @@ func (d *Dir) List() ([]Name, error) {
 	return names, err
 }
 
+// IsNumbered reports whether List would return a name.
+func IsNumbered(text string) bool {
+	_, ok := parseName(text)
+	return ok
+}
+
 // Remove deletes a file, if it exists.
 func (d *Dir) Remove(name string) error {
 	err := d.whileOpen(func() error { return d.fs.Remove(d.join(name)) })

@@ -64,6 +64,8 @@ type File struct {
 	handle disk.File
 	mapped []byte
 	holds  atomic.Int32
+	// lost is the first failure of a write-back or a sync. The system reports it only once, to whichever comes first.
+	lost atomic.Pointer[error]
 }
 
 // Open opens a sealed file of which only the Name is set, and gives the caller a hold on it.
@@ -114,8 +116,21 @@ func (f *File) Release() {
 	_ = f.dir.Remove(f.String())
 }
 
-// Sync makes the content durable. After a failure the unsynced part is lost for good, whatever a second call says.
-func (f *File) Sync() error { return f.handle.SyncData() }
+// Sync makes the content durable. After a failure the unsynced part is lost for good, so later calls fail too.
+func (f *File) Sync() error { return f.noteLoss(f.handle.SyncData()) }
+
+// WriteBack has the disk begin to write the file up to an offset.
+func (f *File) WriteBack(offset int64) error { return f.noteLoss(f.handle.WriteBack(offset)) }
+
+func (f *File) noteLoss(err error) error {
+	if err != nil {
+		f.lost.CompareAndSwap(nil, new(err))
+	}
+	if lost := f.lost.Load(); lost != nil {
+		return *lost
+	}
+	return nil
+}
 
 // ReadAt implements io.ReaderAt.
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {

@@ -79,11 +79,6 @@ func (w *Writer) WriteThrough(data []byte) error {
 	return w.err
 }
 
-// WriteBack has the disk begin to write the file up to an offset.
-func (f *File) WriteBack(offset int64) error {
-	return f.handle.WriteBack(offset)
-}
-
 // Sync makes all that was appended durable.
 func (w *Writer) Sync() error {
 	if w.Flush() == nil {

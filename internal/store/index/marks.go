@@ -64,6 +64,36 @@ func (m *Marks) MarkInRun(addr chunk.Addr) (entry Entry, which int, outcome Outc
 	return entry, which, outcome, err
 }
 
+// Slot is the place of an entry, the same in all Marks of the same runs. The zero Slot is none.
+type Slot struct {
+	// run counts from 1.
+	run  int
+	slot uint
+}
+
+// Locate is Find, and gives the entry's slot if there is one. It marks nothing.
+func (m *Marks) Locate(addr chunk.Addr, trust Trust) (entry Entry, at Slot, err error) {
+	err = files.CatchFaults(func() error {
+		for i, run := range slices.Backward(m.runs) {
+			encoded, slot, err := run.find(&addr, trust)
+			if encoded != nil {
+				entry, at = DecodeEntry(encoded), Slot{i + 1, slot}
+			}
+			if err != nil || encoded != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return entry, at, err
+}
+
+// Has reports whether a slot is marked.
+func (m *Marks) Has(at Slot) bool { return m.bits[at.run-1].has(at.slot) }
+
+// Set marks one slot, and reports whether it was unmarked.
+func (m *Marks) Set(at Slot) bool { return m.bits[at.run-1].set(at.slot) }
+
 // Walk visits the addresses on a stack, depth first. It skips most addresses that it has been given before, in this
 // call or another. visit should call Mark, and push the children that it wants visited.
 func (m *Marks) Walk(

@@ -92,7 +92,8 @@ func (s Segment) Items(after reflog.Position) iter.Seq2[Item, error] {
 			if item.Entry == nil && item.Resync == nil {
 				continue
 			}
-			if item.Event().After != position {
+			// A read may begin in a hole, which the first entry of an epoch spans.
+			if item.Event().After > position || item.Event().After < position && position != after {
 				yield(Item{}, s.File.Damaged("the frame at %d does not follow position %d", start, position))
 				return
 			}

@@ -17,12 +17,11 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/verify/bench"
-	"github.com/relaychain/relaychain/internal/verify/bench/postgres"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-const tiny = "--system relaychain --primaries 1 --relays 2 --replicas 2 --data 1MB --import 1MB " +
+const tiny = "--scenario mixed --system relaychain --primaries 1 --relays 2 --replicas 2 --data 1MB --import 1MB " +
 	"--branches 30 --backlog 100 --changes 40/s --writers 4 --queries 200 --readers 1 --duration 1500ms --warmup 0s "
 
 func run(t *testing.T, flags string) (*bench.Result, error) {
@@ -32,9 +31,6 @@ func run(t *testing.T, flags string) (*bench.Result, error) {
 	}
 	if (o.RoundTrip > 0 || o.LinkRate > 0 || o.NodeRate > 0) && os.Getuid() != 0 {
 		t.Skip("links need root")
-	}
-	if o.System == "postgresql" {
-		o.Driver = postgres.Connector
 	}
 	if o.System != "dolt" {
 		o.Binary = localtest.Binary(t)
@@ -61,7 +57,12 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 		{"import", "import_to_last_replica_seconds"},
 		{"big-commit --hops 3 --link-rate 100Mbit --node-rate 1Gbit", "whole_over_one_link"},
 		{"editing --commits 20/s --hops 2 --round-trip 10ms --link-rate 1Gbit", "limit"},
+		{"map-edits --commits 20/s", "map_edits_p99_ms"},
 		{"scattered --rows 50", "kb_per_commit"},
+		{"changesets --rows 50", "merge_median_ms"},
+		{"assignments --rows 50", "constants_median_ms"},
+		{"insert-rich", "whole_seconds"},
+		{"load-data", "whole_seconds"},
 		{"branch-lag", "readable"},
 		{"branch-writes", "commits_per_second"},
 		{"catch-up-big --link-rate 1Gbit --hops 1", "whole_over_one_link"},
@@ -95,6 +96,21 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 	}
 	_, err := run(t, "--dir "+dir+" --seed 2")
 	require.ErrorContains(t, err, "was prepared with --seed 1")
+}
+
+func TestOnlyTheDefaultScenarioHasDefaultsOfItsOwn(t *testing.T) {
+	parse := func(flags string) bench.Options {
+		var c bench.Command
+		_, err := kong.Must(&c).Parse(strings.Fields(flags))
+		require.NoError(t, err)
+		return c.Options
+	}
+	headline := parse("--loss 3")
+	require.Equal(t, 80*time.Millisecond, headline.RoundTrip)
+	require.Equal(t, 12, headline.Replicas)
+	require.EqualValues(t, 3, headline.Loss)
+	require.Equal(t, 240, parse("--scenario mixed").Replicas)
+	require.Zero(t, parse("--scenario mixed").RoundTrip)
 }
 
 func TestARowThatIsNotInTheModelIsAViolation(t *testing.T) {

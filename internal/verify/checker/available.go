@@ -2,12 +2,14 @@ package checker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
 
-// A node may refuse a read while it is struck, or while so many voters are that the rest are no majority. No other
-// node's outage is an excuse, since a follower can borrow any voter as its upstream.
+// A node may refuse a read or a write while it is struck, or while so many voters are that the rest are no majority.
+// No other node's outage is an excuse, since a follower can borrow any voter as its upstream, and the voters can elect
+// another leader.
 const (
 	// grace is the time that a node has to come back once its outage has ended.
 	grace = 5 * time.Second
@@ -18,6 +20,33 @@ const (
 // Outage is the time, from an event's Call to its Return, during which its node was struck.
 type Outage struct {
 	Cause string `json:"cause"`
+	// Clock names the node by whose wall clock the event is timed, if it is not the checker's.
+	Clock string `json:"clock,omitempty"`
+	// Partial marks a voter that has lost only some of its links. It does not count toward a majority, but it has no
+	// excuse while the others are one.
+	Partial bool `json:"partial,omitempty"`
+	// OnlyWrites excuses the writes of all nodes, and no read.
+	OnlyWrites bool `json:"only_writes,omitempty"`
+	// ForGood marks a node that has left. Its outage does not end.
+	ForGood bool `json:"for_good,omitempty"`
+}
+
+func (j *judge) learnOutage(e *Event) {
+	p := period{e.Call, e.Return}
+	if e.Outage.Clock != "" {
+		p = j.onOwnClock(p, e.Outage.Clock)
+	}
+	if e.Outage.ForGood {
+		p.until = math.MaxInt64 - grace
+	}
+	switch {
+	case e.Outage.OnlyWrites:
+		j.withoutWrites = append(j.withoutWrites, period{p.from, p.until + grace})
+	case e.Outage.Partial:
+		j.partialOutages[e.Node] = append(j.partialOutages[e.Node], p)
+	default:
+		j.outages[e.Node] = append(j.outages[e.Node], p)
+	}
 }
 
 // Clients is the node of an outage in which the clients themselves give up their calls.
@@ -27,6 +56,20 @@ type period struct{ from, until Time }
 
 // checkAvailable counts only the reads that no outage excuses.
 func (j *judge) checkAvailable(e *Event, refused bool, reads int) {
+	if j.isOwedAnswer(e) {
+		j.check(Available, !refused, e, "neither the node nor a majority was struck")
+		j.Verdicts[Available].Checks += reads - 1
+	}
+}
+
+// checkWritable counts only the writes that no outage excuses.
+func (j *judge) checkWritable(e *Event, failed bool) {
+	if j.isOwedAnswer(e) && !(period{e.Call, e.Return}).meets(j.withoutWrites) {
+		j.check(Writable, !failed, e, "neither the voter nor a majority was struck")
+	}
+}
+
+func (j *judge) isOwedAnswer(e *Event) bool {
 	if _, known := j.excuses[e.Node]; !known {
 		excuses := slices.Concat(j.outages[e.Node], j.outages[Clients], j.withoutMajority(j.header.Voters))
 		for i := range excuses {
@@ -34,10 +77,7 @@ func (j *judge) checkAvailable(e *Event, refused bool, reads int) {
 		}
 		j.excuses[e.Node] = excuses
 	}
-	if j.header.HasOutages && !(period{e.Call, e.Return}).meets(j.excuses[e.Node]) {
-		j.check(Available, !refused, e, "neither the node nor a majority was struck")
-		j.Verdicts[Available].Checks += reads - 1
-	}
+	return j.header.HasOutages && !(period{e.Call, e.Return}).meets(j.excuses[e.Node])
 }
 
 func (p period) meets(others []period) bool {
@@ -81,7 +121,7 @@ func (j *judge) withoutMajority(voters []string) (periods []period) {
 	}
 	var edges []edge
 	for _, voter := range voters {
-		for _, p := range j.outages[voter] {
+		for _, p := range slices.Concat(j.outages[voter], j.partialOutages[voter]) {
 			edges = append(edges, edge{p.from, voter, 1}, edge{p.until, voter, -1})
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the format of a record.
-const Version = 2
+const Version = 3
 
 // Cells is the number of rows on each branch.
 const Cells = 32
@@ -41,8 +41,10 @@ type Header struct {
 	// MaxStaleness is the highest max_staleness of any node.
 	MaxStaleness time.Duration `json:"max_staleness"`
 	Voters       []string      `json:"voters"`
-	// HasOutages says that the record has every outage, so that refused reads can be judged.
+	// HasOutages says that the record has every outage, so that refused reads and writes can be judged.
 	HasOutages bool `json:"has_outages,omitempty"`
+	// Clocks has the wall clock of each node that told the time, as it was just before the record began.
+	Clocks map[string]Clock `json:"clocks,omitempty"`
 }
 
 // Event is one line of a record. It has one of the fields from Write on.
@@ -55,11 +57,17 @@ type Event struct {
 
 	Write    *Write    `json:"write,omitempty"`
 	Read     *Read     `json:"read,omitempty"`
+	Attempt  *Attempt  `json:"attempt,omitempty"`
+	PastRead *PastRead `json:"past_read,omitempty"`
 	Delivery *Delivery `json:"delivery,omitempty"`
 	Step     *Step     `json:"step,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Final    *Final    `json:"final,omitempty"`
 	Outage   *Outage   `json:"outage,omitempty"`
+	// Clock is a later measurement of the node's clock.
+	Clock *Clock `json:"clock,omitempty"`
+	// Waited is a position for which the command wait has just succeeded.
+	Waited Position `json:"waited,omitempty"`
 	// Queries counts reads that their client knew to be right, and so did not record one by one.
 	Queries int `json:"queries,omitempty"`
 }
@@ -102,9 +110,18 @@ type Write struct {
 	Base Position `json:"base,omitempty"`
 
 	Outcome Outcome `json:"outcome"`
-	// Position is where a confirmed write landed. It is 0 if the client could not ask, or if nothing changed.
+	// Position is where a confirmed write landed, or what it read if it changed nothing. It is 0 if the client could
+	// not ask, or if it is that of the session's write before.
 	Position Position `json:"position,omitempty"`
 	Error    string   `json:"error,omitempty"`
+	// Declined marks a refusal that is an answer to the write itself, such as a clash. It needs no excuse.
+	Declined bool `json:"declined,omitempty"`
+}
+
+// Attempt is a write to another database than the run's. The judge asks only whether it was answered.
+type Attempt struct {
+	// Failure is empty if the write was confirmed or declined.
+	Failure string `json:"failure,omitempty"`
 }
 
 // Read is one query for Count rows of Branch from row First on or, without a Branch, for the list of all branches.
@@ -150,6 +167,8 @@ type Delivery struct {
 	Position Position `json:"position"`
 	// Changes are those to the run's database.
 	Changes []Change `json:"changes,omitempty"`
+	// Made is the entry's time, if the consumer was told it.
+	Made time.Time `json:"made,omitzero"`
 	// Resync marks an entry that stands for everything between After and Position.
 	Resync bool `json:"resync,omitempty"`
 	// FromTable marks rows of relaychain_log, which leaves out the entries of other databases.

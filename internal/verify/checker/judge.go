@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"sort"
+	"time"
 )
 
 // judge holds what is known of one record.
@@ -14,6 +15,10 @@ type judge struct {
 	// known is the highest position that any client had seen, over time, and shown the same for each node.
 	known staircase
 	shown map[string]*staircase
+	// waited is the highest position for which wait had succeeded.
+	waited staircase
+	// clocks has the measurements of each node's clock, oldest first.
+	clocks map[string][]*Event
 
 	writes []*Event
 	// delivered has the first account of each entry.
@@ -28,7 +33,14 @@ type judge struct {
 	// damagedUntil has the time before which a read must have been sent for its node to be allowed to fail it.
 	damagedUntil map[string]Time
 	// outages has the times at which each node was struck, and excuses those at which it may refuse reads.
-	outages, excuses map[string][]period
+	outages, partialOutages, excuses map[string][]period
+	// withoutWrites has the further times at which writes may be refused.
+	withoutWrites []period
+	// made has the time of each entry.
+	made map[Position]time.Time
+	// latestTimes has the latest time of any entry up to each position after the log's start, and earliestTimes the
+	// earliest from that position on.
+	latestTimes, earliestTimes []time.Time
 	// damage has the faults that damaged a disk, and the findings of damage.
 	damage []*Event
 	// cutShort says that the voters were lost before the record ended.
@@ -42,14 +54,26 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 		Report: newReport(), header: header,
 		shown: map[string]*staircase{}, delivered: map[Position]*Event{}, rows: map[string]*rows{header.Root: {}},
 		tokens: map[Token]*Write{}, registers: map[string][]registerOp{}, damagedUntil: map[string]Time{},
-		outages: map[string][]period{}, excuses: map[string][]period{},
+		outages: map[string][]period{}, partialOutages: map[string][]period{}, excuses: map[string][]period{},
+		made: map[Position]time.Time{}, clocks: map[string][]*Event{},
 	}
+	j.Clocks = header.Clocks
+	for node, clock := range header.Clocks {
+		j.clocks[node] = []*Event{{Clock: &clock}}
+	}
+	var outages []*Event
 	for e := range events {
-		j.learn(&e)
+		if j.learn(&e); e.Outage != nil {
+			outages = append(outages, &e)
+		}
+	}
+	for _, e := range outages { // each may need a later measurement of a clock
+		j.learnOutage(e)
 	}
 	j.excuseRestarts()
 	j.buildReference()
 	j.checkWrites()
+	j.orderTimes()
 	for e := range events {
 		switch {
 		case e.Read != nil:
@@ -58,6 +82,12 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 			if bound := e.Read.MaxStaleness; bound == 0 || bound >= header.MaxStaleness {
 				j.checkAvailable(&e, e.Read.Outcome == Refused, 1)
 			}
+		case e.PastRead != nil:
+			j.checkPastRead(&e)
+		case e.Write != nil:
+			j.checkWritable(&e, e.Write.Outcome == Unknown || e.Write.Outcome == Refused && !e.Write.Declined)
+		case e.Attempt != nil:
+			j.checkWritable(&e, e.Attempt.Failure != "")
 		case e.Queries > 0:
 			j.Queries += e.Queries
 			j.checkAvailable(&e, false, e.Queries)
@@ -95,13 +125,18 @@ func (j *judge) learn(e *Event) {
 		if e.Fault.DamagesDisk || e.Fault.FindsDamage {
 			j.damage = append(j.damage, e)
 		}
-	case e.Outage != nil:
-		j.outages[e.Node] = append(j.outages[e.Node], period{e.Call, e.Return})
+	case e.Clock != nil:
+		j.clocks[e.Node] = append(j.clocks[e.Node], e)
+	case e.Waited != 0:
+		j.waited.rise(e.Return, e.Waited)
 	case e.Delivery != nil:
 		d := e.Delivery
 		j.show(e, d.Position)
 		if !d.Resync && j.delivered[d.Position] == nil {
 			j.delivered[d.Position] = e
+		}
+		if !d.Resync && !d.Made.IsZero() {
+			j.made[d.Position] = d.Made
 		}
 	}
 }

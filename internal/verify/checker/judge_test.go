@@ -190,6 +190,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"a minimum position is ignored for a missing branch", MinPosition, func(s story) {
 			s["still gone"].Read.MinPosition = 14
 		}},
+		{"wait does not wait", Wait, func(s story) { s.add("wait", "voter", 8, Event{Waited: 13}) }},
 		{"latest lags", Latest, func(s story) { s["lagging"].Read.Latest = true }},
 		{"a stale node answers", BoundedStaleness, func(s story) { s.read("lagging", "r2", 34, *s["lagging"].Read) }},
 		{"a create misses a delete", Linearizable, func(s story) { s.write("exists", 9, *s["exists"].Write) }},

@@ -68,6 +68,18 @@ type Strike struct {
 	Cause string    `json:"cause"`
 	From  time.Time `json:"from"`
 	Until time.Time `json:"until"`
+	// Clock names the node on whose machine the two times were read. Without it they are the checker's.
+	Clock string `json:"clock,omitempty"`
+}
+
+func (s Strike) outage(header Header) (Event, error) {
+	if _, measured := header.Clocks[s.Clock]; s.Clock != "" && !measured {
+		return Event{}, fmt.Errorf("a fault of %s is timed by %s, whose clock was not measured", s.Node, s.Clock)
+	}
+	return Event{
+		Node: s.Node, Call: s.From.Sub(header.Began), Return: s.Until.Sub(header.Began),
+		Outage: &Outage{Cause: s.Cause, Clock: s.Clock},
+	}, nil
 }
 
 // ReadStrikes reads a file that has one Strike on each line.
@@ -92,19 +104,25 @@ func ReadStrikes(path string) ([]Strike, error) {
 }
 
 // JudgeFile judges the record at path. It reads the file twice, and keeps few of its reads in memory.
-// Unless strikes is nil, it must have every fault of the run, and refused reads are judged by it.
+// Unless strikes is nil, it must have every fault of the run, and refusals are judged by it.
 func JudgeFile(path string, strikes []Strike) (*Report, error) {
 	var header Header
 	if err := scan(path, &header, func(Event) bool { return false }); err != nil {
 		return nil, err
 	}
 	header.HasOutages = header.HasOutages || strikes != nil
+	var faults []Event
+	for _, s := range strikes {
+		outage, err := s.outage(header)
+		if err != nil {
+			return nil, err
+		}
+		faults = append(faults, outage, Event{Node: s.Node, Fault: &Fault{Kind: s.Cause}})
+	}
 	var failure error
 	var events iter.Seq[Event] = func(yield func(Event) bool) {
-		for _, s := range strikes {
-			from, until := s.From.Sub(header.Began), s.Until.Sub(header.Began)
-			outage := Event{Node: s.Node, Call: from, Return: until, Outage: &Outage{Cause: s.Cause}}
-			if !yield(outage) || !yield(Event{Node: s.Node, Fault: &Fault{Kind: s.Cause}}) {
+		for _, e := range faults {
+			if !yield(e) {
 				return
 			}
 		}
@@ -147,6 +165,9 @@ func scan(path string, header *Header, yield func(Event) bool) error {
 		}
 		if r := e.Read; r != nil && (r.First < 0 || r.Count < 0 || r.Count > Cells-r.First) {
 			return fmt.Errorf("%s, line %d: there are no %d rows from %d on", path, line, r.Count, r.First)
+		}
+		if r := e.PastRead; r != nil && len(r.Tokens) > Cells {
+			return fmt.Errorf("%s, line %d: there are no %d rows", path, line, len(r.Tokens))
 		}
 		if !yield(e) {
 			return nil

@@ -32,6 +32,13 @@ const (
 	Linearizable        Promise = "linearizable"
 	Recovers            Promise = "recovers"
 	Available           Promise = "available"
+	Writable            Promise = "available for writes"
+	AsOf                Promise = "as of a time"
+	Undo                Promise = "undo"
+	Retries             Promise = "a write that changes nothing"
+	Claims              Promise = "what a write read still holds"
+	Wait                Promise = "wait"
+	Joins               Promise = "replicas that join and leave"
 	Queued              Promise = "writers take turns"
 	Locks               Promise = "locks"
 	Snapshots           Promise = "a transaction reads one position"
@@ -70,6 +77,7 @@ type Report struct {
 	Steps    map[string]int       `json:"steps"`
 	Faults   map[string]int       `json:"faults"`
 	Verdicts map[Promise]*Verdict `json:"verdicts"`
+	Clocks   map[string]Clock     `json:"clocks,omitempty"`
 }
 
 func newReport() *Report {
@@ -116,6 +124,10 @@ func (r *Report) String() string {
 	fmt.Fprintf(&out, "%v, %d entries, %d branches at the end\n", r.Duration.Round(time.Second), r.Entries, r.Branches)
 	fmt.Fprintf(&out, "writes: %s\nreads:  %s; %d known answers\n", tally(r.Writes), tally(r.Reads), r.Queries)
 	fmt.Fprintf(&out, "steps:  %s\nfaults: %s\n", tally(r.Steps), tally(r.Faults))
+	if node, clock := FurthestClock(r.Clocks); node != "" {
+		fmt.Fprintf(&out, "clocks: %d measured; the furthest, of %s, was %v ahead, give or take %v\n", len(r.Clocks),
+			node, clock.Ahead, clock.Margin)
+	}
 	promises := slices.Sorted(maps.Keys(r.Verdicts))
 	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(table, "PROMISE\tCHECKS\tVIOLATIONS")

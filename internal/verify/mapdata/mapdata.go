@@ -57,13 +57,14 @@ type Atlas struct {
 func (a Atlas) Rows(t Table) int64 { return max(a.Bytes/2/t.RowBytes(), placesPerTile) }
 
 // Tile returns the tile that a place lies in. The places of a tile are far apart in key order.
-func (a Atlas) Tile(place int64) int64 { return Scatter(place%a.tiles(), a.tiles()) }
+func (a Atlas) Tile(place int64) int64 { return Scatter(place%a.Tiles(), a.Tiles()) }
 
 // Neighbours describes the places that share a tile with place.
 // They are first, first+step and so on, to the end of the table.
-func (a Atlas) Neighbours(place int64) (first, step int64) { return place % a.tiles(), a.tiles() }
+func (a Atlas) Neighbours(place int64) (first, step int64) { return place % a.Tiles(), a.Tiles() }
 
-func (a Atlas) tiles() int64 { return a.Rows(Places) / placesPerTile }
+// Tiles is the number of tiles.
+func (a Atlas) Tiles() int64 { return a.Rows(Places) / placesPerTile }
 
 // Scatter is a permutation of [0, n) that takes adjacent numbers far apart, for n below 2^31.
 func Scatter(i, n int64) int64 {

@@ -13,7 +13,7 @@ import (
 // readAtRandom is a client: it holds a view for a while and then reads everything, and sometimes asks for the latest.
 func (p *process) readAtRandom() {
 	w := p.w
-	if w.chance(0.5) {
+	if w.chance(0.5) && !w.unhurried {
 		p.readLatest()
 	}
 	if p.borrows() {
@@ -76,7 +76,7 @@ func (p *process) begin() *transaction {
 func (tx *transaction) readAll() {
 	w, position := tx.w, tx.view.Head().Position
 	targets := w.checkRefs(tx.Name, tx.view, reflog.Selection{})
-	remoteReads := tx.follower.Status().RemoteReads
+	remoteChunks := tx.follower.Status().RemoteChunks
 	tx.tasks.Go(func() {
 		_, err := chunktest.Walk(tx.life, tx.view, targets...)
 		w.post(func() {
@@ -85,7 +85,7 @@ func (tx *transaction) readAll() {
 				tx.open = slices.DeleteFunc(tx.open, func(other *transaction) bool { return other == tx })
 				tx.done, tx.err = true, err
 				tx.checkRead(position, err)
-				if err == nil && tx.follower.Status().RemoteReads > remoteReads {
+				if err == nil && tx.follower.Status().RemoteChunks > remoteChunks {
 					w.see("read through")
 				}
 			})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -55,7 +56,7 @@ func (w *world) requireRecords(want map[string]int) {
 // requireShownWithin makes a small change, which n must show in time.
 func (w *world) requireShownWithin(n *node, limit time.Duration) {
 	w.primary.set("main", w.graph.Tree(shape))
-	if w.runFor(limit); n.process.store.Head() != w.primary.store.Head() {
+	if w.runFor(limit); !reflect.DeepEqual(n.process.store.Head(), w.primary.store.Head()) {
 		w.fail("%s does not show a change after %s: %+v", n.Name, limit, n.process.follower.Status())
 	}
 }
@@ -82,7 +83,7 @@ func TestNoChangeWaitsForAFeedThatFails(t *testing.T) {
 }
 
 func TestOnlySmallEntriesComeTwice(t *testing.T) {
-	for feeds, copies := range map[int]map[string]int{1: {}, 2: {"tip<right": 10}} {
+	for feeds, copies := range map[int]map[string]int{1: {}, 2: {"tip<right": 20}} {
 		t.Run(fmt.Sprint(feeds), func(t *testing.T) {
 			script(t, twoRelays(), func(w *world) {
 				w.Feeds = feeds

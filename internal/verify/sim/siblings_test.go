@@ -36,7 +36,7 @@ func TestAFaultySiblingCostsTheOthersAMoment(t *testing.T) {
 		"slow to receive": onWires(receives, slow),
 	}
 	for name, fault := range faults {
-		// The first replica is the head of the chain.
+		// The first replica is the head of the cascade.
 		for _, victim := range []int{1, replicas / 2} {
 			t.Run(fmt.Sprint(name, " ", victim), func(t *testing.T) {
 				script(t, family, func(w *world) {

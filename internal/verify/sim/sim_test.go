@@ -54,7 +54,7 @@ func TestRandomClustersKeepEveryPromise(t *testing.T) {
 		"log pruned", "entry dropped", "cycle named", "restored", "join refused", "latest read", "read refused",
 		"gap filled", "read through", "shipment landed", "shipment rolled back", "frame garbled",
 		"chunks pruned past a hold", "cached file spoilt", "killed while filling in", "upstream borrowed",
-		"commit lost with the voters",
+		"commit lost with the voters", "promotion",
 	} {
 		assert.Positive(t, seen[rare], "no seed reached: %s", rare)
 	}

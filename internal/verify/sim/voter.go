@@ -5,10 +5,12 @@ import (
 	"errors"
 	"reflect"
 	"sync"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -108,6 +110,10 @@ func (v *voter) join(join protocol.Join) (start uint64, err error) {
 	start, err = v.roster.Join(join, 0)
 	v.joined(protocol.Process{Name: join.Name, Start: start})
 	return start, err
+}
+
+func (v *voter) Settle(context.Context, time.Time) (repo.Settled, error) {
+	return repo.Settled{}, errors.ErrUnsupported
 }
 
 func (v *voter) Cluster(context.Context) (status.Cluster, error) {

@@ -45,6 +45,8 @@ type world struct {
 	programs sync.WaitGroup
 	// hushed keeps clients from beginning transactions.
 	hushed bool
+	// unhurried stops their reads of the latest too, which end the hold of an entry.
+	unhurried bool
 
 	result Result
 }

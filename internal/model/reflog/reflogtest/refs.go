@@ -26,13 +26,15 @@ func (r Refs) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
 	}
 }
 
-// Databases implements reflog.Catalog.
-func (r Refs) Databases() ([]string, error) {
-	var names []string
-	for _, live := range r.Sorted() {
-		names = append(names, live.Database)
+// Records implements reflog.Catalog.
+func (r Refs) Records(first reflog.Ref) iter.Seq2[reflog.LiveRef, error] {
+	return func(yield func(reflog.LiveRef, error) bool) {
+		for _, live := range r.Sorted() {
+			if live.Compare(first) >= 0 && !yield(live, nil) {
+				return
+			}
+		}
 	}
-	return slices.Compact(names), nil
 }
 
 // Sorted lists the refs by database and then name.

@@ -24,6 +24,7 @@ type Node struct {
 	counters counters
 
 	mu     sync.Mutex // orders writers
+	closed int64      // the log's clock
 	latest atomic.Pointer[snapshot]
 	faults atomic.Pointer[Faults]
 }
@@ -146,7 +147,8 @@ func (n *Node) commit(ctx context.Context, p *reflog.Proposal, source chunk.Gett
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	latest := n.latest.Load()
-	entry, err := reflog.Next(latest.head, latest, p, time.Now())
+	n.closed = max(n.closed+1, time.Now().UnixMicro())
+	entry, err := reflog.Next(latest.head, latest, p, time.UnixMicro(n.closed))
 	if err != nil {
 		return 0, err
 	}
@@ -206,13 +208,22 @@ func (n *Node) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
 	return data.([]byte), nil
 }
 
+// Settle implements repo.Node.
+func (n *Node) Settle(context.Context, time.Time) (repo.Settled, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.closed = max(n.closed, time.Now().UnixMicro())
+	return repo.Settled{Until: n.closed, Head: n.latest.Load().head.Mark}, nil
+}
+
 // Caching implements repo.Node. A primary has all the data.
 func (*Node) Caching() repo.Caching { return nil }
 
 // Coordinates implements repo.Node.
-func (n *Node) Coordinates() error {
-	if primary := n.faults.Load().ReadOnly; primary != "" {
-		return &repo.ReadOnlyError{Primary: primary}
+func (n *Node) Coordinates() (uint64, error) {
+	faults := n.faults.Load()
+	if faults.ReadOnly != "" {
+		return 0, &repo.ReadOnlyError{Primary: faults.ReadOnly}
 	}
-	return nil
+	return 0, nil
 }

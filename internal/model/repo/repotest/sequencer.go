@@ -34,6 +34,7 @@ func (sequencer) Contest(reflog.Ref)        {}
 func (sequencer) Contested(reflog.Ref) bool { return false }
 func (sequencer) Serve(repo.Answerer)       {}
 func (sequencer) TermOver(uint64) bool      { return false }
+func (sequencer) EndTerm(uint64)            {}
 
 func (sequencer) AskLeader(context.Context, repo.Question, repo.Stage, ...reflog.Update) (repo.Answer, error) {
 	return repo.Answer{}, repo.ErrNotAsked
@@ -56,11 +57,16 @@ func (l *link) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	return nil, chunk.Missing(addr)
 }
 
-func (l *link) Submit(ctx context.Context) (reflog.Position, error) {
+func (l *link) Submit(ctx context.Context, check func(context.Context) error) (reflog.Position, error) {
 	defer close(l.done)
 	if earlier := l.earlier.Load(); earlier != nil {
 		<-earlier.done
 		l.earlier.Store(nil)
+	}
+	if check != nil {
+		if err := check(ctx); err != nil {
+			return 0, err
+		}
 	}
 	return l.node.Submit(ctx, l.proposal, l.stage)
 }

@@ -52,6 +52,12 @@ func (s *snapshot) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error
 	}
 }
 
+func (s *snapshot) Records(first reflog.Ref) iter.Seq2[reflog.LiveRef, error] {
+	return func(yield func(reflog.LiveRef, error) bool) {
+		s.from(first)(func(live reflog.LiveRef) bool { return yield(live, nil) })
+	}
+}
+
 func (s *snapshot) Databases() ([]string, error) {
 	var names []string
 	for next, found := "", true; found; {
@@ -131,13 +137,17 @@ func (s *stage) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	return s.node.Get(ctx, addr)
 }
 
-func (s *stage) Put(_ context.Context, data []byte) (chunk.Addr, error) {
-	if s.closed.Load() {
-		return chunk.Addr{}, errReleased
-	}
+func (s *stage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
 	addr := s.node.format.Hash(data)
-	s.chunks.Store(addr, data)
-	return addr, nil
+	return addr, s.PutChunk(ctx, chunk.Chunk{Addr: addr, Data: data})
+}
+
+func (s *stage) PutChunk(_ context.Context, c chunk.Chunk) error {
+	if s.closed.Load() {
+		return errReleased
+	}
+	s.chunks.Store(c.Addr, c.Data)
+	return nil
 }
 
 func (s *stage) Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplier) error {
@@ -175,6 +185,8 @@ func (s *stage) Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplie
 	}
 	return nil
 }
+
+func (s *stage) FindBasesIn(chunk.Getter) {}
 
 func (s *stage) SendAhead(context.Context, *reflog.Proposal) error { return nil }
 

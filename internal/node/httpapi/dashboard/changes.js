@@ -2,7 +2,7 @@
 
 import { html, show } from "./dom.js";
 import { linkTo } from "./route.js";
-import { count, plural, shortRef, utc } from "./words.js";
+import { brief, count, plural, shortRef, utc } from "./words.js";
 
 // A finger cannot hover, so a touch holds the rows for a while.
 const TOUCH_HOLD_MS = 4000;
@@ -17,6 +17,7 @@ export function rowsOf(events, most = Infinity) {
   return events.flatMap(({ resync, after, gaps = [], changes, position, time }) =>
     [
       ...(resync ? [{ kind: "resync", note: `changes after ${count(after)} were skipped` }] : []),
+      ...(!resync && position > after + 1 ? [{ kind: "promotion", note: `a new epoch follows ${count(after)}` }] : []),
       ...gaps.map((database) => ({ kind: "gap", note: `the mirror of ${database} may have merged changes` })),
       ...changes.slice(-most),
       ...(changes.length > most ? [{ kind: "…", note: summarize(changes, most) }] : []),
@@ -100,14 +101,14 @@ export class ChangeTable {
     return html(
       "tr",
       { "data-key": key },
-      html("td", {}, link({ position }, count(position))),
+      html("td", { title: position }, link({ position }, brief(position))),
       html("td", {}, utc(time)),
       html("td", { class: `kind ${kind}` }, kind),
       ...(note
         ? [html("td", { colspan: this.#withBranch ? 3 : 2, class: "branch" }, note)]
         : [
             ...(this.#withBranch ? [branch()] : []),
-            html("td", {}, `#${incarnation}`),
+            html("td", { title: incarnation }, `#${brief(incarnation, String)}`),
             html("td", { class: "hash", title: hash }, hash.slice(0, 8)),
           ]),
     );

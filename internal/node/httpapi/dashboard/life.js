@@ -1,6 +1,6 @@
 // The life of one branch: every creation and deletion that the log has, and its latest updates.
 
-import { get, sleep } from "./api.js";
+import { back, get, sleep } from "./api.js";
 import { ChangeTable, rowsOf } from "./changes.js";
 import { byId, show } from "./dom.js";
 import { doubtOf } from "./picture.js";
@@ -31,7 +31,7 @@ class Life {
   }
 
   add(row) {
-    if (row.kind !== "gap") this.last = row.kind === "resync" ? null : row;
+    if (!["gap", "promotion"].includes(row.kind)) this.last = row.kind === "resync" ? null : row;
     if (row.incarnation) {
       this.changes++;
       if (row.incarnation !== this.#incarnation) this.incarnations++;
@@ -91,7 +91,7 @@ class Reader {
     const { signal } = this.#stop;
     if (!this.life?.last) this.ref = await get("/v1/ref", this.#query, signal);
     if (!this.life) {
-      this.life = new Life(Math.max(this.ref.oldest, this.ref.position - MOST_POSITIONS));
+      this.life = new Life(Math.max(this.ref.oldest, back(this.ref, MOST_POSITIONS)));
       [this.#epoch, this.#after] = [this.ref.epoch, this.life.since];
     }
     const wait = this.caughtUp ? "1s" : "0s";
@@ -139,6 +139,15 @@ export function chooseBranch({ history }, redraw) {
   reader?.follow(redraw);
 }
 
+// drawRest counts the rows that are out of sight, since a phone draws no scroll bar.
+function drawRest() {
+  const { bottom } = byId("life").parentElement.getBoundingClientRect();
+  const hidden = [...byId("life").rows].filter((row) => row.getBoundingClientRect().bottom > bottom + 1).length;
+  show(byId("life-rest"), hidden > 0 ? `Scroll the list for ${plural(hidden, "earlier row")}.` : "");
+}
+
+byId("life").parentElement.addEventListener("scroll", drawRest);
+
 // drawLife returns the branch's last change, if that is known for sure.
 export function drawLife(picture) {
   const life = reader?.caughtUp ? reader.life : null;
@@ -151,5 +160,6 @@ export function drawLife(picture) {
   byId("life").classList.toggle("doubted", doubt !== "");
   show(byId("life-state"), doubt || held);
   show(byId("story"), life ? asOf + describe(reader, route()) : waiting);
+  drawRest();
   return doubt ? null : life?.last;
 }

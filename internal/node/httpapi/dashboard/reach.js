@@ -24,6 +24,8 @@ export function drawReach({ cluster, nodes }, lastChange) {
   const change =
     asked === undefined ? `The last change (${lastChange.kind}, ${count(position)})` : `Position ${count(position)}`;
   if (!cluster) return say(`${change}: which nodes have it is unknown.`);
+  if (cluster.holes?.some(({ after, next }) => after < position && position < next))
+    return say(`${change} was lost in a promotion.`);
   // A branch's change comes from the log, which is often a moment ahead of the leader's picture.
   if (asked !== undefined && position > cluster.position)
     return say(`${change} is beyond the leader's last report, ${count(cluster.position)}.`);

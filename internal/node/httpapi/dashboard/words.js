@@ -2,6 +2,9 @@
 
 export const count = (n) => n.toLocaleString("en");
 
+// brief keeps the last six digits of a number from after a promotion, since a table has no room for all sixteen.
+export const brief = (n, write = count) => (n < 1e12 ? write(n) : `…${write(n).match(/\d{3},?\d{3}$/)[0]}`);
+
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 
 export function duration(ms) {

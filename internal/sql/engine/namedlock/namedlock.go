@@ -23,7 +23,25 @@ type Holder struct {
 // HoldsAny reports whether it has a lock.
 func (h *Holder) HoldsAny() bool { return h.held > 0 }
 
-// Table has the locks of a node. Its zero value is ready for use.
+// Tables has a node's Table for its latest tenure as the coordinator. The locks of an earlier one are void, since
+// another node may have given them out. Its zero value is ready for use.
+type Tables struct {
+	mu      sync.Mutex
+	tenure  uint64
+	current *Table
+}
+
+// Of returns the table of a tenure, or of a later one.
+func (t *Tables) Of(tenure uint64) *Table {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.current == nil || tenure > t.tenure {
+		t.tenure, t.current = tenure, new(Table)
+	}
+	return t.current
+}
+
+// Table has the locks of one tenure. Its zero value is ready for use.
 type Table struct {
 	mu   sync.Mutex
 	held map[string]*heldLock

@@ -47,6 +47,12 @@ func (b *batch) endsBefore(sortKey []byte) bool {
 	return len(b.entries) == 0 || !b.unsorted && bytes.Compare(b.sortKey(b.entries[len(b.entries)-1]), sortKey) < 0
 }
 
+// startsAfter reports that a sorted batch has only edits above those that begin with prefix.
+func (b *batch) startsAfter(prefix []byte) bool {
+	first := b.sortKey(b.entries[0])
+	return bytes.Compare(first[:min(len(first), len(prefix))], prefix) > 0
+}
+
 func (b *batch) add(sortKey []byte, edit tree.Edit) {
 	b.unsorted = !b.endsBefore(sortKey)
 	b.addLast(sortKey, edit)
@@ -171,6 +177,9 @@ func (b *batch) search(sortKey []byte) int {
 
 // find looks in a sorted batch for the edit that decides whether a key with this prefix exists: a put, if there is one.
 func (b *batch) find(prefix []byte) (edit tree.Edit, found bool) {
+	if b.endsBefore(prefix) || b.startsAfter(prefix) { // as most do, of runs that came in order
+		return edit, false
+	}
 	for _, e := range b.entries[b.search(prefix):] {
 		if !bytes.HasPrefix(b.sortKey(e), prefix) {
 			break

@@ -39,7 +39,7 @@ type Map struct {
 	// The tree's root is known as a node, or as the address of a stored one, or both.
 	root *tree.Node
 	addr chunk.Addr
-	// Between statements, each of the runs in memory is at least twice the size of the next.
+	// Between statements, each of the short runs in memory is at least twice the size of the next.
 	pending
 	// paddings has that of each key in the pending edits.
 	paddings []padding
@@ -62,30 +62,81 @@ func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (t
 	return storage.Source.Load(ctx, index.TreeLayout(storage), m.addr)
 }
 
-// Settle returns the same entries with no pending edits. It cuts many edits into parts, applies each to the old tree on
-// a spare core, and splices the results.
+// mostCachedBytes is where edits count as an import, whose nodes would push those of all queries out of the cache.
+const mostCachedBytes = 8 << 20
+
+// Settle returns the same entries with no pending edits.
 func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) (Map, error) {
-	const worthAPart, worthABulkPart = 128, 8192
-	if m.isEmpty() {
-		return m, nil
+	maps := []Map{m}
+	err := SettleAll(ctx, storage, maps, func(int) *layout.Index { return index })
+	return maps[0], err
+}
+
+// SettleAll replaces each map by its Settle. It cuts many edits into parts, applies each part to its old tree on a
+// spare core, and splices the results.
+func SettleAll(ctx context.Context, storage *Storage, maps []Map, index func(i int) *layout.Index) error {
+	const worthAPart = 64
+	type part struct{ of, number int }
+	var parts []part
+	all, count := make([]settling, len(maps)), 0
+	for i, m := range maps {
+		if m.isEmpty() {
+			continue
+		}
+		old, err := m.Tree(ctx, storage, index(i))
+		if err != nil {
+			return err
+		}
+		s := &all[i]
+		s.old, s.bounds = old, m.cut(min(m.count()/worthAPart, parallel.BulkWays()))
+		s.trees, s.seams = make([]tree.Tree, len(s.bounds)-1), make([][]byte, len(s.bounds)-1)
+		for number := range s.trees {
+			parts = append(parts, part{i, number})
+		}
+		count += m.count()
 	}
-	old, err := m.Tree(ctx, storage, index)
-	if err != nil {
-		return Map{}, err
+	each := parallel.EachInBulk
+	if count < 2*worthAPart {
+		each = inTurn
 	}
-	count := m.count()
-	bounds := m.cut(max(min(count/worthAPart, parallel.Ways()), min(count/worthABulkPart, parallel.BulkWays())))
-	parts, seams := make([]tree.Tree, len(bounds)-1), make([][]byte, len(bounds)-1)
-	err = parallel.EachInBulk(len(parts), func(i int) (err error) {
-		parts[i], seams[i], err = m.apply(ctx, old.Edit(storage.Out), bounds[i], bounds[i+1])
+	err := each(len(parts), func(i int) (err error) {
+		m, s, n := maps[parts[i].of], &all[parts[i].of], parts[i].number
+		editor := s.old.Edit(storage.Out)
+		if len(m.spilled) > 0 || m.unspilled() > mostCachedBytes {
+			editor.SpareCache()
+		}
+		s.trees[n], s.seams[n], err = m.apply(ctx, editor, s.bounds[n], s.bounds[n+1])
 		return err
 	})
 	if err != nil {
-		return Map{}, err
+		return err
 	}
-	// Each part but the first has a seam, since its lower bound is the sort key of an edit.
-	after, err := tree.Splice(ctx, storage.Out, parts, seams[1:])
-	return Map{root: after.Root}, err
+	return each(len(maps), func(i int) error {
+		s := &all[i]
+		if len(s.trees) == 0 {
+			return nil
+		}
+		// Each part but the first has a seam, since its lower bound is the sort key of an edit.
+		after, err := tree.Splice(ctx, storage.Out, s.trees, s.seams[1:])
+		maps[i] = Map{root: after.Root}
+		return err
+	})
+}
+
+// settling is a map whose edits are being applied. Part n has those from bounds[n] on, the first of which has the key
+// seams[n], and gives trees[n].
+type settling struct {
+	old           tree.Tree
+	bounds, seams [][]byte
+	trees         []tree.Tree
+}
+
+// inTurn is parallel.Each for calls that take less time than it takes to wake a core.
+func inTurn(n int, do func(i int) error) (err error) {
+	for i := 0; i < n && err == nil; i++ {
+		err = do(i)
+	}
+	return err
 }
 
 // apply gives an editor the edits from low on and below high. It also returns the key of the first.
@@ -197,11 +248,17 @@ func rowAfter(edit tree.Edit) layout.Row {
 	return layout.Row{Key: edit.Key, Value: edit.Value}
 }
 
-// with returns the map with one more sorted run.
-func (m Map) with(run *batch) Map {
+// with returns the map with one more sorted run. Merging keeps the runs few, at the price of copying each edit many
+// times. So a long run is left alone, unless a search for a key would have to ask both.
+func (m Map) with(run *batch, index *layout.Index) Map {
+	const longRun = 128 << 10
 	runs := slices.Clone(m.runs)
 	for len(runs) > 0 && runs[len(runs)-1].size() < 2*run.size() {
-		run, runs = merge(runs[len(runs)-1], run), runs[:len(runs)-1]
+		older := runs[len(runs)-1]
+		if older.size() >= longRun && (!index.Unique || older.endsBefore(run.sortKey(run.entries[0]))) {
+			break
+		}
+		run, runs = merge(older, run), runs[:len(runs)-1]
 	}
 	m.runs = append(runs, run)
 	return m

@@ -57,6 +57,14 @@ func NewWriter(storage *Storage, index *layout.Index, base Map, limit int) *Writ
 	}
 }
 
+// Expect makes room for so many entries, with so many bytes of keys and values together.
+func (w *Writer) Expect(count, size int) {
+	const sortKeySize = 9 // that of a BIGINT
+	if size += count * sortKeySize; size < w.room {
+		w.recent.data, w.recent.entries = withRoom(w.recent.data, size), withRoom(w.recent.entries, count)
+	}
+}
+
 // Put adds an entry, or replaces an equal one. In a unique index, a rival entry must have been deleted first.
 func (w *Writer) Put(ctx context.Context, key, value tuple.Tuple) error {
 	if w.padded != nil {
@@ -205,7 +213,7 @@ func (w *Writer) Finish() (Map, error) {
 	}
 	last := w.recent.batch
 	last.sort()
-	return w.base.with(&last), nil
+	return w.base.with(&last, w.index), nil
 }
 
 // Abandon drops the edits, once nothing is being written any more. After Finish it does nothing.

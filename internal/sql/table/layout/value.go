@@ -153,6 +153,12 @@ func (c Codec) Decode(ctx context.Context, blobs Blobs, field []byte) (any, erro
 	}
 }
 
+// SharesMemory reports whether what Decode gives may refer to the field.
+func (c Codec) SharesMemory() bool {
+	kind := modern(c.Encoding)
+	return kind == tuple.AdaptiveText || kind == tuple.AdaptiveJSON
+}
+
 // isTimestamp picks the columns that are stored in UTC, and that the engine sees in its session's zone.
 func (c Codec) isTimestamp() bool { return c.Type.Type() == sqltypes.Timestamp }
 

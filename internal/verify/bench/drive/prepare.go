@@ -56,10 +56,15 @@ func (c *conn) upload(ctx context.Context, rows io.Reader, table string) error {
 	if c.target.Ordinary == PostgreSQL {
 		return c.copyIn(ctx, rows, table)
 	}
+	return c.loadData(ctx, rows, "INTO TABLE "+table)
+}
+
+// loadData takes the part of the statement that follows the file's name.
+func (c *conn) loadData(ctx context.Context, rows io.Reader, into string) error {
 	source := rand.Text()
 	mysql.RegisterReaderHandler(source, func() io.Reader { return rows })
 	defer mysql.DeregisterReaderHandler(source)
-	return c.exec(ctx, fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' INTO TABLE %s", source, table))
+	return c.exec(ctx, fmt.Sprintf("LOAD DATA LOCAL INFILE 'Reader::%s' %s", source, into))
 }
 
 // BuildBranches makes each of the branches what the catalog says, over several connections.

@@ -20,7 +20,7 @@ type Passage struct {
 	// Committed is when COMMIT was sent, less any time by which the transaction started late.
 	Committed time.Time
 	// The rest count from then: until the primary confirmed it, and until the last replica showed its position,
-	// gave the right rows, and had all its data. Of one row, only Confirmed and Readable are timed.
+	// gave the right rows, and had all its data. Of a brief one, only Confirmed and Readable are timed.
 	Confirmed, Shown, Readable, Whole time.Duration
 
 	mu          sync.Mutex
@@ -149,9 +149,9 @@ func (x *Transactor) attempt(ctx context.Context, c *conn, p *Passage, due time.
 		}
 		return c.exec(ctx, p.Statements...)
 	}
-	// A transaction of one row, or a merge, commits by itself.
+	// A brief transaction, or a merge, commits by itself. PostgreSQL's driver uploads only within a transaction.
 	finish := write
-	if p.Rows > 1 {
+	if p.Rows > 0 && !p.IsBrief() || p.Insert.Count > 0 && x.target.Ordinary == PostgreSQL {
 		began := time.Now()
 		if err := c.exec(ctx, "BEGIN"); err != nil {
 			return 0, err
@@ -197,7 +197,7 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 		return answer, err
 	}
 	err := x.probers[replica].with(func(c *conn) error {
-		if p.Rows != 1 && ordinary == "" {
+		if !p.IsBrief() && ordinary == "" {
 			if _, err := read(c, "SELECT relaychain_position()"); err != nil {
 				return err
 			}
@@ -211,7 +211,7 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 		c.note(p.Check(x.atlas, answer))
 		return nil
 	})
-	if err != nil || p.Rows == 1 {
+	if err != nil || p.IsBrief() {
 		return err
 	}
 	defer p.mark(&p.Whole)

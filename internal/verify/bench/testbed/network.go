@@ -60,7 +60,7 @@ func OpenNetwork(layout Layout) (*Network, error) {
 		switch {
 		case err != nil:
 			continue
-		case m.Role == status.Relay || layout.Chain:
+		case m.Role == status.Relay || layout.Cascade:
 			err = n.addHost(m.Name, m.Name)
 		case layout.NodeRate > 0:
 			err = n.addHost(m.Name, n.names[n.host(upstream)])

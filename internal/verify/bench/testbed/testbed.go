@@ -46,10 +46,10 @@ type Layout struct {
 	Primaries, Relays, Replicas int
 	// TwoUpstreams is the share of the replicas that list a second relay.
 	TwoUpstreams float64
-	// Chain puts the relays in a row, and all replicas under the last.
-	Chain bool
+	// Cascade puts the relays in a row, and all replicas under the last.
+	Cascade bool
 	// Links separate the regions. The primaries are in one, and each relay, with its replicas, in another.
-	// In a chain, each replica has its own.
+	// In a cascade, each replica has its own.
 	Links
 	// ReaderCPUs, unless 0, limits the cores of each node that answers queries.
 	ReaderCPUs int
@@ -62,7 +62,7 @@ func (l Layout) followers() []config.Member {
 	for i := range followers {
 		m := &followers[i]
 		m.Settings = l.Settings
-		if above := min(i, l.Relays) - 1; l.Chain && above >= 0 {
+		if above := min(i, l.Relays) - 1; l.Cascade && above >= 0 {
 			m.Upstreams = []string{followers[above].Name}
 		}
 		if m.Role != status.Replica {
@@ -82,7 +82,7 @@ func (l Layout) followers() []config.Member {
 
 // Distance is the number of links between regions that the farthest replica is from the primaries.
 func (l Layout) Distance() int {
-	if l.Chain {
+	if l.Cascade {
 		return l.Relays + 1
 	}
 	return min(l.Relays, 2)

@@ -24,11 +24,16 @@ type Transaction struct {
 	// It inserts the rows of Insert, and then runs Statements.
 	Insert     Span
 	Statements []string
+	// Autocommit says that its one statement commits by itself, however many rows it has.
+	Autocommit bool
 	// Rows is how many rows it writes. News is about the fewest bytes that can describe them.
 	Rows, News int64
 	// Proof names some of those rows: the first, the last and a few between.
 	Proof Proof
 }
+
+// IsBrief reports whether the transaction is one statement, of which only the confirmation and the read are timed.
+func (t *Transaction) IsBrief() bool { return t.Rows == 1 || t.Autocommit }
 
 // Span is the roads with Count adjacent keys.
 type Span struct{ First, Count int64 }
@@ -38,6 +43,8 @@ type Proof struct {
 	Table    mapdata.Table
 	Keys     []int64
 	Revision mapdata.Revision
+	// Moved says that each revision of these places has a tile of its own.
+	Moved bool
 }
 
 // The information in a new road, which has 400 characters of five bits, and in an update's key and name.
@@ -119,7 +126,9 @@ func (e *Editor) Update(at time.Duration, rows int64, statements int, scattered 
 		}
 		t.Statements = append(t.Statements, rename(mapdata.Roads, e.revision, where))
 	}
-	t.Proof = Proof{mapdata.Roads, spread(rows, func(i int64) int64 { return keys[i] }), e.revision}
+	t.Proof = Proof{
+		Table: mapdata.Roads, Keys: spread(rows, func(i int64) int64 { return keys[i] }), Revision: e.revision,
+	}
 	return t
 }
 
@@ -136,18 +145,14 @@ func (e *Editor) Merge(at time.Duration) *Transaction {
 // soon TCP repairs a loss depends on when the next packet follows.
 func (e *Editor) Bystanders(c Catalog, count int, over time.Duration) []*Transaction {
 	all, places := make([]*Transaction, count), c.Rows(mapdata.Places)
-	times := make([]time.Duration, count)
-	for i := range times {
-		times[i] = time.Duration(e.rand.Float64() * float64(over))
-	}
-	slices.Sort(times)
+	times := e.randomTimes(count, over)
 	for i := range all {
 		key := mapdata.Scatter(int64(i), places)
 		e.revision++
 		all[i] = &Transaction{
 			Class: "1 row, same branch", At: times[i], Branch: e.Branch, Rows: 1, News: newsPerUpdate,
 			Statements: []string{rename(mapdata.Places, e.revision, fmt.Sprint("id = ", key))},
-			Proof:      Proof{mapdata.Places, []int64{key}, e.revision},
+			Proof:      Proof{Table: mapdata.Places, Keys: []int64{key}, Revision: e.revision},
 		}
 		if int64(i) >= places {
 			all[i].After = all[int64(i)-places]
@@ -175,12 +180,19 @@ func among(keys []int64) string {
 }
 
 func rename(table mapdata.Table, revision mapdata.Revision, where string) string {
-	return fmt.Sprintf(
-		"UPDATE %s SET revision = %d, name = LEFT(MD5(CONCAT(id, '-%[2]d')), 16) WHERE %s",
-		table,
-		revision,
-		where,
-	)
+	return renameAnd(table, revision, "", where)
+}
+
+// renameAnd also makes more assignments, each after a comma.
+func renameAnd(table mapdata.Table, revision mapdata.Revision, more, where string) string {
+	return fmt.Sprintf("UPDATE %s SET revision = %d, name = LEFT(MD5(CONCAT(id, '-%[2]d')), 16)%s WHERE %s",
+		table, revision, more, where)
+}
+
+// revisedName is the name that renameAnd gives a row.
+func revisedName(key int64, revision mapdata.Revision) string {
+	sum := md5.Sum(fmt.Appendf(nil, "%d-%d", key, revision)) //nolint:gosec // as above
+	return fmt.Sprintf("%x", sum[:8])
 }
 
 // ProofSQL reads the rows of the proof, from the transaction's branch if the database has branches.
@@ -204,8 +216,14 @@ func (t *Transaction) Check(atlas mapdata.Atlas, answer []byte) error {
 		_, _ = fmt.Sscan(string(rows[i]), &gotKey, &revision) // a row that does not parse is unlike the one wanted
 		want := atlas.AppendRow(nil, t.Proof.Table, key, 0)
 		if revision = max(revision, t.Proof.Revision); revision > 0 {
-			name := md5.Sum(fmt.Appendf(nil, "%d-%d", key, revision)) //nolint:gosec // as above
-			want = fmt.Appendf(nil, "%d\t%d\t%x\t%s", key, revision, name[:8], bytes.SplitN(want, []byte{'\t'}, 4)[3])
+			name := revisedName(key, revision)
+			want = fmt.Appendf(nil, "%d\t%d\t%s\t%s", key, revision, name, bytes.SplitN(want, []byte{'\t'}, 4)[3])
+		}
+		if t.Proof.Moved {
+			const tileColumn = 4
+			fields := bytes.Split(want, []byte{'\t'})
+			fields[tileColumn] = strconv.AppendInt(nil, movedTile(atlas, key, revision), 10)
+			want = bytes.Join(fields, []byte{'\t'})
 		}
 		if !bytes.Equal(rows[i], want) {
 			return fmt.Errorf("%s: got %.200q, want %.200q or a later revision", t.ProofSQL(true), rows[i], want)

@@ -17,10 +17,11 @@ const (
 	hotNames      = 6
 	writesPerName = 24
 	// One name in keptOneIn keeps its commits when the churn has moved on, so that a long run fits on a disk.
-	keptOneIn   = 8
-	oldCommits  = 4096
-	auditSample = 100
-	namePrefix  = "edit-"
+	keptOneIn     = 8
+	oldCommits    = 4096
+	recentChanges = 512
+	auditSample   = 100
+	namePrefix    = "edit-"
 )
 
 func branchName(i int) string { return fmt.Sprint(namePrefix, i) }
@@ -37,6 +38,8 @@ type branches struct {
 	heads map[string]head
 	// old has commits that were once a head. Some are orphans by now, and some of those are pruned.
 	old []string
+	// recent has the last changes of the churn's names, oldest first.
+	recent []timedChange
 }
 
 type head struct {
@@ -66,6 +69,7 @@ func (b *branches) follow(d *checker.Delivery) {
 				b.old = append(b.old, c.New)
 			}
 			b.old[int(d.Position)%len(b.old)] = c.New
+			b.recent = append(b.recent[max(0, len(b.recent)-recentChanges):], timedChange{c.Branch, d.Made})
 		}
 	}
 }

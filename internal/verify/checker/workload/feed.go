@@ -83,6 +83,7 @@ func (r *Run) page(ctx context.Context, n *node, c *consumer, limit int) (entrie
 	}
 	for _, event := range page.Events {
 		d := &checker.Delivery{After: c.have, Position: checker.Position(event.Position), Resync: event.Resync}
+		d.Made = event.Time
 		for _, change := range event.Changes {
 			if change.Database == r.Database() {
 				d.Changes = append(d.Changes, checker.Change{

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -34,9 +35,10 @@ var freightSizes = []int{1, 20 << 10, 256 << 10, 1 << 20, 4 << 20, 12 << 20, 32 
 // compress, or stamps all the rows, which makes a short stream of many chunks. So a read must find one load and one
 // stamp.
 type freight struct {
-	run     *Run
-	branch  string
-	largest int
+	run    *Run
+	branch string
+	// size draws the size of a load, and names its class.
+	size func(*rand.Rand) (bytes, class int)
 
 	mu sync.Mutex
 	// sent has the commits that were not refused, by their stamps.
@@ -53,22 +55,51 @@ type consignment struct {
 	unanswered bool
 }
 
-// startFreight has two branches written at once, so that small shipments wait behind large ones.
+// anySize draws each of freightSizes up to largest equally often, give or take a quarter.
+func anySize(largest int) func(*rand.Rand) (bytes, class int) {
+	sizes := slices.DeleteFunc(slices.Clone(freightSizes), func(size int) bool { return size > largest })
+	return func(random *rand.Rand) (bytes, class int) {
+		class = sizes[random.IntN(len(sizes))]
+		return min(class*3/4+random.IntN(class/2+1), largest), class
+	}
+}
+
+// mapEdit draws the size of an edit of a map: rows of 250 bytes, whose number is log-normal, with a median of 10, a
+// mean of about 100 and at most 10,000. So it leaves out no size at which the way of a commit might change.
+func mapEdit(largest int) func(*rand.Rand) (bytes, class int) {
+	return func(random *rand.Rand) (bytes, class int) {
+		rows := min(max(math.Round(10*math.Exp(2.2*random.NormFloat64())), 1), 10_000)
+		bytes = min(250*int(rows), largest)
+		above, _ := slices.BinarySearch(freightSizes, bytes+1)
+		return bytes, freightSizes[above-1]
+	}
+}
+
+// startFreight has three branches written at once, so that small shipments wait behind large ones.
 func (r *Run) startFreight(ctx context.Context) error {
 	database := r.Database() + "_freight"
 	at, err := r.prepare(ctx, database,
 		"CREATE TABLE goods (id INT PRIMARY KEY, batch INT NOT NULL, stamp INT NOT NULL, body LONGTEXT NOT NULL)",
-		"CALL dolt_branch('heavy')", "CALL dolt_branch('light')")
+		"CALL dolt_branch('heavy')", "CALL dolt_branch('light')", "CALL dolt_branch('edits')")
 	if err != nil {
 		return err
 	}
-	for i, branch := range []string{"heavy", "light"} {
+	largest := r.opts.LargestCommit
+	for i, kind := range []struct {
+		branch string
+		size   func(*rand.Rand) (bytes, class int)
+		pause  time.Duration
+	}{
+		{"heavy", anySize(largest), 300 * time.Millisecond},
+		{"light", anySize(largest >> 3), 300 * time.Millisecond},
+		{"edits", mapEdit(largest), 50 * time.Millisecond},
+	} {
 		f := &freight{
-			run: r, branch: "`" + database + "/" + branch + "`", largest: r.opts.LargestCommit >> (3 * i),
+			run: r, branch: "`" + database + "/" + kind.branch + "`", size: kind.size,
 			sent: map[checker.Token]consignment{}, seenBy: after(at),
 		}
 		writer, reader := r.random(-10-i), r.random(-20-i)
-		r.keep(300*time.Millisecond, func(ctx context.Context) { f.ship(ctx, writer) })
+		r.keep(kind.pause, func(ctx context.Context) { f.ship(ctx, writer) })
 		r.keep(500*time.Millisecond, func(ctx context.Context) { _ = f.check(ctx, r.pickNode(reader), "any commit") })
 		r.lastChecks = append(r.lastChecks, func(ctx context.Context, n *node) error {
 			return f.check(ctx, n, "last commit")
@@ -79,11 +110,10 @@ func (r *Run) startFreight(ctx context.Context) error {
 
 // ship loads rows, and now and then stamps them.
 func (f *freight) ship(ctx context.Context, random *rand.Rand) {
-	sizes := slices.DeleteFunc(slices.Clone(freightSizes), func(size int) bool { return size > f.largest })
-	mark := sizes[random.IntN(len(sizes))]
-	size, stamp := min(mark*3/4+random.IntN(mark/2+1), f.largest), checker.Token(f.run.token.Add(1))
+	size, class := f.size(random)
+	stamp := checker.Token(f.run.token.Add(1))
 	file, goods := makeGoods(stamp, size, random)
-	f.commit(ctx, random, fmt.Sprintf("load of about %d KiB", mark>>10), stamp, goods, func(s *session) error {
+	f.commit(ctx, random, fmt.Sprintf("load of about %d KiB", class>>10), stamp, goods, func(s *session) error {
 		return f.load(s, stamp, file)
 	})
 	if random.IntN(2) == 0 {

@@ -41,11 +41,11 @@ func (r *Run) readAlone(s *session, q *checker.Read, how style) error {
 // readInTurn sends reads on one session, a pause apart, and prepares no statement twice. None may show what the server
 // remembers of an earlier one.
 func (r *Run) readInTurn(ctx context.Context, n *node, reads []checker.Read, how style, pause time.Duration) {
-	_ = n.session(ctx, func(s *session) error {
+	_ = n.sessionFor(ctx, len(reads), func(s *session) error {
 		for _, q := range reads {
 			q.Latest, q.MinPosition = false, 0
 			call := r.recorder.Now()
-			err := r.readAlone(s, &q, how)
+			err := s.call(func() error { return r.readAlone(s, &q, how) })
 			if !answered(r.recordRead(n, call, q, err)) {
 				return err
 			}
@@ -58,8 +58,12 @@ func (r *Run) readInTurn(ctx context.Context, n *node, reads []checker.Read, how
 // readTogether sends reads in one transaction, a pause apart. All must show the position that it began at.
 func (r *Run) readTogether(ctx context.Context, n *node, reads []checker.Read, how []style, pause time.Duration) {
 	call := r.recorder.Now()
-	_ = n.session(ctx, func(s *session) error {
-		position, err := s.begin()
+	_ = n.sessionFor(ctx, 1+len(reads), func(s *session) error {
+		var position checker.Position
+		err := s.call(func() (err error) {
+			position, err = s.begin()
+			return err
+		})
 		if err != nil {
 			r.recordRead(n, call, reads[0], err)
 			return err
@@ -67,7 +71,7 @@ func (r *Run) readTogether(ctx context.Context, n *node, reads []checker.Read, h
 		for i, q := range reads {
 			sleep(ctx, pause)
 			q.Latest, q.MinPosition = false, 0
-			err := r.readRows(s, &q, how[i])
+			err := s.call(func() error { return r.readRows(s, &q, how[i]) })
 			q.Position = position
 			if !answered(r.recordRead(n, call, q, err)) {
 				return err
@@ -75,6 +79,22 @@ func (r *Run) readTogether(ctx context.Context, n *node, reads []checker.Read, h
 		}
 		return nil
 	})
+}
+
+// sessionFor is a session for several calls, each of which has callTimeout. If they shared it, a node that answered
+// each in time would be blamed for the last.
+func (n *node) sessionFor(ctx context.Context, calls int, use func(*session) error) error {
+	return n.sessionWithin(ctx, time.Duration(calls+1)*callTimeout, use)
+}
+
+// call runs do within callTimeout.
+func (s *session) call(do func() error) error {
+	whole := s.ctx
+	limited, cancel := context.WithTimeout(whole, callTimeout)
+	defer cancel()
+	s.ctx = limited
+	defer func() { s.ctx = whole }()
+	return do()
 }
 
 func answered(q checker.Read) bool { return q.Outcome == checker.OK || q.Outcome == checker.Missing }

@@ -1,0 +1,164 @@
+// Package decision is what a cluster has decided about itself, besides its users: which names are forgotten, which
+// databases are mirrors, which tokens were made, and how much history is kept. Decisions are refs, so every node has
+// them, and they outlast an election, a resync, a promotion and a restore. The package has no I/O and no clock.
+package decision
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// Limits on a Record. They bound the work of an edit, which compares all facts.
+const (
+	maxForgotten = 16384
+	maxMirrors   = 4096
+	maxTokens    = 4096
+)
+
+// ErrRefused is the answer to an edit that cannot be made. It comes wrapped, with the cause.
+var ErrRefused = errors.New("refused")
+
+// Record has the decisions at one position. It is never changed, and its zero value has none.
+type Record struct {
+	// InLog is false until the first decision. Until then the rest is empty, or is what an earlier release kept
+	// outside the log.
+	InLog bool
+	// Forgotten names the nodes that are shut out and the tokens that are revoked, in order.
+	Forgotten []string
+	// Mirrors maps databases to their sources.
+	Mirrors map[string]string
+	// Stale has the mirrors that have lost their sources.
+	Stale map[string]bool
+	// Tokens are by ID.
+	Tokens map[string]Token
+
+	asked map[string]amounts
+}
+
+// Token is what the cluster knows of a token. It is not enough to join with.
+type Token struct {
+	ID      string    `json:"id"`
+	Expires time.Time `json:"expires"`
+	Maker   string    `json:"maker"`
+	// Node is the primary in whose own users file Maker is. It is empty for a user of the cluster.
+	Node string `json:"node,omitempty"`
+	// Account is the digest that Node had of that account.
+	Account uint32 `json:"-" cbor:"Account"`
+	// Made is the position of the entry that recorded the token.
+	Made reflog.Position `json:"position"`
+}
+
+// Edit is one change of a Record. Names of databases are bytes, since CBOR refuses a text that is not UTF-8.
+type Edit struct {
+	Forget  string      `cbor:",omitempty"`
+	Readmit string      `cbor:",omitempty"`
+	Mirror  *MirrorEdit `cbor:",omitempty"`
+	Stale   *StaleEdit  `cbor:",omitempty"`
+	// AddToken is recorded, once EndTokens are gone.
+	AddToken  *Token   `cbor:",omitempty"`
+	EndTokens []string `cbor:",omitempty"`
+	// Retention has the settings of all voters that are in touch, by name.
+	Retention map[string]Retention `cbor:",omitempty"`
+}
+
+// MirrorEdit gives a database to a source, or takes it back if Source is empty.
+type MirrorEdit struct{ Database, Source []byte }
+
+// StaleEdit says whether a mirror has lost its source. It does nothing to a database that is no mirror.
+type StaleEdit struct {
+	Database []byte
+	Stale    bool
+}
+
+// Forgets reports whether a name is forgotten.
+func (r Record) Forgets(name string) bool {
+	_, found := slices.BinarySearch(r.Forgotten, name)
+	return found
+}
+
+// With returns the record that an edit makes of r. Its errors wrap ErrRefused.
+func (r Record) With(e Edit) (Record, error) {
+	r.Forgotten, r.Mirrors, r.Stale = slices.Clone(r.Forgotten), clone(r.Mirrors), clone(r.Stale)
+	r.Tokens, r.asked = clone(r.Tokens), clone(r.asked)
+	for _, id := range e.EndTokens {
+		delete(r.Tokens, id)
+	}
+	var err error
+	switch {
+	case e.Forget != "":
+		err = r.forget(e.Forget)
+	case e.Readmit != "":
+		err = r.readmit(e.Readmit)
+	case e.Mirror != nil:
+		err = r.setMirror(string(e.Mirror.Database), string(e.Mirror.Source))
+	case e.Stale != nil:
+		r.setStale(string(e.Stale.Database), e.Stale.Stale)
+	case e.AddToken != nil:
+		err = r.addToken(*e.AddToken)
+	case e.Retention != nil:
+		r.setRetention(e.Retention)
+	}
+	if err != nil {
+		return Record{}, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return r, nil
+}
+
+// clone never returns nil.
+func clone[V any](m map[string]V) map[string]V { return maps.Collect(maps.All(m)) }
+
+func (r *Record) forget(name string) error {
+	at, forgotten := slices.BinarySearch(r.Forgotten, name)
+	if forgotten {
+		return nil
+	}
+	if len(r.Forgotten) >= maxForgotten {
+		return fmt.Errorf("%d names are forgotten, which is the limit", maxForgotten)
+	}
+	r.Forgotten = slices.Insert(r.Forgotten, at, name)
+	return nil
+}
+
+func (r *Record) readmit(name string) error {
+	at, forgotten := slices.BinarySearch(r.Forgotten, name)
+	if !forgotten {
+		return fmt.Errorf("%q is not forgotten", name)
+	}
+	r.Forgotten = slices.Delete(r.Forgotten, at, at+1)
+	return nil
+}
+
+func (r *Record) setMirror(database, source string) error {
+	switch {
+	case source == "":
+		delete(r.Mirrors, database)
+		delete(r.Stale, database)
+	case r.Mirrors[database] == "" && len(r.Mirrors) >= maxMirrors:
+		return fmt.Errorf("%d databases are mirrors, which is the limit", maxMirrors)
+	default:
+		r.Mirrors[database] = source
+	}
+	return nil
+}
+
+func (r *Record) setStale(database string, stale bool) {
+	if stale && r.Mirrors[database] != "" {
+		r.Stale[database] = true
+	} else {
+		delete(r.Stale, database)
+	}
+}
+
+func (r *Record) addToken(token Token) error {
+	if len(r.Tokens) >= maxTokens {
+		return fmt.Errorf("%d tokens have not expired, which is the limit; one token serves any number of machines",
+			maxTokens)
+	}
+	r.Tokens[token.ID] = token
+	return nil
+}
