@@ -51,6 +51,8 @@ type room struct {
 	Ample, SitsOut bool
 	// Floor lets a voter that sits out, and so applies no new floor, go on pruning.
 	Floor reflog.Position
+	// Commands is the voter's commandLevel.
+	Commands int
 
 	at time.Time
 }
@@ -159,7 +161,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 	for round, satOut := 0, 0; ; round++ {
 		disk := g.store.Room()
 		margin := min(disk.Total/8, maxMargin)
-		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0}
+		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0, Commands: commandLevel}
 		own.Floor = g.roster().Rules.Floor
 		own.Ample = own.Spare > min(disk.Total/4, maxAmple)
 		g.rooms.note(g.name, own)

@@ -1,0 +1,38 @@
+package primary
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// commandLevel counts the releases that have added a kind of command, or changed what one does.
+//
+// A voter waits at a command that it does not know, and ignores a field that it does not know, which would fork the
+// history. So a command keeps its meaning for ever, and anything new is a new kind. That is proposed only after
+// checkUpgraded, so that the group goes on while its voters are restarted one by one.
+const commandLevel = 1
+
+// checkUpgraded fails while a command of commandLevel would hold the group up. A minority that has not been heard since
+// this voter started is no obstacle: if it has an earlier release, it waits until it is upgraded.
+func (g *Group) checkUpgraded() error {
+	s := g.standing()
+	var earlier []string
+	var able int
+	for _, member := range s.Members {
+		switch heard, _ := g.rooms.of(member.Name); {
+		case heard.Commands >= commandLevel && !member.Learner:
+			able++
+		case heard.Commands < commandLevel && !heard.at.IsZero():
+			earlier = append(earlier, member.Name)
+		}
+	}
+	if len(earlier) > 0 {
+		return fmt.Errorf("%w: upgrade %s first", repo.ErrUnavailable, strings.Join(earlier, " and "))
+	}
+	if able <= len(s.Voters())/2 {
+		return fmt.Errorf("%w: %s has not heard from a majority of the voters", repo.ErrUnavailable, g.name)
+	}
+	return nil
+}
