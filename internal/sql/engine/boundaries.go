@@ -17,7 +17,7 @@ func (s boundaries) crossBoundary(ctx *sql.Context, statement Statement) error {
 	case *sqlparser.Commit:
 		return s.completeTransaction(statement, func() error { return s.commitEarlierWork(ctx) })
 	case *sqlparser.Rollback:
-		return s.completeTransaction(statement, func() error { s.restart(); return nil })
+		return s.completeTransaction(statement, s.rollBack)
 	case *sqlparser.UnlockTables:
 		if s.locks == nil {
 			return nil
@@ -25,8 +25,6 @@ func (s boundaries) crossBoundary(ctx *sql.Context, statement Statement) error {
 		return s.unlockTables(ctx)
 	case *sqlparser.LockTables:
 		return s.unlockTables(ctx)
-	case *sqlparser.Use:
-		s.current.incidental = !s.tx.active()
 	}
 	if !commitsImplicitly(statement.AST) || s.locks.onlyRead() { // which has nothing to commit, and keeps its snapshot
 		return nil
@@ -38,6 +36,41 @@ func (s boundaries) crossBoundary(ctx *sql.Context, statement Statement) error {
 		return s.lockEverything(ctx)
 	}
 	return nil
+}
+
+func (s boundaries) rollBack() error {
+	s.restart()
+	s.current.concluded = true
+	return nil
+}
+
+// runsAside picks the statements that look at definitions without being part of a transaction. They must neither fix
+// its position nor move it, so they use the client's only if that has a position that would stay anyway.
+func (s *Session) runsAside() bool {
+	switch s.current.meant.AST.(type) {
+	case *sqlparser.Show, *sqlparser.Use:
+		if !s.current.previews {
+			return !s.tx.active()
+		}
+	case *sqlparser.Prepare:
+	default:
+		if !s.current.previews {
+			return false
+		}
+	}
+	return !s.tx.Started() || s.followsCommits()
+}
+
+// stepAside gives the statement a transaction of its own, until back is called.
+func (s *Session) stepAside() (back func()) {
+	clients := s.tx
+	s.begin()
+	s.current.incidental = true
+	return func() {
+		s.endTransaction()
+		s.tx, s.current.incidental = clients, false
+		s.keepTransaction()
+	}
 }
 
 // commitsImplicitly picks the statements that commit the open transaction, and then are one of their own.

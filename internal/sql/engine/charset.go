@@ -214,8 +214,7 @@ func (s *Session) CheckRecoded(ctx context.Context, statement Statement, params 
 	if len(params) == 0 && isASCII(statement.Text) {
 		return nil
 	}
-	return s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
-		s.current.incidental = !s.tx.active()
+	return s.inTransaction(ctx, statement, toPreview, func(ctx *sql.Context) error {
 		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST,
 			statement.Text, nil)
 		if err == nil && dealsInBytes(ctx, node) {

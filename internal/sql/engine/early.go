@@ -63,7 +63,6 @@ func (s executor) executeEarly(
 		return of, rows, err
 	}
 	s.tx.ForgetEarly()
-	s.current.failure = nil
-	s.ClearWarnings()
+	s.forgetRun()
 	return s.execute(ctx, statement, bindings, consume)
 }

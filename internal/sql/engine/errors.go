@@ -28,7 +28,7 @@ const stateOutcomeUnknown = "08007"
 
 var (
 	errTooOld     = errors.New("the transaction reached the maximum age")
-	errPanic      = errors.New("internal error; the transaction was rolled back")
+	errPanic      = errors.New("internal error")
 	errAfterWrite = errors.New("the statement then failed")
 )
 
@@ -44,6 +44,11 @@ func is[T error](err error) bool {
 
 // MySQLError gives an error the number and state by which clients decide what to do.
 func MySQLError(err error) *mysql.SQLError {
+	if ended, ok := errors.AsType[rolledBackError](err); ok {
+		refusal := *MySQLError(ended.cause)
+		refusal.Message += "; the transaction was rolled back, so all of it must be run again"
+		return &refusal
+	}
 	err = causeOf(err)
 	as := func(number int, state, advice string) *mysql.SQLError {
 		return mysql.NewSQLError(number, state, "%s%s", err.Error(), advice)
@@ -61,7 +66,8 @@ func MySQLError(err error) *mysql.SQLError {
 		return as(mysql.ERSpecifiedAccessDenied, "42000", "")
 	case errors.Is(err, vcs.ErrMergeRefused):
 		return as(mysql.ERUnknownError, mysql.SSUnknownSQLState, "")
-	case is[*table.ClashError](err), is[*reflog.ConflictError](err), errors.Is(err, errTooOld):
+	case is[*table.ClashError](err), is[*reflog.ConflictError](err), errors.Is(err, errTooOld),
+		errors.Is(err, vcs.ErrRightsChanged):
 		return as(mysql.ERLockDeadlock, mysql.SSLockDeadlock, "; try restarting transaction")
 	case vcs.IsNotFound(err), sql.ErrDatabaseNotFound.Is(err):
 		return as(mysql.ERBadDb, "42000", "")

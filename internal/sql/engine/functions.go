@@ -18,6 +18,8 @@ type function struct {
 	args  []sql.Expression
 	// steady marks one that has no effect, and the same value throughout a statement.
 	steady bool
+	// onLocks marks one that reads nothing of the transaction.
+	onLocks bool
 }
 
 var _ sql.NonDeterministicExpression = (*function)(nil)
@@ -32,11 +34,11 @@ var functions = map[string]function{
 	"relaychain_position": {kind: types.Uint64, eval: position},
 	"relaychain_epoch":    {kind: types.Uint64, eval: epoch},
 	"load_file":           {arity: 1, kind: types.LongBlob, eval: loadFile},
-	"get_lock":            {arity: 2, kind: types.Int8, eval: onLocks((*namedLocks).getLock)},
-	"release_lock":        {arity: 1, kind: types.Int8, eval: onLocks((*namedLocks).releaseLock)},
-	"is_free_lock":        {arity: 1, kind: types.Int8, eval: onLocks((*namedLocks).isFreeLock)},
-	"is_used_lock":        {arity: 1, kind: types.Uint32, eval: onLocks((*namedLocks).isUsedLock)},
-	"release_all_locks":   {kind: types.Int64, eval: onLocks((*namedLocks).releaseAll)},
+	"get_lock":            {arity: 2, kind: types.Int8, eval: onLocks((*namedLocks).getLock), onLocks: true},
+	"release_lock":        {arity: 1, kind: types.Int8, eval: onLocks((*namedLocks).releaseLock), onLocks: true},
+	"is_free_lock":        {arity: 1, kind: types.Int8, eval: onLocks((*namedLocks).isFreeLock), onLocks: true},
+	"is_used_lock":        {arity: 1, kind: types.Uint32, eval: onLocks((*namedLocks).isUsedLock), onLocks: true},
+	"release_all_locks":   {kind: types.Int64, eval: onLocks((*namedLocks).releaseAll), onLocks: true},
 }
 
 func (provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {

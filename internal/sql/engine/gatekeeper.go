@@ -46,8 +46,9 @@ func (s admission) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 	case *sqlparser.Deallocate:
 		s.prepared.remove(ast.Name)
 	case *sqlparser.Set:
-		// SET must be able to lower the minimum again.
-		return nil
+		if !usesPosition(ast) {
+			return nil
+		}
 	}
 	if err := s.checkPosition(ctx); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,13 +42,16 @@ func (r rules) Rights() (*access.Rights, error) {
 	return rights, unlessPresent(rights, r.s.client.User)
 }
 
-// checkRights fails if the open transaction cannot go on with the rights that the statement began with.
+// checkRights drops a transaction that cannot go on with the rights that the statement began with, and fails if the
+// user is gone.
 func (s *Session) checkRights() error {
-	err := unlessPresent(s.current.rights, s.client.User)
-	if err == nil && s.tx != nil {
-		return s.tx.CheckRights(s.current.rights)
+	absent := unlessPresent(s.current.rights, s.client.User)
+	if s.tx != nil {
+		if cause := cmp.Or(absent, s.tx.CheckRights(s.current.rights)); cause != nil {
+			s.loseTransaction(cause)
+		}
 	}
-	return err
+	return absent
 }
 
 func (c *Client) require(needed, held access.Role, action string) error {

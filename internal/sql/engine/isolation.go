@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -28,20 +31,66 @@ func (s *Session) isolate(ctx *sql.Context) error {
 	if s.traits.isolation == serializable {
 		s.tx.Serializable()
 	}
-	switch s.current.meant.AST.(type) {
-	case *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Set, *sqlparser.UnlockTables,
-		*sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint:
+	if !s.tx.Started() || !s.followsCommits() || !usesPosition(s.current.meant.AST) {
 		return nil
 	}
 	tx := s.tx
-	follows := s.traits.isolation == readCommitted || s.traits.isolation == readUncommitted || tx.behind
-	s.current.firstRead, tx.unread, tx.behind = tx.unread, false, false
-	if !follows || !tx.Started() || s.locks != nil {
-		return nil
-	}
 	keep := make([]vcs.Savepoint, len(tx.savepoints))
 	for i, point := range tx.savepoints {
 		keep[i] = point.state
 	}
-	return tx.Advance(ctx, keep)
+	err := tx.Advance(ctx, keep)
+	tx.behind = tx.behind && err != nil
+	return err
+}
+
+// followsCommits reports whether the next statement takes a new position.
+func (s *Session) followsCommits() bool {
+	level := s.traits.isolation
+	return s.locks == nil && (level == readCommitted || level == readUncommitted || s.tx.behind)
+}
+
+// noteRead follows a statement after which the transaction goes on.
+func (s *Session) noteRead() {
+	if tx := s.tx; tx.unread && !s.current.previews && readsData(s.current.meant.AST) {
+		tx.unread = false
+	} else if !tx.Started() {
+		tx.behind = false
+	}
+}
+
+// usesPosition picks the statements that are held to the transaction's level, minimum position and table locks.
+func usesPosition(ast sqlparser.Statement) bool {
+	switch ast.(type) {
+	case *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.UnlockTables,
+		*sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint:
+		return false
+	case *sqlparser.Set: // which must be able to lower the minimum again
+		return readsData(ast)
+	}
+	return true
+}
+
+// readsData reports whether a statement may see rows, refs or the position. A fast lookup has no syntax tree, and does.
+func readsData(ast sqlparser.Statement) (reads bool) {
+	switch ast.(type) {
+	case *sqlparser.Use, *sqlparser.Prepare, *sqlparser.Deallocate, *sqlparser.Show:
+		return false
+	case *sqlparser.Set, sqlparser.SelectStatement:
+	default:
+		return usesPosition(ast)
+	}
+	compat.Inspect(ast, func(node sqlparser.SQLNode) {
+		switch node := node.(type) {
+		case *sqlparser.TableFuncExpr:
+			reads = true
+		case *sqlparser.AliasedTableExpr:
+			name, named := node.Expr.(sqlparser.TableName)
+			reads = reads || named && !strings.EqualFold(name.Name.String(), "dual")
+		case *sqlparser.FuncExpr:
+			f, ours := functions[node.Name.Lowered()]
+			reads = reads || ours && !f.onLocks
+		}
+	})
+	return reads
 }

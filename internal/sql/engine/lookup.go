@@ -36,7 +36,7 @@ func (s *Session) Lookup(
 	text, rest = statement.Text()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.enter(Statement{Text: text}); err != nil {
+	if err := s.enter(Statement{Text: text}, toRun); err != nil {
 		return nil, "", err
 	}
 	// A lookup is over too soon to be listed or killed, unless it may wait for another node.

@@ -91,7 +91,7 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 		if freed == nil {
 			// What follows must see the work of the last holder.
 			s := sessionOf(ctx)
-			s.tx.behind = s.current.firstRead
+			s.tx.behind = s.tx.unread
 			return int8(1), nil
 		}
 		select {

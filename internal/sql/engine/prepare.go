@@ -1,11 +1,16 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -30,9 +35,41 @@ func (p *preparedStatements) meant(statement Statement) Statement {
 	return statement
 }
 
+// foldStatementName is needed since the engine tells the names of prepared statements apart by their case.
+func foldStatementName(ast sqlparser.Statement) {
+	switch ast := ast.(type) {
+	case *sqlparser.Prepare:
+		ast.Name = strings.ToLower(ast.Name)
+	case *sqlparser.Execute:
+		ast.Name = strings.ToLower(ast.Name)
+	case *sqlparser.Deallocate:
+		ast.Name = strings.ToLower(ast.Name)
+	}
+}
+
+// AsPrepared makes the database in which a statement was prepared the current one, until restore is called.
+func (s *Session) AsPrepared(statement Statement) (restore func()) {
+	current := s.GetCurrentDatabase()
+	switch statement.AST.(type) {
+	case nil, *sqlparser.Use, *sqlparser.Execute:
+		return func() {}
+	}
+	if statement.database == current {
+		return func() {}
+	}
+	s.SetCurrentDatabase(statement.database)
+	s.usedDatabase = &current
+	return func() {
+		s.SetCurrentDatabase(current)
+		s.usedDatabase = nil
+	}
+}
+
 // prepare runs PREPARE. It parses the text itself, so that EXECUTE means just what the same text would.
-func (s executor) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prepare, consume Consumer) error {
-	s.current.incidental = !s.tx.active()
+func (s executor) prepare(ctx *sql.Context, ast *sqlparser.Prepare, consume Consumer) error {
+	s.prepared.remove(ast.Name)
+	s.UnprepareQuery(ast.Name)
+	s.ClearWarnings()
 	text := ast.Expr
 	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
 		kind, value, err := s.GetUserVariable(ctx, name)
@@ -50,23 +87,77 @@ func (s executor) prepare(ctx *sql.Context, outer Statement, ast *sqlparser.Prep
 	if err != nil {
 		return err
 	}
+	switch inner.AST.(type) {
+	case nil:
+		return mysql.NewSQLError(mysql.EREmptyQuery, "42000", "there is no statement to prepare")
+	case *sqlparser.Prepare, *sqlparser.Execute, *sqlparser.Deallocate:
+		return sql.ErrUnsupportedPreparedStatement.New()
+	}
+	s.current.meant, s.current.previews = inner, true
+	if s.canDescribe(inner) {
+		if _, err := s.describe(ctx, inner); err != nil {
+			return err
+		}
+	}
 	if !s.prepared.sizes.put(ast.Name, int64(len(text)), MaxPreparedBytes) {
 		return fmt.Errorf("a session's prepared statements may have %d bytes together; DEALLOCATE some",
 			MaxPreparedBytes)
-	}
-	checked := inner.Text
-	if sources, _ := sourcesAsOf(inner.AST); sources != nil || hasTableFunction(inner.AST) {
-		checked = "SELECT 1" // the statement's columns are known only when it runs
-	}
-	outer.AST, s.current.meant = &sqlparser.Prepare{Name: ast.Name, Expr: checked}, inner
-	schema, rows, err := s.execute(ctx, outer, nil, consume)
-	if err != nil {
-		return err
 	}
 	if s.prepared.named == nil {
 		s.prepared.named = make(map[string]Statement)
 	}
 	s.prepared.named[ast.Name] = inner
 	s.PrepareQuery(ast.Name, inner.AST)
-	return consume(ctx, schema, sql.RowsToRowIter(*rows...))
+	return consume(ctx, types.OkResultSchema, sql.RowsToRowIter(sql.Row{types.OkResult{Info: plan.PrepareInfo{}}}))
+}
+
+// Describe checks a statement that is being prepared, and returns the columns of its result.
+func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*querypb.Field, err error) {
+	if !s.canDescribe(statement) {
+		return nil, nil
+	}
+	err = s.inTransaction(ctx, statement, toPreview, func(ctx *sql.Context) (err error) {
+		fields, err = executor{s}.describe(ctx, statement)
+		return err
+	})
+	return fields, err
+}
+
+// canDescribe leaves out what is checked only when it runs. Clients take the columns from each result anyway.
+// go-mysql-server cannot plan without the revision, and an ALTER TABLE may need the effect of its own first steps.
+func (s *Session) canDescribe(statement Statement) bool {
+	switch statement.AST.(type) {
+	case nil, *sqlparser.Execute, *sqlparser.AlterTable:
+		return false
+	}
+	return !s.settings.mode.hasRevisionParameter(statement) && !hasTableFunction(statement.AST)
+}
+
+// describe finds the tables and columns that a statement names, and runs nothing.
+func (s executor) describe(ctx *sql.Context, statement Statement) ([]*querypb.Field, error) {
+	if err := s.current.share.Claim(int64(len(statement.Text))); err != nil {
+		return nil, err
+	}
+	restore, err := s.pinRevisions(ctx, statement, nil)
+	defer restore()
+	if err != nil {
+		return nil, err
+	}
+	node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST,
+		statement.Text, nil)
+	if err != nil {
+		return nil, err
+	}
+	switch node := node.(type) {
+	case *plan.InsertInto:
+		if node.Returning == nil {
+			return nil, nil
+		}
+	case *plan.Update, *plan.UpdateJoin, *plan.DeleteFrom:
+		return nil, nil
+	}
+	if schema := node.Schema(ctx); hasRows(schema) {
+		return s.current.fields(ctx, schema), nil
+	}
+	return nil, nil
 }

@@ -273,6 +273,9 @@ func (c *call) switchTo(branch string) {
 	if current := s.locate(s.GetCurrentDatabase()).Database; strings.EqualFold(current, c.at.Database) {
 		s.SetCurrentDatabase(current)
 	}
+	if used := s.usedDatabase; used != nil && strings.EqualFold(s.locate(*used).Database, c.at.Database) {
+		*used = s.locate(*used).Database
+	}
 }
 
 func (c *call) commit() (sql.Row, error) {

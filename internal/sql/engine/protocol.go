@@ -34,5 +34,6 @@ func (s *Session) Undelivered(cause error) error {
 	if s.current.wrote == "" {
 		return cause
 	}
+	// Only the text is kept, as any cause would tell the client that nothing happened.
 	return fmt.Errorf("%s, but %w: %s", s.current.wrote, errAfterWrite, cause.Error())
 }

@@ -8,8 +8,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
@@ -71,43 +69,6 @@ func bind(params Params) (Bindings, error) {
 		}
 	}
 	return bindings, nil
-}
-
-// Describe checks a statement that is being prepared, and returns the columns of its result.
-func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*querypb.Field, err error) {
-	// go-mysql-server cannot plan without the revision. Clients take the columns from each result anyway.
-	// Nor can it describe an EXECUTE.
-	_, executes := statement.AST.(*sqlparser.Execute)
-	if statement.AST == nil || executes || s.settings.mode.hasRevisionParameter(statement) ||
-		hasTableFunction(statement.AST) {
-		return nil, nil
-	}
-	err = s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
-		s.current.incidental = !s.tx.active()
-		restore, err := executor{s}.pinRevisions(ctx, statement, nil)
-		defer restore()
-		if err != nil {
-			return err
-		}
-		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST,
-			statement.Text, nil)
-		if err != nil {
-			return err
-		}
-		switch node := node.(type) {
-		case *plan.InsertInto:
-			if node.Returning == nil {
-				return nil
-			}
-		case *plan.Update, *plan.UpdateJoin, *plan.DeleteFrom:
-			return nil
-		}
-		if schema := node.Schema(ctx); hasRows(schema) {
-			fields = s.current.fields(ctx, schema)
-		}
-		return nil
-	})
-	return fields, err
 }
 
 func (st *statementState) encode(

@@ -49,9 +49,9 @@ type Session struct {
 	// branches has the branch that dolt_checkout chose, by the lower-case name of its database.
 	branches  map[string]string
 	lastWrite reflog.Position
-	// tx is nil between transactions. expired tells the next statement that the timer ended one.
+	// tx is nil between transactions. lost is nil unless one was dropped without its client knowing.
 	tx      *transaction
-	expired bool
+	lost    *lostTransaction
 	current statementState
 	// traits are those of the open transaction, or else of the next.
 	traits traits
@@ -61,6 +61,8 @@ type Session struct {
 	// released is set by COMMIT RELEASE and ROLLBACK RELEASE.
 	released bool
 	prepared preparedStatements
+	// usedDatabase is the one that USE chose, while a prepared statement runs in another. Otherwise it is nil.
+	usedDatabase *string
 	// variables has the sizes of the user variables.
 	variables holdings
 	lookups   lookups
@@ -136,7 +138,7 @@ func (s *Session) Reset() {
 	database := s.GetCurrentDatabase()
 	s.start()
 	s.SetCurrentDatabase(database)
-	s.branches, s.variables, s.prepared, s.expired = nil, holdings{}, preparedStatements{}, false
+	s.branches, s.variables, s.prepared, s.lost = nil, holdings{}, preparedStatements{}, nil
 }
 
 func (s *Session) release() {

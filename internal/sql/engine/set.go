@@ -71,7 +71,7 @@ func (s setter) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowIte
 		}
 		assignments = append(assignments, expression.NewSetField(variable, literal))
 	}
-	if commits {
+	if commits && !s.locks.onlyRead() { // which has nothing to commit, and keeps its snapshot
 		if err := s.commitEarlierWork(ctx); err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/limits"
@@ -29,17 +30,21 @@ type Consumer func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) error
 // Query runs a statement. A statement that fails changes nothing. If it writes and so ends a transaction, its result
 // reaches consume only after the commit; other results are streamed.
 func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindings, consume Consumer) error {
-	return s.inTransaction(ctx, statement, func(ctx *sql.Context) error {
+	if _, executes := statement.AST.(*sqlparser.Execute); executes {
+		defer s.AsPrepared(s.prepared.meant(statement))()
+	}
+	return s.inTransaction(ctx, statement, toRun, func(ctx *sql.Context) error {
 		if prepare, ok := statement.AST.(*sqlparser.Prepare); ok {
-			return executor{s}.prepare(ctx, statement, prepare, consume)
+			return executor{s}.prepare(ctx, prepare, consume)
 		}
+		s.current.before = tracesOf(s.GetLastQueryInfo())
 		if err := s.settings.guards.check(s.current.meant.AST); err != nil {
 			return err
 		}
 		if err := (boundaries{s}).crossBoundary(ctx, s.current.meant); err != nil {
 			return err
 		}
-		for {
+		for runs := 1; ; runs++ {
 			if err := (admission{s}).admit(ctx, s.current.meant.AST); err != nil {
 				return err
 			}
@@ -50,11 +55,12 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 			alone := s.endsWithStatement() && isRepeatable(s.current.meant.AST)
 			err = s.commitIfDue(ctx)
 			var clash *table.ClashError
-			if alone && errors.As(err, &clash) {
+			if alone && runs < maxRuns && errors.As(err, &clash) {
 				// The clash is not the client's to handle, so it is told what prevented the second run.
 				if err := s.tx.Reopen(ctx); err != nil {
 					return err
 				}
+				executor{s}.forgetRun()
 				continue
 			}
 			if err != nil {
@@ -118,12 +124,26 @@ func (s executor) execute(
 
 func hasRows(schema sql.Schema) bool { return len(schema) > 0 && !types.IsOkResultSchema(schema) }
 
+// purpose says why a statement is planned.
+type purpose bool
+
+const (
+	toRun purpose = false
+	// toPreview is for a look at a statement that is run later, if at all.
+	toPreview purpose = true
+)
+
 // inTransaction runs body as one statement, with a context that KILL and the transaction's age can end.
-func (s *Session) inTransaction(ctx context.Context, statement Statement, body func(*sql.Context) error) error {
+func (s *Session) inTransaction(
+	ctx context.Context, statement Statement, why purpose, body func(*sql.Context) error,
+) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.enter(statement); err != nil {
+	if err := s.enter(statement, why); err != nil {
 		return err
+	}
+	if s.runsAside() {
+		defer s.stepAside()()
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.tx.deadline)
 	defer cancel()
@@ -135,26 +155,20 @@ func (s *Session) inTransaction(ctx context.Context, statement Statement, body f
 	defer s.current.share.End()
 	s.activity.begin(statement.Text, s.GetCurrentDatabase(), cancel)
 	defer func() { s.activity.begin("", s.GetCurrentDatabase(), nil) }()
-	err := s.settle(s.Context(ctx), body)
-	if err != nil && errors.Is(context.Cause(ctx), limits.ErrMemory) && !mayHaveWritten(err) {
-		return limits.ErrMemory
-	}
-	return err
+	return s.settle(s.Context(ctx), body)
 }
 
-// enter checks the user's rights, and makes sure that there is a transaction.
-func (s *Session) enter(statement Statement) error {
-	s.current = statementState{rights: s.client.Rights(), text: statement.Text, meant: s.prepared.meant(statement)}
+// enter checks that the session may go on, and makes sure that there is a transaction.
+func (s *Session) enter(statement Statement, why purpose) error {
+	s.current = statementState{
+		rights: s.client.Rights(), text: statement.Text, meant: s.prepared.meant(statement), previews: why == toPreview,
+	}
 	s.times.StartStatement()
 	if err := s.checkRights(); err != nil {
-		s.endTransaction()
 		return err
 	}
-	if s.expired {
-		s.expired = false
-		if _, rollback := statement.AST.(*sqlparser.Rollback); !rollback {
-			return s.engine.tooOld()
-		}
+	if err := s.checkLost(); err != nil {
+		return err
 	}
 	if s.tx == nil {
 		s.begin()
@@ -162,18 +176,13 @@ func (s *Session) enter(statement Statement) error {
 	return nil
 }
 
-// settle runs body, and then commits, undoes or keeps what it did.
+// settle runs body, and then commits, undoes or keeps what it did. It is the one place where a statement's error
+// decides the fate of a transaction, and that error is final before it does.
 func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error {
-	err := s.isolate(ctx)
-	tx, before := s.tx, s.tx.Savepoint()
-	if err == nil {
-		err = s.complete(ctx, body)
-	}
-	if err != nil && s.current.wrote != "" {
-		// Only the text is kept, as any cause would tell the client that nothing happened.
-		err = fmt.Errorf("%s, but %w: %s", s.current.wrote, errAfterWrite, err.Error())
-	}
-	if errors.Is(err, fastpath.ErrDeclined) {
+	tx, wasOpen := s.tx, s.tx.open() && s.spansStatements()
+	before := tx.Savepoint()
+	err := s.complete(ctx, &before, body)
+	if errors.Is(err, fastpath.ErrDeclined) && s.current.wrote == "" {
 		return err
 	}
 	for rows := range s.current.iterators {
@@ -184,28 +193,62 @@ func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error 
 		s.BaseSession.Warn(&sql.Warning{Level: "Warning", Code: erTemporary, Message: message})
 	}
 	s.current.text = ""
-	timedOut := err != nil && errors.Is(context.Cause(ctx), errExecutionTime)
-	if timedOut {
-		err = errExecutionTime
+	err = s.explain(ctx, err)
+	if s.tx.active() && !s.current.incidental && !s.lost.looksOpen() {
+		s.lost = nil
 	}
-	switch {
-	case err != nil && !timedOut && errors.Is(ctx.Err(), context.DeadlineExceeded) && !mayHaveWritten(err):
-		s.endTransaction()
-		return s.engine.tooOld()
-	case s.tx.Finished() || s.endsWithStatement() || s.current.incidental || errors.Is(err, errPanic):
-		s.endTransaction()
-	default:
+	if !s.tx.Finished() && !s.endsWithStatement() && !s.current.incidental && !s.ruinsTransaction(err) {
 		if err != nil && s.tx == tx {
 			tx.Rollback(before)
 		}
+		s.noteRead()
 		s.keepTransaction()
+		return err
+	}
+	s.endTransaction()
+	if err != nil && wasOpen && !s.current.concluded && s.current.wrote == "" {
+		return s.noteLoss(err)
 	}
 	return err
 }
 
-// complete runs body, and the commit that may follow it.
-func (s *Session) complete(ctx *sql.Context, body func(*sql.Context) error) (err error) {
+// explain gives the reason for a failure, where the error itself only says that the statement was stopped.
+func (s *Session) explain(ctx *sql.Context, err error) error {
+	if err == nil {
+		return nil
+	}
+	switch cause := context.Cause(ctx); {
+	case s.current.wrote != "":
+		return s.Undelivered(err)
+	case cause == nil || mayHaveWritten(err) || errors.Is(err, errPanic) || reportsRollback(err):
+		return err
+	case errors.Is(cause, errExecutionTime), errors.Is(cause, limits.ErrMemory):
+		return cause
+	case errors.Is(cause, context.DeadlineExceeded):
+		return s.engine.tooOld()
+	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable): // which would invite another try
+		return context.Canceled
+	}
+	return err
+}
+
+// ruinsTransaction picks the errors after which a transaction cannot go on, though no commit was tried.
+// A panic may have left edits half made, unless the statement makes none.
+func (s *Session) ruinsTransaction(err error) bool {
+	if errors.Is(err, errPanic) {
+		_, query := s.current.meant.AST.(sqlparser.SelectStatement)
+		return !query && !s.current.previews
+	}
+	return errors.Is(err, errTooOld) || errors.Is(err, vcs.ErrRightsChanged)
+}
+
+// complete runs body, and the commit that may follow it. It keeps before at the state in which body begins.
+func (s *Session) complete(ctx *sql.Context, before *vcs.Savepoint, body func(*sql.Context) error) (err error) {
 	defer s.contain(&err)
+	if err := s.isolate(ctx); err != nil {
+		return err
+	}
+	*before = s.tx.Savepoint()
 	if err = body(ctx); mayHaveWritten(err) {
 		return err
 	}
@@ -258,12 +301,15 @@ type statementState struct {
 	callDatabase string
 	// procedureParams are those of the stored procedure that the statement calls, by their lower-case names.
 	procedureParams map[string]*sql.StoredProcParam
-	// incidental marks a statement that looks at data without beginning a transaction, such as USE.
+	// previews marks a statement that is only looked at: see toPreview.
+	previews bool
+	// incidental marks a statement that runs beside the client's transaction, in one of its own: see runsAside.
 	incidental bool
+	// concluded is set once the statement has committed or rolled back the open transaction, as the client meant it to.
+	concluded bool
+	before    traces
 	// setChecked marks a SET whose values runSet has checked.
 	setChecked bool
-	// firstRead marks the statement that ended transaction.unread.
-	firstRead bool
 	// wrote tells the client what is confirmed already, should the statement fail afterwards.
 	wrote string
 	// failure is an error that an interface of go-mysql-server had no way to return.

@@ -14,6 +14,8 @@ import (
 type Statement struct {
 	Text string
 	AST  sqlparser.Statement
+	// database was the current one when the statement was parsed.
+	database string
 	clauses
 }
 
@@ -71,7 +73,8 @@ func (s *Session) Parse(text string, multi bool) (statement Statement, rest stri
 	if err != nil {
 		return Statement{}, "", mysql.NewSQLError(mysql.ERParseError, "42000", "%s", err.Error())
 	}
-	statement = Statement{Text: first, AST: ast}
+	foldStatementName(ast)
+	statement = Statement{Text: first, AST: ast, database: s.GetCurrentDatabase()}
 	statement.clauses = mode.clausesOf(statement)
 	if statement.chain == yes && statement.release == yes {
 		return Statement{}, "", errChainAndRelease

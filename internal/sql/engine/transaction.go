@@ -27,7 +27,7 @@ type transaction struct {
 	deadline time.Time
 	// explicit marks one begun by START TRANSACTION.
 	explicit bool
-	// unread lasts from a plain START TRANSACTION to the first read, which is when MySQL would fix the position.
+	// unread lasts until the first read of data, which is when MySQL would fix the position.
 	// behind makes the next statement take a new one.
 	unread, behind bool
 	savepoints     []savepoint
@@ -50,8 +50,12 @@ func (t *transaction) IsReadOnly() bool { return false }
 // active reports whether the transaction has begun, as a client would say.
 func (t *transaction) active() bool { return t.explicit || t.Started() }
 
+// open reports whether the client has something to lose with the transaction.
+func (t *transaction) open() bool { return t.active() || len(t.savepoints) > 0 }
+
 func (s *Session) begin() {
-	s.tx = &transaction{Tx: s.engine.repo.Begin(rules{s}), deadline: time.Now().Add(s.engine.config.MaxTransactionAge)}
+	deadline := time.Now().Add(s.engine.config.MaxTransactionAge)
+	s.tx = &transaction{Tx: s.engine.repo.Begin(rules{s}), deadline: deadline, unread: true}
 }
 
 // rules is what a session demands of its transactions.
@@ -94,7 +98,7 @@ func (r rules) Wrote(position reflog.Position) {
 func (s *Session) InTransaction() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.tx != nil && s.tx.active() || s.expired
+	return s.tx != nil && s.tx.active() || s.lost.looksOpen()
 }
 
 // spansStatements reports whether the transaction lasts until the client ends it.
@@ -125,7 +129,7 @@ func (s *Session) endTransaction() {
 func (s *Session) keepTransaction() {
 	tx := s.tx
 	tx.ForgetOutdated()
-	if !tx.active() && len(tx.savepoints) == 0 {
+	if !tx.open() {
 		s.endTransaction()
 		return
 	}
@@ -136,8 +140,7 @@ func (s *Session) keepTransaction() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.tx == tx {
-			s.endTransaction()
-			s.expired = true
+			s.loseTransaction(s.engine.tooOld())
 		}
 	})
 }
@@ -155,6 +158,7 @@ func (s *Session) commitEarlierWork(ctx *sql.Context) error {
 	if outcome.Moved {
 		s.current.wrote = "the open transaction was committed"
 	}
+	s.current.concluded = s.current.concluded || err == nil && s.tx.open()
 	s.restart()
 	return err
 }

@@ -76,7 +76,7 @@ func (c *client) serve() {
 		c.socket.busy.Store(true)
 		switch {
 		case errors.Is(err, wire.ErrTooLarge):
-			err = c.tooLarge()
+			err = c.refuseTooLarge(wire.NewParser(packet))
 		case err != nil:
 			return
 		case c.socket.draining.Load():

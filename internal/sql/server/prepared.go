@@ -148,6 +148,25 @@ func (c *client) addPiece(p *wire.Parser) {
 	}
 }
 
+// refuseTooLarge takes the first bytes of a command that was too large to read. An error must not answer a command
+// that has no answer: the client would take it for that of the next, and so on for ever.
+func (c *client) refuseTooLarge(p wire.Parser) error {
+	switch p.Byte() {
+	case mysql.ComStmtSendLongData:
+		if statement, err := c.prepared.find(p.Uint32()); err == nil {
+			c.prepared.dropPieces(statement)
+			statement.failure = c.tooLarge()
+		}
+		return nil
+	case mysql.ComStmtClose, mysql.ComQuit:
+		c.leaving = true
+		return nil
+	case mysql.ComStmtExecute: // the pieces were for this execution, and must not go into the next
+		_ = c.prepared.reset(p.Uint32())
+	}
+	return c.tooLarge()
+}
+
 func (c *client) execute(p *wire.Parser) error {
 	statement, err := c.prepared.find(p.Uint32())
 	if err != nil {
@@ -175,6 +194,7 @@ func (c *client) execute(p *wire.Parser) error {
 		c.prepared.cursors++
 		r.cursor = statement.cursor
 	}
+	defer c.session.AsPrepared(statement.Statement)()
 	if _, err = c.answer(r); err != nil {
 		c.prepared.closeCursor(statement)
 	}

@@ -1,37 +1,45 @@
 package vcs
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // Advance moves a started transaction to the node's present position, as READ COMMITTED does before each statement.
 // Its edits and its footprint go with it, so it meets the clashes that a commit would, and is then finished.
+// After any other error it is as it was.
 // Of the earlier savepoints, only those in keep may still be used.
 func (t *Tx) Advance(ctx *sql.Context, keep []Savepoint) error {
 	view, err := t.read(ctx)
 	if err != nil {
 		return err
 	}
-	behind := t.checkouts
-	t.earlier, t.view, t.checkouts = append(t.earlier, t.view), watch(view), nil
+	old, behind := t.view, t.checkouts
+	t.earlier, t.view, t.checkouts = append(t.earlier, old), watch(view), nil
+	t.finished = true // should there be a panic
 	for _, c := range behind {
 		if c.Branch == "" || !c.Root.Dirty() && len(c.Root.Footprint()) == 0 {
 			continue
 		}
 		carried, err := t.carry(ctx, c)
-		if err != nil {
-			t.finished = true
+		if isClash(err) {
 			return fmt.Errorf("%w; the transaction was rolled back", err)
+		} else if err != nil {
+			t.view.Release()
+			t.earlier, t.view, t.checkouts, t.finished = t.earlier[:len(t.earlier)-1], old, behind, false
+			return err
 		}
 		t.checkouts = append(t.checkouts, carried)
 	}
+	t.finished = false
 	t.earlier = slices.DeleteFunc(t.earlier, func(old repo.View) bool {
 		reads := func(c *Checkout) bool { return c != nil && c.view == old }
 		if slices.ContainsFunc(t.checkouts, reads) ||
@@ -42,6 +50,12 @@ func (t *Tx) Advance(ctx *sql.Context, keep []Savepoint) error {
 		return true
 	})
 	return nil
+}
+
+func isClash(err error) bool {
+	_, rows := errors.AsType[*table.ClashError](err)
+	_, ref := errors.AsType[*reflog.ConflictError](err)
+	return rows || ref
 }
 
 // carry gives the checkout of c's branch at the transaction's position, with c's edits and footprint.

@@ -27,6 +27,8 @@ var (
 	ErrNotBranch    = errors.New("only a branch can be written")
 	ErrTooLarge     = errors.New("the transaction is too large")
 	ErrMergeRefused = errors.New("merge refused")
+	// ErrRightsChanged ends a transaction.
+	ErrRightsChanged = errors.New("access is denied to the open transaction")
 )
 
 // IsNotFound reports whether err is about a database or revision that does not exist.
@@ -187,8 +189,7 @@ func (t *Tx) read(ctx context.Context) (repo.View, error) {
 // CheckRights fails if the transaction may have opened what its user, with these rights, may no longer read.
 func (t *Tx) CheckRights(rights *access.Rights) error {
 	if t.view != nil && rights.Role < access.ReadOnly && !rights.Equal(t.rights) {
-		return fmt.Errorf("%w: the rights of user '%s' have changed, which ends the transaction",
-			access.ErrDenied, rights.Name)
+		return fmt.Errorf("%w, since the rights of user '%s' have changed", ErrRightsChanged, rights.Name)
 	}
 	return nil
 }

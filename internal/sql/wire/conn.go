@@ -21,6 +21,8 @@ const (
 	maxFrame    = 1<<24 - 1
 	readBuffer  = 4 << 10
 	writeBuffer = 16 << 10
+	// commandHead holds a command's code, and the number of its statement.
+	commandHead = 5
 )
 
 var (
@@ -65,6 +67,7 @@ func NewConn(socket net.Conn) *Conn {
 func (c *Conn) Has(capability uint32) bool { return c.Capabilities&capability != 0 }
 
 // ReadCommand waits for the client's next request. The bytes are valid until the next read.
+// With ErrTooLarge come the first of them, which say what the command was.
 func (c *Conn) ReadCommand(limit int) ([]byte, error) {
 	c.sequence = 0
 	return c.readPacket(limit)
@@ -83,7 +86,10 @@ func (c *Conn) readPacket(limit int) ([]byte, error) {
 		case total > 2*limit+readBuffer:
 			return nil, errFlood
 		case total > limit:
-			_, err = c.in.Discard(size)
+			kept := min(size, max(0, commandHead-packet.Len()))
+			if _, err = io.CopyN(&packet, c.in, int64(kept)); err == nil {
+				_, err = c.in.Discard(size - kept)
+			}
 		case total <= readBuffer:
 			small, err := c.in.Peek(size)
 			_, _ = c.in.Discard(len(small))
@@ -95,7 +101,7 @@ func (c *Conn) readPacket(limit int) ([]byte, error) {
 		case err != nil:
 			return nil, err
 		case size < maxFrame && total > limit:
-			return nil, ErrTooLarge
+			return packet.Bytes(), ErrTooLarge
 		case size < maxFrame:
 			return packet.Bytes(), nil
 		}

@@ -1,0 +1,28 @@
+package engine
+
+import "github.com/dolthub/go-mysql-server/sql"
+
+// maxRuns bounds how often one statement is run. From the second run on it holds the turn, and so clashes again only
+// with writers that take none, such as a push, or if the turn was lost in an election.
+const maxRuns = 64
+
+// traces are what a run of a statement leaves in its session besides its edits, and what the next run could read.
+type traces struct {
+	rowCount, foundRows, insertID int64
+	insertUUID                    any
+}
+
+func tracesOf(info *sql.LastQueryInfo) traces {
+	return traces{info.RowCount.Load(), info.FoundRows.Load(), info.LastInsertId.Load(), info.LastInsertUUID.Load()}
+}
+
+// forgetRun puts the session back as the statement found it, so that it can be run again.
+func (s executor) forgetRun() {
+	info, before := s.GetLastQueryInfo(), s.current.before
+	info.RowCount.Store(before.rowCount)
+	info.FoundRows.Store(before.foundRows)
+	info.LastInsertId.Store(before.insertID)
+	info.LastInsertUUID.Store(before.insertUUID)
+	s.current.failure, s.current.views = nil, 0
+	s.ClearWarnings()
+}
