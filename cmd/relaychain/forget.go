@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -17,7 +18,8 @@ type forgetCmd struct {
 
 func (*forgetCmd) Help() string {
 	return `Use it for a node that is retired, or whose key was lost. The floor may then rise past it, and its
-certificate is refused. A pattern matches every relay and replica of such a name, running or not.
+certificate is refused. A pattern matches every relay and replica of such a name, running or not, and every
+token of such an ID. Machines that join later are not affected.
 
 Example:
 
@@ -30,8 +32,14 @@ func (c *forgetCmd) Run(ctx context.Context, client voterClient) error {
 		result, err := client.Forget(ctx, httpapi.ForgetRequest{Name: name, Undo: c.Undo})
 		if err == nil {
 			err = report(c.output, result, func(w io.Writer) {
+				outcome := map[bool]string{true: "may join again.", false: "is forgotten."}[c.Undo]
 				for _, name := range result.Names {
-					fmt.Fprintln(w, name, map[bool]string{true: "may join again.", false: "is forgotten."}[c.Undo])
+					fmt.Fprintln(w, name, outcome)
+				}
+				for _, pattern := range result.Patterns {
+					if status.Transient(pattern) {
+						fmt.Fprintln(w, "Every replica that has joined as", pattern, outcome)
+					}
 				}
 			})
 		}

@@ -51,13 +51,13 @@ func (i *instance) assembleMirrors(runner *mirror.Runner) {
 	i.http.Handle("GET /v1/mirrors/list", access.Admin, httpapi.Document(func(*http.Request) ([]mirror.Status, error) {
 		return runner.Statuses(), nil
 	}))
-	i.http.Handle("POST /v1/mirrors/copy", access.Admin, httpapi.OperationWithProgress(
+	i.http.HandleCommand("POST /v1/mirrors/copy", i.http.WhileAdmin(httpapi.OperationWithProgress(
 		func(ctx context.Context, request mirror.Request, progress func(httpapi.Progress)) (mirror.Result, error) {
 			return runner.Copy(ctx, request, func(done, known uint64) {
 				progress(httpapi.Progress{Done: done, Total: known})
 			})
-		}))
-	i.http.Handle("POST /v1/mirrors/stop", access.Admin, httpapi.Operation(
+		})))
+	i.http.HandleCommand("POST /v1/mirrors/stop", httpapi.Operation(
 		func(ctx context.Context, request mirror.Request) (mirror.Request, error) {
 			return mirror.Request{Database: request.Database}, runner.Stop(ctx, request.Database)
 		}))

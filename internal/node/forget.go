@@ -6,6 +6,8 @@ import (
 	"path"
 	"strings"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -16,50 +18,75 @@ func (i *instance) forget(ctx context.Context, request httpapi.ForgetRequest) (r
 		return result, err
 	}
 	result.ForgetRequest = request
-	if result.Names, err = i.namesFor(ctx, request); err != nil {
+	entries, err := i.entriesFor(ctx, request)
+	if err != nil {
 		return result, err
 	}
 	change := i.group.Forget
 	if request.Undo {
 		change = i.group.Readmit
 	}
-	for _, name := range result.Names {
-		if err := change(ctx, name); err != nil {
+	for _, entry := range entries {
+		if err := change(ctx, httpapi.RightsOf(ctx).Author, entry); err != nil {
 			return result, err
+		}
+		if pattern, _, isSweep := decision.ParseSweep(entry); isSweep {
+			result.Patterns = append(result.Patterns, pattern)
+		} else {
+			result.Names = append(result.Names, entry)
 		}
 	}
 	return result, nil
 }
 
-// namesFor matches a pattern against the followers, or with Undo against the forgotten names.
-func (i *instance) namesFor(ctx context.Context, request httpapi.ForgetRequest) (names []string, err error) {
+// entriesFor returns the entries of decision.Forgotten that a request is about.
+func (i *instance) entriesFor(ctx context.Context, request httpapi.ForgetRequest) (entries []string, err error) {
 	if !strings.ContainsAny(request.Name, "*?[") {
 		return []string{request.Name}, config.CheckName("name", request.Name)
 	}
 	if _, err := path.Match(request.Name, ""); err != nil {
 		return nil, fmt.Errorf("%q: %w", request.Name, err)
 	}
+	decided, head, err := i.latestDecisions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if request.Undo {
+		return forgottenMatches(request.Name, decided.Forgotten)
+	}
 	cluster, err := i.Cluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	route, _ := i.Route()
-	candidates, kind := route.Rules.Forgotten, "forgotten name"
-	if !request.Undo {
-		candidates, kind = nil, "relay or replica"
-		for _, m := range cluster.Nodes {
-			if m.Role != status.Primary {
-				candidates = append(candidates, m.Name)
-			}
+	return followerMatches(request.Name, cluster, head)
+}
+
+func forgottenMatches(pattern string, forgotten decision.Forgotten) (entries []string, _ error) {
+	for _, entry := range forgotten {
+		name := entry
+		if swept, _, isSweep := decision.ParseSweep(entry); isSweep {
+			name = swept
+		}
+		if matches, _ := path.Match(pattern, name); matches || name == pattern {
+			entries = append(entries, entry)
 		}
 	}
-	for _, name := range candidates {
-		if matches, _ := path.Match(request.Name, name); matches {
-			names = append(names, name)
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("no forgotten name matches %q", pattern)
+	}
+	return entries, nil
+}
+
+// followerMatches ends with a sweep, since the cluster does not list a joined replica that has stopped. A pattern that
+// matches no follower is taken for a typo, unless its dot shows that it means joined replicas.
+func followerMatches(pattern string, cluster status.Cluster, head reflog.Position) (entries []string, _ error) {
+	for _, m := range cluster.Nodes {
+		if matches, _ := path.Match(pattern, m.Name); matches && m.Role != status.Primary {
+			entries = append(entries, m.Name)
 		}
 	}
-	if len(names) == 0 {
-		return nil, fmt.Errorf("no %s matches %q", kind, request.Name)
+	if len(entries) == 0 && !status.Transient(pattern) {
+		return nil, fmt.Errorf("no relay or replica matches %q; for joined ones that have stopped, write LABEL.*", pattern)
 	}
-	return names, nil
+	return append(entries, decision.Sweep(pattern, head)), nil
 }

@@ -5,12 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/undo"
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -20,8 +20,8 @@ func (i *instance) handleGovernance() {
 	i.http.Handle("GET /v1/access", access.Admin, httpapi.Document(func(r *http.Request) (httpapi.Access, error) {
 		return i.showAccess(r.Context())
 	}))
-	i.http.Handle("POST /v1/access", access.Admin, httpapi.Operation(i.editAccess))
-	i.http.Handle("POST /v1/undo", access.Admin, httpapi.Operation(i.undo))
+	i.http.HandleCommand("POST /v1/access", httpapi.Operation(i.editAccess))
+	i.http.HandleCommand("POST /v1/undo", httpapi.Operation(i.undo))
 }
 
 func (i *instance) showAccess(ctx context.Context) (httpapi.Access, error) {
@@ -54,7 +54,7 @@ func (i *instance) editAccess(ctx context.Context, edit access.Edit) (httpapi.Ed
 		position, err := i.tryEdit(ctx, edit)
 		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
 			return httpapi.Edited{
-				Position: position, AlsoOwn: slices.Contains(i.users.Own(), edit.User),
+				Position: position, AlsoOwn: i.users.Works(edit.User),
 				MatchesNothing: addsPattern && i.matchesNothing(edit.Pattern),
 			}, err
 		}
@@ -88,11 +88,12 @@ func (i *instance) tryEdit(ctx context.Context, edit access.Edit) (reflog.Positi
 	}
 	defer stage.Close()
 	policy, policyErr := new(access.Policies).At(view)
-	filler, fillerErr := commit.Initial(ctx, stage, 0, commit.Meta{}) // the same chunks every time
+	target, fillerErr := filler(ctx, stage)
 	if err := errors.Join(policyErr, fillerErr); err != nil {
 		return 0, err
 	}
-	p, err := policy.Propose(edit, filler.Addr)
+	edit.Imported = i.users.Imported(edit.User)
+	p, err := policy.Propose(edit, target)
 	if errors.Is(err, reflog.ErrNoChange) {
 		return view.Head().Position, nil
 	} else if err != nil {
@@ -101,6 +102,15 @@ func (i *instance) tryEdit(ctx context.Context, edit access.Edit) (reflog.Positi
 	p.Author = httpapi.RightsOf(ctx).Author
 	_, _ = rand.Read(p.Request[:])
 	return i.group.Submit(ctx, p, stage)
+}
+
+// filler stages the commit at which the cluster's own refs point. It has the same chunks every time.
+func filler(ctx context.Context, stage chunk.ReadWriter) (chunk.Addr, error) {
+	empty, err := commit.Initial(ctx, stage, 0, commit.Meta{})
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	return empty.Addr, nil
 }
 
 func (i *instance) undo(ctx context.Context, request undo.Request) (undo.Plan, error) {

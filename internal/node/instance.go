@@ -111,10 +111,18 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	if err != nil {
 		return err
 	}
-	i.http = httpapi.NewServer(httpapi.Options{
+	web := httpapi.Options{
 		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS(),
 		MaxConnections: cfg.MaxConnections, Logger: i.logger,
-	})
+	}
+	if i.group != nil {
+		web.CatchUp = func(ctx context.Context) error {
+			_, err := i.group.Prove(ctx)
+			return err
+		}
+		i.tasks = append(i.tasks, i.endOrphanedTokens)
+	}
+	i.http = httpapi.NewServer(web)
 	i.http.Handle("GET /metrics", access.ReadOnly, i.metrics())
 	i.handleOperations()
 	i.handleGovernance()
@@ -129,6 +137,9 @@ func (i *instance) Changed() <-chan struct{} { return i.store.Changed() }
 // describe adds the node's accounts and problems to the status that the replicator sends to the leader.
 func (i *instance) describe(node *status.Node) {
 	node.Accounts = i.users.Digests()
+	if node.Retention == nil {
+		node.Retention = new(retentionOf(i.Config().Live))
+	}
 	node.Problems = append(node.Problems, i.mirrorProblems()...)
 	if problem := i.misread.Load(); problem != nil {
 		node.Problems = append(node.Problems, *problem)

@@ -3,10 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/x509"
-	"encoding/pem"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -19,11 +16,6 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
-
-const maxTokenLifetime = 366 * 24 * time.Hour
-
-// transientName adds a random suffix to label, so that nobody can choose the name of another node.
-func transientName(label string) string { return label + "." + strings.ToLower(rand.Text()[:8]) }
 
 func refusalOf(code int, err error) error { return &httpapi.Error{Status: code, Message: err.Error()} }
 
@@ -42,45 +34,6 @@ func (i *instance) clusterToJoin(ctx context.Context) (status.Cluster, error) {
 		return cluster, refusalOf(http.StatusServiceUnavailable, err)
 	}
 	return cluster, nil
-}
-
-func (i *instance) makeToken(r *http.Request, request httpapi.TokenRequest) (httpapi.IssuedToken, error) {
-	cluster, err := i.clusterToJoin(r.Context())
-	if err != nil {
-		return httpapi.IssuedToken{}, err
-	}
-	_, err = upstreamsFor(cluster, request.Upstreams)
-	if request.Lifetime < time.Second || request.Lifetime > maxTokenLifetime {
-		err = errors.New("a token lasts from a second to a year")
-	}
-	if err != nil {
-		return httpapi.IssuedToken{}, refusalOf(http.StatusBadRequest, err)
-	}
-	if err := i.needUsers(r.Context()); err != nil {
-		return httpapi.IssuedToken{}, err
-	}
-	authority, _ := pem.Decode(i.credentials.Keys().Authority)
-	token := httpapi.Token{
-		ID: transientName("token"), Expires: time.Now().Add(request.Lifetime).Round(time.Second).UTC(),
-		Primaries: []string{i.Config().HTTP()}, Authority: authority.Bytes, Upstreams: request.Upstreams,
-	}
-	for _, m := range cluster.Nodes {
-		if m.Role == status.Primary && m.HTTP != "" && m.Name != i.Config().Name {
-			token.Primaries = append(token.Primaries, m.HTTP)
-		}
-	}
-	return httpapi.IssuedToken{Token: token.Sign(i.credentials.GroupSecret), ID: token.ID, Expires: token.Expires}, nil
-}
-
-// needUsers fails if nobody could log in to a new replica, which gets no copy of this node's users file.
-func (i *instance) needUsers(ctx context.Context) error {
-	shown, err := i.showAccess(ctx)
-	if err != nil || len(shown.Users) > 0 || i.passwordless() {
-		return err
-	}
-	return refusalOf(http.StatusConflict, fmt.Errorf(
-		"a replica that joins knows only the cluster's users, and there are none; "+
-			"first run `relaychain user import --node %s DIR/users.toml`", i.Config().HTTP()))
 }
 
 func (i *instance) passwordless() bool {
@@ -117,27 +70,24 @@ func upstreamsFor(cluster status.Cluster, names []string) (addresses []string, e
 	return serving[status.Primary], nil
 }
 
-func (i *instance) checkToken(token httpapi.Token) error {
-	route, _ := i.Route()
-	switch {
-	case i.group == nil || !token.SignedWith(i.credentials.GroupSecret):
-		return errors.New("the token was changed, or is not one of this node's primary group")
-	case time.Now().After(token.Expires):
-		return fmt.Errorf("the token expired at %s; make another", token.Expires.UTC().Format(time.RFC3339))
-	case route.Rules.Forgets(token.ID):
-		return fmt.Errorf("the token %s was revoked", token.ID)
-	}
-	return nil
-}
-
 // admit gives a new replica its certificate. The roster learns of it only when it starts.
 func (i *instance) admit(r *http.Request, request httpapi.JoinRequest) (a httpapi.Admission, err error) {
 	token, err := httpapi.ParseToken(request.Token)
-	if err = cmp.Or(err, i.checkToken(token)); err != nil {
+	if err != nil {
 		return a, refusalOf(http.StatusForbidden, err)
+	}
+	if err := i.checkSignature(token); err != nil {
+		return a, err
 	}
 	cluster, err := i.clusterToJoin(r.Context())
 	if err != nil {
+		return a, err
+	}
+	decided, head, err := i.latestDecisions(r.Context())
+	if err != nil {
+		return a, err
+	}
+	if err := i.checkValid(token.ID, decided); err != nil {
 		return a, err
 	}
 	key, keyErr := x509.ParsePKIXPublicKey(request.PublicKey)
@@ -146,11 +96,11 @@ func (i *instance) admit(r *http.Request, request httpapi.JoinRequest) (a httpap
 		return a, refusalOf(http.StatusBadRequest, err)
 	}
 	var hosts []string
-	if a.HostCertified = comesFrom(r, request.Host); a.HostCertified {
+	if a.HostCertified = isCallersAlone(r, request.Host, cluster); a.HostCertified {
 		hosts = []string{request.Host}
 	}
 	cfg, keys := i.Config(), i.credentials.Keys()
-	a.Name, a.Authority = transientName(request.Name), keys.Authority
+	a.Name, a.Authority = decided.Forgotten.NewName(request.Name, head), keys.Authority
 	a.Settings = config.Overrides{
 		"max_staleness": config.Value(cfg.MaxStaleness.String()), "discover": config.Value(fmt.Sprint(cfg.Discover)),
 		"max_staleness_cap": config.Value(cfg.MaxStalenessCap.String()),
@@ -163,12 +113,31 @@ func (i *instance) admit(r *http.Request, request httpapi.JoinRequest) (a httpap
 	return a, nil
 }
 
-// comesFrom reports whether host resolves to the caller's address. With a certificate for any other host, the holder
-// of a token could pose as a primary to clients, and read their passwords.
-func comesFrom(r *http.Request, host string) bool {
+// isCallersAlone reports whether host resolves to the caller's address, and is not that of a listed node. With a
+// certificate for any other host, the holder of a token could pose as that node to clients, and read their passwords.
+// Whoever calls over loopback is on the machine itself, where the nodes share their address.
+func isCallersAlone(r *http.Request, host string, cluster status.Cluster) bool {
 	caller, _, _ := net.SplitHostPort(r.RemoteAddr)
 	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
 	defer cancel()
 	addresses, _ := net.DefaultResolver.LookupHost(ctx, host)
-	return slices.Contains(addresses, caller)
+	if !slices.Contains(addresses, caller) {
+		return false
+	}
+	if config.IsLoopback(host) {
+		return true
+	}
+	return !slices.ContainsFunc(cluster.Nodes, func(m status.Member) bool {
+		theirs, _, _ := net.SplitHostPort(cmp.Or(m.Peer, m.SQL))
+		if status.Transient(m.Name) {
+			return false
+		}
+		if theirs == "" { // the leader has not heard from that node, which may be anywhere
+			return true
+		}
+		if net.ParseIP(host) == nil { // a certificate for a name is of no use under another
+			return strings.EqualFold(strings.TrimSuffix(theirs, "."), strings.TrimSuffix(host, "."))
+		}
+		return net.ParseIP(host).Equal(net.ParseIP(theirs))
+	})
 }

@@ -22,11 +22,12 @@ func (i *instance) handleOperations() {
 	i.http.Handle("POST /v1/gc", access.Admin, httpapi.Operation(i.collect))
 	i.http.Handle("POST /v1/verify", access.Admin, httpapi.OperationWithProgress(i.verify))
 	i.http.Handle("POST /v1/seed", access.Admin, httpapi.Operation(i.seed))
-	i.http.Handle("POST /v1/forget", access.Admin, httpapi.Operation(i.forget))
-	i.http.Handle("POST /v1/token", access.Admin, httpapi.Call(i.makeToken))
+	i.http.HandleCommand("POST /v1/forget", httpapi.Operation(i.forget))
+	i.http.HandleCommand("POST /v1/token", httpapi.Call(i.makeToken))
+	i.http.Handle("GET /v1/tokens", access.Admin, httpapi.Document(i.listTokens))
 	i.http.Handle("POST /v1/join", access.None, httpapi.Call(i.admit))
-	i.http.Handle("POST /v1/voters", access.Admin, httpapi.Operation(i.changeVoters))
-	i.http.Handle("POST /v1/promote", access.Admin, httpapi.Operation(i.orderPromotion))
+	i.http.HandleCommand("POST /v1/voters", httpapi.Operation(i.changeVoters))
+	i.http.HandleCommand("POST /v1/promote", httpapi.Operation(i.orderPromotion))
 	i.http.Handle("GET /v1/voters", access.ReadOnly, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
 		if err := i.needGroup(); err != nil {
 			return nil, refusalOf(http.StatusMisdirectedRequest, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -73,7 +74,8 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *transfer.Exchange) (err error) {
 	i.group, err = primary.Open(primary.Options{
 		Settings: voterSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
-		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Describe: i.describe,
+		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Describe: i.describe, Filler: filler,
+		DefaultRetention: new(retentionOf(config.DefaultSettings().Live)),
 	}, i.peers)
 	i.replicator = i.group
 	i.reconfigure = func(cfg config.Node) error {
@@ -111,6 +113,12 @@ func voterSettings(cfg config.Node) primary.Settings {
 	return primary.Settings{
 		Peers: votersOf(cfg), Writers: cfg.Name + " at " + cfg.SQL(),
 		Hold: cfg.Hold.Duration, MinHistory: cfg.MinHistory.Duration, MaxLogBytes: cfg.MaxLogBytes.Bytes,
+	}
+}
+
+func retentionOf(live config.Live) decision.Retention {
+	return decision.Retention{
+		Hold: live.Hold.Duration, MinHistory: live.MinHistory.Duration, MaxLogBytes: live.MaxLogBytes.Bytes,
 	}
 }
 

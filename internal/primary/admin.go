@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -28,32 +29,17 @@ func (g *Group) SetMirror(ctx context.Context, database, source string) error {
 	if len(source) > maxMirrorSource {
 		return fmt.Errorf("a mirror's source has at most %d bytes", maxMirrorSource)
 	}
-	return g.order(ctx, order{Mirror: &mirrorOrder{Database: []byte(database), Source: []byte(source)}}).err
+	edit := decision.MirrorEdit{Database: []byte(database), Source: []byte(source)}
+	return g.Decide(ctx, reflog.Author{}, decision.Edit{Mirror: &edit})
 }
 
 // Mirrors maps databases to their sources.
-func (g *Group) Mirrors() map[string]string { return maps.Clone(g.machine.state.Load().mirrors) }
+func (g *Group) Mirrors() map[string]string { return maps.Clone(g.Decided().Mirrors) }
 
 // Leading reports whether this node leads the group now.
 func (g *Group) Leading() bool {
 	s := g.standing()
 	return s.Leader == g.name && s.current
-}
-
-// Forget shuts out a follower or a former voter, and stops keeping the log for it.
-func (g *Group) Forget(ctx context.Context, name string) error {
-	if err := roster.CheckName(name); err != nil {
-		return err
-	}
-	return g.order(ctx, order{Forget: name}).err
-}
-
-// Readmit lets a forgotten name join again.
-func (g *Group) Readmit(ctx context.Context, name string) error {
-	if err := roster.CheckName(name); err != nil {
-		return err
-	}
-	return g.order(ctx, order{Readmit: name}).err
 }
 
 // Voters lists the members that this node knows of, or before it knows any, the configured peers.

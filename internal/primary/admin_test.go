@@ -42,7 +42,7 @@ func TestVotersAreReplacedAndRemoved(t *testing.T) {
 	})
 	require.ErrorContains(t, leader.RemoveVoter(t.Context(), others[0].voter.Name), "no majority")
 	require.ErrorContains(t, others[0].RemoveVoter(t.Context(), "nobody"), "not a member")
-	require.ErrorContains(t, others[0].Forget(t.Context(), leader.voter.Name), "remove it")
+	require.ErrorContains(t, others[0].Forget(t.Context(), reflog.Author{}, leader.voter.Name), "remove it")
 
 	fresh := r.addNode()
 	require.NoError(t, others[0].ReplaceVoter(t.Context(), others[1].voter.Name, fresh.voter))
@@ -50,7 +50,7 @@ func TestVotersAreReplacedAndRemoved(t *testing.T) {
 	fresh.start()
 	r.awaitVote(leader, fresh)
 	require.ElementsMatch(t, []Voter{leader.voter, others[0].voter, fresh.voter}, leader.Voters())
-	require.NoError(t, fresh.Forget(t.Context(), others[1].voter.Name))
+	require.NoError(t, fresh.Forget(t.Context(), reflog.Author{}, others[1].voter.Name))
 
 	require.NoError(t, fresh.RemoveVoter(t.Context(), leader.voter.Name))
 	leader.stop()

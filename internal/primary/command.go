@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -21,7 +22,8 @@ import (
 //	write: unix-microseconds(8) shippedBytes request(16) database scope(1) no-tombstone-since mirror
 //	       count (name incarnation old(20) new(20) flags(1))...  count (name incarnation)...  bundle
 //	chained write: the same, and then  term  count external(20)...
-//	either, if its kind has the bit withAuthor, ends in:  user account
+//	decision: a write, and then its decision.Edit in CBOR
+//	each, if its kind has the bit withAuthor, ends in:  user account
 //	order: CBOR
 //
 // Numbers are uvarints, and names and the bundle have their length in front.
@@ -31,6 +33,7 @@ const (
 	commandOrder
 	commandWrite
 	commandChainedWrite
+	commandDecision
 
 	// withAuthor makes a kind that a voter of an earlier release knows to be from a later one.
 	withAuthor = 0x80
@@ -57,15 +60,18 @@ type write struct {
 	external []chunk.Addr
 	// term, if not zero, is the only one in which a chained write makes an entry.
 	term uint64
+	// edit is set for a decision, whose proposal is a decision.Blank.
+	edit []byte
 }
 
 // order is any other command. One field is set.
 type order struct {
 	Join     *joinOrder       `cbor:",omitempty"`
 	Progress *roster.Progress `cbor:",omitempty"`
-	Forget   string           `cbor:",omitempty"`
-	Readmit  string           `cbor:",omitempty"`
-	Mirror   *mirrorOrder     `cbor:",omitempty"`
+	// Forget, Readmit and Mirror are only in the Raft logs of earlier releases.
+	Forget  string               `cbor:",omitempty"`
+	Readmit string               `cbor:",omitempty"`
+	Mirror  *decision.MirrorEdit `cbor:",omitempty"`
 	// Reserve and DropCounter are about AUTO_INCREMENT values.
 	Reserve     *repo.Reservation `cbor:",omitempty"`
 	DropCounter *repo.Counter     `cbor:",omitempty"`
@@ -78,15 +84,18 @@ type joinOrder struct {
 	AtLeast uint64
 }
 
-// Names are bytes here, since CBOR refuses a text that is not UTF-8.
-type mirrorOrder struct{ Database, Source []byte }
-
 func (o *order) encode() ([]byte, error) {
-	body, err := cbor.Marshal(o)
-	if err == nil {
-		err = cbor.Unmarshal(body, &order{}) // a command that cannot be read would stop every voter
-	}
+	body, err := encodeReadable(*o)
 	return append([]byte{commandOrder}, body...), err
+}
+
+// encodeReadable fails unless its result can be decoded, since a command that cannot would stop every voter.
+func encodeReadable[T any](v T) ([]byte, error) {
+	body, err := cbor.Marshal(v)
+	if err == nil {
+		err = cbor.Unmarshal(body, new(T))
+	}
+	return body, err
 }
 
 func (w *write) encode() []byte {
@@ -122,6 +131,10 @@ func (w *write) encode() []byte {
 			b = append(b, addr[:]...)
 		}
 	}
+	if w.edit != nil {
+		b = codec.AppendBytes(b, w.edit)
+		b[0] = commandDecision
+	}
 	if w.Author.Name != "" {
 		b[0] |= withAuthor
 		b = binary.AppendUvarint(codec.AppendBytes(b, w.Author.Name), uint64(w.Author.Account))
@@ -134,7 +147,7 @@ func isWrite(data []byte) bool {
 		return false
 	}
 	kind := data[0] &^ withAuthor
-	return kind == commandWrite || kind == commandTwinWrite || kind == commandChainedWrite
+	return kind == commandWrite || kind == commandTwinWrite || kind == commandChainedWrite || kind == commandDecision
 }
 
 // decodeWrite keeps data.
@@ -165,6 +178,9 @@ func decodeWrite(data []byte) (*write, error) {
 		for i := range w.external {
 			r.Fill(w.external[i][:])
 		}
+	}
+	if kind == commandDecision {
+		w.edit = r.Bytes()
 	}
 	if data[0]&withAuthor != 0 {
 		w.Author = reflog.Author{Name: string(r.Bytes()), Account: reflog.Position(r.Uvarint())}

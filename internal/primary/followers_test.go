@@ -56,12 +56,12 @@ func TestTheFloorFollowsReportsThroughALeaderChange(t *testing.T) {
 		return err == nil && cluster.Leader != leader.voter.Name && cluster.FloorHeldBy == "r1" && cluster.Floor == 4 &&
 			len(cluster.Nodes) == 4
 	})
-	require.Error(t, n.Forget(t.Context(), "typo"))
-	require.NoError(t, n.Forget(t.Context(), "r1"))
-	r.await("the floor", func() bool { return n.floor() == 10 })
+	require.Error(t, n.Forget(t.Context(), reflog.Author{}, "typo"))
+	require.NoError(t, n.Forget(t.Context(), reflog.Author{}, "r1"))
+	r.await("the floor", func() bool { return n.floor() == 11 }) // the decision is an entry too
 	_, err = n.join("r1", 2, "here")
 	require.ErrorIs(t, err, protocol.ErrForgotten)
-	require.NoError(t, n.Readmit(t.Context(), "r1"))
+	require.NoError(t, n.Readmit(t.Context(), reflog.Author{}, "r1"))
 	_, err = n.join("r1", 2, "here")
 	require.NoError(t, err)
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -41,7 +42,7 @@ type Voter struct {
 	Replaces string `json:"replaces,omitempty"`
 }
 
-// Settings are what an operator may change while a voter runs. Of the limits on the log, the leader's count.
+// Settings are what an operator may change while a voter runs.
 type Settings struct {
 	// Peers says where voters are reached, and overrides the addresses that the group has recorded. It makes nobody a
 	// member. It may include this node.
@@ -51,10 +52,6 @@ type Settings struct {
 	Hold, MinHistory time.Duration
 	// MaxLogBytes caps the retained log, whatever Hold and MinHistory say. Zero means no cap.
 	MaxLogBytes int64
-}
-
-func (s Settings) limits() roster.Limits {
-	return roster.Limits{Hold: s.Hold, MinHistory: s.MinHistory, MaxBytes: s.MaxLogBytes}
 }
 
 func namesOf(voters []Voter) []string {
@@ -74,6 +71,9 @@ type Options struct {
 	Store    *store.Store
 	Exchange *transfer.Exchange
 	Format   chunk.Format
+	Filler   Filler
+	// DefaultRetention, if not nil, is what a node keeps whose file says nothing.
+	DefaultRetention *decision.Retention
 	// Dir is the data directory. The Raft log is kept in its subdirectory "raft".
 	Dir string
 	// FS is nil for the real disk.
@@ -222,7 +222,7 @@ func (g *Group) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { g.end(errStopping) })()
 	close(g.started)
 	for _, task := range []func(context.Context){
-		g.keepTime, g.keepCurrent, g.keepFloor, g.tidyLog, g.backfill, g.watchRoom,
+		g.keepTime, g.keepCurrent, g.keepFloor, g.keepDecisions, g.tidyLog, g.backfill, g.watchRoom,
 		handleEach(g.writes, g.writeLog), handleEach(g.jobs, g.runJob), handleEach(g.leadership.reports, g.observe),
 		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),
 	} {

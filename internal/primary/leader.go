@@ -207,11 +207,13 @@ func (g *Group) keepFloor(ctx context.Context) {
 		var progress roster.Progress
 		var due bool
 		_ = g.leading(func(t *term) {
-			if limits := g.settings.Load().limits(); t.now-last >= limits.Interval() && t.current {
+			voters := g.census(t)
+			if limits := g.limits(voters); t.now-last >= limits.Interval() && t.current {
 				for _, member := range t.Members {
 					t.tracker.Drop(member.Name)
 				}
 				progress, due = t.tracker.Progress(t.roster, limits, g.store.Head().Position, t.now)
+				progress.Limits = voters.untilComplete(limits)
 				last = t.now
 			}
 		})

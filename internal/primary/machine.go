@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -46,8 +46,10 @@ func loadMachine(st *store.Store, format chunk.Format, secret []byte) (*machine,
 func (m *machine) reload() error {
 	p, state, err := readNotes(m.store)
 	if err == nil {
+		s := step{progress: p, shared: *state}
+		s.shutOut()
 		m.progress = p
-		m.state.Store(state)
+		m.state.Store(&s.shared)
 	}
 	return err
 }
@@ -101,6 +103,9 @@ func (m *machine) apply(ctx context.Context, e consensus.Committed, p *preparedW
 		err = m.planWrite(ctx, s, e.Data, p)
 	case len(e.Data) > 0:
 		err = m.planOrder(s, e.Data)
+	}
+	if s.groupChanged && s.shutOut() {
+		s.roster.Rules.Version++
 	}
 	if err == nil {
 		err = m.commit(ctx, s, s.roster != before.roster)
@@ -156,7 +161,12 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *prepar
 	}
 	view := m.store.View()
 	defer view.Release()
-	entry, err := m.next(view, p.write)
+	var entry *reflog.Entry
+	if p.edit != nil {
+		entry, err = m.decide(view, s, p.write)
+	} else {
+		entry, err = m.next(view, p.write)
+	}
 	if isRefusal(err) {
 		s.outcome.err = err
 		return nil
@@ -181,7 +191,7 @@ func (m *machine) next(view *store.View, w *write) (*reflog.Entry, error) {
 	if s.halted != "" {
 		return nil, fmt.Errorf("%w: %s", repo.ErrUnavailable, s.halted)
 	}
-	if w.Mirror != s.mirrors[w.Database] && (w.Mirror != "" || !w.OnlyProperties()) {
+	if w.Mirror != s.decided.Mirrors[w.Database] && (w.Mirror != "" || !w.OnlyProperties()) {
 		// the source may hold a password, so it is not named
 		return nil, fmt.Errorf("%w, or its source has changed: %s", repo.ErrMirrored, w.Database)
 	}
@@ -197,11 +207,9 @@ func isRefusal(err error) bool {
 	_, conflict := errors.AsType[*reflog.ConflictError](err)
 	return conflict || err != nil && slices.ContainsFunc([]error{
 		reflog.ErrNoChange, reflog.ErrNoDatabase, reflog.ErrDatabaseExists, reflog.ErrTombstoneSince, reflog.ErrInvalid,
-		repo.ErrUnavailable, repo.ErrMirrored, access.ErrDenied,
+		repo.ErrUnavailable, repo.ErrMirrored, access.ErrDenied, decision.ErrRefused,
 	}, func(refusal error) bool { return errors.Is(err, refusal) })
 }
-
-const maxMirrors = 4096
 
 func (m *machine) planOrder(s *step, data []byte) error {
 	o, err := decodeOrder(data)
@@ -212,11 +220,11 @@ func (m *machine) planOrder(s *step, data []byte) error {
 		s.outcome.err = fmt.Errorf("%w: %s", repo.ErrUnavailable, s.halted)
 		return nil
 	}
-	switch {
+	switch edit, old := o.oldEdit(); {
 	case o.Halt != "":
 		s.halted, s.groupChanged = o.Halt, true
-	case o.Mirror != nil:
-		s.outcome.err = s.setMirror(string(o.Mirror.Database), string(o.Mirror.Source))
+	case old:
+		s.outcome.err = s.applyOldEdit(edit)
 	case o.Reserve != nil:
 		s.reserve(*o.Reserve)
 	case o.DropCounter != nil:
@@ -232,33 +240,8 @@ func (m *machine) planOrder(s *step, data []byte) error {
 			return voter
 		})
 		s.roster.Advance(*o.Progress, roster.Log{Head: m.store.Head().Position, Bytes: s.logBytes})
-	case o.Forget != "":
-		s.outcome.err = s.forget(o.Forget)
-	case o.Readmit != "":
-		s.roster = s.roster.Clone()
-		s.outcome.err = s.roster.Readmit(o.Readmit)
 	default:
 		return errLaterRelease
 	}
 	return nil
-}
-
-func (s *step) setMirror(database, source string) error {
-	if _, exists := s.mirrors[database]; !exists && source != "" && len(s.mirrors) >= maxMirrors {
-		return fmt.Errorf("%d databases are mirrors, which is the limit", maxMirrors)
-	}
-	s.mirrors, s.groupChanged = maps.Clone(s.mirrors), true
-	s.mirrors[database] = source
-	if source == "" {
-		delete(s.mirrors, database)
-	}
-	return nil
-}
-
-func (s *step) forget(name string) error {
-	if _, member := s.checkpoint.Find(name); member {
-		return fmt.Errorf("%s is in the primary group: remove it from there first", name)
-	}
-	s.roster = s.roster.Clone()
-	return s.roster.Forget(name, slices.Contains(s.checkpoint.Former, name))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -27,12 +28,16 @@ const (
 	noteRoster   = "primary.roster"
 	noteCounters = "primary.counters"
 	noteVersion  = 1
+	// decidedVersion is that of the group's note once the decisions are in the log. An earlier release would not heed
+	// them, and so must refuse the note.
+	decidedVersion = 2
 )
 
 // shared is the replicated state besides the refs. It is never changed in place.
 type shared struct {
-	roster   *roster.Roster
-	mirrors  map[string]string
+	roster *roster.Roster
+	// decided is a copy of what the refs hold, once that is InLog.
+	decided  decision.Record
 	counters repo.CounterList
 	// halted is why the group takes no writes, if it was contradicted.
 	halted string
@@ -40,7 +45,8 @@ type shared struct {
 
 type groupNote struct {
 	consensus.Membership
-	Mirrors []mirrorOrder
+	// Mirrors are here only until the decisions are in the log.
+	Mirrors []decision.MirrorEdit `cbor:",omitempty"`
 	Halted  string
 }
 
@@ -63,8 +69,13 @@ func (p progress) appliedNote(head reflog.Mark) []byte {
 
 func (s *shared) groupNote(membership consensus.Membership) ([]byte, error) {
 	note := groupNote{Membership: membership, Halted: s.halted}
-	for database, source := range s.mirrors {
-		note.Mirrors = append(note.Mirrors, mirrorOrder{Database: []byte(database), Source: []byte(source)})
+	if s.decided.InLog {
+		encoded, err := encodeNote(note)
+		encoded[0] = decidedVersion
+		return encoded, err
+	}
+	for database, source := range s.decided.Mirrors {
+		note.Mirrors = append(note.Mirrors, decision.MirrorEdit{Database: []byte(database), Source: []byte(source)})
 	}
 	return encodeNote(note)
 }
@@ -79,7 +90,7 @@ func noteBody(view *store.View, name string) ([]byte, error) {
 	if len(note) == 0 {
 		return nil, nil
 	}
-	if note[0] != noteVersion {
+	if note[0] != noteVersion && (name != noteGroup || note[0] != decidedVersion) {
 		return nil, fmt.Errorf("%s has format version %d, and this release reads %d", name, note[0], noteVersion)
 	}
 	return note[1:], nil
@@ -96,20 +107,24 @@ func decodeNote[T any](view *store.View, name string, v *T) error {
 }
 
 // readNotes returns zero progress unless the notes are those of the store's head. They are older if the store was
-// seeded from a voter and has since followed one.
+// seeded from a voter and has since followed one. Their mirrors and members may have ended long ago, and are left out.
 func readNotes(st *store.Store) (progress, *shared, error) {
 	view := st.View()
 	defer view.Release()
 	var group groupNote
-	state := &shared{roster: &roster.Roster{}, mirrors: map[string]string{}}
+	state := &shared{roster: &roster.Roster{}}
 	if err := decodeNote(view, noteGroup, &group); err != nil {
 		return progress{}, nil, err
 	}
 	if err := decodeNote(view, noteRoster, state.roster); err != nil {
 		return progress{}, nil, err
 	}
-	for _, mirror := range group.Mirrors {
-		state.mirrors[string(mirror.Database)] = string(mirror.Source)
+	var err error
+	if state.decided, err = decision.Read(view); err != nil {
+		return progress{}, nil, err
+	}
+	if !state.decided.InLog {
+		state.decided.Forgotten = state.roster.Rules.Forgotten
 	}
 	body, err := noteBody(view, noteApplied)
 	if body == nil {
@@ -122,7 +137,11 @@ func readNotes(st *store.Store) (progress, *shared, error) {
 		Membership: group.Membership,
 	}, logBytes: int64(r.Uvarint())}
 	if r.Uint64() != hashPrefix(view.Head().Mark) || r.Close() != nil {
+		state.roster.Members = nil
 		return progress{}, state, nil
+	}
+	for _, mirror := range group.Mirrors {
+		state.decided.Mirrors[string(mirror.Database)] = string(mirror.Source)
 	}
 	state.halted = group.Halted
 	return p, state, decodeNote(view, noteCounters, &state.counters)

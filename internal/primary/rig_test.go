@@ -189,6 +189,7 @@ func (n *node) start() {
 		Settings: Settings{Peers: r.voters(), Hold: time.Hour, MinHistory: time.Hour},
 		Self:     status.Self{Name: n.voter.Name, Role: status.Primary}, Credentials: n.credentials,
 		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Logger: n.logger(),
+		Filler: filler,
 	}
 	if r.configure != nil {
 		r.configure(&opts)

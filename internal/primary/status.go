@@ -92,6 +92,7 @@ func (g *Group) Status() status.Node {
 		Durable: g.store.Durable().Position, Oldest: g.store.Oldest(), Floor: g.roster().Rules.Floor,
 		Staleness: -1, Refs: stats.Refs, DiskBytes: stats.DiskBytes, BytesReceived: g.transfer.Received(),
 	}
+	node.Retention = new(g.settings.Load().Retention())
 	s, refusal, lacksHistory := g.standing(), g.refusal(), g.lacksHistory()
 	if !s.provenAt.IsZero() {
 		node.Staleness = time.Since(s.provenAt)
@@ -149,8 +150,9 @@ func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
 	}
 	err := g.leading(func(t *term) {
 		t.voters[g.name] = voterStatus{Node: self, at: time.Now()}
-		followers, problems := t.tracker.Describe(t.roster, g.settings.Load().limits(), t.now)
-		cluster.Nodes, cluster.Problems = append(t.describeVoters(), followers...), problems
+		voters := g.census(t)
+		followers, problems := t.tracker.Describe(t.roster, g.limits(voters), t.now)
+		cluster.Nodes, cluster.Problems = append(t.describeVoters(), followers...), append(problems, g.retentionProblems(voters)...)
 		cluster.FloorHeldBy, cluster.Lost = t.roster.HeldBy, t.tracker.Lost()
 		cluster.UnixMilli, cluster.Transfers = time.Now().UnixMilli(), g.describeTransfers(t)
 		if err := g.refusal(); err != nil {

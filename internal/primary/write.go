@@ -66,7 +66,7 @@ func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflo
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d",
 			reflog.ErrInvalid, len(data), reflog.MaxEntrySize)
 	}
-	if !w.makesRoom() {
+	if !w.makesRoom() && w.edit == nil { // a decision may be the way to free room
 		if err := g.claimRoom(ctx, int64(len(data))); err != nil {
 			return 0, err
 		}

@@ -66,7 +66,7 @@ func TestRefusalsMakeNoEntry(t *testing.T) {
 
 	n.edit(main, 1)
 	r.agree(main)
-	require.EqualValues(t, 3, n.store.Head().Position)
+	require.EqualValues(t, 5, n.store.Head().Position, "three writes, and two decisions")
 }
 
 func TestWritersRideThroughElections(t *testing.T) {

@@ -359,7 +359,7 @@ func TestMovingUsersFromFilesIntoTheCluster(t *testing.T) {
 
 	govern(t, first, "user remove tiles", replica)
 	assert.ErrorContains(t, connectAs(t, "tiles", first, "").Ping(), "Access denied")
-	assert.NoError(t, connectAs(t, "tiles", replica, "").Ping(), "the old copy still lets the user in")
+	assert.ErrorContains(t, connectAs(t, "tiles", replica, "").Ping(), "Access denied", "the old copy does not count")
 	exits(t, 0, "user", "remove", "--users", oldCopy, "tiles")
 	eventually(t, func(c *assert.CollectT) {
 		s, err := first.Client.Status(t.Context())

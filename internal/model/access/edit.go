@@ -37,6 +37,8 @@ type Edit struct {
 	Pattern Pattern `json:"pattern,omitempty"`
 	// Role is granted on Pattern. With AddUser it is optional, and holds for Everything.
 	Role Role `json:"role,omitempty"`
+	// Imported says that the user's present password is known to be in a node's own file too.
+	Imported bool `json:"-"`
 }
 
 // plan checks an edit. It returns a test for the facts that the edit removes, and the facts that it adds.
@@ -57,6 +59,11 @@ func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _
 		added = append(added, grant(e.Role, e.Pattern))
 	case Protect:
 		added = append(added, protection)
+	}
+	// An imported password is an account's first. Later ones are not recorded, so that daily changes leave nothing.
+	if a := p.accounts[e.User]; (e.Action == SetPassword || e.Action == RemoveUser) && e.Hash != a.hash &&
+		(e.Imported || !p.hasEndings[e.User]) {
+		added = append(added, endedFact(e.User, a))
 	}
 	granted := grant(p.Users()[e.User][e.Pattern], e.Pattern)
 	return func(fact string) bool {

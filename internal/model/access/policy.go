@@ -17,6 +17,7 @@ import (
 //	properties/user/NAME/HASH
 //	properties/grant/NAME/ROLE/PATTERN
 //	properties/protected/PATTERN
+//	properties/ended/NAME/DIGEST    a password that was changed or removed, and that a node's own file may have
 //
 // Names have two advantages over chunks. Every node has all refs, whichever chunks it lacks, and no chunk that a client
 // could ask for holds a password's hash. The refs' targets mean nothing. Each change renews versionRef, so its
@@ -26,6 +27,7 @@ const (
 	userPrefix      = reflog.PropertyPrefix + "user/"
 	grantPrefix     = reflog.PropertyPrefix + "grant/"
 	protectedPrefix = reflog.PropertyPrefix + "protected/"
+	endedPrefix     = reflog.PropertyPrefix + "ended/"
 )
 
 // Policy is the cluster's users and protected refs at one position. It is never changed.
@@ -36,10 +38,15 @@ type Policy struct {
 	version  reflog.State
 	accounts map[string]*account
 	facts    map[string]reflog.State
+	// hasEndings has the names of which some password has ended.
+	hasEndings map[string]bool
 }
 
 func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Policy, error) {
-	p := &Policy{version: version, accounts: map[string]*account{}, facts: map[string]reflog.State{}}
+	p := &Policy{
+		version: version, accounts: map[string]*account{}, facts: map[string]reflog.State{},
+		hasEndings: map[string]bool{},
+	}
 	grants := map[string]Grants{}
 	for live, err := range refs.Refs(reflog.ClusterDatabase, reflog.PropertyPrefix) {
 		if err != nil {
@@ -52,6 +59,9 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 			name, hash, _ := strings.Cut(fact, "/")
 			rights := &Rights{Author: reflog.Author{Name: name, Account: live.Incarnation}, Role: Limited}
 			p.accounts[name] = newAccount(hash, rights, earlier.accounts[name])
+		} else if fact, is := strings.CutPrefix(live.Name, endedPrefix); is {
+			name, _, _ := strings.Cut(fact, "/")
+			p.hasEndings[name] = true
 		} else if fact, is := strings.CutPrefix(live.Name, grantPrefix); is {
 			name, fact, _ := strings.Cut(fact, "/")
 			role, pattern, _ := strings.Cut(fact, "/")
@@ -88,6 +98,15 @@ func (c *Policies) At(refs reflog.Refs) (*Policy, error) {
 		c.last.Store(p)
 	}
 	return p, err
+}
+
+func endedFact(name string, a *account) string {
+	return fmt.Sprintf("%s%s/%08x", endedPrefix, name, a.digest())
+}
+
+// hasEnded reports whether the cluster had this account, and has changed its password or removed it.
+func (p *Policy) hasEnded(name string, a *account) bool {
+	return a.hash != "" && p.hasEndings[name] && p.facts[endedFact(name, a)].Exists()
 }
 
 // Users returns the grants of each user. Those on Everything are among them.

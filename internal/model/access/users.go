@@ -165,15 +165,13 @@ func (u *Users) takeUp() error {
 
 // Login implements Authenticator. If the cluster and the node both have the name, the cluster's account is tried first.
 func (u *Users) Login(name, password string) (rights func() *Rights, ok bool) {
-	inCluster := func() *account { return u.policy().accounts[name] }
-	inFile := func() *account { return (*u.accounts.Load())[name] }
-	if inCluster() == nil && inFile() == nil {
+	if u.inCluster(name) == nil && u.inFile(name) == nil {
 		u.accepts(&account{hash: decoy}, password)
 	}
-	for _, find := range []func() *account{inCluster, inFile} {
-		if found := find(); found != nil && u.accepts(found, password) {
+	for _, find := range []func(string) *account{u.inCluster, u.inFile} {
+		if found := find(name); found != nil && u.accepts(found, password) {
 			return func() *Rights {
-				if now := find(); now != nil && now.hash == found.hash && now.rights.Author == found.rights.Author {
+				if now := find(name); now != nil && now.hash == found.hash && now.rights.Author == found.rights.Author {
 					return now.rights
 				}
 				// A write that was under way still names its author, so that the primary refuses it.
@@ -184,8 +182,34 @@ func (u *Users) Login(name, password string) (rights func() *Rights, ok bool) {
 	return nil, false
 }
 
+// IsOwnAdmin reports whether the node's own file has an admin with this name and password.
+func (u *Users) IsOwnAdmin(name, password string) bool {
+	a := u.inFile(name)
+	return a != nil && a.rights.Role == Admin && u.accepts(a, password)
+}
+
+func (u *Users) inCluster(name string) *account { return u.policy().accounts[name] }
+
+// inFile passes over an account that was imported into the cluster, once its password has ended there.
+func (u *Users) inFile(name string) *account {
+	a := (*u.accounts.Load())[name]
+	if a == nil || u.policy().hasEnded(name, a) {
+		return nil
+	}
+	return a
+}
+
 // Own lists the names of the node's own accounts.
 func (u *Users) Own() []string { return slices.Sorted(maps.Keys(*u.accounts.Load())) }
+
+// Imported reports whether the cluster's account of a name is a copy of the node's own.
+func (u *Users) Imported(name string) bool {
+	own, cluster := u.inFile(name), u.inCluster(name)
+	return own != nil && cluster != nil && own.hash == cluster.hash
+}
+
+// Works reports whether the node has an account of its own under a name, with which one can log in.
+func (u *Users) Works(name string) bool { return u.inFile(name) != nil }
 
 // Digests gives each of the node's own accounts a number, which changes with its role or its password. The accounts
 // beyond maxDigests share one number, since every report of the node carries the result.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -56,6 +57,7 @@ const (
 	HoldExpired  ProblemKind = "hold_expired"
 	Contradicted ProblemKind = "contradicted"
 	NoQuorum     ProblemKind = "no_quorum"
+	Retention    ProblemKind = "retention"
 )
 
 // Problem is one thing that an operator should know. Detail names the nodes concerned and, if there is one, the cure.
@@ -110,6 +112,8 @@ type Node struct {
 	// Accounts has a digest for each account in the node's own users file. It travels between nodes, and is not in the
 	// JSON.
 	Accounts map[string]uint32 `json:"-" cbor:",omitempty"`
+	// Retention is what the node's file asks to keep. It is not in the JSON either, and is nil from an earlier release.
+	Retention *decision.Retention `json:"-" cbor:",omitempty"`
 }
 
 // Upstream is one link as its follower sees it.

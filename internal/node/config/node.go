@@ -173,7 +173,7 @@ func checkNode(name string, role status.Role, upstreams []string) error {
 	return nil
 }
 
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}(\.[a-z0-9]{8})?$`)
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}(\.[a-z0-9]{8,21})?$`)
 
 // CheckName refuses what cannot be a node's name, which is also that of its directory.
 func CheckName(key, name string) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
@@ -34,7 +35,7 @@ type IssuedToken struct {
 	Expires time.Time `json:"expires"`
 }
 
-// Token lets any number of machines join as replicas until it expires. Nodes store nothing of it.
+// Token lets any number of machines join as replicas until it expires.
 type Token struct {
 	_       struct{} `cbor:",toarray"`
 	ID      string
@@ -106,6 +107,11 @@ type Admission struct {
 // Token makes a token. The node must be a primary.
 func (c *Client) Token(ctx context.Context, request TokenRequest) (IssuedToken, error) {
 	return decode[IssuedToken](post(ctx, c, "/v1/token", request))
+}
+
+// Tokens lists the valid tokens. The node must be a primary.
+func (c *Client) Tokens(ctx context.Context) ([]decision.Token, error) {
+	return Get[[]decision.Token](ctx, c, "/v1/tokens")
 }
 
 // Join asks one of the token's primaries to admit a replica. The token is sent only after TLS has shown that it is one.

@@ -48,6 +48,8 @@ type Options struct {
 	TLS            *tls.Config
 	MaxConnections int
 	Logger         *slog.Logger
+	// CatchUp returns once Users has all that was confirmed before the call. It is nil on a follower.
+	CatchUp func(context.Context) error
 }
 
 // Server serves HTTP/1 and HTTP/2, with and without TLS, on one port.
@@ -99,6 +101,9 @@ func NewServer(opts Options) *Server {
 // Handle adds a route for users who have at least role, or with access.None for anyone. Patterns are
 // those of http.ServeMux.
 func (s *Server) Handle(pattern string, role access.Role, handler http.Handler) {
+	if role == access.Admin {
+		handler = s.recheck(false, handler)
+	}
 	s.mux.Handle(pattern, s.require(role, handler))
 }
 

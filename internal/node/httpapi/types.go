@@ -142,6 +142,8 @@ type Forgotten struct {
 	ForgetRequest
 	// Names are those that matched.
 	Names []string `json:"names"`
+	// Patterns each stand for all the names of joined replicas that matched, whether the cluster lists them or not.
+	Patterns []string `json:"patterns,omitempty"`
 }
 
 // VoterRequest is the body of /v1/voters. With both Add and Remove, the one replaces the other once it has caught up.

@@ -17,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/diskcache"
 	"github.com/relaychain/relaychain/internal/replication/peer"
@@ -72,6 +73,7 @@ type Follower struct {
 	turn chan struct{}
 	// lateJoins counts the joins in a row that timed out. It needs no lock, since one join runs at a time.
 	lateJoins int
+	decisions decision.Records
 
 	mu   sync.Mutex
 	core *protocol.Follower

@@ -53,8 +53,20 @@ func Share(server *peer.Server, exchange *transfer.Exchange, source Source) {
 func shutOutForgotten(server *peer.Server, source Source) {
 	server.Admit = func(caller peer.Identity) error {
 		route, _ := source.Route()
+		if f, follows := source.(*Follower); follows && f.logForgets(caller.Name) {
+			return fmt.Errorf("%s: %w", caller.Name, protocol.ErrForgotten)
+		}
 		return admit(route, caller)
 	}
+}
+
+// logForgets reports whether the node's own refs shut a name out. A route says so sooner, but a node that has just
+// started has none yet.
+func (f *Follower) logForgets(name string) bool {
+	view := f.store.View()
+	defer view.Release()
+	decided, err := f.decisions.At(view)
+	return err == nil && decided.Forgotten.Has(name) // damaged refs end the node
 }
 
 func admit(route protocol.Route, caller peer.Identity) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
@@ -71,9 +72,8 @@ type Rival struct {
 type Rules struct {
 	Epoch, Version uint64
 	// Floor is the position up to which the log may be pruned. Within an epoch it only rises.
-	Floor reflog.Position
-	// Forgotten names the nodes that are shut out, in order.
-	Forgotten []string
+	Floor     reflog.Position
+	Forgotten decision.Forgotten
 }
 
 // Newer reports whether r replaces old.
@@ -82,10 +82,7 @@ func (r Rules) Newer(old Rules) bool {
 }
 
 // Forgets reports whether name is shut out.
-func (r Rules) Forgets(name string) bool {
-	_, found := slices.BinarySearch(r.Forgotten, name)
-	return found
-}
+func (r Rules) Forgets(name string) bool { return r.Forgotten.Has(name) }
 
 // Process is one run of a node.
 type Process struct {

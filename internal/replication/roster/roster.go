@@ -5,12 +5,12 @@ package roster
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 	"unicode/utf8"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -18,7 +18,7 @@ import (
 
 // Limits on a roster.
 const (
-	// MaxMembers bounds the members, and separately the forgotten names.
+	// MaxMembers bounds the members.
 	MaxMembers = 16384
 	// MaxName bounds a name and a Place in bytes.
 	MaxName = 256
@@ -27,9 +27,6 @@ const (
 	// primaries gave out. An epoch's number is a time in microseconds.
 	epochShift = 10
 )
-
-// ErrNotMember refuses to forget a name that never joined, or to readmit one that is not forgotten.
-var ErrNotMember = errors.New("no such follower")
 
 // Roster is the replicated record of the followers. Its zero value is ready to use. It owns its slices, except for
 // Rules.Forgotten, which is shared and never changed in place.
@@ -143,23 +140,10 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 	return m.Start, nil
 }
 
-// Forget ends a member's hold and shuts it out. The name must be a member's, unless force is set or the name is
-// transient. A transient member's key still works after it has left the roster.
-func (r *Roster) Forget(name string, force bool) error {
-	at, forgotten := slices.BinarySearch(r.Rules.Forgotten, name)
-	_, member := r.index(name)
-	switch {
-	case forgotten:
-		return nil
-	case !member && !force && !status.Transient(name):
-		return fmt.Errorf("%w: %q has never joined", ErrNotMember, name)
-	case len(r.Rules.Forgotten) >= MaxMembers:
-		return fmt.Errorf("%d names are forgotten, which is the limit", MaxMembers)
-	}
-	r.Drop(name)
-	r.Rules.Forgotten = slices.Insert(slices.Clone(r.Rules.Forgotten), at, name)
-	r.Rules.Version++
-	return nil
+// ShutOut ends the holds of the forgotten names, and refuses those and no others from now on.
+func (r *Roster) ShutOut(forgotten decision.Forgotten) {
+	r.Rules.Forgotten = forgotten
+	r.Members = slices.DeleteFunc(r.Members, func(m Member) bool { return forgotten.Has(m.Name) })
 }
 
 // Drop ends a member's hold without shutting it out. It is for a follower that becomes a voter.
@@ -167,17 +151,6 @@ func (r *Roster) Drop(name string) {
 	if i, member := r.index(name); member {
 		r.Members = slices.Delete(r.Members, i, i+1)
 	}
-}
-
-// Readmit lets a forgotten name join again.
-func (r *Roster) Readmit(name string) error {
-	at, forgotten := slices.BinarySearch(r.Rules.Forgotten, name)
-	if !forgotten {
-		return fmt.Errorf("%w: %q is not forgotten", ErrNotMember, name)
-	}
-	r.Rules.Forgotten = slices.Delete(slices.Clone(r.Rules.Forgotten), at, at+1)
-	r.Rules.Version++
-	return nil
 }
 
 // BeginEpoch hands the roster to a promoted primary, whose log starts after floor.

@@ -1,0 +1,115 @@
+// Package decision is what a cluster has decided about itself, besides its users: which names are forgotten, which
+// databases are mirrors, which tokens were made, and how much history is kept. Decisions are refs, so every node has
+// them, and they outlast an election, a resync, a promotion and a restore. The package has no I/O and no clock.
+package decision
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// Limits on a Record. They bound the work of an edit, which compares all facts.
+const (
+	maxForgotten = 16384
+	maxMirrors   = 4096
+	maxTokens    = 4096
+)
+
+// ErrRefused is the answer to an edit that cannot be made. It comes wrapped, with the cause.
+var ErrRefused = errors.New("refused")
+
+// Record has the decisions at one position. It is never changed, and its zero value has none.
+type Record struct {
+	// InLog is false until the first decision. Until then the rest is empty, or is what an earlier release kept
+	// outside the log.
+	InLog     bool
+	Forgotten Forgotten
+	// Mirrors maps databases to their sources.
+	Mirrors map[string]string
+	// Tokens are by ID.
+	Tokens map[string]Token
+
+	asked map[string]amounts
+}
+
+// Token is what the cluster knows of a token. It is not enough to join with.
+type Token struct {
+	ID      string    `json:"id"`
+	Expires time.Time `json:"expires"`
+	Maker   string    `json:"maker"`
+	// Node is the primary in whose own users file Maker is. It is empty for a user of the cluster.
+	Node string `json:"node,omitempty"`
+	// Password is the digest that Node had of that account's password.
+	Password uint32 `json:"-" cbor:"Password"`
+	// Made is the position of the entry that recorded the token.
+	Made reflog.Position `json:"position"`
+}
+
+// Edit is one change of a Record. Names of databases are bytes, since CBOR refuses a text that is not UTF-8.
+type Edit struct {
+	// Forget and Readmit are entries of Forgotten.
+	Forget  string      `cbor:",omitempty"`
+	Readmit string      `cbor:",omitempty"`
+	Mirror  *MirrorEdit `cbor:",omitempty"`
+	// AddToken is recorded, once EndTokens are gone.
+	AddToken  *Token   `cbor:",omitempty"`
+	EndTokens []string `cbor:",omitempty"`
+	// Retention has the settings of all voters that are in touch, by name.
+	Retention map[string]Retention `cbor:",omitempty"`
+}
+
+// MirrorEdit gives a database to a source, or takes it back if Source is empty.
+type MirrorEdit struct{ Database, Source []byte }
+
+// With returns the record that an edit makes of r. Its errors wrap ErrRefused.
+func (r Record) With(e Edit) (Record, error) {
+	r.Mirrors, r.Tokens, r.asked = clone(r.Mirrors), clone(r.Tokens), clone(r.asked)
+	for _, id := range e.EndTokens {
+		delete(r.Tokens, id)
+	}
+	var err error
+	switch {
+	case e.Forget != "":
+		r.Forgotten, err = r.Forgotten.with(e.Forget)
+	case e.Readmit != "":
+		r.Forgotten, err = r.Forgotten.without(e.Readmit)
+	case e.Mirror != nil:
+		err = r.setMirror(string(e.Mirror.Database), string(e.Mirror.Source))
+	case e.AddToken != nil:
+		err = r.addToken(*e.AddToken)
+	case e.Retention != nil:
+		r.setRetention(e.Retention)
+	}
+	if err != nil {
+		return Record{}, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return r, nil
+}
+
+// clone never returns nil.
+func clone[V any](m map[string]V) map[string]V { return maps.Collect(maps.All(m)) }
+
+func (r *Record) setMirror(database, source string) error {
+	switch {
+	case source == "":
+		delete(r.Mirrors, database)
+	case r.Mirrors[database] == "" && len(r.Mirrors) >= maxMirrors:
+		return fmt.Errorf("%d databases are mirrors, which is the limit", maxMirrors)
+	default:
+		r.Mirrors[database] = source
+	}
+	return nil
+}
+
+func (r *Record) addToken(token Token) error {
+	if len(r.Tokens) >= maxTokens {
+		return fmt.Errorf("%d tokens have not expired, which is the limit; one token serves any number of machines",
+			maxTokens)
+	}
+	r.Tokens[token.ID] = token
+	return nil
+}

@@ -1,0 +1,138 @@
+package decision
+
+import (
+	"crypto/rand"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// Forgotten lists, in order, the names of the nodes that are shut out and of the tokens that are revoked. It also has
+// sweeps.
+//
+// Nobody keeps a list of the names that were given out to joining replicas, so a pattern cannot be expanded to all of
+// them. A sweep stands for those that match a pattern, and were given out up to a position. Its text is
+// "*POSITION PATTERN". A name that is given out later shows that by a position at its end.
+type Forgotten []string
+
+const (
+	sweepPrefix = "*"
+	// maxSweeps bounds the work of Has.
+	maxSweeps = 1024
+	// randomLength is the part of a name's suffix that comes before the position.
+	randomLength = 8
+	positionBase = 36
+)
+
+// Sweep returns the entry for the names that match a pattern of path.Match, and were given out up to a position.
+func Sweep(pattern string, upTo reflog.Position) string {
+	return fmt.Sprintf("%s%d %s", sweepPrefix, upTo, pattern)
+}
+
+// ParseSweep is the reverse of Sweep.
+func ParseSweep(entry string) (pattern string, upTo reflog.Position, isSweep bool) {
+	entry, isSweep = strings.CutPrefix(entry, sweepPrefix)
+	number, pattern, _ := strings.Cut(entry, " ")
+	position, err := strconv.ParseUint(number, 10, 64)
+	return pattern, reflog.Position(position), isSweep && err == nil
+}
+
+func (f Forgotten) sweeps() []string {
+	first, _ := slices.BinarySearch(f, sweepPrefix)
+	end := first
+	for end < len(f) && strings.HasPrefix(f[end], sweepPrefix) {
+		end++
+	}
+	return f[first:end]
+}
+
+// Has reports whether a name is shut out.
+func (f Forgotten) Has(name string) bool {
+	_, listed := slices.BinarySearch(f, name)
+	return listed || f.sweptBy(name) != ""
+}
+
+// sweptBy returns the pattern of a sweep that covers a name, or "".
+func (f Forgotten) sweptBy(name string) string {
+	if !strings.Contains(name, ".") {
+		return ""
+	}
+	for _, sweep := range f.sweeps() {
+		pattern, upTo, _ := ParseSweep(sweep)
+		if matches, _ := path.Match(pattern, name); matches && givenAt(name) <= upTo {
+			return pattern
+		}
+	}
+	return ""
+}
+
+// NewName adds a random suffix to a label, so that nobody can choose the name of another node. No sweep of f, which is
+// the list at head, covers the result.
+func (f Forgotten) NewName(label string, head reflog.Position) string {
+	name := randomName(label)
+	if f.Has(name) {
+		name += strconv.FormatUint(uint64(head), positionBase)
+	}
+	return name
+}
+
+func randomName(label string) string {
+	return label + "." + strings.ToLower(rand.Text()[:randomLength])
+}
+
+// NewTokenID returns an ID for a token that is made at head. It always ends in that position.
+func NewTokenID(head reflog.Position) string {
+	return randomName("token") + strconv.FormatUint(uint64(head), positionBase)
+}
+
+// IsUnrecorded reports whether a token's ID is from a release that did not put tokens in the log.
+func IsUnrecorded(tokenID string) bool { return positionIn(tokenID) == "" }
+
+func positionIn(name string) string {
+	_, suffix, _ := strings.Cut(name, ".")
+	return suffix[min(randomLength, len(suffix)):]
+}
+
+// givenAt is zero for a name that shows no position.
+func givenAt(name string) reflog.Position {
+	position, _ := strconv.ParseUint(positionIn(name), positionBase, 64)
+	return reflog.Position(position)
+}
+
+// with adds an entry. A sweep replaces the earlier one of its pattern.
+func (f Forgotten) with(entry string) (Forgotten, error) {
+	f = slices.Clone(f)
+	if pattern, upTo, isSweep := ParseSweep(entry); isSweep {
+		f = slices.DeleteFunc(f, func(other string) bool {
+			otherPattern, otherUpTo, isSweep := ParseSweep(other)
+			return isSweep && otherPattern == pattern && otherUpTo <= upTo
+		})
+		if len(f.sweeps()) >= maxSweeps {
+			return nil, fmt.Errorf("%d patterns are forgotten, which is the limit", maxSweeps)
+		}
+	}
+	at, listed := slices.BinarySearch(f, entry)
+	switch {
+	case listed:
+		return f, nil
+	case len(f) >= maxForgotten:
+		return nil, fmt.Errorf("%d names are forgotten, which is the limit", maxForgotten)
+	}
+	return slices.Insert(f, at, entry), nil
+}
+
+func (f Forgotten) without(entry string) (Forgotten, error) {
+	if pattern := f.sweptBy(entry); pattern != "" && !strings.HasPrefix(entry, sweepPrefix) {
+		return nil, fmt.Errorf("%s is forgotten by the pattern %q: join the machine again, or undo the whole pattern",
+			entry, pattern)
+	}
+	at, listed := slices.BinarySearch(f, entry)
+	if !listed {
+		return nil, fmt.Errorf("%q is not forgotten", entry)
+	}
+	return slices.Delete(slices.Clone(f), at, at+1), nil
+}

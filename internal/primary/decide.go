@@ -1,0 +1,164 @@
+package primary
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/decision"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/replication/roster"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// A decision is a write that carries an edit in place of its updates. Each voter works out the updates when it applies
+// the command, so decisions never conflict. The machine keeps a copy of what the refs hold.
+
+// Filler stages the commit at which the cluster's own refs point, and returns its address, which is always the same.
+type Filler func(context.Context, chunk.ReadWriter) (chunk.Addr, error)
+
+// PutIn gives a store that commit, so that no user and no decision is lost for the lack of it.
+func (f Filler) PutIn(ctx context.Context, st *store.Store) error {
+	staged := st.NewStage()
+	defer staged.Close()
+	addr, err := f(ctx, staged)
+	if err != nil {
+		return err
+	}
+	lease, err := staged.Admit(ctx, []chunk.Addr{addr})
+	if err == nil {
+		lease.Release()
+	}
+	return err
+}
+
+// Decide puts an edit in the log, unless it changes nothing. The author is zero for the cluster itself.
+func (g *Group) Decide(ctx context.Context, author reflog.Author, edit decision.Edit) error {
+	if err := g.awaitUpgraded(ctx); err != nil {
+		return err
+	}
+	staged, err := g.NewStage()
+	if err != nil {
+		return err
+	}
+	defer staged.Close()
+	filler, err := g.opts.Filler(ctx, staged)
+	if err != nil {
+		return err
+	}
+	w := &write{Proposal: decision.Blank(filler)}
+	w.Author = author
+	_, _ = rand.Read(w.Request[:]) // it never fails
+	if w.edit, err = encodeReadable(edit); err != nil {
+		return err
+	}
+	if w.bundle, err = staged.(*stage).bundleFor(ctx, w.Proposal); err != nil {
+		return err
+	}
+	if _, err = g.submitWrite(ctx, w, func() {}); errors.Is(err, reflog.ErrNoChange) {
+		return nil
+	}
+	return err
+}
+
+// awaitUpgraded gives a voter that has just started the time to hear from the others.
+func (g *Group) awaitUpgraded(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	for {
+		if err := g.checkUpgraded(); err == nil || !parallel.Sleep(ctx, consensus.TickInterval) {
+			return err
+		}
+	}
+}
+
+// Forget shuts out a follower or a former voter, and stops keeping the log for it. It also takes a token's ID, or a
+// decision.Sweep.
+func (g *Group) Forget(ctx context.Context, author reflog.Author, name string) error {
+	if err := roster.CheckName(name); err != nil {
+		return err
+	}
+	return g.Decide(ctx, author, decision.Edit{Forget: name})
+}
+
+// Readmit undoes Forget.
+func (g *Group) Readmit(ctx context.Context, author reflog.Author, name string) error {
+	if err := roster.CheckName(name); err != nil {
+		return err
+	}
+	return g.Decide(ctx, author, decision.Edit{Readmit: name})
+}
+
+// Decided returns the decisions that this voter has applied.
+func (g *Group) Decided() decision.Record { return g.machine.state.Load().decided }
+
+// decide makes the entry that a decision becomes at view. The first also takes into the log what an earlier release had
+// kept in the notes.
+func (m *machine) decide(view *store.View, s *step, w *write) (*reflog.Entry, error) {
+	var edit decision.Edit
+	if err := cbor.Unmarshal(w.edit, &edit); err != nil {
+		return nil, fmt.Errorf("decode a decision: %w", err)
+	}
+	if edit.AddToken != nil {
+		edit.AddToken.Made = view.Head().Position + 1
+	}
+	next, err := s.edited(edit)
+	if err != nil {
+		return nil, err
+	}
+	p, err := next.Propose(view, *w.Proposal)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := m.next(view, &write{Proposal: p, time: w.time})
+	if err == nil {
+		next.InLog = true
+		s.decided, s.groupChanged = next, true
+	}
+	return entry, err
+}
+
+func (s *step) edited(edit decision.Edit) (decision.Record, error) {
+	_, _, isSweep := decision.ParseSweep(edit.Forget)
+	if edit.Forget != "" && !isSweep && !s.decided.Forgotten.Has(edit.Forget) {
+		if err := s.checkForget(edit.Forget); err != nil {
+			return decision.Record{}, err
+		}
+	}
+	return s.decided.With(edit)
+}
+
+// checkForget catches typos. A transient member's key still works after it has left the roster.
+func (s *step) checkForget(name string) error {
+	if _, member := s.checkpoint.Find(name); member {
+		return fmt.Errorf("%w: %s is in the primary group: remove it from there first", decision.ErrRefused, name)
+	}
+	_, joined := s.roster.Member(name)
+	if !joined && !status.Transient(name) && !slices.Contains(s.checkpoint.Former, name) {
+		return fmt.Errorf("%w: no such follower: %q has never joined", decision.ErrRefused, name)
+	}
+	return nil
+}
+
+// shutOut has the roster refuse the forgotten names, and reports whether they have changed. A voter is spared: it can
+// have such a name only if an operator has promoted it since.
+func (s *step) shutOut() bool {
+	names := slices.DeleteFunc(slices.Clone(s.decided.Forgotten), func(name string) bool {
+		_, voter := s.checkpoint.Find(name)
+		return voter
+	})
+	if slices.Equal(names, s.roster.Rules.Forgotten) {
+		return false
+	}
+	s.roster = s.roster.Clone()
+	s.roster.ShutOut(names)
+	return true
+}

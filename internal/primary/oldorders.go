@@ -1,0 +1,28 @@
+package primary
+
+import (
+	"errors"
+
+	"github.com/relaychain/relaychain/internal/model/decision"
+)
+
+// Releases up to 9cc68fa kept forgotten names and mirrors in the notes, and changed them by orders that made no entry.
+// Their Raft logs must replay to the same entries, so those orders still change the notes, until the first decision
+// takes all of it into the log.
+
+// oldEdit returns what an order of those releases asks for, if it is one.
+func (o *order) oldEdit() (decision.Edit, bool) {
+	edit := decision.Edit{Forget: o.Forget, Readmit: o.Readmit, Mirror: o.Mirror}
+	return edit, o.Forget != "" || o.Readmit != "" || o.Mirror != nil
+}
+
+func (s *step) applyOldEdit(edit decision.Edit) error {
+	if s.decided.InLog {
+		return errors.New("the voter that was asked runs an earlier release: upgrade it")
+	}
+	next, err := s.edited(edit)
+	if err == nil {
+		s.decided, s.groupChanged = next, true
+	}
+	return err
+}

@@ -1,0 +1,39 @@
+package primary
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/decision"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+func TestPromotingANodeWithoutChunksLosesNoDecision(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	lost, heir := r.nodes[0], r.addNode()
+	require.NoError(t, lost.Forget(t.Context(), reflog.Author{}, "web.1"))
+	require.NoError(t, lost.SetMirror(t.Context(), database, "follow http://source/atlas"))
+	view, st := lost.store.View(), heir.openStore()
+	require.NoError(t, st.Replace(t.Context(), view.Head(), view.All(), nil, nil))
+	view.Release()
+	lost.stop()
+
+	opts := PromoteOptions{
+		Store: st, Format: chunktest.Format{}, Dir: heir.dir, FS: disktest.Over(heir.fs()), Self: heir.voter,
+		GroupSecret: heir.credentials.GroupSecret,
+	}
+	require.NoError(t, Filler(filler).PutIn(t.Context(), st))
+	plan, err := PlanPromotion(t.Context(), opts)
+	require.NoError(t, err)
+	require.Empty(t, plan.Lost)
+	_, err = Promote(t.Context(), opts)
+	require.NoError(t, err)
+	require.NoError(t, st.Close())
+	heir.start()
+	require.Equal(t, decision.Forgotten{"web.1"}, heir.roster().Rules.Forgotten)
+	require.Equal(t, map[string]string{database: "follow http://source/atlas"}, heir.Mirrors())
+}

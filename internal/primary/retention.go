@@ -1,0 +1,129 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/decision"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/roster"
+)
+
+// The group keeps the most history that any voter's file asks for. The leader puts the voters' settings in the log as
+// soon as some node would keep less, so that they count whichever node leads later.
+
+// Retention returns the settings that say how much of the log is kept.
+func (s Settings) Retention() decision.Retention {
+	return decision.Retention{Hold: s.Hold, MinHistory: s.MinHistory, MaxLogBytes: s.MaxLogBytes}
+}
+
+// census is what a leader knows of the voters' files.
+type census struct {
+	// files has the voters that are in touch, the leader among them.
+	files map[string]decision.Retention
+	// complete says that every voter has had time to speak.
+	complete bool
+	// mixed says that one runs an earlier release, which a decision would hold up.
+	mixed bool
+}
+
+func (g *Group) census(t *term) census {
+	c := census{files: map[string]decision.Retention{g.name: g.settings.Load().Retention()}, complete: true}
+	for _, name := range t.others() {
+		switch heard, ok := t.voters[name]; {
+		case !ok || time.Since(heard.at) >= protocol.Silence:
+			c.complete = c.complete && time.Since(t.began) >= protocol.Silence
+		case heard.Retention == nil:
+			c.mixed = true
+		default:
+			c.files[name] = *heard.Retention
+		}
+	}
+	return c
+}
+
+// inEpoch gives the files under the names that the log has for them. A node that was rebuilt for a restore may have the
+// name of a lost voter and a new file, which must not pass for an operator's edit.
+func (c census) inEpoch(epoch uint64) map[string]decision.Retention {
+	files := map[string]decision.Retention{}
+	for name, file := range c.files {
+		files[fmt.Sprintf("%s@%d", name, epoch)] = file
+	}
+	return files
+}
+
+// limits says how much of the log is kept.
+func (g *Group) limits(c census) roster.Limits {
+	kept := g.Decided().Kept(c.files)
+	return roster.Limits{Hold: kept.Hold, MinHistory: kept.MinHistory, MaxBytes: kept.MaxLogBytes}
+}
+
+// untilComplete keeps the floor where it is while a voter that has yet to speak may ask for more.
+func (c census) untilComplete(limits roster.Limits) roster.Limits {
+	if !c.complete {
+		limits.MinHistory, limits.MaxBytes = math.MaxInt64, 0
+	}
+	return limits
+}
+
+// keepDecisions makes the decisions that nobody asks for: it records retention, and moves into the log
+// what an earlier release kept in the notes.
+func (g *Group) keepDecisions(ctx context.Context) {
+	for parallel.Sleep(ctx, checkInterval) {
+		var edit decision.Edit
+		var due bool
+		_ = g.leading(func(t *term) {
+			c, decided := g.census(t), g.Decided()
+			if !t.current || !c.complete || c.mixed {
+				return
+			}
+			files := c.inEpoch(t.Group.Epoch)
+			if !decided.Knows(files) && (decided.HasRetention() || g.someNodeWouldKeepLess(t, c)) {
+				edit.Retention = files
+			}
+			due = edit.Retention != nil || !decided.InLog && len(decided.Forgotten)+len(decided.Mirrors) > 0
+		})
+		if !due {
+			continue
+		}
+		if err := g.Decide(ctx, reflog.Author{}, edit); err != nil {
+			g.complain("cannot record the cluster's decisions yet", err)
+		}
+	}
+}
+
+// someNodeWouldKeepLess counts followers, which may be promoted, and a new node on which a backup may be restored.
+func (g *Group) someNodeWouldKeepLess(t *term, c census) bool {
+	kept := g.Decided().Kept(c.files)
+	all := slices.Collect(maps.Values(c.files))
+	if g.opts.DefaultRetention != nil {
+		all = append(all, *g.opts.DefaultRetention)
+	}
+	followers, _ := t.tracker.Describe(t.roster, g.limits(c), t.now)
+	for _, follower := range followers {
+		if follower.Retention != nil {
+			all = append(all, *follower.Retention)
+		}
+	}
+	return slices.ContainsFunc(all, func(r decision.Retention) bool { return !r.Covers(kept) })
+}
+
+// retentionProblems names the voters whose files ask for less than is kept.
+func (g *Group) retentionProblems(c census) (problems []status.Problem) {
+	kept := g.Decided().Kept(c.files)
+	for _, name := range slices.Sorted(maps.Keys(c.files)) {
+		if file := c.files[name]; file != kept {
+			problems = append(problems, status.Problem{Kind: status.Retention, About: name, Detail: fmt.Sprintf(
+				"%s has %s, but the cluster keeps %s, which another primary has or had; give all primaries the same. "+
+					"To keep less, change the setting in all their files", name, file.Unlike(kept), kept.Unlike(file))})
+		}
+	}
+	return problems
+}

@@ -1,0 +1,264 @@
+package operations_test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/decision"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+func validTokens(t *testing.T, n *localcluster.Node) (ids []string) {
+	for _, token := range asJSON[[]decision.Token](t, 0, "token", "--list", "--node", n.HTTP) {
+		ids = append(ids, token.ID)
+	}
+	return ids
+}
+
+func tryJoin(t *testing.T, code int, args ...string) string {
+	t.Helper()
+	dir := filepath.Join(t.TempDir(), "new")
+	return exits(t, code, append([]string{"join", "--no-serve", "--dir", dir}, args...)...)
+}
+
+// mirrorOfAnother has a cluster follow the places of a second one, which it returns.
+func mirrorOfAnother(t *testing.T, via *localcluster.Node) (source *localcluster.Node) {
+	source = localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	addPlaces(t, source, 1, 1)
+	govern(t, source, "user add copier --role read-only")
+	exits(t, 0, "mirror", "--node", via.HTTP, "--follow",
+		"http://copier:"+userPassword+"@"+source.HTTP+"/atlas", "atlas")
+	return source
+}
+
+func TestDecisionsOutlastTheLossOfAllPrimaries(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"promotion", "restore"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Up(t, config.Standard(1, 1, 2))
+			lost, relay, kept, out := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1"), c.Node("replica-2")
+			require.NoError(t, lost.Set(config.Overrides{"min_history": "30d"}))
+			source := mirrorOfAnother(t, lost)
+			good, revoked := tokenOf(t, lost), tokenOf(t, lost)
+			require.NoError(t, out.Stop())
+			exits(t, 0, "forget", "--node", lost.HTTP, out.Name, revoked.ID)
+			eventually(t, func(c *assert.CollectT) { assert.True(c, holdsText(t, relay.Data, "decided/retention")) })
+			exits(t, 0, "wait", "--whole", "--node", lost.HTTP)
+			backup := filepath.Join(t.TempDir(), "backup")
+			exits(t, 0, "seed", "--node", relay.HTTP, backup)
+			assert.False(t, holdsText(t, backup, userPassword), "a follower must not learn the source's password")
+
+			require.NoError(t, lost.Wipe())
+			heir := relay
+			if way == "restore" {
+				heir = lost
+				require.NoError(t, os.CopyFS(lost.Data, os.DirFS(backup)))
+				require.NoError(t, lost.Set(config.Overrides{"min_history": "7d"}))
+			}
+			require.NoError(t, relay.Stop())
+			exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+			require.NoError(t, heir.Start())
+			if heir != relay {
+				require.NoError(t, relay.Start())
+			}
+
+			addPlaces(t, source, 2, 2)
+			awaitPlaces(t, "1,2", heir, kept)
+			require.NoError(t, out.Start())
+			awaitFinding(t, out, status.Forgotten, out.Name)
+			self, err := heir.Client.Node(t.Context())
+			require.NoError(t, err)
+			ownFile := fmt.Sprintf("retention/%s@%d", heir.Name, self.Epoch)
+			eventually(t, func(c *assert.CollectT) { assert.True(c, holdsText(t, kept.Data, ownFile)) })
+			awaitFinding(t, heir, status.Retention, "the cluster keeps min_history = 720h")
+			assert.Equal(t, []string{good.ID}, validTokens(t, heir))
+		})
+	}
+}
+
+func holdsText(t *testing.T, dir, text string) (found bool) {
+	require.NoError(t, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path) // it may be a directory, or have gone since it was listed
+		found = found || strings.Contains(string(content), text)
+		return nil
+	}))
+	return found
+}
+
+func TestATokenEndsWithItsMakersRight(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	primary := c.Node("primary-1")
+	tokenBy := func(user string) (token httpapi.IssuedToken) {
+		eventually(t, func(c *assert.CollectT) {
+			var err error
+			token, err = clientAs(t, user, primary).Token(t.Context(), httpapi.TokenRequest{Lifetime: time.Hour})
+			assert.NoError(c, err)
+		})
+		assert.Equal(t, []string{token.ID}, validTokens(t, primary))
+		return token
+	}
+	govern(t, primary, "user add ann --role admin")
+	for _, commands := range [][]string{
+		{"user remove ann", "user add ann --role admin"},
+		{"user grant ann * --role read-write", "user grant ann * --role admin"},
+		{"user passwd ann"},
+	} {
+		token := tokenBy("ann")
+		assert.Regexp(t, token.ID+` .* ann\n`, exits(t, 0, "token", "--list", "--node", primary.HTTP))
+		tryJoin(t, 0, token.Token)
+		for _, command := range commands {
+			govern(t, primary, command)
+			assert.Empty(t, validTokens(t, primary), command)
+			assert.Contains(t, tryJoin(t, 1, token.Token), "ended with its maker's rights", command)
+		}
+	}
+
+	cfg, err := config.Load(primary.Config)
+	require.NoError(t, err)
+	own := func(args ...string) {
+		r := runWith(t, userPassword, append(append([]string{"user"}, args...), "--users", cfg.Users)...)
+		require.Zero(t, r.code, r.stderr)
+	}
+	own("add", "bob", "--role", access.Admin.String())
+	token := tokenBy("bob")
+	tryJoin(t, 0, token.Token)
+	own("remove", "bob")
+	eventually(t, func(c *assert.CollectT) { assert.Empty(c, validTokens(t, primary)) })
+	assert.Contains(t, tryJoin(t, 1, token.Token), "ended with its maker's rights")
+}
+
+func TestAPromotionRestartsNoMirrorThatWasStopped(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 0))
+	lost, relay := c.Node("primary-1"), c.Node("relay-1")
+	mirrorOfAnother(t, lost)
+	require.NoError(t, relay.Stop())
+	require.NoError(t, relay.SeedFrom(t.Context(), lost))
+	start(t, c, relay)
+	exits(t, 0, "mirror", "--node", lost.HTTP, "--stop", "atlas")
+	addPlaces(t, lost, 2, 2)
+	exits(t, 0, "wait", "--whole", "--node", lost.HTTP)
+	require.NoError(t, lost.Wipe())
+	require.NoError(t, relay.Stop())
+	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes")
+	start(t, c, relay)
+	addPlaces(t, relay, 3, 3)
+	awaitPlaces(t, "1,2,3", relay)
+}
+
+func TestAPatternForgetsJoinedReplicasThatHaveStoppedAndNoLaterOnes(t *testing.T) {
+	t.Parallel()
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	token, stopped := tokenOf(t, primary).Token, t.TempDir()
+	exits(t, 0, "join", "--no-serve", "--dir", stopped, "--name", "web", token)
+	exits(t, 0, "forget", "--node", primary.HTTP, "web.*")
+	old := join(t, stopped)
+	eventually(t, func(c *assert.CollectT) {
+		assert.Contains(c, runWith(t, "", "status", "--node", old.HTTP).stdout, "[forgotten]")
+	})
+	awaitPlaces(t, "1", join(t, t.TempDir(), "--name", "web", token).Node)
+	assert.Contains(t, exits(t, 1, "forget", "--node", primary.HTTP, "--undo", old.Name), "by the pattern")
+	exits(t, 0, "forget", "--node", primary.HTTP, "--undo", "web.*")
+	awaitPlaces(t, "1", old.Node)
+}
+
+func TestARelayThatRestartsAloneStillRefusesAForgottenName(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 1))
+	primary, relay, out := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1")
+	require.NoError(t, out.Stop())
+	exits(t, 0, "forget", "--node", primary.HTTP, out.Name)
+	exits(t, 0, "wait", "--node", primary.HTTP)
+	require.NoError(t, primary.Stop())
+	require.NoError(t, relay.Restart())
+	require.NoError(t, out.Start())
+	awaitFinding(t, out, status.Forgotten, out.Name)
+}
+
+func TestAVoterThatIsBehindHeedsNoRemovedAdminAndNoRevokedToken(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	via, late := c.Node("primary-1"), c.Node("primary-3")
+	token := tokenOf(t, late)
+	govern(t, via, "user add ex --role admin", late)
+	require.NoError(t, late.Stop())
+	govern(t, via, "user remove ex")
+	exits(t, 0, "forget", "--node", via.HTTP, token.ID)
+	others := []*localcluster.Node{via, c.Node("primary-2")}
+	for _, n := range others {
+		require.NoError(t, n.Pause())
+	}
+	require.NoError(t, late.Start())
+	eventually(t, func(c *assert.CollectT) {
+		_, err := late.Client.Node(t.Context())
+		assert.NoError(c, err)
+	})
+	ex := clientAs(t, "ex", late)
+	_, err := httpapi.Operate[httpapi.PromoteRequest](t.Context(), ex, "/v1/promote",
+		httpapi.PromoteRequest{AboveEpoch: new(uint64(0))}, nil)
+	require.ErrorContains(t, err, "cannot tell whether ex is still an admin")
+
+	// These requests wait at the late voter while it catches up.
+	var requests sync.WaitGroup
+	requests.Go(func() {
+		assert.NotZero(t, runWith(t, "", "join", "--no-serve", "--dir", t.TempDir(), token.Token).code)
+	})
+	requests.Go(func() {
+		_, err := ex.Token(t.Context(), httpapi.TokenRequest{Lifetime: time.Hour})
+		assert.Error(t, err)
+	})
+	requests.Go(func() {
+		_, err := ex.Forget(t.Context(), httpapi.ForgetRequest{Name: "web.abcdefgh"})
+		assert.Error(t, err)
+	})
+	_, err = late.Client.Node(t.Context())
+	require.NoError(t, err)
+	for _, n := range others {
+		require.NoError(t, n.Resume())
+	}
+	requests.Wait()
+}
+
+func TestAnImportedPasswordEndsInEveryFile(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 1))
+	primary := c.Node("primary-1")
+	cfg, err := config.Load(primary.Config)
+	require.NoError(t, err)
+	own := func(args ...string) {
+		r := runWith(t, userPassword, append(append([]string{"user"}, args...), "--users", cfg.Users)...)
+		require.Zero(t, r.code, r.stderr)
+	}
+	getsIn := func(user string, n *localcluster.Node) bool { return connectAs(t, user, n, "").Ping() == nil }
+	own("add", "changed", "--role", "admin")
+	own("add", "removed", "--role", "admin")
+	for _, n := range c.Nodes() {
+		eventually(t, func(c *assert.CollectT) { assert.True(c, getsIn("removed", n)) })
+	}
+	exits(t, 0, "user", "import", "--node", primary.HTTP, cfg.Users)
+	require.Zero(t, runWith(t, "another one", "user", "passwd", "changed", "--node", primary.HTTP).code)
+	govern(t, primary, "user remove removed", c.Nodes()...)
+	for _, n := range c.Nodes() {
+		assert.False(t, getsIn("changed", n), n.Name)
+		assert.False(t, getsIn("removed", n), n.Name)
+	}
+	own("passwd", "removed") // whoever can write the file can still get in
+	eventually(t, func(c *assert.CollectT) { assert.True(c, getsIn("removed", primary)) })
+}
